@@ -1,0 +1,24 @@
+// Package defect names the deliberate bugs that test the simulator and the drill. They exist only
+// in a build with the tag "defects"; in any other build the compiler removes their branches.
+package defect
+
+// Name identifies one deliberate bug.
+type Name string
+
+// The deliberate bugs.
+const (
+	AcknowledgeBeforeSync     Name = "acknowledge-before-sync"
+	ReadWithoutLease          Name = "read-without-lease"
+	ReadBeforeApply           Name = "read-before-apply"
+	ReadBeforeFirstCommit     Name = "read-before-first-commit"
+	VoteDuringLease           Name = "vote-during-lease"
+	VoteFromEmptyDisk         Name = "vote-from-empty-disk"
+	SkipAdmission             Name = "skip-admission"
+	SkipDeduplication         Name = "skip-deduplication"
+	SkipGatewayRequestID      Name = "skip-gateway-request-id"
+	ReuseSequencer            Name = "reuse-sequencer"
+	SkipFencing               Name = "skip-fencing"
+	ExpireEarly               Name = "expire-early"
+	RestartLeasesAtElection   Name = "restart-leases-at-election"
+	ClientDeadlineFromReceipt Name = "client-deadline-from-receipt"
+)

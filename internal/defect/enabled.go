@@ -1,0 +1,13 @@
+//go:build defects
+
+package defect
+
+import "os"
+
+var enabled = Name(os.Getenv("LOCKCELL_DEFECT"))
+
+// IsEnabled reports whether LOCKCELL_DEFECT or Enable selected name.
+func IsEnabled(name Name) bool { return name == enabled }
+
+// Enable selects name, or no defect if name is empty. No other goroutine may call IsEnabled meanwhile.
+func Enable(name Name) { enabled = name }

@@ -1,0 +1,53 @@
+// Package kv defines the ordered key-value store under the state machine.
+package kv
+
+import "errors"
+
+// ErrCorrupt marks an error caused by stored data that fails a checksum or cannot be decoded.
+// A replica that meets it sets its data aside and rejoins the cell.
+var ErrCorrupt = errors.New("stored data is corrupt")
+
+// Reader reads keys. A Store's Reader methods are safe for concurrent use.
+type Reader interface {
+	// Get calls visit with the value of key, if it exists. The value is valid only during the call.
+	Get(key []byte, visit func(value []byte) error) (found bool, err error)
+	// NewIterator returns an unpositioned iterator over a consistent view of the keys in
+	// [lower, upper). A nil bound is open.
+	NewIterator(lower, upper []byte) (Iterator, error)
+}
+
+// Iterator visits keys in ascending order. Key and Value are valid until it moves.
+type Iterator interface {
+	First() bool
+	SeekGE(key []byte) bool
+	Next() bool
+	Key() []byte
+	Value() ([]byte, error)
+	// Close returns the error, if any, that ended the iteration early.
+	Close() error
+}
+
+// View is an immutable state of a Store.
+type View interface {
+	Reader
+	Close() error
+}
+
+// Batch collects writes. It copies its arguments.
+type Batch interface {
+	Set(key, value []byte)
+	Delete(key []byte)
+	DeleteRange(lower, upper []byte)
+	// Commit makes the writes visible atomically and ends the batch. They are the effects of the log
+	// up to appliedIndex. Commit does not wait for the disk: a crash keeps a prefix of the batches.
+	Commit(appliedIndex uint64) error
+}
+
+// Store has one writer and any number of readers.
+type Store interface {
+	Reader
+	NewBatch() Batch
+	NewView() View
+	// DurableIndex returns a lower bound of the appliedIndex that survives a power loss.
+	DurableIndex() uint64
+}

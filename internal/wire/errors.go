@@ -1,0 +1,22 @@
+package wire
+
+import (
+	"fmt"
+	"strings"
+)
+
+// NewError returns an Error with a formatted message.
+func NewError(code Code, format string, arguments ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// NewErrorResponse returns a Response that holds only an error.
+func NewErrorResponse(code Code, format string, arguments ...any) *Response {
+	return &Response{Error: NewError(code, format, arguments...)}
+}
+
+// Name returns the code as the HTTP API and the CLI spell it, such as "stale_sequencer".
+func (c Code) Name() string { return strings.ToLower(c.String()) }
+
+// IsRetryable reports whether the code says that this copy of a request was not executed.
+func (c Code) IsRetryable() bool { return c == Code_UNAVAILABLE || c == Code_OVERLOADED }

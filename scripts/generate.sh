@@ -1,0 +1,11 @@
+#!/usr/bin/env bash
+# Regenerates internal/wire from api/*.proto. Requires protoc (Debian: protobuf-compiler).
+set -euo pipefail
+cd "$(dirname "$0")/.."
+module=$(go list -m)
+protoc --proto_path=api \
+  --plugin=protoc-gen-go="$(go tool -n protoc-gen-go)" \
+  --plugin=protoc-gen-go-vtproto="$(go tool -n protoc-gen-go-vtproto)" \
+  --go_out=. --go_opt=module="$module" \
+  --go-vtproto_out=. --go-vtproto_opt=module="$module",features=marshal+unmarshal+size \
+  api/*.proto
