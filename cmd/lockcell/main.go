@@ -1,0 +1,13 @@
+// Command lockcell is the server, the command-line client and the drill runner of lockcell, a
+// replicated lock and small-file service.
+package main
+
+import (
+	"os"
+
+	"github.com/rookline/lockcell/internal/cli"
+)
+
+func main() {
+	os.Exit(cli.Main())
+}

@@ -1,0 +1,86 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+)
+
+// Exit codes. exitCodesHelp documents them.
+const (
+	exitSuccess         = 0
+	exitFailure         = 1
+	exitUsage           = 2
+	exitNotFound        = 3
+	exitConditionFailed = 4
+	exitLockHeld        = 5
+	exitUnavailable     = 6
+	exitOutcomeUnknown  = 7
+	exitAccessDenied    = 8
+	exitLockLost        = 9
+	exitCannotExecute   = 126
+	exitCommandNotFound = 127
+	exitSignalBase      = 128
+)
+
+const exitCodesHelp = `Exit codes:
+
+  0      success
+  1      any other failure, such as an unhealthy cell, an exceeded quota or a failed drill
+  2      invalid command line or input
+  3      no such file or session
+  4      a condition failed or the sequencer is stale
+  5      the lock is held by another session
+  6      the cell is unavailable or overloaded; the request had no effect and can be retried
+  7      the outcome is unknown; the request may have taken effect
+  8      authentication failed or permission was denied
+  9      "lock" lost the lock and ended COMMAND
+  126    "lock" could not execute COMMAND
+  127    "lock" did not find COMMAND
+  128+N  interrupted by signal N
+
+Otherwise "lock" returns the exit status of COMMAND.`
+
+func newExitCodesTopic() *cobra.Command {
+	return &cobra.Command{Use: "exit-codes", Short: "What each exit code means", Long: exitCodesHelp}
+}
+
+// exitError selects the exit code of the process. If cause is nil, nothing is printed.
+type exitError struct {
+	code  int
+	cause error
+}
+
+func (e *exitError) Error() string {
+	if e.cause == nil {
+		return fmt.Sprintf("exit code %d", e.code)
+	}
+	return e.cause.Error()
+}
+
+func (e *exitError) Unwrap() error { return e.cause }
+
+// newUsageError returns an error for an invalid command line.
+func newUsageError(format string, arguments ...any) error {
+	return &exitError{code: exitUsage, cause: fmt.Errorf(format, arguments...)}
+}
+
+// reportError prints err to the standard error of command and returns the exit code.
+func reportError(ctx context.Context, command *cobra.Command, err error) int {
+	code := exitFailure
+	if interruption, ok := errors.AsType[*signalError](context.Cause(ctx)); ok {
+		code = exitSignalBase + int(interruption.signal)
+	}
+	if exit, ok := errors.AsType[*exitError](err); ok {
+		if code = exit.code; exit.cause == nil {
+			return code
+		}
+	}
+	command.PrintErrf("lockcell: %v\n", err)
+	if code == exitUsage {
+		command.PrintErrf("Run '%s --help' for usage.\n", command.CommandPath())
+	}
+	return code
+}

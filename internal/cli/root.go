@@ -1,0 +1,104 @@
+// Package cli implements the commands of the lockcell binary.
+package cli
+
+import (
+	"context"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/rookline/lockcell/internal/version"
+)
+
+// newRootCommand lists every command under its heading in the help text.
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "lockcell",
+		Short: "A replicated lock and small-file service",
+		Long: "lockcell is a replicated lock and small-file service.\n\n" +
+			"Every flag can also be set in the environment: --data-dir is LOCKCELL_DATA_DIR.",
+		Version:       version.String(),
+		SilenceErrors: true,
+		SilenceUsage:  true,
+		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
+			return applyEnvironment(command.Flags())
+		},
+	}
+	addCommandGroup(root, "Files:")
+	addCommandGroup(root, "Locks and sessions:")
+	addCommandGroup(root, "Running a cell:")
+	addCommandGroup(root, "Administration:")
+	addCommandGroup(root, "Fault injection:")
+	root.AddCommand(newExitCodesTopic())
+	return root
+}
+
+func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, command := range commands {
+		command.GroupID = title
+		root.AddCommand(command)
+	}
+}
+
+// Main runs the command line of the process and returns its exit code. SIGINT and SIGTERM cancel
+// the context of the command.
+func Main() int {
+	ctx, stop := newSignalContext()
+	defer stop()
+	return Run(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr)
+}
+
+// Run runs one command line and returns its exit code. arguments excludes the program name.
+func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	root := newRootCommand()
+	root.SetArgs(append([]string{}, arguments...)) // cobra replaces a nil slice with os.Args
+	root.SetIn(stdin)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	root.InitDefaultCompletionCmd()
+
+	hasStarted := false
+	prepareCommands(root, &hasStarted)
+	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return exitSuccess
+	}
+	if !hasStarted {
+		err = &exitError{code: exitUsage, cause: err}
+	}
+	return reportError(ctx, command, err)
+}
+
+// prepareCommands makes every command below parent set hasStarted when it runs, which separates
+// cobra's untyped usage errors from the errors of commands. It also makes a command group reject an
+// unknown subcommand, for which cobra prints the help text and reports success.
+func prepareCommands(parent *cobra.Command, hasStarted *bool) {
+	for _, command := range parent.Commands() {
+		if !command.Runnable() && command.HasSubCommands() {
+			command.RunE = rejectMissingSubcommand
+		}
+		if run := command.RunE; run != nil {
+			command.RunE = func(command *cobra.Command, arguments []string) error {
+				*hasStarted = true
+				return run(command, arguments)
+			}
+		}
+		prepareCommands(command, hasStarted)
+	}
+}
+
+func rejectMissingSubcommand(command *cobra.Command, arguments []string) error {
+	var names []string
+	for _, subcommand := range command.Commands() {
+		if subcommand.IsAvailableCommand() {
+			names = append(names, subcommand.Name())
+		}
+	}
+	if len(arguments) == 0 {
+		return newUsageError("missing subcommand, expected one of: %s", strings.Join(names, ", "))
+	}
+	return newUsageError("unknown subcommand %q, expected one of: %s", arguments[0], strings.Join(names, ", "))
+}
