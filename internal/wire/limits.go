@@ -20,7 +20,17 @@ const (
 	MaxPageSize              = 1000
 	// MaxClientFrameBytes bounds a frame of the client protocol in either direction.
 	MaxClientFrameBytes = 4 << 20
+	// SessionNonceBytes is the length of CreateSession.Nonce.
+	SessionNonceBytes = 16
+	// MaxFloor bounds InitializeCell.Floor, so that no counter overflows.
+	MaxFloor = 1 << 62
+	// MaxResultRetention bounds Limits.ResultRetentionSeconds.
+	MaxResultRetention = 365 * 24 * time.Hour
 )
+
+// MaxSessionResults bounds the results that a session retains at or above its lowest outstanding
+// request number. A further request gets OVERLOADED, unless it has that lowest number.
+const MaxSessionResults = 16384
 
 // Session timing.
 const (
