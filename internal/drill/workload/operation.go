@@ -1,0 +1,122 @@
+package workload
+
+import "time"
+
+// Operation is one instruction from the runner to a Host. Exactly one field is set.
+//
+// A task takes Prepare, Start, Join and Close, in this order. The runner waits for every Host to
+// complete one of them before it sends the next.
+type Operation struct {
+	Prepare  *Prepare       `json:"prepare,omitempty"`
+	Start    *Start         `json:"start,omitempty"`
+	Join     *Join          `json:"join,omitempty"`
+	Close    *Close         `json:"close,omitempty"`
+	Fault    *Fault         `json:"fault,omitempty"`
+	Preload  *Preload       `json:"preload,omitempty"`
+	Audit    *Audit         `json:"audit,omitempty"`
+	Progress *ProgressQuery `json:"progress,omitempty"`
+}
+
+// Replica holds the addresses at which workers reach one replica.
+type Replica struct {
+	Name          string `json:"name"`
+	ClientAddress string `json:"client_address"`
+	HTTPAddress   string `json:"http_address,omitempty"`
+}
+
+// Environment describes the run.
+type Environment struct {
+	Replicas []Replica `json:"replicas"`
+	Seed     uint64    `json:"seed"`
+	// Prefix is the directory of all files and locks of the run, such as "/drill".
+	Prefix string `json:"prefix"`
+	// PreloadedFileCount is the total of all preloadfiles steps so far, a current one included.
+	PreloadedFileCount int `json:"preloaded_file_count"`
+}
+
+// Slice selects the workers or files whose index modulo Count is Index.
+type Slice struct {
+	Index int `json:"index"`
+	Count int `json:"count"`
+}
+
+// Prepare connects the slice's workers and creates their sessions, locks and watches.
+type Prepare struct {
+	// TaskID is unique in the run.
+	TaskID      uint32      `json:"task_id"`
+	Task        Task        `json:"task"`
+	Slice       Slice       `json:"slice"`
+	Environment Environment `json:"environment"`
+	// PinnedReplica, if set, is the only replica that the workers use.
+	PinnedReplica *Replica `json:"pinned_replica,omitempty"`
+}
+
+// Start begins the load of a prepared task and returns at once.
+type Start struct {
+	TaskID uint32 `json:"task_id"`
+	// At is a reading of clock.Now on the Host's machine. 0 means now.
+	At time.Duration `json:"at"`
+}
+
+// Join waits for the end of a finite task, or ends any other, and then for its operations in flight.
+type Join struct {
+	TaskID uint32 `json:"task_id"`
+	// Interrupt also ends a finite task now.
+	Interrupt bool `json:"interrupt,omitempty"`
+}
+
+// Close ends the sessions and connections of a task.
+type Close struct {
+	TaskID uint32 `json:"task_id"`
+}
+
+// FaultKind selects what a Fault does to a worker.
+type FaultKind string
+
+// Worker faults.
+const (
+	// FaultCrash drops the worker's connections and abandons its sessions.
+	FaultCrash FaultKind = "crash"
+	// FaultPause suspends the worker's operations and network I/O for Fault.Duration.
+	FaultPause FaultKind = "pause"
+	// FaultDisconnect closes the worker's connections and refuses its dials for Fault.Duration.
+	FaultDisconnect FaultKind = "disconnect"
+)
+
+// AllWorkers as Fault.Count selects every worker of the Host.
+const AllWorkers = -1
+
+// Fault injects a fault into up to Count randomly selected workers of the Host and returns at once.
+type Fault struct {
+	Kind     FaultKind     `json:"kind"`
+	Count    int           `json:"count"`
+	Duration time.Duration `json:"duration,omitempty"`
+}
+
+// Preload creates the slice's share of the files from FirstIndex to Environment.PreloadedFileCount.
+type Preload struct {
+	Environment Environment `json:"environment"`
+	Slice       Slice       `json:"slice"`
+	FirstIndex  int         `json:"first_index,omitempty"`
+}
+
+// Audit reads the final state of the slice's share of the files and of everything that only this Host
+// wrote. Every Host must receive one, after all tasks were closed.
+type Audit struct {
+	Environment Environment `json:"environment"`
+	Slice       Slice       `json:"slice"`
+}
+
+// ProgressQuery only returns a Result.
+type ProgressQuery struct{}
+
+// Result is the reply to every Operation. Its counts cover the lifetime of the Host.
+type Result struct {
+	// AffectedWorkerCount is the number of workers that a Fault selected.
+	AffectedWorkerCount int `json:"affected_worker_count,omitempty"`
+	// LiveWorkerCount is the number of workers that a Fault can select.
+	LiveWorkerCount int   `json:"live_worker_count"`
+	CompletedCount  int64 `json:"completed_count"`
+	FailedCount     int64 `json:"failed_count"`
+	InFlightCount   int64 `json:"in_flight_count"`
+}

@@ -1,0 +1,224 @@
+// Package workload generates the load of a drill and records it as a history.
+//
+// A Host runs in each worker process and executes a slice of every task. It reaches the system under
+// test through a Driver. Load is open loop: operations start on a schedule that does not depend on
+// replies, and each record has both the intended and the actual send time.
+package workload
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Task names.
+const (
+	TaskCreateFile = "createfile"
+	TaskOverwrite  = "overwrite"
+	TaskRead       = "read"
+	TaskLock       = "lock"
+	TaskCounter    = "counter"
+	TaskDispatch   = "dispatch"
+)
+
+// Values of Task.Protocol.
+const (
+	ProtocolNative = "native"
+	ProtocolHTTP   = "http"
+)
+
+const (
+	maxWorkerCount = 1_000_000
+	maxOptionValue = 100_000_000
+	minFileBytes   = 16
+	maxFileBytes   = 256 << 10
+
+	defaultRatePerWorker = 10
+	defaultFileBytes     = 128
+	defaultFleetDuration = 10 * time.Second
+)
+
+// Task is a validated do or spawn step, with its defaults filled in.
+type Task struct {
+	Name        string `json:"name"`
+	WorkerCount int    `json:"worker_count"`
+
+	// A task with neither Duration nor IterationCount runs until it is joined.
+	Duration       time.Duration `json:"duration,omitempty"`
+	IterationCount int           `json:"iteration_count,omitempty"`
+	// Warmup is the initial part of the task that stays out of the latency figures.
+	Warmup time.Duration `json:"warmup,omitempty"`
+	// DrainTimeout bounds the wait for operations in flight after the last one has started.
+	DrainTimeout time.Duration `json:"drain_timeout"`
+	// Rate is in iterations per second for all workers together. With 0, each worker runs its
+	// IterationCount iterations consecutively.
+	Rate float64 `json:"rate,omitempty"`
+
+	Protocol string `json:"protocol"`
+	// Pin is a replica target, such as "primary". The runner resolves it into Prepare.PinnedReplica.
+	Pin            string        `json:"pin,omitempty"`
+	DisableHedging bool          `json:"disable_hedging,omitempty"`
+	SessionLease   time.Duration `json:"session_lease,omitempty"`
+
+	// KeyCount is the number of files, locks or counters that the workers share.
+	KeyCount  int `json:"key_count,omitempty"`
+	FileBytes int `json:"file_bytes,omitempty"`
+
+	// The remaining fields apply to dispatch.
+	SessionCount     int           `json:"session_count,omitempty"`
+	RateScale        float64       `json:"rate_scale,omitempty"`
+	CrashInterval    time.Duration `json:"crash_interval,omitempty"`
+	ClientPerSession bool          `json:"client_per_session,omitempty"`
+}
+
+var commonOptions = []string{"duration", "warmup", "drain", "protocol", "pin", "hedging", "lease"}
+
+var optionsByTask = map[string][]string{
+	TaskCreateFile: {"count", "rate", "size"},
+	TaskOverwrite:  {"count", "rate", "size", "keys"},
+	TaskRead:       {"count", "rate", "size", "keys"},
+	TaskLock:       {"count", "rate", "keys"},
+	TaskCounter:    {"count", "rate", "keys"},
+	TaskDispatch:   {"sessions", "load", "crash_interval", "client_per_session"},
+}
+
+// ParseTask validates the arguments of a do step or, with isBackground, a spawn step.
+func ParseTask(name string, workerCount int, arguments map[string]string, isBackground bool) (Task, error) {
+	name = strings.ToLower(name)
+	taskOptions, exists := optionsByTask[name]
+	if !exists {
+		return Task{}, fmt.Errorf("unknown task %q: expected one of %s",
+			name, strings.Join(slices.Sorted(maps.Keys(optionsByTask)), ", "))
+	}
+	if workerCount < 1 || workerCount > maxWorkerCount {
+		return Task{}, fmt.Errorf("worker count %d is not between 1 and %d", workerCount, maxWorkerCount)
+	}
+	task := newDefaultTask(name, workerCount)
+	options := slices.Concat(taskOptions, commonOptions)
+	for _, key := range slices.Sorted(maps.Keys(arguments)) {
+		if !slices.Contains(options, strings.ToLower(key)) {
+			return Task{}, fmt.Errorf("task %s has no option %q: expected one of %s", name, key, strings.Join(options, ", "))
+		}
+		if err := task.setOption(strings.ToLower(key), strings.ToLower(arguments[key])); err != nil {
+			return Task{}, fmt.Errorf("option %s=%q: %w", key, arguments[key], err)
+		}
+	}
+	return task, task.resolveBounds(isBackground)
+}
+
+func newDefaultTask(name string, workerCount int) Task {
+	task := Task{Name: name, WorkerCount: workerCount, Protocol: ProtocolNative, DrainTimeout: time.Minute}
+	switch name {
+	case TaskCreateFile:
+		task.FileBytes = defaultFileBytes
+	case TaskOverwrite, TaskRead:
+		task.FileBytes, task.KeyCount = defaultFileBytes, 16
+	case TaskLock, TaskCounter:
+		task.KeyCount = (workerCount + 1) / 2
+	case TaskDispatch:
+		task.RateScale = 1
+		task.SessionCount = workerCount * fullSessionCount / fullWorkerCount
+		task.CrashInterval = fullCrashInterval * fullWorkerCount / time.Duration(workerCount)
+	}
+	return task
+}
+
+func (t *Task) setOption(key, value string) (err error) {
+	switch key {
+	case "duration":
+		t.Duration, err = parseMilliseconds(value, 1, maxOptionValue)
+	case "warmup":
+		t.Warmup, err = parseMilliseconds(value, 0, maxOptionValue)
+	case "drain":
+		t.DrainTimeout, err = parseMilliseconds(value, 1, maxOptionValue)
+	case "lease":
+		t.SessionLease, err = parseMilliseconds(value, 1000, 60_000)
+	case "crash_interval":
+		t.CrashInterval, err = parseMilliseconds(value, 0, maxOptionValue)
+	case "count":
+		t.IterationCount, err = parseInteger(value, 1, maxOptionValue)
+	case "size":
+		t.FileBytes, err = parseInteger(value, minFileBytes, maxFileBytes)
+	case "keys":
+		t.KeyCount, err = parseInteger(value, 1, maxWorkerCount)
+	case "sessions":
+		t.SessionCount, err = parseInteger(value, 2, 10*maxWorkerCount)
+	case "rate":
+		t.Rate, err = parsePositiveNumber(value, 10_000_000)
+	case "load":
+		t.RateScale, err = parsePositiveNumber(value, 10_000)
+	case "client_per_session":
+		t.ClientPerSession, err = parseBoolean(value)
+	case "hedging":
+		var isEnabled bool
+		isEnabled, err = parseBoolean(value)
+		t.DisableHedging = !isEnabled
+	case "pin":
+		t.Pin = value
+	case "protocol":
+		t.Protocol = value
+		if value != ProtocolNative && value != ProtocolHTTP {
+			err = fmt.Errorf("expected %s or %s", ProtocolNative, ProtocolHTTP)
+		}
+	}
+	return err
+}
+
+func (t *Task) resolveBounds(isBackground bool) error {
+	if t.Duration > 0 && t.IterationCount > 0 {
+		return errors.New("options duration and count are mutually exclusive")
+	}
+	hasIterations := slices.Contains(optionsByTask[t.Name], "count")
+	if !t.IsFinite() && !isBackground {
+		if hasIterations {
+			t.IterationCount = 1
+		} else {
+			t.Duration = defaultFleetDuration
+		}
+	}
+	if hasIterations && t.Rate == 0 && t.IterationCount == 0 {
+		t.Rate = float64(defaultRatePerWorker * t.WorkerCount)
+	}
+	if t.Duration > 0 && t.Warmup >= t.Duration {
+		return fmt.Errorf("warmup %v is not shorter than duration %v", t.Warmup, t.Duration)
+	}
+	return nil
+}
+
+// IsFinite reports whether the task ends without being joined.
+func (t *Task) IsFinite() bool { return t.Duration > 0 || t.IterationCount > 0 }
+
+func parseInteger(text string, minimum, maximum int) (int, error) {
+	value, err := strconv.Atoi(text)
+	if err != nil || value < minimum || value > maximum {
+		return 0, fmt.Errorf("expected an integer between %d and %d", minimum, maximum)
+	}
+	return value, nil
+}
+
+func parseMilliseconds(text string, minimum, maximum int) (time.Duration, error) {
+	value, err := parseInteger(text, minimum, maximum)
+	return time.Duration(value) * time.Millisecond, err
+}
+
+func parsePositiveNumber(text string, maximum float64) (float64, error) {
+	const minimum = 0.0001
+	value, err := strconv.ParseFloat(text, 64)
+	if err != nil || math.IsNaN(value) || value < minimum || value > maximum {
+		return 0, fmt.Errorf("expected a number between %g and %.0f", minimum, maximum)
+	}
+	return value, nil
+}
+
+func parseBoolean(text string) (bool, error) {
+	value, err := strconv.ParseBool(text)
+	if err != nil {
+		return false, errors.New("expected true or false")
+	}
+	return value, nil
+}
