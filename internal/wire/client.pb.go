@@ -4370,6 +4370,7 @@ func (*GetStatus) Descriptor() ([]byte, []int) {
 type InitializeCell struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Revisions, sequencers and session IDs start above it. 0 selects the Unix time in microseconds.
+	// Any other value is also the first log index.
 	Floor         uint64 `protobuf:"varint,1,opt,name=floor,proto3" json:"floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4413,10 +4414,13 @@ func (x *InitializeCell) GetFloor() uint64 {
 }
 
 type Administer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Action        Administer_Action      `protobuf:"varint,1,opt,name=action,proto3,enum=lockcell.v1.Administer_Action" json:"action,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	PeerAddress   string                 `protobuf:"bytes,3,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Action      Administer_Action      `protobuf:"varint,1,opt,name=action,proto3,enum=lockcell.v1.Administer_Action" json:"action,omitempty"`
+	Name        string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	PeerAddress string                 `protobuf:"bytes,3,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
+	// Set by the gateway: the term in which it first sent the request, so that a resend does not
+	// transfer the primary again.
+	Term          uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4470,6 +4474,13 @@ func (x *Administer) GetPeerAddress() string {
 		return x.PeerAddress
 	}
 	return ""
+}
+
+func (x *Administer) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
 }
 
 // SaveBackup is answered by a series of BackupChunk responses with its tag.
@@ -5209,12 +5220,13 @@ const file_client_proto_rawDesc = "" +
 	"\x10lock_claim_count\x18\x05 \x01(\x04R\x0elockClaimCount\"\v\n" +
 	"\tGetStatus\"&\n" +
 	"\x0eInitializeCell\x12\x14\n" +
-	"\x05floor\x18\x01 \x01(\x04R\x05floor\"\xf4\x01\n" +
+	"\x05floor\x18\x01 \x01(\x04R\x05floor\"\x88\x02\n" +
 	"\n" +
 	"Administer\x126\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1e.lockcell.v1.Administer.ActionR\x06action\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
-	"\fpeer_address\x18\x03 \x01(\tR\vpeerAddress\"w\n" +
+	"\fpeer_address\x18\x03 \x01(\tR\vpeerAddress\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\"w\n" +
 	"\x06Action\x12\x10\n" +
 	"\fLIST_MEMBERS\x10\x00\x12\x0e\n" +
 	"\n" +
