@@ -1,0 +1,165 @@
+package history
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+// RunFileName is the name of the runner's record in an output directory.
+const RunFileName = "run.json"
+
+// Run is what the runner observed. All times are readings of clock.Now on the runner's machine; a
+// time of 0 means that the step did not occur.
+type Run struct {
+	FormatVersion int               `json:"format_version"` // set by SaveRun
+	Script        string            `json:"script"`
+	Seed          uint64            `json:"seed,string"`
+	Variables     map[string]string `json:"variables,omitempty"`
+	// System names the service under test if it is not lockcell. Such a run is timed but not checked.
+	System string `json:"system,omitempty"`
+	// ExternalCell is true if the runner did not start the cell. FinalStates may then be empty.
+	ExternalCell bool `json:"external_cell,omitempty"`
+
+	StartedAt time.Time     `json:"started_at"` // the wall clock at Start
+	Start     time.Duration `json:"start_ns"`
+	End       time.Duration `json:"end_ns"`
+	// Errors says why the script did not complete. Any error makes the run inconclusive.
+	Errors []string `json:"errors,omitempty"`
+
+	Replicas     []string         `json:"replicas"`
+	Files        []File           `json:"files"`
+	Faults       []Fault          `json:"faults,omitempty"`
+	Primaries    []PrimaryChange  `json:"primaries,omitempty"` // in order, the first primary included
+	Restarts     []Restart        `json:"restarts,omitempty"`
+	Timers       []Timer          `json:"timers,omitempty"`
+	Samples      []ResourceSample `json:"samples,omitempty"`
+	FinalStates  []ReplicaState   `json:"final_states,omitempty"`
+	Expectations []Expectation    `json:"expectations,omitempty"`
+}
+
+// File is a history file that the run must have. List it when its process starts.
+type File struct {
+	Path    string `json:"path"` // relative to the output directory
+	Machine string `json:"machine,omitempty"`
+	// Throughout the run, a time in the file plus ClockOffset is within ClockUncertainty of the
+	// runner's clock. Both are 0 on the runner's machine.
+	ClockOffset      time.Duration `json:"clock_offset_ns"`
+	ClockUncertainty time.Duration `json:"clock_uncertainty_ns"`
+}
+
+// FaultKind names a fault of replicas.
+type FaultKind string
+
+// The fault kinds.
+const (
+	FaultKill      FaultKind = "kill"
+	FaultTerm      FaultKind = "term"
+	FaultSilent    FaultKind = "silent"
+	FaultPause     FaultKind = "pause"
+	FaultPartition FaultKind = "partition" // no traffic in either direction between Replicas and the rest
+	FaultOneWay    FaultKind = "oneway"
+	FaultLink      FaultKind = "link" // slow or lossy
+)
+
+// Fault is one injected fault. It was certainly in effect from Injected to Repaired.
+type Fault struct {
+	Kind     FaultKind     `json:"kind"`
+	Replicas []string      `json:"replicas"`
+	Start    time.Duration `json:"start_ns"`    // read before the injection began
+	Injected time.Duration `json:"injected_ns"` // read after it took effect; for FaultTerm, after the exit
+	Repaired time.Duration `json:"repaired_ns"` // read before the revive, resume or heal began
+}
+
+// PrimaryChange is the start of one primary's term.
+type PrimaryChange struct {
+	Replica  string        `json:"replica"`
+	Term     uint64        `json:"term"`
+	Observed time.Duration `json:"observed_ns"`
+	// The steps of wire.ElectionTiming, converted to the runner's clock.
+	LastHeartbeat time.Duration `json:"last_heartbeat_ns"`
+	Suspected     time.Duration `json:"suspected_ns"`
+	LeaseEnded    time.Duration `json:"lease_ended_ns"`
+	Elected       time.Duration `json:"elected_ns"`
+	FirstCommit   time.Duration `json:"first_commit_ns"`
+}
+
+// Restart is one start of a stopped replica.
+type Restart struct {
+	Replica string        `json:"replica"`
+	Disk    string        `json:"disk"`     // keep, empty, old or corrupt
+	Start   time.Duration `json:"start_ns"` // read before the process started
+	Ready   time.Duration `json:"ready_ns"`
+	// ReadyRevision is the revision in the first status that had ready set.
+	ReadyRevision uint64 `json:"ready_revision,string"`
+}
+
+// Timer is one interval from starttimer to stoptimer. Intervals with one name are added up.
+type Timer struct {
+	Name  string        `json:"name"`
+	Start time.Duration `json:"start_ns"`
+	End   time.Duration `json:"end_ns"`
+}
+
+// ResourceSample is one reading of a replica process, taken about once a second. 0 means unknown.
+type ResourceSample struct {
+	Replica       string        `json:"replica"`
+	ProcessID     int           `json:"process_id"`
+	Time          time.Duration `json:"time_ns"`
+	CPU           time.Duration `json:"cpu_ns"` // user and system time since the process started
+	ResidentBytes uint64        `json:"resident_bytes"`
+	Descriptors   uint64        `json:"descriptors,omitempty"`
+	Goroutines    uint64        `json:"goroutines,omitempty"`
+	DiskBytes     uint64        `json:"disk_bytes,omitempty"`
+}
+
+// ReplicaState is a replica's status after the audit. The runner records one for each replica that
+// is running and reachable, all at the same AppliedIndex; otherwise the run is inconclusive.
+type ReplicaState struct {
+	Replica      string `json:"replica"`
+	AppliedIndex uint64 `json:"applied_index,string"`
+	Revision     uint64 `json:"revision,string"`
+	Checksum     uint64 `json:"checksum,string"`
+}
+
+// Expectation is one expect step.
+type Expectation struct {
+	Location string  `json:"location"` // FILE:LINE
+	Metric   string  `json:"metric"`
+	Operator string  `json:"operator"` // <, <=, ==, !=, >= or >
+	Value    float64 `json:"value"`    // true is 1 and false is 0
+}
+
+// SaveRun writes run to RunFileName in directory.
+func SaveRun(directory string, run *Run) error {
+	run.FormatVersion = FormatVersion
+	encoded, err := json.Marshal(run)
+	if err != nil {
+		return fmt.Errorf("encode %s: %w", RunFileName, err)
+	}
+	return os.WriteFile(filepath.Join(directory, RunFileName), append(encoded, '\n'), 0o644)
+}
+
+// LoadRun reads RunFileName in directory.
+func LoadRun(directory string) (*Run, error) {
+	path := filepath.Join(directory, RunFileName)
+	encoded, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("%s is not the output directory of a drill: %w", directory, err)
+	}
+	run := new(Run)
+	if err := json.Unmarshal(encoded, run); err != nil {
+		return nil, fmt.Errorf("decode %s: %w", path, err)
+	}
+	if run.FormatVersion != FormatVersion {
+		return nil, fmt.Errorf("%s has format version %d, expected %d", path, run.FormatVersion, FormatVersion)
+	}
+	for _, file := range run.Files {
+		if !filepath.IsLocal(file.Path) {
+			return nil, fmt.Errorf("%s: history file %q is outside the output directory", path, file.Path)
+		}
+	}
+	return run, nil
+}
