@@ -1,0 +1,91 @@
+package transport
+
+import (
+	"math/bits"
+	"sync"
+	"sync/atomic"
+)
+
+// Buffer capacities are powers of two.
+const (
+	minBufferShift    = 10
+	maxPooledShift    = 22
+	minAccountedBytes = 8 << 10
+)
+
+var bufferPools [maxPooledShift + 1]sync.Pool
+
+// buffer is pooled memory that a connection holds only while it has bytes to read or write.
+type buffer struct {
+	data []byte
+}
+
+func getBufferShift(capacity int) int {
+	return max(minBufferShift, bits.Len(uint(capacity-1)))
+}
+
+// acquireBuffer returns an empty buffer that can hold capacity bytes.
+func (c *Conn) acquireBuffer(capacity int) *buffer {
+	shift := getBufferShift(capacity)
+	if 1<<shift >= minAccountedBytes {
+		c.addBufferedBytes(1 << shift)
+	}
+	if shift <= maxPooledShift {
+		if pooled, ok := bufferPools[shift].Get().(*buffer); ok {
+			return pooled
+		}
+	}
+	return &buffer{data: make([]byte, 0, 1<<shift)}
+}
+
+// releaseBuffer accepts nil.
+func (c *Conn) releaseBuffer(b *buffer) {
+	if b == nil {
+		return
+	}
+	if cap(b.data) >= minAccountedBytes {
+		c.addBufferedBytes(-int64(cap(b.data)))
+	}
+	if shift := getBufferShift(cap(b.data)); shift <= maxPooledShift {
+		b.data = b.data[:0]
+		bufferPools[shift].Put(b)
+	}
+}
+
+func (c *Conn) addBufferedBytes(delta int64) {
+	c.bufferedBytes.Add(delta)
+	if c.options.Memory != nil {
+		c.options.Memory.add(delta)
+	}
+}
+
+// BufferedBytes returns the connection's share of its MemoryAccount.
+func (c *Conn) BufferedBytes() int64 { return c.bufferedBytes.Load() }
+
+// MemoryAccount sums the capacity of the read and write buffers of many connections, so that their
+// owner can close the largest holders. It ignores buffers under 8 KiB.
+type MemoryAccount struct {
+	limitBytes int64
+	usedBytes  atomic.Int64
+	exceeded   chan struct{}
+}
+
+// NewMemoryAccount returns an account that signals Exceeded above limitBytes.
+func NewMemoryAccount(limitBytes int64) *MemoryAccount {
+	return &MemoryAccount{limitBytes: limitBytes, exceeded: make(chan struct{}, 1)}
+}
+
+// UsedBytes returns the current sum.
+func (a *MemoryAccount) UsedBytes() int64 { return a.usedBytes.Load() }
+
+// Exceeded receives a value after an allocation left the sum above the limit.
+func (a *MemoryAccount) Exceeded() <-chan struct{} { return a.exceeded }
+
+func (a *MemoryAccount) add(delta int64) {
+	if a.usedBytes.Add(delta) > a.limitBytes && delta > 0 {
+		select {
+		case a.exceeded <- struct{}{}:
+		default:
+		}
+	}
+}
