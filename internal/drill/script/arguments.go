@@ -1,0 +1,181 @@
+package script
+
+import (
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+const maxMilliseconds = 1_000_000_000
+
+var (
+	optionPattern      = regexp.MustCompile(`^([A-Za-z_]+)=(.*)$`)
+	namePattern        = regexp.MustCompile(`^[\pL\pN_-]+$`)
+	replicaNamePattern = regexp.MustCompile(`^r[1-9][0-9]{0,3}$`)
+)
+
+// arguments holds the unconsumed words of a step. It keeps the first error, which finish returns,
+// so that the parser of a step is a single expression.
+type arguments struct {
+	positional []string
+	options    map[string]string
+	err        error
+}
+
+// argument is one value and the name by which errors refer to it.
+type argument struct {
+	parent *arguments
+	name   string
+	text   string
+}
+
+func newArguments(words []string) *arguments {
+	a := &arguments{options: map[string]string{}}
+	for _, word := range words {
+		match := optionPattern.FindStringSubmatch(word)
+		if match == nil {
+			a.positional = append(a.positional, word)
+			continue
+		}
+		key := strings.ToLower(match[1])
+		if _, exists := a.options[key]; exists {
+			a.recordError(fmt.Errorf("option %s is given twice", key))
+		}
+		a.options[key] = match[2]
+	}
+	return a
+}
+
+func (a *arguments) recordError(err error) {
+	if a.err == nil {
+		a.err = err
+	}
+}
+
+func (a *arguments) takePositional(name string) argument {
+	if len(a.positional) == 0 {
+		a.recordError(fmt.Errorf("%s is missing", name))
+	}
+	return a.takeOptionalPositional(name, "")
+}
+
+func (a *arguments) takeOptionalPositional(name, defaultText string) argument {
+	if len(a.positional) == 0 {
+		return argument{a, name, defaultText}
+	}
+	text := a.positional[0]
+	a.positional = a.positional[1:]
+	return argument{a, name, text}
+}
+
+// takeKeyword consumes the next word if it is keyword.
+func (a *arguments) takeKeyword(keyword string) bool {
+	isPresent := len(a.positional) > 0 && strings.EqualFold(a.positional[0], keyword)
+	if isPresent {
+		a.positional = a.positional[1:]
+	}
+	return isPresent
+}
+
+func (a *arguments) takeOption(key, defaultText string) argument {
+	text, exists := a.options[key]
+	if !exists {
+		text = defaultText
+	}
+	delete(a.options, key)
+	return argument{a, key, text}
+}
+
+func (a *arguments) finish() error {
+	if len(a.positional) > 0 {
+		a.recordError(fmt.Errorf("unexpected argument %q", a.positional[0]))
+	}
+	if len(a.options) > 0 {
+		a.recordError(fmt.Errorf("unknown option %s", joinKeys(a.options)))
+	}
+	return a.err
+}
+
+func joinKeys[Value any](values map[string]Value) string {
+	return strings.Join(slices.Sorted(maps.Keys(values)), ", ")
+}
+
+func (a argument) reject(expected string) {
+	a.parent.recordError(fmt.Errorf("%s is %q, expected %s", a.name, a.text, expected))
+}
+
+func (a argument) withText(text string) argument { return argument{a.parent, a.name, text} }
+
+func (a argument) toLowerCase() string { return strings.ToLower(a.text) }
+
+func (a argument) toChoice(choices ...string) string {
+	if !slices.Contains(choices, a.toLowerCase()) {
+		a.reject("one of " + strings.Join(choices, ", "))
+	}
+	return a.toLowerCase()
+}
+
+func (a argument) toName() string {
+	if !namePattern.MatchString(a.text) {
+		a.reject("letters, digits, underscores and hyphens")
+	}
+	return a.text
+}
+
+func (a argument) toInteger(minimum, maximum int) int {
+	value, err := strconv.Atoi(a.text)
+	if err != nil || value < minimum || value > maximum {
+		a.reject(fmt.Sprintf("an integer between %d and %d", minimum, maximum))
+	}
+	return value
+}
+
+func (a argument) toDuration() time.Duration {
+	return time.Duration(a.toInteger(0, maxMilliseconds)) * time.Millisecond
+}
+
+func (a argument) toDurationRange() DurationRange {
+	low, high, isRange := strings.Cut(a.text, "..")
+	if !isRange {
+		high = low
+	}
+	durations := DurationRange{Min: a.withText(low).toDuration(), Max: a.withText(high).toDuration()}
+	if durations.Min > durations.Max {
+		a.reject("MIN..MAX with MIN at most MAX")
+	}
+	return durations
+}
+
+func (a argument) toTarget() Target {
+	target := Target(a.toLowerCase())
+	roles := []Target{TargetPrimary, TargetBackup, TargetAny, TargetNext, TargetLast}
+	if !slices.Contains(roles, target) && !replicaNamePattern.MatchString(string(target)) {
+		a.reject("primary, backup, any, next, last or a replica name such as r1")
+	}
+	return target
+}
+
+func (a argument) toTargets() []Target {
+	if Target(a.toLowerCase()) == TargetAll {
+		return []Target{TargetAll}
+	}
+	var targets []Target
+	for text := range strings.SplitSeq(a.text, ",") {
+		target := a.withText(text).toTarget()
+		if slices.Contains(targets, target) && !slices.Contains([]Target{TargetBackup, TargetAny, TargetNext}, target) {
+			a.reject(fmt.Sprintf("%s only once", target))
+		}
+		targets = append(targets, target)
+	}
+	return targets
+}
+
+// GetReplicaIndex returns the index, from 0, of a target that is a replica name.
+func (t Target) GetReplicaIndex() (index int, isName bool) {
+	number, err := strconv.Atoi(strings.TrimPrefix(string(t), "r"))
+	return number - 1, err == nil
+}

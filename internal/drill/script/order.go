@@ -1,0 +1,186 @@
+package script
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// maxValidatedStepCount bounds the work of validateOrder, which unrolls loops until their state repeats.
+const maxValidatedStepCount = 5_000_000
+
+// cellCounts is the part of the state of a run that the script alone determines.
+type cellCounts struct {
+	replicaCount, stoppedCount, removedCount int
+	hasBackgroundTask                        bool
+}
+
+// orderValidator executes a script without effects, to find steps that cannot succeed.
+type orderValidator struct {
+	script *Script
+	cellCounts
+	runningTimers map[string]bool
+	hasPaused     bool
+	stepCount     int
+}
+
+// validateOrder rejects a step whose precondition the preceding steps do not establish. A script
+// without startnodes may still run tasks, on an existing cell.
+func validateOrder(script *Script) error {
+	validator := &orderValidator{script: script, runningTimers: map[string]bool{}}
+	if err := validator.validateSteps(script.Steps); err != nil {
+		return err
+	}
+	firstUse := 0
+	for step := range script.AllSteps() {
+		switch step.Command.(type) {
+		case RunTask, PreloadFiles, WaitPrimary, WaitHealthy:
+			if firstUse == 0 {
+				firstUse = step.Line
+			}
+		case StartNodes:
+			if firstUse != 0 {
+				return script.WrapError(firstUse, fmt.Errorf("this step precedes startnodes at line %d", step.Line))
+			}
+		}
+	}
+	return nil
+}
+
+func (v *orderValidator) validateSteps(steps []Step) error {
+	for _, step := range steps {
+		if v.stepCount += 1 + len(v.runningTimers); v.stepCount > maxValidatedStepCount {
+			return v.script.WrapError(step.Line, fmt.Errorf("validation exceeds the limit of %d steps", maxValidatedStepCount))
+		}
+		if err := v.validateCommand(step.Command); err != nil {
+			return v.script.WrapError(step.Line, err)
+		}
+	}
+	return nil
+}
+
+func (v *orderValidator) validateCommand(command any) error {
+	switch command := command.(type) {
+	case Repeat:
+		return v.validateRepeat(command)
+	case Choose:
+		return v.validateChoose(command)
+	case StartTimer:
+		if v.runningTimers[command.Name] {
+			return fmt.Errorf("timer %q is already running", command.Name)
+		}
+		v.runningTimers[command.Name] = true
+	case StopTimer:
+		if !v.runningTimers[command.Name] {
+			return fmt.Errorf("timer %q is not running", command.Name)
+		}
+		delete(v.runningTimers, command.Name)
+	case RunTask:
+		v.hasBackgroundTask = v.hasBackgroundTask || command.IsBackground
+		if command.Task.Pin != "" {
+			return v.validateTargets(Target(command.Task.Pin))
+		}
+	case Join, FaultWorkers:
+		if !v.hasBackgroundTask {
+			return errors.New("no task is running: a spawn step must precede this step")
+		}
+		v.hasBackgroundTask = command != Join{}
+	default:
+		return v.validateReplicaCommand(command)
+	}
+	return nil
+}
+
+func (v *orderValidator) validateReplicaCommand(command any) (err error) {
+	switch command := command.(type) {
+	case StartNodes:
+		if v.replicaCount > 0 {
+			return errors.New("the cell is already started: startnodes can run only once")
+		}
+		v.replicaCount = command.Count
+	case StopNode:
+		err = v.validateTargets(command.Targets...)
+		if v.stoppedCount += len(command.Targets); command.Targets[0] == TargetAll {
+			v.stoppedCount = v.replicaCount - v.removedCount
+		}
+	case ReviveNode:
+		if v.stoppedCount--; command.All {
+			v.stoppedCount = 0
+		} else if v.stoppedCount < 0 {
+			return errors.New("no replica is stopped")
+		}
+	case PauseNode:
+		v.hasPaused = true
+		return v.validateTargets(command.Targets...)
+	case ResumeNode:
+		if !v.hasPaused && !command.All {
+			return errors.New("no replica is paused")
+		}
+	case RemoveNode:
+		err = v.validateTargets(command.Target)
+		v.removedCount++
+	case AddNode:
+		if v.removedCount--; v.removedCount < 0 {
+			return errors.New("no replica was removed: a removenode step must precede this step")
+		}
+	case Partition:
+		return v.validateTargets(command.Targets...)
+	case DegradeLink:
+		return v.validateTargets(command.Targets...)
+	case ProfileNode:
+		return v.validateTargets(command.Targets...)
+	case TransferPrimary:
+		return v.validateTargets(TargetPrimary, TargetBackup)
+	}
+	return err
+}
+
+func (v *orderValidator) validateTargets(targets ...Target) error {
+	if v.replicaCount == 0 {
+		return errors.New("a startnodes step must precede this step")
+	}
+	if runningCount := v.replicaCount - v.stoppedCount - v.removedCount; len(targets) > runningCount {
+		return fmt.Errorf("the step needs %d running replicas, but %d of %d are running", len(targets), runningCount, v.replicaCount)
+	}
+	if v.replicaCount == 1 && slices.Contains(targets, TargetBackup) {
+		return errors.New("a cell of one replica has no backup")
+	}
+	for _, target := range targets {
+		if index, isName := target.GetReplicaIndex(); isName && index >= v.replicaCount {
+			return fmt.Errorf("replica %s does not exist in a cell of %d", target, v.replicaCount)
+		}
+	}
+	return nil
+}
+
+func (v *orderValidator) validateRepeat(command Repeat) error {
+	for iteration := range command.Count {
+		counts, timers := v.cellCounts, maps.Clone(v.runningTimers)
+		if err := v.validateSteps(command.Body); err != nil {
+			if iteration > 0 {
+				return fmt.Errorf("%w (in iteration %d)", err, iteration+1)
+			}
+			return err
+		}
+		if counts == v.cellCounts && maps.Equal(timers, v.runningTimers) {
+			break
+		}
+	}
+	return nil
+}
+
+func (v *orderValidator) validateChoose(command Choose) error {
+	initialCounts, initialTimers := v.cellCounts, v.runningTimers
+	for index, branch := range command.Branches {
+		previousCounts, previousTimers := v.cellCounts, v.runningTimers
+		v.cellCounts, v.runningTimers = initialCounts, maps.Clone(initialTimers)
+		if err := v.validateSteps(branch); err != nil {
+			return err
+		}
+		if index > 0 && (previousCounts != v.cellCounts || !maps.Equal(previousTimers, v.runningTimers)) {
+			return fmt.Errorf("branches %d and %d must end with the same timers, tasks and numbers of stopped and removed replicas", index, index+1)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,51 @@
+package script
+
+import "strings"
+
+const (
+	serveOptionPrefix     = "serve."
+	maxWorkerProcessCount = 256
+)
+
+// Values of Settings.Network.
+const (
+	NetworkProxy    = "proxy"
+	NetworkNftables = "nftables"
+)
+
+// Settings are the variables that configure the run itself. Zero values select the defaults.
+type Settings struct {
+	// UsesTLS is the variable tls.
+	UsesTLS bool
+	// Network is the variable network: the mechanism that injects network faults.
+	Network string
+	// WorkerProcessCount is the variable worker_processes: the processes on each worker machine.
+	WorkerProcessCount int
+	// ServeOptions holds the variables serve.OPTION by OPTION. The system under test validates them.
+	ServeOptions map[string]string
+}
+
+var settingParsers = map[string]func(*Settings, argument){
+	"tls":              func(s *Settings, a argument) { s.UsesTLS = a.toChoice("true", "false") == "true" },
+	"network":          func(s *Settings, a argument) { s.Network = a.toChoice(NetworkProxy, NetworkNftables) },
+	"worker_processes": func(s *Settings, a argument) { s.WorkerProcessCount = a.toInteger(1, maxWorkerProcessCount) },
+}
+
+func isSetting(name string) bool {
+	return settingParsers[name] != nil || strings.HasPrefix(name, serveOptionPrefix)
+}
+
+// apply stores the variable if it is a setting.
+func (s *Settings) apply(name, value string) error {
+	if option, isOption := strings.CutPrefix(name, serveOptionPrefix); isOption {
+		if s.ServeOptions == nil {
+			s.ServeOptions = map[string]string{}
+		}
+		s.ServeOptions[option] = value
+	}
+	var a arguments
+	if parse, exists := settingParsers[name]; exists {
+		parse(s, argument{&a, name, value})
+	}
+	return a.err
+}

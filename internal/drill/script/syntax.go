@@ -1,0 +1,164 @@
+package script
+
+import (
+	"errors"
+	"math"
+	"strconv"
+	"strings"
+
+	"github.com/rookline/lockcell/internal/drill/workload"
+)
+
+// MaxReplicaCount is the largest argument of startnodes.
+const MaxReplicaCount = 255
+
+const (
+	maxFileCount          = 1_000_000_000
+	maxFaultedWorkerCount = 1_000_000
+	maxKibibytesPerSecond = 100_000_000
+	defaultWaitTimeoutMS  = "60000"
+	linksUsage            = "[oneway=in|out] [clients=keep|cut]"
+)
+
+// ProfileKinds lists the values of ProfileNode.Kind.
+var ProfileKinds = []string{"cpu", "heap", "allocs", "trace"}
+
+type stepSyntax struct {
+	usage string
+	parse func(*arguments) any
+}
+
+var syntaxByKeyword = map[string]stepSyntax{
+	"startnodes": {"N", func(a *arguments) any {
+		return StartNodes{Count: a.takePositional("N").toInteger(1, MaxReplicaCount)}
+	}},
+	"stopnode": {"TARGET[,TARGET...] [mode=kill|term|silent]", func(a *arguments) any {
+		return StopNode{
+			Targets: a.takePositional("TARGET").toTargets(),
+			Mode:    StopMode(a.takeOption("mode", "kill").toChoice("kill", "term", "silent")),
+		}
+	}},
+	"revivenode": {"[all] [disk=keep|empty|old|rollback|corrupt]", func(a *arguments) any {
+		return ReviveNode{
+			All:  a.takeKeyword("all"),
+			Disk: Disk(a.takeOption("disk", "keep").toChoice("keep", "empty", "old", "rollback", "corrupt")),
+		}
+	}},
+	"pausenode": {"TARGET[,TARGET...] [MS]", func(a *arguments) any {
+		return PauseNode{Targets: a.takePositional("TARGET").toTargets(), Duration: takeFaultDuration(a)}
+	}},
+	"resumenode":      {"[all]", func(a *arguments) any { return ResumeNode{All: a.takeKeyword("all")} }},
+	"removenode":      {"TARGET", func(a *arguments) any { return RemoveNode{Target: a.takePositional("TARGET").toTarget()} }},
+	"addnode":         {"", func(*arguments) any { return AddNode{} }},
+	"transferprimary": {"", func(*arguments) any { return TransferPrimary{} }},
+	"profilenode": {"TARGET[,TARGET...] MS [kind=" + strings.Join(ProfileKinds, "|") + "]", func(a *arguments) any {
+		return ProfileNode{
+			Targets:  a.takePositional("TARGET").toTargets(),
+			Duration: a.takePositional("MS").toDuration(),
+			Kind:     a.takeOption("kind", "cpu").toChoice(ProfileKinds...),
+		}
+	}},
+	"waitprimary": {"[timeout=MS]", func(a *arguments) any {
+		return WaitPrimary{Timeout: a.takeOption("timeout", defaultWaitTimeoutMS).toDuration()}
+	}},
+	"waithealthy": {"[timeout=MS]", func(a *arguments) any {
+		return WaitHealthy{Timeout: a.takeOption("timeout", defaultWaitTimeoutMS).toDuration()}
+	}},
+
+	"partition":   {"TARGET[,TARGET...] " + linksUsage, func(a *arguments) any { return Partition{Links: takeLinks(a)} }},
+	"degradelink": {"TARGET[,TARGET...] [delay=MS] [loss=PERCENT] [bandwidth=KIB_PER_SECOND] " + linksUsage, parseDegradeLink},
+	"heal":        {"", func(*arguments) any { return Heal{} }},
+
+	"do":    {"TASK N [OPTION=VALUE...]", func(a *arguments) any { return parseTask(a, false) }},
+	"spawn": {"TASK N [OPTION=VALUE...]", func(a *arguments) any { return parseTask(a, true) }},
+	"join":  {"", func(*arguments) any { return Join{} }},
+	"preloadfiles": {"N", func(a *arguments) any {
+		return PreloadFiles{Count: a.takePositional("N").toInteger(0, maxFileCount)}
+	}},
+	"stopworkers": {"N|all", func(a *arguments) any {
+		return FaultWorkers{Kind: workload.FaultCrash, Count: takeWorkerCount(a)}
+	}},
+	"pauseworkers": {"N|all MS", func(a *arguments) any {
+		return FaultWorkers{Kind: workload.FaultPause, Count: takeWorkerCount(a), Duration: a.takePositional("MS").toDurationRange()}
+	}},
+	"disconnectworkers": {"N|all [MS]", func(a *arguments) any {
+		return FaultWorkers{Kind: workload.FaultDisconnect, Count: takeWorkerCount(a), Duration: takeFaultDuration(a)}
+	}},
+
+	"repeat":     {"N [interval=MS]", parseRepeat},
+	"choose":     {"", func(*arguments) any { return Choose{} }},
+	"if":         {"VALUE ==|!= VALUE[,VALUE...]", parseCondition},
+	"wait":       {"MS", func(a *arguments) any { return Wait{Duration: a.takePositional("MS").toDurationRange()} }},
+	"starttimer": {"NAME", func(a *arguments) any { return StartTimer{Name: a.takePositional("NAME").toName()} }},
+	"stoptimer":  {"NAME", func(a *arguments) any { return StopTimer{Name: a.takePositional("NAME").toName()} }},
+	"set":        {"NAME VALUE [choices=VALUE,VALUE...]", parseAssignment},
+	"expect":     {"METRIC <|<=|==|!=|>=|> VALUE", parseExpectation},
+}
+
+// takeFaultDuration returns an optional duration, or zero if it is absent.
+func takeFaultDuration(a *arguments) DurationRange {
+	if len(a.positional) == 0 {
+		return DurationRange{}
+	}
+	value := a.takePositional("MS")
+	duration := value.toDurationRange()
+	if duration.Min == 0 {
+		value.reject("at least 1")
+	}
+	return duration
+}
+
+func takeWorkerCount(a *arguments) int {
+	if a.takeKeyword("all") {
+		return workload.AllWorkers
+	}
+	return a.takePositional("N").toInteger(1, maxFaultedWorkerCount)
+}
+
+// takeLinks reads oneway=true as oneway=out, and clients=true as clients=cut.
+func takeLinks(a *arguments) Links {
+	targets := a.takePositional("TARGET").toTargets()
+	direction := a.takeOption("oneway", "false").toChoice("in", "out", "true", "false")
+	clients := a.takeOption("clients", "keep").toChoice("keep", "cut", "true", "false")
+	return Links{
+		Targets: targets, Inbound: direction == "in" || direction == "false", Outbound: direction != "in",
+		IncludesClients: clients == "cut" || clients == "true",
+	}
+}
+
+func parseDegradeLink(a *arguments) any {
+	command := DegradeLink{
+		Links:          takeLinks(a),
+		Delay:          a.takeOption("delay", "0").toDurationRange(),
+		LossPercent:    a.takeOption("loss", "0").toInteger(0, 99),
+		BytesPerSecond: a.takeOption("bandwidth", "0").toInteger(0, maxKibibytesPerSecond) << 10,
+	}
+	if a.finish() == nil && command.Delay.Max == 0 && command.LossPercent == 0 && command.BytesPerSecond == 0 {
+		a.recordError(errors.New("at least one of delay, loss and bandwidth must be above 0"))
+	}
+	return command
+}
+
+func parseTask(a *arguments, isBackground bool) RunTask {
+	name, workerCount := a.takePositional("TASK").text, a.takePositional("N").toInteger(1, math.MaxInt32)
+	task, err := workload.ParseTask(name, workerCount, a.options, isBackground)
+	a.recordError(err)
+	clear(a.options)
+	if task.Pin != "" {
+		argument{a, "pin", task.Pin}.toTarget()
+	}
+	return RunTask{Task: task, IsBackground: isBackground}
+}
+
+func parseExpectation(a *arguments) any {
+	expectation := Expectation{
+		Metric:   a.takePositional("METRIC").text,
+		Operator: a.takePositional("the operator").toChoice("<", "<=", "==", "!=", ">=", ">"),
+	}
+	value := a.takePositional("VALUE")
+	var err error
+	if expectation.Value, err = strconv.ParseFloat(value.text, 64); err != nil || math.IsNaN(expectation.Value) || math.IsInf(expectation.Value, 0) {
+		value.reject("a number")
+	}
+	return expectation
+}
