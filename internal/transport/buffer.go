@@ -83,9 +83,6 @@ func (a *MemoryAccount) Exceeded() <-chan struct{} { return a.exceeded }
 
 func (a *MemoryAccount) add(delta int64) {
 	if a.usedBytes.Add(delta) > a.limitBytes && delta > 0 {
-		select {
-		case a.exceeded <- struct{}{}:
-		default:
-		}
+		notify(a.exceeded)
 	}
 }

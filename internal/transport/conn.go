@@ -129,17 +129,13 @@ func (c *Conn) maybeStartWriterLocked() {
 	}
 }
 
-// attachSocket completes a Conn that was created with a nil socket in order to queue messages
-// during a dial. It returns false, and does not take socket, if the Conn is closed.
-func (c *Conn) attachSocket(socket net.Conn) bool {
+// attachSocket completes an open Conn that was created with a nil socket in order to queue
+// messages during a dial.
+func (c *Conn) attachSocket(socket net.Conn) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.sendError != nil {
-		return false
-	}
 	c.socket = socket
 	c.maybeStartWriterLocked()
-	return true
 }
 
 // writeQueue leaves the socket open after a failed write, so that ReadFrame can still return what
@@ -221,7 +217,11 @@ func (c *Conn) Close() error {
 	if socket == nil {
 		return nil
 	}
-	// tls.Conn.Close can block for seconds on its closing alert. Framing detects truncation.
+	return closeSocket(socket)
+}
+
+// closeSocket omits the TLS closing alert, which can block for seconds. Framing detects truncation.
+func closeSocket(socket net.Conn) error {
 	if secured, ok := socket.(*tls.Conn); ok {
 		socket = secured.NetConn()
 	}

@@ -1,0 +1,133 @@
+package pki
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+)
+
+// newBaseConfig selects classical key exchange: the post-quantum default doubles the cost of a
+// resumed handshake and leaves larger buffers in every connection. Records have their full size
+// from the start because each one is a system call.
+func newBaseConfig() *tls.Config {
+	return &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		CurvePreferences:            []tls.CurveID{tls.X25519, tls.CurveP256},
+		DynamicRecordSizingDisabled: true,
+	}
+}
+
+// GatewayConfig returns the server configuration of the framed client protocol.
+func (c *Credentials) GatewayConfig() *tls.Config {
+	return c.newServerConfig(tls.RequireAndVerifyClientCert, verifyClientName)
+}
+
+// HTTPConfig returns the server configuration of the HTTP API. It admits a client without a
+// certificate, such as a health probe, for which GetCaller returns an empty principal.
+func (c *Credentials) HTTPConfig() *tls.Config {
+	return c.newServerConfig(tls.VerifyClientCertIfGiven, verifyClientName)
+}
+
+// PeerServerConfig returns the configuration for one connection accepted from the replica peerName.
+func (c *Credentials) PeerServerConfig(peerName string) *tls.Config {
+	config := c.newServerConfig(tls.RequireAndVerifyClientCert, func(state tls.ConnectionState) error {
+		return c.current.Load().verifyReplica(state.PeerCertificates, peerName)
+	})
+	config.SessionTicketsDisabled = true
+	return config
+}
+
+// PeerClientConfig returns the configuration for dialing the replica peerName.
+func (c *Credentials) PeerClientConfig(peerName string) *tls.Config {
+	config := newBaseConfig()
+	// VerifyConnection replaces the built-in verification, which cannot follow a reloaded CA file
+	// and identifies a server by its address instead of its role and name.
+	config.InsecureSkipVerify = true
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if err := c.getGeneration().verifyReplica(state.PeerCertificates, peerName); err != nil {
+			return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
+		}
+		return nil
+	}
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		return &c.current.Load().certificate, nil
+	}
+	return config
+}
+
+// ClientConfig returns a configuration that accepts any replica of the cell at any address, follows
+// reloads and resumes sessions. It needs no ServerName. For nil credentials it returns nil.
+func (c *Credentials) ClientConfig() *tls.Config {
+	if c == nil {
+		return nil
+	}
+	config := c.PeerClientConfig(anyReplica)
+	config.ClientSessionCache = sessionCache{c}
+	return config
+}
+
+// newServerConfig keeps its session ticket keys across reloads. That is safe because crypto/tls
+// resumes a session only if its chain is unexpired and ends in the current ClientCAs.
+func (c *Credentials) newServerConfig(clientAuth tls.ClientAuthType, verify func(tls.ConnectionState) error) *tls.Config {
+	outer := newBaseConfig()
+	outer.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		current := c.getGeneration()
+		config := newBaseConfig()
+		config.Certificates = []tls.Certificate{current.certificate}
+		config.ClientCAs = current.roots
+		config.ClientAuth = clientAuth
+		config.VerifyConnection = verify
+		config.SessionTicketsDisabled = outer.SessionTicketsDisabled
+		return config, nil
+	}
+	return outer
+}
+
+func verifyClientName(state tls.ConnectionState) error {
+	if len(state.PeerCertificates) == 0 {
+		return nil
+	}
+	return validateName(state.PeerCertificates[0].Subject.CommonName)
+}
+
+// anyReplica is not a valid name in a certificate or in a peer's preamble.
+const anyReplica = ""
+
+// verifyReplica checks that chain, leaf first, belongs to the replica expectedName.
+func (g *generation) verifyReplica(chain []*x509.Certificate, expectedName string) error {
+	leaf := chain[0]
+	name := leaf.Subject.CommonName
+	if role := GetRole(leaf); role != RoleReplica {
+		return fmt.Errorf("certificate %q has role %s, expected replica", name, role)
+	}
+	if expectedName != anyReplica && name != expectedName {
+		return fmt.Errorf("certificate names replica %q, expected %q", name, expectedName)
+	}
+	if cached, ok := g.replicaChains.Load(string(leaf.Raw)); ok && g.isTrusted(cached.([][]*x509.Certificate)) {
+		return nil
+	}
+	intermediates := x509.NewCertPool()
+	for _, intermediate := range chain[1:] {
+		intermediates.AddCert(intermediate)
+	}
+	chains, err := leaf.Verify(x509.VerifyOptions{
+		Roots:         g.roots,
+		Intermediates: intermediates,
+		KeyUsages:     []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
+	})
+	if err == nil {
+		g.replicaChains.Store(string(leaf.Raw), chains)
+	}
+	return err
+}
+
+// sessionCache drops its sessions at a reload, since a resumed session keeps the old identity.
+type sessionCache struct{ credentials *Credentials }
+
+func (s sessionCache) Get(key string) (*tls.ClientSessionState, bool) {
+	return s.credentials.getGeneration().sessions.Get(key)
+}
+
+func (s sessionCache) Put(key string, session *tls.ClientSessionState) {
+	s.credentials.current.Load().sessions.Put(key, session)
+}

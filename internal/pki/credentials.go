@@ -1,0 +1,187 @@
+package pki
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// reloadInterval is the minimum time between two reads of the files.
+const reloadInterval = time.Second
+
+var byteOrderMark = []byte("\ufeff")
+
+// Files names the PEM files of one process.
+type Files struct {
+	// CA holds one or more trusted CA certificates.
+	CA          string
+	Certificate string
+	Key         string
+	// Logger receives the result of each reload. nil selects slog.Default.
+	Logger *slog.Logger
+}
+
+// Credentials are the last consistent content of Files. Each use reads the files again if the last
+// read is over a second old, so there is no goroutine to stop. All methods are safe for concurrent use.
+type Credentials struct {
+	files   Files
+	current atomic.Pointer[generation]
+
+	reloadMutex sync.Mutex
+	lastRead    time.Time
+	lastProblem string
+}
+
+// fileContents holds the CA, certificate and key files.
+type fileContents [3][]byte
+
+// generation is one version of the files, with the caches that must not outlive it.
+type generation struct {
+	contents    fileContents
+	certificate tls.Certificate
+	authorities []*x509.Certificate
+	roots       *x509.CertPool
+	sessions    tls.ClientSessionCache
+	// replicaChains maps the DER form of a verified replica certificate to its chains.
+	replicaChains sync.Map
+}
+
+// Load reads files, all three of which are required.
+func Load(files Files) (*Credentials, error) {
+	if files.CA == "" || files.Certificate == "" || files.Key == "" {
+		return nil, errors.New("TLS requires all three of a CA file, a certificate file and a key file")
+	}
+	files.Logger = cmp.Or(files.Logger, slog.Default())
+	c := &Credentials{files: files, lastRead: time.Now()}
+	if _, err := c.reload(); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// Certificate returns the certificate in use.
+func (c *Credentials) Certificate() *x509.Certificate { return c.getGeneration().certificate.Leaf }
+
+// CheckReplica returns an error unless peers would accept these credentials from the replica name.
+func (c *Credentials) CheckReplica(name string) error {
+	current := c.getGeneration()
+	chain, err := ParseCertificates(current.contents[1])
+	if err == nil {
+		err = current.verifyReplica(chain, name)
+	}
+	if err != nil {
+		return fmt.Errorf("certificate file %q: %w", c.files.Certificate, err)
+	}
+	return nil
+}
+
+// IsTrusted reports whether one of the chains that an earlier handshake verified is still unexpired
+// and ends in a trusted CA.
+func (c *Credentials) IsTrusted(chains [][]*x509.Certificate) bool {
+	return c.current.Load().isTrusted(chains)
+}
+
+func (g *generation) isTrusted(chains [][]*x509.Certificate) bool {
+	now := time.Now()
+	isExpired := func(certificate *x509.Certificate) bool { return now.After(certificate.NotAfter) }
+	return slices.ContainsFunc(chains, func(chain []*x509.Certificate) bool {
+		return !slices.ContainsFunc(chain, isExpired) && slices.ContainsFunc(g.authorities, chain[len(chain)-1].Equal)
+	})
+}
+
+func (c *Credentials) getGeneration() *generation {
+	c.MaybeReload()
+	return c.current.Load()
+}
+
+// MaybeReload reads the files unless they were read in the last second. If they are unreadable or
+// inconsistent, it logs the cause once and keeps the previous credentials.
+func (c *Credentials) MaybeReload() {
+	if !c.reloadMutex.TryLock() {
+		return
+	}
+	defer c.reloadMutex.Unlock()
+	if time.Since(c.lastRead) < reloadInterval {
+		return
+	}
+	c.lastRead = time.Now()
+	isChanged, err := c.reload()
+	if err != nil {
+		if err.Error() != c.lastProblem {
+			c.files.Logger.Error("TLS files rejected; the previous credentials stay in use", "error", err)
+		}
+		c.lastProblem = err.Error()
+		return
+	}
+	c.lastProblem = ""
+	if isChanged {
+		current := c.current.Load()
+		c.files.Logger.Info("TLS files reloaded", "expires", current.certificate.Leaf.NotAfter, "ca_count", len(current.authorities))
+	}
+}
+
+func (c *Credentials) reload() (isChanged bool, err error) {
+	var contents fileContents
+	for index, path := range []string{c.files.CA, c.files.Certificate, c.files.Key} {
+		if contents[index], err = ReadFile(path); err != nil {
+			return false, err
+		}
+	}
+	if current := c.current.Load(); current != nil && slices.EqualFunc(current.contents[:], contents[:], bytes.Equal) {
+		return false, nil
+	}
+	next := &generation{contents: contents, roots: x509.NewCertPool(), sessions: tls.NewLRUClientSessionCache(0)}
+	if next.authorities, err = ParseCertificates(contents[0]); err != nil {
+		return false, fmt.Errorf("CA file %q: %w", c.files.CA, err)
+	}
+	for _, authority := range next.authorities {
+		if !authority.IsCA {
+			return false, fmt.Errorf("CA file %q: certificate %q is not a CA", c.files.CA, authority.Subject.CommonName)
+		}
+		next.roots.AddCert(authority)
+	}
+	if next.certificate, err = tls.X509KeyPair(contents[1], contents[2]); err != nil {
+		return false, fmt.Errorf("certificate file %q and key file %q: %w", c.files.Certificate, c.files.Key, err)
+	}
+	c.current.Store(next)
+	return true, nil
+}
+
+// ReadFile returns a PEM file without byte order marks, of which a concatenated bundle can have several.
+func ReadFile(path string) ([]byte, error) {
+	content, err := os.ReadFile(path)
+	return bytes.ReplaceAll(content, byteOrderMark, nil), err
+}
+
+// ParseCertificates returns the certificates in content. Unlike x509.CertPool it fails on a damaged
+// block, so that a half-written bundle does not remove a CA.
+func ParseCertificates(content []byte) ([]*x509.Certificate, error) {
+	var certificates []*x509.Certificate
+	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type != "CERTIFICATE" {
+			continue
+		}
+		certificate, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return nil, err
+		}
+		certificates = append(certificates, certificate)
+	}
+	if len(certificates) != bytes.Count(content, []byte("-----BEGIN CERTIFICATE-----")) {
+		return nil, errors.New("a PEM certificate block is truncated or malformed")
+	}
+	if len(certificates) == 0 {
+		return nil, errors.New("no PEM certificate found")
+	}
+	return certificates, nil
+}

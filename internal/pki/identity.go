@@ -1,0 +1,73 @@
+package pki
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+// Role is what the holder of a certificate may do.
+type Role string
+
+// The roles. A certificate that names none is a client's.
+const (
+	RoleReplica  Role = "replica"  // takes part in consensus, serves clients and has every permission
+	RoleOperator Role = "operator" // has every permission
+	RoleClient   Role = "client"   // has the permissions that ACLs grant to its name
+)
+
+func (r Role) organizationalUnit() string { return "lockcell-" + string(r) }
+
+// GetRole returns the role that certificate claims. It verifies nothing.
+func GetRole(certificate *x509.Certificate) Role {
+	for _, role := range []Role{RoleReplica, RoleOperator} {
+		if slices.Contains(certificate.Subject.OrganizationalUnit, role.organizationalUnit()) {
+			return role
+		}
+	}
+	return RoleClient
+}
+
+// GetCaller returns the client of a completed server handshake. It never returns nil, which would
+// permit everything: without a verified certificate the principal is empty.
+func GetCaller(state tls.ConnectionState) *wire.Caller {
+	if len(state.VerifiedChains) == 0 {
+		return &wire.Caller{}
+	}
+	leaf := state.VerifiedChains[0][0]
+	return &wire.Caller{Principal: leaf.Subject.CommonName, Operator: GetRole(leaf) != RoleClient}
+}
+
+func validateName(name string) error {
+	if name == "" || name == "*" || len(name) > wire.MaxNameBytes ||
+		!utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) {
+		return fmt.Errorf(`invalid certificate name %q; expected 1 to %d bytes of printable text other than "*"`, name, wire.MaxNameBytes)
+	}
+	return nil
+}
+
+// certificateAlerts are the alerts of RFC 8446 by which the other side rejects a certificate:
+// bad, unsupported, revoked, expired, unknown, unknown CA, and required.
+var certificateAlerts = []tls.AlertError{42, 43, 44, 45, 46, 48, 116}
+
+// IsCredentialError reports whether err says that either side rejected the other's certificate, so
+// that a retry with the same files cannot succeed. In TLS 1.3 a client learns of its own rejection
+// from its first read, not from the handshake.
+func IsCredentialError(err error) bool {
+	if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
+		return true
+	}
+	remote, ok := errors.AsType[*net.OpError](err)
+	// crypto/tls does not export the type of a received alert, only one with the same text.
+	return ok && remote.Op == "remote error" && slices.ContainsFunc(certificateAlerts, func(alert tls.AlertError) bool {
+		return alert.Error() == remote.Err.Error()
+	})
+}
