@@ -28,9 +28,9 @@ const (
 	MaxResultRetention = 365 * 24 * time.Hour
 )
 
-// MaxSessionResults bounds the results that a session retains at or above its lowest outstanding
-// request number. A further request gets OVERLOADED, unless it has that lowest number.
-const MaxSessionResults = 16384
+// MaxOutstandingRequests bounds the results that a session retains from its lowest outstanding
+// request number on. A further request gets OVERLOADED, unless it has that lowest number.
+const MaxOutstandingRequests = 16384
 
 // Session timing.
 const (

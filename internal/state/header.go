@@ -1,0 +1,123 @@
+package state
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/rookline/lockcell/internal/kv"
+)
+
+// FormatVersion is the version of the keys and records in the store.
+const FormatVersion = 1
+
+// ErrUnsupportedFormat reports a store that another version of the program wrote.
+var ErrUnsupportedFormat = errors.New("unsupported state format")
+
+// Position describes the state after one log entry.
+type Position struct {
+	Index, Term uint64
+	// Metadata is opaque to the state machine. It must not be modified.
+	Metadata   []byte
+	Revision   uint64
+	LeaseClock time.Duration
+	// Checksum is a running hash of the effects of all entries.
+	Checksum uint64
+	// NeedsClock is true while sessions, lock-delays or retained results wait for the lease clock.
+	NeedsClock bool
+	// HasDueWork is true if the last entry left expirations to the next. ReadPosition does not set it.
+	HasDueWork bool
+}
+
+// header holds every scalar of the state. Its fields, in this order, are the stored format.
+type header struct {
+	Index, Term, Checksum uint64
+	IsInitialized         bool
+	// IsRestored is true from PrepareRestore until the new cell's first entry.
+	IsRestored bool
+
+	// The newest value issued of each counter. LockSerial numbers claims and lock-delays.
+	Revision, Sequencer, SessionID, LockSerial uint64
+
+	LeaseClock time.Duration
+	// The lease extensions with epochs in [OldestExtension, ExtensionCount) are stored.
+	OldestExtension, ExtensionCount uint64
+	// The longest lease and lock-delay ever requested decide GrantsResumeAt after a restore.
+	LongestLease, LongestLockDelay, GrantsResumeAt time.Duration
+
+	Limits                                                       limits
+	StoredBytes, FileCount, SessionCount, ClaimCount, DelayCount uint64
+
+	ResultQueues [resultQueueCount]resultQueue
+	WatchHistory watchHistory
+	LockHistory  lockHistory
+}
+
+func (h *header) getPosition(metadata []byte) Position {
+	needsClock := h.SessionCount > 0 || h.DelayCount > 0 || h.LeaseClock < h.GrantsResumeAt
+	for _, queue := range h.ResultQueues {
+		needsClock = needsClock || queue.Head < queue.Tail
+	}
+	return Position{
+		Index: h.Index, Term: h.Term, Metadata: metadata, Revision: h.Revision,
+		LeaseClock: h.LeaseClock, Checksum: h.Checksum, NeedsClock: needsClock,
+	}
+}
+
+func (h *header) updateChecksum(effectHash uint64) {
+	for _, value := range [...]uint64{
+		effectHash, h.Revision, h.Sequencer, h.SessionID, uint64(h.LeaseClock), h.StoredBytes,
+		h.Limits.MaxStoredBytes, h.Limits.MaxSessions, h.Limits.MaxLockClaims, h.Limits.ResultRetentionSeconds,
+	} {
+		h.Checksum = mixHash(h.Checksum, value)
+	}
+}
+
+func appendHeader(buffer []byte, h *header, metadata []byte) []byte {
+	buffer, err := binary.Append(appendNumbers(buffer, FormatVersion), binary.LittleEndian, h)
+	if err != nil {
+		panic(fmt.Sprintf("header has a field without a fixed size: %v", err))
+	}
+	return append(buffer, metadata...)
+}
+
+// readHeader returns the stored header, or that of an empty state.
+func readHeader(reader kv.Reader) (h header, metadata []byte, err error) {
+	h.Limits = defaultLimits
+	_, err = reader.Get(headerKey, func(value []byte) error {
+		record := decoder{data: value}
+		if version := record.readNumber(); version != FormatVersion {
+			return fmt.Errorf("%w: version %d, expected %d", ErrUnsupportedFormat, version, FormatVersion)
+		}
+		length, err := binary.Decode(record.data, binary.LittleEndian, &h)
+		if err != nil {
+			return fmt.Errorf("%w: state header: %w", kv.ErrCorrupt, err)
+		}
+		if length < len(record.data) {
+			metadata = bytes.Clone(record.data[length:])
+		}
+		return nil
+	})
+	return h, metadata, err
+}
+
+// ReadPosition returns the position of a stored state. An empty store has index 0.
+func ReadPosition(reader kv.Reader) (Position, error) {
+	h, metadata, err := readHeader(reader)
+	return h.getPosition(metadata), err
+}
+
+// ComputeDigest hashes every key and value. Replicas that run one version of the program have equal
+// digests at equal indexes.
+func ComputeDigest(reader kv.Reader) (uint64, error) {
+	var digest uint64
+	err := scanRange(reader, nil, nil, func(key, value []byte) (bool, error) {
+		digest = mixHash(mixHash(digest, xxhash.Sum64(key)), xxhash.Sum64(value))
+		return true, nil
+	})
+	return digest, err
+}

@@ -1,0 +1,46 @@
+package state
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/rookline/lockcell/internal/kv"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+// PrepareRestore detaches a store that was filled from a backup from the log of its old cell. The
+// Initialize entry of the new cell completes the restore.
+func PrepareRestore(store kv.Store) error {
+	h, _, err := readHeader(store)
+	if err != nil {
+		return err
+	}
+	h.Index, h.Term, h.IsInitialized, h.IsRestored = 0, 0, false, true
+	batch := store.NewBatch()
+	batch.Set(headerKey, appendHeader(nil, &h, nil))
+	return batch.Commit(0)
+}
+
+// initialize applies the first Initialize entry of a cell, and ignores any later one.
+func (m *Machine) initialize(floor uint64) {
+	h := &m.header
+	if h.IsInitialized {
+		return
+	}
+	for _, counter := range []*uint64{&h.Revision, &h.Sequencer, &h.SessionID} {
+		if h.IsRestored && floor <= *counter {
+			// The old cell counted ahead of the floor, and kept counting after the backup.
+			*counter += floor
+		}
+		*counter = max(*counter, floor)
+	}
+	if h.IsRestored {
+		h.GrantsResumeAt = h.LeaseClock + max(h.LongestLease, wire.DefaultSessionLease) + h.LongestLockDelay
+		for _, id := range slices.Sorted(maps.Keys(m.sessions.byID)) {
+			m.endSession(m.sessions.byID[id], wire.Event_CELL_RESTORED)
+		}
+		h.Revision++
+	}
+	h.IsInitialized, h.IsRestored = true, false
+	m.dropWatchHistory()
+}

@@ -1,0 +1,145 @@
+package state
+
+import (
+	"time"
+
+	"github.com/rookline/lockcell/internal/defect"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+// lockDelayKeySerial is the serial in the key of a lock-delay record.
+const lockDelayKeySerial = 0
+
+func (c *claimFields) getLockDelay() time.Duration {
+	return time.Duration(c.lockDelayMs) * time.Millisecond
+}
+
+// areGrantsSuspended is true after a restore, while holders of the old cell may rely on their locks.
+func (m *Machine) areGrantsSuspended() bool { return m.header.LeaseClock < m.header.GrantsResumeAt }
+
+// isGrantable reports whether a claim with mode, if it is first in the queue, may hold l.
+func (m *Machine) isGrantable(l *lock, mode wire.LockMode) bool {
+	if l.delaySerial != 0 || m.areGrantsSuspended() {
+		return false
+	}
+	holder := l.getFirstHolder()
+	return holder == none || mode == wire.LockMode_SHARED && m.locks.claims.get(holder).mode == wire.LockMode_SHARED
+}
+
+func (m *Machine) grantFirstWaiter(l *lock, cause wire.Event_Cause) {
+	if !defect.IsEnabled(defect.ReuseSequencer) || cause != wire.Event_QUEUE_ADVANCED {
+		m.header.Sequencer++
+	}
+	c := m.locks.claims.get(l.firstWaiter)
+	c.sinceUnixUs = m.timeUnixUs
+	m.locks.promoteFirstWaiter(l, m.sessions.get(c.session), m.header.Sequencer)
+	m.writeClaim(c)
+	m.emitLockEvent(wire.Event_LOCK_ACQUIRED, c, cause)
+}
+
+// advanceQueue grants a lock to every waiter that may now hold it.
+func (m *Machine) advanceQueue(r reference) {
+	for l := m.locks.get(r); l.firstWaiter != none; {
+		waiter := m.locks.claims.get(l.firstWaiter)
+		switch owner := m.sessions.get(waiter.session); {
+		case !m.isAlive(owner):
+			m.deleteClaim(l.firstWaiter, owner.getExpiryCause())
+		case m.isGrantable(l, waiter.mode):
+			m.grantFirstWaiter(l, wire.Event_QUEUE_ADVANCED)
+		default:
+			return
+		}
+	}
+	m.locks.removeIfUnused(r)
+}
+
+// removeClaim removes a holder or a waiter and advances the queue.
+func (m *Machine) removeClaim(r reference, cause wire.Event_Cause) {
+	c := m.locks.claims.get(r)
+	lockReference := c.lock
+	if c.sequencer != 0 && (cause == wire.Event_SESSION_EXPIRED || cause == wire.Event_SESSION_REVOKED) {
+		m.delayLock(lockReference, m.header.LeaseClock+c.getLockDelay())
+	}
+	m.deleteClaim(r, cause)
+	m.advanceQueue(lockReference)
+}
+
+func (m *Machine) deleteClaim(r reference, cause wire.Event_Cause) {
+	c := m.locks.claims.get(r)
+	if c.sequencer == 0 {
+		m.emitLockEvent(wire.Event_WAITER_REMOVED, c, cause)
+	} else {
+		m.emitLockEvent(wire.Event_LOCK_RELEASED, c, cause)
+	}
+	m.key = buildLockKey(m.key, m.locks.getPath(c.lock), c.serial)
+	m.writes.delete(m.key)
+	m.locks.removeClaim(r, m.sessions.get(c.session))
+	m.header.ClaimCount--
+}
+
+// delayLock blocks grants of a lock until the lease clock reaches until, unless it already has.
+func (m *Machine) delayLock(r reference, until time.Duration) {
+	l := m.locks.get(r)
+	if until <= max(m.header.LeaseClock, l.delayedUntil) {
+		return
+	}
+	if l.delaySerial == 0 {
+		m.header.LockSerial++
+		m.header.DelayCount++
+		l.delaySerial = m.header.LockSerial
+		m.locks.delayTimers.add(timer{deadline: until, id: l.delaySerial, target: r})
+	}
+	l.delayedUntil = until
+	m.key = buildLockKey(m.key, m.locks.getPath(r), lockDelayKeySerial)
+	m.value = appendNumbers(m.value[:0], l.delaySerial, uint64(until))
+	m.writes.set(m.key, m.value)
+}
+
+func decodeLockDelay(value []byte) (serial uint64, until time.Duration, err error) {
+	record := decoder{data: value}
+	serial, until = record.readNumber(), time.Duration(record.readNumber())
+	return serial, until, record.getError("lock-delay")
+}
+
+func (m *Machine) findDueLock() reference {
+	return m.locks.delayTimers.findDue(m.header.LeaseClock, func(t timer) (time.Duration, bool) {
+		l := m.locks.get(t.target)
+		return l.delayedUntil, l.delaySerial == t.id
+	})
+}
+
+func (m *Machine) endLockDelays(budget int) {
+	for due := m.findDueLock(); due != none && budget > 0; due = m.findDueLock() {
+		budget--
+		m.locks.get(due).delaySerial = 0
+		m.header.DelayCount--
+		m.key = buildLockKey(m.key, m.locks.getPath(due), lockDelayKeySerial)
+		m.writes.delete(m.key)
+		m.events.closeRevision()
+		m.advanceQueue(due)
+	}
+}
+
+// claimRecord is a decoded claim. value points into the stored value.
+type claimRecord struct {
+	claimFields
+	sessionID uint64
+	value     []byte
+}
+
+func (m *Machine) writeClaim(c *claim) {
+	m.key = buildLockKey(m.key, m.locks.getPath(c.lock), c.serial)
+	m.value = appendNumbers(m.value[:0], c.sequencer, c.requestHash, uint64(c.sinceUnixUs), uint64(c.lockDelayMs),
+		uint64(c.mode), m.sessions.get(c.session).id)
+	m.value = append(m.value, m.locks.text.get(c.value)...)
+	m.writes.set(m.key, m.value)
+}
+
+func decodeClaim(value []byte) (claimRecord, error) {
+	record := decoder{data: value}
+	var c claimRecord
+	c.sequencer, c.requestHash, c.sinceUnixUs = record.readNumber(), record.readNumber(), int64(record.readNumber())
+	c.lockDelayMs, c.mode, c.sessionID = uint32(record.readNumber()), wire.LockMode(record.readNumber()), record.readNumber()
+	c.value = record.data
+	return c, record.getError("lock claim")
+}

@@ -1,0 +1,161 @@
+package state
+
+import (
+	"hash/maphash"
+	"time"
+
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+// lock is in memory while it has a claim or a lock-delay.
+type lock struct {
+	path span
+	// nextWithHash chains the locks whose paths have one hash.
+	nextWithHash reference
+	// claims is in order of serial. Grants follow that order, so the holders precede firstWaiter.
+	claims      list
+	firstWaiter reference
+	waiterCount uint32
+	// delaySerial is not 0 while a lock-delay, which ends at delayedUntil, blocks all grants.
+	delaySerial  uint64
+	delayedUntil time.Duration
+}
+
+// getFirstHolder returns none if the lock has no holder.
+func (l *lock) getFirstHolder() reference {
+	if l.claims.first == l.firstWaiter {
+		return none
+	}
+	return l.claims.first
+}
+
+// claimFields is the part of a claim that is stored as it is.
+type claimFields struct {
+	// sequencer is 0 for a waiter.
+	sequencer uint64
+	// requestHash identifies the acquire that a cancellation must name.
+	requestHash uint64
+	sinceUnixUs int64
+	lockDelayMs uint32
+	mode        wire.LockMode
+}
+
+// claim is a holder or a waiter. A session has at most one claim on a lock.
+type claim struct {
+	claimFields
+	serial                  uint64
+	value                   span
+	lock, session           reference
+	lockLinks, sessionLinks links
+}
+
+type lockTable struct {
+	slab[lock]
+	claims slab[claim]
+	text   arena
+	// seed is random. It affects only which locks share a chain.
+	seed       maphash.Seed
+	byPathHash map[uint64]reference
+	// claimByOwner is keyed by getOwnerKey.
+	claimByOwner map[uint64]reference
+	// sharedHolders is keyed by sequencer. An exclusive holder is the first claim of its lock.
+	sharedHolders map[uint64]reference
+	delayTimers   timerHeap
+}
+
+func getOwnerKey(lock, session reference) uint64 { return uint64(lock)<<32 | uint64(session) }
+
+func (t *lockTable) getLockLinks(r reference) *links    { return &t.claims.get(r).lockLinks }
+func (t *lockTable) getSessionLinks(r reference) *links { return &t.claims.get(r).sessionLinks }
+func (t *lockTable) getPath(r reference) []byte         { return t.text.get(t.get(r).path) }
+
+func (t *lockTable) find(path string) reference {
+	found := t.byPathHash[maphash.String(t.seed, path)]
+	for found != none && string(t.getPath(found)) != path {
+		found = t.get(found).nextWithHash
+	}
+	return found
+}
+
+// findClaim accepts none as lock.
+func (t *lockTable) findClaim(lock, session reference) (reference, *claim) {
+	if lock != none {
+		if found := t.claimByOwner[getOwnerKey(lock, session)]; found != none {
+			return found, t.claims.get(found)
+		}
+	}
+	return none, nil
+}
+
+func (t *lockTable) insert(path string) reference {
+	hash := maphash.String(t.seed, path)
+	inserted, l := t.allocate()
+	l.path, l.nextWithHash = storeInArena(&t.text, path), t.byPathHash[hash]
+	t.byPathHash[hash] = inserted
+	return inserted
+}
+
+func (t *lockTable) removeIfUnused(r reference) {
+	l := t.get(r)
+	if l.claims.first != none || l.delaySerial != 0 {
+		return
+	}
+	hash := maphash.Bytes(t.seed, t.getPath(r))
+	first := t.byPathHash[hash]
+	link := &first
+	for *link != r {
+		link = &t.get(*link).nextWithHash
+	}
+	if *link = l.nextWithHash; first == none {
+		delete(t.byPathHash, hash)
+	} else {
+		t.byPathHash[hash] = first
+	}
+	t.text.release(l.path)
+	t.release(r)
+}
+
+// appendWaiter adds c, whose session is owner, to the end of its lock's queue.
+func (t *lockTable) appendWaiter(c claim, owner *session) *claim {
+	appended, record := t.claims.allocate()
+	*record = c
+	l := t.get(c.lock)
+	l.claims.insertAfter(l.claims.last, appended, t.getLockLinks)
+	if l.waiterCount++; l.firstWaiter == none {
+		l.firstWaiter = appended
+	}
+	owner.claims.insertAfter(owner.claims.last, appended, t.getSessionLinks)
+	owner.claimCount++
+	t.claimByOwner[getOwnerKey(c.lock, c.session)] = appended
+	return record
+}
+
+// promoteFirstWaiter makes the first waiter of l, whose session is owner, a holder.
+func (t *lockTable) promoteFirstWaiter(l *lock, owner *session, sequencer uint64) {
+	c := t.claims.get(l.firstWaiter)
+	if c.sequencer = sequencer; c.mode == wire.LockMode_SHARED {
+		t.sharedHolders[sequencer] = l.firstWaiter
+	}
+	l.firstWaiter = c.lockLinks.next
+	l.waiterCount--
+	owner.heldCount++
+}
+
+func (t *lockTable) removeClaim(r reference, owner *session) {
+	c := t.claims.get(r)
+	l := t.get(c.lock)
+	if c.sequencer == 0 {
+		l.waiterCount--
+	} else if owner.heldCount--; c.mode == wire.LockMode_SHARED {
+		delete(t.sharedHolders, c.sequencer)
+	}
+	if l.firstWaiter == r {
+		l.firstWaiter = c.lockLinks.next
+	}
+	l.claims.remove(r, t.getLockLinks)
+	owner.claims.remove(r, t.getSessionLinks)
+	owner.claimCount--
+	delete(t.claimByOwner, getOwnerKey(c.lock, c.session))
+	t.text.release(c.value)
+	t.claims.release(r)
+}

@@ -1,0 +1,196 @@
+// Package state is the deterministic state machine that every replica applies the log to: files,
+// sessions, locks, request results, histories, access rules and quotas.
+//
+// The store holds the complete state. Sessions, locks and the numbers of session results are also
+// in memory, in structures without pointers, so that the garbage collector does not scan them.
+// The stored keys and the checksum depend only on the log: not on how entries are grouped into
+// Apply calls, on when the machine was opened, or on where a record lies in memory.
+package state
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/rookline/lockcell/internal/kv"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+// maxExpiryWorkPerEntry bounds the sessions, claims and files that one entry removes by itself.
+// A session is removed whole, so the last one may exceed the bound.
+const maxExpiryWorkPerEntry = 1024
+
+// Entry is a committed log entry.
+type Entry struct {
+	Index, Term uint64
+	// Body may be nil. Its requests have passed wire.ValidateRequest. Apply neither modifies nor
+	// retains any part of it.
+	Body *wire.Entry
+	// Metadata, if not nil, replaces Position.Metadata.
+	Metadata []byte
+}
+
+// Result is the response to the command with Token.
+type Result struct {
+	Token    uint64
+	Response *wire.Response
+}
+
+// Output is what one Apply call produced. The caller owns it.
+type Output struct {
+	// Results covers only the batches of the caller's gateway.
+	Results []Result
+	Events  []*wire.Event
+	// Checksums holds Position.Checksum after each entry.
+	Checksums []uint64
+	Position  Position
+}
+
+// Machine is the state of one replica. One goroutine calls Apply; all other methods are safe for
+// concurrent use with it.
+type Machine struct {
+	store kv.Store
+
+	// committed is replaced after each commit to the store, and newestRevision is set before it. The
+	// store's revision therefore lies between the two.
+	committed      atomic.Pointer[committedState]
+	newestRevision atomic.Uint64
+	acl            atomic.Pointer[aclTable]
+	failure        atomic.Pointer[error]
+
+	// mutex guards header, sessions and locks. Apply holds it for one entry at a time.
+	mutex    sync.RWMutex
+	header   header
+	sessions sessionTable
+	locks    lockTable
+
+	// The remaining fields belong to the goroutine that calls Apply.
+	metadata   []byte
+	bounds     bounds
+	writes     writeBuffer
+	results    slab[sessionResult]
+	events     eventBuffer
+	reply      reply
+	timeUnixUs int64
+	// newEphemeralPaths lists, by session ID, the ephemeral files that are not yet in the store.
+	newEphemeralPaths map[uint64][]string
+	// key, value and references are scratch space.
+	key, value []byte
+	references []reference
+}
+
+type committedState struct {
+	header   header
+	position Position
+}
+
+// Apply applies entries and commits their effects to the store in one batch. After an error the
+// machine is unusable: every further Apply returns that error and reads return UNAVAILABLE. That
+// includes corruption that a read has met.
+func (m *Machine) Apply(entries []Entry, gatewayNonce uint64) (Output, error) {
+	output := Output{Checksums: make([]uint64, len(entries))}
+	for index := range entries {
+		if m.getFailure() == nil {
+			m.applyEntry(&entries[index], gatewayNonce, &output)
+			output.Checksums[index] = m.header.Checksum
+		}
+	}
+	if len(entries) > 0 && m.getFailure() == nil {
+		m.commit()
+	}
+	if err := m.getFailure(); err != nil {
+		return Output{}, err
+	}
+	output.Position = m.Position()
+	return output, nil
+}
+
+// Position describes the state that Apply last committed. No later read observes an older state.
+func (m *Machine) Position() Position { return m.committed.Load().position }
+
+func (m *Machine) applyEntry(entry *Entry, gatewayNonce uint64, output *Output) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if entry.Index <= m.header.Index {
+		m.recordFailure(fmt.Errorf("entry index %d does not exceed applied index %d", entry.Index, m.header.Index))
+		return
+	}
+	m.header.Index, m.header.Term = entry.Index, entry.Term
+	if entry.Metadata != nil {
+		m.metadata = bytes.Clone(entry.Metadata)
+	}
+	if entry.Body != nil {
+		m.applyBody(entry.Body, gatewayNonce, output)
+		output.Events = m.flushEvents(output.Events)
+	}
+	m.header.updateChecksum(m.writes.takeEffectHash())
+	if m.writes.err != nil {
+		m.recordFailure(fmt.Errorf("apply entry %d: %w", entry.Index, m.writes.err))
+	}
+}
+
+func (m *Machine) applyBody(body *wire.Entry, gatewayNonce uint64, output *Output) {
+	m.timeUnixUs = body.TimeUnixUs
+	if body.Initialize != nil {
+		m.initialize(body.Initialize.Floor)
+	}
+	if body.ExtendLeases {
+		m.extendLeases()
+	}
+	m.header.LeaseClock += time.Duration(max(body.ClockAdvanceNs, 0))
+	commandCount := 0
+	for _, batch := range body.Batches {
+		commandCount += len(batch.Commands)
+		for _, command := range batch.Commands {
+			m.applyCommand(command.Request, command.Caller)
+			if batch.GatewayNonce == gatewayNonce {
+				response, err := m.reply.newResponse()
+				m.writes.recordError(err)
+				output.Results = append(output.Results, Result{Token: command.Token, Response: response})
+			}
+		}
+	}
+	m.expireSessions(maxExpiryWorkPerEntry)
+	m.endLockDelays(maxExpiryWorkPerEntry)
+	// A command retains at most two results, so removal keeps up with any load.
+	m.expireRetainedResults(maxExpiryWorkPerEntry + 2*commandCount)
+}
+
+func (m *Machine) commit() {
+	batch := m.store.NewBatch()
+	m.writes.moveTo(batch)
+	clear(m.newEphemeralPaths)
+	m.value = appendHeader(m.value[:0], &m.header, m.metadata)
+	batch.Set(headerKey, m.value)
+	m.newestRevision.Store(m.header.Revision)
+	if err := batch.Commit(m.header.Index); err != nil {
+		m.recordFailure(fmt.Errorf("commit entry %d: %w", m.header.Index, err))
+		return
+	}
+	m.publishPosition()
+}
+
+func (m *Machine) publishPosition() {
+	position := m.header.getPosition(m.metadata)
+	position.HasDueWork = m.findDueSession() != none || m.findDueLock() != none || m.hasDueRetainedResult()
+	m.committed.Store(&committedState{header: m.header, position: position})
+}
+
+func (m *Machine) recordFailure(err error) { m.failure.CompareAndSwap(nil, &err) }
+
+// recordCorruption makes Apply report corruption that a reader met, so that the replica repairs itself.
+func (m *Machine) recordCorruption(err error) {
+	if errors.Is(err, kv.ErrCorrupt) {
+		m.recordFailure(err)
+	}
+}
+
+func (m *Machine) getFailure() error {
+	if err := m.failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}

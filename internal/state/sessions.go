@@ -1,0 +1,214 @@
+package state
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+// nonceDigest identifies a CreateSession request of one principal. It is zero without a nonce.
+type nonceDigest [16]byte
+
+type session struct {
+	// The record of kindSession. id is 0 in a released slab record.
+	id              uint64
+	lease           time.Duration
+	createdAtUnixUs int64
+	nonce           nonceDigest
+	name, principal span
+
+	// The record of kindSessionLease.
+	deadline      time.Duration
+	renewalNumber uint64
+	// extensionEpoch is header.ExtensionCount at the last renewal. Only the extension with this
+	// epoch applies to the session.
+	extensionEpoch     uint64
+	ephemeralFileCount uint32
+	isRevoked          bool
+
+	// Derived from the records of kindLock.
+	claims                list
+	claimCount, heldCount uint32
+
+	// Derived from the records of kindSessionResult.
+	lowestOutstanding uint64
+	results           list
+	resultCursor      reference
+	resultCount       uint32
+}
+
+type sessionTable struct {
+	slab[session]
+	text    arena
+	byID    map[uint64]reference
+	byNonce map[nonceDigest]reference
+	timers  timerHeap
+}
+
+// find also returns a session that is past its deadline but not yet removed.
+func (t *sessionTable) find(id uint64) (reference, *session) {
+	if found := t.byID[id]; found != none {
+		return found, t.get(found)
+	}
+	return none, nil
+}
+
+func (t *sessionTable) insert(s session) (reference, *session) {
+	inserted, record := t.allocate()
+	*record = s
+	t.byID[s.id] = inserted
+	if s.nonce != (nonceDigest{}) {
+		t.byNonce[s.nonce] = inserted
+	}
+	return inserted, record
+}
+
+func (t *sessionTable) remove(r reference) {
+	s := t.get(r)
+	delete(t.byID, s.id)
+	delete(t.byNonce, s.nonce)
+	t.text.release(s.name)
+	t.text.release(s.principal)
+	t.release(r)
+}
+
+// isOwner is false for an operator too: closing another client's session would free its locks
+// while it still relies on them.
+func (t *sessionTable) isOwner(s *session, caller *wire.Caller) bool {
+	return caller == nil || caller.Principal == string(t.text.get(s.principal))
+}
+
+// findOwnedSession returns the session with id if it is alive and caller may use it.
+func (m *Machine) findOwnedSession(id uint64, caller *wire.Caller) (reference, *session, *wire.Error) {
+	found, s := m.sessions.find(id)
+	if s == nil || !m.isAlive(s) {
+		return none, nil, wire.NewError(wire.Code_SESSION_EXPIRED, "session %d has ended or never existed", id)
+	}
+	if !m.sessions.isOwner(s, caller) {
+		return none, nil, newNotOwnerError(id, caller)
+	}
+	return found, s, nil
+}
+
+func newNotOwnerError(id uint64, caller *wire.Caller) *wire.Error {
+	return wire.NewError(wire.Code_PERMISSION_DENIED, "principal %q does not own session %d", caller.Principal, id)
+}
+
+func (m *Machine) computeNonceDigest(nonce []byte, caller *wire.Caller) nonceDigest {
+	if len(nonce) == 0 {
+		return nonceDigest{}
+	}
+	m.value = append(appendBytes(m.value[:0], nonce), caller.GetPrincipal()...)
+	digest := sha256.Sum256(m.value)
+	return nonceDigest(digest[:])
+}
+
+func (m *Machine) createSession(request *wire.CreateSession, caller *wire.Caller) *wire.Error {
+	lease := cmp.Or(time.Duration(request.LeaseMs)*time.Millisecond, wire.DefaultSessionLease)
+	nonce := m.computeNonceDigest(request.Nonce, caller)
+	if existing := m.sessions.byNonce[nonce]; existing != none {
+		return m.replayCreateSession(m.sessions.get(existing).id, request.Name, lease)
+	}
+	h := &m.header
+	if err := checkQuota("max_sessions", h.SessionCount+1, h.Limits.MaxSessions); err != nil {
+		return err
+	}
+	h.SessionID++
+	h.SessionCount++
+	h.LongestLease = max(h.LongestLease, lease)
+	created, s := m.sessions.insert(session{
+		id: h.SessionID, lease: lease, createdAtUnixUs: m.timeUnixUs, nonce: nonce,
+		name:      storeInArena(&m.sessions.text, request.Name),
+		principal: storeInArena(&m.sessions.text, caller.GetPrincipal()),
+	})
+	m.writeSession(s)
+	m.startLease(s)
+	m.sessions.timers.add(timer{deadline: s.deadline, id: s.id, target: created})
+	m.reply.setSession(s.id, lease)
+	return nil
+}
+
+func (m *Machine) replayCreateSession(id uint64, name string, lease time.Duration) *wire.Error {
+	_, s, err := m.findOwnedSession(id, nil)
+	if err != nil {
+		return err
+	}
+	if s.lease != lease || string(m.sessions.text.get(s.name)) != name {
+		return wire.NewError(wire.Code_REQUEST_ID_REUSED, "the nonce was already used with a different name or lease_ms")
+	}
+	m.reply.setSession(id, lease)
+	m.reply.isDeduplicated = true
+	return nil
+}
+
+func (m *Machine) closeSession(id uint64, caller *wire.Caller) *wire.Error {
+	found, _, err := m.findOwnedSession(id, caller)
+	if err == nil {
+		m.endSession(found, wire.Event_SESSION_CLOSED)
+	}
+	return err
+}
+
+func (m *Machine) revokeSession(id uint64) *wire.Error {
+	_, s, err := m.findOwnedSession(id, nil)
+	if err == nil {
+		s.isRevoked = true
+		m.writeSessionLease(s)
+	}
+	return err
+}
+
+// endSession removes a session and all that it owns, in a revision of its own.
+func (m *Machine) endSession(r reference, cause wire.Event_Cause) {
+	s := m.sessions.get(r)
+	m.events.closeRevision()
+	m.deleteEphemeralFiles(s, cause)
+	m.references = m.appendClaimsInOrder(m.references[:0], s)
+	for _, owned := range m.references {
+		m.removeClaim(owned, cause)
+	}
+	m.deleteSessionResults(s)
+	for _, kind := range [...]byte{kindSession, kindSessionLease} {
+		m.key = buildNumberKey(m.key, kind, s.id)
+		m.writes.delete(m.key)
+	}
+	m.sessions.remove(r)
+	m.header.SessionCount--
+}
+
+// appendClaimsInOrder sorts by serial, because the order of s.claims changes when the machine is reopened.
+func (m *Machine) appendClaimsInOrder(claims []reference, s *session) []reference {
+	for owned := s.claims.first; owned != none; owned = m.locks.getSessionLinks(owned).next {
+		claims = append(claims, owned)
+	}
+	slices.SortFunc(claims, func(a, b reference) int {
+		return cmp.Compare(m.locks.claims.get(a).serial, m.locks.claims.get(b).serial)
+	})
+	return claims
+}
+
+// sessionRecord is a decoded record of kindSession. Its slices point into the stored value.
+type sessionRecord struct {
+	lease                  time.Duration
+	createdAtUnixUs        int64
+	nonce, name, principal []byte
+}
+
+func (m *Machine) writeSession(s *session) {
+	m.key = buildNumberKey(m.key, kindSession, s.id)
+	m.value = appendBytes(appendNumbers(m.value[:0], uint64(s.lease), uint64(s.createdAtUnixUs)), s.nonce[:])
+	m.value = appendBytes(appendBytes(m.value, m.sessions.text.get(s.name)), m.sessions.text.get(s.principal))
+	m.writes.set(m.key, m.value)
+}
+
+func decodeSession(value []byte) (sessionRecord, error) {
+	record := decoder{data: value}
+	s := sessionRecord{
+		lease: time.Duration(record.readNumber()), createdAtUnixUs: int64(record.readNumber()),
+		nonce: record.readBytes(), name: record.readBytes(), principal: record.readBytes(),
+	}
+	return s, record.getError("session")
+}
