@@ -57,6 +57,13 @@ func measureEntry(entry *raftpb.Entry) uint64 {
 	return entryOverheadBytes + uint64(len(entry.GetData()))
 }
 
+func measureEntries(entries []*raftpb.Entry) (sizeBytes uint64) {
+	for _, entry := range entries {
+		sizeBytes += measureEntry(entry)
+	}
+	return sizeBytes
+}
+
 // collector builds the result of Entries.
 type collector struct {
 	entries   []*raftpb.Entry
@@ -75,3 +82,12 @@ func (c *collector) addEntry(entry *raftpb.Entry) bool {
 }
 
 func (c *collector) isFull() bool { return c.sizeBytes > c.maxBytes }
+
+// addEntries appends the longest prefix of entries that addEntry accepts.
+func (c *collector) addEntries(entries []*raftpb.Entry) {
+	for _, entry := range entries {
+		if !c.addEntry(entry) {
+			return
+		}
+	}
+}

@@ -83,11 +83,7 @@ func (l *MemoryLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error)
 	}
 	firstIndex := l.current.getFirstIndex()
 	result := collector{maxBytes: maxBytes}
-	for _, entry := range l.current.entries[low-firstIndex : high-firstIndex] {
-		if !result.addEntry(entry) {
-			break
-		}
-	}
+	result.addEntries(l.current.entries[low-firstIndex : high-firstIndex])
 	return result.entries, nil
 }
 

@@ -1,0 +1,241 @@
+// Package storage manages a replica's data directory: its identity, its Raft log, the Pebble store
+// under its state machine, and snapshots of that store.
+//
+// No storage failure ends the process. The log and the store each stop at their first failure and
+// return it from then on; the owner closes the Directory and opens it again. Only an error that
+// wraps kv.ErrCorrupt justifies SetAside.
+package storage
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/time/rate"
+
+	"github.com/rookline/lockcell/internal/disk"
+	"github.com/rookline/lockcell/internal/kv"
+	"github.com/rookline/lockcell/internal/raftlog"
+)
+
+var (
+	// ErrLocked means that the directory is already open.
+	ErrLocked = errors.New("data directory is in use by another process")
+	// ErrUnsupportedFormat means that another version of lockcell wrote the data.
+	ErrUnsupportedFormat = errors.New("unsupported data format")
+	// ErrNotEmpty is returned by CreateWithState.
+	ErrNotEmpty = errors.New("data directory is not empty")
+	// ErrClosed is returned by a closed Directory, and by a store that was closed or replaced.
+	ErrClosed = disk.ErrClosed
+)
+
+// Directory is an open, locked data directory. Its methods are safe for concurrent use.
+type Directory struct {
+	options         Options
+	dataPath        string
+	lock            io.Closer
+	cache           *pebble.Cache
+	log             raftlog.Log
+	state           atomic.Pointer[store]
+	metadata        atomic.Pointer[metadata]
+	snapshotLimiter *rate.Limiter
+	removals        sync.WaitGroup
+
+	// mutex serializes changes of the layout.
+	mutex    sync.Mutex
+	staged   map[*Snapshot]struct{}
+	isClosed bool
+	// failure is set when the metadata on disk is unknown, or the directory is closed.
+	failure error
+}
+
+// Open opens the data directory at path, and creates it if it holds no data.
+func Open(path string, options Options) (*Directory, error) {
+	options = options.withDefaults()
+	lock, err := lockDirectory(options.FS, path)
+	if err != nil {
+		return nil, fmt.Errorf("open data directory %s: %w", path, err)
+	}
+	d := &Directory{
+		options:         options,
+		dataPath:        options.FS.PathJoin(path, dataName),
+		lock:            lock,
+		cache:           newBlockCache(options),
+		snapshotLimiter: rate.NewLimiter(rate.Limit(options.SnapshotBytesPerSecond), snapshotChunkBytes),
+		staged:          map[*Snapshot]struct{}{},
+	}
+	if err := d.openData(path); err != nil {
+		_ = d.Close()
+		return nil, fmt.Errorf("open data directory %s: %w", path, err)
+	}
+	return d, nil
+}
+
+func (d *Directory) openData(path string) error {
+	fs := d.options.FS
+	_, err := fs.Stat(d.dataPath)
+	if errors.Is(err, os.ErrNotExist) {
+		err = createData(path, d.options, nil)
+	} else if err == nil {
+		err = disk.SyncDirectory(fs, path) // The process that created the data may have been killed before this.
+	}
+	if err != nil {
+		return err
+	}
+	stored, err := readMetadata(fs, d.dataPath)
+	if err != nil {
+		return err
+	}
+	d.metadata.Store(&stored)
+	if err := d.removeLeftovers(stored.StateName); err != nil {
+		return err
+	}
+	if d.log, err = openLog(d.dataPath, stored.LogFormat, d.options, false); err != nil {
+		return err
+	}
+	state, err := openStore(d.joinPath(stored.StateName), d.cache, d.options, false)
+	if err != nil {
+		return err
+	}
+	d.state.Store(state)
+	return d.updateMetadata(func(*metadata) {})
+}
+
+func openLog(dataPath string, format LogFormat, options Options, create bool) (raftlog.Log, error) {
+	path := options.FS.PathJoin(dataPath, logName)
+	logOptions := raftlog.Options{FS: options.FS, Logger: options.Logger, Create: create, SegmentBytes: options.LogSegmentBytes}
+	switch format {
+	case LogFormatPebble:
+		return raftlog.OpenPebble(path, logOptions)
+	default:
+		return nil, fmt.Errorf("%w: log format %q", ErrUnsupportedFormat, format)
+	}
+}
+
+// removeLeftovers removes the checkpoints and unused states of earlier processes. It precedes all
+// writes, because they may be what fills the disk.
+func (d *Directory) removeLeftovers(stateName string) error {
+	// The metadata that names stateName must be durable before the previous state is removed.
+	if err := disk.SyncDirectory(d.options.FS, d.dataPath); err != nil {
+		return err
+	}
+	names, err := d.options.FS.List(d.dataPath)
+	for _, name := range names {
+		if name != stateName && (strings.HasPrefix(name, statePrefix) || strings.HasPrefix(name, checkpointPrefix)) {
+			d.scheduleRemoval(name)
+		}
+	}
+	return err
+}
+
+func (d *Directory) joinPath(name string) string { return d.options.FS.PathJoin(d.dataPath, name) }
+
+// generateName returns a name that no transfer uses, not even one that has outlived its Directory.
+func generateName(prefix string) string { return prefix + strings.ToLower(rand.Text()[:12]) }
+
+// scheduleRemoval removes a subdirectory in the background. After a failure or Close, it leaves that
+// to the next Open, which knows the current state.
+func (d *Directory) scheduleRemoval(name string) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.failure != nil {
+		return
+	}
+	d.removals.Go(func() {
+		if err := d.options.FS.RemoveAll(d.joinPath(name)); err != nil {
+			d.options.Logger.Warn("removing unused data failed", "path", d.joinPath(name), "error", err)
+		}
+	})
+}
+
+func (d *Directory) updateMetadata(change func(*metadata)) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.updateMetadataLocked(change)
+}
+
+func (d *Directory) updateMetadataLocked(change func(*metadata)) error {
+	if d.failure != nil {
+		return d.failure
+	}
+	next := *d.metadata.Load()
+	change(&next)
+	if err := writeMetadata(d.options.FS, d.dataPath, next); err != nil {
+		d.failure = fmt.Errorf("write metadata: %w", err)
+		return d.failure
+	}
+	d.metadata.Store(&next)
+	return nil
+}
+
+// Identity returns the argument of the last SaveIdentity, or nil.
+func (d *Directory) Identity() []byte { return bytes.Clone(d.metadata.Load().Identity) }
+
+// SaveIdentity atomically and durably replaces the identity.
+func (d *Directory) SaveIdentity(identity []byte) error {
+	return d.updateMetadata(func(next *metadata) { next.Identity = bytes.Clone(identity) })
+}
+
+// IsCopied reports whether data with an identity was copied or restored from a copy since the last
+// ClearCopied.
+func (d *Directory) IsCopied() bool { return d.metadata.Load().IsCopied }
+
+// ClearCopied durably resets IsCopied.
+func (d *Directory) ClearCopied() error {
+	if !d.IsCopied() {
+		return nil
+	}
+	return d.updateMetadata(func(next *metadata) { next.IsCopied = false })
+}
+
+// Store returns the current state. Snapshot.Install replaces it. Its DurableIndex is 0 until a batch
+// that was committed through it has been flushed.
+func (d *Directory) Store() kv.Store { return d.state.Load() }
+
+// Log returns the Raft log. Close closes it.
+func (d *Directory) Log() raftlog.Log { return d.log }
+
+// Err returns the failure of the current state, if any, without blocking. It reveals the failure of
+// a read, a flush or a compaction before the next Commit does.
+func (d *Directory) Err() error {
+	for {
+		state := d.state.Load()
+		// Install closes a state only after it has replaced it.
+		if err := state.database.Err(); state == d.state.Load() {
+			return err
+		}
+	}
+}
+
+// Close flushes the state, unless it has failed, and releases the directory even if it returns an
+// error. The log's writer must have stopped. Readers and snapshot transfers that remain get errors.
+func (d *Directory) Close() (err error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.isClosed {
+		return nil
+	}
+	d.isClosed, d.failure = true, ErrClosed
+	for snapshot := range d.staged {
+		snapshot.state.close()
+	}
+	if state := d.state.Load(); state != nil {
+		if state.database.Err() == nil {
+			err = state.flush()
+		}
+		state.close()
+	}
+	if d.log != nil {
+		err = errors.Join(err, d.log.Close())
+	}
+	d.removals.Wait()
+	d.cache.Unref()
+	return errors.Join(err, d.lock.Close())
+}

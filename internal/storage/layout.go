@@ -1,0 +1,188 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rookline/lockcell/internal/disk"
+	"github.com/rookline/lockcell/internal/kv"
+)
+
+// Names in a data directory. The subdirectory dataName appears and disappears only by a rename, so
+// it is either absent or complete, and anything missing inside it is corruption.
+const (
+	lockName       = "lockcell.lock"
+	dataName       = "replica-data"
+	stagingSuffix  = ".new"
+	setAsideSuffix = ".set-aside"
+)
+
+// Names in the subdirectory dataName.
+const (
+	metadataName     = "metadata"
+	logName          = "log"
+	statePrefix      = "state-"
+	checkpointPrefix = "checkpoint-"
+	initialStateName = statePrefix + "initial"
+)
+
+// createDirectory durably creates path and its missing parents.
+func createDirectory(fs vfs.FS, path string) error {
+	parent := fs.PathDir(path)
+	if _, err := fs.Stat(path); !errors.Is(err, os.ErrNotExist) || parent == path {
+		return err
+	}
+	if err := createDirectory(fs, parent); err != nil {
+		return err
+	}
+	if err := fs.MkdirAll(path, disk.DirectoryMode); err != nil {
+		return err
+	}
+	if err := disk.SyncDirectory(fs, parent); err != nil {
+		return errors.Join(err, fs.Remove(path)) // A retry must not find it and skip the sync.
+	}
+	return nil
+}
+
+// lockDirectory creates path if necessary and excludes other users until the result is closed.
+func lockDirectory(fs vfs.FS, path string) (io.Closer, error) {
+	if err := createDirectory(fs, path); err != nil {
+		return nil, err
+	}
+	lock, err := fs.Lock(fs.PathJoin(path, lockName))
+	// Pebble returns a PathError if it cannot create the file, the bare errno of fcntl for a lock of
+	// another process, and an error without an errno for a lock of this process.
+	_, isPathError := errors.AsType[*os.PathError](err)
+	errno, hasErrno := errors.AsType[syscall.Errno](err)
+	if err != nil && !isPathError && (!hasErrno || errno == syscall.EAGAIN || errno == syscall.EACCES) {
+		return nil, ErrLocked
+	}
+	return lock, err
+}
+
+// createData creates the subdirectory dataName with an empty log and the state that fill, which may
+// be nil, commits.
+func createData(path string, options Options, fill func(kv.Store) error) error {
+	fs := options.FS
+	stagingPath := fs.PathJoin(path, dataName+stagingSuffix)
+	if err := fs.RemoveAll(stagingPath); err != nil {
+		return err
+	}
+	if err := stageData(stagingPath, options, fill); err != nil {
+		return errors.Join(err, fs.RemoveAll(stagingPath))
+	}
+	if err := fs.Rename(stagingPath, fs.PathJoin(path, dataName)); err != nil {
+		return errors.Join(err, fs.RemoveAll(stagingPath))
+	}
+	return disk.SyncDirectory(fs, path)
+}
+
+func stageData(stagingPath string, options Options, fill func(kv.Store) error) error {
+	if err := options.FS.MkdirAll(stagingPath, disk.DirectoryMode); err != nil {
+		return err
+	}
+	log, err := openLog(stagingPath, options.LogFormat, options, true)
+	if err != nil {
+		return err
+	}
+	if err := log.Close(); err != nil {
+		return err
+	}
+	cache := newBlockCache(options)
+	defer cache.Unref()
+	state, err := openStore(options.FS.PathJoin(stagingPath, initialStateName), cache, options, true)
+	if err != nil {
+		return err
+	}
+	if fill != nil {
+		if err = fill(state); err == nil {
+			err = state.flush()
+		}
+	}
+	state.close()
+	if err != nil {
+		return err
+	}
+	return writeMetadata(options.FS, stagingPath, metadata{Version: FormatVersion, LogFormat: options.LogFormat, StateName: initialStateName})
+}
+
+// CreateWithState creates a data directory at path that has no identity, an empty log and the state
+// that fill commits. It returns ErrNotEmpty unless path is absent or empty, and on failure leaves it so.
+func CreateWithState(path string, options Options, fill func(kv.Store) error) error {
+	options = options.withDefaults()
+	fs := options.FS
+	existed, err := checkEmpty(fs, path)
+	if err != nil {
+		return err
+	}
+	lock, err := lockDirectory(fs, path)
+	if err != nil {
+		return fmt.Errorf("lock data directory %s: %w", path, err)
+	}
+	defer lock.Close()
+	if _, err := checkEmpty(fs, path); err != nil {
+		return err
+	}
+	if err = createData(path, options, fill); err != nil {
+		err = errors.Join(err, fs.RemoveAll(fs.PathJoin(path, dataName)), fs.Remove(fs.PathJoin(path, lockName)))
+		if !existed {
+			err = errors.Join(err, fs.Remove(path))
+		}
+	}
+	return err
+}
+
+// checkEmpty accepts what a new file system or an interrupted creation leaves in path.
+func checkEmpty(fs vfs.FS, path string) (exists bool, err error) {
+	names, err := fs.List(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return false, nil
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		if name != "lost+found" && name != lockName && name != dataName+stagingSuffix {
+			return true, fmt.Errorf("%w: %s contains %q", ErrNotEmpty, path, name)
+		}
+	}
+	return true, err
+}
+
+// SetAside moves the data of the closed directory at path to a subdirectory, where it replaces the
+// data of any earlier call. The next Open finds an empty directory. After a crash, either all of the
+// data is in use or none. Data in an unsupported format is not moved.
+func SetAside(path string, options Options) error {
+	fs := options.withDefaults().FS
+	lock, err := lockDirectory(fs, path)
+	if err == nil {
+		err = errors.Join(moveDataAside(fs, path), lock.Close())
+	}
+	if err != nil {
+		return fmt.Errorf("set aside data directory %s: %w", path, err)
+	}
+	return nil
+}
+
+func moveDataAside(fs vfs.FS, path string) error {
+	dataPath := fs.PathJoin(path, dataName)
+	if _, err := fs.Stat(dataPath); errors.Is(err, os.ErrNotExist) {
+		return disk.SyncDirectory(fs, path)
+	} else if err != nil {
+		return err
+	}
+	if _, err := readMetadata(fs, dataPath); errors.Is(err, ErrUnsupportedFormat) {
+		return err
+	}
+	if err := fs.RemoveAll(dataPath + setAsideSuffix); err != nil {
+		return err
+	}
+	if err := fs.Rename(dataPath, dataPath+setAsideSuffix); err != nil {
+		return err
+	}
+	return disk.SyncDirectory(fs, path)
+}

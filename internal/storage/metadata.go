@@ -1,0 +1,119 @@
+package storage
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rookline/lockcell/internal/disk"
+)
+
+// FormatVersion covers the layout of a data directory, the log's format and Pebble's.
+const FormatVersion = 1
+
+const maxMetadataBytes = 16 << 20
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// metadata is the root of a replica's data; replacing its file commits every change of the layout.
+// The file is one line of JSON and one line with its checksum. All versions must keep this envelope
+// and the version field, so that any of them can tell a newer format from corruption.
+type metadata struct {
+	Version   int       `json:"version"`
+	LogFormat LogFormat `json:"log_format"`
+	// StateName is the subdirectory that holds the current state.
+	StateName string `json:"state"`
+	Identity  []byte `json:"identity,omitempty"`
+	// File identifies the metadata file itself. Every Open writes a new file, so even an old copy
+	// that is written over the existing files disagrees with it.
+	File     fileIdentity `json:"file"`
+	IsCopied bool         `json:"copied,omitempty"`
+}
+
+// fileIdentity is what a copy of a file cannot preserve. It omits the device number, which can change
+// at a reboot. A field is zero where the file system does not provide it.
+type fileIdentity struct {
+	Inode                uint64 `json:"inode"`
+	BirthTimeNanoseconds int64  `json:"birth_time_ns"`
+}
+
+func formatChecksumLine(document []byte) string {
+	return fmt.Sprintf("%08x\n", crc32.Checksum(document, castagnoliTable))
+}
+
+// readMetadata reads the metadata in dataPath, and sets IsCopied if its file is not the original.
+func readMetadata(fs vfs.FS, dataPath string) (metadata, error) {
+	path := fs.PathJoin(dataPath, metadataName)
+	file, err := fs.Open(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return metadata{}, disk.NewCorruptionError("%s is missing", path)
+	} else if err != nil {
+		return metadata{}, err
+	}
+	defer file.Close()
+	content, err := io.ReadAll(io.LimitReader(file, maxMetadataBytes))
+	if err != nil {
+		return metadata{}, err
+	}
+	result, err := decodeMetadata(content)
+	if err != nil {
+		return metadata{}, fmt.Errorf("%s: %w", path, err)
+	}
+	actual, err := readFileIdentity(file)
+	// Data without an identity has never taken part in a cell, so a copy of it cannot be out of date.
+	result.IsCopied = result.IsCopied || (result.Identity != nil && actual != result.File)
+	return result, err
+}
+
+func decodeMetadata(content []byte) (metadata, error) {
+	document, checksumLine, _ := bytes.Cut(content, []byte("\n"))
+	if string(checksumLine) != formatChecksumLine(document) {
+		return metadata{}, disk.NewCorruptionError("checksum mismatch")
+	}
+	var result metadata
+	// Unmarshal sets the version even if another field has changed its type.
+	err := json.Unmarshal(document, &result)
+	if result.Version > FormatVersion {
+		return metadata{}, fmt.Errorf("%w: version %d, this program reads up to %d", ErrUnsupportedFormat, result.Version, FormatVersion)
+	}
+	if err != nil {
+		return metadata{}, disk.NewCorruptionError("%w", err)
+	}
+	return result, nil
+}
+
+// writeMetadata atomically and durably replaces the metadata in dataPath.
+func writeMetadata(fs vfs.FS, dataPath string, content metadata) error {
+	path := fs.PathJoin(dataPath, metadataName)
+	file, err := fs.Create(path+stagingSuffix, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(fillMetadataFile(file, content), file.Close()); err != nil {
+		return err
+	}
+	if err := fs.Rename(path+stagingSuffix, path); err != nil {
+		return err
+	}
+	return disk.SyncDirectory(fs, dataPath)
+}
+
+func fillMetadataFile(file vfs.File, content metadata) (err error) {
+	if content.File, err = readFileIdentity(file); err != nil {
+		return err
+	}
+	document, err := json.Marshal(content)
+	if err != nil {
+		return err
+	}
+	if _, err := fmt.Fprintf(file, "%s\n%s", document, formatChecksumLine(document)); err != nil {
+		return err
+	}
+	return file.Sync()
+}

@@ -1,0 +1,52 @@
+package storage
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// LogFormat selects the implementation of the Raft log.
+type LogFormat string
+
+// The log formats.
+const (
+	LogFormatPebble LogFormat = "pebble"
+)
+
+const (
+	defaultCacheBytes             = 128 << 20
+	defaultFlushInterval          = time.Second
+	defaultSnapshotBytesPerSecond = 256 << 20
+)
+
+// Options configures a Directory. A zero field selects its default.
+type Options struct {
+	FS     vfs.FS
+	Logger *slog.Logger
+	// CacheBytes bounds the state's block cache, which grows on demand.
+	CacheBytes int64
+	// FlushInterval bounds the age of committed state that is not durable, and with it the part of the
+	// log that a restart applies again.
+	FlushInterval time.Duration
+	// SnapshotBytesPerSecond limits all concurrent WriteSnapshot calls together.
+	SnapshotBytesPerSecond int
+	// LogFormat applies to a new directory. An existing one keeps its format.
+	LogFormat LogFormat
+	// LogSegmentBytes is the size to which log segments grow.
+	LogSegmentBytes uint64
+}
+
+func (o Options) withDefaults() Options {
+	if o.FS == nil {
+		o.FS = vfs.Default
+	}
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	o.CacheBytes = cmp.Or(o.CacheBytes, defaultCacheBytes)
+	o.FlushInterval = cmp.Or(o.FlushInterval, defaultFlushInterval)
+	o.SnapshotBytesPerSecond = cmp.Or(o.SnapshotBytesPerSecond, defaultSnapshotBytesPerSecond)
+	o.LogFormat = cmp.Or(o.LogFormat, LogFormatPebble)
+	return o
+}

@@ -1,0 +1,156 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/rookline/lockcell/internal/disk"
+	"github.com/rookline/lockcell/internal/kv"
+)
+
+// backlogPollInterval is how often a delayed Commit checks whether compactions have caught up.
+const backlogPollInterval = 5 * time.Millisecond
+
+// store implements kv.Store on Pebble without a write-ahead log. Pebble flushes memtables in order
+// and never splits a batch between two, so a crash keeps a prefix of the batches.
+type store struct {
+	reader
+	maintenance sync.WaitGroup
+
+	committedIndex atomic.Uint64
+	durableIndex   atomic.Uint64
+	// isDirty is set after each commit and cleared before each flush.
+	isDirty    atomic.Bool
+	flushMutex sync.Mutex
+	// hasBacklog is set while level 0 is deeper than maxLevel0Depth.
+	hasBacklog atomic.Bool
+}
+
+func openStore(path string, cache *pebble.Cache, options Options, create bool) (*store, error) {
+	shapeChanged := make(chan struct{}, 1)
+	notify := func() {
+		select {
+		case shapeChanged <- struct{}{}:
+		default:
+		}
+	}
+	pebbleOptions := newPebbleOptions(options, cache)
+	pebbleOptions.ErrorIfNotExists = !create
+	pebbleOptions.EventListener = &pebble.EventListener{
+		FlushEnd:      func(pebble.FlushInfo) { notify() },
+		CompactionEnd: func(pebble.CompactionInfo) { notify() },
+	}
+	database, err := disk.OpenDatabase(path, pebbleOptions, options.Logger)
+	if err != nil {
+		return nil, fmt.Errorf("open state: %w", err)
+	}
+	s := &store{reader: reader{database: database, source: database.Pebble}}
+	s.maintenance.Go(func() { s.runMaintenance(options.FlushInterval, shapeChanged) })
+	return s, nil
+}
+
+// runMaintenance flushes periodically and maintains hasBacklog until the database stops.
+func (s *store) runMaintenance(flushInterval time.Duration, shapeChanged <-chan struct{}) {
+	ticker := time.NewTicker(flushInterval)
+	defer ticker.Stop()
+	defer s.hasBacklog.Store(false)
+	for {
+		select {
+		case <-s.database.Stopped():
+			return
+		case <-ticker.C:
+			_ = s.flush() // An error stops the database, and the next Commit returns it.
+		case <-shapeChanged:
+			if s.database.Acquire() == nil {
+				s.hasBacklog.Store(s.database.Pebble.Metrics().Levels[0].Sublevels > maxLevel0Depth)
+				s.database.Release()
+			}
+		}
+	}
+}
+
+// flush makes every batch durable whose Commit returned before the call.
+func (s *store) flush() error {
+	s.flushMutex.Lock()
+	defer s.flushMutex.Unlock()
+	if err := s.database.Acquire(); err != nil {
+		return err
+	}
+	defer s.database.Release()
+	if !s.isDirty.Swap(false) {
+		return nil
+	}
+	index := s.committedIndex.Load()
+	if err := s.database.Check(s.database.Pebble.Flush()); err != nil {
+		return fmt.Errorf("flush state: %w", err)
+	}
+	s.durableIndex.Store(index)
+	return nil
+}
+
+// createCheckpoint links the files of the state into path. It flushes first, because a checkpoint
+// without a write-ahead log omits the memtables.
+func (s *store) createCheckpoint(path string) error {
+	if err := s.flush(); err != nil {
+		return err
+	}
+	if err := s.database.Acquire(); err != nil {
+		return err
+	}
+	defer s.database.Release()
+	return errors.Join(s.database.Pebble.Checkpoint(path), s.database.Err())
+}
+
+// close discards the unflushed batches.
+func (s *store) close() {
+	s.database.Close()
+	s.maintenance.Wait()
+}
+
+func (s *store) DurableIndex() uint64 { return s.durableIndex.Load() }
+
+func (s *store) NewView() kv.View {
+	if s.database.Acquire() != nil {
+		return &view{reader: s.reader} // Its reads return the same error.
+	}
+	snapshot := s.database.Pebble.NewSnapshot()
+	return &view{reader: reader{database: s.database, source: snapshot}, snapshot: snapshot}
+}
+
+// NewBatch needs no Acquire: a Pebble batch does not use its database before the commit.
+func (s *store) NewBatch() kv.Batch { return &batch{store: s, writes: s.database.Pebble.NewBatch()} }
+
+// batch implements kv.Batch. Writes to a Pebble batch without an index cannot fail.
+type batch struct {
+	store  *store
+	writes *pebble.Batch
+}
+
+func (b *batch) Set(key, value []byte) { _ = b.writes.Set(key, value, nil) }
+
+func (b *batch) Delete(key []byte) { _ = b.writes.Delete(key, nil) }
+
+func (b *batch) DeleteRange(lower, upper []byte) { _ = b.writes.DeleteRange(lower, upper, nil) }
+
+func (b *batch) Commit(appliedIndex uint64) error {
+	s := b.store
+	for s.hasBacklog.Load() {
+		time.Sleep(backlogPollInterval)
+	}
+	err := s.database.Acquire()
+	if err == nil {
+		err = s.database.Check(errors.Join(b.writes.Commit(pebble.NoSync), b.writes.Close()))
+		s.database.Release()
+	}
+	if err != nil {
+		return fmt.Errorf("commit state at index %d: %w", appliedIndex, err)
+	}
+	s.committedIndex.Store(appliedIndex)
+	s.isDirty.Store(true)
+	return nil
+}

@@ -1,0 +1,74 @@
+package storage
+
+import (
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+// Pebble's settings for the state. journal/state-store-tuning.md has the measurements.
+const (
+	// memtableBytes is the size to which memtables grow from 256 KiB. A full one is flushed.
+	memtableBytes = 32 << 20
+	// maxMemtableCount bounds the unflushed state; at the limit, Commit waits for a flush.
+	maxMemtableCount = 3
+	// level0Threshold starts a compaction at half as many overlapping tables.
+	level0Threshold = 8
+	// maxLevel0Depth is the number of overlapping tables at which Commit waits for compactions.
+	maxLevel0Depth = 48
+	// baseLevelBytes and tableBytes keep each compaction short, so that it completes even in a process
+	// that lives for a few seconds.
+	baseLevelBytes = 16 << 20
+	tableBytes     = 4 << 20
+	// maxCompactionCount is reached only with a backlog; otherwise one compaction runs at a time.
+	maxCompactionCount = 2
+	// bytesPerSync bounds the dirty data of a file, behind which a sync of the log could queue.
+	bytesPerSync = 256 << 10
+	// maxOpenFiles bounds the descriptors of tables and blob files.
+	maxOpenFiles    = 2000
+	bloomBitsPerKey = 10
+
+	// minSeparatedValueBytes is the size from which a value is stored in a blob file, where most
+	// compactions do not rewrite it.
+	minSeparatedValueBytes = 256
+	maxBlobReferenceDepth  = 32
+	blobRewriteMinimumAge  = time.Minute
+	blobGarbageRatio       = 0.3
+)
+
+// newBlockCache adds room for the active and the recycled memtable, which Pebble charges to the cache.
+func newBlockCache(options Options) *pebble.Cache {
+	return pebble.NewCache(options.CacheBytes + 2*memtableBytes)
+}
+
+func newPebbleOptions(options Options, cache *pebble.Cache) *pebble.Options {
+	result := &pebble.Options{
+		FS:                          options.FS,
+		Cache:                       cache,
+		DisableWAL:                  true,
+		MemTableSize:                memtableBytes,
+		MemTableStopWritesThreshold: maxMemtableCount,
+		L0CompactionThreshold:       level0Threshold,
+		LBaseMaxBytes:               baseLevelBytes,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, maxCompactionCount },
+		BytesPerSync:                bytesPerSync,
+		MaxOpenFiles:                maxOpenFiles,
+	}
+	for level := range result.Levels {
+		result.TargetFileSizes[level] = tableBytes
+		result.Levels[level].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+		result.Levels[level].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	}
+	result.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{
+			Enabled:               true,
+			MinimumSize:           minSeparatedValueBytes,
+			MaxBlobReferenceDepth: maxBlobReferenceDepth,
+			RewriteMinimumAge:     blobRewriteMinimumAge,
+			TargetGarbageRatio:    blobGarbageRatio,
+		}
+	}
+	return result
+}
