@@ -11,14 +11,14 @@ import (
 // backend is the persistent part of a diskLog. Only readEntries runs concurrently with other methods.
 // The summary arguments describe the log after the operation.
 type backend interface {
-	appendEntries(next *summary, entries []*raftpb.Entry) error
+	appendEntries(next *summary, entries []*raftpb.Entry, isOverwrite bool) error
 	sync() error
 	// reset and truncate need not be durable before the next sync.
 	reset(next *summary) error
 	truncate(next *summary) error
 	// findRetainedIndex returns an index from which the log holds at least retainBytes, or 0.
 	findRetainedIndex(retainBytes uint64) uint64
-	// readEntries adds [low, high) to result until it is full.
+	// readEntries offers a non-empty prefix of [low, high) to result.
 	readEntries(low, high uint64, result *collector) error
 	close(hasFailed bool) error
 }
@@ -107,13 +107,14 @@ func (l *diskLog) Append(state *raftpb.HardState, entries []*raftpb.Entry) error
 		return err
 	}
 	l.mutex.Lock()
-	if len(entries) > 0 && entries[0].GetIndex() <= l.summary.lastIndex {
+	isOverwrite := len(entries) > 0 && entries[0].GetIndex() <= l.summary.lastIndex
+	if isOverwrite {
 		l.generation++
 	}
 	l.summary.applyAppend(state, entries)
 	l.cache.addEntries(entries)
 	l.mutex.Unlock()
-	return l.recordFailure("append to", l.backend.appendEntries(&l.summary, entries))
+	return l.recordFailure("append to", l.backend.appendEntries(&l.summary, entries, isOverwrite))
 }
 
 func (l *diskLog) Sync() error {

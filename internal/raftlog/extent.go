@@ -31,6 +31,18 @@ func (l *extentList) addExtent(added extent) {
 	*l = kept
 }
 
+// addRecord adds the location of one record, to the last extent if that is short and continues in it.
+func (l *extentList) addRecord(location extent, isOverwrite bool) {
+	if len(*l) > 0 && !isOverwrite {
+		last := &(*l)[len(*l)-1]
+		if length := location.offset + location.length - last.offset; last.sequence == location.sequence && length <= extentTargetBytes {
+			last.length = length
+			return
+		}
+	}
+	l.addExtent(location)
+}
+
 func (l extentList) getEndBytes() uint64 {
 	if len(l) == 0 {
 		return 0

@@ -123,13 +123,12 @@ func (b *pebbleBackend) commitBatch(next *summary, fill func(*pebble.Batch)) err
 	return b.database.Check(errors.Join(batch.Commit(pebble.NoSync), batch.Close()))
 }
 
-func (b *pebbleBackend) appendEntries(next *summary, entries []*raftpb.Entry) error {
+func (b *pebbleBackend) appendEntries(next *summary, entries []*raftpb.Entry, isOverwrite bool) error {
 	return b.commitBatch(next, func(batch *pebble.Batch) {
 		if len(entries) == 0 {
 			return
 		}
 		firstIndex := entries[0].GetIndex()
-		isOverwrite := firstIndex <= b.stored.lastIndex
 		if isOverwrite {
 			deleteSuffix(batch, firstIndex)
 		}

@@ -114,6 +114,8 @@ func openLog(dataPath string, format LogFormat, options Options, create bool) (r
 	switch format {
 	case LogFormatPebble:
 		return raftlog.OpenPebble(path, logOptions)
+	case LogFormatSegments:
+		return raftlog.OpenSegments(path, logOptions)
 	default:
 		return nil, fmt.Errorf("%w: log format %q", ErrUnsupportedFormat, format)
 	}

@@ -13,7 +13,8 @@ type LogFormat string
 
 // The log formats.
 const (
-	LogFormatPebble LogFormat = "pebble"
+	LogFormatPebble   LogFormat = "pebble"
+	LogFormatSegments LogFormat = "segments"
 )
 
 const (
