@@ -1,0 +1,103 @@
+package httpapi
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/rookline/lockcell/internal/apijson"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+// maxLockWait bounds the field wait_ms.
+const maxLockWait = 24 * time.Hour
+
+type acquireBody struct {
+	SessionID   string  `json:"session_id"`
+	Mode        *string `json:"mode"`
+	WaitMs      uint32  `json:"wait_ms"`
+	Value       string  `json:"value"`
+	LockDelayMs uint32  `json:"lock_delay_ms"`
+}
+
+type grant struct {
+	Sequencer apijson.Uint64 `json:"sequencer"`
+}
+
+func (b *acquireBody) convert(path string) (acquire *wire.Acquire, failure *wire.Error) {
+	acquire = &wire.Acquire{Path: path, Wait: b.WaitMs > 0, Value: []byte(b.Value), LockDelayMs: b.LockDelayMs}
+	switch {
+	case b.Mode == nil || *b.Mode == "exclusive":
+	case *b.Mode == "shared":
+		acquire.Mode = wire.LockMode_SHARED
+	default:
+		return nil, newInvalidError(`field mode is %.100q, expected "exclusive" or "shared"`, *b.Mode)
+	}
+	if int64(b.WaitMs) > maxLockWait.Milliseconds() {
+		return nil, newInvalidError("field wait_ms is %d, the limit is %d", b.WaitMs, maxLockWait.Milliseconds())
+	}
+	acquire.SessionId, failure = parseIdentifier("field session_id", b.SessionID)
+	return acquire, failure
+}
+
+func acquireLock(c *call) *wire.Error {
+	var body acquireBody
+	if failure := c.decodeBody(&body, maxSmallBodyBytes); failure != nil {
+		return failure
+	}
+	acquire, failure := body.convert(c.getPath())
+	if failure != nil {
+		return failure
+	}
+	var response *wire.Response
+	if acquire.GetWait() {
+		response = newLockWait(c, acquire).run(c.request.Context(), time.Duration(body.WaitMs)*time.Millisecond)
+		c.setResultHeaders(response)
+	} else {
+		response, _ = c.execute(&wire.Request{Id: c.id, Operation: &wire.Request_Acquire{Acquire: acquire}})
+	}
+	if response.GetError() == nil {
+		c.writeJSON(http.StatusOK, grant{Sequencer: apijson.Uint64(response.GetAcquire().GetSequencer())})
+	}
+	return response.GetError()
+}
+
+func releaseLock(c *call) *wire.Error {
+	c.parameters.requireAll("session_id", "sequencer")
+	release := &wire.Release{
+		Path:      c.getPath(),
+		SessionId: c.parameters.getIdentifier("session_id"),
+		Sequencer: c.parameters.getIdentifier("sequencer"),
+	}
+	return respond(c, &wire.Request{Id: c.id, Operation: &wire.Request_Release{Release: release}}, apijson.NewRevision)
+}
+
+func getLock(c *call) *wire.Error {
+	sequencer := c.parameters.getIdentifier("sequencer")
+	response, failure := c.execute(&wire.Request{Operation: &wire.Request_GetLock{GetLock: &wire.GetLock{Path: c.getPath()}}})
+	if failure != nil {
+		return failure
+	}
+	isCurrent := sequencer == 0
+	for _, holder := range response.GetLock().GetHolders() {
+		isCurrent = isCurrent || holder.GetSequencer() == sequencer
+	}
+	if !isCurrent {
+		// The list of holders may be truncated, so the state machine decides.
+		check := &wire.CheckSequencer{Path: c.getPath(), Sequencer: sequencer}
+		if _, failure := c.execute(&wire.Request{Operation: &wire.Request_CheckSequencer{CheckSequencer: check}}); failure != nil {
+			return failure
+		}
+	}
+	c.writeJSON(http.StatusOK, apijson.NewLock(response.GetLock()))
+	return nil
+}
+
+func listLocks(c *call) *wire.Error {
+	list := &wire.ListLocks{Path: c.getDirectoryPath(), PageToken: c.parameters.getPageToken(), PageSize: c.parameters.getPageSize()}
+	return respond(c, &wire.Request{Operation: &wire.Request_ListLocks{ListLocks: list}}, apijson.NewLockList)
+}
+
+func getLockHistory(c *call) *wire.Error {
+	read := &wire.GetLockHistory{Path: c.getPath(), PageToken: c.parameters.getPageToken(), PageSize: c.parameters.getPageSize()}
+	return respond(c, &wire.Request{Operation: &wire.Request_GetLockHistory{GetLockHistory: read}}, apijson.NewLockHistory)
+}
