@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,15 +19,37 @@ const mainPackage = "github.com/rookline/lockcell/cmd/lockcell"
 // executable of a tool in its build cache, so all test packages share one link step and there is
 // nothing to delete.
 var buildBinary = sync.OnceValues(func() (string, error) {
+	directories, err := runGo("list", "-deps", "-f", "{{if and .Module .Module.Main}}{{.Dir}}{{end}}", mainPackage)
+	if err != nil {
+		return "", err
+	}
+	// Opening a directory makes its files inputs of the test. Otherwise "go test" would reuse a cached
+	// result after a change to a package that only the binary imports.
+	var directory *os.File
+	for path := range strings.Lines(directories) {
+		if directory, err = os.Open(strings.TrimSpace(path)); err != nil {
+			return "", err
+		}
+		defer directory.Close()
+	}
+	// The go command writes the executable in place, so a second build could make it busy (ETXTBSY)
+	// for a test of another package.
+	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX); err != nil {
+		return "", fmt.Errorf("lock %s: %w", directory.Name(), err)
+	}
+	return runGo("tool", "-n", mainPackage)
+})
+
+func runGo(arguments ...string) (string, error) {
 	var diagnostics bytes.Buffer
-	command := exec.Command("go", "tool", "-n", mainPackage)
+	command := exec.Command("go", arguments...)
 	command.Stderr = &diagnostics
 	output, err := command.Output()
 	if err != nil {
-		return "", fmt.Errorf("build %s: %w: %s", mainPackage, err, &diagnostics)
+		return "", fmt.Errorf("%s: %w: %s", command, err, &diagnostics)
 	}
-	return strings.TrimSpace(string(output)), statSources()
-})
+	return strings.TrimSpace(string(output)), nil
+}
 
 // GetBinary returns the path of the lockcell binary, built from the current source.
 func GetBinary(t testing.TB) string {
@@ -34,20 +57,4 @@ func GetBinary(t testing.TB) string {
 	path, err := buildBinary()
 	require.NoError(t, err)
 	return path
-}
-
-// statSources makes the sources of the binary inputs of the test, so that "go test" does not reuse a
-// cached result after a change to a package that the test does not import.
-func statSources() error {
-	output, err := exec.Command("go", "list", "-deps", "-f", "{{if and .Module .Module.Main}}{{.Dir}}{{end}}", mainPackage).Output()
-	if err != nil {
-		return fmt.Errorf("list the packages of %s: %w", mainPackage, err)
-	}
-	for directory := range strings.Lines(string(output)) {
-		// The test cache records the size and time of every entry of a directory that a test opens.
-		if _, err := os.ReadDir(strings.TrimSpace(directory)); err != nil {
-			return err
-		}
-	}
-	return nil
 }
