@@ -1,6 +1,9 @@
 package workload
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
 
 // Operation is one instruction from the runner to a Host. Exactly one field is set.
 //
@@ -38,6 +41,22 @@ type Environment struct {
 type Slice struct {
 	Index int `json:"index"`
 	Count int `json:"count"`
+}
+
+// selectIndexes returns the slice's indexes below total.
+func (s Slice) selectIndexes(total int) []int {
+	var indexes []int
+	for index := s.Index; index < total; index += s.Count {
+		indexes = append(indexes, index)
+	}
+	return indexes
+}
+
+func (s Slice) validate() error {
+	if s.Index < 0 || s.Index >= s.Count {
+		return fmt.Errorf("slice index %d is not between 0 and %d", s.Index, s.Count-1)
+	}
+	return nil
 }
 
 // Prepare connects the slice's workers and creates their sessions, locks and watches.
@@ -100,8 +119,7 @@ type Preload struct {
 	FirstIndex  int         `json:"first_index,omitempty"`
 }
 
-// Audit reads the final state of the slice's share of the files and of everything that only this Host
-// wrote. Every Host must receive one, after all tasks were closed.
+// Audit reads the final state of the slice's share of the files and locks, after all tasks were closed.
 type Audit struct {
 	Environment Environment `json:"environment"`
 	Slice       Slice       `json:"slice"`

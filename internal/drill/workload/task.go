@@ -38,7 +38,7 @@ const (
 	minFileBytes   = 16
 	maxFileBytes   = 256 << 10
 
-	defaultRatePerWorker = 10
+	defaultRatePerWorker = 5
 	defaultFileBytes     = 128
 	defaultFleetDuration = 10 * time.Second
 )
@@ -68,6 +68,8 @@ type Task struct {
 	// KeyCount is the number of files, locks or counters that the workers share.
 	KeyCount  int `json:"key_count,omitempty"`
 	FileBytes int `json:"file_bytes,omitempty"`
+	// HoldTime is how long an iteration of lock or counter sleeps while it holds its lock.
+	HoldTime time.Duration `json:"hold_time,omitempty"`
 
 	// The remaining fields apply to dispatch.
 	SessionCount     int           `json:"session_count,omitempty"`
@@ -82,8 +84,8 @@ var optionsByTask = map[string][]string{
 	TaskCreateFile: {"count", "rate", "size"},
 	TaskOverwrite:  {"count", "rate", "size", "keys"},
 	TaskRead:       {"count", "rate", "size", "keys"},
-	TaskLock:       {"count", "rate", "keys"},
-	TaskCounter:    {"count", "rate", "keys"},
+	TaskLock:       {"count", "rate", "keys", "hold"},
+	TaskCounter:    {"count", "rate", "keys", "hold"},
 	TaskDispatch:   {"sessions", "load", "crash_interval", "client_per_session"},
 }
 
@@ -134,6 +136,8 @@ func (t *Task) setOption(key, value string) (err error) {
 		t.Duration, err = parseMilliseconds(value, 1, maxOptionValue)
 	case "warmup":
 		t.Warmup, err = parseMilliseconds(value, 0, maxOptionValue)
+	case "hold":
+		t.HoldTime, err = parseMilliseconds(value, 0, maxOptionValue)
 	case "drain":
 		t.DrainTimeout, err = parseMilliseconds(value, 1, maxOptionValue)
 	case "lease":
@@ -183,6 +187,9 @@ func (t *Task) resolveBounds(isBackground bool) error {
 	}
 	if hasIterations && t.Rate == 0 && t.IterationCount == 0 {
 		t.Rate = float64(defaultRatePerWorker * t.WorkerCount)
+	}
+	if minimum := (t.WorkerCount + 1) &^ 1; t.Name == TaskDispatch && t.SessionCount < minimum {
+		return fmt.Errorf("sessions=%d is too small: %d workers need at least %d", t.SessionCount, t.WorkerCount, minimum)
 	}
 	if t.Duration > 0 && t.Warmup >= t.Duration {
 		return fmt.Errorf("warmup %v is not shorter than duration %v", t.Warmup, t.Duration)

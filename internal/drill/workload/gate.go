@@ -1,0 +1,109 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/rookline/lockcell/internal/clock"
+)
+
+var errDisconnected = errors.New("the drill has disconnected this worker")
+
+// networkGate opens the connections of one worker and applies its faults to them.
+type networkGate struct {
+	// lifetime ends every wait for the end of a pause.
+	lifetime context.Context
+	// pausedUntil is a reading of clock.Now, or 0 if the worker was never paused.
+	pausedUntil atomic.Int64
+
+	mutex             sync.Mutex
+	connections       map[*gatedConnection]struct{}
+	disconnectedUntil time.Duration
+}
+
+func newNetworkGate(lifetime context.Context) *networkGate {
+	return &networkGate{lifetime: lifetime, connections: make(map[*gatedConnection]struct{})}
+}
+
+func (g *networkGate) dial(ctx context.Context, address string) (net.Conn, error) {
+	g.waitUntilResumed()
+	var dialer net.Dialer
+	connection, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if clock.Now() < g.disconnectedUntil {
+		return nil, errors.Join(errDisconnected, connection.Close())
+	}
+	gated := &gatedConnection{Conn: connection, gate: g}
+	g.connections[gated] = struct{}{}
+	return gated, nil
+}
+
+func (g *networkGate) pauseUntil(deadline time.Duration) {
+	g.pausedUntil.Store(max(g.pausedUntil.Load(), int64(deadline)))
+}
+
+// disconnectUntil closes every connection and fails every dial before deadline.
+func (g *networkGate) disconnectUntil(deadline time.Duration) {
+	g.mutex.Lock()
+	g.disconnectedUntil = max(g.disconnectedUntil, deadline)
+	connections := maps.Clone(g.connections)
+	g.mutex.Unlock()
+	for connection := range connections {
+		_ = connection.Close() // The client may have closed it concurrently.
+	}
+}
+
+func (g *networkGate) waitUntilResumed() {
+	for g.pausedUntil.Load() != 0 {
+		remaining := time.Duration(g.pausedUntil.Load()) - clock.Now()
+		if remaining <= 0 || Sleep(g.lifetime, remaining) != nil {
+			return
+		}
+	}
+}
+
+// gatedConnection neither sends nor delivers bytes while its worker is paused.
+type gatedConnection struct {
+	net.Conn
+	gate *networkGate
+}
+
+func (c *gatedConnection) Read(buffer []byte) (int, error) {
+	byteCount, err := c.Conn.Read(buffer)
+	c.gate.waitUntilResumed()
+	return byteCount, err
+}
+
+func (c *gatedConnection) Write(buffer []byte) (int, error) {
+	c.gate.waitUntilResumed()
+	return c.Conn.Write(buffer)
+}
+
+func (c *gatedConnection) Close() error {
+	c.gate.mutex.Lock()
+	delete(c.gate.connections, c)
+	c.gate.mutex.Unlock()
+	return c.Conn.Close()
+}
+
+// Sleep waits for duration. It returns the error of ctx if ctx ends first.
+func Sleep(ctx context.Context, duration time.Duration) error {
+	if duration <= 0 {
+		return ctx.Err()
+	}
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,115 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/rookline/lockcell/internal/clock"
+	"github.com/rookline/lockcell/internal/drill/history"
+)
+
+// A worker ID is, in decimal, the task ID, six digits of generation and six digits of worker index.
+const (
+	workerIDsPerGeneration = maxWorkerCount
+	workerIDsPerTask       = 1_000_000 * workerIDsPerGeneration
+)
+
+// worker is one emulated process. Its replacement is a new worker with the next generation.
+type worker struct {
+	id         uint64
+	index      int
+	generation int
+	history    *history.Writer
+	gate       *networkGate
+
+	// lifetime ends when the worker has crashed or closed.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	// loadContext is for timed operations. It also ends at the task's drain timeout.
+	loadContext context.Context
+	endLoad     context.CancelFunc
+
+	// The next fields are constant once the worker is published in taskRun.workers.
+	clients []Client
+	// session is that of a task with one session for each worker.
+	session Session
+	shards  []*shardSession
+
+	// iterationMutex serializes the iterations that use session to acquire a lock.
+	iterationMutex sync.Mutex
+	// lastHandoffTime is when session last received a lock that it had waited for.
+	lastHandoffTime time.Duration
+
+	hasEnded   atomic.Bool
+	isReplaced atomic.Bool
+	// wasInterrupted is set once the drill has paused the worker or cut it off.
+	wasInterrupted atomic.Bool
+}
+
+func newWorker(taskID uint32, index, generation int, writer *history.Writer) *worker {
+	w := &worker{
+		id:    uint64(taskID)*workerIDsPerTask + uint64(generation)*workerIDsPerGeneration + uint64(index),
+		index: index, generation: generation, history: writer,
+	}
+	w.lifetime, w.endLifetime = context.WithCancel(context.Background())
+	w.loadContext, w.endLoad = context.WithCancel(w.lifetime)
+	w.gate = newNetworkGate(w.lifetime)
+	return w
+}
+
+// crash reports whether the worker was still running.
+func (w *worker) crash() bool {
+	if w.hasEnded.Swap(true) {
+		return false
+	}
+	w.history.Write(&history.Record{Kind: history.KindWorkerCrash, Worker: w.id, Completed: clock.Now()})
+	// The connections close first: a client that sees its context end would send cancellations.
+	w.gate.disconnectUntil(never)
+	w.endLifetime()
+	for _, client := range w.clients {
+		client.Abort()
+	}
+	return true
+}
+
+// close ends the worker's sessions, which releases its locks.
+func (w *worker) close(ctx context.Context) error {
+	if w.hasEnded.Swap(true) {
+		return nil
+	}
+	defer w.endLifetime()
+	defer context.AfterFunc(ctx, w.endLifetime)()
+	var failures []error
+	for _, client := range w.clients {
+		failures = append(failures, client.Close(ctx))
+	}
+	return errors.Join(failures...)
+}
+
+func (w *worker) injectFault(fault *Fault) error {
+	start := clock.Now()
+	end := start + fault.Duration
+	switch fault.Kind {
+	case FaultCrash:
+		w.crash()
+		return nil
+	case FaultPause:
+		w.gate.pauseUntil(end)
+	case FaultDisconnect:
+		w.gate.disconnectUntil(end)
+	default:
+		return fmt.Errorf("unknown worker fault %q", fault.Kind)
+	}
+	if fault.Duration > 0 {
+		w.wasInterrupted.Store(true)
+		w.history.Write(&history.Record{Kind: history.KindWorkerPause, Worker: w.id, Sent: start, Completed: end})
+	}
+	return nil
+}
+
+// isHealthy reports whether the drill has never crashed, paused or cut off the worker.
+func (w *worker) isHealthy() bool { return !w.hasEnded.Load() && !w.wasInterrupted.Load() }
