@@ -7,5 +7,5 @@ protoc --proto_path=api \
   --plugin=protoc-gen-go="$(go tool -n protoc-gen-go)" \
   --plugin=protoc-gen-go-vtproto="$(go tool -n protoc-gen-go-vtproto)" \
   --go_out=. --go_opt=module="$module" \
-  --go-vtproto_out=. --go-vtproto_opt=module="$module",features=marshal+unmarshal+size \
+  --go-vtproto_out=. --go-vtproto_opt=module="$module",features=marshal+unmarshal+unmarshal_unsafe+size \
   api/*.proto

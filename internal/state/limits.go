@@ -23,6 +23,9 @@ var defaultLimits = limits{
 
 // bounds holds the fixed limits, which must be equal on all replicas. Only tests change them.
 type bounds struct {
+	// maxExpiryWorkPerEntry bounds the sessions, claims, files and results that one entry removes by
+	// itself. The last session that it ends may exceed the bound.
+	maxExpiryWorkPerEntry int
 	// A session ends atomically, so these two bound the work of ending one.
 	maxClaimsPerSession, maxEphemeralFilesPerSession uint32
 	maxResultsPerSession                             uint32
@@ -34,6 +37,7 @@ type bounds struct {
 }
 
 var defaultBounds = bounds{
+	maxExpiryWorkPerEntry:       1024,
 	maxClaimsPerSession:         32768,
 	maxEphemeralFilesPerSession: 32768,
 	maxResultsPerSession:        wire.MaxOutstandingRequests,

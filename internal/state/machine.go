@@ -19,10 +19,6 @@ import (
 	"github.com/rookline/lockcell/internal/wire"
 )
 
-// maxExpiryWorkPerEntry bounds the sessions, claims and files that one entry removes by itself.
-// A session is removed whole, so the last one may exceed the bound.
-const maxExpiryWorkPerEntry = 1024
-
 // Entry is a committed log entry.
 type Entry struct {
 	Index, Term uint64
@@ -153,10 +149,10 @@ func (m *Machine) applyBody(body *wire.Entry, gatewayNonce uint64, output *Outpu
 			}
 		}
 	}
-	m.expireSessions(maxExpiryWorkPerEntry)
-	m.endLockDelays(maxExpiryWorkPerEntry)
+	m.expireSessions(m.bounds.maxExpiryWorkPerEntry)
+	m.endLockDelays(m.bounds.maxExpiryWorkPerEntry)
 	// A command retains at most two results, so removal keeps up with any load.
-	m.expireRetainedResults(maxExpiryWorkPerEntry + 2*commandCount)
+	m.expireRetainedResults(m.bounds.maxExpiryWorkPerEntry + 2*commandCount)
 }
 
 func (m *Machine) commit() {

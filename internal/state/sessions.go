@@ -107,6 +107,9 @@ func (m *Machine) computeNonceDigest(nonce []byte, caller *wire.Caller) nonceDig
 }
 
 func (m *Machine) createSession(request *wire.CreateSession, caller *wire.Caller) *wire.Error {
+	if length := len(caller.GetPrincipal()); length > wire.MaxNameBytes {
+		return wire.NewError(wire.Code_INVALID_ARGUMENT, "the principal has %d bytes; the limit is %d", length, wire.MaxNameBytes)
+	}
 	lease := cmp.Or(time.Duration(request.LeaseMs)*time.Millisecond, wire.DefaultSessionLease)
 	nonce := m.computeNonceDigest(request.Nonce, caller)
 	if existing := m.sessions.byNonce[nonce]; existing != none {
