@@ -88,7 +88,7 @@ func (c *Credentials) CheckReplica(name string) error {
 // IsTrusted reports whether one of the chains that an earlier handshake verified is still unexpired
 // and ends in a trusted CA.
 func (c *Credentials) IsTrusted(chains [][]*x509.Certificate) bool {
-	return c.current.Load().isTrusted(chains)
+	return c.getGeneration().isTrusted(chains)
 }
 
 func (g *generation) isTrusted(chains [][]*x509.Certificate) bool {

@@ -58,11 +58,14 @@ func validateName(name string) error {
 // bad, unsupported, revoked, expired, unknown, unknown CA, and required.
 var certificateAlerts = []tls.AlertError{42, 43, 44, 45, 46, 48, 116}
 
-// IsCredentialError reports whether err says that either side rejected the other's certificate, so
-// that a retry with the same files cannot succeed. In TLS 1.3 a client learns of its own rejection
-// from its first read, not from the handshake.
+// IsCredentialError reports whether err says that either side rejected the other's certificate, or
+// that the server does not use TLS, so that a retry with the same files cannot succeed. In TLS 1.3 a
+// client learns of its own rejection from its first read, not from the handshake.
 func IsCredentialError(err error) bool {
 	if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
+		return true
+	}
+	if _, ok := errors.AsType[tls.RecordHeaderError](err); ok {
 		return true
 	}
 	remote, ok := errors.AsType[*net.OpError](err)

@@ -98,7 +98,7 @@ func appendDecodedEvents(events []*wire.Event, value []byte) ([]*wire.Event, err
 		pathLength := len(record.readBytes())
 		pathEnd := len(text) - len(record.data)
 		event.Path = text[pathEnd-pathLength : pathEnd]
-		if event.Type >= wire.Event_LOCK_ACQUIRED {
+		if event.IsLockEvent() {
 			event.Sequencer, event.SessionId, event.Mode = record.readNumber(), record.readNumber(), wire.LockMode(record.readNumber())
 		}
 		events = append(events, event)

@@ -3,6 +3,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -36,6 +37,8 @@ type Message interface {
 type ConnOptions struct {
 	// MaxFrameBytes applies in both directions. 0 selects 4 MiB.
 	MaxFrameBytes int
+	// MaxFirstFrameBytes, if not 0, is a lower limit for the first frame that is read.
+	MaxFirstFrameBytes int
 	// MaxQueuedBytes bounds the bytes that Send accepted and the kernel has not. An empty queue
 	// accepts any one frame. 0 selects 16 MiB.
 	MaxQueuedBytes int
@@ -68,13 +71,10 @@ type Conn struct {
 
 // NewConn takes ownership of socket. The caller may still set deadlines on it.
 func NewConn(socket net.Conn, options ConnOptions) *Conn {
-	if options.MaxFrameBytes == 0 {
-		options.MaxFrameBytes = defaultMaxFrameBytes
-	}
-	if options.MaxQueuedBytes == 0 {
-		options.MaxQueuedBytes = defaultMaxQueuedBytes
-	}
+	options.MaxFrameBytes = cmp.Or(options.MaxFrameBytes, defaultMaxFrameBytes)
+	options.MaxQueuedBytes = cmp.Or(options.MaxQueuedBytes, defaultMaxQueuedBytes)
 	c := &Conn{socket: socket, options: options}
+	c.reader.maxFrameBytes = cmp.Or(options.MaxFirstFrameBytes, options.MaxFrameBytes)
 	c.runWriter = c.writeQueue
 	return c
 }

@@ -18,6 +18,8 @@ type frameReader struct {
 	err    error
 	start  int
 	end    int
+	// maxFrameBytes is the limit for the next frame.
+	maxFrameBytes int
 	// wasFilled says that the last read filled the storage, so more bytes are probably waiting.
 	wasFilled bool
 	// keepsBulkBuffer saves a read for each message over 512 bytes, at 32 KiB per connection.
@@ -42,12 +44,13 @@ func (c *Conn) ReadFrame() ([]byte, error) {
 		frameBytes := frameHeaderBytes
 		if len(unread) >= frameHeaderBytes {
 			size := binary.BigEndian.Uint32(unread)
-			if int64(size) > int64(c.options.MaxFrameBytes) {
-				return nil, c.failReads(fmt.Errorf("%w: %d bytes, limit %d", ErrFrameTooLarge, size, c.options.MaxFrameBytes))
+			if int64(size) > int64(r.maxFrameBytes) {
+				return nil, c.failReads(fmt.Errorf("%w: %d bytes, limit %d", ErrFrameTooLarge, size, r.maxFrameBytes))
 			}
 			frameBytes += int(size)
 			if len(unread) >= frameBytes {
 				r.start += frameBytes
+				r.maxFrameBytes = c.options.MaxFrameBytes
 				return unread[frameHeaderBytes:frameBytes:frameBytes], nil
 			}
 		}

@@ -45,3 +45,6 @@ func (r *Request) HasPriority() bool {
 		return false
 	}
 }
+
+// IsLockEvent reports whether the event concerns a lock, as opposed to a file.
+func (e *Event) IsLockEvent() bool { return e.Type >= Event_LOCK_ACQUIRED }

@@ -1,0 +1,200 @@
+package gateway
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/rookline/lockcell/internal/pki"
+	"github.com/rookline/lockcell/internal/transport"
+	"github.com/rookline/lockcell/internal/watch"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+// As the unsent responses of a connection grow, first its streams pause, then no more requests are
+// read, then results of reads in flight are replaced by OVERLOADED, and finally it is closed.
+const (
+	streamPauseQueuedBytes  = 64 << 10
+	requestPauseQueuedBytes = 1 << 20
+	readRejectQueuedBytes   = 7 << 20
+	maxQueuedBytes          = 16 << 20
+)
+
+// connection is one client connection of the framed protocol. One goroutine reads its requests.
+type connection struct {
+	service    *Service
+	socket     *countedSocket
+	frames     *transport.Conn
+	subscriber *watch.Subscriber
+	// These three are nil without TLS.
+	credentials *pki.Credentials
+	caller      *wire.Caller
+	chains      [][]*x509.Certificate
+
+	mutex      sync.Mutex
+	openReads  map[uint64]*openRead // by tag
+	sentStatus *wire.GatewayStatus
+
+	client client
+	// idleDuration is advanced by each sweep and cleared by each frame.
+	idleDuration atomic.Int64
+	isEvicted    atomic.Bool
+}
+
+func (s *Service) listConnections() []*connection {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.AppendSeq(make([]*connection, 0, len(s.connections)), maps.Keys(s.connections))
+}
+
+func (c *connection) serveRequests() {
+	s := c.service
+	s.mutex.Lock()
+	s.connections[c] = struct{}{}
+	s.mutex.Unlock()
+	defer c.unregister()
+	c.sendStatus(0) // it may have changed since the ServerHello
+
+	for c.frames.WaitForQueue(s.ctx, requestPauseQueuedBytes) == nil {
+		frame, err := c.frames.ReadFrame()
+		if errors.Is(err, transport.ErrFrameTooLarge) {
+			c.respond(wire.NewErrorResponse(wire.Code_TOO_LARGE, "%v", err), false)
+		}
+		if err != nil {
+			return
+		}
+		c.idleDuration.Store(0)
+		if violation := c.handleFrame(frame); violation != nil {
+			c.respond(&wire.Response{Error: violation}, false)
+			return
+		}
+	}
+}
+
+func (c *connection) unregister() {
+	s := c.service
+	s.mutex.Lock()
+	delete(s.connections, c)
+	s.mutex.Unlock()
+	c.mutex.Lock()
+	calls := c.openReads
+	c.openReads = nil
+	c.mutex.Unlock()
+	for _, call := range calls {
+		s.cancelOpenRead(call)
+	}
+}
+
+// handleFrame returns an error only if it cannot be attributed to one request, which ends the connection.
+func (c *connection) handleFrame(frame []byte) *wire.Error {
+	request, err := decodeRequest(frame)
+	if request.Tag == 0 {
+		return err
+	}
+	if err == nil {
+		switch request.Operation.(type) {
+		case *wire.Request_Ping, *wire.Request_CancelCall:
+			err = c.handleControlRequest(request)
+		case *wire.Request_WaitLock, *wire.Request_Watch, *wire.Request_SaveBackup:
+			return c.startOpenRead(request)
+		default:
+			c.service.startRequest(&c.client, request, c.caller, c)
+		}
+	}
+	if err != nil {
+		c.respond(&wire.Response{Tag: request.Tag, Error: err}, false)
+	}
+	return nil
+}
+
+func (c *connection) handleControlRequest(request *wire.Request) *wire.Error {
+	if err := wire.ValidateRequest(request); err != nil {
+		return err
+	}
+	if request.GetPing() != nil {
+		c.sendStatus(request.Tag)
+		return nil
+	}
+	tag := request.GetCancelCall().GetTag()
+	c.mutex.Lock()
+	call := c.openReads[tag]
+	delete(c.openReads, tag)
+	c.mutex.Unlock()
+	if call != nil {
+		c.service.cancelOpenRead(call)
+	}
+	return nil
+}
+
+func (c *connection) startOpenRead(request *wire.Request) *wire.Error {
+	call := &openRead{request: request, caller: c.caller, sink: c, subscriber: c.subscriber}
+	c.mutex.Lock()
+	if c.openReads[request.Tag] != nil {
+		c.mutex.Unlock()
+		return wire.NewError(wire.Code_INVALID_ARGUMENT, "tag %d belongs to a call that is still open", request.Tag)
+	}
+	if c.openReads == nil {
+		c.openReads = map[uint64]*openRead{}
+	}
+	c.openReads[request.Tag] = call
+	c.mutex.Unlock()
+	c.service.startOpenRead(&c.client, call)
+	return nil
+}
+
+// respond closes the connection if it cannot queue response, so that no client waits for a response
+// that was dropped.
+func (c *connection) respond(response *wire.Response, isRead bool) {
+	if isRead && c.isTooFarBehind() {
+		reason := wire.NewError(wire.Code_OVERLOADED, "the client is not reading its responses fast enough")
+		response = &wire.Response{Tag: response.Tag, Error: reason}
+	}
+	if err := c.frames.Send(response); errors.Is(err, transport.ErrQueueFull) || errors.Is(err, transport.ErrFrameTooLarge) {
+		c.evict(err.Error())
+	}
+}
+
+// isTooFarBehind is stricter when buffer memory is scarce, which spares clients an eviction.
+func (c *connection) isTooFarBehind() bool {
+	if c.frames.BufferedBytes() <= streamPauseQueuedBytes {
+		return false
+	}
+	limitBytes := readRejectQueuedBytes
+	if c.service.memory.UsedBytes() > int64(c.service.config.MaxBufferedBytes/2) {
+		limitBytes = streamPauseQueuedBytes
+	}
+	return c.frames.QueuedBytes() > limitBytes
+}
+
+func (c *connection) sendPart(ctx context.Context, call *openRead, response *wire.Response) error {
+	if err := c.frames.WaitForQueue(ctx, streamPauseQueuedBytes); err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.sendIfOpenLocked(call, response) {
+		return context.Canceled
+	}
+	return nil
+}
+
+func (c *connection) sendLast(call *openRead, response *wire.Response) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.sendIfOpenLocked(call, response) {
+		delete(c.openReads, call.request.Tag)
+	}
+}
+
+func (c *connection) sendIfOpenLocked(call *openRead, response *wire.Response) (isOpen bool) {
+	response.Tag = call.request.Tag
+	if c.openReads[response.Tag] != call {
+		return false
+	}
+	c.respond(response, false)
+	return true
+}

@@ -1,0 +1,112 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+const (
+	maxConcurrentListings = 8
+	maxQueuedListings     = 16384
+	maxListingQueueDelay  = 5 * time.Second
+)
+
+// responder takes the only or final response of a request. It must not block.
+type responder interface {
+	// respond owns response, whose tag is set. If isRead is set, the request had no effect and
+	// response may be replaced by a retryable error.
+	respond(response *wire.Response, isRead bool)
+}
+
+// startRequest runs a request that has one response and does not stay open. It owns request.
+func (s *Service) startRequest(c *client, request *wire.Request, caller *wire.Caller, destination responder) {
+	tag, timing := request.Tag, startObservation(request)
+	held, err := s.admit(c, request, caller)
+	if err != nil {
+		s.finishObservation(timing, err)
+		destination.respond(&wire.Response{Tag: tag, Error: err}, false)
+		return
+	}
+	request.Tag = 0 // the tag belongs to this connection, not in the log
+	isRead, isFileRead := request.Class() == wire.ClassRead, request.GetGetFile() != nil
+	done := func(response *wire.Response) {
+		if isFileRead {
+			c.recordFileSize(len(response.GetFile().GetContent()))
+		}
+		s.finishObservation(timing, response.Error)
+		response.Tag = tag
+		destination.respond(response, isRead)
+		s.release(held)
+	}
+	switch {
+	case held.kind == quotaListings:
+		s.enqueueListing(listing{request, caller, done, time.Now()})
+	case request.Class() == wire.ClassAdministration && caller != nil && !caller.Operator:
+		if !s.startTask(func() { s.submitIfAdministrator(request, caller, done) }) {
+			done(&wire.Response{Error: newShutdownError()})
+		}
+	default:
+		s.backend.Submit(request, caller, done)
+	}
+}
+
+func (s *Service) submitIfAdministrator(request *wire.Request, caller *wire.Caller, done func(*wire.Response)) {
+	if request.GetInitializeCell() != nil {
+		done(wire.NewErrorResponse(wire.Code_PERMISSION_DENIED, "initializing a cell requires an operator certificate, and %q has a client certificate", caller.Principal))
+	} else if usage := s.readUsage(caller); usage.Error != nil {
+		done(usage)
+	} else {
+		s.backend.Submit(request, caller, done)
+	}
+}
+
+// readUsage is a linearizable read of the cell's revision that fails unless administrator is nil or
+// has the admin permission.
+func (s *Service) readUsage(administrator *wire.Caller) *wire.Response {
+	return s.read(&wire.Request{Operation: &wire.Request_GetUsage{GetUsage: &wire.GetUsage{RequireAdmin: true}}}, administrator)
+}
+
+// read submits a read and waits for it. Only Close interrupts the wait, so that a client cannot
+// escape its quota by cancelling calls that the backend still holds.
+func (s *Service) read(request *wire.Request, caller *wire.Caller) *wire.Response {
+	result := make(chan *wire.Response, 1)
+	s.backend.Submit(request, caller, func(response *wire.Response) { result <- response })
+	select {
+	case response := <-result:
+		return response
+	case <-s.ctx.Done():
+		return &wire.Response{Error: newShutdownError()}
+	}
+}
+
+// listing is a paged read. A page costs as much as a thousand other reads, so few run at a time.
+type listing struct {
+	request  *wire.Request
+	caller   *wire.Caller
+	done     func(*wire.Response)
+	queuedAt time.Time
+}
+
+func (s *Service) enqueueListing(queued listing) {
+	select {
+	case s.listings <- queued:
+	default:
+		queued.done(wire.NewErrorResponse(wire.Code_OVERLOADED, "%d listings are already queued", maxQueuedListings))
+	}
+}
+
+func (s *Service) runListings() {
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case next := <-s.listings:
+			if time.Since(next.queuedAt) > maxListingQueueDelay {
+				next.done(wire.NewErrorResponse(wire.Code_OVERLOADED, "the listing was queued for over %s", maxListingQueueDelay))
+			} else {
+				next.done(s.read(next.request, next.caller))
+			}
+		}
+	}
+}

@@ -1,0 +1,108 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+const (
+	// openReadOutageTimeout is how long open reads survive a status that cannot support them.
+	openReadOutageTimeout = time.Second
+
+	// The status changes during a failover, when CPU time is scarcest, so pushes are paced. A
+	// status that tells clients to leave is pushed faster than one that only informs them.
+	statusPushInterval     = time.Millisecond
+	urgentStatusPushCount  = 256
+	routineStatusPushCount = 16
+)
+
+// SetStatus publishes a copy of status to the clients. It never blocks.
+func (s *Service) SetStatus(status *wire.GatewayStatus) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	status = proto.CloneOf(status)
+	status.Serving = status.Serving && !s.isClosing.Load()
+	if proto.Equal(status, s.status.Load()) {
+		return
+	}
+	s.status.Store(status)
+	s.trackOutageLocked(!status.Serving || status.Relaying)
+	select {
+	case s.statusChanged <- struct{}{}:
+	default:
+	}
+}
+
+func (s *Service) trackOutageLocked(isOutage bool) {
+	if isOutage == (s.outageTimer != nil) {
+		return
+	}
+	if !isOutage {
+		s.outageTimer.Stop()
+		s.outageTimer = nil
+		s.openReads.setSuspended(false)
+		return
+	}
+	var timer *time.Timer
+	timer = time.AfterFunc(openReadOutageTimeout, func() {
+		s.mutex.Lock()
+		isCurrent := s.outageTimer == timer
+		if isCurrent {
+			s.openReads.setSuspended(true)
+		}
+		s.mutex.Unlock()
+		if isCurrent {
+			s.endAllOpenReads(newOutageError())
+		}
+	})
+	s.outageTimer = timer
+}
+
+func newOutageError() *wire.Error {
+	return wire.NewError(wire.Code_UNAVAILABLE, "this replica has had no primary or has lagged for over %s", openReadOutageTimeout)
+}
+
+func (s *Service) runStatusPushes() {
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-s.statusChanged:
+			s.pushStatus()
+		}
+	}
+}
+
+// pushStatus stops early if the status changes again. The order of connections is random, so
+// repeated changes do not starve any of them.
+func (s *Service) pushStatus() {
+	status, pushCount := s.status.Load(), routineStatusPushCount
+	if !status.Serving {
+		pushCount = urgentStatusPushCount
+	}
+	for connections := range slices.Chunk(s.listConnections(), pushCount) {
+		if s.status.Load() != status || s.ctx.Err() != nil {
+			return
+		}
+		for _, c := range connections {
+			c.sendStatus(0)
+		}
+		time.Sleep(statusPushInterval)
+	}
+}
+
+// sendStatus answers a Ping or, with tag 0, pushes a status that the client does not have yet.
+// The mutex keeps an older status from overtaking a newer one.
+func (c *connection) sendStatus(tag uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	status := c.service.status.Load()
+	if tag != 0 || !proto.Equal(status, c.sentStatus) {
+		c.sentStatus = status
+		c.respond(&wire.Response{Tag: tag, Result: &wire.Response_GatewayStatus{GatewayStatus: status}}, false)
+	}
+}
