@@ -163,3 +163,9 @@ func LoadRun(directory string) (*Run, error) {
 	}
 	return run, nil
 }
+
+// MeasureElapsedMs returns the milliseconds from the start of the run to instant.
+func (r *Run) MeasureElapsedMs(instant time.Duration) float64 { return ConvertToMs(instant - r.Start) }
+
+// ConvertToMs returns duration in milliseconds, with a resolution of one microsecond.
+func ConvertToMs(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1000 }

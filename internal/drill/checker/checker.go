@@ -1,0 +1,138 @@
+// Package checker tests the history of a drill against the promises P1 to P8 and the watch contract.
+//
+// It takes revisions and sequencers as the order that the cell claims, and verifies that order
+// against real time and against reference models that share no code with the server:
+//
+//  1. The survey reads all records and keeps the facts that span paths: sessions, worker faults,
+//     watches, and when each revision was first seen.
+//  2. A second pass checks each reply against real time and turns it into entries, which an
+//     external sort orders by path and revision.
+//  3. The models replay each path's entries as a stream, so a hot path needs no more memory than a
+//     cold one.
+//
+// A model reports a violation only if no operation of unknown outcome and no session expiry can
+// explain what a client saw.
+package checker
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/rookline/lockcell/internal/drill/history"
+)
+
+const defaultSortMemoryBytes = 512 << 20
+
+// Options configures Check. The zero value is valid.
+type Options struct {
+	// Progress receives a line every few seconds during a long check.
+	Progress io.Writer
+	// SortMemoryBytes bounds the entries kept in memory. The rest go to a temporary file in the
+	// output directory. 0 selects 512 MiB.
+	SortMemoryBytes int
+}
+
+// Result is the outcome of a check.
+type Result struct {
+	// Violations holds the earliest few violations of each promise, and ViolationCounts counts all.
+	Violations      []Violation
+	ViolationCounts map[Promise]int
+	// Inconclusive says why the history cannot show that the promises held.
+	Inconclusive []string
+
+	RecordCount int64
+	// CrossCheckedCount is the number of operations that Porcupine checked as well.
+	CrossCheckedCount int64
+
+	Health                    Health
+	SessionCount              int
+	HealthySessionsLost       int
+	HealthySessionsInJeopardy int
+	Takeovers                 []Takeover
+	// MajorityLoss is how long the script certainly left the cell without a majority.
+	MajorityLoss    time.Duration
+	possibleOutages intervalSet
+}
+
+// MayLackMajority reports whether the script's faults may have removed the majority between start and end.
+func (r *Result) MayLackMajority(start, end time.Duration) bool {
+	return len(r.possibleOutages.clip(interval{start, end})) > 0
+}
+
+// Takeover is the wait of a healthy standby for the lock of a crashed worker.
+type Takeover struct {
+	// SinceCrash and SinceLeaseEnd end when the standby learned of its grant or stopped waiting.
+	SinceCrash, SinceLeaseEnd time.Duration
+	IsGranted                 bool
+}
+
+// analysis is the state of one check. The fields are read-only while goroutines share them, except
+// for findings and progress.
+type analysis struct {
+	*survey
+	directory string
+	run       *history.Run
+	findings  *findings
+	progress  *progress
+	repeats   *repeatFilter
+	watches   *watchIndex
+	// certainOutages are the times without a majority; possibleOutages also cover injection and recovery.
+	certainOutages, possibleOutages intervalSet
+	// stalls are the times at which the lease clock may have stood still.
+	stalls intervalSet
+}
+
+// Check tests the history in directory. It returns an error only if the check itself cannot finish.
+// If run.System is set, it only surveys the workers and sessions.
+func Check(ctx context.Context, directory string, run *history.Run, options Options) (*Result, error) {
+	a := &analysis{
+		directory: directory, run: run, findings: newFindings(), progress: startProgress(options.Progress),
+		repeats:        newRepeatFilter(measureHistoryBytes(directory, run)),
+		certainOutages: findCertainOutages(run), possibleOutages: findPossibleOutages(run),
+	}
+	defer a.progress.stop()
+	for _, message := range run.Errors {
+		a.findings.addInconclusive("the script did not complete: %s", message)
+	}
+	isComplete := a.surveyHistory(ctx)
+	result := &Result{
+		RecordCount: a.recordCount, Health: a.health, SessionCount: len(a.sessions),
+		MajorityLoss: a.certainOutages.measureOverlap(interval{run.Start, run.End}), possibleOutages: a.possibleOutages,
+	}
+	a.checkSessions(result)
+	if run.System != "" {
+		result.Inconclusive = a.findings.inconclusive
+		return result, ctx.Err()
+	}
+	a.checkReplicas()
+	// The models would blame the cell for the effects of operations that a damaged file omits.
+	if isComplete {
+		if err := a.checkOperations(ctx, options, result); err != nil {
+			return nil, fmt.Errorf("check history: %w", err)
+		}
+	}
+	result.Violations = a.describeViolations(ctx)
+	result.ViolationCounts, result.Inconclusive = a.findings.counts, a.findings.inconclusive
+	return result, ctx.Err()
+}
+
+func (a *analysis) checkOperations(ctx context.Context, options Options, result *Result) error {
+	if a.hasFileWrites && a.audit == nil {
+		a.findings.addInconclusive("the history has file writes but no final audit")
+	}
+	if options.SortMemoryBytes == 0 {
+		options.SortMemoryBytes = defaultSortMemoryBytes
+	}
+	entries := newSorter(a.directory, options.SortMemoryBytes)
+	defer entries.close()
+	a.watches = newWatchIndex(a.watchList)
+	slowMutations, err := a.extractEntries(ctx, entries)
+	if err != nil {
+		return err
+	}
+	a.stalls = a.findStalls(slowMutations)
+	a.watches.setDueRevisions(a)
+	return a.replayEntries(ctx, entries, result)
+}

@@ -1,0 +1,274 @@
+package checker
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/rookline/lockcell/internal/drill/history"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+// fileModel is the reference model of one file, which is absent at the start of a run.
+type fileModel struct {
+	*analysis
+	version fileVersion
+	// unknownWrites are the writes of unknown outcome whose effect was not seen yet, by send time.
+	unknownWrites []entry
+	isAudited     bool
+}
+
+// fileVersion is the state of a file between two changes.
+type fileVersion struct {
+	// isUncertain means that some write of unknown outcome took effect, so that any state is possible.
+	isUncertain bool
+	exists      bool
+	// revision is that of the change that began this state. It and createRevision are 0 if unknown.
+	revision, createRevision uint64
+	checksum, owner          uint64
+	counter                  uint64
+	isCounter                bool
+	source                   reference
+	// The state lasted at least until confirmedRevision, as the record confirmedBy shows.
+	confirmedRevision uint64
+	confirmedBy       reference
+	// confirmationPromise is the promise that confirmedBy breaks if it missed a change.
+	confirmationPromise Promise
+}
+
+func (v *fileVersion) describe() string {
+	if v.exists {
+		return fmt.Sprintf("the file had modify revision %d", v.revision)
+	}
+	return "the file was absent"
+}
+
+func (v *fileVersion) confirm(e *entry) {
+	if e.revision > v.confirmedRevision && !v.isUncertain {
+		v.confirmedRevision, v.confirmedBy = e.revision, e.source
+		v.confirmationPromise = getStalenessPromise(e)
+	}
+}
+
+// predictResult returns the code that write gets from a file that exists, or not, with modifyRevision.
+func predictResult(write *entry, exists bool, modifyRevision uint64) wire.Code {
+	switch condition := write.getCondition(); {
+	case condition == wire.Condition_MODIFY_REVISION && (!exists || modifyRevision != write.argument),
+		condition == wire.Condition_ABSENT && exists,
+		condition == wire.Condition_EXISTS && !exists:
+		return wire.Code_REVISION_MISMATCH
+	case write.kind == history.KindDelete && !exists:
+		return wire.Code_NOT_FOUND
+	default:
+		return 0
+	}
+}
+
+func (m *fileModel) apply(e *entry) {
+	switch {
+	case e.isUnknown():
+		m.unknownWrites = append(m.unknownWrites, *e)
+	case e.rank == rankMutation:
+		m.applyWrite(e)
+	case e.kind == history.KindWatchEvent:
+		m.applyEvent(e)
+	case e.rank == rankObserved:
+		m.applyGet(e)
+	case e.getCode() == wire.Code_NOT_FOUND:
+		m.applyAbsence(e)
+	case e.getCode() == wire.Code_REVISION_MISMATCH:
+		m.applyMismatch(e)
+	}
+}
+
+func (m *fileModel) finishKey() {
+	if m.audit != nil && !m.isAudited && m.version.revision <= m.audit.revision {
+		m.applyAbsence(m.audit)
+	}
+	*m = fileModel{analysis: m.analysis, unknownWrites: m.unknownWrites[:0]}
+}
+
+// findUnknownWrite returns the index of the first matching write of unknown outcome that can have
+// taken effect after the current state was last confirmed and by revision, or -1.
+func (m *fileModel) findUnknownWrite(revision uint64, matches func(*entry) bool) int {
+	if len(m.unknownWrites) == 0 || revision <= m.version.confirmedRevision {
+		return -1
+	}
+	commitBound := m.frontier.findCommitBound(revision)
+	for index := range m.unknownWrites {
+		if write := &m.unknownWrites[index]; write.sent > commitBound {
+			break
+		} else if matches(write) {
+			return index
+		}
+	}
+	return -1
+}
+
+// mayOwnerHaveEnded reports whether the end of a session can have deleted the file by revision.
+func (m *fileModel) mayOwnerHaveEnded(e *entry, revision uint64) bool {
+	return m.version.owner != 0 && revision >= m.version.confirmedRevision &&
+		m.sessions.get(m.version.owner).mayHaveEnded(e.completed, revision)
+}
+
+// mayHaveChanged reports whether the state at revision, which e saw, can differ from m.version.
+func (m *fileModel) mayHaveChanged(e *entry, revision uint64) bool {
+	return m.version.isUncertain || m.mayOwnerHaveEnded(e, revision) || m.findUnknownWrite(revision, func(write *entry) bool {
+		return predictResult(write, m.version.exists, m.version.revision) == 0
+	}) >= 0
+}
+
+// applyWrite applies a put or delete that took effect at write.revision.
+func (m *fileModel) applyWrite(write *entry) {
+	previous := m.version
+	if write.revision == previous.revision {
+		return // another reply to the same request, or else revisionModel reports it
+	}
+	if write.flags.Has(history.FlagDiscarded) && write.requestID != 0 {
+		m.unknownWrites = slices.DeleteFunc(m.unknownWrites, func(unknown entry) bool { return unknown.requestID == write.requestID })
+	}
+	if previous.confirmedRevision >= write.revision {
+		m.findings.add(previous.confirmationPromise, write.completed, cite(previous.confirmedBy, write.source, previous.source),
+			"a read at revision %d found that %s, but a %v took effect at revision %d",
+			previous.confirmedRevision, previous.describe(), write.kind, write.revision)
+	}
+	next := fileVersion{
+		exists: write.kind == history.KindPut, revision: write.revision, checksum: write.identity, owner: write.session,
+		counter: write.value, isCounter: write.flags.Has(history.FlagCounter), source: write.source, confirmedRevision: write.revision,
+	}
+	isPreviousKnown := !m.mayHaveChanged(write, write.revision-1)
+	// No write of unknown outcome can bring back a modify revision that was already replaced.
+	if isPreviousKnown || write.getCondition() == wire.Condition_MODIFY_REVISION && write.argument < previous.revision {
+		m.checkPrecondition(write)
+	}
+	if isPreviousKnown && previous.exists {
+		next.createRevision = previous.createRevision
+	} else if isPreviousKnown {
+		next.createRevision = write.revision
+	}
+	m.version = next
+}
+
+func (m *fileModel) checkPrecondition(write *entry) {
+	previous := &m.version
+	if predictResult(write, previous.exists, previous.revision) != 0 {
+		m.findings.add(Durability, write.completed, cite(write.source, previous.source),
+			"a %v took effect at revision %d, but had to be rejected because %s", write.kind, write.revision, previous.describe())
+	}
+	if write.flags.Has(history.FlagCounter) && previous.isCounter && write.value != previous.counter+1 {
+		m.findings.add(MutualExclusion, write.completed, cite(write.source, previous.source),
+			"an increment under the lock changed the counter from %d to %d", previous.counter, write.value)
+	}
+}
+
+// applyGet applies a get that returned the version with modify revision e.position.
+func (m *fileModel) applyGet(e *entry) {
+	m.isAudited = m.isAudited || e.flags.Has(history.FlagAudit)
+	if e.position != m.version.revision {
+		m.resolveUnknownPut(e)
+	}
+	v := &m.version
+	switch {
+	case !v.exists || v.checksum != e.identity || e.position > e.revision:
+		m.findings.add(getStalenessPromise(e), e.completed, cite(e.source, v.source),
+			"a read at revision %d returned content %016x with modify revision %d, which was not the file's state",
+			e.revision, e.identity, e.position)
+	case e.argument != 0 && v.createRevision != 0 && e.argument != v.createRevision:
+		m.findings.add(getStalenessPromise(e), e.completed, cite(e.source, v.source),
+			"a read returned create revision %d, expected %d", e.argument, v.createRevision)
+	case v.owner != 0 && m.sessions.get(v.owner).isClosedBefore(e.revision+1):
+		m.findings.add(getStalenessPromise(e), e.completed, cite(e.source, v.source, m.sessions.get(v.owner).closeSent.source),
+			"an ephemeral file was read at revision %d, after its session %d was closed", e.revision, v.owner)
+	}
+	if e.argument != 0 {
+		v.createRevision = e.argument
+	}
+	v.confirm(e)
+}
+
+// resolveUnknownPut finds the put that wrote the version that get returned, which no reply acknowledged.
+func (m *fileModel) resolveUnknownPut(get *entry) {
+	hasSameContent := func(write *entry) bool { return write.kind == history.KindPut && write.identity == get.identity }
+	put := entry{kind: history.KindPut, identity: get.identity, source: get.source}
+	if index := m.findUnknownWrite(get.position, hasSameContent); index >= 0 {
+		put = m.unknownWrites[index]
+		m.unknownWrites = slices.Delete(m.unknownWrites, index, index+1)
+		// Puts of one content cannot be told apart, so none of their conditions can be relied on.
+		for other := range m.unknownWrites {
+			if write := &m.unknownWrites[other]; hasSameContent(write) {
+				put.condition, write.condition = 0, 0
+			}
+		}
+	} else if m.version.confirmedRevision < get.position {
+		m.findings.addFinding(finding{
+			promise: AtMostOnce, time: get.completed, sources: cite(get.source), content: &contentKey{get.key, get.identity},
+			message: fmt.Sprintf("content %016x was written at revision %d, but every put of it was rejected, was sent later or took effect at another revision",
+				get.identity, get.position),
+		})
+	}
+	put.revision, put.completed = get.position, get.completed
+	m.applyWrite(&put)
+}
+
+// applyAbsence applies a record that shows the file to be absent at e.revision.
+func (m *fileModel) applyAbsence(e *entry) {
+	v := &m.version
+	if v.exists && !v.isUncertain && !m.mayOwnerHaveEnded(e, e.revision) {
+		// An ephemeral put of unknown outcome can remove the file too, when its session ends.
+		index := m.findUnknownWrite(e.revision, func(write *entry) bool { return write.kind == history.KindDelete || write.session != 0 })
+		if index < 0 {
+			m.findings.add(getStalenessPromise(e), e.completed, cite(e.source, v.source, v.confirmedBy),
+				"%v found no file at revision %d, but %s and nothing deleted it", e.kind, e.revision, v.describe())
+			return
+		}
+		if m.unknownWrites[index].kind == history.KindDelete {
+			m.removeUnknownDelete(index)
+		}
+	}
+	if v.exists || v.isUncertain {
+		*v = fileVersion{source: e.source}
+	}
+	v.confirm(e)
+}
+
+// removeUnknownDelete records that one of the deletes of unknown outcome took effect. The history
+// does not say which, so the conditions of the others cannot be relied on.
+func (m *fileModel) removeUnknownDelete(index int) {
+	m.unknownWrites = slices.Delete(m.unknownWrites, index, index+1)
+	for other := range m.unknownWrites {
+		if write := &m.unknownWrites[other]; write.kind == history.KindDelete {
+			write.condition, write.requestID = 0, 0
+		}
+	}
+}
+
+func (m *fileModel) applyMismatch(e *entry) {
+	v := &m.version
+	switch {
+	case predictResult(e, v.exists, v.revision) == wire.Code_REVISION_MISMATCH:
+	case m.mayHaveChanged(e, e.revision):
+		v.isUncertain = true
+	default:
+		// A retry that is executed again fails its own condition.
+		m.findings.add(AtMostOnce, e.completed, cite(e.source, v.source, v.confirmedBy),
+			"a %v was rejected at revision %d, but its condition held: %s", e.kind, e.revision, v.describe())
+	}
+}
+
+// applyEvent checks that a change of the event's type happened at its revision.
+func (m *fileModel) applyEvent(e *entry) {
+	v := &m.version
+	eventType := e.getEventType()
+	if e.revision != v.revision {
+		if !m.mayHaveChanged(e, e.revision) {
+			m.findings.add(WatchDelivery, e.completed, cite(e.source, v.source),
+				"a watch reported a change at revision %d that no request made", e.revision)
+		}
+		*v = fileVersion{isUncertain: eventType != wire.Event_FILE_DELETED, revision: e.revision, source: e.source, confirmedRevision: e.revision}
+		return
+	}
+	isWrongCreation := v.exists && v.createRevision != 0 && (v.createRevision == v.revision) != (eventType == wire.Event_FILE_CREATED)
+	if !v.isUncertain && (v.exists == (eventType == wire.Event_FILE_DELETED) || isWrongCreation) {
+		m.findings.add(WatchDelivery, e.completed, cite(e.source, v.source),
+			"a watch reported %v, which is not the change made at revision %d", eventType, e.revision)
+	}
+}

@@ -1,0 +1,388 @@
+package checker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rookline/lockcell/internal/drill/history"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+// lockModel is the reference model of one lock. Expiries and grants from the queue have no reply of
+// their own, so the model applies them when a reply first depends on them, and checks then that they
+// were permitted.
+type lockModel struct {
+	*analysis
+	takeovers []Takeover // of all locks so far
+
+	claimBySession map[uint64]*claim
+	holders        []*claim
+	waiters        []*claim // in queue order
+	// The grants with the largest sequencers so far.
+	lastGrant, lastExclusiveGrant claim
+	lastRelease                   entry
+	lastMutationRevision          uint64
+	hasLockDelay                  bool
+
+	// unknownCalls are the calls without an answer, by session. unknownAcquires is a subset.
+	unknownCalls    map[uint64][]entry
+	unknownAcquires []entry
+}
+
+// claim is a holder or, with sequencer 0, a waiter.
+type claim struct {
+	sessionID, sequencer uint64
+	session              *session
+	requestID            uint64 // of the acquire; 0 if unknown
+	isShared             bool
+	// isUncertain means that the claim may have been removed, or may be elsewhere in the queue.
+	isUncertain bool
+	created     occurrence // the reply that first showed the claim in its present form
+	accepted    occurrence // the last request that was accepted with the sequencer
+	stale       reference  // the first reply that showed the grant to have ended
+}
+
+func (m *lockModel) apply(e *entry) {
+	m.hasLockDelay = m.hasLockDelay || e.flags.Has(history.FlagLockDelay)
+	if m.claimBySession == nil {
+		m.claimBySession, m.unknownCalls = map[uint64]*claim{}, map[uint64][]entry{}
+	}
+	switch {
+	case e.isUnknown():
+		m.unknownCalls[e.session] = append(m.unknownCalls[e.session], *e)
+		if e.kind == history.KindAcquire {
+			m.unknownAcquires = append(m.unknownAcquires, *e)
+		}
+	case e.kind == history.KindWatchEvent:
+		m.applyEvent(e)
+	case e.rank == rankMutation:
+		m.applyMutation(e)
+	case e.rank == rankQueued:
+		m.applyQueued(e)
+	case e.rank == rankCancelled:
+		m.applyCancellation(e)
+	case e.rank == rankObserved:
+		m.observeHolder(e, e.revision)
+	case e.rank == rankAccepted:
+		m.applyAcceptance(e, e.revision)
+	default:
+		m.applyRejection(e)
+	}
+}
+
+func (m *lockModel) finishKey() {
+	m.checkUnfinishedTakeover()
+	*m = lockModel{analysis: m.analysis, takeovers: m.takeovers}
+}
+
+func (m *lockModel) newClaim(e *entry) *claim {
+	return &claim{
+		sessionID: e.session, session: m.sessions.get(e.session), requestID: e.requestID,
+		isShared: e.isShared(), created: occurrence{e.completed, e.source},
+	}
+}
+
+func (m *lockModel) removeClaim(c *claim) {
+	delete(m.claimBySession, c.sessionID)
+	list := &m.holders
+	if c.sequencer == 0 {
+		list = &m.waiters
+	}
+	if index := slices.Index(*list, c); index == 0 {
+		*list = (*list)[1:] // constant time for the head of a long queue
+	} else if index > 0 {
+		*list = slices.Delete(*list, index, index+1)
+	}
+}
+
+// hasUnknownRemoval reports whether a release or cancellation of c without an answer was sent by instant.
+func (m *lockModel) hasUnknownRemoval(c *claim, instant time.Duration) bool {
+	return slices.ContainsFunc(m.unknownCalls[c.sessionID], func(call entry) bool {
+		isRelease := call.kind == history.KindRelease && call.identity == c.sequencer
+		isCancellation := call.kind == history.KindCancelAcquire && (call.value == c.requestID || call.value == 0 || c.requestID == 0)
+		return call.sent <= instant && (isRelease || isCancellation)
+	})
+}
+
+// mayBeGone reports whether c can have ended, by both instant and revision, without a reply that says so.
+func (m *lockModel) mayBeGone(c *claim, instant time.Duration, revision uint64) bool {
+	return c.isUncertain || c.stale != 0 || c.session.mayHaveEnded(instant, revision) || m.hasUnknownRemoval(c, instant)
+}
+
+func (m *lockModel) applyMutation(e *entry) {
+	if e.revision == m.lastMutationRevision {
+		return // another reply to the same request, or else revisionModel reports it
+	}
+	m.lastMutationRevision = e.revision
+	if e.kind == history.KindAcquire {
+		m.applyGrant(m.newClaim(e), e, e.revision)
+		return
+	}
+	if holder := m.applyAcceptance(e, e.revision-1); holder != nil {
+		m.removeClaim(holder)
+		m.lastRelease = *e
+	}
+}
+
+func (m *lockModel) applyQueued(e *entry) {
+	existing := m.claimBySession[e.session]
+	if existing != nil && existing.sequencer == 0 {
+		// A waiter that acquires again keeps its position, unless it had left the queue meanwhile.
+		if existing.requestID != e.requestID {
+			existing.isUncertain, existing.requestID = m.mayBeGone(existing, e.completed, e.revision), 0
+		}
+		return
+	}
+	if existing != nil {
+		m.evictHolder(existing, e, e.revision)
+	}
+	m.checkContention(e)
+	waiter := m.newClaim(e)
+	waiter.isUncertain = m.findUnknownAcquire(e) != nil
+	m.claimBySession[e.session], m.waiters = waiter, append(m.waiters, waiter)
+}
+
+func (m *lockModel) applyCancellation(e *entry) {
+	if e.value != 0 {
+		// The cancelled acquire leaves no claim and will never be executed.
+		isCancelled := func(call entry) bool { return call.requestID == e.value }
+		if calls := m.unknownCalls[e.session]; slices.ContainsFunc(calls, isCancelled) {
+			m.unknownCalls[e.session] = slices.DeleteFunc(calls, isCancelled)
+			m.unknownAcquires = slices.DeleteFunc(m.unknownAcquires, isCancelled)
+		}
+	}
+	switch c := m.claimBySession[e.session]; {
+	case c == nil:
+	case e.value == 0 || e.value == c.requestID:
+		if c.sequencer == 0 {
+			m.checkTakeover(c, occurrence{e.sent, e.source}, false)
+		}
+		m.removeClaim(c)
+	case c.requestID == 0 || c.isUncertain:
+		c.isUncertain = true
+	}
+}
+
+func (m *lockModel) applyEvent(e *entry) {
+	switch e.getEventType() {
+	case wire.Event_LOCK_ACQUIRED:
+		m.observeHolder(e, e.revision)
+	case wire.Event_LOCK_RELEASED:
+		if holder := m.findHolder(e.identity); holder != nil {
+			m.evictHolder(holder, e, e.revision)
+		}
+	default:
+	}
+}
+
+func (m *lockModel) findHolder(sequencer uint64) *claim {
+	for _, holder := range m.holders {
+		if holder.sequencer == sequencer {
+			return holder
+		}
+	}
+	return nil
+}
+
+// findUnknownAcquire returns a claim for an acquire without an answer that e.session sent before e completed.
+func (m *lockModel) findUnknownAcquire(e *entry) (found *claim) {
+	for _, call := range m.unknownCalls[e.session] {
+		switch {
+		case call.kind != history.KindAcquire || call.sent > e.completed:
+		case found == nil:
+			found = m.newClaim(&call)
+		default:
+			found.requestID, found.isShared = 0, found.isShared || call.isShared()
+		}
+	}
+	return found
+}
+
+// observeHolder applies a reply that shows sequencer e.identity to be granted at revision. It returns
+// the holder, or nil after a violation.
+func (m *lockModel) observeHolder(e *entry, revision uint64) *claim {
+	holder := m.findHolder(e.identity)
+	if holder == nil && e.session != 0 && e.identity > m.lastExclusiveGrant.sequencer {
+		if holder = m.claimBySession[e.session]; holder == nil || holder.sequencer != 0 {
+			holder = m.findUnknownAcquire(e)
+		}
+		if holder != nil {
+			m.applyGrant(holder, e, revision)
+		}
+	}
+	switch {
+	case holder == nil && e.getCode() == wire.Code_ALREADY_HELD:
+		m.findings.add(AtMostOnce, e.completed, cite(e.source, m.lastGrant.created.source, m.lastRelease.source),
+			"an acquire found that its session holds sequencer %d, which no other request obtained", e.identity)
+	case holder == nil || e.session != 0 && e.session != holder.sessionID:
+		m.findings.add(MutualExclusion, e.completed, cite(e.source, m.lastGrant.created.source, m.lastRelease.source),
+			"%v succeeded at revision %d with sequencer %d, which was not a current grant to its session", e.kind, e.revision, e.identity)
+	case holder.session.isClosedBefore(revision + 1):
+		m.findings.add(MutualExclusion, e.completed, cite(e.source, holder.created.source, holder.session.closeSent.source),
+			"%v succeeded at revision %d with sequencer %d, whose session was closed", e.kind, e.revision, e.identity)
+	default:
+		return holder
+	}
+	return nil
+}
+
+// applyAcceptance applies a request that was accepted because its sequencer was current at revision.
+func (m *lockModel) applyAcceptance(e *entry, revision uint64) *claim {
+	holder := m.observeHolder(e, revision)
+	if holder == nil {
+		return nil
+	}
+	holder.accepted.keepLatest(occurrence{e.sent, e.source})
+	if holder.stale != 0 {
+		m.reportAcceptanceOfStale(holder, e.completed)
+	}
+	return holder
+}
+
+func (m *lockModel) reportAcceptanceOfStale(holder *claim, instant time.Duration) {
+	m.findings.add(MutualExclusion, instant, cite(holder.accepted.source, holder.stale, holder.created.source),
+		"sequencer %d was accepted after the cell had reported it as stale", holder.sequencer)
+}
+
+// applyGrant makes c, a waiter or a new claim, the holder of sequencer e.identity by revision.
+func (m *lockModel) applyGrant(c *claim, e *entry, revision uint64) {
+	isDirect := e.kind == history.KindAcquire && e.code == 0
+	// Shared grants from the queue can be seen in any order.
+	previous := &m.lastGrant
+	if c.isShared && !isDirect {
+		previous = &m.lastExclusiveGrant
+	}
+	if e.identity <= previous.sequencer {
+		m.findings.add(MutualExclusion, e.completed, cite(e.source, previous.created.source),
+			"sequencer %d does not exceed the earlier sequencer %d", e.identity, previous.sequencer)
+	}
+	isWaiter := m.claimBySession[c.sessionID] == c
+	if isWaiter && e.kind == history.KindWaitLock {
+		m.checkTakeover(c, occurrence{e.completed, e.source}, true)
+	}
+	if isDirect || isWaiter && !c.isUncertain {
+		m.evictWaitersBefore(c, e, revision)
+	}
+	if !c.isShared || len(m.holders) == 1 && !m.holders[0].isShared {
+		for len(m.holders) > 0 {
+			m.evictHolder(m.holders[0], e, revision)
+		}
+	}
+	if existing := m.claimBySession[c.sessionID]; existing != nil && existing.sequencer != 0 {
+		m.evictHolder(existing, e, revision)
+	} else if existing != nil {
+		m.removeClaim(existing)
+	}
+	c.sequencer, c.created = e.identity, occurrence{e.completed, e.source}
+	if c.isUncertain {
+		c.isUncertain, c.requestID = false, 0
+	}
+	m.claimBySession[c.sessionID], m.holders = c, append(m.holders, c)
+	if c.sequencer > m.lastGrant.sequencer {
+		m.lastGrant = *c
+	}
+	if !c.isShared {
+		m.lastExclusiveGrant = *c
+	}
+}
+
+// evictHolder removes a holder that, as e shows, no longer held the lock at revision.
+func (m *lockModel) evictHolder(holder *claim, e *entry, revision uint64) {
+	m.removeClaim(holder)
+	if instant := m.frontier.findCommitBound(revision); !m.mayBeGone(holder, instant, revision) {
+		m.reportEarlyLoss(holder, e, instant, MutualExclusion)
+	}
+}
+
+// reportEarlyLoss reports that c had ended by instant. healthyPromise applies if its worker was healthy.
+func (m *lockModel) reportEarlyLoss(c *claim, e *entry, instant time.Duration, healthyPromise Promise) {
+	promise := healthyPromise
+	if !m.health.IsHealthy(c.session.worker, instant-c.session.lease, instant) {
+		promise = LeaseExpiry
+	}
+	m.findings.add(promise, instant, cite(e.source, c.created.source, c.session.lastRenewal.source),
+		"%v shows that session %d lost its claim (sequencer %d) without a release, at least %v before the end of its lease",
+		e.kind, c.sessionID, c.sequencer, roundDuration(c.session.leaseEnd-instant))
+}
+
+// evictWaitersBefore removes the waiters that had to leave the queue before c could be granted.
+func (m *lockModel) evictWaitersBefore(c *claim, e *entry, revision uint64) {
+	for index := 0; index < len(m.waiters) && m.waiters[index] != c; {
+		waiter := m.waiters[index]
+		if waiter.isShared && c.isShared {
+			index++
+			continue
+		}
+		if waiter.isUncertain {
+			index++ // it may be behind c
+			continue
+		}
+		if !m.mayBeGone(waiter, m.frontier.findCommitBound(revision), revision) {
+			m.findings.add(MutualExclusion, e.completed, cite(e.source, c.created.source, waiter.created.source),
+				"sequencer %d was granted ahead of session %d, which was earlier in the queue", e.identity, waiter.sessionID)
+			waiter.isUncertain = true
+			continue
+		}
+		m.removeClaim(waiter)
+	}
+}
+
+func (m *lockModel) applyRejection(e *entry) {
+	switch code := e.getCode(); {
+	case code == wire.Code_LOCK_HELD:
+		m.checkContention(e)
+	case code == wire.Code_STALE_SEQUENCER:
+		if holder := m.findHolder(e.identity); holder != nil && (e.session == 0 || e.session == holder.sessionID) {
+			m.observeEnd(holder, e)
+		}
+	case code == wire.Code_CANCELLED && e.kind == history.KindWaitLock:
+		if c := m.claimBySession[e.session]; c != nil && !m.mayBeGone(c, e.completed, e.revision) {
+			m.reportEarlyLoss(c, e, e.completed, SessionSurvival)
+		}
+	case code == 0 && e.kind == history.KindGetLock:
+		for _, holder := range m.holders {
+			m.observeEnd(holder, e)
+		}
+	}
+}
+
+// observeEnd applies a reply that shows a grant to have ended. The holder stays in the model: the
+// sequencers of an expired session are stale at once, but it blocks others until a later revision.
+func (m *lockModel) observeEnd(holder *claim, e *entry) {
+	if holder.stale != 0 {
+		return
+	}
+	if !m.mayBeGone(holder, e.completed, e.revision) {
+		m.reportEarlyLoss(holder, e, e.completed, SessionSurvival)
+		return
+	}
+	holder.stale = e.source
+	if holder.accepted.exists() && holder.accepted.time > e.completed {
+		m.reportAcceptanceOfStale(holder, holder.accepted.time)
+	}
+}
+
+// checkContention checks that something can have kept the acquire e from being granted.
+func (m *lockModel) checkContention(e *entry) {
+	if m.hasLockDelay || len(m.unknownAcquires) > 0 && m.unknownAcquires[0].sent <= e.completed {
+		return
+	}
+	var overdue *claim
+	for _, claims := range [...][]*claim{m.holders, m.waiters} {
+		for _, c := range claims {
+			if c.isShared && e.isShared() || c.session.isClosedBefore(e.revision+1) {
+				continue
+			}
+			if crash, isCrashed := m.health.findCrash(c.session.worker); !isCrashed || !m.isOverdue(crash, c.session.lease, e.sent) {
+				return
+			}
+			overdue = c
+		}
+	}
+	if overdue != nil {
+		m.reportOverdue(overdue, occurrence{e.sent, e.source}, 0)
+		return
+	}
+	m.findings.add(MutualExclusion, e.completed, cite(e.source, m.lastGrant.created.source, m.lastRelease.source),
+		"an acquire was not granted at revision %d, but the lock had no conflicting holder or waiter", e.revision)
+}

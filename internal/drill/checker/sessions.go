@@ -1,0 +1,207 @@
+package checker
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/rookline/lockcell/internal/clock"
+	"github.com/rookline/lockcell/internal/drill/history"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+// Health holds the faults that the script injected into each worker.
+type Health map[uint64][]workerFault
+
+type workerFault struct {
+	interval // a crash never ends
+	source   reference
+}
+
+// IsHealthy reports whether worker was neither crashed, paused nor cut off between start and end.
+func (h Health) IsHealthy(worker uint64, start, end time.Duration) bool {
+	return !slices.ContainsFunc(h[worker], func(fault workerFault) bool { return fault.overlaps(interval{start, end}) })
+}
+
+func (h Health) findCrash(worker uint64) (crash workerFault, found bool) {
+	for _, fault := range h[worker] {
+		if fault.end == never {
+			return fault, true
+		}
+	}
+	return crash, false
+}
+
+// occurrence is the time of a record. The zero value means that there is no such record.
+type occurrence struct {
+	time   time.Duration
+	source reference
+}
+
+func (o *occurrence) exists() bool { return o.source != 0 }
+
+func (o *occurrence) keepEarliest(other occurrence) {
+	if other.exists() && (!o.exists() || other.time < o.time) {
+		*o = other
+	}
+}
+
+func (o *occurrence) keepLatest(other occurrence) {
+	if other.exists() && (!o.exists() || other.time > o.time) {
+		*o = other
+	}
+}
+
+// session is what the history shows of one session.
+type session struct {
+	worker uint64
+	lease  time.Duration
+	// lastRenewal is the send time of the last acknowledged renewal, or of the creation. The session
+	// was alive then, so it cannot have expired at any time before leaseEnd.
+	lastRenewal occurrence
+	leaseEnd    time.Duration
+	closeSent   occurrence
+	// closeRevision is 0 unless the close was acknowledged.
+	closeRevision uint64
+	// expiry is when a client first learned that the session had ended.
+	expiry     occurrence
+	jeopardies []occurrence
+}
+
+// mayHaveEnded reports whether the session can have ended by both instant and revision.
+func (s *session) mayHaveEnded(instant time.Duration, revision uint64) bool {
+	return s.leaseEnd <= instant || s.closeSent.exists() && s.closeSent.time <= instant && s.closeRevision <= revision
+}
+
+// isClosedBefore reports whether the session was certainly closed when the cell reached revision.
+func (s *session) isClosedBefore(revision uint64) bool {
+	return s.closeRevision != 0 && s.closeRevision < revision
+}
+
+type sessionTable map[uint64]*session
+
+// get returns the session with id. One that the history does not describe may end at any time.
+func (t sessionTable) get(id uint64) *session {
+	if found := t[id]; found != nil {
+		return found
+	}
+	return &session{}
+}
+
+func (t sessionTable) getOrAdd(id, worker uint64) *session {
+	if t[id] == nil {
+		t[id] = &session{worker: worker}
+	}
+	return t[id]
+}
+
+// reportsSessionEnd reports whether the cell answered that record.Session has ended. The error of a
+// put may concern the session of its request ID instead.
+func reportsSessionEnd(record *history.Record) bool {
+	return record.Code == wire.Code_SESSION_EXPIRED && record.Kind.IsCall() && record.Kind != history.KindPut && record.Session != 0
+}
+
+func (t sessionTable) observe(record *history.Record, e *entry) {
+	if record.Session == 0 {
+		return
+	}
+	sent, completed := occurrence{e.sent, e.source}, occurrence{e.completed, e.source}
+	switch kind := record.Kind; {
+	case (kind == history.KindCreateSession || kind == history.KindRenewSession) && record.Code == 0:
+		s := t.getOrAdd(record.Session, record.Worker)
+		s.lastRenewal.keepLatest(sent)
+		if kind == history.KindCreateSession {
+			s.lease = time.Duration(record.Value) * time.Millisecond
+		}
+	case kind == history.KindCloseSession:
+		s := t.getOrAdd(record.Session, record.Worker)
+		s.closeSent.keepEarliest(sent)
+		if record.Code == 0 {
+			s.closeRevision = record.Revision
+		}
+	case kind == history.KindSessionJeopardy:
+		s := t.getOrAdd(record.Session, record.Worker)
+		s.jeopardies = append(s.jeopardies, completed)
+	case kind == history.KindSessionExpired || reportsSessionEnd(record):
+		t.getOrAdd(record.Session, record.Worker).expiry.keepEarliest(completed)
+	}
+}
+
+func (t sessionTable) merge(other sessionTable) {
+	for id, part := range other {
+		s := t.getOrAdd(id, part.worker)
+		s.lease, s.closeRevision = max(s.lease, part.lease), max(s.closeRevision, part.closeRevision)
+		s.lastRenewal.keepLatest(part.lastRenewal)
+		s.closeSent.keepEarliest(part.closeSent)
+		s.expiry.keepEarliest(part.expiry)
+		s.jeopardies = append(s.jeopardies, part.jeopardies...)
+	}
+}
+
+// setLeaseEnds allows for clock drift only if the run used more than one clock.
+func (t sessionTable) setLeaseEnds(run *history.Run) {
+	mayDrift := run.ExternalCell || slices.ContainsFunc(run.Files, func(file history.File) bool { return file.ClockUncertainty != 0 })
+	for _, s := range t {
+		s.lease = cmp.Or(s.lease, wire.DefaultSessionLease)
+		switch {
+		case !s.lastRenewal.exists():
+		case mayDrift:
+			s.leaseEnd = s.lastRenewal.time + clock.SubtractDriftMargin(s.lease)
+		default:
+			s.leaseEnd = s.lastRenewal.time + s.lease
+		}
+	}
+}
+
+// checkSessions tests P6 and counts the healthy sessions that were lost or in jeopardy.
+func (a *analysis) checkSessions(result *Result) {
+	for id, s := range a.sessions {
+		if a.checkExpiry(id, s) {
+			result.HealthySessionsLost++
+		}
+		if a.checkJeopardies(id, s) {
+			result.HealthySessionsInJeopardy++
+		}
+	}
+}
+
+// isExpectedToLive reports whether the session was open, and its worker healthy, since its last
+// renewal and for a whole lease before instant.
+func (a *analysis) isExpectedToLive(s *session, instant time.Duration) bool {
+	start := instant - s.lease
+	if s.lastRenewal.exists() {
+		start = min(start, s.lastRenewal.time)
+	}
+	return (!s.closeSent.exists() || s.closeSent.time > instant) && a.health.IsHealthy(s.worker, start, instant)
+}
+
+func (a *analysis) checkExpiry(id uint64, s *session) (isLost bool) {
+	if !s.expiry.exists() || !a.isExpectedToLive(s, s.expiry.time) {
+		return false
+	}
+	outage := a.possibleOutages.measureOverlap(interval{s.lastRenewal.time, s.expiry.time})
+	if outage < wire.GracePeriod {
+		a.findings.add(SessionSurvival, s.expiry.time, cite(s.expiry.source, s.lastRenewal.source),
+			"healthy session %d was lost; since its last renewal the script had removed the majority for %v, less than the grace period",
+			id, roundDuration(outage))
+	}
+	return true
+}
+
+func (a *analysis) checkJeopardies(id uint64, s *session) (wasInJeopardy bool) {
+	for _, jeopardy := range s.jeopardies {
+		if !a.isExpectedToLive(s, jeopardy.time) {
+			continue
+		}
+		wasInJeopardy = true
+		// Jeopardy takes two thirds of a lease without a renewal. A cold start and the clients'
+		// backoff prolong an outage, so one of a third of a lease can cause it.
+		outage := a.possibleOutages.measureOverlap(interval{jeopardy.time - s.lease, jeopardy.time})
+		if outage < s.lease/3 {
+			a.findings.add(SessionSurvival, jeopardy.time, cite(jeopardy.source),
+				"healthy session %d was in jeopardy; in the preceding lease the script had removed the majority for only %v",
+				id, roundDuration(outage))
+		}
+	}
+	return wasInJeopardy
+}

@@ -1,0 +1,126 @@
+package checker
+
+import (
+	"context"
+	"maps"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/rookline/lockcell/internal/drill/history"
+)
+
+// survey holds the facts that span paths. Its size follows the number of sessions, watches and
+// commits, not the number of operations.
+type survey struct {
+	recordCount   int64
+	frontier      frontier
+	sessions      sessionTable
+	health        Health
+	watchList     []*watch
+	hasFileWrites bool
+	audit         *entry
+	// unknownFences holds the fences of puts of unknown outcome, by hashContent. If a read returns
+	// such a content, its fence must have been current.
+	unknownFences map[uint64]entry
+}
+
+// surveyor is the first pass over some of the files.
+type surveyor struct {
+	survey
+	analysis    *analysis
+	openWatches map[uint64]*watch
+}
+
+// surveyHistory sets a.survey and reports whether all files are complete.
+func (a *analysis) surveyHistory(ctx context.Context) bool {
+	a.progress.startStage("step 1 of 3, reading", 0)
+	parts, failures := history.Scan(ctx, a.directory, a.run, func() *surveyor {
+		return &surveyor{
+			analysis: a, openWatches: map[uint64]*watch{},
+			survey: survey{sessions: sessionTable{}, health: Health{}, unknownFences: map[uint64]entry{}},
+		}
+	})
+	for _, err := range failures {
+		a.findings.addInconclusive("%v", err)
+	}
+	a.survey = &parts[0].survey
+	for _, part := range parts[1:] {
+		a.merge(&part.survey)
+	}
+	a.frontier = a.frontier.compact()
+	a.sessions.setLeaseEnds(a.run)
+	return len(failures) == 0
+}
+
+func (s *survey) merge(other *survey) {
+	s.recordCount += other.recordCount
+	s.frontier = append(s.frontier, other.frontier...)
+	s.watchList = append(s.watchList, other.watchList...)
+	s.hasFileWrites = s.hasFileWrites || other.hasFileWrites
+	s.sessions.merge(other.sessions)
+	maps.Copy(s.unknownFences, other.unknownFences)
+	for worker, faults := range other.health {
+		s.health[worker] = append(s.health[worker], faults...)
+	}
+	if other.audit != nil {
+		s.addAudit(*other.audit)
+	}
+}
+
+// addAudit keeps the audit record that completed last; several processes may share the audit.
+func (s *survey) addAudit(audit entry) {
+	if s.audit == nil || audit.completed > s.audit.completed {
+		audit.flags |= history.FlagAudit
+		s.audit = &audit
+	}
+}
+
+// Visit implements history.Visitor.
+func (s *surveyor) Visit(fileIndex, recordIndex int, record *history.Record) {
+	s.analysis.progress.countItem(&s.recordCount)
+	e := makeEntry(makeReference(fileIndex, recordIndex), record, s.analysis.run.Files[fileIndex].ClockUncertainty)
+	if record.Revision != 0 && (record.Kind.IsCall() && isAnswer(record.Code) || record.Kind == history.KindWatchEvent) {
+		s.frontier = s.frontier.add(sighting{e.completed, record.Revision, e.source})
+	}
+	s.sessions.observe(record, &e)
+	switch record.Kind {
+	case history.KindWorkerCrash:
+		s.health[record.Worker] = append(s.health[record.Worker], workerFault{interval{record.Completed, never}, e.source})
+	case history.KindWorkerPause:
+		s.health[record.Worker] = append(s.health[record.Worker], workerFault{interval{e.sent, e.completed}, e.source})
+	case history.KindWatchStart, history.KindWatchEvent, history.KindWatchEnd:
+		s.observeWatch(fileIndex, record, &e)
+	case history.KindAudit:
+		s.addAudit(e)
+	default:
+		if record.Kind.IsMutation() {
+			s.observeMutation(record, &e)
+		}
+	}
+}
+
+func (s *surveyor) observeMutation(record *history.Record, e *entry) {
+	s.hasFileWrites = s.hasFileWrites || isFileWrite(record.Kind)
+	if !record.Flags.Has(history.FlagContinuation) {
+		if record.RequestID != 0 {
+			s.analysis.repeats.add(record.RequestID)
+		}
+		if hasProducedRevision(record) {
+			s.analysis.repeats.add(record.Revision)
+		}
+	}
+	if record.Kind != history.KindPut || record.Flags.Has(history.FlagDiscarded) {
+		return
+	}
+	s.analysis.repeats.add(hashContent(record))
+	if e.isUnknown() && record.LockPath != "" {
+		fence := *e
+		fence.key = makePathKey(domainLock, record.LockPath)
+		s.unknownFences[hashContent(record)] = fence
+	}
+}
+
+// hashContent identifies one content of one path.
+func hashContent(record *history.Record) uint64 {
+	return xxhash.Sum64String(record.Path)*fibonacciMultiplier + record.Checksum
+}

@@ -1,0 +1,106 @@
+package report
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/rookline/lockcell/internal/drill/checker"
+	"github.com/rookline/lockcell/internal/drill/history"
+)
+
+// JSONFileName is the name of the report in an output directory.
+const JSONFileName = "report.json"
+
+// Options configures Generate.
+type Options struct {
+	// Progress, if not nil, receives a line every few seconds during a long check.
+	Progress io.Writer
+}
+
+// Generate checks and measures the run recorded in directory, evaluates its expectations and writes
+// the report files there. A run that did not pass is not an error; see Report.Passed.
+func Generate(ctx context.Context, directory string, options Options) (*Report, error) {
+	run, err := history.LoadRun(directory)
+	if err != nil {
+		return nil, err
+	}
+	checkStart := time.Now()
+	result, err := checker.Check(ctx, directory, run, checker.Options{Progress: options.Progress})
+	if err != nil {
+		return nil, err
+	}
+	r := newReport(run, result)
+	elections := analyzeElections(run, result)
+	if err := r.measureOperations(ctx, directory, run, result.Health, elections); err != nil {
+		return nil, err
+	}
+	r.setElections(run, elections)
+	r.Check = CheckSummary{len(run.Files), result.RecordCount, result.CrossCheckedCount, history.ConvertToMs(time.Since(checkStart))}
+	// Expectations may refer to the verdict of the check, and then change it.
+	r.setVerdict()
+	r.evaluateExpectations(run.Expectations)
+	r.setVerdict()
+	return r, r.saveFiles(directory)
+}
+
+func newReport(run *history.Run, result *checker.Result) *Report {
+	r := &Report{
+		Checked:      run.System == "",
+		Violations:   append([]checker.Violation{}, result.Violations...),
+		Inconclusive: append([]string{}, result.Inconclusive...),
+		System:       cmp.Or(run.System, "lockcell"),
+		Script:       run.Script, Seed: run.Seed, Variables: run.Variables,
+		StartedAt: run.StartedAt, DurationMs: run.MeasureElapsedMs(run.End),
+
+		Sessions:                  result.SessionCount,
+		HealthySessionsLost:       result.HealthySessionsLost,
+		HealthySessionsInJeopardy: result.HealthySessionsInJeopardy,
+		TakeoverMs:                summarizeTakeovers(result.Takeovers),
+		RestartMs:                 summarizeRestarts(run.Restarts),
+		MajorityLossMs:            history.ConvertToMs(result.MajorityLoss),
+		Resources:                 summarizeResources(run),
+	}
+	for _, file := range run.Files {
+		r.ClockUncertaintyMs = max(r.ClockUncertaintyMs, history.ConvertToMs(file.ClockUncertainty))
+	}
+	for _, promise := range promises {
+		promise.ViolationCount = result.ViolationCounts[promise.ID]
+		promise.Verdict = r.decideVerdict(promise.ViolationCount > 0)
+		r.Promises = append(r.Promises, promise)
+	}
+	return r
+}
+
+func (r *Report) decideVerdict(hasFailure bool) Verdict {
+	switch {
+	case hasFailure:
+		return VerdictFailed
+	case len(r.Inconclusive) > 0:
+		return VerdictInconclusive
+	case !r.Checked:
+		return VerdictUnchecked
+	default:
+		return VerdictPassed
+	}
+}
+
+func (r *Report) setVerdict() {
+	hasUnmetExpectation := slices.ContainsFunc(r.Expectations, func(result ExpectationResult) bool { return !result.Passed })
+	r.Verdict = r.decideVerdict(len(r.Violations) > 0 || hasUnmetExpectation)
+	r.Passed = r.Verdict == VerdictPassed || r.Verdict == VerdictUnchecked
+}
+
+func (r *Report) saveFiles(directory string) error {
+	encoded, err := json.MarshalIndent(r, "", "  ")
+	if err != nil {
+		return fmt.Errorf("encode %s: %w", JSONFileName, err)
+	}
+	return os.WriteFile(filepath.Join(directory, JSONFileName), append(encoded, '\n'), 0o644)
+}

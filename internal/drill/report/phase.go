@@ -1,0 +1,119 @@
+package report
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/rookline/lockcell/internal/drill/history"
+)
+
+var timedClasses = []history.Class{history.ClassRead, history.ClassWrite, history.ClassLock}
+
+type span struct{ start, end time.Duration }
+
+// spanList holds disjoint spans in order.
+type spanList []span
+
+func (l spanList) contains(instant time.Duration) bool {
+	index := sort.Search(len(l), func(index int) bool { return l[index].end >= instant })
+	return index < len(l) && l[index].start <= instant
+}
+
+func (l spanList) sumDurations() (total time.Duration) {
+	for _, next := range l {
+		total += next.end - next.start
+	}
+	return total
+}
+
+func groupTimers(run *history.Run) map[string]spanList {
+	spansByName := map[string]spanList{}
+	for _, timer := range slices.SortedFunc(slices.Values(run.Timers), func(a, b history.Timer) int { return cmp.Compare(a.Start, b.Start) }) {
+		spansByName[timer.Name] = append(spansByName[timer.Name], span{timer.Start, cmp.Or(timer.End, run.End)})
+	}
+	return spansByName
+}
+
+// measurement is one timed operation.
+type measurement struct {
+	class               history.Class
+	outcome             history.Outcome
+	isHealthy           bool
+	intended, completed time.Duration
+	latency, lag        time.Duration
+}
+
+// phaseMeter accumulates one Phase. An operation counts toward the latency of the phase in which it
+// was due, and toward the throughput of the phase in which it completed.
+type phaseMeter struct {
+	spans            spanList
+	operations       OperationCounts
+	completedByClass [history.ClassLimit]int64
+	latencyByClass   [history.ClassLimit]histogram
+	lag              histogram
+}
+
+func newPhaseMeter(spans spanList) *phaseMeter {
+	p := &phaseMeter{spans: spans, lag: newHistogram(reportSignificantDigits)}
+	for _, class := range timedClasses {
+		p.latencyByClass[class] = newHistogram(reportSignificantDigits)
+	}
+	return p
+}
+
+func (p *phaseMeter) add(m *measurement) {
+	if m.isHealthy && m.outcome == history.OutcomeCompleted && p.spans.contains(m.completed) {
+		p.completedByClass[m.class]++
+	}
+	switch {
+	case !p.spans.contains(m.intended):
+		return
+	case !m.isHealthy:
+		p.operations.Excluded++
+		return
+	case m.outcome == history.OutcomeCompleted:
+		p.operations.Completed++
+	case m.outcome == history.OutcomeFailed:
+		p.operations.Failed++
+	default:
+		p.operations.Unfinished++
+	}
+	p.latencyByClass[m.class].add(m.latency)
+	p.lag.add(m.lag)
+}
+
+func (p *phaseMeter) merge(other *phaseMeter) {
+	p.operations.Completed += other.operations.Completed
+	p.operations.Failed += other.operations.Failed
+	p.operations.Unfinished += other.operations.Unfinished
+	p.operations.Excluded += other.operations.Excluded
+	p.lag.Merge(other.lag.Histogram)
+	for _, class := range timedClasses {
+		p.completedByClass[class] += other.completedByClass[class]
+		p.latencyByClass[class].Merge(other.latencyByClass[class].Histogram)
+	}
+}
+
+func (p *phaseMeter) summarize(run *history.Run) Phase {
+	phase := Phase{
+		Operations: p.operations, GeneratorLagMs: p.lag.computeQuantiles(),
+		LatencyMsByClass: map[string]Quantiles{}, ThroughputPerSecondByClass: map[string]float64{},
+	}
+	duration := p.spans.sumDurations()
+	latency := newHistogram(reportSignificantDigits)
+	var completedCount int64
+	for _, class := range timedClasses {
+		quantiles := p.latencyByClass[class].computeQuantiles()
+		phase.LatencyMsByClass[class.String()] = quantiles
+		phase.WorstClassP99Ms = max(phase.WorstClassP99Ms, quantiles.P99)
+		phase.ThroughputPerSecondByClass[class.String()] = computeRate(float64(p.completedByClass[class]), duration)
+		latency.Merge(p.latencyByClass[class].Histogram)
+		completedCount += p.completedByClass[class]
+	}
+	phase.LatencyMs = latency.computeQuantiles()
+	phase.ThroughputPerSecond = computeRate(float64(completedCount), duration)
+	phase.CellCPUCores = computeRate(measureCPUSeconds(run, p.spans), duration)
+	return phase
+}

@@ -1,0 +1,148 @@
+// Package report turns the output directory of a drill into its verdict and figures: report.json,
+// report.html and a text summary.
+package report
+
+import (
+	"time"
+
+	"github.com/rookline/lockcell/internal/drill/checker"
+)
+
+// InfiniteMs is the latency of a failed or unfinished operation. JSON has no infinity.
+const InfiniteMs = 1e308
+
+// Verdict is the outcome of a run or of one promise.
+type Verdict string
+
+// The verdicts.
+const (
+	VerdictPassed       Verdict = "passed"
+	VerdictFailed       Verdict = "failed"
+	VerdictInconclusive Verdict = "inconclusive"
+	// VerdictUnchecked marks a run of another system, which is only timed.
+	VerdictUnchecked Verdict = "unchecked"
+)
+
+// Report is the content of report.json. docs/checker.md defines each field.
+type Report struct {
+	Passed       bool                `json:"passed"`
+	Checked      bool                `json:"checked"`
+	Verdict      Verdict             `json:"verdict"`
+	Violations   []checker.Violation `json:"violations"`
+	Inconclusive []string            `json:"inconclusive"`
+	Expectations []ExpectationResult `json:"expectations"`
+
+	System     string            `json:"system"`
+	Script     string            `json:"script"`
+	Seed       uint64            `json:"seed,string"`
+	Variables  map[string]string `json:"variables,omitempty"`
+	StartedAt  time.Time         `json:"started_at"`
+	DurationMs float64           `json:"duration_ms"`
+
+	Phase
+	TimersMs map[string]float64 `json:"timers_ms"`
+	Timers   map[string]Phase   `json:"timers"`
+
+	Sessions                  int             `json:"sessions"`
+	HealthySessionsLost       int             `json:"healthy_sessions_lost"`
+	HealthySessionsInJeopardy int             `json:"healthy_sessions_in_jeopardy"`
+	TakeoverMs                TakeoverSummary `json:"takeover_ms"`
+	EventCounts
+
+	Failovers          int                    `json:"failovers"`
+	Elections          int                    `json:"elections"`
+	FailoverMs         FailoverSteps[Summary] `json:"failover_ms"`
+	RestartMs          Summary                `json:"restart_ms"`
+	MajorityLossMs     float64                `json:"majority_loss_ms"`
+	Resources          Resources              `json:"resources"`
+	ClockUncertaintyMs float64                `json:"clock_uncertainty_ms"`
+	Check              CheckSummary           `json:"check"`
+	Promises           []PromiseResult        `json:"promises"`
+	ElectionDetails    []Election             `json:"election_details"`
+	Timeline           []TimelinePoint        `json:"timeline"`
+}
+
+// Phase holds the figures of the whole run or of one named timer.
+type Phase struct {
+	Operations                 OperationCounts      `json:"operations"`
+	LatencyMs                  Quantiles            `json:"latency_ms"`
+	LatencyMsByClass           map[string]Quantiles `json:"latency_ms_by_class"`
+	WorstClassP99Ms            float64              `json:"worst_class_p99_ms"`
+	ThroughputPerSecond        float64              `json:"throughput_per_second"`
+	ThroughputPerSecondByClass map[string]float64   `json:"throughput_per_second_by_class"`
+	GeneratorLagMs             Quantiles            `json:"generator_lag_ms"`
+	CellCPUCores               float64              `json:"cell_cpu_cores"`
+}
+
+// OperationCounts counts timed operations. Those of crashed and paused workers are only in Excluded.
+type OperationCounts struct {
+	Completed  int64 `json:"completed"`
+	Failed     int64 `json:"failed"`
+	Unfinished int64 `json:"unfinished"`
+	Excluded   int64 `json:"excluded"`
+}
+
+// Quantiles describes a latency distribution.
+type Quantiles struct {
+	Count int64   `json:"count"`
+	P50   float64 `json:"p50"`
+	P90   float64 `json:"p90"`
+	P99   float64 `json:"p99"`
+	P999  float64 `json:"p999"`
+	Max   float64 `json:"max"`
+}
+
+// Summary describes a small set of measurements.
+type Summary struct {
+	Count int     `json:"count"`
+	Min   float64 `json:"min"`
+	P50   float64 `json:"p50"`
+	Max   float64 `json:"max"`
+}
+
+// TakeoverSummary describes the times from a worker's crash to the grant of its lock to a standby.
+type TakeoverSummary struct {
+	Summary
+	Unfinished       int     `json:"unfinished"`
+	MinAfterLeaseEnd float64 `json:"min_after_lease_end"`
+}
+
+// EventCounts lets a script prove that the situation it tests did occur.
+type EventCounts struct {
+	Reconnects               int64 `json:"reconnects"`
+	ZombieRequests           int64 `json:"zombie_requests"`
+	DeduplicatedRetries      int64 `json:"deduplicated_retries"`
+	UnknownOutcomes          int64 `json:"unknown_outcomes"`
+	StaleSequencerRejections int64 `json:"stale_sequencer_rejections"`
+	WorkerCrashes            int64 `json:"worker_crashes"`
+	WatchEvents              int64 `json:"watch_events"`
+	AuditedFiles             int64 `json:"audited_files"`
+}
+
+// CheckSummary describes the work of the checker.
+type CheckSummary struct {
+	Files                  int     `json:"files"`
+	Records                int64   `json:"records"`
+	CrossCheckedOperations int64   `json:"cross_checked_operations"`
+	DurationMs             float64 `json:"duration_ms"`
+}
+
+// PromiseResult is the verdict on one promise.
+type PromiseResult struct {
+	ID             checker.Promise `json:"id"`
+	Statement      string          `json:"statement"`
+	Verdict        Verdict         `json:"verdict"`
+	ViolationCount int             `json:"violation_count"`
+}
+
+var promises = []PromiseResult{
+	{ID: checker.Durability, Statement: "Acknowledged writes are never lost"},
+	{ID: checker.AtMostOnce, Statement: "A retried request takes effect at most once"},
+	{ID: checker.Linearizability, Statement: "Reads are linearizable"},
+	{ID: checker.MutualExclusion, Statement: "Locks are exclusive and stale sequencers are rejected"},
+	{ID: checker.LeaseExpiry, Statement: "A crashed client's locks are freed after its lease, not before"},
+	{ID: checker.SessionSurvival, Statement: "Healthy sessions survive failovers"},
+	{ID: checker.Majority, Statement: "Nothing is answered without a majority"},
+	{ID: checker.Recovery, Statement: "A returning replica catches up before it answers"},
+	{ID: checker.WatchDelivery, Statement: "Watches deliver every event, in order"},
+}

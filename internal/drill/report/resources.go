@@ -1,0 +1,87 @@
+package report
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/rookline/lockcell/internal/drill/history"
+)
+
+// Resources describes what the replica processes used.
+type Resources struct {
+	CellCPUSeconds float64 `json:"cell_cpu_seconds"`
+	ResidentBytes  Gauge   `json:"resident_bytes"`
+	Goroutines     Gauge   `json:"goroutines"`
+	Descriptors    Gauge   `json:"descriptors"`
+	DiskBytes      Gauge   `json:"disk_bytes"`
+}
+
+// Gauge describes one resource of a single replica. Early and Late are the medians of the second and
+// the last quarter of the samples; the first quarter is warm-up. Their difference reveals a leak.
+type Gauge struct {
+	Peak          float64 `json:"peak"`
+	Early         float64 `json:"early"`
+	Late          float64 `json:"late"`
+	GrowthPercent float64 `json:"growth_percent"`
+}
+
+func sortSamples(run *history.Run) []history.ResourceSample {
+	return slices.SortedFunc(slices.Values(run.Samples), func(a, b history.ResourceSample) int { return cmp.Compare(a.Time, b.Time) })
+}
+
+func summarizeResources(run *history.Run) Resources {
+	samples := sortSamples(run)
+	return Resources{
+		CellCPUSeconds: math.Round(measureCPUSeconds(run, spanList{{run.Start, run.End}})*1000) / 1000,
+		ResidentBytes:  summarizeGauge(samples, func(s *history.ResourceSample) uint64 { return s.ResidentBytes }),
+		Goroutines:     summarizeGauge(samples, func(s *history.ResourceSample) uint64 { return s.Goroutines }),
+		Descriptors:    summarizeGauge(samples, func(s *history.ResourceSample) uint64 { return s.Descriptors }),
+		DiskBytes:      summarizeGauge(samples, func(s *history.ResourceSample) uint64 { return s.DiskBytes }),
+	}
+}
+
+func summarizeGauge(samples []history.ResourceSample, getValue func(*history.ResourceSample) uint64) Gauge {
+	var values []float64
+	for index := range samples {
+		if value := getValue(&samples[index]); value != 0 {
+			values = append(values, float64(value))
+		}
+	}
+	count := len(values)
+	gauge := Gauge{Peak: summarize(values).Max, Early: summarize(values[count/4 : count/2]).P50, Late: summarize(values[count*3/4:]).P50}
+	if gauge.Early != 0 {
+		gauge.GrowthPercent = math.Round((gauge.Late/gauge.Early-1)*1000) / 10
+	}
+	return gauge
+}
+
+// measureCPUSeconds returns the CPU time of all replicas during spans. It assumes a constant rate
+// between two samples of a process, and between its start and its first sample.
+func measureCPUSeconds(run *history.Run, spans spanList) (seconds float64) {
+	previousByReplica := map[string]history.ResourceSample{}
+	for _, sample := range sortSamples(run) {
+		previous, found := previousByReplica[sample.Replica]
+		previousByReplica[sample.Replica] = sample
+		if !found || previous.ProcessID != sample.ProcessID {
+			previous = history.ResourceSample{Time: findProcessStart(run, &sample)}
+		}
+		for _, next := range spans {
+			if overlap := min(next.end, sample.Time) - max(next.start, previous.Time); overlap > 0 {
+				seconds += (sample.CPU - previous.CPU).Seconds() * float64(overlap) / float64(sample.Time-previous.Time)
+			}
+		}
+	}
+	return seconds
+}
+
+func findProcessStart(run *history.Run, sample *history.ResourceSample) time.Duration {
+	start := run.Start
+	for _, restart := range run.Restarts {
+		if restart.Replica == sample.Replica && restart.Start < sample.Time {
+			start = max(start, restart.Start)
+		}
+	}
+	return start
+}

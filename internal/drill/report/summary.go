@@ -1,0 +1,144 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+)
+
+const maxSummaryViolations = 5
+
+// formatNumber writes value with about three significant digits, but never rounds the integer part.
+func formatNumber(value float64) string {
+	switch {
+	case value >= InfiniteMs:
+		return "inf"
+	case value >= 100 || value == float64(int64(value)):
+		return strconv.FormatFloat(value, 'f', 0, 64)
+	case value >= 10:
+		return strconv.FormatFloat(value, 'f', 1, 64)
+	default:
+		return strconv.FormatFloat(value, 'f', 2, 64)
+	}
+}
+
+// WriteSummary writes the main figures as text. The last line is the verdict.
+func (r *Report) WriteSummary(output io.Writer) {
+	if r.LatencyMs.Count > 0 {
+		r.writeLatencyTable(output)
+	}
+	r.writeFigures(output)
+	r.writeFailures(output)
+	fmt.Fprintf(output, "\n%s: %s\n", strings.ToUpper(string(r.Verdict)), r.ExplainVerdict())
+}
+
+func (r *Report) writeLatencyTable(output io.Writer) {
+	table := tabwriter.NewWriter(output, 0, 0, 3, ' ', 0)
+	fmt.Fprintln(table, "latency (ms)\toperations\tper second\tp50\tp99\tp99.9\tmax")
+	writeRow := func(name string, latency Quantiles, throughput float64) {
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\t%s\n", name, latency.Count, formatNumber(throughput),
+			formatNumber(latency.P50), formatNumber(latency.P99), formatNumber(latency.P999), formatNumber(latency.Max))
+	}
+	for _, class := range timedClasses {
+		if latency := r.LatencyMsByClass[class.String()]; latency.Count > 0 {
+			writeRow(class.String(), latency, r.ThroughputPerSecondByClass[class.String()])
+		}
+	}
+	writeRow("all", r.LatencyMs, r.ThroughputPerSecond)
+	for _, name := range slices.Sorted(maps.Keys(r.Timers)) {
+		if phase := r.Timers[name]; phase.LatencyMs.Count > 0 {
+			writeRow("timer "+name, phase.LatencyMs, phase.ThroughputPerSecond)
+		}
+	}
+	fmt.Fprintln(table)
+	_ = table.Flush() // like the other writes of the summary, it has nowhere to report a failure
+}
+
+func (r *Report) writeFigures(output io.Writer) {
+	writeLine := func(isRelevant bool, label, format string, arguments ...any) {
+		if isRelevant {
+			fmt.Fprintf(output, "%-12s%s\n", label, fmt.Sprintf(format, arguments...))
+		}
+	}
+	writeLine(true, "operations", "%d completed, %d failed, %d unfinished; generator lag p99 %s ms",
+		r.Operations.Completed, r.Operations.Failed, r.Operations.Unfinished, formatNumber(r.GeneratorLagMs.P99))
+	writeLine(true, "sessions", "%d; %d healthy lost, %d healthy in jeopardy", r.Sessions, r.HealthySessionsLost, r.HealthySessionsInJeopardy)
+	writeLine(true, "elections", "%d, of which %d after an injected fault", r.Elections, r.Failovers)
+	steps := &r.FailoverMs
+	writeLine(r.Failovers > 0, "outage", "median %s ms, max %s ms (medians: detection %s, lease wait %s, election %s, first commit %s; then drain %s)",
+		formatNumber(steps.Outage.P50), formatNumber(steps.Outage.Max), formatNumber(steps.Detection.P50), formatNumber(steps.LeaseWait.P50),
+		formatNumber(steps.Election.P50), formatNumber(steps.FirstCommit.P50), formatNumber(steps.BacklogDrain.P50))
+	writeLine(r.RestartMs.Count > 0, "restarts", "%d, ready after median %s ms, max %s ms",
+		r.RestartMs.Count, formatNumber(r.RestartMs.P50), formatNumber(r.RestartMs.Max))
+	writeLine(r.TakeoverMs.Count > 0, "takeovers", "%d, from %s to %s ms after the crash",
+		r.TakeoverMs.Count, formatNumber(r.TakeoverMs.Min), formatNumber(r.TakeoverMs.Max))
+	writeLine(r.Resources.ResidentBytes.Peak > 0, "cell", "%s cores; peak replica memory %s MB",
+		formatNumber(r.CellCPUCores), formatNumber(r.Resources.ResidentBytes.Peak/1e6))
+}
+
+func (r *Report) writeFailures(output io.Writer) {
+	for _, violation := range r.Violations[:min(len(r.Violations), maxSummaryViolations)] {
+		fmt.Fprintf(output, "\n%s violated at %.3f ms: %s\n", violation.Promise, violation.TimeMs, violation.Message)
+		for _, operation := range violation.Operations {
+			fmt.Fprintf(output, "  %.3f-%.3f ms worker %d: %s %q %s %s\n", operation.SentMs, operation.CompletedMs,
+				operation.Worker, operation.Kind, operation.Path, operation.Result, operation.Details)
+		}
+	}
+	for _, result := range r.Expectations {
+		if !result.Passed {
+			fmt.Fprintf(output, "%s: expected %s, %s\n", result.Location, result.DescribeCondition(), result.DescribeActual())
+		}
+	}
+	for _, reason := range r.Inconclusive {
+		fmt.Fprintf(output, "inconclusive: %s\n", reason)
+	}
+}
+
+// DescribeCondition returns the expectation as a script spells it.
+func (e ExpectationResult) DescribeCondition() string {
+	return fmt.Sprintf("%s %s %s", e.Metric, e.Operator, strconv.FormatFloat(e.Value, 'f', -1, 64))
+}
+
+// DescribeActual returns the exact value of the metric, or why it has none.
+func (e ExpectationResult) DescribeActual() string {
+	switch {
+	case e.Error != "":
+		return e.Error
+	case e.Actual >= InfiniteMs:
+		return "actual infinite"
+	default:
+		return "actual " + strconv.FormatFloat(e.Actual, 'f', -1, 64)
+	}
+}
+
+// ExplainVerdict returns the reason for the verdict in one line.
+func (r *Report) ExplainVerdict() string {
+	switch r.Verdict {
+	case VerdictPassed:
+		return fmt.Sprintf("every promise and expectation held (%d records checked in %.1f s)", r.Check.Records, r.Check.DurationMs/1000)
+	case VerdictUnchecked:
+		return fmt.Sprintf("%s was only timed; its answers were not checked", r.System)
+	case VerdictInconclusive:
+		return "the history cannot show that the promises held"
+	default:
+		return strings.Join(r.listFailures(), "; ")
+	}
+}
+
+func (r *Report) listFailures() (failures []string) {
+	for _, promise := range r.Promises {
+		if promise.ViolationCount > 0 {
+			failures = append(failures, fmt.Sprintf("%s violated (%d)", promise.ID, promise.ViolationCount))
+		}
+	}
+	for _, result := range r.Expectations {
+		if !result.Passed {
+			failures = append(failures, "expected "+result.DescribeCondition())
+		}
+	}
+	return failures
+}
