@@ -10,7 +10,7 @@ import (
 // A record is a header and a payload. The header is, in little-endian order:
 //
 //	salt (8 bytes)    the segment's random salt
-//	checksum (4)      CRC-32C of the rest of the record, seeded with the record's offset
+//	checksum (4)      CRC-32C of all other bytes of the record, seeded with the record's offset
 //	length (4)        of the payload
 //	syncedBytes (8)   the length of the segment's prefix that was durable when the record was written
 //	kind (1)
@@ -73,7 +73,8 @@ func (s salt) finishRecord(encoded []byte, offset, syncedBytes uint64) {
 }
 
 func computeChecksum(encoded []byte, offset uint64) uint32 {
-	return crc32.Update(uint32(offset), castagnoliTable, encoded[lengthOffset:])
+	checksum := crc32.Update(uint32(offset), castagnoliTable, encoded[:checksumOffset])
+	return crc32.Update(checksum, castagnoliTable, encoded[lengthOffset:])
 }
 
 // parseRecord decodes the record at the start of data, which was read from offset.
