@@ -1,0 +1,224 @@
+// Package client is the Go client of lockcell, a replicated lock and small-file service.
+//
+// A [Client] reads and writes files and creates sessions; a [Session] acquires locks. Every call
+// retries across failovers until it has an answer or its context ends, and a mutation takes effect at
+// most once however often it is sent. Errors are classified as described at [Error].
+package client
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rookline/lockcell/internal/clientcore"
+	"github.com/rookline/lockcell/internal/clientpool"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+const maxConcurrentSessionCloses = 256
+
+// Config configures a Client. Only Endpoints is required.
+type Config struct {
+	// Endpoints lists the client addresses of the cell's replicas as HOST:PORT. List all of them.
+	Endpoints []string
+	// Credentials enables mutual TLS.
+	Credentials *Credentials
+	// Name is the default name of the client's sessions, which operators see beside its locks.
+	Name string
+	// FailFast makes New fail once every endpoint has failed, instead of retrying until its context ends.
+	FailFast bool
+	// DisableHedging sends a request again only after its connection closed or its gateway returned an
+	// error. That saves at most 10% of the requests during a fault, but a silent gateway then delays
+	// requests for 3 s instead of 50 ms. Set it only to measure hedging; see journal/client-hedging.md.
+	DisableHedging bool
+	// PinnedEndpoint replaces Endpoints with one address, whose connection is kept even while it is
+	// silent. It is for diagnosing one replica: the client does not survive that replica's failure.
+	PinnedEndpoint string
+	// Dialer opens the TCP connections, below TLS. It must return when ctx ends. Nil selects net.Dialer.
+	Dialer func(ctx context.Context, address string) (net.Conn, error)
+	// Observer, if not nil, sees every message and state change.
+	Observer Observer
+}
+
+// Client is a connection to one cell. It is safe for concurrent use and pipelines concurrent calls,
+// so a process needs only one.
+type Client struct {
+	name     string
+	observer Observer
+	pool     *clientpool.Pool
+
+	// internalSession numbers the mutations that have no other request ID. It is created on first use,
+	// by the goroutine that holds internalSessionSemaphore.
+	internalSession          atomic.Pointer[Session]
+	internalSessionSemaphore chan struct{}
+
+	// mutex guards the fields below. It is acquired before Session.mutex.
+	mutex      sync.Mutex
+	isClosed   bool
+	sessions   map[uint64]*Session
+	leases     clientcore.Leases
+	leaseTimer *time.Timer
+}
+
+// New connects to a cell. It returns when one replica has accepted a connection, even if the cell has
+// no primary. ctx limits only that wait.
+func New(ctx context.Context, config Config) (*Client, error) {
+	poolConfig, err := newPoolConfig(config)
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{
+		name:                     config.Name,
+		observer:                 config.Observer,
+		pool:                     clientpool.New(poolConfig),
+		internalSessionSemaphore: make(chan struct{}, 1),
+		sessions:                 make(map[uint64]*Session),
+	}
+	c.leaseTimer = time.AfterFunc(clientcore.Never, c.advanceLeases)
+	if failure := c.pool.WaitUntilConnected(ctx, config.FailFast); failure != nil {
+		c.Abort()
+		return nil, convertFailure(failure)
+	}
+	return c, nil
+}
+
+func newPoolConfig(config Config) (clientpool.Config, error) {
+	poolConfig := clientpool.Config{
+		Endpoints:      slices.Compact(slices.Sorted(slices.Values(config.Endpoints))),
+		Dial:           config.Dialer,
+		DisableHedging: config.DisableHedging,
+		Observer:       config.Observer,
+	}
+	if config.PinnedEndpoint != "" {
+		poolConfig.Endpoints, poolConfig.DisableProbes = []string{config.PinnedEndpoint}, true
+	}
+	if config.Dialer == nil {
+		poolConfig.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}
+	}
+	if config.Credentials != nil {
+		poolConfig.TLS = config.Credentials.config
+	}
+	if len(poolConfig.Endpoints) == 0 {
+		return poolConfig, newRejection(wire.NewError(wire.Code_INVALID_ARGUMENT, "Config.Endpoints is empty"))
+	}
+	for _, address := range poolConfig.Endpoints {
+		if _, port, err := net.SplitHostPort(address); err != nil || port == "" {
+			return poolConfig, newRejection(wire.NewError(wire.Code_INVALID_ARGUMENT, "endpoint %q is not HOST:PORT", address))
+		}
+	}
+	return poolConfig, nil
+}
+
+// Close closes every session, which releases its locks at once, and then the connections. If ctx
+// ends first, the remaining sessions expire after their lease.
+func (c *Client) Close(ctx context.Context) error {
+	defer c.Abort()
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentSessionCloses)
+	for _, session := range c.refuseNewSessions() {
+		group.Go(func() error { return session.Close(ctx) })
+	}
+	return group.Wait()
+}
+
+// Abort stops the client as a crash would: it tells the cell nothing, so its locks are released only
+// when their sessions expire. Calls in progress fail with [ErrClosed].
+func (c *Client) Abort() {
+	for _, session := range c.refuseNewSessions() {
+		c.endSession(session, ErrClosed)
+	}
+	c.leaseTimer.Stop()
+	c.pool.Close()
+}
+
+// refuseNewSessions returns the open sessions, to which no other is added afterwards.
+func (c *Client) refuseNewSessions() []*Session {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isClosed = true
+	return slices.Collect(maps.Values(c.sessions))
+}
+
+// Execute sends a protocol request that has one response, and takes ownership of it. A mutation that
+// needs a request ID and has none is given one. It exists for lockcell's own commands; applications
+// use the typed methods.
+func (c *Client) Execute(ctx context.Context, request *wire.Request) (*wire.Response, error) {
+	if invalid := wire.ValidateRequest(request); invalid != nil {
+		return nil, newRejection(invalid)
+	}
+	isIdempotent := request.GetRenewSessions() != nil || request.GetCloseSession() != nil ||
+		len(request.GetCreateSession().GetNonce()) > 0
+	if request.Class() == wire.ClassMutation && request.GetId() == nil && !isIdempotent {
+		return c.mutateInInternalSession(ctx, request)
+	}
+	return c.send(ctx, request)
+}
+
+// send executes a request that is independent of every session's lifetime.
+func (c *Client) send(ctx context.Context, request *wire.Request) (*wire.Response, error) {
+	response, failure := c.pool.Execute(ctx, c.pool.CellContext(), request)
+	return response, convertFailure(failure)
+}
+
+func (c *Client) mutateInInternalSession(ctx context.Context, request *wire.Request) (*wire.Response, error) {
+	for {
+		session, err := c.getInternalSession(ctx)
+		if errors.Is(err, ErrQuotaExceeded) || errors.Is(err, ErrPermissionDenied) {
+			// Deletes and quota changes must work in a cell that refuses new sessions.
+			request.Id = &wire.RequestId{Key: NewRequestID()}
+			return c.send(ctx, request)
+		}
+		if err != nil {
+			return nil, markNotSent(err)
+		}
+		response, err := session.mutate(ctx, request)
+		hasExpired := errors.Is(err, ErrSessionExpired) && session.Err() != nil && !errors.Is(err, ErrCellReplaced)
+		if !hasExpired || !errors.Is(err, ErrRejected) {
+			return response, err
+		}
+		// No copy was executed, so the request may take an ID from the next internal session.
+		request = &wire.Request{Operation: request.GetOperation()}
+	}
+}
+
+// getInternalSession returns a valid internal session. A mutation is not sent in a session in
+// jeopardy, because the session's expiry would make its outcome unknown.
+func (c *Client) getInternalSession(ctx context.Context) (*Session, error) {
+	for {
+		session := c.internalSession.Load()
+		if session != nil {
+			if err := session.WaitUntilValid(ctx); session.Err() == nil {
+				return session, err
+			}
+		}
+		if err := c.replaceInternalSession(ctx, session); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (c *Client) replaceInternalSession(ctx context.Context, ended *Session) error {
+	select {
+	case c.internalSessionSemaphore <- struct{}{}:
+		defer func() { <-c.internalSessionSemaphore }()
+	case <-ctx.Done():
+		return newStopError(ctx.Err())
+	}
+	if c.internalSession.Load() != ended {
+		return nil
+	}
+	session, err := c.createSession(ctx, sessionOptions{name: c.name, isInternal: true})
+	if err == nil {
+		c.internalSession.Store(session)
+	}
+	return err
+}

@@ -1,0 +1,120 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"time"
+
+	"github.com/rookline/lockcell/internal/clientcore"
+	"github.com/rookline/lockcell/internal/clock"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+const (
+	sessionNonceBytes = 16
+	// maxLeaseTimerDelay bounds how late a lock's context ends after the machine was suspended: Go's
+	// timers do not count that time, and leases do.
+	maxLeaseTimerDelay = time.Second
+)
+
+func (c *Client) createSession(ctx context.Context, options sessionOptions) (*Session, error) {
+	nonce := make([]byte, sessionNonceBytes)
+	_, _ = rand.Read(nonce) // It never fails.
+	cell, sentAt := c.pool.CellContext(), clock.Now()
+	response, err := c.Execute(ctx, &wire.Request{Operation: &wire.Request_CreateSession{
+		CreateSession: &wire.CreateSession{Nonce: nonce, Name: options.name, LeaseMs: convertToMilliseconds(options.lease)},
+	}})
+	if err != nil {
+		return nil, err
+	}
+	session := &Session{client: c, cell: cell, id: response.GetSession().GetId(), isInternal: options.isInternal}
+	session.lifetime, session.endLifetime = context.WithCancelCause(context.Background())
+	lease := time.Duration(response.GetSession().GetLeaseMs()) * time.Millisecond
+
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed {
+		return nil, newStopError(ErrClosed)
+	}
+	session.stopWatchingCell = context.AfterFunc(cell, func() {
+		c.endSession(session, fmt.Errorf("%w: %w", ErrSessionExpired, context.Cause(cell)))
+	})
+	c.sessions[session.id] = session
+	now := clock.Now()
+	c.applyUpdatesLocked(c.leases.Add(session.id, lease, sentAt, now))
+	c.advanceLeasesLocked(now)
+	return session, nil
+}
+
+// advanceLeases applies the deadlines that have passed and sends the renewals that are due.
+func (c *Client) advanceLeases() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.advanceLeasesLocked(clock.Now())
+}
+
+func (c *Client) advanceLeasesLocked(now time.Duration) {
+	updates, renewals := c.leases.Advance(now)
+	c.applyUpdatesLocked(updates...)
+	for _, renewal := range renewals {
+		go c.sendRenewal(renewal)
+	}
+	if wakeTime := c.leases.WakeTime(); wakeTime != clientcore.Never {
+		c.leaseTimer.Reset(min(wakeTime-now, maxLeaseTimerDelay))
+	}
+}
+
+func (c *Client) sendRenewal(renewal clientcore.Renewal) {
+	ctx, cancel := context.WithTimeout(context.Background(), renewal.UsefulUntil-renewal.SentAt)
+	defer cancel()
+	response, err := c.send(ctx, renewal.NewRequest())
+	if err != nil {
+		// The next renewal is already scheduled, and the deadlines report the consequence.
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := clock.Now()
+	c.applyUpdatesLocked(c.leases.Acknowledge(renewal, response.GetRenew(), now)...)
+	c.advanceLeasesLocked(now)
+}
+
+func (c *Client) applyUpdatesLocked(updates ...clientcore.LeaseUpdate) {
+	for _, update := range updates {
+		session := c.sessions[update.SessionID]
+		if update.State == clientcore.Expired {
+			c.endSessionLocked(session, ErrSessionExpired)
+		} else {
+			c.setSessionStateLocked(session, SessionState(update.State), update.Deadline)
+		}
+	}
+}
+
+// endSession stops renewing session and fails its calls with cause. It ignores an ended session.
+func (c *Client) endSession(session *Session, cause error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.endSessionLocked(session, cause)
+}
+
+func (c *Client) endSessionLocked(session *Session, cause error) {
+	if session.lifetime.Err() != nil {
+		return
+	}
+	session.endLifetime(cause)
+	session.stopWatchingCell()
+	c.leases.Remove(session.id)
+	delete(c.sessions, session.id)
+	c.setSessionStateLocked(session, getFinalState(cause), session.getDeadline())
+}
+
+func (c *Client) setSessionStateLocked(session *Session, state SessionState, deadline time.Duration) {
+	previous := session.setState(state, deadline)
+	if c.observer != nil {
+		c.observer.ObserveSession(SessionEvent{
+			SessionID: session.ID(), State: state, Previous: previous,
+			IsInternal: session.isInternal, Deadline: deadline, At: clock.Now(),
+		})
+	}
+}

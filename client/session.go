@@ -1,0 +1,202 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/rookline/lockcell/internal/clientcore"
+	"github.com/rookline/lockcell/internal/clock"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+// SessionState is what the client knows about a session.
+type SessionState uint8
+
+const (
+	// SessionSafe means that the local lease deadline has not passed, so the session's locks are valid.
+	SessionSafe = SessionState(clientcore.Safe)
+	// SessionJeopardy means that the deadline has passed and the locks may belong to another session.
+	// A renewal within the 45 s grace period makes the session safe again, with the same sequencers.
+	SessionJeopardy = SessionState(clientcore.Jeopardy)
+	// SessionExpired is final: the cell ended the session, or the grace period passed.
+	SessionExpired = SessionState(clientcore.Expired)
+	// SessionClosed is final: the application closed the session or its client.
+	SessionClosed = SessionExpired + 1
+)
+
+func (s SessionState) String() string {
+	return [...]string{"new", "safe", "jeopardy", "expired", "closed"}[s]
+}
+
+func getFinalState(cause error) SessionState {
+	if errors.Is(cause, ErrSessionExpired) {
+		return SessionExpired
+	}
+	return SessionClosed
+}
+
+// SessionOption configures NewSession.
+type SessionOption func(*sessionOptions)
+
+type sessionOptions struct {
+	name       string
+	lease      time.Duration
+	isInternal bool
+}
+
+// WithName sets the name that operators see beside the session's locks. The default is Config.Name.
+func WithName(name string) SessionOption {
+	return func(options *sessionOptions) { options.name = name }
+}
+
+// WithLease sets how long the session outlives its last renewal, from 1 s to 1 minute. The default is 12 s.
+func WithLease(lease time.Duration) SessionOption {
+	return func(options *sessionOptions) { options.lease = lease }
+}
+
+// Session owns locks and ephemeral files. The client renews it in the background until it is closed
+// or expires. It is safe for concurrent use.
+//
+// Every method that reports validity reads the clock, so its answer is right immediately after the
+// process was paused.
+type Session struct {
+	client     *Client
+	id         uint64
+	isInternal bool
+	// cell ends when the cell that created the session is replaced.
+	cell             context.Context
+	stopWatchingCell func() bool
+	// lifetime ends, with Client.mutex held, when the session reaches a final state.
+	lifetime    context.Context
+	endLifetime context.CancelCauseFunc
+	// deadline is the local lease deadline on clock.Now. It changes with mutex held.
+	deadline atomic.Int64
+
+	// mutex guards the fields below and the mutable fields of the session's locks.
+	mutex sync.Mutex
+	state SessionState
+	// changed is closed when the state or a lock changes, or the request window has room again. It is
+	// nil while nobody waits.
+	changed chan struct{}
+	numbers clientcore.RequestNumbers
+	// locks holds each lock by path from the start of its acquire until the cell has removed it.
+	locks map[string]*Lock
+}
+
+// NewSession creates a session.
+func (c *Client) NewSession(ctx context.Context, options ...SessionOption) (*Session, error) {
+	selected := sessionOptions{name: c.name}
+	for _, option := range options {
+		option(&selected)
+	}
+	return c.createSession(ctx, selected)
+}
+
+// ID returns the session's cell-wide ID.
+func (s *Session) ID() SessionID { return SessionID(s.id) }
+
+// State returns the session's current state.
+func (s *Session) State() SessionState {
+	s.applyDeadline()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.state
+}
+
+// ValidFor returns how long the session's locks stay valid without another renewal, or 0 if they are
+// not valid.
+func (s *Session) ValidFor() time.Duration {
+	remaining := s.getDeadline() - clock.Now()
+	if remaining < 0 || s.lifetime.Err() != nil {
+		return 0
+	}
+	return remaining
+}
+
+// WaitUntilValid returns nil as soon as the session is safe, or an error once it has ended or ctx has.
+func (s *Session) WaitUntilValid(ctx context.Context) error {
+	if s.ValidFor() > 0 {
+		return nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.waitUntilLocked(ctx, func() bool { return s.ValidFor() > 0 })
+}
+
+// Done returns a channel that is closed when the session has expired or was closed. Jeopardy does not close it.
+func (s *Session) Done() <-chan struct{} { return s.lifetime.Done() }
+
+// Err returns nil until Done is closed, and then [ErrSessionExpired], [ErrSessionClosed] or [ErrClosed].
+func (s *Session) Err() error { return context.Cause(s.lifetime) }
+
+// Close ends the session, which releases its locks and deletes its ephemeral files at once. If it
+// returns an error, the cell does that when the lease expires. Closing an ended session succeeds.
+func (s *Session) Close(ctx context.Context) error {
+	// The locks must be invalid here before the cell can grant them to another session.
+	s.client.endSession(s, ErrSessionClosed)
+	request := &wire.Request{Operation: &wire.Request_CloseSession{CloseSession: &wire.CloseSession{SessionId: s.id}}}
+	_, failure := s.client.pool.Execute(ctx, s.cell, request)
+	if err := convertFailure(failure); !errors.Is(err, ErrSessionExpired) && !errors.Is(err, ErrCellReplaced) {
+		return err
+	}
+	return nil
+}
+
+func (s *Session) getDeadline() time.Duration { return time.Duration(s.deadline.Load()) }
+
+// applyDeadline changes the state now if the deadline has passed, without waiting for the lease timer.
+func (s *Session) applyDeadline() {
+	if s.lifetime.Err() == nil && clock.Now() >= s.getDeadline() {
+		s.client.advanceLeases()
+	}
+}
+
+// setState returns the previous state. The caller holds Client.mutex.
+func (s *Session) setState(state SessionState, deadline time.Duration) SessionState {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.deadline.Store(int64(deadline))
+	previous := s.state
+	s.state = state
+	if state != SessionSafe {
+		for _, lock := range s.locks {
+			lock.endContextLocked()
+		}
+	}
+	s.signalChangeLocked()
+	return previous
+}
+
+func (s *Session) signalChangeLocked() {
+	if s.changed != nil {
+		close(s.changed)
+		s.changed = nil
+	}
+}
+
+// waitUntilLocked waits, with the mutex released, until isSatisfied returns true. It returns an error
+// if the session or ctx ends first.
+func (s *Session) waitUntilLocked(ctx context.Context, isSatisfied func() bool) error {
+	for {
+		switch {
+		case s.lifetime.Err() != nil:
+			return newStopError(s.Err())
+		case isSatisfied():
+			return nil
+		case ctx.Err() != nil:
+			return newStopError(ctx.Err())
+		case s.changed == nil:
+			s.changed = make(chan struct{})
+		}
+		changed := s.changed
+		s.mutex.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+		s.mutex.Lock()
+	}
+}

@@ -1,0 +1,153 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/rookline/lockcell/internal/clientcore"
+	"github.com/rookline/lockcell/internal/clientpool"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+// EventType says what changed.
+type EventType int32
+
+// The event types.
+const (
+	FileCreated  = EventType(wire.Event_FILE_CREATED)
+	FileModified = EventType(wire.Event_FILE_MODIFIED)
+	FileDeleted  = EventType(wire.Event_FILE_DELETED)
+	LockAcquired = EventType(wire.Event_LOCK_ACQUIRED)
+	LockReleased = EventType(wire.Event_LOCK_RELEASED)
+	WaiterAdded  = EventType(wire.Event_WAITER_ADDED)
+	// WaiterRemoved means that a session left the queue without a grant.
+	WaiterRemoved = EventType(wire.Event_WAITER_REMOVED)
+)
+
+func (t EventType) String() string { return strings.ToLower(wire.Event_Type(t).String()) }
+
+// EventCause says why it changed.
+type EventCause int32
+
+// The event causes.
+const (
+	CauseRequested        = EventCause(wire.Event_REQUESTED)
+	CauseQueueAdvanced    = EventCause(wire.Event_QUEUE_ADVANCED)
+	CauseSessionClosed    = EventCause(wire.Event_SESSION_CLOSED)
+	CauseSessionExpired   = EventCause(wire.Event_SESSION_EXPIRED)
+	CauseSessionRevoked   = EventCause(wire.Event_SESSION_REVOKED)
+	CauseAcquireCancelled = EventCause(wire.Event_ACQUIRE_CANCELLED)
+	CauseCellRestored     = EventCause(wire.Event_CELL_RESTORED)
+)
+
+func (c EventCause) String() string { return strings.ToLower(wire.Event_Cause(c).String()) }
+
+// Event is one change of a file or a lock.
+type Event struct {
+	Type     EventType
+	Path     string
+	Revision Revision
+	Cause    EventCause
+	// Sequencer, SessionID and IsShared are set in lock events.
+	Sequencer Sequencer
+	SessionID SessionID
+	IsShared  bool
+	// SessionName and Time are set by GetLockHistory. Time is the primary's wall clock.
+	SessionName string
+	Time        time.Time
+}
+
+// WatchOptions configures Watch.
+type WatchOptions struct {
+	// Recursive includes everything below the path.
+	Recursive bool
+	// Locks selects lock events instead of file events.
+	Locks bool
+	// AfterRevision resumes after a revision from a read or from Watcher.Cursor. 0 starts at the current one.
+	AfterRevision Revision
+}
+
+// Watcher delivers every matching event once, in revision order, across failovers. One goroutine at a
+// time may call Next and Cursor; any may call Close.
+type Watcher struct {
+	stream *clientpool.Stream
+	cancel context.CancelCauseFunc
+	cursor Revision
+}
+
+var errWatcherClosed = fmt.Errorf("watcher or %w", ErrClosed)
+
+// Watch starts a watch on path and returns once every later change will be reported. ctx limits only
+// that wait. The caller must call Close.
+func (c *Client) Watch(ctx context.Context, path string, options WatchOptions) (*Watcher, error) {
+	w := &Watcher{cursor: options.AfterRevision}
+	newRequest := func() *wire.Request {
+		return &wire.Request{Operation: &wire.Request_Watch{Watch: &wire.Watch{
+			Path: path, Recursive: options.Recursive, Locks: options.Locks, AfterRevision: uint64(w.cursor),
+		}}}
+	}
+	if invalid := wire.ValidateRequest(newRequest()); invalid != nil {
+		return nil, newRejection(invalid)
+	}
+	scope, cancel := context.WithCancelCause(c.pool.CellContext())
+	w.stream, w.cancel = c.pool.NewStream(scope, newRequest), cancel
+	// The first batch has no events.
+	if _, err := w.receiveBatch(ctx); err != nil {
+		w.Close()
+		return nil, err
+	}
+	return w, nil
+}
+
+// Next waits for the events of one or more whole revisions. If ctx ends, the watcher stays usable. A
+// slow caller delays nobody and buffers about 1 MiB.
+//
+// [ErrHistoryCompacted] means that events were lost, because the watcher fell behind the retained
+// history or the cell was restored. Read the current state and start a new watch from its revision.
+func (w *Watcher) Next(ctx context.Context) ([]Event, error) {
+	for {
+		events, err := w.receiveBatch(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if len(events) > 0 {
+			return convertSlice(events, convertEvent), nil
+		}
+	}
+}
+
+// Cursor returns the revision up to which Next has returned every event.
+func (w *Watcher) Cursor() Revision { return w.cursor }
+
+// Close ends the watch. Next then fails with [ErrClosed].
+func (w *Watcher) Close() {
+	w.cancel(errWatcherClosed)
+	w.stream.Close()
+}
+
+func (w *Watcher) receiveBatch(ctx context.Context) ([]*wire.Event, error) {
+	response, failure := w.stream.Receive(ctx)
+	if failure != nil && errors.Is(failure.Cause, ErrCellReplaced) {
+		failure.Outcome = clientcore.Rejected
+		failure.Reply = wire.NewError(wire.Code_HISTORY_COMPACTED, "cursor %d belongs to the earlier cell", w.cursor)
+	}
+	w.cursor = max(w.cursor, Revision(response.GetWatch().GetCursor()))
+	return response.GetWatch().GetEvents(), convertFailure(failure)
+}
+
+func convertEvent(event *wire.Event) Event {
+	return Event{
+		Type:        EventType(event.GetType()),
+		Path:        event.GetPath(),
+		Revision:    Revision(event.GetRevision()),
+		Cause:       EventCause(event.GetCause()),
+		Sequencer:   Sequencer(event.GetSequencer()),
+		SessionID:   SessionID(event.GetSessionId()),
+		IsShared:    event.GetMode() == wire.LockMode_SHARED,
+		SessionName: event.GetSessionName(),
+		Time:        convertUnixMicroseconds(event.GetTimeUnixUs()),
+	}
+}

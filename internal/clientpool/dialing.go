@@ -1,0 +1,237 @@
+package clientpool
+
+import (
+	"errors"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/rookline/lockcell/internal/clientcore"
+	"github.com/rookline/lockcell/internal/clock"
+	"github.com/rookline/lockcell/internal/transport"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+const (
+	initialDialBackoff = 50 * time.Millisecond
+	// dialStagger is how long a dial may take before another endpoint is dialed too. A paused replica
+	// accepts connections and never answers.
+	dialStagger = 500 * time.Millisecond
+	// failureMemory is how long other endpoints are preferred to one that failed.
+	failureMemory = 2 * time.Second
+)
+
+// endpoint is one configured address, with at most one connection or dial.
+type endpoint struct {
+	address    string
+	connection *connection
+	isDialing  bool
+	// dialError is the result of the last dial.
+	dialError    error
+	failureCount int
+	// retryAt is the earliest time of the next dial, or 0 if the endpoint has never failed.
+	retryAt time.Duration
+}
+
+func (e *endpoint) hasFailedRecently(now time.Duration) bool {
+	return e.retryAt != 0 && now < e.retryAt+failureMemory
+}
+
+func (e *endpoint) recordFailure(now time.Duration) {
+	if !e.hasFailedRecently(now) {
+		e.failureCount = 0
+	}
+	e.failureCount++
+	e.retryAt = now + getBackoff(initialDialBackoff, e.failureCount)
+}
+
+// dialReason says why the pool needs another connection.
+type dialReason uint8
+
+const (
+	reasonNone dialReason = iota
+	reasonNoConnection
+	reasonNoneServing
+	reasonAllStalled
+	// reasonOnlyPrimary: the only usable gateway is the primary or lags.
+	reasonOnlyPrimary
+	reasonNoStandby
+	reasonUnusableStandby
+)
+
+// meanDialDelays says how long each reason must last before the first dial. The delays keep the
+// handshakes of thousands of clients out of the failover that caused them, and spread them.
+var meanDialDelays = [...]time.Duration{
+	reasonNoConnection:    0,
+	reasonNoneServing:     300 * time.Millisecond,
+	reasonAllStalled:      2 * time.Second,
+	reasonOnlyPrimary:     400 * time.Millisecond,
+	reasonNoStandby:       time.Second,
+	reasonUnusableStandby: 2 * stallPenalty,
+}
+
+type dialSchedule struct {
+	reason dialReason
+	// dialAt is the earliest time of the next dial for reason.
+	dialAt      time.Duration
+	rebalanceAt time.Duration
+}
+
+func (p *Pool) getDialReason(now time.Duration) dialReason {
+	switch {
+	case p.active == nil:
+		return reasonNoConnection
+	case p.active.getRank(now) > rankStalled:
+		return reasonNoneServing
+	case p.active.getRank(now) == rankStalled:
+		return reasonAllStalled
+	case p.active.getRank(now) > rankBackup:
+		return reasonOnlyPrimary
+	case len(p.connections) < targetConnectionCount:
+		return reasonNoStandby
+	case p.countUsableConnections(now) < targetConnectionCount:
+		return reasonUnusableStandby
+	default:
+		return reasonNone
+	}
+}
+
+// maybeDial starts a dial if one is due, and returns when to check again.
+func (p *Pool) maybeDial(now time.Duration) time.Duration {
+	reason := p.getDialReason(now)
+	if reason != p.schedule.reason {
+		p.schedule.reason, p.schedule.dialAt = reason, now+addJitter(meanDialDelays[reason])
+	}
+	if reason == reasonNone {
+		return clientcore.Never
+	}
+	if now < p.schedule.dialAt {
+		return p.schedule.dialAt
+	}
+	target := p.selectEndpoint(now)
+	if target == nil {
+		return clientcore.Never
+	}
+	if now < target.retryAt {
+		return target.retryAt
+	}
+	p.startDial(target, false)
+	p.schedule.dialAt = now + addJitter(dialStagger<<min(p.countDials()-1, 3))
+	return p.schedule.dialAt
+}
+
+func (p *Pool) countDials() (dialCount int) {
+	for index := range p.endpoints {
+		if p.endpoints[index].isDialing {
+			dialCount++
+		}
+	}
+	return dialCount
+}
+
+// selectEndpoint returns a uniformly random idle endpoint that has not failed recently, or else the
+// idle endpoint whose backoff ends first, or nil.
+func (p *Pool) selectEndpoint(now time.Duration) (selected *endpoint) {
+	for _, index := range rand.Perm(len(p.endpoints)) {
+		e := &p.endpoints[index]
+		switch {
+		case e.connection != nil || e.isDialing:
+		case !e.hasFailedRecently(now):
+			return e
+		case selected == nil || e.retryAt < selected.retryAt:
+			selected = e
+		}
+	}
+	return selected
+}
+
+// startDial connects to target in the background. With shouldActivate the new connection replaces an
+// active one of equal rank.
+func (p *Pool) startDial(target *endpoint, shouldActivate bool) {
+	target.isDialing = true
+	p.goroutines.Go(func() {
+		frames, status, err := p.connect(p.lifetime, target.address)
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		now := p.now()
+		if err == nil {
+			err = p.addConnection(target, frames, status, now)
+		}
+		target.isDialing, target.dialError = false, err
+		if err != nil {
+			p.handleDialError(target, now)
+		} else if shouldActivate {
+			p.selectActive(target.connection, now)
+		}
+		p.maintainConnections(now)
+	})
+}
+
+func (p *Pool) addConnection(target *endpoint, frames *transport.Conn, status *wire.GatewayStatus, now time.Duration) error {
+	err := p.lifetime.Err()
+	if err == nil {
+		err = p.checkCell(status)
+	}
+	if err != nil {
+		_ = frames.Close()
+		return err
+	}
+	c := &connection{
+		endpoint: target, frames: frames, status: status, receivedAt: now,
+		copies: make(map[uint64]sentCopy), streams: make(map[uint64]*Stream),
+	}
+	target.connection = c
+	p.connections = append(p.connections, c)
+	p.observeConnection(c, ConnectionEvent{Kind: ConnectionOpened, IsReconnect: p.lostCount > 0})
+	p.lostCount = max(p.lostCount-1, 0)
+	// A new goroutine does not inherit the large stack of the TLS handshake.
+	p.goroutines.Go(func() { p.readResponses(c) })
+	return nil
+}
+
+func (p *Pool) handleDialError(target *endpoint, now time.Duration) {
+	target.recordFailure(now)
+	p.schedule.dialAt = now
+	p.signalChange()
+	if p.config.Observer != nil && p.lifetime.Err() == nil {
+		p.config.Observer.ObserveConnection(ConnectionEvent{
+			Kind: ConnectionDialFailed, Endpoint: target.address, Err: target.dialError, At: clock.Now(),
+		})
+	}
+}
+
+func (p *Pool) haveAllDialsFailed() bool {
+	for index := range p.endpoints {
+		if p.endpoints[index].dialError == nil {
+			return false
+		}
+	}
+	return true
+}
+
+// getDialRejection returns the error for a client that the cell refuses, or nil. One refusal is not
+// enough while other endpoints may accept: replicas reload their CA files at different times.
+func (p *Pool) getDialRejection() *wire.Error {
+	var rejection *rejectionError
+	rejectionCount := 0
+	for index := range p.endpoints {
+		if errors.As(p.endpoints[index].dialError, &rejection) {
+			rejectionCount++
+		}
+	}
+	if rejectionCount > len(p.endpoints)/2 || (rejectionCount > 0 && p.haveAllDialsFailed()) {
+		return rejection.reply
+	}
+	return nil
+}
+
+func (p *Pool) describeDialErrors() *wire.Error {
+	descriptions := make([]string, len(p.endpoints))
+	for index, e := range p.endpoints {
+		descriptions[index] = e.address + ": no reply"
+		if e.dialError != nil {
+			descriptions[index] = e.dialError.Error()
+		}
+	}
+	return wire.NewError(wire.Code_UNAVAILABLE, "no replica is reachable (%s)", strings.Join(descriptions, "; "))
+}

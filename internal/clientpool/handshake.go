@@ -1,0 +1,76 @@
+package clientpool
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"time"
+
+	"github.com/rookline/lockcell/internal/pki"
+	"github.com/rookline/lockcell/internal/transport"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+// handshakeTimeout is long because gateways queue handshakes in a reconnect storm, and a handshake
+// that the client abandons wastes their work. dialStagger bounds the wait for a silent endpoint.
+const handshakeTimeout = 15 * time.Second
+
+// rejectionError is a handshake failure that the same credentials and protocol version would repeat.
+type rejectionError struct{ reply *wire.Error }
+
+func (e *rejectionError) Error() string { return e.reply.GetMessage() }
+
+// connect dials address and completes the TLS and protocol handshakes.
+func (p *Pool) connect(ctx context.Context, address string) (*transport.Conn, *wire.GatewayStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	socket, err := p.config.Dial(ctx, address)
+	if err != nil {
+		return nil, nil, err
+	}
+	if p.config.TLS != nil {
+		socket = tls.Client(socket, p.config.TLS)
+	}
+	frames := transport.NewConn(socket, transport.ConnOptions{MaxFrameBytes: wire.MaxClientFrameBytes})
+	stopClosing := context.AfterFunc(ctx, func() { _ = frames.Close() })
+	hello, err := exchangeHellos(frames)
+	if !stopClosing() {
+		err = ctx.Err()
+	}
+	if err = checkHandshake(address, hello, err); err != nil {
+		_ = frames.Close()
+		return nil, nil, err
+	}
+	return frames, hello.GetStatus(), nil
+}
+
+func exchangeHellos(frames *transport.Conn) (*wire.ServerHello, error) {
+	if err := frames.Send(&wire.ClientHello{ProtocolVersion: wire.ProtocolVersion}); err != nil {
+		return nil, err
+	}
+	frame, err := frames.ReadFrame()
+	if err != nil {
+		return nil, err
+	}
+	hello := &wire.ServerHello{}
+	return hello, hello.UnmarshalVT(frame)
+}
+
+// checkHandshake classifies the results of exchangeHellos.
+func checkHandshake(address string, hello *wire.ServerHello, err error) error {
+	switch refusal := hello.GetError(); {
+	case pki.IsCredentialError(err):
+		return &rejectionError{wire.NewError(wire.Code_UNAUTHENTICATED, "TLS handshake with %s: %v", address, err)}
+	case err != nil:
+		return fmt.Errorf("handshake with %s: %w", address, err)
+	case refusal.GetCode().IsRetryable():
+		return fmt.Errorf("%s refused the connection: %s", address, refusal.GetMessage())
+	case refusal != nil:
+		return &rejectionError{wire.NewError(refusal.GetCode(), "%s refused the connection: %s", address, refusal.GetMessage())}
+	case hello.GetProtocolVersion() != wire.ProtocolVersion:
+		return &rejectionError{wire.NewError(wire.Code_FAILED_PRECONDITION, "%s uses protocol version %d, expected %d",
+			address, hello.GetProtocolVersion(), wire.ProtocolVersion)}
+	default:
+		return nil
+	}
+}

@@ -1,0 +1,186 @@
+package clientpool
+
+import (
+	"context"
+	"time"
+
+	"github.com/rookline/lockcell/internal/clientcore"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+const (
+	// maxStreamQueueBytes bounds the responses that wait for Receive. Past it the read is cancelled, and
+	// opened again when the queue is empty.
+	maxStreamQueueBytes = 1 << 20
+	// responseOverheadBytes estimates the memory of a decoded response beyond its encoded size.
+	responseOverheadBytes = 256
+
+	// The mean delay before an open read leaves a failed gateway, and one that merely has a worse rank.
+	failedMoveDelay  = 100 * time.Millisecond
+	demotedMoveDelay = 700 * time.Millisecond
+)
+
+// Stream is an open read, Watch or WaitLock, that follows the active connection. It has no goroutine:
+// it opens and moves inside Receive.
+type Stream struct {
+	pool       *Pool
+	scope      context.Context
+	newRequest func() *wire.Request
+	signal     chan struct{}
+
+	// connection is nil while the read is not open. The next fields describe the latest opening.
+	connection       *connection
+	ctx              context.Context
+	request          *wire.Request
+	openedAt         time.Duration
+	observedOpenedAt time.Duration
+	// reopenAt is when to leave connection (0: never) or, without one, the earliest time to open.
+	reopenAt   time.Duration
+	errorCount int
+	lastError  *wire.Error
+
+	queue       []*wire.Response
+	queuedBytes int
+}
+
+// NewStream returns a Stream that is not open yet. scope is as in Execute. Receive calls newRequest
+// for each opening, and only after it has returned every earlier response, so a watch can resume
+// from the last cursor that it saw. The caller must call Close.
+func (p *Pool) NewStream(scope context.Context, newRequest func() *wire.Request) *Stream {
+	return &Stream{pool: p, scope: scope, newRequest: newRequest, signal: make(chan struct{}, 1)}
+}
+
+// Receive returns the next successful response. One goroutine at a time may call it. After ctx has
+// ended, the stream stays usable with another context.
+func (s *Stream) Receive(ctx context.Context) (*wire.Response, *Failure) {
+	p := s.pool
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for {
+		if cause := getStopCause(ctx, s.scope); cause != nil {
+			return nil, &Failure{Outcome: clientcore.NotExecuted, Reply: s.lastError, Cause: cause}
+		}
+		switch now := p.now(); {
+		case len(s.queue) > 0:
+			return s.popResponse()
+		case s.connection != nil && s.reopenAt == 0:
+			p.waitUnlocked(ctx, s.scope, s.signal, nil)
+		case now < s.reopenAt:
+			p.waitUnlocked(ctx, s.scope, s.signal, time.After(s.reopenAt-now))
+		case p.active == nil:
+			if rejection := p.getDialRejection(); rejection != nil {
+				return nil, &Failure{Outcome: clientcore.Rejected, Reply: rejection}
+			}
+			p.waitUnlocked(ctx, s.scope, p.getChangeSignal(), nil)
+		case s.connection != nil && s.connection.getRank(now) <= p.active.getRank(now):
+			s.reopenAt = 0
+		default:
+			s.cancelRead()
+			s.open(ctx, now)
+		}
+	}
+}
+
+// Close cancels the read. To end a concurrent Receive, end the scope first.
+func (s *Stream) Close() {
+	s.pool.mutex.Lock()
+	defer s.pool.mutex.Unlock()
+	s.cancelRead()
+	s.queue, s.queuedBytes = nil, 0
+}
+
+func (s *Stream) popResponse() (*wire.Response, *Failure) {
+	response := s.queue[0]
+	s.queue[0] = nil
+	s.queue = s.queue[1:]
+	s.queuedBytes -= response.SizeVT() + responseOverheadBytes
+	if response.GetError() != nil {
+		return nil, &Failure{Outcome: clientcore.Rejected, Reply: response.GetError(), Revision: response.GetRevision()}
+	}
+	return response, nil
+}
+
+func (s *Stream) open(ctx context.Context, now time.Duration) {
+	p := s.pool
+	reason := SendRetry
+	if s.request == nil {
+		reason = SendFirst
+	}
+	s.connection, s.ctx, s.request, s.openedAt, s.reopenAt = p.active, ctx, s.newRequest(), now, 0
+	s.request.Tag = p.allocateTag()
+	s.connection.streams[s.request.Tag] = s
+	s.observedOpenedAt = p.observeSend(s.connection, SendEvent{Context: ctx, Request: s.request, Reason: reason})
+	if err := s.connection.frames.Send(s.request); err != nil {
+		s.scheduleRetry(wire.NewError(wire.Code_UNAVAILABLE, "send to %s: %v", s.connection.endpoint.address, err), now)
+	}
+}
+
+func (s *Stream) handleResponse(response *wire.Response, now time.Duration) {
+	code := response.GetError().GetCode()
+	shouldRetry := code.IsRetryable() || code == wire.Code_OUTCOME_UNKNOWN
+	s.pool.observeReply(s.connection, ReplyEvent{
+		Context: s.ctx, Request: s.request, Response: response, SentAt: s.observedOpenedAt, Discarded: shouldRetry,
+	})
+	notify(s.signal)
+	if shouldRetry {
+		s.connection.recordProgress(code, now)
+		s.scheduleRetry(response.GetError(), now)
+		return
+	}
+	s.errorCount, s.lastError = 0, nil
+	s.queue = append(s.queue, response)
+	s.queuedBytes += response.SizeVT() + responseOverheadBytes
+	if response.GetWatch() == nil {
+		s.detach()
+	} else if s.queuedBytes > maxStreamQueueBytes {
+		s.cancelRead()
+	}
+}
+
+func (s *Stream) scheduleRetry(reply *wire.Error, now time.Duration) {
+	s.errorCount++
+	s.handleLoss(reply, now)
+	s.reopenAt = max(s.reopenAt, now+getBackoff(initialRetryBackoff, s.errorCount))
+}
+
+// handleLoss processes the end of the read at its gateway.
+func (s *Stream) handleLoss(loss *wire.Error, now time.Duration) {
+	s.detach()
+	s.lastError, s.reopenAt = loss, s.getMoveTime(failedMoveDelay, now)
+	notify(s.signal)
+}
+
+// scheduleMove makes the read leave its connection, whose rank is worse than the active one's.
+func (s *Stream) scheduleMove(now time.Duration) {
+	if s.reopenAt != 0 {
+		return
+	}
+	if connectionRank := s.connection.getRank(now); connectionRank == rankPrimary || connectionRank == rankRetired {
+		s.reopenAt = now + addJitter(demotedMoveDelay)
+	} else {
+		s.reopenAt = s.getMoveTime(failedMoveDelay, now)
+	}
+	notify(s.signal)
+}
+
+// getMoveTime spreads the thousands of long-lived reads of a failed gateway over meanDelay. A recent
+// read, whose caller probably expects an answer soon, is delayed by only a fraction of its age.
+func (s *Stream) getMoveTime(meanDelay, now time.Duration) time.Duration {
+	return now + addJitter(min(meanDelay, (now-s.openedAt)/8))
+}
+
+// cancelRead ends the read at its gateway, if it is open.
+func (s *Stream) cancelRead() {
+	if s.connection == nil {
+		return
+	}
+	cancel := &wire.Request_CancelCall{CancelCall: &wire.CancelCall{Tag: s.request.GetTag()}}
+	// If the send fails, the pool ignores the read's responses until the connection ends.
+	_ = s.connection.frames.Send(&wire.Request{Tag: s.pool.allocateTag(), Operation: cancel})
+	s.detach()
+}
+
+func (s *Stream) detach() {
+	delete(s.connection.streams, s.request.GetTag())
+	s.connection, s.reopenAt = nil, 0
+}
