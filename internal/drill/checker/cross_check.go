@@ -32,7 +32,8 @@ type crossChecker struct {
 }
 
 func (c *crossChecker) apply(e *entry) {
-	if c.checkedCount < crossCheckOperationsPerPartition && len(c.calls) <= maxCrossCheckOperations && e.kind.IsCall() {
+	isCall := e.kind.IsCall() && !e.flags.Has(history.FlagDiscarded)
+	if isCall && c.checkedCount < crossCheckOperationsPerPartition && len(c.calls) <= maxCrossCheckOperations {
 		c.calls = append(c.calls, *e)
 	}
 }

@@ -67,12 +67,13 @@ func (s *survey) merge(other *survey) {
 	}
 }
 
-// addAudit keeps the audit record that completed last; several processes may share the audit.
-func (s *survey) addAudit(audit entry) {
-	if s.audit == nil || audit.completed > s.audit.completed {
-		audit.flags |= history.FlagAudit
-		s.audit = &audit
+// addAudit extends the audit, which several processes may share.
+func (s *survey) addAudit(part entry) {
+	if s.audit == nil {
+		s.audit = &part
 	}
+	s.audit.flags |= history.FlagAudit
+	s.audit.completed, s.audit.revision = max(s.audit.completed, part.completed), max(s.audit.revision, part.revision)
 }
 
 // Visit implements history.Visitor.

@@ -21,7 +21,10 @@ type Run struct {
 	// System names the service under test if it is not lockcell. Such a run is timed but not checked.
 	System string `json:"system,omitempty"`
 	// ExternalCell is true if the runner did not start the cell. FinalStates may then be empty.
-	ExternalCell bool `json:"external_cell,omitempty"`
+	ExternalCell bool   `json:"external_cell,omitempty"`
+	TLS          bool   `json:"tls"`
+	Network      string `json:"network,omitempty"` // direct, proxy or nftables
+	MachineCount int    `json:"machine_count"`
 
 	StartedAt time.Time     `json:"started_at"` // the wall clock at Start
 	Start     time.Duration `json:"start_ns"`
@@ -48,6 +51,10 @@ type File struct {
 	// runner's clock. Both are 0 on the runner's machine.
 	ClockOffset      time.Duration `json:"clock_offset_ns"`
 	ClockUncertainty time.Duration `json:"clock_uncertainty_ns"`
+	// The CPU use of the worker process while tasks ran, and the size of its machine.
+	MeanCPUCores float64 `json:"mean_cpu_cores"`
+	MaxCPUCores  float64 `json:"max_cpu_cores"`
+	MachineCores int     `json:"machine_cores"`
 }
 
 // FaultKind names a fault of replicas.
@@ -61,7 +68,9 @@ const (
 	FaultPause     FaultKind = "pause"
 	FaultPartition FaultKind = "partition" // no traffic in either direction between Replicas and the rest
 	FaultOneWay    FaultKind = "oneway"
-	FaultLink      FaultKind = "link" // slow or lossy
+	FaultLink      FaultKind = "link"     // slow or lossy
+	FaultTransfer  FaultKind = "transfer" // the primary is asked to hand over, and stays available
+	FaultRemove    FaultKind = "remove"   // the cell has one member fewer until the repair
 )
 
 // Fault is one injected fault. It was certainly in effect from Injected to Repaired.
@@ -89,7 +98,7 @@ type PrimaryChange struct {
 // Restart is one start of a stopped replica.
 type Restart struct {
 	Replica string        `json:"replica"`
-	Disk    string        `json:"disk"`     // keep, empty, old or corrupt
+	Disk    string        `json:"disk"`     // keep, empty, old, rollback or corrupt
 	Start   time.Duration `json:"start_ns"` // read before the process started
 	Ready   time.Duration `json:"ready_ns"`
 	// ReadyRevision is the revision in the first status that had ready set.

@@ -57,6 +57,7 @@ func newReport(run *history.Run, result *checker.Result) *Report {
 		Inconclusive: append([]string{}, result.Inconclusive...),
 		System:       cmp.Or(run.System, "lockcell"),
 		Script:       run.Script, Seed: run.Seed, Variables: run.Variables,
+		TLS: run.TLS, Network: run.Network, Machines: run.MachineCount, Replicas: len(run.Replicas),
 		StartedAt: run.StartedAt, DurationMs: run.MeasureElapsedMs(run.End),
 
 		Sessions:                  result.SessionCount,
@@ -66,6 +67,7 @@ func newReport(run *history.Run, result *checker.Result) *Report {
 		RestartMs:                 summarizeRestarts(run.Restarts),
 		MajorityLossMs:            history.ConvertToMs(result.MajorityLoss),
 		Resources:                 summarizeResources(run),
+		GeneratorCPU:              summarizeGeneratorCPU(run.Files),
 	}
 	for _, file := range run.Files {
 		r.ClockUncertaintyMs = max(r.ClockUncertaintyMs, history.ConvertToMs(file.ClockUncertainty))

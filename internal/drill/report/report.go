@@ -36,6 +36,10 @@ type Report struct {
 	Script     string            `json:"script"`
 	Seed       uint64            `json:"seed,string"`
 	Variables  map[string]string `json:"variables,omitempty"`
+	TLS        bool              `json:"tls"`
+	Network    string            `json:"network,omitempty"`
+	Machines   int               `json:"machines"`
+	Replicas   int               `json:"replicas"`
 	StartedAt  time.Time         `json:"started_at"`
 	DurationMs float64           `json:"duration_ms"`
 
@@ -55,6 +59,7 @@ type Report struct {
 	RestartMs          Summary                `json:"restart_ms"`
 	MajorityLossMs     float64                `json:"majority_loss_ms"`
 	Resources          Resources              `json:"resources"`
+	GeneratorCPU       GeneratorCPU           `json:"generator_cpu"`
 	ClockUncertaintyMs float64                `json:"clock_uncertainty_ms"`
 	Check              CheckSummary           `json:"check"`
 	Promises           []PromiseResult        `json:"promises"`

@@ -85,3 +85,26 @@ func findProcessStart(run *history.Run, sample *history.ResourceSample) time.Dur
 	}
 	return start
 }
+
+// GeneratorCPU shows whether the worker processes had CPU to spare. The percentages are of all cores
+// of the busiest machine; PeakPercent assumes that its processes peaked together.
+type GeneratorCPU struct {
+	Cores       float64 `json:"cores"`
+	MeanPercent float64 `json:"mean_percent"`
+	PeakPercent float64 `json:"peak_percent"`
+}
+
+func summarizeGeneratorCPU(files []history.File) (total GeneratorCPU) {
+	usageByMachine := map[string]GeneratorCPU{}
+	for _, file := range files {
+		usage, coreCount := usageByMachine[file.Machine], float64(max(file.MachineCores, 1))
+		usage.MeanPercent += 100 * file.MeanCPUCores / coreCount
+		usage.PeakPercent += 100 * file.MaxCPUCores / coreCount
+		usageByMachine[file.Machine] = usage
+		total.Cores += file.MeanCPUCores
+		total.MeanPercent = max(total.MeanPercent, math.Round(usage.MeanPercent))
+		total.PeakPercent = max(total.PeakPercent, math.Round(usage.PeakPercent))
+	}
+	total.Cores = math.Round(total.Cores*1000) / 1000
+	return total
+}
