@@ -1,0 +1,207 @@
+package lockcelldriver
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/rookline/lockcell/internal/apijson"
+	"github.com/rookline/lockcell/internal/clock"
+	"github.com/rookline/lockcell/internal/drill/history"
+	"github.com/rookline/lockcell/internal/drill/workload"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+const (
+	// attemptTimeout is how long a request waits for one replica before it is sent to the next.
+	attemptTimeout = time.Second
+	// pinnedAttemptTimeout keeps a request open across a pause of its replica.
+	pinnedAttemptTimeout = 30 * time.Second
+	retryDelay           = 10 * time.Millisecond
+	maxRetryDelay        = 500 * time.Millisecond
+	maxIdleConnections   = 16
+)
+
+// httpClient uses the HTTP API as a client in another language would: it repeats a request on the
+// next replica, under one Idempotency-Key, until it has a result.
+type httpClient struct {
+	recorder
+	config    workload.ClientConfig
+	scheme    string
+	transport *http.Transport
+	// replicaCursor modulo the replica count selects the replica in use.
+	replicaCursor atomic.Uint64
+
+	// lifetime ends the renewals and watches, which background holds.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	background  sync.WaitGroup
+
+	mutex    sync.Mutex
+	sessions []*httpSession
+}
+
+func newHTTPClient(config workload.ClientConfig, tlsConfig *tls.Config) *httpClient {
+	c := &httpClient{recorder: newRecorder(&config), config: config, scheme: "http://"}
+	if tlsConfig != nil {
+		c.scheme = "https://"
+	}
+	c.transport = &http.Transport{
+		DialContext:         func(ctx context.Context, _, address string) (net.Conn, error) { return config.Dial(ctx, address) },
+		TLSClientConfig:     tlsConfig,
+		MaxIdleConnsPerHost: maxIdleConnections,
+		DisableCompression:  true,
+	}
+	c.replicaCursor.Store(config.WorkerID)
+	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
+	return c
+}
+
+// httpCall is one request of the HTTP API.
+type httpCall struct {
+	method string
+	// target is the URL path and query.
+	target string
+	header http.Header
+	body   []byte
+	// waitTime is added to the timeout of each attempt.
+	waitTime     time.Duration
+	counterValue uint64
+
+	// request is the equivalent in the native protocol, which the history stores.
+	request *wire.Request
+	// decodeResult, if set, converts a successful reply into response.Result.
+	decodeResult func(header http.Header, body []byte, response *wire.Response) error
+	// record, if set, replaces recorder.recordCall.
+	record func(base history.Record, request *wire.Request, response *wire.Response)
+}
+
+// execute returns the final response, which is nil if ctx or the client ended first.
+func (c *httpClient) execute(ctx context.Context, call httpCall) (*wire.Response, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.lifetime, cancel)()
+	if call.header == nil {
+		call.header = make(http.Header)
+	}
+	if call.record == nil {
+		call.record = c.recordCall
+	}
+	if call.request.Class() == wire.ClassMutation && call.request.GetRenewSessions() == nil {
+		call.request.Id = &wire.RequestId{Key: rand.Text()}
+		call.header.Set("Idempotency-Key", call.request.Id.Key)
+	}
+
+	base := history.Record{Sent: clock.Now(), Value: call.counterValue}
+	for attempt := 0; workload.Sleep(ctx, min(time.Duration(attempt/2)*retryDelay, maxRetryDelay)) == nil; attempt++ {
+		replica, cursor := c.getReplica()
+		response, err := c.sendAttempt(ctx, replica, &call)
+		base.Completed, base.Replica = clock.Now(), replica.Name
+		code := response.GetError().GetCode()
+		if err == nil && !code.IsRetryable() && code != wire.Code_OUTCOME_UNKNOWN {
+			call.record(base, call.request, response)
+			if response.GetError() != nil {
+				err = convertError(code, fmt.Errorf("%s %s: %s: %s", call.method, call.target, code.Name(), response.GetError().GetMessage()))
+			}
+			return response, err
+		}
+		if err == nil {
+			discarded := base
+			discarded.Flags = history.FlagDiscarded
+			c.recordCall(discarded, call.request, response)
+		}
+		c.replicaCursor.CompareAndSwap(cursor, cursor+1)
+	}
+	base.Completed = clock.Now()
+	call.record(base, call.request, nil)
+	return nil, fmt.Errorf("%s %s: %w", call.method, call.target, context.Cause(ctx))
+}
+
+func (c *httpClient) getReplica() (replica *workload.Replica, cursor uint64) {
+	cursor = c.replicaCursor.Load()
+	return &c.config.Replicas[cursor%uint64(len(c.config.Replicas))], cursor
+}
+
+func (c *httpClient) getAttemptTimeout() time.Duration {
+	if c.config.IsPinned {
+		return pinnedAttemptTimeout
+	}
+	return attemptTimeout
+}
+
+func (c *httpClient) sendAttempt(ctx context.Context, replica *workload.Replica, call *httpCall) (*wire.Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.getAttemptTimeout()+call.waitTime)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, call.method, c.scheme+replica.HTTPAddress+call.target, bytes.NewReader(call.body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header = call.header
+	reply, err := c.transport.RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	defer reply.Body.Close()
+	body, err := io.ReadAll(reply.Body)
+	if err != nil {
+		return nil, err
+	}
+
+	response := &wire.Response{Deduplicated: reply.Header.Get("Lockcell-Deduplicated") == "true"}
+	response.Revision, _ = strconv.ParseUint(reply.Header.Get("Lockcell-Revision"), 10, 64) // The header is optional.
+	switch {
+	case reply.StatusCode >= http.StatusMultipleChoices:
+		response.Error, err = decodeError(body)
+	case call.decodeResult != nil:
+		err = call.decodeResult(reply.Header, body, response)
+	}
+	return response, err
+}
+
+func decodeError(body []byte) (*wire.Error, error) {
+	var failure apijson.Error
+	if err := json.Unmarshal(body, &failure); err != nil {
+		return nil, err
+	}
+	code, isKnown := wire.Code_value[strings.ToUpper(failure.Code)]
+	if !isKnown {
+		return nil, fmt.Errorf("unknown error code %q", failure.Code)
+	}
+	return &wire.Error{Code: wire.Code(code), Message: failure.Message, Sequencer: uint64(failure.Sequencer)}, nil
+}
+
+func (c *httpClient) Close(ctx context.Context) error {
+	defer c.Abort()
+	for _, session := range c.listSessions() {
+		if err := session.close(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *httpClient) Abort() {
+	for _, session := range c.listSessions() {
+		session.stop()
+	}
+	c.endLifetime()
+	c.background.Wait()
+	c.transport.CloseIdleConnections()
+}
+
+func (c *httpClient) listSessions() []*httpSession {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.sessions
+}
