@@ -95,11 +95,13 @@ func (t *dispatchTask) setUpWorker(ctx context.Context, w *worker) error {
 // finishSetup queues the standbys after the preferred claims, so that ownership is about even.
 func (t *dispatchTask) finishSetup(ctx context.Context) error {
 	if t.Environment.PreloadedFileCount == 0 {
-		preload := Preload{Environment: t.Environment, Slice: t.Slice}
-		preload.Environment.Prefix, preload.Environment.PreloadedFileCount = t.datasetPrefix, fallbackFileCount
-		if err := t.host.createDataset(ctx, &preload, t.contents); err != nil {
+		formatPath := func(index int) string { return formatDatasetPath(t.datasetPrefix, index) }
+		if err := t.createFiles(ctx, fallbackFileCount, formatPath); err != nil {
 			return err
 		}
+	}
+	if err := t.createFiles(ctx, t.Task.SessionCount/2, t.formatShardStatePath); err != nil {
+		return err
 	}
 	return runConcurrently(ctx, setupConcurrency, t.listLiveWorkers(), func(ctx context.Context, w *worker) error {
 		return t.claimShards(ctx, w, false)

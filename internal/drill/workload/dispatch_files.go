@@ -12,31 +12,36 @@ import (
 // The functions of this file run on the scheduler's goroutine. Each starts exactly one operation of its
 // class; when the state for its own operation is missing, it starts a substitute.
 
-func (t *dispatchTask) formatShardStatePath(shardIndex int) string {
-	return t.directory + "/state/" + strconv.Itoa(shardIndex)
+// AbsentFileSuffix ends the paths that dispatch reads and never creates.
+const AbsentFileSuffix = ".absent"
+
+func (r *taskRun) formatShardStatePath(shardIndex int) string {
+	return r.directory + "/state/" + strconv.Itoa(shardIndex)
 }
 
-// submitGet passes the error of the read through checkError.
-func (t *dispatchTask) submitGet(w *worker, intended time.Duration, path string, checkError func(error) error) {
+func (t *dispatchTask) submitGet(w *worker, intended time.Duration, path string, shouldExist bool) {
 	client := drawElement(t.random, w.clients)
 	t.submitOperation(w, history.ClassRead, intended, func(ctx context.Context) error {
 		_, err := client.Get(ctx, path)
-		return checkError(err)
+		if !shouldExist {
+			return requireError(err, ErrNotFound)
+		}
+		return err
 	})
 }
 
 func (t *dispatchTask) readDatasetFile(w *worker, intended time.Duration) {
-	t.submitGet(w, intended, formatDatasetPath(t.datasetPrefix, t.popularity.drawIndex()), func(err error) error { return err })
+	t.submitGet(w, intended, formatDatasetPath(t.datasetPrefix, t.popularity.drawIndex()), true)
 }
 
 func (t *dispatchTask) readAbsentFile(w *worker, intended time.Duration) {
-	path := formatDatasetPath(t.datasetPrefix, t.popularity.drawIndex()) + ".absent"
-	t.submitGet(w, intended, path, func(err error) error { return requireError(err, ErrNotFound) })
+	path := formatDatasetPath(t.datasetPrefix, t.popularity.drawIndex()) + AbsentFileSuffix
+	t.submitGet(w, intended, path, false)
 }
 
 func (t *dispatchTask) readShardState(w *worker, intended time.Duration) {
 	path := t.formatShardStatePath(t.random.IntN(t.Task.SessionCount / 2))
-	t.submitGet(w, intended, path, func(err error) error { return ignoreError(err, ErrNotFound) })
+	t.submitGet(w, intended, path, true)
 }
 
 func (t *dispatchTask) checkCurrentSequencer(w *worker, intended time.Duration) {

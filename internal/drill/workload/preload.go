@@ -19,9 +19,16 @@ const (
 
 func getBulkConcurrency(slice Slice) int { return max(bulkConcurrency/slice.Count, 1) }
 
-// selectDatasetDirectories returns the indexes of the slice's directories of preloaded files.
-func selectDatasetDirectories(environment *Environment, slice Slice) []int {
-	return slice.selectIndexes((environment.PreloadedFileCount + filesPerDirectory - 1) / filesPerDirectory)
+// selectBlocks returns the indexes of the slice's blocks of filesPerDirectory files.
+func selectBlocks(fileCount int, slice Slice) []int {
+	return slice.selectIndexes((fileCount + filesPerDirectory - 1) / filesPerDirectory)
+}
+
+// fileRange describes new files with the reference size distribution.
+type fileRange struct {
+	firstIndex, endIndex int
+	formatPath           func(index int) string
+	contents             *contentSource
 }
 
 func (h *Host) preloadFiles(ctx context.Context, preload *Preload) error {
@@ -30,34 +37,45 @@ func (h *Host) preloadFiles(ctx context.Context, preload *Preload) error {
 	}
 	// The top bit separates these streams from those of tasks.
 	streamID := 1<<63 | uint64(preload.FirstIndex)<<24 | uint64(preload.Slice.Index)
-	return h.createDataset(ctx, preload, &contentSource{seed: preload.Environment.Seed, streamID: streamID})
+	return h.createFileRange(ctx, &preload.Environment, preload.Slice, &fileRange{
+		firstIndex: preload.FirstIndex,
+		endIndex:   preload.Environment.PreloadedFileCount,
+		formatPath: func(index int) string { return formatDatasetPath(preload.Environment.Prefix, index) },
+		contents:   &contentSource{seed: preload.Environment.Seed, streamID: streamID},
+	})
 }
 
-func (h *Host) createDataset(ctx context.Context, preload *Preload, contents *contentSource) error {
-	directories := selectDatasetDirectories(&preload.Environment, preload.Slice)
-	if len(directories) == 0 {
+// createFiles creates the slice's share of fileCount files of the task.
+func (r *taskRun) createFiles(ctx context.Context, fileCount int, formatPath func(index int) string) error {
+	files := &fileRange{endIndex: fileCount, formatPath: formatPath, contents: r.contents}
+	return r.host.createFileRange(ctx, &r.Environment, r.Slice, files)
+}
+
+func (h *Host) createFileRange(ctx context.Context, environment *Environment, slice Slice, files *fileRange) error {
+	blocks := selectBlocks(files.endIndex, slice)
+	if len(blocks) == 0 {
 		return nil
 	}
-	return h.useClient(ctx, &preload.Environment, preload.Slice, 0, func(client Client) error {
-		return runConcurrently(ctx, getBulkConcurrency(preload.Slice), directories, func(ctx context.Context, directoryIndex int) error {
-			return createDatasetDirectory(ctx, client, preload, contents, directoryIndex)
+	return h.useClient(ctx, environment, slice, 0, func(client Client) error {
+		return runConcurrently(ctx, getBulkConcurrency(slice), blocks, func(ctx context.Context, blockIndex int) error {
+			return files.createBlock(ctx, client, blockIndex)
 		})
 	})
 }
 
-func createDatasetDirectory(ctx context.Context, client Client, preload *Preload, contents *contentSource, directoryIndex int) error {
-	firstIndex := max(directoryIndex*filesPerDirectory, preload.FirstIndex)
-	endIndex := min((directoryIndex+1)*filesPerDirectory, preload.Environment.PreloadedFileCount)
-	random := newRandom(preload.Environment.Seed, uint64(firstIndex))
+func (f *fileRange) createBlock(ctx context.Context, client Client, blockIndex int) error {
+	firstIndex := max(blockIndex*filesPerDirectory, f.firstIndex)
+	endIndex := min((blockIndex+1)*filesPerDirectory, f.endIndex)
+	random := newRandom(f.contents.seed, uint64(firstIndex))
 	for index := firstIndex; index < endIndex; {
 		files := make([]File, 0, maxPreloadBatchFiles)
 		for batchBytes := 0; index < endIndex && len(files) < cap(files) && batchBytes < maxPreloadBatchBytes; index++ {
-			content := contents.generateContent(drawFileSize(random))
-			files = append(files, File{formatDatasetPath(preload.Environment.Prefix, index), content})
+			content := f.contents.generateContent(drawFileSize(random))
+			files = append(files, File{f.formatPath(index), content})
 			batchBytes += len(content)
 		}
 		if err := client.CreateFiles(ctx, files); err != nil {
-			return fmt.Errorf("preload %d files from %q: %w", len(files), files[0].Path, err)
+			return fmt.Errorf("create %d files from %q: %w", len(files), files[0].Path, err)
 		}
 	}
 	return nil
@@ -90,7 +108,7 @@ func (h *Host) audit(ctx context.Context, audit *Audit) error {
 // directory is also read in full.
 func auditDataset(ctx context.Context, audit *Audit, client Client, auditor Auditor) error {
 	environment := &audit.Environment
-	directories := selectDatasetDirectories(environment, audit.Slice)
+	directories := selectBlocks(environment.PreloadedFileCount, audit.Slice)
 	return runConcurrently(ctx, getBulkConcurrency(audit.Slice), directories, func(ctx context.Context, directoryIndex int) error {
 		if _, err := auditor.ListFiles(ctx, formatDatasetDirectory(environment.Prefix, directoryIndex)); err != nil {
 			return err

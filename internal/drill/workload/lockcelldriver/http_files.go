@@ -68,7 +68,9 @@ func (c *httpClient) Delete(ctx context.Context, path string) error {
 }
 
 // CreateFiles is not supported, because a preload always uses the native protocol.
-func (c *httpClient) CreateFiles(context.Context, []workload.File) error { return errors.ErrUnsupported }
+func (c *httpClient) CreateFiles(context.Context, []workload.File) error {
+	return errors.ErrUnsupported
+}
 
 // httpWatch is a server-sent event stream that resumes on the next replica when it ends.
 type httpWatch struct {

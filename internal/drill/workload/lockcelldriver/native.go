@@ -25,7 +25,7 @@ type nativeClient struct {
 }
 
 func connectNativeClient(ctx context.Context, config *workload.ClientConfig, credentials *client.Credentials) (workload.Client, error) {
-	c := &nativeClient{observer: newObserver(newRecorder(config)), sessionLease: config.SessionLease}
+	c := &nativeClient{observer: newObserver(newRecorder(config), config.IsPinned), sessionLease: config.SessionLease}
 	clientConfig := client.Config{
 		Credentials:    credentials,
 		Name:           formatSessionName(config.WorkerID),
@@ -82,7 +82,7 @@ func (c *nativeClient) Put(ctx context.Context, write workload.Write) error {
 		options = append(options, client.IfAbsent())
 	}
 	if write.Fence != nil {
-		fence := write.Fence.(interface{ getGrant() grant }).getGrant()
+		fence := write.Fence.(*nativeLock)
 		options = append(options, client.IfSequencer(fence.path, client.Sequencer(fence.sequencer)))
 	}
 	_, err := c.client.Put(ctx, write.Path, write.Content, options...)

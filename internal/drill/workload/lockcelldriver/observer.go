@@ -16,16 +16,25 @@ type counterValueKey struct{}
 // observer records everything that one Go client sends and receives, its background calls included.
 type observer struct {
 	recorder
+	// isPinned also tracks reads, so that those which a zombie primary never answers are recorded.
+	isPinned bool
 
 	mutex sync.Mutex
-	// mutations holds, by tag, each mutation that lacks a result or has an unanswered copy.
-	mutations map[uint64]sentMutation
-	sessions  map[client.SessionID]*observedSession
+	// calls holds, by tag, each tracked call that lacks a result or has an unanswered copy.
+	calls    map[uint64]trackedCall
+	sessions map[client.SessionID]*observedSession
+	// openWaits holds the latest copy of each unanswered WaitLock.
+	openWaits map[waitKey]client.SendEvent
 	hasEnded  bool
 }
 
-type sentMutation struct {
-	// request is nil once the mutation's result is recorded.
+type waitKey struct {
+	sessionID uint64
+	path      string
+}
+
+type trackedCall struct {
+	// request is nil once the call's result is recorded.
 	request       *wire.Request
 	firstSendTime time.Duration
 	firstReplica  string
@@ -39,27 +48,42 @@ type observedSession struct {
 	deadline time.Duration
 }
 
-func newObserver(r recorder) *observer {
+func newObserver(r recorder, isPinned bool) *observer {
 	return &observer{
 		recorder:  r,
-		mutations: make(map[uint64]sentMutation),
+		isPinned:  isPinned,
+		openWaits: make(map[waitKey]client.SendEvent),
+		calls:     make(map[uint64]trackedCall),
 		sessions:  make(map[client.SessionID]*observedSession),
 	}
 }
 
+func (o *observer) isTracked(request *wire.Request) bool {
+	class := request.Class()
+	return class == wire.ClassMutation || o.isPinned && class == wire.ClassRead
+}
+
 func (o *observer) ObserveSend(event client.SendEvent) {
-	if event.Request.Class() != wire.ClassMutation {
+	wait := event.Request.GetWaitLock()
+	if wait == nil && !o.isTracked(event.Request) {
 		return
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	mutation, exists := o.mutations[event.Request.GetTag()]
-	if !exists {
-		mutation = sentMutation{request: event.Request, firstSendTime: event.At, firstReplica: event.Replica}
-		mutation.counterValue, _ = event.Context.Value(counterValueKey{}).(uint64)
+	if wait != nil {
+		o.openWaits[waitKey{wait.GetSessionId(), wait.GetPath()}] = event
+		return
 	}
-	mutation.copyCount++
-	o.mutations[event.Request.GetTag()] = mutation
+	if cancellation := event.Request.GetCancelAcquire(); cancellation != nil {
+		delete(o.openWaits, waitKey{cancellation.GetSessionId(), cancellation.GetPath()})
+	}
+	call, exists := o.calls[event.Request.GetTag()]
+	if !exists {
+		call = trackedCall{request: event.Request, firstSendTime: event.At, firstReplica: event.Replica}
+		call.counterValue, _ = event.Context.Value(counterValueKey{}).(uint64)
+	}
+	call.copyCount++
+	o.calls[event.Request.GetTag()] = call
 	if o.hasEnded {
 		o.recordUnansweredLocked()
 	}
@@ -70,11 +94,18 @@ func (o *observer) ObserveSend(event client.SendEvent) {
 func (o *observer) ObserveReply(event client.ReplyEvent) {
 	base := history.Record{Sent: event.SentAt, Completed: event.At, Replica: event.Replica}
 	isResult := !event.Discarded
-	if event.Request.Class() == wire.ClassMutation {
-		mutation := o.countReply(event.Request.GetTag(), isResult)
-		base.Sent, base.Value = mutation.firstSendTime, mutation.counterValue
-		isResult = isResult && mutation.request != nil
-		if isResult && mutation.copyCount > 1 && mayDifferBetweenCopies(event.Response) {
+	if wait := event.Request.GetWaitLock(); wait != nil && isResult {
+		o.mutex.Lock()
+		delete(o.openWaits, waitKey{wait.GetSessionId(), wait.GetPath()})
+		o.mutex.Unlock()
+	}
+	if o.isTracked(event.Request) {
+		call := o.countReply(event.Request.GetTag(), isResult)
+		if event.Request.Class() == wire.ClassMutation {
+			base.Sent, base.Value = call.firstSendTime, call.counterValue
+		}
+		isResult = isResult && call.request != nil
+		if isResult && call.copyCount > 1 && mayDifferBetweenCopies(event.Response) {
 			o.recordCall(base, event.Request, nil)
 			isResult = false
 		}
@@ -97,25 +128,25 @@ func mayDifferBetweenCopies(response *wire.Response) bool {
 	}
 }
 
-// countReply returns the mutation as it was before the reply.
-func (o *observer) countReply(tag uint64, isResult bool) sentMutation {
+// countReply returns the call as it was before the reply.
+func (o *observer) countReply(tag uint64, isResult bool) trackedCall {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	previous := o.mutations[tag]
-	mutation := previous
-	mutation.replyCount++
+	previous := o.calls[tag]
+	call := previous
+	call.replyCount++
 	if isResult {
-		mutation.request = nil
+		call.request = nil
 	}
-	if mutation.request == nil && mutation.replyCount >= mutation.copyCount {
-		delete(o.mutations, tag)
+	if call.request == nil && call.replyCount >= call.copyCount {
+		delete(o.calls, tag)
 	} else {
-		o.mutations[tag] = mutation
+		o.calls[tag] = call
 	}
 	return previous
 }
 
-// recordUnanswered records the mutations without a result as in doubt. The client has ended.
+// recordUnanswered records the calls without a result as in doubt. The client has ended.
 func (o *observer) recordUnanswered() {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
@@ -124,14 +155,14 @@ func (o *observer) recordUnanswered() {
 }
 
 func (o *observer) recordUnansweredLocked() {
-	for tag, mutation := range o.mutations {
-		if mutation.request == nil {
+	for tag, call := range o.calls {
+		if call.request == nil {
 			continue
 		}
-		base := history.Record{Sent: mutation.firstSendTime, Completed: clock.Now(), Replica: mutation.firstReplica, Value: mutation.counterValue}
-		o.recordCall(base, mutation.request, nil)
-		mutation.request = nil
-		o.mutations[tag] = mutation
+		base := history.Record{Sent: call.firstSendTime, Completed: clock.Now(), Replica: call.firstReplica, Value: call.counterValue}
+		o.recordCall(base, call.request, nil)
+		call.request = nil
+		o.calls[tag] = call
 	}
 }
 
@@ -155,12 +186,25 @@ func (o *observer) ObserveSession(event client.SessionEvent) {
 		return
 	}
 	session.validity.suspendGrants(min(event.At, session.deadline))
+	if event.State != client.SessionJeopardy {
+		o.recordOpenWaitsLocked(uint64(event.SessionID), min(event.At, session.deadline))
+	}
 	switch event.State {
 	case event.Previous:
 	case client.SessionJeopardy:
 		o.recordEvent(history.Record{Kind: history.KindSessionJeopardy, Session: uint64(event.SessionID), Completed: event.At})
 	case client.SessionExpired:
 		o.recordEvent(history.Record{Kind: history.KindSessionExpired, Session: uint64(event.SessionID), Completed: event.At})
+	}
+}
+
+// recordOpenWaitsLocked records that the session, which has ended, was still waiting at endTime.
+func (o *observer) recordOpenWaitsLocked(sessionID uint64, endTime time.Duration) {
+	for key, sent := range o.openWaits {
+		if key.sessionID == sessionID {
+			o.recordCall(history.Record{Sent: sent.At, Completed: max(sent.At, endTime)}, sent.Request, nil)
+			delete(o.openWaits, key)
+		}
 	}
 }
 

@@ -63,8 +63,6 @@ type grant struct {
 	sequencer uint64
 }
 
-func (g grant) getGrant() grant { return g }
-
 // validityRecorder records the intervals in which the client reports the locks of one session as valid.
 type validityRecorder struct {
 	recorder  *recorder
