@@ -293,7 +293,8 @@ func (r *referenceModel) acquireLock(request *wire.Acquire, id *wire.RequestId) 
 
 func (r *referenceModel) cancelAcquire(request *wire.CancelAcquire) *wire.Response {
 	c, key := r.findClaim(request.Path, request.SessionId), getResultKey(request.AcquireId)
-	if _, isStored := r.results[key]; request.AcquireId != nil && !isStored {
+	_, isStored := r.results[key]
+	if id := request.AcquireId; id != nil && !isStored && (id.SessionId == 0 || r.isAlive(id.SessionId)) {
 		r.results[key] = modelResult{response: &wire.Response{Error: &wire.Error{Code: wire.Code_CANCELLED}, Revision: r.revision}}
 	}
 	if c != nil && (request.AcquireId == nil || c.resultKey == key) {
