@@ -38,7 +38,7 @@ func WithLockDelay(delay time.Duration) AcquireOption {
 	return func(options *acquireOptions) { options.acquire.LockDelayMs = convertToMilliseconds(delay) }
 }
 
-// OnQueued makes Acquire call callback, on its own goroutine, when the cell has queued the session.
+// OnQueued makes Acquire call callback, on the calling goroutine, when the cell has queued the session.
 func OnQueued(callback func()) AcquireOption {
 	return func(options *acquireOptions) { options.onQueued = callback }
 }

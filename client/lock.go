@@ -26,7 +26,7 @@ type Lock struct {
 	// The remaining fields are guarded by Session.mutex.
 	isReleased bool
 	// validity is nil unless Context has been called in the current valid period.
-	validity *validityContext
+	validity *checkedContext
 	// removed is created with isReleased, and closed after removalError is set.
 	removed      chan struct{}
 	removalError error
@@ -66,8 +66,7 @@ func (l *Lock) Context() context.Context {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if l.validity == nil {
-		l.validity = &validityContext{session: s}
-		l.validity.Context, l.validity.cancel = context.WithCancelCause(context.Background())
+		l.validity = newCheckedContext(context.Background(), s.applyDeadline)
 	}
 	validity := l.validity
 	if l.isReleased || s.state != SessionSafe {
@@ -150,28 +149,4 @@ func (l *Lock) endContextLocked() {
 		l.validity.cancel(ErrJeopardy)
 	}
 	l.validity = nil
-}
-
-// validityContext is a cancellable context that checks the session's deadline before it answers.
-type validityContext struct {
-	context.Context
-	cancel  context.CancelCauseFunc
-	session *Session
-}
-
-func (c *validityContext) Done() <-chan struct{} {
-	c.applyDeadline()
-	return c.Context.Done()
-}
-
-func (c *validityContext) Err() error {
-	c.applyDeadline()
-	return c.Context.Err()
-}
-
-// applyDeadline acquires no mutex once c is cancelled, so derived contexts may call it from cancel.
-func (c *validityContext) applyDeadline() {
-	if c.Context.Err() == nil {
-		c.session.applyDeadline()
-	}
 }
