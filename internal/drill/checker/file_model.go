@@ -73,7 +73,7 @@ func (m *fileModel) apply(e *entry) {
 		m.applyEvent(e)
 	case e.rank == rankObserved:
 		m.applyGet(e)
-	case e.getCode() == wire.Code_NOT_FOUND:
+	case e.getCode() == wire.Code_NOT_FOUND, e.getCode() == wire.Code_REVISION_MISMATCH && e.getCondition() == wire.Condition_EXISTS:
 		m.applyAbsence(e)
 	case e.getCode() == wire.Code_REVISION_MISMATCH:
 		m.applyMismatch(e)
@@ -119,13 +119,17 @@ func (m *fileModel) mayHaveChanged(e *entry, revision uint64) bool {
 
 // applyWrite applies a put or delete that took effect at write.revision.
 func (m *fileModel) applyWrite(write *entry) {
-	previous := m.version
-	if write.revision == previous.revision {
+	if write.revision == m.version.revision {
 		return // another reply to the same request, or else revisionModel reports it
 	}
 	if write.flags.Has(history.FlagDiscarded) && write.requestID != 0 {
 		m.unknownWrites = slices.DeleteFunc(m.unknownWrites, func(unknown entry) bool { return unknown.requestID == write.requestID })
 	}
+	isCreation := write.getCondition() == wire.Condition_ABSENT
+	if isCreation {
+		m.assumeAbsence(write, write.revision-1)
+	}
+	previous := m.version
 	if previous.confirmedRevision >= write.revision {
 		m.findings.add(previous.confirmationPromise, write.completed, cite(previous.confirmedBy, write.source, previous.source),
 			"a read at revision %d found that %s, but a %v took effect at revision %d",
@@ -135,7 +139,7 @@ func (m *fileModel) applyWrite(write *entry) {
 		exists: write.kind == history.KindPut, revision: write.revision, checksum: write.identity, owner: write.session,
 		counter: write.value, isCounter: write.flags.Has(history.FlagCounter), source: write.source, confirmedRevision: write.revision,
 	}
-	isPreviousKnown := !m.mayHaveChanged(write, write.revision-1)
+	isPreviousKnown := isCreation || !m.mayHaveChanged(write, write.revision-1)
 	// No write of unknown outcome can bring back a modify revision that was already replaced.
 	if isPreviousKnown || write.getCondition() == wire.Condition_MODIFY_REVISION && write.argument < previous.revision {
 		m.checkPrecondition(write)
@@ -212,22 +216,33 @@ func (m *fileModel) resolveUnknownPut(get *entry) {
 // applyAbsence applies a record that shows the file to be absent at e.revision.
 func (m *fileModel) applyAbsence(e *entry) {
 	v := &m.version
-	if v.exists && !v.isUncertain && !m.mayOwnerHaveEnded(e, e.revision) {
+	if m.assumeAbsence(e, e.revision) {
+		v.confirm(e)
+		return
+	}
+	m.findings.add(getStalenessPromise(e), e.completed, cite(e.source, v.source, v.confirmedBy),
+		"%v found no file at revision %d, but %s and nothing deleted it", e.kind, e.revision, v.describe())
+}
+
+// assumeAbsence removes the file from the model, and reports whether it can be absent at revision.
+func (m *fileModel) assumeAbsence(e *entry, revision uint64) bool {
+	v := &m.version
+	if v.exists && !v.isUncertain && !m.mayOwnerHaveEnded(e, revision) {
 		// An ephemeral put of unknown outcome can remove the file too, when its session ends.
-		index := m.findUnknownWrite(e.revision, func(write *entry) bool { return write.kind == history.KindDelete || write.session != 0 })
+		index := m.findUnknownWrite(revision, func(write *entry) bool {
+			return write.session != 0 && m.sessions.get(write.session).mayHaveEnded(e.completed, revision)
+		})
 		if index < 0 {
-			m.findings.add(getStalenessPromise(e), e.completed, cite(e.source, v.source, v.confirmedBy),
-				"%v found no file at revision %d, but %s and nothing deleted it", e.kind, e.revision, v.describe())
-			return
-		}
-		if m.unknownWrites[index].kind == history.KindDelete {
+			if index = m.findUnknownWrite(revision, func(write *entry) bool { return write.kind == history.KindDelete }); index < 0 {
+				return false
+			}
 			m.removeUnknownDelete(index)
 		}
 	}
 	if v.exists || v.isUncertain {
 		*v = fileVersion{source: e.source}
 	}
-	v.confirm(e)
+	return true
 }
 
 // removeUnknownDelete records that one of the deletes of unknown outcome took effect. The history

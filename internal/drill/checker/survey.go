@@ -72,6 +72,9 @@ func (s *survey) addAudit(part entry) {
 	if s.audit == nil {
 		s.audit = &part
 	}
+	if part.completed > s.audit.completed {
+		s.audit.source = part.source
+	}
 	s.audit.flags |= history.FlagAudit
 	s.audit.completed, s.audit.revision = max(s.audit.completed, part.completed), max(s.audit.revision, part.revision)
 }
@@ -116,7 +119,7 @@ func (s *surveyor) observeMutation(record *history.Record, e *entry) {
 	s.analysis.repeats.add(hashContent(record))
 	if e.isUnknown() && record.LockPath != "" {
 		fence := *e
-		fence.key = makePathKey(domainLock, record.LockPath)
+		fence.key, fence.session = makePathKey(domainLock, record.LockPath), 0
 		s.unknownFences[hashContent(record)] = fence
 	}
 }
