@@ -6,8 +6,10 @@ import (
 	"os"
 
 	"github.com/rookline/lockcell/internal/cli"
+	"github.com/rookline/lockcell/internal/companion"
 )
 
 func main() {
+	companion.MaybeRun()
 	os.Exit(cli.Main())
 }

@@ -16,8 +16,8 @@ import (
 	"time"
 )
 
-// reloadInterval is the minimum time between two reads of the files.
-const reloadInterval = time.Second
+// ReloadInterval is the minimum time between two reads of the files.
+const ReloadInterval = time.Second
 
 var byteOrderMark = []byte("\ufeff")
 
@@ -91,6 +91,12 @@ func (c *Credentials) IsTrusted(chains [][]*x509.Certificate) bool {
 	return c.getGeneration().isTrusted(chains)
 }
 
+// IsTrustedReplica reports whether the replica at the other end of an established connection would
+// still be accepted. It reads no file.
+func (c *Credentials) IsTrustedReplica(state tls.ConnectionState) bool {
+	return c.current.Load().verifyReplica(state.PeerCertificates, anyReplica) == nil
+}
+
 func (g *generation) isTrusted(chains [][]*x509.Certificate) bool {
 	now := time.Now()
 	isExpired := func(certificate *x509.Certificate) bool { return now.After(certificate.NotAfter) }
@@ -111,7 +117,7 @@ func (c *Credentials) MaybeReload() {
 		return
 	}
 	defer c.reloadMutex.Unlock()
-	if time.Since(c.lastRead) < reloadInterval {
+	if time.Since(c.lastRead) < ReloadInterval {
 		return
 	}
 	c.lastRead = time.Now()

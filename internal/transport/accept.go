@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"slices"
 	"syscall"
@@ -41,7 +40,7 @@ func (m *Mesh) acceptConnections() {
 		}
 		m.addHandshaking(raw)
 		m.tasks.Go(func() {
-			stop := context.AfterFunc(m.ctx, func() { _ = raw.Close() })
+			stop := context.AfterFunc(m.ctx, func() { shutDownSocket(raw) })
 			defer stop()
 			defer raw.Close()
 			if err := m.serveInbound(raw); err != nil && !isClosedByPeer(err) && !errors.Is(err, net.ErrClosed) {
@@ -51,6 +50,14 @@ func (m *Mesh) acceptConnections() {
 			}
 		})
 	}
+}
+
+// shutDownSocket ends the connection even if a CrashNotifier holds a duplicate of its descriptor.
+func shutDownSocket(raw net.Conn) {
+	if socket, ok := raw.(*net.TCPConn); ok {
+		_ = socket.CloseWrite()
+	}
+	_ = raw.Close()
 }
 
 // addHandshaking evicts the oldest socket at the limit, so that idle connections cannot lock out a peer.
@@ -85,15 +92,15 @@ func (m *Mesh) serveInbound(raw net.Conn) error {
 			notify(l.redial)
 		}
 	}
-	switch preamble.Channel {
-	case ChannelStream:
+	if preamble.Channel == ChannelStream {
 		m.config.Handler.HandleStream(preamble.From, socket)
 		return nil
-	case ChannelLiveness:
-		return m.holdLiveness(raw)
-	default:
-		return m.receiveFrames(socket, preamble)
 	}
+	if registered, ok := raw.(syscall.Conn); ok && preamble.Channel == ChannelControl && m.config.CrashNotifier != nil {
+		shutDown := m.config.CrashNotifier.Register(registered)
+		defer shutDown()
+	}
+	return m.receiveFrames(socket, preamble)
 }
 
 func (m *Mesh) authenticate(socket net.Conn) (net.Conn, Preamble, error) {
@@ -115,20 +122,6 @@ func (m *Mesh) authenticate(socket net.Conn) (net.Conn, Preamble, error) {
 		return nil, Preamble{}, err
 	}
 	return socket, preamble, socket.SetDeadline(time.Time{})
-}
-
-// holdLiveness returns once the holder has the socket, so that the caller closes this process's
-// descriptor. Without a holder the connection stays here and ends when the others do.
-func (m *Mesh) holdLiveness(raw net.Conn) error {
-	if socket, ok := raw.(syscall.Conn); ok && m.config.Liveness != nil {
-		err := m.config.Liveness.Hold(socket)
-		if err == nil {
-			return nil
-		}
-		m.config.Logger.Warn("cannot pass a liveness connection to its holder", "error", err)
-	}
-	_, err := io.Copy(io.Discard, raw)
-	return err
 }
 
 func (m *Mesh) receiveFrames(socket net.Conn, preamble Preamble) error {

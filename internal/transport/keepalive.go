@@ -1,6 +1,11 @@
 package transport
 
-import "time"
+import (
+	"crypto/tls"
+	"time"
+
+	"github.com/rookline/lockcell/internal/pki"
+)
 
 // TCP backs off exponentially during a partition, so a connection can stay unusable for as long
 // again after the partition heals. The accepting side therefore sends keepalives, and the dialing
@@ -47,30 +52,48 @@ func (m *Mesh) runKeepalives() {
 		if remainingTicks--; remainingTicks == 0 {
 			remainingTicks = m.sendKeepalives()
 		}
-		m.resetSilentLinks()
+		m.resetUnusableLinks()
 	}
 }
 
-// sendKeepalives returns the period that it announced.
+// sendKeepalives returns the period that it announced. It ends connections that are no longer trusted.
 func (m *Mesh) sendKeepalives() signal {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.keepalivePeriod = signal(min(1+len(m.inbound)/maxKeepalivesPerTick, maxKeepalivePeriod))
 	for conn := range m.inbound {
-		_ = conn.Send(m.keepalivePeriod)
+		if m.isTrusted(conn) {
+			_ = conn.Send(m.keepalivePeriod)
+		} else {
+			_ = conn.socket.SetReadDeadline(time.Now()) // its reader announces the close
+		}
 	}
 	return m.keepalivePeriod
 }
 
-func (m *Mesh) resetSilentLinks() {
+// resetUnusableLinks replaces the outgoing connections that are silent or no longer trusted.
+func (m *Mesh) resetUnusableLinks() {
 	for l := range m.allLinks {
-		if l.channel == ChannelLiveness || l.remainingTicks.Add(-1) != 0 {
-			continue
+		if conn := l.established.Load(); conn != nil && (l.remainingTicks.Add(-1) <= 0 || !m.isTrusted(conn)) {
+			l.retire(conn)
 		}
-		l.reset()
-		if l.channel == ChannelControl && m.config.Liveness != nil {
-			// A liveness connection has no keepalives and shares the control connection's fate.
-			l.peer.links[messageChannelCount].reset()
+	}
+}
+
+// isTrusted returns false once the peer's certificate has expired or its CA has been removed.
+func (m *Mesh) isTrusted(conn *Conn) bool {
+	secured, ok := conn.socket.(*tls.Conn)
+	return !ok || m.config.Credentials.IsTrustedReplica(secured.ConnectionState())
+}
+
+// reloadCredentials has its own goroutine, so that a stalled disk does not stop the keepalives.
+func (m *Mesh) reloadCredentials() {
+	for {
+		select {
+		case <-m.ctx.Done():
+			return
+		case <-time.After(pki.ReloadInterval):
+			m.config.Credentials.MaybeReload()
 		}
 	}
 }

@@ -146,13 +146,13 @@ func (l *link) serve(socket net.Conn) {
 	defer stop()
 	l.remainingTicks.Store(maxMissedKeepalives)
 	l.established.Store(conn)
-	if l.mayHaveLostMessages && l.channel != ChannelLiveness {
+	if l.mayHaveLostMessages {
 		l.mesh.config.Handler.HandleReconnect(l.peer.name, l.channel)
 	}
 	err := l.readSignals(conn)
 	l.retire(conn)
 	l.mayHaveLostMessages = true
-	if (l.channel == ChannelControl || l.channel == ChannelLiveness) && isClosedByPeer(err) {
+	if l.channel == ChannelControl && isClosedByPeer(err) {
 		l.mesh.config.Handler.HandlePeerDown(l.peer.name)
 	}
 }

@@ -35,16 +35,16 @@ type Handler interface {
 	// HandleStream serves a connection from DialStream. The mesh closes stream when it returns.
 	HandleStream(peer string, stream net.Conn)
 	// HandlePeerDown is a hint that the peer's process has ended: its kernel closed or refused a
-	// control or liveness connection that this replica dialed. It can repeat and can be wrong.
+	// control connection that this replica dialed. It can repeat and can be wrong.
 	HandlePeerDown(peer string)
 	// HandleReconnect says that the channel works again after it may have lost messages.
 	HandleReconnect(peer string, channel Channel)
 }
 
-// LivenessHolder keeps a duplicate of a socket open until the other side closes it or this process
-// ends, and closes it sooner after a crash than the kernel closes this process's own sockets.
-type LivenessHolder interface {
-	Hold(socket syscall.Conn) error
+// CrashNotifier ends connections sooner after a crash of this process than the kernel does.
+type CrashNotifier interface {
+	// Register adds socket. The caller calls shutDown instead of relying on Close to end the connection.
+	Register(socket syscall.Conn) (shutDown func())
 }
 
 // MeshConfig configures a Mesh.
@@ -56,9 +56,8 @@ type MeshConfig struct {
 	Credentials *pki.Credentials
 	Handler     Handler
 	Logger      *slog.Logger
-	// Liveness is optional. If it is set, the mesh dials a liveness connection to every peer and
-	// passes the accepted ones to it.
-	Liveness LivenessHolder
+	// CrashNotifier is optional. It receives the accepted control connections.
+	CrashNotifier CrashNotifier
 }
 
 // Mesh connects a replica to its peers. Each side sends only on connections that it dialed, so
@@ -84,7 +83,7 @@ type peer struct {
 	address string
 	ctx     context.Context
 	cancel  context.CancelFunc
-	// links is indexed by message channel; the liveness link, if any, follows.
+	// links is indexed by message channel.
 	links    []*link
 	warnings rate.Sometimes
 }
@@ -97,6 +96,9 @@ func NewMesh(config MeshConfig) *Mesh {
 	m.peers.Store(&map[string]*peer{})
 	m.tasks.Go(m.acceptConnections)
 	m.tasks.Go(m.runKeepalives)
+	if config.Credentials != nil {
+		m.tasks.Go(m.reloadCredentials)
+	}
 	return m
 }
 
@@ -130,11 +132,7 @@ func (m *Mesh) SetPeers(addressByName map[string]string) {
 func (m *Mesh) startPeer(name, address string) *peer {
 	p := &peer{name: name, address: address, warnings: rate.Sometimes{Interval: warningInterval}}
 	p.ctx, p.cancel = context.WithCancel(m.ctx)
-	channels := []Channel{ChannelControl, ChannelLog, ChannelGateway}
-	if m.config.Liveness != nil {
-		channels = append(channels, ChannelLiveness)
-	}
-	for _, channel := range channels {
+	for channel := range Channel(messageChannelCount) {
 		l := newLink(m, p, channel)
 		p.links = append(p.links, l)
 		m.tasks.Go(l.run)
@@ -164,7 +162,7 @@ func (m *Mesh) getLinks(peerName string) []*link {
 // message can still be lost, in which case HandleReconnect follows once the peer is reachable.
 func (m *Mesh) Send(peerName string, channel Channel, message Message) bool {
 	links := m.getLinks(peerName)
-	return links != nil && links[:messageChannelCount][channel].send(message)
+	return links != nil && links[channel].send(message)
 }
 
 // ResetPeer replaces the established connections to a silent peer. The peer gets no crash hint.

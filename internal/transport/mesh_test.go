@@ -7,6 +7,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -225,4 +226,43 @@ func TestMeshRejectsWrongCredentialsInBothDirections(t *testing.T) {
 			require.ErrorContains(t, err, "handshake with peer")
 		})
 	}
+}
+
+func TestRemovingAnAuthorityDisconnectsItsReplicas(t *testing.T) {
+	current, removed := pkitest.NewAuthority(t), pkitest.NewAuthority(t)
+	startWithBundle := func(name string, authority *pkitest.Authority) (*testReplica, pki.Files) {
+		files := authority.Issue(name, pki.RoleReplica)
+		pkitest.WriteBundle(t, files.CA, current, removed)
+		credentials, err := pki.Load(files)
+		require.NoError(t, err)
+		return startReplica(t, MeshConfig{Name: name, Credentials: credentials}), files
+	}
+	a, files := startWithBundle("a", current)
+	b, _ := startWithBundle("b", removed)
+	connectReplicas(a, b)
+	a.waitForLinks(t, messageChannelCount)
+	b.waitForLinks(t, messageChannelCount)
+	pkitest.WriteBundle(t, files.CA, current)
+	a.waitForLinks(t, 0)
+	b.waitForLinks(t, 0)
+	require.Zero(t, b.getEventCount("down a"))
+}
+
+type recordingNotifier chan *net.TCPConn
+
+func (n recordingNotifier) Register(socket syscall.Conn) func() {
+	n <- socket.(*net.TCPConn)
+	return func() {}
+}
+
+func TestShutdownByTheCrashNotifierIsAHint(t *testing.T) {
+	notifier := make(recordingNotifier, 100)
+	a, b := startReplica(t, MeshConfig{Name: "a"}), startReplica(t, MeshConfig{Name: "b", CrashNotifier: notifier})
+	connectReplicas(a, b)
+	a.Send("b", ChannelControl, rawMessage("vote"))
+	b.waitForEvent(t, "frame a control vote")
+	for len(notifier) > 0 {
+		_ = (<-notifier).CloseWrite() // fails for an overlapping dial that lost
+	}
+	a.waitForEvent(t, "down b")
 }

@@ -15,16 +15,15 @@ type Channel uint8
 
 // Mesh.Send takes the first three channels.
 const (
-	ChannelControl  Channel = iota // heartbeats and votes
-	ChannelLog                     // log replication
-	ChannelGateway                 // forwarded requests and their replies
-	ChannelStream                  // Mesh.DialStream
-	ChannelLiveness                // carries nothing; its end is a crash hint
+	ChannelControl Channel = iota // heartbeats and votes
+	ChannelLog                    // log replication
+	ChannelGateway                // forwarded requests and their replies
+	ChannelStream                 // Mesh.DialStream
 
 	messageChannelCount = int(ChannelStream)
 )
 
-var channelNames = [...]string{"control", "log", "gateway", "stream", "liveness"}
+var channelNames = [...]string{"control", "log", "gateway", "stream"}
 
 func (c Channel) String() string {
 	if int(c) < len(channelNames) {
@@ -75,7 +74,7 @@ func ReadPreamble(r io.Reader) (Preamble, error) {
 		return Preamble{}, errors.New("the connection does not use the lockcell peer protocol")
 	case preamble.Version != wire.ProtocolVersion:
 		return Preamble{}, fmt.Errorf("peer protocol version %d, expected %d", preamble.Version, wire.ProtocolVersion)
-	case preamble.Channel > ChannelLiveness:
+	case preamble.Channel > ChannelStream:
 		return Preamble{}, fmt.Errorf("unknown peer %s", preamble.Channel)
 	case min(fromBytes, toBytes) == 0 || max(fromBytes, toBytes) > wire.MaxNameBytes:
 		return Preamble{}, fmt.Errorf("peer names of %d and %d bytes, expected 1 to %d", fromBytes, toBytes, wire.MaxNameBytes)
