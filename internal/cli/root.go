@@ -29,7 +29,7 @@ func newRootCommand() *cobra.Command {
 	addCommandGroup(root, "Files:")
 	addCommandGroup(root, "Locks and sessions:")
 	addCommandGroup(root, "Running a cell:")
-	addCommandGroup(root, "Administration:")
+	addCommandGroup(root, "Administration:", newCertCommand())
 	addCommandGroup(root, "Fault injection:")
 	root.AddCommand(newExitCodesTopic())
 	return root

@@ -1,0 +1,54 @@
+package cli
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/pki"
+)
+
+func TestCertCommands(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for _, step := range []struct {
+		commandLine    string
+		isSuccess      bool
+		expectedOutput string
+	}{
+		{"issue alice", false, "create-ca"},
+		{"create-ca --days 0", false, "expected 1 to 36500"},
+		{"create-ca", true, "certs/ca.crt"},
+		{"issue r1 --role replica --hosts r1.example.com,192.0.2.1", true, "certs/r1.key"},
+		{"create-ca", false, "file exists"},
+		{"issue r1", false, "file exists"},
+		{"issue ca", false, "file exists"},
+		{"issue r1 --output-dir renewed", true, "renewed/r1.crt"},
+		{"issue ../r2", false, "slash"},
+		{"issue *", false, "invalid certificate name"},
+		{"issue r2 --role primary", false, "unknown role"},
+		{"issue r2 --role replica --hosts r2:7401", false, "without a port"},
+		{"issue alice --hosts example.com", false, "only a replica"},
+		{"show certs/r1.crt", true, "r1.example.com"},
+		{"show renewed/r1.crt", true, "client"},
+		{"show certs/r1.key", false, "no PEM certificate"},
+	} {
+		var output strings.Builder
+		exitCode := Run(t.Context(), strings.Fields("cert "+step.commandLine), nil, &output, &output)
+		require.Equal(t, step.isSuccess, exitCode == exitSuccess, "%s: %s", step.commandLine, &output)
+		require.Contains(t, output.String(), step.expectedOutput, step.commandLine)
+	}
+
+	credentials, err := pki.Load(pki.Files{CA: "certs/ca.crt", Certificate: "certs/r1.crt", Key: "certs/r1.key"})
+	require.NoError(t, err)
+	require.NoError(t, credentials.CheckReplica("r1"))
+	entries, err := os.ReadDir("certs")
+	require.NoError(t, err)
+	require.Len(t, entries, 4, "a failed command leaves no file")
+	for _, path := range []string{"certs/ca.key", "certs/r1.key"} {
+		info, err := os.Stat(path)
+		require.NoError(t, err)
+		require.Equal(t, os.FileMode(0o600), info.Mode())
+	}
+}
