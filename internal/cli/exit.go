@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"context"
-	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -65,22 +63,4 @@ func (e *exitError) Unwrap() error { return e.cause }
 // newUsageError returns an error for an invalid command line.
 func newUsageError(format string, arguments ...any) error {
 	return &exitError{code: exitUsage, cause: fmt.Errorf(format, arguments...)}
-}
-
-// reportError prints err to the standard error of command and returns the exit code.
-func reportError(ctx context.Context, command *cobra.Command, err error) int {
-	code := exitFailure
-	if interruption, ok := errors.AsType[*signalError](context.Cause(ctx)); ok {
-		code = exitSignalBase + int(interruption.signal)
-	}
-	if exit, ok := errors.AsType[*exitError](err); ok {
-		if code = exit.code; exit.cause == nil {
-			return code
-		}
-	}
-	command.PrintErrf("lockcell: %v\n", err)
-	if code == exitUsage {
-		command.PrintErrf("Run '%s --help' for usage.\n", command.CommandPath())
-	}
-	return code
 }

@@ -26,12 +26,13 @@ func newRootCommand() *cobra.Command {
 			return applyEnvironment(command.Flags())
 		},
 	}
-	addCommandGroup(root, "Files:")
-	addCommandGroup(root, "Locks and sessions:")
-	addCommandGroup(root, "Running a cell:")
-	addCommandGroup(root, "Administration:", newCertCommand())
+	addCommandGroup(root, "Files:",
+		newPutCommand(), newGetCommand(), newStatCommand(), newListCommand(), newRemoveCommand(), newWatchCommand(), newImportCommand(), newExportCommand())
+	addCommandGroup(root, "Locks and sessions:", newLockCommand(), newLocksCommand(), newSessionCommand())
+	addCommandGroup(root, "Running a cell:", newDevCommand(), newInitCommand(), newStatusCommand())
+	addCommandGroup(root, "Administration:", newMemberCommand(), newACLCommand(), newQuotaCommand(), newCertCommand())
 	addCommandGroup(root, "Fault injection:")
-	root.AddCommand(newExitCodesTopic())
+	root.AddCommand(newExitCodesTopic(), newSupervisorCommand())
 	return root
 }
 
@@ -76,6 +77,11 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 // cobra's untyped usage errors from the errors of commands. It also makes a command group reject an
 // unknown subcommand, for which cobra prints the help text and reports success.
 func prepareCommands(parent *cobra.Command, hasStarted *bool) {
+	if parent.HasSubCommands() && parent.Flag("json") == nil {
+		// Otherwise cobra would take "status" in "lockcell --json status" for the value of the flag.
+		registerJSONFlag(parent)
+		parent.Flag("json").Hidden = true
+	}
 	for _, command := range parent.Commands() {
 		if !command.Runnable() && command.HasSubCommands() {
 			command.RunE = rejectMissingSubcommand

@@ -60,6 +60,10 @@ var routes = []route{
 	{method: http.MethodGet, pattern: "/metrics", serve: getMetrics},
 	{method: http.MethodGet, pattern: "/readyz", serve: checkReadiness, isProbe: true},
 	{method: http.MethodGet, pattern: "/livez", serve: checkLiveness, isProbe: true},
+
+	{method: http.MethodGet, pattern: "/", serve: serveAsset("text/html", statusPageHTML)},
+	{method: http.MethodGet, pattern: "/page.js", serve: serveAsset("text/javascript", statusPageScript)},
+	{method: http.MethodGet, pattern: "/page.css", serve: serveAsset("text/css", statusPageStyle)},
 }
 
 // match returns the part of urlPath that corresponds to the "*" of the pattern.

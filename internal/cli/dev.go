@@ -1,0 +1,201 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/rookline/lockcell/internal/localcell"
+)
+
+const (
+	defaultDevReplicaCount = 5
+	maxDevReplicaCount     = 9
+	// Replica N listens for clients on the base port + N, and on the same port plus an offset for
+	// HTTP and for peers.
+	defaultDevBasePort = 7400
+	devHTTPPortOffset  = 100
+	devPeerPortOffset  = 200
+	devStartTimeout    = time.Minute
+)
+
+func getDevAddresses(basePort, replicaCount int) []localcell.Addresses {
+	addresses := make([]localcell.Addresses, replicaCount)
+	for index := range addresses {
+		format := func(offset int) string { return fmt.Sprintf("127.0.0.1:%d", basePort+offset+index+1) }
+		addresses[index] = localcell.Addresses{ClientAddress: format(0), HTTPAddress: format(devHTTPPortOffset), PeerAddress: format(devPeerPortOffset)}
+	}
+	return addresses
+}
+
+type devFlags struct {
+	replicaCount  int
+	dataDirectory string
+	basePort      int
+}
+
+func newDevCommand() *cobra.Command {
+	var flags devFlags
+	command := &cobra.Command{
+		Use:   "dev",
+		Short: "Run a local cell, one process per replica, until Ctrl-C",
+		Long: "Run a local cell, one process per replica, until Ctrl-C. Client commands find it by default.\n\n" +
+			"A replica that you kill stays down, and the command that restarts it is printed.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return runDevCell(command.Context(), newPrinter(command), flags)
+		},
+	}
+	command.Flags().IntVar(&flags.replicaCount, "replicas", defaultDevReplicaCount, "number of replicas")
+	command.Flags().StringVar(&flags.dataDirectory, "data-dir", "", "keep the data and the logs in this `directory` (default: temporary, deleted at exit)")
+	command.Flags().IntVar(&flags.basePort, "base-port", defaultDevBasePort,
+		"replica N listens on this `port` + N for clients, + 100 + N for HTTP and + 200 + N for peers; 0 selects free ports")
+	registerJSONFlag(command)
+	return command
+}
+
+func (f *devFlags) validate() error {
+	const maxBasePort = math.MaxUint16 - devPeerPortOffset - maxDevReplicaCount
+	switch {
+	case f.replicaCount < 1 || f.replicaCount > maxDevReplicaCount:
+		return newUsageError("--replicas is %d, expected 1 to %d", f.replicaCount, maxDevReplicaCount)
+	case f.basePort < 0 || f.basePort > maxBasePort:
+		return newUsageError("--base-port is %d, expected 0 to %d", f.basePort, maxBasePort)
+	case f.basePort == 0 && f.dataDirectory != "":
+		return newUsageError("--data-dir requires a --base-port other than 0, because a cell stores its peer addresses")
+	}
+	return nil
+}
+
+// recordLayout stores the flags that determine the membership in the data directory, and fails if the
+// directory was created with others. The replicas would wait for the stored members instead.
+func (f *devFlags) recordLayout() error {
+	path := filepath.Join(f.dataDirectory, "dev-flags")
+	layout := fmt.Sprintf("--replicas %d --base-port %d", f.replicaCount, f.basePort)
+	stored, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(stored) == 0 {
+		return errors.Join(os.MkdirAll(f.dataDirectory, 0o700), os.WriteFile(path, []byte(layout), 0o600))
+	}
+	if err == nil && string(stored) != layout {
+		return newUsageError("the cell in %s was created with %s; use these flags or another --data-dir", f.dataDirectory, stored)
+	}
+	return err
+}
+
+// checkPortsAreFree keeps this command from mistaking a running cell for the one that it starts.
+func checkPortsAreFree(replicas []localcell.Addresses) error {
+	for _, replica := range replicas {
+		for _, address := range []string{replica.ClientAddress, replica.HTTPAddress, replica.PeerAddress} {
+			listener, err := net.Listen("tcp", address)
+			if err == nil {
+				err = listener.Close()
+			}
+			if err != nil {
+				return addHint(err, "If another 'lockcell dev' is running, stop it or choose another --base-port.")
+			}
+		}
+	}
+	return nil
+}
+
+func runDevCell(ctx context.Context, output *printer, flags devFlags) (err error) {
+	if err := flags.validate(); err != nil {
+		return err
+	}
+	var addresses []localcell.Addresses
+	if flags.basePort != 0 {
+		addresses = getDevAddresses(flags.basePort, flags.replicaCount)
+	}
+	if err := checkPortsAreFree(addresses); err != nil {
+		return err
+	}
+	if flags.dataDirectory == "" {
+		if flags.dataDirectory, err = os.MkdirTemp("", "lockcell-dev-"); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, os.RemoveAll(flags.dataDirectory)) }()
+	}
+	if err := flags.recordLayout(); err != nil {
+		return err
+	}
+	startCtx, cancel := context.WithTimeout(ctx, devStartTimeout)
+	defer cancel()
+	cell, err := localcell.Start(startCtx, localcell.Config{Directory: flags.dataDirectory, ReplicaCount: flags.replicaCount, Addresses: addresses})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, cell.Close()) }()
+	if err := printDevCell(output, cell, flags); err != nil {
+		return err
+	}
+	reportReplicaExits(ctx, output, cell)
+	return nil
+}
+
+type devReplica struct {
+	Name          string `json:"name"`
+	ProcessID     int    `json:"pid"`
+	ClientAddress string `json:"client_address"`
+	HTTPAddress   string `json:"http_address"`
+	LogFile       string `json:"log_file"`
+	// Command restarts the replica.
+	Command []string `json:"command"`
+}
+
+func describeDevReplica(replica *localcell.Replica) devReplica {
+	return devReplica{
+		Name: replica.Name, ProcessID: replica.Process().ID(), ClientAddress: replica.ClientAddress, HTTPAddress: replica.HTTPAddress,
+		LogFile: replica.LogPath, Command: append([]string{replica.Executable}, replica.Arguments...),
+	}
+}
+
+func printDevCell(output *printer, cell *localcell.Cell, flags devFlags) error {
+	var replicas []devReplica
+	for _, replica := range cell.Replicas {
+		replicas = append(replicas, describeDevReplica(replica))
+	}
+	return output.printResult(map[string]any{"replicas": replicas}, func() {
+		output.printRow("NAME", "PID", "CLIENT", "HTTP", "LOG")
+		for _, replica := range replicas {
+			output.printRow(replica.Name, replica.ProcessID, replica.ClientAddress, "http://"+replica.HTTPAddress, replica.LogFile)
+		}
+		output.printLine("")
+		output.printLine("The cell is ready; Ctrl-C stops it. Open an HTTP address for the status page, or try:")
+		if flags.basePort != defaultDevBasePort {
+			output.printLine("  export LOCKCELL_ENDPOINTS=%s", strings.Join(cell.Endpoints(), ","))
+		}
+		output.printLine("  echo hello | lockcell put /greeting && lockcell get /greeting")
+	})
+}
+
+// reportReplicaExits returns when ctx ends.
+func reportReplicaExits(ctx context.Context, output *printer, cell *localcell.Cell) {
+	exited := make(chan *localcell.Replica, len(cell.Replicas))
+	for _, replica := range cell.Replicas {
+		go func() {
+			<-replica.Process().Exited()
+			exited <- replica
+		}()
+	}
+	for {
+		select {
+		case replica := <-exited:
+			words := describeDevReplica(replica).Command
+			for index, word := range words {
+				words[index] = quoteForShell(word)
+			}
+			output.printNote("replica %s exited; to restart it, run: %s", replica.Name, strings.Join(words, " "))
+		case <-ctx.Done():
+			return
+		}
+	}
+}

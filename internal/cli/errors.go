@@ -1,0 +1,127 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/internal/apijson"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+// failureKinds gives the exit code of each error code, and what the user can do next.
+var failureKinds = map[wire.Code]struct {
+	exitCode int
+	hint     string
+}{
+	wire.Code_INVALID_ARGUMENT:  {exitUsage, ""},
+	wire.Code_TOO_LARGE:         {exitUsage, "Split the content, or store it elsewhere and put its location in the file."},
+	wire.Code_REQUEST_ID_REUSED: {exitUsage, "Use a new --request-id for each different request."},
+	wire.Code_NOT_FOUND:         {exitNotFound, ""},
+	wire.Code_SESSION_EXPIRED:   {exitNotFound, "'lockcell session ls' lists the open sessions."},
+	wire.Code_REVISION_MISMATCH: {exitConditionFailed, "Read the file and its modify revision again with 'lockcell get --json'."},
+	wire.Code_STALE_SEQUENCER:   {exitConditionFailed, "That grant has ended; 'lockcell locks history' shows when and why."},
+	wire.Code_LOCK_HELD:         {exitLockHeld, "'lockcell locks show' names the holder and the waiters."},
+	wire.Code_HISTORY_COMPACTED: {exitFailure, "Read the current state with 'lockcell ls --json' and watch from its revision."},
+	wire.Code_UNAUTHENTICATED:   {exitAccessDenied, "Check --tls-ca, --tls-cert and --tls-key; 'lockcell cert' issues certificates."},
+	wire.Code_PERMISSION_DENIED: {exitAccessDenied, "An operator can grant access with 'lockcell acl set'."},
+	wire.Code_QUOTA_EXCEEDED:    {exitFailure, "'lockcell quota show' reports the usage, and 'lockcell quota set' raises a limit."},
+	wire.Code_UNAVAILABLE:       {exitUnavailable, "'lockcell status' names the cause. Retry, or raise --timeout."},
+	wire.Code_OVERLOADED:        {exitUnavailable, "Retry later, or raise --timeout."},
+	wire.Code_OUTCOME_UNKNOWN:   {exitOutcomeUnknown, "Check whether the change took effect before you repeat it."},
+}
+
+// localError is a failure that the command detected itself. It is reported like one from the cell.
+type localError struct{ failure *wire.Error }
+
+func (e *localError) Error() string { return e.failure.GetMessage() }
+
+// getErrorCode returns Code_CODE_UNSPECIFIED unless err wraps a localError or a client.Error.
+func getErrorCode(err error) wire.Code {
+	if local, ok := errors.AsType[*localError](err); ok {
+		return local.failure.GetCode()
+	}
+	if remote, ok := errors.AsType[*client.Error](err); ok {
+		return wire.Code(wire.Code_value[strings.ToUpper(remote.Code)])
+	}
+	return wire.Code_CODE_UNSPECIFIED
+}
+
+// convertFailure returns nil if failure is nil.
+func convertFailure(failure *wire.Error) error {
+	if failure == nil {
+		return nil
+	}
+	return &localError{failure: failure}
+}
+
+// hintError replaces the hint that is printed after an error.
+type hintError struct {
+	error
+	hint string
+}
+
+func (e *hintError) Unwrap() error { return e.error }
+
+func addHint(err error, hint string) error { return &hintError{error: err, hint: hint} }
+
+// errorReport is the JSON form of a failed command.
+type errorReport struct {
+	apijson.Error
+	Hint     string `json:"hint,omitempty"`
+	exitCode int
+}
+
+// reportError prints err to the standard error of command and returns the exit code.
+func reportError(ctx context.Context, command *cobra.Command, err error) int {
+	if exit, ok := errors.AsType[*exitError](err); ok && exit.cause == nil {
+		return exit.code
+	}
+	report := describeError(command, err)
+	// An interrupted mutation keeps its report, because the user must learn that it may take effect.
+	if interruption, ok := errors.AsType[*signalError](context.Cause(ctx)); ok && report.exitCode != exitOutcomeUnknown {
+		report = errorReport{
+			Error:    apijson.Error{Code: "interrupted", Message: interruption.Error()},
+			exitCode: exitSignalBase + int(interruption.signal),
+		}
+	}
+	output := newPrinter(command)
+	if output.isJSON {
+		fmt.Fprintf(output.stderr, "%s\n", formatJSON(report))
+		return report.exitCode
+	}
+	for line := range strings.SplitSeq(report.Message, "\n") {
+		output.printNote("%s", strings.ReplaceAll(line, "\t", "  "))
+	}
+	if report.Hint != "" {
+		fmt.Fprintln(output.stderr, report.Hint)
+	}
+	return report.exitCode
+}
+
+func describeError(command *cobra.Command, err error) errorReport {
+	report := errorReport{Error: apijson.Error{Code: "failed", Message: err.Error()}, exitCode: exitFailure}
+	if code := getErrorCode(err); code != wire.Code_CODE_UNSPECIFIED {
+		kind := failureKinds[code]
+		report.Code, report.Retryable = code.Name(), code.IsRetryable()
+		report.exitCode, report.Hint = cmp.Or(kind.exitCode, exitFailure), kind.hint
+		if code == wire.Code_UNAVAILABLE && usesDefaultEndpoints(command) {
+			report.Hint = "Start a local cell with 'lockcell dev', or name a cell with --endpoints or LOCKCELL_ENDPOINTS."
+		}
+	}
+	if exit, ok := errors.AsType[*exitError](err); ok {
+		if report.exitCode = exit.code; exit.code == exitUsage {
+			report.Code = wire.Code_INVALID_ARGUMENT.Name()
+			report.Hint = fmt.Sprintf("Run '%s --help' for usage.", command.CommandPath())
+		}
+	}
+	if hinted, ok := errors.AsType[*hintError](err); ok {
+		report.Hint = hinted.hint
+	}
+	return report
+}

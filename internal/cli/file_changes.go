@@ -1,0 +1,160 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/rookline/lockcell/internal/apijson"
+	"github.com/rookline/lockcell/internal/filetree"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+// fenceFlags make a mutation conditional on a grant. "lockcell lock" sets both in the environment of
+// its COMMAND.
+type fenceFlags struct {
+	lockPath  nonEmptyFlag
+	sequencer positiveFlag
+}
+
+func (f *fenceFlags) register(flags *pflag.FlagSet) {
+	flags.Var(&f.lockPath, "lock", "fail unless --sequencer is a current grant of the lock at this `path`")
+	flags.Var(&f.sequencer, "sequencer", "the sequencer for --lock")
+}
+
+func (f *fenceFlags) buildConditions() ([]*wire.Condition, error) {
+	switch {
+	case *f == fenceFlags{}:
+		return nil, nil
+	case f.lockPath == "" || f.sequencer == 0:
+		return nil, newUsageError("--lock (LOCKCELL_LOCK) and --sequencer (LOCKCELL_SEQUENCER) are required together")
+	default:
+		return []*wire.Condition{{Kind: wire.Condition_SEQUENCER, Path: string(f.lockPath), Value: uint64(f.sequencer)}}, nil
+	}
+}
+
+// changeFlags are the conditions and the request ID of a change to one file.
+type changeFlags struct {
+	fence      fenceFlags
+	ifRevision positiveFlag
+	ifAbsent   bool
+	ifExists   bool
+	requestID  nonEmptyFlag
+}
+
+func (f *changeFlags) register(flags *pflag.FlagSet) {
+	f.fence.register(flags)
+	flags.Var(&f.ifRevision, "if-revision", "fail unless the file has this modify revision")
+	flags.Var(&f.requestID, "request-id", "a unique `ID`; repeating the command with it returns the first result (default: random)")
+}
+
+func (f *changeFlags) buildTransaction(operation *wire.FileOperation) (*wire.Transaction, error) {
+	conditions, err := f.fence.buildConditions()
+	condition := &wire.Condition{Path: operation.GetPath()}
+	switch {
+	case f.ifRevision != 0:
+		condition.Kind, condition.Value = wire.Condition_MODIFY_REVISION, uint64(f.ifRevision)
+	case f.ifAbsent:
+		condition.Kind = wire.Condition_ABSENT
+	case f.ifExists:
+		condition.Kind = wire.Condition_EXISTS
+	}
+	if condition.Kind != wire.Condition_KIND_UNSPECIFIED {
+		conditions = append(conditions, condition)
+	}
+	return &wire.Transaction{Conditions: conditions, Operations: []*wire.FileOperation{operation}}, err
+}
+
+func (f *changeFlags) changeFile(i *invocation, operation *wire.FileOperation) error {
+	transaction, err := f.buildTransaction(operation)
+	if err != nil {
+		return err
+	}
+	response, err := i.mutate(string(f.requestID), &wire.Request{Operation: &wire.Request_Transaction{Transaction: transaction}})
+	if err != nil {
+		return err
+	}
+	return i.printResult(apijson.NewFileChange(operation.GetPath(), response), nil)
+}
+
+func newPutCommand() *cobra.Command {
+	var flags changeFlags
+	command := &cobra.Command{
+		Use:   "put PATH [FILE]",
+		Short: "Write a file, from FILE or standard input",
+		Example: "  echo 16 | lockcell put /config/shard-count --if-absent\n" +
+			"  lockcell put /state/7 state.json --lock /shards/7 --sequencer \"$SEQUENCER\"",
+		Args: cobra.RangeArgs(1, 2),
+	}
+	flags.register(command.Flags())
+	command.Flags().BoolVar(&flags.ifAbsent, "if-absent", false, "fail if the file exists")
+	command.Flags().BoolVar(&flags.ifExists, "if-exists", false, "fail unless the file exists")
+	command.MarkFlagsMutuallyExclusive("if-revision", "if-absent", "if-exists")
+	return newClientCommand(command, func(i *invocation, arguments []string) error {
+		// An invalid path is reported before the command blocks on standard input.
+		if err := convertFailure(wire.ValidatePath(arguments[0])); err != nil {
+			return err
+		}
+		content, err := readContent(i.ctx, command.InOrStdin(), arguments[1:])
+		if err != nil {
+			return err
+		}
+		return flags.changeFile(i, &wire.FileOperation{Kind: wire.FileOperation_PUT, Path: arguments[0], Content: content})
+	})
+}
+
+// readContent reads the file named by fileArguments, or source if there is none or it is "-".
+func readContent(ctx context.Context, source io.Reader, fileArguments []string) ([]byte, error) {
+	if len(fileArguments) > 0 && fileArguments[0] != "-" {
+		file, err := os.Open(fileArguments[0])
+		if err != nil {
+			return nil, addHint(newUsageError("%w", err), "FILE names a local file. To write a literal value: printf VALUE | lockcell put PATH")
+		}
+		defer file.Close()
+		source = file
+	}
+	var content []byte
+	var err error
+	// A read of standard input cannot be cancelled, so a signal abandons it.
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		content, err = io.ReadAll(io.LimitReader(source, wire.MaxFileSizeBytes+1))
+	}()
+	select {
+	case <-finished:
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the content: %w", err)
+	}
+	if len(content) > wire.MaxFileSizeBytes {
+		return nil, convertFailure(wire.NewError(wire.Code_TOO_LARGE, "the content is too large: the limit is %d bytes", wire.MaxFileSizeBytes))
+	}
+	return content, nil
+}
+
+func newRemoveCommand() *cobra.Command {
+	var flags changeFlags
+	command := &cobra.Command{Use: "rm PATH", Short: "Delete a file", Args: cobra.ExactArgs(1)}
+	flags.register(command.Flags())
+	// The name differs from that of "ls --recursive", so LOCKCELL_RECURSIVE cannot widen a deletion.
+	isDirectory := command.Flags().BoolP("all-below", "r", false, "delete every file below the directory PATH instead, in several transactions")
+	command.MarkFlagsMutuallyExclusive("all-below", "if-revision")
+	command.MarkFlagsMutuallyExclusive("all-below", "request-id")
+	return newClientCommand(command, func(i *invocation, arguments []string) error {
+		if !*isDirectory {
+			return flags.changeFile(i, &wire.FileOperation{Kind: wire.FileOperation_DELETE, Path: arguments[0]})
+		}
+		// A trailing slash stays invalid here: it is what "/jobs/$NAME" becomes if NAME is unset.
+		if arguments[0] == "/" {
+			return newUsageError("refusing to delete every file of the cell; name a directory below /")
+		}
+		return runTreeJob(i, "deleted", arguments[0], flags.fence, func(tree *filetree.Tree) error { return tree.Delete(i.ctx) })
+	})
+}

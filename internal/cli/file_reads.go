@@ -1,0 +1,106 @@
+package cli
+
+import (
+	"strings"
+	"unicode/utf8"
+
+	"github.com/spf13/cobra"
+
+	"github.com/rookline/lockcell/internal/apijson"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+// fileWithContent is the JSON output of get.
+type fileWithContent struct {
+	apijson.File
+	// Content is set if the content is UTF-8.
+	Content       *string `json:"content,omitempty"`
+	ContentBase64 []byte  `json:"content_base64"`
+}
+
+func newGetCommand() *cobra.Command {
+	command := &cobra.Command{Use: "get PATH", Short: "Write the exact bytes of a file to standard output", Args: cobra.ExactArgs(1)}
+	return newClientCommand(command, func(i *invocation, arguments []string) error {
+		response, err := i.execute(&wire.Request{Operation: &wire.Request_GetFile{GetFile: &wire.GetFile{Path: arguments[0]}}})
+		if err != nil {
+			return err
+		}
+		content := append([]byte{}, response.GetFile().GetContent()...)
+		if !i.isJSON {
+			_, err := i.stdout.Write(content)
+			return err
+		}
+		result := fileWithContent{File: apijson.NewFile(arguments[0], response.GetFile().GetInfo()), ContentBase64: content}
+		if utf8.Valid(content) {
+			result.Content = new(string(content))
+		}
+		return i.printResult(result, nil)
+	})
+}
+
+func newStatCommand() *cobra.Command {
+	command := &cobra.Command{Use: "stat PATH", Short: "Show the size, checksum and revisions of a file", Args: cobra.ExactArgs(1)}
+	return newClientCommand(command, func(i *invocation, arguments []string) error {
+		request := &wire.Request{Operation: &wire.Request_GetFile{GetFile: &wire.GetFile{Path: arguments[0], MetadataOnly: true}}}
+		return printResponse(i, request, func(response *wire.Response) apijson.File {
+			return apijson.NewFile(arguments[0], response.GetFile().GetInfo())
+		}, printFileInfo)
+	})
+}
+
+func printFileInfo(p *printer, file apijson.File) {
+	p.printRow("path:", file.Path)
+	p.printRow("size:", file.Size)
+	p.printRow("checksum:", file.Checksum)
+	p.printRow("create revision:", file.CreateRevision)
+	p.printRow("modify revision:", file.ModifyRevision)
+	if file.EphemeralSessionID != 0 {
+		p.printRow("ephemeral session:", file.EphemeralSessionID)
+	}
+}
+
+// getDirectoryArgument returns the first argument without a trailing slash, or "/" if there is none.
+func getDirectoryArgument(arguments []string) string {
+	if len(arguments) == 0 || arguments[0] == "/" {
+		return "/"
+	}
+	return strings.TrimSuffix(arguments[0], "/")
+}
+
+func newListCommand() *cobra.Command {
+	command := &cobra.Command{Use: "ls [PATH]", Short: "List a directory", Args: cobra.MaximumNArgs(1)}
+	isRecursive := command.Flags().BoolP("recursive", "r", false, "list every file below PATH, by relative path")
+	isLong := command.Flags().BoolP("long", "l", false, "also show sizes and modify revisions")
+	return newClientCommand(command, func(i *invocation, arguments []string) error {
+		entries := listing[apijson.DirectoryEntry]{
+			field: "entries",
+			buildRequest: func(pageToken string) *wire.Request {
+				list := &wire.ListDirectory{Path: getDirectoryArgument(arguments), PageToken: pageToken, Recursive: *isRecursive}
+				return &wire.Request{Operation: &wire.Request_ListDirectory{ListDirectory: list}}
+			},
+			convertPage: func(response *wire.Response) ([]apijson.DirectoryEntry, string) {
+				return apijson.NewDirectory(response).Entries, response.GetDirectory().GetNextPageToken()
+			},
+			printItem: printEntryName,
+		}
+		if *isLong {
+			entries.header, entries.printItem = []any{"SIZE", "REVISION", "NAME"}, printEntryDetails
+		}
+		return entries.printAll(i)
+	})
+}
+
+func printEntryName(p *printer, entry apijson.DirectoryEntry) {
+	if entry.IsDirectory {
+		entry.Name += "/"
+	}
+	p.printRow(entry.Name)
+}
+
+func printEntryDetails(p *printer, entry apijson.DirectoryEntry) {
+	if entry.IsDirectory {
+		p.printRow("", "", entry.Name+"/")
+	} else {
+		p.printRow(entry.Size, entry.ModifyRevision, entry.Name)
+	}
+}

@@ -1,0 +1,107 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
+
+	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/internal/apijson"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+const (
+	defaultInitializationTimeout = 2 * time.Minute
+	initializationRetryDelay     = 100 * time.Millisecond
+)
+
+func newInitCommand() *cobra.Command {
+	var floor positiveFlag
+	command := &cobra.Command{
+		Use:   "init",
+		Short: "Form a new cell, once",
+		Long: "Form a new cell from replicas that 'lockcell serve' started on empty or restored data directories.\n\n" +
+			"It waits until every replica in their --peers answers, and fails if the cell exists already.",
+		Args: cobra.NoArgs,
+	}
+	command.Flags().Var(&floor, "floor", "start revisions, sequencers and session IDs above this number (default: the Unix time in microseconds)")
+	timeout := command.Flags().Duration("timeout", defaultInitializationTimeout, "how long to wait for the replicas")
+	return newClientCommand(command, func(i *invocation, _ []string) error {
+		if err := i.setTimeout(*timeout); err != nil {
+			return err
+		}
+		ctx, cancel := i.newRequestContext()
+		defer cancel()
+		i.timeout = defaultStatusTimeout
+		status, err := (&initializer{invocation: i, floor: uint64(floor)}).run(ctx)
+		if err != nil {
+			return err
+		}
+		return i.printResult(status, func() {
+			i.printLine("Initialized cell %s with %d replicas. The primary is %s.", status.CellID, len(status.Members), status.Primary)
+		})
+	})
+}
+
+// initializer forms a cell and waits until the endpoints are ready.
+type initializer struct {
+	*invocation
+	floor uint64
+	// hasRequested distinguishes a cell that this command formed from one that existed before.
+	hasRequested bool
+}
+
+func (z *initializer) run(ctx context.Context) (*apijson.ReplicaStatus, error) {
+	var lastErr error
+	notes := rate.Sometimes{Interval: defaultStatusTimeout}
+	notes.Do(func() {}) // A short wait needs no progress note.
+	for {
+		status, err := z.attempt(ctx)
+		if err == nil || errors.Is(err, client.ErrRejected) {
+			return status, err
+		}
+		if lastErr == nil || ctx.Err() == nil {
+			lastErr = err
+		}
+		select {
+		case <-ctx.Done():
+			return nil, addHint(lastErr, "Start every replica in --peers with 'lockcell serve', then run 'lockcell init' again.")
+		case <-time.After(initializationRetryDelay):
+			if !z.isJSON {
+				notes.Do(func() { z.printNote("waiting: %v", err) })
+			}
+		}
+	}
+}
+
+func (z *initializer) attempt(ctx context.Context) (*apijson.ReplicaStatus, error) {
+	endpoints, err := queryEndpoints(ctx, z.invocation)
+	if err != nil {
+		return nil, err
+	}
+	answers := getAnswers(endpoints)
+	current := findMostCurrent(answers)
+	switch {
+	case current == nil:
+		return nil, endpoints[0].err
+	case current.CellID == "":
+		z.hasRequested = true
+		request := &wire.Request{Operation: &wire.Request_InitializeCell{InitializeCell: &wire.InitializeCell{Floor: z.floor}}}
+		if _, err := z.executeAt(ctx, answers[0].Endpoint, request); err != nil {
+			return nil, err
+		}
+		return nil, convertFailure(wire.NewError(wire.Code_UNAVAILABLE, "the cell was formed, but its replicas are not ready yet"))
+	case !z.hasRequested:
+		failure := wire.NewError(wire.Code_FAILED_PRECONDITION, "the cell is already initialized: replica %s belongs to cell %s", current.Name, current.CellID)
+		return nil, addHint(convertFailure(failure), "Nothing was changed. Replicas rejoin their cell by themselves; 'lockcell status' shows their state.")
+	}
+	for _, answer := range answers {
+		if !answer.Ready {
+			return nil, convertFailure(wire.NewError(wire.Code_UNAVAILABLE, "replica %s is not ready: %s", answer.Name, answer.Problem))
+		}
+	}
+	return current, nil
+}

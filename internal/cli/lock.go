@@ -1,0 +1,136 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/internal/supervisor"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+const lockHelp = `Acquire the lock at PATH, run COMMAND, release the lock and return the exit status of COMMAND.
+
+COMMAND gets LOCKCELL_SEQUENCER and LOCKCELL_LOCK, which also fence every 'lockcell put', 'rm' and
+'import' that it runs, and the --endpoints and TLS flags as environment variables.
+
+COMMAND never outlives the lock. If the session cannot be renewed, its process group gets SIGTERM when a
+sixth of the lease is left and SIGKILL at the end of the lease, even if lockcell is stopped. It gets
+SIGKILL at once if lockcell dies, and when COMMAND exits and leaves processes in the group.`
+
+type lockFlags struct {
+	isTry       bool
+	isShared    bool
+	timeout     time.Duration
+	lease       time.Duration
+	lockDelay   time.Duration
+	value       string
+	sessionName string
+}
+
+func newLockCommand() *cobra.Command {
+	var f lockFlags
+	command := &cobra.Command{
+		Use:     "lock PATH [flags] -- COMMAND...",
+		Short:   "Run a command while holding a lock",
+		Long:    lockHelp,
+		Example: "  lockcell lock /jobs/nightly --try -- ./nightly.sh",
+		Args: func(command *cobra.Command, arguments []string) error {
+			if command.ArgsLenAtDash() != 1 || len(arguments) < 2 {
+				return errors.New(`expected one PATH, then "--" and a COMMAND`)
+			}
+			return nil
+		},
+	}
+	flags := command.Flags()
+	flags.BoolVar(&f.isTry, "try", false, "exit with code 5 at once if the lock is held")
+	flags.DurationVar(&f.timeout, "timeout", 0, "exit with code 5 if the lock is not granted in this time (default: no limit)")
+	flags.BoolVar(&f.isShared, "shared", false, "share the lock with other shared holders")
+	flags.DurationVar(&f.lease, "lease", wire.DefaultSessionLease, "how long the lock stays held after this process dies")
+	flags.DurationVar(&f.lockDelay, "lock-delay", 0, "how long the lock is not granted after the lease has expired")
+	flags.StringVar(&f.value, "value", "", "text that readers of the lock see, such as an address")
+	flags.StringVar(&f.sessionName, "session-name", "", "name of the session (default: HOST:PID)")
+	return newClientCommand(command, f.run)
+}
+
+func (f *lockFlags) run(i *invocation, arguments []string) error {
+	path := arguments[0]
+	if err := convertFailure(wire.ValidatePath(path)); err != nil {
+		return err
+	}
+	if f.timeout < 0 {
+		return newUsageError("--timeout is %v, expected 0 or more", f.timeout)
+	}
+	// As with flock(1), an explicit timeout of 0 does not wait.
+	f.isTry = f.isTry || f.timeout == 0 && i.command.Flags().Changed("timeout")
+	executable, err := exec.LookPath(arguments[1])
+	if errors.Is(err, exec.ErrNotFound) || errors.Is(err, fs.ErrNotExist) {
+		return &exitError{code: exitCommandNotFound, cause: err}
+	} else if err != nil {
+		return &exitError{code: exitCannotExecute, cause: err}
+	}
+	// Closing the client ends the session, which releases the lock.
+	lock, err := f.acquire(i, path)
+	if err != nil {
+		return err
+	}
+	job := &lockedJob{invocation: i, path: path, lock: lock, lease: f.lease}
+	return job.run(&exec.Cmd{Path: executable, Args: arguments[1:]})
+}
+
+func (f *lockFlags) acquire(i *invocation, path string) (*client.Lock, error) {
+	ctx := i.ctx
+	if f.timeout > 0 || f.isTry {
+		var cancel context.CancelFunc
+		i.timeout = cmp.Or(f.timeout, i.timeout)
+		ctx, cancel = i.newRequestContext()
+		defer cancel()
+	}
+	if err := i.connect(); err != nil {
+		return nil, err
+	}
+	hostName, _ := os.Hostname() // The name is informational.
+	sessionName := cmp.Or(f.sessionName, fmt.Sprintf("%s:%d", hostName, os.Getpid()))
+	session, err := i.cell.NewSession(ctx, client.WithName(sessionName), client.WithLease(f.lease))
+	if err != nil {
+		return nil, convertAcquireError(err)
+	}
+	options := []client.AcquireOption{client.WithValue([]byte(f.value)), client.WithLockDelay(f.lockDelay)}
+	if f.isShared {
+		options = append(options, client.Shared())
+	}
+	if f.isTry {
+		lock, err := session.TryAcquire(ctx, path, options...)
+		return lock, convertAcquireError(err)
+	}
+	lock, err := session.Acquire(ctx, path, options...)
+	if err != nil && ctx.Err() != nil {
+		return nil, convertFailure(wire.NewError(wire.Code_LOCK_HELD, "lock %q was not granted within %v", path, f.timeout))
+	}
+	return lock, convertAcquireError(err)
+}
+
+// convertAcquireError reports an unknown outcome and an expired session as unavailability: COMMAND has
+// not run and the session ends with this process, so it is safe to retry.
+func convertAcquireError(err error) error {
+	if errors.Is(err, client.ErrOutcomeUnknown) || errors.Is(err, client.ErrSessionExpired) {
+		return convertFailure(wire.NewError(wire.Code_UNAVAILABLE, "the command was not started: %v", err))
+	}
+	return err
+}
+
+// newSupervisorCommand is the entry point of the process that "lock" starts.
+func newSupervisorCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: supervisor.Subcommand, Hidden: true, DisableFlagParsing: true,
+		RunE: func(_ *cobra.Command, arguments []string) error { return supervisor.Run(arguments) },
+	}
+}

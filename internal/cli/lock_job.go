@@ -1,0 +1,142 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/signal"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/internal/clock"
+	"github.com/rookline/lockcell/internal/supervisor"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+const (
+	deadlineUpdateInterval = 50 * time.Millisecond
+	// COMMAND gets SIGTERM when the lease divided by terminationDivisor is left.
+	terminationDivisor = 6
+	grantCheckTimeout  = 250 * time.Millisecond
+)
+
+var forwardedSignals = []os.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM, syscall.SIGUSR1, syscall.SIGUSR2}
+
+// lockedJob is the COMMAND of "lock" and the grant under which it runs.
+type lockedJob struct {
+	*invocation
+	path      string
+	lock      *client.Lock
+	lease     time.Duration
+	deadlines supervisor.Deadlines
+	// hasSessionEnded says that the deadlines are final.
+	hasSessionEnded bool
+}
+
+func (j *lockedJob) run(command *exec.Cmd) error {
+	signals := make(chan os.Signal, len(forwardedSignals))
+	for _, forwarded := range forwardedSignals {
+		if !signal.Ignored(forwarded) { // nohup(1) must keep working.
+			signal.Notify(signals, forwarded)
+		}
+	}
+	defer signal.Stop(signals)
+	if err := j.waitForLease(); err != nil {
+		return convertAcquireError(err)
+	}
+	command.Env = j.buildEnvironment()
+	command.Stdin, command.Stdout, command.Stderr = j.command.InOrStdin(), j.command.OutOrStdout(), j.command.ErrOrStderr()
+	process, err := supervisor.Start(command)
+	if err != nil {
+		return err
+	}
+	var pendingSignal syscall.Signal
+	for ticks := time.Tick(deadlineUpdateInterval); ; {
+		j.updateDeadlines()
+		process.Update(j.deadlines, pendingSignal)
+		select {
+		case <-ticks:
+			pendingSignal = 0
+		case received := <-signals:
+			pendingSignal, _ = received.(syscall.Signal)
+		case <-process.Done():
+			return j.convertResult(process.Wait())
+		}
+	}
+}
+
+// waitForLease waits for a renewal if the grant arrived near the end of the lease, as after an outage.
+func (j *lockedJob) waitForLease() error {
+	for j.lock.ValidFor() <= 2*j.lease/terminationDivisor && j.ctx.Err() == nil {
+		if err := j.lock.WaitUntilValid(j.ctx); err != nil {
+			return err
+		}
+		time.Sleep(deadlineUpdateInterval)
+	}
+	return context.Cause(j.ctx)
+}
+
+func (j *lockedJob) buildEnvironment() []string {
+	values := map[string]string{
+		"lock":      j.path,
+		"sequencer": strconv.FormatUint(uint64(j.lock.Sequencer()), 10),
+		"tls-ca":    j.tls.caFile,
+		"tls-cert":  j.tls.certificateFile,
+		"tls-key":   j.tls.keyFile,
+	}
+	if !usesDefaultEndpoints(j.command) {
+		values["endpoints"] = strings.Join(j.config.Endpoints, ",")
+	}
+	environment := os.Environ()
+	for flagName, value := range values {
+		if value != "" {
+			environment = append(environment, getVariableName(flagName)+"="+value)
+		}
+	}
+	return environment
+}
+
+func (j *lockedJob) updateDeadlines() {
+	now := clock.Now() // It is read first, so a pause before ValidFor makes the deadline earlier.
+	switch remaining := j.lock.ValidFor(); {
+	case j.hasSessionEnded:
+	case remaining > 0:
+		j.deadlines = supervisor.Deadlines{TerminateAt: now + remaining - j.lease/terminationDivisor, KillAt: now + remaining}
+	case now < j.deadlines.KillAt:
+		// The cell has refused a renewal. A revoked session keeps its locks until the deadline, but
+		// one that another process closed has lost them.
+		j.hasSessionEnded, j.deadlines.TerminateAt = true, now
+		if !j.isGrantCurrent() {
+			j.deadlines.KillAt = now
+		}
+	}
+}
+
+func (j *lockedJob) isGrantCurrent() bool {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(j.ctx), grantCheckTimeout)
+	defer cancel()
+	check := &wire.CheckSequencer{Path: j.path, Sequencer: uint64(j.lock.Sequencer())}
+	_, err := j.cell.Execute(ctx, &wire.Request{Operation: &wire.Request_CheckSequencer{CheckSequencer: check}})
+	return err == nil
+}
+
+func (j *lockedJob) convertResult(result *supervisor.Result, err error) error {
+	switch {
+	case err != nil:
+		return err
+	case result.StartError != "":
+		return &exitError{code: exitCannotExecute, cause: errors.New(result.StartError)}
+	case result.MissedDeadline || j.hasSessionEnded:
+		lost := fmt.Errorf("lock %q was lost or about to be lost, so the command was ended: its session was not renewed", j.path)
+		return &exitError{code: exitLockLost, cause: addHint(lost, "'lockcell locks history' and 'lockcell status' show the cause.")}
+	case result.Status.Signaled():
+		return &exitError{code: exitSignalBase + int(result.Status.Signal())}
+	default:
+		return &exitError{code: result.Status.ExitStatus()}
+	}
+}

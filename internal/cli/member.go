@@ -1,0 +1,72 @@
+package cli
+
+import (
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/rookline/lockcell/internal/apijson"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+func newMemberCommand() *cobra.Command {
+	return newCommandGroup("member", "List and change the replicas of the cell",
+		newAdministerCommand(wire.Administer_LIST_MEMBERS, &cobra.Command{
+			Use: "list", Aliases: []string{"ls"}, Args: cobra.NoArgs,
+			Short: "List the members as the primary sees them",
+		}),
+		newAdministerCommand(wire.Administer_ADD_MEMBER, &cobra.Command{
+			Use: "add NAME HOST:PORT", Args: cobra.RangeArgs(1, 2),
+			Short: "Add the replica with this peer address; it votes once it has caught up",
+		}),
+		newAdministerCommand(wire.Administer_REMOVE_MEMBER, &cobra.Command{
+			Use: "remove NAME", Aliases: []string{"rm"}, Args: cobra.ExactArgs(1),
+			Short: "Remove a member, unless the rest would have no reachable majority",
+		}),
+		newAdministerCommand(wire.Administer_REPLACE_MEMBER, &cobra.Command{
+			Use: "replace NAME HOST:PORT", Args: cobra.RangeArgs(1, 2),
+			Short: "Give a member a new peer address, such as that of a replacement machine",
+		}),
+		newAdministerCommand(wire.Administer_TRANSFER_PRIMARY, &cobra.Command{
+			Use: "transfer-primary [NAME]", Args: cobra.MaximumNArgs(1),
+			Short: "Make NAME, or the most current backup, the primary",
+		}),
+		newAdministerCommand(wire.Administer_CHECK_STOP, &cobra.Command{
+			Use: "check-stop NAME", Args: cobra.ExactArgs(1),
+			Short: "Succeed only if the cell keeps its majority without NAME",
+		}),
+	)
+}
+
+// newAdministerCommand makes command perform action and print the resulting membership.
+func newAdministerCommand(action wire.Administer_Action, command *cobra.Command) *cobra.Command {
+	return newClientCommand(command, func(i *invocation, arguments []string) error {
+		administer := &wire.Administer{Action: action}
+		// NAME=HOST:PORT, as in --peers, is the same as two arguments.
+		administer.Name, administer.PeerAddress, _ = strings.Cut(strings.Join(arguments, "="), "=")
+		return printResponse(i, &wire.Request{Operation: &wire.Request_Administer{Administer: administer}}, apijson.NewReplicaStatus, printMembers)
+	})
+}
+
+func printMembers(p *printer, status apijson.ReplicaStatus) {
+	p.printRow("NAME", "PEER", "ROLE", "STATE", "LAG")
+	for _, member := range status.Members {
+		role := "backup"
+		switch {
+		case member.Name == status.Primary:
+			role = apijson.RolePrimary
+		case !member.Voter:
+			role = "learner"
+		}
+		switch {
+		case member.MemberProgress == nil:
+			p.printRow(member.Name, member.PeerAddress, role, "", "")
+		case !member.Reachable:
+			p.printRow(member.Name, member.PeerAddress, role, "unreachable", member.LagEntries)
+		case !member.CaughtUp:
+			p.printRow(member.Name, member.PeerAddress, role, "catching-up", member.LagEntries)
+		default:
+			p.printRow(member.Name, member.PeerAddress, role, "caught-up", member.LagEntries)
+		}
+	}
+}

@@ -1,0 +1,83 @@
+package filetree
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+const maxConcurrentReads = 32
+
+// Export copies the files below t.Path into the local directory, which it creates if necessary. Only
+// the owner can read what it creates. os.Root confines every write, so neither a name nor a symbolic
+// link leads outside directory. A file that cannot be written, such as /a/b beside a file /a, is
+// reported after all others have been copied.
+func (t *Tree) Export(ctx context.Context, directory string) error {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	root, err := os.OpenRoot(directory)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	err = t.processFiles(ctx, 1, maxConcurrentReads, func(entries []*wire.DirectoryEntry) error {
+		return t.exportFile(root, entries[0])
+	})
+	return errors.Join(err, t.getFailures())
+}
+
+func (t *Tree) exportFile(root *os.Root, entry *wire.DirectoryEntry) error {
+	name := entry.GetName()
+	if content, err := readLocalFile(root, name); err == nil && xxhash.Sum64(content) == entry.GetInfo().GetChecksum() {
+		t.addProgress(Progress{UnchangedFiles: 1})
+		return nil
+	}
+	response, err := t.Execute(&wire.Request{Operation: &wire.Request_GetFile{GetFile: &wire.GetFile{Path: path.Join(t.Path, name)}}})
+	if errors.Is(err, client.ErrNotFound) {
+		t.addProgress(Progress{FoundFiles: -1}) // It was deleted after the listing.
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	content := response.GetFile().GetContent()
+	if err := replaceLocalFile(root, name, content); err != nil {
+		t.recordFailure(name, err)
+		return nil
+	}
+	t.addProgress(Progress{ChangedFiles: 1, ChangedBytes: uint64(len(content))})
+	return nil
+}
+
+// replaceLocalFile renames a complete file into place, so readers never see a part of content and a
+// hard link is not written through. The temporary name depends only on name, so a second run removes
+// what a killed one left.
+func replaceLocalFile(root *os.Root, name string, content []byte) error {
+	parent, err := root.OpenRoot(path.Dir(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = root.MkdirAll(path.Dir(name), 0o700); err == nil {
+			parent, err = root.OpenRoot(path.Dir(name))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	defer parent.Close()
+	temporaryName := fmt.Sprintf(".lockcell-export-%016x", xxhash.Sum64String(name))
+	if err = parent.WriteFile(temporaryName, content, 0o600); err == nil {
+		err = parent.Rename(temporaryName, path.Base(name))
+	}
+	if err != nil {
+		_ = parent.Remove(temporaryName) // It may not exist.
+	}
+	return err
+}

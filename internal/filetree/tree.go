@@ -1,0 +1,121 @@
+// Package filetree imports, exports and deletes all files below one path of a cell. No job is atomic,
+// and each one can be run again after an interruption.
+package filetree
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+// maxReportedFailures bounds the length of an error about many files.
+const maxReportedFailures = 10
+
+// Tree is a directory of a cell. It runs one job.
+type Tree struct {
+	Path string
+	// Conditions are added to every transaction.
+	Conditions []*wire.Condition
+	// Execute sends a request with retries. It must be safe for concurrent use.
+	Execute func(*wire.Request) (*wire.Response, error)
+
+	mutex        sync.Mutex
+	progress     Progress
+	failures     []error
+	failureCount int
+}
+
+// Progress counts the files of a job.
+type Progress struct {
+	FoundFiles     int    `json:"found_files"`
+	ChangedFiles   int    `json:"changed_files"`
+	ChangedBytes   uint64 `json:"changed_bytes"`
+	UnchangedFiles int    `json:"unchanged_files"`
+}
+
+// GetProgress may be called while the job runs.
+func (t *Tree) GetProgress() Progress {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.progress
+}
+
+func (t *Tree) addProgress(increment Progress) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.progress.FoundFiles += increment.FoundFiles
+	t.progress.ChangedFiles += increment.ChangedFiles
+	t.progress.ChangedBytes += increment.ChangedBytes
+	t.progress.UnchangedFiles += increment.UnchangedFiles
+}
+
+// recordFailure notes a file that cannot be copied. The job continues, to report all such files.
+func (t *Tree) recordFailure(name string, err error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.failureCount++; t.failureCount <= maxReportedFailures {
+		t.failures = append(t.failures, fmt.Errorf("%q: %w", name, err))
+	}
+}
+
+func (t *Tree) getFailures() error {
+	if omittedCount := t.failureCount - len(t.failures); omittedCount > 0 {
+		return errors.Join(append(t.failures, fmt.Errorf("and %d more files", omittedCount))...)
+	}
+	return errors.Join(t.failures...)
+}
+
+// listFiles passes each page of files below t.Path to visit. Their names are relative paths.
+func (t *Tree) listFiles(ctx context.Context, visit func([]*wire.DirectoryEntry)) error {
+	for pageToken := ""; ctx.Err() == nil; {
+		list := &wire.ListDirectory{Path: t.Path, PageToken: pageToken, Recursive: true}
+		response, err := t.Execute(&wire.Request{Operation: &wire.Request_ListDirectory{ListDirectory: list}})
+		if err != nil {
+			return err
+		}
+		visit(response.GetDirectory().GetEntries())
+		if pageToken = response.GetDirectory().GetNextPageToken(); pageToken == "" {
+			return nil
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// processFiles lists the files below t.Path and passes them to process in concurrent chunks.
+func (t *Tree) processFiles(ctx context.Context, chunkSize, concurrency int, process func([]*wire.DirectoryEntry) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrency)
+	err := t.listFiles(ctx, func(entries []*wire.DirectoryEntry) {
+		t.addProgress(Progress{FoundFiles: len(entries)})
+		startChunks(ctx, group, entries, chunkSize, process)
+	})
+	return cmp.Or(group.Wait(), err)
+}
+
+// startChunks runs process on each chunk of items, until ctx ends.
+func startChunks[Item any](ctx context.Context, group *errgroup.Group, items []Item, chunkSize int, process func([]Item) error) {
+	for chunk := range slices.Chunk(items, chunkSize) {
+		group.Go(func() error {
+			if err := context.Cause(ctx); err != nil {
+				return err
+			}
+			return process(chunk)
+		})
+	}
+}
+
+func (t *Tree) commit(operations []*wire.FileOperation, changedBytes uint64) error {
+	transaction := &wire.Transaction{Conditions: t.Conditions, Operations: operations}
+	if _, err := t.Execute(&wire.Request{Operation: &wire.Request_Transaction{Transaction: transaction}}); err != nil {
+		return err
+	}
+	t.addProgress(Progress{ChangedFiles: len(operations), ChangedBytes: changedBytes})
+	return nil
+}
