@@ -1,0 +1,809 @@
+openapi: 3.0.3
+info:
+  title: lockcell HTTP API
+  version: "1"
+  description: |
+    Every replica serves this API. docs/http-api.md explains it with examples.
+
+    An unknown, repeated or empty parameter and an unknown or repeated JSON field are errors. A cell that
+    uses TLS requires a client certificate on every route except /readyz and /livez.
+
+    A response from the state machine has the header Lockcell-Revision, the revision that the request
+    produced or observed. The stored result of an earlier copy of a request also has Lockcell-Deduplicated.
+servers:
+  - url: http://127.0.0.1:7501
+    description: The first replica of `lockcell dev`
+
+paths:
+  /v1/files/{path}:
+    parameters:
+      - $ref: "#/components/parameters/Path"
+      - name: If-Match
+        in: header
+        description: The ETag that the file must have, or * if it must exist.
+        schema: { type: string }
+      - name: If-None-Match
+        in: header
+        description: On a mutation, * if the file must be absent. On a read, a cached ETag.
+        schema: { type: string }
+    get:
+      operationId: getFile
+      summary: Read a file
+      responses:
+        "200":
+          description: The content.
+          headers:
+            ETag: { $ref: "#/components/headers/ETag" }
+          content:
+            application/octet-stream:
+              schema: { type: string, format: binary }
+        "304":
+          description: The file has the ETag in If-None-Match.
+          headers:
+            ETag: { $ref: "#/components/headers/ETag" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+    put:
+      operationId: putFile
+      summary: Create or overwrite a file
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/FenceLock"
+        - $ref: "#/components/parameters/FenceSequencer"
+        - name: ephemeral_session_id
+          in: query
+          description: The session whose end deletes the file.
+          schema: { $ref: "#/components/schemas/Uint64" }
+      requestBody:
+        content:
+          application/octet-stream:
+            schema: { type: string, format: binary, maxLength: 262144 }
+      responses:
+        "200":
+          description: The file was written.
+          headers:
+            ETag: { $ref: "#/components/headers/ETag" }
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/FileChange" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: deleteFile
+      summary: Delete a file
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/FenceLock"
+        - $ref: "#/components/parameters/FenceSequencer"
+      responses:
+        "200":
+          description: The file was deleted.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/FileChange" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
+  /v1/directories/{path}:
+    get:
+      operationId: listDirectory
+      summary: List one page of a directory
+      parameters:
+        - $ref: "#/components/parameters/Path"
+        - $ref: "#/components/parameters/PageToken"
+        - $ref: "#/components/parameters/PageSize"
+        - name: recursive
+          in: query
+          description: List every file below the directory, named by its relative path.
+          schema: { type: boolean, default: false }
+      responses:
+        "200":
+          description: One page. A directory without files is empty, not absent.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Directory" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
+  /v1/watch/{path}:
+    get:
+      operationId: watchPath
+      summary: Stream the changes of files or locks
+      parameters:
+        - $ref: "#/components/parameters/Path"
+        - name: after_revision
+          in: query
+          description: Report the changes after this revision. Absent or 0 selects the current revision.
+          schema: { $ref: "#/components/schemas/Uint64" }
+        - name: recursive
+          in: query
+          description: Include everything below the path.
+          schema: { type: boolean, default: false }
+        - name: locks
+          in: query
+          description: Report lock events instead of file events.
+          schema: { type: boolean, default: false }
+        - name: Last-Event-ID
+          in: header
+          description: The last event ID of an interrupted stream. It overrides after_revision.
+          schema: { $ref: "#/components/schemas/Uint64" }
+      responses:
+        "200":
+          description: |
+            Server-sent events. Each data field is an Event. An id field follows only a whole revision. A
+            stream that fails ends with an event named error, whose data also has the fields of an Error.
+          content:
+            text/event-stream:
+              schema: { type: string }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
+  /v1/transactions:
+    post:
+      operationId: commitTransaction
+      summary: Apply several operations at one revision, if all conditions hold
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/Transaction" }
+      responses:
+        "200":
+          description: All operations were applied.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/TransactionResult" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
+  /v1/sessions:
+    get:
+      operationId: listSessions
+      summary: List one page of sessions
+      parameters:
+        - $ref: "#/components/parameters/PageToken"
+        - $ref: "#/components/parameters/PageSize"
+      responses:
+        "200":
+          description: One page, which may be short or empty even if more follow.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/SessionList" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: createSession
+      summary: Create a session
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: false
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/NewSession" }
+      responses:
+        "200":
+          description: The session.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/SessionLease" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
+  /v1/sessions/{session_id}:
+    parameters:
+      - $ref: "#/components/parameters/SessionId"
+    get:
+      operationId: getSession
+      summary: Describe a session
+      responses:
+        "200":
+          description: The session, with the first page of each list of paths.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Session" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: closeSession
+      summary: End a session, release its locks and delete its ephemeral files
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+      responses:
+        "200":
+          description: The session has ended.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Revision" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
+  /v1/sessions/{session_id}/renew:
+    post:
+      operationId: renewSession
+      summary: Extend the lease of a session
+      description: A renewal is never deduplicated. Idempotency-Key is ignored.
+      parameters:
+        - $ref: "#/components/parameters/SessionId"
+      responses:
+        "200":
+          description: The new lease.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/SessionLease" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
+  /v1/locks/{path}:
+    parameters:
+      - $ref: "#/components/parameters/Path"
+    get:
+      operationId: getLock
+      summary: Read the holders and waiters of a lock, or check a sequencer
+      parameters:
+        - name: sequencer
+          in: query
+          description: Fail with stale_sequencer unless this grant is current.
+          schema: { $ref: "#/components/schemas/Uint64" }
+      responses:
+        "200":
+          description: The lock. It has no holders if it is free.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Lock" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: acquireLock
+      summary: Acquire a lock
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/Acquire" }
+      responses:
+        "200":
+          description: The lock was granted.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Grant" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: releaseLock
+      summary: Release a grant
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - { name: session_id, in: query, required: true, schema: { $ref: "#/components/schemas/Uint64" } }
+        - { name: sequencer, in: query, required: true, schema: { $ref: "#/components/schemas/Uint64" } }
+      responses:
+        "200":
+          description: The grant was released.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Revision" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
+  /v1/lock-list/{path}:
+    get:
+      operationId: listLocks
+      summary: List one page of the held and awaited locks at and below a path
+      parameters:
+        - $ref: "#/components/parameters/Path"
+        - $ref: "#/components/parameters/PageToken"
+        - $ref: "#/components/parameters/PageSize"
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/LockList" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
+  /v1/lock-history/{path}:
+    get:
+      operationId: getLockHistory
+      summary: List one page of the retained grants and releases of a lock
+      parameters:
+        - $ref: "#/components/parameters/Path"
+        - $ref: "#/components/parameters/PageToken"
+        - $ref: "#/components/parameters/PageSize"
+      responses:
+        "200":
+          description: One page, newest first.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/LockHistory" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Describe this replica
+      responses:
+        "200":
+          description: The replica's own view, which needs no primary and may be out of date.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/ReplicaStatus" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
+  /v1/members:
+    get:
+      operationId: listMembers
+      summary: Describe the primary and the progress of every member
+      responses:
+        "200":
+          description: The primary's view.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/ReplicaStatus" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
+  /v1/usage:
+    get:
+      operationId: getUsage
+      summary: Read the usage and the quotas of the cell
+      responses:
+        "200":
+          description: The usage.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Usage" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
+  /v1/acls:
+    get:
+      operationId: listAcls
+      summary: List the access rules
+      responses:
+        "200":
+          description: The rules that the caller may see.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/AclList" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Read the metrics of this replica
+      responses:
+        "200":
+          description: The Prometheus text format.
+          content:
+            text/plain:
+              schema: { type: string }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
+  /readyz:
+    get:
+      operationId: checkReadiness
+      summary: Check that this replica serves requests
+      responses:
+        "200":
+          description: The replica is a caught-up voter and has just completed a linearizable read.
+          content:
+            text/plain:
+              schema: { type: string }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
+  /livez:
+    get:
+      operationId: checkLiveness
+      summary: Check that this process answers
+      responses:
+        "200":
+          description: The process is running.
+          content:
+            text/plain:
+              schema: { type: string }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
+components:
+  headers:
+    ETag:
+      description: The quoted modify revision of the file.
+      required: true
+      schema: { type: string, pattern: '^"[0-9]+"$' }
+
+  parameters:
+    Path:
+      name: path
+      in: path
+      required: true
+      description: |
+        A path without its leading slash, or empty for the root directory. Its slashes may be
+        percent-encoded. It is never cleaned: an empty, "." or ".." component is an error.
+      schema: { type: string, maxLength: 1023 }
+    SessionId:
+      name: session_id
+      in: path
+      required: true
+      schema: { $ref: "#/components/schemas/Uint64" }
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: |
+        A unique request ID. A copy of the request, on any replica, returns the first result and has no
+        effect of its own. Results are kept for 24 hours by default.
+      schema: { type: string, minLength: 1, maxLength: 256 }
+    FenceLock:
+      name: lock
+      in: query
+      description: The path of the lock that fences the mutation. Requires sequencer.
+      schema: { type: string, minLength: 1 }
+    FenceSequencer:
+      name: sequencer
+      in: query
+      description: Fail with stale_sequencer unless this is a current grant of the lock. Requires lock.
+      schema: { $ref: "#/components/schemas/Uint64" }
+    PageToken:
+      name: page_token
+      in: query
+      description: The next_page_token of the previous page.
+      schema: { type: string, minLength: 1 }
+    PageSize:
+      name: page_size
+      in: query
+      schema: { type: integer, minimum: 1, maximum: 1000, default: 1000 }
+
+  responses:
+    Error:
+      description: The request failed. Unless the code is outcome_unknown, this copy of it had no effect.
+      content:
+        application/json:
+          schema: { $ref: "#/components/schemas/Error" }
+
+  schemas:
+    Uint64:
+      description: A sequencer, revision, index or ID in decimal. It may exceed 2^53.
+      type: string
+      pattern: "^[0-9]{1,20}$"
+    Hex64:
+      type: string
+      pattern: "^[0-9a-f]{16}$"
+    NextPageToken:
+      description: Empty on the last page.
+      type: string
+      pattern: "^[A-Za-z0-9_-]*$"
+    LockMode:
+      type: string
+      enum: [exclusive, shared]
+
+    Error:
+      type: object
+      additionalProperties: false
+      required: [code, message, retryable]
+      properties:
+        code:
+          type: string
+          enum:
+            - invalid_argument # 400; 404 or 405 for an unknown route
+            - unauthenticated # 401
+            - permission_denied # 403
+            - not_found # 404
+            - lock_held # 409
+            - already_held # 409
+            - cancelled # 409
+            - session_expired # 410
+            - history_compacted # 410
+            - revision_mismatch # 412
+            - stale_sequencer # 412
+            - failed_precondition # 412
+            - too_large # 413
+            - request_id_reused # 422
+            - overloaded # 429
+            - unavailable # 503
+            - outcome_unknown # 503
+            - quota_exceeded # 507
+        message: { type: string }
+        retryable:
+          description: Sending the same request again is safe and may succeed.
+          type: boolean
+        sequencer: { $ref: "#/components/schemas/Uint64" } # the existing grant, with already_held
+
+    Revision:
+      type: object
+      additionalProperties: false
+      required: [revision]
+      properties:
+        revision: { $ref: "#/components/schemas/Uint64" }
+
+    FileChange:
+      type: object
+      additionalProperties: false
+      required: [path]
+      properties:
+        revision: { $ref: "#/components/schemas/Uint64" } # absent inside a TransactionResult
+        path: { type: string }
+        # A deleted file has none of the following.
+        size: { type: integer }
+        checksum: { $ref: "#/components/schemas/Hex64" } # XXH64 of the content
+        create_revision: { $ref: "#/components/schemas/Uint64" }
+        modify_revision: { $ref: "#/components/schemas/Uint64" }
+        ephemeral_session_id: { $ref: "#/components/schemas/Uint64" }
+
+    Directory:
+      type: object
+      additionalProperties: false
+      required: [entries, revision, next_page_token]
+      properties:
+        entries: { type: array, items: { $ref: "#/components/schemas/DirectoryEntry" } }
+        revision: { $ref: "#/components/schemas/Uint64" }
+        next_page_token: { $ref: "#/components/schemas/NextPageToken" }
+
+    DirectoryEntry:
+      type: object
+      additionalProperties: false
+      required: [name, is_directory]
+      properties:
+        name: { type: string }
+        is_directory: { type: boolean }
+        # A directory has none of the following.
+        size: { type: integer }
+        checksum: { $ref: "#/components/schemas/Hex64" } # XXH64 of the content
+        create_revision: { $ref: "#/components/schemas/Uint64" }
+        modify_revision: { $ref: "#/components/schemas/Uint64" }
+        ephemeral_session_id: { $ref: "#/components/schemas/Uint64" }
+
+    Transaction:
+      type: object
+      additionalProperties: false
+      properties:
+        conditions: { type: array, maxItems: 128, items: { $ref: "#/components/schemas/Condition" } }
+        operations: { type: array, maxItems: 128, items: { $ref: "#/components/schemas/Operation" } }
+
+    Condition:
+      type: object
+      additionalProperties: false
+      required: [type, path]
+      properties:
+        type:
+          description: The types revision and sequencer require the field of the same name.
+          type: string
+          enum: [revision, sequencer, absent, exists]
+        path: { type: string }
+        revision: { $ref: "#/components/schemas/Uint64" }
+        sequencer: { $ref: "#/components/schemas/Uint64" }
+
+    Operation:
+      type: object
+      additionalProperties: false
+      required: [type, path]
+      properties:
+        type:
+          description: The type put requires exactly one of content and content_base64.
+          type: string
+          enum: [put, delete]
+        path: { type: string }
+        content: { type: string }
+        content_base64: { type: string, format: byte }
+        ephemeral_session_id: { $ref: "#/components/schemas/Uint64" }
+
+    TransactionResult:
+      type: object
+      additionalProperties: false
+      required: [revision, files]
+      properties:
+        revision: { $ref: "#/components/schemas/Uint64" }
+        files: { type: array, items: { $ref: "#/components/schemas/FileChange" } }
+
+    Event:
+      type: object
+      additionalProperties: false
+      required: [type, path, revision, cause]
+      properties:
+        type:
+          type: string
+          enum: [file_created, file_modified, file_deleted, lock_acquired, lock_released, waiter_added, waiter_removed]
+        path: { type: string }
+        revision: { $ref: "#/components/schemas/Uint64" }
+        cause:
+          type: string
+          enum: [requested, queue_advanced, session_closed, session_expired, session_revoked, acquire_cancelled, cell_restored]
+        # Lock events only.
+        sequencer: { $ref: "#/components/schemas/Uint64" }
+        session_id: { $ref: "#/components/schemas/Uint64" }
+        mode: { $ref: "#/components/schemas/LockMode" }
+        # Lock history only.
+        session_name: { type: string }
+        time: { type: string, format: date-time }
+
+    NewSession:
+      type: object
+      additionalProperties: false
+      properties:
+        name: { type: string, maxLength: 256 }
+        lease_ms: { type: integer, minimum: 1000, maximum: 60000, default: 12000 }
+
+    SessionLease:
+      type: object
+      additionalProperties: false
+      required: [session_id, valid_for_ms]
+      properties:
+        session_id: { $ref: "#/components/schemas/Uint64" }
+        valid_for_ms:
+          description: How long the locks of the session are valid, from the time at which the request was sent.
+          type: integer
+
+    Session:
+      type: object
+      additionalProperties: false
+      required: [session_id, name, principal, lease_ms, remaining_ms, revoked, created_at, held_lock_count]
+      properties:
+        session_id: { $ref: "#/components/schemas/Uint64" }
+        name: { type: string }
+        principal: { type: string }
+        lease_ms: { type: integer }
+        remaining_ms: { type: integer }
+        revoked: { type: boolean }
+        created_at: { type: string, format: date-time }
+        held_lock_count: { type: integer }
+        # A SessionList omits the following.
+        held_locks: { type: array, items: { type: string } }
+        awaited_locks: { type: array, items: { type: string } }
+        ephemeral_files: { type: array, items: { type: string } }
+
+    SessionList:
+      type: object
+      additionalProperties: false
+      required: [sessions, next_page_token]
+      properties:
+        sessions: { type: array, items: { $ref: "#/components/schemas/Session" } }
+        next_page_token: { $ref: "#/components/schemas/NextPageToken" }
+
+    Acquire:
+      type: object
+      additionalProperties: false
+      required: [session_id]
+      properties:
+        session_id: { $ref: "#/components/schemas/Uint64" }
+        mode: { $ref: "#/components/schemas/LockMode" }
+        wait_ms:
+          description: How long to wait in the queue before failing with lock_held.
+          type: integer
+          minimum: 0
+          maximum: 86400000
+          default: 0
+        value:
+          description: Text that readers of the lock see, such as the holder's address.
+          type: string
+          maxLength: 1024
+        lock_delay_ms:
+          description: How long the lock is not granted after the holder's session has expired.
+          type: integer
+          minimum: 0
+          maximum: 60000
+          default: 0
+
+    Grant:
+      type: object
+      additionalProperties: false
+      required: [sequencer]
+      properties:
+        sequencer: { $ref: "#/components/schemas/Uint64" }
+
+    Lock:
+      type: object
+      additionalProperties: false
+      required: [path, holders, waiters, waiter_count, delay_remaining_ms]
+      properties:
+        path: { type: string }
+        holders: { type: array, items: { $ref: "#/components/schemas/LockClaim" } }
+        waiters: { type: array, items: { $ref: "#/components/schemas/LockClaim" } } # the head of the queue
+        waiter_count: { type: integer }
+        delay_remaining_ms: { type: integer }
+
+    LockClaim:
+      type: object
+      additionalProperties: false
+      required: [session_id, session_name, mode, value]
+      properties:
+        session_id: { $ref: "#/components/schemas/Uint64" }
+        session_name: { type: string }
+        mode: { $ref: "#/components/schemas/LockMode" }
+        value: { type: string }
+        value_base64: { type: string, format: byte } # only if the value is not UTF-8
+        sequencer: { $ref: "#/components/schemas/Uint64" } # holders
+        acquired_at: { type: string, format: date-time } # holders
+        waiting_since: { type: string, format: date-time } # waiters
+
+    LockList:
+      type: object
+      additionalProperties: false
+      required: [locks, next_page_token]
+      properties:
+        locks: { type: array, items: { $ref: "#/components/schemas/Lock" } }
+        next_page_token: { $ref: "#/components/schemas/NextPageToken" }
+
+    LockHistory:
+      type: object
+      additionalProperties: false
+      required: [events, next_page_token]
+      properties:
+        events: { type: array, items: { $ref: "#/components/schemas/Event" } }
+        next_page_token: { $ref: "#/components/schemas/NextPageToken" }
+
+    ReplicaStatus:
+      type: object
+      additionalProperties: false
+      required: [name, role, primary, term, applied_index, commit_index, revision, state_checksum, ready, version, members]
+      properties:
+        name: { type: string }
+        role: { type: string, enum: [primary, backup, recovering, uninitialized] }
+        primary: { type: string } # empty if there is none
+        term: { $ref: "#/components/schemas/Uint64" }
+        applied_index: { $ref: "#/components/schemas/Uint64" }
+        commit_index: { $ref: "#/components/schemas/Uint64" }
+        revision: { $ref: "#/components/schemas/Uint64" }
+        cell_id: { $ref: "#/components/schemas/Hex64" }
+        state_checksum: { $ref: "#/components/schemas/Hex64" }
+        ready: { type: boolean }
+        problem: { type: string } # why the replica is not ready
+        version: { type: string }
+        members: { type: array, items: { $ref: "#/components/schemas/Member" } }
+
+    Member:
+      type: object
+      additionalProperties: false
+      required: [name, peer_address, voter]
+      properties:
+        name: { type: string }
+        peer_address: { type: string }
+        voter: { type: boolean }
+        # Only the primary reports the following.
+        reachable: { type: boolean }
+        caught_up: { type: boolean }
+        lag_entries: { $ref: "#/components/schemas/Uint64" }
+
+    Usage:
+      type: object
+      additionalProperties: false
+      required: [stored_bytes, file_count, session_count, lock_claim_count, limits]
+      properties:
+        stored_bytes: { type: integer, format: int64 }
+        file_count: { type: integer, format: int64 }
+        session_count: { type: integer, format: int64 }
+        lock_claim_count: { type: integer, format: int64 }
+        limits: { $ref: "#/components/schemas/Limits" }
+
+    Limits:
+      type: object
+      additionalProperties: false
+      required: [max_stored_bytes, max_sessions, max_lock_claims, result_retention_seconds]
+      properties:
+        max_stored_bytes: { type: integer, format: int64 }
+        max_sessions: { type: integer, format: int64 }
+        max_lock_claims: { type: integer, format: int64 }
+        result_retention_seconds: { type: integer, format: int64 }
+
+    AclList:
+      type: object
+      additionalProperties: false
+      required: [rules]
+      properties:
+        rules: { type: array, items: { $ref: "#/components/schemas/AclRule" } }
+
+    AclRule:
+      type: object
+      additionalProperties: false
+      required: [path, principal, permissions]
+      properties:
+        path: { type: string }
+        principal: { type: string }
+        permissions: { type: array, items: { type: string, enum: [read, write, lock, admin] } }

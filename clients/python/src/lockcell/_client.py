@@ -1,0 +1,194 @@
+"""The client of one cell."""
+
+import dataclasses
+import enum
+import os
+import ssl
+import threading
+import uuid
+from collections.abc import Callable, Iterator, Sequence
+from typing import Self
+
+from ._errors import StaleSequencerError
+from ._lease import Lease, SessionState
+from ._models import Fence, File, Listing, LockState, parse_directory_entry, parse_lock_claim
+from ._session import Session
+from ._transaction import Transaction, encode_content
+from ._transport import Request, Transport, build_target
+from ._watch import Watch
+
+# The HTTP addresses of `lockcell dev`.
+_DEFAULT_ENDPOINTS = tuple(f"127.0.0.1:{port}" for port in range(7501, 7506))
+
+
+class _Default(enum.Enum):
+    # The default of `fence` is not None, which is what a failed try_acquire() returns.
+    NO_FENCE = enum.auto()
+
+
+class Client:
+    """A client of one cell. Safe for concurrent use by threads; create a new one after a fork.
+
+    `endpoints` has the HTTP address of each replica, as a sequence or a comma-separated string. Every
+    call tries one replica after another, each for `attempt_timeout` seconds, until `timeout` seconds
+    have passed. All copies of a mutation have one request ID, so it takes effect at most once.
+
+    As a context manager it closes itself.
+    """
+
+    def __init__(
+        self,
+        endpoints: Sequence[str] | str | None = None,
+        *,
+        ssl_context: ssl.SSLContext | None = None,
+        timeout: float = 30.0,
+        attempt_timeout: float = 2.0,
+    ) -> None:
+        if endpoints is None:
+            endpoints = os.environ.get("LOCKCELL_HTTP_ENDPOINTS") or _DEFAULT_ENDPOINTS
+        addresses = endpoints.split(",") if isinstance(endpoints, str) else endpoints
+        self._transport = Transport(addresses, ssl_context, timeout, attempt_timeout)
+        self._mutex = threading.Lock()
+        self._sessions: set[Session] = set()
+
+    def get(self, path: str) -> File:
+        """Return the file, or raise NotFoundError."""
+        response = self._transport.send(Request("GET", build_target("files", path)))
+        return File(response.body, int(response.headers["ETag"].strip('"')))
+
+    def put(
+        self,
+        path: str,
+        content: bytes | str,
+        *,
+        if_revision: int | None = None,
+        if_absent: bool = False,
+        fence: Fence | _Default = _Default.NO_FENCE,
+        ephemeral: Session | None = None,
+        request_id: str | None = None,
+    ) -> int:
+        """Write the file and return its new revision. A str is written as UTF-8.
+
+        The file is deleted when the session `ephemeral` ends. Pass `request_id` to repeat a call safely,
+        after OutcomeUnknownError or a restart of the process.
+        """
+        session_id = ephemeral.id if ephemeral else None
+        target = build_target("files", path, ephemeral_session_id=session_id, **_encode_fence(fence))
+        headers = _encode_conditions(if_revision, if_absent)
+        return self._mutate(Request("PUT", target, encode_content(path, content), headers), request_id)
+
+    def delete(
+        self,
+        path: str,
+        *,
+        if_revision: int | None = None,
+        fence: Fence | _Default = _Default.NO_FENCE,
+        request_id: str | None = None,
+    ) -> int:
+        """Delete the file and return the revision of the deletion, or raise NotFoundError."""
+        target = build_target("files", path, **_encode_fence(fence))
+        return self._mutate(Request("DELETE", target, headers=_encode_conditions(if_revision)), request_id)
+
+    def commit(self, transaction: Transaction, *, request_id: str | None = None) -> int:
+        """Apply `transaction` atomically and return its revision."""
+        return self._mutate(Request("POST", "/v1/transactions", transaction.to_json()), request_id)
+
+    def list_directory(self, path: str, *, recursive: bool = False) -> Listing:
+        """Return all entries. With `recursive` they are the files below `path`, by relative path."""
+        pages = list(self.list_pages(path, recursive=recursive))
+        return Listing([entry for page in pages for entry in page.entries], pages[0].revision)
+
+    def list_pages(self, path: str, *, recursive: bool = False) -> Iterator[Listing]:
+        """Yield the entries of list_directory() one page at a time, each read at its own revision."""
+        page_token = None
+        while page_token != "":
+            target = build_target("directories", path, recursive=recursive, page_token=page_token)
+            page = self._transport.send(Request("GET", target)).parse_json()
+            yield Listing([parse_directory_entry(entry) for entry in page["entries"]], int(page["revision"]))
+            page_token = page["next_page_token"]
+
+    def watch(
+        self, path: str, *, after_revision: int | None = None, recursive: bool = False, locks: bool = False
+    ) -> Watch:
+        """Report the changes of files or, with `locks`, of locks, after `after_revision` or from now."""
+        return Watch(self._transport, path, after_revision, recursive, locks)
+
+    def get_lock(self, path: str) -> LockState:
+        """Return the holders and waiters of the lock."""
+        body = self._transport.send(Request("GET", build_target("locks", path))).parse_json()
+        return LockState(
+            holders=[parse_lock_claim(claim) for claim in body["holders"]],
+            waiters=[parse_lock_claim(claim) for claim in body["waiters"]],
+        )
+
+    def check_sequencer(self, path: str, sequencer: int) -> bool:
+        """Return whether `sequencer` is a current grant of the lock."""
+        try:
+            # str() turns None into an invalid value instead of an omitted parameter.
+            self._transport.send(Request("GET", build_target("locks", path, sequencer=str(sequencer))))
+        except StaleSequencerError:
+            return False
+        return True
+
+    def create_session(
+        self,
+        name: str = "",
+        *,
+        lease: float = 12.0,
+        on_state_change: Callable[[SessionState], None] | None = None,
+    ) -> Session:
+        """Create a session, which a background thread renews until it is closed.
+
+        `on_state_change` is called on another background thread.
+        """
+        body = {"name": name, "lease_ms": round(lease * 1000)}
+        response = self._transport.send(Request("POST", "/v1/sessions", body, request_id=uuid.uuid4().hex))
+        session_lease = Lease(self._transport, response, on_state_change)
+        session = Session(self._transport, session_lease, self._remove_session)
+        with self._mutex:
+            self._sessions.add(session)
+        if self._transport.is_closed:
+            session.close()
+        return session
+
+    def close(self) -> None:
+        """Close all sessions, watches and connections."""
+        self._close_sessions()
+        self._transport.close()
+        self._close_sessions()  # Those that other threads created meanwhile stop renewing.
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _close_sessions(self) -> None:
+        with self._mutex:
+            sessions = list(self._sessions)
+        for session in sessions:
+            session.close()
+
+    def _remove_session(self, session: Session) -> None:
+        with self._mutex:
+            self._sessions.discard(session)
+
+    def _mutate(self, request: Request, request_id: str | None) -> int:
+        request_id = uuid.uuid4().hex if request_id is None else request_id
+        response = self._transport.send(dataclasses.replace(request, request_id=request_id))
+        return int(response.parse_json()["revision"])
+
+
+def _encode_fence(fence: Fence | _Default | None) -> dict[str, str]:
+    if fence is None:
+        raise TypeError("fence is None; check the result of try_acquire() before writing")
+    return {} if fence is _Default.NO_FENCE else {"lock": fence.path, "sequencer": str(fence.sequencer)}
+
+
+def _encode_conditions(if_revision: int | None, if_absent: bool = False) -> dict[str, str]:
+    headers = {}
+    if if_revision is not None:
+        headers["If-Match"] = f'"{if_revision}"'
+    if if_absent:
+        headers["If-None-Match"] = "*"
+    return headers

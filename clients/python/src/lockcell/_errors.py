@@ -1,0 +1,119 @@
+"""Exceptions. Each is exactly one of RejectedError, UnavailableError and OutcomeUnknownError."""
+
+from typing import Any
+
+
+class LockcellError(Exception):
+    """Base class. `code` is the error code of the HTTP API."""
+
+    code = "unknown"
+
+
+class UnavailableError(LockcellError):
+    """No replica could serve the request before the timeout. It had no effect."""
+
+    code = "unavailable"
+
+
+class OutcomeUnknownError(LockcellError):
+    """The request may have taken effect, or may still. Retry it only with the same `request_id`."""
+
+    code = "outcome_unknown"
+    request_id: str | None = None
+
+
+class RejectedError(LockcellError):
+    """The cell refused the request. It had no effect."""
+
+
+class InvalidArgumentError(RejectedError):
+    """A path or another argument is invalid."""
+
+    code = "invalid_argument"
+
+
+class TooLargeError(RejectedError):
+    """A file, value or transaction exceeds its size limit."""
+
+    code = "too_large"
+
+
+class NotFoundError(RejectedError):
+    """The file does not exist."""
+
+    code = "not_found"
+
+
+class RevisionMismatchError(RejectedError):
+    """A condition on the revision or the existence of a file does not hold."""
+
+    code = "revision_mismatch"
+
+
+class StaleSequencerError(RejectedError):
+    """The sequencer is not a current grant of its lock."""
+
+    code = "stale_sequencer"
+
+
+class LockHeldError(RejectedError):
+    """The lock was not granted before the timeout."""
+
+    code = "lock_held"
+
+
+class AlreadyHeldError(RejectedError):
+    """The session already holds or awaits the lock. Locks are not reentrant."""
+
+    code = "already_held"
+
+
+class SessionExpiredError(RejectedError):
+    """The session has ended, and its locks are lost."""
+
+    code = "session_expired"
+
+
+class RequestIdReusedError(RejectedError):
+    """The `request_id` was used for a different request."""
+
+    code = "request_id_reused"
+
+
+class HistoryCompactedError(RejectedError):
+    """The events after the watch's revision are no longer retained. Read the state again."""
+
+    code = "history_compacted"
+
+
+class UnauthenticatedError(RejectedError):
+    """The client or a replica did not accept the other's certificate."""
+
+    code = "unauthenticated"
+
+
+class PermissionDeniedError(RejectedError):
+    """No access rule permits the request."""
+
+    code = "permission_denied"
+
+
+class QuotaExceededError(RejectedError):
+    """The cell is over a quota. Deletes, releases and renewals still work."""
+
+    code = "quota_exceeded"
+
+
+_ERROR_TYPES: dict[str, type[LockcellError]] = {
+    **{error_type.code: error_type for error_type in RejectedError.__subclasses__()},
+    "unavailable": UnavailableError,
+    "overloaded": UnavailableError,
+    "outcome_unknown": OutcomeUnknownError,
+}
+
+
+def parse_error(body: dict[str, Any]) -> LockcellError:
+    """Return the exception for an error body of the HTTP API."""
+    error = _ERROR_TYPES.get(body["code"], RejectedError)(body["message"])
+    error.code = body["code"]
+    return error
