@@ -51,10 +51,15 @@ func (d *Directory) ReceiveSnapshot(ctx context.Context, r io.Reader) (*Snapshot
 	} else {
 		d.scheduleRemoval(snapshot.name)
 	}
+	return nil, fmt.Errorf("receive snapshot: %w", attributeToSender(err))
+}
+
+// attributeToSender keeps the corruption of a received state from passing for that of local data.
+func attributeToSender(err error) error {
 	if errors.Is(err, kv.ErrCorrupt) {
-		err = fmt.Errorf("%w: %s", ErrSenderCorrupt, err.Error())
+		return fmt.Errorf("%w: %s", ErrSenderCorrupt, err.Error())
 	}
-	return nil, fmt.Errorf("receive snapshot: %w", err)
+	return err
 }
 
 // VerifyState reads the whole state. If it finds damage, the store fails with kv.ErrCorrupt.
@@ -106,7 +111,7 @@ func (s *Snapshot) Install() error {
 			return errors.New("snapshot was already installed or discarded")
 		}
 		if err := s.state.database.Err(); err != nil {
-			return fmt.Errorf("received state failed: %s", err.Error())
+			return attributeToSender(err)
 		}
 		previousName = d.metadata.Load().StateName
 		if err := d.updateMetadataLocked(func(next *metadata) { next.StateName = s.name }); err != nil {

@@ -1,0 +1,46 @@
+// Package backup writes, verifies and restores backup files. A backup file holds every key and value
+// of the state at one log index, and does not depend on the storage engine.
+//
+// The format is magic, a fileHeader, the records in ascending key order, a zero byte, and the SHA-256
+// of all preceding bytes. A record is the key's length plus one, the value's length, the key and the
+// value; the lengths are unsigned varints.
+package backup
+
+import (
+	"errors"
+)
+
+const (
+	magic = "lockcell backup\n"
+	// FormatVersion is the version of the file's framing.
+	FormatVersion = 1
+
+	// maxRecordBytes is far above the largest record of a state, and bounds the memory of a reader.
+	maxRecordBytes = 256 << 20
+	bufferBytes    = 256 << 10
+)
+
+var (
+	// ErrInvalid means that a file is truncated, altered or not a backup.
+	ErrInvalid = errors.New("invalid backup file")
+	// ErrUnsupportedFormat means that another version of lockcell wrote the file.
+	ErrUnsupportedFormat = errors.New("unsupported backup format")
+)
+
+// fileHeader is stored in big-endian order.
+type fileHeader struct {
+	FormatVersion      uint32
+	StateFormatVersion uint32
+	Revision           uint64
+	LogIndex           uint64
+}
+
+// Summary describes a verified backup file.
+type Summary struct {
+	Revision    uint64 `json:"revision,string"`
+	LogIndex    uint64 `json:"log_index,string"`
+	RecordCount uint64 `json:"record_count"`
+	SizeBytes   uint64 `json:"size_bytes"`
+	// Checksum is the file's final SHA-256, in hexadecimal.
+	Checksum string `json:"checksum"`
+}

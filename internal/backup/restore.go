@@ -1,0 +1,47 @@
+package backup
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/rookline/lockcell/internal/kv"
+	"github.com/rookline/lockcell/internal/state"
+	"github.com/rookline/lockcell/internal/storage"
+)
+
+const restoreBatchBytes = 1 << 20
+
+// Restore creates the data directory of one replica of a new cell from a backup file. It returns
+// storage.ErrNotEmpty unless dataDirectory is absent or empty, and on failure leaves it so.
+func Restore(r io.Reader, dataDirectory string) (Summary, error) {
+	var summary Summary
+	err := storage.CreateWithState(dataDirectory, storage.Options{}, func(store kv.Store) (err error) {
+		if summary, err = copyRecords(r, store); err != nil {
+			return err
+		}
+		if err := state.PrepareRestore(store); err != nil {
+			return err
+		}
+		if _, err := state.Open(store); err != nil {
+			return fmt.Errorf("open the restored state: %w", err)
+		}
+		return nil
+	})
+	return summary, err
+}
+
+func copyRecords(r io.Reader, store kv.Store) (Summary, error) {
+	batch, batchBytes := store.NewBatch(), 0
+	summary, err := scanFile(r, func(key, value []byte) (err error) {
+		batch.Set(key, value)
+		if batchBytes += len(key) + len(value) + 1; batchBytes >= restoreBatchBytes {
+			err = batch.Commit(0)
+			batch, batchBytes = store.NewBatch(), 0
+		}
+		return err
+	})
+	if err != nil {
+		return Summary{}, err
+	}
+	return summary, batch.Commit(0)
+}

@@ -1,0 +1,149 @@
+package storage
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/disk/disktest"
+	"github.com/rookline/lockcell/internal/kv"
+)
+
+// damageValue flips a bit of the value of index in the state's file with the given suffix.
+func damageValue(t *testing.T, fs *disktest.FS, suffix string, index uint64) {
+	t.Helper()
+	paths := disktest.ListFiles(t, fs, fs.PathJoin(testPath, dataName, initialStateName))
+	path := paths[slices.IndexFunc(paths, func(path string) bool { return strings.HasSuffix(path, suffix) })]
+	disktest.FlipBit(t, fs, path, bytes.Index(disktest.ReadFile(t, fs, path), generateValue(index)))
+}
+
+func TestDamagedValueIsCorruptAndStopsTheStore(t *testing.T) {
+	for suffix, index := range map[string]uint64{".sst": 1, ".blob": 2} {
+		fs := disktest.NewFS()
+		populateDirectory(t, testPath, Options{FS: fs})
+		damageValue(t, fs, suffix, index)
+		directory := openDirectory(t, testPath, Options{FS: fs})
+		_, err := directory.Store().Get(formatKey(index), func(value []byte) error {
+			t.Errorf("Get returned %d bytes from a damaged %s file", len(value), suffix)
+			return nil
+		})
+		require.ErrorIs(t, err, kv.ErrCorrupt)
+		require.ErrorIs(t, directory.Err(), kv.ErrCorrupt)
+		require.ErrorIs(t, commitRange(directory.Store(), 11, 11), kv.ErrCorrupt)
+		require.NoError(t, directory.Close())
+	}
+}
+
+func TestCorruptionFoundByCompactionFailsCommit(t *testing.T) {
+	fs := disktest.NewFS()
+	populateDirectory(t, testPath, Options{FS: fs})
+	damageValue(t, fs, ".sst", 1)
+	directory := openDirectory(t, testPath, Options{FS: fs, FlushInterval: time.Millisecond})
+	require.Eventually(t, func() bool { return commitRange(directory.Store(), 3, 3) != nil }, time.Minute, time.Millisecond)
+	require.ErrorIs(t, directory.Err(), kv.ErrCorrupt)
+}
+
+func TestFullDiskFailsCommitInsteadOfStallingIt(t *testing.T) {
+	fs := disktest.NewFS()
+	directory := openDirectory(t, testPath, Options{FS: fs, FlushInterval: time.Hour})
+	fs.SetHook(func(operation disktest.Operation) error {
+		if operation.IsWrite && strings.Contains(operation.Path, statePrefix) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	var err error
+	for index := uint64(1); err == nil; index++ {
+		batch := directory.Store().NewBatch()
+		batch.Set(formatKey(index), make([]byte, 1<<20))
+		err = batch.Commit(index)
+	}
+	require.ErrorIs(t, err, syscall.ENOSPC)
+	require.Zero(t, directory.Store().DurableIndex())
+	require.NoError(t, directory.Close())
+}
+
+// TestBitFlipInAnyFileIsCorruptionOrHarmless has one exception: Pebble takes damage in its manifest
+// for a torn tail, and opens an older state. The log repairs that, or the replica sees the gap.
+func TestBitFlipInAnyFileIsCorruptionOrHarmless(t *testing.T) {
+	const flipsPerFile = 60
+	fs := disktest.NewFS()
+	populateDirectory(t, testPath, Options{FS: fs, LogFormat: LogFormatSegments, LogSegmentBytes: 16 << 10})
+	detectedCount := 0
+	for _, path := range disktest.ListFiles(t, fs, testPath) {
+		size := len(disktest.ReadFile(t, fs, path))
+		for offset := range size {
+			if offset%(size/flipsPerFile+1) != 0 && offset < size-flipsPerFile { // Footers get a flip in every byte.
+				continue
+			}
+			damaged := fs.CloneAfterPowerLoss(100, 0)
+			disktest.FlipBit(t, damaged, path, offset)
+			actual, err := recoverContent(damaged, testPath)
+			if errors.Is(err, kv.ErrCorrupt) {
+				detectedCount++
+				continue
+			}
+			require.NoError(t, err, "%s, offset %d", path, offset)
+			expected := content{identity: "identity", lastIndex: 10, appliedIndex: 10}
+			if strings.Contains(path, "MANIFEST") {
+				expected.appliedIndex = actual.appliedIndex
+			}
+			require.Equal(t, expected, actual, "%s, offset %d", path, offset)
+		}
+	}
+	require.Greater(t, detectedCount, 3*flipsPerFile)
+}
+
+func TestAlteredOrTruncatedSnapshotIsRejectedAndRemoved(t *testing.T) {
+	stream := createSnapshotStream(t, 4)
+	fs := disktest.NewFS()
+	directory := openDirectory(t, testPath, Options{FS: fs})
+	for offset := len(stream) - 1; offset >= 0; offset -= 97 {
+		altered := bytes.Clone(stream)
+		altered[offset] ^= 1
+		for _, invalid := range [][]byte{altered, stream[:offset]} {
+			_, err := directory.ReceiveSnapshot(t.Context(), bytes.NewReader(invalid))
+			require.Error(t, err, "offset %d", offset)
+			require.NotErrorIs(t, err, kv.ErrCorrupt)
+			require.NotErrorIs(t, err, ErrSenderCorrupt)
+		}
+	}
+	discarded, err := directory.ReceiveSnapshot(t.Context(), bytes.NewReader(stream))
+	require.NoError(t, err)
+	discarded.Discard()
+	require.Error(t, discarded.Install())
+
+	cancelled, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err = directory.ReceiveSnapshot(cancelled, bytes.NewReader(stream))
+	require.ErrorIs(t, err, context.Canceled)
+	require.ErrorIs(t, directory.WriteSnapshot(cancelled, io.Discard), context.Canceled)
+
+	requireState(t, directory.Store(), 0)
+	require.NoError(t, directory.Close())
+	names, err := fs.List(fs.PathJoin(testPath, dataName))
+	require.NoError(t, err)
+	require.ElementsMatch(t, []string{metadataName, logName, initialStateName}, names)
+}
+
+func TestDamagedSenderDoesNotSpreadItsDamage(t *testing.T) {
+	fs := disktest.NewFS()
+	populateDirectory(t, testPath, Options{FS: fs})
+	damageValue(t, fs, ".blob", 2)
+	sender, receiver := openDirectory(t, testPath, Options{FS: fs}), openDirectory(t, "/receiver", Options{FS: fs})
+	var stream bytes.Buffer
+	require.NoError(t, sender.WriteSnapshot(t.Context(), &stream))
+	_, err := receiver.ReceiveSnapshot(t.Context(), &stream)
+	require.ErrorIs(t, err, ErrSenderCorrupt)
+	require.NotErrorIs(t, err, kv.ErrCorrupt)
+	require.NoError(t, receiver.VerifyState(t.Context()))
+	require.ErrorIs(t, sender.VerifyState(t.Context()), kv.ErrCorrupt)
+}

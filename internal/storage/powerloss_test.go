@@ -1,0 +1,245 @@
+package storage
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"regexp"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/disk/disktest"
+	"github.com/rookline/lockcell/internal/kv"
+)
+
+const snapshotIndex = 40
+
+func runOnLogFormats(t *testing.T, test func(*testing.T, LogFormat)) {
+	for _, format := range []LogFormat{LogFormatPebble, LogFormatSegments} {
+		t.Run(string(format), func(t *testing.T) {
+			t.Parallel()
+			test(t, format)
+		})
+	}
+}
+
+// content summarizes a data directory.
+type content struct {
+	identity                                string
+	truncatedIndex, lastIndex, appliedIndex uint64
+}
+
+// recoverContent opens a directory and checks every entry and value in it.
+func recoverContent(fs vfs.FS, path string) (actual content, err error) {
+	directory, err := Open(path, Options{FS: fs})
+	if err != nil {
+		return actual, err
+	}
+	defer directory.Close()
+	log := directory.Log()
+	actual = content{identity: string(directory.Identity()), truncatedIndex: log.FirstIndex() - 1, lastIndex: log.LastIndex()}
+	entries, err := log.Entries(log.FirstIndex(), log.LastIndex()+1, math.MaxUint64)
+	if err != nil {
+		return actual, err
+	}
+	for i, entry := range entries {
+		if index := log.FirstIndex() + uint64(i); !bytes.Equal(entry.GetData(), generateValue(index)) {
+			return actual, fmt.Errorf("entry %d has wrong data", index)
+		}
+	}
+	actual.appliedIndex, err = checkState(directory.Store())
+	return actual, err
+}
+
+// bounds gives the content before and after the step in progress.
+type bounds struct{ before, after content }
+
+func (b bounds) checkRecovery(fs vfs.FS) error {
+	actual, err := recoverContent(fs, testPath)
+	if err != nil || actual == b.before || actual == b.after {
+		return err
+	}
+	return fmt.Errorf("recovered %+v, expected %+v or %+v", actual, b.before, b.after)
+}
+
+// lifecycle takes a directory through every operation that writes to it. Each step is atomic, and
+// durable when it returns.
+type lifecycle struct {
+	options   Options
+	stream    []byte
+	directory *Directory
+	err       error
+
+	mutex  sync.Mutex
+	bounds bounds
+}
+
+func newLifecycle(fs vfs.FS, format LogFormat, stream []byte) *lifecycle {
+	return &lifecycle{options: Options{FS: fs, LogFormat: format, LogSegmentBytes: 1024}, stream: stream}
+}
+
+func (l *lifecycle) runStep(after content, operations ...func() error) {
+	setBounds := func(before content) {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		if l.err == nil {
+			l.bounds = bounds{before, after}
+		}
+	}
+	setBounds(l.bounds.after)
+	for _, operation := range operations {
+		if l.err == nil {
+			l.err = operation()
+		}
+	}
+	setBounds(after)
+}
+
+func (l *lifecycle) installSnapshot() error {
+	snapshot, err := l.directory.ReceiveSnapshot(context.Background(), bytes.NewReader(l.stream))
+	if err != nil {
+		return err
+	}
+	defer snapshot.Discard()
+	return snapshot.Install()
+}
+
+func (l *lifecycle) runSteps() error {
+	open := func() error {
+		directory, err := Open(testPath, l.options)
+		if err == nil {
+			l.directory = directory
+		}
+		return err
+	}
+	closeDirectory := func() error { return l.directory.Close() }
+	syncLog := func() error { return l.directory.Log().Sync() }
+	flushState := func() error { return l.directory.state.Load().flush() }
+	addEntry := func(identity string, truncatedIndex, index uint64) {
+		l.runStep(content{identity, truncatedIndex, index, index - 1}, func() error { return l.directory.Log().Append(nil, newEntries(index)) }, syncLog)
+		l.runStep(content{identity, truncatedIndex, index, index}, func() error { return commitRange(l.directory.Store(), index, index) }, flushState)
+	}
+
+	l.runStep(content{}, open)
+	l.runStep(content{identity: "a"}, func() error { return l.directory.SaveIdentity([]byte("a")) })
+	for index := uint64(1); index <= 5; index++ {
+		addEntry("a", 0, index)
+	}
+	l.runStep(content{"a", 4, 5, 5}, func() error { return l.directory.Log().Truncate(4, 0) }, syncLog)
+	l.runStep(content{"b", 4, 5, 5}, func() error { return l.directory.SaveIdentity([]byte("b")) })
+	l.runStep(content{"b", 4, 5, 5}, closeDirectory, open, func() error { return l.directory.WriteSnapshot(context.Background(), &bytes.Buffer{}) })
+	l.runStep(content{"b", 4, 5, snapshotIndex}, l.installSnapshot)
+	l.runStep(content{"b", snapshotIndex, snapshotIndex, snapshotIndex}, func() error { return l.directory.Log().Reset(snapshotIndex, 1) })
+	addEntry("b", snapshotIndex, snapshotIndex+1)
+	l.runStep(content{}, closeDirectory, func() error { return SetAside(testPath, l.options) })
+	l.runStep(content{identity: "c"}, open, func() error { return l.directory.SaveIdentity([]byte("c")) })
+	l.runStep(content{}, closeDirectory, func() error { return SetAside(testPath, l.options) })
+	if l.directory != nil {
+		_ = l.directory.Close()
+	}
+	return l.err
+}
+
+// checkPowerLosses cuts the power before every write of a lifecycle and after its end, once for each
+// of unsyncedPercents. It returns the first wrong recovery. Matching syncs are skipped.
+func checkPowerLosses(t *testing.T, format LogFormat, skipsSync func(path string) bool, unsyncedPercents ...int) error {
+	var checks []func() error
+	fs := disktest.NewFS()
+	l := newLifecycle(fs, format, createSnapshotStream(t, snapshotIndex))
+	recordCrashes := func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		for _, unsyncedPercent := range unsyncedPercents {
+			crashed, expected := fs.CloneAfterPowerLoss(unsyncedPercent, uint64(len(checks))), l.bounds
+			checks = append(checks, func() error { return expected.checkRecovery(crashed) })
+		}
+	}
+	fs.SetHook(func(operation disktest.Operation) error {
+		if operation.IsWrite {
+			recordCrashes()
+		}
+		if operation.IsSync && skipsSync(operation.Path) {
+			return disktest.ErrSkipSync
+		}
+		return nil
+	})
+	require.NoError(t, l.runSteps())
+	recordCrashes()
+	t.Logf("%d power losses", len(checks))
+	for i, check := range checks {
+		if err := check(); err != nil {
+			return fmt.Errorf("power loss %d with %d%% of the unsynced data: %w", i, unsyncedPercents[i%len(unsyncedPercents)], err)
+		}
+	}
+	return nil
+}
+
+func TestPowerLossAtEveryWriteKeepsOldOrNewContent(t *testing.T) {
+	runOnLogFormats(t, func(t *testing.T, format LogFormat) {
+		require.NoError(t, checkPowerLosses(t, format, func(string) bool { return false }, 0, 50, 100))
+	})
+}
+
+func TestPowerLossCheckDetectsEachMissingSync(t *testing.T) {
+	for name, pattern := range map[string]string{
+		"parent directory":   `^/cell$`,
+		"data directory":     `^` + testPath + `$`,
+		"metadata file":      `/metadata\.new$`,
+		"metadata rename":    `/replica-data$`,
+		"snapshot file":      `/state-\w{12}/.*\.blob$`,
+		"snapshot directory": `/state-\w{12}$`,
+		"flushed table":      `/state-initial/.*\.sst$`,
+	} {
+		err := checkPowerLosses(t, LogFormatSegments, regexp.MustCompile(pattern).MatchString, 0)
+		require.Error(t, err, name)
+		t.Logf("%s: %v", name, err)
+	}
+}
+
+// TestIOErrorAtEveryOperationIsReportedAndRecoverable fails one operation, or all from it on.
+func TestIOErrorAtEveryOperationIsReportedAndRecoverable(t *testing.T) {
+	stream := createSnapshotStream(t, snapshotIndex)
+	faults := []struct {
+		errno                   syscall.Errno
+		affectsWrites, persists bool
+	}{{syscall.ENOSPC, true, true}, {syscall.EIO, true, false}, {syscall.EACCES, false, true}}
+	runOnLogFormats(t, func(t *testing.T, format LogFormat) {
+		for _, fault := range faults {
+			failureCount := 0
+			for limit := int64(1); ; limit++ {
+				var count atomic.Int64
+				fs := disktest.NewFS()
+				fs.SetHook(func(operation disktest.Operation) error {
+					if operation.IsWrite != fault.affectsWrites {
+						return nil
+					}
+					if number := count.Add(1); number == limit || (fault.persists && number > limit) {
+						return &os.PathError{Op: "test", Path: operation.Path, Err: fault.errno}
+					}
+					return nil
+				})
+				l := newLifecycle(fs, format, stream)
+				if err := l.runSteps(); err != nil {
+					failureCount++
+					require.ErrorIs(t, err, fault.errno, "operation %d", limit)
+					require.False(t, errors.Is(err, kv.ErrCorrupt) || errors.Is(err, ErrSenderCorrupt), "operation %d: %v", limit, err)
+				}
+				fs.SetHook(nil)
+				require.NoError(t, l.bounds.checkRecovery(fs), "%v at operation %d", fault.errno, limit)
+				if count.Load() < limit {
+					break
+				}
+			}
+			t.Logf("%v: %d failures", fault.errno, failureCount)
+			require.Greater(t, failureCount, 100)
+		}
+	})
+}
