@@ -76,11 +76,14 @@ func (d *Database) openPebble(options *pebble.Options) (err error) {
 		}
 	}()
 	if options.ErrorIfNotExists {
-		if err := prepareRecovery(d.fs, d.path, options.DisableWAL); err != nil {
-			return err
+		err = prepareRecovery(d.fs, d.path, options.DisableWAL)
+		if err == nil && options.Experimental.ValueSeparationPolicy != nil {
+			err = checkBlobFiles(d.path, options)
 		}
 	}
-	d.Pebble, err = pebble.Open(d.path, options)
+	if err == nil {
+		d.Pebble, err = pebble.Open(d.path, options)
+	}
 	if err != nil && strings.Contains(err.Error(), "unknown format major version") {
 		return d.fs.stop(err) // Pebble has no sentinel for a newer format, which is not corruption.
 	}

@@ -4,11 +4,16 @@ import (
 	"errors"
 	"io"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// errStopped is what Pebble sees instead of the first failure, which it might take for a missing or
+// corrupt file.
+var errStopped = errors.New("file system has stopped")
 
 // failStopFS turns the first I/O error into the equivalent of a process crash: it records the
 // error, and from then on discards every write and fails every read.
@@ -66,8 +71,8 @@ func (fs *failStopFS) mutate(operation func() error) error {
 // runRead runs an operation whose errors Pebble handles. The end of a file and a missing file are
 // left for Pebble to judge; any other error stops fs before Pebble can mistake it for corruption.
 func runRead[T any](fs *failStopFS, operation func() (T, error)) (result T, err error) {
-	if err := fs.getFailure(); err != nil {
-		return result, err
+	if fs.getFailure() != nil {
+		return result, errStopped
 	}
 	result, err = operation()
 	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, os.ErrNotExist) {
@@ -87,7 +92,14 @@ func (fs *failStopFS) openForWrite(open func() (vfs.File, error)) (vfs.File, err
 	})
 }
 
+// Create also orders the directory entries around a marker file. Pebble creates a manifest, then a
+// marker that names it, then removes the previous marker, and syncs the directory only at the end.
 func (fs *failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasPrefix(fs.PathBase(name), "marker.manifest.") {
+		syncDirectory := func() { _ = SyncDirectory(fs, fs.PathDir(name)) }
+		syncDirectory()
+		defer syncDirectory()
+	}
 	return fs.openForWrite(func() (vfs.File, error) { return fs.FS.Create(name, category) })
 }
 
@@ -104,6 +116,13 @@ func (fs *failStopFS) OpenDir(name string) (vfs.File, error) {
 }
 
 func (fs *failStopFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if strings.HasSuffix(name, blobSuffix) {
+		return fs.openBlobFile(name, options...)
+	}
+	return fs.openForRead(name, options...)
+}
+
+func (fs *failStopFS) openForRead(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := runRead(fs, func() (vfs.File, error) { return fs.FS.Open(name, options...) })
 	if err != nil {
 		return nil, err
@@ -111,8 +130,13 @@ func (fs *failStopFS) Open(name string, options ...vfs.OpenOption) (vfs.File, er
 	return &failStopFile{File: file, fs: fs}, nil
 }
 
+// List is empty once fs has stopped: pebble.Open leaks a goroutine if its last listing fails.
 func (fs *failStopFS) List(name string) ([]string, error) {
-	return runRead(fs, func() ([]string, error) { return fs.FS.List(name) })
+	names, err := runRead(fs, func() ([]string, error) { return fs.FS.List(name) })
+	if fs.getFailure() != nil {
+		names, err = nil, nil
+	}
+	return names, err
 }
 
 func (fs *failStopFS) Stat(name string) (vfs.FileInfo, error) {

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"iter"
+
+	"github.com/rookline/lockcell/internal/disk"
 )
 
 // A record is a header and a payload. The header is, in little-endian order:
@@ -47,8 +49,6 @@ const (
 	kindMarker
 )
 
-var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
-
 type salt [saltBytes]byte
 
 type record struct {
@@ -73,8 +73,8 @@ func (s salt) finishRecord(encoded []byte, offset, syncedBytes uint64) {
 }
 
 func computeChecksum(encoded []byte, offset uint64) uint32 {
-	checksum := crc32.Update(uint32(offset), castagnoliTable, encoded[:checksumOffset])
-	return crc32.Update(checksum, castagnoliTable, encoded[lengthOffset:])
+	checksum := crc32.Update(uint32(offset), disk.CastagnoliTable, encoded[:checksumOffset])
+	return crc32.Update(checksum, disk.CastagnoliTable, encoded[lengthOffset:])
 }
 
 // parseRecord decodes the record at the start of data, which was read from offset.

@@ -33,7 +33,7 @@ func writeArchive(w io.Writer, fs vfs.FS, path string) error {
 		return err
 	}
 	slices.Sort(names)
-	checksum := crc32.New(castagnoliTable)
+	checksum := crc32.New(disk.CastagnoliTable)
 	// The buffer keeps its first error, and Flush returns it.
 	buffered := bufio.NewWriterSize(w, snapshotChunkBytes)
 	output := io.MultiWriter(checksum, buffered)
@@ -71,7 +71,7 @@ func archiveFile(archive *tar.Writer, fs vfs.FS, path string, buffer []byte) err
 
 // extractArchive durably stores the files of a snapshot stream in the directory at path.
 func extractArchive(r io.Reader, fs vfs.FS, path string) error {
-	checksum := crc32.New(castagnoliTable)
+	checksum := crc32.New(disk.CastagnoliTable)
 	input := io.TeeReader(r, checksum)
 	if err := expectBytes(input, "header", []byte(snapshotHeader)); err != nil {
 		return err

@@ -17,11 +17,16 @@ import (
 	"github.com/rookline/lockcell/internal/kv"
 )
 
+func findStateFile(t *testing.T, fs *disktest.FS, suffix string) string {
+	t.Helper()
+	paths := disktest.ListFiles(t, fs, fs.PathJoin(testPath, dataName, initialStateName))
+	return paths[slices.IndexFunc(paths, func(path string) bool { return strings.HasSuffix(path, suffix) })]
+}
+
 // damageValue flips a bit of the value of index in the state's file with the given suffix.
 func damageValue(t *testing.T, fs *disktest.FS, suffix string, index uint64) {
 	t.Helper()
-	paths := disktest.ListFiles(t, fs, fs.PathJoin(testPath, dataName, initialStateName))
-	path := paths[slices.IndexFunc(paths, func(path string) bool { return strings.HasSuffix(path, suffix) })]
+	path := findStateFile(t, fs, suffix)
 	disktest.FlipBit(t, fs, path, bytes.Index(disktest.ReadFile(t, fs, path), generateValue(index)))
 }
 
@@ -42,13 +47,33 @@ func TestDamagedValueIsCorruptAndStopsTheStore(t *testing.T) {
 	}
 }
 
-func TestCorruptionFoundByCompactionFailsCommit(t *testing.T) {
-	fs := disktest.NewFS()
-	populateDirectory(t, testPath, Options{FS: fs})
-	damageValue(t, fs, ".sst", 1)
-	directory := openDirectory(t, testPath, Options{FS: fs, FlushInterval: time.Millisecond})
-	require.Eventually(t, func() bool { return commitRange(directory.Store(), 3, 3) != nil }, time.Minute, time.Millisecond)
-	require.ErrorIs(t, directory.Err(), kv.ErrCorrupt)
+func TestDamageFoundByCompactionIsCorruption(t *testing.T) {
+	for suffix, index := range map[string]uint64{".sst": 1, ".blob": 2} {
+		for name, damage := range map[string]func(fs *disktest.FS, path string){
+			"value": func(fs *disktest.FS, _ string) { damageValue(t, fs, suffix, index) },
+			"footer": func(fs *disktest.FS, path string) {
+				disktest.FlipBit(t, fs, path, len(disktest.ReadFile(t, fs, path))-1)
+			},
+			"missing":   func(fs *disktest.FS, path string) { require.NoError(t, fs.Remove(path)) },
+			"shortened": func(fs *disktest.FS, path string) { disktest.WriteFile(t, fs, path, []byte{0}) },
+		} {
+			fs := disktest.NewFS()
+			populateDirectory(t, testPath, Options{FS: fs})
+			damage(fs, findStateFile(t, fs, suffix))
+			directory, err := Open(testPath, Options{FS: fs})
+			// Enough overlapping flushes make a compaction rewrite the values. Nothing else reads them.
+			for round := uint64(0); err == nil && round < 100*maxBlobReferenceDepth; round++ {
+				batch := directory.Store().NewBatch()
+				batch.Set(append(formatKey(1), formatKey(round)...), generateValue(2))
+				batch.Set([]byte(indexKey), nil)
+				err = errors.Join(batch.Commit(round), directory.state.Load().flush())
+			}
+			require.ErrorIs(t, err, kv.ErrCorrupt, "%s %s", suffix, name)
+			if directory != nil {
+				require.NoError(t, directory.Close())
+			}
+		}
+	}
 }
 
 func TestFullDiskFailsCommitInsteadOfStallingIt(t *testing.T) {

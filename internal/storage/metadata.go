@@ -19,8 +19,6 @@ const FormatVersion = 1
 
 const maxMetadataBytes = 16 << 20
 
-var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
-
 // metadata is the root of a replica's data; replacing its file commits every change of the layout.
 // The file is one line of JSON and one line with its checksum. All versions must keep this envelope
 // and the version field, so that any of them can tell a newer format from corruption.
@@ -44,7 +42,7 @@ type fileIdentity struct {
 }
 
 func formatChecksumLine(document []byte) string {
-	return fmt.Sprintf("%08x\n", crc32.Checksum(document, castagnoliTable))
+	return fmt.Sprintf("%08x\n", crc32.Checksum(document, disk.CastagnoliTable))
 }
 
 // readMetadata reads the metadata in dataPath, and sets IsCopied if its file is not the original.

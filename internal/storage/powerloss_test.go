@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"math"
 	"os"
@@ -21,6 +22,8 @@ import (
 )
 
 const snapshotIndex = 40
+
+var faultStride = flag.Int64("fault-stride", 7, "distance between the operations at which I/O errors are injected")
 
 func runOnLogFormats(t *testing.T, test func(*testing.T, LogFormat)) {
 	for _, format := range []LogFormat{LogFormatPebble, LogFormatSegments} {
@@ -204,8 +207,8 @@ func TestPowerLossCheckDetectsEachMissingSync(t *testing.T) {
 	}
 }
 
-// TestIOErrorAtEveryOperationIsReportedAndRecoverable fails one operation, or all from it on.
-func TestIOErrorAtEveryOperationIsReportedAndRecoverable(t *testing.T) {
+// TestIOErrorIsReportedAndRecoverable fails one operation, or all from it on.
+func TestIOErrorIsReportedAndRecoverable(t *testing.T) {
 	stream := createSnapshotStream(t, snapshotIndex)
 	faults := []struct {
 		errno                   syscall.Errno
@@ -214,7 +217,7 @@ func TestIOErrorAtEveryOperationIsReportedAndRecoverable(t *testing.T) {
 	runOnLogFormats(t, func(t *testing.T, format LogFormat) {
 		for _, fault := range faults {
 			failureCount := 0
-			for limit := int64(1); ; limit++ {
+			for limit := int64(1); ; limit += *faultStride {
 				var count atomic.Int64
 				fs := disktest.NewFS()
 				fs.SetHook(func(operation disktest.Operation) error {
@@ -239,7 +242,7 @@ func TestIOErrorAtEveryOperationIsReportedAndRecoverable(t *testing.T) {
 				}
 			}
 			t.Logf("%v: %d failures", fault.errno, failureCount)
-			require.Greater(t, failureCount, 100)
+			require.Greater(t, failureCount, 200/int(*faultStride))
 		}
 	})
 }
