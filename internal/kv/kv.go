@@ -33,10 +33,15 @@ type View interface {
 	Close() error
 }
 
-// Batch collects writes. It copies its arguments.
-type Batch interface {
+// Writer receives writes of single keys. It copies its arguments.
+type Writer interface {
 	Set(key, value []byte)
 	Delete(key []byte)
+}
+
+// Batch collects writes. It copies its arguments.
+type Batch interface {
+	Writer
 	DeleteRange(lower, upper []byte)
 	// Commit makes the writes visible atomically and ends the batch. They are the effects of the log
 	// up to appliedIndex. Commit does not wait for the disk: a crash keeps a prefix of the batches.

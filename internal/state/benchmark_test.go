@@ -51,7 +51,9 @@ func (l *benchmarkLoad) waitUntilFlushed() {
 	require.Eventually(l.t, func() bool { return l.store.DurableIndex() == l.Position().Index }, time.Minute, 10*time.Millisecond)
 }
 
-func getBenchmarkPath(index uint64) string { return fmt.Sprintf("/dispatch/files/%04d/%07d", index/1000, index) }
+func getBenchmarkPath(index uint64) string {
+	return fmt.Sprintf("/dispatch/files/%04d/%07d", index/1000, index)
+}
 
 // drawHotIndex spreads the popular files over the key space.
 func (l *benchmarkLoad) drawHotIndex() uint64 { return l.zipf.Uint64() * 7919 % benchmarkFileCount }

@@ -51,7 +51,8 @@ type Machine struct {
 	store kv.Store
 
 	// committed is replaced after each commit to the store, and newestRevision is set before it. The
-	// store's revision therefore lies between the two.
+	// store's revision therefore lies between the two. They are equal while commitMutex is free.
+	commitMutex    sync.RWMutex
 	committed      atomic.Pointer[committedState]
 	newestRevision atomic.Uint64
 	acl            atomic.Pointer[aclTable]
@@ -67,6 +68,7 @@ type Machine struct {
 	metadata   []byte
 	bounds     bounds
 	writes     writeBuffer
+	prefetcher prefetcher
 	results    slab[sessionResult]
 	events     eventBuffer
 	reply      reply
@@ -88,6 +90,7 @@ type committedState struct {
 // includes corruption that a read has met.
 func (m *Machine) Apply(entries []Entry, gatewayNonce uint64) (Output, error) {
 	output := Output{Checksums: make([]uint64, len(entries))}
+	m.prefetchRecords(entries)
 	for index := range entries {
 		if m.getFailure() == nil {
 			m.applyEntry(&entries[index], gatewayNonce, &output)
@@ -161,6 +164,8 @@ func (m *Machine) commit() {
 	clear(m.newEphemeralPaths)
 	m.value = appendHeader(m.value[:0], &m.header, m.metadata)
 	batch.Set(headerKey, m.value)
+	m.commitMutex.Lock()
+	defer m.commitMutex.Unlock()
 	m.newestRevision.Store(m.header.Revision)
 	if err := batch.Commit(m.header.Index); err != nil {
 		m.recordFailure(fmt.Errorf("commit entry %d: %w", m.header.Index, err))

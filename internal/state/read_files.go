@@ -12,20 +12,28 @@ import (
 	"github.com/rookline/lockcell/internal/wire"
 )
 
-// getFile usually takes one lookup and no view. That lookup sees some revision from the committed
-// one on, and a file that it finds has been unchanged since its modify revision. Only absence
-// during a concurrent commit leaves the revision in doubt.
+// maxLookupsWithoutView bounds the attempts of getFile before it pays for a view.
+const maxLookupsWithoutView = 4
+
+// getFile usually takes one lookup. That lookup sees some revision from the committed one on, and a
+// file that it finds has been unchanged since its modify revision. Only absence during a concurrent
+// commit leaves the revision in doubt.
 func (m *Machine) getFile(request *wire.GetFile) (*wire.Response, error) {
 	revision := m.committed.Load().header.Revision
-	response, err := readFile(m.store, nil, request)
-	if err != nil {
-		return nil, err
+	for range maxLookupsWithoutView {
+		response, err := readFile(m.store, nil, request)
+		if err != nil {
+			return nil, err
+		}
+		if response.Error == nil || m.newestRevision.Load() == revision {
+			response.Revision = max(revision, response.GetFile().GetInfo().GetModifyRevision())
+			return response, nil
+		}
+		m.commitMutex.RLock()
+		revision = m.committed.Load().header.Revision
+		m.commitMutex.RUnlock()
 	}
-	if response.Error != nil && m.newestRevision.Load() != revision {
-		return answerFromView(m, request, readFile)
-	}
-	response.Revision = max(revision, response.GetFile().GetInfo().GetModifyRevision())
-	return response, nil
+	return answerFromView(m, request, readFile)
 }
 
 // fileResponse holds the messages of a response to GetFile in one allocation.

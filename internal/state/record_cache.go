@@ -1,6 +1,10 @@
 package state
 
-import "bytes"
+import (
+	"bytes"
+
+	"github.com/cespare/xxhash/v2"
+)
 
 const (
 	cacheSlotDataBytes = 125
@@ -26,23 +30,29 @@ func isCacheable(key []byte) bool {
 	return key[0] == kindFileInfo || key[0] == kindLockHistory && key[len(key)-1] == 0
 }
 
-func (c *recordCache) get(key []byte, keyHash uint64) (value []byte, exists, isCached bool) {
+func (c *recordCache) get(key []byte) (value []byte, exists, isCached bool) {
 	if len(c.slots) == 0 || !isCacheable(key) {
 		return nil, false, false
 	}
-	slot := c.getSlot(keyHash)
+	slot := c.getSlot(key)
 	return slot.data[slot.keyLength:][:slot.valueLength], slot.exists, slot.hasKey(key)
 }
 
+// Set implements kv.Writer.
+func (c *recordCache) Set(key, value []byte) { c.put(key, value, true) }
+
+// Delete implements kv.Writer.
+func (c *recordCache) Delete(key []byte) { c.put(key, nil, false) }
+
 // put records the state of key in the store.
-func (c *recordCache) put(key []byte, keyHash uint64, value []byte, exists bool) {
+func (c *recordCache) put(key, value []byte, exists bool) {
 	if !isCacheable(key) {
 		return
 	}
 	if c.evictionCount >= len(c.slots) && len(c.slots) < maxCacheSlots {
 		c.slots, c.evictionCount = make([]cacheSlot, max(minCacheSlots, cacheGrowthFactor*len(c.slots))), 0
 	}
-	slot := c.getSlot(keyHash)
+	slot := c.getSlot(key)
 	if len(key)+len(value) > cacheSlotDataBytes {
 		slot.keyLength = 0
 		return
@@ -54,8 +64,8 @@ func (c *recordCache) put(key []byte, keyHash uint64, value []byte, exists bool)
 	copy(slot.data[copy(slot.data[:], key):], value)
 }
 
-func (c *recordCache) getSlot(keyHash uint64) *cacheSlot {
-	return &c.slots[keyHash&uint64(len(c.slots)-1)]
+func (c *recordCache) getSlot(key []byte) *cacheSlot {
+	return &c.slots[xxhash.Sum64(key)&uint64(len(c.slots)-1)]
 }
 
 func (s *cacheSlot) hasKey(key []byte) bool { return bytes.Equal(s.data[:s.keyLength], key) }
