@@ -65,9 +65,25 @@ type Client interface {
 type Auditor interface {
 	// ListFiles records every file below directory, and returns the revision of the last page.
 	ListFiles(ctx context.Context, directory string) (revision uint64, err error)
-	// ListLocks records the holders of every lock below directory.
-	ListLocks(ctx context.Context, directory string) error
+	// ListLocks records the holders of every lock below directory, and counts the held locks.
+	ListLocks(ctx context.Context, directory string) (heldCount int, err error)
 }
+
+// GroupClient is implemented by the clients that support package client/shards.
+type GroupClient interface {
+	// JoinGroup returns the function that hands the member's shards over and leaves the group.
+	JoinGroup(ctx context.Context, group Group, serve ShardHandler) (drain func(context.Context) error, err error)
+	CountOwnedShards(ctx context.Context, group Group) (int, error)
+}
+
+// Group holds the fields of shards.Config that a task sets.
+type Group struct {
+	Path                           string
+	ShardCount, MaxShardsPerWorker int
+}
+
+// ShardHandler is a shards.Handler. It must not release fence.
+type ShardHandler func(ctx context.Context, shardIndex int, fence Lock)
 
 // File is a path and its content.
 type File struct {

@@ -128,7 +128,7 @@ func auditTasks(ctx context.Context, audit *Audit, auditor Auditor) (uint64, err
 	if audit.Slice.Index != 0 {
 		return auditor.ListFiles(ctx, directory+"/empty")
 	}
-	if err := auditor.ListLocks(ctx, directory); err != nil {
+	if _, err := auditor.ListLocks(ctx, directory); err != nil {
 		return 0, err
 	}
 	return auditor.ListFiles(ctx, directory)

@@ -6,6 +6,7 @@ import "time"
 const (
 	fullWorkerCount   = 6000
 	fullSessionCount  = 40_000
+	fullWriteRate     = 1500
 	fullCrashInterval = time.Second
 
 	workersPerShardMap = 60
@@ -64,9 +65,9 @@ func assignShards(workerIndex, workerCount, shardCount int) []shardClaim {
 	return claims
 }
 
-// selectCrashedWorker returns the index of the worker that the scheduled crash with crashIndex hits.
+// selectEvenWorker returns the worker index at position in a sequence that depends on seed.
 // Every even worker is selected once before any is selected again.
-func selectCrashedWorker(seed uint64, crashIndex, workerCount int) int {
+func selectEvenWorker(seed uint64, position, workerCount int) int {
 	evenCount := uint64(workerCount+1) / 2
-	return 2 * int((uint64(crashIndex)*scatterPrime+mixBits(seed)%evenCount)%evenCount)
+	return 2 * int((uint64(position)*scatterPrime+mixBits(seed)%evenCount)%evenCount)
 }

@@ -128,7 +128,7 @@ func (t *simpleTask) runIteration(i iteration) {
 		t.runUnderLock(i, t.directory+"/locks/"+strconv.Itoa(key), func(Lock) { _ = Sleep(w.loadContext, t.Task.HoldTime) })
 	case TaskCounter:
 		t.runUnderLock(i, t.directory+"/locks/"+strconv.Itoa(key), func(lock Lock) {
-			_ = t.incrementCounter(w, t.directory+"/counters/"+strconv.Itoa(key), lock)
+			_ = t.incrementCounter(w, clock.Now(), t.directory+"/counters/"+strconv.Itoa(key), lock)
 		})
 	}
 }
@@ -176,9 +176,9 @@ func (t *simpleTask) runUnderLock(i iteration, path string, criticalSection func
 }
 
 // incrementCounter relies on the fence alone: the write has no condition on the file's revision.
-func (t *simpleTask) incrementCounter(w *worker, path string, lock Lock) error {
+func (r *taskRun) incrementCounter(w *worker, intended time.Duration, path string, lock Lock) error {
 	var value uint64
-	err := t.measure(w, history.ClassRead, clock.Now(), func(ctx context.Context) error {
+	err := r.measure(w, history.ClassRead, intended, func(ctx context.Context) error {
 		content, err := w.clients[0].Get(ctx, path)
 		if err != nil {
 			return ignoreError(err, ErrNotFound)
@@ -192,11 +192,11 @@ func (t *simpleTask) incrementCounter(w *worker, path string, lock Lock) error {
 	if err != nil {
 		return err
 	}
-	if err := Sleep(w.loadContext, t.Task.HoldTime); err != nil {
+	if err := Sleep(w.loadContext, r.Task.HoldTime); err != nil {
 		return err
 	}
-	return t.measure(w, history.ClassWrite, clock.Now(), func(ctx context.Context) error {
-		content := binary.BigEndian.AppendUint64(t.contents.generateContent(minFileBytes), value+1)
+	return r.measure(w, history.ClassWrite, clock.Now(), func(ctx context.Context) error {
+		content := binary.BigEndian.AppendUint64(r.contents.generateContent(minFileBytes), value+1)
 		return w.clients[0].Put(ctx, Write{File: File{path, content}, Fence: lock, CounterValue: value + 1})
 	})
 }

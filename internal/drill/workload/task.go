@@ -24,6 +24,7 @@ const (
 	TaskLock       = "lock"
 	TaskCounter    = "counter"
 	TaskDispatch   = "dispatch"
+	TaskShards     = "shards"
 )
 
 // Values of Task.Protocol.
@@ -71,11 +72,16 @@ type Task struct {
 	// HoldTime is how long an iteration of lock or counter sleeps while it holds its lock.
 	HoldTime time.Duration `json:"hold_time,omitempty"`
 
-	// The remaining fields apply to dispatch.
-	SessionCount     int           `json:"session_count,omitempty"`
-	RateScale        float64       `json:"rate_scale,omitempty"`
+	// CrashInterval and HandoverInterval separate the scheduled crashes and drains of workers. 0 means none.
 	CrashInterval    time.Duration `json:"crash_interval,omitempty"`
-	ClientPerSession bool          `json:"client_per_session,omitempty"`
+	HandoverInterval time.Duration `json:"handover_interval,omitempty"`
+	// ShardCount applies to shards.
+	ShardCount int `json:"shard_count,omitempty"`
+
+	// The remaining fields apply to dispatch, which has one shard for every two sessions.
+	SessionCount     int     `json:"session_count,omitempty"`
+	RateScale        float64 `json:"rate_scale,omitempty"`
+	ClientPerSession bool    `json:"client_per_session,omitempty"`
 }
 
 var commonOptions = []string{"duration", "warmup", "drain", "protocol", "pin", "hedging", "lease"}
@@ -87,6 +93,7 @@ var optionsByTask = map[string][]string{
 	TaskLock:       {"count", "rate", "keys", "hold"},
 	TaskCounter:    {"count", "rate", "keys", "hold"},
 	TaskDispatch:   {"sessions", "load", "crash_interval", "client_per_session"},
+	TaskShards:     {"shards", "rate", "crash_interval", "handover_interval"},
 }
 
 // ParseTask validates the arguments of a do step or, with isBackground, a spawn step.
@@ -115,6 +122,7 @@ func ParseTask(name string, workerCount int, arguments map[string]string, isBack
 
 func newDefaultTask(name string, workerCount int) Task {
 	task := Task{Name: name, WorkerCount: workerCount, Protocol: ProtocolNative, DrainTimeout: time.Minute}
+	crashInterval := fullCrashInterval * fullWorkerCount / time.Duration(workerCount)
 	switch name {
 	case TaskCreateFile:
 		task.FileBytes = defaultFileBytes
@@ -125,7 +133,11 @@ func newDefaultTask(name string, workerCount int) Task {
 	case TaskDispatch:
 		task.RateScale = 1
 		task.SessionCount = workerCount * fullSessionCount / fullWorkerCount
-		task.CrashInterval = fullCrashInterval * fullWorkerCount / time.Duration(workerCount)
+		task.CrashInterval = crashInterval
+	case TaskShards:
+		task.ShardCount = workerCount * fullSessionCount / 2 / fullWorkerCount
+		task.Rate = float64(workerCount) * fullWriteRate / fullWorkerCount
+		task.CrashInterval, task.HandoverInterval = crashInterval, crashInterval
 	}
 	return task
 }
@@ -144,6 +156,10 @@ func (t *Task) setOption(key, value string) (err error) {
 		t.SessionLease, err = parseMilliseconds(value, 1000, 60_000)
 	case "crash_interval":
 		t.CrashInterval, err = parseMilliseconds(value, 0, maxOptionValue)
+	case "handover_interval":
+		t.HandoverInterval, err = parseMilliseconds(value, 0, maxOptionValue)
+	case "shards":
+		t.ShardCount, err = parseInteger(value, 1, maxWorkerCount)
 	case "count":
 		t.IterationCount, err = parseInteger(value, 1, maxOptionValue)
 	case "size":
@@ -190,6 +206,9 @@ func (t *Task) resolveBounds(isBackground bool) error {
 	}
 	if minimum := (t.WorkerCount + 1) &^ 1; t.Name == TaskDispatch && t.SessionCount < minimum {
 		return fmt.Errorf("sessions=%d is too small: %d workers need at least %d", t.SessionCount, t.WorkerCount, minimum)
+	}
+	if t.Name == TaskShards && t.Protocol != ProtocolNative {
+		return errors.New("task shards requires protocol=native")
 	}
 	if t.Duration > 0 && t.Warmup >= t.Duration {
 		return fmt.Errorf("warmup %v is not shorter than duration %v", t.Warmup, t.Duration)

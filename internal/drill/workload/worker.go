@@ -37,7 +37,9 @@ type worker struct {
 	clients []Client
 	// session is that of a task with one session for each worker.
 	session Session
-	shards  []*shardSession
+	// shards belongs to the task dispatch, and member to the task shards.
+	shards []*shardSession
+	member *groupMember
 
 	// iterationMutex serializes the iterations that use session to acquire a lock.
 	iterationMutex sync.Mutex

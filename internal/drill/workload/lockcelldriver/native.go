@@ -82,8 +82,7 @@ func (c *nativeClient) Put(ctx context.Context, write workload.Write) error {
 		options = append(options, client.IfAbsent())
 	}
 	if write.Fence != nil {
-		fence := write.Fence.(*nativeLock)
-		options = append(options, client.IfSequencer(fence.path, client.Sequencer(fence.sequencer)))
+		options = append(options, write.Fence.(nativeFence).newCondition())
 	}
 	_, err := c.client.Put(ctx, write.Path, write.Content, options...)
 	return convertClientError(err)
@@ -114,12 +113,15 @@ func (c *nativeClient) ListFiles(ctx context.Context, directory string) (uint64,
 	}
 }
 
-func (c *nativeClient) ListLocks(ctx context.Context, directory string) error {
+func (c *nativeClient) ListLocks(ctx context.Context, directory string) (heldCount int, err error) {
 	var options client.PageOptions
 	for {
 		page, err := c.client.ListLocks(ctx, directory, options)
+		for _, lock := range page.Entries {
+			heldCount += min(len(lock.Holders), 1)
+		}
 		if err != nil || page.NextPageToken == "" {
-			return err
+			return heldCount, err
 		}
 		options.PageToken = page.NextPageToken
 	}
@@ -192,8 +194,10 @@ type nativeLock struct {
 	lock   *client.Lock
 }
 
-func (l *nativeLock) Check(ctx context.Context) error {
-	return convertClientError(l.client.client.CheckSequencer(ctx, l.path, client.Sequencer(l.sequencer)))
+func (l *nativeLock) Check(ctx context.Context) error { return l.client.checkGrant(ctx, l.grant) }
+
+func (c *nativeClient) checkGrant(ctx context.Context, g grant) error {
+	return convertClientError(c.client.CheckSequencer(ctx, g.path, client.Sequencer(g.sequencer)))
 }
 
 func (l *nativeLock) Release(ctx context.Context) error {

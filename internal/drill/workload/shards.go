@@ -1,0 +1,137 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/rookline/lockcell/internal/drill/history"
+)
+
+const convergencePollInterval = 100 * time.Millisecond
+
+// shardsTask runs its workers in one group of package client/shards. Each iteration increments the
+// fenced counter of an owned shard. Workers crash, drain and join on a schedule.
+type shardsTask struct{ *taskRun }
+
+// groupMember is a worker's membership in the group.
+type groupMember struct {
+	drain func(context.Context) error
+
+	mutex  sync.Mutex
+	shards []*ownedShard
+}
+
+type ownedShard struct {
+	index int
+	// mutex is held during each iteration, and so delays the handover until the iteration ends.
+	mutex sync.Mutex
+	// fence is nil after the ownership.
+	fence Lock
+}
+
+func (t *shardsTask) getGroup() Group {
+	share := (t.Task.ShardCount + t.Task.WorkerCount - 1) / t.Task.WorkerCount
+	return Group{Path: t.directory + "/group", ShardCount: t.Task.ShardCount, MaxShardsPerWorker: 2 * share}
+}
+
+func (t *shardsTask) setUpWorker(ctx context.Context, w *worker) error {
+	client, err := t.connectClient(ctx, w)
+	if err != nil {
+		return err
+	}
+	groupClient, isSupported := client.(GroupClient)
+	if !isSupported {
+		return errors.New("task shards needs the native client of lockcell")
+	}
+	if w.session, err = client.OpenSession(ctx); err != nil {
+		return err
+	}
+	w.member = new(groupMember)
+	w.member.drain, err = groupClient.JoinGroup(ctx, t.getGroup(), w.member.serveShard)
+	return err
+}
+
+func (m *groupMember) serveShard(ctx context.Context, shardIndex int, fence Lock) {
+	shard := &ownedShard{index: shardIndex, fence: fence}
+	m.mutex.Lock()
+	m.shards = append(m.shards, shard)
+	m.mutex.Unlock()
+
+	<-ctx.Done()
+	m.mutex.Lock()
+	m.shards = slices.DeleteFunc(slices.Clone(m.shards), func(other *ownedShard) bool { return other == shard })
+	m.mutex.Unlock()
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	shard.fence = nil
+}
+
+func (m *groupMember) listShards() []*ownedShard {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.shards
+}
+
+func (t *shardsTask) finishSetup(ctx context.Context) error { return t.verifyState(ctx) }
+
+// verifyState waits until every live worker has its share and every shard has an owner.
+func (t *shardsTask) verifyState(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
+	defer cancel()
+	for {
+		err := t.checkOwnership(ctx)
+		if err == nil {
+			return nil
+		}
+		if Sleep(ctx, convergencePollInterval) != nil {
+			return fmt.Errorf("the group did not converge: %w", err)
+		}
+	}
+}
+
+func (t *shardsTask) checkOwnership(ctx context.Context) error {
+	workers, minimum := t.listLiveWorkers(), t.Task.ShardCount/t.Task.WorkerCount
+	for _, w := range workers {
+		if count := len(w.member.listShards()); count < minimum {
+			return fmt.Errorf("worker %d owns %d shards, expected at least %d", w.id, count, minimum)
+		}
+	}
+	if t.Slice.Index != 0 || len(workers) == 0 {
+		return nil
+	}
+	count, err := workers[0].clients[0].(GroupClient).CountOwnedShards(ctx, t.getGroup())
+	if err == nil && count != t.Task.ShardCount {
+		return fmt.Errorf("%d of %d shards have an owner", count, t.Task.ShardCount)
+	}
+	return err
+}
+
+func (t *shardsTask) scheduleLoad(start time.Duration) {
+	t.scheduleArrivals(start, t.Task.Rate, t.incrementShardCounter)
+	t.scheduleCrashes(start)
+	// Handovers hit the odd workers, since crashes hit the even ones.
+	t.scheduleTurnover(start, t.Task.HandoverInterval, 1, func(w *worker) {
+		if w.member.drain(t.backgroundContext) == nil {
+			t.replaceWorker(w)
+		}
+	})
+}
+
+func (t *shardsTask) incrementShardCounter(w *worker, intended time.Duration) {
+	shards := w.member.listShards()
+	if len(shards) == 0 {
+		return
+	}
+	shard := drawElement(t.random, shards)
+	t.submit(w, history.ClassRead, intended, func() {
+		shard.mutex.Lock()
+		defer shard.mutex.Unlock()
+		if shard.fence != nil {
+			_ = t.incrementCounter(w, intended, t.formatShardStatePath(shard.index), shard.fence) // It records its errors.
+		}
+	})
+}
