@@ -153,7 +153,7 @@ func (r register) step(call *entry) (next register, isValid bool) {
 // A grant lasts from its session's last acquire to the first reply that shows it.
 func selectMutexCalls(calls []entry) (selected []entry) {
 	acquireSent := map[uint64]time.Duration{}
-	isGranted, isReleased := map[uint64]bool{}, map[uint64]bool{}
+	isGranted := map[uint64]bool{}
 	for _, call := range calls {
 		switch {
 		case call.isShared() || call.kind == history.KindAcquire && call.isUnknown():
@@ -161,17 +161,18 @@ func selectMutexCalls(calls []entry) (selected []entry) {
 		case call.rank == rankQueued:
 			acquireSent[call.session] = call.sent
 		case call.isUnknown() || call.identity == 0:
-		case call.kind == history.KindRelease && call.code == 0:
-			if !isReleased[call.requestID] || call.requestID == 0 {
-				isReleased[call.requestID], selected = true, append(selected, call)
+		case call.kind == history.KindRelease && call.code == 0 || call.rank == rankAccepted:
+			if !isGranted[call.identity] {
+				return nil // the sequencer came from a watch or a discarded reply
 			}
+			selected = append(selected, call)
 		case call.rank <= rankObserved && !isGranted[call.identity]:
 			if call.rank == rankObserved {
 				call.sent = min(call.sent, acquireSent[call.session])
 			}
 			call.kind, call.rank = history.KindAcquire, rankMutation
 			isGranted[call.identity], selected = true, append(selected, call)
-		case call.rank >= rankAccepted:
+		case call.rank == rankRejected:
 			selected = append(selected, call)
 		}
 	}

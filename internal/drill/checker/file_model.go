@@ -19,7 +19,8 @@ type fileModel struct {
 
 // fileVersion is the state of a file between two changes.
 type fileVersion struct {
-	// isUncertain means that some write of unknown outcome took effect, so that any state is possible.
+	// isUncertain means that some write of unknown outcome took effect. The file then counts as
+	// existing until a record shows otherwise.
 	isUncertain bool
 	exists      bool
 	// revision is that of the change that began this state. It and createRevision are 0 if unknown.
@@ -47,6 +48,16 @@ func (v *fileVersion) confirm(e *entry) {
 		v.confirmedRevision, v.confirmedBy = e.revision, e.source
 		v.confirmationPromise = getStalenessPromise(e)
 	}
+}
+
+// isPast reports whether write requires a modify revision that was replaced before v began. No write
+// of unknown outcome can bring such a revision back.
+func (v *fileVersion) isPast(write *entry) bool {
+	return write.getCondition() == wire.Condition_MODIFY_REVISION && write.argument < v.revision
+}
+
+func (v *fileVersion) mayBeDeletedBy(write *entry) bool {
+	return write.kind == history.KindDelete && write.getCondition() != wire.Condition_ABSENT && !v.isPast(write)
 }
 
 // predictResult returns the code that write gets from a file that exists, or not, with modifyRevision.
@@ -140,8 +151,7 @@ func (m *fileModel) applyWrite(write *entry) {
 		counter: write.value, isCounter: write.flags.Has(history.FlagCounter), source: write.source, confirmedRevision: write.revision,
 	}
 	isPreviousKnown := isCreation || !m.mayHaveChanged(write, write.revision-1)
-	// No write of unknown outcome can bring back a modify revision that was already replaced.
-	if isPreviousKnown || write.getCondition() == wire.Condition_MODIFY_REVISION && write.argument < previous.revision {
+	if isPreviousKnown || previous.isPast(write) {
 		m.checkPrecondition(write)
 	}
 	if isPreviousKnown && previous.exists {
@@ -227,19 +237,19 @@ func (m *fileModel) applyAbsence(e *entry) {
 // assumeAbsence removes the file from the model, and reports whether it can be absent at revision.
 func (m *fileModel) assumeAbsence(e *entry, revision uint64) bool {
 	v := &m.version
-	if v.exists && !v.isUncertain && !m.mayOwnerHaveEnded(e, revision) {
+	if v.exists && !m.mayOwnerHaveEnded(e, revision) {
 		// An ephemeral put of unknown outcome can remove the file too, when its session ends.
 		index := m.findUnknownWrite(revision, func(write *entry) bool {
 			return write.session != 0 && m.sessions.get(write.session).mayHaveEnded(e.completed, revision)
 		})
 		if index < 0 {
-			if index = m.findUnknownWrite(revision, func(write *entry) bool { return write.kind == history.KindDelete }); index < 0 {
+			if index = m.findUnknownWrite(revision, v.mayBeDeletedBy); index < 0 {
 				return false
 			}
 			m.removeUnknownDelete(index)
 		}
 	}
-	if v.exists || v.isUncertain {
+	if v.exists {
 		*v = fileVersion{source: e.source}
 	}
 	return true
@@ -260,8 +270,8 @@ func (m *fileModel) applyMismatch(e *entry) {
 	v := &m.version
 	switch {
 	case predictResult(e, v.exists, v.revision) == wire.Code_REVISION_MISMATCH:
-	case m.mayHaveChanged(e, e.revision):
-		v.isUncertain = true
+	case e.condition != 0 && m.mayHaveChanged(e, e.revision):
+		v.isUncertain, v.exists = true, true
 	default:
 		// A retry that is executed again fails its own condition.
 		m.findings.add(AtMostOnce, e.completed, cite(e.source, v.source, v.confirmedBy),
@@ -278,7 +288,8 @@ func (m *fileModel) applyEvent(e *entry) {
 			m.findings.add(WatchDelivery, e.completed, cite(e.source, v.source),
 				"a watch reported a change at revision %d that no request made", e.revision)
 		}
-		*v = fileVersion{isUncertain: eventType != wire.Event_FILE_DELETED, revision: e.revision, source: e.source, confirmedRevision: e.revision}
+		exists := eventType != wire.Event_FILE_DELETED
+		*v = fileVersion{isUncertain: exists, exists: exists, revision: e.revision, source: e.source, confirmedRevision: e.revision}
 		return
 	}
 	isWrongCreation := v.exists && v.createRevision != 0 && (v.createRevision == v.revision) != (eventType == wire.Event_FILE_CREATED)

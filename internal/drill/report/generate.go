@@ -15,8 +15,11 @@ import (
 	"github.com/rookline/lockcell/internal/drill/history"
 )
 
-// JSONFileName is the name of the report in an output directory.
-const JSONFileName = "report.json"
+// The names of the reports in an output directory.
+const (
+	JSONFileName = "report.json"
+	HTMLFileName = "report.html"
+)
 
 // Options configures Generate.
 type Options struct {
@@ -47,7 +50,7 @@ func Generate(ctx context.Context, directory string, options Options) (*Report, 
 	r.setVerdict()
 	r.evaluateExpectations(run.Expectations)
 	r.setVerdict()
-	return r, r.saveFiles(directory)
+	return r, r.saveFiles(directory, run)
 }
 
 func newReport(run *history.Run, result *checker.Result) *Report {
@@ -99,10 +102,17 @@ func (r *Report) setVerdict() {
 	r.Passed = r.Verdict == VerdictPassed || r.Verdict == VerdictUnchecked
 }
 
-func (r *Report) saveFiles(directory string) error {
+func (r *Report) saveFiles(directory string, run *history.Run) error {
 	encoded, err := json.MarshalIndent(r, "", "  ")
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", JSONFileName, err)
 	}
-	return os.WriteFile(filepath.Join(directory, JSONFileName), append(encoded, '\n'), 0o644)
+	if err := os.WriteFile(filepath.Join(directory, JSONFileName), append(encoded, '\n'), 0o644); err != nil {
+		return err
+	}
+	page, err := renderPage(r, run)
+	if err != nil {
+		return fmt.Errorf("render %s: %w", HTMLFileName, err)
+	}
+	return os.WriteFile(filepath.Join(directory, HTMLFileName), page, 0o644)
 }

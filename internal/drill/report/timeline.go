@@ -37,7 +37,7 @@ type timelineBucket struct {
 
 func newTimeline(run *history.Run) *timeline {
 	duration := max(run.End-run.Start, 0)
-	width := (duration/maxTimelinePoints/timelineUnit + 1) * timelineUnit
+	width := (duration / maxTimelinePoints).Truncate(timelineUnit) + timelineUnit
 	t := &timeline{start: run.Start, width: width, buckets: make([]timelineBucket, duration/width+1)}
 	for index := range t.buckets {
 		t.buckets[index].latency = newHistogram(timelineSignificantDigits)

@@ -1,0 +1,199 @@
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/rookline/lockcell/internal/drill/history"
+)
+
+// The chart's dimensions, in SVG units.
+const (
+	plotWidth        = 980
+	latencyHeight    = 200
+	throughputHeight = 110
+	laneHeight       = 20
+	// chartMargins is the height of the panels' headings and the time axis.
+	chartMargins = 140
+	// characterWidth decides whether a label fits into its segment.
+	characterWidth = 6
+)
+
+// chart holds the geometry of three panels on one time axis: latency, throughput and replica states.
+type chart struct {
+	Width, Height, LatencyHeight, ThroughputHeight, LanesHeight float64
+
+	TimeTicks, LatencyTicks, ThroughputTicks  []tick
+	P50Path, P99Path, MaxPath, ThroughputPath string
+	Columns                                   []column
+	Lanes                                     []lane
+	Faults                                    []segment
+
+	durationMs float64
+}
+
+type tick struct {
+	Offset float64
+	Label  string
+}
+
+// column is the area that shows the tooltip of one point.
+type column struct {
+	TimelinePoint
+	X, Width    float64
+	HasFailures bool
+}
+
+type lane struct {
+	Replica  string
+	Y        float64
+	Segments []segment
+}
+
+// segment is an interval in which a replica was primary, faulty or recovering.
+type segment struct {
+	X, Width              float64
+	State, Label, Tooltip string
+}
+
+func roundCoordinate(value float64) float64 { return math.Round(value*100) / 100 }
+
+func newChart(r *Report, run *history.Run) *chart {
+	c := &chart{
+		Width: plotWidth, LatencyHeight: latencyHeight, ThroughputHeight: throughputHeight,
+		LanesHeight: float64(len(run.Replicas) * laneHeight), durationMs: max(r.DurationMs, 1),
+	}
+	c.Height = latencyHeight + throughputHeight + c.LanesHeight + chartMargins
+	stepMs := chooseStep(c.durationMs / 12)
+	for timeMs := 0.0; timeMs <= c.durationMs; timeMs += stepMs {
+		c.TimeTicks = append(c.TimeTicks, tick{c.getX(timeMs), formatTick(timeMs/1000) + " s"})
+	}
+	for index, point := range r.Timeline {
+		end := float64(plotWidth)
+		if index+1 < len(r.Timeline) {
+			end = c.getX(r.Timeline[index+1].StartMs)
+		}
+		start := c.getX(point.StartMs)
+		c.Columns = append(c.Columns, column{point, start, roundCoordinate(end - start), point.MaxMs >= InfiniteMs})
+	}
+	c.plotLatency()
+	c.plotThroughput()
+	for _, replica := range run.Replicas {
+		c.addLane(run, replica)
+	}
+	return c
+}
+
+func (c *chart) getX(timeMs float64) float64 {
+	return roundCoordinate(min(max(timeMs/c.durationMs, 0), 1) * plotWidth)
+}
+
+func formatTick(value float64) string { return strconv.FormatFloat(value, 'f', -1, 32) }
+
+// chooseStep returns the smallest of 1, 2 and 5 times a power of ten that is at least minimum.
+func chooseStep(minimum float64) float64 {
+	magnitude := math.Pow(10, math.Floor(math.Log10(minimum)))
+	for _, factor := range []float64{1, 2, 5} {
+		if factor*magnitude >= minimum {
+			return factor * magnitude
+		}
+	}
+	return 10 * magnitude
+}
+
+// tracePath joins the columns' points. It leaves a gap wherever getY reports no value.
+func (c *chart) tracePath(getY func(*column) (y float64, hasValue bool)) string {
+	var path strings.Builder
+	command := "M"
+	for index := range c.Columns {
+		y, hasValue := getY(&c.Columns[index])
+		if !hasValue {
+			command = "M"
+			continue
+		}
+		// The empty line makes an isolated point visible.
+		fmt.Fprintf(&path, "%s%.1f %.1fh0", command, c.Columns[index].X+c.Columns[index].Width/2, y)
+		command = "L"
+	}
+	return path.String()
+}
+
+// plotLatency uses a logarithmic scale of whole decades. An infinite latency is drawn at the top.
+func (c *chart) plotLatency() {
+	lowestMs, highestMs := 1.0, 10.0
+	for _, point := range c.Columns {
+		for _, latencyMs := range []float64{point.P50Ms, point.P99Ms, point.MaxMs} {
+			if latencyMs > 0 && latencyMs < InfiniteMs {
+				lowestMs, highestMs = min(lowestMs, latencyMs), max(highestMs, latencyMs)
+			}
+		}
+	}
+	bottom, top := math.Floor(math.Log10(lowestMs)), math.Ceil(math.Log10(highestMs))
+	getY := func(latencyMs float64) float64 {
+		return roundCoordinate(latencyHeight * min(max((top-math.Log10(latencyMs))/(top-bottom), 0), 1))
+	}
+	for exponent := bottom; exponent <= top; exponent++ {
+		latencyMs := math.Pow(10, exponent)
+		c.LatencyTicks = append(c.LatencyTicks, tick{getY(latencyMs), formatTick(latencyMs)})
+	}
+	c.P50Path = c.tracePath(func(point *column) (float64, bool) { return getY(point.P50Ms), point.DueCount > 0 })
+	c.P99Path = c.tracePath(func(point *column) (float64, bool) { return getY(point.P99Ms), point.DueCount > 0 })
+	c.MaxPath = c.tracePath(func(point *column) (float64, bool) { return getY(point.MaxMs), point.DueCount > 0 })
+}
+
+func (c *chart) plotThroughput() {
+	highest := 1.0
+	for _, point := range c.Columns {
+		highest = max(highest, point.ThroughputPerSecond)
+	}
+	step := chooseStep(highest / 4)
+	top := math.Ceil(highest/step) * step
+	getY := func(rate float64) float64 { return roundCoordinate(throughputHeight * (1 - rate/top)) }
+	for rate := 0.0; rate <= top; rate += step {
+		c.ThroughputTicks = append(c.ThroughputTicks, tick{getY(rate), formatTick(rate)})
+	}
+	c.ThroughputPath = c.tracePath(func(point *column) (float64, bool) { return getY(point.ThroughputPerSecond), true })
+}
+
+// addLane adds the segments of one replica. Later segments are drawn over earlier ones.
+func (c *chart) addLane(run *history.Run, replica string) {
+	next := lane{Replica: replica, Y: float64(len(c.Lanes) * laneHeight)}
+	for index, change := range run.Primaries {
+		end := run.End
+		if index+1 < len(run.Primaries) {
+			end = getServingTime(&run.Primaries[index+1])
+		}
+		if change.Replica == replica {
+			next.Segments = append(next.Segments, c.newSegment(run, "primary", "primary", getServingTime(&change), end))
+		}
+	}
+	for _, restart := range run.Restarts {
+		if restart.Replica == replica && restart.Ready != 0 {
+			next.Segments = append(next.Segments, c.newSegment(run, "recovering", "restart", restart.Start, restart.Ready))
+		}
+	}
+	for _, fault := range run.Faults {
+		if slices.Contains(fault.Replicas, replica) {
+			faulty := c.newSegment(run, "fault", string(fault.Kind), fault.Start, cmp.Or(fault.Repaired, run.End))
+			next.Segments, c.Faults = append(next.Segments, faulty), append(c.Faults, faulty)
+		}
+	}
+	c.Lanes = append(c.Lanes, next)
+}
+
+func (c *chart) newSegment(run *history.Run, state, label string, start, end time.Duration) segment {
+	startMs, endMs := run.MeasureElapsedMs(start), run.MeasureElapsedMs(end)
+	next := segment{
+		X: c.getX(startMs), Width: max(roundCoordinate(c.getX(endMs)-c.getX(startMs)), 0.5), State: state,
+		Tooltip: fmt.Sprintf("%s from %.3f s to %.3f s", label, startMs/1000, endMs/1000),
+	}
+	if next.Width >= float64(len(label)*characterWidth) {
+		next.Label = label
+	}
+	return next
+}

@@ -1,0 +1,58 @@
+package report
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/browsertest"
+	"github.com/rookline/lockcell/internal/drill/history"
+)
+
+// loadSections returns the text of each section of a run's report.html, by ID. It requires the page
+// to have no element that runs or loads anything.
+func loadSections(t *testing.T, run *history.Run, records []history.Record) map[string]string {
+	t.Helper()
+	_, directory := generateReport(t, run, records)
+	document := browsertest.LoadFile(t, filepath.Join(directory, HTMLFileName))
+	for _, tagName := range []string{"script", "img", "link", "iframe"} {
+		require.Empty(t, document.FindAll(tagName), tagName)
+	}
+	textByID := map[string]string{}
+	for _, section := range document.FindAll("section") {
+		textByID[section.GetAttribute("id")] = section.GetText()
+	}
+	return textByID
+}
+
+func TestPageShowsPassedRun(t *testing.T) {
+	run, records := newFailoverRun()
+	run.Expectations = []history.Expectation{{Location: "failover.drill:9", Metric: "failovers", Operator: ">=", Value: 1}}
+	sections := loadSections(t, run, records)
+	require.Contains(t, sections["verdict"], "passed every promise")
+	require.Contains(t, sections["promises"], "P3 Reads are linearizable passed")
+	require.Contains(t, sections["timeline"], "pause from 3.000 s to 4.000 s")
+	require.Contains(t, sections["timeline"], "primary from 3.200 s to 8.000 s")
+	require.Contains(t, sections["elections"], "pause a → b 150 20 25 5 200 30")
+	require.Contains(t, sections["expectations"], "failovers >= 1 actual 1")
+	require.NotContains(t, sections, "violations")
+}
+
+func TestPageShowsViolationWithMarkupAsText(t *testing.T) {
+	const markup = `/"></title></svg><img src=x onerror=document.write(1)><script>document.write(2)</script>&amp;`
+	run, records := newFailoverRun()
+	run.Script, run.Timers[0].Name, run.Replicas[2], run.Variables = markup, markup, markup, map[string]string{"name": markup}
+	records[500].Outcome = history.OutcomeFailed
+	sections := loadSections(t, run, append(records,
+		history.Record{Kind: history.KindPut, Path: markup, Revision: 1, Checksum: 0xa, Sent: convertMs(9000), Completed: convertMs(9002)},
+		history.Record{Kind: history.KindPut, Path: markup, Revision: 2, Checksum: 0xb, Sent: convertMs(9004), Completed: convertMs(9007)},
+		history.Record{Kind: history.KindGet, Path: markup, Revision: 2, ModifyRevision: 1, Checksum: 0xa, Sent: convertMs(9010), Completed: convertMs(9011)},
+		history.Record{Kind: history.KindAudit},
+	))
+	require.Contains(t, sections["verdict"], "failed P3 violated")
+	require.Contains(t, sections["promises"], "Reads are linearizable failed")
+	require.Contains(t, sections["violations"], "get "+markup+" → ok revision=2 modify_revision=1")
+	require.Contains(t, sections["timeline"], markup)
+	require.Contains(t, sections["latency"], markup)
+}
