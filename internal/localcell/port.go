@@ -14,6 +14,9 @@ import (
 // listen on the port, and while the replica is stopped the kernel refuses connections to the port
 // and assigns it to no other socket.
 type PortReservations struct {
+	// FirstPort and LastPort bound the ports. If both are 0, the kernel selects ephemeral ports.
+	FirstPort, LastPort int
+
 	mutex   sync.Mutex
 	sockets []int
 }
@@ -27,11 +30,17 @@ func (p *PortReservations) Reserve() (int, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.sockets = append(p.sockets, socket)
+	// Binding before SO_REUSEADDR is set excludes the reservations of other processes.
+	for port := p.FirstPort; port <= p.LastPort; port++ {
+		if err = unix.Bind(socket, &unix.SockaddrInet4{Port: port}); !errors.Is(err, unix.EADDRINUSE) {
+			break
+		}
+	}
+	if err != nil {
+		return 0, fmt.Errorf("reserve a port from %d to %d: %w", p.FirstPort, p.LastPort, err)
+	}
 	if err := unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1); err != nil {
 		return 0, fmt.Errorf("reserve a port: set SO_REUSEADDR: %w", err)
-	}
-	if err := unix.Bind(socket, &unix.SockaddrInet4{}); err != nil {
-		return 0, fmt.Errorf("reserve a port: bind: %w", err)
 	}
 	address, err := unix.Getsockname(socket)
 	if err != nil {

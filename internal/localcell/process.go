@@ -10,6 +10,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // ProcessConfig describes a child process.
@@ -102,6 +104,22 @@ func (p *Process) Signal(signal syscall.Signal) error {
 		return fmt.Errorf("send %v to process %d: %w", signal, p.ID(), err)
 	}
 	return nil
+}
+
+// Pause sends SIGSTOP and waits until every thread of the process has stopped.
+func (p *Process) Pause() error {
+	if err := p.Signal(syscall.SIGSTOP); err != nil {
+		return err
+	}
+	for {
+		var info unix.Siginfo
+		err := unix.Waitid(unix.P_PID, p.ID(), &info, unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil)
+		if err == nil || errors.Is(err, unix.ECHILD) {
+			return nil
+		} else if !errors.Is(err, unix.EINTR) {
+			return fmt.Errorf("wait until process %d stops: %w", p.ID(), err)
+		}
+	}
 }
 
 // Kill sends SIGKILL and waits until the process has exited.

@@ -73,8 +73,8 @@ func (r *Replica) Kill() error { return r.Process().Kill() }
 // Terminate sends SIGTERM and waits. It returns an error unless the process exits with status 0.
 func (r *Replica) Terminate() error { return r.Process().Terminate(terminateTimeout) }
 
-// Pause sends SIGSTOP.
-func (r *Replica) Pause() error { return r.Process().Signal(syscall.SIGSTOP) }
+// Pause sends SIGSTOP and waits until the process has stopped.
+func (r *Replica) Pause() error { return r.Process().Pause() }
 
 // Resume sends SIGCONT.
 func (r *Replica) Resume() error { return r.Process().Signal(syscall.SIGCONT) }

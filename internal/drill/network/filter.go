@@ -1,0 +1,174 @@
+package network
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
+	"github.com/mdlayher/netlink"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// tableOwnerFlag is NFT_TABLE_F_OWNER (Linux 5.12): the kernel deletes the table when the netlink
+	// socket that created it is closed.
+	tableOwnerFlag         = 2
+	loopbackInterfaceIndex = 1
+
+	sourceAddressOffset   = 12
+	sourcePortOffset      = 0
+	destinationPortOffset = 2
+)
+
+// Endpoint is a replica as the kernel sees it.
+type Endpoint struct {
+	Name string
+	// Address is an IPv4 address that no other replica and no worker uses.
+	Address                netip.Addr
+	PeerPorts, ClientPorts []int
+}
+
+// Filter drops the packets of one replica with nftables, and requires CAP_NET_ADMIN. Its rules are
+// in a table of their own, match only the TCP ports of the drill, exempt the loopback interface and
+// disappear with the process, even after SIGKILL.
+//
+// Packets between replicas are dropped at the receiver, so that the sender's TCP backs off as it
+// would on a real network. Every replica of the cell therefore needs a Filter.
+type Filter struct {
+	conn          *nftables.Conn
+	table         *nftables.Table
+	input, output *nftables.Chain
+	local         Endpoint
+	peers         []Endpoint
+}
+
+// NewFilter creates an empty table for the replica local. peers may include local.
+func NewFilter(local Endpoint, peers []Endpoint) (*Filter, error) {
+	table := &nftables.Table{Family: nftables.TableFamilyIPv4, Name: fmt.Sprintf("lockcell_drill_%d", local.PeerPorts[0])}
+	var socket *netlink.Conn
+	conn, err := nftables.New(nftables.AsLasting(), nftables.WithSockOptions(func(opened *netlink.Conn) error {
+		socket = opened
+		return nil
+	}))
+	if err != nil {
+		return nil, fmt.Errorf("open nftables: %w", err)
+	}
+	filter := &Filter{conn: conn, table: table, local: local, peers: peers}
+	if err = createOwnedTable(socket, table); err == nil {
+		filter.input = filter.addChain("input", nftables.ChainHookInput)
+		filter.output = filter.addChain("output", nftables.ChainHookOutput)
+		err = conn.Flush()
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("create nftables table %s, which requires CAP_NET_ADMIN and Linux 5.12: %w", table.Name, err), filter.Close())
+	}
+	return filter, nil
+}
+
+// createOwnedTable sends the request itself because nftables.Conn.AddTable ignores Table.Flags.
+func createOwnedTable(socket *netlink.Conn, table *nftables.Table) error {
+	attributes, err := netlink.MarshalAttributes([]netlink.Attribute{
+		{Type: unix.NFTA_TABLE_NAME, Data: []byte(table.Name + "\x00")},
+		{Type: unix.NFTA_TABLE_FLAGS, Data: binary.BigEndian.AppendUint32(nil, tableOwnerFlag)},
+	})
+	if err != nil {
+		return err
+	}
+	batchHeader := []byte{unix.AF_UNSPEC, unix.NFNETLINK_V0, 0, unix.NFNL_SUBSYS_NFTABLES}
+	_, err = socket.SendMessages([]netlink.Message{
+		{Header: netlink.Header{Type: unix.NFNL_MSG_BATCH_BEGIN, Flags: netlink.Request}, Data: batchHeader},
+		{
+			Header: netlink.Header{
+				Type:  unix.NFNL_SUBSYS_NFTABLES<<8 | unix.NFT_MSG_NEWTABLE,
+				Flags: netlink.Request | netlink.Acknowledge | netlink.Create | netlink.Excl,
+			},
+			Data: append([]byte{byte(table.Family), unix.NFNETLINK_V0, 0, 0}, attributes...),
+		},
+		{Header: netlink.Header{Type: unix.NFNL_MSG_BATCH_END, Flags: netlink.Request}, Data: batchHeader},
+	})
+	if err == nil {
+		_, err = socket.Receive()
+	}
+	return err
+}
+
+func (f *Filter) addChain(name string, hook *nftables.ChainHook) *nftables.Chain {
+	return f.conn.AddChain(&nftables.Chain{
+		Name: name, Table: f.table, Type: nftables.ChainTypeFilter, Hooknum: hook, Priority: nftables.ChainPriorityFilter,
+	})
+}
+
+// SetRules atomically replaces the faults. It ignores delays and bandwidth limits, and must not be
+// called concurrently.
+func (f *Filter) SetRules(rules Rules) error {
+	f.conn.FlushTable(f.table)
+	for _, peer := range f.peers {
+		inboundLoss := getLossPercent(rules, peer.Name, f.local.Name)
+		isFromPeer := matchPayload(expr.PayloadBaseNetworkHeader, sourceAddressOffset, peer.Address.AsSlice())
+		f.addDropRules(f.input, isFromPeer, destinationPortOffset, f.local.PeerPorts, inboundLoss)
+		// A one-way fault spares the connections of the other direction, which need their acknowledgements.
+		replyLoss := min(inboundLoss, getLossPercent(rules, f.local.Name, peer.Name))
+		f.addDropRules(f.input, isFromPeer, sourcePortOffset, peer.PeerPorts, replyLoss)
+	}
+	f.addDropRules(f.input, matchExternalInterface(expr.MetaKeyIIF), destinationPortOffset, f.local.ClientPorts,
+		getLossPercent(rules, Clients, f.local.Name))
+	f.addDropRules(f.output, matchExternalInterface(expr.MetaKeyOIF), sourcePortOffset, f.local.ClientPorts,
+		getLossPercent(rules, f.local.Name, Clients))
+	if err := f.conn.Flush(); err != nil {
+		return fmt.Errorf("update nftables table %s: %w", f.table.Name, err)
+	}
+	return nil
+}
+
+func getLossPercent(rules Rules, from, to string) int {
+	condition := rules.GetCondition(from, to)
+	if condition.IsDropping {
+		return 100
+	}
+	return condition.LossPercent
+}
+
+// addDropRules drops lossPercent of the TCP packets that satisfy match and have one of ports at portOffset.
+func (f *Filter) addDropRules(chain *nftables.Chain, match []expr.Any, portOffset uint32, ports []int, lossPercent int) {
+	if lossPercent == 0 {
+		return
+	}
+	isTCP := []expr.Any{
+		&expr.Meta{Key: expr.MetaKeyL4PROTO, Register: 1},
+		&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: []byte{unix.IPPROTO_TCP}},
+	}
+	var action []expr.Any
+	if lossPercent < 100 {
+		// The comparison is by bytes, which is correct in either byte order for numbers below 256.
+		action = []expr.Any{
+			&expr.Numgen{Register: 1, Modulus: 100, Type: unix.NFT_NG_RANDOM},
+			&expr.Cmp{Op: expr.CmpOpLt, Register: 1, Data: binary.NativeEndian.AppendUint32(nil, uint32(lossPercent))},
+		}
+	}
+	action = append(action, &expr.Verdict{Kind: expr.VerdictDrop})
+	for _, port := range ports {
+		hasPort := matchPayload(expr.PayloadBaseTransportHeader, portOffset, binary.BigEndian.AppendUint16(nil, uint16(port)))
+		f.conn.AddRule(&nftables.Rule{Table: f.table, Chain: chain, Exprs: slices.Concat(match, isTCP, hasPort, action)})
+	}
+}
+
+func matchPayload(base expr.PayloadBase, offset uint32, value []byte) []expr.Any {
+	return []expr.Any{
+		&expr.Payload{DestRegister: 1, Base: base, Offset: offset, Len: uint32(len(value))},
+		&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: value},
+	}
+}
+
+func matchExternalInterface(key expr.MetaKey) []expr.Any {
+	return []expr.Any{
+		&expr.Meta{Key: key, Register: 1},
+		&expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: binary.NativeEndian.AppendUint32(nil, loopbackInterfaceIndex)},
+	}
+}
+
+// Close deletes the table.
+func (f *Filter) Close() error { return f.conn.CloseLasting() }
