@@ -31,7 +31,7 @@ func newRootCommand() *cobra.Command {
 	addCommandGroup(root, "Locks and sessions:", newLockCommand(), newLocksCommand(), newSessionCommand())
 	addCommandGroup(root, "Running a cell:", newDevCommand(), newInitCommand(), newStatusCommand())
 	addCommandGroup(root, "Administration:", newMemberCommand(), newACLCommand(), newQuotaCommand(), newCertCommand())
-	addCommandGroup(root, "Fault injection:")
+	addCommandGroup(root, "Fault injection:", newDrillCommand())
 	root.AddCommand(newExitCodesTopic(), newSupervisorCommand())
 	return root
 }

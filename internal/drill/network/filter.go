@@ -33,8 +33,8 @@ type Endpoint struct {
 }
 
 // Filter drops the packets of one replica with nftables, and requires CAP_NET_ADMIN. Its rules are
-// in a table of their own, match only the TCP ports of the drill, exempt the loopback interface and
-// disappear with the process, even after SIGKILL.
+// in a table of their own, match only the TCP ports of the drill and disappear with the process,
+// even after SIGKILL. Clients on the loopback interface, such as the agent, are exempt.
 //
 // Packets between replicas are dropped at the receiver, so that the sender's TCP backs off as it
 // would on a real network. Every replica of the cell therefore needs a Filter.

@@ -110,7 +110,8 @@ func (p *parser) parseLine(keyword string, line textfile.Line) ([]Step, error) {
 	words := strings.Fields(text)
 	arguments := newArguments(words[1:])
 	step := Step{Line: line.Number, Text: strings.Join(words, " "), Command: syntax.parse(arguments)}
-	if err := arguments.finish(); err != nil {
+	// A variable can have a value that is valid only in the branch that its value selects.
+	if err := arguments.finish(); err != nil && (!p.isSkipping || text == line.Text) {
 		return nil, fmt.Errorf("%w (usage: %s)", err, strings.TrimSpace(keyword+" "+syntax.usage))
 	}
 	switch command := step.Command.(type) {

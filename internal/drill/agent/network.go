@@ -1,0 +1,89 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+
+	"github.com/rookline/lockcell/internal/drill/network"
+	"github.com/rookline/lockcell/internal/drill/script"
+	"github.com/rookline/lockcell/internal/drill/system"
+	"github.com/rookline/lockcell/internal/localcell"
+)
+
+func (r *replica) setMembers(ctx context.Context, members []system.Member) (err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.members != nil || r.index < 0 || r.index >= len(members) {
+		return errors.New("the members are set already, or lack a replica of this machine")
+	}
+	for index, member := range members {
+		if expected := localcell.FormatReplicaName(index); member.Name != expected {
+			return fmt.Errorf("member %d is named %q, expected %q", index, member.Name, expected)
+		}
+		if err := ValidateHost(member.Host); err != nil {
+			return err
+		}
+	}
+	r.members = members
+	if r.run.request.Network == script.NetworkNftables {
+		r.filter, err = createFilter(ctx, members, r.index)
+	}
+	return err
+}
+
+// createFilter verifies that IP addresses identify the replicas, since a rule that matches no packet
+// would make a partition pass without taking effect.
+func createFilter(ctx context.Context, members []system.Member, localIndex int) (*network.Filter, error) {
+	var endpoints []network.Endpoint
+	var sources []netip.Addr
+	for _, member := range members {
+		source, destination, err := findRoute(ctx, member.FormatAddress(member.PeerPort))
+		if err != nil {
+			return nil, fmt.Errorf("network nftables needs an IPv4 address for replica %s: %w", member.Name, err)
+		}
+		isShared := slices.ContainsFunc(endpoints, func(other network.Endpoint) bool { return other.Address == destination })
+		if isShared || destination.IsLoopback() {
+			return nil, fmt.Errorf("network nftables needs a separate machine for each replica, but %s resolves to %s here", member.Host, destination)
+		}
+		sources = append(sources, source)
+		endpoints = append(endpoints, network.Endpoint{
+			Name: member.Name, Address: destination,
+			PeerPorts: []int{member.PeerPort, member.AuxiliaryPort}, ClientPorts: []int{member.ClientPort, member.HTTPPort},
+		})
+	}
+	local := endpoints[localIndex]
+	for index, source := range sources {
+		if source != local.Address {
+			return nil, fmt.Errorf("packets from %s to %s have the source address %s, but the inventory gives %s",
+				local.Name, members[index].Name, source, local.Address)
+		}
+	}
+	return network.NewFilter(local, endpoints)
+}
+
+// findRoute connects a UDP socket, which sends nothing.
+func findRoute(ctx context.Context, address string) (source, destination netip.Addr, err error) {
+	conn, err := (&net.Dialer{}).DialContext(ctx, "udp4", address)
+	if err != nil {
+		return source, destination, err
+	}
+	getAddress := func(address net.Addr) netip.Addr { return address.(*net.UDPAddr).AddrPort().Addr().Unmap() }
+	return getAddress(conn.LocalAddr()), getAddress(conn.RemoteAddr()), conn.Close()
+}
+
+func (r *replica) setNetworkRules(ctx context.Context, rules network.Rules) error {
+	if r.proxy != nil {
+		_, err := callChild(ctx, r.proxy, setProxyRules, rules)
+		return err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.filter == nil {
+		return errors.New("the run was opened without network faults")
+	}
+	return r.filter.SetRules(rules)
+}

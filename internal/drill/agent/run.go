@@ -1,0 +1,133 @@
+package agent
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/rookline/lockcell/internal/drill/system"
+	"github.com/rookline/lockcell/internal/localcell"
+)
+
+const (
+	historyDirectory = "history"
+	logDirectory     = "logs"
+	profileDirectory = "profiles"
+)
+
+// ResultDirectories lists the subdirectories of an output directory that hold result files.
+var ResultDirectories = []string{historyDirectory, logDirectory, profileDirectory}
+
+// run owns the processes, ports and files of one drill on this machine.
+type run struct {
+	config          Config
+	request         OpenRequest
+	system          system.System
+	directory       string
+	resultDirectory string
+	ports           localcell.PortReservations
+	// workers maps the index of a worker process to its *child.
+	workers sync.Map
+
+	mutex       sync.Mutex
+	replicas    []*replica
+	children    []*child
+	resultPaths []string
+}
+
+func newRun(config Config, request OpenRequest) (*run, error) {
+	selected, err := system.Find(config.Systems, request.System)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(ValidateHost(request.Host), os.MkdirAll(config.DataDirectory, 0o755)); err != nil {
+		return nil, err
+	}
+	directory, err := os.MkdirTemp(config.DataDirectory, "data-")
+	if err != nil {
+		return nil, err
+	}
+	return &run{
+		config: config, request: request, system: selected, directory: directory,
+		resultDirectory: cmp.Or(config.ResultDirectory, directory),
+		ports:           localcell.PortReservations{FirstPort: config.FirstPort, LastPort: config.LastPort},
+	}, nil
+}
+
+func (r *run) listReplicas() []*replica {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Clip(r.replicas)
+}
+
+// prepareResultPath returns the absolute path of a result file and creates its directory.
+func (r *run) prepareResultPath(elements ...string) (string, error) {
+	path := filepath.Join(r.resultDirectory, filepath.Join(elements...))
+	return path, os.MkdirAll(filepath.Dir(path), 0o755)
+}
+
+// saveCredentials writes credentials to files whose names start with name.
+func (r *run) saveCredentials(name string, credentials Credentials) (system.TLSFiles, error) {
+	if credentials.CA == nil {
+		return system.TLSFiles{}, nil
+	}
+	base := filepath.Join(r.directory, name)
+	files := system.TLSFiles{CA: base + "-ca.crt", Certificate: base + ".crt", Key: base + ".key"}
+	return files, errors.Join(os.WriteFile(files.CA, credentials.CA, 0o600), credentials.Save(files.Certificate, files.Key))
+}
+
+// stopProcesses kills every process and removes the network faults.
+func (r *run) stopProcesses() (err error) {
+	r.mutex.Lock()
+	replicas, children := r.replicas, r.children
+	r.replicas, r.children = nil, nil
+	r.mutex.Unlock()
+	for _, replica := range replicas {
+		err = errors.Join(err, replica.close())
+	}
+	for _, child := range children {
+		err = errors.Join(err, child.kill())
+	}
+	return err
+}
+
+func (r *run) finish() ([]string, error) {
+	err := r.stopProcesses()
+	var paths []string
+	for _, directory := range ResultDirectories {
+		matches, globErr := fs.Glob(os.DirFS(r.resultDirectory), directory+"/*")
+		paths, err = append(paths, matches...), errors.Join(err, globErr)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.resultPaths = paths
+	return paths, err
+}
+
+func (r *run) readResult(request ReadResultRequest) ([]byte, error) {
+	r.mutex.Lock()
+	paths := r.resultPaths
+	r.mutex.Unlock()
+	if request.FileIndex < 0 || request.FileIndex >= len(paths) {
+		return nil, fmt.Errorf("result file %d of %d does not exist", request.FileIndex, len(paths))
+	}
+	file, err := os.Open(filepath.Join(r.resultDirectory, paths[request.FileIndex]))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	block, err := io.ReadAll(io.NewSectionReader(file, request.Offset, ResultBlockBytes))
+	return s2.Encode(nil, block), err
+}
+
+func (r *run) close() error {
+	return errors.Join(r.stopProcesses(), r.ports.Close(), os.RemoveAll(r.directory))
+}

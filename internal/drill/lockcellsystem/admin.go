@@ -1,0 +1,148 @@
+package lockcellsystem
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"regexp"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/rookline/lockcell/internal/drill/system"
+	"github.com/rookline/lockcell/internal/localcell"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+var goroutineMetricPattern = regexp.MustCompile(`(?m)^go_goroutines (\d+)$`)
+
+// admin implements system.Admin, system.MembershipAdmin and system.ProfilingAdmin.
+type admin struct {
+	replica    system.Member
+	usesTLS    bool
+	httpClient *http.Client
+	// Status requests have their own connection, so that they never wait behind a command.
+	statusConnection, commandConnection *localcell.Connection
+}
+
+// NewAdmin implements system.System.
+func (System) NewAdmin(replica system.Member, operator system.TLSFiles) (system.Admin, error) {
+	tlsConfig, err := loadClientConfig(operator)
+	if err != nil {
+		return nil, err
+	}
+	address := replica.FormatAddress(replica.ClientPort)
+	return &admin{
+		replica: replica, usesTLS: tlsConfig != nil,
+		httpClient:        &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableCompression: true}},
+		statusConnection:  localcell.NewConnection(address, tlsConfig),
+		commandConnection: localcell.NewConnection(address, tlsConfig),
+	}, nil
+}
+
+func (a *admin) GetStatus(ctx context.Context) (system.Status, error) {
+	status, err := a.statusConnection.GetStatus(ctx)
+	election := status.GetElection()
+	return system.Status{
+		IsPrimary: status.GetRole() == "primary", IsReady: status.GetReady(), Problem: status.GetProblem(), Term: status.GetTerm(),
+		AppliedIndex: status.GetAppliedIndex(), Revision: status.GetRevision(), Checksum: status.GetStateChecksum(),
+		Election: system.Election{
+			LastHeartbeat: election.GetLastHeartbeatUnixNs(), Suspected: election.GetSuspectedUnixNs(),
+			LeaseEnded: election.GetLeaseEndedUnixNs(), Elected: election.GetElectedUnixNs(), FirstCommit: election.GetFirstCommitUnixNs(),
+		},
+	}, err
+}
+
+func (a *admin) sendCommand(ctx context.Context, request *wire.Request) (*wire.Response, error) {
+	response, err := a.commandConnection.Call(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return response, localcell.ConvertError(response.GetError())
+}
+
+func (a *admin) Initialize(ctx context.Context, prefix string) error {
+	if err := a.commandConnection.InitializeCell(ctx); err != nil || !a.usesTLS {
+		return err
+	}
+	rule := &wire.AclRule{Path: prefix, Principal: system.WorkerPrincipal, Permissions: wire.PermissionRead | wire.PermissionWrite | wire.PermissionLock}
+	_, err := a.sendCommand(ctx, &wire.Request{Operation: &wire.Request_SetAcl{SetAcl: &wire.SetAcl{Rule: rule}}})
+	return err
+}
+
+func (a *admin) Administer(ctx context.Context, action wire.Administer_Action, member system.Member) error {
+	command := &wire.Administer{Action: wire.Administer_LIST_MEMBERS}
+	request := &wire.Request{Operation: &wire.Request_Administer{Administer: command}}
+	response, err := a.sendCommand(ctx, request)
+	if err != nil {
+		return err
+	}
+	status := response.GetStatus()
+	isMember := slices.ContainsFunc(status.GetMembers(), func(listed *wire.MemberStatus) bool { return listed.GetName() == member.Name })
+	isApplied := map[wire.Administer_Action]bool{
+		wire.Administer_ADD_MEMBER:       isMember,
+		wire.Administer_REMOVE_MEMBER:    !isMember,
+		wire.Administer_TRANSFER_PRIMARY: status.GetPrimary() == member.Name,
+	}
+	if isApplied[action] {
+		return nil
+	}
+	if command.Action, command.Name = action, member.Name; action == wire.Administer_ADD_MEMBER {
+		command.PeerAddress = member.FormatAddress(member.PeerPort)
+	}
+	_, err = a.sendCommand(ctx, request)
+	return err
+}
+
+func (a *admin) CountGoroutines(ctx context.Context) (uint64, error) {
+	scheme := "http://"
+	if a.usesTLS {
+		scheme = "https://"
+	}
+	url := scheme + a.replica.FormatAddress(a.replica.HTTPPort) + "/metrics"
+	var metrics bytes.Buffer
+	if err := a.downloadURL(ctx, &metrics, url); err != nil {
+		return 0, err
+	}
+	match := goroutineMetricPattern.FindSubmatch(metrics.Bytes())
+	if match == nil {
+		return 0, fmt.Errorf("%s lacks go_goroutines", url)
+	}
+	return strconv.ParseUint(string(match[1]), 10, 64)
+}
+
+func (a *admin) WriteProfile(ctx context.Context, output io.Writer, kind string, duration time.Duration) error {
+	resource := kind
+	if kind == "cpu" {
+		resource = "profile"
+	}
+	if kind != "heap" {
+		resource += fmt.Sprintf("?seconds=%d", max(1, int(duration.Seconds())))
+	}
+	return a.downloadURL(ctx, output, "http://"+formatDebugAddress(a.replica)+"/debug/pprof/"+resource)
+}
+
+func (a *admin) downloadURL(ctx context.Context, output io.Writer, url string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	response, err := a.httpClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("GET %s: %s", url, response.Status)
+	}
+	_, err = io.Copy(output, response.Body)
+	return err
+}
+
+func (a *admin) Close() error {
+	a.httpClient.CloseIdleConnections()
+	defer a.commandConnection.Close()
+	return a.statusConnection.Close()
+}

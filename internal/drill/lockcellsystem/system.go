@@ -1,0 +1,78 @@
+// Package lockcellsystem makes lockcell the system under test of a drill.
+package lockcellsystem
+
+import (
+	"crypto/tls"
+	"io"
+	"net"
+	"strconv"
+
+	"github.com/rookline/lockcell/internal/drill/system"
+	"github.com/rookline/lockcell/internal/drill/workload"
+	"github.com/rookline/lockcell/internal/drill/workload/lockcelldriver"
+	"github.com/rookline/lockcell/internal/localcell"
+	"github.com/rookline/lockcell/internal/pki"
+	"github.com/rookline/lockcell/internal/transport"
+)
+
+// System implements system.System and system.PeerIdentifier.
+type System struct{}
+
+// Name implements system.System.
+func (System) Name() string { return system.Lockcell }
+
+// ValidateOptions implements system.System.
+func (System) ValidateOptions(options map[string]string, _ bool) error {
+	return applyOptions(&localcell.ProcessConfig{}, options)
+}
+
+// BuildProcess implements system.System.
+func (System) BuildProcess(launch system.Launch) (localcell.ProcessConfig, error) {
+	var peers []string
+	for _, member := range launch.Members {
+		peers = append(peers, member.Name+"="+member.FormatAddress(member.PeerPort))
+	}
+	listen := launch.Listen
+	arguments := localcell.BuildServeArguments(listen.Name, launch.DataDirectory, localcell.Addresses{
+		PeerAddress:   listen.FormatAddress(listen.PeerPort),
+		ClientAddress: listen.FormatAddress(listen.ClientPort),
+		HTTPAddress:   listen.FormatAddress(listen.HTTPPort),
+	}, peers)
+	if files := launch.TLS; files.CA != "" {
+		arguments = append(arguments, "--tls-ca="+files.CA, "--tls-cert="+files.Certificate, "--tls-key="+files.Key)
+	} else if net.ParseIP(listen.Host).IsUnspecified() {
+		arguments = append(arguments, "--insecure")
+	}
+	if launch.NeedsProfiling {
+		arguments = append(arguments, "--listen-debug="+formatDebugAddress(listen))
+	}
+	config := localcell.ProcessConfig{Executable: launch.Executable, Arguments: arguments}
+	err := applyOptions(&config, launch.Options)
+	return config, err
+}
+
+func formatDebugAddress(replica system.Member) string {
+	return "127.0.0.1:" + strconv.Itoa(replica.AuxiliaryPort)
+}
+
+// NewDriver implements system.System.
+func (System) NewDriver(worker system.TLSFiles, _ map[string]string) (workload.Driver, error) {
+	return lockcelldriver.New(worker.CA, worker.Certificate, worker.Key)
+}
+
+func loadClientConfig(files system.TLSFiles) (*tls.Config, error) {
+	if files.CA == "" {
+		return nil, nil
+	}
+	credentials, err := pki.Load(pki.Files{CA: files.CA, Certificate: files.Certificate, Key: files.Key})
+	if err != nil {
+		return nil, err
+	}
+	return credentials.ClientConfig(), nil
+}
+
+// ReadPeerName implements system.PeerIdentifier.
+func (System) ReadPeerName(connection io.Reader) (string, error) {
+	preamble, err := transport.ReadPreamble(connection)
+	return preamble.From, err
+}

@@ -1,0 +1,159 @@
+package runner
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"github.com/rookline/lockcell/internal/drill/agent"
+	"github.com/rookline/lockcell/internal/drill/script"
+	"github.com/rookline/lockcell/internal/drill/textfile"
+)
+
+const maxMachineCount = 10_000
+
+var rangePattern = regexp.MustCompile(`^(.*)\{(\d{1,9})\.\.(\d{1,9})\}(.*)$`)
+
+// Inventory lists the machines of a run. Each of them runs an agent.
+type Inventory struct {
+	Name     string
+	Machines []InventoryMachine
+	// Network is the default of the script variable network.
+	Network string
+
+	indexByAddress map[string]int
+}
+
+// InventoryMachine is one agent and what it runs.
+type InventoryMachine struct {
+	// Address is the HOST:PORT of the agent.
+	Address, Host           string
+	HasReplicas, HasWorkers bool
+}
+
+// ParseInventory reads lines of the forms "ROLE[,ROLE] ADDRESS..." and "network MECHANISM". name appears in errors.
+func ParseInventory(name string, source io.Reader) (*Inventory, error) {
+	lines, err := textfile.ReadLines(name, source)
+	if err != nil {
+		return nil, err
+	}
+	inventory := &Inventory{Name: name, indexByAddress: map[string]int{}}
+	for _, line := range lines {
+		if err := inventory.parseLine(strings.Fields(strings.ToLower(line.Text))); err != nil {
+			return nil, fmt.Errorf("%s:%d: %w", name, line.Number, err)
+		}
+	}
+	if len(inventory.Machines) == 0 {
+		return nil, fmt.Errorf("%s: the inventory lists no machine", name)
+	}
+	return inventory, nil
+}
+
+func (i *Inventory) parseLine(words []string) error {
+	if words[0] == "network" {
+		if i.Network != "" || len(words) != 2 || words[1] != script.NetworkProxy && words[1] != script.NetworkNftables {
+			return errors.New(`expected one line "network proxy" or "network nftables"`)
+		}
+		i.Network = words[1]
+		return nil
+	}
+	if len(words) == 1 {
+		return fmt.Errorf("%q is incomplete: expected replica or worker, followed by HOST[:PORT]", words[0])
+	}
+	for _, pattern := range words[1:] {
+		addresses, err := expandRange(pattern)
+		if err != nil {
+			return err
+		}
+		for _, address := range addresses {
+			if err := i.addMachine(address, strings.Split(words[0], ",")); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// expandRange expands one {FIRST..LAST} in pattern. FIRST gives the minimum number of digits.
+func expandRange(pattern string) ([]string, error) {
+	match := rangePattern.FindStringSubmatch(pattern)
+	if match == nil {
+		return []string{pattern}, nil
+	}
+	first, _ := strconv.Atoi(match[2]) // the pattern admits only valid numbers
+	last, _ := strconv.Atoi(match[3])
+	if last < first || last-first >= maxMachineCount {
+		return nil, fmt.Errorf("the range in %q must have 1 to %d values", pattern, maxMachineCount)
+	}
+	var addresses []string
+	for number := first; number <= last; number++ {
+		addresses = append(addresses, fmt.Sprintf("%s%0*d%s", match[1], len(match[2]), number, match[4]))
+	}
+	return addresses, nil
+}
+
+func (i *Inventory) addMachine(address string, roles []string) error {
+	if !strings.Contains(address, ":") || strings.HasSuffix(address, "]") {
+		address += ":" + strconv.Itoa(agent.DefaultPort)
+	}
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return err
+	}
+	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 {
+		return fmt.Errorf("the port of %q is not between 1 and 65535", address)
+	}
+	if err := agent.ValidateHost(host); err != nil {
+		return err
+	}
+	index, exists := i.indexByAddress[address]
+	if !exists {
+		if index = len(i.Machines); index == maxMachineCount {
+			return fmt.Errorf("the inventory exceeds the limit of %d machines", maxMachineCount)
+		}
+		i.indexByAddress[address] = index
+		i.Machines = append(i.Machines, InventoryMachine{Address: address, Host: host})
+	}
+	for _, role := range roles {
+		hasRole := map[string]*bool{"replica": &i.Machines[index].HasReplicas, "worker": &i.Machines[index].HasWorkers}[role]
+		if hasRole == nil {
+			return fmt.Errorf("unknown role %q: expected replica or worker", role)
+		} else if *hasRole {
+			return fmt.Errorf("%s is listed twice as %s", address, role)
+		}
+		*hasRole = true
+	}
+	return nil
+}
+
+func (i *Inventory) countMachines(isMatch func(InventoryMachine) bool) (count int) {
+	for _, machine := range i.Machines {
+		if isMatch(machine) {
+			count++
+		}
+	}
+	return count
+}
+
+func (i *Inventory) checkPlan(p *plan) error {
+	replicaMachineCount := i.countMachines(func(m InventoryMachine) bool { return m.HasReplicas })
+	workerMachineCount := i.countMachines(func(m InventoryMachine) bool { return m.HasWorkers })
+	loopbackReplicaCount := i.countMachines(func(m InventoryMachine) bool { return m.HasReplicas && agent.IsLoopback(m.Host) })
+	remoteMachineCount := i.countMachines(func(m InventoryMachine) bool { return !agent.IsLoopback(m.Host) })
+	switch {
+	case p.replicaCount > 0 && replicaMachineCount == 0:
+		return fmt.Errorf("%s: the script starts replicas, but no machine has the role replica", i.Name)
+	case p.peakClientCount > 0 && workerMachineCount == 0:
+		return fmt.Errorf("%s: the script runs tasks, but no machine has the role worker", i.Name)
+	case loopbackReplicaCount > 0 && remoteMachineCount > 0:
+		return fmt.Errorf("%s: a replica machine has a loopback address, which the other machines cannot reach", i.Name)
+	case p.open.Network == script.NetworkNftables &&
+		(replicaMachineCount < p.replicaCount || replicaMachineCount+workerMachineCount > len(i.Machines)):
+		return fmt.Errorf("%s: network nftables needs %d replica machines that run no workers", i.Name, p.replicaCount)
+	}
+	return nil
+}

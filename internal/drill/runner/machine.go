@@ -1,0 +1,165 @@
+package runner
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/rpc"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/rookline/lockcell/internal/clock"
+	"github.com/rookline/lockcell/internal/drill/agent"
+	"github.com/rookline/lockcell/internal/drill/control"
+	"github.com/rookline/lockcell/internal/version"
+)
+
+const (
+	// connectTimeout is long because the first packet between two machines of a large overlay network can take seconds.
+	connectTimeout = 90 * time.Second
+	// startupTimeout is how long a refused connection is retried, for an agent that is just starting.
+	startupTimeout = 5 * time.Second
+	redialInterval = 250 * time.Millisecond
+	// dialSpacing spreads the handshakes, so that they do not delay each other's first clock samples.
+	dialSpacing = 5 * time.Millisecond
+
+	clockSampleInterval   = time.Second
+	clockBurstSampleCount = 8
+)
+
+// machine is the connection to one agent.
+type machine struct {
+	InventoryMachine
+	// isLocal is true for the agent in the runner's process, which shares its clock and output directory.
+	isLocal bool
+	client  *rpc.Client
+	agent.OpenReply
+	clock clockEstimator
+	// stopHeartbeats and waitForCleanup are set once there is something to stop or wait for.
+	stopHeartbeats func()
+	waitForCleanup func() error
+}
+
+func callAgent[Request, Reply any](ctx context.Context, m *machine, method control.Method[Request, Reply], request Request) (Reply, error) {
+	reply, err := method.Call(ctx, m.client, request)
+	if err != nil && !m.isLocal {
+		err = fmt.Errorf("agent %s: %w", m.Address, err)
+	}
+	return reply, err
+}
+
+// connectMachines opens the run on every agent. It calls abort whenever an agent is lost later.
+func (r *Runner) connectMachines(ctx context.Context, abort context.CancelCauseFunc) error {
+	if r.config.Inventory == nil {
+		r.machines = []*machine{startLocalAgent(&r.config)}
+		return r.machines[0].openRun(ctx, r.plan.open, abort)
+	}
+	delays := map[*machine]time.Duration{}
+	for index, listed := range r.config.Inventory.Machines {
+		r.machines = append(r.machines, &machine{InventoryMachine: listed})
+		delays[r.machines[index]] = time.Duration(index) * dialSpacing
+	}
+	r.recorder.printEvent("connecting to %d agents", len(r.machines))
+	err := runOnAll(r.machines, func(m *machine) error {
+		if err := m.dialAgent(ctx, r.config.AgentTLS, delays[m]); err != nil {
+			return fmt.Errorf("connect to agent %s: %w", m.Address, err)
+		}
+		return m.openRun(ctx, r.plan.open, abort)
+	})
+	for _, m := range r.machines {
+		if err == nil && m.Version != version.String() {
+			r.recorder.printEvent("warning: agent %s has version %s and the runner %s", m.Address, m.Version, version.String())
+			break
+		}
+	}
+	return err
+}
+
+func startLocalAgent(config *Config) *machine {
+	agentConfig := config.LocalAgent
+	agentConfig.ResultDirectory = config.OutputDirectory
+	agentConfig.DataDirectory = filepath.Join(config.OutputDirectory, localDataDirectory)
+	runnerEnd, agentEnd := net.Pipe()
+	done := make(chan error, 1)
+	go func() {
+		err := agent.NewServer(agentConfig).ServeConnection(context.Background(), agentEnd, 0)
+		done <- errors.Join(err, os.RemoveAll(agentConfig.DataDirectory))
+	}()
+	return &machine{
+		InventoryMachine: InventoryMachine{Host: agent.LoopbackHost, HasReplicas: true, HasWorkers: true},
+		isLocal:          true, client: rpc.NewClient(runnerEnd), waitForCleanup: func() error { return <-done },
+	}
+}
+
+func (m *machine) dialAgent(ctx context.Context, tlsConfig *tls.Config, delay time.Duration) error {
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: connectTimeout}, Config: tlsConfig}
+	for deadline := time.Now().Add(delay + startupTimeout); ; delay = redialInterval {
+		if err := sleepFor(ctx, delay); err != nil {
+			return err
+		}
+		conn, err := dialer.DialContext(ctx, "tcp", m.Address)
+		if err == nil {
+			m.client = rpc.NewClient(conn)
+			return nil
+		}
+		if !errors.Is(err, syscall.ECONNREFUSED) || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
+func (m *machine) openRun(ctx context.Context, request agent.OpenRequest, abort context.CancelCauseFunc) (err error) {
+	if err := m.sampleClock(ctx, clockBurstSampleCount); err != nil {
+		return err
+	}
+	// The heartbeats outlive ctx, because results are collected after a failure too.
+	heartbeatCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	m.stopHeartbeats = cancel
+	go func() {
+		interval := clockSampleInterval + rand.N(clockSampleInterval/4)
+		err := runPeriodically(heartbeatCtx, interval, func() error { return m.sampleClock(heartbeatCtx, 1) })
+		if heartbeatCtx.Err() == nil {
+			abort(err)
+			_ = m.client.Close() // fails the calls in progress
+		}
+	}()
+	request.Host = m.Host
+	m.OpenReply, err = callAgent(ctx, m, agent.OpenRun, request)
+	return err
+}
+
+func (m *machine) sampleClock(ctx context.Context, sampleCount int) error {
+	if m.isLocal {
+		return nil
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, agent.IdleTimeout, fmt.Errorf("no reply for %v", agent.IdleTimeout))
+	defer cancel()
+	for range sampleCount {
+		sent := clock.Now()
+		remote, err := callAgent(ctx, m, agent.ReadClock, control.Empty{})
+		if err != nil {
+			return err
+		}
+		m.clock.addSample(sent, remote, clock.Now())
+	}
+	return nil
+}
+
+// close ends the run on the agent, which then removes its processes and files.
+func (m *machine) close() error {
+	if m.stopHeartbeats != nil {
+		m.stopHeartbeats()
+	}
+	if m.client != nil {
+		_ = m.client.Close() // a lost connection was reported when it was lost
+	}
+	if m.waitForCleanup != nil {
+		return m.waitForCleanup()
+	}
+	return nil
+}

@@ -1,0 +1,106 @@
+package runner
+
+import (
+	"context"
+	"slices"
+
+	"github.com/rookline/lockcell/internal/clock"
+	"github.com/rookline/lockcell/internal/drill/agent"
+	"github.com/rookline/lockcell/internal/drill/history"
+	"github.com/rookline/lockcell/internal/drill/network"
+	"github.com/rookline/lockcell/internal/drill/script"
+)
+
+func (c *cell) partitionReplicas(ctx context.Context, command script.Partition) error {
+	kind := history.FaultOneWay
+	if command.Inbound && command.Outbound {
+		kind = history.FaultPartition
+	}
+	return c.injectLinkFault(ctx, kind, command.Links, network.Condition{IsDropping: true})
+}
+
+func (c *cell) degradeLinks(ctx context.Context, command script.DegradeLink) error {
+	return c.injectLinkFault(ctx, history.FaultLink, command.Links, network.Condition{
+		MinDelay: command.Delay.Min, MaxDelay: command.Delay.Max, LossPercent: command.LossPercent, BytesPerSecond: command.BytesPerSecond,
+	})
+}
+
+func (c *cell) injectLinkFault(ctx context.Context, kind history.FaultKind, links script.Links, condition network.Condition) error {
+	targets, err := c.resolveTargets(ctx, links.Targets...)
+	if err != nil {
+		return err
+	}
+	c.recorder.printEvent("%s %s", map[history.FaultKind]string{
+		history.FaultPartition: "partition", history.FaultOneWay: "partition one direction of", history.FaultLink: "degrade the links of",
+	}[kind], joinNames(targets))
+	// The links within a group stay intact. The target all puts each replica in its own group.
+	groups := [][]string{listNames(targets)}
+	if links.Targets[0] == script.TargetAll {
+		groups = slices.Collect(slices.Chunk(listNames(c.replicas), 1))
+	}
+	for _, group := range groups {
+		c.linkRules = append(c.linkRules, c.buildRules(group, links, condition)...)
+	}
+	start := clock.Now()
+	if err := c.sendNetworkRules(ctx); err != nil {
+		return err
+	}
+	for _, group := range groups {
+		c.linkFaultIndexes = append(c.linkFaultIndexes, c.recorder.recordFault(history.Fault{Kind: kind, Replicas: group, Start: start}))
+	}
+	return nil
+}
+
+// buildRules applies condition to the selected traffic between group and everything else.
+func (c *cell) buildRules(group []string, links script.Links, condition network.Condition) (rules network.Rules) {
+	others := listNames(c.selectReplicas(func(r *replica) bool { return !slices.Contains(group, r.Name) }))
+	if links.IncludesClients {
+		others = append(others, network.Clients)
+	}
+	if links.Inbound {
+		rules = append(rules, network.Rule{From: others, To: group, Condition: condition})
+	}
+	if links.Outbound {
+		rules = append(rules, network.Rule{From: group, To: others, Condition: condition})
+	}
+	return rules
+}
+
+func (c *cell) healLinks(ctx context.Context) error {
+	if len(c.linkRules) == 0 {
+		return nil
+	}
+	c.recorder.printEvent("heal the network")
+	for _, index := range c.linkFaultIndexes {
+		c.recorder.recordRepair(index)
+	}
+	c.linkRules, c.linkFaultIndexes = nil, nil
+	return c.sendNetworkRules(ctx)
+}
+
+// setSilenced starts or ends dropping all traffic of targets. heal does not end it.
+func (c *cell) setSilenced(ctx context.Context, targets []*replica, isSilenced bool) error {
+	hasChanged := false
+	for _, r := range targets {
+		hasChanged = hasChanged || r.isSilenced != isSilenced
+		r.isSilenced = isSilenced
+	}
+	if !hasChanged {
+		return nil
+	}
+	return c.sendNetworkRules(ctx)
+}
+
+func (c *cell) sendNetworkRules(ctx context.Context) error {
+	rules := slices.Clone(c.linkRules)
+	allTraffic := script.Links{Inbound: true, Outbound: true, IncludesClients: true}
+	for _, r := range c.replicas {
+		if r.isSilenced {
+			rules = append(rules, c.buildRules([]string{r.Name}, allTraffic, network.Condition{IsDropping: true})...)
+		}
+	}
+	return runConcurrently(ctx, c.machines, func(ctx context.Context, m *machine) error {
+		_, err := callAgent(ctx, m, agent.SetNetworkRules, rules)
+		return err
+	})
+}

@@ -1,0 +1,198 @@
+package runner
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/rookline/lockcell/internal/drill/agent"
+	"github.com/rookline/lockcell/internal/drill/history"
+	"github.com/rookline/lockcell/internal/drill/report"
+	"github.com/rookline/lockcell/internal/drill/script"
+	"github.com/rookline/lockcell/internal/drill/system"
+	"github.com/rookline/lockcell/internal/drill/workload"
+	"github.com/rookline/lockcell/internal/pki"
+)
+
+const defaultPrefix = "/drill"
+
+// plan holds what the whole script needs, determined before anything starts.
+type plan struct {
+	// open is the request for every agent, except for its Host.
+	open agent.OpenRequest
+	// authority is nil for a cell without TLS.
+	authority    *pki.KeyPair
+	replicaCount int
+	// peakClientCount is the largest number of clients at one time; 0 if the script has no load.
+	peakClientCount int
+	needsSavedDisks bool
+	timerNames      []string
+	expectations    []history.Expectation
+}
+
+func newPlan(config *Config) (*plan, error) {
+	p := &plan{open: agent.OpenRequest{
+		ProtocolVersion: agent.ProtocolVersion, System: config.System.Name(), Prefix: defaultPrefix,
+		ServeOptions: config.Script.Settings.ServeOptions,
+	}}
+	for step := range config.Script.AllSteps() {
+		if err := errors.Join(p.addCommand(config, step.Command), checkExternalCommand(config.ExternalCell, step.Command)); err != nil {
+			return nil, config.Script.WrapError(step.Line, err)
+		}
+	}
+	p.countClients(config.Script.Steps, 0)
+	if err := p.addExpectations(config.Script); err != nil {
+		return nil, err
+	}
+	if config.Inventory != nil {
+		if err := config.Inventory.checkPlan(p); err != nil {
+			return nil, err
+		}
+	}
+	if config.ExternalCell != nil {
+		p.open.Prefix = defaultPrefix + "/" + strings.ToLower(rand.Text()[:12])
+		return p, nil
+	}
+	return p, p.configureCell(config)
+}
+
+func (p *plan) addCommand(config *Config, command any) error {
+	switch command := command.(type) {
+	case script.StartNodes:
+		p.replicaCount = command.Count
+	case script.StartTimer:
+		p.timerNames = append(p.timerNames, command.Name)
+	case script.ProfileNode:
+		p.open.NeedsProfiling = true
+	case script.ReviveNode:
+		p.needsSavedDisks = p.needsSavedDisks || command.Disk == script.DiskOld || command.Disk == script.DiskRollback
+	case script.StopNode:
+		if command.Mode == script.StopSilent {
+			return p.addNetworkFault(config, true)
+		}
+	case script.Partition:
+		return p.addNetworkFault(config, command.IncludesClients)
+	case script.DegradeLink:
+		err := p.addNetworkFault(config, command.IncludesClients)
+		if p.open.Network == script.NetworkNftables && (command.Delay.Max > 0 || command.BytesPerSecond > 0) {
+			return errors.New("network nftables cannot delay packets or limit bandwidth: use --set network=proxy")
+		}
+		return err
+	}
+	return nil
+}
+
+func (p *plan) addNetworkFault(config *Config, includesClients bool) error {
+	p.open.HasClientFaults = p.open.HasClientFaults || includesClients
+	p.open.Network = config.Script.Settings.Network
+	if config.Inventory != nil {
+		p.open.Network = cmp.Or(p.open.Network, config.Inventory.Network)
+	} else if p.open.Network == script.NetworkNftables {
+		return errors.New("network nftables needs --inventory with a separate machine for each replica")
+	}
+	p.open.Network = cmp.Or(p.open.Network, script.NetworkProxy)
+	if _, supportsProxy := config.System.(system.PeerIdentifier); !supportsProxy && p.open.Network == script.NetworkProxy {
+		return fmt.Errorf("network faults of %s need an inventory with \"network nftables\"", config.System.Name())
+	}
+	return nil
+}
+
+func checkExternalCommand(cell *ExternalCell, command any) error {
+	if cell == nil {
+		return nil
+	}
+	switch command := command.(type) {
+	case script.RunTask:
+		if command.Task.Protocol == workload.ProtocolHTTP && cell.Replicas[0].HTTPAddress == "" {
+			return errors.New("protocol=http on an existing cell needs --http-endpoints")
+		}
+	case script.Join, script.PreloadFiles, script.FaultWorkers, script.Repeat, script.Choose, script.Wait, script.StartTimer, script.StopTimer:
+	default:
+		return errors.New("this step acts on replicas, which a drill with --existing-cell does not control")
+	}
+	return nil
+}
+
+// countClients updates peakClientCount and returns the number of background clients after steps.
+func (p *plan) countClients(steps []script.Step, backgroundCount int) int {
+	const maxCount = 1 << 30
+	for _, step := range steps {
+		switch command := step.Command.(type) {
+		case script.PreloadFiles:
+			p.peakClientCount = max(p.peakClientCount, 1)
+		case script.RunTask:
+			clientCount := command.Task.WorkerCount
+			if command.Task.ClientPerSession {
+				clientCount = command.Task.SessionCount
+			}
+			if p.peakClientCount = max(p.peakClientCount, backgroundCount+clientCount); command.IsBackground {
+				backgroundCount += clientCount
+			}
+		case script.Join:
+			backgroundCount = 0
+		case script.Repeat:
+			afterCount := p.countClients(command.Body, backgroundCount)
+			if !slices.ContainsFunc(command.Body, func(inner script.Step) bool { return inner.Command == script.Join{} }) {
+				afterCount = min(afterCount+max(0, afterCount-backgroundCount)*max(0, command.Count-1), maxCount)
+			}
+			backgroundCount, p.peakClientCount = afterCount, max(p.peakClientCount, afterCount)
+		case script.Choose:
+			beforeCount := backgroundCount
+			for _, branch := range command.Branches {
+				backgroundCount = max(backgroundCount, p.countClients(branch, beforeCount))
+			}
+		}
+	}
+	return backgroundCount
+}
+
+func (p *plan) addExpectations(drill *script.Script) error {
+	for _, parsed := range drill.Expectations {
+		expectation := history.Expectation{
+			Location: fmt.Sprintf("%s:%d", drill.Name, parsed.Line), Metric: parsed.Metric, Operator: parsed.Operator, Value: parsed.Value,
+		}
+		if err := report.ValidateExpectation(expectation, p.timerNames); err != nil {
+			return drill.WrapError(parsed.Line, err)
+		}
+		p.expectations = append(p.expectations, expectation)
+	}
+	return nil
+}
+
+// configureCell validates the settings of a cell that the script starts. Unless the variable tls
+// says otherwise, a lockcell cell uses TLS if other machines can reach it.
+func (p *plan) configureCell(config *Config) error {
+	if p.replicaCount == 0 {
+		for step := range config.Script.AllSteps() {
+			switch step.Command.(type) {
+			case script.RunTask, script.PreloadFiles, script.WaitPrimary, script.WaitHealthy:
+				return config.Script.WrapError(step.Line, errors.New("this step needs a cell: add a startnodes step, or pass --existing-cell"))
+			}
+		}
+	}
+	usesTLS := config.Script.Settings.UsesTLS
+	if _, isSet := config.Script.Variables["tls"]; !isSet && config.Inventory != nil && config.System.Name() == system.Lockcell {
+		usesTLS = slices.ContainsFunc(config.Inventory.Machines, func(m InventoryMachine) bool { return !agent.IsLoopback(m.Host) })
+	}
+	if err := config.System.ValidateOptions(p.open.ServeOptions, usesTLS); err != nil {
+		return fmt.Errorf("%s: %w", config.Script.Name, err)
+	}
+	if !usesTLS {
+		return nil
+	}
+	authority, err := pki.CreateAuthority("lockcell drill", 0)
+	p.authority = &authority
+	return err
+}
+
+// issueCredentials returns the zero value for a cell without TLS.
+func (p *plan) issueCredentials(name string, role pki.Role, hosts ...string) (agent.Credentials, error) {
+	if p.authority == nil {
+		return agent.Credentials{}, nil
+	}
+	pair, err := pki.IssueCertificate(*p.authority, pki.CertificateRequest{Name: name, Role: role, Hosts: hosts})
+	return agent.Credentials{CA: p.authority.CertificatePEM, KeyPair: pair}, err
+}

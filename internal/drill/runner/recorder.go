@@ -1,0 +1,119 @@
+package runner
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/rookline/lockcell/internal/clock"
+	"github.com/rookline/lockcell/internal/drill/history"
+	"github.com/rookline/lockcell/internal/drill/system"
+)
+
+// recorder holds the runner's observations and prints its progress. It is safe for concurrent use.
+type recorder struct {
+	outputDirectory string
+	start           time.Duration
+
+	progressMutex sync.Mutex
+	progress      io.Writer
+
+	mutex sync.Mutex
+	run   history.Run
+}
+
+func newRecorder(config *Config, p *plan) *recorder {
+	run := history.Run{
+		Script: config.Script.Name, Seed: config.Seed, Variables: config.Script.Variables, Expectations: p.expectations,
+		StartedAt: time.Now(), Start: clock.Now(), TLS: p.authority != nil, Network: cmp.Or(p.open.Network, "direct"), MachineCount: 1,
+	}
+	if config.System.Name() != system.Lockcell {
+		run.System = config.System.Name()
+	}
+	if config.Inventory != nil {
+		run.MachineCount = len(config.Inventory.Machines)
+	}
+	if cell := config.ExternalCell; cell != nil {
+		run.ExternalCell, run.TLS = true, cell.Credentials.CA != nil
+		for _, replica := range cell.Replicas {
+			run.Replicas = append(run.Replicas, replica.Name)
+		}
+	}
+	return &recorder{outputDirectory: config.OutputDirectory, start: run.Start, progress: config.Progress, run: run}
+}
+
+func (r *recorder) printEvent(format string, arguments ...any) {
+	r.progressMutex.Lock()
+	defer r.progressMutex.Unlock()
+	fmt.Fprintf(r.progress, "%7.1fs  %s\n", (clock.Now() - r.start).Seconds(), fmt.Sprintf(format, arguments...))
+}
+
+func (r *recorder) update(change func(*history.Run)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	change(&r.run)
+}
+
+// recordError makes the run inconclusive unless err is nil.
+func (r *recorder) recordError(err error) {
+	if err != nil {
+		r.update(func(run *history.Run) { run.Errors = append(run.Errors, err.Error()) })
+		r.printEvent("error: %v", err)
+	}
+}
+
+// recordFault adds a fault that has just taken effect and returns its index.
+func (r *recorder) recordFault(fault history.Fault) (index int) {
+	r.update(func(run *history.Run) {
+		index, fault.Injected = len(run.Faults), clock.Now()
+		run.Faults = append(run.Faults, fault)
+	})
+	return index
+}
+
+// recordRepair must be called before the repair begins.
+func (r *recorder) recordRepair(faultIndex int) {
+	r.update(func(run *history.Run) { run.Faults[faultIndex].Repaired = clock.Now() })
+}
+
+// recordPrimary adds a term, or completes the election times of a known one.
+func (r *recorder) recordPrimary(change history.PrimaryChange) {
+	isKnown := false
+	r.update(func(run *history.Run) {
+		var index int
+		index, isKnown = slices.BinarySearchFunc(run.Primaries, change, func(a, b history.PrimaryChange) int {
+			return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Replica, b.Replica))
+		})
+		if !isKnown {
+			run.Primaries = slices.Insert(run.Primaries, index, change)
+		} else if known := &run.Primaries[index]; known.FirstCommit == 0 {
+			known.FirstCommit = change.FirstCommit
+		}
+	})
+	if !isKnown {
+		r.printEvent("%s is the primary of term %d", change.Replica, change.Term)
+	}
+}
+
+func (r *recorder) recordEnd() {
+	r.update(func(run *history.Run) { run.End = cmp.Or(run.End, clock.Now()) })
+}
+
+// saveUnfinishedRun writes what `drill check` finds if the runner is killed.
+func (r *recorder) saveUnfinishedRun() (err error) {
+	r.update(func(run *history.Run) {
+		unfinished := *run
+		unfinished.End, unfinished.Errors = run.Start, []string{"the runner did not finish"}
+		err = history.SaveRun(r.outputDirectory, &unfinished)
+	})
+	return err
+}
+
+func (r *recorder) saveRun() (err error) {
+	r.recordEnd()
+	r.update(func(run *history.Run) { err = history.SaveRun(r.outputDirectory, run) })
+	return err
+}

@@ -1,0 +1,100 @@
+package runner
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/rookline/lockcell/internal/drill/script"
+)
+
+// resolveTargets returns distinct replicas, in the order of targets. It resolves the targets that
+// denote one particular replica first, so that a random choice does not take that replica.
+func (c *cell) resolveTargets(ctx context.Context, targets ...script.Target) ([]*replica, error) {
+	if targets[0] == script.TargetAll {
+		return c.selectReplicas(func(r *replica) bool { return r.hasState(stateRunning, statePaused) }), nil
+	}
+	selected := make([]*replica, len(targets))
+	passByTarget := map[script.Target]int{script.TargetBackup: 1, script.TargetAny: 2}
+	for pass := range len(passByTarget) + 1 {
+		for index, target := range targets {
+			if passByTarget[target] != pass {
+				continue
+			}
+			resolved, err := c.resolveTarget(ctx, target, selected)
+			if err != nil {
+				return nil, err
+			}
+			if slices.Contains(selected, resolved) {
+				return nil, fmt.Errorf("two targets denote replica %s", resolved.Name)
+			}
+			selected[index] = resolved
+		}
+	}
+	c.lastTarget = selected[len(selected)-1]
+	return selected, nil
+}
+
+func (c *cell) resolveTarget(ctx context.Context, target script.Target, excluded []*replica) (*replica, error) {
+	switch target {
+	case script.TargetPrimary:
+		return c.waitForPrimary(ctx, stepTimeout)
+	case script.TargetBackup:
+		// Without a primary, as after the loss of a majority, every running replica qualifies.
+		primary, _ := c.findPrimary(ctx)
+		return c.selectRandomReplica(target, append(slices.Clip(excluded), primary))
+	case script.TargetAny:
+		return c.selectRandomReplica(target, excluded)
+	case script.TargetNext:
+		c.nextTargetIndex++
+		return c.replicas[(c.nextTargetIndex-1)%len(c.replicas)], nil
+	case script.TargetLast:
+		if c.lastTarget == nil {
+			return nil, errors.New("target last: no earlier step selected a replica")
+		}
+		return c.lastTarget, nil
+	}
+	index, _ := target.GetReplicaIndex()
+	return c.replicas[index], nil
+}
+
+// selectRandomReplica returns a running replica, if possible one that no partition cuts off.
+func (c *cell) selectRandomReplica(target script.Target, excluded []*replica) (*replica, error) {
+	for _, isEligible := range []func(*replica) bool{c.isAvailable, func(r *replica) bool { return r.hasState(stateRunning) }} {
+		candidates := c.selectReplicas(func(r *replica) bool { return isEligible(r) && !slices.Contains(excluded, r) })
+		if len(candidates) > 0 {
+			return candidates[c.random.IntN(len(candidates))], nil
+		}
+	}
+	return nil, fmt.Errorf("no running replica matches the target %s", target)
+}
+
+// isAvailable reports whether r is running and the network connects it to a majority of the members.
+func (c *cell) isAvailable(r *replica) bool {
+	memberCount, connectedCount := 0, 0
+	for _, peer := range c.replicas {
+		if peer.hasState(stateRemoved) {
+			continue
+		}
+		memberCount++
+		if !c.linkRules.GetCondition(r.Name, peer.Name).IsDropping && !c.linkRules.GetCondition(peer.Name, r.Name).IsDropping {
+			connectedCount++
+		}
+	}
+	return r.hasState(stateRunning) && connectedCount > memberCount/2
+}
+
+// selectByState returns the replica that has been in state longest, if any, or with all every such replica.
+func (c *cell) selectByState(state replicaState, all bool) []*replica {
+	selected := c.selectReplicas(func(r *replica) bool { return r.hasState(state) })
+	if all || len(selected) == 0 {
+		return selected
+	}
+	return []*replica{slices.MinFunc(selected, func(a, b *replica) int {
+		_, first := a.getState()
+		_, second := b.getState()
+		return cmp.Compare(first, second)
+	})}
+}

@@ -1,0 +1,198 @@
+package runner
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rookline/lockcell/internal/drill/agent"
+	"github.com/rookline/lockcell/internal/drill/history"
+	"github.com/rookline/lockcell/internal/drill/system"
+	"github.com/rookline/lockcell/internal/drill/workload"
+	"github.com/rookline/lockcell/internal/pki"
+)
+
+const (
+	// A machine gets one worker process for each preferredClientsPerProcess, up to one for each core.
+	preferredClientsPerProcess = 750
+	// maxClientsPerProcess keeps a process below 20,000 descriptors while its clients replace both connections.
+	maxClientsPerProcess   = 4000
+	maxProcessesPerMachine = 256
+	minProcessCount        = 2
+	progressInterval       = 5 * time.Second
+	// minCPUMeasurementInterval keeps a short burst from counting as a process's peak.
+	minCPUMeasurementInterval = time.Second
+)
+
+// workerPool is the worker processes of all machines. Each executes an equal slice of every task.
+type workerPool struct {
+	config      *Config
+	plan        *plan
+	recorder    *recorder
+	random      *rand.Rand
+	processes   []*workerProcess
+	environment workload.Environment
+
+	lastTaskID        uint32
+	backgroundTaskIDs []uint32
+}
+
+type workerProcess struct {
+	machine *machine
+	slice   workload.Slice
+
+	mutex sync.Mutex
+	// latest is the newest result, and measured the one at which CPU use was last measured.
+	latest, measured          agent.WorkerResult
+	loadedTime, loadedCPUTime time.Duration
+	maxCPUCores               float64
+}
+
+func newWorkerPool(config *Config, p *plan, recorder *recorder, machines []*machine) *workerPool {
+	pool := &workerPool{
+		config: config, plan: p, recorder: recorder, random: rand.New(rand.NewPCG(config.Seed, 2)),
+		environment: workload.Environment{Seed: config.Seed, Prefix: p.open.Prefix},
+	}
+	if config.ExternalCell != nil {
+		pool.environment.Replicas = config.ExternalCell.Replicas
+		recorder.printEvent("the drill uses the directory %s of the existing cell, and leaves its files there", p.open.Prefix)
+	}
+	machines = slices.DeleteFunc(slices.Clone(machines), func(m *machine) bool { return !m.HasWorkers || p.peakClientCount == 0 })
+	// Consecutive slices are on different machines, so that a small task is spread too.
+	for round := range maxProcessesPerMachine {
+		for _, m := range machines {
+			if round < pool.countProcesses(m, len(machines)) {
+				pool.processes = append(pool.processes, &workerProcess{machine: m})
+			}
+		}
+	}
+	for index, process := range pool.processes {
+		process.slice = workload.Slice{Index: index, Count: len(pool.processes)}
+	}
+	return pool
+}
+
+func (w *workerPool) countProcesses(m *machine, machineCount int) int {
+	if count := w.config.Script.Settings.WorkerProcessCount; count > 0 {
+		return count
+	}
+	divideUp := func(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }
+	clientCount := divideUp(w.plan.peakClientCount, machineCount)
+	return max(
+		divideUp(minProcessCount, machineCount),
+		min(divideUp(clientCount, preferredClientsPerProcess), m.CoreCount),
+		divideUp(clientCount, maxClientsPerProcess),
+	)
+}
+
+func (w *workerPool) startProcesses(ctx context.Context, background *errgroup.Group) error {
+	if len(w.processes) == 0 {
+		return nil
+	}
+	credentials, err := w.plan.issueCredentials(system.WorkerPrincipal, pki.RoleClient)
+	if err != nil {
+		return err
+	}
+	if w.config.ExternalCell != nil {
+		credentials = w.config.ExternalCell.Credentials
+	}
+	w.recorder.update(func(run *history.Run) { run.Files = w.describeFiles() })
+	err = runConcurrently(ctx, w.processes, func(ctx context.Context, p *workerProcess) error {
+		_, err := callAgent(ctx, p.machine, agent.StartWorkerProcess, agent.StartWorkerRequest{Index: p.slice.Index, Credentials: credentials})
+		return err
+	})
+	if err == nil {
+		background.Go(func() error { return w.reportProgress(ctx) })
+	}
+	return err
+}
+
+// reportProgress also detects a worker process that has crashed.
+func (w *workerPool) reportProgress(ctx context.Context) error {
+	var previous workload.Result
+	previousTime := time.Now()
+	return runPeriodically(ctx, progressInterval, func() error {
+		total, err := w.queryProgress(ctx)
+		if err == nil && total != (workload.Result{}) {
+			w.recorder.printEvent("%d workers, %d operations (%.0f/s), %d failed, %d in flight", total.LiveWorkerCount, total.CompletedCount,
+				float64(total.CompletedCount-previous.CompletedCount)/time.Since(previousTime).Seconds(), total.FailedCount, total.InFlightCount)
+		}
+		previous, previousTime = total, time.Now()
+		return err
+	})
+}
+
+// queryProgress refreshes the latest result of every process and returns their sum.
+func (w *workerPool) queryProgress(ctx context.Context) (total workload.Result, err error) {
+	err = w.executeOnAll(ctx, func(*workerProcess) workload.Operation {
+		return workload.Operation{Progress: &workload.ProgressQuery{}}
+	})
+	for _, process := range w.processes {
+		result := process.getLatestResult()
+		total.LiveWorkerCount += result.LiveWorkerCount
+		total.CompletedCount += result.CompletedCount
+		total.FailedCount += result.FailedCount
+		total.InFlightCount += result.InFlightCount
+	}
+	return total, err
+}
+
+func (w *workerPool) executeOnAll(ctx context.Context, buildOperation func(*workerProcess) workload.Operation) error {
+	return runConcurrently(ctx, w.processes, func(ctx context.Context, p *workerProcess) error {
+		_, err := p.executeOperation(ctx, buildOperation(p))
+		return err
+	})
+}
+
+func (p *workerProcess) executeOperation(ctx context.Context, operation workload.Operation) (workload.Result, error) {
+	result, err := callAgent(ctx, p.machine, agent.Execute, agent.ExecuteRequest{Index: p.slice.Index, Operation: operation})
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if result.Time > p.latest.Time {
+		p.latest = result
+	}
+	elapsed, used := result.Time-p.measured.Time, result.CPU-p.measured.CPU
+	if p.measured.LiveWorkerCount > 0 && elapsed >= minCPUMeasurementInterval {
+		p.loadedTime, p.loadedCPUTime = p.loadedTime+elapsed, p.loadedCPUTime+used
+		p.maxCPUCores, p.measured = max(p.maxCPUCores, used.Seconds()/elapsed.Seconds()), result
+	} else if p.measured.LiveWorkerCount == 0 || p.latest.LiveWorkerCount == 0 {
+		p.measured = p.latest
+	}
+	return result.Result, err
+}
+
+func (p *workerProcess) getLatestResult() workload.Result {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.latest.Result
+}
+
+func (w *workerPool) stopProcesses(ctx context.Context) error {
+	return runOnAll(w.processes, func(p *workerProcess) error {
+		_, err := callAgent(ctx, p.machine, agent.StopWorkerProcess, p.slice.Index)
+		return err
+	})
+}
+
+func (w *workerPool) describeFiles() []history.File {
+	files := make([]history.File, len(w.processes))
+	for index, process := range w.processes {
+		files[index] = process.describeFile()
+	}
+	return files
+}
+
+func (p *workerProcess) describeFile() history.File {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	file := history.File{
+		Path: agent.FormatHistoryPath(p.slice.Index), Machine: p.machine.Address, MachineCores: p.machine.CoreCount,
+		MeanCPUCores: p.loadedCPUTime.Seconds() / max(p.loadedTime, minCPUMeasurementInterval).Seconds(), MaxCPUCores: p.maxCPUCores,
+	}
+	file.ClockOffset, file.ClockUncertainty = p.machine.clock.estimateOffset()
+	return file
+}
