@@ -53,6 +53,8 @@ type Client struct {
 	name     string
 	observer Observer
 	pool     *clientpool.Pool
+	// readClock is clock.Now, except in tests.
+	readClock func() time.Duration
 
 	// internalSession numbers the mutations that have no other request ID. It is created on first use,
 	// by the goroutine that holds internalSessionSemaphore.
@@ -74,10 +76,12 @@ func New(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	poolConfig.ReadClock = clientpool.GetClock(ctx)
 	c := &Client{
 		name:                     config.Name,
 		observer:                 config.Observer,
 		pool:                     clientpool.New(poolConfig),
+		readClock:                poolConfig.ReadClock,
 		internalSessionSemaphore: make(chan struct{}, 1),
 		sessions:                 make(map[uint64]*Session),
 	}

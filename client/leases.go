@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/clientcore"
-	"github.com/rookline/lockcell/internal/clock"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
@@ -21,7 +20,7 @@ const (
 func (c *Client) createSession(ctx context.Context, options sessionOptions) (*Session, error) {
 	nonce := make([]byte, sessionNonceBytes)
 	_, _ = rand.Read(nonce) // It never fails.
-	cell, sentAt := c.pool.CellContext(), clock.Now()
+	cell, sentAt := c.pool.CellContext(), c.readClock()
 	response, err := c.Execute(ctx, &wire.Request{Operation: &wire.Request_CreateSession{
 		CreateSession: &wire.CreateSession{Nonce: nonce, Name: options.name, LeaseMs: convertToMilliseconds(options.lease)},
 	}})
@@ -41,7 +40,7 @@ func (c *Client) createSession(ctx context.Context, options sessionOptions) (*Se
 		c.endSession(session, fmt.Errorf("%w: %w", ErrSessionExpired, context.Cause(cell)))
 	})
 	c.sessions[session.id] = session
-	now := clock.Now()
+	now := c.readClock()
 	c.applyUpdatesLocked(c.leases.Add(session.id, lease, sentAt, now))
 	c.advanceLeasesLocked(now)
 	return session, nil
@@ -51,7 +50,7 @@ func (c *Client) createSession(ctx context.Context, options sessionOptions) (*Se
 func (c *Client) advanceLeases() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.advanceLeasesLocked(clock.Now())
+	c.advanceLeasesLocked(c.readClock())
 }
 
 func (c *Client) advanceLeasesLocked(now time.Duration) {
@@ -75,7 +74,7 @@ func (c *Client) sendRenewal(renewal clientcore.Renewal) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	now := clock.Now()
+	now := c.readClock()
 	c.applyUpdatesLocked(c.leases.Acknowledge(renewal, response.GetRenew(), now)...)
 	c.advanceLeasesLocked(now)
 }
@@ -114,7 +113,7 @@ func (c *Client) setSessionStateLocked(session *Session, state SessionState, dea
 	if c.observer != nil {
 		c.observer.ObserveSession(SessionEvent{
 			SessionID: session.ID(), State: state, Previous: previous,
-			IsInternal: session.isInternal, Deadline: deadline, At: clock.Now(),
+			IsInternal: session.isInternal, Deadline: deadline, At: c.readClock(),
 		})
 	}
 }

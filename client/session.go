@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/clientcore"
-	"github.com/rookline/lockcell/internal/clock"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
@@ -72,7 +71,7 @@ type Session struct {
 	// lifetime ends, with Client.mutex held, when the session reaches a final state.
 	lifetime    context.Context
 	endLifetime context.CancelCauseFunc
-	// deadline is the local lease deadline on clock.Now. It changes with mutex held.
+	// deadline is the local lease deadline on Client.readClock. It changes with mutex held.
 	deadline atomic.Int64
 
 	// mutex guards the fields below and the mutable fields of the session's locks.
@@ -109,7 +108,7 @@ func (s *Session) State() SessionState {
 // ValidFor returns how long the session's locks stay valid without another renewal, or 0 if they are
 // not valid.
 func (s *Session) ValidFor() time.Duration {
-	remaining := s.getDeadline() - clock.Now()
+	remaining := s.getDeadline() - s.client.readClock()
 	if remaining < 0 || s.lifetime.Err() != nil {
 		return 0
 	}
@@ -149,7 +148,7 @@ func (s *Session) getDeadline() time.Duration { return time.Duration(s.deadline.
 
 // applyDeadline changes the state now if the deadline has passed, without waiting for the lease timer.
 func (s *Session) applyDeadline() {
-	if s.lifetime.Err() == nil && clock.Now() >= s.getDeadline() {
+	if s.lifetime.Err() == nil && s.client.readClock() >= s.getDeadline() {
 		s.client.advanceLeases()
 	}
 }
@@ -180,14 +179,15 @@ func (s *Session) signalChangeLocked() {
 // waitUntilLocked waits, with the mutex released, until isSatisfied returns true. It returns an error
 // if the session or ctx ends first.
 func (s *Session) waitUntilLocked(ctx context.Context, isSatisfied func() bool) error {
-	for {
+	// The methods of ctx run without the mutex, which the context of a Lock may acquire.
+	for contextError := error(nil); ; {
 		switch {
 		case s.lifetime.Err() != nil:
 			return newStopError(s.Err())
 		case isSatisfied():
 			return nil
-		case ctx.Err() != nil:
-			return newStopError(ctx.Err())
+		case contextError != nil:
+			return newStopError(contextError)
 		case s.changed == nil:
 			s.changed = make(chan struct{})
 		}
@@ -196,6 +196,7 @@ func (s *Session) waitUntilLocked(ctx context.Context, isSatisfied func() bool) 
 		select {
 		case <-changed:
 		case <-ctx.Done():
+			contextError = ctx.Err()
 		}
 		s.mutex.Lock()
 	}

@@ -53,9 +53,6 @@ type assignment struct {
 // verifySettings creates the group's settings file, or checks that it agrees with config.
 func verifySettings(ctx context.Context, cell *client.Client, session *client.Session, config Config) error {
 	expected, path := config.getSettings(), config.Path+settingsFile
-	if expected.ShardCount < 1 || expected.ShardCount > MaxShardCount || expected.MaxShardsPerWorker < 0 {
-		return fmt.Errorf("%w: %+v, expected 1 to %d shards and a limit of at least 0", client.ErrInvalidArgument, expected, MaxShardCount)
-	}
 	for {
 		actual, err := readJSON[settings](ctx, cell, path)
 		if err == nil && actual != expected {

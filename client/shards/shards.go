@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -39,6 +40,19 @@ type Config struct {
 	SessionOptions []client.SessionOption
 	// Logger receives the errors after which the worker retries. Nil selects slog.Default.
 	Logger *slog.Logger
+}
+
+func (c Config) validate() error {
+	switch {
+	case c.Path == "":
+		return fmt.Errorf("%w: Config.Path is empty", client.ErrInvalidArgument)
+	case c.ShardCount < 1 || c.ShardCount > MaxShardCount:
+		return fmt.Errorf("%w: Config.ShardCount is %d, expected 1 to %d", client.ErrInvalidArgument, c.ShardCount, MaxShardCount)
+	case c.MaxShardsPerWorker < 0:
+		return fmt.Errorf("%w: Config.MaxShardsPerWorker is %d", client.ErrInvalidArgument, c.MaxShardsPerWorker)
+	default:
+		return nil
+	}
 }
 
 // Shard is one period of ownership of a shard.
@@ -76,6 +90,9 @@ type Worker struct {
 // that the worker receives. ctx limits only the call; the worker runs until Drain, and joins again by
 // itself if its session expires.
 func Join(ctx context.Context, cell *client.Client, config Config, handler Handler) (*Worker, error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	w := &Worker{cell: cell, config: config, handler: handler, done: make(chan struct{})}
 	first, err := w.register(ctx)

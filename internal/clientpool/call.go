@@ -3,7 +3,6 @@ package clientpool
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"github.com/rookline/lockcell/internal/clientcore"
@@ -11,7 +10,10 @@ import (
 	"github.com/rookline/lockcell/internal/wire"
 )
 
-const initialRetryBackoff = 5 * time.Millisecond
+const (
+	initialRetryBackoff = 5 * time.Millisecond
+	maxIdleWaiters      = 1024
+)
 
 // call is one request with one response.
 type call struct {
@@ -40,21 +42,31 @@ type waiter struct {
 	timer  *time.Timer
 }
 
-var waiters = sync.Pool{New: func() any {
-	return &waiter{signal: make(chan struct{}, 1), timer: time.NewTimer(clientcore.Never)}
-}}
+func (p *Pool) takeWaiter() waiter {
+	if len(p.idleWaiters) == 0 {
+		return waiter{signal: make(chan struct{}, 1), timer: time.NewTimer(clientcore.Never)}
+	}
+	w := p.idleWaiters[len(p.idleWaiters)-1]
+	p.idleWaiters = p.idleWaiters[:len(p.idleWaiters)-1]
+	return w
+}
+
+func (p *Pool) returnWaiter(w waiter) {
+	w.timer.Stop()
+	if len(p.idleWaiters) < maxIdleWaiters {
+		p.idleWaiters = append(p.idleWaiters, w)
+	}
+}
 
 // Execute sends copies of request until one has a final answer, or ctx or scope ends. scope is
 // CellContext or derives from it. Execute sets request.Tag, and request must not be used for another call.
 func (p *Pool) Execute(ctx, scope context.Context, request *wire.Request) (*wire.Response, *Failure) {
-	w := waiters.Get().(*waiter)
-	defer waiters.Put(w)
-	defer w.timer.Stop()
-	c := &call{ctx: ctx, request: request, copies: clientcore.NewCopies(request), signal: w.signal}
-
+	c := &call{ctx: ctx, request: request, copies: clientcore.NewCopies(request)}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	request.Tag = p.allocateTag()
+	w := p.takeWaiter()
+	defer p.returnWaiter(w)
+	c.signal, request.Tag = w.signal, p.allocateTag()
 	cause := p.runCall(c, scope, w.timer)
 	c.signal = nil
 	if c.outcome == clientcore.Succeeded {

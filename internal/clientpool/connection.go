@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rookline/lockcell/internal/clock"
 	"github.com/rookline/lockcell/internal/transport"
 	"github.com/rookline/lockcell/internal/wire"
 )
@@ -189,7 +188,7 @@ func (p *Pool) removeConnection(c *connection, kind ConnectionEventKind, cause e
 
 func (p *Pool) observeConnection(c *connection, event ConnectionEvent) {
 	if p.config.Observer != nil {
-		event.Endpoint, event.Replica, event.At = c.endpoint.address, c.status.GetName(), clock.Now()
+		event.Endpoint, event.Replica, event.At = c.endpoint.address, c.status.GetName(), p.config.ReadClock()
 		p.config.Observer.ObserveConnection(event)
 	}
 }
@@ -197,7 +196,7 @@ func (p *Pool) observeConnection(c *connection, event ConnectionEvent) {
 // observeSend reports event, completed with c and the time, and returns that time.
 func (p *Pool) observeSend(c *connection, event SendEvent) time.Duration {
 	if p.config.Observer != nil {
-		event.Replica, event.At = c.status.GetName(), clock.Now()
+		event.Replica, event.At = c.status.GetName(), p.config.ReadClock()
 		p.config.Observer.ObserveSend(event)
 	}
 	return event.At
@@ -205,7 +204,7 @@ func (p *Pool) observeSend(c *connection, event SendEvent) time.Duration {
 
 func (p *Pool) observeReply(c *connection, event ReplyEvent) {
 	if p.config.Observer != nil {
-		event.Replica, event.At = c.status.GetName(), clock.Now()
+		event.Replica, event.At = c.status.GetName(), p.config.ReadClock()
 		p.config.Observer.ObserveReply(event)
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/clientcore"
-	"github.com/rookline/lockcell/internal/clock"
 	"github.com/rookline/lockcell/internal/transport"
 	"github.com/rookline/lockcell/internal/wire"
 )
@@ -195,7 +194,7 @@ func (p *Pool) handleDialError(target *endpoint, now time.Duration) {
 	p.signalChange()
 	if p.config.Observer != nil && p.lifetime.Err() == nil {
 		p.config.Observer.ObserveConnection(ConnectionEvent{
-			Kind: ConnectionDialFailed, Endpoint: target.address, Err: target.dialError, At: clock.Now(),
+			Kind: ConnectionDialFailed, Endpoint: target.address, Err: target.dialError, At: p.config.ReadClock(),
 		})
 	}
 }

@@ -40,6 +40,8 @@ type Config struct {
 	DisableProbes bool
 	// Observer may be nil.
 	Observer Observer
+	// ReadClock gives the times of the Observer's events.
+	ReadClock func() time.Duration
 }
 
 // Failure explains why a request has no successful response.
@@ -70,8 +72,9 @@ type Pool struct {
 	// active has the best rank. It is nil only if connections is empty.
 	active *connection
 	// changed is closed when active changes or a dial fails. It is nil while nobody waits.
-	changed chan struct{}
-	lastTag uint64
+	changed     chan struct{}
+	lastTag     uint64
+	idleWaiters []waiter
 	// lostCount counts the lost connections that have not been replaced.
 	lostCount int
 	hedging   hedgePolicy

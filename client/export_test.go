@@ -1,0 +1,4 @@
+package client
+
+// MaxRequestWindow is exported for tests.
+const MaxRequestWindow = maxRequestWindow

@@ -1,0 +1,97 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+func (f *fixture) startWatch(options client.WatchOptions) *client.Watcher {
+	f.t.Helper()
+	options.Recursive = true
+	watcher, err := f.Watch(f.ctx(), "/d", options)
+	require.NoError(f.t, err)
+	f.t.Cleanup(watcher.Close)
+	return watcher
+}
+
+// collectRevisions returns the revision of each event until ctx ends.
+func collectRevisions(ctx context.Context, watcher *client.Watcher) (revisions []client.Revision, err error) {
+	for err == nil {
+		var events []client.Event
+		events, err = watcher.Next(ctx)
+		for _, event := range events {
+			revisions = append(revisions, event.Revision)
+		}
+	}
+	return revisions, err
+}
+
+func TestWatchDeliversEachEventOnceAcrossFaults(t *testing.T) {
+	runWithClient(t, func(t *testing.T, f *fixture) {
+		writer, watcher := f.connectAnother(), f.startWatch(client.WatchOptions{})
+		var expected, actual []client.Revision
+		result := startCall(func() (err error) {
+			actual, err = collectRevisions(f.newContext(2*time.Minute), watcher)
+			return err
+		})
+		for step := range 300 {
+			switch active, _ := f.recorder.GetConnections(); step % 100 {
+			case 10:
+				f.network.Refuse(active)
+			case 30:
+				f.cell.SetStatus(active, &wire.GatewayStatus{Serving: true, IsPrimary: true})
+			case 50:
+				silenceEndpoints(f, active)
+			}
+			expected = append(expected, writer.putFile("/d/a", "").ModifyRevision)
+			time.Sleep(200 * time.Millisecond)
+		}
+		require.ErrorIs(t, <-result, context.DeadlineExceeded)
+		require.Equal(t, expected, actual)
+		require.GreaterOrEqual(t, f.recorder.CountSends(client.SendRetry), 5)
+	})
+}
+
+func TestSlowWatcherResumesAfterItsQueueOverflowed(t *testing.T) {
+	runWithClient(t, func(t *testing.T, f *fixture) {
+		watcher := f.startWatch(client.WatchOptions{})
+		var expected []client.Revision
+		for index := range 2000 {
+			expected = append(expected, f.putFile(fmt.Sprint("/d/", strings.Repeat("x", 900), index), "").ModifyRevision)
+			time.Sleep(time.Millisecond)
+		}
+		actual, err := collectRevisions(f.newContext(time.Second), watcher)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		require.Equal(t, expected, actual)
+		require.Positive(t, f.recorder.CountSends(client.SendRetry))
+	})
+}
+
+func TestWatchResumesFromACursor(t *testing.T) {
+	runWithClient(t, func(t *testing.T, f *fixture) {
+		first := f.startWatch(client.WatchOptions{Locks: true})
+		result := startCall(func() error { return getError(first.Next(f.ctx())) })
+		first.Close()
+		require.ErrorIs(t, <-result, client.ErrClosed)
+
+		lock := f.acquireLock("/d/lock")
+		events, err := f.startWatch(client.WatchOptions{Locks: true, AfterRevision: first.Cursor()}).Next(f.ctx())
+		require.NoError(t, err)
+		require.Equal(t, []client.Event{{
+			Type: client.LockAcquired, Path: "/d/lock", Revision: first.Cursor() + 1,
+			Sequencer: lock.Sequencer(), SessionID: lock.Session().ID(),
+		}}, events)
+
+		failFirstCopies(f, 1, wire.Code_HISTORY_COMPACTED)
+		_, err = f.Watch(f.ctx(), "/d", client.WatchOptions{AfterRevision: first.Cursor()})
+		requireClass(t, err, client.ErrRejected, client.ErrHistoryCompacted)
+	})
+}
