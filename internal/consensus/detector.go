@@ -1,0 +1,85 @@
+package consensus
+
+import "time"
+
+// gapHalfLife is how fast the failure detector forgets a late heartbeat.
+const gapHalfLife = 20 * time.Second
+
+// detector decides whether a backup trusts the primary. It affects only liveness: a suspicion starts
+// no election unless a majority shares it. Its times are on the awake clock.
+type detector struct {
+	// primary is nil on the primary itself, and while the backup suspects it or knows none.
+	primary *peer
+	// lastPrimary sent the latest heartbeat, at heardAt in heardTerm.
+	lastPrimary *peer
+	heardAt     time.Duration
+	heardTerm   uint64
+	// peakGap is the longest recent time between two heartbeats of one primary.
+	peakGap time.Duration
+	// roundTrip and primaryCommit are from the latest heartbeat.
+	roundTrip     time.Duration
+	primaryCommit uint64
+}
+
+// SilenceTimeout returns the current time without heartbeats after which the primary is suspected.
+func (n *Node) SilenceTimeout() time.Duration {
+	timing := n.options.Timing
+	return max(timing.SilenceTimeout, min(2*n.detector.peakGap+2*n.detector.roundTrip, timing.MaxSilenceTimeout))
+}
+
+func (n *Node) trustPrimary(primary *peer) {
+	d := &n.detector
+	if gap := n.awake - d.heardAt; d.heardTerm == n.progress.term && gap < 4*n.SilenceTimeout() {
+		// A longer gap was an outage of this backup's link, and says nothing about the next heartbeat.
+		const lnTwo = 0.693
+		d.peakGap = max(gap, d.peakGap-time.Duration(lnTwo*float64(d.peakGap)*float64(gap)/float64(gapHalfLife)))
+	}
+	if d.primary != primary {
+		n.options.Logger.Info("following the primary", "primary", primary.name, "term", n.progress.term)
+		n.endElection()
+	}
+	d.primary, d.lastPrimary, d.heardAt, d.heardTerm = primary, primary, n.awake, n.progress.term
+	n.election.times.LastHeartbeat = n.now
+}
+
+func (n *Node) checkSilence() {
+	if n.detector.primary != nil && n.awake-n.detector.heardAt >= n.SilenceTimeout() {
+		n.suspectPrimary("silence")
+	}
+}
+
+// ReportPeerDown is a hint that the process of the replica called name has ended.
+func (n *Node) ReportPeerDown(name string) {
+	if primary := n.detector.primary; primary != nil && primary.name == name {
+		// The hint can overtake the last heartbeats, which travel on another connection.
+		primary.downUntil = n.now + 2*n.options.Timing.HeartbeatInterval
+		n.suspectPrimary("connection closed")
+	}
+}
+
+func (n *Node) suspectPrimary(cause string) {
+	if n.detector.primary == nil {
+		return
+	}
+	n.options.Logger.Info("lost the primary", "primary", n.detector.primary.name, "cause", cause,
+		"silence", n.awake-n.detector.heardAt)
+	n.detector.primary = nil
+	n.election.times.Suspected = n.now
+}
+
+func (n *Node) hasPrimary() bool { return n.leadership != nil || n.detector.primary != nil }
+
+// Primary returns the name of the replica that is believed to be serving as primary, or "".
+func (n *Node) Primary() string {
+	switch {
+	case n.detector.primary != nil:
+		return n.detector.primary.name
+	case n.leadership != nil && n.awake-n.leadership.confirmedAt < n.SilenceTimeout():
+		return n.options.Name
+	default:
+		return ""
+	}
+}
+
+// CellCommitIndex returns the highest commit index that this replica has heard of.
+func (n *Node) CellCommitIndex() uint64 { return max(n.detector.primaryCommit, n.progress.commitIndex) }

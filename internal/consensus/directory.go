@@ -1,0 +1,110 @@
+package consensus
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+// maxPeerCount bounds the directory, which also holds non-members that sent a status.
+const maxPeerCount = 256
+
+// peer is what this replica knows about another.
+type peer struct {
+	name, address string
+	// raftID is the sender of the peer's latest message.
+	raftID uint64
+	// status is the peer's latest status, received at statusAt; nil before the first.
+	status   *wire.PeerStatus
+	statusAt time.Duration
+	// foreignCellID is not 0 if the peer's latest status came from another cell.
+	foreignCellID uint64
+	// downUntil is the end of the time in which heartbeats count as sent before a crash hint.
+	downUntil time.Duration
+}
+
+// directory says how to reach the other replicas. Its membership is the newest that any peer has
+// reported, and can be ahead of the configuration that decides quorums.
+type directory struct {
+	membership *wire.Membership
+	peerByName map[string]*peer
+	// peers is sorted by name, so that effects do not depend on map order.
+	peers []*peer
+}
+
+func (n *Node) initializeDirectory() {
+	n.directory.peerByName = map[string]*peer{}
+	n.setAddresses(maps.Clone(n.options.Peers))
+}
+
+func (n *Node) learnMembership(membership *wire.Membership) {
+	if membership.GetVersion() <= n.directory.membership.GetVersion() {
+		return
+	}
+	n.directory.membership = membership
+	addressByName := map[string]string{}
+	for _, member := range membership.Members {
+		addressByName[member.Name] = member.PeerAddress
+	}
+	n.setAddresses(addressByName)
+}
+
+// addPeer makes a replica outside the known membership reachable, so that either side can learn
+// that its membership is outdated. It returns nil if the directory is full.
+func (n *Node) addPeer(name, address string) *peer {
+	if len(n.directory.peers) >= maxPeerCount {
+		return nil
+	}
+	addressByName := map[string]string{name: address}
+	for _, known := range n.directory.peers {
+		addressByName[known.name] = known.address
+	}
+	n.setAddresses(addressByName)
+	return n.directory.peerByName[name]
+}
+
+func (n *Node) setAddresses(addressByName map[string]string) {
+	delete(addressByName, n.options.Name)
+	previous := n.directory.peerByName
+	n.directory.peerByName, n.directory.peers = map[string]*peer{}, nil
+	for _, name := range slices.Sorted(maps.Keys(addressByName)) {
+		known := previous[name]
+		if known == nil {
+			known = &peer{name: name}
+		}
+		known.address = addressByName[name]
+		n.directory.peerByName[name] = known
+		n.directory.peers = append(n.directory.peers, known)
+	}
+	n.effects.SetPeers(addressByName)
+}
+
+func (d *directory) findPeer(raftID uint64) *peer {
+	for _, member := range d.membership.GetMembers() {
+		if hasRaftID(member, raftID) {
+			return d.peerByName[member.Name]
+		}
+	}
+	for _, known := range d.peers {
+		if known.raftID == raftID {
+			return known
+		}
+	}
+	return nil
+}
+
+func hasRaftID(member *wire.Member, raftID uint64) bool {
+	return member != nil && (member.VoterId == raftID || member.LearnerId == raftID)
+}
+
+// FindMember returns the member called name, or nil.
+func FindMember(membership *wire.Membership, name string) *wire.Member {
+	for _, member := range membership.GetMembers() {
+		if member.Name == name {
+			return member
+		}
+	}
+	return nil
+}

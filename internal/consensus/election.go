@@ -1,0 +1,216 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rookline/lockcell/internal/defect"
+)
+
+// ElectionTimes holds the winner's clock readings during an election; 0 if a step did not occur.
+type ElectionTimes struct {
+	LastHeartbeat, Suspected, LeaseEnded, Elected, FirstCommit time.Duration
+}
+
+// election decides when to campaign and when to release votes.
+//
+// Replicas without a primary exchange log positions first, and the most current log campaigns. The
+// others follow in rank order, one election timeout apart, in case it cannot reach a majority.
+type election struct {
+	// promiseUntil is the end of the latest master lease that this replica may have supported.
+	promiseUntil time.Duration
+	// heldVotes are durable votes, for this replica or another, that wait for promiseUntil.
+	heldVotes []*raftpb.Message
+	// earlyResponses wait for the candidate's own vote. The library would otherwise let it win on
+	// remote votes before its term is durable, and win that term again after a restart.
+	earlyResponses []*raftpb.Message
+	ownVoteTerm    uint64
+
+	// majoritySince and coldStartSince are 0 while there is no such majority.
+	majoritySince, coldStartSince time.Duration
+	coldStartCount                int
+	// coldStartElectors is not nil once a cold start's wait is over.
+	coldStartElectors electorate
+
+	notBefore, campaignAt time.Duration
+	attemptCount          int
+	resignedUntil         time.Duration
+	retiring              bool
+	times                 ElectionTimes
+}
+
+func (n *Node) getElectionTimeout() time.Duration {
+	base := baseElectionTimeout + n.getStatusInterval() - statusInterval
+	return base<<min(n.election.attemptCount, maxElectionBackoff) + 3*n.detector.roundTrip + 4*n.progress.writeLatency
+}
+
+// deferCampaign gives the candidate of the moment, this replica or another, time to win.
+func (n *Node) deferCampaign() {
+	timeout := n.getElectionTimeout()
+	jitter := time.Duration(n.options.Random.Int64N(int64(timeout / 2)))
+	n.election.notBefore = max(n.now, n.election.promiseUntil) + timeout + jitter
+}
+
+func (n *Node) endElection() {
+	e := &n.election
+	e.majoritySince, e.coldStartSince, e.coldStartElectors = 0, 0, nil
+	e.notBefore, e.campaignAt, e.attemptCount = 0, 0, 0
+	e.times = ElectionTimes{}
+}
+
+func (n *Node) enterTerm(term uint64) {
+	n.updateRole(false)
+	n.suspectPrimary("newer term")
+	n.progress.term = term
+	n.election.earlyResponses = nil
+	n.deferCampaign()
+}
+
+func (n *Node) maybeCampaign() {
+	e := &n.election
+	e.campaignAt = 0
+	if !n.isElecting() {
+		e.majoritySince, e.coldStartSince, e.coldStartElectors = 0, 0, nil
+		return
+	}
+	electors := n.collectElectorate()
+	n.updateColdStart(electors)
+	rank, hasMajority := n.getCandidateRank(electors)
+	if !hasMajority || n.declinesCandidacy() {
+		e.majoritySince = 0
+		return
+	}
+	if e.majoritySince == 0 {
+		e.majoritySince = n.now
+	}
+	start := e.majoritySince
+	lastPrimary := n.detector.lastPrimary
+	if n.configuration.voters.countAbsent(func(raftID uint64) bool {
+		return electors.contains(raftID) || lastPrimary != nil && lastPrimary.raftID == raftID
+	}) > 0 {
+		start += candidateGrace + n.detector.roundTrip/2
+	}
+	e.campaignAt = max(start, e.notBefore) + time.Duration(rank)*n.getElectionTimeout()
+	if n.now >= e.campaignAt && (e.attemptCount == 0 || !n.IsWriting()) {
+		n.campaign(electors)
+	}
+}
+
+func (n *Node) getCandidateRank(electors electorate) (rank int, hasMajority bool) {
+	self := electors[0]
+	caughtUp := electors.without(func(member elector) bool { return !member.caughtUp })
+	isOrdinary := n.configuration.voters.getSurplus(caughtUp.contains) >= 0
+	switch {
+	case isOrdinary && self.caughtUp:
+		return caughtUp.getRank(self), true
+	case !n.mayVoteInColdStart(self.last):
+		return 0, false
+	case isOrdinary:
+		return len(caughtUp) + n.election.coldStartElectors.getRank(self), true
+	default:
+		return n.election.coldStartElectors.getRank(self), true
+	}
+}
+
+func (n *Node) updateColdStart(electors electorate) {
+	e := &n.election
+	electors, wait := n.selectColdStartElectors(electors)
+	switch {
+	case electors == nil:
+		e.coldStartSince = 0
+	case e.coldStartSince == 0 || len(electors) < e.coldStartCount:
+		e.coldStartSince = n.now
+	}
+	e.coldStartCount, e.coldStartElectors = len(electors), nil
+	if n.now-e.coldStartSince >= wait {
+		e.coldStartElectors = electors
+	}
+}
+
+func (n *Node) mayVoteInColdStart(candidate logPosition) bool {
+	electors := n.election.coldStartElectors
+	return electors != nil && !slices.ContainsFunc(electors, func(member elector) bool {
+		// A learner's longer log is no obstacle: it cannot campaign, and no commit has counted it.
+		return member.last.compare(candidate) > 0 && n.getElectionVoters().contains(member.raftID)
+	})
+}
+
+func (n *Node) campaign(electors electorate) {
+	term := n.recovery.voteFloor
+	for _, member := range electors {
+		term = max(term, member.term)
+	}
+	n.raiseTerm(term)
+	n.options.Logger.Info("campaigning", "term", n.progress.term+1, "attempt", n.election.attemptCount+1, "electors", len(electors))
+	n.deferCampaign()
+	n.election.attemptCount++
+	_ = n.raft.Campaign() // The library ignores a campaign that it cannot start; the next attempt follows.
+}
+
+func (n *Node) receiveVoteRequest(request *raftpb.Message) {
+	isTransfer := string(request.Context) == transferVoteContext
+	if n.hasPrimary() && !isTransfer {
+		return
+	}
+	isVote := request.GetType() == raftpb.MsgVote
+	if !n.IsCaughtUp() {
+		if isTransfer || !n.isElecting() {
+			return
+		}
+		n.updateColdStart(n.collectElectorate())
+		if !n.mayVoteInColdStart(logPosition{request.GetLogTerm(), request.GetIndex()}) {
+			return
+		}
+		if request.GetTerm() <= n.recovery.voteFloor {
+			n.raiseTerm(n.recovery.voteFloor) // The candidate learns the term from the next status.
+			return
+		}
+	}
+	if isTransfer && isVote && request.GetTerm() > n.progress.term {
+		n.election.promiseUntil = n.now
+	}
+	// An append that was in flight when the suspicion began has made the library trust its leader again.
+	_ = n.raft.ForgetLeader()
+	n.stepRaft(request)
+	if (logPosition{request.GetLogTerm(), request.GetIndex()}).compare(n.progress.last) >= 0 && n.election.notBefore == 0 {
+		n.deferCampaign()
+	}
+}
+
+func (n *Node) receiveVoteResponse(response *raftpb.Message) {
+	e := &n.election
+	if response.GetType() == raftpb.MsgVoteResp && response.GetTerm() == n.progress.term && e.ownVoteTerm != n.progress.term {
+		if len(e.earlyResponses) < maxPeerCount {
+			e.earlyResponses = append(e.earlyResponses, response)
+		}
+		return
+	}
+	n.stepRaft(response)
+}
+
+// releaseVotes delivers the held votes once no master lease can depend on this replica.
+func (n *Node) releaseVotes() {
+	e := &n.election
+	if len(e.heldVotes) == 0 || n.now < e.promiseUntil && !defect.IsEnabled(defect.VoteDuringLease) {
+		return
+	}
+	votes := e.heldVotes
+	e.heldVotes = nil
+	for _, vote := range votes {
+		if !n.IsCaughtUp() {
+			n.recovery.coldStartTerm = vote.GetTerm()
+		}
+		if vote.GetTo() != n.identity.RaftId {
+			n.sendRaftMessage(vote)
+		} else if vote.GetTerm() == n.progress.term {
+			e.ownVoteTerm, e.times.LeaseEnded = vote.GetTerm(), max(e.promiseUntil, e.times.Suspected)
+			responses := e.earlyResponses
+			e.earlyResponses = nil
+			for _, response := range append(responses, vote) {
+				n.stepRaft(response)
+			}
+		}
+	}
+}

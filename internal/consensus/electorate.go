@@ -1,0 +1,100 @@
+package consensus
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+// elector is a voter that has no primary and a working disk.
+type elector struct {
+	raftID                     uint64
+	term                       uint64
+	last                       logPosition
+	caughtUp, copied, declines bool
+}
+
+// electorate is the set of electors that this replica currently hears from, itself included.
+//
+// An ordinary election needs a majority of caught-up electors. Without one, as after a power loss on
+// all replicas, nobody can commit an admission, and the cell makes a cold start: recovering electors
+// vote too, but only after the absent voters have had time to answer, and only for a log that is as
+// current as every log that they heard of. One surviving copy of an entry is then enough to keep it.
+type electorate []elector
+
+func (n *Node) isElecting() bool {
+	return !n.hasPrimary() && n.progress.last.index > 0 && !n.isDiskStalled() &&
+		// A replica that is still replaying its log may not know the current voters.
+		(n.IsCaughtUp() || n.progress.deliveredIndex == n.progress.commitIndex)
+}
+
+func (n *Node) declinesCandidacy() bool {
+	return n.election.retiring || n.now < n.election.resignedUntil || !n.configuration.isVoter(n.identity.RaftId)
+}
+
+func (n *Node) getOwnElector() elector {
+	return elector{n.identity.RaftId, n.progress.term, n.progress.last, n.IsCaughtUp(), n.isCopied(), n.declinesCandidacy()}
+}
+
+func (n *Node) collectElectorate() electorate {
+	electors := electorate{n.getOwnElector()}
+	for _, source := range n.directory.peers {
+		if status := n.getCurrentStatus(source); status.GetElecting() &&
+			(n.configuration.isVoter(source.raftID) || hasRaftID(FindMember(n.directory.membership, source.name), source.raftID)) {
+			electors = append(electors, elector{
+				source.raftID, status.Term, logPosition{status.LastTerm, status.LastIndex},
+				status.Phase == wire.Phase_PHASE_CAUGHT_UP, status.Copied, status.DeclinesCandidacy,
+			})
+		}
+	}
+	return electors
+}
+
+func (e electorate) contains(raftID uint64) bool {
+	return slices.ContainsFunc(e, func(member elector) bool { return member.raftID == raftID })
+}
+
+func (e electorate) without(isExcluded func(elector) bool) electorate {
+	return slices.DeleteFunc(slices.Clone(e), isExcluded)
+}
+
+// getRank returns the number of electors that should campaign before self.
+func (e electorate) getRank(self elector) int {
+	rank := 0
+	for _, other := range e {
+		if !other.declines && cmp.Or(other.last.compare(self.last), cmp.Compare(other.raftID, self.raftID)) > 0 {
+			rank++
+		}
+	}
+	return rank
+}
+
+// selectColdStartElectors returns those of electors that count toward a cold start, and how long
+// they must wait for the other voters. It returns nil if they are no majority.
+func (n *Node) selectColdStartElectors(electors electorate) (electorate, time.Duration) {
+	voters := n.getElectionVoters()
+	if voters.countAbsent(electors.contains) == 0 {
+		return electors, 0
+	}
+	electors = electors.without(func(member elector) bool { return member.copied })
+	switch surplus := voters.getSurplus(electors.contains); {
+	case surplus < 0:
+		return nil, 0
+	case surplus == 0:
+		return electors, coldStartBareMajorityWait
+	default:
+		return electors, coldStartWait
+	}
+}
+
+// getElectionVoters returns the voters whose presence decides whether this replica may vote in a
+// cold start. A replica that missed the commit of a membership change takes them from the newer
+// membership that a peer reported; by its own it might wait forever for a removed voter.
+func (n *Node) getElectionVoters() voterSets {
+	if n.directory.membership.GetVersion() == n.configuration.membership.GetVersion() {
+		return n.configuration.voters
+	}
+	return voterSets{listVoterIDs(n.directory.membership)}
+}

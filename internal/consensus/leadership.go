@@ -1,0 +1,184 @@
+package consensus
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// electionTicks is the period, in library ticks, of the library's quorum check.
+const electionTicks = 2
+
+// leadership is the state of a primary within one term. Dropping it revokes the master lease.
+type leadership struct {
+	lease      masterLease
+	followers  map[uint64]*follower
+	admissions map[string]admission
+	// hasCommitted is set once an entry of this term is delivered, and with it all earlier entries.
+	hasCommitted bool
+	// proposedIndex is the last log index, including proposals that the library has not emitted yet.
+	proposedIndex uint64
+	// changingConfiguration is set from the proposal of a configuration change until its delivery.
+	changingConfiguration bool
+	// transferDeadline is not 0 during a leadership transfer.
+	transferDeadline time.Duration
+
+	// confirmedAt and commitProgressAt are awake times.
+	confirmedAt, commitProgressAt time.Duration
+	lastCommitIndex               uint64
+	nextProbe                     time.Duration
+	times                         ElectionTimes
+}
+
+// follower is the primary's view of one other Raft ID.
+type follower struct {
+	answeredRound time.Duration
+	repliedAt     time.Duration // awake time
+	caughtUp      bool
+	// match is the library's Progress.Match at the latest round. isStuck says that it had not
+	// moved since the round before, although entries were outstanding.
+	match   uint64
+	isStuck bool
+	// isCurrent says that match has reached what was committed one probe interval earlier.
+	isCurrent   bool
+	probeCommit uint64
+
+	snapshotIndex uint64
+	pinnedUntil   time.Duration
+}
+
+func (l *leadership) getFollower(raftID uint64) *follower {
+	known := l.followers[raftID]
+	if known == nil {
+		known = &follower{}
+		l.followers[raftID] = known
+	}
+	return known
+}
+
+func (n *Node) visitFollowers(visit func(raftID uint64, follower *follower, progress *tracker.Progress)) {
+	n.raft.WithProgress(func(raftID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if raftID != n.identity.RaftId {
+			visit(raftID, n.leadership.getFollower(raftID), &progress)
+		}
+	})
+}
+
+func (n *Node) updateRole(isLeader bool) {
+	if isLeader == (n.leadership != nil) {
+		return
+	}
+	if !isLeader {
+		n.leadership = nil
+		n.election.times.Suspected = n.now
+		n.options.Logger.Info("no longer primary", "term", n.progress.term)
+		return
+	}
+	n.election.times.Elected = n.now
+	n.leadership = &leadership{
+		followers: map[uint64]*follower{}, admissions: map[string]admission{},
+		proposedIndex: n.progress.last.index, confirmedAt: n.awake, commitProgressAt: n.awake, times: n.election.times,
+	}
+	n.detector.primary, n.detector.lastPrimary = nil, nil
+	n.endElection()
+	n.admit(logPosition{term: n.progress.term})
+	n.startRound()
+	n.options.Logger.Info("became primary", "term", n.progress.term)
+}
+
+// IsPrimary reports whether this replica is the leader of its term. It may have been deposed unawares.
+func (n *Node) IsPrimary() bool { return n.leadership != nil }
+
+// Propose appends an entry whose data starts with AppendPayloadHeader, and copies data. It returns
+// false on a backup, during a transfer, and while too many entries are unapplied.
+func (n *Node) Propose(data []byte) bool {
+	if n.leadership == nil || n.raft.Propose(data) != nil {
+		return false
+	}
+	n.leadership.proposedIndex++
+	return true
+}
+
+// CountUncommitted returns the number of the primary's entries that have not committed.
+func (n *Node) CountUncommitted() uint64 {
+	if n.leadership.proposedIndex == n.progress.commitIndex {
+		return 0
+	}
+	return n.leadership.proposedIndex - n.raft.BasicStatus().GetCommit()
+}
+
+func (n *Node) tickPrimary() {
+	l := n.leadership
+	if n.progress.commitIndex != l.lastCommitIndex || n.progress.commitIndex == n.progress.last.index {
+		l.lastCommitIndex, l.commitProgressAt = n.progress.commitIndex, n.awake
+	}
+	switch {
+	case n.awake-l.confirmedAt > max(minQuorumTimeout, 4*n.SilenceTimeout(), 4*n.getStatusInterval()):
+		n.stepDown("no majority answers")
+	case n.isDiskStalled():
+		n.Resign("the disk is stalled")
+	case n.awake-l.commitProgressAt > commitStallTimeout+n.getDiskStallTimeout():
+		n.Resign("entries do not commit")
+	}
+	if n.leadership == nil {
+		return
+	}
+	n.startRound()
+	n.continueTransfer()
+	if n.now >= l.nextProbe {
+		l.nextProbe = n.now + n.getStatusInterval()
+		n.probeMembers()
+		n.repairMembership()
+	}
+}
+
+// probeMembers records which followers keep up, and sends a status to members that do not answer
+// heartbeats: they may not know this primary's address.
+func (n *Node) probeMembers() {
+	n.visitFollowers(func(_ uint64, follower *follower, progress *tracker.Progress) {
+		follower.isCurrent = progress.Match >= follower.probeCommit && progress.State == tracker.StateReplicate
+		follower.probeCommit = n.progress.commitIndex
+	})
+	for _, member := range n.configuration.membership.Members {
+		receiver := n.directory.peerByName[member.Name]
+		if receiver != nil && !n.isReachable(member.VoterId) && !n.isReachable(member.LearnerId) {
+			n.sendStatus(receiver, false)
+		}
+	}
+}
+
+// isReachable reports whether raftID is the primary or has answered a recent round.
+func (n *Node) isReachable(raftID uint64) bool {
+	known := n.leadership.followers[raftID]
+	return raftID == n.identity.RaftId ||
+		known != nil && known.answeredRound != 0 && n.awake-known.repliedAt < 2*n.SilenceTimeout()
+}
+
+// isHealthy reports whether raftID could vote in an election now.
+func (n *Node) isHealthy(raftID uint64) bool {
+	return raftID == n.identity.RaftId || n.isReachable(raftID) && n.leadership.followers[raftID].caughtUp
+}
+
+// Resign makes a primary with a local fault step down and leave the election to the others.
+func (n *Node) Resign(cause string) {
+	if n.leadership != nil {
+		n.election.resignedUntil = n.now + resignationPeriod
+		n.stepDown(cause)
+	}
+}
+
+// stepDown ends leadership without a new term. The library offers that only through its quorum
+// check, which fails the second time if no message is stepped in between. A sole voter stays primary.
+func (n *Node) stepDown(cause string) {
+	if n.configuration.voters.getSurplus(func(raftID uint64) bool { return raftID == n.identity.RaftId }) >= 0 {
+		return
+	}
+	n.options.Logger.Warn("stepping down", "cause", cause)
+	for range 2 * electionTicks {
+		if n.raft.BasicStatus().RaftState == raft.StateLeader {
+			n.raft.Tick()
+		}
+	}
+	n.drainRaft()
+}

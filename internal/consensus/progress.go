@@ -1,0 +1,194 @@
+package consensus
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// logPosition orders logs as Raft's election rule does.
+type logPosition struct{ term, index uint64 }
+
+func (p logPosition) compare(other logPosition) int {
+	return cmp.Or(cmp.Compare(p.term, other.term), cmp.Compare(p.index, other.index))
+}
+
+// logProgress follows entries through the local log, the commit and the state machine.
+// Invariant: appliedIndex <= deliveredIndex <= commitIndex <= last.index.
+type logProgress struct {
+	term           uint64
+	last           logPosition
+	commitIndex    uint64
+	deliveredIndex uint64 // passed to Effects.Apply
+	appliedIndex   uint64
+
+	pendingWriteCount int
+	// writeProgressAt and applyProgressAt are the awake times at which pending work last started or moved.
+	writeProgressAt, applyProgressAt time.Duration
+	writeLatency                     time.Duration
+}
+
+// CommittedEntry is one log entry for the state machine.
+type CommittedEntry struct {
+	Index, Term uint64
+	// Payload is what Node.Propose was given after the header; nil in entries of the consensus layer.
+	Payload []byte
+	// Configuration, if not nil, must be stored with the entry's effects as StoredState.Configuration.
+	Configuration []byte
+}
+
+// ApplyBatch holds consecutive committed entries.
+type ApplyBatch struct {
+	Entries  []CommittedEntry
+	response *raftpb.Message
+}
+
+func (n *Node) restoreProgress(appliedIndex uint64) error {
+	lastIndex := n.log.LastIndex()
+	lastTerm, err := n.log.Term(lastIndex)
+	if err != nil {
+		return fmt.Errorf("read the term of last log index %d: %w", lastIndex, err)
+	}
+	hardState := n.log.HardState()
+	n.progress = logProgress{
+		term: max(hardState.GetTerm(), lastTerm), last: logPosition{lastTerm, lastIndex},
+		// A change of the commit index alone is not synced, so the stored one can lag.
+		commitIndex:    max(min(hardState.GetCommit(), lastIndex), appliedIndex),
+		deliveredIndex: appliedIndex, appliedIndex: appliedIndex,
+	}
+	return nil
+}
+
+func (n *Node) drainRaft() {
+	for n.stopReason == nil && n.raft.HasReady() {
+		ready := n.raft.Ready()
+		if ready.HardState != nil {
+			n.progress.commitIndex = ready.GetCommit()
+			if ready.GetTerm() != n.progress.term {
+				n.enterTerm(ready.GetTerm())
+			}
+		}
+		for _, message := range ready.Messages {
+			n.dispatchRaftMessage(message)
+		}
+		if ready.SoftState != nil {
+			n.updateRole(ready.RaftState == raft.StateLeader)
+		}
+	}
+}
+
+func (n *Node) dispatchRaftMessage(message *raftpb.Message) {
+	switch message.GetType() {
+	case raftpb.MsgStorageAppend:
+		n.startPersist(message)
+	case raftpb.MsgStorageApply:
+		n.startApply(message)
+	case raftpb.MsgSnap:
+		n.startSnapshot(message)
+	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp: // wire.Heartbeat replaces these.
+	default:
+		n.sendRaftMessage(message)
+	}
+}
+
+func (n *Node) sendRaftMessage(message *raftpb.Message) {
+	if receiver := n.directory.findPeer(message.GetTo()); receiver != nil {
+		n.send(receiver, encodeRaftMessage(message))
+	}
+}
+
+func (n *Node) startPersist(message *raftpb.Message) {
+	if message.Snapshot != nil {
+		n.adoptSnapshot(message.Snapshot)
+	}
+	if count := len(message.Entries); count > 0 {
+		last := message.Entries[count-1]
+		n.progress.last = logPosition{last.GetTerm(), last.GetIndex()}
+	}
+	if n.progress.pendingWriteCount == 0 {
+		n.progress.writeProgressAt = n.awake
+	}
+	n.progress.pendingWriteCount++
+	n.effects.Persist(message)
+}
+
+// FinishPersist reports that messages from Effects.Persist are durable.
+func (n *Node) FinishPersist(messages []*raftpb.Message) {
+	progress := &n.progress
+	latency := min(n.awake-progress.writeProgressAt, 2*n.getDiskStallTimeout())
+	progress.writeLatency = smooth(progress.writeLatency, latency)
+	progress.writeProgressAt = n.awake
+	progress.pendingWriteCount -= len(messages)
+	for _, message := range messages {
+		progress.appliedIndex = max(progress.appliedIndex, message.GetSnapshot().GetMetadata().GetIndex())
+		for _, response := range message.Responses {
+			switch {
+			case response.GetType() == raftpb.MsgVoteResp && !response.GetReject():
+				n.election.heldVotes = append(n.election.heldVotes, response)
+			case response.GetTo() == n.identity.RaftId:
+				n.stepRaft(response)
+			default:
+				n.sendRaftMessage(response)
+			}
+		}
+	}
+}
+
+func (n *Node) startApply(message *raftpb.Message) {
+	if n.progress.deliveredIndex == n.progress.appliedIndex {
+		n.progress.applyProgressAt = n.awake
+	}
+	batch := &ApplyBatch{Entries: make([]CommittedEntry, len(message.Entries)), response: message.Responses[0]}
+	for i, entry := range message.Entries {
+		committed := CommittedEntry{Index: entry.GetIndex(), Term: entry.GetTerm(), Payload: getEntryData(entry, entryKindPayload)}
+		if entry.GetType() == raftpb.EntryConfChangeV2 {
+			committed.Configuration = n.applyConfigurationChange(entry)
+		} else if data := getEntryData(entry, entryKindAdmission); data != nil {
+			n.applyAdmission(entry.GetIndex(), data)
+		}
+		if n.stopReason != nil {
+			return
+		}
+		batch.Entries[i] = committed
+	}
+	last := batch.Entries[len(batch.Entries)-1]
+	n.noteDelivery(logPosition{last.Term, last.Index})
+	n.effects.Apply(batch)
+}
+
+// noteDelivery records that the log up to position is committed and durable here.
+func (n *Node) noteDelivery(position logPosition) {
+	n.progress.deliveredIndex = position.index
+	n.maybeFinishRecovery(position)
+	if n.leadership != nil && !n.leadership.hasCommitted && position.term == n.progress.term {
+		n.leadership.hasCommitted = true
+		n.leadership.times.FirstCommit = n.now
+	}
+}
+
+// FinishApply reports that a batch from Effects.Apply is applied.
+func (n *Node) FinishApply(batch *ApplyBatch) {
+	n.progress.appliedIndex = max(n.progress.appliedIndex, batch.Entries[len(batch.Entries)-1].Index)
+	n.progress.applyProgressAt = n.awake
+	n.stepRaft(batch.response)
+}
+
+func (n *Node) getDiskStallTimeout() time.Duration {
+	return diskStallTimeout + 4*n.progress.writeLatency
+}
+
+// isDiskStalled reports whether the log or the state machine has pending work and does not move.
+func (n *Node) isDiskStalled() bool {
+	progress := &n.progress
+	return progress.pendingWriteCount > 0 && n.awake-progress.writeProgressAt > n.getDiskStallTimeout() ||
+		progress.deliveredIndex > progress.appliedIndex && n.awake-progress.applyProgressAt > applyStallTimeout+n.getDiskStallTimeout()
+}
+
+// Term returns the replica's Raft term.
+func (n *Node) Term() uint64 { return n.progress.term }
+
+// IsWriting reports whether a write to the local log is in progress.
+func (n *Node) IsWriting() bool { return n.progress.pendingWriteCount > 0 }

@@ -1,0 +1,80 @@
+package consensus
+
+import (
+	"fmt"
+	"time"
+)
+
+const (
+	// MaxMasterLease bounds the master lease of every replica and release. A replica releases no vote
+	// for this long after it starts, so replicas need not agree on Timing.MasterLease.
+	MaxMasterLease = 200 * time.Millisecond
+
+	// statusInterval is the period of PeerStatus broadcasts in a cell of up to statusScaleMembers.
+	statusInterval     = 50 * time.Millisecond
+	statusScaleMembers = 9
+	// statusLifetimeIntervals is the number of status intervals for which a status counts.
+	statusLifetimeIntervals = 6
+
+	// candidateGrace is how long a majority waits for the other voters' log positions, so that all
+	// choose the same candidate.
+	candidateGrace      = 5 * time.Millisecond
+	baseElectionTimeout = 40 * time.Millisecond
+	maxElectionBackoff  = 5
+
+	// A cold start waits this long for absent voters, with more than a bare majority or with exactly one.
+	coldStartWait             = 500 * time.Millisecond
+	coldStartBareMajorityWait = 2 * time.Second
+
+	// A primary resigns after these times without progress. Slow disks and links extend them.
+	minQuorumTimeout   = 500 * time.Millisecond
+	diskStallTimeout   = time.Second
+	commitStallTimeout = 3 * time.Second
+	applyStallTimeout  = 5 * time.Second
+	// resignationPeriod is how long a primary that resigned over its own fault declines candidacy.
+	resignationPeriod = time.Second
+
+	transferTimeout = 500 * time.Millisecond
+)
+
+// Timing holds the settings that decide failover time.
+type Timing struct {
+	// HeartbeatInterval is the period of the primary's quorum rounds.
+	HeartbeatInterval time.Duration
+	// MasterLease is how long after the start of a completed round the primary serves read indexes
+	// alone. With 0, every read waits for a quorum round.
+	MasterLease time.Duration
+	// SilenceTimeout is the shortest time without a heartbeat after which a backup suspects the primary.
+	SilenceTimeout time.Duration
+	// MaxSilenceTimeout bounds the growth of the silence timeout when heartbeats arrive late.
+	// A value up to SilenceTimeout fixes the timeout.
+	MaxSilenceTimeout time.Duration
+}
+
+// DefaultTiming returns the default settings.
+func DefaultTiming() Timing {
+	return Timing{
+		HeartbeatInterval: 10 * time.Millisecond,
+		MasterLease:       50 * time.Millisecond,
+		SilenceTimeout:    150 * time.Millisecond,
+		MaxSilenceTimeout: time.Second,
+	}
+}
+
+// Validate checks the settings against each other.
+func (t Timing) Validate() error {
+	switch {
+	case t.HeartbeatInterval < time.Millisecond || t.HeartbeatInterval > statusInterval:
+		return fmt.Errorf("heartbeat interval %v is outside [1ms, %v]", t.HeartbeatInterval, statusInterval)
+	case t.MasterLease < 0 || t.MasterLease > MaxMasterLease:
+		return fmt.Errorf("master lease %v is outside [0, %v]", t.MasterLease, MaxMasterLease)
+	case t.SilenceTimeout < 3*t.HeartbeatInterval:
+		return fmt.Errorf("silence timeout %v is less than 3 heartbeat intervals of %v", t.SilenceTimeout, t.HeartbeatInterval)
+	}
+	return nil
+}
+
+// smooth moves a running estimate a quarter of the way to sample.
+func smooth(estimate, sample time.Duration) time.Duration {
+	return estimate + (sample-estimate)/4
+}

@@ -1,0 +1,61 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// transferVoteContext marks the library's vote requests that follow MsgTimeoutNow.
+const transferVoteContext = "CampaignTransfer"
+
+// Retire prepares a planned stop: the replica hands over leadership and never campaigns again.
+func (n *Node) Retire() {
+	n.election.retiring = true
+	if n.leadership != nil {
+		n.continueTransfer()
+	}
+}
+
+// CanTransfer reports whether the replica is a primary with a healthy backup to take over.
+func (n *Node) CanTransfer() bool { return n.leadership != nil && n.chooseSuccessor() != 0 }
+
+// chooseSuccessor returns the healthy voter with the longest log, or 0.
+func (n *Node) chooseSuccessor() uint64 {
+	var successor, bestMatch uint64
+	n.visitFollowers(func(raftID uint64, _ *follower, progress *tracker.Progress) {
+		if !progress.IsLearner && n.isHealthy(raftID) && progress.Match >= bestMatch {
+			successor, bestMatch = raftID, progress.Match
+		}
+	})
+	return successor
+}
+
+func (n *Node) startTransfer(successor uint64) {
+	l := n.leadership
+	if l.transferDeadline != 0 || successor == 0 {
+		return
+	}
+	l.lease.forfeited = true
+	l.transferDeadline = n.now + transferTimeout + n.getElectionTimeout()
+	n.raft.TransferLeader(successor)
+}
+
+func (n *Node) continueTransfer() {
+	l := n.leadership
+	if l.transferDeadline != 0 && n.now >= l.transferDeadline {
+		l.transferDeadline = 0
+		n.raft.TransferLeader(n.identity.RaftId) // A transfer to the leader aborts the pending one.
+	}
+	if n.election.retiring {
+		n.startTransfer(n.chooseSuccessor())
+	}
+}
+
+func (n *Node) receiveTransfer(message *raftpb.Message) {
+	if !n.IsCaughtUp() || n.declinesCandidacy() || message.GetTerm() != n.progress.term {
+		return
+	}
+	// The sender has forfeited its lease for this term, and earlier leases ended before its election.
+	n.election.promiseUntil = n.now
+	n.stepRaft(message)
+}
