@@ -1,0 +1,227 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rookline/lockcell/internal/defect"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+const (
+	// maxSentBytes bounds a gateway's unanswered requests, and so the primary's queue. Requests
+	// beyond it wait here, where renewals and releases can overtake them.
+	maxSentBytes = 2 << 20
+	// commandOverheadBytes is added to each request's size, so that maxSentBytes also bounds their number.
+	commandOverheadBytes = 256
+	maxBatchBytes        = 512 << 10
+	// gatewayIDLifetime is how long, on the lease clock, the result of a gateway-assigned ID is kept.
+	gatewayIDLifetime = 3 * CallTimeout
+	maxResendBackoff  = 3
+)
+
+// forwarding is the state of a call that goes to the primary.
+type forwarding struct {
+	token     uint64
+	sizeBytes int
+	// sendNumber orders the sends of all calls. It is 0 while the call is queued.
+	sendNumber uint64
+	sentAt     time.Duration
+	sendCount  int
+	// The gateway may have missed the result of a copy if it was relayed, or if the local state was
+	// reset since the first send.
+	wasRelayed bool
+	resetCount int
+	finished   bool
+}
+
+// forwarder holds the calls for the primary. Finished calls leave the slices lazily.
+type forwarder struct {
+	callByToken map[uint64]*Call
+	// queues holds the unsent calls: those with priority, then the others.
+	queues    [2][]*Call
+	sent      []*Call
+	sentBytes int
+
+	lastToken, lastSendNumber uint64
+	// answeredNumber is the latest send that was answered, at answeredAt.
+	answeredNumber uint64
+	answeredAt     time.Duration
+	resetCount     int
+}
+
+func getQueueIndex(call *Call) int {
+	if call.Request.HasPriority() {
+		return 0
+	}
+	return 1
+}
+
+func (r *Router) enqueue(call *Call) {
+	f := &r.forwarder
+	f.lastToken++
+	call.token, call.sizeBytes = f.lastToken, call.Request.SizeVT()+commandOverheadBytes
+	f.callByToken[call.token] = call
+	index := getQueueIndex(call)
+	f.queues[index] = append(f.queues[index], call)
+}
+
+func (r *Router) sendQueued() {
+	f := &r.forwarder
+	var direct, relayed []*wire.Command
+	batchBytes := 0
+	for index, limit := range [...]int{2 * maxSentBytes, maxSentBytes} {
+		queue, takenCount := f.queues[index], 0
+		for ; takenCount < len(queue) && f.sentBytes < limit; takenCount++ {
+			call := queue[takenCount]
+			if call.finished {
+				continue
+			}
+			if command := r.markSent(call); r.view.Lagging || call.Request.Class() != wire.ClassMutation {
+				call.wasRelayed = true
+				relayed = append(relayed, command)
+			} else {
+				direct = append(direct, command)
+			}
+			if batchBytes += call.sizeBytes; batchBytes >= maxBatchBytes {
+				r.sendCommands(direct, relayed)
+				direct, relayed, batchBytes = nil, nil, 0
+			}
+		}
+		clear(queue[:takenCount])
+		if f.queues[index] = queue[takenCount:]; takenCount == len(queue) {
+			f.queues[index] = queue[:0]
+		}
+	}
+	r.sendCommands(direct, relayed)
+}
+
+func (r *Router) sendCommands(direct, relayed []*wire.Command) {
+	if len(direct) > 0 {
+		batch := wire.AppendMessage(nil, &wire.CommandBatch{GatewayNonce: r.nonce, Commands: direct})
+		r.effects.Send(r.view.Primary, &wire.PeerMessage{CommandBatch: batch})
+	}
+	if len(relayed) > 0 {
+		r.effects.Send(r.view.Primary, &wire.PeerMessage{RelayRequest: &wire.CommandBatch{GatewayNonce: r.nonce, Commands: relayed}})
+	}
+}
+
+func (r *Router) markSent(call *Call) *wire.Command {
+	f := &r.forwarder
+	if call.sendCount == 0 {
+		call.resetCount = f.resetCount
+		r.makeRepeatable(call)
+	}
+	f.lastSendNumber++
+	call.sendNumber, call.sentAt = f.lastSendNumber, r.now
+	call.sendCount++
+	f.sent = append(f.sent, call)
+	f.sentBytes += call.sizeBytes
+	return &wire.Command{Token: call.token, Caller: call.Caller, Request: call.Request}
+}
+
+// makeRepeatable ensures that a resend of the call's request takes no second effect.
+func (r *Router) makeRepeatable(call *Call) {
+	request := call.Request
+	switch {
+	case request.GetAdminister() != nil:
+		request.GetAdminister().Term = r.view.Term
+	case request.Class() != wire.ClassMutation, request.Id != nil, request.GetRenewSessions() != nil,
+		len(request.GetCreateSession().GetNonce()) > 0, defect.IsEnabled(defect.SkipGatewayRequestID):
+	default:
+		request.Id = &wire.RequestId{GatewayNonce: r.nonce, Number: call.token, ExpiresAtNs: int64(r.view.LeaseClock + gatewayIDLifetime)}
+	}
+}
+
+// Complete delivers the result of the command with token. Results of further copies are ignored.
+func (r *Router) Complete(token uint64, response *wire.Response) {
+	f := &r.forwarder
+	call := f.callByToken[token]
+	if call == nil {
+		return
+	}
+	f.answeredAt = r.now
+	if call.sendCount == 1 { // Otherwise the answer may be to an earlier send.
+		f.answeredNumber = max(f.answeredNumber, call.sendNumber)
+	}
+	if r.isInDoubt(call, response) {
+		response = wire.NewErrorResponse(wire.Code_OUTCOME_UNKNOWN,
+			"an earlier copy of the request may have taken effect; the last one failed: %s", response.Error.Message)
+	}
+	r.finish(call, response)
+}
+
+// isInDoubt reports whether response speaks only for one of several copies of a mutation.
+func (r *Router) isInDoubt(call *Call, response *wire.Response) bool {
+	if call.sendCount == 1 || response.Error == nil || response.Deduplicated || call.Request.Id == nil {
+		return false
+	}
+	code := response.Error.Code
+	mayHaveMissedResult := call.wasRelayed || call.resetCount != r.forwarder.resetCount
+	precedesDeduplication := code == wire.Code_PERMISSION_DENIED || code == wire.Code_QUOTA_EXCEEDED || code.IsRetryable()
+	return precedesDeduplication || mayHaveMissedResult && code == wire.Code_SESSION_EXPIRED && call.Request.Id.SessionId != 0
+}
+
+func (r *Router) finish(call *Call, response *wire.Response) {
+	f := &r.forwarder
+	delete(f.callByToken, call.token)
+	if call.sendNumber != 0 {
+		f.sentBytes -= call.sizeBytes
+	}
+	call.finished = true
+	call.Done(response)
+}
+
+// resendLost resends calls that a later one has overtaken, or all if answers have stopped. While
+// answers arrive in order the primary is only slow, and a resend would add to its load.
+func (r *Router) resendLost() {
+	f := &r.forwarder
+	r.requeueSent(func(call *Call) bool {
+		timeout := minResendTimeout << min(call.sendCount-1, maxResendBackoff)
+		return r.now-call.sentAt > timeout && (call.sendNumber < f.answeredNumber || r.now-f.answeredAt > timeout)
+	})
+}
+
+// requeueSent moves the selected calls to the front of their queues.
+func (r *Router) requeueSent(isSelected func(*Call) bool) {
+	f := &r.forwarder
+	var requeued [2][]*Call
+	f.sent = slices.DeleteFunc(f.sent, func(call *Call) bool {
+		if call.finished || !isSelected(call) {
+			return call.finished
+		}
+		call.sendNumber = 0
+		f.sentBytes -= call.sizeBytes
+		index := getQueueIndex(call)
+		requeued[index] = append(requeued[index], call)
+		return true
+	})
+	for index, calls := range requeued {
+		if len(calls) > 0 {
+			f.queues[index] = slices.Concat(calls, f.queues[index])
+		}
+	}
+}
+
+func (r *Router) expireForwarded() {
+	f := &r.forwarder
+	isDeposed := r.view.Primary != "" && r.view.Primary != r.name
+	expire := func(call *Call) bool {
+		switch {
+		case call.finished:
+		case call.fromPeer && (isDeposed || r.now >= call.deadline):
+			r.finish(call, r.newUnavailableResponse()) // The originating gateway resends it.
+		case r.now < call.deadline:
+		case call.sendCount == 0 || isRead(call):
+			r.finish(call, r.newUnavailableResponse())
+		default:
+			r.finish(call, wire.NewErrorResponse(wire.Code_OUTCOME_UNKNOWN,
+				"replica %q sent the request to the primary and saw no result within %v", r.name, CallTimeout))
+		}
+		return call.finished
+	}
+	f.sent = slices.DeleteFunc(f.sent, expire)
+	for index := range f.queues {
+		f.queues[index] = slices.DeleteFunc(f.queues[index], expire)
+	}
+}
