@@ -1,0 +1,162 @@
+// Package replica joins consensus and the state machine into one replica: group commit, the lease
+// clock, read indexes, checksum comparison, and recovery from what the disk holds. Core performs no
+// I/O and reads no clock; the functions in disk.go do blocking I/O through interfaces. The server and
+// the simulator drive the same code.
+package replica
+
+import (
+	"time"
+
+	"github.com/rookline/lockcell/internal/consensus"
+	"github.com/rookline/lockcell/internal/router"
+	"github.com/rookline/lockcell/internal/state"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+// Effects receives the I/O that a Core requests. No method may block or call back into the Core.
+// Persist is served by the function Persist, and Apply by ApplyBatches.
+type Effects interface {
+	consensus.Effects
+	// SetView is for the replica's router.
+	SetView(view router.View)
+}
+
+// Options are the settings of one replica.
+type Options struct {
+	consensus.Options
+	// GetWallTime converts a clock reading for display.
+	GetWallTime func(now time.Duration) time.Time
+}
+
+// Core is one start of a replica. It is driven like the consensus.Node that it embeds.
+type Core struct {
+	*consensus.Node
+	options Options
+	effects Effects
+	now     time.Duration
+
+	position  state.Position
+	checksums checksumHistory
+	lag       lagMonitor
+	view      router.View
+	// servedAt is when this replica last saw the cell serving; 0 if it never has.
+	servedAt time.Duration
+	// primary is nil unless this replica is the primary.
+	primary *primary
+}
+
+// Advance sets the time.
+func (c *Core) Advance(now time.Duration) {
+	c.now = now
+	c.Node.Advance(now)
+}
+
+// Step processes a message that router.Accepts rejects. The sender can be this replica's own router.
+func (c *Core) Step(peer string, message *wire.PeerMessage) {
+	if message.CommandBatch == nil && message.ReadIndexRequest == nil {
+		c.Node.Step(peer, message)
+	}
+	c.updateRole()
+	if message.CellId != c.CellID() {
+		return
+	}
+	switch {
+	case message.Heartbeat != nil && c.Primary() == peer:
+		c.lag.primaryLeaseClock = max(c.lag.primaryLeaseClock, time.Duration(message.Heartbeat.LeaseClockNs))
+		c.verifyChecksum(message.Heartbeat.Verified)
+	case c.primary == nil: // The gateway resends when it learns of the next primary.
+	case message.CommandBatch != nil:
+		c.primary.enqueueBatch(message.CommandBatch)
+	case message.ReadIndexRequest != nil:
+		c.enqueueRead(peer, message.ReadIndexRequest)
+	case message.HeartbeatReply != nil:
+		c.compareChecksum(message.FromId, message.HeartbeatReply.Applied)
+	}
+}
+
+// FinishApply reports the result of ApplyBatches.
+func (c *Core) FinishApply(batches []*consensus.ApplyBatch, output *state.Output) {
+	for _, batch := range batches {
+		c.Node.FinishApply(batch)
+	}
+	c.updateRole()
+	c.noteService()
+	c.position = output.Position
+	c.checksums.record(output.Position.Index, output.Checksums)
+}
+
+// ResetState reports that a snapshot has replaced the state.
+func (c *Core) ResetState(position state.Position) {
+	c.position = position
+	c.checksums.record(position.Index, []uint64{position.Checksum})
+}
+
+// Flush runs due timers and emits all pending effects.
+func (c *Core) Flush() {
+	if c.updateRole(); c.primary != nil {
+		// Proposing before the node is drained lets the next entry carry the new commit index.
+		c.proposeEntries()
+		c.continueAdministration()
+	}
+	c.Node.Flush()
+	if c.updateRole(); c.primary != nil {
+		c.answerReads()
+	}
+	c.updateView()
+}
+
+// updateRole keeps c.primary in step with the node's role and term.
+func (c *Core) updateRole() {
+	isPrimary := c.IsPrimary() && c.StopReason() == nil
+	if c.primary != nil && (!isPrimary || c.primary.term != c.Term()) {
+		c.abandonAdministration()
+		c.primary = nil
+	}
+	if isPrimary && c.primary == nil {
+		c.primary = newPrimary(c.Term(), c.now)
+		c.detectOutage()
+	}
+}
+
+// GetStatus returns the replica's status.
+func (c *Core) GetStatus() *wire.ReplicaStatus {
+	status := c.Node.GetStatus()
+	status.AppliedIndex, status.Revision, status.StateChecksum = c.position.Index, c.position.Revision, c.position.Checksum
+	if status.Problem == "" && c.view.Lagging {
+		status.Problem = "the replica's state lags behind the primary's"
+	}
+	status.Ready = status.Problem == ""
+	if c.IsPrimary() {
+		times := c.GetElectionTimes()
+		convert := func(reading time.Duration) int64 {
+			if reading == 0 {
+				return 0
+			}
+			return c.options.GetWallTime(reading).UnixNano()
+		}
+		status.Election = &wire.ElectionTiming{
+			LastHeartbeatUnixNs: convert(times.LastHeartbeat), SuspectedUnixNs: convert(times.Suspected),
+			LeaseEndedUnixNs: convert(times.LeaseEnded), ElectedUnixNs: convert(times.Elected), FirstCommitUnixNs: convert(times.FirstCommit),
+		}
+	}
+	return status
+}
+
+// nodeEffects adds the state machine's fields to the node's heartbeats and their replies.
+type nodeEffects struct {
+	Effects
+	core *Core
+}
+
+func (e nodeEffects) Send(peer string, message *wire.PeerMessage) {
+	c := e.core
+	if heartbeat := message.Heartbeat; heartbeat != nil {
+		heartbeat.LeaseClockNs = int64(c.getLeaseClock())
+		if c.primary != nil {
+			heartbeat.Verified = c.primary.verified
+		}
+	} else if reply := message.HeartbeatReply; reply != nil {
+		reply.Applied = c.reportChecksum()
+	}
+	e.Effects.Send(peer, message)
+}

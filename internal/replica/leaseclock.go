@@ -1,0 +1,69 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rookline/lockcell/internal/clock"
+)
+
+const (
+	// idleStampInterval is the period of entries that only advance the lease clock.
+	idleStampInterval = 100 * time.Millisecond
+	// maxClockLead bounds the advance in uncommitted entries, so the clock stops when commits do.
+	maxClockLead = 500 * time.Millisecond
+	// longOutage is the time without service after which clients may have backed off.
+	longOutage = 2 * time.Second
+)
+
+// leaseClock decides how far each entry advances the replicated clock of the session leases.
+//
+// An entry carries the time since this primary's previous entry, and the clock is the sum over the
+// log. A new primary therefore needs nothing from its predecessor, the time between the two is not
+// counted, and the clock is never ahead of real time.
+type leaseClock struct {
+	stampedAt time.Duration
+	// stampedAtIndex is the applied index at the latest stamp.
+	stampedAtIndex uint64
+	// advances belong to the latest entries, which may be uncommitted.
+	advances     []time.Duration
+	extendLeases bool
+}
+
+func (l *leaseClock) getAdvance(now time.Duration, uncommittedCount uint64) time.Duration {
+	l.advances = slices.Delete(l.advances, 0, max(0, len(l.advances)-int(uncommittedCount)))
+	allowance := maxClockLead
+	for _, advance := range l.advances {
+		allowance -= advance
+	}
+	elapsed := min(now-l.stampedAt, allowance)
+	return elapsed - elapsed*clock.MaxDriftPercent/100
+}
+
+func (l *leaseClock) recordStamp(now, advance time.Duration, appliedIndex uint64) {
+	l.stampedAt, l.stampedAtIndex, l.extendLeases = now, appliedIndex, false
+	l.advances = append(l.advances, advance)
+}
+
+func (c *Core) isStampDue() bool {
+	l := &c.primary.clock
+	return c.position.NeedsClock && c.now-l.stampedAt >= idleStampInterval ||
+		c.position.HasDueWork && c.position.Index > l.stampedAtIndex
+}
+
+// detectOutage makes the primary's next entry extend the leases if the cell has not served for
+// longOutage, or for an unknown time.
+func (c *Core) detectOutage() {
+	if c.primary != nil && (c.servedAt == 0 || c.now-c.servedAt > longOutage) {
+		c.primary.clock.extendLeases = true
+	}
+}
+
+// noteService is called when entries are applied, which happens at least every idleStampInterval
+// while the cell serves and has sessions.
+func (c *Core) noteService() {
+	c.detectOutage()
+	if c.IsCaughtUp() && c.Primary() != "" {
+		c.servedAt = c.now
+	}
+}

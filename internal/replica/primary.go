@@ -1,0 +1,115 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/rookline/lockcell/internal/consensus"
+	"github.com/rookline/lockcell/internal/defect"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+const (
+	maxEntryBytes = 1 << 20
+	// maxQueuedBytes and maxQueuedReads are above what the gateways' own limits let them send.
+	maxQueuedBytes = 64 << 20
+	maxQueuedReads = 1 << 14
+	// entryBatchesField is the field number of wire.Entry.Batches.
+	entryBatchesField = 4
+)
+
+// primary is the state of this replica as the primary of one term.
+type primary struct {
+	term uint64
+	// batches are encoded command batches that wait for the next entry.
+	batches     [][]byte
+	queuedBytes int
+	buffer      []byte
+	reads       []pendingRead
+
+	clock      leaseClock
+	operations []*operation
+	// agreements and verified belong to the checksum comparison.
+	agreements map[uint64]agreement
+	verified   *wire.StateChecksum
+}
+
+type pendingRead struct {
+	peer    string
+	request *wire.ReadIndex
+	ticket  consensus.ReadTicket
+}
+
+func newPrimary(term uint64, now time.Duration) *primary {
+	return &primary{
+		term: term, agreements: map[uint64]agreement{},
+		clock: leaseClock{stampedAt: now, extendLeases: defect.IsEnabled(defect.RestartLeasesAtElection)},
+	}
+}
+
+func (p *primary) enqueueBatch(batch []byte) {
+	if p.queuedBytes < maxQueuedBytes {
+		p.batches = append(p.batches, batch)
+		p.queuedBytes += len(batch)
+	}
+}
+
+// proposeEntries is the group commit: everything that arrived during the previous write goes into
+// one entry, with no batching timer.
+func (c *Core) proposeEntries() {
+	p := c.primary
+	for len(p.batches) > 0 || c.isStampDue() {
+		uncommittedCount := c.CountUncommitted()
+		if uncommittedCount > 0 && (len(p.batches) == 0 || c.IsWriting() && p.queuedBytes < maxEntryBytes) {
+			return
+		}
+		if !c.proposeEntry(uncommittedCount) {
+			return
+		}
+	}
+}
+
+func (c *Core) proposeEntry(uncommittedCount uint64) bool {
+	p := c.primary
+	c.detectOutage()
+	advance := p.clock.getAdvance(c.now, uncommittedCount)
+	p.buffer = wire.AppendMessage(consensus.AppendPayloadHeader(p.buffer[:0]), &wire.Entry{
+		ClockAdvanceNs: int64(advance), ExtendLeases: p.clock.extendLeases, TimeUnixUs: c.options.GetWallTime(c.now).UnixMicro(),
+	})
+	batchCount, batchBytes := 0, 0
+	for ; batchCount < len(p.batches) && batchBytes < maxEntryBytes; batchCount++ {
+		batch := p.batches[batchCount]
+		p.buffer = protowire.AppendBytes(protowire.AppendTag(p.buffer, entryBatchesField, protowire.BytesType), batch)
+		batchBytes += len(batch)
+	}
+	if !c.Propose(p.buffer) {
+		return false
+	}
+	p.batches = slices.Delete(p.batches, 0, batchCount)
+	p.queuedBytes -= batchBytes
+	p.clock.recordStamp(c.now, advance, c.position.Index)
+	return true
+}
+
+func (c *Core) enqueueRead(peer string, request *wire.ReadIndex) {
+	if len(c.primary.reads) < maxQueuedReads {
+		c.primary.reads = append(c.primary.reads, pendingRead{peer, request, c.BeginRead()})
+	}
+}
+
+func (c *Core) answerReads() {
+	answeredCount := 0
+	for _, read := range c.primary.reads {
+		index, ok := c.GetReadIndex(read.ticket)
+		if !ok {
+			break
+		}
+		answeredCount++
+		c.effects.Send(read.peer, &wire.PeerMessage{CellId: c.CellID(), ReadIndexReply: &wire.ReadIndex{
+			GatewayNonce: read.request.GatewayNonce, Sequence: read.request.Sequence, Index: index,
+		}})
+	}
+	c.primary.reads = slices.Delete(c.primary.reads, 0, answeredCount)
+}
