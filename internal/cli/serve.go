@@ -1,0 +1,98 @@
+package cli
+
+import (
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/rookline/lockcell/internal/consensus"
+	"github.com/rookline/lockcell/internal/gateway"
+	"github.com/rookline/lockcell/internal/pki"
+	"github.com/rookline/lockcell/internal/server"
+)
+
+// serveFlags holds the settings of a replica before those that are text have been parsed.
+type serveFlags struct {
+	config    server.Config
+	peers     string
+	tls       tlsFlags
+	logLevel  slog.Level
+	logFormat string
+}
+
+func newServeCommand() *cobra.Command {
+	settings := &serveFlags{}
+	command := &cobra.Command{
+		Use:   "serve",
+		Short: "Run one replica",
+		Long: "Run one replica. The same command line starts it for the first time, restarts it, and repairs it after\n" +
+			"the loss of its data directory. A new cell serves only after `lockcell init`.\n" +
+			"On SIGTERM the replica hands over leadership, finishes its requests and exits.",
+		Example: "  lockcell serve --name a --data-dir data/a --listen-client 127.0.0.1:7401 --listen-http 127.0.0.1:7501 \\\n" +
+			"    --peers a=127.0.0.1:7601,b=127.0.0.1:7602,c=127.0.0.1:7603",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := settings.complete(command); err != nil {
+				return err
+			}
+			return server.Run(command.Context(), settings.config)
+		},
+	}
+	settings.register(command)
+	return command
+}
+
+func (f *serveFlags) register(command *cobra.Command) {
+	flags, config, timing := command.Flags(), &f.config, consensus.DefaultTiming()
+	flags.StringVar(&config.Name, "name", "", "`name` of this replica (required)")
+	flags.StringVar(&config.DataDirectory, "data-dir", "", "`directory` of this replica's data (required)")
+	flags.StringVar(&f.peers, "peers", "", "`NAME=HOST:PORT,...` of every replica, this one included (required)")
+	flags.StringVar(&config.ClientAddress, "listen-client", "127.0.0.1:7401", "`address` for the Go client and the CLI")
+	flags.StringVar(&config.HTTPAddress, "listen-http", "127.0.0.1:7501", "`address` of the HTTP API, metrics and status page")
+	flags.StringVar(&config.PeerAddress, "listen-peer", "", "`address` for other replicas (default: this replica's address in --peers)")
+	flags.StringVar(&config.DebugAddress, "listen-debug", "", "loopback `address` that serves Go profiles under /debug/pprof/")
+	f.tls.register(flags)
+	flags.BoolVar(&config.Insecure, "insecure", false, "allow addresses other than loopback without TLS; anyone who reaches them has every permission")
+	flags.BoolVar(&config.ConfirmCopiedData, "confirm-copied-data", false, "declare that a copied data directory holds this replica's latest data")
+	flags.IntVar(&config.Gateway.MaxConnections, "max-connections", 0, "limit of client and HTTP connections (default: the descriptor limit less a reserve)")
+	flags.IntVar(&config.Gateway.MaxWatches, "max-watches", gateway.DefaultMaxWatches, "limit of open watches")
+	flags.Uint64Var(&config.LogRetentionBytes, "log-retention-bytes", server.DefaultLogRetentionBytes, "applied log to keep for backups that return after a failure")
+	flags.StringVar((*string)(&config.Storage.LogFormat), "raft-log", "", "format of a new Raft log: pebble or segments")
+	flags.DurationVar(&config.Timing.HeartbeatInterval, "heartbeat-interval", timing.HeartbeatInterval, "period of the primary's heartbeats")
+	flags.DurationVar(&config.Timing.MasterLease, "master-lease", timing.MasterLease, "master lease; 0 makes every read wait for a quorum round")
+	flags.DurationVar(&config.Timing.SilenceTimeout, "silence-timeout", timing.SilenceTimeout, "shortest silence after which a backup suspects the primary")
+	flags.DurationVar(&config.Timing.MaxSilenceTimeout, "max-silence-timeout", timing.MaxSilenceTimeout, "bound to which late heartbeats raise the silence timeout; 0 keeps it fixed")
+	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "`level`: debug, info, warn or error")
+	flags.StringVar(&f.logFormat, "log-format", "text", "`format` of the log on standard error: text or json")
+}
+
+func (f *serveFlags) complete(command *cobra.Command) error {
+	config, logOptions := &f.config, &slog.HandlerOptions{Level: f.logLevel}
+	switch f.logFormat {
+	case "text":
+		config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), logOptions))
+	case "json":
+		config.Logger = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), logOptions))
+	default:
+		return newUsageError("--log-format is %q, expected text or json", f.logFormat)
+	}
+	config.Logger = config.Logger.With("replica", config.Name)
+	if config.Name == "" || config.DataDirectory == "" || f.peers == "" {
+		return newUsageError("--name, --data-dir and --peers are required")
+	}
+	var err error
+	if config.Peers, err = server.ParsePeers(f.peers); err != nil {
+		return newUsageError("--peers: %w", err)
+	}
+	if err := config.Validate(); err != nil {
+		return newUsageError("%w", err)
+	}
+	if usesTLS, err := f.tls.isEnabled(); !usesTLS {
+		return err
+	}
+	config.Credentials, err = pki.Load(pki.Files{CA: f.tls.caFile, Certificate: f.tls.certificateFile, Key: f.tls.keyFile, Logger: config.Logger})
+	if err != nil {
+		return err
+	}
+	return config.Credentials.CheckReplica(config.Name)
+}

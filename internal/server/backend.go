@@ -1,0 +1,68 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"github.com/rookline/lockcell/internal/consensus"
+	"github.com/rookline/lockcell/internal/replica"
+	"github.com/rookline/lockcell/internal/router"
+	"github.com/rookline/lockcell/internal/version"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+// Submit implements gateway.Backend.
+func (s *server) Submit(request *wire.Request, caller *wire.Caller, done func(*wire.Response)) {
+	switch operation := request.Operation.(type) {
+	case *wire.Request_GetStatus:
+		go func() { done(newStatusResponse(s.getStatus())) }()
+	case *wire.Request_InitializeCell:
+		go func() { done(s.initializeCell(operation.InitializeCell)) }()
+	default:
+		s.routerInbox.put(routerEvent{call: &router.Call{Request: request, Caller: caller, Done: done}})
+	}
+}
+
+func newStatusResponse(status *wire.ReplicaStatus) *wire.Response {
+	return &wire.Response{Revision: status.Revision, Result: &wire.Response_Status{Status: status}}
+}
+
+func (s *server) getStatus() *wire.ReplicaStatus {
+	status, ok := callCore(s.engine.Load(), (*replica.Core).GetStatus)
+	if !ok {
+		problem, _ := s.engineProblem.Load().(string)
+		status = &wire.ReplicaStatus{Name: s.config.Name, Role: consensus.RoleRecovering, CellId: s.cellID.Load(), Problem: problem}
+	}
+	if s.retiring.Load() {
+		status.Ready, status.Problem = false, "the replica is stopping"
+	}
+	status.Version = version.String()
+	return status
+}
+
+// initializeCell forms a cell and waits until this replica is ready in it.
+func (s *server) initializeCell(request *wire.InitializeCell) *wire.Response {
+	proposal := &wire.Genesis{Floor: request.GetFloor(), FirstLogIndex: request.GetFloor()}
+	if proposal.Floor == 0 {
+		proposal.Floor = uint64(time.Now().UnixMicro())
+	}
+	var response *wire.Response
+	wasUninitialized := false
+	pollUntil(context.Background(), router.CallTimeout, func() bool {
+		status := s.getStatus()
+		response = wire.NewErrorResponse(wire.Code_UNAVAILABLE, "%s", status.Problem)
+		switch {
+		case status.Role == consensus.RoleUninitialized:
+			wasUninitialized = true
+			if failure, _ := callCore(s.engine.Load(), func(core *replica.Core) *wire.Error { return core.Initialize(proposal) }); failure != nil {
+				response.Error = failure
+			}
+		case status.CellId != 0 && !wasUninitialized:
+			response = wire.NewErrorResponse(wire.Code_FAILED_PRECONDITION, "replica %q already belongs to cell %016x", status.Name, status.CellId)
+		case status.Ready:
+			response = newStatusResponse(status)
+		}
+		return response.GetError().GetCode() != wire.Code_UNAVAILABLE || s.retiring.Load()
+	})
+	return response
+}

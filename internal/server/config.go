@@ -1,0 +1,75 @@
+package server
+
+import (
+	"fmt"
+	"log/slog"
+	"strconv"
+	"strings"
+
+	"github.com/rookline/lockcell/internal/consensus"
+	"github.com/rookline/lockcell/internal/gateway"
+	"github.com/rookline/lockcell/internal/pki"
+	"github.com/rookline/lockcell/internal/storage"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+// DefaultLogRetentionBytes is how much applied log a replica keeps, so that a backup that was down
+// briefly needs no snapshot.
+const DefaultLogRetentionBytes = 512 << 20
+
+// Config holds the settings of one replica.
+type Config struct {
+	Name          string
+	DataDirectory string
+	// Peers maps every replica's name, this one included, to its peer address.
+	Peers map[string]string
+	// PeerAddress, if empty, is this replica's address in Peers.
+	PeerAddress, ClientAddress, HTTPAddress string
+	// DebugAddress, if not empty, serves net/http/pprof. It must be a loopback address.
+	DebugAddress string
+	// Credentials are nil without TLS, which Insecure must permit off loopback.
+	Credentials *pki.Credentials
+	Insecure    bool
+	// ConfirmCopiedData lets a copied data directory count toward a cold start.
+	ConfirmCopiedData bool
+
+	Timing            consensus.Timing
+	LogRetentionBytes uint64
+	Storage           storage.Options
+	Gateway           gateway.Config
+	Logger            *slog.Logger
+}
+
+// ParsePeers parses "NAME=HOST:PORT,...".
+func ParsePeers(text string) (map[string]string, error) {
+	addressByName, nameByAddress := map[string]string{}, map[string]string{}
+	for item := range strings.SplitSeq(text, ",") {
+		name, address, found := strings.Cut(item, "=")
+		if !found {
+			return nil, fmt.Errorf("peer %q is not NAME=HOST:PORT", item)
+		}
+		name, address = strings.TrimSpace(name), strings.TrimSpace(address)
+		// A founding member obeys the same rules as one that is added later.
+		if failure := wire.ValidateRequest(&wire.Request{Operation: &wire.Request_Administer{
+			Administer: &wire.Administer{Action: wire.Administer_ADD_MEMBER, Name: name, PeerAddress: address},
+		}}); failure != nil {
+			return nil, fmt.Errorf("peer %q: %s", item, failure.Message)
+		}
+		if _, isRepeated := addressByName[name]; isRepeated {
+			return nil, fmt.Errorf("peer name %q is listed twice", name)
+		}
+		if other, isRepeated := nameByAddress[address]; isRepeated {
+			return nil, fmt.Errorf("peers %q and %q have the same address %s", other, name, address)
+		}
+		addressByName[name], nameByAddress[address] = address, name
+	}
+	return addressByName, nil
+}
+
+// Validate checks the settings that need no I/O.
+func (c *Config) Validate() error {
+	if _, isListed := c.Peers[c.Name]; !isListed {
+		return fmt.Errorf("--peers does not list this replica's name %s", strconv.Quote(c.Name))
+	}
+	return c.Timing.Validate()
+}

@@ -1,0 +1,81 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/rookline/lockcell/internal/backup"
+	"github.com/rookline/lockcell/internal/replica"
+	"github.com/rookline/lockcell/internal/router"
+	"github.com/rookline/lockcell/internal/state"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+// readsPerGoroutine is the number of point reads that one goroutine executes in turn.
+const readsPerGoroutine = 32
+
+var errStateClosed = errors.New("the replica's state is being replaced")
+
+// publishMachine makes machine the one that serves reads.
+func (s *server) publishMachine(machine *state.Machine) {
+	s.machine.Store(machine)
+	position := machine.Position()
+	s.service.ResetEvents(position.Revision)
+	s.postToRouter(func(r *router.Router) { r.ResetState(position.Index) })
+}
+
+// executeReads spreads calls over goroutines. A listing gets its own, so that it delays no other read.
+func (s *server) executeReads(calls []*router.Call, minIndex uint64) {
+	calls = slices.DeleteFunc(calls, func(call *router.Call) bool {
+		switch call.Request.Operation.(type) {
+		case *wire.Request_GetFile, *wire.Request_CheckSequencer, *wire.Request_GetLock, *wire.Request_WaitLock, *wire.Request_GetUsage:
+			return false
+		default:
+			go s.executeReadsInTurn([]*router.Call{call}, minIndex)
+			return true
+		}
+	})
+	for chunk := range slices.Chunk(calls, readsPerGoroutine) {
+		go s.executeReadsInTurn(chunk, minIndex)
+	}
+}
+
+func (s *server) executeReadsInTurn(calls []*router.Call, minIndex uint64) {
+	// A machine that was reopened since the router released the calls can be behind their index.
+	machine := s.machine.Load()
+	isCurrent := machine.Position().Index >= minIndex
+	for _, call := range calls {
+		if isCurrent {
+			call.Done(machine.Read(call.Request, call.Caller))
+		} else {
+			call.Done(wire.NewErrorResponse(wire.Code_UNAVAILABLE, "%v", errStateClosed))
+		}
+	}
+}
+
+// ReadEvents implements gateway.Backend.
+func (s *server) ReadEvents(afterRevision uint64, maxEvents int) (events []*wire.Event, cursor uint64, err error) {
+	machine := s.machine.Load()
+	if machine == nil {
+		return nil, 0, errStateClosed
+	}
+	return machine.ReadEvents(afterRevision, maxEvents)
+}
+
+// IsPermitted implements gateway.Backend.
+func (s *server) IsPermitted(caller *wire.Caller, path string, permission uint32) bool {
+	machine := s.machine.Load()
+	return caller == nil || machine != nil && machine.IsPermitted(caller, path, permission)
+}
+
+// WriteBackup implements gateway.Backend.
+func (s *server) WriteBackup(ctx context.Context, writer io.Writer) error {
+	current := s.engine.Load()
+	if isCaughtUp, _ := callCore(current, (*replica.Core).IsCaughtUp); !isCaughtUp {
+		return errStateClosed
+	}
+	view := current.directory.Store().NewView()
+	return errors.Join(backup.Write(ctx, writer, view), view.Close())
+}

@@ -1,0 +1,37 @@
+package server
+
+import "sync"
+
+// mailbox is a queue with many producers, which never block, and one consumer, which takes all
+// items at once and so batches by itself under load. Its length is bounded by its producers: Raft
+// flow control and the gateway's admission control.
+type mailbox[T any] struct {
+	mutex        sync.Mutex
+	items, taken []T
+	// ready has a value whenever items is not empty.
+	ready chan struct{}
+}
+
+func newMailbox[T any]() *mailbox[T] { return &mailbox[T]{ready: make(chan struct{}, 1)} }
+
+func (m *mailbox[T]) put(item T) {
+	m.mutex.Lock()
+	m.items = append(m.items, item)
+	isFirst := len(m.items) == 1
+	m.mutex.Unlock()
+	if isFirst {
+		select {
+		case m.ready <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// takeAll returns the queued items, which are valid until the next call.
+func (m *mailbox[T]) takeAll() []T {
+	clear(m.taken)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.items, m.taken = m.taken[:0], m.items
+	return m.taken
+}

@@ -1,0 +1,98 @@
+package server
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/rookline/lockcell/internal/replica"
+	"github.com/rookline/lockcell/internal/router"
+)
+
+// maintenance is what the log writer needs to know from the core.
+type maintenance struct {
+	truncationLimit uint64
+	isCaughtUp      bool
+}
+
+func (e *engine) requestMaintenance() {
+	select {
+	case e.maintenance <- maintenance{e.core.TruncationLimit(), e.core.IsCaughtUp()}:
+	default:
+	}
+}
+
+func (e *engine) runLogWriter() error {
+	log := e.directory.Log()
+	for {
+		select {
+		case <-e.logInbox.ready:
+			messages := slices.Clone(e.logInbox.takeAll())
+			if len(messages) == 0 {
+				continue
+			}
+			if err := replica.Persist(log, messages, e.awaitInstallation); err != nil {
+				return err
+			}
+			e.coreInbox.put(func(core *replica.Core) { core.FinishPersist(messages) })
+		case request := <-e.maintenance:
+			if err := e.maintainDirectory(request); err != nil {
+				return err
+			}
+		case <-e.ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (e *engine) maintainDirectory(request maintenance) error {
+	index := min(request.truncationLimit, e.directory.Store().DurableIndex())
+	if err := e.directory.Log().Truncate(index, e.server.config.LogRetentionBytes); err != nil {
+		return fmt.Errorf("truncate the log to index %d: %w", index, err)
+	}
+	if request.isCaughtUp && e.directory.IsCopied() {
+		return e.directory.ClearCopied()
+	}
+	// An idle replica applies nothing, and would not notice a failed read or compaction otherwise.
+	return e.directory.Err()
+}
+
+func (e *engine) runApplier() error {
+	for {
+		var err error
+		select {
+		case <-e.applyInbox.ready:
+			err = e.applyQueued()
+		case installed := <-e.snapshots.installations:
+			if err = e.applyQueued(); err == nil {
+				err = e.installSnapshot()
+			}
+			installed <- err
+		case <-e.ctx.Done():
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (e *engine) applyQueued() error {
+	batches := slices.Clone(e.applyInbox.takeAll())
+	if len(batches) == 0 {
+		return nil
+	}
+	output, err := replica.ApplyBatches(e.machine, batches, e.server.gatewayNonce)
+	if err != nil {
+		return err
+	}
+	// Events come first: a watch that starts at a revision from a response must find it published.
+	e.server.service.PublishEvents(output.Events, output.Position.Revision)
+	e.server.postToRouter(func(r *router.Router) {
+		r.SetApplied(output.Position.Index)
+		for _, result := range output.Results {
+			r.Complete(result.Token, result.Response)
+		}
+	})
+	e.coreInbox.put(func(core *replica.Core) { core.FinishApply(batches, output) })
+	return nil
+}

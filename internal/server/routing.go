@@ -1,0 +1,93 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"github.com/rookline/lockcell/internal/clock"
+	"github.com/rookline/lockcell/internal/replica"
+	"github.com/rookline/lockcell/internal/router"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+// notServingDelay is how long a gateway is without a primary before it tells its clients. It exceeds
+// an ordinary failover, during which the notice would only cost one frame for each connection.
+const notServingDelay = 250 * time.Millisecond
+
+// routerEvent has exactly one field set.
+type routerEvent struct {
+	call *router.Call
+	view *router.View
+	run  func(*router.Router)
+}
+
+// gatewayState is the comparable form of wire.GatewayStatus.
+type gatewayState struct {
+	cellID                       uint64
+	serving, isPrimary, relaying bool
+}
+
+func (s *server) postToRouter(run func(*router.Router)) { s.routerInbox.put(routerEvent{run: run}) }
+
+func (s *server) runRouter(ctx context.Context) {
+	r := router.New(s.config.Name, s.gatewayNonce, routerEffects{s})
+	ticker := time.NewTicker(router.TickInterval)
+	defer ticker.Stop()
+	var view router.View
+	var servingUntil time.Duration
+	var published gatewayState
+	s.publishStatus(published)
+	for {
+		select {
+		case <-s.routerInbox.ready:
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		now := clock.Now()
+		if view.Primary != "" {
+			servingUntil = now + notServingDelay
+		}
+		r.Advance(now)
+		for _, event := range s.routerInbox.takeAll() {
+			switch {
+			case event.call != nil:
+				r.Submit(event.call)
+			case event.view != nil:
+				view = *event.view
+				r.SetView(view)
+			default:
+				event.run(r)
+			}
+		}
+		r.Flush()
+		serving := (view.Primary != "" || now < servingUntil) && !s.retiring.Load()
+		if current := (gatewayState{s.cellID.Load(), serving, view.Primary == s.config.Name, view.Lagging}); current != published {
+			published = current
+			s.publishStatus(current)
+		}
+	}
+}
+
+func (s *server) publishStatus(current gatewayState) {
+	s.service.SetStatus(&wire.GatewayStatus{
+		Name: s.config.Name, CellId: current.cellID, Serving: current.serving, IsPrimary: current.isPrimary, Relaying: current.relaying,
+	})
+}
+
+// routerEffects implements router.Effects.
+type routerEffects struct{ server *server }
+
+func (e routerEffects) Send(peer string, message *wire.PeerMessage) {
+	message.CellId = e.server.cellID.Load()
+	e.server.sendToPeer(peer, message)
+}
+
+func (e routerEffects) ExecuteReads(calls []*router.Call, minIndex uint64) {
+	e.server.executeReads(calls, minIndex)
+}
+
+func (e routerEffects) Administer(request *wire.Administer, done func(*wire.Response)) {
+	// If the engine stops first, the originating router resends the request.
+	e.server.postToCore(func(core *replica.Core) { core.Administer(request, done) })
+}

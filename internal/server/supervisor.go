@@ -1,0 +1,70 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"github.com/rookline/lockcell/internal/replica"
+	"github.com/rookline/lockcell/internal/storage"
+)
+
+// The wait before the engine starts again after a storage error doubles between these bounds.
+const (
+	minRestartDelay = 100 * time.Millisecond
+	maxRestartDelay = 3 * time.Second
+)
+
+// superviseEngine keeps an engine running until ctx ends. Each new engine is a new start in the
+// sense of consensus, and trusts only what it reads from the disk, so a failed fsync is never retried.
+func (s *server) superviseEngine(ctx context.Context) error {
+	options := s.config.Storage
+	options.Logger = s.logger
+	delay, hasStarted := minRestartDelay, false
+	for ctx.Err() == nil {
+		startedAt := time.Now()
+		err := s.runEngine(ctx, options, func() { hasStarted = true })
+		if replica.IsDataLoss(err) {
+			s.logger.Error("setting the data aside to rejoin the cell", "cause", err)
+			s.metrics.dataLosses.Inc()
+			if err = storage.SetAside(s.config.DataDirectory, options); err != nil {
+				err = fmt.Errorf("set the data aside: %w", err)
+			}
+		}
+		if err == nil || ctx.Err() != nil {
+			continue
+		}
+		if !hasStarted && !errors.Is(err, syscall.ENOSPC) {
+			return err // A mistake in the configuration, most likely.
+		}
+		if time.Since(startedAt) > 2*maxRestartDelay {
+			delay = minRestartDelay
+		}
+		s.logger.Error("storage failed; the replica starts again", "cause", err, "delay", delay)
+		s.metrics.storageFailures.Inc()
+		s.engineProblem.Store("storage failed: " + err.Error())
+		select {
+		case <-ctx.Done():
+		case <-time.After(delay):
+		}
+		delay = min(2*delay, maxRestartDelay)
+	}
+	return nil
+}
+
+// runEngine opens the data directory and runs one engine on it. It returns nil if the engine only
+// needs to start again.
+func (s *server) runEngine(ctx context.Context, options storage.Options, onStart func()) error {
+	directory, err := storage.Open(s.config.DataDirectory, options)
+	if err != nil {
+		return err
+	}
+	current, err := openEngine(ctx, s, directory)
+	if err == nil {
+		onStart()
+		err = replica.SaveAdoption(directory, current.run())
+	}
+	return errors.Join(err, directory.Close())
+}
