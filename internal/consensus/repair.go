@@ -29,13 +29,13 @@ func (n *Node) repairMembership() {
 		return
 	}
 	for _, member := range n.configuration.membership.Members {
-		if n.repairMember(member) {
-			return
+		if !n.leadership.changingConfiguration {
+			n.repairMember(member)
 		}
 	}
 }
 
-func (n *Node) repairMember(member *wire.Member) (proposed bool) {
+func (n *Node) repairMember(member *wire.Member) {
 	running := n.directory.peerByName[member.Name]
 	status := n.getCurrentStatus(running)
 	updated := &wire.Member{Name: member.Name, PeerAddress: member.PeerAddress, VoterId: member.VoterId}
@@ -46,7 +46,6 @@ func (n *Node) repairMember(member *wire.Member) (proposed bool) {
 		n.proposeMember(updated, newChange(raftpb.ConfChangeRemoveNode, member.LearnerId),
 			newChange(raftpb.ConfChangeAddLearnerNode, running.raftID))
 	case member.LearnerId == 0:
-		return false
 	case n.isHealthy(member.LearnerId) && n.leadership.getFollower(member.LearnerId).isCurrent && member.VoterId != n.identity.RaftId:
 		n.options.Logger.Info("promoting a learner", "peer", member.Name)
 		updated.VoterId = member.LearnerId
@@ -55,10 +54,7 @@ func (n *Node) repairMember(member *wire.Member) (proposed bool) {
 	case n.isHealthy(member.VoterId) && (running == nil || running.raftID == member.VoterId):
 		n.options.Logger.Info("removing a learner whose voter has returned", "peer", member.Name)
 		n.proposeMember(updated, newChange(raftpb.ConfChangeRemoveNode, member.LearnerId))
-	default:
-		return false
 	}
-	return true
 }
 
 // newChange returns one change of the Raft configuration. The library ignores one for Raft ID 0.
