@@ -71,7 +71,9 @@ func (m *lockModel) apply(e *entry) {
 }
 
 func (m *lockModel) finishKey() {
-	m.checkUnfinishedTakeover()
+	for _, waiter := range m.waiters {
+		m.checkUnfinishedTakeover(waiter, occurrence{})
+	}
 	*m = lockModel{analysis: m.analysis, takeovers: m.takeovers}
 }
 
@@ -155,7 +157,7 @@ func (m *lockModel) applyCancellation(e *entry) {
 	case c == nil:
 	case e.value == 0 || e.value == c.requestID:
 		if c.sequencer == 0 {
-			m.checkTakeover(c, occurrence{e.sent, e.source}, false)
+			m.checkUnfinishedTakeover(c, occurrence{e.sent, e.source})
 		}
 		m.removeClaim(c)
 	case c.requestID == 0 || c.isUncertain:
@@ -258,7 +260,7 @@ func (m *lockModel) applyGrant(c *claim, e *entry, revision uint64) {
 	}
 	isWaiter := m.claimBySession[c.sessionID] == c
 	if isWaiter && e.kind == history.KindWaitLock {
-		m.checkTakeover(c, occurrence{e.completed, e.source}, true)
+		m.checkTakeover(c, e)
 	}
 	if isDirect || isWaiter && !c.isUncertain {
 		m.evictWaitersBefore(c, e, revision)
