@@ -8,7 +8,7 @@ import (
 // maxDriftPartsPerMillion bounds the rate difference of two clocks. NTP slews a clock by at most 500.
 const maxDriftPartsPerMillion = 500
 
-// offsetBounds says that at the runner's time instant, the runner's clock minus an agent's was
+// offsetBounds says that when an agent's clock read instant, the runner's clock minus that clock was
 // between low and high.
 type offsetBounds struct{ instant, low, high time.Duration }
 
@@ -38,7 +38,7 @@ type clockEstimator struct {
 func (c *clockEstimator) addSample(sent, remote, received time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	sample := offsetBounds{instant: (sent + received) / 2, low: sent - remote, high: received - remote}
+	sample := offsetBounds{instant: remote, low: sent - remote, high: received - remote}
 	if len(c.samples) > 0 {
 		sample = sample.narrowBy(c.samples[len(c.samples)-1])
 	}

@@ -1,0 +1,116 @@
+package command_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/celltest"
+	"github.com/rookline/lockcell/internal/drill/agent"
+	"github.com/rookline/lockcell/internal/drill/report"
+)
+
+// blockedScript prints "> wait" and then keeps a paused replica, proxies and workers alive.
+const blockedScript = "startnodes 3; spawn read 4; partition backup; pausenode last; wait 600000"
+
+func TestOriginalLanguageAndRepeatedCheck(t *testing.T) {
+	t.Parallel()
+	runner := startRunner(t, "startnodes 3; starttimer total; repeat 2; stopnode primary; do createfile 15; revivenode; wait 10; endrepeat; stoptimer total")
+	result := runner.requireVerdict(report.VerdictPassed)
+	require.GreaterOrEqual(t, result.Failovers, 2)
+	require.EqualValues(t, 30, result.AuditedFiles)
+	require.Positive(t, result.TimersMs["total"])
+
+	checkHistory := func() error { return exec.Command(celltest.GetBinary(t), "drill", "check", runner.directory).Run() }
+	require.NoError(t, checkHistory())
+	require.NoError(t, os.Remove(filepath.Join(runner.directory, agent.FormatHistoryPath(1))))
+	require.Error(t, checkHistory())
+}
+
+func TestEveryFaultOfThePrimaryCausesFailover(t *testing.T) {
+	t.Parallel()
+	text := "set tls true; startnodes 3; preloadfiles 50; spawn dispatch 12; spawn counter 2 protocol=http; profilenode any 0 kind=heap; wait 500"
+	faults := []string{
+		"stopnode primary", "stopnode primary mode=term", "stopnode primary mode=silent", "pausenode primary",
+		"partition primary", "partition primary oneway=out", "partition primary clients=cut", "transferprimary",
+	}
+	for _, fault := range faults {
+		text += "; " + fault + "; waitprimary; heal; resumenode all; revivenode all; waithealthy"
+	}
+	runner := startRunner(t, text+"; disconnectworkers all; pauseworkers 1 100; stopworkers 1; wait 1000")
+	result := runner.requireVerdict(report.VerdictPassed)
+	require.GreaterOrEqual(t, result.Failovers, len(faults))
+	require.Zero(t, result.Operations.Failed+result.Operations.Unfinished)
+	require.EqualValues(t, 1, result.WorkerCrashes)
+	require.Positive(t, result.Reconnects)
+	require.Positive(t, result.Resources.Goroutines.Peak)
+	profiles, err := os.ReadDir(filepath.Join(runner.directory, "profiles"))
+	require.NoError(t, err)
+	require.Len(t, profiles, 1)
+}
+
+func TestDiskFaultsAndMembershipChanges(t *testing.T) {
+	t.Parallel()
+	text := "startnodes 3; spawn overwrite 4"
+	for _, disk := range []string{"old", "empty", "keep", "rollback", "corrupt"} {
+		text += "; wait 200; stopnode r1; revivenode disk=" + disk + "; waithealthy"
+	}
+	result := startRunner(t, text+"; removenode primary; addnode").requireVerdict(report.VerdictPassed)
+	require.Equal(t, 6, result.RestartMs.Count)
+}
+
+func TestFalseExpectationFails(t *testing.T) {
+	t.Parallel()
+	startRunner(t, "startnodes 1; do createfile 1; expect failovers >= 1").requireVerdict(report.VerdictFailed)
+}
+
+func TestInvalidScriptStartsNothing(t *testing.T) {
+	t.Parallel()
+	runner := startRunner(t, "startnodes 3; stopnode leader")
+	require.EqualError(t, runner.Wait(), "exit status 2")
+	require.Contains(t, runner.readOutput(), `input:2: TARGET is "leader"`)
+	require.NoError(t, os.Remove(runner.directory), "the output directory must be empty")
+}
+
+func TestUnexpectedExitEndsTheRun(t *testing.T) {
+	t.Parallel()
+	for _, victim := range []string{"--name=r1", "drill worker", "drill proxy"} {
+		runner := startRunner(t, blockedScript)
+		runner.waitForOutput("> wait")
+		for commandLine, process := range runner.listDescendants() {
+			if strings.Contains(commandLine, victim) {
+				require.NoError(t, syscall.Kill(process.PID, syscall.SIGKILL))
+			}
+		}
+		runner.requireVerdict(report.VerdictInconclusive)
+		require.Contains(t, runner.readOutput(), "exited unexpectedly")
+	}
+}
+
+func TestNoProcessSurvivesTheRunner(t *testing.T) {
+	t.Parallel()
+	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL} {
+		runner := startRunner(t, blockedScript)
+		runner.waitForOutput("> wait")
+		require.NotEmpty(t, runner.listDescendants())
+		require.NoError(t, runner.Signal(signal))
+		require.Error(t, runner.Wait())
+		runner.waitForNoDescendants()
+	}
+}
+
+func TestExistingCellIsCheckedUnderNewPrefix(t *testing.T) {
+	t.Parallel()
+	flag := "--existing-cell=" + strings.Join(celltest.Start(t, celltest.Options{}).Endpoints(), ",")
+	for range 2 {
+		result := startRunner(t, "preloadfiles 10; do createfile 5", flag, "--seed=1").requireVerdict(report.VerdictPassed)
+		require.GreaterOrEqual(t, result.AuditedFiles, int64(15))
+	}
+	runner := startRunner(t, "startnodes 3", flag)
+	require.EqualError(t, runner.Wait(), "exit status 2")
+}

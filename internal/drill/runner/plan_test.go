@@ -1,0 +1,118 @@
+package runner
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/drills"
+	"github.com/rookline/lockcell/internal/drill/history"
+	"github.com/rookline/lockcell/internal/drill/lockcellsystem"
+	"github.com/rookline/lockcell/internal/drill/script"
+)
+
+// planDrill reads "; " as a line break. An empty inventoryText selects a local run.
+func planDrill(scriptText, inventoryText string) (p *plan, err error) {
+	openText := func(text string) *strings.Reader { return strings.NewReader(strings.ReplaceAll(text, "; ", "\n")) }
+	config := Config{System: lockcellsystem.System{}}
+	if config.Script, err = script.Parse("test.drill", openText(scriptText), nil); err != nil {
+		return nil, err
+	}
+	if inventoryText != "" {
+		if config.Inventory, err = ParseInventory("inventory", openText(inventoryText)); err != nil {
+			return nil, err
+		}
+	}
+	return newPlan(&config)
+}
+
+func TestStandardDrillsAreValid(t *testing.T) {
+	for _, name := range drills.ListNames() {
+		source, err := drills.Read(name)
+		require.NoError(t, err)
+		_, err = planDrill(string(source), "")
+		require.NoError(t, err, name)
+	}
+}
+
+func TestPlanInterceptsOnlyTrafficThatHasFaults(t *testing.T) {
+	for _, test := range []struct {
+		step, inventory, network string
+		hasClientFaults, usesTLS bool
+	}{
+		{step: "stopnode any; pausenode any"},
+		{step: "partition any", network: "proxy"},
+		{step: "stopnode any mode=silent", network: "proxy", hasClientFaults: true},
+		{step: "partition any", inventory: "network nftables; replica a b c", network: "nftables", usesTLS: true},
+		{step: "set tls false", inventory: "network nftables; replica a b c"},
+	} {
+		p, err := planDrill("startnodes 3; "+test.step, test.inventory)
+		require.NoError(t, err)
+		require.Equal(t, []any{test.network, test.hasClientFaults, test.usesTLS}, []any{p.open.Network, p.open.HasClientFaults, p.authority != nil}, test)
+	}
+}
+
+func TestPlanCountsConcurrentClients(t *testing.T) {
+	for text, expected := range map[string]int{
+		"do read 5; do read 7":                              7,
+		"spawn read 5; do read 7; join; do read 9":          12,
+		"repeat 4; spawn read 5; endrepeat":                 20,
+		"repeat 4; spawn read 5; join; endrepeat":           5,
+		"do dispatch 6 sessions=99 client_per_session=true": 99,
+	} {
+		p, err := planDrill("startnodes 3; "+text, "")
+		require.NoError(t, err)
+		require.Equal(t, expected, p.peakClientCount, text)
+	}
+}
+
+func TestPlanRejectsInvalidInput(t *testing.T) {
+	for _, test := range []struct{ step, inventory, expected string }{
+		{"expect latency_ms.p98 < 1", "", "test.drill:2: "},
+		{"set serve.data-dir 1", "", "unknown option serve.data-dir"},
+		{"set serve.master-lease 50", "", "expected a duration"},
+		{"set network nftables; partition any", "", "test.drill:3: network nftables needs --inventory"},
+		{"degradelink any delay=1", "network nftables; replica a b c", "test.drill:2: network nftables cannot delay"},
+		{"partition any", "network nftables; replica a b", "needs 3 replica machines"},
+		{"partition any", "network nftables; replica a b c; worker c", "that run no workers"},
+		{"do read 1", "replica a", "no machine has the role worker"},
+		{"heal", "worker a", "no machine has the role replica"},
+		{"heal", "replica localhost; worker a", "loopback address"},
+		{"heal", "replica a; client b", `inventory:2: unknown role "client"`},
+		{"heal", "replica a a:7300", "inventory:1: a:7300 is listed twice"},
+		{"heal", "replica a:0", "inventory:1: the port"},
+		{"heal", "replica a,b", "inventory:1: \"a,b\" is not a host name"},
+		{"heal", "replica a{1..999999999}", "inventory:1: the range"},
+	} {
+		_, err := planDrill("startnodes 3; "+test.step, test.inventory)
+		require.ErrorContains(t, err, test.expected)
+	}
+}
+
+func TestParseInventory(t *testing.T) {
+	inventory, err := ParseInventory("inventory", strings.NewReader("\ufeff# cell\r\nReplica,worker\tcell{09..10}\r\n\r\nworker [::1] b:9\r\n"))
+	require.NoError(t, err)
+	require.Equal(t, []InventoryMachine{
+		{"cell09:7300", "cell09", true, true}, {"cell10:7300", "cell10", true, true}, {"[::1]:7300", "::1", false, true}, {"b:9", "b", false, true},
+	}, inventory.Machines)
+}
+
+func TestOutputDirectoryKeepsUnrelatedFiles(t *testing.T) {
+	directory := t.TempDir()
+	logs := filepath.Join(directory, "logs")
+	require.NoError(t, os.Mkdir(logs, 0o755))
+	_, err := prepareOutputDirectory(directory)
+	require.ErrorContains(t, err, "is not from an earlier drill")
+	require.DirExists(t, logs)
+
+	require.NoError(t, history.SaveRun(directory, &history.Run{}))
+	lock, err := prepareOutputDirectory(directory)
+	require.NoError(t, err)
+	defer lock.Close()
+	require.NoDirExists(t, logs)
+	_, err = prepareOutputDirectory(directory)
+	require.ErrorContains(t, err, "another drill is using")
+}
