@@ -21,12 +21,22 @@ var (
 	integerType  = optionType{"an integer", regexp.MustCompile(`^[0-9]{1,18}$`)}
 )
 
+func newChoiceType(choices ...string) optionType {
+	return optionType{"one of " + strings.Join(choices, ", "), regexp.MustCompile("^(" + strings.Join(choices, "|") + ")$")}
+}
+
 // serveOptions lists the only settings of a replica that a script can change, as serve.NAME. It must
 // hold no flag that takes a path or an address.
 var serveOptions = map[string]optionType{
-	"silence-timeout":    durationType,
-	"master-lease":       durationType,
-	"heartbeat-interval": durationType,
+	"silence-timeout":     durationType,
+	"master-lease":        durationType,
+	"heartbeat-interval":  durationType,
+	"max-silence-timeout": durationType,
+	"log-retention-bytes": integerType,
+	"max-connections":     integerType,
+	"max-watches":         integerType,
+	"raft-log":            newChoiceType("pebble", "segments"),
+	"log-level":           newChoiceType("debug", "info", "warn", "error"),
 
 	"gogc":       integerType,
 	"gomaxprocs": integerType,
