@@ -109,7 +109,7 @@ func (s *Session) State() SessionState {
 // not valid.
 func (s *Session) ValidFor() time.Duration {
 	remaining := s.getDeadline() - s.client.readClock()
-	if remaining < 0 || s.lifetime.Err() != nil {
+	if remaining < 0 || s.lifetime.Err() != nil || s.cell.Err() != nil {
 		return 0
 	}
 	return remaining

@@ -8,8 +8,9 @@ import (
 
 // appointedCandidateCount is how many random members campaign for coordinator besides the holder of
 // candidateLock. That holder is the oldest member, and a rolling restart in order of age would
-// otherwise replace the coordinator once for each member.
-const appointedCandidateCount = 2
+// otherwise replace the coordinator once for each member. If all candidates crash, no shard moves until
+// the lease of that holder ends.
+const appointedCandidateCount = 3
 
 // balanceShards returns an assignment for each of memberNames. The shard counts differ by at most 1,
 // and as few shards as possible move from their member in current.

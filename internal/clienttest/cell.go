@@ -44,6 +44,9 @@ type Cell struct {
 	startTime         time.Time
 	clientClockOffset atomic.Int64
 
+	connectionsMutex sync.Mutex
+	connections      []net.Conn
+
 	mutex   sync.Mutex
 	machine *state.Machine
 	cellID  uint64
@@ -80,7 +83,13 @@ func StartCell(t testing.TB) *Cell {
 
 // Dial is a DialFunc.
 func (c *Cell) Dial(ctx context.Context, endpoint string) (net.Conn, error) {
-	return c.listeners[endpoint].dial(ctx)
+	connection, err := c.listeners[endpoint].dial(ctx)
+	if err == nil {
+		c.connectionsMutex.Lock()
+		defer c.connectionsMutex.Unlock()
+		c.connections = append(c.connections, connection)
+	}
+	return connection, err
 }
 
 // Connect returns a client of the cell and the Network that it uses. The client stops when the test ends.
@@ -114,8 +123,17 @@ func (c *Cell) Suspend(duration time.Duration) {
 	c.commands <- func() { time.Sleep(duration) }
 }
 
-// Replace emulates a restore: the gateways serve an empty cell with a new ID.
-func (c *Cell) Replace() { c.commands <- c.initialize }
+// Replace emulates a restore: all connections end, and the gateways serve an empty cell with a new ID.
+func (c *Cell) Replace() {
+	c.commands <- func() {
+		c.connectionsMutex.Lock()
+		defer c.connectionsMutex.Unlock()
+		for _, connection := range c.connections {
+			_ = connection.Close()
+		}
+		c.initialize()
+	}
+}
 
 // CountRequests returns how many requests, other than renewals, have reached the state machine.
 func (c *Cell) CountRequests() int {
