@@ -30,7 +30,7 @@ func newRootCommand() *cobra.Command {
 		newPutCommand(), newGetCommand(), newStatCommand(), newListCommand(), newRemoveCommand(), newWatchCommand(), newImportCommand(), newExportCommand())
 	addCommandGroup(root, "Locks and sessions:", newLockCommand(), newLocksCommand(), newSessionCommand())
 	addCommandGroup(root, "Running a cell:", newDevCommand(), newServeCommand(), newInitCommand(), newStatusCommand())
-	addCommandGroup(root, "Administration:", newMemberCommand(), newACLCommand(), newQuotaCommand(), newCertCommand())
+	addCommandGroup(root, "Administration:", newMemberCommand(), newBackupCommand(), newACLCommand(), newQuotaCommand(), newCertCommand())
 	addCommandGroup(root, "Fault injection:", newDrillCommand())
 	root.AddCommand(newExitCodesTopic(), newSupervisorCommand())
 	return root

@@ -1,0 +1,168 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
+
+	"github.com/rookline/lockcell/internal/backup"
+	"github.com/rookline/lockcell/internal/storage"
+)
+
+const backupProgressInterval = time.Second
+
+func newBackupCommand() *cobra.Command {
+	return newCommandGroup("backup", "Save, verify and restore backup files",
+		newBackupSaveCommand(), newBackupVerifyCommand(), newBackupRestoreCommand())
+}
+
+func newBackupSaveCommand() *cobra.Command {
+	return newClientCommand(&cobra.Command{
+		Use:   "save FILE",
+		Short: "Save a consistent copy of a running cell",
+		Long: "Save a consistent copy of a running cell, with every write acknowledged before the command.\n" +
+			"FILE is replaced only by a complete, verified backup. --timeout limits the time without progress.",
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: cobra.FixedCompletions(nil, cobra.ShellCompDirectiveDefault),
+	}, func(i *invocation, arguments []string) error {
+		if arguments[0] == "" || arguments[0] == "-" {
+			return newUsageError("FILE is %q, expected the path of a file", arguments[0])
+		}
+		summary, err := backup.SaveFile(arguments[0], i.downloadBackup)
+		if err != nil {
+			return err
+		}
+		return printBackupSummary(i.printer, "Saved "+arguments[0], summary)
+	})
+}
+
+func (i *invocation) downloadBackup(output io.Writer) error {
+	if err := i.connect(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(i.ctx)
+	defer cancel(nil)
+	idleTimer := time.AfterFunc(i.timeout, func() { cancel(fmt.Errorf("no backup data arrived for %v", i.timeout)) })
+	defer idleTimer.Stop()
+	reportProgress := newBackupProgress(i.printer, "received")
+	return i.cell.SaveBackup(ctx, output, func(writtenBytes, estimatedTotalBytes uint64) {
+		idleTimer.Reset(i.timeout)
+		reportProgress(writtenBytes, estimatedTotalBytes)
+	})
+}
+
+func newBackupVerifyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "verify FILE",
+		Short: "Check that a backup file is complete and unaltered",
+		Long:  "Check that a backup file is complete and unaltered. FILE may be - for standard input.",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return processBackupFile(command, arguments[0], "Verified "+arguments[0], backup.Verify)
+		},
+	}
+	registerJSONFlag(command)
+	return command
+}
+
+func newBackupRestoreCommand() *cobra.Command {
+	var dataDirectory string
+	command := &cobra.Command{
+		Use:   "restore FILE --data-dir DIR",
+		Short: "Create the data directory of a new cell's replica from a backup file",
+		Long: "Create the data directory of a new cell's replica from a backup file. FILE may be - for standard input.\n\n" +
+			"Stop the old cell, restore the same file on every replica of the new one, start them with\n" +
+			"'lockcell serve' and run 'lockcell init' once. The old cell's sessions and locks end.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if dataDirectory == "" {
+				return newUsageError("--data-dir is required")
+			}
+			err := processBackupFile(command, arguments[0], "Restored to "+dataDirectory, func(input io.Reader) (backup.Summary, error) {
+				return backup.Restore(input, dataDirectory)
+			})
+			if errors.Is(err, storage.ErrNotEmpty) {
+				return addHint(err, "Choose another --data-dir, or stop its replica and move the directory away.")
+			}
+			return err
+		},
+	}
+	command.Flags().StringVar(&dataDirectory, "data-dir", "", "the `directory` to create; it must be absent or empty")
+	registerJSONFlag(command)
+	return command
+}
+
+// processBackupFile runs process on the file at path, reports its progress and prints its summary.
+func processBackupFile(command *cobra.Command, path, heading string, process func(io.Reader) (backup.Summary, error)) error {
+	output := newPrinter(command)
+	input := &progressReader{ctx: command.Context(), source: command.InOrStdin(), report: newBackupProgress(output, "read")}
+	if path != "-" {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		status, err := file.Stat()
+		if err != nil {
+			return err
+		}
+		input.source, input.totalBytes = file, uint64(status.Size())
+	}
+	summary, err := process(input)
+	if errors.Is(err, backup.ErrInvalid) {
+		return fmt.Errorf("%s: %w", path, err)
+	} else if err != nil {
+		return err
+	}
+	return printBackupSummary(output, heading, summary)
+}
+
+func printBackupSummary(output *printer, heading string, summary backup.Summary) error {
+	return output.printResult(summary, func() {
+		output.printLine("%s", heading)
+		output.printRow("Revision:", summary.Revision)
+		output.printRow("Log index:", summary.LogIndex)
+		output.printRow("Records:", summary.RecordCount)
+		output.printRow("Size:", fmt.Sprintf("%d bytes", summary.SizeBytes))
+		output.printRow("Checksum:", summary.Checksum)
+	})
+}
+
+// newBackupProgress returns a function that prints a note for each backupProgressInterval that passes.
+func newBackupProgress(output *printer, verb string) func(doneBytes, totalBytes uint64) {
+	notes := &rate.Sometimes{Interval: backupProgressInterval}
+	notes.Do(func() {})
+	return func(doneBytes, totalBytes uint64) {
+		notes.Do(func() {
+			if totalBytes < doneBytes {
+				output.printNote("%s %d MiB", verb, doneBytes>>20)
+			} else {
+				output.printNote("%s %d of about %d MiB", verb, doneBytes>>20, totalBytes>>20)
+			}
+		})
+	}
+}
+
+// progressReader reports the bytes read so far, and fails once its context is done.
+type progressReader struct {
+	ctx                   context.Context
+	source                io.Reader
+	report                func(doneBytes, totalBytes uint64)
+	readBytes, totalBytes uint64
+}
+
+func (r *progressReader) Read(buffer []byte) (int, error) {
+	if err := context.Cause(r.ctx); err != nil {
+		return 0, err
+	}
+	count, err := r.source.Read(buffer)
+	r.readBytes += uint64(count)
+	r.report(r.readBytes, r.totalBytes)
+	return count, err
+}
