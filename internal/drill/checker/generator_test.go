@@ -17,6 +17,8 @@ type generatorConfig struct {
 	seed                                               uint64
 	operationCount, fileCount, lockCount, sessionCount int
 	isPreloaded                                        bool
+	// Without notifiesWaiters, a waiter learns of its grant only when it polls.
+	notifiesWaiters bool
 	// The cell executes one operation per period. Requests and replies each take up to maxDelay.
 	period, maxDelay                              time.Duration
 	unknownRate, crashRate, sharedRate, hedgeRate float64
@@ -344,7 +346,14 @@ func (g *generator) removeClaim(s *generatedSession) {
 	lock, isSelf := s.lock, func(other *generatedSession) bool { return other == s }
 	lock.holders, lock.waiters, s.sequencer = slices.DeleteFunc(lock.holders, isSelf), slices.DeleteFunc(lock.waiters, isSelf), 0
 	for len(lock.waiters) > 0 && lock.isCompatible(lock.waiters[0]) {
-		g.grantLock(lock.waiters[0])
+		waiter := lock.waiters[0]
+		g.grantLock(waiter)
+		if g.notifiesWaiters {
+			g.emit(&history.Record{
+				Kind: history.KindWaitLock, Worker: waiter.id, Flags: history.FlagDiscarded, Path: lock.path,
+				Session: waiter.id, Sequencer: waiter.sequencer, Revision: g.revision, Sent: g.now, Completed: g.now,
+			})
+		}
 		lock.waiters = lock.waiters[1:]
 	}
 }

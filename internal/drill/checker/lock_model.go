@@ -72,7 +72,7 @@ func (m *lockModel) apply(e *entry) {
 
 func (m *lockModel) finishKey() {
 	for _, waiter := range m.waiters {
-		m.checkUnfinishedTakeover(waiter, occurrence{})
+		m.checkUnfinishedTakeover(waiter)
 	}
 	*m = lockModel{analysis: m.analysis, takeovers: m.takeovers}
 }
@@ -157,7 +157,7 @@ func (m *lockModel) applyCancellation(e *entry) {
 	case c == nil:
 	case e.value == 0 || e.value == c.requestID:
 		if c.sequencer == 0 {
-			m.checkUnfinishedTakeover(c, occurrence{e.sent, e.source})
+			m.checkTakeover(c, occurrence{e.sent, e.source}, false)
 		}
 		m.removeClaim(c)
 	case c.requestID == 0 || c.isUncertain:
@@ -260,7 +260,7 @@ func (m *lockModel) applyGrant(c *claim, e *entry, revision uint64) {
 	}
 	isWaiter := m.claimBySession[c.sessionID] == c
 	if isWaiter && e.kind == history.KindWaitLock {
-		m.checkTakeover(c, e)
+		m.checkTakeover(c, occurrence{e.completed, e.source}, true)
 	}
 	if isDirect || isWaiter && !c.isUncertain {
 		m.evictWaitersBefore(c, e, revision)

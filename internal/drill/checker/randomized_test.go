@@ -144,7 +144,7 @@ func BenchmarkCheck(b *testing.B) {
 			directory := b.TempDir()
 			run := writeLargeHistory(b, directory, c.historyCount, generatorConfig{
 				operationCount: c.operationCount, fileCount: c.fileCount, lockCount: c.lockCount, sessionCount: min(40_000, 1000*c.lockCount),
-				isPreloaded: true, period: 50 * time.Microsecond, maxDelay: 2 * time.Millisecond,
+				isPreloaded: true, notifiesWaiters: true, period: 50 * time.Microsecond, maxDelay: 2 * time.Millisecond,
 				unknownRate: 0.0001, crashRate: 0.0003, hedgeRate: 0.01,
 			})
 			for b.Loop() {

@@ -69,40 +69,37 @@ func (m *lockModel) findLastCrashedBlocker(waiter *claim) (last *claim, lastCras
 	return last, lastCrash
 }
 
-// checkTakeover measures and checks the wait of waiter for a crashed worker's lock. wait is the
-// WaitLock call that returned the grant, or the last one that had no answer.
-func (m *lockModel) checkTakeover(waiter *claim, wait *entry) {
+// checkTakeover measures and checks the wait of waiter for a crashed worker's lock. A client waits
+// without interruption from its queued acquire until end, however often it resends WaitLock.
+func (m *lockModel) checkTakeover(waiter *claim, end occurrence, isGranted bool) {
 	if m.hasLockDelay || waiter.isUncertain {
 		return
 	}
 	blocker, crash := m.findLastCrashedBlocker(waiter)
-	if blocker == nil || !m.health.IsHealthy(waiter.session.worker, waiter.created.time, wait.completed) {
+	if blocker == nil || !m.health.IsHealthy(waiter.session.worker, waiter.created.time, end.time) {
 		return
 	}
-	lease, isGranted := blocker.session.lease, !wait.isUnknown()
-	// A short call that was sent late does not show when the lock became free.
-	if wait.sent > crash.start+lease && wait.completed-wait.sent < takeoverTolerance {
-		return
+	if m.isOverdue(crash, blocker.session.lease, end.time) {
+		m.reportOverdue(blocker, end, waiter.created.source)
 	}
-	if m.isOverdue(crash, lease, wait.completed) {
-		m.reportOverdue(blocker, occurrence{wait.completed, wait.source}, waiter.created.source)
-	}
-	// A wait that was given up before the lease can have ended says nothing about the takeover time.
-	if sinceCrash := wait.completed - crash.start; sinceCrash > 0 && (isGranted || sinceCrash > lease) {
-		m.takeovers = append(m.takeovers, Takeover{sinceCrash, wait.completed - blocker.session.leaseEnd, isGranted})
+	// A wait that was given up before the lease had to end says nothing about the takeover time.
+	sinceCrash := end.time - crash.start
+	servingTime := sinceCrash - m.stalls.measureOverlap(interval{crash.start, end.time})
+	if sinceCrash > 0 && (isGranted || servingTime > blocker.session.lease) {
+		m.takeovers = append(m.takeovers, Takeover{sinceCrash, end.time - blocker.session.leaseEnd, isGranted})
 	}
 }
 
-// checkUnfinishedTakeover checks a waiter that stopped waiting without learning of a grant.
-func (m *lockModel) checkUnfinishedTakeover(waiter *claim, stopped occurrence) {
-	stopped.keepEarliest(waiter.session.closeSent)
-	for _, call := range slices.Backward(m.unknownCalls[waiter.sessionID]) {
-		if stopped.exists() {
-			call.completed = min(call.completed, stopped.time)
+// checkUnfinishedTakeover checks a waiter that is still queued at the end of the history.
+func (m *lockModel) checkUnfinishedTakeover(waiter *claim) {
+	var end occurrence
+	for _, call := range m.unknownCalls[waiter.sessionID] {
+		if call.kind == history.KindWaitLock {
+			end.keepLatest(occurrence{call.completed, call.source})
 		}
-		if call.kind == history.KindWaitLock && call.completed > max(call.sent, waiter.created.time) {
-			m.checkTakeover(waiter, &call)
-			return
-		}
+	}
+	if end.time > waiter.created.time {
+		end.keepEarliest(waiter.session.closeSent)
+		m.checkTakeover(waiter, end, false)
 	}
 }

@@ -139,11 +139,9 @@ func TestReportsWrongExpiryTimes(t *testing.T) {
 		{"session ends before its lease", []step{
 			renewal, newSessionStep(history.KindRenewSession, 8000, 1).withCode(wire.Code_SESSION_EXPIRED),
 		}, nil, []int{0, 1}},
-		{"late takeover", []step{holder, standby, renewal, crash, newWait(30, 3, 2, 51).withEnd(30000)}, nil, []int{0, 1, 3, 4}},
+		{"late takeover by a resent wait", []step{holder, standby, renewal, crash, newWait(29000, 3, 2, 51).withEnd(30000)}, nil, []int{0, 1, 3, 4}},
 		{"no takeover", []step{holder, standby, renewal, crash, newWait(30, 0, 2, 0).withUnknownOutcome().withEnd(30000)}, nil, []int{0, 1, 3, 4}},
-		{"standby gives up", []step{
-			holder, standby, crash, newWait(30, 0, 2, 0).withUnknownOutcome().withEnd(30000), newLockStep(history.KindCancelAcquire, 30000, 3, 2, 0),
-		}, nil, []int{0, 1, 2, 3}},
+		{"standby gives up", []step{holder, standby, crash, newLockStep(history.KindCancelAcquire, 30000, 3, 2, 0)}, nil, []int{0, 1, 2, 3}},
 		{"lock stays held", []step{holder, crash, newAcquire(30000, 1, 2, 0).withCode(wire.Code_LOCK_HELD)}, nil, []int{0, 1, 2}},
 		{"outage extends the lease only once", []step{
 			holder, crash, newAcquire(50000, 1, 2, 0).withCode(wire.Code_LOCK_HELD),
