@@ -34,7 +34,7 @@ func TestOriginalLanguageAndRepeatedCheck(t *testing.T) {
 
 func TestEveryFaultOfThePrimaryCausesFailover(t *testing.T) {
 	t.Parallel()
-	text := "set tls true; startnodes 3; preloadfiles 50; spawn dispatch 12; spawn counter 2 protocol=http; profilenode any 0 kind=heap; wait 500"
+	text := "set tls true; startnodes 3; preloadfiles 50; spawn dispatch 12 crash_interval=0; spawn counter 2 protocol=http; profilenode any 0 kind=heap; wait 500"
 	faults := []string{
 		"stopnode primary", "stopnode primary mode=term", "stopnode primary mode=silent", "pausenode primary",
 		"partition primary", "partition primary oneway=out", "partition primary clients=cut", "transferprimary",
