@@ -81,9 +81,12 @@ func (m *measurement) acquireLock(ctx context.Context, session Session, path str
 	m.worker.gate.waitUntilResumed()
 	lock, err = session.Acquire(ctx, path, func() {
 		wasQueued = true
+		m.worker.isQueued.Store(true)
 		m.finish(nil)
 	})
-	if !wasQueued {
+	if wasQueued {
+		m.worker.isQueued.Store(false)
+	} else {
 		m.finish(err)
 	}
 	return lock, wasQueued, err

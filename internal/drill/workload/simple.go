@@ -154,6 +154,10 @@ func (t *simpleTask) createAndVerifyFile(i iteration) error {
 // runUnderLock acquires the lock at path, calls criticalSection and releases the lock.
 func (t *simpleTask) runUnderLock(i iteration, path string, criticalSection func(Lock)) {
 	w := i.worker
+	// A worker that waits for a crashed holder would otherwise accumulate a lease's worth of iterations.
+	if w.isQueued.Load() && t.Task.IterationCount == 0 {
+		return
+	}
 	m := t.startMeasurement(w, history.ClassLock, i.intended)
 	w.iterationMutex.Lock()
 	defer w.iterationMutex.Unlock()

@@ -45,6 +45,7 @@ type worker struct {
 	iterationMutex sync.Mutex
 	// lastHandoffTime is when session last received a lock that it had waited for.
 	lastHandoffTime time.Duration
+	isQueued        atomic.Bool
 
 	hasEnded   atomic.Bool
 	isReplaced atomic.Bool

@@ -106,6 +106,10 @@ func (c *httpClient) execute(ctx context.Context, call httpCall) (*wire.Response
 	base := history.Record{Sent: clock.Now(), Value: call.counterValue}
 	for attempt := 0; workload.Sleep(ctx, min(time.Duration(attempt/2)*retryDelay, maxRetryDelay)) == nil; attempt++ {
 		replica, cursor := c.getReplica()
+		if call.request.GetId() == nil {
+			// Each attempt of a read or a renewal takes effect by itself.
+			base.Sent = clock.Now()
+		}
 		response, err := c.sendAttempt(ctx, replica, &call)
 		base.Completed, base.Replica = clock.Now(), replica.Name
 		code := response.GetError().GetCode()
@@ -137,7 +141,7 @@ func (c *httpClient) getAttemptTimeout() time.Duration {
 	if c.config.IsPinned {
 		return pinnedAttemptTimeout
 	}
-	return attemptTimeout
+	return min(attemptTimeout, c.config.SessionLease/8)
 }
 
 func (c *httpClient) sendAttempt(ctx context.Context, replica *workload.Replica, call *httpCall) (*wire.Response, error) {

@@ -82,7 +82,11 @@ func (s *httpSession) renewLease(ctx context.Context) {
 		&wire.Request{Operation: &wire.Request_RenewSessions{RenewSessions: renew}})
 	var lease sessionLease
 	call.decodeResult = func(_ http.Header, body []byte, _ *wire.Response) error { return json.Unmarshal(body, &lease) }
-	sendTime := clock.Now()
+	var sendTime time.Duration
+	call.record = func(base history.Record, request *wire.Request, response *wire.Response) {
+		sendTime = base.Sent
+		s.client.recordCall(base, request, response)
+	}
 	_, err := s.client.execute(ctx, call)
 
 	s.mutex.Lock()
