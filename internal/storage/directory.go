@@ -121,8 +121,8 @@ func openLog(dataPath string, format LogFormat, options Options, create bool) (r
 	}
 }
 
-// removeLeftovers removes the checkpoints and unused states of earlier processes. It precedes all
-// writes, because they may be what fills the disk.
+// removeLeftovers removes the checkpoints and unused states of earlier processes. It starts before
+// Open's first write, which would fail every time if they are what fills the disk.
 func (d *Directory) removeLeftovers(stateName string) error {
 	// The metadata that names stateName must be durable before the previous state is removed.
 	if err := disk.SyncDirectory(d.options.FS, d.dataPath); err != nil {

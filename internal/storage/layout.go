@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 
@@ -34,20 +35,29 @@ const (
 
 // createDirectory durably creates path and its missing parents.
 func createDirectory(fs vfs.FS, path string) error {
-	parent := fs.PathDir(path)
-	if _, err := fs.Stat(path); !errors.Is(err, os.ErrNotExist) || parent == path {
+	missingPaths, err := listMissingDirectories(fs, path)
+	if err != nil {
 		return err
 	}
-	if err := createDirectory(fs, parent); err != nil {
-		return err
-	}
-	if err := fs.MkdirAll(path, disk.DirectoryMode); err != nil {
-		return err
-	}
-	if err := disk.SyncDirectory(fs, parent); err != nil {
-		return errors.Join(err, fs.Remove(path)) // A retry must not find it and skip the sync.
+	for _, missingPath := range slices.Backward(missingPaths) {
+		if err := fs.MkdirAll(missingPath, disk.DirectoryMode); err != nil {
+			return err
+		}
+		if err := disk.SyncDirectory(fs, fs.PathDir(missingPath)); err != nil {
+			return errors.Join(err, fs.Remove(missingPath)) // A retry must not find it and skip the sync.
+		}
 	}
 	return nil
+}
+
+// listMissingDirectories returns those of path and its parents that do not exist, innermost first.
+func listMissingDirectories(fs vfs.FS, path string) (missingPaths []string, err error) {
+	for path = filepath.Clean(path); ; path = fs.PathDir(path) {
+		if _, err := fs.Stat(path); !errors.Is(err, os.ErrNotExist) || fs.PathDir(path) == path {
+			return missingPaths, err
+		}
+		missingPaths = append(missingPaths, path)
+	}
 }
 
 // lockDirectory creates path if necessary and excludes other users until the result is closed.
@@ -117,7 +127,10 @@ func stageData(stagingPath string, options Options, fill func(kv.Store) error) e
 func CreateWithState(path string, options Options, fill func(kv.Store) error) error {
 	options = options.withDefaults()
 	fs := options.FS
-	existed, err := checkEmpty(fs, path)
+	if err := checkEmpty(fs, path); err != nil {
+		return err
+	}
+	createdPaths, err := listMissingDirectories(fs, path)
 	if err != nil {
 		return err
 	}
@@ -126,31 +139,31 @@ func CreateWithState(path string, options Options, fill func(kv.Store) error) er
 		return fmt.Errorf("lock data directory %s: %w", path, err)
 	}
 	defer lock.Close()
-	if _, err := checkEmpty(fs, path); err != nil {
+	if err := checkEmpty(fs, path); err != nil {
 		return err
 	}
 	if err = createData(path, options, fill); err != nil {
 		err = errors.Join(err, fs.RemoveAll(fs.PathJoin(path, dataName)), fs.Remove(fs.PathJoin(path, lockName)))
-		if !existed {
-			err = errors.Join(err, fs.Remove(path))
+		for _, createdPath := range createdPaths {
+			err = errors.Join(err, fs.Remove(createdPath))
 		}
 	}
 	return err
 }
 
 // checkEmpty accepts what a new file system or an interrupted creation leaves in path.
-func checkEmpty(fs vfs.FS, path string) (exists bool, err error) {
+func checkEmpty(fs vfs.FS, path string) error {
 	names, err := fs.List(path)
 	if errors.Is(err, os.ErrNotExist) {
-		return false, nil
+		return nil
 	}
 	slices.Sort(names)
 	for _, name := range names {
 		if name != "lost+found" && name != lockName && name != dataName+stagingSuffix {
-			return true, fmt.Errorf("%w: %s contains %q", ErrNotEmpty, path, name)
+			return fmt.Errorf("%w: %s contains %q", ErrNotEmpty, path, name)
 		}
 	}
-	return true, err
+	return err
 }
 
 // SetAside moves the data of the closed directory at path to a subdirectory, where it replaces the

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -21,13 +22,13 @@ const (
 	// baseLevelBytes and tableBytes keep each compaction short, so that it completes even in a process
 	// that lives for a few seconds.
 	baseLevelBytes = 16 << 20
-	tableBytes     = 4 << 20
+	tableBytes     = 8 << 20
+	// deepTableBytes, below level 0, keeps the number of files low.
+	deepTableBytes = 16 << 20
 	// maxCompactionCount is reached only with a backlog; otherwise one compaction runs at a time.
 	maxCompactionCount = 2
 	// bytesPerSync bounds the dirty data of a file, behind which a sync of the log could queue.
-	bytesPerSync = 256 << 10
-	// maxOpenFiles bounds the descriptors of tables and blob files.
-	maxOpenFiles    = 2000
+	bytesPerSync    = 256 << 10
 	bloomBitsPerKey = 10
 
 	// minSeparatedValueBytes is the size from which a value is stored in a blob file, where most
@@ -37,6 +38,14 @@ const (
 	blobRewriteMinimumAge  = time.Minute
 	blobGarbageRatio       = 0.3
 )
+
+// getMaxOpenFiles bounds the descriptors of tables and blob files to a part of those that the gateway
+// leaves unused. Pebble raises it to at least 64.
+func getMaxOpenFiles() int {
+	var limit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // It fails only for an invalid argument.
+	return int(min(max(500, limit.Cur/40), limit.Cur/4, 1<<14))
+}
 
 // newBlockCache adds room for the active and the recycled memtable, which Pebble charges to the cache.
 func newBlockCache(options Options) *pebble.Cache {
@@ -54,13 +63,14 @@ func newPebbleOptions(options Options, cache *pebble.Cache) *pebble.Options {
 		LBaseMaxBytes:               baseLevelBytes,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, maxCompactionCount },
 		BytesPerSync:                bytesPerSync,
-		MaxOpenFiles:                maxOpenFiles,
+		MaxOpenFiles:                getMaxOpenFiles(),
 	}
 	for level := range result.Levels {
-		result.TargetFileSizes[level] = tableBytes
+		result.TargetFileSizes[level] = deepTableBytes
 		result.Levels[level].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 		result.Levels[level].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	}
+	result.TargetFileSizes[0] = tableBytes
 	result.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
 			Enabled:               true,

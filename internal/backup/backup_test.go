@@ -1,0 +1,158 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"testing/iotest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/kv"
+	"github.com/rookline/lockcell/internal/state"
+	"github.com/rookline/lockcell/internal/storage"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+func formatKey(number int) []byte { return fmt.Appendf(nil, "~%06d", number) }
+
+func generateValue(number int) []byte { return bytes.Repeat([]byte{byte(number)}, number) }
+
+// createBackup returns the backup of an initialized state with extraCount additional records.
+func createBackup(t testing.TB, extraCount int) []byte {
+	t.Helper()
+	store := kv.NewMemoryStore()
+	machine, err := state.Open(store)
+	require.NoError(t, err)
+	_, err = machine.Apply([]state.Entry{{Index: 7, Term: 1, Body: &wire.Entry{Initialize: &wire.Initialize{Floor: 1000}}}}, 0)
+	require.NoError(t, err)
+	batch := store.NewBatch()
+	for number := range extraCount {
+		batch.Set(formatKey(number), generateValue(number))
+	}
+	require.NoError(t, batch.Commit(7))
+	var file bytes.Buffer
+	require.NoError(t, Write(t.Context(), &file, store))
+	return file.Bytes()
+}
+
+func listNames(t *testing.T, path string) (names []string) {
+	t.Helper()
+	entries, err := os.ReadDir(path)
+	require.NoError(t, err)
+	for _, entry := range entries {
+		names = append(names, entry.Name())
+	}
+	return names
+}
+
+func TestRestoreReproducesEveryRecord(t *testing.T) {
+	const extraCount = 2500
+	file, path := createBackup(t, extraCount), filepath.Join(t.TempDir(), "data")
+	verified, err := Verify(iotest.HalfReader(bytes.NewReader(file)))
+	require.NoError(t, err)
+	require.EqualValues(t, 7, verified.LogIndex)
+	require.GreaterOrEqual(t, verified.Revision, uint64(1000))
+	require.EqualValues(t, len(file), verified.SizeBytes)
+	restored, err := Restore(bytes.NewReader(file), path)
+	require.NoError(t, err)
+	require.Equal(t, verified, restored)
+
+	directory, err := storage.Open(path, storage.Options{})
+	require.NoError(t, err)
+	defer directory.Close()
+	require.Nil(t, directory.Identity())
+	require.Zero(t, directory.Log().LastIndex())
+	position, err := state.ReadPosition(directory.Store())
+	require.NoError(t, err)
+	require.Zero(t, position.Index)
+	require.Equal(t, verified.Revision, position.Revision)
+	for number := range extraCount {
+		found, err := directory.Store().Get(formatKey(number), func(value []byte) error {
+			require.Equal(t, string(generateValue(number)), string(value))
+			return nil
+		})
+		require.NoError(t, err)
+		require.True(t, found)
+	}
+}
+
+func TestEveryTruncationAndAlterationIsRejected(t *testing.T) {
+	file := createBackup(t, 10)
+	for offset := range file {
+		_, err := Verify(bytes.NewReader(file[:offset]))
+		require.ErrorIs(t, err, ErrInvalid)
+		require.ErrorContains(t, err, fmt.Sprintf("truncated after %d bytes", offset))
+		altered := bytes.Clone(file)
+		altered[offset] ^= 1 << (offset % 8)
+		_, err = Verify(bytes.NewReader(altered))
+		require.True(t, errors.Is(err, ErrInvalid) || errors.Is(err, ErrUnsupportedFormat), "offset %d: %v", offset, err)
+	}
+	_, err := Verify(bytes.NewReader(append(bytes.Clone(file), 0)))
+	require.ErrorContains(t, err, "data follows its end")
+	_, err = Verify(bytes.NewReader(binary.AppendUvarint(file[:len(magic)+binary.Size(fileHeader{})], 1<<40)))
+	require.ErrorContains(t, err, "exceeds")
+}
+
+func TestFailedRestoreLeavesNothing(t *testing.T) {
+	file, parent := createBackup(t, 2500), t.TempDir()
+	for _, path := range []string{parent, filepath.Join(parent, "data"), filepath.Join(parent, "missing", "parents", "data")} {
+		_, err := Restore(bytes.NewReader(file[:len(file)-1]), path)
+		require.ErrorIs(t, err, ErrInvalid)
+		require.Empty(t, listNames(t, parent))
+	}
+	_, err := Restore(io.MultiReader(bytes.NewReader(file[:1000]), iotest.ErrReader(syscall.EIO)), parent)
+	require.ErrorIs(t, err, syscall.EIO)
+	require.NotErrorIs(t, err, ErrInvalid)
+}
+
+func TestRestoreRefusesDirectoryWithContent(t *testing.T) {
+	file, foreign, restored := createBackup(t, 0), t.TempDir(), t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(foreign, "notes"), nil, 0o600))
+	require.NoError(t, os.Mkdir(filepath.Join(restored, "lost+found"), 0o700))
+	_, err := Restore(bytes.NewReader(file), restored)
+	require.NoError(t, err)
+	for _, path := range []string{foreign, restored} {
+		expected := listNames(t, path)
+		_, err = Restore(bytes.NewReader(file), path)
+		require.ErrorIs(t, err, storage.ErrNotEmpty)
+		require.Equal(t, expected, listNames(t, path))
+	}
+}
+
+func TestFailedSaveKeepsPreviousFile(t *testing.T) {
+	previous, next, path := createBackup(t, 1), createBackup(t, 2), filepath.Join(t.TempDir(), "cell.backup")
+	save := func(content []byte, cause error) error {
+		_, err := SaveFile(path, func(w io.Writer) error {
+			_, err := w.Write(content)
+			return errors.Join(err, cause)
+		})
+		return err
+	}
+	require.NoError(t, save(previous, nil))
+	require.ErrorIs(t, save(next[:100], nil), ErrInvalid)
+	require.ErrorIs(t, save(next, context.Canceled), context.Canceled)
+	actual, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, previous, actual)
+	require.Equal(t, []string{"cell.backup"}, listNames(t, filepath.Dir(path)))
+	status, err := os.Stat(path)
+	require.NoError(t, err)
+	require.Equal(t, os.FileMode(0o600), status.Mode())
+}
+
+func FuzzVerify(f *testing.F) {
+	valid := createBackup(f, 3)
+	f.Add(valid)
+	f.Fuzz(func(t *testing.T, file []byte) {
+		_, err := Verify(bytes.NewReader(file))
+		require.Equal(t, bytes.Equal(file, valid), err == nil)
+	})
+}
