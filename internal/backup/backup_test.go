@@ -97,7 +97,8 @@ func TestEveryTruncationAndAlterationIsRejected(t *testing.T) {
 	}
 	_, err := Verify(bytes.NewReader(append(bytes.Clone(file), 0)))
 	require.ErrorContains(t, err, "data follows its end")
-	_, err = Verify(bytes.NewReader(binary.AppendUvarint(file[:len(magic)+binary.Size(fileHeader{})], 1<<40)))
+	binary.PutUvarint(file[len(magic)+binary.Size(fileHeader{}):], 1<<40)
+	_, err = Verify(bytes.NewReader(file))
 	require.ErrorContains(t, err, "exceeds")
 }
 

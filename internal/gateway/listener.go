@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	// reservedDescriptorCount descriptors, or half of a smaller limit, are left to peers and files.
+	// reservedDescriptorCount descriptors, half of a small limit or a twentieth of a large one, are
+	// left to peers and files.
 	reservedDescriptorCount = 1000
 	// Beyond MaxConnections, overflowConnectionCount framed connections are kept long enough to be
 	// told the reason, and as many HTTP connections again are served, so that health checks and
@@ -29,7 +30,7 @@ func getSupportedConnectionCount() int {
 		panic(fmt.Sprintf("read RLIMIT_NOFILE: %v", err))
 	}
 	descriptorCount := int(min(limit.Cur, maxDescriptorCount))
-	return descriptorCount - min(reservedDescriptorCount, descriptorCount/2)
+	return descriptorCount - min(max(reservedDescriptorCount, descriptorCount/20), descriptorCount/2)
 }
 
 // Serve runs the framed client protocol on listener, with mutual TLS unless credentials is nil.

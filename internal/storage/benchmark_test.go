@@ -70,6 +70,15 @@ func (w *fileWriter) commitFiles(fileCount, recordCount int, drawNumber func() u
 	return batch.Commit(w.index)
 }
 
+// runReferenceLoad writes 1,500 files and 25,000 small records per second.
+func (w *fileWriter) runReferenceLoad(b *testing.B, duration time.Duration, numbers *rand.Zipf) {
+	start := time.Now()
+	for elapsed := time.Duration(0); elapsed < duration; elapsed += 10 * time.Millisecond {
+		time.Sleep(time.Until(start.Add(elapsed)))
+		require.NoError(b, w.commitFiles(15, 250, numbers.Uint64))
+	}
+}
+
 // reportCosts runs operation and reports its CPU time and write amplification, and the peak memory.
 func (w *fileWriter) reportCosts(b *testing.B, operation func()) {
 	var before, after syscall.Rusage
@@ -103,13 +112,19 @@ func BenchmarkState(b *testing.B) {
 		})
 	})
 	b.Run("reference-writes-for-20s", func(b *testing.B) {
-		writer.reportCosts(b, func() {
-			start := time.Now()
-			for tick := range time.Duration(2000) {
-				time.Sleep(time.Until(start.Add(tick * 10 * time.Millisecond)))
-				require.NoError(b, writer.commitFiles(15, 250, zipf.Uint64))
-			}
-		})
+		writer.reportCosts(b, func() { writer.runReferenceLoad(b, 20*time.Second, zipf) })
+	})
+	b.Run("crash-every-2s", func(phase *testing.B) {
+		var maxDepth int32
+		for range 15 {
+			writer.runReferenceLoad(phase, 2*time.Second, zipf)
+			maxDepth = max(maxDepth, writer.state.database.Pebble.Metrics().Levels[0].Sublevels)
+			writer.state.close() // Like SIGKILL, this abandons the memtables and the running compactions.
+			require.NoError(phase, directory.Close())
+			directory = openDirectory(b, path, Options{})
+			writer.state = directory.state.Load()
+		}
+		phase.ReportMetric(float64(maxDepth), "max-level0-depth")
 	})
 	benchmarkGet := func(drawNumber func() uint64) func(*testing.B) {
 		return func(b *testing.B) {
