@@ -131,14 +131,15 @@ func loadScript(name string, assignments []string) (*script.Script, error) {
 		}
 		overrides[strings.ToLower(variable)] = value
 	}
-	file, err := os.Open(name)
-	if errors.Is(err, fs.ErrNotExist) {
-		source, standardErr := drills.Read(name)
-		if standardErr != nil {
-			return nil, fmt.Errorf("%w, and %w", err, standardErr)
+	if info, err := os.Stat(name); errors.Is(err, fs.ErrNotExist) || err == nil && info.IsDir() {
+		source, err := drills.Read(name)
+		if err != nil {
+			return nil, fmt.Errorf("there is no such script file, and %w", err)
 		}
 		return script.Parse(name, bytes.NewReader(source), overrides)
-	} else if err != nil {
+	}
+	file, err := os.Open(name)
+	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
