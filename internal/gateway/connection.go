@@ -2,14 +2,12 @@ package gateway
 
 import (
 	"context"
-	"crypto/x509"
 	"errors"
 	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
 
-	"github.com/rookline/lockcell/internal/pki"
 	"github.com/rookline/lockcell/internal/transport"
 	"github.com/rookline/lockcell/internal/watch"
 	"github.com/rookline/lockcell/internal/wire"
@@ -26,14 +24,12 @@ const (
 
 // connection is one client connection of the framed protocol. One goroutine reads its requests.
 type connection struct {
-	service    *Service
-	socket     *countedSocket
-	frames     *transport.Conn
-	subscriber *watch.Subscriber
-	// These three are nil without TLS.
-	credentials *pki.Credentials
-	caller      *wire.Caller
-	chains      [][]*x509.Certificate
+	service      *Service
+	socket       *countedSocket
+	frames       *transport.Conn
+	subscriber   *watch.Subscriber
+	caller       *wire.Caller // nil without TLS
+	verification verification
 
 	mutex      sync.Mutex
 	openReads  map[uint64]*openRead // by tag

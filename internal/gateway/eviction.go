@@ -36,6 +36,7 @@ func (s *Service) runEvictions() {
 			return
 		case <-ticker.C:
 			s.sweepConnections(interval)
+			s.sweepHTTPConnections()
 		case <-s.memory.Exceeded():
 			s.evictLargestBuffers()
 		}
@@ -52,7 +53,7 @@ func (s *Service) sweepConnections(interval time.Duration) {
 		case idleDuration > s.config.IdleTimeout:
 			c.evict("idle timeout")
 			evictionCount++
-		case c.credentials != nil && !c.credentials.IsTrusted(c.chains):
+		case c.verification.isOutdated():
 			c.evict("its certificate expired or its CA was removed")
 			evictionCount++
 		}

@@ -2,19 +2,9 @@ package gateway
 
 import (
 	"context"
-	"net"
 
 	"github.com/rookline/lockcell/internal/wire"
 )
-
-type remoteHostKey struct{}
-
-// WithConnection is an http.Server.ConnContext. With it, admission tells the HTTP clients of one
-// principal apart by their hosts.
-func WithConnection(ctx context.Context, socket net.Conn) context.Context {
-	host, _, _ := net.SplitHostPort(socket.RemoteAddr().String())
-	return context.WithValue(ctx, remoteHostKey{}, host)
-}
 
 // httpClient exists while it has calls in progress.
 type httpClient struct {

@@ -34,6 +34,8 @@ type Service struct {
 	listings   chan listing
 	openReads  openReadTable
 	warnings   rate.Sometimes
+	// httpVerifications maps the socket of each HTTPS connection to its verification.
+	httpVerifications sync.Map
 
 	// ctx ends when Close has drained the requests; isClosing is set before that.
 	ctx       context.Context

@@ -25,7 +25,7 @@ const (
 // grown the stack of this one to several times what reading requests needs.
 func (s *Service) setUpConnection(socket *countedSocket, credentials *pki.Credentials, tlsConfig *tls.Config) {
 	stop := context.AfterFunc(s.ctx, func() { _ = socket.Close() })
-	c := &connection{service: s, socket: socket, credentials: credentials, subscriber: s.hub.NewSubscriber()}
+	c := &connection{service: s, socket: socket, verification: verification{credentials: credentials}, subscriber: s.hub.NewSubscriber()}
 	c.client.initialize()
 	finish := func() {
 		c.closeGracefully()
@@ -55,7 +55,7 @@ func (c *connection) authenticate(config *tls.Config) bool {
 	secured, err := c.service.handshakes.runHandshake(c.socket, config)
 	if err == nil {
 		state := secured.ConnectionState()
-		c.caller, c.chains = pki.GetCaller(state), state.VerifiedChains
+		c.caller, c.verification.chains = pki.GetCaller(state), state.VerifiedChains
 		c.startFraming(secured)
 		return true
 	}

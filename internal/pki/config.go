@@ -40,6 +40,7 @@ func (c *Credentials) PeerServerConfig(peerName string) *tls.Config {
 // PeerClientConfig returns the configuration for dialing the replica peerName.
 func (c *Credentials) PeerClientConfig(peerName string) *tls.Config {
 	config := newBaseConfig()
+	config.CurvePreferences = []tls.CurveID{tls.CurveP256} // the fastest in Go; see journal/tls.md
 	// VerifyConnection replaces the built-in verification, which cannot follow a reloaded CA file
 	// and identifies a server by its address instead of its role and name.
 	config.InsecureSkipVerify = true

@@ -149,6 +149,7 @@ func (s *server) serveHTTP(ctx context.Context, listener net.Listener, handler h
 	httpServer := &http.Server{
 		Handler: handler, ReadHeaderTimeout: httpHeaderTimeout, IdleTimeout: httpIdleTimeout, MaxHeaderBytes: maxHTTPHeaderBytes,
 		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug), ConnContext: gateway.WithConnection,
+		ConnState: s.service.NewConnStateHook(s.config.Credentials),
 	}
 	defer httpServer.Close()
 	defer context.AfterFunc(ctx, func() { _ = httpServer.Close() })()

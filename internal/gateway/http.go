@@ -1,0 +1,53 @@
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"net"
+	"net/http"
+
+	"github.com/rookline/lockcell/internal/pki"
+)
+
+type remoteHostKey struct{}
+
+// WithConnection is an http.Server.ConnContext. With it, admission tells the HTTP clients of one
+// principal apart by their hosts.
+func WithConnection(ctx context.Context, socket net.Conn) context.Context {
+	host, _, _ := net.SplitHostPort(socket.RemoteAddr().String())
+	return context.WithValue(ctx, remoteHostKey{}, host)
+}
+
+// verification is the result of a TLS handshake. It is zero for a client without a certificate.
+type verification struct {
+	credentials *pki.Credentials
+	chains      [][]*x509.Certificate
+}
+
+// isOutdated reports whether the client's certificate has expired or its CA has been removed.
+func (v verification) isOutdated() bool {
+	return len(v.chains) > 0 && !v.credentials.IsTrusted(v.chains)
+}
+
+// NewConnStateHook returns an http.Server.ConnState. With it, the Service closes an HTTP connection
+// once credentials no longer trust its client.
+func (s *Service) NewConnStateHook(credentials *pki.Credentials) func(net.Conn, http.ConnState) {
+	return func(socket net.Conn, state http.ConnState) {
+		secured, usesTLS := socket.(*tls.Conn)
+		switch {
+		case usesTLS && state == http.StateActive:
+			s.httpVerifications.Store(secured.NetConn(), verification{credentials, secured.ConnectionState().VerifiedChains})
+		case usesTLS && state == http.StateClosed:
+			s.httpVerifications.Delete(secured.NetConn())
+		}
+	}
+}
+
+func (s *Service) sweepHTTPConnections() {
+	for socket, verified := range s.httpVerifications.Range {
+		if verified.(verification).isOutdated() {
+			_ = socket.(net.Conn).Close()
+		}
+	}
+}

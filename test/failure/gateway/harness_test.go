@@ -1,0 +1,197 @@
+// Package gateway_test checks on real cells that misbehaving clients, reconnect storms and
+// certificate changes do not harm other clients.
+package gateway_test
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"net"
+	"os"
+	"regexp"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/internal/celltest"
+	"github.com/rookline/lockcell/internal/localcell"
+	"github.com/rookline/lockcell/internal/transport"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+// maxResidentBytes is the memory budget of a replica.
+const maxResidentBytes = 768 << 20
+
+var isFullSize = flag.Bool("full-size", false, "use production sizes and default timeouts, which requires an idle machine")
+
+func selectSize(reduced, full int) int {
+	if *isFullSize {
+		return full
+	}
+	return reduced
+}
+
+// startCell raises the silence timeout at the reduced size, so that an election shows a blocked
+// replica and not a busy test machine.
+func startCell(t *testing.T, options celltest.Options) *celltest.Cell {
+	t.Helper()
+	options.ReplicaCount = selectSize(3, 5)
+	if !*isFullSize {
+		options.Arguments = append(options.Arguments, "--silence-timeout=3s", "--max-silence-timeout=0")
+	}
+	return celltest.Start(t, options)
+}
+
+func connectClient(t *testing.T, config client.Config) *client.Client {
+	t.Helper()
+	connected, err := client.New(celltest.NewContext(t), config)
+	require.NoError(t, err)
+	t.Cleanup(connected.Abort)
+	return connected
+}
+
+func getTerm(t *testing.T, cell *celltest.Cell) uint64 {
+	t.Helper()
+	status, err := cell.WaitForPrimary().GetStatus(celltest.NewContext(t))
+	require.NoError(t, err)
+	return status.Term
+}
+
+func requireBoundedMemory(t *testing.T, replicas ...*localcell.Replica) {
+	t.Helper()
+	for _, replica := range replicas {
+		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", replica.Process().ID()))
+		require.NoError(t, err)
+		peakKilobytes, err := strconv.Atoi(string(regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(status)[1]))
+		require.NoError(t, err)
+		t.Logf("replica %s: peak resident memory %d MiB", replica.Name, peakKilobytes>>10)
+		require.Less(t, peakKilobytes<<10, maxResidentBytes)
+	}
+}
+
+// runParallel calls task for each index below count.
+func runParallel(t *testing.T, count, concurrency int, task func(ctx context.Context, index int) error) {
+	t.Helper()
+	group, groupContext := errgroup.WithContext(t.Context())
+	group.SetLimit(concurrency)
+	for index := range count {
+		group.Go(func() error {
+			ctx, cancel := context.WithTimeout(groupContext, 2*celltest.Timeout)
+			defer cancel()
+			return task(ctx, index)
+		})
+	}
+	require.NoError(t, group.Wait())
+}
+
+func acquireLock(ctx context.Context, c *client.Client, path string) (*client.Lock, error) {
+	session, err := c.NewSession(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return session.TryAcquire(ctx, path)
+}
+
+// waitForRenewal returns once the cell has acknowledged a renewal that was sent after since, and
+// has confirmed the grant.
+func waitForRenewal(ctx context.Context, c *client.Client, lock *client.Lock, since time.Time) error {
+	for lock.ValidFor() <= wire.DefaultSessionLease-time.Since(since) {
+		time.Sleep(50 * time.Millisecond)
+	}
+	if !lock.IsValid() {
+		return fmt.Errorf("lock %q is not valid; its session is %s", lock.Path(), lock.Session().State())
+	}
+	return c.CheckSequencer(ctx, lock.Path(), lock.Sequencer())
+}
+
+// startHealthyWorker holds a lock and makes fenced writes until stop, which requires that every
+// write succeeded, that the session was renewed and never in jeopardy, and that there was no election.
+func startHealthyWorker(t *testing.T, cell *celltest.Cell, config client.Config) (stop func()) {
+	t.Helper()
+	term, c := getTerm(t, cell), connectClient(t, config)
+	lock, err := acquireLock(celltest.NewContext(t), c, "/healthy/lock")
+	require.NoError(t, err)
+	start, validPeriod := time.Now(), lock.Context()
+	running, cancel := context.WithCancel(t.Context())
+	var writer errgroup.Group
+	var longestWrite time.Duration
+	writer.Go(func() (err error) {
+		for ; err == nil && running.Err() == nil; time.Sleep(5 * time.Millisecond) {
+			writeStart := time.Now()
+			_, err = c.Put(celltest.NewContext(t), "/healthy/file", nil, client.FencedBy(lock))
+			longestWrite = max(longestWrite, time.Since(writeStart))
+		}
+		return err
+	})
+	return func() {
+		t.Helper()
+		cancel()
+		require.NoError(t, writer.Wait())
+		t.Logf("longest write of the healthy worker: %s", longestWrite)
+		require.NoError(t, waitForRenewal(celltest.NewContext(t), c, lock, start))
+		require.NoError(t, context.Cause(validPeriod))
+		require.Equal(t, term, getTerm(t, cell), "term")
+	}
+}
+
+// rawConnection uses the framed protocol directly, so that a test decides when it reads.
+type rawConnection struct {
+	*transport.Conn
+	socket net.Conn
+}
+
+func dialRaw(t *testing.T, replica *localcell.Replica) (rawConnection, error) {
+	t.Helper()
+	socket, err := net.Dial("tcp", replica.ClientAddress)
+	require.NoError(t, err)
+	c := rawConnection{transport.NewConn(socket, transport.ConnOptions{}), socket}
+	t.Cleanup(func() { _ = c.Close() })
+	require.NoError(t, socket.SetDeadline(time.Now().Add(3*celltest.Timeout)))
+	require.NoError(t, c.Send(&wire.ClientHello{ProtocolVersion: wire.ProtocolVersion}))
+	frame, err := c.ReadFrame()
+	if err != nil {
+		return c, err
+	}
+	var hello wire.ServerHello
+	require.NoError(t, hello.UnmarshalVT(frame))
+	return c, localcell.ConvertError(hello.Error)
+}
+
+func connectRaw(t *testing.T, replica *localcell.Replica) rawConnection {
+	t.Helper()
+	c, err := dialRaw(t, replica)
+	require.NoError(t, err)
+	return c
+}
+
+// receiveResponse skips status pushes and answers to Ping.
+func (c rawConnection) receiveResponse(t *testing.T) *wire.Response {
+	t.Helper()
+	for {
+		frame, err := c.ReadFrame()
+		require.NoError(t, err)
+		response := &wire.Response{}
+		require.NoError(t, response.UnmarshalVT(frame))
+		if response.GetGatewayStatus() == nil {
+			return response
+		}
+	}
+}
+
+// createFiles creates prefix0 to prefixN, where N+1 is count, a multiple of 100.
+func createFiles(t *testing.T, c *client.Client, prefix string, count int) {
+	t.Helper()
+	const filesPerTransaction = 100
+	runParallel(t, count/filesPerTransaction, 2, func(ctx context.Context, batchIndex int) error {
+		var transaction client.Transaction
+		for index := range filesPerTransaction {
+			transaction.Put(prefix+strconv.Itoa(batchIndex*filesPerTransaction+index), nil)
+		}
+		_, err := c.Commit(ctx, &transaction)
+		return err
+	})
+}
