@@ -41,6 +41,8 @@ type Cell struct {
 	*localcell.Cell
 	// Authority is nil without Options.TLS.
 	Authority *pkitest.Authority
+	// OperatorFiles are the credentials with which the methods of Cell reach the replicas under TLS.
+	OperatorFiles pki.Files
 
 	t testing.TB
 }
@@ -59,7 +61,10 @@ func Start(t testing.TB, options Options) *Cell {
 	}
 	if options.TLS {
 		cell.Authority = pkitest.NewAuthority(t)
-		config.TLS = cell.Authority.Load("operator", pki.RoleOperator).ClientConfig()
+		cell.OperatorFiles = cell.Authority.Issue("operator", pki.RoleOperator)
+		credentials, err := pki.Load(cell.OperatorFiles)
+		require.NoError(t, err)
+		config.TLS = credentials.ClientConfig()
 		config.GetArguments = func(name string) []string {
 			return append(BuildTLSArguments(cell.Authority.Issue(name, pki.RoleReplica)), options.Arguments...)
 		}

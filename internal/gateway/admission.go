@@ -45,6 +45,7 @@ type quota struct {
 type client struct {
 	used                  [quotaCount]atomic.Int64
 	fileSizeEstimateBytes atomic.Int64
+	rejectionCount        atomic.Int64 // since the last pause
 }
 
 func (c *client) initialize() { c.fileSizeEstimateBytes.Store(initialFileSizeEstimateBytes) }
@@ -91,6 +92,7 @@ func (s *Service) admit(c *client, request *wire.Request, caller *wire.Caller) (
 	q := &s.quotas[kind]
 	held, free := c.used[kind].Load(), q.limit-q.used.Load()
 	if free <= 0 || held*q.shareDivisor > free {
+		c.rejectionCount.Add(1)
 		return charge{}, wire.NewError(wire.Code_OVERLOADED, "too many %s: this client has %d, all clients have %d of %d",
 			q.description, held, q.limit-free, q.limit)
 	}

@@ -31,7 +31,7 @@ const (
 	DefaultMaxLockWaits        = 400_000
 	DefaultMaxRequestsInFlight = 65_536
 	DefaultMaxBytesInFlight    = 128 << 20
-	DefaultMaxBufferedBytes    = 128 << 20
+	DefaultMaxBufferedBytes    = 64 << 20
 	DefaultIdleTimeout         = time.Minute
 )
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/rookline/lockcell/internal/transport"
 	"github.com/rookline/lockcell/internal/watch"
@@ -20,6 +21,12 @@ const (
 	requestPauseQueuedBytes = 1 << 20
 	readRejectQueuedBytes   = 7 << 20
 	maxQueuedBytes          = 16 << 20
+)
+
+// Pauses keep the rejections of a flooding client from occupying a core.
+const (
+	rejectionsPerPause = 32
+	rejectionPause     = time.Millisecond
 )
 
 // connection is one client connection of the framed protocol. One goroutine reads its requests.
@@ -67,6 +74,10 @@ func (c *connection) serveRequests() {
 		if violation := c.handleFrame(frame); violation != nil {
 			c.respond(&wire.Response{Error: violation}, false)
 			return
+		}
+		if c.client.rejectionCount.Load() >= rejectionsPerPause {
+			c.client.rejectionCount.Store(0)
+			time.Sleep(rejectionPause)
 		}
 	}
 }

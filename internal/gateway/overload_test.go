@@ -109,7 +109,7 @@ func TestBufferMemoryIsBoundedAcrossConnections(t *testing.T) {
 	}
 	waitUntil(t, "partial frames are evicted", func() bool {
 		actual := g.service.Statistics()
-		return actual.EvictedConnections >= 22 && actual.BufferedBytes <= limitBytes
+		return actual.Connections <= 51+limitBytes>>20 && actual.BufferedBytes <= limitBytes
 	})
 	require.Nil(t, healthy.call(newPut("/file", nil)).Error)
 }

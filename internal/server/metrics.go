@@ -93,7 +93,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	sink.addGauge("watches", "Open watches.", float64(load.Watches))
 	sink.addGauge("lock_waits", "Open waits for a lock.", float64(load.LockWaits))
 	sink.add(prometheus.CounterValue, "refused_connections_total", "Connections refused at the limit.", float64(load.RefusedConnections), nil)
-	sink.add(prometheus.CounterValue, "evicted_connections_total", "Connections closed to bound buffer memory.", float64(load.EvictedConnections), nil)
+	sink.add(prometheus.CounterValue, "evicted_connections_total", "Connections closed as idle, as no longer trusted, or to bound buffer memory.", float64(load.EvictedConnections), nil)
 	sink.add(prometheus.CounterValue, "failed_handshakes_total", "Failed client handshakes.", float64(load.FailedHandshakes), nil)
 
 	if machine := c.server.machine.Load(); machine != nil {

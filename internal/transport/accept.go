@@ -139,6 +139,9 @@ func (m *Mesh) receiveFrames(socket net.Conn, preamble Preamble) error {
 		if err == nil {
 			err = m.config.Handler.HandleFrame(preamble.From, preamble.Channel, frame)
 		}
+		if err != nil && !m.isTrusted(conn) {
+			err = errors.New("its certificate expired or its CA was removed")
+		}
 		if err != nil {
 			return fmt.Errorf("%s channel from peer %q: %w", preamble.Channel, preamble.From, err)
 		}

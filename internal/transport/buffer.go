@@ -11,6 +11,7 @@ const (
 	minBufferShift    = 10
 	maxPooledShift    = 22
 	minAccountedBytes = 8 << 10
+	maxUndeniedBytes  = 512 << 10
 )
 
 var bufferPools [maxPooledShift + 1]sync.Pool
@@ -36,6 +37,13 @@ func (c *Conn) acquireBuffer(capacity int) *buffer {
 		}
 	}
 	return &buffer{data: make([]byte, 0, 1<<shift)}
+}
+
+// mayGrowTo denies large buffers at twice the account's limit, which bounds the memory while the
+// account's owner has yet to react.
+func (c *Conn) mayGrowTo(capacity int) bool {
+	account := c.options.Memory
+	return account == nil || capacity <= maxUndeniedBytes || account.UsedBytes() < 2*account.limitBytes
 }
 
 // releaseBuffer accepts nil.

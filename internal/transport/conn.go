@@ -25,6 +25,8 @@ var (
 	ErrQueueFull = errors.New("transport: send queue is full")
 	// ErrFrameTooLarge means that a message or a length prefix exceeds MaxFrameBytes.
 	ErrFrameTooLarge = errors.New("transport: frame is too large")
+
+	errMemoryExhausted = errors.New("transport: buffer memory is exhausted")
 )
 
 // Message is implemented by the generated types of package wire.
@@ -96,7 +98,9 @@ func (c *Conn) Send(message Message) error {
 	if c.queuedBytes > 0 && c.queuedBytes+frameBytes > c.options.MaxQueuedBytes {
 		return ErrQueueFull
 	}
-	c.growQueueLocked(frameBytes)
+	if !c.growQueueLocked(frameBytes) {
+		return ErrQueueFull
+	}
 	start := len(c.queue.data)
 	extended := c.queue.data[:start+frameBytes]
 	binary.BigEndian.PutUint32(extended[start:], uint32(size))
@@ -109,17 +113,21 @@ func (c *Conn) Send(message Message) error {
 	return nil
 }
 
-func (c *Conn) growQueueLocked(extraBytes int) {
+func (c *Conn) growQueueLocked(extraBytes int) (hasRoom bool) {
 	if c.queue == nil {
 		c.queue = c.acquireBuffer(extraBytes)
-		return
+		return true
 	}
 	if required := len(c.queue.data) + extraBytes; required > cap(c.queue.data) {
+		if !c.mayGrowTo(required) {
+			return false
+		}
 		larger := c.acquireBuffer(required)
 		larger.data = append(larger.data, c.queue.data...)
 		c.releaseBuffer(c.queue)
 		c.queue = larger
 	}
+	return true
 }
 
 func (c *Conn) maybeStartWriterLocked() {

@@ -60,7 +60,9 @@ func (c *Conn) ReadFrame() ([]byte, error) {
 			}
 			return nil, c.failReads(r.err)
 		}
-		c.prepareStorage(unread, frameBytes)
+		if !c.prepareStorage(unread, frameBytes) {
+			return nil, c.failReads(errMemoryExhausted)
+		}
 		storage := r.storage()
 		var count int
 		count, r.err = c.socket.Read(storage[r.end:])
@@ -71,7 +73,7 @@ func (c *Conn) ReadFrame() ([]byte, error) {
 
 // prepareStorage moves unread, the start of a frame of frameBytes, to the front of a storage that
 // has room for more.
-func (c *Conn) prepareStorage(unread []byte, frameBytes int) {
+func (c *Conn) prepareStorage(unread []byte, frameBytes int) (hasRoom bool) {
 	r := &c.reader
 	capacity := min(frameBytes, 4*len(unread))
 	if r.wasFilled || r.keepsBulkBuffer {
@@ -82,6 +84,8 @@ func (c *Conn) prepareStorage(unread []byte, frameBytes int) {
 	switch {
 	case capacity <= inlineReadBytes:
 		r.pooled = nil
+	case current < capacity && !c.mayGrowTo(capacity):
+		return false
 	case current < capacity || current > max(bulkReadBytes, 4*frameBytes):
 		r.pooled = c.acquireBuffer(capacity)
 	}
@@ -91,6 +95,7 @@ func (c *Conn) prepareStorage(unread []byte, frameBytes int) {
 	if r.pooled != previous {
 		c.releaseBuffer(previous)
 	}
+	return true
 }
 
 // StopReading frees the read buffer. The reading goroutine calls it if it stops before ReadFrame

@@ -36,7 +36,7 @@ func newTLSClientConfig(t *testing.T, cell *celltest.Cell, files pki.Files) clie
 func startTLSCell(t *testing.T) (*celltest.Cell, pki.Files) {
 	t.Helper()
 	cell := startCell(t, celltest.Options{TLS: true})
-	operator := connectClient(t, newTLSClientConfig(t, cell, cell.Authority.Issue("admin", pki.RoleOperator)))
+	operator := connectClient(t, newTLSClientConfig(t, cell, cell.OperatorFiles))
 	rule := client.ACLRule{Path: "/", Principal: "worker", Permissions: client.PermissionRead | client.PermissionWrite | client.PermissionLock}
 	require.NoError(t, operator.SetACL(celltest.NewContext(t), rule))
 	return cell, cell.Authority.Issue("worker", pki.RoleClient)
@@ -168,7 +168,7 @@ func TestAuthorityRotationUnderLoad(t *testing.T) {
 	oldProbe, newProbe := first.Issue("probe", pki.RoleClient), second.Issue("probe", pki.RoleClient)
 	isAccepted := func(err error) bool { return err == nil }
 	writeBundles := func(authorities ...*pkitest.Authority) {
-		for _, files := range []pki.Files{workerFiles, oldProbe, newProbe} {
+		for _, files := range []pki.Files{cell.OperatorFiles, workerFiles, oldProbe, newProbe} {
 			pkitest.WriteBundle(t, files.CA, authorities...)
 		}
 		for _, replica := range cell.Replicas {
@@ -180,6 +180,7 @@ func TestAuthorityRotationUnderLoad(t *testing.T) {
 	waitForProbes(t, cell, newProbe, isAccepted)
 	requireMismatchIsIgnored(t, cell.Replicas[0], second, oldProbe)
 
+	second.Reissue(cell.OperatorFiles, "operator", pki.RoleOperator)
 	second.Reissue(workerFiles, "worker", pki.RoleClient)
 	for _, replica := range cell.Replicas {
 		second.Reissue(getReplicaFiles(replica), replica.Name, pki.RoleReplica)
