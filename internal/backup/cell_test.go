@@ -37,6 +37,7 @@ var fixtureFiles = map[string]string{"/empty": "", "/shards/map": "small", "/lar
 
 // runBackupCommand runs "lockcell backup" and returns its summary, or its error output.
 func runBackupCommand(t *testing.T, arguments ...string) (summary backup.Summary, err error) {
+	t.Helper()
 	var stdout, stderr bytes.Buffer
 	arguments = append(append([]string{"backup"}, arguments...), "--json")
 	if exitCode := cli.Run(celltest.NewContext(t), arguments, strings.NewReader("other data"), &stdout, &stderr); exitCode != 0 {
@@ -200,6 +201,7 @@ func TestCommandsRejectInvalidInput(t *testing.T) {
 }
 
 func writeFixtures(t *testing.T) {
+	t.Helper()
 	cell := celltest.Start(t, celltest.Options{ReplicaCount: 1})
 	connected := connectClient(t, cell)
 	acquireLock(t, connected, "/shard")

@@ -42,6 +42,7 @@ func runWorkload(k *tracker) error {
 // checkPowerLosses cuts the power before every write of the workload and after its end. It returns
 // the first recovery that fails or loses a synced write. Syncs of matching paths are skipped.
 func checkPowerLosses(t *testing.T, open opener, skipsSync func(path string) bool) error {
+	t.Helper()
 	type crash struct {
 		fs         *disktest.FS
 		candidates []model
@@ -81,9 +82,11 @@ func checkPowerLosses(t *testing.T, open opener, skipsSync func(path string) boo
 }
 
 func TestPowerLossAtEveryWriteKeepsSyncedEntries(t *testing.T) {
-	runOnDiskLogs(t, func(t *testing.T, open opener) {
-		require.NoError(t, checkPowerLosses(t, open, func(string) bool { return false }))
-	})
+	for name, open := range diskOpeners {
+		t.Run(name, func(t *testing.T) {
+			require.NoError(t, checkPowerLosses(t, open, func(string) bool { return false }))
+		})
+	}
 }
 
 func TestPowerLossCheckDetectsEachMissingSync(t *testing.T) {
@@ -93,32 +96,34 @@ func TestPowerLossCheckDetectsEachMissingSync(t *testing.T) {
 }
 
 func TestFullDiskAtEveryWriteIsStickyAndRecoverable(t *testing.T) {
-	runOnDiskLogs(t, func(t *testing.T, open opener) {
-		for limit := int64(0); ; limit++ {
-			fs := disktest.NewFS()
-			k := newTracker(open.createLog(t, fs), model{})
-			var writeCount atomic.Int64
-			fs.SetHook(func(operation disktest.Operation) error {
-				if operation.IsWrite && writeCount.Add(1) > limit {
-					return syscall.ENOSPC
+	for name, open := range diskOpeners {
+		t.Run(name, func(t *testing.T) {
+			for limit := int64(0); ; limit++ {
+				fs := disktest.NewFS()
+				k := newTracker(open.createLog(t, fs), model{})
+				var writeCount atomic.Int64
+				fs.SetHook(func(operation disktest.Operation) error {
+					if operation.IsWrite && writeCount.Add(1) > limit {
+						return syscall.ENOSPC
+					}
+					return nil
+				})
+				err := runWorkload(k)
+				fs.SetHook(nil)
+				if err == nil {
+					require.Positive(t, limit)
+					require.NoError(t, k.log.Close())
+					return
 				}
-				return nil
-			})
-			err := runWorkload(k)
-			fs.SetHook(nil)
-			if err == nil {
-				require.Positive(t, limit)
+				require.NotErrorIs(t, err, kv.ErrCorrupt)
+				for _, err := range []error{err, k.log.Append(hardState{}.toProto(), nil), k.log.Sync(), k.log.Reset(1, 1), k.log.Truncate(1, 0)} {
+					require.ErrorIs(t, err, syscall.ENOSPC, "limit %d", limit)
+				}
 				require.NoError(t, k.log.Close())
-				return
+				actual, err := open.recoverModel(fs)
+				require.NoError(t, err, "limit %d", limit)
+				require.NoError(t, checkCandidates(actual, k.candidates), "limit %d", limit)
 			}
-			require.NotErrorIs(t, err, kv.ErrCorrupt)
-			for _, err := range []error{err, k.log.Append(hardState{}.toProto(), nil), k.log.Sync(), k.log.Reset(1, 1), k.log.Truncate(1, 0)} {
-				require.ErrorIs(t, err, syscall.ENOSPC, "limit %d", limit)
-			}
-			require.NoError(t, k.log.Close())
-			actual, err := open.recoverModel(fs)
-			require.NoError(t, err, "limit %d", limit)
-			require.NoError(t, checkCandidates(actual, k.candidates), "limit %d", limit)
-		}
-	})
+		})
+	}
 }

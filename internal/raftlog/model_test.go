@@ -28,10 +28,7 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 type opener func(path string, options Options) (Log, error)
 
-func runOnDiskLogs(t *testing.T, test func(*testing.T, opener)) {
-	t.Run("pebble", func(t *testing.T) { test(t, OpenPebble) })
-	t.Run("segments", func(t *testing.T) { test(t, OpenSegments) })
-}
+var diskOpeners = map[string]opener{"pebble": OpenPebble, "segments": OpenSegments}
 
 func (open opener) reopenLog(fs vfs.FS) (Log, error) {
 	return open(testPath, Options{FS: fs, SegmentBytes: testSegmentBytes, CacheBytes: testCacheBytes})

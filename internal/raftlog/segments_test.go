@@ -16,6 +16,7 @@ var segmentOpener opener = OpenSegments
 
 // writeSegments leaves a closed log of several segments, and returns those that hold its entries.
 func writeSegments(t *testing.T) (fs *disktest.FS, expected model, usedPaths []string) {
+	t.Helper()
 	fs = disktest.NewFS()
 	k := newTracker(segmentOpener.createLog(t, fs), model{})
 	backend := k.log.(*diskLog).backend.(*segmentBackend)

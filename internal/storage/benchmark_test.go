@@ -72,6 +72,7 @@ func (w *fileWriter) commitFiles(fileCount, recordCount int, drawNumber func() u
 
 // runReferenceLoad writes 1,500 files and 25,000 small records per second.
 func (w *fileWriter) runReferenceLoad(b *testing.B, duration time.Duration, numbers *rand.Zipf) {
+	b.Helper()
 	start := time.Now()
 	for elapsed := time.Duration(0); elapsed < duration; elapsed += 10 * time.Millisecond {
 		time.Sleep(time.Until(start.Add(elapsed)))
@@ -81,6 +82,7 @@ func (w *fileWriter) runReferenceLoad(b *testing.B, duration time.Duration, numb
 
 // reportCosts runs operation and reports its CPU time and write amplification, and the peak memory.
 func (w *fileWriter) reportCosts(b *testing.B, operation func()) {
+	b.Helper()
 	var before, after syscall.Rusage
 	w.writtenBytes = 0
 	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &before))
@@ -128,6 +130,7 @@ func BenchmarkState(b *testing.B) {
 	})
 	benchmarkGet := func(drawNumber func() uint64) func(*testing.B) {
 		return func(b *testing.B) {
+			b.Helper()
 			for b.Loop() {
 				number := drawNumber()
 				if found, err := writer.state.Get(formatFileKey('c', number), func([]byte) error { return nil }); found != (number < fileCount) {
@@ -149,6 +152,7 @@ func BenchmarkState(b *testing.B) {
 }
 
 func benchmarkSnapshot(b *testing.B, sender *Directory) {
+	b.Helper()
 	receiver := openDirectory(b, b.TempDir(), Options{})
 	for b.Loop() {
 		input, output := io.Pipe()
@@ -170,11 +174,13 @@ func BenchmarkLog(b *testing.B) {
 }
 
 func appendData(b *testing.B, directory *Directory, data []byte) {
+	b.Helper()
 	entry := &raftpb.Entry{Index: new(directory.Log().LastIndex() + 1), Term: new(uint64(1)), Data: data}
 	require.NoError(b, directory.Log().Append(nil, []*raftpb.Entry{entry}))
 }
 
 func benchmarkAppend(b *testing.B, format LogFormat, entryBytes int, isBusy bool) {
+	b.Helper()
 	directory := openDirectory(b, b.TempDir(), Options{LogFormat: format})
 	writer := newFileWriter(directory)
 	var isDone atomic.Bool
@@ -205,6 +211,7 @@ func benchmarkAppend(b *testing.B, format LogFormat, entryBytes int, isBusy bool
 
 // benchmarkOpenLog appends 6 MiB, which is three seconds of the reference load, before each Open.
 func benchmarkOpenLog(b *testing.B, format LogFormat) {
+	b.Helper()
 	path, data := b.TempDir(), make([]byte, 2<<10)
 	directory := openDirectory(b, path, Options{LogFormat: format})
 	for appendedBytes := 1 << 30; b.Loop(); appendedBytes = 6 << 20 {

@@ -11,7 +11,8 @@ import (
 // LogFormat selects the implementation of the Raft log.
 type LogFormat string
 
-// The log formats.
+// The log formats. Segments halve the latency of a synced append; they are not the default until both
+// have been compared in the drill (journal/raft-log.md).
 const (
 	LogFormatPebble   LogFormat = "pebble"
 	LogFormatSegments LogFormat = "segments"

@@ -25,14 +25,7 @@ const snapshotIndex = 40
 
 var faultStride = flag.Int64("fault-stride", 7, "distance between the operations at which I/O errors are injected")
 
-func runOnLogFormats(t *testing.T, test func(*testing.T, LogFormat)) {
-	for _, format := range []LogFormat{LogFormatPebble, LogFormatSegments} {
-		t.Run(string(format), func(t *testing.T) {
-			t.Parallel()
-			test(t, format)
-		})
-	}
-}
+var logFormats = []LogFormat{LogFormatPebble, LogFormatSegments}
 
 // content summarizes a data directory.
 type content struct {
@@ -154,6 +147,7 @@ func (l *lifecycle) runSteps() error {
 // checkPowerLosses cuts the power before every write of a lifecycle and after its end, once for each
 // of unsyncedPercents. It returns the first wrong recovery. Matching syncs are skipped.
 func checkPowerLosses(t *testing.T, format LogFormat, skipsSync func(path string) bool, unsyncedPercents ...int) error {
+	t.Helper()
 	var checks []func() error
 	fs := disktest.NewFS()
 	l := newLifecycle(fs, format, createSnapshotStream(t, snapshotIndex))
@@ -186,9 +180,12 @@ func checkPowerLosses(t *testing.T, format LogFormat, skipsSync func(path string
 }
 
 func TestPowerLossAtEveryWriteKeepsOldOrNewContent(t *testing.T) {
-	runOnLogFormats(t, func(t *testing.T, format LogFormat) {
-		require.NoError(t, checkPowerLosses(t, format, func(string) bool { return false }, 0, 50, 100))
-	})
+	for _, format := range logFormats {
+		t.Run(string(format), func(t *testing.T) {
+			t.Parallel()
+			require.NoError(t, checkPowerLosses(t, format, func(string) bool { return false }, 0, 50, 100))
+		})
+	}
 }
 
 func TestPowerLossCheckDetectsEachMissingSync(t *testing.T) {
@@ -207,42 +204,54 @@ func TestPowerLossCheckDetectsEachMissingSync(t *testing.T) {
 	}
 }
 
-// TestIOErrorIsReportedAndRecoverable fails one operation, or all from it on.
-func TestIOErrorIsReportedAndRecoverable(t *testing.T) {
-	stream := createSnapshotStream(t, snapshotIndex)
-	faults := []struct {
-		errno                   syscall.Errno
-		affectsWrites, persists bool
-	}{{syscall.ENOSPC, true, true}, {syscall.EIO, true, false}, {syscall.EACCES, false, true}}
-	runOnLogFormats(t, func(t *testing.T, format LogFormat) {
-		for _, fault := range faults {
-			failureCount := 0
-			for limit := int64(1); ; limit += *faultStride {
-				var count atomic.Int64
-				fs := disktest.NewFS()
-				fs.SetHook(func(operation disktest.Operation) error {
-					if operation.IsWrite != fault.affectsWrites {
-						return nil
-					}
-					if number := count.Add(1); number == limit || (fault.persists && number > limit) {
-						return &os.PathError{Op: "test", Path: operation.Path, Err: fault.errno}
-					}
-					return nil
-				})
-				l := newLifecycle(fs, format, stream)
-				if err := l.runSteps(); err != nil {
-					failureCount++
-					require.ErrorIs(t, err, fault.errno, "operation %d", limit)
-					require.False(t, errors.Is(err, kv.ErrCorrupt) || errors.Is(err, ErrSenderCorrupt), "operation %d: %v", limit, err)
-				}
-				fs.SetHook(nil)
-				require.NoError(t, l.bounds.checkRecovery(fs), "%v at operation %d", fault.errno, limit)
-				if count.Load() < limit {
-					break
-				}
-			}
-			t.Logf("%v: %d failures", fault.errno, failureCount)
-			require.Greater(t, failureCount, 200/int(*faultStride))
+// ioFault fails one read or write, or all from it on.
+type ioFault struct {
+	errno                   syscall.Errno
+	affectsWrites, persists bool
+}
+
+// newHook counts the affected operations in count, and starts the fault at number limit.
+func (f ioFault) newHook(count *atomic.Int64, limit int64) disktest.Hook {
+	return func(operation disktest.Operation) error {
+		if operation.IsWrite != f.affectsWrites {
+			return nil
 		}
-	})
+		if number := count.Add(1); number == limit || (f.persists && number > limit) {
+			return &os.PathError{Op: "test", Path: operation.Path, Err: f.errno}
+		}
+		return nil
+	}
+}
+
+func (f ioFault) checkLifecycles(t *testing.T, format LogFormat) {
+	t.Helper()
+	stream, failureCount := createSnapshotStream(t, snapshotIndex), 0
+	for limit := int64(1); ; limit += *faultStride {
+		var count atomic.Int64
+		fs := disktest.NewFS()
+		fs.SetHook(f.newHook(&count, limit))
+		l := newLifecycle(fs, format, stream)
+		if err := l.runSteps(); err != nil {
+			failureCount++
+			require.ErrorIs(t, err, f.errno, "operation %d", limit)
+			require.False(t, errors.Is(err, kv.ErrCorrupt) || errors.Is(err, ErrSenderCorrupt), "operation %d: %v", limit, err)
+		}
+		fs.SetHook(nil)
+		require.NoError(t, l.bounds.checkRecovery(fs), "operation %d", limit)
+		if count.Load() < limit {
+			break
+		}
+	}
+	require.Greater(t, failureCount, 200/int(*faultStride))
+}
+
+func TestIOErrorIsReportedAndRecoverable(t *testing.T) {
+	for _, format := range logFormats {
+		for _, fault := range []ioFault{{syscall.ENOSPC, true, true}, {syscall.EIO, true, false}, {syscall.EACCES, false, true}} {
+			t.Run(fmt.Sprintf("%s/%v", format, fault.errno), func(t *testing.T) {
+				t.Parallel()
+				fault.checkLifecycles(t, format)
+			})
+		}
+	}
 }

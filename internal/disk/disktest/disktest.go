@@ -16,7 +16,7 @@ import (
 	"github.com/rookline/lockcell/internal/disk"
 )
 
-// ErrSkipSync, returned by a Hook for a sync, makes that sync succeed without any effect.
+// ErrSkipSync makes a sync succeed without any effect when a Hook returns it.
 var ErrSkipSync = errors.New("skip this sync")
 
 // Operation describes a call to an FS or to one of its files.
