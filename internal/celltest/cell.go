@@ -73,7 +73,9 @@ func Start(t testing.TB, options Options) *Cell {
 	cell.Cell, err = localcell.StartUninitialized(NewContext(t), config)
 	require.NoError(t, err)
 	t.Cleanup(cell.stop)
-	if !options.SkipInitialization {
+	if options.SkipInitialization {
+		cell.waitUntilStorageIsOpen()
+	} else {
 		cell.initialize(options.Floor)
 		cell.WaitUntilHealthy()
 	}
@@ -97,6 +99,20 @@ func NewContext(t testing.TB) context.Context {
 func WaitUntil(t testing.TB, check func() error) {
 	t.Helper()
 	require.NoError(t, localcell.WaitUntil(NewContext(t), "wait for a condition", check))
+}
+
+func (c *Cell) waitUntilStorageIsOpen() {
+	c.t.Helper()
+	ctx := NewContext(c.t)
+	for _, replica := range c.Replicas {
+		WaitUntil(c.t, func() error {
+			status, err := replica.GetStatus(ctx)
+			if err == nil && status.GetRole() != "uninitialized" {
+				return fmt.Errorf("replica %s is %s: %s", replica.Name, status.GetRole(), status.GetProblem())
+			}
+			return err
+		})
+	}
 }
 
 func (c *Cell) initialize(floor uint64) {

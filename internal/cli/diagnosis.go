@@ -78,6 +78,8 @@ func explainOutage(current *apijson.ReplicaStatus, answers []endpointStatus) str
 	switch {
 	case current == nil:
 		return "no endpoint answers; check --endpoints and the TLS flags, or start a local cell with 'lockcell dev'"
+	case current.CellID == "" && current.Role != apijson.RoleUninitialized:
+		return fmt.Sprintf("replica %s is not ready: %s", current.Name, current.Problem)
 	case current.CellID == "":
 		return "the replicas that answer belong to no cell; if the cell is new, run 'lockcell init'"
 	}

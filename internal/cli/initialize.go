@@ -87,6 +87,8 @@ func (z *initializer) attempt(ctx context.Context) (*apijson.ReplicaStatus, erro
 	switch {
 	case current == nil:
 		return nil, endpoints[0].err
+	case current.CellID == "" && answers[0].Role != apijson.RoleUninitialized:
+		// The replica is still opening its data directory.
 	case current.CellID == "":
 		z.hasRequested = true
 		request := &wire.Request{Operation: &wire.Request_InitializeCell{InitializeCell: &wire.InitializeCell{Floor: z.floor}}}

@@ -143,7 +143,7 @@ func (i *invocation) mutate(requestID string, request *wire.Request) (*wire.Resp
 	request.Id = &wire.RequestId{Key: requestID}
 	response, err := i.execute(request)
 	if errors.Is(err, client.ErrOutcomeUnknown) && i.command.Flags().Lookup("request-id") != nil {
-		err = addHint(err, fmt.Sprintf("Repeat the command with --request-id %q; it takes effect at most once.", requestID))
+		err = addHint(err, fmt.Sprintf("Repeat the command with --request-id %s to make it take effect exactly once.", quoteForShell(requestID)))
 	}
 	return response, err
 }

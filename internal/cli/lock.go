@@ -112,7 +112,7 @@ func (f *lockFlags) acquire(i *invocation, path string) (*client.Lock, error) {
 		return lock, convertAcquireError(err)
 	}
 	lock, err := session.Acquire(ctx, path, options...)
-	if err != nil && ctx.Err() != nil {
+	if err != nil && ctx.Err() == context.DeadlineExceeded {
 		return nil, convertFailure(wire.NewError(wire.Code_LOCK_HELD, "lock %q was not granted within %v", path, f.timeout))
 	}
 	return lock, convertAcquireError(err)

@@ -23,13 +23,17 @@ func newWatchCommand() *cobra.Command {
 	flags.Var(&afterRevision, "after-revision", "start after this revision (default: the current one)")
 	flags.Var(&eventLimit, "count", "exit after this many events (default: run until interrupted)")
 	return newClientCommand(command, func(i *invocation, arguments []string) error {
+		path := getDirectoryArgument(arguments)
+		if err := convertFailure(wire.ValidatePath(path)); err != nil {
+			return err
+		}
 		if err := i.connect(); err != nil {
 			return err
 		}
 		ctx, cancel := i.newRequestContext()
 		defer cancel()
 		options.AfterRevision = client.Revision(afterRevision)
-		watcher, err := i.cell.Watch(ctx, getDirectoryArgument(arguments), options)
+		watcher, err := i.cell.Watch(ctx, path, options)
 		if err != nil {
 			return err
 		}

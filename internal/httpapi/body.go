@@ -115,7 +115,7 @@ func describeJSONType(goType reflect.Type) string {
 	switch goType.Kind() {
 	case reflect.String:
 		return "a string"
-	case reflect.Slice:
+	case reflect.Array:
 		return "an array"
 	case reflect.Struct:
 		return "an object"

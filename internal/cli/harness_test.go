@@ -1,0 +1,137 @@
+package cli
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/apijson"
+	"github.com/rookline/lockcell/internal/celltest"
+)
+
+// commandRunner runs client commands against one cell.
+type commandRunner struct {
+	t *testing.T
+	// flags precede the arguments of every command.
+	flags []string
+}
+
+func startTestCell(t *testing.T, options celltest.Options) (*celltest.Cell, commandRunner) {
+	t.Helper()
+	cell := celltest.Start(t, options)
+	return cell, commandRunner{t: t, flags: []string{"--endpoints=" + strings.Join(cell.Endpoints(), ",")}}
+}
+
+func (r commandRunner) withFlags(flags ...string) commandRunner {
+	return commandRunner{t: r.t, flags: slices.Concat(r.flags, flags)}
+}
+
+type commandResult struct {
+	t              *testing.T
+	arguments      []string
+	exitCode       int
+	stdout, stderr string
+}
+
+// runWithInput runs a command in this process.
+func (r commandRunner) runWithInput(input string, arguments ...string) commandResult {
+	var stdout, stderr strings.Builder
+	exitCode := Run(celltest.NewContext(r.t), slices.Concat(r.flags, arguments), strings.NewReader(input), &stdout, &stderr)
+	return commandResult{t: r.t, arguments: arguments, exitCode: exitCode, stdout: stdout.String(), stderr: stderr.String()}
+}
+
+func (r commandRunner) run(arguments ...string) commandResult {
+	return r.runWithInput("", arguments...)
+}
+
+// getOutput returns the standard output of a command that must succeed.
+func (r commandRunner) getOutput(arguments ...string) string {
+	r.t.Helper()
+	return r.run(arguments...).requireExit(exitSuccess, "")
+}
+
+func (r commandRunner) putFile(path, content string, flags ...string) apijson.FileChange {
+	r.t.Helper()
+	return parseOutput[apijson.FileChange](r.t, r.runWithInput(content, append([]string{"put", path, "--json"}, flags...)...).requireExit(exitSuccess, ""))
+}
+
+func (r commandRunner) getLock(path string) apijson.Lock {
+	r.t.Helper()
+	return parseOutput[apijson.Lock](r.t, r.getOutput("locks", "show", path, "--json"))
+}
+
+// requireExit returns the standard output.
+func (r commandResult) requireExit(expectedCode int, expectedMessage string) string {
+	r.t.Helper()
+	require.Equal(r.t, expectedCode, r.exitCode, "%q: %.2000s%s", r.arguments, r.stdout, r.stderr)
+	require.Contains(r.t, r.stderr, expectedMessage, "%q", r.arguments)
+	return r.stdout
+}
+
+func parseOutput[Result any](t *testing.T, output string) Result {
+	t.Helper()
+	var result Result
+	require.NoError(t, json.Unmarshal([]byte(output), &result), output)
+	return result
+}
+
+// commandProcess is a command that runs in its own process.
+type commandProcess struct {
+	*exec.Cmd
+	t      *testing.T
+	stdout *bufio.Reader
+	stderr bytes.Buffer
+}
+
+func (r commandRunner) start(arguments ...string) *commandProcess {
+	r.t.Helper()
+	reader, writer, err := os.Pipe()
+	require.NoError(r.t, err)
+	defer writer.Close()
+	require.NoError(r.t, reader.SetReadDeadline(time.Now().Add(celltest.Timeout)))
+	process := &commandProcess{t: r.t, stdout: bufio.NewReader(reader)}
+	process.Cmd = exec.CommandContext(celltest.NewContext(r.t), celltest.GetBinary(r.t), slices.Concat(r.flags, arguments)...)
+	process.Env = append(os.Environ(), "BINARY="+process.Path)
+	process.Stdout, process.Stderr, process.WaitDelay = writer, &process.stderr, time.Second
+	require.NoError(r.t, process.Start())
+	r.t.Cleanup(func() {
+		_ = process.Wait() // The end of the test has killed it, unless wait was called.
+		require.NoError(r.t, reader.Close())
+	})
+	return process
+}
+
+func (p *commandProcess) readLine() string {
+	p.t.Helper()
+	line, err := p.stdout.ReadString('\n')
+	if err != nil {
+		p.t.Fatalf("read the output of %s: %v\n%s", p, err, p.wait().stderr)
+	}
+	return strings.TrimSuffix(line, "\n")
+}
+
+func (p *commandProcess) wait() commandResult {
+	_ = p.Wait() // The exit code has the result.
+	return commandResult{t: p.t, arguments: p.Args, exitCode: p.ProcessState.ExitCode(), stderr: p.stderr.String()}
+}
+
+func (r commandRunner) waitForOutput(expected string, arguments ...string) commandResult {
+	r.t.Helper()
+	var result commandResult
+	celltest.WaitUntil(r.t, func() error {
+		if result = r.run(arguments...); !strings.Contains(result.stdout, expected) {
+			return fmt.Errorf("the output of %q does not contain %q:\n%s%s", arguments, expected, result.stdout, result.stderr)
+		}
+		return nil
+	})
+	return result
+}

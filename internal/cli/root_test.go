@@ -1,0 +1,111 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/celltest"
+	"github.com/rookline/lockcell/internal/doctest"
+	"github.com/rookline/lockcell/internal/localcell"
+	"github.com/rookline/lockcell/internal/version"
+)
+
+// newUnreachableRunner returns a runner whose endpoint refuses connections.
+func newUnreachableRunner(t *testing.T) commandRunner {
+	t.Helper()
+	var ports localcell.PortReservations
+	t.Cleanup(func() { require.NoError(t, ports.Close()) })
+	port, err := ports.Reserve()
+	require.NoError(t, err)
+	t.Setenv("LOCKCELL_ENDPOINTS", fmt.Sprintf("127.0.0.1:%d", port))
+	return commandRunner{t: t}
+}
+
+func TestUsageErrorsNeedNoCell(t *testing.T) {
+	runner := newUnreachableRunner(t)
+	for commandLine, expectedMessage := range map[string]string{
+		"gett /a":                             "Did you mean",
+		"get":                                 "lockcell get --help",
+		"get relative":                        `does not start with "/"`,
+		"get /a --stale":                      "unknown flag",
+		"get /a --timeout=0":                  "positive duration",
+		"get /a --endpoints=http://localhost": "not HOST:PORT",
+		"get /a --tls-ca=ca.crt":              "required together",
+		"put /a/../b":                         `component ".."`,
+		"put /a missing-file":                 "printf VALUE",
+		"put /a /dev/zero":                    "262144",
+		"put /a --lock=/l":                    "required together",
+		"put /a --sequencer=5":                "required together",
+		"put /a --lock= --sequencer=":         "empty",
+		"put /a --lock=/l --sequencer=0":      "positive",
+		"put /a --if-revision=":               "positive",
+		"put /a --if-revision=5 --if-absent":  "if-absent",
+		"put /a --request-id=":                "empty",
+		"rm -r /":                             "refusing",
+		"rm -r /jobs/":                        "trailing",
+		"watch relative":                      `does not start with "/"`,
+		"lock /l true":                        `"--"`,
+		"lock /l --":                          "COMMAND",
+		"member":                              "missing subcommand",
+		"member lst":                          `unknown subcommand "lst"`,
+		"member add r6":                       "HOST:PORT",
+		"session revoke first":                "positive",
+		"acl set /a alice reed":               "unknown permission",
+		"quota set":                           "at least one",
+		"quota set --result-retention=1ms":    "at least 1s",
+		"completion tcsh":                     "tcsh",
+	} {
+		require.Empty(t, runner.run(strings.Fields(commandLine)...).requireExit(exitUsage, expectedMessage))
+	}
+}
+
+func TestUnreachableCellIsRetryable(t *testing.T) {
+	runner := newUnreachableRunner(t)
+	result := runner.run("--json", "put", "/a", "--timeout=200ms")
+	result.requireExit(exitUnavailable, "")
+	report := parseOutput[errorReport](t, result.stderr)
+	require.Equal(t, "unavailable", report.Code)
+	require.True(t, report.Retryable)
+	require.Contains(t, runner.run("status").requireExit(exitUnavailable, ""), "no endpoint answers")
+}
+
+func TestEnvironmentSetsAbsentFlags(t *testing.T) {
+	cell := celltest.Start(t, celltest.Options{ReplicaCount: 1})
+	runner := commandRunner{t: t}
+	t.Setenv("LOCKCELL_ENDPOINTS", cell.Endpoints()[0]+"\r")
+	t.Setenv("LOCKCELL_VERSION", "1.2.3")
+	t.Setenv("LOCKCELL_IF_ABSENT", "TRUE")
+	runner.putFile("/a", "first")
+	runner.run("put", "/a").requireExit(exitConditionFailed, "exists")
+	runner.putFile("/a", "second", "--if-absent=false")
+	t.Setenv("LOCKCELL_TIMEOUT", "soon")
+	runner.run("get", "/a").requireExit(exitUsage, "LOCKCELL_TIMEOUT")
+}
+
+func TestVersionAndCompletionScripts(t *testing.T) {
+	runner := commandRunner{t: t}
+	require.Equal(t, "lockcell version "+version.String()+"\n", runner.getOutput("--version"))
+	require.Contains(t, runner.getOutput("help", "exit-codes"), "128+N")
+	for _, shell := range []string{"bash", "zsh", "fish"} {
+		require.Contains(t, runner.getOutput("completion", shell), "__complete")
+	}
+}
+
+func TestDocumentationNamesEveryCommand(t *testing.T) {
+	documentation, err := os.ReadFile("../../docs/cli.md")
+	require.NoError(t, err)
+	for _, command := range newRootCommand().Commands() {
+		if command.IsAvailableCommand() {
+			require.True(t, strings.Contains(string(documentation), "`"+command.Name()), "docs/cli.md omits %s", command.Name())
+		}
+	}
+}
+
+func TestDocumentedCommands(t *testing.T) {
+	celltest.FindProgram(t, "jq")
+	doctest.RunTranscripts(t, "../../docs/cli.md", celltest.Start(t, celltest.Options{}))
+}

@@ -1,0 +1,109 @@
+package cli
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/apijson"
+	"github.com/rookline/lockcell/internal/celltest"
+	"github.com/rookline/lockcell/internal/filetree"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+func createLocalTree(t *testing.T, contentByName map[string]string) string {
+	t.Helper()
+	directory := t.TempDir()
+	for name, content := range contentByName {
+		require.NoError(t, os.MkdirAll(filepath.Join(directory, filepath.Dir(name)), 0o700))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
+	}
+	return directory
+}
+
+func readLocalTree(t *testing.T, directory string) map[string]string {
+	t.Helper()
+	contentByName := make(map[string]string)
+	require.NoError(t, fs.WalkDir(os.DirFS(directory), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return err
+		}
+		content, err := os.ReadFile(filepath.Join(directory, name))
+		contentByName[name] = string(content)
+		return err
+	}))
+	return contentByName
+}
+
+func (r commandRunner) requireProgress(changedFiles, unchangedFiles int, arguments ...string) {
+	r.t.Helper()
+	progress := parseOutput[filetree.Progress](r.t, r.getOutput(append(arguments, "--json")...))
+	require.Equal(r.t, []int{changedFiles, unchangedFiles}, []int{progress.ChangedFiles, progress.UnchangedFiles}, "%q", arguments)
+}
+
+func TestTreeRoundTripAndRerun(t *testing.T) {
+	cell, runner := startTestCell(t, celltest.Options{})
+	files := map[string]string{"empty": "", ".hidden": "\x00\xff", `a b/ü\$(x)`: "name"}
+	for index := range 2500 {
+		files[fmt.Sprintf("small/%d/%d", index%7, index)] = fmt.Sprint(index)
+	}
+	for index := range 10 {
+		files[fmt.Sprint("large/", index)] = strings.Repeat(fmt.Sprint(index), wire.MaxFileSizeBytes)
+	}
+	source, destination := createLocalTree(t, files), filepath.Join(t.TempDir(), "new")
+	runner.putFile("/tree-sibling", "outside")
+
+	job := runner.start("import", source, "/tree")
+	runner.waitForOutput("empty", "ls", "/tree")
+	cell.RestartPrimary()
+	job.wait().requireExit(exitSuccess, "")
+	require.Len(t, parseOutput[apijson.Directory](t, runner.getOutput("ls", "-r", "/tree", "--json")).Entries, len(files))
+	runner.requireProgress(len(files), 0, "export", "/tree", destination)
+	require.Equal(t, files, readLocalTree(t, destination))
+
+	runner.putFile("/tree/empty", "changed")
+	runner.requireProgress(1, len(files)-1, "export", "/tree", destination)
+	runner.requireProgress(1, len(files)-1, "import", source, "/tree/")
+	runner.run("rm", "-r", "/tree", "--lock=/l", "--sequencer=5").requireExit(exitConditionFailed, "deleted 0")
+	runner.requireProgress(len(files), 0, "rm", "-r", "/tree")
+	require.Equal(t, "tree-sibling\n", runner.getOutput("ls", "-r"))
+}
+
+func TestInvalidTreeImportsNothing(t *testing.T) {
+	_, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	source := createLocalTree(t, map[string]string{"a": "valid", "large": strings.Repeat("x", wire.MaxFileSizeBytes+1), "new\nline\x1b": ""})
+	require.NoError(t, os.Symlink("a", filepath.Join(source, "link")))
+	result := runner.run("import", source, "/tree")
+	for _, expectedMessage := range []string{"262145 bytes", "control character", "not a regular file"} {
+		result.requireExit(exitFailure, expectedMessage)
+	}
+	requirePrintable(t, result.stderr)
+	require.Empty(t, runner.getOutput("ls"))
+}
+
+func TestExportStaysInsideItsDirectory(t *testing.T) {
+	_, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	outsideFiles := map[string]string{"target": "original"}
+	outside, destination := createLocalTree(t, outsideFiles), t.TempDir()
+	require.NoError(t, os.Symlink(outside, filepath.Join(destination, "directory-link")))
+	require.NoError(t, os.Symlink(filepath.Join(outside, "target"), filepath.Join(destination, "file-link")))
+	require.NoError(t, os.Link(filepath.Join(outside, "target"), filepath.Join(destination, "hard-link")))
+	for _, name := range []string{"directory-link/target", "file-link", "hard-link", strings.Repeat("n", 300)} {
+		runner.putFile("/"+name, "exported")
+	}
+	runner.run("export", "/", destination).requireExit(exitFailure, "exported 2 of 4 files")
+	require.Equal(t, outsideFiles, readLocalTree(t, outside))
+	require.Equal(t, map[string]string{"file-link": "exported", "hard-link": "exported"}, readLocalTree(t, destination))
+}
+
+func TestExportReportsFileThatIsAlsoADirectory(t *testing.T) {
+	_, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	runner.putFile("/a", "")
+	runner.putFile("/a/b", "")
+	runner.run("export", "/", t.TempDir()).requireExit(exitFailure, "exported 1 of 2 files")
+}
