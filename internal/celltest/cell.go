@@ -4,6 +4,7 @@ package celltest
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"testing"
 	"time"
 

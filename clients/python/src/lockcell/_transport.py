@@ -113,15 +113,18 @@ class Transport:
             nonlocal may_have_executed
             was_in_doubt, sent_at = may_have_executed, read_clock()
             headers, body, wait = _encode_request(request)
-            with endpoint.borrow_connection(attempt_timeout, wait) as connection:
-                may_have_executed = True
-                connection.request(request.method, request.target, body, headers)
-                with connection.getresponse() as response:
-                    status, result = response.status, Response(response.headers, response.read(), sent_at)
             try:
-                check_status(status, result.body)
-            except UnavailableError:
-                may_have_executed = was_in_doubt
+                with endpoint.borrow_connection(attempt_timeout, wait) as connection:
+                    may_have_executed = True
+                    connection.request(request.method, request.target, body, headers)
+                    with connection.getresponse() as response:
+                        result = Response(response.headers, response.read(), sent_at)
+                check_status(response.status, result.body)
+            except Exception as error:
+                if isinstance(error, UnavailableError | UnauthenticatedError) or _is_certificate_failure(
+                    error
+                ):
+                    may_have_executed = was_in_doubt
                 raise
             return result
 

@@ -1,0 +1,124 @@
+import os
+import queue
+import signal
+import subprocess
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from local_cell import REPOSITORY, TIMEOUT_SECONDS, LocalCell, wait_until
+
+import lockcell
+from lockcell import SessionState
+
+
+def test_lock_excludes_and_fences(client: lockcell.Client) -> None:
+    first, second = client.create_session("first"), client.create_session("second")
+    with first.acquire("/lock", value="address") as stale:
+        [holder] = client.get_lock("/lock").holders
+        assert (holder.session_name, holder.sequencer, holder.value) == ("first", stale.sequencer, b"address")
+        assert second.try_acquire("/lock") is None
+        with pytest.raises(lockcell.LockHeldError):
+            second.acquire("/lock", timeout=0.05)
+        with pytest.raises(lockcell.AlreadyHeldError):
+            first.acquire("/lock")
+    assert not stale.is_valid
+    assert client.get_lock("/lock") == lockcell.LockState([], [])
+
+    current = second.acquire("/lock", shared=True)
+    assert first.try_acquire("/lock", shared=True)
+    assert not client.check_sequencer("/lock", stale.sequencer)
+    with pytest.raises(lockcell.StaleSequencerError):
+        client.put("/a", "", fence=stale)
+    client.commit(lockcell.Transaction().require_lock(current).put("/a", "", ephemeral=second))
+    second.close()
+    assert not current.is_valid
+    assert client.list_directory("/").entries == []
+
+
+def test_interrupted_acquire_leaves_no_claim(client: lockcell.Client) -> None:
+    held, session = client.create_session().acquire("/lock"), client.create_session()
+    main_thread_id = threading.get_ident()
+
+    def interrupt() -> None:
+        wait_until(lambda: client.get_lock("/lock").waiters)
+        signal.pthread_kill(main_thread_id, signal.SIGUSR1)
+
+    def grant_and_raise(*_: object) -> None:
+        held.release()
+        raise KeyboardInterrupt
+
+    signal.signal(signal.SIGUSR1, grant_and_raise)
+    with ThreadPoolExecutor() as executor:
+        executor.submit(interrupt)
+        with pytest.raises(KeyboardInterrupt):
+            session.acquire("/lock")
+    wait_until(lambda: client.get_lock("/lock") == lockcell.LockState([], []))
+    assert session.try_acquire("/lock")
+
+
+def test_unknown_outcomes_leave_no_claim(cell: LocalCell, client: lockcell.Client) -> None:
+    session = cell.create_client(timeout=3).create_session(lease=60)
+    held = session.acquire("/locks/held")
+    with client.watch("/locks/requested", locks=True) as watch:
+        with cell.pause_all():
+            with pytest.raises(lockcell.OutcomeUnknownError):
+                session.try_acquire("/locks/requested")
+            with pytest.raises(lockcell.OutcomeUnknownError):
+                held.release()
+        assert [next(watch).type, next(watch).type] == ["lock_acquired", "lock_released"]
+    wait_until(lambda: not client.get_lock("/locks/held").holders)
+    assert session.state is SessionState.SAFE
+
+
+def test_session_survives_an_outage_longer_than_its_lease(cell: LocalCell, client: lockcell.Client) -> None:
+    states: queue.Queue[SessionState] = queue.Queue()
+    lock = client.create_session(lease=4, on_state_change=states.put).acquire("/lock")
+    with cell.pause_all():
+        assert states.get(timeout=TIMEOUT_SECONDS) is SessionState.JEOPARDY
+        assert not lock.wait_until_valid(timeout=0.01)
+    assert states.get(timeout=TIMEOUT_SECONDS) is SessionState.SAFE
+    assert lock.wait_until_valid()
+    assert client.check_sequencer("/lock", lock.sequencer)
+
+
+def test_session_expires_after_the_grace_period(
+    cell: LocalCell, client: lockcell.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    lock = client.create_session(lease=2).acquire("/lock")
+    monkeypatch.setattr("lockcell._lease._GRACE_PERIOD_SECONDS", 0.1)
+    with cell.pause_all():
+        wait_until(lambda: not lock.is_valid)
+        with pytest.raises(lockcell.SessionExpiredError):
+            lock.wait_until_valid()
+    client.create_session().acquire("/lock", timeout=TIMEOUT_SECONDS)
+    assert not lock.is_valid
+
+
+PAUSED_HOLDER = """
+import signal, sys, lockcell
+client = lockcell.Client(sys.argv[1:])
+with client.create_session(lease=2).acquire("/lock") as lock:
+    signal.raise_signal(signal.SIGSTOP)
+    print(lock.is_valid)
+    client.put("/a", "late", fence=lock)
+"""
+
+
+def test_paused_holder_knows_at_once_and_is_fenced(cell: LocalCell, client: lockcell.Client) -> None:
+    with subprocess.Popen(
+        [sys.executable, "-c", PAUSED_HOLDER, *cell.http_addresses],
+        cwd=REPOSITORY / "clients/python/src",
+        stdout=subprocess.PIPE,
+        stderr=subprocess.PIPE,
+        text=True,
+    ) as holder:
+        os.waitid(os.P_PID, holder.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        try:
+            client.create_session().acquire("/lock", timeout=TIMEOUT_SECONDS)
+        finally:
+            holder.send_signal(signal.SIGCONT)
+        stdout, stderr = holder.communicate(timeout=TIMEOUT_SECONDS)
+    assert stdout == "False\n"
+    assert "StaleSequencerError" in stderr.splitlines()[-1]

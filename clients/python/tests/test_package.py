@@ -1,0 +1,27 @@
+import re
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from local_cell import REPOSITORY, LocalCell
+
+
+def test_documented_samples_run_with_the_installed_package(
+    cell: LocalCell, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    source = shutil.copytree(
+        REPOSITORY / "clients/python", tmp_path / "source", ignore=shutil.ignore_patterns(".*")
+    )
+    installed = tmp_path / "installed"
+    pip_flags = ["--no-index", "--no-build-isolation", "--disable-pip-version-check", f"--target={installed}"]
+    subprocess.run([sys.executable, "-m", "pip", "install", *pip_flags, source], check=True)
+    assert (installed / "lockcell/py.typed").exists()
+
+    samples = re.findall(
+        r"```python\n(.*?)```", (REPOSITORY / "docs/python-client.md").read_text(), re.DOTALL
+    )
+    assert samples
+    monkeypatch.setenv("LOCKCELL_HTTP_ENDPOINTS", ",".join(cell.http_addresses))
+    subprocess.run([sys.executable, "-W", "error", "-c", "\n".join(samples)], cwd=installed, check=True)
