@@ -16,7 +16,11 @@ if [ ! -f "$zookeeper_jar" ]; then
 	exit 0
 fi
 # The manifest lists the dependencies by absolute path, in lines that are folded with a leading space.
-dependencies=$(unzip -p "$zookeeper_jar" META-INF/MANIFEST.MF | sed -z 's/\r\n //g' | tr -d '\r' | sed -n 's/^Class-Path: //p')
+dependencies=$(unzip -p "$zookeeper_jar" META-INF/MANIFEST.MF | tr -d '\r' | sed -z 's/\n //g' | sed -n 's/^Class-Path: //p')
 mkdir -p "$output_directory/zookeeper-jars"
-# shellcheck disable=SC2086 # dependencies is a list of paths.
-cp -pL "$zookeeper_jar" /usr/share/java/slf4j-simple.jar $dependencies "$output_directory/zookeeper-jars/"
+for jar in "$zookeeper_jar" /usr/share/java/slf4j-simple.jar $dependencies; do
+	# The manifest also lists optional jars, which only ZooKeeper's shell needs.
+	if [ -f "$jar" ]; then
+		cp -pL "$jar" "$output_directory/zookeeper-jars/"
+	fi
+done
