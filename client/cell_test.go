@@ -1,0 +1,101 @@
+package client_test
+
+import (
+	"bytes"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/internal/backup"
+	"github.com/rookline/lockcell/internal/celltest"
+	"github.com/rookline/lockcell/internal/pki"
+	"github.com/rookline/lockcell/internal/pki/pkitest"
+)
+
+func connectToProcesses(t testing.TB, config client.Config) *client.Client {
+	t.Helper()
+	connected, err := client.New(celltest.NewContext(t), config)
+	require.NoError(t, err)
+	t.Cleanup(connected.Abort)
+	return connected
+}
+
+func TestRejectedCredentialsAreNotRetriedAndAreReloaded(t *testing.T) {
+	cell, ctx := celltest.Start(t, celltest.Options{TLS: true}), celltest.NewContext(t)
+	newConfig := func(files pki.Files) client.Config {
+		credentials, err := client.LoadCredentials(files.CA, files.Certificate, files.Key)
+		require.NoError(t, err)
+		return client.Config{Endpoints: cell.Endpoints(), Credentials: credentials}
+	}
+	foreignAuthority, workerFiles := pkitest.NewAuthority(t), cell.Authority.Issue("worker", pki.RoleClient)
+	foreignAuthority.Reissue(workerFiles, "worker", pki.RoleClient)
+	workerConfig := newConfig(workerFiles)
+	for _, config := range []client.Config{workerConfig, newConfig(foreignAuthority.Issue("worker", pki.RoleClient)), {Endpoints: cell.Endpoints()}} {
+		requireClass(t, getError(client.New(ctx, config)), client.ErrRejected, client.ErrUnauthenticated)
+	}
+
+	cell.Authority.Reissue(workerFiles, "worker", pki.RoleClient)
+	var worker *client.Client
+	celltest.WaitUntil(t, func() (err error) {
+		worker, err = client.New(ctx, workerConfig)
+		return err
+	})
+	defer worker.Abort()
+	requireClass(t, getError(worker.Put(ctx, "/app/a", nil)), client.ErrRejected, client.ErrPermissionDenied)
+	operator := connectToProcesses(t, newConfig(cell.Authority.Issue("operator", pki.RoleOperator)))
+	require.NoError(t, operator.SetACL(ctx, client.ACLRule{Path: "/app", Principal: "worker", Permissions: client.PermissionWrite}))
+	require.NoError(t, getError(worker.Put(ctx, "/app/a", nil)))
+}
+
+func TestAdministrationFromInitializationToRestore(t *testing.T) {
+	cell, ctx := celltest.Start(t, celltest.Options{SkipInitialization: true}), celltest.NewContext(t)
+	operator := connectToProcesses(t, client.Config{Endpoints: cell.Endpoints()})
+	status, err := operator.GetStatus(ctx)
+	require.NoError(t, err)
+	require.Equal(t, "uninitialized", status.Role)
+	require.NoError(t, getError(operator.InitializeCell(ctx, 0)))
+	cell.WaitUntilHealthy()
+	requireClass(t, getError(operator.InitializeCell(ctx, 0)), client.ErrRejected, client.ErrFailedPrecondition)
+
+	successor := cell.WaitForBackups()[0].Name
+	require.NoError(t, getError(operator.TransferPrimary(ctx, successor)))
+	status, err = operator.ListMembers(ctx)
+	require.NoError(t, err)
+	require.Equal(t, successor, status.Primary)
+	require.Len(t, status.Members, len(cell.Replicas))
+	celltest.WaitUntil(t, func() error { return operator.CheckStop(ctx, successor) })
+
+	require.NoError(t, getError(operator.Put(ctx, "/a", []byte("saved"))))
+	var saved bytes.Buffer
+	require.NoError(t, operator.SaveBackup(ctx, &saved, nil))
+	require.NoError(t, getError(operator.Put(ctx, "/a", []byte("lost"))))
+	session, err := operator.NewSession(ctx)
+	require.NoError(t, err)
+	watcher, err := operator.Watch(ctx, "/a", client.WatchOptions{})
+	require.NoError(t, err)
+	defer watcher.Close()
+
+	restoreCell(t, cell, saved.Bytes())
+	require.ErrorIs(t, getError(watcher.Next(ctx)), client.ErrHistoryCompacted)
+	<-session.Done()
+	require.ErrorIs(t, session.Err(), client.ErrSessionExpired)
+	file, err := operator.Get(ctx, "/a")
+	require.NoError(t, err)
+	require.Equal(t, "saved", string(file.Content))
+	require.NoError(t, getError(operator.Put(ctx, "/a", nil)))
+}
+
+func restoreCell(t *testing.T, cell *celltest.Cell, saved []byte) {
+	t.Helper()
+	for _, replica := range cell.Replicas {
+		require.NoError(t, replica.Kill())
+		require.NoError(t, os.RemoveAll(replica.DataDirectory))
+	}
+	for _, replica := range cell.Replicas {
+		require.NoError(t, getError(backup.Restore(bytes.NewReader(saved), replica.DataDirectory)))
+		require.NoError(t, replica.Start())
+	}
+	require.NoError(t, cell.Initialize(celltest.NewContext(t)))
+}
