@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"testing"
 
@@ -52,16 +53,21 @@ func TestRejectedCredentialsAreNotRetriedAndAreReloaded(t *testing.T) {
 func TestAdministrationFromInitializationToRestore(t *testing.T) {
 	cell, ctx := celltest.Start(t, celltest.Options{SkipInitialization: true}), celltest.NewContext(t)
 	operator := connectToProcesses(t, client.Config{Endpoints: cell.Endpoints()})
-	status, err := operator.GetStatus(ctx)
-	require.NoError(t, err)
-	require.Equal(t, "uninitialized", status.Role)
+	celltest.WaitUntil(t, func() error {
+		// A replica reports "recovering" until it has opened its data directory.
+		status, err := operator.GetStatus(ctx)
+		if err == nil && status.Role != "uninitialized" {
+			return errors.New("the role is " + status.Role)
+		}
+		return err
+	})
 	require.NoError(t, getError(operator.InitializeCell(ctx, 0)))
 	cell.WaitUntilHealthy()
 	requireClass(t, getError(operator.InitializeCell(ctx, 0)), client.ErrRejected, client.ErrFailedPrecondition)
 
 	successor := cell.WaitForBackups()[0].Name
 	require.NoError(t, getError(operator.TransferPrimary(ctx, successor)))
-	status, err = operator.ListMembers(ctx)
+	status, err := operator.ListMembers(ctx)
 	require.NoError(t, err)
 	require.Equal(t, successor, status.Primary)
 	require.Len(t, status.Members, len(cell.Replicas))

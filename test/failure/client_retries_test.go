@@ -140,7 +140,7 @@ func rebuildBackupAndRestartCell(t *testing.T, cell *celltest.Cell) string {
 	cell.WaitUntilHealthy()
 	log, err := os.ReadFile(rebuilt.LogPath)
 	require.NoError(t, err)
-	require.Contains(t, string(log), "snapshot")
+	require.Contains(t, string(log), "installing a snapshot")
 	for _, replica := range cell.Replicas {
 		require.NoError(t, replica.Kill())
 	}

@@ -1,0 +1,79 @@
+// Command dispatch is an example worker. Workers divide regions among themselves with package shards
+// and book each region's trucks in a shared SQLite database, which rejects a former owner by sequencer.
+package main
+
+import (
+	"cmp"
+	"context"
+	"flag"
+	"log/slog"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/client/shards"
+)
+
+const (
+	// developmentEndpoints are those of `lockcell dev`.
+	developmentEndpoints = "127.0.0.1:7401,127.0.0.1:7402,127.0.0.1:7403,127.0.0.1:7404,127.0.0.1:7405"
+	planningTime         = time.Second
+	drainTimeout         = 10 * time.Second
+)
+
+type options struct {
+	endpoints    string
+	databasePath string
+	name         string
+	regionCount  int
+	lease        time.Duration
+}
+
+func main() {
+	var o options
+	flag.StringVar(&o.endpoints, "endpoints", cmp.Or(os.Getenv("LOCKCELL_ENDPOINTS"), developmentEndpoints), "client addresses of the cell")
+	flag.StringVar(&o.databasePath, "database", "dispatch.db", "SQLite file that all workers share")
+	flag.StringVar(&o.name, "name", "worker", "name of this worker")
+	flag.IntVar(&o.regionCount, "regions", 4, "number of regions, the same in every worker")
+	flag.DurationVar(&o.lease, "lease", 12*time.Second, "session lease")
+	flag.Parse()
+
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := runWorker(ctx, o, func() { time.Sleep(planningTime) })
+	stop()
+	if err != nil {
+		slog.Error("worker failed", "error", err)
+		os.Exit(1)
+	}
+}
+
+// runWorker serves its share of the regions until ctx ends, and then hands them over.
+func runWorker(ctx context.Context, o options, planRoute func()) error {
+	bookings, err := openStore(o.databasePath)
+	if err != nil {
+		return err
+	}
+	defer bookings.Close()
+	cell, err := client.New(ctx, client.Config{Endpoints: strings.Split(o.endpoints, ","), Name: o.name, FailFast: true})
+	if err != nil {
+		return err
+	}
+	defer cell.Abort()
+
+	d := dispatcher{name: o.name, bookings: bookings, planRoute: planRoute}
+	config := shards.Config{Path: "/dispatch", ShardCount: o.regionCount, SessionOptions: []client.SessionOption{client.WithLease(o.lease)}}
+	worker, err := shards.Join(ctx, cell, config, d.serveRegion)
+	if err != nil {
+		return err
+	}
+	select {
+	case <-ctx.Done():
+	case <-worker.Done():
+	}
+	drainContext, cancel := context.WithTimeout(context.Background(), drainTimeout)
+	defer cancel()
+	return worker.Drain(drainContext)
+}
