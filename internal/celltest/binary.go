@@ -13,13 +13,21 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const mainPackage = "github.com/rookline/lockcell/cmd/lockcell"
+const (
+	rootModule  = "github.com/rookline/lockcell"
+	mainPackage = rootModule + "/cmd/lockcell"
+)
 
 // buildBinary relies on the tool directive for mainPackage in go.mod. The go command keeps the
 // executable of a tool in its build cache, so all test packages share one link step and there is
 // nothing to delete.
 var buildBinary = sync.OnceValues(func() (string, error) {
-	directories, err := runGo("list", "-deps", "-f", "{{if and .Module .Module.Main}}{{.Dir}}{{end}}", mainPackage)
+	// A test in another module of the repository must build with the dependencies of the root module.
+	root, err := runGo("list", "-m", "-f", "{{.Dir}}", rootModule)
+	if err != nil {
+		return "", err
+	}
+	directories, err := runGo("-C", root, "list", "-deps", "-f", "{{if and .Module .Module.Main}}{{.Dir}}{{end}}", mainPackage)
 	if err != nil {
 		return "", err
 	}
@@ -37,7 +45,7 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX); err != nil {
 		return "", fmt.Errorf("lock %s: %w", directory.Name(), err)
 	}
-	return runGo("tool", "-n", mainPackage)
+	return runGo("-C", root, "tool", "-n", mainPackage)
 })
 
 func runGo(arguments ...string) (string, error) {
