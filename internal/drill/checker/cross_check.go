@@ -2,6 +2,7 @@ package checker
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -76,7 +77,10 @@ func (c *crossChecker) reportFailure(promise Promise, calls []entry, partialOrde
 	for _, index := range longest[max(0, len(longest)-citedPredecessorCount):] {
 		sources = append(sources, calls[index].source)
 	}
-	c.findings.add(promise, impossible.time, sources, "Porcupine found no valid order of the %d operations on one path", len(calls))
+	c.findings.addFinding(finding{
+		promise: promise, time: impossible.time, sources: sources, isCrossCheck: true,
+		message: fmt.Sprintf("Porcupine found no valid order of the %d operations on one path", len(calls)),
+	})
 }
 
 // getReturnTime lets a call of unknown outcome take effect after all others, which is the same as never.

@@ -38,6 +38,8 @@ type finding struct {
 	sources []reference
 	// content, if set, also cites every put of this checksum to this path.
 	content *contentKey
+	// isCrossCheck sorts the finding last, because the models explain the same defect better.
+	isCrossCheck bool
 }
 
 type contentKey struct {
@@ -75,6 +77,12 @@ func (f *findings) addFinding(next finding) {
 }
 
 func compareFindings(a, b finding) int {
+	if a.isCrossCheck != b.isCrossCheck {
+		if a.isCrossCheck {
+			return 1
+		}
+		return -1
+	}
 	return cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(a.promise, b.promise), cmp.Compare(a.message, b.message))
 }
 

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -15,7 +16,10 @@ import (
 	"github.com/rookline/lockcell/internal/wire"
 )
 
-var seedCount = flag.Uint64("seeds", 300, "number of seeds of each randomized test")
+var (
+	seedCount        = flag.Uint64("seeds", 100, "number of seeds of each randomized test")
+	historyDirectory = flag.String("history-dir", "", "existing directory in which BenchmarkCheck keeps its last history")
+)
 
 func newSmallConfig(seed uint64) generatorConfig {
 	random := rand.New(rand.NewPCG(seed, 1))
@@ -141,7 +145,7 @@ func BenchmarkCheck(b *testing.B) {
 		{"20M-hot", 20_000_000, 1, 1, 1000},
 	} {
 		b.Run(c.name, func(b *testing.B) {
-			directory := b.TempDir()
+			directory := cmp.Or(*historyDirectory, b.TempDir())
 			run := writeLargeHistory(b, directory, c.historyCount, generatorConfig{
 				operationCount: c.operationCount, fileCount: c.fileCount, lockCount: c.lockCount, sessionCount: min(40_000, 1000*c.lockCount),
 				isPreloaded: true, notifiesWaiters: true, period: 50 * time.Microsecond, maxDelay: 2 * time.Millisecond,

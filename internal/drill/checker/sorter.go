@@ -25,6 +25,8 @@ type sorter struct {
 	maxRunEntries int
 	partitions    [partitionCount]partition
 	entryCount    atomic.Int64
+	// freeBuffers keeps spilled buffers for reuse; as garbage they would double the peak memory.
+	freeBuffers chan []entry
 
 	fileMutex sync.Mutex
 	file      *os.File // created at the first spill, and already unlinked
@@ -45,7 +47,27 @@ type sortedRun struct {
 }
 
 func newSorter(directory string, memoryBytes int) *sorter {
-	return &sorter{directory: directory, maxRunEntries: memoryBytes / partitionCount / entryBytes}
+	return &sorter{
+		directory: directory, maxRunEntries: memoryBytes / partitionCount / entryBytes,
+		freeBuffers: make(chan []entry, partitionCount),
+	}
+}
+
+// takeBuffer returns room for a whole run. Growing by append would copy each entry several times.
+func (s *sorter) takeBuffer() []entry {
+	select {
+	case buffer := <-s.freeBuffers:
+		return buffer[:0]
+	default:
+		return make([]entry, 0, s.maxRunEntries+batchEntries)
+	}
+}
+
+func (s *sorter) releaseBuffer(buffer []entry) {
+	select {
+	case s.freeBuffers <- buffer:
+	default:
+	}
 }
 
 func getPartitionIndex(key groupKey) int { return int(key.hash % partitionCount) }
@@ -56,8 +78,7 @@ func (s *sorter) addBatch(partitionIndex int, batch []entry) error {
 	p := &s.partitions[partitionIndex]
 	p.mutex.Lock()
 	if p.unsorted == nil && len(batch) == batchEntries {
-		// Growing by append would copy each entry several times. Untouched pages cost nothing.
-		p.unsorted = make([]entry, 0, s.maxRunEntries+batchEntries)
+		p.unsorted = s.takeBuffer()
 	}
 	p.unsorted = append(p.unsorted, batch...)
 	if len(p.unsorted) <= s.maxRunEntries {
@@ -67,6 +88,7 @@ func (s *sorter) addBatch(partitionIndex int, batch []entry) error {
 	full, run := p.unsorted, &sortedRun{unreadCount: len(p.unsorted)}
 	p.unsorted, p.runs = nil, append(p.runs, run)
 	p.mutex.Unlock()
+	defer s.releaseBuffer(full)
 	sort.Sort(entrySlice(full))
 	if err := s.spillRun(run, full); err != nil {
 		return fmt.Errorf("write temporary sort file: %w", err)

@@ -118,6 +118,7 @@ func (m *meter) countEvents(record *history.Record) {
 	countIf(&m.counts.DeduplicatedRetries, record.Flags.Has(history.FlagDeduplicated))
 	countIf(&m.counts.UnknownOutcomes, isReturned && record.Kind.IsMutation() && record.Code == wire.Code_OUTCOME_UNKNOWN)
 	countIf(&m.counts.StaleSequencerRejections, isReturned && record.Code == wire.Code_STALE_SEQUENCER)
+	countIf(&m.counts.StaleWriteRejections, isReturned && record.Code == wire.Code_STALE_SEQUENCER && record.LockPath != "")
 }
 
 func (m *meter) merge(other *meter) {
@@ -133,6 +134,7 @@ func (m *meter) merge(other *meter) {
 	m.counts.DeduplicatedRetries += other.counts.DeduplicatedRetries
 	m.counts.UnknownOutcomes += other.counts.UnknownOutcomes
 	m.counts.StaleSequencerRejections += other.counts.StaleSequencerRejections
+	m.counts.StaleWriteRejections += other.counts.StaleWriteRejections
 	m.counts.WorkerCrashes += other.counts.WorkerCrashes
 	m.counts.WatchEvents += other.counts.WatchEvents
 	m.counts.AuditedFiles += other.counts.AuditedFiles

@@ -119,6 +119,7 @@ type EventCounts struct {
 	DeduplicatedRetries      int64 `json:"deduplicated_retries"`
 	UnknownOutcomes          int64 `json:"unknown_outcomes"`
 	StaleSequencerRejections int64 `json:"stale_sequencer_rejections"`
+	StaleWriteRejections     int64 `json:"stale_write_rejections"`
 	WorkerCrashes            int64 `json:"worker_crashes"`
 	WatchEvents              int64 `json:"watch_events"`
 	AuditedFiles             int64 `json:"audited_files"`
@@ -145,7 +146,7 @@ var promises = []PromiseResult{
 	{ID: checker.AtMostOnce, Statement: "A retried request takes effect at most once"},
 	{ID: checker.Linearizability, Statement: "Reads are linearizable"},
 	{ID: checker.MutualExclusion, Statement: "Locks are exclusive and stale sequencers are rejected"},
-	{ID: checker.LeaseExpiry, Statement: "A crashed client's locks are freed after its lease, not before"},
+	{ID: checker.LeaseExpiry, Statement: "A crashed client's locks are freed when its lease ends"},
 	{ID: checker.SessionSurvival, Statement: "Healthy sessions survive failovers"},
 	{ID: checker.Majority, Statement: "Nothing is answered without a majority"},
 	{ID: checker.Recovery, Statement: "A returning replica catches up before it answers"},

@@ -8,9 +8,9 @@ import (
 	"strconv"
 	"strings"
 	"text/tabwriter"
-)
 
-const maxSummaryViolations = 5
+	"github.com/rookline/lockcell/internal/drill/checker"
+)
 
 // formatNumber writes value with about three significant digits, but never rounds the integer part.
 func formatNumber(value float64) string {
@@ -80,12 +80,22 @@ func (r *Report) writeFigures(output io.Writer) {
 		formatNumber(r.CellCPUCores), formatNumber(r.Resources.ResidentBytes.Peak/1e6))
 }
 
+func writeViolation(output io.Writer, violation *checker.Violation) {
+	fmt.Fprintf(output, "\n%s violated at %.3f ms: %s\n", violation.Promise, violation.TimeMs, violation.Message)
+	for _, operation := range violation.Operations {
+		words := []string{operation.Kind, strconv.Quote(operation.Path), operation.Result, operation.Details}
+		words = slices.DeleteFunc(words, func(word string) bool { return word == "" || word == `""` })
+		fmt.Fprintf(output, "  %.3f-%.3f ms worker %d: %s\n", operation.SentMs, operation.CompletedMs, operation.Worker, strings.Join(words, " "))
+	}
+}
+
+// writeFailures writes only the first violation of each promise.
 func (r *Report) writeFailures(output io.Writer) {
-	for _, violation := range r.Violations[:min(len(r.Violations), maxSummaryViolations)] {
-		fmt.Fprintf(output, "\n%s violated at %.3f ms: %s\n", violation.Promise, violation.TimeMs, violation.Message)
-		for _, operation := range violation.Operations {
-			fmt.Fprintf(output, "  %.3f-%.3f ms worker %d: %s %q %s %s\n", operation.SentMs, operation.CompletedMs,
-				operation.Worker, operation.Kind, operation.Path, operation.Result, operation.Details)
+	isWritten := map[checker.Promise]bool{}
+	for _, violation := range r.Violations {
+		if !isWritten[violation.Promise] {
+			isWritten[violation.Promise] = true
+			writeViolation(output, &violation)
 		}
 	}
 	for _, result := range r.Expectations {
