@@ -111,9 +111,6 @@ func describeError(command *cobra.Command, err error) errorReport {
 		kind := failureKinds[code]
 		report.Code, report.Retryable = code.Name(), code.IsRetryable()
 		report.exitCode, report.Hint = cmp.Or(kind.exitCode, exitFailure), kind.hint
-		if code == wire.Code_UNAVAILABLE && usesDefaultEndpoints(command) {
-			report.Hint = "Start a local cell with 'lockcell dev', or name a cell with --endpoints or LOCKCELL_ENDPOINTS."
-		}
 	}
 	if exit, ok := errors.AsType[*exitError](err); ok {
 		if report.exitCode = exit.code; exit.code == exitUsage {

@@ -109,6 +109,16 @@ func (i *invocation) connect() (err error) {
 		defer cancel()
 		i.cell, err = client.New(ctx, i.config)
 	}
+	if err = i.annotateTimeout(err); errors.Is(err, client.ErrUnavailable) && usesDefaultEndpoints(i.command) {
+		return addHint(err, "Start a local cell with 'lockcell dev', or name a cell with --endpoints or LOCKCELL_ENDPOINTS.")
+	}
+	return err
+}
+
+func (i *invocation) annotateTimeout(err error) error {
+	if errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("the cell did not answer within %v: %w", i.timeout, err)
+	}
 	return err
 }
 
@@ -133,7 +143,8 @@ func (i *invocation) execute(request *wire.Request) (*wire.Response, error) {
 	}
 	ctx, cancel := i.newRequestContext()
 	defer cancel()
-	return i.cell.Execute(ctx, request)
+	response, err := i.cell.Execute(ctx, request)
+	return response, i.annotateTimeout(err)
 }
 
 // mutate executes a mutation under requestID or, if that is empty, a random ID. After an unknown

@@ -61,13 +61,22 @@ func newLockCommand() *cobra.Command {
 	return newClientCommand(command, f.run)
 }
 
+func (f *lockFlags) validate() error {
+	switch {
+	case f.timeout < 0:
+		return newUsageError("--timeout is %v, expected 0 or more", f.timeout)
+	case f.lease < wire.MinSessionLease || f.lease > wire.MaxSessionLease:
+		return newUsageError("--lease is %v, expected %v to %v", f.lease, wire.MinSessionLease, wire.MaxSessionLease)
+	case f.lockDelay < 0 || f.lockDelay > wire.MaxLockDelay:
+		return newUsageError("--lock-delay is %v, expected 0 to %v", f.lockDelay, wire.MaxLockDelay)
+	}
+	return nil
+}
+
 func (f *lockFlags) run(i *invocation, arguments []string) error {
 	path := arguments[0]
-	if err := convertFailure(wire.ValidatePath(path)); err != nil {
+	if err := cmp.Or(f.validate(), convertFailure(wire.ValidatePath(path))); err != nil {
 		return err
-	}
-	if f.timeout < 0 {
-		return newUsageError("--timeout is %v, expected 0 or more", f.timeout)
 	}
 	// As with flock(1), an explicit timeout of 0 does not wait.
 	f.isTry = f.isTry || f.timeout == 0 && i.command.Flags().Changed("timeout")

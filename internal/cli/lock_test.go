@@ -18,7 +18,7 @@ import (
 
 // ignoreTermScript prints the process IDs of its supervisor, itself and a child. Neither of the last two
 // exits on SIGTERM.
-const ignoreTermScript = `(trap '' TERM; exec sleep 60) & trap 'echo terminated' TERM; echo $PPID $$ $!; wait; wait`
+const ignoreTermScript = `(trap '' TERM; exec sleep 120) & trap 'echo terminated' TERM; echo $PPID $$ $!; wait; wait`
 
 func readProcessIDs(job *commandProcess) []int {
 	job.t.Helper()
@@ -88,7 +88,7 @@ func TestLockExcludesAndFencesAcrossFailover(t *testing.T) {
 
 func TestLockThatIsHeld(t *testing.T) {
 	_, runner := startTestCell(t, celltest.Options{})
-	holder := runner.start("lock", "/l", "--shared", "--value", "\x1b[2J\u009b", "--session-name", "\u202ename", "--", "sh", "-c", "echo; exec sleep 60")
+	holder := runner.start("lock", "/l", "--shared", "--value", "\x1b[2J\u009b", "--session-name", "\u202ename", "--", "sh", "-c", "echo; exec sleep 120")
 	holder.readLine()
 	runner.start("lock", "/l", "--shared", "--try", "--", "true").wait().requireExit(exitSuccess, "")
 	for _, flag := range []string{"--try", "--timeout=0", "--timeout=2s"} {
@@ -106,7 +106,7 @@ func TestLockThatIsHeld(t *testing.T) {
 
 func TestLockForwardsSignalsAndKillsRemainingProcesses(t *testing.T) {
 	_, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
-	job := runner.start("lock", "/l", "--", "sh", "-c", `trap '' TERM; sleep 60 & trap 'exit 3' TERM; echo $!; wait`)
+	job := runner.start("lock", "/l", "--", "sh", "-c", `trap '' TERM; sleep 120 & trap 'exit 3' TERM; echo $!; wait`)
 	processIDs := readProcessIDs(job)
 	require.NoError(t, job.Process.Signal(syscall.SIGTERM))
 	runner.requireExitedBeforeNextGrant(processIDs)
@@ -116,7 +116,7 @@ func TestLockForwardsSignalsAndKillsRemainingProcesses(t *testing.T) {
 func TestCommandDiesWithLockcell(t *testing.T) {
 	_, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
 	// timeout(1) moves itself and its child into a new process group.
-	job := runner.start("lock", "/l", "--lease=1m", "--", "sh", "-c", `timeout 60 sh -c "echo $$ \$\$; exec sleep 60"; true`)
+	job := runner.start("lock", "/l", "--lease=1m", "--", "sh", "-c", `timeout 120 sh -c "echo $$ \$\$; exec sleep 120"; true`)
 	processIDs := readProcessIDs(job)
 	require.NoError(t, job.Process.Kill())
 	celltest.WaitUntil(t, func() error { return checkExited(processIDs) })
@@ -132,6 +132,18 @@ func TestCommandDiesWithSupervisor(t *testing.T) {
 	require.Equal(t, "terminated", job.readLine())
 	require.NoError(t, syscall.Kill(processIDs[0], syscall.SIGKILL))
 	job.wait().requireExit(exitFailure, "supervisor")
+	celltest.WaitUntil(t, func() error { return checkExited(processIDs) })
+}
+
+func TestCommandDiesWithBothProcesses(t *testing.T) {
+	_, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	job := runner.start("lock", "/l", "--lease=1m", "--", "sh", "-c", ignoreTermScript)
+	processIDs := readProcessIDs(job)
+	require.NoError(t, job.Process.Signal(syscall.SIGTERM))
+	require.Equal(t, "terminated", job.readLine())
+	require.NoError(t, job.Process.Signal(syscall.SIGSTOP))
+	require.NoError(t, syscall.Kill(processIDs[0], syscall.SIGKILL))
+	require.NoError(t, job.Process.Kill())
 	celltest.WaitUntil(t, func() error { return checkExited(processIDs) })
 }
 

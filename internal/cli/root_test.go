@@ -50,6 +50,7 @@ func TestUsageErrorsNeedNoCell(t *testing.T) {
 		"watch relative":                      `does not start with "/"`,
 		"lock /l true":                        `"--"`,
 		"lock /l --":                          "COMMAND",
+		"lock /l --lease=0 -- true":           "expected 1s to 1m",
 		"member":                              "missing subcommand",
 		"member lst":                          `unknown subcommand "lst"`,
 		"member add r6":                       "HOST:PORT",

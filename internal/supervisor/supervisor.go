@@ -91,9 +91,28 @@ func (s *supervisor) runCommand(path string, commandLine []string) {
 	// Only now, because the command would inherit ignored signals.
 	signal.Ignore(syscall.SIGHUP, syscall.SIGTTOU)
 
+	// A kernel without this feature still has the holder and the parent-death signal.
+	_ = killGroupAtExit(s.commandID)
 	s.enforceDeadlines(childEvents)
 	s.killRemainingProcesses()
 	s.terminal.returnToHolder(s.commandID)
+}
+
+// killGroupAtExit makes the kernel kill a process group when this process dies, even if the holder dies
+// with it. Closing one end of a pipe sends the I/O signal of the other end to its owner.
+func killGroupAtExit(processGroupID int) error {
+	var descriptors [2]int
+	if err := unix.Pipe2(descriptors[:], unix.O_CLOEXEC); err != nil {
+		return err
+	}
+	for _, descriptor := range descriptors {
+		for operation, argument := range map[int]int{unix.F_SETOWN: -processGroupID, unix.F_SETSIG: int(unix.SIGKILL), unix.F_SETFL: unix.O_ASYNC} {
+			if _, err := unix.FcntlInt(uintptr(descriptor), operation, argument); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // enforceDeadlines returns when the command has exited or must be killed.
