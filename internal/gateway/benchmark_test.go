@@ -19,7 +19,7 @@ type queueBackend struct {
 	calls chan func(*wire.Response)
 }
 
-func (q queueBackend) Submit(_ *wire.Request, _ *wire.Caller, done func(*wire.Response)) {
+func (q queueBackend) SubmitRead(_ *wire.Request, _ *wire.Caller, _ Receiver, done func(*wire.Response)) {
 	q.calls <- done
 }
 

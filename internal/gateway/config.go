@@ -16,6 +16,9 @@ type Backend interface {
 	// owns it afterwards. It also takes WaitLock, as a read that returns sequencer 0 for a queued
 	// session. It never blocks and calls done exactly once. done does not block and owns the response.
 	Submit(request *wire.Request, caller *wire.Caller, done func(*wire.Response))
+	// SubmitRead is Submit for a read. Just before it would execute the read, the backend may call
+	// receiver.CheckBacklog and pass its error to done instead.
+	SubmitRead(request *wire.Request, caller *wire.Caller, receiver Receiver, done func(*wire.Response))
 	// ReadEvents reads the stored watch history. Any error other than state.ErrCompacted means
 	// that the history is unavailable.
 	ReadEvents(afterRevision uint64, maxEvents int) (events []*wire.Event, cursor uint64, err error)
@@ -23,6 +26,13 @@ type Backend interface {
 	IsPermitted(caller *wire.Caller, path string, permission uint32) bool
 	// WriteBackup writes a backup of the local state.
 	WriteBackup(ctx context.Context, w io.Writer) error
+}
+
+// Receiver is the client of a read.
+type Receiver interface {
+	// CheckBacklog returns an error if the client has so many unread responses that the result of
+	// a read would be discarded.
+	CheckBacklog() *wire.Error
 }
 
 // Defaults of Config.

@@ -29,6 +29,8 @@ const (
 	rejectionPause     = time.Millisecond
 )
 
+var backlogError = wire.NewError(wire.Code_OVERLOADED, "the client is not reading its responses fast enough")
+
 // connection is one client connection of the framed protocol. One goroutine reads its requests.
 type connection struct {
 	service      *Service
@@ -45,7 +47,7 @@ type connection struct {
 	client client
 	// idleDuration is advanced by each sweep and cleared by each frame.
 	idleDuration atomic.Int64
-	isEvicted    atomic.Bool
+	isClosed     atomic.Bool
 }
 
 func (s *Service) listConnections() []*connection {
@@ -65,14 +67,14 @@ func (c *connection) serveRequests() {
 	for c.frames.WaitForQueue(s.ctx, requestPauseQueuedBytes) == nil {
 		frame, err := c.frames.ReadFrame()
 		if errors.Is(err, transport.ErrFrameTooLarge) {
-			c.respond(wire.NewErrorResponse(wire.Code_TOO_LARGE, "%v", err), false)
+			c.respond(wire.NewErrorResponse(wire.Code_TOO_LARGE, "%v", err))
 		}
 		if err != nil {
 			return
 		}
 		c.idleDuration.Store(0)
 		if violation := c.handleFrame(frame); violation != nil {
-			c.respond(&wire.Response{Error: violation}, false)
+			c.respond(&wire.Response{Error: violation})
 			return
 		}
 		if c.client.rejectionCount.Load() >= rejectionsPerPause {
@@ -83,6 +85,7 @@ func (c *connection) serveRequests() {
 }
 
 func (c *connection) unregister() {
+	c.isClosed.Store(true)
 	s := c.service
 	s.mutex.Lock()
 	delete(s.connections, c)
@@ -113,7 +116,7 @@ func (c *connection) handleFrame(frame []byte) *wire.Error {
 		}
 	}
 	if err != nil {
-		c.respond(&wire.Response{Tag: request.Tag, Error: err}, false)
+		c.respond(&wire.Response{Tag: request.Tag, Error: err})
 	}
 	return nil
 }
@@ -155,26 +158,29 @@ func (c *connection) startOpenRead(request *wire.Request) *wire.Error {
 
 // respond closes the connection if it cannot queue response, so that no client waits for a response
 // that was dropped.
-func (c *connection) respond(response *wire.Response, isRead bool) {
-	if isRead && c.isTooFarBehind() {
-		reason := wire.NewError(wire.Code_OVERLOADED, "the client is not reading its responses fast enough")
-		response = &wire.Response{Tag: response.Tag, Error: reason}
-	}
+func (c *connection) respond(response *wire.Response) {
 	if err := c.frames.Send(response); errors.Is(err, transport.ErrQueueFull) || errors.Is(err, transport.ErrFrameTooLarge) {
 		c.evict(err.Error())
 	}
 }
 
-// isTooFarBehind is stricter when buffer memory is scarce, which spares clients an eviction.
-func (c *connection) isTooFarBehind() bool {
+// CheckBacklog implements Receiver. It is stricter when buffer memory is scarce, which spares
+// clients an eviction.
+func (c *connection) CheckBacklog() *wire.Error {
+	if c.isClosed.Load() {
+		return backlogError
+	}
 	if c.frames.BufferedBytes() <= streamPauseQueuedBytes {
-		return false
+		return nil
 	}
 	limitBytes := readRejectQueuedBytes
 	if c.service.memory.UsedBytes() > int64(c.service.config.MaxBufferedBytes/2) {
 		limitBytes = streamPauseQueuedBytes
 	}
-	return c.frames.QueuedBytes() > limitBytes
+	if c.frames.QueuedBytes() > limitBytes {
+		return backlogError
+	}
+	return nil
 }
 
 func (c *connection) sendPart(ctx context.Context, call *openRead, response *wire.Response) error {
@@ -202,6 +208,6 @@ func (c *connection) sendIfOpenLocked(call *openRead, response *wire.Response) (
 	if c.openReads[response.Tag] != call {
 		return false
 	}
-	c.respond(response, false)
+	c.respond(response)
 	return true
 }

@@ -14,7 +14,7 @@ const (
 
 // evict closes the connection on another goroutine, since closing waits for reads and writes in progress.
 func (c *connection) evict(reason string) {
-	if c.isEvicted.Swap(true) {
+	if c.isClosed.Swap(true) {
 		return
 	}
 	s := c.service
@@ -69,7 +69,7 @@ func (s *Service) evictLargestBuffers() {
 	var candidates []candidate
 	var totalBytes int64
 	for _, c := range s.listConnections() {
-		if sizeBytes := c.frames.BufferedBytes(); sizeBytes > 0 && !c.isEvicted.Load() {
+		if sizeBytes := c.frames.BufferedBytes(); sizeBytes > 0 && !c.isClosed.Load() {
 			candidates = append(candidates, candidate{c, sizeBytes})
 			totalBytes += sizeBytes
 		}

@@ -36,7 +36,10 @@ func (s *Service) newBlockingCall(ctx context.Context, caller *wire.Caller) *blo
 	return &blockingCall{service: s, client: c, last: make(chan *wire.Response, 1)}
 }
 
-func (b *blockingCall) respond(response *wire.Response, _ bool) {
+// CheckBacklog implements Receiver.
+func (*blockingCall) CheckBacklog() *wire.Error { return nil }
+
+func (b *blockingCall) respond(response *wire.Response) {
 	b.service.mutex.Lock()
 	if b.client.callCount--; b.client.callCount == 0 {
 		delete(b.service.httpClients, b.client.key)
@@ -45,7 +48,7 @@ func (b *blockingCall) respond(response *wire.Response, _ bool) {
 	b.last <- response
 }
 
-func (b *blockingCall) sendLast(_ *openRead, response *wire.Response) { b.respond(response, true) }
+func (b *blockingCall) sendLast(_ *openRead, response *wire.Response) { b.respond(response) }
 
 func (b *blockingCall) sendPart(ctx context.Context, _ *openRead, response *wire.Response) error {
 	select {

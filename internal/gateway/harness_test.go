@@ -109,6 +109,10 @@ func (g *testGateway) Submit(request *wire.Request, caller *wire.Caller, done fu
 	}
 }
 
+func (g *testGateway) SubmitRead(request *wire.Request, caller *wire.Caller, _ Receiver, done func(*wire.Response)) {
+	g.Submit(request, caller, done)
+}
+
 func (g *testGateway) WriteBackup(_ context.Context, w io.Writer) error {
 	_, err := w.Write(g.backup)
 	return err

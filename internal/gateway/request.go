@@ -14,9 +14,9 @@ const (
 
 // responder takes the only or final response of a request. It must not block.
 type responder interface {
-	// respond owns response, whose tag is set. If isRead is set, the request had no effect and
-	// response may be replaced by a retryable error.
-	respond(response *wire.Response, isRead bool)
+	Receiver
+	// respond owns response, whose tag is set.
+	respond(response *wire.Response)
 }
 
 // startRequest runs a request that has one response and does not stay open. It owns request.
@@ -25,18 +25,23 @@ func (s *Service) startRequest(c *client, request *wire.Request, caller *wire.Ca
 	held, err := s.admit(c, request, caller)
 	if err != nil {
 		s.finishObservation(timing, err)
-		destination.respond(&wire.Response{Tag: tag, Error: err}, false)
+		destination.respond(&wire.Response{Tag: tag, Error: err})
 		return
 	}
 	request.Tag = 0 // the tag belongs to this connection, not in the log
 	isRead, isFileRead := request.Class() == wire.ClassRead, request.GetGetFile() != nil
 	done := func(response *wire.Response) {
-		if isFileRead {
+		if isFileRead && !response.GetError().GetCode().IsRetryable() {
 			c.recordFileSize(len(response.GetFile().GetContent()))
+		}
+		if isRead && response.Error == nil {
+			if err := destination.CheckBacklog(); err != nil {
+				response = &wire.Response{Error: err}
+			}
 		}
 		s.finishObservation(timing, response.Error)
 		response.Tag = tag
-		destination.respond(response, isRead)
+		destination.respond(response)
 		s.release(held)
 	}
 	switch {
@@ -46,6 +51,8 @@ func (s *Service) startRequest(c *client, request *wire.Request, caller *wire.Ca
 		if !s.startTask(func() { s.submitIfAdministrator(request, caller, done) }) {
 			done(&wire.Response{Error: newShutdownError()})
 		}
+	case isRead:
+		s.backend.SubmitRead(request, caller, destination, done)
 	default:
 		s.backend.Submit(request, caller, done)
 	}

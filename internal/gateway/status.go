@@ -103,6 +103,6 @@ func (c *connection) sendStatus(tag uint64) {
 	status := c.service.status.Load()
 	if tag != 0 || !proto.Equal(status, c.sentStatus) {
 		c.sentStatus = status
-		c.respond(&wire.Response{Tag: tag, Result: &wire.Response_GatewayStatus{GatewayStatus: status}}, false)
+		c.respond(&wire.Response{Tag: tag, Result: &wire.Response_GatewayStatus{GatewayStatus: status}})
 	}
 }

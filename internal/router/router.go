@@ -27,6 +27,8 @@ type Call struct {
 	Request *wire.Request
 	Caller  *wire.Caller
 	Done    func(*wire.Response)
+	// Receiver, if set, lets Effects.ExecuteReads skip a read whose result would be discarded.
+	Receiver interface{ CheckBacklog() *wire.Error }
 
 	deadline time.Duration
 	// fromPeer marks a call that another gateway relayed, which is never relayed again.

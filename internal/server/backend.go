@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/consensus"
+	"github.com/rookline/lockcell/internal/gateway"
 	"github.com/rookline/lockcell/internal/replica"
 	"github.com/rookline/lockcell/internal/router"
 	"github.com/rookline/lockcell/internal/version"
@@ -21,6 +22,11 @@ func (s *server) Submit(request *wire.Request, caller *wire.Caller, done func(*w
 	default:
 		s.routerInbox.put(routerEvent{call: &router.Call{Request: request, Caller: caller, Done: done}})
 	}
+}
+
+// SubmitRead implements gateway.Backend.
+func (s *server) SubmitRead(request *wire.Request, caller *wire.Caller, receiver gateway.Receiver, done func(*wire.Response)) {
+	s.routerInbox.put(routerEvent{call: &router.Call{Request: request, Caller: caller, Receiver: receiver, Done: done}})
 }
 
 func newStatusResponse(status *wire.ReplicaStatus) *wire.Response {

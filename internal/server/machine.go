@@ -47,6 +47,12 @@ func (s *server) executeReadsInTurn(calls []*router.Call, minIndex uint64) {
 	machine := s.machine.Load()
 	isCurrent := machine.Position().Index >= minIndex
 	for _, call := range calls {
+		if call.Receiver != nil {
+			if err := call.Receiver.CheckBacklog(); err != nil {
+				call.Done(&wire.Response{Error: err})
+				continue
+			}
+		}
 		if isCurrent {
 			call.Done(machine.Read(call.Request, call.Caller))
 		} else {
