@@ -31,6 +31,10 @@ check would let a half-written bundle disconnect a cell. The bundle parser is th
 ## Admission
 
 A semaphore around the whole handshake was rejected without a trial: a few silent clients hold every slot, and at an 80 ms
-round trip one slot completes 12 handshakes a second. A slot is instead held only between the return of one socket read
-and the start of the next. Started handshakes go first; in plain FIFO order every client would wait through the queue twice
-and could time out after its expensive first half.
+round trip one slot completes 12 handshakes a second.
+
+The first version held a slot only between one socket read and the next, with one slot per four cores. It passed the
+reconnect storm test, and failed in a drill on a starved machine (load average 220 on 8 cores): a restarted replica dropped
+handshakes after 2 s in the queue with only 210 clients. Each handshake needed three handoffs in series, so the throughput
+followed the scheduling delay and not the 0.4 ms of work. A token bucket of 500 starts per core and second replaced it. It
+has no handoff and no socket wrapper. Its weakness is the constant: a slower processor spends a larger share on a storm.

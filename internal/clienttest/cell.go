@@ -214,6 +214,11 @@ func (b backend) Submit(request *wire.Request, _ *wire.Caller, done func(*wire.R
 	b.cell.commands <- func() { done(b.cell.execute(request)) }
 }
 
+// SubmitRead implements gateway.Backend.
+func (b backend) SubmitRead(request *wire.Request, caller *wire.Caller, _ gateway.Receiver, done func(*wire.Response)) {
+	b.Submit(request, caller, done)
+}
+
 func (b backend) ReadEvents(afterRevision uint64, maxEvents int) ([]*wire.Event, uint64, error) {
 	return b.cell.getMachine().ReadEvents(afterRevision, maxEvents)
 }

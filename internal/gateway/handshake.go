@@ -1,80 +1,46 @@
 package gateway
 
 import (
-	"crypto/tls"
+	"context"
 	"errors"
-	"net"
 	"runtime"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
-	// One in coresPerHandshake cores, and at least one, may compute TLS handshakes.
-	coresPerHandshake = 4
-	// A handshake that cannot start within maxHandshakeQueueDelay is dropped, since its client is
-	// about to give up and the work would be wasted.
+	// A full handshake costs a server about 0.4 ms, so this rate takes about a fifth of each core.
+	handshakesPerCoreSecond = 500
+	handshakeBurstPerCore   = 4
+	// A handshake that cannot start within maxHandshakeQueueDelay is refused at once, since its
+	// client would give up first and the work would be wasted.
 	maxHandshakeQueueDelay = 2 * time.Second
 )
 
-var errHandshakeQueueTimeout = errors.New("too many TLS handshakes are waiting")
+var errHandshakeQueueFull = errors.New("too many TLS handshakes are waiting")
 
-// handshakeLimiter keeps a reconnect storm from taking the CPU time of consensus. A handshake holds
-// a slot only while it computes, never while it waits for its client, so slow or silent clients
-// cannot exhaust the slots.
-type handshakeLimiter struct {
-	slots chan struct{}
-	// entry lets one new handshake at a time wait for a slot, which gives started ones priority.
-	entry chan struct{}
+// handshakeLimiter keeps a reconnect storm from taking the CPU time of consensus. It limits the rate
+// and not the concurrency, whose throughput would depend on scheduling delays; see journal/tls.md.
+type handshakeLimiter struct{ starts *rate.Limiter }
+
+func newHandshakeLimiter() handshakeLimiter {
+	coreCount := runtime.GOMAXPROCS(0)
+	return handshakeLimiter{rate.NewLimiter(rate.Limit(coreCount*handshakesPerCoreSecond), coreCount*handshakeBurstPerCore)}
 }
 
-func newHandshakeLimiter() *handshakeLimiter {
-	slotCount := max(1, runtime.GOMAXPROCS(0)/coresPerHandshake)
-	return &handshakeLimiter{slots: make(chan struct{}, slotCount), entry: make(chan struct{}, 1)}
-}
-
-func (l *handshakeLimiter) runHandshake(socket net.Conn, config *tls.Config) (*tls.Conn, error) {
-	limited := &handshakeSocket{Conn: socket, limiter: l}
-	secured := tls.Server(limited, config)
-	err := secured.Handshake()
-	limited.releaseSlot()
-	limited.limiter = nil
-	return secured, err
-}
-
-// handshakeSocket holds a slot from the end of each read to the start of the next. The writes in
-// between are a few kilobytes into an empty socket buffer and do not block.
-type handshakeSocket struct {
-	net.Conn
-	limiter    *handshakeLimiter // nil after the handshake
-	holdsSlot  bool
-	hasStarted bool
-}
-
-func (h *handshakeSocket) Read(destination []byte) (int, error) {
-	if h.limiter == nil {
-		return h.Conn.Read(destination)
-	}
-	h.releaseSlot()
-	count, err := h.Conn.Read(destination)
-	if err != nil {
-		return count, err
-	}
-	if !h.hasStarted {
-		select {
-		case h.limiter.entry <- struct{}{}:
-			defer func() { <-h.limiter.entry }()
-		case <-time.After(maxHandshakeQueueDelay):
-			return 0, errHandshakeQueueTimeout
-		}
-	}
-	h.limiter.slots <- struct{}{}
-	h.holdsSlot, h.hasStarted = true, true
-	return count, nil
-}
-
-func (h *handshakeSocket) releaseSlot() {
-	if h.holdsSlot {
-		h.holdsSlot = false
-		<-h.limiter.slots
+// waitForAdmission blocks until one handshake may start.
+func (l handshakeLimiter) waitForAdmission(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, maxHandshakeQueueDelay)
+	defer cancel()
+	// Wait fails at once if the turn is past the deadline. It returns DeadlineExceeded only to a
+	// goroutine that was scheduled late, whose turn has then come.
+	switch err := l.starts.Wait(ctx); {
+	case err == nil || errors.Is(err, context.DeadlineExceeded):
+		return nil
+	case errors.Is(err, context.Canceled):
+		return err
+	default:
+		return errHandshakeQueueFull
 	}
 }

@@ -30,7 +30,7 @@ type Service struct {
 	hub        *watch.Hub
 	quotas     [quotaCount]quota
 	memory     *transport.MemoryAccount
-	handshakes *handshakeLimiter
+	handshakes handshakeLimiter
 	listings   chan listing
 	openReads  openReadTable
 	warnings   rate.Sometimes

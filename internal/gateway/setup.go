@@ -52,14 +52,18 @@ func (c *connection) authenticate(config *tls.Config) bool {
 		c.startFraming(c.socket)
 		return true
 	}
-	secured, err := c.service.handshakes.runHandshake(c.socket, config)
+	secured := tls.Server(c.socket, config)
+	err := c.service.handshakes.waitForAdmission(c.service.ctx)
+	if err == nil {
+		err = secured.Handshake()
+	}
 	if err == nil {
 		state := secured.ConnectionState()
 		c.caller, c.verification.chains = pki.GetCaller(state), state.VerifiedChains
 		c.startFraming(secured)
 		return true
 	}
-	if !errors.Is(err, io.EOF) && !errors.Is(err, net.ErrClosed) {
+	if !errors.Is(err, io.EOF) && !c.service.isClosing.Load() {
 		c.service.failedHandshakeCount.Add(1)
 		c.service.logWarning("client TLS handshake failed", "remote_address", c.socket.RemoteAddr().String(), "error", err)
 	}

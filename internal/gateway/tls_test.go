@@ -2,13 +2,13 @@ package gateway
 
 import (
 	"crypto/tls"
-	"net"
-	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"github.com/rookline/lockcell/internal/pki"
 	"github.com/rookline/lockcell/internal/pki/pkitest"
@@ -72,45 +72,23 @@ func TestRemovingAnAuthorityClosesItsConnections(t *testing.T) {
 	require.Nil(t, bob.call(newPing()).Error)
 }
 
-func TestHandshakesAreLimitedAndStalledOnesHoldNoSlot(t *testing.T) {
-	authority := pkitest.NewAuthority(t)
-	serverConfig := authority.Load("r1", pki.RoleReplica).GatewayConfig()
-	serverConfig.SessionTicketsDisabled = true // a pipe has no buffer for the ticket
-	clientConfig := authority.Load("alice", pki.RoleClient).ClientConfig()
-	limiter := newHandshakeLimiter()
-	var computingCount atomic.Int64
-	getConfig := serverConfig.GetConfigForClient
-	serverConfig.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if count := computingCount.Add(1); count > int64(cap(limiter.slots)) {
-			t.Errorf("%d concurrent handshakes, limit %d", count, cap(limiter.slots))
+func TestHandshakeStormIsPacedAndItsExcessRefusedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter, start := handshakeLimiter{rate.NewLimiter(100, 1)}, time.Now()
+		var admittedCount, refusedCount atomic.Int64
+		for range 1000 {
+			go func() {
+				if limiter.waitForAdmission(t.Context()) == nil {
+					admittedCount.Add(1)
+				} else if time.Since(start) == 0 {
+					refusedCount.Add(1)
+				}
+			}()
 		}
-		defer computingCount.Add(-1)
-		time.Sleep(time.Millisecond)
-		return getConfig(hello)
-	}
-	var servers, clients sync.WaitGroup
-	defer servers.Wait()
-	startHandshake := func() net.Conn {
-		clientSocket, serverSocket := net.Pipe()
-		servers.Go(func() {
-			defer serverSocket.Close()
-			_, _ = limiter.runHandshake(serverSocket, serverConfig)
-		})
-		return clientSocket
-	}
-	for range 2 * cap(limiter.slots) {
-		stalled := startHandshake()
-		defer stalled.Close()
-		_, err := stalled.Write([]byte{22, 3})
-		require.NoError(t, err)
-	}
-	for range 8 * cap(limiter.slots) {
-		socket := startHandshake()
-		clients.Go(func() {
-			if err := tls.Client(socket, clientConfig).Handshake(); err != nil {
-				t.Error(err)
-			}
-		})
-	}
-	clients.Wait()
+		time.Sleep(time.Second)
+		require.InDelta(t, 100, admittedCount.Load(), 1)
+		time.Sleep(maxHandshakeQueueDelay)
+		require.InDelta(t, 100*maxHandshakeQueueDelay.Seconds(), admittedCount.Load(), 1)
+		require.EqualValues(t, 1000, admittedCount.Load()+refusedCount.Load())
+	})
 }
