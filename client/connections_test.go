@@ -3,13 +3,13 @@ package client_test
 import (
 	"context"
 	"slices"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/clienttest"
@@ -22,13 +22,13 @@ func silenceEndpoints(f *fixture, endpoints ...string) {
 
 // readConcurrently starts one read every interval and waits for all of them.
 func readConcurrently(f *fixture, readCount int, interval time.Duration) {
-	var readers sync.WaitGroup
+	var readers errgroup.Group
 	ctx := f.ctx()
 	for range readCount {
-		readers.Go(func() { assert.NoError(f.t, getError(f.GetLock(ctx, "/any"))) })
+		readers.Go(func() error { return getError(f.GetLock(ctx, "/any")) })
 		time.Sleep(interval)
 	}
-	readers.Wait()
+	require.NoError(f.t, readers.Wait())
 }
 
 func TestActiveConnectionsAvoidThePrimaryAndRebalance(t *testing.T) {
@@ -68,7 +68,8 @@ func TestActiveConnectionsAvoidThePrimaryAndRebalance(t *testing.T) {
 
 func TestActiveConnectionLeavesADemotedGateway(t *testing.T) {
 	for _, status := range []*wire.GatewayStatus{{Serving: true, IsPrimary: true}, {Serving: true, Relaying: true}, {}} {
-		runWithClient(t, func(t *testing.T, f *fixture) {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t)
 			watcher, err := f.Watch(f.ctx(), "/a", client.WatchOptions{})
 			require.NoError(t, err)
 			defer watcher.Close()
@@ -92,7 +93,8 @@ func TestActiveConnectionLeavesADemotedGateway(t *testing.T) {
 
 func TestOrdinaryFailoverCausesNoHedgeAndOneProbe(t *testing.T) {
 	for _, outage := range []time.Duration{20 * time.Millisecond, 100 * time.Millisecond, 250 * time.Millisecond} {
-		runWithClient(t, func(t *testing.T, f *fixture) {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t)
 			probeCount := 0
 			f.network.SetFilter(func(m message) bool {
 				if m.IsRequest() && m.Request.GetPing() != nil {
@@ -110,7 +112,8 @@ func TestOrdinaryFailoverCausesNoHedgeAndOneProbe(t *testing.T) {
 }
 
 func TestSilentGatewayCostsOneHedgeDelayAndIsReplaced(t *testing.T) {
-	runWithClient(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		silent, _ := f.recorder.GetConnections()
 		silenceEndpoints(f, silent)
 		startTime := time.Now()
@@ -126,7 +129,8 @@ func TestSilentGatewayCostsOneHedgeDelayAndIsReplaced(t *testing.T) {
 }
 
 func TestSilentIdleStandbyIsReplaced(t *testing.T) {
-	runWithClient(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		_, silent := f.recorder.GetConnections()
 		silenceEndpoints(f, silent...)
 		time.Sleep(20 * time.Second)
@@ -139,7 +143,8 @@ func TestSilentIdleStandbyIsReplaced(t *testing.T) {
 }
 
 func TestHedgesStayWithinTheBudgetUnderOverload(t *testing.T) {
-	runWithClient(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		const readCount = 2000
 		f.network.SetFilter(func(m message) bool {
 			if isOperation(m) {
@@ -151,6 +156,30 @@ func TestHedgesStayWithinTheBudgetUnderOverload(t *testing.T) {
 		require.Positive(t, f.recorder.CountSends(client.SendHedge))
 		require.LessOrEqual(t, f.recorder.CountSends(client.SendHedge), readCount/10+10)
 	})
+}
+
+// Every gateway is slow but alive. Replacing such connections adds handshakes to the overload.
+func TestSlowGatewaysCauseFewHandshakes(t *testing.T) {
+	for _, maxDelay := range []time.Duration{8 * time.Second, time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t)
+			handshakeCount := 0
+			f.network.SetFilter(func(m message) bool {
+				if m.Request == nil && m.Response == nil {
+					handshakeCount++
+				}
+				if m.Response == nil {
+					// A starved process handles everything that has arrived, once in each period.
+					time.AfterFunc(time.Until(time.Now().Truncate(maxDelay).Add(maxDelay)), m.Deliver)
+				}
+				return m.Response != nil
+			})
+			readConcurrently(f, 200, 300*time.Millisecond)
+			f.network.SetFilter(nil)
+			t.Logf("delay %v: %d handshakes, %d copies of 200 reads", maxDelay, handshakeCount, len(f.recorder.Events().Sends))
+			assert.LessOrEqual(t, handshakeCount, len(f.cell.Endpoints)+2)
+		})
+	}
 }
 
 func TestDisabledHedgingWaitsForTheSilenceTimeout(t *testing.T) {
@@ -196,7 +225,8 @@ func TestSessionSurvivesWhenBothGatewaysMakeNoProgress(t *testing.T) {
 		}, 5 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runWithClient(t, func(t *testing.T, f *fixture) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(t)
 				lockContext := f.acquireLock("/lock").Context()
 				active, isolated := f.recorder.GetConnections()
 				isolated = append(isolated, active)
@@ -213,12 +243,13 @@ func TestSessionSurvivesWhenBothGatewaysMakeNoProgress(t *testing.T) {
 }
 
 func TestOutageCostsOneHandshakeForEachEndpoint(t *testing.T) {
-	runWithClient(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		setServing := func(isServing bool) {
 			for _, endpoint := range f.cell.Endpoints {
 				f.cell.SetStatus(endpoint, &wire.GatewayStatus{Serving: isServing})
 			}
-			time.Sleep(30 * time.Second)
+			time.Sleep(45 * time.Second)
 		}
 		setServing(false)
 		setServing(true)
@@ -232,7 +263,8 @@ func TestOutageCostsOneHandshakeForEachEndpoint(t *testing.T) {
 }
 
 func TestNewReportsWhyNoEndpointIsReachable(t *testing.T) {
-	runWithClient(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		f.network.Refuse(f.cell.Endpoints...)
 		config := client.Config{Endpoints: f.cell.Endpoints, Dialer: f.network.Dial}
 		_, err := client.New(f.newContext(5*time.Second), config)
@@ -247,7 +279,8 @@ func TestNewReportsWhyNoEndpointIsReachable(t *testing.T) {
 }
 
 func TestNewSkipsSilentEndpoints(t *testing.T) {
-	runWithClient(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		silenceEndpoints(f, f.cell.Endpoints[1:]...)
 		// The four staggers double from at most 750 ms.
 		const maxDelay = (750 + 1500 + 3000 + 6000) * time.Millisecond

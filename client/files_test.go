@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -16,7 +17,8 @@ import (
 )
 
 func TestFileLifecycle(t *testing.T) {
-	runWithClient(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		ctx := f.ctx()
 		requireClass(t, getError(f.Put(ctx, "/a", nil, client.IfExists())), client.ErrRejected, client.ErrRevisionMismatch)
 		created := f.putFile("/a", "one", client.IfAbsent())
@@ -42,7 +44,8 @@ func TestFileLifecycle(t *testing.T) {
 }
 
 func TestTransactionIsAtomicAndReusable(t *testing.T) {
-	runWithClient(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		transaction := new(client.Transaction).RequireAbsent("/new").Put("/new", []byte("x")).Delete("/old")
 		require.ErrorIs(t, getError(f.Commit(f.ctx(), transaction)), client.ErrNotFound)
 		require.ErrorIs(t, getError(f.Get(f.ctx(), "/new")), client.ErrNotFound)
@@ -57,7 +60,8 @@ func TestTransactionIsAtomicAndReusable(t *testing.T) {
 }
 
 func TestListingCoversEveryPage(t *testing.T) {
-	runWithClient(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		var expected, actual []string
 		for index := range wire.MaxPageSize + 5 {
 			expected = append(expected, fmt.Sprintf("sub/%04d", index))
@@ -75,7 +79,8 @@ func TestListingCoversEveryPage(t *testing.T) {
 }
 
 func TestInvalidInputIsRejectedWithoutARequest(t *testing.T) {
-	runWithClient(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		ctx := f.ctx()
 		requireClass(t, getError(f.Put(ctx, "/a", make([]byte, client.MaxFileSizeBytes+1))), client.ErrRejected, client.ErrTooLarge)
 		for _, err := range []error{
@@ -97,7 +102,8 @@ func TestInvalidInputIsRejectedWithoutARequest(t *testing.T) {
 }
 
 func TestMutationsWorkWhenTheSessionQuotaIsExhausted(t *testing.T) {
-	runWithClient(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		f.putFile("/a", "")
 		require.NoError(t, f.SetLimits(f.ctx(), client.Limits{MaxSessions: 1}))
 		other := f.connectAnother()
@@ -112,7 +118,8 @@ func TestMutationsWorkWhenTheSessionQuotaIsExhausted(t *testing.T) {
 }
 
 func TestACLRulesRoundTrip(t *testing.T) {
-	runWithClient(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		rule := client.ACLRule{Path: "/app", Principal: "worker", Permissions: client.PermissionRead | client.PermissionLock}
 		require.NoError(t, f.SetACL(f.ctx(), rule))
 		rules, err := f.ListACLs(f.ctx())
@@ -122,7 +129,8 @@ func TestACLRulesRoundTrip(t *testing.T) {
 }
 
 func TestBackupIsRetriedOnlyBeforeItsFirstChunk(t *testing.T) {
-	runWithClient(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		failFirstCopies(f, 2, wire.Code_UNAVAILABLE)
 		var output bytes.Buffer
 		var reportedBytes uint64

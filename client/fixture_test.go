@@ -28,9 +28,9 @@ type fixture struct {
 	recorder *clienttest.Recorder
 }
 
-func runWithClient(t *testing.T, test func(t *testing.T, f *fixture)) {
+func newFixture(t *testing.T) *fixture {
 	t.Helper()
-	synctest.Test(t, func(t *testing.T) { test(t, connect(t, clienttest.StartCell(t), client.Config{})) })
+	return connect(t, clienttest.StartCell(t), client.Config{})
 }
 
 func connect(t *testing.T, cell *clienttest.Cell, config client.Config) *fixture {
@@ -94,11 +94,11 @@ type acquireResult struct {
 	err  error
 }
 
-// startAcquire returns once the acquire has completed or is blocked.
-func startAcquire(ctx context.Context, session *client.Session, path string) <-chan acquireResult {
+// startAcquire returns once the acquire of "/lock" has completed or is blocked.
+func startAcquire(ctx context.Context, session *client.Session) <-chan acquireResult {
 	result := make(chan acquireResult, 1)
 	go func() {
-		lock, err := session.Acquire(ctx, path)
+		lock, err := session.Acquire(ctx, "/lock")
 		result <- acquireResult{lock, err}
 	}()
 	synctest.Wait()

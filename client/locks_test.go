@@ -14,7 +14,8 @@ import (
 )
 
 func TestLockIsGrantedInQueueOrder(t *testing.T) {
-	runWithClient(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		first := f.acquireLock("/lock")
 		requireClass(t, getError(f.createSession().TryAcquire(f.ctx(), "/lock")), client.ErrRejected, client.ErrLockHeld)
 		_, err := first.Session().Acquire(f.ctx(), "/lock")
@@ -23,7 +24,7 @@ func TestLockIsGrantedInQueueOrder(t *testing.T) {
 		require.Equal(t, first.Sequencer(), details.Sequencer)
 
 		waiter := f.createSession()
-		second, third := startAcquire(f.ctx(), waiter, "/lock"), startAcquire(f.ctx(), f.createSession(), "/lock")
+		second, third := startAcquire(f.ctx(), waiter), startAcquire(f.ctx(), f.createSession())
 		require.ErrorIs(t, getError(waiter.Acquire(f.ctx(), "/lock")), client.ErrAlreadyHeld)
 		firstContext := first.Context()
 		require.NoError(t, first.Release(f.ctx()))
@@ -43,7 +44,8 @@ func TestLockIsGrantedInQueueOrder(t *testing.T) {
 }
 
 func TestDiagnosisShowsHoldersSessionsAndHistory(t *testing.T) {
-	runWithClient(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		ctx := f.ctx()
 		session, err := f.NewSession(ctx, client.WithName("worker"), client.WithLease(5*time.Second))
 		require.NoError(t, err)
@@ -75,7 +77,8 @@ func TestDiagnosisShowsHoldersSessionsAndHistory(t *testing.T) {
 }
 
 func TestTimedOutAcquireLeavesTheQueue(t *testing.T) {
-	runWithClient(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		f.acquireLock("/lock")
 		session, wasQueued := f.createSession(), false
 		_, err := session.Acquire(f.newContext(time.Second), "/lock", client.OnQueued(func() { wasQueued = true }))
@@ -88,7 +91,8 @@ func TestTimedOutAcquireLeavesTheQueue(t *testing.T) {
 
 func TestCancelledAcquireReleasesAGrantThatItNeverSaw(t *testing.T) {
 	for _, isQueued := range []bool{false, true} {
-		runWithClient(t, func(t *testing.T, f *fixture) {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t)
 			holder, session := f.acquireLock("/lock"), f.createSession()
 			if !isQueued {
 				require.NoError(t, holder.Release(f.ctx()))
@@ -96,7 +100,7 @@ func TestCancelledAcquireReleasesAGrantThatItNeverSaw(t *testing.T) {
 			f.network.Withhold(func(m message) bool {
 				return m.Response.GetAcquire().GetSequencer() != 0 && m.Request.GetCancelAcquire() == nil
 			})
-			result := startAcquire(f.newContext(time.Second), session, "/lock")
+			result := startAcquire(f.newContext(time.Second), session)
 			require.NoError(t, holder.Release(f.ctx()))
 			require.Equal(t, session.ID(), f.readLock("/lock").Holders[0].SessionID)
 			// These let the cell drop every result that the session does not keep outstanding.
@@ -111,7 +115,8 @@ func TestCancelledAcquireReleasesAGrantThatItNeverSaw(t *testing.T) {
 }
 
 func TestAcquireDelayedPastItsCancellationIsNotGranted(t *testing.T) {
-	runWithClient(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		session := f.createSession()
 		copies := f.network.Withhold(func(m message) bool { return m.IsRequest() && m.Request.GetAcquire() != nil })
 		requireClass(t, getError(session.Acquire(f.newContext(time.Second), "/lock")), client.ErrRejected, client.ErrCancelled)
@@ -127,13 +132,14 @@ func TestAcquireDelayedPastItsCancellationIsNotGranted(t *testing.T) {
 }
 
 func TestCancellationContinuesThroughAnOutage(t *testing.T) {
-	runWithClient(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		holder, session := f.acquireLock("/lock"), f.createSession()
-		result := startAcquire(f.newContext(time.Second), session, "/lock")
+		result := startAcquire(f.newContext(time.Second), session)
 		f.network.Refuse(f.cell.Endpoints...)
 		requireClass(t, (<-result).err, client.ErrOutcomeUnknown, context.DeadlineExceeded)
 
-		next := startAcquire(f.ctx(), session, "/lock")
+		next := startAcquire(f.ctx(), session)
 		f.network.Refuse()
 		time.Sleep(2 * time.Second)
 		require.Equal(t, 1, f.readLock("/lock").WaiterCount)
@@ -143,7 +149,8 @@ func TestCancellationContinuesThroughAnOutage(t *testing.T) {
 }
 
 func TestReleaseWithAnEndedContextStillReleases(t *testing.T) {
-	runWithClient(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		lock := f.acquireLock("/lock")
 		f.cell.Suspend(time.Second)
 		requireClass(t, lock.Release(lock.Context()), client.ErrOutcomeUnknown, context.Canceled)
@@ -153,7 +160,8 @@ func TestReleaseWithAnEndedContextStillReleases(t *testing.T) {
 }
 
 func TestRefusedReleaseEndsTheSession(t *testing.T) {
-	runWithClient(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		lock := f.acquireLock("/lock")
 		failFirstCopies(f, 1, wire.Code_PERMISSION_DENIED)
 		require.ErrorIs(t, lock.Release(f.ctx()), client.ErrPermissionDenied)
@@ -162,9 +170,10 @@ func TestRefusedReleaseEndsTheSession(t *testing.T) {
 }
 
 func TestWaiterGetsAGrantMadeWhileItWasDisconnected(t *testing.T) {
-	runWithClient(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		holder := f.connectAnother().acquireLock("/lock")
-		result := startAcquire(f.ctx(), f.createSession(), "/lock")
+		result := startAcquire(f.ctx(), f.createSession())
 		f.network.Refuse(f.cell.Endpoints...)
 		require.NoError(t, holder.Release(f.ctx()))
 		f.network.Refuse()
@@ -173,12 +182,13 @@ func TestWaiterGetsAGrantMadeWhileItWasDisconnected(t *testing.T) {
 }
 
 func TestDelayedGrantIsNotReturnedAfterTheSessionExpired(t *testing.T) {
-	runWithClient(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		session := f.createSession()
 		withheld := f.network.Withhold(func(m message) bool {
 			return m.Response.GetAcquire() != nil || m.Request.GetRenewSessions() != nil
 		})
-		result := startAcquire(f.ctx(), session, "/lock")
+		result := startAcquire(f.ctx(), session)
 		f.connectAnother().acquireLock("/lock")
 		(<-withheld).Deliver()
 		f.network.SetFilter(nil)

@@ -21,12 +21,16 @@ type Observer interface {
 	ObserveSession(SessionEvent)
 }
 
-// The events of an Observer.
 type (
-	SendEvent           = clientpool.SendEvent
-	SendReason          = clientpool.SendReason
-	ReplyEvent          = clientpool.ReplyEvent
-	ConnectionEvent     = clientpool.ConnectionEvent
+	// SendEvent describes one copy of a request.
+	SendEvent = clientpool.SendEvent
+	// SendReason says why a copy was sent.
+	SendReason = clientpool.SendReason
+	// ReplyEvent describes one reply, which may have been discarded.
+	ReplyEvent = clientpool.ReplyEvent
+	// ConnectionEvent describes a change of one connection.
+	ConnectionEvent = clientpool.ConnectionEvent
+	// ConnectionEventKind says what happened to a connection.
 	ConnectionEventKind = clientpool.ConnectionEventKind
 )
 

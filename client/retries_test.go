@@ -35,7 +35,8 @@ func failFirstCopies(f *fixture, copyCount int, code wire.Code) {
 }
 
 func TestWriteWithALostReplyIsResentAtOnceAndAppliedOnce(t *testing.T) {
-	runWithClient(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		active, _ := f.recorder.GetConnections()
 		replies := f.network.Withhold(func(m message) bool { return isWriteReply(m) && m.Endpoint == active })
 		result := startCall(func() error { return getError(f.Put(f.ctx(), "/a", nil, client.IfAbsent())) })
@@ -51,7 +52,8 @@ func TestWriteWithALostReplyIsResentAtOnceAndAppliedOnce(t *testing.T) {
 
 func TestRetryableRepliesAreRetriedUnderOneID(t *testing.T) {
 	for _, code := range []wire.Code{wire.Code_UNAVAILABLE, wire.Code_OVERLOADED, wire.Code_OUTCOME_UNKNOWN} {
-		runWithClient(t, func(t *testing.T, f *fixture) {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t)
 			session := f.createSession()
 			failFirstCopies(f, 4, code)
 			f.putFile("/a", "", client.InSession(session))
@@ -65,7 +67,8 @@ func TestRetryableRepliesAreRetriedUnderOneID(t *testing.T) {
 }
 
 func TestWriteThatEveryGatewayRefusesIsNotExecuted(t *testing.T) {
-	runWithClient(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		f.putFile("/first", "")
 		failFirstCopies(f, 1000, wire.Code_OVERLOADED)
 		_, err := f.Put(f.newContext(10*time.Second), "/a", nil)
@@ -75,7 +78,8 @@ func TestWriteThatEveryGatewayRefusesIsNotExecuted(t *testing.T) {
 }
 
 func TestWriteIsNotExecutedWhileItsSessionIsUnanswered(t *testing.T) {
-	runWithClient(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		f.network.SetFilter(func(message) bool { return false })
 		requireClass(t, getError(f.Put(f.newContext(time.Second), "/a", nil)), client.ErrNotExecuted, context.DeadlineExceeded)
 		requireClass(t, getError(f.Get(f.newContext(time.Second), "/a")), client.ErrNotExecuted, context.DeadlineExceeded)
@@ -85,7 +89,8 @@ func TestWriteIsNotExecutedWhileItsSessionIsUnanswered(t *testing.T) {
 // One copy commits without a reply and every other copy is refused. "Not executed" would invite the
 // caller to repeat the write under a new ID.
 func TestRefusedHedgeOfACommittedWriteIsOutcomeUnknown(t *testing.T) {
-	runWithClient(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		isFirstCopy := true
 		f.network.SetFilter(func(m message) bool {
 			if m.Request.GetTransaction() == nil {
@@ -106,7 +111,8 @@ func TestRefusedHedgeOfACommittedWriteIsOutcomeUnknown(t *testing.T) {
 }
 
 func TestCommittedWriteWhoseSessionExpiredIsOutcomeUnknown(t *testing.T) {
-	runWithClient(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		replies := f.network.Withhold(isWriteReply)
 		result := startCall(func() error { return getError(f.Put(f.ctx(), "/a", []byte("first"))) })
 		<-replies
@@ -123,7 +129,8 @@ func TestCommittedWriteWhoseSessionExpiredIsOutcomeUnknown(t *testing.T) {
 }
 
 func TestExpiredInternalSessionIsReplaced(t *testing.T) {
-	runWithClient(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		f.putFile("/a", "")
 		f.network.Refuse(f.cell.Endpoints...)
 		time.Sleep(20 * time.Second)
@@ -139,7 +146,8 @@ func TestExpiredInternalSessionIsReplaced(t *testing.T) {
 }
 
 func TestCallerRequestIDSurvivesTheClient(t *testing.T) {
-	runWithClient(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		id := client.WithRequestID(client.NewRequestID())
 		original := f.putFile("/a", "x", id)
 		require.Empty(t, f.recorder.Events().Sessions)
@@ -151,7 +159,8 @@ func TestCallerRequestIDSurvivesTheClient(t *testing.T) {
 }
 
 func TestMembershipChangeIsSentOnce(t *testing.T) {
-	runWithClient(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		requests := f.network.Withhold(isOperation)
 		result := startCall(func() error { return getError(f.RemoveMember(f.ctx(), "r3")) })
 		time.Sleep(5 * time.Second)
@@ -162,7 +171,8 @@ func TestMembershipChangeIsSentOnce(t *testing.T) {
 }
 
 func TestRequestWindowBlocksWritesBehindAnUnansweredOne(t *testing.T) {
-	runWithClient(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		replies := f.network.Withhold(func(m message) bool { return isWriteReply(m) && m.Request.GetId().GetNumber() == 1 })
 		first := startCall(func() error { return getError(f.Put(f.ctx(), "/first", nil)) })
 		var writers sync.WaitGroup
@@ -183,7 +193,8 @@ func TestRequestWindowBlocksWritesBehindAnUnansweredOne(t *testing.T) {
 }
 
 func TestReplacedCellInvalidatesSessionsAndWatches(t *testing.T) {
-	runWithClient(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		f.putFile("/a", "")
 		lock := f.acquireLock("/lock")
 		lockContext := lock.Context()

@@ -13,7 +13,8 @@ import (
 )
 
 func TestAllSessionsAreRenewedInOneMessage(t *testing.T) {
-	runWithClient(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		var sessions []*client.Session
 		for range 20 {
 			sessions = append(sessions, f.createSession())
@@ -42,11 +43,12 @@ func TestLockContextEndsBeforeTheNextGrant(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runWithClient(t, func(t *testing.T, f *fixture) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(t)
 				lock := f.acquireLock("/lock")
 				ended := lock.Context().Done()
 				f.network.SetFilter(shouldDeliver)
-				result := startAcquire(f.ctx(), f.connectAnother().createSession(), "/lock")
+				result := startAcquire(f.ctx(), f.connectAnother().createSession())
 				<-ended
 				synctest.Wait()
 				require.Empty(t, result)
@@ -77,7 +79,8 @@ func TestEachValidityCheckIsRightImmediatelyAfterAPause(t *testing.T) {
 			}
 		},
 	} {
-		runWithClient(t, func(t *testing.T, f *fixture) {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t)
 			checkAcrossPause := func(ctx context.Context, lock *client.Lock) {
 				require.True(t, isValid(lock, ctx), name)
 				f.network.SetFilter(func(m message) bool { return m.Request.GetRenewSessions() == nil })
@@ -96,7 +99,8 @@ func TestEachValidityCheckIsRightImmediatelyAfterAPause(t *testing.T) {
 }
 
 func TestDelayedRenewalReplyDoesNotRevalidateALostLock(t *testing.T) {
-	runWithClient(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		lock := f.acquireLock("/lock")
 		withheld := f.network.Withhold(func(m message) bool {
 			return m.Response.GetRenew() != nil || m.Request.GetRenewSessions().GetNumber() > 1
@@ -115,7 +119,8 @@ func TestDelayedRenewalReplyDoesNotRevalidateALostLock(t *testing.T) {
 }
 
 func TestLockSurvivesAnOutageWithinTheGracePeriod(t *testing.T) {
-	runWithClient(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		lock := f.acquireLock("/lock")
 		f.cell.Suspend(44 * time.Second)
 		var causes []error
@@ -132,7 +137,8 @@ func TestLockSurvivesAnOutageWithinTheGracePeriod(t *testing.T) {
 }
 
 func TestCloseReleasesAtOnceAndAbortAfterTheLease(t *testing.T) {
-	runWithClient(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		closed, aborted := f.connectAnother(), f.connectAnother()
 		closedLock, abortedLock := closed.acquireLock("/closed"), aborted.acquireLock("/aborted")
 		closed.putFile("/ephemeral", "", client.Ephemeral(closedLock.Session()))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -35,7 +36,8 @@ func collectRevisions(ctx context.Context, watcher *client.Watcher) (revisions [
 }
 
 func TestWatchDeliversEachEventOnceAcrossFaults(t *testing.T) {
-	runWithClient(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		writer, watcher := f.connectAnother(), f.startWatch(client.WatchOptions{})
 		var expected, actual []client.Revision
 		result := startCall(func() (err error) {
@@ -61,7 +63,8 @@ func TestWatchDeliversEachEventOnceAcrossFaults(t *testing.T) {
 }
 
 func TestSlowWatcherResumesAfterItsQueueOverflowed(t *testing.T) {
-	runWithClient(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		watcher := f.startWatch(client.WatchOptions{})
 		var expected []client.Revision
 		for index := range 2000 {
@@ -76,7 +79,8 @@ func TestSlowWatcherResumesAfterItsQueueOverflowed(t *testing.T) {
 }
 
 func TestWatchResumesFromACursor(t *testing.T) {
-	runWithClient(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		first := f.startWatch(client.WatchOptions{Locks: true})
 		result := startCall(func() error { return getError(first.Next(f.ctx())) })
 		first.Close()

@@ -39,8 +39,10 @@ func TestLeadershipMovesAfterAPartitionAndAResignation(t *testing.T) {
 		}
 		observer, _ := cell.Connect(client.Config{})
 		go func() {
-			for leader := range election.WatchLeader(t.Context(), observer, path) {
-				observed <- string(leader.Value)
+			for leader, err := range election.WatchLeader(t.Context(), observer, path) {
+				if err == nil {
+					observed <- string(leader.Value)
+				}
 			}
 		}()
 		require.Empty(t, <-observed)

@@ -67,7 +67,7 @@ func (p *Pool) Execute(ctx, scope context.Context, request *wire.Request) (*wire
 	w := p.takeWaiter()
 	defer p.returnWaiter(w)
 	c.signal, request.Tag = w.signal, p.allocateTag()
-	cause := p.runCall(c, scope, w.timer)
+	cause := p.runCall(scope, c, w.timer)
 	c.signal = nil
 	if c.outcome == clientcore.Succeeded {
 		return c.response, nil
@@ -76,7 +76,7 @@ func (p *Pool) Execute(ctx, scope context.Context, request *wire.Request) (*wire
 }
 
 // runCall decides c.outcome. It returns why it stopped before a final answer, or nil.
-func (p *Pool) runCall(c *call, scope context.Context, timer *time.Timer) error {
+func (p *Pool) runCall(scope context.Context, c *call, timer *time.Timer) error {
 	for c.outcome == clientcore.Pending {
 		if cause := getStopCause(c.ctx, scope); cause != nil {
 			c.outcome = c.copies.Abandon()

@@ -116,6 +116,7 @@ func (p *Pool) handleResponse(c *connection, response *wire.Response) error {
 	previousRank := c.getRank(now)
 	c.receivedAt = now
 	if c.probedAt != 0 {
+		c.endpoint.recordDelay(now-c.probedAt, now)
 		c.probedAt, c.verifiedAt, c.isSilent = 0, now, false
 	}
 	if sent, found := c.copies[response.GetTag()]; found {

@@ -12,37 +12,13 @@ import (
 )
 
 const (
-	initialDialBackoff = 50 * time.Millisecond
 	// dialStagger is how long a dial may take before another endpoint is dialed too. A paused replica
 	// accepts connections and never answers.
 	dialStagger = 500 * time.Millisecond
-	// failureMemory is how long other endpoints are preferred to one that failed.
-	failureMemory = 2 * time.Second
+	// extraConnectionRetention is how long extra connections stay open after none was usable. An
+	// overloaded cell fails and recovers repeatedly, and must not pay for handshakes each time.
+	extraConnectionRetention = 20 * time.Second
 )
-
-// endpoint is one configured address, with at most one connection or dial.
-type endpoint struct {
-	address    string
-	connection *connection
-	isDialing  bool
-	// dialError is the result of the last dial.
-	dialError    error
-	failureCount int
-	// retryAt is the earliest time of the next dial, or 0 if the endpoint has never failed.
-	retryAt time.Duration
-}
-
-func (e *endpoint) hasFailedRecently(now time.Duration) bool {
-	return e.retryAt != 0 && now < e.retryAt+failureMemory
-}
-
-func (e *endpoint) recordFailure(now time.Duration) {
-	if !e.hasFailedRecently(now) {
-		e.failureCount = 0
-	}
-	e.failureCount++
-	e.retryAt = now + getBackoff(initialDialBackoff, e.failureCount)
-}
 
 // dialReason says why the pool needs another connection.
 type dialReason uint8
@@ -74,6 +50,8 @@ type dialSchedule struct {
 	// dialAt is the earliest time of the next dial for reason.
 	dialAt      time.Duration
 	rebalanceAt time.Duration
+	// No connection is retired before retainUntil.
+	retainUntil time.Duration
 }
 
 func (p *Pool) getDialReason(now time.Duration) dialReason {
@@ -99,6 +77,9 @@ func (p *Pool) getDialReason(now time.Duration) dialReason {
 func (p *Pool) maybeDial(now time.Duration) time.Duration {
 	reason := p.getDialReason(now)
 	if reason != p.schedule.reason {
+		if p.schedule.reason == reasonNoneServing || p.schedule.reason == reasonAllStalled {
+			p.schedule.retainUntil = now + addJitter(extraConnectionRetention)
+		}
 		p.schedule.reason, p.schedule.dialAt = reason, now+addJitter(meanDialDelays[reason])
 	}
 	if reason == reasonNone {
@@ -149,11 +130,13 @@ func (p *Pool) selectEndpoint(now time.Duration) (selected *endpoint) {
 func (p *Pool) startDial(target *endpoint, shouldActivate bool) {
 	target.isDialing = true
 	p.goroutines.Go(func() {
+		startTime := p.now()
 		frames, status, err := p.connect(p.lifetime, target.address)
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		now := p.now()
 		if err == nil {
+			target.recordDelay(now-startTime, now)
 			err = p.addConnection(target, frames, status, now)
 		}
 		target.isDialing, target.dialError = false, err

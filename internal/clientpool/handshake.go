@@ -11,6 +11,10 @@ import (
 	"github.com/rookline/lockcell/internal/wire"
 )
 
+// dialTimeout restarts the exponential backoff of TCP's connection attempts, which could otherwise delay
+// the reconnection after a partition by most of a session lease.
+const dialTimeout = 3500 * time.Millisecond
+
 // handshakeTimeout is long because gateways queue handshakes in a reconnect storm, and a handshake
 // that the client abandons wastes their work. dialStagger bounds the wait for a silent endpoint.
 const handshakeTimeout = 15 * time.Second
@@ -24,7 +28,9 @@ func (e *rejectionError) Error() string { return e.reply.GetMessage() }
 func (p *Pool) connect(ctx context.Context, address string) (*transport.Conn, *wire.GatewayStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	socket, err := p.config.Dial(ctx, address)
+	dialContext, cancelDial := context.WithTimeout(ctx, dialTimeout)
+	defer cancelDial()
+	socket, err := p.config.Dial(dialContext, address)
 	if err != nil {
 		return nil, nil, err
 	}

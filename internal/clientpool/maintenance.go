@@ -3,8 +3,8 @@ package clientpool
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/rookline/lockcell/internal/clientcore"
@@ -17,8 +17,6 @@ const (
 	// open reads, and is longer than the default renewal interval so that renewals replace its probes.
 	streamProbeInterval = 5 * time.Second
 	idleProbeInterval   = 10 * time.Second
-	// silenceTimeout is how long a probe may be unanswered before the connection is closed.
-	silenceTimeout = 3 * time.Second
 	// drainTimeout is how long a retired connection stays open for its calls and streams.
 	drainTimeout = 2 * time.Second
 	// rebalanceInterval is the mean time between moves to a random endpoint. They spread clients over
@@ -27,7 +25,7 @@ const (
 )
 
 var (
-	errSilent  = fmt.Errorf("no reply to a probe within %v", silenceTimeout)
+	errSilent  = errors.New("no reply to a probe within the silence timeout")
 	errRetired = errors.New("replaced by a connection to another replica")
 )
 
@@ -37,13 +35,13 @@ func (p *Pool) maintainConnections(now time.Duration) {
 	if p.lifetime.Err() != nil {
 		return
 	}
-	for index := len(p.connections) - 1; index >= 0; index-- {
-		p.applyTimeouts(p.connections[index], now)
+	for _, c := range slices.Backward(p.connections) {
+		p.applyTimeouts(c, now)
 	}
 	p.maybeRebalance(now)
 	p.selectActive(nil, now)
-	p.retireExtraConnections(now)
 	wakeTime := min(p.maybeDial(now), p.schedule.rebalanceAt)
+	p.retireExtraConnections(now)
 	for _, c := range p.connections {
 		if c.getRank(now) > p.active.getRank(now) {
 			for _, stream := range c.streams {
@@ -63,7 +61,7 @@ func (p *Pool) getTimeoutTime(c *connection) time.Duration {
 	case p.config.DisableProbes:
 		return clientcore.Never
 	case c.isSilent:
-		return c.probedAt + silenceTimeout
+		return c.probedAt + c.endpoint.getSilenceTimeout()
 	case c.probedAt != 0:
 		return c.probedAt + p.hedging.getProbeDelay()
 	case len(c.streams) > 0:
@@ -79,6 +77,7 @@ func (p *Pool) applyTimeouts(c *connection, now time.Duration) {
 	case c.closeAt != 0:
 		p.removeConnection(c, ConnectionClosed, errRetired)
 	case c.isSilent:
+		c.endpoint.recordDelay(now-c.probedAt, now)
 		p.removeConnection(c, ConnectionLost, errSilent)
 	case c.probedAt != 0:
 		// The silence timeout starts now, so that a client that was itself paused reads its socket first.
@@ -125,7 +124,8 @@ func (p *Pool) countUsableConnections(now time.Duration) (usableCount int) {
 // While fewer than two are usable it keeps all: their gateways report when they serve again, so an
 // outage costs one handshake for each endpoint instead of one a second.
 func (p *Pool) retireExtraConnections(now time.Duration) {
-	if len(p.connections) <= targetConnectionCount || p.countUsableConnections(now) < targetConnectionCount {
+	if len(p.connections) <= targetConnectionCount || now < p.schedule.retainUntil ||
+		p.countUsableConnections(now) < targetConnectionCount {
 		return
 	}
 	var standby *connection

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -192,8 +193,8 @@ func (p *Pool) checkCell(status *wire.GatewayStatus) error {
 		p.cell, p.replaceCell = context.WithCancelCause(p.lifetime)
 	}
 	p.cellID = cellID
-	for index := len(p.connections) - 1; index >= 0; index-- {
-		if c := p.connections[index]; c.status.GetCellId() != 0 && c.status.GetCellId() != cellID {
+	for _, c := range slices.Backward(p.connections) {
+		if c.status.GetCellId() != 0 && c.status.GetCellId() != cellID {
 			p.removeConnection(c, ConnectionLost, ErrCellReplaced)
 		}
 	}

@@ -56,6 +56,7 @@ type Cell struct {
 
 // StartCell starts a Cell that stops when the test ends. It works in a testing/synctest bubble.
 func StartCell(t testing.TB) *Cell {
+	t.Helper()
 	c := &Cell{
 		t: t, services: map[string]*gateway.Service{}, listeners: map[string]*pipeListener{},
 		commands: make(chan func(), 1<<16), startTime: time.Now(),
