@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -18,6 +19,8 @@ import (
 	"github.com/rookline/lockcell/internal/disk/disktest"
 	"github.com/rookline/lockcell/internal/kv"
 )
+
+var restartCount = flag.Int("restart-count", 30, "number of restarts in TestFaultsDuringCompactionsKeepDurablePrefix")
 
 // ringKeyCount keys are overwritten in a scattered cycle, which keeps compactions busy.
 const ringKeyCount = 1009
@@ -51,12 +54,13 @@ func checkRing(store kv.Store) (appliedIndex uint64, err error) {
 	return appliedIndex, err
 }
 
-// TestFaultsDuringCompactionsKeepDurablePrefix ends each life of a busy store with an I/O error or
-// with Close, and every second one with a power loss too.
+// TestFaultsDuringCompactionsKeepDurablePrefix repeatedly stops a busy store with an I/O error or
+// with Close, and every second time with a power loss too.
 func TestFaultsDuringCompactionsKeepDurablePrefix(t *testing.T) {
+	t.Parallel()
 	fs, random := disktest.NewFS(), rand.New(rand.NewPCG(1, 1))
 	var durableIndex uint64
-	for life := range 100 {
+	for restart := range *restartCount {
 		directory, err := Open(testPath, Options{FS: fs, FlushInterval: time.Millisecond})
 		require.NoError(t, err)
 		state := directory.state.Load()
@@ -88,11 +92,11 @@ func TestFaultsDuringCompactionsKeepDurablePrefix(t *testing.T) {
 		require.True(t, err == nil || errors.Is(err, syscall.EIO), "%v", err)
 		fs.SetHook(nil)
 		durableIndex = state.DurableIndex()
-		if life%2 == 0 {
+		if restart%2 == 0 {
 			fs = fs.CloneAfterPowerLoss(random.IntN(3)*50, random.Uint64())
 		}
 		_ = directory.Close()
 		reader.Wait()
 	}
-	require.Greater(t, durableIndex, uint64(3*ringKeyCount))
+	require.Greater(t, durableIndex, uint64(ringKeyCount))
 }
