@@ -93,6 +93,7 @@ func TestPathCompletionOffersOnlyLiteralWords(t *testing.T) {
 // Revisions, sequencers and session IDs cross the limits of int32, uint32 and float64. apijson.Uint64
 // accepts only JSON strings.
 func TestLargeNumbersInEveryFormat(t *testing.T) {
+	t.Parallel()
 	for _, boundary := range []uint64{1 << 31, 1 << 32, 1 << 53} {
 		_, runner := startTestCell(t, celltest.Options{ReplicaCount: 1, Floor: boundary - 5})
 		requireInBothFormats := func(value apijson.Uint64, arguments ...string) {

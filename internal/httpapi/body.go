@@ -115,8 +115,6 @@ func describeJSONType(goType reflect.Type) string {
 	switch goType.Kind() {
 	case reflect.String:
 		return "a string"
-	case reflect.Array:
-		return "an array"
 	case reflect.Struct:
 		return "an object"
 	default:

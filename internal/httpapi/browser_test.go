@@ -82,6 +82,7 @@ func (b *browser) saveScreenshot(name string) {
 }
 
 func TestStatusPageShowsMarkupAsText(t *testing.T) {
+	t.Parallel()
 	const markup = `<img src=x onerror="injected=1"><b>#?&%2F'`
 	page := startBrowser(t)
 	cell := celltest.Start(t, celltest.Options{})

@@ -119,7 +119,7 @@ func TestDeclaredOversizedBodyIsNotRead(t *testing.T) {
 }
 
 func TestExcessTransactionElementsAreNotAllocated(t *testing.T) {
-	body := `{"operations": [` + strings.Repeat("{},", 600000) + `{}]}`
+	body := `{"operations": [` + strings.Repeat(`{"type":"delete"},`, 100000) + `{}]}`
 	request := httptest.NewRequest(http.MethodPost, "/v1/transactions", strings.NewReader(body))
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"encoding/base64"
 	"encoding/json"
 
@@ -11,11 +12,10 @@ import (
 // maxTransactionBodyBytes leaves room for base64 and JSON syntax around wire.MaxTransactionBytes.
 const maxTransactionBodyBytes = 2 * wire.MaxTransactionBytes
 
-// transactionBody uses arrays, whose excess elements the decoder skips, so that a body with a million
-// elements allocates nothing for them. Each array has one spare element to detect the excess.
+// transactionBody leaves its arrays to decodeList, which stops at their limits.
 type transactionBody struct {
-	Conditions [wire.MaxTransactionConditions + 1]json.RawMessage `json:"conditions"`
-	Operations [wire.MaxTransactionOperations + 1]json.RawMessage `json:"operations"`
+	Conditions json.RawMessage `json:"conditions"`
+	Operations json.RawMessage `json:"operations"`
 }
 
 type conditionBody struct {
@@ -38,11 +38,11 @@ func commitTransaction(c *call) *wire.Error {
 	if failure := c.decodeBody(&body, maxTransactionBodyBytes); failure != nil {
 		return failure
 	}
-	conditions, failure := decodeList("conditions", body.Conditions[:], (*conditionBody).convert)
+	conditions, failure := decodeList("conditions", body.Conditions, wire.MaxTransactionConditions, (*conditionBody).convert)
 	if failure != nil {
 		return failure
 	}
-	operations, failure := decodeList("operations", body.Operations[:], (*operationBody).convert)
+	operations, failure := decodeList("operations", body.Operations, wire.MaxTransactionOperations, (*operationBody).convert)
 	if failure != nil {
 		return failure
 	}
@@ -58,16 +58,26 @@ func commitTransaction(c *call) *wire.Error {
 }
 
 // decodeList converts the elements of one array of a transactionBody.
-func decodeList[Body, Item any](field string, elements []json.RawMessage, convert func(*Body) (Item, *wire.Error)) ([]Item, *wire.Error) {
-	limit := len(elements) - 1
-	if elements[limit] != nil {
-		return nil, wire.NewError(wire.Code_TOO_LARGE, "field %s has more than %d elements", field, limit)
+func decodeList[Body, Item any](field string, array []byte, limit int, convert func(*Body) (Item, *wire.Error)) ([]Item, *wire.Error) {
+	if array == nil {
+		return nil, nil
+	}
+	decoder := json.NewDecoder(bytes.NewReader(array))
+	if token, err := decoder.Token(); err != nil || token != nil && token != json.Delim('[') {
+		return nil, newInvalidError("field %s has another JSON type, expected an array", field)
 	}
 	var items []Item
-	for index := 0; elements[index] != nil; index++ {
+	for index := 0; decoder.More(); index++ {
+		if index == limit {
+			return nil, wire.NewError(wire.Code_TOO_LARGE, "field %s has more than %d elements", field, limit)
+		}
+		var element json.RawMessage
+		if err := decoder.Decode(&element); err != nil {
+			return nil, newInvalidError("%s[%d]: %v", field, index, err)
+		}
 		var body Body
 		var item Item
-		failure := decodeJSON(elements[index], &body)
+		failure := decodeJSON(element, &body)
 		if failure == nil {
 			item, failure = convert(&body)
 		}
