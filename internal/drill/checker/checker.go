@@ -18,19 +18,20 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/rookline/lockcell/internal/drill/history"
 )
 
-const defaultSortMemoryBytes = 512 << 20
+const defaultSortMemoryBytes = 256 << 20
 
 // Options configures Check. The zero value is valid.
 type Options struct {
 	// Progress receives a line every few seconds during a long check.
 	Progress io.Writer
 	// SortMemoryBytes bounds the entries kept in memory. The rest go to a temporary file in the
-	// output directory. 0 selects 512 MiB.
+	// output directory. 0 selects 256 MiB.
 	SortMemoryBytes int
 }
 
@@ -78,6 +79,9 @@ type analysis struct {
 	progress  *progress
 	repeats   *repeatFilter
 	watches   *watchIndex
+	// frontierMutex guards frontier during the survey.
+	frontierMutex sync.Mutex
+	frontier      frontier
 	// certainOutages are the times without a majority; possibleOutages also cover injection and recovery.
 	certainOutages, possibleOutages intervalSet
 	// stalls are the times at which the lease clock may have stood still.

@@ -47,6 +47,10 @@ func TestAcceptsValidHistories(t *testing.T) {
 			holder, crash, newSequencerCheck(12100, 1, 50).withCode(wire.Code_STALE_SEQUENCER),
 			newAcquire(12200, 2, 2, 0).withCode(wire.Code_LOCK_HELD), newAcquire(12300, 4, 2, 51),
 		}, nil},
+		{"crashed waiter expires behind a live holder", []step{
+			holder, standby, newAcquire(30, 3, 3, 0), newSessionStep(history.KindWorkerCrash, 1000, 2),
+			newRelease(40000, 5, 1, 50), newWait(40, 5, 3, 51).withEnd(40001),
+		}, nil},
 		{"outage delays a takeover", []step{holder, standby, crash, newWait(30, 3, 2, 51).withEnd(44000)}, removeMajority(2000, 32000)},
 		{"stalled cell delays a takeover", []step{
 			holder, standby, crash, newPut(2000, 3, 0xa).withEnd(32000), newWait(30, 4, 2, 51).withEnd(44000),

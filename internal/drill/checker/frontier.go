@@ -2,7 +2,6 @@ package checker
 
 import (
 	"cmp"
-	"slices"
 	"sort"
 	"time"
 )
@@ -14,33 +13,38 @@ type sighting struct {
 	source   reference
 }
 
-// frontier relates revisions to real time. Once compacted, it holds the sightings that raised the
+// frontier relates revisions to real time. After a merge, it holds the sightings that raised the
 // highest revision seen by any client, so both time and revision increase along it.
 type frontier []sighting
 
+// add appends next unless the last sighting implies it.
 func (f frontier) add(next sighting) frontier {
 	if last := len(f) - 1; last >= 0 && f[last].time <= next.time && f[last].revision >= next.revision {
 		return f
 	}
-	if len(f) == cap(f) {
-		f = f.compact()
-		f = slices.Grow(f, len(f))
-	}
 	return append(f, next)
 }
 
-func (f frontier) compact() frontier {
-	slices.SortFunc(f, func(a, b sighting) int {
-		if a.time != b.time {
-			return cmp.Compare(a.time, b.time)
+func compareSightings(a, b sighting) int {
+	if a.time != b.time {
+		return cmp.Compare(a.time, b.time)
+	}
+	return cmp.Or(cmp.Compare(b.revision, a.revision), cmp.Compare(a.source, b.source))
+}
+
+// merge adds a sorted batch, and reuses the memory of f.
+func (f frontier) merge(batch []sighting) frontier {
+	merged := append(f, batch...) //nolint:gocritic // f keeps its length for the backward merge
+	for index := len(merged) - 1; len(batch) > 0; index-- {
+		if len(f) > 0 && compareSightings(f[len(f)-1], batch[len(batch)-1]) > 0 {
+			merged[index], f = f[len(f)-1], f[:len(f)-1]
+		} else {
+			merged[index], batch = batch[len(batch)-1], batch[:len(batch)-1]
 		}
-		return cmp.Or(cmp.Compare(b.revision, a.revision), cmp.Compare(a.source, b.source))
-	})
-	kept := f[:0]
-	for _, next := range f {
-		if len(kept) == 0 || next.revision > kept[len(kept)-1].revision {
-			kept = append(kept, next)
-		}
+	}
+	kept := merged[:0]
+	for _, next := range merged {
+		kept = kept.add(next)
 	}
 	return kept
 }

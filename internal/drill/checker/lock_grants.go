@@ -51,8 +51,9 @@ func (m *lockModel) applyGrant(c *claim, e *entry, revision uint64) {
 // evictHolder removes a holder that, as e shows, no longer held the lock at revision.
 func (m *lockModel) evictHolder(holder *claim, e *entry, revision uint64) {
 	m.removeClaim(holder)
-	if instant := m.frontier.findCommitBound(revision); !m.mayBeGone(holder, instant, revision) {
-		m.reportEarlyLoss(holder, e, instant, MutualExclusion)
+	m.lastRemovalTime = m.frontier.findCommitBound(revision)
+	if !m.mayBeGone(holder, m.lastRemovalTime, revision) {
+		m.reportEarlyLoss(holder, e, m.lastRemovalTime, MutualExclusion)
 	}
 }
 

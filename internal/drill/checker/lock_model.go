@@ -22,7 +22,9 @@ type lockModel struct {
 	lastGrant, lastExclusiveGrant claim
 	lastRelease                   entry
 	lastMutationRevision          uint64
-	hasLockDelay                  bool
+	// lastRemovalTime is when a reply last showed the removal of a claim.
+	lastRemovalTime time.Duration
+	hasLockDelay    bool
 
 	// unknownCalls are the calls without an answer, by session. unknownAcquires is a subset.
 	unknownCalls    map[uint64][]entry
@@ -122,7 +124,7 @@ func (m *lockModel) applyMutation(e *entry) {
 	}
 	if holder := m.applyAcceptance(e, e.revision-1); holder != nil {
 		m.removeClaim(holder)
-		m.lastRelease = *e
+		m.lastRelease, m.lastRemovalTime = *e, m.frontier.findCommitBound(e.revision)
 	}
 }
 
@@ -160,6 +162,7 @@ func (m *lockModel) applyCancellation(e *entry) {
 			m.checkTakeover(c, occurrence{e.sent, e.source}, false)
 		}
 		m.removeClaim(c)
+		m.lastRemovalTime = m.frontier.findCommitBound(e.revision)
 	case c.requestID == 0 || c.isUncertain:
 		c.isUncertain = true
 	}

@@ -3,17 +3,17 @@ package checker
 import (
 	"context"
 	"maps"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/rookline/lockcell/internal/drill/history"
 )
 
-// survey holds the facts that span paths. Its size follows the number of sessions, watches and
-// commits, not the number of operations.
+// survey holds the facts that span paths. Its size follows the number of sessions and watches,
+// not the number of operations.
 type survey struct {
 	recordCount   int64
-	frontier      frontier
 	sessions      sessionTable
 	health        Health
 	watchList     []*watch
@@ -29,6 +29,18 @@ type surveyor struct {
 	survey
 	analysis    *analysis
 	openWatches map[uint64]*watch
+	sightings   frontier // not yet merged into analysis.frontier
+}
+
+// maxBatchedSightings bounds surveyor.sightings. Every file sees most revisions, so a whole frontier
+// for each goroutine would multiply the memory.
+const maxBatchedSightings = 1 << 18
+
+func (s *surveyor) flushSightings() {
+	slices.SortFunc(s.sightings, compareSightings)
+	s.analysis.frontierMutex.Lock()
+	defer s.analysis.frontierMutex.Unlock()
+	s.analysis.frontier, s.sightings = s.analysis.frontier.merge(s.sightings), s.sightings[:0]
 }
 
 // surveyHistory sets a.survey and reports whether all files are complete.
@@ -47,14 +59,15 @@ func (a *analysis) surveyHistory(ctx context.Context) bool {
 	for _, part := range parts[1:] {
 		a.merge(&part.survey)
 	}
-	a.frontier = a.frontier.compact()
+	for _, part := range parts {
+		part.flushSightings()
+	}
 	a.sessions.setLeaseEnds(a.run)
 	return len(failures) == 0
 }
 
 func (s *survey) merge(other *survey) {
 	s.recordCount += other.recordCount
-	s.frontier = append(s.frontier, other.frontier...)
 	s.watchList = append(s.watchList, other.watchList...)
 	s.hasFileWrites = s.hasFileWrites || other.hasFileWrites
 	s.sessions.merge(other.sessions)
@@ -84,7 +97,9 @@ func (s *surveyor) Visit(fileIndex, recordIndex int, record *history.Record) {
 	s.analysis.progress.countItem(&s.recordCount)
 	e := makeEntry(makeReference(fileIndex, recordIndex), record, s.analysis.run.Files[fileIndex].ClockUncertainty)
 	if record.Revision != 0 && (record.Kind.IsCall() && isAnswer(record.Code) || record.Kind == history.KindWatchEvent) {
-		s.frontier = s.frontier.add(sighting{e.completed, record.Revision, e.source})
+		if s.sightings = s.sightings.add(sighting{e.completed, record.Revision, e.source}); len(s.sightings) == maxBatchedSightings {
+			s.flushSightings()
+		}
 	}
 	s.sessions.observe(record, &e)
 	switch record.Kind {

@@ -79,6 +79,9 @@ func (m *lockModel) checkTakeover(waiter *claim, end occurrence, isGranted bool)
 	if blocker == nil || !m.health.IsHealthy(waiter.session.worker, waiter.created.time, end.time) {
 		return
 	}
+	if m.lastRemovalTime > blocker.session.leaseEnd {
+		return // blocker may have expired in the queue, behind a live claim that has left since
+	}
 	if m.isOverdue(crash, blocker.session.lease, end.time) {
 		m.reportOverdue(blocker, end, waiter.created.source)
 	}
