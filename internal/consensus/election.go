@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"bytes"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -27,6 +29,8 @@ type election struct {
 	// remote votes before its term is durable, and win that term again after a restart.
 	earlyResponses []*raftpb.Message
 	ownVoteTerm    uint64
+	// candidateNonce is from the vote request that is being stepped.
+	candidateNonce uint64
 
 	// majoritySince and coldStartSince are 0 while there is no such majority.
 	majoritySince, coldStartSince time.Duration
@@ -100,7 +104,7 @@ func (n *Node) maybeCampaign() {
 
 func (n *Node) getCandidateRank(electors electorate) (rank int, hasMajority bool) {
 	self := electors[0]
-	caughtUp := electors.without(func(member elector) bool { return !member.caughtUp })
+	caughtUp := electors.selectCaughtUp()
 	isOrdinary := n.configuration.voters.getSurplus(caughtUp.contains) >= 0
 	switch {
 	case isOrdinary && self.caughtUp:
@@ -149,7 +153,7 @@ func (n *Node) campaign(electors electorate) {
 	_ = n.raft.Campaign() // The library ignores a campaign that it cannot start; the next attempt follows.
 }
 
-func (n *Node) receiveVoteRequest(request *raftpb.Message) {
+func (n *Node) receiveVoteRequest(request *raftpb.Message, candidateNonce uint64) {
 	isTransfer := string(request.Context) == transferVoteContext
 	if n.hasPrimary() && !isTransfer {
 		return
@@ -173,14 +177,31 @@ func (n *Node) receiveVoteRequest(request *raftpb.Message) {
 	}
 	// An append that was in flight when the suspicion began has made the library trust its leader again.
 	_ = n.raft.ForgetLeader()
+	n.election.candidateNonce = candidateNonce
 	n.stepRaft(request)
 	if (logPosition{request.GetLogTerm(), request.GetIndex()}).compare(n.progress.last) >= 0 && n.election.notBefore == 0 {
 		n.deferCampaign()
 	}
 }
 
+// addressVotes binds the votes among responses to the start of the candidate that asked for them.
+// After a rollback the candidate can campaign for the same term again, and a delayed vote, which its
+// voter may have forgotten too, must not count then.
+func (n *Node) addressVotes(responses []*raftpb.Message) {
+	for _, response := range responses {
+		if response.GetType() == raftpb.MsgVoteResp {
+			response.Context = encodeNonce(n.election.candidateNonce)
+		}
+	}
+}
+
+func encodeNonce(nonce uint64) []byte { return binary.BigEndian.AppendUint64(nil, nonce) }
+
 func (n *Node) receiveVoteResponse(response *raftpb.Message) {
 	e := &n.election
+	if response.GetType() == raftpb.MsgVoteResp && !bytes.Equal(response.Context, encodeNonce(n.nonce)) {
+		return
+	}
 	if response.GetType() == raftpb.MsgVoteResp && response.GetTerm() == n.progress.term && e.ownVoteTerm != n.progress.term {
 		if len(e.earlyResponses) < maxPeerCount {
 			e.earlyResponses = append(e.earlyResponses, response)

@@ -10,10 +10,10 @@ import (
 
 // elector is a voter that has no primary and a working disk.
 type elector struct {
-	raftID                     uint64
-	term                       uint64
-	last                       logPosition
-	caughtUp, copied, declines bool
+	raftID                              uint64
+	term                                uint64
+	last                                logPosition
+	caughtUp, copied, declines, lagging bool
 }
 
 // electorate is the set of electors that this replica currently hears from, itself included.
@@ -35,7 +35,7 @@ func (n *Node) declinesCandidacy() bool {
 }
 
 func (n *Node) getOwnElector() elector {
-	return elector{n.identity.RaftId, n.progress.term, n.progress.last, n.IsCaughtUp(), n.isCopied(), n.declinesCandidacy()}
+	return elector{n.identity.RaftId, n.progress.term, n.progress.last, n.IsCaughtUp(), n.isCopied(), n.declinesCandidacy(), n.IsLagging()}
 }
 
 func (n *Node) collectElectorate() electorate {
@@ -45,7 +45,7 @@ func (n *Node) collectElectorate() electorate {
 			(n.configuration.isVoter(source.raftID) || hasRaftID(FindMember(n.directory.membership, source.name), source.raftID)) {
 			electors = append(electors, elector{
 				source.raftID, status.Term, logPosition{status.LastTerm, status.LastIndex},
-				status.Phase == wire.Phase_PHASE_CAUGHT_UP, status.Copied, status.DeclinesCandidacy,
+				status.Phase == wire.Phase_PHASE_CAUGHT_UP, status.Copied, status.DeclinesCandidacy, status.Lagging,
 			})
 		}
 	}
@@ -60,11 +60,23 @@ func (e electorate) without(isExcluded func(elector) bool) electorate {
 	return slices.DeleteFunc(slices.Clone(e), isExcluded)
 }
 
+func (e electorate) selectCaughtUp() electorate {
+	return e.without(func(member elector) bool { return !member.caughtUp })
+}
+
+// precedes reports whether e should campaign before other.
+func (e elector) precedes(other elector) bool {
+	if e.last == other.last && e.lagging != other.lagging {
+		return other.lagging
+	}
+	return cmp.Or(e.last.compare(other.last), cmp.Compare(e.raftID, other.raftID)) > 0
+}
+
 // getRank returns the number of electors that should campaign before self.
 func (e electorate) getRank(self elector) int {
 	rank := 0
 	for _, other := range e {
-		if !other.declines && cmp.Or(other.last.compare(self.last), cmp.Compare(other.raftID, self.raftID)) > 0 {
+		if !other.declines && other.precedes(self) {
 			rank++
 		}
 	}
@@ -77,6 +89,10 @@ func (n *Node) selectColdStartElectors(electors electorate) (electorate, time.Du
 	voters := n.getElectionVoters()
 	if voters.countAbsent(electors.contains) == 0 {
 		return electors, 0
+	}
+	if voters.getSurplus(electors.selectCaughtUp().contains) >= 0 {
+		// An ordinary election is possible, so there is no reason to trust a disk that may be rolled back.
+		return nil, 0
 	}
 	electors = electors.without(func(member elector) bool { return member.copied })
 	switch surplus := voters.getSurplus(electors.contains); {

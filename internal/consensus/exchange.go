@@ -51,7 +51,7 @@ func (n *Node) sendStatus(receiver *peer, wantsReply bool) {
 		Nonce: n.nonce, Sequence: n.exchange.sequence, EchoNonce: receiver.status.GetNonce(),
 		WantsReply: wantsReply, PeerAddress: n.options.Peers[n.options.Name],
 		Phase: n.recovery.phase, Term: n.progress.term, LastIndex: n.progress.last.index, LastTerm: n.progress.last.term,
-		Electing: n.isElecting(), Copied: n.isCopied(), DeclinesCandidacy: n.declinesCandidacy(),
+		Electing: n.isElecting(), Copied: n.isCopied(), DeclinesCandidacy: n.declinesCandidacy(), Lagging: n.IsLagging(),
 		AdmissionIndex:    n.getAdmissionIndex(receiver),
 		MembershipVersion: n.directory.membership.GetVersion(),
 		BootstrapChecksum: n.bootstrapChecksum,

@@ -87,6 +87,7 @@ type Node struct {
 	nextTick   time.Duration
 
 	progress      logProgress
+	lag           lagMonitor
 	configuration configuration
 	directory     directory
 	exchange      exchange
@@ -165,7 +166,7 @@ func (n *Node) Step(name string, message *wire.PeerMessage) {
 	case message.Initialize != nil:
 		_ = n.Initialize(message.Initialize) // The sender reports problems from its own view.
 	case message.Raft != nil:
-		n.receiveRaftMessage(decodeRaftMessage(message))
+		n.receiveRaftMessage(decodeRaftMessage(message), message.Raft.CandidateNonce)
 	case message.Heartbeat != nil:
 		n.receiveHeartbeat(sender, message.Heartbeat)
 	case message.HeartbeatReply != nil:
@@ -173,7 +174,7 @@ func (n *Node) Step(name string, message *wire.PeerMessage) {
 	}
 }
 
-func (n *Node) receiveRaftMessage(message *raftpb.Message) {
+func (n *Node) receiveRaftMessage(message *raftpb.Message, candidateNonce uint64) {
 	if message.GetTo() != n.identity.RaftId {
 		return
 	}
@@ -183,7 +184,7 @@ func (n *Node) receiveRaftMessage(message *raftpb.Message) {
 			n.stepRaft(message)
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		n.receiveVoteRequest(message)
+		n.receiveVoteRequest(message, candidateNonce)
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
 		n.receiveVoteResponse(message)
 	case raftpb.MsgTimeoutNow:
@@ -223,6 +224,7 @@ func (n *Node) Flush() {
 			n.tickPrimary()
 		}
 	}
+	n.measureLag()
 	n.checkSilence()
 	n.releaseVotes()
 	n.maybeCampaign()

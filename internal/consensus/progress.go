@@ -96,11 +96,16 @@ func (n *Node) dispatchRaftMessage(message *raftpb.Message) {
 
 func (n *Node) sendRaftMessage(message *raftpb.Message) {
 	if receiver := n.directory.findPeer(message.GetTo()); receiver != nil {
-		n.send(receiver, encodeRaftMessage(message))
+		encoded := encodeRaftMessage(message)
+		if message.GetType() == raftpb.MsgVote {
+			encoded.Raft.CandidateNonce = n.nonce
+		}
+		n.send(receiver, encoded)
 	}
 }
 
 func (n *Node) startPersist(message *raftpb.Message) {
+	n.addressVotes(message.Responses)
 	if message.Snapshot != nil {
 		n.adoptSnapshot(message.Snapshot)
 	}

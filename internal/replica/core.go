@@ -37,8 +37,9 @@ type Core struct {
 
 	position  state.Position
 	checksums checksumHistory
-	lag       lagMonitor
 	view      router.View
+	// primaryLeaseClock is from the latest heartbeat.
+	primaryLeaseClock time.Duration
 	// servedAt is when this replica last saw the cell serving; 0 if it never has.
 	servedAt time.Duration
 	// primary is nil unless this replica is the primary.
@@ -62,7 +63,7 @@ func (c *Core) Step(peer string, message *wire.PeerMessage) {
 	}
 	switch {
 	case message.Heartbeat != nil && c.Primary() == peer:
-		c.lag.primaryLeaseClock = max(c.lag.primaryLeaseClock, time.Duration(message.Heartbeat.LeaseClockNs))
+		c.primaryLeaseClock = max(c.primaryLeaseClock, time.Duration(message.Heartbeat.LeaseClockNs))
 		c.verifyChecksum(message.Heartbeat.Verified)
 	case c.primary == nil: // The gateway resends when it learns of the next primary.
 	case message.CommandBatch != nil:
@@ -80,7 +81,7 @@ func (c *Core) FinishApply(batches []*consensus.ApplyBatch, output *state.Output
 		c.Node.FinishApply(batch)
 	}
 	c.updateRole()
-	c.noteService()
+	c.noteService(output.Position.LeaseClock)
 	c.position = output.Position
 	c.checksums.record(output.Position.Index, output.Checksums)
 }

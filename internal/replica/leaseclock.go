@@ -47,7 +47,7 @@ func (l *leaseClock) recordStamp(now, advance time.Duration, appliedIndex uint64
 
 func (c *Core) isStampDue() bool {
 	l := &c.primary.clock
-	return c.position.NeedsClock && c.now-l.stampedAt >= idleStampInterval ||
+	return c.position.NeedsClock && (l.extendLeases || c.now-l.stampedAt >= idleStampInterval) ||
 		c.position.HasDueWork && c.position.Index > l.stampedAtIndex
 }
 
@@ -61,9 +61,9 @@ func (c *Core) detectOutage() {
 
 // noteService is called when entries are applied, which happens at least every idleStampInterval
 // while the cell serves and has sessions.
-func (c *Core) noteService() {
+func (c *Core) noteService(leaseClock time.Duration) {
 	c.detectOutage()
-	if c.IsCaughtUp() && c.Primary() != "" {
+	if c.IsCaughtUp() && c.Primary() != "" && leaseClock > c.position.LeaseClock {
 		c.servedAt = c.now
 	}
 }

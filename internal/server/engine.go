@@ -16,8 +16,11 @@ import (
 	"github.com/rookline/lockcell/internal/wire"
 )
 
-// maintenanceInterval is the period of log truncation.
-const maintenanceInterval = 500 * time.Millisecond
+const (
+	// maintenanceInterval is the period of log truncation.
+	maintenanceInterval   = 500 * time.Millisecond
+	stallWarningThreshold = 30 * time.Millisecond
+)
 
 // engine is one start of the replica on an open data directory. Three goroutines form a pipeline,
 // so that heartbeats never wait for the disk: the core, the log writer and the applier.
@@ -96,13 +99,15 @@ func (e *engine) runCore() (err error) {
 		select {
 		case <-e.coreInbox.ready:
 		case <-timer.C:
-			wakeup = 0
 		case <-e.ctx.Done():
 			return nil
 		}
 		events := e.coreInbox.takeAll()
 		// A read index is valid only if the lease is checked at a time after the request arrived.
 		now := clock.Now()
+		if delay := now - wakeup; wakeup != 0 && delay > stallWarningThreshold {
+			e.server.logger.Warn("consensus was stalled: the process was paused or short of CPU", "delay", delay)
+		}
 		e.core.Advance(now)
 		for _, event := range events {
 			event(e.core)
@@ -112,10 +117,8 @@ func (e *engine) runCore() (err error) {
 			nextMaintenance = now + maintenanceInterval
 			e.requestMaintenance()
 		}
-		if next := e.core.NextWakeup(); next != wakeup {
-			wakeup = next
-			timer.Reset(next - now)
-		}
+		wakeup = e.core.NextWakeup()
+		timer.Reset(wakeup - now)
 	}
 	return e.core.StopReason()
 }

@@ -217,19 +217,21 @@ func (x *PeerMessage) GetRelayReply() *RelayReply {
 
 // RaftMessage mirrors the Raft library's message, so that entries are encoded without a copy.
 type RaftMessage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Type          int32                  `protobuf:"varint,1,opt,name=type,proto3" json:"type,omitempty"`
-	To            uint64                 `protobuf:"fixed64,2,opt,name=to,proto3" json:"to,omitempty"`
-	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	LogTerm       uint64                 `protobuf:"varint,4,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
-	Index         uint64                 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
-	Entries       []*RaftEntry           `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`
-	Commit        uint64                 `protobuf:"varint,7,opt,name=commit,proto3" json:"commit,omitempty"`
-	Reject        bool                   `protobuf:"varint,8,opt,name=reject,proto3" json:"reject,omitempty"`
-	RejectHint    uint64                 `protobuf:"varint,9,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
-	Context       []byte                 `protobuf:"bytes,10,opt,name=context,proto3" json:"context,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Type       int32                  `protobuf:"varint,1,opt,name=type,proto3" json:"type,omitempty"`
+	To         uint64                 `protobuf:"fixed64,2,opt,name=to,proto3" json:"to,omitempty"`
+	Term       uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	LogTerm    uint64                 `protobuf:"varint,4,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	Index      uint64                 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
+	Entries    []*RaftEntry           `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`
+	Commit     uint64                 `protobuf:"varint,7,opt,name=commit,proto3" json:"commit,omitempty"`
+	Reject     bool                   `protobuf:"varint,8,opt,name=reject,proto3" json:"reject,omitempty"`
+	RejectHint uint64                 `protobuf:"varint,9,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
+	Context    []byte                 `protobuf:"bytes,10,opt,name=context,proto3" json:"context,omitempty"`
+	// In a vote request, the candidate's nonce. The response carries it back as its context.
+	CandidateNonce uint64 `protobuf:"fixed64,11,opt,name=candidate_nonce,json=candidateNonce,proto3" json:"candidate_nonce,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -330,6 +332,13 @@ func (x *RaftMessage) GetContext() []byte {
 		return x.Context
 	}
 	return nil
+}
+
+func (x *RaftMessage) GetCandidateNonce() uint64 {
+	if x != nil {
+		return x.CandidateNonce
+	}
+	return 0
 }
 
 type RaftEntry struct {
@@ -663,6 +672,8 @@ type PeerStatus struct {
 	Copied bool `protobuf:"varint,11,opt,name=copied,proto3" json:"copied,omitempty"`
 	// The sender will not campaign.
 	DeclinesCandidacy bool `protobuf:"varint,12,opt,name=declines_candidacy,json=declinesCandidacy,proto3" json:"declines_candidacy,omitempty"`
+	// The sender's state is far behind its log, so among equal logs it campaigns last.
+	Lagging bool `protobuf:"varint,18,opt,name=lagging,proto3" json:"lagging,omitempty"`
 	// From the primary: the committed entry that admits the start named by echo_nonce.
 	AdmissionIndex    uint64 `protobuf:"varint,13,opt,name=admission_index,json=admissionIndex,proto3" json:"admission_index,omitempty"`
 	MembershipVersion uint64 `protobuf:"varint,14,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
@@ -786,6 +797,13 @@ func (x *PeerStatus) GetCopied() bool {
 func (x *PeerStatus) GetDeclinesCandidacy() bool {
 	if x != nil {
 		return x.DeclinesCandidacy
+	}
+	return false
+}
+
+func (x *PeerStatus) GetLagging() bool {
+	if x != nil {
+		return x.Lagging
 	}
 	return false
 }
@@ -1328,7 +1346,7 @@ const file_peer_proto_rawDesc = "" +
 	" \x01(\v2\x19.lockcell.v1.CommandBatchR\frelayRequest\x12@\n" +
 	"\x10read_index_reply\x18\v \x01(\v2\x16.lockcell.v1.ReadIndexR\x0ereadIndexReply\x128\n" +
 	"\vrelay_reply\x18\f \x01(\v2\x17.lockcell.v1.RelayReplyR\n" +
-	"relayReply\"\x93\x02\n" +
+	"relayReply\"\xbc\x02\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x12\n" +
@@ -1341,7 +1359,8 @@ const file_peer_proto_rawDesc = "" +
 	"\vreject_hint\x18\t \x01(\x04R\n" +
 	"rejectHint\x12\x18\n" +
 	"\acontext\x18\n" +
-	" \x01(\fR\acontext\"]\n" +
+	" \x01(\fR\acontext\x12'\n" +
+	"\x0fcandidate_nonce\x18\v \x01(\x06R\x0ecandidateNonce\"]\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1368,7 +1387,7 @@ const file_peer_proto_rawDesc = "" +
 	"\aapplied\x18\x04 \x01(\v2\x1a.lockcell.v1.StateChecksumR\aapplied\"A\n" +
 	"\rStateChecksum\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xee\x04\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\x88\x05\n" +
 	"\n" +
 	"PeerStatus\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1a\n" +
@@ -1386,7 +1405,8 @@ const file_peer_proto_rawDesc = "" +
 	"\belecting\x18\n" +
 	" \x01(\bR\belecting\x12\x16\n" +
 	"\x06copied\x18\v \x01(\bR\x06copied\x12-\n" +
-	"\x12declines_candidacy\x18\f \x01(\bR\x11declinesCandidacy\x12'\n" +
+	"\x12declines_candidacy\x18\f \x01(\bR\x11declinesCandidacy\x12\x18\n" +
+	"\alagging\x18\x12 \x01(\bR\alagging\x12'\n" +
 	"\x0fadmission_index\x18\r \x01(\x04R\x0eadmissionIndex\x12-\n" +
 	"\x12membership_version\x18\x0e \x01(\x04R\x11membershipVersion\x127\n" +
 	"\n" +

@@ -1,0 +1,35 @@
+package consensus
+
+import "time"
+
+// A replica lags once a commit has stayed unapplied for maxApplyLag, and until one is applied within
+// recoveredApplyLag.
+const (
+	maxApplyLag       = 400 * time.Millisecond
+	recoveredApplyLag = 50 * time.Millisecond
+)
+
+// lagMonitor times how long the cell's commits take to be applied here, one sample at a time.
+type lagMonitor struct {
+	sampleIndex uint64
+	sampledAt   time.Duration
+	isCurrent   bool
+}
+
+func (n *Node) measureLag() {
+	lag := &n.lag
+	if !n.IsCaughtUp() {
+		return
+	}
+	waited := n.now - lag.sampledAt
+	if waited > maxApplyLag {
+		lag.isCurrent = false
+	}
+	if n.progress.appliedIndex >= lag.sampleIndex {
+		lag.isCurrent = lag.isCurrent || lag.sampleIndex != 0 && waited <= recoveredApplyLag+n.options.Timing.HeartbeatInterval
+		lag.sampleIndex, lag.sampledAt = max(n.detector.primaryCommit, n.progress.commitIndex), n.now
+	}
+}
+
+// IsLagging reports whether the local state is too far behind the cell to serve requests promptly.
+func (n *Node) IsLagging() bool { return !n.lag.isCurrent }
