@@ -9,8 +9,8 @@ import (
 	"github.com/rookline/lockcell/internal/drill/workload"
 )
 
-// MaxReplicaCount is the largest argument of startnodes.
-const MaxReplicaCount = 255
+// maxReplicaCount is the largest argument of startnodes.
+const maxReplicaCount = 255
 
 const (
 	maxFileCount          = 1_000_000_000
@@ -30,7 +30,7 @@ type stepSyntax struct {
 
 var syntaxByKeyword = map[string]stepSyntax{
 	"startnodes": {"N", func(a *arguments) any {
-		return StartNodes{Count: a.takePositional("N").toInteger(1, MaxReplicaCount)}
+		return StartNodes{Count: a.takePositional("N").toInteger(1, maxReplicaCount)}
 	}},
 	"stopnode": {"TARGET[,TARGET...] [mode=kill|term|silent]", func(a *arguments) any {
 		return StopNode{
