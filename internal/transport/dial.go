@@ -17,7 +17,7 @@ const (
 	// peerSetupTimeout covers name resolution, the TCP and TLS handshakes and the acceptance.
 	peerSetupTimeout = 10 * time.Second
 	// An unanswered dial is joined by another every dialOverlapInterval.
-	dialOverlapInterval = 100 * time.Millisecond
+	dialOverlapInterval = 200 * time.Millisecond
 	maxOverlappingDials = 4
 	// Messages wait for a connection for about maxDialQueueAge at most.
 	maxDialQueueAge = time.Second
@@ -30,8 +30,8 @@ type dialResult struct {
 
 // connect returns the first result of a series of overlapping dials. The oldest gets the full
 // timeout, which a slow network needs; the newer ones find a healed network without waiting for
-// TCP's retransmission timer.
-func (l *link) connect() (net.Conn, error) {
+// TCP's retransmission timer. It gives up if shouldContinue returns false before a new dial.
+func (l *link) connect(shouldContinue func() bool) (net.Conn, error) {
 	ctx, cancelAll := context.WithCancel(l.peer.ctx)
 	defer cancelAll()
 	interval := dialOverlapInterval
@@ -40,7 +40,6 @@ func (l *link) connect() (net.Conn, error) {
 	}
 	results := make(chan dialResult)
 	var cancelFunctions []context.CancelFunc
-	queueStart := time.Now()
 	for {
 		if len(cancelFunctions) == maxOverlappingDials {
 			cancelFunctions[1]()
@@ -55,9 +54,8 @@ func (l *link) connect() (net.Conn, error) {
 		case <-l.redial:
 		case <-time.After(interval):
 		}
-		if time.Since(queueStart) >= maxDialQueueAge {
-			l.discardQueue()
-			queueStart = time.Now()
+		if !shouldContinue() {
+			return nil, context.Canceled
 		}
 	}
 }

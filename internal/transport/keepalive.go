@@ -74,8 +74,12 @@ func (m *Mesh) sendKeepalives() signal {
 // resetUnusableLinks replaces the outgoing connections that are silent or no longer trusted.
 func (m *Mesh) resetUnusableLinks() {
 	for l := range m.allLinks {
-		if conn := l.established.Load(); conn != nil && (l.remainingTicks.Add(-1) <= 0 || !m.isTrusted(conn)) {
+		switch conn := l.established.Load(); {
+		case conn == nil:
+		case !m.isTrusted(conn):
 			l.retire(conn)
+		case l.remainingTicks.Add(-1) == 0:
+			m.tasks.Go(func() { l.replaceIfDead(conn) })
 		}
 	}
 }

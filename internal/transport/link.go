@@ -27,7 +27,7 @@ type link struct {
 	conn atomic.Pointer[Conn]
 	// established is conn while it has a socket, and nil otherwise.
 	established atomic.Pointer[Conn]
-	// remainingTicks counts down to the replacement of a silent connection.
+	// remainingTicks counts down to replaceIfDead.
 	remainingTicks atomic.Int64
 	isEager        atomic.Bool
 	// demand wakes a link that is not eager; redial ends a backoff.
@@ -78,6 +78,18 @@ func (l *link) reset() {
 	}
 }
 
+// replaceIfDead retires a silent connection if a trial dial has a result before the next keepalive.
+// A peer that is only slow or paused thus keeps its connections and loses no message.
+func (l *link) replaceIfDead(conn *Conn) {
+	isSilent := func() bool { return l.established.Load() == conn && l.remainingTicks.Load() <= 0 }
+	if trial, err := l.connect(isSilent); err == nil {
+		_ = closeSocket(trial)
+	}
+	if isSilent() {
+		l.retire(conn)
+	}
+}
+
 // retire closes conn, after directing later messages to the queue of the next connection.
 func (l *link) retire(conn *Conn) {
 	l.established.CompareAndSwap(conn, nil)
@@ -95,7 +107,14 @@ func (l *link) run() {
 	var delay time.Duration
 	for l.waitForDial(delay) {
 		delay = min(max(2*delay, minRedialDelay), maxRedialDelay)
-		socket, err := l.connect()
+		queueStart := time.Now()
+		socket, err := l.connect(func() bool {
+			if time.Since(queueStart) >= maxDialQueueAge {
+				l.discardQueue()
+				queueStart = time.Now()
+			}
+			return true
+		})
 		if err != nil {
 			l.discardQueue()
 			l.reportDialError(err)
