@@ -62,6 +62,17 @@ func TestWatchDeliversEachEventOnceAcrossFaults(t *testing.T) {
 	})
 }
 
+func TestWatchStartsPromptlyDespiteASilentGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		active, _ := f.recorder.GetConnections()
+		silenceEndpoints(f, active)
+		startTime := time.Now()
+		f.startWatch(client.WatchOptions{})
+		require.Less(t, time.Since(startTime), 50*time.Millisecond)
+	})
+}
+
 func TestSlowWatcherResumesAfterItsQueueOverflowed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)

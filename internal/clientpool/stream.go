@@ -112,6 +112,10 @@ func (s *Stream) open(ctx context.Context, now time.Duration) {
 	s.observedOpenedAt = p.observeSend(s.connection, SendEvent{Context: ctx, Request: s.request, Reason: reason})
 	if err := s.connection.frames.Send(s.request); err != nil {
 		s.scheduleRetry(wire.NewError(wire.Code_UNAVAILABLE, "send to %s: %v", s.connection.endpoint.address, err), now)
+	} else if now-s.connection.receivedAt > p.hedging.getProbeDelay() {
+		// An open read has no reply that could be late, so only a probe shows that its gateway is silent.
+		p.sendProbe(s.connection, now)
+		p.maintainConnections(now)
 	}
 }
 
