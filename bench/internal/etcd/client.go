@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -32,12 +33,14 @@ type driver struct {
 
 // client retries mutations although etcd cannot deduplicate them, so an overwrite may be applied twice.
 type client struct {
-	config         workload.ClientConfig
-	attemptTimeout time.Duration
-	connections    io.Closer
-	keys           pb.KVClient
-	leases         pb.LeaseClient
-	watcher        clientv3.Watcher
+	config           workload.ClientConfig
+	attemptTimeout   time.Duration
+	connections      io.Closer
+	keys             pb.KVClient
+	leases           pb.LeaseClient
+	watcher          clientv3.Watcher
+	requestsProgress bool
+	hasWatch         atomic.Bool
 
 	lifetime    context.Context
 	endLifetime context.CancelFunc
@@ -48,7 +51,7 @@ type client struct {
 }
 
 func (d *driver) Connect(_ context.Context, config workload.ClientConfig) (workload.Client, error) {
-	c := &client{config: config, attemptTimeout: d.attemptTimeout}
+	c := &client{config: config, attemptTimeout: d.attemptTimeout, requestsProgress: d.route != routeStandard}
 	var channel grpc.ClientConnInterface
 	if d.route == routeStandard {
 		standard, err := newStandardClient(&config)
@@ -172,6 +175,7 @@ func (c *client) CreateFiles(ctx context.Context, files []workload.File) error {
 }
 
 func (c *client) Watch(ctx context.Context, path string) error {
+	c.hasWatch.Store(true)
 	created := make(chan error, 1)
 	c.background.Go(func() {
 		events := c.watcher.Watch(c.lifetime, path, clientv3.WithCreatedNotify())

@@ -55,7 +55,18 @@ func (c *client) runRenewals() {
 			expiredIDs, _ := callWithRetries(c.lifetime, c, c.renewLeases, leaseIDs) // It fails only when the client ends.
 			c.recordExpiries(expiredIDs)
 		}
+		if c.requestsProgress && c.hasWatch.Load() {
+			c.requestProgress()
+		}
 	}
+}
+
+// requestProgress advances the cursors of the client's watches. A watch that moves to another member
+// would otherwise make it scan every revision since the watch's last event.
+func (c *client) requestProgress() {
+	ctx, cancel := context.WithTimeout(c.lifetime, maxRetryDelay)
+	defer cancel()
+	_ = c.watcher.RequestProgress(ctx) // The next renewal repeats it.
 }
 
 func (c *client) recordExpiries(leaseIDs []int64) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"strings"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdmain"
@@ -28,8 +29,12 @@ const (
 	routeFollower = "follower"
 )
 
-// maxReadyLagEntries is the largest apply backlog of a follower that is given requests.
-const maxReadyLagEntries = 2000
+const (
+	// maxReadyLagEntries is the apply backlog below which a returning follower is given requests.
+	maxReadyLagEntries = 2000
+	maxElectionTime    = 500 * time.Millisecond
+	problemNoLeader    = "the member has no leader"
+)
 
 var definitions = options.Definitions{
 	"heartbeat_ms":       {Tuned: "10"},
@@ -116,12 +121,26 @@ func newAdmin(address string) (*admin, error) {
 	return &admin{connection}, err
 }
 
+// newProbe keeps a follower in service through an election or an apply backlog. Moving its watches then
+// would only add load.
 func newProbe(address string) monitor.Probe {
 	member, err := newAdmin(address)
 	if err != nil {
 		return func(context.Context) (system.Status, error) { return system.Status{}, err }
 	}
-	return member.GetStatus
+	var followedAt time.Time
+	return func(ctx context.Context) (system.Status, error) {
+		status, err := member.GetStatus(ctx)
+		switch {
+		case err != nil || status.IsPrimary:
+			followedAt = time.Time{}
+		case status.Problem == problemNoLeader:
+			status.IsReady = time.Since(followedAt) < maxElectionTime
+		case status.IsReady || !followedAt.IsZero():
+			status.IsReady, followedAt = true, time.Now()
+		}
+		return status, err
+	}
 }
 
 func (a *admin) GetStatus(ctx context.Context) (system.Status, error) {
@@ -136,7 +155,7 @@ func (a *admin) GetStatus(ctx context.Context) (system.Status, error) {
 	}
 	switch {
 	case reply.GetLeader() == 0:
-		status.Problem = "the member has no leader"
+		status.Problem = problemNoLeader
 	case !status.IsPrimary && reply.GetRaftIndex() > reply.GetRaftAppliedIndex()+maxReadyLagEntries:
 		status.Problem = "the member is applying a backlog"
 	}

@@ -77,11 +77,15 @@ func (s *session) selectServer(attempt, failureCount int) (int, error) {
 		view := s.client.monitor.GetView()
 		var waitEnded <-chan time.Time
 		if view.Leader != monitor.NoLeader {
-			index := view.SelectFollower(s.preferences)
-			remaining := followerWaitTime - time.Since(view.TermStart)
 			// All followers are back when only the failed leader is missing.
-			if remaining <= 0 || index == s.preferences[0] || len(view.Followers) >= len(s.preferences)-2 {
+			if index := view.SelectFollower(s.preferences); index == s.preferences[0] || len(view.Followers) >= len(s.preferences)-2 {
 				return index, nil
+			}
+			remaining := followerWaitTime - time.Since(view.TermStart)
+			if remaining <= 0 {
+				// The leader takes a share, or two followers would need 20,000 descriptors each.
+				servers := append(slices.Clone(view.Followers), view.Leader)
+				return servers[rand.N(len(servers))], nil
 			}
 			waitEnded = time.After(remaining)
 		}

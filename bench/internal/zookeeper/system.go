@@ -125,6 +125,7 @@ func writeConfiguration(launch *system.Launch, values options.Values) (string, e
 		"quorumListenOnAllIPs="+strconv.FormatBool(net.ParseIP(launch.Listen.Host).IsUnspecified()),
 		// Both profiles need the remaining settings to run the load at all.
 		"maxClientCnxns=0",
+		"autopurge.purgeInterval=1",
 		"clientPortListenBacklog=4096",
 		"minSessionTimeout=1000",
 		"maxSessionTimeout=60000",
