@@ -30,6 +30,9 @@ stop, so it waits for neither compactions nor readers.
   test with half of the unsynced directory entries left a marker without its manifest. The file system adds the syncs.
 - With `DisableWAL`, each `Open` still creates a log file, and nothing advances the number below which those are deleted.
 - A checkpoint without a write-ahead log omits the memtables, so a snapshot flushes first.
+- A checkpoint has an empty manifest until the first flush or compaction after `Open`, so an idle, restarted primary could
+  send no snapshot. The benchmark found it. The test of a damaged sender had been passing for this wrong reason. A
+  snapshot now deletes an unused key first, so that its flush is never empty.
 - Damage in the middle of a manifest is taken for its end. The database then opens at an older version if those files
   still exist. This is not fixed here: it is a consistent rollback, which the replica's recovery covers.
 

@@ -14,6 +14,8 @@ ext4, at a load average of 9 to 21 from other work, which dominates the tails:
 | 256 KiB append and sync, p50; throughput | 1,599 us; 111 MB/s | 494 us; 282 MB/s |
 | Open with 1 GiB retained | 1,140 ms | 38 ms |
 
+Pebble's open time is the mean of only three, the first of them directly after the bulk load.
+
 **Design of the segments.**
 
 - One `Append` is one record, so a commit index cannot survive without the entries that came with it.

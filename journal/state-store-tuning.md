@@ -20,5 +20,8 @@ held 0.5 MB each and outnumbered the file cache. Nothing is compressed.
 Flushing every 3 s instead of every second saved no measurable CPU under the reference writes (5.7 s against 5.3 s in
 20 s), and a process that lives for 2 s would never flush. The interval is 1 s.
 
+With the store stopped as by SIGKILL after every 2 s of reference writes, 15 times, level 0 stayed within 3 sublevels.
+Opening and closing the directory then took 69 ms. That run's preload had a write amplification of 1.7.
+
 Pebble's own stall for a deep level 0 is disabled, because it never ends if compactions fail. `Commit` waits instead,
 above 48 sublevels, and stops waiting at a failure.

@@ -168,6 +168,7 @@ func TestDamagedSenderDoesNotSpreadItsDamage(t *testing.T) {
 	require.NoError(t, sender.WriteSnapshot(t.Context(), &stream))
 	_, err := receiver.ReceiveSnapshot(t.Context(), &stream)
 	require.ErrorIs(t, err, ErrSenderCorrupt)
+	require.ErrorContains(t, err, "checksum mismatch")
 	require.NotErrorIs(t, err, kv.ErrCorrupt)
 	require.NoError(t, receiver.VerifyState(t.Context()))
 	require.ErrorIs(t, sender.VerifyState(t.Context()), kv.ErrCorrupt)

@@ -155,3 +155,19 @@ func TestSnapshotReplacesStateAndEndsItsReaders(t *testing.T) {
 	_, err = checkState(previous.NewView())
 	require.ErrorIs(t, err, ErrClosed)
 }
+
+func TestSnapshotOfReopenedIdleStateIsComplete(t *testing.T) {
+	options := Options{FS: vfs.NewMem()}
+	populateDirectory(t, testPath, options)
+	sender := openDirectory(t, testPath, options)
+	for _, path := range []string{"/second", "/third"} {
+		var stream bytes.Buffer
+		require.NoError(t, sender.WriteSnapshot(t.Context(), &stream))
+		receiver := openDirectory(t, path, options)
+		snapshot, err := receiver.ReceiveSnapshot(t.Context(), &stream)
+		require.NoError(t, err)
+		require.NoError(t, snapshot.Install())
+		requireState(t, receiver.Store(), 10)
+		sender = receiver
+	}
+}

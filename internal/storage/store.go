@@ -16,6 +16,9 @@ import (
 // backlogPollInterval is how often a delayed Commit checks whether compactions have caught up.
 const backlogPollInterval = 5 * time.Millisecond
 
+// unusedKey is reserved: no state has it.
+const unusedKey = "\x00unused"
+
 // store implements kv.Store on Pebble without a write-ahead log. Pebble flushes memtables in order
 // and never splits a batch between two, so a crash keeps a prefix of the batches.
 type store struct {
@@ -96,13 +99,19 @@ func (s *store) flush() error {
 // createCheckpoint links the files of the state into path. It flushes first, because a checkpoint
 // without a write-ahead log omits the memtables.
 func (s *store) createCheckpoint(path string) error {
-	if err := s.flush(); err != nil {
-		return err
-	}
 	if err := s.database.Acquire(); err != nil {
 		return err
 	}
 	defer s.database.Release()
+	// Until the first version edit after Open, Pebble gives a checkpoint an empty manifest. The
+	// deletion ensures that the flush makes one.
+	if err := s.database.Check(s.database.Pebble.Delete([]byte(unusedKey), pebble.NoSync)); err != nil {
+		return err
+	}
+	s.isDirty.Store(true)
+	if err := s.flush(); err != nil {
+		return err
+	}
 	return errors.Join(s.database.Pebble.Checkpoint(path), s.database.Err())
 }
 

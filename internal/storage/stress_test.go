@@ -54,6 +54,18 @@ func checkRing(store kv.Store) (appliedIndex uint64, err error) {
 	return appliedIndex, err
 }
 
+func requireCompleteSnapshot(t *testing.T, directory *Directory, expectedIndex uint64) {
+	t.Helper()
+	var stream bytes.Buffer
+	require.NoError(t, directory.WriteSnapshot(t.Context(), &stream))
+	snapshot, err := directory.ReceiveSnapshot(t.Context(), &stream)
+	require.NoError(t, err)
+	defer snapshot.Discard()
+	actualIndex, err := checkRing(snapshot.state)
+	require.NoError(t, err)
+	require.Equal(t, expectedIndex, actualIndex)
+}
+
 // TestFaultsDuringCompactionsKeepDurablePrefix repeatedly stops a busy store with an I/O error or
 // with Close, and every second time with a power loss too.
 func TestFaultsDuringCompactionsKeepDurablePrefix(t *testing.T) {
@@ -67,6 +79,8 @@ func TestFaultsDuringCompactionsKeepDurablePrefix(t *testing.T) {
 		index, err := checkRing(state)
 		require.NoError(t, err)
 		require.GreaterOrEqual(t, index, durableIndex)
+
+		requireCompleteSnapshot(t, directory, index)
 
 		var remaining atomic.Int64
 		remaining.Store(random.Int64N(3000))
