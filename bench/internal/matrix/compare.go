@@ -73,7 +73,7 @@ func NewCompareCommand(systems []system.System) *cobra.Command {
 	flags.IntVar(&c.FileCount, "files", 0, "preloaded files (default: proportional to --workers)")
 	flags.IntVar(&c.FaultCount, "fault-count", 20, "faults in each measurement")
 	flags.DurationVar(&c.DrainTimeout, "drain", 10*time.Second, "wait for the backlog after each measurement; the rest is unfinished")
-	flags.DurationVar(&c.slack, "slack", 3*time.Minute, "time beyond twice its schedule after which a drill is interrupted")
+	flags.DurationVar(&c.slack, "slack", 3*time.Minute, "time beyond twice its schedule after which a drill is ended")
 	return command
 }
 
@@ -109,8 +109,8 @@ func (c comparison) buildDrill() drill {
 	return drill{script: script.Bytes(), timeout: 2*schedule + c.slack}
 }
 
-// runTrial runs all phases after one preload. If the system does not complete a phase, the later ones
-// run on a new cluster.
+// runTrial runs all phases after one preload. If the system does not complete a phase, the rest
+// run on a new cluster, and so does that phase unless it already had one.
 func (c comparison) runTrial(ctx context.Context, t *trial) error {
 	for len(c.Phases) > 0 {
 		result, err := t.runDrill(ctx, c.buildDrill())
@@ -120,7 +120,7 @@ func (c comparison) runTrial(ctx context.Context, t *trial) error {
 		reportedCount := len(c.Phases)
 		missingIndex := slices.IndexFunc(c.Phases, func(p phase) bool { return !result.hasTimer(p.FormatTimerName()) })
 		if missingIndex >= 0 && result.hasTimer("preload") {
-			reportedCount = missingIndex + 1
+			reportedCount = max(missingIndex, 1)
 		}
 		for _, p := range c.Phases[:reportedCount] {
 			scenario := fmt.Sprintf("%s workers=%d load=%g", p.Fault, c.WorkerCount, p.Load)

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,7 +18,7 @@ import (
 	"github.com/rookline/lockcell/internal/drill/report"
 )
 
-// interruptTimeout is how long an interrupted drill may take to collect its history.
+// interruptTimeout is how long an interrupted drill may take to clean up.
 const interruptTimeout = time.Minute
 
 // drill is one call of "drill run". It runs in its own process, so that its memory is freed afterwards.
@@ -80,9 +79,7 @@ func (t *trial) runDrill(ctx context.Context, d drill) (*outcome, error) {
 		return nil, err
 	}
 	defer log.Close()
-	runContext, cancel := context.WithTimeout(ctx, d.timeout)
-	defer cancel()
-	command, err := t.newDrillCommand(runContext, d, directory+".drill", "--output-dir", directory)
+	command, err := t.newDrillCommand(ctx, d, directory+".drill", "--output-dir", directory, "--script-timeout", d.timeout.String())
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +88,7 @@ func (t *trial) runDrill(ctx context.Context, d drill) (*outcome, error) {
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
-	result, err := loadOutcome(ctx, directory)
+	result, err := loadOutcome(directory)
 	if err != nil {
 		return nil, fmt.Errorf("the drill left no report, see %s: %w", log.Name(), errors.Join(exitErr, err))
 	}
@@ -103,16 +100,13 @@ func (t *trial) runDrill(ctx context.Context, d drill) (*outcome, error) {
 	return result, err
 }
 
-func loadOutcome(ctx context.Context, directory string) (result *outcome, err error) {
+func loadOutcome(directory string) (result *outcome, err error) {
 	result = &outcome{directory: directory}
 	if result.run, err = history.LoadRun(directory); err != nil {
 		return nil, err
 	}
 	encoded, err := os.ReadFile(filepath.Join(directory, report.JSONFileName))
-	if errors.Is(err, fs.ErrNotExist) {
-		// The drill was interrupted at its timeout.
-		result.report, err = report.Generate(ctx, directory, report.Options{})
-	} else if err == nil {
+	if err == nil {
 		err = json.Unmarshal(encoded, &result.report)
 	}
 	return result, err

@@ -24,7 +24,7 @@ type row struct {
 	OfferedRate int  `json:"offered_rate,omitempty"`
 	IsSustained bool `json:"is_sustained,omitempty"`
 
-	// Phase has an infinite p99 and no operations if the drill ended before the measurement did.
+	// Phase has an infinite p99 and no operations if the measurement did not end or its history was lost.
 	Phase             report.Phase `json:"phase"`
 	ElectionCount     int          `json:"elections"`
 	PeakResidentBytes uint64       `json:"peak_resident_bytes"`
@@ -53,7 +53,9 @@ func (t *trial) newRow(scenario string, result *outcome, timerName string) *row 
 		if timer.Name != timerName {
 			continue
 		}
-		r.Phase = result.report.Timers[timerName]
+		if measured := result.report.Timers[timerName]; measured.LatencyMs.Count > 0 {
+			r.Phase = measured
+		}
 		for _, primary := range result.run.Primaries {
 			if timer.Start <= primary.Observed && primary.Observed <= timer.End {
 				r.ElectionCount++

@@ -133,7 +133,7 @@ func formatRatio(subject *series, all []series) string {
 		best = slices.Max(medians)
 	}
 	if best == 0 || best >= report.InfiniteMs {
-		return "every peer collapsed"
+		return "no finite peer result"
 	}
 	return strconv.FormatFloat(subject.getMedian()/best, 'g', 3, 64)
 }

@@ -58,6 +58,7 @@ func newRunCommand(config Config) *cobra.Command {
 	set.StringVar(&flags.inventoryPath, "inventory", "", "`file` that lists the agents of a run on several machines")
 	set.StringVar(&flags.tokenPath, "token-file", "", "`file` with the secret of the agents")
 	set.StringVar(&flags.LocalAgent.ServerExecutable, "server-binary", "", serverBinaryUsage)
+	set.DurationVar(&flags.ScriptTimeout, "script-timeout", 0, "fail the script after this time and report the history so far (default: no limit)")
 	set.BoolVar(&flags.isDryRun, "dry-run", false, "only validate the script, variables and inventory")
 	if len(config.Systems) > 1 {
 		set.StringVar(&flags.systemName, "system", flags.systemName, "`name` of the system under test")

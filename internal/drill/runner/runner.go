@@ -28,6 +28,8 @@ type Config struct {
 	Seed            uint64
 	OutputDirectory string
 	System          system.System
+	// ScriptTimeout, if not 0, fails a script that takes longer. Unlike an interrupt, it keeps the history.
+	ScriptTimeout time.Duration
 	// Progress receives one line for each event.
 	Progress io.Writer
 
@@ -84,6 +86,9 @@ func (r *Runner) Run(ctx context.Context) error {
 
 	scriptCtx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
+	if timeout := r.config.ScriptTimeout; timeout > 0 {
+		defer time.AfterFunc(timeout, func() { abort(fmt.Errorf("the script exceeded its timeout of %v", timeout)) }).Stop()
+	}
 	if err := r.connectMachines(scriptCtx, abort); err != nil {
 		r.recorder.recordError(err)
 	} else {
