@@ -22,7 +22,8 @@ threshold of shared switch buffers instead: a client may hold a fraction of what
 The first run of `TestSlowReadersFloodsAndPartialFramesLeaveMemoryBounded` delayed a healthy write by 6.7 s, with 616 MiB
 resident. Pacing rejections and halving the buffer memory gave 5.5 s and 552 MiB. Thousands of admitted 256 KiB reads were
 still executed and then discarded because their connections were full. Checking the connection just before each read gave
-1.5 s and 483 MiB. These are single runs at load averages of 148, 226 and 78, so only the direction is meaningful.
+1.5 s and 483 MiB, and in a later run 3.8 s and 503 MiB. These are single runs at load averages between 60 and 226. The
+remaining delay has not been profiled. Admission is fair, but admitted requests share one FIFO queue.
 
 ## Dead peer connections
 

@@ -150,7 +150,7 @@ func requireMismatchIsIgnored(t *testing.T, replica *localcell.Replica, next *pk
 func openHTTPWatch(t *testing.T, url string, config *tls.Config) io.Reader {
 	t.Helper()
 	httpClient := http.Client{Transport: &http.Transport{TLSClientConfig: config}, Timeout: 2 * celltest.Timeout}
-	response, err := httpClient.Get(url + "/v1/watch/file") //nolint:bodyclose // The cleanup closes it.
+	response, err := httpClient.Get(url + "/v1/watch/file")
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = response.Body.Close() })
 	require.Equal(t, http.StatusOK, response.StatusCode)
