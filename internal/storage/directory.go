@@ -199,7 +199,7 @@ func (d *Directory) ClearCopied() error {
 
 // Store returns the current state. Snapshot.Install replaces it. Its DurableIndex is 0 until a batch
 // that was committed through it has been flushed.
-func (d *Directory) Store() kv.Store { return d.state.Load() }
+func (d *Directory) Store() kv.Store { return d.state.Load().buffered }
 
 // Log returns the Raft log. Close closes it.
 func (d *Directory) Log() raftlog.Log { return d.log }

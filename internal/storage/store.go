@@ -23,6 +23,8 @@ const unusedKey = "\x00unused"
 // and never splits a batch between two, so a crash keeps a prefix of the batches.
 type store struct {
 	reader
+	// buffered is the store as the state machine sees it.
+	buffered    *kv.WriteBehindStore
 	maintenance sync.WaitGroup
 
 	committedIndex atomic.Uint64
@@ -53,6 +55,8 @@ func openStore(path string, cache *pebble.Cache, options Options, create bool) (
 		return nil, fmt.Errorf("open state: %w", err)
 	}
 	s := &store{reader: reader{database: database, source: database.Pebble}}
+	s.buffered = kv.NewWriteBehindStore(s, database)
+	s.maintenance.Go(s.buffered.Run)
 	s.maintenance.Go(func() { s.runMaintenance(options.FlushInterval, shapeChanged) })
 	return s, nil
 }
@@ -79,6 +83,9 @@ func (s *store) runMaintenance(flushInterval time.Duration, shapeChanged <-chan 
 
 // flush makes every batch durable whose Commit returned before the call.
 func (s *store) flush() error {
+	if err := s.buffered.Drain(); err != nil {
+		return err
+	}
 	s.flushMutex.Lock()
 	defer s.flushMutex.Unlock()
 	if err := s.database.Acquire(); err != nil {
