@@ -1,0 +1,118 @@
+package kv
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+type contextLifetime struct{ context.Context }
+
+func (l contextLifetime) Stopped() <-chan struct{} { return l.Done() }
+
+func readValue(t assert.TestingT, reader Reader, key []byte) (text string) {
+	found, err := reader.Get(key, func(value []byte) error {
+		text = string(value)
+		return nil
+	})
+	if assert.NoError(t, err) && !found {
+		return "absent"
+	}
+	return text
+}
+
+func TestWriteBehindStoreMatchesDirectWrites(t *testing.T) {
+	keyGenerator := rapid.SliceOfN(rapid.ByteRange(0, 99), 1, 1)
+	rapid.Check(t, func(r *rapid.T) {
+		base, expected := NewMemoryStore(), NewMemoryStore()
+		store := NewWriteBehindStore(base, contextLifetime{t.Context()})
+		viewByIndex := []View{expected.NewView()}
+		for index := range uint64(20) {
+			batches := []Batch{store.NewBatch(), expected.NewBatch()}
+			for _, key := range rapid.SliceOfN(keyGenerator, 0, 60).Draw(r, "keys") {
+				kind, value := rapid.IntRange(0, 19).Draw(r, "kind"), rapid.SliceOf(rapid.Byte()).Draw(r, "value")
+				for _, batch := range batches {
+					addWrite(batch, kind, key, value)
+				}
+			}
+			require.NoError(r, errors.Join(batches[0].Commit(index+1), batches[1].Commit(index+1)))
+			viewByIndex = append(viewByIndex, expected.NewView())
+			if rapid.IntRange(0, 3).Draw(r, "drain") == 2 {
+				require.Equal(r, readKeys(t, expected, nil, nil), readKeys(t, store, nil, nil))
+			}
+			base.Flush()
+			for key := range byte(100) {
+				require.Equal(r, readValue(r, expected, []byte{key}), readValue(r, store, []byte{key}))
+				require.Equal(r, readValue(r, viewByIndex[store.DurableIndex()], []byte{key}), readValue(r, base, []byte{key}))
+			}
+		}
+	})
+}
+
+func addWrite(batch Batch, kind int, key, value []byte) {
+	switch {
+	case kind == 11:
+		batch.DeleteRange(key, []byte{key[0] + 10})
+	case kind%3 == 2:
+		batch.Delete(key)
+	default:
+		batch.Set(key, value)
+	}
+}
+
+func TestWriteBehindReadsNeverGoBack(t *testing.T) {
+	lifetime, stop := context.WithCancel(t.Context())
+	store, key := NewWriteBehindStore(NewMemoryStore(), contextLifetime{lifetime}), []byte("counter")
+	commit := func(index uint64) {
+		batch := store.NewBatch()
+		batch.Set(key, binary.BigEndian.AppendUint64(nil, index))
+		batch.Set([]byte("padding"), make([]byte, maxBufferedBytes/256))
+		assert.NoError(t, batch.Commit(index))
+	}
+	const commitCount = 3000
+	commit(0)
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer stop()
+	group.Go(store.Run)
+	group.Go(func() {
+		for index := range uint64(commitCount) {
+			commit(index + 1)
+		}
+	})
+	for previous, count := "", 0; previous != string(binary.BigEndian.AppendUint64(nil, commitCount)); count++ {
+		var reader Reader = store
+		if count%1000 == 0 {
+			reader = store.NewView()
+		}
+		actual := readValue(t, reader, key)
+		require.GreaterOrEqual(t, actual, previous)
+		previous = actual
+	}
+}
+
+type (
+	failingStore struct{ Store }
+	failingBatch struct{ Batch }
+)
+
+func (s failingStore) NewBatch() Batch   { return failingBatch{s.Store.NewBatch()} }
+func (failingBatch) Commit(uint64) error { return ErrCorrupt }
+
+func TestFailedDrainFailsLaterReadsAndCommits(t *testing.T) {
+	store := NewWriteBehindStore(failingStore{NewMemoryStore()}, contextLifetime{t.Context()})
+	require.NoError(t, store.NewBatch().Commit(1))
+	for _, reader := range []Reader{store.NewView(), store} {
+		_, err := reader.Get(nil, nil)
+		require.ErrorIs(t, err, ErrCorrupt)
+		_, err = reader.NewIterator(nil, nil)
+		require.ErrorIs(t, err, ErrCorrupt)
+	}
+	require.ErrorIs(t, store.NewBatch().Commit(2), ErrCorrupt)
+}
