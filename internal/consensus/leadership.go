@@ -38,8 +38,9 @@ type follower struct {
 	caughtUp      bool
 	// match is the library's Progress.Match at the latest round. isStuck says that it had not
 	// moved since the round before, although entries were outstanding.
-	match   uint64
-	isStuck bool
+	match     uint64
+	isStuck   bool
+	nextRetry time.Duration
 	// isCurrent says that match has reached what was committed one probe interval earlier.
 	isCurrent   bool
 	probeCommit uint64

@@ -139,8 +139,10 @@ func (n *Node) receiveHeartbeatReply(sender *peer, reply *wire.HeartbeatReply) {
 	}
 	follower.answeredRound, follower.repliedAt, follower.caughtUp = time.Duration(reply.Round), n.awake, reply.CaughtUp
 	n.updateConfirmedRound()
-	if follower.isStuck {
-		// The library answers each heartbeat response with an append, which a moving follower does not need.
+	if follower.isStuck && n.now >= follower.nextRetry {
+		// The library answers each heartbeat response with an append of up to maxAppendBytes. A moving
+		// follower needs none, and one that returns from a pause answers hundreds of heartbeats at once.
+		follower.nextRetry = n.now + appendRetryInterval
 		n.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(sender.raftID), Term: &reply.Term})
 	}
 }

@@ -34,6 +34,9 @@ const (
 	// resignationPeriod is how long a primary that resigned over its own fault declines candidacy.
 	resignationPeriod = time.Second
 
+	// appendRetryInterval spaces the retransmissions to a follower that does not move.
+	appendRetryInterval = 100 * time.Millisecond
+
 	transferTimeout = 500 * time.Millisecond
 )
 
