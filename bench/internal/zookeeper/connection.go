@@ -56,7 +56,7 @@ func (s *session) maintainConnection() {
 			return
 		}
 		failureCount++
-		if s.useServer(s.client.config.Replicas[index].ClientAddress, s.client.getServiceContext(index)) {
+		if s.useServer(s.client.getServiceContext(index), s.client.config.Replicas[index].ClientAddress) {
 			failureCount = 0
 		}
 	}
@@ -99,7 +99,7 @@ func (s *session) selectServer(attempt, failureCount int) (int, error) {
 }
 
 // useServer returns when the connection or service has ended. It reports whether the handshake succeeded.
-func (s *session) useServer(address string, service context.Context) bool {
+func (s *session) useServer(service context.Context, address string) bool {
 	lease := s.client.config.SessionLease
 	// These timeouts are those of the Java client.
 	connectTimeout, readTimeout, pingInterval := lease/time.Duration(len(s.preferences)), lease*2/3, lease/3
