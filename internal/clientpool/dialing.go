@@ -64,7 +64,7 @@ func (p *Pool) getDialReason(now time.Duration) dialReason {
 		return reasonAllStalled
 	case p.active.getRank(now) > rankBackup:
 		return reasonOnlyPrimary
-	case len(p.connections) < targetConnectionCount:
+	case p.countConnectionsBefore(rankSilent, now) < targetConnectionCount:
 		return reasonNoStandby
 	case p.countUsableConnections(now) < targetConnectionCount:
 		return reasonUnusableStandby

@@ -111,13 +111,18 @@ func (p *Pool) selectActive(preferred *connection, now time.Duration) {
 	p.signalChange()
 }
 
-func (p *Pool) countUsableConnections(now time.Duration) (usableCount int) {
+func (p *Pool) countUsableConnections(now time.Duration) int {
+	return p.countConnectionsBefore(rankStalled, now)
+}
+
+// countConnectionsBefore counts the connections whose rank is better than limit.
+func (p *Pool) countConnectionsBefore(limit rank, now time.Duration) (connectionCount int) {
 	for _, c := range p.connections {
-		if c.getRank(now) < rankStalled {
-			usableCount++
+		if c.getRank(now) < limit {
+			connectionCount++
 		}
 	}
-	return usableCount
+	return connectionCount
 }
 
 // retireExtraConnections keeps the active connection and the best standby, by rank and latest frame.
