@@ -137,8 +137,9 @@ func TestSilentIdleStandbyIsReplaced(t *testing.T) {
 		_, standbys := f.recorder.GetConnections()
 		require.Len(t, standbys, 1)
 		require.NotEqual(t, silent, standbys)
-		events := f.recorder.Events().Connections
-		require.True(t, events[len(events)-1].IsReconnect)
+		require.True(t, slices.ContainsFunc(f.recorder.Events().Connections, func(event client.ConnectionEvent) bool {
+			return event.Endpoint == standbys[0] && event.IsReconnect
+		}))
 	})
 }
 
@@ -176,7 +177,7 @@ func TestSlowGatewaysCauseFewHandshakes(t *testing.T) {
 			})
 			readConcurrently(f, 200, 300*time.Millisecond)
 			f.network.SetFilter(nil)
-			t.Logf("delay %v: %d handshakes, %d copies of 200 reads", maxDelay, handshakeCount, len(f.recorder.Events().Sends))
+			assert.Less(t, len(f.recorder.Events().Sends), 300)
 			assert.LessOrEqual(t, handshakeCount, len(f.cell.Endpoints)+2)
 		})
 	}

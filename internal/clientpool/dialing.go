@@ -3,6 +3,7 @@ package clientpool
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -164,7 +165,8 @@ func (p *Pool) addConnection(target *endpoint, frames *transport.Conn, status *w
 	}
 	target.connection = c
 	p.connections = append(p.connections, c)
-	p.observeConnection(c, ConnectionEvent{Kind: ConnectionOpened, IsReconnect: p.lostCount > 0})
+	isReconnect := p.lostCount > 0 || slices.ContainsFunc(p.connections, func(other *connection) bool { return other.isSilent })
+	p.observeConnection(c, ConnectionEvent{Kind: ConnectionOpened, IsReconnect: isReconnect})
 	p.lostCount = max(p.lostCount-1, 0)
 	// A new goroutine does not inherit the large stack of the TLS handshake.
 	p.goroutines.Go(func() { p.readResponses(c) })

@@ -73,7 +73,7 @@ type ConnectionEvent struct {
 	Kind     ConnectionEventKind
 	Endpoint string
 	Replica  string
-	// IsReconnect is set in a ConnectionOpened event for a connection that replaces a lost one.
+	// IsReconnect is set in a ConnectionOpened event for a connection that replaces a lost or silent one.
 	IsReconnect bool
 	Err         error
 	At          time.Duration
