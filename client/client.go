@@ -36,7 +36,7 @@ type Config struct {
 	FailFast bool
 	// DisableHedging sends a request again only after its connection closed or its gateway returned an
 	// error. That saves at most 10% of the requests during a fault, but a silent gateway then delays
-	// requests for 3 s instead of 50 ms. Set it only to measure hedging; see journal/client-hedging.md.
+	// requests for up to 3 s instead of 50 ms. Set it only to measure hedging; see journal/client-hedging.md.
 	DisableHedging bool
 	// PinnedEndpoint replaces Endpoints with one address, whose connection is kept even while it is
 	// silent. It is for diagnosing one replica: the client does not survive that replica's failure.

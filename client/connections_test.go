@@ -183,12 +183,13 @@ func TestSlowGatewaysCauseFewHandshakes(t *testing.T) {
 	}
 }
 
-func TestDisabledHedgingWaitsForTheSilenceTimeout(t *testing.T) {
+func TestDisabledHedgingWaitsUntilTheSilentConnectionCloses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := connect(t, clienttest.StartCell(t), client.Config{DisableHedging: true})
 		active, _ := f.recorder.GetConnections()
 		silenceEndpoints(f, active)
-		require.Equal(t, 3050*time.Millisecond, f.measureRead())
+		// The connection closes 2 s after its replacement opened, or at the silence timeout.
+		require.InDelta(t, 2800*time.Millisecond, f.measureRead(), float64(250*time.Millisecond))
 		require.Zero(t, f.recorder.CountSends(client.SendHedge))
 	})
 }
