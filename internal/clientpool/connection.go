@@ -171,7 +171,7 @@ func (p *Pool) removeConnection(c *connection, kind ConnectionEventKind, cause e
 		p.active = nil
 	}
 	if kind == ConnectionLost {
-		p.lostCount++
+		p.lostCount = max(targetConnectionCount-len(p.connections), 0)
 		c.endpoint.recordFailure(now)
 	}
 	_ = c.frames.Close()

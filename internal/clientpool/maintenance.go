@@ -141,7 +141,8 @@ func (p *Pool) retireExtraConnections(now time.Duration) {
 		}
 	}
 	for _, c := range p.connections {
-		if c != p.active && c != standby && c.closeAt == 0 {
+		// A silent connection keeps its own timeout, which adapts to a slow gateway.
+		if c != p.active && c != standby && c.getRank(now) < rankSilent {
 			c.closeAt = now + drainTimeout
 		}
 	}

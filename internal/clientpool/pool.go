@@ -76,7 +76,7 @@ type Pool struct {
 	changed     chan struct{}
 	lastTag     uint64
 	idleWaiters []waiter
-	// lostCount counts the lost connections that have not been replaced.
+	// lostCount is how many connections are still missing since the last loss.
 	lostCount int
 	hedging   hedgePolicy
 	schedule  dialSchedule
