@@ -137,11 +137,12 @@ func (c *Client) Close(ctx context.Context) error {
 // Abort stops the client as a crash would: it tells the cell nothing, so its locks are released only
 // when their sessions expire. Calls in progress fail with [ErrClosed].
 func (c *Client) Abort() {
+	// The connections close first, so that no reaction to the end of a session reaches the cell.
+	c.pool.Close()
 	for _, session := range c.refuseNewSessions() {
 		c.endSession(session, ErrClosed)
 	}
 	c.leaseTimer.Stop()
-	c.pool.Close()
 }
 
 // refuseNewSessions returns the open sessions, to which no other is added afterwards.

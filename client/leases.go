@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"time"
 
@@ -37,7 +38,9 @@ func (c *Client) createSession(ctx context.Context, options sessionOptions) (*Se
 		return nil, newStopError(ErrClosed)
 	}
 	session.stopWatchingCell = context.AfterFunc(cell, func() {
-		c.endSession(session, fmt.Errorf("%w: %w", ErrSessionExpired, context.Cause(cell)))
+		if errors.Is(context.Cause(cell), ErrCellReplaced) {
+			c.endSession(session, fmt.Errorf("%w: %w", ErrSessionExpired, ErrCellReplaced))
+		}
 	})
 	c.sessions[session.id] = session
 	now := c.readClock()

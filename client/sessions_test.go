@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/internal/clienttest"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
@@ -154,4 +155,25 @@ func TestCloseReleasesAtOnceAndAbortAfterTheLease(t *testing.T) {
 		f.acquireLock("/aborted")
 		require.InDelta(t, wire.DefaultSessionLease, time.Since(abortTime), float64(200*time.Millisecond))
 	})
+}
+
+// A worker that closes its session when it ends must not turn an emulated crash into a release.
+func TestAbortClosesConnectionsBeforeItEndsSessions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		observer := &sessionEndObserver{}
+		aborted, _ := clienttest.StartCell(t).Connect(client.Config{Observer: observer})
+		require.NoError(t, getError(aborted.NewSession(t.Context())))
+		aborted.Abort()
+		require.Equal(t, client.ConnectionClosed, observer.connectionEvents[len(observer.connectionEvents)-1].Kind)
+	})
+}
+
+// sessionEndObserver keeps the connection events that preceded the last session event.
+type sessionEndObserver struct {
+	clienttest.Recorder
+	connectionEvents []client.ConnectionEvent
+}
+
+func (o *sessionEndObserver) ObserveSession(client.SessionEvent) {
+	o.connectionEvents = o.Events().Connections
 }
