@@ -56,6 +56,10 @@ linters:
       # A deferred Close releases a resource after the result is known. Writers check Close explicitly.
       - linters: [errcheck]
         source: '^\s*defer .*\.Close\(\)'
+      # A test reads better if it passes the path that it checks, even if all tests pass the same one.
+      - linters: [unparam]
+        path: _test\.go
+        text: always receives
       # Table-driven tests are long because of their data.
       - linters: [funlen]
         path: _test\.go

@@ -1,28 +1,22 @@
 package httpapi
 
 import (
-	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
-	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/browsertest"
 	"github.com/rookline/lockcell/internal/celltest"
 )
 
-// reboundHost resolves to loopback in the test's browser. No other name resolves.
-const reboundHost = "rebound.test"
-
 type browser struct {
-	t   *testing.T
-	ctx context.Context
+	*browsertest.Browser
+	t *testing.T
 }
 
 func startBrowser(t *testing.T) *browser {
@@ -30,36 +24,13 @@ func startBrowser(t *testing.T) *browser {
 	if testing.Short() {
 		t.Skip("the test only drives other processes")
 	}
-	options := append(chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.ExecPath(celltest.FindProgram(t, "chromium")), chromedp.DisableGPU, chromedp.WindowSize(1280, 800),
-		chromedp.Flag("disable-component-update", true), chromedp.Flag("no-proxy-server", true),
-		chromedp.Flag("host-resolver-rules", "MAP "+reboundHost+" 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))
-	ctx, stopProcess := chromedp.NewExecAllocator(t.Context(), options...)
-	t.Cleanup(stopProcess)
-	ctx, closeTab := chromedp.NewContext(ctx)
-	t.Cleanup(closeTab)
-	require.NoError(t, chromedp.Do(ctx, chromedp.Navigate("about:blank")))
-	return &browser{t: t, ctx: ctx}
-}
-
-func runAction[Result any](b *browser, action chromedp.Action[Result]) Result {
-	b.t.Helper()
-	ctx, cancel := context.WithTimeout(b.ctx, celltest.Timeout)
-	defer cancel()
-	result, err := chromedp.Run(ctx, action)
-	require.NoError(b.t, err)
-	return result
-}
-
-func (b *browser) evaluate(expression string) string {
-	b.t.Helper()
-	return runAction(b, chromedp.Evaluate[string]("(async () => String(await ("+expression+")))()", chromedp.EvalAwaitPromise))
+	return &browser{Browser: browsertest.Start(t), t: t}
 }
 
 func (b *browser) waitForText(expectedTexts ...string) {
 	b.t.Helper()
 	celltest.WaitUntil(b.t, func() error {
-		actual := b.evaluate("document.body.innerText")
+		actual := b.Evaluate("document.body.innerText")
 		for _, expected := range expectedTexts {
 			if !strings.Contains(actual, expected) {
 				return fmt.Errorf("the page does not contain %q:\n%s", expected, actual)
@@ -67,18 +38,12 @@ func (b *browser) waitForText(expectedTexts ...string) {
 		}
 		return nil
 	})
-	require.Equal(b.t, "0 undefined", b.evaluate("document.querySelectorAll('img, b').length + ' ' + window.injected"))
+	require.Equal(b.t, "0 undefined", b.Evaluate("document.querySelectorAll('img, b').length + ' ' + window.injected"))
 }
 
 func (b *browser) clickLink(text string) {
 	b.t.Helper()
-	b.evaluate(fmt.Sprintf("[...document.links].find((link) => link.textContent === %s).click()", encodeJSON(text)))
-}
-
-// saveScreenshot writes a file that "go test -artifacts" keeps.
-func (b *browser) saveScreenshot(name string) {
-	b.t.Helper()
-	require.NoError(b.t, os.WriteFile(filepath.Join(b.t.ArtifactDir(), name+".png"), runAction(b, chromedp.CaptureScreenshot()), 0o600))
+	b.Evaluate(fmt.Sprintf("[...document.links].find((link) => link.textContent === %s).click()", encodeJSON(text)))
 }
 
 func TestStatusPageShowsMarkupAsText(t *testing.T) {
@@ -99,9 +64,9 @@ func TestStatusPageShowsMarkupAsText(t *testing.T) {
 		api.send(fmt.Sprintf("PUT /v1/files/many/file-%03d", index), "\xff").requireSuccess()
 	}
 
-	runAction(page, chromedp.Navigate(api.baseURL))
+	page.Navigate(api.baseURL)
 	page.waitForText("r1", "r2", "r3", "primary", "caught up", "202")
-	page.saveScreenshot("members")
+	page.SaveScreenshot("members")
 	for _, step := range []struct {
 		link, screenshot string
 		expectedTexts    []string
@@ -120,18 +85,18 @@ func TestStatusPageShowsMarkupAsText(t *testing.T) {
 	} {
 		page.clickLink(step.link)
 		page.waitForText(step.expectedTexts...)
-		page.saveScreenshot(step.screenshot)
+		page.SaveScreenshot(step.screenshot)
 	}
-	runAction(page, chromedp.SendKeys(chromedp.CSS("input"), "/free\r"))
+	page.SendKeys("input", "/free\r")
 	page.waitForText("Locks / free", "Waiters (0)")
 
 	page.clickLink("Members")
 	require.NoError(t, backups[1].Kill())
 	page.waitForText("unreachable")
-	page.saveScreenshot("degraded")
+	page.SaveScreenshot("degraded")
 	require.NoError(t, backups[0].Kill())
 	page.waitForText("The replica does not answer")
-	require.NotContains(t, page.evaluate("document.body.innerText"), "caught up")
+	require.NotContains(t, page.Evaluate("document.body.innerText"), "caught up")
 }
 
 func TestPageOnAnotherOriginCannotUseTheCell(t *testing.T) {
@@ -144,12 +109,12 @@ func TestPageOnAnotherOriginCannotUseTheCell(t *testing.T) {
 		fmt.Fprintf(writer, `<!doctype html><script src="%s/v1/files/a"></script>other site`, api.baseURL)
 	}))
 	defer otherSite.Close()
-	runAction(page, chromedp.Navigate(otherSite.URL))
+	page.Navigate(otherSite.URL)
 	page.waitForText("other site")
-	require.Equal(t, "TypeError", page.evaluate(`fetch("`+api.baseURL+`/v1/files/a").catch((error) => error.name)`))
-	page.evaluate(`fetch("` + api.baseURL + `/v1/transactions", ` + postOptions + `).catch(String)`)
+	require.Equal(t, "TypeError", page.Evaluate(`fetch("`+api.baseURL+`/v1/files/a").catch((error) => error.name)`))
+	page.Evaluate(`fetch("` + api.baseURL + `/v1/transactions", ` + postOptions + `).catch(String)`)
 
-	runAction(page, chromedp.Navigate(strings.Replace(api.baseURL, "127.0.0.1", reboundHost, 1)+"/v1/directories/"))
+	page.Navigate(strings.Replace(api.baseURL, "127.0.0.1", browsertest.LoopbackAlias, 1) + "/v1/directories/")
 	page.waitForText("permission_denied")
 	require.Equal(t, revision, api.send("GET /v1/directories/", "").getField("revision"))
 }
