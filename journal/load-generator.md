@@ -24,7 +24,9 @@ class rates were within 1.1% of the reference. The workers used 6.7 cores for it
 
 The cost of an operation falls as the rate of a process rises: with 300 TLS clients, 0.51-0.67 cores at 2,400 operations a
 second, and 1.2 cores at 20,000. We take the difference to be thread wake-ups; it was not profiled. `GOMAXPROCS=1` cut the
-first figure to 0.40-0.49 cores, but the p99 lag was 0.9-22 ms against 1.1-4.5 ms, so it is not set.
+first figure to 0.40-0.49 cores, but the p99 lag was 0.9-22 ms against 1.1-4.5 ms, so it is not set. At 20,000 a
+second that single process lagged by 0.9-2.1 s at p99, with a load average of 29-50 on the 8 cores. Its limit on an idle
+machine has not been measured.
 
 ## Where calls are recorded
 
