@@ -26,7 +26,7 @@ func TestInitWaitsForAllReplicasAndRunsOnce(t *testing.T) {
 	initialization.wait().requireExit(exitSuccess, "")
 
 	require.EqualValues(t, 1001, runner.putFile("/a", "kept").Revision)
-	runner.run("init").requireExit(exitFailure, "already initialized")
+	runner.run("init").requireExit(exitFailure, "Nothing was changed")
 	require.Equal(t, "kept", runner.getOutput("get", "/a"))
 }
 

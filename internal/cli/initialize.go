@@ -60,7 +60,7 @@ func (z *initializer) run(ctx context.Context) (*apijson.ReplicaStatus, error) {
 	notes.Do(func() {}) // A short wait needs no progress note.
 	for {
 		status, err := z.attempt(ctx)
-		if err == nil || errors.Is(err, client.ErrRejected) {
+		if err == nil || errors.Is(err, client.ErrRejected) || getErrorCode(err) == wire.Code_FAILED_PRECONDITION {
 			return status, err
 		}
 		if lastErr == nil || ctx.Err() == nil {
