@@ -77,6 +77,7 @@ func TestSecondInitializeIsIgnored(t *testing.T) {
 }
 
 func overwriteKey(t *testing.T, store kv.Store, key, value []byte) {
+	t.Helper()
 	batch := store.NewBatch()
 	batch.Set(key, value)
 	require.NoError(t, batch.Commit(0))

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/rookline/lockcell/internal/kv"
 )
 
@@ -53,20 +55,14 @@ type loader struct {
 
 func (m *Machine) loadRecords() error {
 	l := &loader{Machine: m, rules: make(map[aclSubject]uint32), clockByEpoch: make(map[uint64]time.Duration)}
-	for _, step := range []struct {
-		kind byte
-		load func(key, value []byte) error
-	}{
-		{kindACLRule, l.loadACLRule},
-		{kindExtension, l.loadExtension},
-		{kindSession, l.loadSession},
-		{kindSessionLease, l.loadSessionLease},
-		{kindSessionResult, l.loadSessionResult},
-		{kindLock, l.loadLockRecord},
-	} {
-		if err := scanPrefix(m.store, []byte{step.kind}, step.load); err != nil {
-			return err
-		}
+	if err := l.loadInParallel(loadersByKind{kindACLRule: l.loadACLRule, kindExtension: l.loadExtension, kindSession: l.loadSession}); err != nil {
+		return err
+	}
+	// These three look sessions up, and write disjoint fields of them.
+	if err := l.loadInParallel(loadersByKind{
+		kindSessionLease: l.loadSessionLease, kindSessionResult: l.loadSessionResult, kindLock: l.loadLockRecord,
+	}); err != nil {
+		return err
 	}
 	l.insertUnsortedResults()
 	heap.Init(&m.sessions.timers)
@@ -78,6 +74,16 @@ func (m *Machine) loadRecords() error {
 		return fmt.Errorf("%w: the counts of sessions, leases, claims and lock-delays are %v, expected %v", kv.ErrCorrupt, actual, expected)
 	}
 	return nil
+}
+
+type loadersByKind map[byte]func(key, value []byte) error
+
+func (l *loader) loadInParallel(loaders loadersByKind) error {
+	var group errgroup.Group
+	for kind, load := range loaders {
+		group.Go(func() error { return scanPrefix(l.store, []byte{kind}, load) })
+	}
+	return group.Wait()
 }
 
 func (l *loader) loadACLRule(key, value []byte) error {

@@ -26,8 +26,10 @@ var checksumPattern = regexp.MustCompile(`checksum:\d+ `)
 //	position
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata/scripts", func(t *testing.T, path string) {
+		t.Helper()
 		running, reopened := newHarness(t, 0), newHarness(t, 0)
 		datadriven.RunTest(t, path, func(t *testing.T, step *datadriven.TestData) string {
+			t.Helper()
 			actual := runScriptStep(t, running, step)
 			reopened.reopen()
 			require.Equal(t, actual, runScriptStep(t, reopened, step), step.Pos)
@@ -38,6 +40,7 @@ func TestScripts(t *testing.T) {
 }
 
 func runScriptStep(t *testing.T, h *harness, step *datadriven.TestData) (lines []string) {
+	t.Helper()
 	var caller *wire.Caller
 	if step.HasArg("as") {
 		caller = &wire.Caller{Operator: step.HasArg("operator")}
