@@ -1,0 +1,31 @@
+# shellcheck shell=bash
+# The checks that check.sh runs. recovery.pml explains its bounds.
+
+readonly A=1 B=2 C=4 D=8 E=16
+
+check_model master-lease master_lease.pml 'HOLD_VOTES HOLD_AFTER_START LEASE_FROM_ROUND_START DRIFT_MARGIN
+  CLOCK_AFTER_ARRIVAL ROUND_AFTER_ARRIVAL REVOKE_BEFORE_VOTE FORFEIT_FOR_TERM VOID_ROUNDS'
+
+check_model lease-clock lease_clock.pml 'DEADLINE_FROM_FIRST_SEND ADVANCE_BEFORE_COMMANDS CLOCK_FROM_ELECTION
+  BOUND_LEAD EXTEND_ONCE NUMBER_RENEWALS'
+
+check_model admission-3 recovery.pml 'ADMISSION COMMIT_WITHOUT_REQUESTER ADMISSION_NONCE' \
+  REPLICAS=3 MAX_ENTRIES=3 MAX_CAMPAIGNS=2 MAX_RESTARTS=2 CANDIDATES=$((A | B | C)) ROLLING_BACK=$((A | B | C))
+
+check_model admission-5 recovery.pml 'ADMISSION_COMMITS ADOPT_TERM' \
+  REPLICAS=5 MAX_ENTRIES=2 MAX_CAMPAIGNS=1 MAX_RESTARTS=2 CANDIDATES=$E ROLLING_BACK=$((C | D))
+
+check_model admission-5-candidate recovery.pml 'VOTE_NONCE' MAX_TERM=2 PROPOSERS=$A \
+  REPLICAS=5 MAX_ENTRIES=3 MAX_CAMPAIGNS=2 MAX_RESTARTS=2 CANDIDATES=$E ROLLING_BACK=$((C | E))
+
+check_model cold-start-all-present recovery.pml 'MOST_CURRENT_LOG VOTE_FLOOR CATCH_UP' HAS_COLD_START=1 \
+  REPLICAS=3 MAX_ENTRIES=2 MAX_CAMPAIGNS=2 MAX_RESTARTS=2 CANDIDATES=$((A | B)) RESTARTING=$((A | B)) ROLLING_BACK=$C
+
+check_model cold-start-copied recovery.pml 'EXCLUDE_COPIED' HAS_COLD_START=1 IS_DETECTED=1 UNREACHABLE=$A \
+  REPLICAS=3 MAX_ENTRIES=2 MAX_CAMPAIGNS=2 MAX_RESTARTS=2 CANDIDATES=$((A | B)) RESTARTING=$((A | B)) ROLLING_BACK=$C
+
+two_faults=(HAS_COLD_START=1 "UNREACHABLE=$A" "ROLLING_BACK=$C" REPLICAS=5 MAX_ENTRIES=1 "CANDIDATES=$((A | D))")
+check_model cold-start-two-faults recovery.pml 'DEFER_TO_CAUGHT_UP' "${two_faults[@]}" MAX_CAMPAIGNS=2 MAX_RESTARTS=1
+
+# The limit of the fault model: a third replica restarts as well.
+start_spin cold-start-three-faults violated recovery.pml '' "${two_faults[@]}" MAX_CAMPAIGNS=1 MAX_RESTARTS=2 RESTARTING=$B
