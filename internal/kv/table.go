@@ -53,6 +53,15 @@ func (t *Table) SetJoined(key, valuePrefix, valueSuffix []byte) {
 // Delete records that key is absent.
 func (t *Table) Delete(key []byte) { t.put(key, nil, nil, false) }
 
+// deleteRange records that the keys of t in deleted are absent.
+func (t *Table) deleteRange(deleted keyRange) {
+	for index := range t.records {
+		if record := &t.records[index]; deleted.contains(t.getKey(record)) {
+			record.valueEnd, record.exists = record.valueStart, false
+		}
+	}
+}
+
 // Len returns the number of keys.
 func (t *Table) Len() int { return len(t.records) }
 

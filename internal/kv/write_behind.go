@@ -26,12 +26,16 @@ type Lifetime interface {
 // and a key that is written often reaches the base store once per drain.
 //
 // Readers see every committed batch. A drain is one batch of the base store, so a crash still keeps
-// a prefix of the batches. A view, an iterator or a range deletion first waits for a drain.
+// a prefix of the batches. A view or an iterator first waits for a drain.
+//
+// Get also keeps what it read from the base store in a cache. A drain updates the cache after the
+// base store, while the drained writes still hide both, so readers never see the two differ.
 type WriteBehindStore struct {
 	base     Store
+	cache    *Cache
 	lifetime Lifetime
 	// spareWrites is reused by the writer's next batch.
-	spareWrites   Table
+	spareWrites   writeSet
 	drainRequests chan struct{}
 
 	// drainMutex serializes drains and guards sortOrder.
@@ -40,15 +44,15 @@ type WriteBehindStore struct {
 
 	// mutex guards the remaining fields. A drain reads draining without it.
 	mutex            sync.RWMutex
-	active, draining Table
+	active, draining writeSet
 	hasNewBatch      bool
 	appliedIndex     uint64
 	drainError       error
 }
 
 // NewWriteBehindStore returns a store that is the only writer of base. The caller starts Run.
-func NewWriteBehindStore(base Store, lifetime Lifetime) *WriteBehindStore {
-	return &WriteBehindStore{base: base, lifetime: lifetime, drainRequests: make(chan struct{})}
+func NewWriteBehindStore(base Store, cache *Cache, lifetime Lifetime) *WriteBehindStore {
+	return &WriteBehindStore{base: base, cache: cache, lifetime: lifetime, drainRequests: make(chan struct{})}
 }
 
 // Run drains the store periodically until the base store stops.
@@ -81,37 +85,58 @@ func (s *WriteBehindStore) Drain() error {
 
 	s.mutex.Unlock()
 	batch := s.base.NewBatch()
-	s.sortOrder = s.draining.copySortedTo(batch, s.sortOrder)
+	s.draining.copyRangesTo(batch)
+	s.sortOrder = s.draining.points.copySortedTo(batch, s.sortOrder)
 	err := batch.Commit(appliedIndex)
+	s.draining.copyTo(s.cache)
 	s.mutex.Lock()
 
-	s.draining.Reset()
+	s.draining.reset()
 	s.drainError = err
 	return err
 }
 
-// Get implements Reader. visit must not use the store.
+// valueBuffers holds the copies of values that Get passes to visit.
+var valueBuffers = sync.Pool{New: func() any { return new(make([]byte, 0, maxCachedRecordBytes)) }}
+
+// Get implements Reader. It holds no lock during visit, so a slow reader does not delay the writer.
 func (s *WriteBehindStore) Get(key []byte, visit func(value []byte) error) (bool, error) {
-	if found, isBuffered, err := s.getBuffered(key, visit); isBuffered || err != nil {
-		return found, err
+	buffer := valueBuffers.Get().(*[]byte)
+	defer valueBuffers.Put(buffer)
+	lookup, err := s.getBuffered(key, *buffer)
+	if err != nil {
+		return false, err
 	}
-	return s.base.Get(key, visit)
+	if !lookup.IsKnown {
+		if lookup = s.cache.Get(key, *buffer); !lookup.IsKnown {
+			return s.getStored(lookup, key, visit)
+		}
+	}
+	if *buffer = lookup.Value; lookup.Exists {
+		err = visit(lookup.Value)
+	}
+	return lookup.Exists, err
 }
 
-func (s *WriteBehindStore) getBuffered(key []byte, visit func(value []byte) error) (found, isBuffered bool, err error) {
+func (s *WriteBehindStore) getBuffered(key, buffer []byte) (CacheLookup, error) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	if err := cmp.Or(s.drainError, s.lifetime.Err()); err != nil {
-		return false, false, err
+	value, exists, isKnown := s.active.get(key)
+	if !isKnown {
+		value, exists, isKnown = s.draining.get(key)
 	}
-	value, found, isBuffered := s.active.Get(key)
-	if !isBuffered {
-		value, found, isBuffered = s.draining.Get(key)
+	return CacheLookup{Value: append(buffer[:0], value...), Exists: exists, IsKnown: isKnown}, cmp.Or(s.drainError, s.lifetime.Err())
+}
+
+func (s *WriteBehindStore) getStored(miss CacheLookup, key []byte, visit func(value []byte) error) (bool, error) {
+	found, err := s.base.Get(key, func(value []byte) error {
+		s.cache.Fill(miss, key, value, true)
+		return visit(value)
+	})
+	if !found && err == nil {
+		s.cache.Fill(miss, key, nil, false)
 	}
-	if found {
-		err = visit(value)
-	}
-	return found, isBuffered, err
+	return found, err
 }
 
 // NewIterator implements Reader.
@@ -135,50 +160,32 @@ func (s *WriteBehindStore) DurableIndex() uint64 { return s.base.DurableIndex() 
 
 // NewBatch implements Store.
 func (s *WriteBehindStore) NewBatch() Batch {
-	batch := &writeBehindBatch{store: s, writes: s.spareWrites}
-	batch.Writer, s.spareWrites = &batch.writes, Table{}
+	batch := &writeBehindBatch{store: s, writeSet: s.spareWrites}
+	s.spareWrites = writeSet{}
 	return batch
 }
 
-func (s *WriteBehindStore) addWrites(writes *Table, appliedIndex uint64) (bufferedBytes int, err error) {
+func (s *WriteBehindStore) addWrites(writes *writeSet, appliedIndex uint64) (bufferedBytes int, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err := cmp.Or(s.drainError, s.lifetime.Err()); err != nil {
 		return 0, err
 	}
-	writes.CopyTo(&s.active)
+	writes.copyTo(&s.active)
 	s.hasNewBatch, s.appliedIndex = true, appliedIndex
-	return s.active.SizeBytes(), nil
+	return s.active.points.SizeBytes(), nil
 }
 
 type writeBehindBatch struct {
-	// Writer is writes until the first range deletion, which a Table cannot hold, and then direct.
-	Writer
-	store  *WriteBehindStore
-	writes Table
-	direct Batch
-}
-
-func (b *writeBehindBatch) DeleteRange(lower, upper []byte) {
-	if b.direct == nil {
-		b.direct = b.store.base.NewBatch()
-		b.Writer = b.direct
-		b.writes.CopyTo(b.direct)
-	}
-	b.direct.DeleteRange(lower, upper)
+	writeSet
+	store *WriteBehindStore
 }
 
 func (b *writeBehindBatch) Commit(appliedIndex uint64) error {
 	s := b.store
-	if b.direct != nil {
-		if err := s.Drain(); err != nil {
-			return err
-		}
-		return b.direct.Commit(appliedIndex)
-	}
-	bufferedBytes, err := s.addWrites(&b.writes, appliedIndex)
-	b.writes.Reset()
-	s.spareWrites = b.writes
+	bufferedBytes, err := s.addWrites(&b.writeSet, appliedIndex)
+	b.reset()
+	s.spareWrites = b.writeSet
 	s.requestDrain(bufferedBytes)
 	return err
 }

@@ -31,7 +31,7 @@ func TestWriteBehindStoreMatchesDirectWrites(t *testing.T) {
 	keyGenerator := rapid.SliceOfN(rapid.ByteRange(0, 99), 1, 1)
 	rapid.Check(t, func(r *rapid.T) {
 		base, expected := NewMemoryStore(), NewMemoryStore()
-		store := NewWriteBehindStore(base, contextLifetime{t.Context()})
+		store := NewWriteBehindStore(base, NewCache(0), contextLifetime{t.Context()})
 		viewByIndex := []View{expected.NewView()}
 		for index := range uint64(20) {
 			batches := []Batch{store.NewBatch(), expected.NewBatch()}
@@ -68,7 +68,7 @@ func addWrite(batch Batch, kind int, key, value []byte) {
 
 func TestWriteBehindReadsNeverGoBack(t *testing.T) {
 	lifetime, stop := context.WithCancel(t.Context())
-	store, key := NewWriteBehindStore(NewMemoryStore(), contextLifetime{lifetime}), []byte("counter")
+	store, key := NewWriteBehindStore(NewMemoryStore(), NewCache(0), contextLifetime{lifetime}), []byte("counter")
 	commit := func(index uint64) {
 		batch := store.NewBatch()
 		batch.Set(key, binary.BigEndian.AppendUint64(nil, index))
@@ -106,7 +106,7 @@ func (s failingStore) NewBatch() Batch   { return failingBatch{s.Store.NewBatch(
 func (failingBatch) Commit(uint64) error { return ErrCorrupt }
 
 func TestFailedDrainFailsLaterReadsAndCommits(t *testing.T) {
-	store := NewWriteBehindStore(failingStore{NewMemoryStore()}, contextLifetime{t.Context()})
+	store := NewWriteBehindStore(failingStore{NewMemoryStore()}, NewCache(0), contextLifetime{t.Context()})
 	require.NoError(t, store.NewBatch().Commit(1))
 	for _, reader := range []Reader{store.NewView(), store} {
 		_, err := reader.Get(nil, nil)

@@ -20,6 +20,7 @@ const (
 
 const (
 	defaultCacheBytes             = 128 << 20
+	defaultValueCacheBytes        = 64 << 20
 	defaultFlushInterval          = time.Second
 	defaultSnapshotBytesPerSecond = 256 << 20
 )
@@ -30,6 +31,8 @@ type Options struct {
 	Logger *slog.Logger
 	// CacheBytes bounds the state's block cache, which grows on demand.
 	CacheBytes int64
+	// ValueCacheBytes bounds the cache of single values above it, which grows on demand too.
+	ValueCacheBytes int
 	// FlushInterval bounds the age of committed state that is not durable, and with it the part of the
 	// log that a restart applies again.
 	FlushInterval time.Duration
@@ -47,6 +50,7 @@ func (o Options) withDefaults() Options {
 	}
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	o.CacheBytes = cmp.Or(o.CacheBytes, defaultCacheBytes)
+	o.ValueCacheBytes = cmp.Or(o.ValueCacheBytes, defaultValueCacheBytes)
 	o.FlushInterval = cmp.Or(o.FlushInterval, defaultFlushInterval)
 	o.SnapshotBytesPerSecond = cmp.Or(o.SnapshotBytesPerSecond, defaultSnapshotBytesPerSecond)
 	o.LogFormat = cmp.Or(o.LogFormat, LogFormatPebble)

@@ -55,7 +55,7 @@ func openStore(path string, cache *pebble.Cache, options Options, create bool) (
 		return nil, fmt.Errorf("open state: %w", err)
 	}
 	s := &store{reader: reader{database: database, source: database.Pebble}}
-	s.buffered = kv.NewWriteBehindStore(s, database)
+	s.buffered = kv.NewWriteBehindStore(s, kv.NewCache(options.ValueCacheBytes), database)
 	s.maintenance.Go(s.buffered.Run)
 	s.maintenance.Go(func() { s.runMaintenance(options.FlushInterval, shapeChanged) })
 	return s, nil
