@@ -16,9 +16,9 @@ const (
 	kindEphemeralFile = 'e' // session ID, path: empty
 	kindFileInfo      = 'f' // path: the metadata
 	kindGatewayResult = 'g' // gateway nonce, number
-	kindLockHistory   = 'h' // generation, path 0: the event count; with a ring index appended: an event
+	kindLockHistory   = 'h' // generation, path 0: the head; with a ring index appended: a chunk
 	kindCallerResult  = 'k' // principal 0 request key
-	kindLock          = 'l' // path 0 serial: a claim, or with serial 0 the lock-delay
+	kindLock          = 'l' // path 0 position: a claim, or with position 0 the lock-delay
 	kindHeader        = 'm'
 	kindResultQueue   = 'q' // queue, index: when a retained result expires
 	kindSessionResult = 'r' // session ID, slot
@@ -50,15 +50,15 @@ func buildEphemeralFileKey(buffer []byte, sessionID uint64, path string) []byte 
 	return append(buildNumberKey(buffer, kindEphemeralFile, sessionID), path...)
 }
 
-func buildLockKey(buffer, path []byte, serial uint64) []byte {
-	return binary.BigEndian.AppendUint64(append(buildPathKey(buffer, kindLock, path), 0), serial)
+func buildLockKey(buffer, path []byte, position uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(buildPathKey(buffer, kindLock, path), 0), position)
 }
 
-func parseLockKey(key []byte) (path []byte, serial uint64, err error) {
+func parseLockKey(key []byte) (path []byte, position uint64, err error) {
 	path, suffix, _ := bytes.Cut(key[1:], []byte{0})
 	record := decoder{data: suffix}
-	serial = record.readFixed()
-	return path, serial, record.getError("lock key")
+	position = record.readFixed()
+	return path, position, record.getError("lock key")
 }
 
 // getPrefixEnd returns the smallest key above every key that starts with prefix.

@@ -7,8 +7,8 @@ import (
 	"github.com/rookline/lockcell/internal/wire"
 )
 
-// lockDelayKeySerial is the serial in the key of a lock-delay record.
-const lockDelayKeySerial = 0
+// lockDelayPosition is the position in the key of a lock-delay record.
+const lockDelayPosition = 0
 
 func (c *claimFields) getLockDelay() time.Duration {
 	return time.Duration(c.lockDelayMs) * time.Millisecond
@@ -71,7 +71,7 @@ func (m *Machine) deleteClaim(r reference, cause wire.Event_Cause) {
 	} else {
 		m.emitLockEvent(wire.Event_LOCK_RELEASED, c, cause)
 	}
-	m.key = buildLockKey(m.key, m.locks.getPath(c.lock), c.serial)
+	m.key = buildLockKey(m.key, m.locks.getPath(c.lock), c.position)
 	m.writes.delete(m.key)
 	m.locks.removeClaim(r, m.sessions.get(c.session))
 	m.header.ClaimCount--
@@ -90,7 +90,7 @@ func (m *Machine) delayLock(r reference, until time.Duration) {
 		m.locks.delayTimers.add(timer{deadline: until, id: l.delaySerial, target: r})
 	}
 	l.delayedUntil = until
-	m.key = buildLockKey(m.key, m.locks.getPath(r), lockDelayKeySerial)
+	m.key = buildLockKey(m.key, m.locks.getPath(r), lockDelayPosition)
 	m.value = appendNumbers(m.value[:0], l.delaySerial, uint64(until))
 	m.writes.set(m.key, m.value)
 }
@@ -113,7 +113,7 @@ func (m *Machine) endLockDelays(budget int) {
 		budget--
 		m.locks.get(due).delaySerial = 0
 		m.header.DelayCount--
-		m.key = buildLockKey(m.key, m.locks.getPath(due), lockDelayKeySerial)
+		m.key = buildLockKey(m.key, m.locks.getPath(due), lockDelayPosition)
 		m.writes.delete(m.key)
 		m.events.closeRevision()
 		m.advanceQueue(due)
@@ -123,14 +123,14 @@ func (m *Machine) endLockDelays(budget int) {
 // claimRecord is a decoded claim. value points into the stored value.
 type claimRecord struct {
 	claimFields
-	sessionID uint64
-	value     []byte
+	sessionID, serial uint64
+	value             []byte
 }
 
 func (m *Machine) writeClaim(c *claim) {
-	m.key = buildLockKey(m.key, m.locks.getPath(c.lock), c.serial)
+	m.key = buildLockKey(m.key, m.locks.getPath(c.lock), c.position)
 	m.value = appendNumbers(m.value[:0], c.sequencer, c.requestHash, uint64(c.sinceUnixUs), uint64(c.lockDelayMs),
-		uint64(c.mode), m.sessions.get(c.session).id)
+		uint64(c.mode), m.sessions.get(c.session).id, c.serial)
 	m.value = append(m.value, m.locks.text.get(c.value)...)
 	m.writes.set(m.key, m.value)
 }
@@ -140,6 +140,7 @@ func decodeClaim(value []byte) (claimRecord, error) {
 	var c claimRecord
 	c.sequencer, c.requestHash, c.sinceUnixUs = record.readNumber(), record.readNumber(), int64(record.readNumber())
 	c.lockDelayMs, c.mode, c.sessionID = uint32(record.readNumber()), wire.LockMode(record.readNumber()), record.readNumber()
+	c.serial = record.readNumber()
 	c.value = record.data
 	return c, record.getError("lock claim")
 }

@@ -33,7 +33,8 @@ func (m *Machine) acquireLock(request *wire.Acquire, id *wire.RequestId, caller 
 		claimFields: claimFields{
 			requestHash: hashRequestID(id), sinceUnixUs: m.timeUnixUs, lockDelayMs: request.LockDelayMs, mode: request.Mode,
 		},
-		serial: h.LockSerial, value: storeInArena(&m.locks.text, request.Value), lock: lockReference, session: sessionReference,
+		serial: h.LockSerial, position: m.locks.getNextPosition(lockReference),
+		value: storeInArena(&m.locks.text, request.Value), lock: lockReference, session: sessionReference,
 	}, owner)
 	h.LongestLockDelay = max(h.LongestLockDelay, c.getLockDelay())
 	if isFree {

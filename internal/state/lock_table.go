@@ -43,7 +43,10 @@ type claimFields struct {
 // claim is a holder or a waiter. A session has at most one claim on a lock.
 type claim struct {
 	claimFields
-	serial                  uint64
+	serial uint64
+	// position orders the keys of a lock's claims. It starts at 1 again when the lock has no claim, so
+	// successive holders overwrite one key and do not leave a tombstone each.
+	position                uint64
 	value                   span
 	lock, session           reference
 	lockLinks, sessionLinks links
@@ -128,6 +131,14 @@ func (t *lockTable) appendWaiter(c claim, owner *session) *claim {
 	owner.claimCount++
 	t.claimByOwner[getOwnerKey(c.lock, c.session)] = appended
 	return record
+}
+
+// getNextPosition returns the position of a claim that joins the lock r.
+func (t *lockTable) getNextPosition(r reference) uint64 {
+	if last := t.get(r).claims.last; last != none {
+		return t.claims.get(last).position + 1
+	}
+	return lockDelayPosition + 1
 }
 
 // promoteFirstWaiter makes the first waiter of l, whose session is owner, a holder.

@@ -158,7 +158,7 @@ func (l *loader) insertUnsortedResults() {
 }
 
 func (l *loader) loadLockRecord(key, value []byte) error {
-	pathBytes, serial, err := parseLockKey(key)
+	pathBytes, position, err := parseLockKey(key)
 	if err != nil {
 		return err
 	}
@@ -167,8 +167,8 @@ func (l *loader) loadLockRecord(key, value []byte) error {
 	if found == none {
 		found = l.locks.insert(path)
 	}
-	if serial != lockDelayKeySerial {
-		return l.loadClaim(found, serial, value)
+	if position != lockDelayPosition {
+		return l.loadClaim(found, position, value)
 	}
 	delayed := l.locks.get(found)
 	delayed.delaySerial, delayed.delayedUntil, err = decodeLockDelay(value)
@@ -176,7 +176,7 @@ func (l *loader) loadLockRecord(key, value []byte) error {
 	return err
 }
 
-func (l *loader) loadClaim(lockReference reference, serial uint64, value []byte) error {
+func (l *loader) loadClaim(lockReference reference, position uint64, value []byte) error {
 	record, err := decodeClaim(value)
 	if err != nil {
 		return err
@@ -186,8 +186,8 @@ func (l *loader) loadClaim(lockReference reference, serial uint64, value []byte)
 		return err
 	}
 	l.locks.appendWaiter(claim{
-		claimFields: record.claimFields, serial: serial, value: storeInArena(&l.locks.text, record.value),
-		lock: lockReference, session: sessionReference,
+		claimFields: record.claimFields, serial: record.serial, position: position,
+		value: storeInArena(&l.locks.text, record.value), lock: lockReference, session: sessionReference,
 	}, owner)
 	if record.sequencer != 0 {
 		l.locks.promoteFirstWaiter(l.locks.get(lockReference), owner, record.sequencer)

@@ -79,14 +79,14 @@ func (m *Machine) collectPrefetchKeys(request *wire.Request, caller *wire.Caller
 		m.addPrefetchKey(buildPathKey(m.key, kindFileInfo, operation.Path))
 	}
 	if path := cmp.Or(request.GetAcquire().GetPath(), request.GetRelease().GetPath()); path != "" {
-		m.addPrefetchKey(buildHistoryCountKey(m.key, m.header.LockHistory.Generation, path))
+		m.addPrefetchKey(buildHistoryHeadKey(m.key, m.header.LockHistory.Generation, path))
 	}
 }
 
 // addPrefetchKey takes a key that was built in m.key.
 func (m *Machine) addPrefetchKey(key []byte) {
 	m.key = key
-	if _, _, isCached := m.writes.cache.get(key); !isCached {
+	if !m.writes.cache.get(key).IsKnown {
 		m.prefetcher.keys.Set(key, nil)
 	}
 }

@@ -89,7 +89,7 @@ func listLocks(view kv.Reader, h *header, request *wire.ListLocks) (*wire.Respon
 }
 
 func (b *lockPageBuilder) addRecord(key, value []byte) (proceed bool, err error) {
-	path, serial, err := parseLockKey(key)
+	path, position, err := parseLockKey(key)
 	if err != nil {
 		return false, err
 	}
@@ -101,7 +101,7 @@ func (b *lockPageBuilder) addRecord(key, value []byte) (proceed bool, err error)
 		b.current = &wire.LockInfo{Path: string(path)}
 		b.page.Locks = append(b.page.Locks, b.current)
 	}
-	if serial != lockDelayKeySerial {
+	if position != lockDelayPosition {
 		return true, b.addClaim(value)
 	}
 	_, until, err := decodeLockDelay(value)

@@ -1,71 +1,61 @@
 package state
 
-import (
-	"bytes"
-
-	"github.com/cespare/xxhash/v2"
-)
+import "github.com/rookline/lockcell/internal/kv"
 
 const (
-	cacheSlotDataBytes = 125
-	minCacheSlots      = 1 << 7
-	maxCacheSlots      = 1 << 17 // 16 MiB
-	cacheGrowthFactor  = 4
+	fileInfoCacheBytes    = 24 << 20
+	historyHeadCacheBytes = 8 << 20
 )
 
-type cacheSlot struct {
-	keyLength, valueLength uint8
-	exists                 bool
-	data                   [cacheSlotDataBytes]byte
-}
-
-// recordCache saves Apply the store lookups for the metadata of hot files and the history counts of
-// hot locks. It is direct-mapped, starts small, and skips records that do not fit a slot.
+// recordCache saves Apply the store lookups for the metadata of hot files and the history heads of
+// hot locks. The two have separate caches, because the heads are larger and change more often.
 type recordCache struct {
-	slots         []cacheSlot
-	evictionCount int
+	fileInfos, historyHeads *kv.Cache
+	value                   []byte
 }
 
-func isCacheable(key []byte) bool {
-	return key[0] == kindFileInfo || key[0] == kindLockHistory && key[len(key)-1] == 0
+func newRecordCache() recordCache {
+	return recordCache{fileInfos: kv.NewCache(fileInfoCacheBytes), historyHeads: kv.NewCache(historyHeadCacheBytes)}
 }
 
-func (c *recordCache) get(key []byte) (value []byte, exists, isCached bool) {
-	if len(c.slots) == 0 || !isCacheable(key) {
-		return nil, false, false
+// selectCache returns nil for a key that is not cached.
+func (c *recordCache) selectCache(key []byte) *kv.Cache {
+	switch {
+	case key[0] == kindFileInfo:
+		return c.fileInfos
+	case key[0] == kindLockHistory && key[len(key)-1] == 0:
+		return c.historyHeads
+	default:
+		return nil
 	}
-	slot := c.getSlot(key)
-	return slot.data[slot.keyLength:][:slot.valueLength], slot.exists, slot.hasKey(key)
+}
+
+// get returns a value that is valid until its next call.
+func (c *recordCache) get(key []byte) (lookup kv.CacheLookup) {
+	if cache := c.selectCache(key); cache != nil {
+		lookup = cache.Get(key, c.value)
+		c.value = lookup.Value
+	}
+	return lookup
+}
+
+// fill records the state of key in the store, after get returned miss.
+func (c *recordCache) fill(miss kv.CacheLookup, key, value []byte, exists bool) {
+	if cache := c.selectCache(key); cache != nil {
+		cache.Fill(miss, key, value, exists)
+	}
 }
 
 // Set implements kv.Writer.
-func (c *recordCache) Set(key, value []byte) { c.put(key, value, true) }
+func (c *recordCache) Set(key, value []byte) {
+	if cache := c.selectCache(key); cache != nil {
+		cache.Set(key, value)
+	}
+}
 
 // Delete implements kv.Writer.
-func (c *recordCache) Delete(key []byte) { c.put(key, nil, false) }
-
-// put records the state of key in the store.
-func (c *recordCache) put(key, value []byte, exists bool) {
-	if !isCacheable(key) {
-		return
+func (c *recordCache) Delete(key []byte) {
+	if cache := c.selectCache(key); cache != nil {
+		cache.Delete(key)
 	}
-	if c.evictionCount >= len(c.slots) && len(c.slots) < maxCacheSlots {
-		c.slots, c.evictionCount = make([]cacheSlot, max(minCacheSlots, cacheGrowthFactor*len(c.slots))), 0
-	}
-	slot := c.getSlot(key)
-	if len(key)+len(value) > cacheSlotDataBytes {
-		slot.keyLength = 0
-		return
-	}
-	if !slot.hasKey(key) {
-		c.evictionCount++
-	}
-	slot.keyLength, slot.valueLength, slot.exists = uint8(len(key)), uint8(len(value)), exists
-	copy(slot.data[copy(slot.data[:], key):], value)
 }
-
-func (c *recordCache) getSlot(key []byte) *cacheSlot {
-	return &c.slots[xxhash.Sum64(key)&uint64(len(c.slots)-1)]
-}
-
-func (s *cacheSlot) hasKey(key []byte) bool { return bytes.Equal(s.data[:s.keyLength], key) }

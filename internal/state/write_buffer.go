@@ -24,7 +24,7 @@ type writeBuffer struct {
 }
 
 func (b *writeBuffer) initialize(store kv.Reader) {
-	b.store = store
+	b.store, b.cache = store, newRecordCache()
 	b.copyValue = func(value []byte) error {
 		b.storedValue = append(b.storedValue[:0], value...)
 		return nil
@@ -42,8 +42,9 @@ func (b *writeBuffer) get(key []byte) (value []byte, found bool) {
 	if value, found, isKnown := b.pending.Get(key); isKnown {
 		return value, found
 	}
-	if value, found, isKnown := b.cache.get(key); isKnown {
-		return value, found
+	cached := b.cache.get(key)
+	if cached.IsKnown {
+		return cached.Value, cached.Exists
 	}
 	value, found, isKnown := b.prefetched.Get(key)
 	if !isKnown {
@@ -55,7 +56,7 @@ func (b *writeBuffer) get(key []byte) (value []byte, found bool) {
 		}
 		value = b.storedValue
 	}
-	b.cache.put(key, value, found)
+	b.cache.fill(cached, key, value, found)
 	return value, found
 }
 
