@@ -1,0 +1,123 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rookline/lockcell/internal/consensus"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+// minUnreachableTime is how long a voter must have been silent for a cold start to proceed without it.
+const minUnreachableTime = 500 * time.Millisecond
+
+// faultModelExceeded is the value of the panic that ends a run whose faults exceed what the cell
+// promises to survive. The conditions are those of docs/guarantees.md, and use only facts about the
+// faults, never a replica's opinion.
+type faultModelExceeded struct{}
+
+func (s *simulation) endOutsideFaultModel(cause string) {
+	s.tracef("check", "outside the fault model: %s", cause)
+	s.countState("ended outside the fault model: " + cause)
+	panic(faultModelExceeded{})
+}
+
+// contacts records when each peer last answered one start of a replica, on that replica's clock.
+type contacts struct {
+	nonce      uint64
+	now        time.Duration
+	answeredAt map[*host]time.Duration
+}
+
+func newContacts() contacts { return contacts{answeredAt: map[*host]time.Duration{}} }
+
+func (c *contacts) recordSend(message *wire.PeerMessage) {
+	if message.Status != nil {
+		c.nonce = message.Status.Nonce
+	}
+}
+
+func (c *contacts) recordReceipt(sender *host, message *wire.PeerMessage) {
+	if status := message.Status; status != nil && status.EchoNonce == c.nonce && !sender.isDiskFaulty() {
+		c.answeredAt[sender] = c.now
+	}
+}
+
+func (c *contacts) isReachable(peer *host) bool {
+	answeredAt, hasAnswered := c.answeredAt[peer]
+	return hasAnswered && c.now-answeredAt < minUnreachableTime
+}
+
+func (h *host) isDiskFaulty() bool { return h.logWriter.pauseCount > 0 || h.applier.pauseCount > 0 }
+
+// classifyVote is called when e decides to vote. The vote of a replica that cannot detect its rollback
+// exceeds the fault model if a majority of the voters has lost data or is unreachable from it.
+func (s *simulation) classifyVote(e *engine) {
+	if !e.disk.isRolledBack || e.core.IsCaughtUp() {
+		return
+	}
+	s.countState("voted in a cold start on a rolled-back disk")
+	isFaulty := func(h *host) bool { return h.hasLostData || !e.contacts.isReachable(h) }
+	if !e.disk.isCopied && slices.ContainsFunc(s.log.getRecentMemberships(), func(membership *wire.Membership) bool {
+		return s.isMajority(membership, isFaulty)
+	}) {
+		s.endOutsideFaultModel("undetectable rollback with a faulty majority")
+	}
+}
+
+// classifySnapshot is called after e has installed a snapshot. That of a diverged primary is one more data loss.
+func (s *simulation) classifySnapshot(e *engine) {
+	if e.disk.divergedIndex == 0 {
+		return
+	}
+	if !s.canLoseData(e.host) {
+		s.endOutsideFaultModel("a diverged snapshot reached a majority")
+	}
+	e.host.hasLostData = true
+}
+
+func (s *simulation) isMajority(membership *wire.Membership, isCounted func(*host) bool) bool {
+	balance := 0
+	for _, member := range membership.Members {
+		switch {
+		case member.VoterId == 0:
+		case isCounted(s.findHost(member.Name)):
+			balance++
+		default:
+			balance--
+		}
+	}
+	return balance > 0
+}
+
+// canLoseData reports whether a majority of the voters keeps its data if target loses its own.
+func (s *simulation) canLoseData(target *host) bool { return s.hasIntactMajority(target, nil) }
+
+// hasIntactMajority reports whether the intact voters outnumber the others, after a data loss on
+// damaged and whichever of the removals take effect, including that of removed. Either may be nil.
+func (s *simulation) hasIntactMajority(damaged, removed *host) bool {
+	balance := 0
+	for _, h := range s.hosts {
+		switch member := consensus.FindMember(s.log.getMembership(), h.name); {
+		case h.hasLostData || h == damaged:
+			balance--
+		case member.GetVoterId() != 0 && h != removed && !slices.Contains(s.removalTargets, h):
+			balance++
+		}
+	}
+	return balance > 0
+}
+
+// detectRepair ends the data loss of a replica that is a correct, caught-up voter again.
+func (s *simulation) detectRepair(e *engine) {
+	if !e.host.hasLostData || !e.core.IsCaughtUp() || e.stagedSnapshot != nil {
+		return
+	}
+	e.disk.isRolledBack = false
+	isVoter := !s.log.isJoint && consensus.FindMember(s.log.getMembership(), e.host.name).GetVoterId() == e.disk.getRaftID()
+	if isVoter && !e.divergesNext && e.disk.divergedIndex == 0 && !e.disk.isCopied {
+		e.host.hasLostData = false
+		s.tracef(e.host.name, "repaired")
+		s.reportTransition(e.host, "repaired after a data loss")
+	}
+}

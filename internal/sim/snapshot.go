@@ -1,0 +1,114 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/rookline/lockcell/internal/consensus"
+	"github.com/rookline/lockcell/internal/replica"
+	"github.com/rookline/lockcell/internal/state"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+const (
+	maxSnapshotTransferTime = 400 * time.Millisecond
+	snapshotRetryDelay      = 250 * time.Millisecond
+	// snapshotTimeout ends a transfer whose other side has stopped.
+	snapshotTimeout = 2 * time.Second
+)
+
+// snapshotTransfer is one snapshot stream. Each side ends its part at most once.
+type snapshotTransfer struct {
+	simulation                       *simulation
+	sender, receiver                 *engine
+	header                           *wire.PeerMessage
+	hasSenderEnded, hasReceiverEnded bool
+}
+
+func (e *engine) SendSnapshot(peer string, header *wire.PeerMessage) {
+	s, destination := e.simulation, e.simulation.findHost(peer)
+	t := &snapshotTransfer{simulation: s, sender: e, header: header}
+	s.schedule(&e.tasks, snapshotTimeout, func() { t.finish(false) })
+	s.schedule(&e.tasks, s.network.drawDelay(), func() {
+		if t.receiver = destination.getEngine(); t.receiver == nil || !t.isConnected() {
+			t.finish(false)
+			return
+		}
+		t.receiver.postToCore(t.acceptHeader)
+	})
+}
+
+func (t *snapshotTransfer) isConnected() bool {
+	n, from, to := &t.simulation.network, t.sender.host, t.receiver.host
+	return n.findRule(from, to, t.header) == nil && n.findRule(to, from, t.header) == nil && !t.simulation.drawBool(n.noise.loss)
+}
+
+func (t *snapshotTransfer) acceptHeader(core *replica.Core) {
+	s := t.simulation
+	if !core.AcceptsSnapshot(t.header) || t.receiver.isReceivingSnapshot {
+		t.finish(false)
+		return
+	}
+	t.receiver.isReceivingSnapshot = true
+	s.schedule(&t.receiver.tasks, snapshotTimeout, t.abortReceiver)
+	s.schedule(&t.sender.tasks, s.network.drawDelay(), func() {
+		snapshot := &disk{store: t.sender.disk.store.Clone(), divergedIndex: t.sender.disk.divergedIndex}
+		snapshot.store.Flush()
+		s.schedule(&t.receiver.tasks, s.drawSkewedDuration(maxSnapshotTransferTime, 8), func() {
+			t.receiver.postToCore(func(core *replica.Core) { t.offerSnapshot(core, snapshot) })
+		})
+	})
+}
+
+func (t *snapshotTransfer) offerSnapshot(core *replica.Core, snapshot *disk) {
+	position, err := state.ReadPosition(snapshot.store)
+	t.simulation.requireNoError(err)
+	last := consensus.CommittedEntry{Index: position.Index, Term: position.Term, Configuration: position.Metadata}
+	if t.hasReceiverEnded || !core.StepSnapshot(t.header, last) {
+		t.simulation.countState("discarded a received snapshot")
+		t.abortReceiver()
+		return
+	}
+	t.hasReceiverEnded, t.receiver.stagedSnapshot = true, snapshot
+	t.finish(t.isConnected())
+}
+
+func (t *snapshotTransfer) abortReceiver() {
+	if !t.hasReceiverEnded {
+		t.hasReceiverEnded, t.receiver.isReceivingSnapshot = true, false
+		t.finish(false)
+	}
+}
+
+func (t *snapshotTransfer) finish(succeeded bool) {
+	if t.hasSenderEnded {
+		return
+	}
+	t.hasSenderEnded = true
+	delay := t.simulation.network.drawDelay()
+	if !succeeded {
+		delay += snapshotRetryDelay
+	}
+	t.simulation.schedule(&t.sender.tasks, delay, func() {
+		t.sender.postToCore(func(core *replica.Core) { core.FinishSnapshot(t.header, succeeded) })
+	})
+}
+
+func (e *engine) installSnapshot() error {
+	e.applyQueued()
+	return e.disk.write(func() (err error) {
+		e.disk.store, e.disk.divergedIndex = e.stagedSnapshot.store, e.stagedSnapshot.divergedIndex
+		e.stagedSnapshot, e.isReceivingSnapshot = nil, false
+		if e.machine, err = state.Open(e.disk.store); err != nil {
+			return err
+		}
+		position := e.machine.Position()
+		e.simulation.log.checkState(e, position)
+		e.simulation.classifySnapshot(e)
+		e.process.publishMachine(e.machine)
+		e.postToCore(func(core *replica.Core) { core.ResetState(position) })
+		if e.disk.writesUntilFailure == 1 {
+			e.simulation.countState("failed between snapshot installation and log reset")
+		}
+		return nil
+	})
+}
