@@ -21,11 +21,7 @@ type configuration struct {
 }
 
 func newConfiguration(membership *wire.Membership, state *raftpb.ConfState) configuration {
-	voters := voterSets{state.Voters}
-	if len(state.VotersOutgoing) > 0 {
-		voters = append(voters, state.VotersOutgoing)
-	}
-	return configuration{membership: membership, raft: raftpb.EnsureConfState(state), voters: voters}
+	return configuration{membership: membership, raft: raftpb.EnsureConfState(state), voters: newVoterSets(state.Voters, state.VotersOutgoing)}
 }
 
 func (c *configuration) isJoint() bool { return len(c.voters) > 1 }
@@ -94,7 +90,7 @@ func (n *Node) applyConfigurationChange(entry *raftpb.Entry) []byte {
 	n.configuration.index = entry.GetIndex()
 	n.learnMembership(membership)
 	if l := n.leadership; l != nil {
-		l.changingConfiguration, l.lease.voidRound = false, l.lease.latestRound
+		l.changingConfiguration, l.needsCommitRecord, l.lease.voidRound = false, true, l.lease.latestRound
 		for _, single := range change.Changes {
 			if single.GetType() == raftpb.ConfChangeRemoveNode {
 				delete(l.followers, single.GetNodeId())
@@ -106,6 +102,13 @@ func (n *Node) applyConfigurationChange(entry *raftpb.Entry) []byte {
 
 // voterSets holds one set of Raft IDs, or two during a joint change. A quorum is a majority of each.
 type voterSets [][]uint64
+
+func newVoterSets(incoming, outgoing []uint64) voterSets {
+	if len(outgoing) == 0 {
+		return voterSets{incoming}
+	}
+	return voterSets{incoming, outgoing}
+}
 
 func (v voterSets) contains(raftID uint64) bool {
 	return slices.ContainsFunc(v, func(set []uint64) bool { return slices.Contains(set, raftID) })

@@ -19,10 +19,19 @@ type peer struct {
 	// status is the peer's latest status, received at statusAt; nil before the first.
 	status   *wire.PeerStatus
 	statusAt time.Duration
+	// reportedLog outlives status, which a restart of the peer replaces.
+	reportedLog reportedLog
 	// foreignCellID is not 0 if the peer's latest status came from another cell.
 	foreignCellID uint64
 	// downUntil is the end of the time in which heartbeats count as sent before a crash hint.
 	downUntil time.Duration
+}
+
+// reportedLog is the end of a peer's log, from its latest answer to this start with a working disk.
+type reportedLog struct {
+	raftID     uint64
+	last       logPosition
+	receivedAt time.Duration
 }
 
 // directory says how to reach the other replicas. Its membership is the newest that any peer has

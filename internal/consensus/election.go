@@ -133,11 +133,17 @@ func (n *Node) updateColdStart(electors electorate) {
 	}
 }
 
+// mayVoteInColdStart requires a candidate as current as every voter that has answered recently, elector
+// or not. One that still follows a primary, or replays its log, can hold the last copy of an entry.
 func (n *Node) mayVoteInColdStart(candidate logPosition) bool {
-	electors := n.election.coldStartElectors
-	return electors != nil && !slices.ContainsFunc(electors, func(member elector) bool {
-		// A learner's longer log is no obstacle: it cannot campaign, and no commit has counted it.
-		return member.last.compare(candidate) > 0 && n.getElectionVoters().contains(member.raftID)
+	if n.election.coldStartElectors == nil || n.progress.last.compare(candidate) > 0 {
+		return false
+	}
+	return !slices.ContainsFunc(n.directory.peers, func(source *peer) bool {
+		report := source.reportedLog
+		return report.last.compare(candidate) > 0 && n.now-report.receivedAt < coldStartBareMajorityWait &&
+			// A learner's longer log is no obstacle: it cannot campaign, and no commit has counted it.
+			n.getElectionVoters().contains(report.raftID)
 	})
 }
 

@@ -112,5 +112,5 @@ func (n *Node) getElectionVoters() voterSets {
 	if n.directory.membership.GetVersion() == n.configuration.membership.GetVersion() {
 		return n.configuration.voters
 	}
-	return voterSets{listVoterIDs(n.directory.membership)}
+	return newVoterSets(listVoterIDs(n.directory.membership), n.directory.membership.OutgoingVoterIds)
 }

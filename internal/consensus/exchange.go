@@ -52,6 +52,7 @@ func (n *Node) sendStatus(receiver *peer, wantsReply bool) {
 		WantsReply: wantsReply, PeerAddress: n.options.Peers[n.options.Name],
 		Phase: n.recovery.phase, Term: n.progress.term, LastIndex: n.progress.last.index, LastTerm: n.progress.last.term,
 		Electing: n.isElecting(), Copied: n.isCopied(), DeclinesCandidacy: n.declinesCandidacy(), Lagging: n.IsLagging(),
+		DiskStalled:       n.isDiskStalled(),
 		AdmissionIndex:    n.getAdmissionIndex(receiver),
 		MembershipVersion: n.directory.membership.GetVersion(),
 		BootstrapChecksum: n.bootstrapChecksum,
@@ -87,6 +88,9 @@ func (n *Node) receiveStatus(name string, message *wire.PeerMessage) {
 	}
 	isFirstAnswer := status.EchoNonce == n.nonce && (isNewStart || sender.status.EchoNonce != n.nonce)
 	sender.raftID, sender.status, sender.statusAt, sender.foreignCellID = message.FromId, status, n.now, 0
+	if status.EchoNonce == n.nonce && !status.DiskStalled {
+		sender.reportedLog = reportedLog{message.FromId, logPosition{status.LastTerm, status.LastIndex}, n.now}
+	}
 
 	if n.recovery.phase == wire.Phase_PHASE_UNINITIALIZED {
 		n.maybeAdoptGenesis(status)

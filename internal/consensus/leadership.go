@@ -21,6 +21,8 @@ type leadership struct {
 	proposedIndex uint64
 	// changingConfiguration is set from the proposal of a configuration change until its delivery.
 	changingConfiguration bool
+	// needsCommitRecord is set from the delivery of a configuration change until the next proposal.
+	needsCommitRecord bool
 	// transferDeadline is not 0 during a leadership transfer.
 	transferDeadline time.Duration
 
@@ -98,6 +100,7 @@ func (n *Node) Propose(data []byte) bool {
 		return false
 	}
 	n.leadership.proposedIndex++
+	n.leadership.needsCommitRecord = false
 	return true
 }
 

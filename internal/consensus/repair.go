@@ -28,6 +28,11 @@ func (n *Node) repairMembership() {
 		n.proposeConfiguration(n.configuration.membership.Members)
 		return
 	}
+	if n.leadership.needsCommitRecord {
+		// Replicas sync the commit index only with an entry. Without one, they would return from a power
+		// loss to the previous configuration, which still counts the voter that was replaced.
+		n.Propose(nil)
+	}
 	for _, member := range n.configuration.membership.Members {
 		if !n.leadership.changingConfiguration {
 			n.repairMember(member)
@@ -40,7 +45,8 @@ func (n *Node) repairMember(member *wire.Member) {
 	status := n.getCurrentStatus(running)
 	updated := &wire.Member{Name: member.Name, PeerAddress: member.PeerAddress, VoterId: member.VoterId}
 	switch {
-	case status != nil && status.Phase == wire.Phase_PHASE_RECOVERING && status.LastIndex == 0 && !hasRaftID(member, running.raftID):
+	case status.GetPhase() != wire.Phase_PHASE_UNINITIALIZED && status.LastIndex == 0 && !hasRaftID(member, running.raftID):
+		// The replica can be admitted already, if a delayed message of its old voter has removed its learner.
 		n.options.Logger.Info("adding an empty replica as a learner", "peer", member.Name)
 		updated.LearnerId = running.raftID
 		n.proposeMember(updated, newChange(raftpb.ConfChangeRemoveNode, member.LearnerId),
@@ -78,10 +84,12 @@ func (n *Node) proposeMember(member *wire.Member, changes ...*raftpb.ConfChangeS
 // and none leaves it.
 func (n *Node) proposeConfiguration(members []*wire.Member, changes ...*raftpb.ConfChangeSingle) {
 	membership := &wire.Membership{Version: n.configuration.membership.Version + 1, Members: members}
-	change := &raftpb.ConfChangeV2{Changes: changes, Context: wire.AppendMessage(nil, membership)}
+	change := &raftpb.ConfChangeV2{Changes: changes}
 	if len(changes) > 1 {
 		change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
+		membership.OutgoingVoterIds = listVoterIDs(n.configuration.membership)
 	}
+	change.Context = wire.AppendMessage(nil, membership)
 	if n.raft.ProposeConfChange(change) == nil {
 		n.leadership.changingConfiguration = true
 		n.leadership.proposedIndex++

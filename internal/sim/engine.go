@@ -46,7 +46,7 @@ type engine struct {
 
 func openEngine(p *process) (*engine, error) {
 	s, h := p.simulation, p.host
-	e := &engine{simulation: s, host: h, process: p, disk: h.disk, tasks: taskGroup{parent: &p.tasks}, contacts: newContacts()}
+	e := &engine{simulation: s, host: h, process: p, disk: h.disk, tasks: taskGroup{parent: &p.tasks}, contacts: newContacts(h.readClock())}
 	options := replica.Options{
 		Options: consensus.Options{
 			Name: h.name, Peers: h.peers, Timing: h.timing, Copied: h.disk.isCopied,

@@ -1,10 +1,11 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
-	"github.com/rookline/lockcell/internal/consensus"
+	"github.com/rookline/lockcell/internal/state"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
@@ -12,8 +13,7 @@ import (
 const minUnreachableTime = 500 * time.Millisecond
 
 // faultModelExceeded is the value of the panic that ends a run whose faults exceed what the cell
-// promises to survive. The conditions are those of docs/guarantees.md, and use only facts about the
-// faults, never a replica's opinion.
+// promises to survive. The conditions are those of docs/guarantees.md.
 type faultModelExceeded struct{}
 
 func (s *simulation) endOutsideFaultModel(cause string) {
@@ -24,12 +24,14 @@ func (s *simulation) endOutsideFaultModel(cause string) {
 
 // contacts records when each peer last answered one start of a replica, on that replica's clock.
 type contacts struct {
-	nonce      uint64
-	now        time.Duration
-	answeredAt map[*host]time.Duration
+	nonce          uint64
+	startedAt, now time.Duration
+	answeredAt     map[*host]time.Duration
 }
 
-func newContacts() contacts { return contacts{answeredAt: map[*host]time.Duration{}} }
+func newContacts(now time.Duration) contacts {
+	return contacts{startedAt: now, answeredAt: map[*host]time.Duration{}}
+}
 
 func (c *contacts) recordSend(message *wire.PeerMessage) {
 	if message.Status != nil {
@@ -38,17 +40,14 @@ func (c *contacts) recordSend(message *wire.PeerMessage) {
 }
 
 func (c *contacts) recordReceipt(sender *host, message *wire.PeerMessage) {
-	if status := message.Status; status != nil && status.EchoNonce == c.nonce && !sender.isDiskFaulty() {
+	if status := message.Status; status != nil && status.EchoNonce == c.nonce && !status.DiskStalled {
 		c.answeredAt[sender] = c.now
 	}
 }
 
 func (c *contacts) isReachable(peer *host) bool {
-	answeredAt, hasAnswered := c.answeredAt[peer]
-	return hasAnswered && c.now-answeredAt < minUnreachableTime
+	return c.now-max(c.answeredAt[peer], c.startedAt) < minUnreachableTime
 }
-
-func (h *host) isDiskFaulty() bool { return h.logWriter.pauseCount > 0 || h.applier.pauseCount > 0 }
 
 // classifyVote is called when e decides to vote. The vote of a replica that cannot detect its rollback
 // exceeds the fault model if a majority of the voters has lost data or is unreachable from it.
@@ -93,15 +92,27 @@ func (s *simulation) isMajority(membership *wire.Membership, isCounted func(*hos
 // canLoseData reports whether a majority of the voters keeps its data if target loses its own.
 func (s *simulation) canLoseData(target *host) bool { return s.hasIntactMajority(target, nil) }
 
+// canRollBack is canLoseData for the membership that image holds too.
+func (s *simulation) canRollBack(target *host, image *disk) bool {
+	if !s.canLoseData(target) {
+		return false
+	}
+	position, err := state.ReadPosition(image.store)
+	s.requireNoError(err)
+	stored := &wire.Configuration{}
+	s.requireNoError(stored.UnmarshalVT(position.Metadata))
+	return !s.isMajority(cmp.Or(stored.Membership, s.log.memberships[0]), func(h *host) bool { return h == target || h.hasLostData })
+}
+
 // hasIntactMajority reports whether the intact voters outnumber the others, after a data loss on
 // damaged and whichever of the removals take effect, including that of removed. Either may be nil.
 func (s *simulation) hasIntactMajority(damaged, removed *host) bool {
 	balance := 0
 	for _, h := range s.hosts {
-		switch member := consensus.FindMember(s.log.getMembership(), h.name); {
+		switch {
 		case h.hasLostData || h == damaged:
 			balance--
-		case member.GetVoterId() != 0 && h != removed && !slices.Contains(s.removalTargets, h):
+		case s.log.getSettledVoterID(h) != 0 && h != removed && !slices.Contains(s.removalTargets, h):
 			balance++
 		}
 	}
@@ -114,7 +125,7 @@ func (s *simulation) detectRepair(e *engine) {
 		return
 	}
 	e.disk.isRolledBack = false
-	isVoter := !s.log.isJoint && consensus.FindMember(s.log.getMembership(), e.host.name).GetVoterId() == e.disk.getRaftID()
+	isVoter := s.log.getSettledVoterID(e.host) == e.disk.getRaftID()
 	if isVoter && !e.divergesNext && e.disk.divergedIndex == 0 && !e.disk.isCopied {
 		e.host.hasLostData = false
 		s.tracef(e.host.name, "repaired")

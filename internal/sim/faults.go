@@ -170,11 +170,15 @@ func (in *injector) eraseDisk(target *host) bool {
 
 func (in *injector) rollBackDisk(target *host, isCopied bool) bool {
 	images := in.imagesByHost[target]
-	if len(images) == 0 || !in.simulation.canLoseData(target) {
+	if len(images) == 0 {
+		return false
+	}
+	image := drawElement(in.simulation.random, images[len(images)-1], drawElement(in.simulation.random, images...))
+	if !in.simulation.canRollBack(target, image) {
 		return false
 	}
 	target.kill()
-	target.rollBack(drawElement(in.simulation.random, images[len(images)-1], drawElement(in.simulation.random, images...)), isCopied)
+	target.rollBack(image, isCopied)
 	return in.restartAfterDataLoss(target)
 }
 

@@ -33,9 +33,13 @@ type logChecker struct {
 	reference      *state.Machine
 	referenceStore *kv.MemoryStore
 
-	memberships   []*wire.Membership
-	isJoint       bool
-	primaryByTerm map[uint64]*engine
+	// The last of memberships is from the entry at configurationIndex.
+	memberships        []*wire.Membership
+	configurationIndex uint64
+	isJoint            bool
+	// settledMembership is the latest whose change is complete.
+	settledMembership *wire.Membership
+	primaryByTerm     map[uint64]*engine
 }
 
 func (c *logChecker) getLastIndex() uint64 {
@@ -60,6 +64,25 @@ func (c *logChecker) getMembership() *wire.Membership {
 // getRecentMemberships includes the previous membership, because a change takes effect only when it is delivered.
 func (c *logChecker) getRecentMemberships() []*wire.Membership {
 	return c.memberships[max(0, len(c.memberships)-2):]
+}
+
+// getSettledMembership returns the latest membership whose commit a majority has on disk, or nil. Until
+// then a power loss brings the cell back to the previous one.
+func (c *logChecker) getSettledMembership() *wire.Membership {
+	hasCommitRecord := func(h *host) bool { return h.disk.log.CloneDurable().HardState().GetCommit() >= c.configurationIndex }
+	if latest := c.getMembership(); latest != c.settledMembership && !c.isJoint && c.simulation.isMajority(latest, hasCommitRecord) {
+		c.settledMembership = latest
+	}
+	return c.settledMembership
+}
+
+// getSettledVoterID returns 0 unless h has the same voter in the latest and the settled membership.
+func (c *logChecker) getSettledVoterID(h *host) uint64 {
+	voterID := consensus.FindMember(c.getMembership(), h.name).GetVoterId()
+	if voterID != consensus.FindMember(c.getSettledMembership(), h.name).GetVoterId() {
+		return 0
+	}
+	return voterID
 }
 
 func (c *logChecker) checkCell(e *engine) {
@@ -169,7 +192,8 @@ func (c *logChecker) appendMembership(encoded []byte) {
 	c.simulation.requireNoError(configuration.UnmarshalVT(encoded))
 	c.simulation.requireNoError(proto.Unmarshal(configuration.RaftConfiguration, raftConfiguration))
 	c.memberships, c.isJoint = append(c.memberships, configuration.Membership), len(raftConfiguration.VotersOutgoing) > 0
-	c.simulation.tracef("members", "index %d joint=%t %v", c.getLastIndex(), c.isJoint, configuration.Membership)
+	c.configurationIndex = c.getLastIndex()
+	c.simulation.tracef("members", "index %d joint=%t %v", c.configurationIndex, c.isJoint, configuration.Membership)
 }
 
 // checkState compares the state of e with the reference at the same index.

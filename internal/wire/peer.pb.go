@@ -76,8 +76,8 @@ func (Phase) EnumDescriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{0}
 }
 
-// PeerMessage has exactly one of the fields after from_id. Any message may be lost, delayed,
-// duplicated or reordered.
+// PeerMessage has exactly one of the fields after from_id. Any message may be lost, delayed or
+// reordered, and all but command_batch and relay_request may be duplicated.
 type PeerMessage struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	CellId uint64                 `protobuf:"fixed64,1,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
@@ -674,6 +674,8 @@ type PeerStatus struct {
 	DeclinesCandidacy bool `protobuf:"varint,12,opt,name=declines_candidacy,json=declinesCandidacy,proto3" json:"declines_candidacy,omitempty"`
 	// The sender's state is far behind its log, so among equal logs it campaigns last.
 	Lagging bool `protobuf:"varint,18,opt,name=lagging,proto3" json:"lagging,omitempty"`
+	// A cold start does not wait for the sender's log.
+	DiskStalled bool `protobuf:"varint,19,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
 	// From the primary: the committed entry that admits the start named by echo_nonce.
 	AdmissionIndex    uint64 `protobuf:"varint,13,opt,name=admission_index,json=admissionIndex,proto3" json:"admission_index,omitempty"`
 	MembershipVersion uint64 `protobuf:"varint,14,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
@@ -804,6 +806,13 @@ func (x *PeerStatus) GetDeclinesCandidacy() bool {
 func (x *PeerStatus) GetLagging() bool {
 	if x != nil {
 		return x.Lagging
+	}
+	return false
+}
+
+func (x *PeerStatus) GetDiskStalled() bool {
+	if x != nil {
+		return x.DiskStalled
 	}
 	return false
 }
@@ -1088,11 +1097,13 @@ func (x *Member) GetLearnerId() uint64 {
 
 // Membership is the context of every configuration change.
 type Membership struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Members       []*Member              `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Members []*Member              `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	// The voters before the change, while the configuration is joint.
+	OutgoingVoterIds []uint64 `protobuf:"fixed64,3,rep,packed,name=outgoing_voter_ids,json=outgoingVoterIds,proto3" json:"outgoing_voter_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Membership) Reset() {
@@ -1135,6 +1146,13 @@ func (x *Membership) GetVersion() uint64 {
 func (x *Membership) GetMembers() []*Member {
 	if x != nil {
 		return x.Members
+	}
+	return nil
+}
+
+func (x *Membership) GetOutgoingVoterIds() []uint64 {
+	if x != nil {
+		return x.OutgoingVoterIds
 	}
 	return nil
 }
@@ -1387,7 +1405,7 @@ const file_peer_proto_rawDesc = "" +
 	"\aapplied\x18\x04 \x01(\v2\x1a.lockcell.v1.StateChecksumR\aapplied\"A\n" +
 	"\rStateChecksum\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\x88\x05\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xab\x05\n" +
 	"\n" +
 	"PeerStatus\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1a\n" +
@@ -1406,7 +1424,8 @@ const file_peer_proto_rawDesc = "" +
 	" \x01(\bR\belecting\x12\x16\n" +
 	"\x06copied\x18\v \x01(\bR\x06copied\x12-\n" +
 	"\x12declines_candidacy\x18\f \x01(\bR\x11declinesCandidacy\x12\x18\n" +
-	"\alagging\x18\x12 \x01(\bR\alagging\x12'\n" +
+	"\alagging\x18\x12 \x01(\bR\alagging\x12!\n" +
+	"\fdisk_stalled\x18\x13 \x01(\bR\vdiskStalled\x12'\n" +
 	"\x0fadmission_index\x18\r \x01(\x04R\x0eadmissionIndex\x12-\n" +
 	"\x12membership_version\x18\x0e \x01(\x04R\x11membershipVersion\x127\n" +
 	"\n" +
@@ -1431,11 +1450,12 @@ const file_peer_proto_rawDesc = "" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x19\n" +
 	"\bvoter_id\x18\x03 \x01(\x06R\avoterId\x12\x1d\n" +
 	"\n" +
-	"learner_id\x18\x04 \x01(\x06R\tlearnerId\"U\n" +
+	"learner_id\x18\x04 \x01(\x06R\tlearnerId\"\x83\x01\n" +
 	"\n" +
 	"Membership\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12-\n" +
-	"\amembers\x18\x02 \x03(\v2\x13.lockcell.v1.MemberR\amembers\"w\n" +
+	"\amembers\x18\x02 \x03(\v2\x13.lockcell.v1.MemberR\amembers\x12,\n" +
+	"\x12outgoing_voter_ids\x18\x03 \x03(\x06R\x10outgoingVoterIds\"w\n" +
 	"\rConfiguration\x127\n" +
 	"\n" +
 	"membership\x18\x01 \x01(\v2\x17.lockcell.v1.MembershipR\n" +
