@@ -6,16 +6,21 @@ import (
 	"testing"
 )
 
-// FindProgram returns the path of an external program. If it is missing, the test is skipped, except
-// under .ci/run, which sets REQUIRE_TEST_PROGRAMS to make it fail.
+// FindProgram returns the path of an external program, or calls ReportMissingProgram.
 func FindProgram(t testing.TB, name string) string {
 	t.Helper()
 	path, err := exec.LookPath(name)
-	if err != nil && os.Getenv("REQUIRE_TEST_PROGRAMS") != "" {
-		t.Fatalf("the test requires %s: %v", name, err)
-	}
 	if err != nil {
-		t.Skipf("the test requires %s: %v", name, err)
+		ReportMissingProgram(t, name, err)
 	}
 	return path
+}
+
+// ReportMissingProgram skips the test, except under .ci/run, which sets REQUIRE_TEST_PROGRAMS to make it fail.
+func ReportMissingProgram(t testing.TB, name string, cause error) {
+	t.Helper()
+	if os.Getenv("REQUIRE_TEST_PROGRAMS") != "" {
+		t.Fatalf("the test requires %s: %v", name, cause)
+	}
+	t.Skipf("the test requires %s: %v", name, cause)
 }

@@ -1,4 +1,4 @@
-// Package doctest runs the shell transcripts in a Markdown file.
+// Package doctest runs the shell transcripts and the Go samples in a Markdown file.
 //
 // A transcript is a code block marked "console". A line that starts with "$ " is a command, which
 // continues after a trailing backslash or on a line that starts with "> ". The lines up to the next
@@ -30,17 +30,11 @@ type example struct {
 }
 
 // RunTranscripts runs all commands of the file in one bash process, in an empty directory, and checks
-// their output. cell stands in for "lockcell dev": it is in LOCKCELL_ENDPOINTS, and its HTTP addresses
-// replace localhost:7501 and the following ports.
+// their output. cell stands in for "lockcell dev": it is in LOCKCELL_ENDPOINTS, and its addresses
+// replace those of the default ports on localhost.
 func RunTranscripts(t *testing.T, markdownPath string, cell *celltest.Cell) {
 	t.Helper()
-	markdown, err := os.ReadFile(markdownPath)
-	require.NoError(t, err)
-	text := string(markdown)
-	for index, replica := range cell.Replicas {
-		text = strings.ReplaceAll(text, fmt.Sprintf("localhost:%d", 7501+index), replica.HTTPAddress)
-	}
-	examples := parseExamples(text)
+	examples := parseExamples(replaceDevAddresses(ReadCodeBlocks(t, markdownPath, "console"), cell))
 	require.NotEmpty(t, examples)
 
 	var script strings.Builder
@@ -64,15 +58,40 @@ func RunTranscripts(t *testing.T, markdownPath string, cell *celltest.Cell) {
 	}
 }
 
-var transcriptPattern = regexp.MustCompile("(?ms)^```console\n\\$ (.*?)^```")
+// ReadCodeBlocks returns the concatenated code blocks that are marked with language.
+func ReadCodeBlocks(t *testing.T, markdownPath, language string) string {
+	t.Helper()
+	markdown, err := os.ReadFile(markdownPath)
+	require.NoError(t, err)
+	code := joinMatches("(?ms)^```"+language+"\n(.*?)\n```", string(markdown))
+	require.NotEmpty(t, code, "%s has no %s block", markdownPath, language)
+	return code
+}
 
-func parseExamples(markdown string) []example {
+// joinMatches concatenates the first group of each match of pattern, each followed by a newline.
+func joinMatches(pattern, text string) string {
+	var joined strings.Builder
+	for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(text, -1) {
+		joined.WriteString(match[1] + "\n")
+	}
+	return joined.String()
+}
+
+func replaceDevAddresses(text string, cell *celltest.Cell) string {
+	const firstClientPort, firstHTTPPort = 7401, 7501
+	for index, replica := range cell.Replicas {
+		text = strings.ReplaceAll(text, fmt.Sprintf("localhost:%d", firstClientPort+index), replica.ClientAddress)
+		text = strings.ReplaceAll(text, fmt.Sprintf("localhost:%d", firstHTTPPort+index), replica.HTTPAddress)
+	}
+	return text
+}
+
+func parseExamples(transcript string) []example {
 	var examples []example
-	for _, match := range transcriptPattern.FindAllStringSubmatch(markdown, -1) {
-		for text := range strings.SplitSeq(strings.NewReplacer("\\\n", "", "\n> ", " ").Replace(match[1]), "\n$ ") {
-			command, output, _ := strings.Cut(text, "\n")
-			examples = append(examples, example{command: command, expectedOutput: output})
-		}
+	transcript = strings.NewReplacer("\\\n", "", "\n> ", " ").Replace(strings.TrimPrefix(transcript, "$ "))
+	for text := range strings.SplitSeq(transcript, "\n$ ") {
+		command, output, _ := strings.Cut(text, "\n")
+		examples = append(examples, example{command: command, expectedOutput: output})
 	}
 	return examples
 }

@@ -31,8 +31,9 @@ func TestEtcdDrivers(t *testing.T) {
 
 func TestZooKeeperDrivers(t *testing.T) {
 	if _, err := os.Stat(filepath.Join(filepath.Dir(os.Args[0]), zookeeper.JarDirectoryName)); err != nil {
-		t.Skip("ZooKeeper is not installed")
+		celltest.ReportMissingProgram(t, "ZooKeeper", err)
 	}
+	celltest.FindProgram(t, "java")
 	for _, route := range []string{"standard", "follower"} {
 		t.Run(route, func(t *testing.T) { checkDriver(t, zookeeper.System{}, route) })
 	}
