@@ -61,7 +61,7 @@ type Config struct {
 	// limits form one budget. Renewals and other priority requests have smaller budgets of their own.
 	MaxRequestsInFlight int
 	MaxBytesInFlight    int
-	// MaxBufferedBytes bounds the partial requests and unsent responses of all framed connections.
+	// MaxBufferedBytes bounds the partial framed requests and the unsent responses of all connections.
 	MaxBufferedBytes int
 	// IdleTimeout closes a framed connection from which no complete frame could be read for this long.
 	IdleTimeout time.Duration

@@ -63,23 +63,29 @@ func (s *Service) sweepConnections(interval time.Duration) {
 // evictLargestBuffers brings the buffer memory down to three quarters of its limit.
 func (s *Service) evictLargestBuffers() {
 	type candidate struct {
-		connection *connection
-		sizeBytes  int64
+		evict     func(reason string)
+		sizeBytes int64
 	}
 	var candidates []candidate
 	var totalBytes int64
 	for _, c := range s.listConnections() {
 		if sizeBytes := c.frames.BufferedBytes(); sizeBytes > 0 && !c.isClosed.Load() {
-			candidates = append(candidates, candidate{c, sizeBytes})
+			candidates = append(candidates, candidate{c.evict, sizeBytes})
 			totalBytes += sizeBytes
 		}
+	}
+	for key := range s.unsentResponses.Range {
+		response := key.(*accountedResponse)
+		sizeBytes := response.unsentBytes.Load()
+		candidates = append(candidates, candidate{response.evict, sizeBytes})
+		totalBytes += sizeBytes
 	}
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.sizeBytes, a.sizeBytes) })
 	for _, largest := range candidates {
 		if totalBytes <= int64(s.config.MaxBufferedBytes)*3/4 {
 			return
 		}
-		largest.connection.evict("it holds the largest buffers and the buffer memory is exhausted")
+		largest.evict("it holds the largest buffers and the buffer memory is exhausted")
 		totalBytes -= largest.sizeBytes
 	}
 }

@@ -22,8 +22,7 @@ type blockingCall struct {
 }
 
 func (s *Service) newBlockingCall(ctx context.Context, caller *wire.Caller) *blockingCall {
-	host, _ := ctx.Value(remoteHostKey{}).(string)
-	key := host + " " + caller.GetPrincipal()
+	key := getHTTPConnection(ctx).remoteHost + " " + caller.GetPrincipal()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	c := s.httpClients[key]

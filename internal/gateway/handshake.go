@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"runtime"
 	"time"
@@ -43,4 +44,17 @@ func (l handshakeLimiter) waitForAdmission(ctx context.Context) error {
 	default:
 		return errHandshakeQueueFull
 	}
+}
+
+// limitConfig changes config, for a server that runs its own handshakes, so that each waits for
+// admission after its ClientHello and before any cryptography. config must have GetConfigForClient.
+func (l handshakeLimiter) limitConfig(config *tls.Config) *tls.Config {
+	getConfig := config.GetConfigForClient
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if err := l.waitForAdmission(hello.Context()); err != nil {
+			return nil, err
+		}
+		return getConfig(hello)
+	}
+	return config
 }

@@ -10,13 +10,28 @@ import (
 	"github.com/rookline/lockcell/internal/pki"
 )
 
-type remoteHostKey struct{}
+type httpConnectionKey struct{}
+
+type httpConnection struct {
+	// socket is below TLS, so that closing it never waits for the client.
+	socket     net.Conn
+	remoteHost string
+}
+
+// getHTTPConnection returns the zero value for a context that does not derive from WithConnection.
+func getHTTPConnection(ctx context.Context) httpConnection {
+	found, _ := ctx.Value(httpConnectionKey{}).(httpConnection)
+	return found
+}
 
 // WithConnection is an http.Server.ConnContext. With it, admission tells the HTTP clients of one
 // principal apart by their hosts.
 func WithConnection(ctx context.Context, socket net.Conn) context.Context {
 	host, _, _ := net.SplitHostPort(socket.RemoteAddr().String())
-	return context.WithValue(ctx, remoteHostKey{}, host)
+	if secured, usesTLS := socket.(*tls.Conn); usesTLS {
+		socket = secured.NetConn()
+	}
+	return context.WithValue(ctx, httpConnectionKey{}, httpConnection{socket, host})
 }
 
 // verification is the result of a TLS handshake. It is zero for a client without a certificate.

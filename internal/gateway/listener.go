@@ -59,9 +59,13 @@ func (s *Service) Serve(listener net.Listener, credentials *pki.Credentials) err
 }
 
 // LimitListener makes the connections of the HTTP listener count toward Config.MaxConnections.
-// TLS goes on top of the result.
-func (s *Service) LimitListener(listener net.Listener) net.Listener {
-	return &limitedListener{Listener: listener, service: s, overflowCount: 2 * overflowConnectionCount}
+// Unless credentials is nil it adds TLS, with a limit on the rate of handshakes.
+func (s *Service) LimitListener(listener net.Listener, credentials *pki.Credentials) net.Listener {
+	listener = &limitedListener{Listener: listener, service: s, overflowCount: 2 * overflowConnectionCount}
+	if credentials == nil {
+		return listener
+	}
+	return tls.NewListener(listener, s.httpHandshakes.limitConfig(credentials.HTTPConfig()))
 }
 
 type limitedListener struct {

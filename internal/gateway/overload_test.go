@@ -187,7 +187,7 @@ func TestConnectionLimitCountsBothProtocols(t *testing.T) {
 	httpClientSocket, err := net.Dial("tcp", listener.Addr().String())
 	require.NoError(t, err)
 	defer httpClientSocket.Close()
-	httpSocket, err := g.service.LimitListener(listener).Accept()
+	httpSocket, err := g.service.LimitListener(listener, nil).Accept()
 	require.NoError(t, err)
 
 	refused, hello, err := dialGateway(t, g.address, nil)

@@ -36,6 +36,10 @@ type Service struct {
 	warnings   rate.Sometimes
 	// httpVerifications maps the socket of each HTTPS connection to its verification.
 	httpVerifications sync.Map
+	// httpHandshakes is separate from handshakes, so that a reconnect storm delays no health check.
+	httpHandshakes handshakeLimiter
+	// unsentResponses has a key for each accountedResponse that is charged to memory.
+	unsentResponses sync.Map
 
 	// ctx ends when Close has drained the requests; isClosing is set before that.
 	ctx       context.Context
@@ -61,16 +65,17 @@ type Service struct {
 func NewService(backend Backend, config Config) *Service {
 	config.applyDefaults()
 	s := &Service{
-		backend:       backend,
-		config:        config,
-		memory:        transport.NewMemoryAccount(int64(config.MaxBufferedBytes)),
-		handshakes:    newHandshakeLimiter(),
-		listings:      make(chan listing, maxQueuedListings),
-		openReads:     openReadTable{calls: map[*openRead]struct{}{}, lockWaits: map[claim][]*openRead{}},
-		warnings:      rate.Sometimes{Interval: warningInterval},
-		statusChanged: make(chan struct{}, 1),
-		connections:   map[*connection]struct{}{},
-		httpClients:   map[string]*httpClient{},
+		backend:        backend,
+		config:         config,
+		memory:         transport.NewMemoryAccount(int64(config.MaxBufferedBytes)),
+		handshakes:     newHandshakeLimiter(),
+		httpHandshakes: newHandshakeLimiter(),
+		listings:       make(chan listing, maxQueuedListings),
+		openReads:      openReadTable{calls: map[*openRead]struct{}{}, lockWaits: map[claim][]*openRead{}},
+		warnings:       rate.Sometimes{Interval: warningInterval},
+		statusChanged:  make(chan struct{}, 1),
+		connections:    map[*connection]struct{}{},
+		httpClients:    map[string]*httpClient{},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.initializeQuotas()

@@ -4,7 +4,6 @@ package server
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -138,11 +137,7 @@ func (s *server) serveAPI(ctx context.Context, listener net.Listener) error {
 	handler := httpapi.NewHandler(httpapi.Config{
 		Service: s.service, Metrics: s.metrics.handler, Logger: s.logger, Loopback: isLoopback(listener.Addr()),
 	})
-	listener = s.service.LimitListener(listener)
-	if s.config.Credentials != nil {
-		listener = tls.NewListener(listener, s.config.Credentials.HTTPConfig())
-	}
-	return s.serveHTTP(ctx, listener, handler)
+	return s.serveHTTP(ctx, s.service.LimitListener(listener, s.config.Credentials), s.service.LimitResponses(handler))
 }
 
 func (s *server) serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler) error {

@@ -8,11 +8,13 @@ import (
 
 // Buffer capacities are powers of two.
 const (
-	minBufferShift    = 10
-	maxPooledShift    = 22
-	minAccountedBytes = 8 << 10
-	maxUndeniedBytes  = 512 << 10
+	minBufferShift   = 10
+	maxPooledShift   = 22
+	maxUndeniedBytes = 512 << 10
 )
+
+// MinAccountedBytes is the size of the smallest buffer for which a MemoryAccount is charged.
+const MinAccountedBytes = 8 << 10
 
 var bufferPools [maxPooledShift + 1]sync.Pool
 
@@ -28,7 +30,7 @@ func getBufferShift(capacity int) int {
 // acquireBuffer returns an empty buffer that can hold capacity bytes.
 func (c *Conn) acquireBuffer(capacity int) *buffer {
 	shift := getBufferShift(capacity)
-	if 1<<shift >= minAccountedBytes {
+	if 1<<shift >= MinAccountedBytes {
 		c.addBufferedBytes(1 << shift)
 	}
 	if shift <= maxPooledShift {
@@ -51,7 +53,7 @@ func (c *Conn) releaseBuffer(b *buffer) {
 	if b == nil {
 		return
 	}
-	if cap(b.data) >= minAccountedBytes {
+	if cap(b.data) >= MinAccountedBytes {
 		c.addBufferedBytes(-int64(cap(b.data)))
 	}
 	if shift := getBufferShift(cap(b.data)); shift <= maxPooledShift {
@@ -63,7 +65,7 @@ func (c *Conn) releaseBuffer(b *buffer) {
 func (c *Conn) addBufferedBytes(delta int64) {
 	c.bufferedBytes.Add(delta)
 	if c.options.Memory != nil {
-		c.options.Memory.add(delta)
+		c.options.Memory.Add(delta)
 	}
 }
 
@@ -89,7 +91,8 @@ func (a *MemoryAccount) UsedBytes() int64 { return a.usedBytes.Load() }
 // Exceeded receives a value after an allocation left the sum above the limit.
 func (a *MemoryAccount) Exceeded() <-chan struct{} { return a.exceeded }
 
-func (a *MemoryAccount) add(delta int64) {
+// Add changes the sum by delta bytes.
+func (a *MemoryAccount) Add(delta int64) {
 	if a.usedBytes.Add(delta) > a.limitBytes && delta > 0 {
 		notify(a.exceeded)
 	}

@@ -1,0 +1,51 @@
+package gateway
+
+import (
+	"net"
+	"net/http"
+	"sync/atomic"
+
+	"github.com/rookline/lockcell/internal/transport"
+)
+
+// LimitResponses makes the unsent responses of handler count toward Config.MaxBufferedBytes. The
+// http.Server must use WithConnection.
+func (s *Service) LimitResponses(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		socket := getHTTPConnection(request.Context()).socket
+		handler.ServeHTTP(&accountedResponse{ResponseWriter: writer, service: s, socket: socket}, request)
+	})
+}
+
+// accountedResponse is charged for the argument of each Write until it returns. net/http buffers
+// only a few kilobytes, so that argument is the memory that a client holds by not reading.
+type accountedResponse struct {
+	http.ResponseWriter
+	service     *Service
+	socket      net.Conn
+	unsentBytes atomic.Int64
+}
+
+func (r *accountedResponse) Write(data []byte) (int, error) {
+	if sizeBytes := int64(len(data)); sizeBytes >= transport.MinAccountedBytes {
+		r.unsentBytes.Store(sizeBytes)
+		r.service.unsentResponses.Store(r, nil)
+		defer r.service.unsentResponses.Delete(r)
+		r.service.memory.Add(sizeBytes)
+		defer r.service.memory.Add(-sizeBytes)
+	}
+	return r.ResponseWriter.Write(data)
+}
+
+// Unwrap serves http.ResponseController.
+func (r *accountedResponse) Unwrap() http.ResponseWriter { return r.ResponseWriter }
+
+// evict closes the connection, which ends the Write in progress.
+func (r *accountedResponse) evict(reason string) {
+	s := r.service
+	if _, isUnsent := s.unsentResponses.LoadAndDelete(r); isUnsent {
+		s.evictedConnectionCount.Add(1)
+		_ = r.socket.Close()
+		s.logWarning("HTTP connection closed", "reason", reason, "remote_address", r.socket.RemoteAddr().String())
+	}
+}
