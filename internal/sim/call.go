@@ -21,8 +21,6 @@ type call struct {
 	done       func(*operation)
 }
 
-func ignoreOutcome(*operation) {}
-
 // startCall sends request, which must be safe to repeat, and calls done within timeout.
 func (c *client) startCall(request *wire.Request, timeout time.Duration, done func(*operation)) *operation {
 	s := c.simulation

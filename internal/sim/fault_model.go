@@ -12,13 +12,15 @@ import (
 // minUnreachableTime is how long a voter must have been silent for a cold start to proceed without it.
 const minUnreachableTime = 500 * time.Millisecond
 
+const outsideFaultModelPrefix = "ended outside the fault model: "
+
 // faultModelExceeded is the value of the panic that ends a run whose faults exceed what the cell
 // promises to survive. The conditions are those of docs/guarantees.md.
 type faultModelExceeded struct{}
 
 func (s *simulation) endOutsideFaultModel(cause string) {
 	s.tracef("check", "outside the fault model: %s", cause)
-	s.countState("ended outside the fault model: " + cause)
+	s.countState(outsideFaultModelPrefix + cause)
 	panic(faultModelExceeded{})
 }
 

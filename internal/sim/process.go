@@ -95,13 +95,15 @@ func (p *process) handleEngineError(err error) {
 		s.reportTransition(h, "set its data aside")
 	case !errors.Is(err, errInjected):
 		s.failf("unexpected error", "%s: %v", h, err)
-	case s.drawBool(0.5):
-		h.kill()
-		s.schedule(nil, s.drawSkewedDuration(time.Second, 8), h.start)
-		return
+	default:
+		if s.countState("a write failed"); s.drawBool(0.5) {
+			h.kill()
+			s.schedule(nil, s.drawSkewedDuration(time.Second, 8), h.start)
+			return
+		}
+		h.syncAtRandom()
+		h.disk = h.disk.cloneDurable()
 	}
-	h.syncAtRandom()
-	h.disk = h.disk.cloneDurable()
 	s.schedule(&p.tasks, s.drawSkewedDuration(maxEngineRestartDelay, 6), p.startEngine)
 }
 

@@ -1,0 +1,119 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rookline/lockcell/internal/clientcore"
+	"github.com/rookline/lockcell/internal/consensus"
+	"github.com/rookline/lockcell/internal/replica"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+// restrictCandidates drops the pre-vote requests of all other replicas.
+func (s *simulation) restrictCandidates(candidates ...*host) (stop func()) {
+	return s.network.addRule(&linkRule{matches: func(from, _ *host, message *wire.PeerMessage) bool {
+		return hasRaftType(message, raftpb.MsgPreVote) && !slices.Contains(candidates, from)
+	}})
+}
+
+func (h *host) resign() { h.postToCore(func(core *replica.Core) { core.Resign("test") }) }
+
+func TestCandidateWaitsUntilItsOwnVoteIsDurable(t *testing.T) {
+	runScript(t, newSettings(5), func(s *simulation, hosts []*host) {
+		candidate := hosts[1]
+		s.restrictCandidates(candidate)
+		hosts[0].resign()
+		s.holdNextMessage(selectRaftTypes(raftpb.MsgVote), candidate)()
+		resumeDisk := s.pause(&candidate.logWriter)
+		s.runFor(500 * time.Millisecond)
+
+		for _, voter := range hosts[2:] {
+			s.requireTrue(voter.disk.log.HardState().GetVote() == candidate.disk.getRaftID(), "three others have voted for the candidate")
+		}
+		s.requireTrue(!candidate.isPrimary(), "the candidate has not won")
+		cutPowerOfHosts(hosts...)
+		resumeDisk()
+	})
+}
+
+func newLongLeaseSettings(replicaCount int) settings {
+	chosen := newSettings(replicaCount)
+	chosen.timing.MasterLease = consensus.MaxMasterLease
+	return chosen
+}
+
+// servesReadAlone requires a cell in which no quorum round can complete.
+func (s *simulation) servesReadAlone(primary *host) bool {
+	read := s.sendOnce(primary, newGetRequest(filePaths[0]))
+	s.runFor(10 * time.Millisecond)
+	return read.outcome != clientcore.Pending
+}
+
+func TestMasterLeaseEndsWithItsConfiguration(t *testing.T) {
+	runScript(t, newLongLeaseSettings(5), func(s *simulation, hosts []*host) {
+		primary := hosts[0]
+		s.dropMessages(isHeartbeatReply, nil)
+		s.requireTrue(s.servesReadAlone(primary), "the primary holds a lease")
+
+		releaseAppends := s.holdMessages(selectRaftTypes(raftpb.MsgApp), primary)
+		change := s.sendOnce(primary, newAdministerRequest(wire.Administer_REPLACE_MEMBER, hosts[1].name, "other:7601"))
+		s.runFor(5 * time.Millisecond)
+		s.requireTrue(!s.servesReadAlone(primary), "the primary holds no lease while the change is proposed")
+
+		releaseAppends()
+		s.requireSuccess(change)
+		s.requireTrue(!s.servesReadAlone(primary), "a round of the previous configuration grants no lease")
+	})
+}
+
+func TestDelayedTransferFindsNoMasterLease(t *testing.T) {
+	runScript(t, newLongLeaseSettings(3), func(s *simulation, hosts []*host) {
+		primary, successor := hosts[0], hosts[1]
+		primary.postToCore(func(core *replica.Core) { // One step of the operation, so that it is not repeated.
+			core.Node.Administer(&consensus.Administration{Request: &wire.Administer{Action: wire.Administer_TRANSFER_PRIMARY, Name: successor.name}})
+		})
+		releaseTransfer := s.holdNextMessage(selectRaftTypes(raftpb.MsgTimeoutNow), primary)
+		s.runFor(time.Second)
+		s.writeFile(primary)
+		s.runFor(pollInterval)
+
+		s.network.addRule(newPartition(primary))
+		releaseTransfer()
+		s.stopAtNextTransition("read sent to a deposed primary")
+		s.runFor(consensus.MaxMasterLease)
+	})
+}
+
+func TestFalseCrashHintWaitsForTheMasterLease(t *testing.T) {
+	runScript(t, newLongLeaseSettings(3), func(s *simulation, hosts []*host) {
+		s.network.addRule(newPartition(hosts[0]))
+		for _, backup := range hosts[1:] {
+			backup.reportPeerDown(hosts[0])
+		}
+		s.stopAtNextTransition("read sent to a deposed primary")
+		s.runFor(consensus.MaxMasterLease)
+	})
+}
+
+func TestPrimaryThatCommitsItsOwnRemovalServesNoRead(t *testing.T) {
+	runScript(t, newLongLeaseSettings(3), func(s *simulation, hosts []*host) {
+		first, removed := hosts[0], hosts[1]
+		s.restrictCandidates(removed)
+		s.sendOnce(first, newAdministerRequest(wire.Administer_REMOVE_MEMBER, removed.name, ""))
+		s.dropMessages(selectRaftTypes(raftpb.MsgAppResp), nil, first)
+		s.runFor(50 * time.Millisecond)
+		first.kill()
+		first.start()
+		s.stopWhen("the removed replica wins", removed.isPrimary)
+		s.network.rules = nil
+
+		s.waitUntil("the others elect a primary", func() bool { return first.isPrimary() || hosts[2].isPrimary() })
+		s.network.addRule(newPartition(removed))
+		s.writeFile(first)
+		s.requireTrue(len(s.listMembers()) == 2 && !s.servesReadAlone(removed), "the removed replica serves no read")
+	})
+}

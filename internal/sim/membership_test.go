@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+// The outgoing voters lack the primary and the replaced voter, so the election needs the replica that missed the change.
+func TestVoterThatMissedAJointChangeVotes(t *testing.T) {
+	runScript(t, newSettings(5), func(s *simulation, hosts []*host) {
+		primary, outdated, replaced := hosts[0], hosts[1], hosts[2]
+		outdated.cutPower()
+		replaced.restartOnEmptyDisk()
+		s.stopAtNextTransition("promoting a learner")
+		s.runFor(2 * pollInterval)
+		s.requireTrue(s.log.isJoint, "the configuration is joint")
+		primary.cutPower()
+		outdated.start()
+		s.writeFile(hosts[3])
+	})
+}
+
+func TestAdmittedReplicaRejoinsAfterItsLearnerIsRemoved(t *testing.T) {
+	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+		erased := hosts[1]
+		releaseReply := s.holdNextMessage(isHeartbeatReply, erased)
+		erased.restartOnEmptyDisk()
+		s.dropMessages(selectRaftTypes(raftpb.MsgSnap), nil)
+		s.stopAtNextTransition("admitted, cold_start=false")
+		s.dropMessages(isAnyMessage, erased)
+		s.runFor(pollInterval)
+		releaseReply()
+		s.stopAtNextTransition("removing a learner whose voter has returned")
+		s.runFor(time.Second)
+	})
+}
+
+func TestIdleCellRemembersThatAChangeCommitted(t *testing.T) {
+	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+		hosts[1].restartOnEmptyDisk()
+		s.runFor(3 * time.Second)
+		cutPowerOfHosts(hosts...)
+		startHosts(hosts[1:]...)
+		s.writeFile(hosts[1])
+	})
+}
+
+func TestCellGrowsAndShrinksToAnotherReplica(t *testing.T) {
+	runScript(t, newSettings(1), func(s *simulation, _ []*host) {
+		s.writeFile(s.hosts[0])
+		s.addHosts(2)
+		for _, added := range s.hosts[1:] {
+			added.start()
+			s.requireSuccess(s.sendOnce(s.hosts[0], newAdministerRequest(wire.Administer_ADD_MEMBER, added.name, added.peers[added.name])))
+		}
+		for _, removed := range s.hosts[:2] {
+			s.waitUntilHealthy()
+			s.requireSuccess(s.sendOnce(s.hosts[2], newAdministerRequest(wire.Administer_REMOVE_MEMBER, removed.name, "")))
+			removed.cutPower()
+		}
+		s.requireSuccess(s.sendOnce(s.hosts[2], newGetRequest(filePaths[0])))
+	})
+}
+
+func TestUnsafeAdministrationIsRefused(t *testing.T) {
+	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+		primary, running, stopped := hosts[0].name, hosts[1].name, hosts[2].name
+		hosts[2].cutPower()
+		s.runFor(time.Second)
+		for _, c := range []struct {
+			action                             wire.Administer_Action
+			name, peerAddress, expectedMessage string
+		}{
+			{wire.Administer_REMOVE_MEMBER, running, "", "would lose the majority"},
+			{wire.Administer_REMOVE_MEMBER, primary, "", "would lose the majority"},
+			{wire.Administer_REMOVE_MEMBER, "unknown", "", "has no member"},
+			{wire.Administer_CHECK_STOP, running, "", "would lose its majority"},
+			{wire.Administer_REPLACE_MEMBER, running, "other:7601", "would lose its majority"},
+			{wire.Administer_REPLACE_MEMBER, stopped, hosts[0].peers[running], "already has peer address"},
+			{wire.Administer_ADD_MEMBER, "new", hosts[0].peers[running], "already has peer address"},
+			{wire.Administer_ADD_MEMBER, running, "other:7601", "exists with peer address"},
+			{wire.Administer_TRANSFER_PRIMARY, stopped, "", "reachable, caught-up voter"},
+		} {
+			op := s.sendOnce(hosts[1], newAdministerRequest(c.action, c.name, c.peerAddress))
+			if s.waitForOutcome(op); !strings.Contains(op.response.GetError().GetMessage(), c.expectedMessage) {
+				s.failf("script", "%v returned %v, expected an error with %q", op.request, op.response, c.expectedMessage)
+			}
+		}
+		s.requireTrue(s.log.getMembership().Version == 1 && hosts[0].isPrimary(), "the refusals changed nothing")
+		s.requireSuccess(s.sendOnce(hosts[1], newAdministerRequest(wire.Administer_CHECK_STOP, stopped, "")))
+		s.requireSuccess(s.sendOnce(hosts[1], newAdministerRequest(wire.Administer_REMOVE_MEMBER, stopped, "")))
+	})
+}

@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+// With two replicas stopped, each restart of the primary is a cold start, which extends the leases.
+func TestCrashedSessionExpiresWhileFailoversContinue(t *testing.T) {
+	const restartInterval = 5 * time.Second
+	for stoppedCount, maxRestartCount := range map[int]int{0: 3, 2: 6} {
+		t.Run(fmt.Sprint(stoppedCount, " stopped"), func(t *testing.T) {
+			runScript(t, newSettings(5), func(s *simulation, hosts []*host) {
+				cutPowerOfHosts(hosts[len(hosts)-stoppedCount:]...)
+				healthyID := s.addClientWithSession(wire.DefaultSessionLease).session.id
+				crashed := s.addClientWithSession(wire.DefaultSessionLease)
+				crashed.crash()
+				for range maxRestartCount {
+					primary := s.findPrimary()
+					primary.kill()
+					primary.start()
+					s.runFor(restartInterval)
+				}
+				s.requireTrue(s.model.findSession(crashed.session.id) == nil, "the crashed client's session has expired")
+				s.requireTrue(s.model.findSession(healthyID) != nil, "the healthy client's session is alive")
+			})
+		})
+	}
+}
+
+func TestSessionSurvivesAnOutageWithinTheGracePeriod(t *testing.T) {
+	for name, beginOutage := range map[string]func(*simulation, *host) (end func()){
+		"power loss":   func(_ *simulation, h *host) func() { h.cutPower(); return h.start },
+		"pause":        func(s *simulation, h *host) func() { return s.pause(&h.process.tasks) },
+		"stalled disk": func(s *simulation, h *host) func() { return s.pause(&h.logWriter) },
+		"partition":    func(s *simulation, h *host) func() { return s.network.addRule(newPartition(h)) },
+	} {
+		for _, replicaCount := range []int{1, 3} {
+			t.Run(fmt.Sprint(name, " of ", replicaCount), func(t *testing.T) {
+				runScript(t, newSettings(replicaCount), func(s *simulation, hosts []*host) {
+					c := s.addClientWithSession(wire.DefaultSessionLease)
+					session := c.session
+					acquire := c.startSessionCall(newAcquireRequest(session.id, lockPaths[0], false), progressTimeout, func(op *operation) {
+						c.recordGrant(session, 0, op)
+					})
+					s.requireSuccess(acquire)
+					for _, h := range hosts {
+						s.schedule(nil, wire.GracePeriod-time.Second, beginOutage(s, h))
+					}
+					s.runFor(wire.GracePeriod + wire.DefaultSessionLease)
+					s.requireTrue(c.isValid(session.id), "the session is safe again")
+				})
+			})
+		}
+	}
+}
