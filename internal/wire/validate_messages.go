@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net"
 	"slices"
+	"strconv"
 	"time"
 )
 
@@ -152,8 +153,9 @@ func (a *Administer) validate() *Error {
 		return newInvalidError("action %s requires a member name", a.Action)
 	}
 	if a.Action == Administer_ADD_MEMBER || a.Action == Administer_REPLACE_MEMBER {
-		if host, port, err := net.SplitHostPort(a.PeerAddress); err != nil || host == "" || port == "" {
-			return newInvalidError("peer_address %q is not HOST:PORT", a.PeerAddress)
+		host, port, _ := net.SplitHostPort(a.PeerAddress)
+		if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 || host == "" {
+			return newInvalidError("peer_address %q is not HOST:PORT with a port from 1 to 65535", a.PeerAddress)
 		}
 	} else if a.PeerAddress != "" {
 		return newInvalidError("action %s takes no peer_address", a.Action)
