@@ -1,7 +1,9 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -13,14 +15,15 @@ type Administration struct {
 	Request *wire.Administer
 	// sawMember distinguishes a finished removal from a misspelled name.
 	sawMember bool
+	// arrivalRound is the latest quorum round that began before the request arrived.
+	arrivalRound time.Duration
 }
 
 // Administer takes the next step of operation on the primary. The caller repeats it until it is done.
 func (n *Node) Administer(operation *Administration) (done bool, failure *wire.Error) {
 	l := n.leadership
-	// A new primary knows who is healthy only after the backups have had time to answer.
-	isInformed := n.now-l.times.Elected > n.SilenceTimeout() || n.configuration.voters.countAbsent(n.isHealthy) == 0
-	if !l.hasCommitted || !isInformed {
+	operation.arrivalRound = cmp.Or(operation.arrivalRound, l.lease.latestRound)
+	if !l.hasCommitted || !n.knowsHealthAfter(operation.arrivalRound) {
 		return false, nil
 	}
 	request := operation.Request
@@ -42,6 +45,18 @@ func (n *Node) Administer(operation *Administration) (done bool, failure *wire.E
 	}
 	operation.sawMember = true
 	return n.administerMember(request, member)
+}
+
+// knowsHealthAfter reports whether each voter has answered a later round than round or has timed out.
+// A voter that stopped just before an operator's request would otherwise count as healthy.
+func (n *Node) knowsHealthAfter(round time.Duration) bool {
+	l := n.leadership
+	return n.configuration.voters.countAbsent(func(raftID uint64) bool {
+		if !n.isReachable(raftID) {
+			return n.now-l.times.Elected > n.SilenceTimeout()
+		}
+		return raftID == n.identity.RaftId || l.followers[raftID].answeredRound > round
+	}) == 0
 }
 
 func (n *Node) administerMember(request *wire.Administer, member *wire.Member) (bool, *wire.Error) {
