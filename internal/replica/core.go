@@ -84,6 +84,8 @@ func (c *Core) FinishApply(batches []*consensus.ApplyBatch, output *state.Output
 	c.noteService(output.Position.LeaseClock)
 	c.position = output.Position
 	c.checksums.record(output.Position.Index, output.Checksums)
+	// A replica that is catching up must compare before its view allows local reads.
+	c.verifyChecksum(nil)
 }
 
 // ResetState reports that a snapshot has replaced the state.
