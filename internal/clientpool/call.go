@@ -113,7 +113,13 @@ func (p *Pool) planCopy(c *call, now time.Duration) (target *connection, wakeTim
 	if now < c.retryAt && (c.errorCount > 1 || p.active == c.lastConnection) {
 		return nil, c.retryAt
 	}
-	return p.selectTarget(c, now), 0
+	target = p.selectTarget(c, now)
+	if c.request.GetAdminister() != nil && !c.copies.IsRepeatable() && !target.status.GetServing() {
+		// A membership change is never hedged, so it would wait there even if another gateway serves.
+		c.lastError = wire.NewError(wire.Code_UNAVAILABLE, "no reachable replica has a primary")
+		return nil, now + p.hedging.getStallDelay()
+	}
+	return target, 0
 }
 
 // planHedge is planCopy for a call with an unanswered copy.
