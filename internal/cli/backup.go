@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,7 +20,7 @@ const backupProgressInterval = time.Second
 
 func newBackupCommand() *cobra.Command {
 	return newCommandGroup("backup", "Save, verify and restore backup files",
-		newBackupSaveCommand(), newBackupVerifyCommand(), newBackupRestoreCommand())
+		newBackupSaveCommand(), newBackupExtractCommand(), newBackupVerifyCommand(), newBackupRestoreCommand())
 }
 
 func newBackupSaveCommand() *cobra.Command {
@@ -31,15 +32,42 @@ func newBackupSaveCommand() *cobra.Command {
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: cobra.FixedCompletions(nil, cobra.ShellCompDirectiveDefault),
 	}, func(i *invocation, arguments []string) error {
-		if arguments[0] == "" || arguments[0] == "-" {
-			return newUsageError("FILE is %q, expected the path of a file", arguments[0])
-		}
-		summary, err := backup.SaveFile(arguments[0], i.downloadBackup)
-		if err != nil {
-			return err
-		}
-		return printBackupSummary(i.printer, "Saved "+arguments[0], summary)
+		return saveBackupFile(i.printer, arguments[0], i.downloadBackup)
 	})
+}
+
+func saveBackupFile(output *printer, path string, write func(io.Writer) error) error {
+	if path == "" || path == "-" {
+		return newUsageError("FILE is %q, expected the path of a file", path)
+	}
+	summary, err := backup.SaveFile(path, write)
+	if err != nil {
+		return err
+	}
+	return printBackupSummary(output, "Saved "+path, summary)
+}
+
+func newBackupExtractCommand() *cobra.Command {
+	var dataDirectory string
+	command := &cobra.Command{
+		Use:   "extract FILE --data-dir DIR",
+		Short: "Save a backup from a stopped replica, after the permanent loss of a majority",
+		Long: "Save a backup from the data directory of a stopped replica, after the permanent loss of a majority.\n\n" +
+			"It has every write in that replica's log, acknowledged or not, and lacks those that never reached it.\n" +
+			"The replica's data is not changed. A temporary copy of its state is made beside FILE.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if dataDirectory == "" {
+				return newUsageError("--data-dir is required")
+			}
+			return saveBackupFile(newPrinter(command), arguments[0], func(output io.Writer) error {
+				return backup.Extract(command.Context(), output, dataDirectory, filepath.Dir(arguments[0]))
+			})
+		},
+	}
+	command.Flags().StringVar(&dataDirectory, "data-dir", "", "the data `directory` of a stopped replica")
+	registerJSONFlag(command)
+	return command
 }
 
 func (i *invocation) downloadBackup(output io.Writer) error {

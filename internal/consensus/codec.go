@@ -15,6 +15,9 @@ const (
 // AppendPayloadHeader starts the data of an entry for Node.Propose.
 func AppendPayloadHeader(buffer []byte) []byte { return append(buffer, entryKindPayload) }
 
+// GetPayload returns CommittedEntry.Payload for entry.
+func GetPayload(entry *raftpb.Entry) []byte { return getEntryData(entry, entryKindPayload) }
+
 func getEntryData(entry *raftpb.Entry, kind byte) []byte {
 	if entry.GetType() != raftpb.EntryNormal || len(entry.Data) == 0 || entry.Data[0] != kind {
 		return nil

@@ -148,7 +148,7 @@ func (n *Node) startApply(message *raftpb.Message) {
 	}
 	batch := &ApplyBatch{Entries: make([]CommittedEntry, len(message.Entries)), response: message.Responses[0]}
 	for i, entry := range message.Entries {
-		committed := CommittedEntry{Index: entry.GetIndex(), Term: entry.GetTerm(), Payload: getEntryData(entry, entryKindPayload)}
+		committed := CommittedEntry{Index: entry.GetIndex(), Term: entry.GetTerm(), Payload: GetPayload(entry)}
 		if entry.GetType() == raftpb.EntryConfChangeV2 {
 			committed.Configuration = n.applyConfigurationChange(entry)
 		} else if data := getEntryData(entry, entryKindAdmission); data != nil {

@@ -86,12 +86,20 @@ func loadIdentity(disk Disk, options Options) (*wire.Identity, error) {
 		identity := &wire.Identity{Name: options.Name, RaftId: consensus.NewRandomID(options.Random)}
 		return identity, saveIdentity(disk, identity)
 	}
-	identity := &wire.Identity{}
-	if err := identity.UnmarshalVT(stored); err != nil {
-		return nil, fmt.Errorf("decode the identity: %w: %w", kv.ErrCorrupt, err)
+	identity, err := decodeIdentity(stored)
+	if err != nil {
+		return nil, err
 	}
 	if identity.Name != options.Name {
 		return nil, fmt.Errorf("%w: it was created by %q, and --name is %q", ErrWrongName, identity.Name, options.Name)
+	}
+	return identity, nil
+}
+
+func decodeIdentity(stored []byte) (*wire.Identity, error) {
+	identity := &wire.Identity{}
+	if err := identity.UnmarshalVT(stored); err != nil {
+		return nil, fmt.Errorf("decode the identity: %w: %w", kv.ErrCorrupt, err)
 	}
 	return identity, nil
 }

@@ -33,6 +33,15 @@ const (
 	initialStateName = statePrefix + "initial"
 )
 
+// OpenExisting is like Open, but fails instead of creating the data.
+func OpenExisting(path string, options Options) (*Directory, error) {
+	fs := options.withDefaults().FS
+	if _, err := fs.Stat(fs.PathJoin(path, dataName)); err != nil {
+		return nil, fmt.Errorf("%s is not a data directory: %w", path, err)
+	}
+	return Open(path, options)
+}
+
 // createDirectory durably creates path and its missing parents.
 func createDirectory(fs vfs.FS, path string) error {
 	missingPaths, err := listMissingDirectories(fs, path)
