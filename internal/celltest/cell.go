@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -100,6 +101,24 @@ func NewContext(t testing.TB) context.Context {
 func WaitUntil(t testing.TB, check func() error) {
 	t.Helper()
 	require.NoError(t, localcell.WaitUntil(NewContext(t), "wait for a condition", check))
+}
+
+// StatusSource is a replica that can be asked for its status.
+type StatusSource interface {
+	GetStatus(ctx context.Context) (*wire.ReplicaStatus, error)
+}
+
+// WaitForProblem waits until the status of replica has a problem that contains text.
+func WaitForProblem(t testing.TB, replica StatusSource, text string) {
+	t.Helper()
+	ctx := NewContext(t)
+	WaitUntil(t, func() error {
+		status, err := replica.GetStatus(ctx)
+		if err == nil && !strings.Contains(status.Problem, text) {
+			return fmt.Errorf("the problem of replica %s is %q, expected %q", status.Name, status.Problem, text)
+		}
+		return err
+	})
 }
 
 func (c *Cell) waitUntilStorageIsOpen() {

@@ -1,0 +1,139 @@
+// Package harness holds what the failure tests share: their size, a checked load and the comparison
+// of replicas.
+package harness
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"os/exec"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/internal/celltest"
+	"github.com/rookline/lockcell/internal/consensus"
+	"github.com/rookline/lockcell/internal/localcell"
+)
+
+var isFullSize = flag.Bool("full-size", false, "use production sizes and default timeouts, which requires an idle machine")
+
+// SelectSize returns full with the flag -full-size, and otherwise reduced.
+func SelectSize[T any](reduced, full T) T {
+	if *isFullSize {
+		return full
+	}
+	return reduced
+}
+
+// GetSilenceTimeout returns the silence timeout for a test that fails on an election that it did not
+// cause. The reduced one is longer than the scheduling delays of a busy machine.
+func GetSilenceTimeout() time.Duration {
+	return SelectSize(1500*time.Millisecond, consensus.DefaultTiming().SilenceTimeout)
+}
+
+// StartProcesses is celltest.Start for a parallel test that -short skips, because the race detector
+// does not observe other processes.
+func StartProcesses(t *testing.T, options celltest.Options) *celltest.Cell {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("the test only drives other processes")
+	}
+	t.Parallel()
+	return celltest.Start(t, options)
+}
+
+// KillReplicas sends SIGKILL to each of replicas.
+func KillReplicas(t testing.TB, replicas ...*localcell.Replica) {
+	t.Helper()
+	for _, replica := range replicas {
+		require.NoError(t, replica.Kill())
+	}
+}
+
+// StartReplicas starts each of replicas with its previous command line, and waits until they listen.
+func StartReplicas(t testing.TB, replicas ...*localcell.Replica) {
+	t.Helper()
+	for _, replica := range replicas {
+		require.NoError(t, replica.Start())
+	}
+	for _, replica := range replicas {
+		require.NoError(t, replica.WaitUntilListening(celltest.NewContext(t)))
+	}
+}
+
+// NewClient returns a client that is aborted when the test ends.
+func NewClient(t testing.TB, endpoints ...string) *client.Client {
+	t.Helper()
+	connected, err := client.New(celltest.NewContext(t), client.Config{Endpoints: endpoints})
+	require.NoError(t, err)
+	t.Cleanup(connected.Abort)
+	return connected
+}
+
+// AcquireLock acquires the lock at path in a new session of owner.
+func AcquireLock(t testing.TB, owner *client.Client, path string, options ...client.SessionOption) *client.Lock {
+	t.Helper()
+	session, err := owner.NewSession(celltest.NewContext(t), options...)
+	require.NoError(t, err)
+	lock, err := session.Acquire(celltest.NewContext(t), path)
+	require.NoError(t, err)
+	return lock
+}
+
+// PutFile writes content to path.
+func PutFile(t testing.TB, writer *client.Client, path, content string) {
+	t.Helper()
+	_, err := writer.Put(celltest.NewContext(t), path, []byte(content))
+	require.NoError(t, err)
+}
+
+// RequireContent requires that a read of path returns expected.
+func RequireContent(t testing.TB, reader *client.Client, path, expected string) {
+	t.Helper()
+	file, err := reader.Get(celltest.NewContext(t), path)
+	require.NoError(t, err)
+	require.Equal(t, expected, string(file.Content))
+}
+
+// RequireUnavailable requires that none of replicas answers a read for twice the longest wait of a cold start.
+func RequireUnavailable(t testing.TB, replicas ...*localcell.Replica) {
+	t.Helper()
+	const duration = 4 * time.Second
+	var readers sync.WaitGroup
+	for _, replica := range replicas {
+		reader := NewClient(t, replica.ClientAddress)
+		readers.Go(func() {
+			ctx, cancel := context.WithTimeout(t.Context(), duration)
+			defer cancel()
+			_, err := reader.Get(ctx, "/absent")
+			assert.ErrorIs(t, err, client.ErrNotExecuted, "replica %s", replica.Name)
+		})
+	}
+	readers.Wait()
+}
+
+// RunCommand runs the lockcell binary against cell and returns its standard output and error.
+func RunCommand(t testing.TB, cell *celltest.Cell, arguments ...string) (string, error) {
+	t.Helper()
+	command := exec.CommandContext(celltest.NewContext(t), celltest.GetBinary(t), arguments...)
+	command.Env = []string{"LOCKCELL_ENDPOINTS=" + strings.Join(cell.Endpoints(), ",")}
+	output, err := command.CombinedOutput()
+	if err != nil {
+		err = fmt.Errorf("lockcell %s: %w: %s", strings.Join(arguments, " "), err, output)
+	}
+	return string(output), err
+}
+
+// RequireCommand is like RunCommand, but requires success.
+func RequireCommand(t testing.TB, cell *celltest.Cell, arguments ...string) string {
+	t.Helper()
+	output, err := RunCommand(t, cell, arguments...)
+	require.NoError(t, err)
+	return output
+}

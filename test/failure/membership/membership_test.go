@@ -1,0 +1,157 @@
+// Package membership_test follows the procedures of docs/operations.md on cells under load.
+package membership_test
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/celltest"
+	"github.com/rookline/lockcell/internal/localcell"
+	"github.com/rookline/lockcell/test/failure/harness"
+)
+
+// operator runs "lockcell member" commands on a cell under load.
+type operator struct {
+	*celltest.Cell
+	t    *testing.T
+	load *harness.Load
+}
+
+func startLoadedCell(t *testing.T, replicaCount int) *operator {
+	t.Helper()
+	// The primary judges a member's health by the silence timeout.
+	cell := harness.StartProcesses(t, celltest.Options{
+		ReplicaCount: replicaCount, Arguments: []string{fmt.Sprint("--silence-timeout=", harness.GetSilenceTimeout())},
+	})
+	return &operator{cell, t, harness.StartLoad(t, cell.Endpoints(), 100)}
+}
+
+func (o *operator) runCommand(arguments ...string) (string, error) {
+	return harness.RunCommand(o.t, o.Cell, append([]string{"member"}, arguments...)...)
+}
+
+func (o *operator) requireSuccess(arguments ...string) string {
+	o.t.Helper()
+	output, err := o.runCommand(arguments...)
+	require.NoError(o.t, err)
+	o.load.WaitForProgress()
+	return output
+}
+
+func (o *operator) requireRefusal(expectedMessage string, arguments ...string) {
+	o.t.Helper()
+	_, err := o.runCommand(arguments...)
+	require.ErrorContains(o.t, err, expectedMessage)
+	o.load.WaitForProgress()
+}
+
+func (o *operator) addMember() {
+	o.t.Helper()
+	added, err := o.AddReplica(celltest.NewContext(o.t))
+	require.NoError(o.t, err)
+	o.requireSuccess("add", added.Name, added.PeerAddress)
+	o.WaitUntilHealthy()
+}
+
+func TestCellGrowsFromOneToThreeAndShrinks(t *testing.T) {
+	cell := startLoadedCell(t, 1)
+	cell.addMember()
+	cell.addMember()
+	cell.requireSuccess("transfer-primary", "r3")
+	require.Equal(t, "r3", cell.WaitForPrimary().Name)
+	for _, removed := range slices.Backward(cell.Replicas[1:]) {
+		require.NotContains(t, cell.requireSuccess("remove", removed.Name), removed.Name)
+		harness.KillReplicas(t, removed)
+	}
+	cell.requireRefusal("majority", "remove", "r1")
+	harness.KillReplicas(t, cell.Replicas[0])
+	harness.StartReplicas(t, cell.Replicas[0])
+	cell.load.Stop()
+}
+
+func TestRemovedPrimaryServesNothingUntilItIsAddedAgain(t *testing.T) {
+	cell := startLoadedCell(t, 3)
+	removed := cell.WaitForPrimary()
+	require.NotContains(t, cell.requireSuccess("remove", removed.Name), removed.Name)
+	celltest.WaitForProblem(t, removed, "was removed from the cell")
+	harness.RequireUnavailable(t, removed)
+	cell.requireSuccess("add", removed.Name, removed.PeerAddress)
+	cell.load.Stop()
+	harness.RequireEqualStates(t, cell.Cell, 3)
+}
+
+func TestChangesThatWouldLoseTheMajorityAreRefused(t *testing.T) {
+	cell := startLoadedCell(t, 3)
+	primary, backups := cell.WaitForPrimary(), cell.WaitForBackups()
+	stopped, running := backups[0], backups[1]
+	// The commands follow at once: a member that has just stopped must not count as healthy.
+	harness.KillReplicas(t, stopped)
+	for _, needed := range []*localcell.Replica{running, primary} {
+		cell.requireRefusal("majority", "check-stop", needed.Name)
+		cell.requireRefusal("majority", "remove", needed.Name)
+		cell.requireRefusal("majority", "replace", needed.Name, stopped.HTTPAddress)
+	}
+	cell.requireRefusal("caught-up voter", "transfer-primary", stopped.Name)
+	cell.requireRefusal(`no member "r9"`, "remove", "r9")
+	cell.requireRefusal("already has peer address", "add", "r9", running.PeerAddress)
+	cell.requireRefusal("exists with peer address", "add", running.Name, stopped.HTTPAddress)
+	cell.requireSuccess("check-stop", stopped.Name)
+
+	// A member that never starts gets no vote, so two running replicas remain a majority.
+	cell.requireSuccess("add", "r9", stopped.HTTPAddress)
+	cell.requireSuccess("remove", "r9")
+	cell.requireSuccess("remove", stopped.Name)
+	cell.load.Stop()
+	harness.RequireEqualStates(t, cell.Cell, 2)
+}
+
+func TestDestroyedMachineIsReplacedAtANewAddress(t *testing.T) {
+	cell := startLoadedCell(t, 5)
+	var ports localcell.PortReservations
+	defer ports.Close()
+	addresses, err := ports.ReserveAddresses()
+	require.NoError(t, err)
+	destroyed, absent := cell.WaitForPrimary(), cell.WaitForBackups()[0]
+	harness.KillReplicas(t, destroyed, absent)
+	require.NoError(t, os.RemoveAll(destroyed.DataDirectory))
+	for index, argument := range destroyed.Arguments {
+		destroyed.Arguments[index] = strings.ReplaceAll(argument, destroyed.PeerAddress, addresses.PeerAddress)
+	}
+	harness.StartReplicas(t, destroyed)
+	cell.requireSuccess("replace", destroyed.Name, addresses.PeerAddress)
+	cell.WaitUntilHealthy()
+	cell.requireSuccess("transfer-primary", destroyed.Name)
+
+	// This replica missed the change, and knows only the old address of its primary.
+	harness.StartReplicas(t, absent)
+	cell.WaitUntilHealthy()
+	// The stored membership overrides the outdated --peers of the other four.
+	harness.KillReplicas(t, cell.Replicas...)
+	harness.StartReplicas(t, cell.Replicas...)
+	cell.load.Stop()
+	harness.RequireEqualStates(t, cell.Cell, 5)
+}
+
+func TestRollingRestartAndTransfersFailNoRequest(t *testing.T) {
+	cell := startLoadedCell(t, harness.SelectSize(3, 5))
+	for range harness.SelectSize(1, 10) {
+		for _, restarted := range cell.Replicas {
+			previous := cell.WaitForPrimary()
+			cell.requireSuccess("transfer-primary")
+			require.NotEqual(t, previous.Name, cell.WaitForPrimary().Name)
+			cell.requireSuccess("transfer-primary", restarted.Name)
+			cell.requireSuccess("check-stop", restarted.Name)
+			require.NoError(t, restarted.Terminate())
+			cell.load.WaitForProgress()
+			harness.StartReplicas(t, restarted)
+			cell.WaitUntilHealthy()
+		}
+	}
+	cell.load.Stop()
+	harness.RequireEqualStates(t, cell.Cell, len(cell.Replicas))
+}

@@ -1,0 +1,180 @@
+package recovery_test
+
+import (
+	"encoding/hex"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/celltest"
+	"github.com/rookline/lockcell/internal/localcell"
+	"github.com/rookline/lockcell/internal/state"
+	"github.com/rookline/lockcell/internal/storage"
+	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/test/failure/harness"
+)
+
+// findFiles returns the paths that match pattern in the data of member.
+func findFiles(t *testing.T, member *localcell.Replica, pattern string) []string {
+	t.Helper()
+	paths, err := filepath.Glob(filepath.Join(member.DataDirectory, "replica-data", pattern))
+	require.NoError(t, err)
+	require.NotEmpty(t, paths, pattern)
+	return paths
+}
+
+// corruptFiles inverts every 1,000th byte of the files that match pattern.
+func corruptFiles(t *testing.T, member *localcell.Replica, pattern string) {
+	t.Helper()
+	for _, path := range findFiles(t, member, pattern) {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		for offset := 100; offset < len(content); offset += 1000 {
+			content[offset] ^= 0xff
+		}
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+	}
+}
+
+func removeFiles(t *testing.T, member *localcell.Replica, pattern string) {
+	t.Helper()
+	for _, path := range findFiles(t, member, pattern) {
+		require.NoError(t, os.RemoveAll(path))
+	}
+}
+
+func waitForLogMessage(t *testing.T, member *localcell.Replica, message string) {
+	t.Helper()
+	celltest.WaitUntil(t, func() error {
+		log, err := os.ReadFile(member.LogPath)
+		if err == nil && !strings.Contains(string(log), message) {
+			return fmt.Errorf("the log of replica %s lacks %q", member.Name, message)
+		}
+		return err
+	})
+}
+
+// requireRepair requires that repaired becomes a voter again, with the same state as the others.
+func requireRepair(t *testing.T, cell *celltest.Cell, load *harness.Load, repaired *localcell.Replica) {
+	t.Helper()
+	other := cell.Replicas[(slices.Index(cell.Replicas, repaired)+1)%len(cell.Replicas)]
+	cell.WaitUntilHealthy()
+	celltest.WaitUntil(t, func() error {
+		_, err := harness.RunCommand(t, cell, "member", "check-stop", other.Name)
+		return err
+	})
+	harness.KillReplicas(t, other)
+	load.Stop()
+	harness.StartReplicas(t, other)
+	harness.RequireEqualStates(t, cell, len(cell.Replicas))
+}
+
+func TestDamagedReplicaRepairsItself(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		name, logFormat string
+		damage          func(*testing.T, *localcell.Replica, string)
+		pattern         string
+	}{
+		{"empty disk", "pebble", removeFiles, ".."},
+		{"corrupt identity", "pebble", corruptFiles, "metadata"},
+		{"missing identity", "segments", removeFiles, "metadata"},
+		{"corrupt Pebble log", "pebble", corruptFiles, "log/*.log"},
+		{"corrupt log segments", "segments", corruptFiles, "log/*"},
+		{"missing log", "segments", removeFiles, "log"},
+		{"corrupt state tables", "pebble", corruptFiles, "state-*/*.sst"},
+		{"corrupt file content", "segments", corruptFiles, "state-*/*.blob"},
+		{"missing state", "pebble", removeFiles, "state-*"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			cell := harness.StartProcesses(t, celltest.Options{Arguments: []string{"--raft-log=" + test.logFormat}})
+			load := harness.StartLoad(t, cell.Endpoints(), 100)
+			damaged := cell.WaitForPrimary()
+			user, content := harness.NewClient(t, damaged.ClientAddress), hex.EncodeToString(harness.GenerateContent(16<<10))
+			harness.PutFile(t, user, "/file", content)
+			harness.WaitForCurrentIndex(t, cell.Replicas)
+			require.NoError(t, damaged.Terminate())
+			test.damage(t, damaged, test.pattern)
+
+			harness.StartReplicas(t, damaged)
+			harness.RequireContent(t, user, "/file", content)
+			// A ready replica reads its own state, and only then finds damaged content.
+			cell.WaitUntilHealthy()
+			harness.RequireContent(t, user, "/file", content)
+			requireRepair(t, cell, load, damaged)
+		})
+	}
+}
+
+func TestReplicaWithAnOldDiskCatchesUpBeforeItAnswers(t *testing.T) {
+	t.Parallel()
+	// A confirmed copy behaves like a block-level snapshot, which the replica cannot detect.
+	for name, arguments := range map[string][]string{"detected": nil, "undetected": {"--confirm-copied-data"}} {
+		t.Run(name, func(t *testing.T) {
+			cell := harness.StartProcesses(t, celltest.Options{Arguments: arguments})
+			load := harness.StartLoad(t, cell.Endpoints(), 100)
+			outdated := cell.WaitForPrimary()
+			user := harness.NewClient(t, outdated.ClientAddress)
+			harness.PutFile(t, user, "/file", "old")
+			require.NoError(t, outdated.Terminate())
+			restoreDisk := copyDisk(t, outdated)
+			harness.StartReplicas(t, outdated)
+			harness.PutFile(t, user, "/file", "new")
+			harness.WaitForCurrentIndex(t, cell.Replicas)
+
+			harness.KillReplicas(t, outdated)
+			restoreDisk()
+			harness.StartReplicas(t, outdated)
+			harness.RequireContent(t, user, "/file", "new")
+			requireRepair(t, cell, load, outdated)
+		})
+	}
+}
+
+// applyDifferentEntry makes a stopped replica apply a write of content in place of the cell's next
+// entry, as a nondeterministic state machine would. Every checksum of its storage stays valid.
+func applyDifferentEntry(t *testing.T, member *localcell.Replica, path, content string) {
+	t.Helper()
+	directory, err := storage.OpenExisting(member.DataDirectory, storage.Options{})
+	require.NoError(t, err)
+	machine, err := state.Open(directory.Store())
+	require.NoError(t, err)
+	request := &wire.Request{Id: &wire.RequestId{Key: "different"}, Operation: &wire.Request_Transaction{Transaction: &wire.Transaction{
+		Operations: []*wire.FileOperation{{Kind: wire.FileOperation_PUT, Path: path, Content: []byte(content)}},
+	}}}
+	output, err := machine.Apply([]state.Entry{{
+		Index: machine.Position().Index + 1, Term: machine.Position().Term,
+		Body: &wire.Entry{Batches: []*wire.CommandBatch{{Commands: []*wire.Command{{Request: request}}}}},
+	}}, 0)
+	require.NoError(t, err)
+	require.Len(t, output.Events, 1)
+	require.NoError(t, directory.Close())
+}
+
+func TestDivergedReplicaStopsAnsweringAndRejoins(t *testing.T) {
+	cell := harness.StartProcesses(t, celltest.Options{Arguments: []string{fmt.Sprint("--silence-timeout=", harness.GetSilenceTimeout())}})
+	load := harness.StartLoad(t, cell.Endpoints(), 100)
+	diverged := cell.WaitForBackups()[0]
+	user := harness.NewClient(t, diverged.ClientAddress)
+	harness.PutFile(t, user, "/file", "correct")
+	harness.WaitForCurrentIndex(t, cell.Replicas)
+	require.NoError(t, diverged.Terminate())
+	applyDifferentEntry(t, diverged, "/file", "wrong")
+	// The others need a few reports, 100 ms apart, to agree on a checksum after that entry.
+	for range 30 {
+		load.WaitForProgress()
+	}
+
+	harness.StartReplicas(t, diverged)
+	user = harness.NewClient(t, diverged.ClientAddress)
+	for range 100 {
+		harness.RequireContent(t, user, "/file", "correct")
+	}
+	waitForLogMessage(t, diverged, "the state checksum at index")
+	requireRepair(t, cell, load, diverged)
+}
