@@ -8,14 +8,21 @@ import (
 	"github.com/rookline/lockcell/internal/wire"
 )
 
-// maxPeerCount bounds the directory, which also holds non-members that sent a status.
-const maxPeerCount = 256
+const (
+	// maxPeerCount bounds the directory, which also holds non-members that sent a status.
+	maxPeerCount = 256
+	// nonMemberLifetime is how long after its last message a non-member stays in the directory. A
+	// member that relayed its own removal needs that time to get the reply.
+	nonMemberLifetime = 10 * time.Second
+)
 
 // peer is what this replica knows about another.
 type peer struct {
 	name, address string
 	// raftID is the sender of the peer's latest message.
 	raftID uint64
+	// expiresAt applies only to a non-member.
+	expiresAt time.Duration
 	// status is the peer's latest status, received at statusAt; nil before the first.
 	status   *wire.PeerStatus
 	statusAt time.Duration
@@ -53,11 +60,32 @@ func (n *Node) learnMembership(membership *wire.Membership) {
 		return
 	}
 	n.directory.membership = membership
+	n.rebuildDirectory()
+}
+
+func (n *Node) rebuildDirectory() {
 	addressByName := map[string]string{}
-	for _, member := range membership.Members {
+	for _, known := range n.directory.peers {
+		if !n.hasExpired(known) {
+			addressByName[known.name] = known.address
+		}
+	}
+	for _, member := range n.directory.membership.Members {
 		addressByName[member.Name] = member.PeerAddress
 	}
 	n.setAddresses(addressByName)
+}
+
+func (n *Node) hasExpired(known *peer) bool {
+	return n.now >= known.expiresAt && FindMember(n.directory.membership, known.name) == nil
+}
+
+// expireNonMembers stops the dialing of replicas that were removed and have since been stopped.
+func (n *Node) expireNonMembers() {
+	d := &n.directory
+	if d.membership != nil && len(d.peers) >= len(d.membership.Members) && slices.ContainsFunc(d.peers, n.hasExpired) {
+		n.rebuildDirectory()
+	}
 }
 
 // addPeer makes a replica outside the known membership reachable, so that either side can learn

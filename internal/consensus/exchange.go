@@ -91,6 +91,7 @@ func (n *Node) receiveStatus(name string, message *wire.PeerMessage) {
 	if status.EchoNonce == n.nonce && !status.DiskStalled {
 		sender.reportedLog = reportedLog{message.FromId, logPosition{status.LastTerm, status.LastIndex}, n.now}
 	}
+	sender.expiresAt = n.now + nonMemberLifetime
 
 	if n.recovery.phase == wire.Phase_PHASE_UNINITIALIZED {
 		n.maybeAdoptGenesis(status)

@@ -161,7 +161,7 @@ func (n *Node) Step(name string, message *wire.PeerMessage) {
 	if sender == nil || message.CellId != n.CellID() {
 		return
 	}
-	sender.raftID = message.FromId
+	sender.raftID, sender.expiresAt = message.FromId, n.now+nonMemberLifetime
 	switch {
 	case message.Initialize != nil:
 		_ = n.Initialize(message.Initialize) // The sender reports problems from its own view.
@@ -220,6 +220,7 @@ func (n *Node) Flush() {
 	n.drainRaft()
 	if n.now >= n.nextTick {
 		n.nextTick = n.now + n.options.Timing.HeartbeatInterval
+		n.expireNonMembers()
 		if n.leadership != nil {
 			n.tickPrimary()
 		}

@@ -124,6 +124,7 @@ func RunCommand(t testing.TB, cell *celltest.Cell, arguments ...string) (string,
 	command := exec.CommandContext(celltest.NewContext(t), celltest.GetBinary(t), arguments...)
 	command.Env = []string{"LOCKCELL_ENDPOINTS=" + strings.Join(cell.Endpoints(), ",")}
 	output, err := command.CombinedOutput()
+	require.NotEqual(t, -1, command.ProcessState.ExitCode(), "lockcell %v did not exit: %v: %s", arguments, err, output)
 	if err != nil {
 		err = fmt.Errorf("lockcell %s: %w: %s", strings.Join(arguments, " "), err, output)
 	}

@@ -65,7 +65,7 @@ func TestCellGrowsFromOneToThreeAndShrinks(t *testing.T) {
 	cell.requireSuccess("transfer-primary", "r3")
 	require.Equal(t, "r3", cell.WaitForPrimary().Name)
 	for _, removed := range slices.Backward(cell.Replicas[1:]) {
-		require.NotContains(t, cell.requireSuccess("remove", removed.Name), removed.Name)
+		require.NotContains(t, cell.requireSuccess("remove", removed.Name, "--endpoints", removed.ClientAddress), removed.Name)
 		harness.KillReplicas(t, removed)
 	}
 	cell.requireRefusal("majority", "remove", "r1")
