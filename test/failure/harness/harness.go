@@ -123,7 +123,9 @@ func RunCommand(t testing.TB, cell *celltest.Cell, arguments ...string) (string,
 	t.Helper()
 	command := exec.CommandContext(celltest.NewContext(t), celltest.GetBinary(t), arguments...)
 	command.Env = []string{"LOCKCELL_ENDPOINTS=" + strings.Join(cell.Endpoints(), ",")}
+	startedAt := time.Now()
 	output, err := command.CombinedOutput()
+	t.Logf("%s: lockcell %v took %v", startedAt.Format(time.StampMilli), arguments, time.Since(startedAt))
 	require.NotEqual(t, -1, command.ProcessState.ExitCode(), "lockcell %v did not exit: %v: %s", arguments, err, output)
 	if err != nil {
 		err = fmt.Errorf("lockcell %s: %w: %s", strings.Join(arguments, " "), err, output)

@@ -1,0 +1,87 @@
+// Package deploy_test checks the deployment files against the program.
+package deploy_test
+
+import (
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/celltest"
+	"github.com/rookline/lockcell/internal/pki"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+// findMatches returns the first group of each match of pattern in the files at paths.
+func findMatches(t *testing.T, pattern string, paths ...string) (matches []string) {
+	t.Helper()
+	for _, path := range paths {
+		text, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Regexp(t, pattern, string(text), path)
+		for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(string(text), -1) {
+			matches = append(matches, match[1])
+		}
+	}
+	return matches
+}
+
+func runProgram(t *testing.T, path string, arguments ...string) string {
+	t.Helper()
+	output, err := exec.CommandContext(celltest.NewContext(t), path, arguments...).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return string(output)
+}
+
+func TestAlertsAndManualNameRealMetrics(t *testing.T) {
+	cell := celltest.Start(t, celltest.Options{ReplicaCount: 1, TLS: true})
+	runProgram(t, celltest.GetBinary(t), append(celltest.BuildTLSArguments(cell.OperatorFiles), "put", "/file", "--endpoints", cell.Endpoints()[0])...)
+	credentials, err := pki.Load(cell.Authority.Issue("prometheus", pki.RoleClient))
+	require.NoError(t, err)
+	scraper := &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.ClientConfig()}}
+	response, err := scraper.Get(cell.URL(cell.Replicas[0]) + "/metrics")
+	require.NoError(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+
+	var actualNames []string
+	for _, match := range regexp.MustCompile(`# TYPE (\w+)`).FindAllStringSubmatch(string(body), -1) {
+		actualNames = append(actualNames, match[1])
+	}
+	const namePattern = `\b((?:lockcell|process)_\w+?)(?:_bucket|_count)?\b`
+	require.Subset(t, actualNames, findMatches(t, namePattern, "prometheus/alerts.yml", "../docs/operations.md"))
+	for _, selector := range findMatches(t, `(operation="\w+")`, "prometheus/alerts.yml") {
+		require.Contains(t, string(body), selector)
+	}
+	for code := range strings.SplitSeq(findMatches(t, `code=~"(.*?)"`, "prometheus/alerts.yml")[0], "|") {
+		require.Contains(t, wire.Code_value, strings.ToUpper(code))
+	}
+}
+
+func TestVariablesNameRealFlags(t *testing.T) {
+	help := runProgram(t, celltest.GetBinary(t), "serve", "--help") + runProgram(t, celltest.GetBinary(t), "status", "--help")
+	for _, name := range findMatches(t, `LOCKCELL_(\w+)`, "Dockerfile", "systemd/lockcell.env", "kubernetes/lockcell.yaml", "../docs/operations.md") {
+		require.Contains(t, help, "--"+strings.ToLower(strings.ReplaceAll(name, "_", "-"))+" ")
+	}
+}
+
+func TestDockerfileCopiesEveryPackage(t *testing.T) {
+	const module = "github.com/rookline/lockcell/"
+	copiedDirectories := findMatches(t, `(?m)^COPY (\w+) `, "Dockerfile")
+	for _, match := range regexp.MustCompile(module+`(\w+)`).FindAllStringSubmatch(runProgram(t, "go", "list", "-deps", module+"cmd/lockcell"), -1) {
+		require.Contains(t, copiedDirectories, match[1])
+	}
+}
+
+func TestAlertsFireOnlyOnTheirFaults(t *testing.T) {
+	promtool := celltest.FindProgram(t, "promtool")
+	runProgram(t, promtool, "check", "config", "--syntax-only", "prometheus/prometheus.yml")
+	runProgram(t, promtool, "test", "rules", "prometheus/alerts_test.yml")
+	require.Equal(t, findMatches(t, `alert: (\w+)`, "prometheus/alerts.yml"), findMatches(t, `alertname="(\w+)"`, "prometheus/alerts_test.yml"))
+}

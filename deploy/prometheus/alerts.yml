@@ -1,0 +1,73 @@
+groups:
+  - name: lockcell
+    rules:
+      - alert: LockcellNoPrimary
+        expr: count by (job) (up{job=~"lockcell.*"}) unless on (job) (lockcell_is_primary * lockcell_has_primary == 1)
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: The cell has no serving primary. Run "lockcell status".
+      - alert: LockcellReplicaNotReady
+        expr: up{job=~"lockcell.*"} == 0 or lockcell_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The replica is down or not ready. Run "lockcell status".
+      - alert: LockcellNoFaultTolerance
+        expr: sum by (job) (lockcell_member_healthy) - 1 <= count by (job) (lockcell_member_healthy) / 2
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The cell loses its majority if one more replica fails.
+      - alert: LockcellFrequentElections
+        expr: min by (job) (changes(lockcell_term[15m])) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: The primary changes often. Look for "stalled" and "lost the primary" in the logs.
+      - alert: LockcellStorageFailure
+        expr: increase(lockcell_storage_failures_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The disk is full or returns errors.
+      # The counter usually rises at startup, before the first scrape, where increase() would miss it.
+      - alert: LockcellDataSetAside
+        expr: lockcell_data_losses_total > 0 unless (changes(lockcell_data_losses_total[1h]) == 0 and time() - process_start_time_seconds > 3600)
+        labels: {severity: warning}
+        annotations:
+          summary: The replica found its data damaged or outdated and set it aside. Check its disk.
+      - alert: LockcellRequestsFailing
+        expr: sum by (job) (rate(lockcell_request_duration_seconds_count{code=~"unavailable|outcome_unknown|overloaded"}[5m]))
+          / sum by (job) (rate(lockcell_request_duration_seconds_count[5m])) > 0.01
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 1% of the requests are refused or time out.
+      - alert: LockcellSlowWrites
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(lockcell_request_duration_seconds_bucket{operation="transaction"}[5m]))) > 0.25
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The p99 write latency is over 250 ms. Check the disks and the CPU.
+      - alert: LockcellStorageQuota
+        expr: max by (job) (lockcell_stored_bytes / lockcell_max_stored_bytes) > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 80% of the storage quota is used. See "lockcell quota".
+      - alert: LockcellSessionQuota
+        expr: max by (job) (lockcell_sessions / lockcell_max_sessions) > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 80% of the session quota is used. See "lockcell session ls".
+      - alert: LockcellConnectionLimit
+        expr: lockcell_connections / lockcell_max_connections > 0.6
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The replica could not accept its share of the connections of two failed replicas.
+      - alert: LockcellCertificateExpiry
+        expr: lockcell_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The certificate of the replica expires within 30 days.
