@@ -14,9 +14,9 @@ run_spin() {
   local definitions=("${@:5}")
   mkdir -p "$work_directory/$name" && cd "$work_directory/$name"
   cp "$model_directory/$model" "$model_directory/common.h" .
-  for rule in $(grep -oE 'RULE_[A-Z_]+' "$model" | sort -u); do
+  while read -r rule; do
     definitions+=("$rule=$([[ $rule == "RULE_$removed_rule" ]] && echo 0 || echo 1)")
-  done
+  done < <(grep -oE 'RULE_[A-Z_]+' "$model" | sort -u)
   spin "${definitions[@]/#/-D}" -a "$model"
   cc -O1 -w -DSAFETY -DNOREDUCE -DMEMLIM=2048 -o pan pan.c
   ./pan -E -n -m1000000 -w22 >output
