@@ -23,6 +23,12 @@ func connectToProcesses(t testing.TB, config client.Config) *client.Client {
 	return connected
 }
 
+func TestErrorForHTTPEndpointNamesTheClientAddress(t *testing.T) {
+	cell := celltest.Start(t, celltest.Options{ReplicaCount: 1})
+	_, err := client.New(celltest.NewContext(t), client.Config{Endpoints: []string{cell.Replicas[0].HTTPAddress}, FailFast: true})
+	require.ErrorContains(t, err, "expected the --listen-client address")
+}
+
 func TestRejectedCredentialsAreNotRetriedAndAreReloaded(t *testing.T) {
 	cell, ctx := celltest.Start(t, celltest.Options{TLS: true}), celltest.NewContext(t)
 	newConfig := func(files pki.Files) client.Config {

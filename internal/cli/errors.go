@@ -70,6 +70,10 @@ func (e *hintError) Unwrap() error { return e.error }
 
 func addHint(err error, hint string) error { return &hintError{error: err, hint: hint} }
 
+func formatHelpHint(command *cobra.Command) string {
+	return fmt.Sprintf("Run '%s --help' for usage.", command.CommandPath())
+}
+
 // errorReport is the JSON form of a failed command.
 type errorReport struct {
 	apijson.Error
@@ -97,7 +101,9 @@ func reportError(ctx context.Context, command *cobra.Command, err error) int {
 		return report.exitCode
 	}
 	for line := range strings.SplitSeq(report.Message, "\n") {
-		output.printNote("%s", strings.ReplaceAll(line, "\t", "  "))
+		if line != "" {
+			output.printNote("%s", strings.ReplaceAll(line, "\t", "  "))
+		}
 	}
 	if report.Hint != "" {
 		fmt.Fprintln(output.stderr, report.Hint)
@@ -115,7 +121,7 @@ func describeError(command *cobra.Command, err error) errorReport {
 	if exit, ok := errors.AsType[*exitError](err); ok {
 		if report.exitCode = exit.code; exit.code == exitUsage {
 			report.Code = wire.Code_INVALID_ARGUMENT.Name()
-			report.Hint = fmt.Sprintf("Run '%s --help' for usage.", command.CommandPath())
+			report.Hint = formatHelpHint(command)
 		}
 	}
 	if hinted, ok := errors.AsType[*hintError](err); ok {

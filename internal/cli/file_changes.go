@@ -149,7 +149,8 @@ func newRemoveCommand() *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("all-below", "request-id")
 	return newClientCommand(command, func(i *invocation, arguments []string) error {
 		if !*isDirectory {
-			return flags.changeFile(i, &wire.FileOperation{Kind: wire.FileOperation_DELETE, Path: arguments[0]})
+			err := flags.changeFile(i, &wire.FileOperation{Kind: wire.FileOperation_DELETE, Path: arguments[0]})
+			return addDirectoryHint(i, arguments[0], err)
 		}
 		// A trailing slash stays invalid here: it is what "/jobs/$NAME" becomes if NAME is unset.
 		if arguments[0] == "/" {

@@ -23,7 +23,7 @@ func newGetCommand() *cobra.Command {
 	return newClientCommand(command, func(i *invocation, arguments []string) error {
 		response, err := i.execute(&wire.Request{Operation: &wire.Request_GetFile{GetFile: &wire.GetFile{Path: arguments[0]}}})
 		if err != nil {
-			return err
+			return addDirectoryHint(i, arguments[0], err)
 		}
 		content := append([]byte{}, response.GetFile().GetContent()...)
 		if !i.isJSON {
@@ -41,11 +41,27 @@ func newGetCommand() *cobra.Command {
 func newStatCommand() *cobra.Command {
 	command := &cobra.Command{Use: "stat PATH", Short: "Show the size, checksum and revisions of a file", Args: cobra.ExactArgs(1)}
 	return newClientCommand(command, func(i *invocation, arguments []string) error {
-		request := &wire.Request{Operation: &wire.Request_GetFile{GetFile: &wire.GetFile{Path: arguments[0], MetadataOnly: true}}}
-		return printResponse(i, request, func(response *wire.Response) apijson.File {
+		err := printResponse(i, newStatRequest(arguments[0]), func(response *wire.Response) apijson.File {
 			return apijson.NewFile(arguments[0], response.GetFile().GetInfo())
 		}, printFileInfo)
+		return addDirectoryHint(i, arguments[0], err)
 	})
+}
+
+func newStatRequest(path string) *wire.Request {
+	return &wire.Request{Operation: &wire.Request_GetFile{GetFile: &wire.GetFile{Path: path, MetadataOnly: true}}}
+}
+
+// addDirectoryHint explains a NOT_FOUND error for a path that has files below it. It returns any other err unchanged.
+func addDirectoryHint(i *invocation, path string, err error) error {
+	if getErrorCode(err) != wire.Code_NOT_FOUND {
+		return err
+	}
+	response, listErr := i.execute(&wire.Request{Operation: &wire.Request_ListDirectory{ListDirectory: &wire.ListDirectory{Path: path, PageSize: 1}}})
+	if listErr != nil || len(response.GetDirectory().GetEntries()) == 0 {
+		return err
+	}
+	return addHint(err, "The path is a directory: 'lockcell ls' lists it, and 'lockcell rm -r' deletes the files below it.")
 }
 
 func printFileInfo(p *printer, file apijson.File) {
@@ -72,13 +88,15 @@ func newListCommand() *cobra.Command {
 	isRecursive := command.Flags().BoolP("recursive", "r", false, "list every file below PATH, by relative path")
 	isLong := command.Flags().BoolP("long", "l", false, "also show sizes and modify revisions")
 	return newClientCommand(command, func(i *invocation, arguments []string) error {
+		path, entryCount := getDirectoryArgument(arguments), 0
 		entries := listing[apijson.DirectoryEntry]{
 			field: "entries",
 			buildRequest: func(pageToken string) *wire.Request {
-				list := &wire.ListDirectory{Path: getDirectoryArgument(arguments), PageToken: pageToken, Recursive: *isRecursive}
+				list := &wire.ListDirectory{Path: path, PageToken: pageToken, Recursive: *isRecursive}
 				return &wire.Request{Operation: &wire.Request_ListDirectory{ListDirectory: list}}
 			},
 			convertPage: func(response *wire.Response) ([]apijson.DirectoryEntry, string) {
+				entryCount += len(response.GetDirectory().GetEntries())
 				return apijson.NewDirectory(response).Entries, response.GetDirectory().GetNextPageToken()
 			},
 			printItem: printEntryName,
@@ -86,7 +104,13 @@ func newListCommand() *cobra.Command {
 		if *isLong {
 			entries.header, entries.printItem = []any{"SIZE", "REVISION", "NAME"}, printEntryDetails
 		}
-		return entries.printAll(i)
+		if err := entries.printAll(i); err != nil || entryCount > 0 || i.isJSON {
+			return err
+		}
+		if _, err := i.execute(newStatRequest(path)); err == nil {
+			i.printNote("%q is a file, not a directory; 'lockcell stat' describes it", path)
+		}
+		return nil
 	})
 }
 

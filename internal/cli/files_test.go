@@ -33,6 +33,17 @@ func TestFileCommandsKeepExactBytes(t *testing.T) {
 	}
 }
 
+func TestMessagesDistinguishFilesFromDirectories(t *testing.T) {
+	_, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	runner.putFile("/d/a", "")
+	for _, name := range []string{"get", "stat", "rm"} {
+		runner.run(name, "/d").requireExit(exitNotFound, "is a directory")
+		require.NotContains(t, runner.run(name, "/absent").stderr, "directory")
+	}
+	require.Empty(t, runner.run("ls", "/d/a").requireExit(exitSuccess, "is a file"))
+	require.Empty(t, runner.run("ls", "/absent").stderr)
+}
+
 func TestConditionsAndRequestIDs(t *testing.T) {
 	cell, runner := startTestCell(t, celltest.Options{})
 	runner.run("put", "/a", "--if-exists").requireExit(exitConditionFailed, "does not exist")

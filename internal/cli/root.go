@@ -86,6 +86,9 @@ func prepareCommands(parent *cobra.Command, hasStarted *bool) {
 		if !command.Runnable() && command.HasSubCommands() {
 			command.RunE = rejectMissingSubcommand
 		}
+		if command.Args != nil {
+			command.Args = addUsageHint(command.Args)
+		}
 		if run := command.RunE; run != nil {
 			command.RunE = func(command *cobra.Command, arguments []string) error {
 				*hasStarted = true
@@ -93,6 +96,16 @@ func prepareCommands(parent *cobra.Command, hasStarted *bool) {
 			}
 		}
 		prepareCommands(command, hasStarted)
+	}
+}
+
+// addUsageHint adds the names of the arguments to the errors of validate, which state only their number.
+func addUsageHint(validate cobra.PositionalArgs) cobra.PositionalArgs {
+	return func(command *cobra.Command, arguments []string) error {
+		if err := validate(command, arguments); err != nil {
+			return addHint(err, "Usage: "+command.UseLine()+"\n"+formatHelpHint(command))
+		}
+		return nil
 	}
 }
 

@@ -30,6 +30,8 @@ func TestUsageErrorsNeedNoCell(t *testing.T) {
 	for commandLine, expectedMessage := range map[string]string{
 		"gett /a":                             "Did you mean",
 		"get":                                 "lockcell get --help",
+		"acl set /a":                          "Usage: lockcell acl set PATH PRINCIPAL PERMISSIONS",
+		"import missing-directory /a":         "local DIRECTORY",
 		"get relative":                        `does not start with "/"`,
 		"get /a --stale":                      "unknown flag",
 		"get /a --timeout=0":                  "positive duration",

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -25,6 +26,9 @@ func newImportCommand() *cobra.Command {
 	}
 	fence.register(command.Flags())
 	return newClientCommand(command, func(i *invocation, arguments []string) error {
+		if _, err := os.Stat(arguments[0]); err != nil {
+			return newUsageError("the local DIRECTORY is not accessible: %w", err)
+		}
 		return runTreeJob(i, "imported", getDirectoryArgument(arguments[1:]), fence, func(tree *filetree.Tree) error {
 			return tree.Import(i.ctx, arguments[0])
 		})

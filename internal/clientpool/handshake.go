@@ -3,6 +3,7 @@ package clientpool
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"time"
 
@@ -67,6 +68,9 @@ func checkHandshake(address string, hello *wire.ServerHello, err error) error {
 	switch refusal := hello.GetError(); {
 	case pki.IsCredentialError(err):
 		return &rejectionError{wire.NewError(wire.Code_UNAUTHENTICATED, "TLS handshake with %s: %v", address, err)}
+	case errors.Is(err, transport.ErrFrameTooLarge):
+		// The first bytes of any text reply, such as "HTTP", are a length above the limit.
+		return fmt.Errorf("%s answered in another protocol, expected the --listen-client address of a replica", address)
 	case err != nil:
 		return fmt.Errorf("handshake with %s: %w", address, err)
 	case refusal.GetCode().IsRetryable():

@@ -34,6 +34,8 @@ def test_rejected_requests_change_nothing(client: lockcell.Client) -> None:
         client.delete("/a", request_id="first")
     with pytest.raises(lockcell.StaleSequencerError, match=str(2**53 + 1)):
         client.put("/a", "", fence=lockcell.Grant("/lock", 2**53 + 1))
+    with pytest.raises(TypeError, match="bytes-like"):
+        client.put("/a", {"key": 1})  # type: ignore[arg-type]
     with pytest.raises(TypeError, match="try_acquire"):
         client.put("/a", "", fence=None)  # type: ignore[arg-type]
     with pytest.raises(lockcell.RevisionMismatchError):

@@ -13,7 +13,8 @@ _MAX_TRANSACTION_BYTES = 1 << 20
 
 
 def encode_content(path: str, content: bytes | str) -> bytes:
-    encoded = content.encode() if isinstance(content, str) else content
+    # memoryview raises TypeError for a dict, which the transport would send as a JSON body.
+    encoded = content.encode() if isinstance(content, str) else memoryview(content).tobytes()
     if len(encoded) > MAX_FILE_SIZE_BYTES:
         raise TooLargeError(f"file {path!r} has {len(encoded)} bytes, the limit is {MAX_FILE_SIZE_BYTES}")
     return encoded
