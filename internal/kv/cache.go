@@ -132,7 +132,7 @@ func (c *Cache) update(key, value []byte, exists bool) {
 }
 
 func (c *Cache) lockShard(key []byte) (shard *cacheShard, keyHash uint64) {
-	keyHash = maphash.Bytes(tableSeed, key)
+	keyHash = maphash.Bytes(hashSeed, key)
 	shard = &c.shards[keyHash>>32*uint64(len(c.shards))>>32]
 	shard.mutex.Lock()
 	return shard, keyHash

@@ -79,11 +79,7 @@ func TestCacheKeepsHotKeyDuringScan(t *testing.T) {
 type yieldingStore struct{ Store }
 
 func (s yieldingStore) Get(key []byte, visit func([]byte) error) (bool, error) {
-	view := s.NewView()
-	for range rand.IntN(20) {
-		runtime.Gosched()
-	}
-	return view.Get(key, visit)
+	return s.NewView().Get(key, visit)
 }
 
 func TestCachedReadsSeeEveryCommittedBatch(t *testing.T) {

@@ -27,7 +27,7 @@ type Iterator interface {
 	Close() error
 }
 
-// View is an immutable state of a Store.
+// View is an immutable state of a Store. Its iterators must not be used after Close.
 type View interface {
 	Reader
 	Close() error

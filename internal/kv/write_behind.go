@@ -3,15 +3,14 @@ package kv
 import (
 	"cmp"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
+// A flush is due at flushThresholdBytes. At maxBufferedBytes, Commit waits until one starts.
 const (
-	// A background drain starts after drainInterval or at drainThresholdBytes. At maxBufferedBytes,
-	// Commit waits until one starts.
-	drainInterval       = 100 * time.Millisecond
-	drainThresholdBytes = 2 << 20
-	maxBufferedBytes    = 8 << 20
+	flushThresholdBytes = 24 << 20
+	maxBufferedBytes    = 32 << 20
 )
 
 // Lifetime tells when a store has been closed or has failed.
@@ -21,52 +20,61 @@ type Lifetime interface {
 	Stopped() <-chan struct{}
 }
 
-// WriteBehindStore commits batches to a hash table, and moves them to its base store in the
+// WriteBehindStore commits batches to a hash table, and drains them to its base store in the
 // background, merged and sorted. That takes the base store's insertions off the writer's goroutine,
 // and a key that is written often reaches the base store once per drain.
 //
-// Readers see every committed batch. A drain is one batch of the base store, so a crash still keeps
-// a prefix of the batches. A view or an iterator first waits for a drain.
+// Readers see every committed batch, and none waits for a drain. A drain is one batch of the base
+// store, so a crash still keeps a prefix of the batches.
 //
 // Get also keeps what it read from the base store in a cache. A drain updates the cache after the
 // base store, while the drained writes still hide both, so readers never see the two differ.
 type WriteBehindStore struct {
 	base     Store
-	cache    *Cache
 	lifetime Lifetime
-	// spareWrites is reused by the writer's next batch.
-	spareWrites   writeSet
-	drainRequests chan struct{}
+	cache    *Cache
+	// isPartitionCached is set before Get first asks the cache for a key of that partition.
+	isPartitionCached [partitionCount]atomic.Bool
+	// spareBatch is reused by the writer's next batch.
+	spareBatch    *writeBehindBatch
+	flushRequests chan struct{}
 
 	// drainMutex serializes drains and guards sortOrder.
 	drainMutex sync.Mutex
-	sortOrder  []uint32
+	sortOrder  []sortedKey
 
-	// mutex guards the remaining fields. A drain reads draining without it.
-	mutex            sync.RWMutex
-	active, draining writeSet
-	hasNewBatch      bool
-	appliedIndex     uint64
-	drainError       error
+	// mutex guards the remaining fields and all deltas. A drain reads the writes of draining without it.
+	mutex sync.RWMutex
+	// draining is nil between drains. spare, if not nil, is empty.
+	active, draining, spare *delta
+	drainError              error
+	// drainStarted is closed and replaced by each drain.
+	drainStarted chan struct{}
+	// drainCount, the number of completed drains, may be read without mutex.
+	drainCount atomic.Uint64
 }
 
-// NewWriteBehindStore returns a store that is the only writer of base. The caller starts Run.
+// NewWriteBehindStore returns a store that is the only writer of base and the only user of cache.
+// The caller starts Run.
 func NewWriteBehindStore(base Store, cache *Cache, lifetime Lifetime) *WriteBehindStore {
-	return &WriteBehindStore{base: base, cache: cache, lifetime: lifetime, drainRequests: make(chan struct{})}
+	return &WriteBehindStore{
+		base: base, cache: cache, lifetime: lifetime, active: new(delta),
+		flushRequests: make(chan struct{}, 1), drainStarted: make(chan struct{}),
+	}
 }
 
-// Run drains the store periodically until the base store stops.
-func (s *WriteBehindStore) Run() {
-	ticker := time.NewTicker(drainInterval)
-	defer ticker.Stop()
-	for {
+// Run calls flush, which must call Drain, when the buffer is full and at least once per interval. It
+// returns when the base store stops.
+func (s *WriteBehindStore) Run(interval time.Duration, flush func() error) {
+	for timer := time.NewTimer(interval); ; {
 		select {
 		case <-s.lifetime.Stopped():
 			return
-		case <-ticker.C:
-		case <-s.drainRequests:
+		case <-timer.C:
+		case <-s.flushRequests:
 		}
-		_ = s.Drain() // The next Commit or read returns the error.
+		timer.Reset(interval)
+		_ = flush() // The next Commit or read returns the error.
 	}
 }
 
@@ -75,26 +83,66 @@ func (s *WriteBehindStore) Run() {
 func (s *WriteBehindStore) Drain() error {
 	s.drainMutex.Lock()
 	defer s.drainMutex.Unlock()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if !s.hasNewBatch || s.drainError != nil {
-		return s.drainError
+	drained, err := s.beginDrain()
+	if drained == nil {
+		return err
 	}
-	s.active, s.draining, s.hasNewBatch = s.draining, s.active, false
-	appliedIndex := s.appliedIndex
-
-	s.mutex.Unlock()
 	batch := s.base.NewBatch()
-	s.draining.copyRangesTo(batch)
-	s.sortOrder = s.draining.points.copySortedTo(batch, s.sortOrder)
-	err := batch.Commit(appliedIndex)
-	s.draining.copyTo(s.cache)
-	s.mutex.Lock()
+	s.sortOrder = drained.copySortedTo(batch, s.sortOrder)
+	if err = batch.Commit(drained.appliedIndex); err == nil {
+		s.updateCache(drained)
+	}
 
-	s.draining.reset()
-	s.drainError = err
+	s.mutex.Lock()
+	s.draining, s.drainError = nil, err
+	s.drainCount.Add(1)
+	isUnused := drained.viewCount == 0
+	s.mutex.Unlock()
+	if isUnused {
+		s.recycleDelta(drained)
+	}
 	return err
 }
+
+// beginDrain returns nil if there is nothing to drain.
+func (s *WriteBehindStore) beginDrain() (*delta, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	select {
+	case <-s.flushRequests:
+	default:
+	}
+	close(s.drainStarted)
+	s.drainStarted = make(chan struct{})
+	if s.active.hasBatch && s.drainError == nil {
+		s.active, s.draining, s.spare = cmp.Or(s.spare, new(delta)), s.active, nil
+	}
+	return s.draining, s.drainError
+}
+
+func (s *WriteBehindStore) updateCache(drained *delta) {
+	for _, deleted := range drained.deletedRanges {
+		s.cache.DeleteRange(deleted.lower, deleted.upper)
+	}
+	for index, p := range drained.partitions {
+		if p != nil && s.isPartitionCached[index].Load() {
+			for number := range p.versions {
+				drained.copyKey(p, number, s.cache)
+			}
+		}
+	}
+}
+
+// recycleDelta takes a delta that has been drained and has no view.
+func (s *WriteBehindStore) recycleDelta(unused *delta) {
+	unused.reset()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.spare = unused
+}
+
+// getFailureLocked requires s.mutex.
+func (s *WriteBehindStore) getFailureLocked() error { return cmp.Or(s.drainError, s.lifetime.Err()) }
 
 // valueBuffers holds the copies of values that Get passes to visit.
 var valueBuffers = sync.Pool{New: func() any { return new(make([]byte, 0, maxCachedRecordBytes)) }}
@@ -108,6 +156,9 @@ func (s *WriteBehindStore) Get(key []byte, visit func(value []byte) error) (bool
 		return false, err
 	}
 	if !lookup.IsKnown {
+		if isCached := &s.isPartitionCached[getPartitionIndex(key)]; !isCached.Load() {
+			isCached.Store(true)
+		}
 		if lookup = s.cache.Get(key, *buffer); !lookup.IsKnown {
 			return s.getStored(lookup, key, visit)
 		}
@@ -119,13 +170,14 @@ func (s *WriteBehindStore) Get(key []byte, visit func(value []byte) error) (bool
 }
 
 func (s *WriteBehindStore) getBuffered(key, buffer []byte) (CacheLookup, error) {
+	keyHash := hashKey(key)
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	value, exists, isKnown := s.active.get(key)
-	if !isKnown {
-		value, exists, isKnown = s.draining.get(key)
+	value, exists, isKnown := s.active.get(key, keyHash, newestEpoch)
+	if !isKnown && s.draining != nil {
+		value, exists, isKnown = s.draining.get(key, keyHash, newestEpoch)
 	}
-	return CacheLookup{Value: append(buffer[:0], value...), Exists: exists, IsKnown: isKnown}, cmp.Or(s.drainError, s.lifetime.Err())
+	return CacheLookup{Value: append(buffer[:0], value...), Exists: exists, IsKnown: isKnown}, s.getFailureLocked()
 }
 
 func (s *WriteBehindStore) getStored(miss CacheLookup, key []byte, visit func(value []byte) error) (bool, error) {
@@ -139,74 +191,5 @@ func (s *WriteBehindStore) getStored(miss CacheLookup, key []byte, visit func(va
 	return found, err
 }
 
-// NewIterator implements Reader.
-func (s *WriteBehindStore) NewIterator(lower, upper []byte) (Iterator, error) {
-	if err := s.Drain(); err != nil {
-		return nil, err
-	}
-	return s.base.NewIterator(lower, upper)
-}
-
-// NewView implements Store.
-func (s *WriteBehindStore) NewView() View {
-	if err := s.Drain(); err != nil {
-		return failedView{err}
-	}
-	return s.base.NewView()
-}
-
 // DurableIndex implements Store.
 func (s *WriteBehindStore) DurableIndex() uint64 { return s.base.DurableIndex() }
-
-// NewBatch implements Store.
-func (s *WriteBehindStore) NewBatch() Batch {
-	batch := &writeBehindBatch{store: s, writeSet: s.spareWrites}
-	s.spareWrites = writeSet{}
-	return batch
-}
-
-func (s *WriteBehindStore) addWrites(writes *writeSet, appliedIndex uint64) (bufferedBytes int, err error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if err := cmp.Or(s.drainError, s.lifetime.Err()); err != nil {
-		return 0, err
-	}
-	writes.copyTo(&s.active)
-	s.hasNewBatch, s.appliedIndex = true, appliedIndex
-	return s.active.points.SizeBytes(), nil
-}
-
-type writeBehindBatch struct {
-	writeSet
-	store *WriteBehindStore
-}
-
-func (b *writeBehindBatch) Commit(appliedIndex uint64) error {
-	s := b.store
-	bufferedBytes, err := s.addWrites(&b.writeSet, appliedIndex)
-	b.reset()
-	s.spareWrites = b.writeSet
-	s.requestDrain(bufferedBytes)
-	return err
-}
-
-func (s *WriteBehindStore) requestDrain(bufferedBytes int) {
-	if bufferedBytes >= maxBufferedBytes {
-		select {
-		case s.drainRequests <- struct{}{}:
-		case <-s.lifetime.Stopped():
-		}
-	} else if bufferedBytes >= drainThresholdBytes {
-		select {
-		case s.drainRequests <- struct{}{}:
-		default:
-		}
-	}
-}
-
-// failedView answers every read with err.
-type failedView struct{ err error }
-
-func (v failedView) Get([]byte, func([]byte) error) (bool, error) { return false, v.err }
-func (v failedView) NewIterator(_, _ []byte) (Iterator, error)    { return nil, v.err }
-func (v failedView) Close() error                                 { return nil }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -45,6 +46,7 @@ func TestWriteBehindStoreMatchesDirectWrites(t *testing.T) {
 			viewByIndex = append(viewByIndex, expected.NewView())
 			if rapid.IntRange(0, 3).Draw(r, "drain") == 2 {
 				require.Equal(r, readKeys(t, expected, nil, nil), readKeys(t, store, nil, nil))
+				require.NoError(r, store.Drain())
 			}
 			base.Flush()
 			for key := range byte(100) {
@@ -80,7 +82,7 @@ func TestWriteBehindReadsNeverGoBack(t *testing.T) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	defer stop()
-	group.Go(store.Run)
+	group.Go(func() { store.Run(time.Hour, store.Drain) })
 	group.Go(func() {
 		for index := range uint64(commitCount) {
 			commit(index + 1)
@@ -108,6 +110,7 @@ func (failingBatch) Commit(uint64) error { return ErrCorrupt }
 func TestFailedDrainFailsLaterReadsAndCommits(t *testing.T) {
 	store := NewWriteBehindStore(failingStore{NewMemoryStore()}, NewCache(0), contextLifetime{t.Context()})
 	require.NoError(t, store.NewBatch().Commit(1))
+	require.ErrorIs(t, store.Drain(), ErrCorrupt)
 	for _, reader := range []Reader{store.NewView(), store} {
 		_, err := reader.Get(nil, nil)
 		require.ErrorIs(t, err, ErrCorrupt)

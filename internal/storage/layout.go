@@ -120,7 +120,7 @@ func stageData(stagingPath string, options Options, fill func(kv.Store) error) e
 		return err
 	}
 	if fill != nil {
-		if err = fill(state); err == nil {
+		if err = fill(state.buffered); err == nil {
 			err = state.flush()
 		}
 	}

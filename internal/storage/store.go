@@ -32,53 +32,30 @@ type store struct {
 	// isDirty is set after each commit and cleared before each flush.
 	isDirty    atomic.Bool
 	flushMutex sync.Mutex
-	// hasBacklog is set while level 0 is deeper than maxLevel0Depth.
-	hasBacklog atomic.Bool
+	// previousBatchBytes predicts the size of the next batch. It belongs to the writer.
+	previousBatchBytes int
 }
 
 func openStore(path string, cache *pebble.Cache, options Options, create bool) (*store, error) {
-	shapeChanged := make(chan struct{}, 1)
-	notify := func() {
-		select {
-		case shapeChanged <- struct{}{}:
-		default:
-		}
-	}
 	pebbleOptions := newPebbleOptions(options, cache)
 	pebbleOptions.ErrorIfNotExists = !create
-	pebbleOptions.EventListener = &pebble.EventListener{
-		FlushEnd:      func(pebble.FlushInfo) { notify() },
-		CompactionEnd: func(pebble.CompactionInfo) { notify() },
-	}
 	database, err := disk.OpenDatabase(path, pebbleOptions, options.Logger)
 	if err != nil {
 		return nil, fmt.Errorf("open state: %w", err)
 	}
 	s := &store{reader: reader{database: database, source: database.Pebble}}
 	s.buffered = kv.NewWriteBehindStore(s, kv.NewCache(options.ValueCacheBytes), database)
-	s.maintenance.Go(s.buffered.Run)
-	s.maintenance.Go(func() { s.runMaintenance(options.FlushInterval, shapeChanged) })
+	s.maintenance.Go(func() { s.buffered.Run(options.FlushInterval, s.flush) })
 	return s, nil
 }
 
-// runMaintenance flushes periodically and maintains hasBacklog until the database stops.
-func (s *store) runMaintenance(flushInterval time.Duration, shapeChanged <-chan struct{}) {
-	ticker := time.NewTicker(flushInterval)
-	defer ticker.Stop()
-	defer s.hasBacklog.Store(false)
-	for {
-		select {
-		case <-s.database.Stopped():
-			return
-		case <-ticker.C:
-			_ = s.flush() // An error stops the database, and the next Commit returns it.
-		case <-shapeChanged:
-			if s.database.Acquire() == nil {
-				s.hasBacklog.Store(s.database.Pebble.Metrics().Levels[0].Sublevels > maxLevel0Depth)
-				s.database.Release()
-			}
-		}
+// hasBacklog reports whether level 0 is deeper than maxLevel0Depth in a database that has not stopped.
+func (s *store) hasBacklog() bool {
+	if s.database.Acquire() != nil {
+		return false
 	}
+	defer s.database.Release()
+	return s.database.Pebble.Metrics().Levels[0].Sublevels > maxLevel0Depth
 }
 
 // flush makes every batch durable whose Commit returned before the call.
@@ -139,7 +116,10 @@ func (s *store) NewView() kv.View {
 }
 
 // NewBatch needs no Acquire: a Pebble batch does not use its database before the commit.
-func (s *store) NewBatch() kv.Batch { return &batch{store: s, writes: s.database.Pebble.NewBatch()} }
+func (s *store) NewBatch() kv.Batch {
+	expectedBytes := s.previousBatchBytes + s.previousBatchBytes/8
+	return &batch{store: s, writes: s.database.Pebble.NewBatch(pebble.WithInitialSizeBytes(expectedBytes))}
+}
 
 // batch implements kv.Batch. Writes to a Pebble batch without an index cannot fail.
 type batch struct {
@@ -155,7 +135,8 @@ func (b *batch) DeleteRange(lower, upper []byte) { _ = b.writes.DeleteRange(lowe
 
 func (b *batch) Commit(appliedIndex uint64) error {
 	s := b.store
-	for s.hasBacklog.Load() {
+	s.previousBatchBytes = b.writes.Len()
+	for s.hasBacklog() {
 		time.Sleep(backlogPollInterval)
 	}
 	err := s.database.Acquire()

@@ -11,10 +11,11 @@ import (
 
 // Pebble's settings for the state. journal/state-store-tuning.md has the measurements.
 const (
-	// memtableBytes is the size to which memtables grow from 256 KiB. A full one is flushed.
-	memtableBytes = 32 << 20
-	// maxMemtableCount bounds the unflushed state; at the limit, Commit waits for a flush.
-	maxMemtableCount = 3
+	// memtableBytes is small, because Pebble flushes a batch of half that size as it is, without
+	// inserting its keys into a memtable. The drains of a busy store are such batches.
+	memtableBytes = 1 << 20
+	// maxMemtableCount makes a drain wait until the previous large one is flushed.
+	maxMemtableCount = 4
 	// level0Threshold starts a compaction at half as many overlapping tables.
 	level0Threshold = 8
 	// maxLevel0Depth is the number of overlapping tables at which Commit waits for compactions.
@@ -47,7 +48,7 @@ func getMaxOpenFiles() int {
 	return int(min(max(500, limit.Cur/40), limit.Cur/4, 1<<14))
 }
 
-// newBlockCache adds room for the active and the recycled memtable, which Pebble charges to the cache.
+// newBlockCache adds room for the memtables, which Pebble charges to the cache.
 func newBlockCache(options Options) *pebble.Cache {
 	return pebble.NewCache(options.CacheBytes + 2*memtableBytes)
 }
