@@ -13,7 +13,7 @@ import (
 )
 
 // FormatVersion is the version of the keys and records in the store.
-const FormatVersion = 1
+const FormatVersion = 2
 
 // ErrUnsupportedFormat reports a store that another version of the program wrote.
 var ErrUnsupportedFormat = errors.New("unsupported state format")

@@ -274,6 +274,7 @@ func BenchmarkSteadyState(b *testing.B) {
 	b.ReportMetric(totalSeconds/seconds, "total-cores")
 	b.ReportMetric((after.writtenMB-before.writtenMB)/seconds, "written-MB/s")
 	b.ReportMetric(after.peakResidentMB, "resident-MB")
-	openHarness(b, l.store, defaultBounds)
-	b.ReportMetric(1000*(readProcessUsage().cpuSeconds-after.cpuSeconds), "open-cpu-ms")
+	var openCost serialCost
+	openCost.measureCall(func() { openHarness(b, l.store, defaultBounds) })
+	b.ReportMetric(float64(openCost.cpuTime.Milliseconds()), "open-cpu-ms")
 }

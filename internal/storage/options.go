@@ -19,7 +19,7 @@ const (
 )
 
 const (
-	defaultCacheBytes             = 128 << 20
+	defaultCacheBytes             = 96 << 20
 	defaultValueCacheBytes        = 64 << 20
 	defaultFlushInterval          = time.Second
 	defaultSnapshotBytesPerSecond = 256 << 20
