@@ -25,31 +25,43 @@ func (s *server) superviseEngine(ctx context.Context) error {
 	delay, hasStarted := minRestartDelay, false
 	for ctx.Err() == nil {
 		startedAt := time.Now()
-		err := s.runEngine(ctx, options, func() { hasStarted = true })
-		if replica.IsDataLoss(err) {
-			s.logger.Error("setting the data aside to rejoin the cell", "cause", err)
-			s.metrics.dataLosses.Inc()
-			if err = storage.SetAside(s.config.DataDirectory, options); err != nil {
-				err = fmt.Errorf("set the data aside: %w", err)
-			}
-		}
-		if err == nil || ctx.Err() != nil {
-			continue
-		}
-		if !hasStarted && !errors.Is(err, syscall.ENOSPC) {
-			return err // A mistake in the configuration, most likely.
-		}
+		err := s.runEngine(ctx, options, func() {
+			hasStarted = true
+			s.engineProblem.Store("the replica is restarting")
+		})
 		if time.Since(startedAt) > 2*maxRestartDelay {
 			delay = minRestartDelay
 		}
-		s.logger.Error("storage failed; the replica starts again", "cause", err, "delay", delay)
-		s.metrics.storageFailures.Inc()
-		s.engineProblem.Store("storage failed: " + err.Error())
+		if err == nil {
+			continue
+		}
+		if replica.IsDataLoss(err) {
+			// The delay applies here too: a disk that corrupts every write loses each new directory at once.
+			err = s.setDataAside(options, err)
+		}
+		if err != nil && ctx.Err() == nil {
+			if !hasStarted && !errors.Is(err, syscall.ENOSPC) {
+				return err // A mistake in the configuration, most likely.
+			}
+			s.logger.Error("storage failed; the replica starts again", "cause", err, "delay", delay)
+			s.metrics.storageFailures.Inc()
+			s.engineProblem.Store("storage failed: " + err.Error())
+		}
 		select {
 		case <-ctx.Done():
 		case <-time.After(delay):
 		}
 		delay = min(2*delay, maxRestartDelay)
+	}
+	return nil
+}
+
+func (s *server) setDataAside(options storage.Options, cause error) error {
+	s.logger.Error("setting the data aside to rejoin the cell", "cause", cause)
+	s.metrics.dataLosses.Inc()
+	s.engineProblem.Store("setting the data aside: " + cause.Error())
+	if err := storage.SetAside(s.config.DataDirectory, options); err != nil {
+		return fmt.Errorf("set the data aside: %w", err)
 	}
 	return nil
 }
