@@ -35,9 +35,7 @@ func NewCopies(request *wire.Request) Copies {
 	case wire.ClassMutation:
 		return Copies{hasEffect: true, isRepeatable: true}
 	case wire.ClassAdministration:
-		action := request.GetAdminister().GetAction()
-		isRead := request.GetAdminister() != nil &&
-			(action == wire.Administer_LIST_MEMBERS || action == wire.Administer_CHECK_STOP)
+		isRead := request.GetAdminister().IsReadOnly()
 		return Copies{hasEffect: !isRead, isRepeatable: isRead}
 	default:
 		return Copies{isRepeatable: true}

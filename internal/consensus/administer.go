@@ -17,12 +17,33 @@ type Administration struct {
 	sawMember bool
 	// arrivalRound is the latest quorum round that began before the request arrived.
 	arrivalRound time.Duration
+	// isConfirmed says that this replica was the primary after the request arrived.
+	isConfirmed bool
+	// hasStarted is set once a change or a transfer may complete.
+	hasStarted bool
 }
 
 // Administer takes the next step of operation on the primary. The caller repeats it until it is done.
 func (n *Node) Administer(operation *Administration) (done bool, failure *wire.Error) {
 	l := n.leadership
 	operation.arrivalRound = cmp.Or(operation.arrivalRound, l.lease.latestRound)
+	// A deposed primary would answer from the membership and health that it last saw.
+	if !operation.isConfirmed {
+		if _, operation.isConfirmed = n.GetReadIndex(ReadTicket{operation.arrivalRound}); !operation.isConfirmed {
+			return false, nil
+		}
+	}
+	previousIndex := l.proposedIndex
+	done, failure = n.continueOperation(operation)
+	if failure != nil && operation.hasStarted && !operation.Request.IsReadOnly() {
+		failure = wire.NewError(wire.Code_OUTCOME_UNKNOWN, "the change has started and may still complete, but: %s", failure.Message)
+	}
+	operation.hasStarted = operation.hasStarted || l.proposedIndex != previousIndex || l.transferDeadline != 0
+	return done, failure
+}
+
+func (n *Node) continueOperation(operation *Administration) (done bool, failure *wire.Error) {
+	l := n.leadership
 	if !l.hasCommitted || !n.knowsHealthAfter(operation.arrivalRound) {
 		return false, nil
 	}

@@ -153,8 +153,12 @@ func (r *Router) Complete(token uint64, response *wire.Response) {
 
 // isInDoubt reports whether response speaks only for one of several copies of a mutation.
 func (r *Router) isInDoubt(call *Call, response *wire.Response) bool {
-	if call.sendCount == 1 || response.Error == nil || response.Deduplicated || call.Request.Id == nil {
+	if call.sendCount == 1 || response.Error == nil || response.Deduplicated {
 		return false
+	}
+	if call.Request.Id == nil {
+		// A membership change has no stored result, and its own effect can make a later copy fail.
+		return call.Request.GetAdminister() != nil && !call.Request.GetAdminister().IsReadOnly()
 	}
 	code := response.Error.Code
 	mayHaveMissedResult := call.wasRelayed || call.resetCount != r.forwarder.resetCount

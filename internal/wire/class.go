@@ -46,5 +46,10 @@ func (r *Request) HasPriority() bool {
 	}
 }
 
+// IsReadOnly reports whether a is set and its action changes nothing.
+func (a *Administer) IsReadOnly() bool {
+	return a != nil && (a.Action == Administer_LIST_MEMBERS || a.Action == Administer_CHECK_STOP)
+}
+
 // IsLockEvent reports whether the event concerns a lock, as opposed to a file.
 func (e *Event) IsLockEvent() bool { return e.Type >= Event_LOCK_ACQUIRED }

@@ -1,0 +1,141 @@
+package consensus
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rookline/lockcell/internal/raftlog"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+// lockstepCell runs three nodes whose every message and write takes one millisecond.
+type lockstepCell struct {
+	t        *testing.T
+	now      time.Duration
+	replicas []*lockstepReplica
+	primary  *lockstepReplica
+}
+
+type lockstepReplica struct {
+	*Node
+	cell  *lockstepCell
+	inbox []func()
+	// A paused replica also loses its incoming messages.
+	isPaused bool
+}
+
+func (r *lockstepReplica) Send(peer string, message *wire.PeerMessage) {
+	for _, receiver := range r.cell.replicas {
+		if receiver.options.Name == peer && !receiver.isPaused {
+			receiver.inbox = append(receiver.inbox, func() { receiver.Step(r.options.Name, message) })
+		}
+	}
+}
+
+func (r *lockstepReplica) Persist(message *raftpb.Message) {
+	require.NoError(r.cell.t, r.log.Append(nil, message.Entries))
+	r.inbox = append(r.inbox, func() { r.FinishPersist([]*raftpb.Message{message}) })
+}
+
+func (r *lockstepReplica) Apply(batch *ApplyBatch) {
+	r.inbox = append(r.inbox, func() { r.FinishApply(batch) })
+}
+
+func (*lockstepReplica) SetPeers(map[string]string)             {}
+func (*lockstepReplica) SendSnapshot(string, *wire.PeerMessage) {}
+
+func startLockstepCell(t *testing.T) *lockstepCell {
+	t.Helper()
+	c := &lockstepCell{t: t, now: time.Second}
+	members := []*wire.Member{{Name: "a", VoterId: 1}, {Name: "b", VoterId: 2}, {Name: "c", VoterId: 3}}
+	genesis := &wire.Genesis{CellId: 1, Membership: &wire.Membership{Version: 1, Members: members}}
+	for _, member := range members {
+		r, log := &lockstepReplica{cell: c}, raftlog.NewMemoryLog()
+		require.NoError(t, log.Reset(1, 1))
+		var err error
+		r.Node, err = NewNode(
+			Options{Name: member.Name, Timing: DefaultTiming(), Random: rand.New(rand.NewPCG(member.VoterId, 0)), Logger: slog.New(slog.DiscardHandler)},
+			StoredState{
+				Identity: &wire.Identity{Name: member.Name, RaftId: member.VoterId, Genesis: genesis},
+				Log:      log, AppliedIndex: 1, Configuration: EncodeInitialConfiguration(genesis),
+			}, r, c.now)
+		require.NoError(t, err)
+		c.replicas = append(c.replicas, r)
+	}
+	c.advanceTime(2 * time.Second)
+	return c
+}
+
+func (c *lockstepCell) advanceTime(duration time.Duration) {
+	for range duration.Milliseconds() {
+		c.now += time.Millisecond
+		for _, r := range c.replicas {
+			if r.isPaused {
+				continue
+			}
+			events := r.inbox
+			r.inbox = nil
+			r.Advance(c.now)
+			for _, event := range events {
+				event()
+			}
+			if r.Flush(); r.IsPrimary() {
+				c.primary = r
+			}
+		}
+	}
+}
+
+func TestDeposedPrimaryDoesNotApproveAStop(t *testing.T) {
+	c := startLockstepCell(t)
+	deposed := c.primary
+	request := &wire.Administer{Action: wire.Administer_CHECK_STOP, Name: "a"}
+	isDone, failure := deposed.Administer(&Administration{Request: request})
+	require.True(t, isDone)
+	require.Nil(t, failure)
+
+	deposed.isPaused = true
+	c.advanceTime(2 * time.Second)
+	require.NotSame(t, deposed, c.primary)
+	deposed.Advance(c.now)
+	isDone, _ = deposed.Administer(&Administration{Request: request})
+	require.False(t, isDone)
+}
+
+func TestProposedRemovalIsNotReportedAsRejected(t *testing.T) {
+	c := startLockstepCell(t)
+	operation := &Administration{Request: &wire.Administer{Action: wire.Administer_REMOVE_MEMBER}}
+	for _, r := range c.replicas {
+		if r != c.primary {
+			r.isPaused, operation.Request.Name = true, r.options.Name
+		}
+	}
+	var failure *wire.Error
+	for isDone := false; !isDone; c.advanceTime(time.Millisecond) {
+		isDone, failure = c.primary.Administer(operation)
+	}
+	for _, r := range c.replicas {
+		r.isPaused = false
+	}
+	c.advanceTime(2 * time.Second)
+	require.Len(t, c.primary.GetStatus().Members, 2, "the removal took effect")
+	require.Equal(t, wire.Code_OUTCOME_UNKNOWN, failure.GetCode())
+}
+
+// The primary reuses its buffer. The Raft library copies a proposal, but does not document that.
+func TestProposeCopiesItsData(t *testing.T) {
+	c := startLockstepCell(t)
+	data := append(AppendPayloadHeader(nil), "original"...)
+	require.True(t, c.primary.Propose(data))
+	clear(data)
+	c.advanceTime(10 * time.Millisecond)
+	lastIndex := c.primary.log.LastIndex()
+	entries, err := c.primary.log.Entries(lastIndex, lastIndex+1, 0)
+	require.NoError(t, err)
+	require.Equal(t, "original", string(getEntryData(entries[0], entryKindPayload)))
+}
