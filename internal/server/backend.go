@@ -53,7 +53,7 @@ func (s *server) initializeCell(request *wire.InitializeCell) *wire.Response {
 		proposal.Floor = uint64(time.Now().UnixMicro())
 	}
 	var response *wire.Response
-	wasUninitialized := false
+	wasUninitialized, wasProposed := false, false
 	pollUntil(context.Background(), router.CallTimeout, func() bool {
 		status := s.getStatus()
 		response = wire.NewErrorResponse(wire.Code_UNAVAILABLE, "%s", status.Problem)
@@ -62,6 +62,8 @@ func (s *server) initializeCell(request *wire.InitializeCell) *wire.Response {
 			wasUninitialized = true
 			if failure, _ := callCore(s.engine.Load(), func(core *replica.Core) *wire.Error { return core.Initialize(proposal) }); failure != nil {
 				response.Error = failure
+			} else {
+				wasProposed = true
 			}
 		case status.CellId != 0 && !wasUninitialized:
 			response = wire.NewErrorResponse(wire.Code_FAILED_PRECONDITION, "replica %q already belongs to cell %016x", status.Name, status.CellId)
@@ -70,5 +72,8 @@ func (s *server) initializeCell(request *wire.InitializeCell) *wire.Response {
 		}
 		return response.GetError().GetCode() != wire.Code_UNAVAILABLE || s.retiring.Load()
 	})
+	if wasProposed && response.Error != nil {
+		return wire.NewErrorResponse(wire.Code_OUTCOME_UNKNOWN, "the cell may have been formed, but this replica is not ready: %s", response.Error.Message)
+	}
 	return response
 }
