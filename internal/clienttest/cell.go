@@ -226,7 +226,9 @@ func (b backend) ReadEvents(afterRevision uint64, maxEvents int) ([]*wire.Event,
 
 func (backend) IsPermitted(*wire.Caller, string, uint32) bool { return true }
 
-func (backend) WriteBackup(_ context.Context, output io.Writer) error {
+func (backend) WaitForIndex(context.Context, uint64) error { return nil }
+
+func (backend) WriteBackup(_ context.Context, output io.Writer, _ uint64) error {
 	_, err := output.Write(make([]byte, BackupSizeBytes))
 	return err
 }

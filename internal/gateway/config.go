@@ -24,8 +24,10 @@ type Backend interface {
 	ReadEvents(afterRevision uint64, maxEvents int) (events []*wire.Event, cursor uint64, err error)
 	// IsPermitted reports whether the local state gives caller any bit of permission on path.
 	IsPermitted(caller *wire.Caller, path string, permission uint32) bool
-	// WriteBackup writes a backup of the local state.
-	WriteBackup(ctx context.Context, w io.Writer) error
+	// WaitForIndex returns nil once the local state has applied index, or an error after a timeout.
+	WaitForIndex(ctx context.Context, index uint64) error
+	// WriteBackup writes a backup of the local state, or fails if that has not applied minIndex.
+	WriteBackup(ctx context.Context, w io.Writer, minIndex uint64) error
 }
 
 // Receiver is the client of a read.

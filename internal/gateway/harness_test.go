@@ -113,7 +113,9 @@ func (g *testGateway) SubmitRead(request *wire.Request, caller *wire.Caller, _ R
 	g.Submit(request, caller, done)
 }
 
-func (g *testGateway) WriteBackup(_ context.Context, w io.Writer) error {
+func (*testGateway) WaitForIndex(context.Context, uint64) error { return nil }
+
+func (g *testGateway) WriteBackup(_ context.Context, w io.Writer, _ uint64) error {
 	_, err := w.Write(g.backup)
 	return err
 }

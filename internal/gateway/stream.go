@@ -36,6 +36,9 @@ func (s *Service) synchronizeState(ctx context.Context, administrator *wire.Call
 	if usage.Error != nil {
 		return nil, streamError{usage.Error}
 	}
+	if err := s.backend.WaitForIndex(ctx, usage.GetUsage().GetReadIndex()); err != nil {
+		return nil, err
+	}
 	return usage, s.hub.WaitForRevision(ctx, usage.Revision)
 }
 
@@ -105,7 +108,7 @@ func (s *Service) sendBackup(ctx context.Context, call *openRead) error {
 	}
 	chunks := &backupWriter{ctx: ctx, call: call, usage: usage}
 	buffered := bufio.NewWriterSize(chunks, backupChunkBytes)
-	if err := s.backend.WriteBackup(ctx, buffered); err != nil {
+	if err := s.backend.WriteBackup(ctx, buffered, usage.GetUsage().GetReadIndex()); err != nil {
 		return fmt.Errorf("write backup: %w", err)
 	}
 	if err := buffered.Flush(); err != nil {

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 
@@ -54,7 +55,11 @@ func (s *server) executeReadsInTurn(calls []*router.Call, minIndex uint64) {
 			}
 		}
 		if isCurrent {
-			call.Done(machine.Read(call.Request, call.Caller))
+			response := machine.Read(call.Request, call.Caller)
+			if usage := response.GetUsage(); usage != nil {
+				usage.ReadIndex = minIndex
+			}
+			call.Done(response)
 		} else {
 			call.Done(wire.NewErrorResponse(wire.Code_UNAVAILABLE, "%v", errStateClosed))
 		}
@@ -76,12 +81,30 @@ func (s *server) IsPermitted(caller *wire.Caller, path string, permission uint32
 	return caller == nil || machine != nil && machine.IsPermitted(caller, path, permission)
 }
 
+// WaitForIndex implements gateway.Backend.
+func (s *server) WaitForIndex(ctx context.Context, index uint64) error {
+	isApplied := false
+	pollUntil(ctx, router.CallTimeout, func() bool {
+		machine := s.machine.Load()
+		isApplied = machine != nil && machine.Position().Index >= index
+		return isApplied
+	})
+	if !isApplied {
+		return fmt.Errorf("the replica has not applied log index %d", index)
+	}
+	return nil
+}
+
 // WriteBackup implements gateway.Backend.
-func (s *server) WriteBackup(ctx context.Context, writer io.Writer) error {
+func (s *server) WriteBackup(ctx context.Context, writer io.Writer, minIndex uint64) error {
 	current := s.engine.Load()
 	if isCaughtUp, _ := callCore(current, (*replica.Core).IsCaughtUp); !isCaughtUp {
 		return errStateClosed
 	}
 	view := current.directory.Store().NewView()
+	// A new engine starts from the last flushed state, and counts as caught up before it has applied its log.
+	if position, err := state.ReadPosition(view); err != nil || position.Index < minIndex {
+		return errors.Join(errStateClosed, err, view.Close())
+	}
 	return errors.Join(backup.Write(ctx, writer, view), view.Close())
 }

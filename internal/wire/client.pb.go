@@ -4262,8 +4262,11 @@ type Usage struct {
 	FileCount      uint64                 `protobuf:"varint,3,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
 	SessionCount   uint64                 `protobuf:"varint,4,opt,name=session_count,json=sessionCount,proto3" json:"session_count,omitempty"`
 	LockClaimCount uint64                 `protobuf:"varint,5,opt,name=lock_claim_count,json=lockClaimCount,proto3" json:"lock_claim_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A log index that covers every mutation acknowledged before the request. The revision does not:
+	// access rules, quotas, sessions and results change without one.
+	ReadIndex     uint64 `protobuf:"varint,6,opt,name=read_index,json=readIndex,proto3" json:"read_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Usage) Reset() {
@@ -4327,6 +4330,13 @@ func (x *Usage) GetSessionCount() uint64 {
 func (x *Usage) GetLockClaimCount() uint64 {
 	if x != nil {
 		return x.LockClaimCount
+	}
+	return 0
+}
+
+func (x *Usage) GetReadIndex() uint64 {
+	if x != nil {
+		return x.ReadIndex
 	}
 	return 0
 }
@@ -5210,14 +5220,16 @@ const file_client_proto_rawDesc = "" +
 	"\tSetLimits\x12+\n" +
 	"\x06limits\x18\x01 \x01(\v2\x13.lockcell.v1.LimitsR\x06limits\"/\n" +
 	"\bGetUsage\x12#\n" +
-	"\rrequire_admin\x18\x01 \x01(\bR\frequireAdmin\"\xc5\x01\n" +
+	"\rrequire_admin\x18\x01 \x01(\bR\frequireAdmin\"\xe4\x01\n" +
 	"\x05Usage\x12+\n" +
 	"\x06limits\x18\x01 \x01(\v2\x13.lockcell.v1.LimitsR\x06limits\x12!\n" +
 	"\fstored_bytes\x18\x02 \x01(\x04R\vstoredBytes\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x03 \x01(\x04R\tfileCount\x12#\n" +
 	"\rsession_count\x18\x04 \x01(\x04R\fsessionCount\x12(\n" +
-	"\x10lock_claim_count\x18\x05 \x01(\x04R\x0elockClaimCount\"\v\n" +
+	"\x10lock_claim_count\x18\x05 \x01(\x04R\x0elockClaimCount\x12\x1d\n" +
+	"\n" +
+	"read_index\x18\x06 \x01(\x04R\treadIndex\"\v\n" +
 	"\tGetStatus\"&\n" +
 	"\x0eInitializeCell\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\"\x88\x02\n" +

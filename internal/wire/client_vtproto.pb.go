@@ -3676,6 +3676,11 @@ func (m *Usage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReadIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadIndex))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.LockClaimCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LockClaimCount))
 		i--
@@ -5798,6 +5803,9 @@ func (m *Usage) SizeVT() (n int) {
 	}
 	if m.LockClaimCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LockClaimCount))
+	}
+	if m.ReadIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReadIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14287,6 +14295,25 @@ func (m *Usage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LockClaimCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadIndex", wireType)
+			}
+			m.ReadIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReadIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -23923,6 +23950,25 @@ func (m *Usage) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LockClaimCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadIndex", wireType)
+			}
+			m.ReadIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReadIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
