@@ -120,9 +120,13 @@ func (t *aclTable) authorizeTransaction(transaction *wire.Transaction, caller *w
 	return nil
 }
 
+func (t *aclTable) hasAnyPermission(caller *wire.Caller) bool {
+	return caller == nil || caller.Operator || t.principals[caller.Principal] || t.principals[anyPrincipal]
+}
+
 // requireAnyRule keeps a principal without any permission from using up the session quota.
 func (t *aclTable) requireAnyRule(caller *wire.Caller) *wire.Error {
-	if t.principals[caller.Principal] || t.principals[anyPrincipal] {
+	if t.hasAnyPermission(caller) {
 		return nil
 	}
 	return wire.NewError(wire.Code_PERMISSION_DENIED, "principal %q has no permission on any path", caller.Principal)

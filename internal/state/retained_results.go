@@ -86,7 +86,7 @@ func (m *Machine) retainResult(id *wire.RequestId, caller *wire.Caller, result s
 	switch {
 	case id.Key == "":
 		m.enqueueResult(gatewayQueue, m.key, time.Duration(id.ExpiresAtNs), 0)
-	case !hasEffect && (isOverQuota || result.code == wire.Code_PERMISSION_DENIED):
+	case !hasEffect && (isOverQuota || result.code == wire.Code_PERMISSION_DENIED || !m.acl.Load().hasAnyPermission(caller)):
 		m.enqueueResult(rejectionQueue, m.key, now+rejectionRetention, 0)
 	default:
 		retention := time.Duration(m.header.Limits.ResultRetentionSeconds) * time.Second
