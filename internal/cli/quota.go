@@ -38,8 +38,8 @@ func newSetQuotaCommand() *cobra.Command {
 	retention := flags.Duration("result-retention", 0, "how long the result of a request with a caller's ID is kept")
 	command.MarkFlagsOneRequired("max-stored-bytes", "max-sessions", "max-lock-claims", "result-retention")
 	return newClientCommand(command, func(i *invocation, _ []string) error {
-		if flags.Changed("result-retention") && *retention < time.Second {
-			return newUsageError("--result-retention is %v, expected at least 1s", *retention)
+		if flags.Changed("result-retention") && *retention < wire.MinResultRetention {
+			return newUsageError("--result-retention is %v, expected at least %v", *retention, wire.MinResultRetention)
 		}
 		limits := &wire.Limits{
 			MaxStoredBytes:         uint64(maxStoredBytes),

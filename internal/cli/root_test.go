@@ -59,7 +59,7 @@ func TestUsageErrorsNeedNoCell(t *testing.T) {
 		"session revoke first":                "positive",
 		"acl set /a alice reed":               "unknown permission",
 		"quota set":                           "at least one",
-		"quota set --result-retention=1ms":    "at least 1s",
+		"quota set --result-retention=1ms":    "at least 10m",
 		"completion tcsh":                     "tcsh",
 	} {
 		require.Empty(t, runner.run(strings.Fields(commandLine)...).requireExit(exitUsage, expectedMessage))

@@ -24,7 +24,9 @@ const (
 	SessionNonceBytes = 16
 	// MaxFloor bounds InitializeCell.Floor, so that no counter overflows.
 	MaxFloor = 1 << 62
-	// MaxResultRetention bounds Limits.ResultRetentionSeconds.
+	// MinResultRetention and MaxResultRetention bound Limits.ResultRetentionSeconds. A result must
+	// outlive the resends of gateways and clients, or one request could take effect twice.
+	MinResultRetention = 10 * time.Minute
 	MaxResultRetention = 365 * 24 * time.Hour
 )
 

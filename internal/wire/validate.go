@@ -65,7 +65,7 @@ func validateMutation(r *Request) *Error {
 	if o := r.GetSetLimits(); o.GetLimits() != nil {
 		return cmp.Or(rejectUnknownFields("set_limits", o.unknownFields),
 			rejectUnknownFields("limits", o.Limits.unknownFields),
-			requireAtMost("result_retention_seconds", o.Limits.ResultRetentionSeconds, uint64(MaxResultRetention/time.Second)))
+			validateResultRetention(o.Limits.ResultRetentionSeconds))
 	}
 	return newMissingArgumentsError()
 }
@@ -138,6 +138,13 @@ func validateControl(r *Request) *Error {
 		return rejectUnknownFields("save_backup", o.unknownFields)
 	}
 	return newMissingArgumentsError()
+}
+
+func validateResultRetention(seconds uint64) *Error {
+	if minimum := uint64(MinResultRetention / time.Second); seconds != 0 && seconds < minimum {
+		return newInvalidError("result_retention_seconds is %d; the minimum is %d", seconds, minimum)
+	}
+	return requireAtMost("result_retention_seconds", seconds, uint64(MaxResultRetention/time.Second))
 }
 
 func validateClaim(path string, sessionID uint64) *Error {

@@ -121,3 +121,10 @@ func FuzzValidateRequest(f *testing.F) {
 		}
 	})
 }
+
+func TestResultRetentionOutlivesResends(t *testing.T) {
+	for seconds, expected := range map[uint64]Code{1: Code_INVALID_ARGUMENT, 599: Code_INVALID_ARGUMENT, 600: Code_CODE_UNSPECIFIED} {
+		request := &Request{Operation: &Request_SetLimits{SetLimits: &SetLimits{Limits: &Limits{ResultRetentionSeconds: seconds}}}}
+		require.Equal(t, expected, ValidateRequest(request).GetCode(), "%d seconds", seconds)
+	}
+}
