@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"os"
 	"reflect"
 	"time"
 	"unicode/utf8"
@@ -52,6 +53,8 @@ func (c *call) readBody(limitBytes int64) ([]byte, *wire.Error) {
 		return nil, wire.NewError(wire.Code_TOO_LARGE, "request body exceeds the limit of %d bytes", limitBytes)
 	case errors.Is(err, errBodyMemoryExhausted):
 		return nil, wire.NewError(wire.Code_OVERLOADED, "request bodies in progress exceed %d bytes", maxBufferedBodyBytes)
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return nil, wire.NewError(wire.Code_UNAVAILABLE, "the request body did not arrive within %v", bodyTimeout)
 	case err != nil:
 		return nil, newInvalidError("read request body: %v", err)
 	}

@@ -38,6 +38,7 @@ func listACLs(c *call) *wire.Error {
 }
 
 func getMetrics(c *call) *wire.Error {
+	c.startWriteTimeout()
 	c.handler.Metrics.ServeHTTP(c.writer, c.request)
 	return nil
 }

@@ -77,12 +77,8 @@ func getLock(c *call) *wire.Error {
 	if failure != nil {
 		return failure
 	}
-	isCurrent := sequencer == 0
-	for _, holder := range response.GetLock().GetHolders() {
-		isCurrent = isCurrent || holder.GetSequencer() == sequencer
-	}
-	if !isCurrent {
-		// The list of holders may be truncated, so the state machine decides.
+	if sequencer != 0 {
+		// The list of holders can be truncated, and can have an expired session that awaits its removal.
 		check := &wire.CheckSequencer{Path: c.getPath(), Sequencer: sequencer}
 		if _, failure := c.execute(&wire.Request{Operation: &wire.Request_CheckSequencer{CheckSequencer: check}}); failure != nil {
 			return failure

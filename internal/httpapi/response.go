@@ -85,6 +85,10 @@ func (c *call) writeBody(statusCode int, contentType string, body []byte) {
 
 // writeHeader starts the response and its write timeout.
 func (c *call) writeHeader(statusCode int) {
-	_ = http.NewResponseController(c.writer).SetWriteDeadline(time.Now().Add(writeTimeout))
+	c.startWriteTimeout()
 	c.writer.WriteHeader(statusCode)
+}
+
+func (c *call) startWriteTimeout() {
+	_ = http.NewResponseController(c.writer).SetWriteDeadline(time.Now().Add(writeTimeout))
 }
