@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/apijson"
@@ -106,4 +107,16 @@ func TestExportReportsFileThatIsAlsoADirectory(t *testing.T) {
 	runner.putFile("/a", "")
 	runner.putFile("/a/b", "")
 	runner.run("export", "/", t.TempDir()).requireExit(exitFailure, "exported 1 of 2 files")
+}
+
+func TestExportDoesNotWriteThroughAnExistingTemporaryFile(t *testing.T) {
+	_, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	outsideFiles := map[string]string{"target": "original"}
+	outside, destination := createLocalTree(t, outsideFiles), t.TempDir()
+	temporaryName := fmt.Sprintf(".lockcell-export-%016x", xxhash.Sum64String("secret"))
+	require.NoError(t, os.Link(filepath.Join(outside, "target"), filepath.Join(destination, temporaryName)))
+	runner.putFile("/secret", "exported")
+	runner.getOutput("export", "/", destination)
+	require.Equal(t, outsideFiles, readLocalTree(t, outside))
+	require.Equal(t, map[string]string{"secret": "exported"}, readLocalTree(t, destination))
 }

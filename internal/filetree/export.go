@@ -73,11 +73,22 @@ func replaceLocalFile(root *os.Root, name string, content []byte) error {
 	}
 	defer parent.Close()
 	temporaryName := fmt.Sprintf(".lockcell-export-%016x", xxhash.Sum64String(name))
-	if err = parent.WriteFile(temporaryName, content, 0o600); err == nil {
+	if err = createPrivateFile(parent, temporaryName, content); err == nil {
 		err = parent.Rename(temporaryName, path.Base(name))
 	}
 	if err != nil {
 		_ = parent.Remove(temporaryName) // It may not exist.
 	}
 	return err
+}
+
+// createPrivateFile never reuses an existing file, which could be a link or readable by other users.
+func createPrivateFile(directory *os.Root, name string, content []byte) error {
+	_ = directory.Remove(name) // If the file remains, the exclusive creation fails.
+	file, err := directory.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	return errors.Join(err, file.Close())
 }
