@@ -91,33 +91,37 @@ func (c *lockstepCell) advanceTime(duration time.Duration) {
 	}
 }
 
-func TestDeposedPrimaryDoesNotApproveAStop(t *testing.T) {
+func (c *lockstepCell) pauseAllExcept(running *lockstepReplica) {
+	for _, r := range c.replicas {
+		r.isPaused = r != running
+	}
+}
+
+func TestDeposedPrimaryDoesNotConfirmATransferToItself(t *testing.T) {
 	c := startLockstepCell(t)
 	deposed := c.primary
-	request := &wire.Administer{Action: wire.Administer_CHECK_STOP, Name: "a"}
-	isDone, failure := deposed.Administer(&Administration{Request: request})
-	require.True(t, isDone)
-	require.Nil(t, failure)
-
 	deposed.isPaused = true
 	c.advanceTime(2 * time.Second)
 	require.NotSame(t, deposed, c.primary)
-	deposed.Advance(c.now)
-	isDone, _ = deposed.Administer(&Administration{Request: request})
-	require.False(t, isDone)
+
+	c.pauseAllExcept(deposed)
+	operation := &Administration{Request: &wire.Administer{Action: wire.Administer_TRANSFER_PRIMARY, Name: deposed.options.Name}}
+	c.advanceTime(time.Millisecond)
+	require.True(t, deposed.IsPrimary())
+	for ; deposed.IsPrimary(); c.advanceTime(time.Millisecond) {
+		isDone, _ := deposed.Administer(operation)
+		require.False(t, isDone)
+	}
 }
 
 func TestProposedRemovalIsNotReportedAsRejected(t *testing.T) {
 	c := startLockstepCell(t)
-	operation := &Administration{Request: &wire.Administer{Action: wire.Administer_REMOVE_MEMBER}}
-	for _, r := range c.replicas {
-		if r != c.primary {
-			r.isPaused, operation.Request.Name = true, r.options.Name
-		}
-	}
+	operation := &Administration{Request: &wire.Administer{Action: wire.Administer_REMOVE_MEMBER, Name: c.primary.directory.peers[0].name}}
 	var failure *wire.Error
 	for isDone := false; !isDone; c.advanceTime(time.Millisecond) {
-		isDone, failure = c.primary.Administer(operation)
+		if isDone, failure = c.primary.Administer(operation); c.primary.CountUncommitted() > 0 {
+			c.pauseAllExcept(c.primary)
+		}
 	}
 	for _, r := range c.replicas {
 		r.isPaused = false
