@@ -61,7 +61,7 @@ func TestRestoreReproducesEveryRecord(t *testing.T) {
 	require.EqualValues(t, 7, verified.LogIndex)
 	require.GreaterOrEqual(t, verified.Revision, uint64(1000))
 	require.EqualValues(t, len(file), verified.SizeBytes)
-	restored, err := Restore(bytes.NewReader(file), path)
+	restored, err := Restore(bytes.NewReader(file), path, SafeGrantDelay)
 	require.NoError(t, err)
 	require.Equal(t, verified, restored)
 
@@ -105,11 +105,11 @@ func TestEveryTruncationAndAlterationIsRejected(t *testing.T) {
 func TestFailedRestoreLeavesNothing(t *testing.T) {
 	file, parent := createBackup(t, 2500), t.TempDir()
 	for _, path := range []string{parent, filepath.Join(parent, "data"), filepath.Join(parent, "missing", "parents", "data")} {
-		_, err := Restore(bytes.NewReader(file[:len(file)-1]), path)
+		_, err := Restore(bytes.NewReader(file[:len(file)-1]), path, SafeGrantDelay)
 		require.ErrorIs(t, err, ErrInvalid)
 		require.Empty(t, listNames(t, parent))
 	}
-	_, err := Restore(io.MultiReader(bytes.NewReader(file[:1000]), iotest.ErrReader(syscall.EIO)), parent)
+	_, err := Restore(io.MultiReader(bytes.NewReader(file[:1000]), iotest.ErrReader(syscall.EIO)), parent, SafeGrantDelay)
 	require.ErrorIs(t, err, syscall.EIO)
 	require.NotErrorIs(t, err, ErrInvalid)
 }
@@ -118,11 +118,11 @@ func TestRestoreRefusesDirectoryWithContent(t *testing.T) {
 	file, foreign, restored := createBackup(t, 0), t.TempDir(), t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(foreign, "notes"), nil, 0o600))
 	require.NoError(t, os.Mkdir(filepath.Join(restored, "lost+found"), 0o700))
-	_, err := Restore(bytes.NewReader(file), restored)
+	_, err := Restore(bytes.NewReader(file), restored, SafeGrantDelay)
 	require.NoError(t, err)
 	for _, path := range []string{foreign, restored} {
 		expected := listNames(t, path)
-		_, err = Restore(bytes.NewReader(file), path)
+		_, err = Restore(bytes.NewReader(file), path, SafeGrantDelay)
 		require.ErrorIs(t, err, storage.ErrNotEmpty)
 		require.Equal(t, expected, listNames(t, path))
 	}

@@ -67,10 +67,10 @@ func replaceData(t *testing.T, cell *celltest.Cell, create func(dataDirectory st
 	}
 }
 
-func restoreCell(t *testing.T, cell *celltest.Cell, path string) {
+func restoreCell(t *testing.T, cell *celltest.Cell, path string, flags ...string) {
 	t.Helper()
 	replaceData(t, cell, func(dataDirectory string) error {
-		_, err := runBackupCommand(t, "restore", path, "--data-dir", dataDirectory)
+		_, err := runBackupCommand(t, append([]string{"restore", path, "--data-dir", dataDirectory}, flags...)...)
 		return err
 	})
 	require.NoError(t, cell.Initialize(celltest.NewContext(t)))
@@ -116,7 +116,7 @@ func TestRestoredCellReissuesNoSequencerAndRejectsEarlierState(t *testing.T) {
 		})
 	}
 	writers.Wait()
-	restoreCell(t, cell, path)
+	restoreCell(t, cell, path, "--grant-delay=0") // The leases that the backup knows still delay the grants.
 
 	ctx, current := celltest.NewContext(t), connectClient(t, cell)
 	file, err := current.Get(ctx, "/file")
@@ -140,6 +140,23 @@ func TestRestoredCellReissuesNoSequencerAndRejectsEarlierState(t *testing.T) {
 	require.Error(t, savedLock.Session().Err())
 	_, err = current.Get(ctx, "/ephemeral")
 	require.ErrorIs(t, err, client.ErrNotFound)
+}
+
+func TestRestoredCellOutlastsALeaseThatBeganAfterTheBackup(t *testing.T) {
+	t.Parallel()
+	cell, path := celltest.Start(t, celltest.Options{ReplicaCount: 1}), filepath.Join(t.TempDir(), "cell.backup")
+	saveBackup(t, cell, path)
+	earlier := connectClient(t, cell)
+	session, err := earlier.NewSession(celltest.NewContext(t), client.WithLease(time.Minute))
+	require.NoError(t, err)
+	lock, err := session.Acquire(celltest.NewContext(t), "/shard")
+	require.NoError(t, err)
+	validUntil := time.Now().Add(lock.ValidFor())
+	restoreCell(t, cell, path)
+
+	restored, err := connectClient(t, cell).GetLock(celltest.NewContext(t), "/shard")
+	require.NoError(t, err)
+	require.Greater(t, restored.DelayRemaining, time.Until(validUntil))
 }
 
 func TestBackupUnderLoadHoldsPrefixOfWrites(t *testing.T) {

@@ -3,23 +3,32 @@ package backup
 import (
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/rookline/lockcell/internal/kv"
 	"github.com/rookline/lockcell/internal/state"
 	"github.com/rookline/lockcell/internal/storage"
+	"github.com/rookline/lockcell/internal/wire"
 )
 
 const restoreBatchBytes = 1 << 20
 
+// SafeGrantDelay outlasts every lease and lock-delay that the old cell can have granted.
+const SafeGrantDelay = wire.MaxSessionLease + wire.MaxLockDelay
+
 // Restore creates the data directory of one replica of a new cell from a backup file. It returns
 // storage.ErrNotEmpty unless dataDirectory is absent or empty, and on failure leaves it so.
-func Restore(r io.Reader, dataDirectory string) (Summary, error) {
+// The new cell grants no lock for at least grantDelay.
+func Restore(r io.Reader, dataDirectory string, grantDelay time.Duration) (Summary, error) {
 	var summary Summary
 	err := storage.CreateWithState(dataDirectory, storage.Options{}, func(store kv.Store) (err error) {
 		if summary, err = copyRecords(r, store); err != nil {
 			return err
 		}
 		if err := state.PrepareRestore(store); err != nil {
+			return err
+		}
+		if err := state.DelayGrants(store, grantDelay); err != nil {
 			return err
 		}
 		if _, err := state.Open(store); err != nil {

@@ -100,6 +100,7 @@ func newBackupVerifyCommand() *cobra.Command {
 }
 
 func newBackupRestoreCommand() *cobra.Command {
+	var grantDelay time.Duration
 	var dataDirectory string
 	command := &cobra.Command{
 		Use:   "restore FILE --data-dir DIR",
@@ -112,8 +113,11 @@ func newBackupRestoreCommand() *cobra.Command {
 			if dataDirectory == "" {
 				return newUsageError("--data-dir is required")
 			}
+			if grantDelay < 0 || grantDelay > backup.SafeGrantDelay {
+				return newUsageError("--grant-delay is %v, expected 0 to %v", grantDelay, backup.SafeGrantDelay)
+			}
 			err := processBackupFile(command, arguments[0], "Restored to "+dataDirectory, func(input io.Reader) (backup.Summary, error) {
-				return backup.Restore(input, dataDirectory)
+				return backup.Restore(input, dataDirectory, grantDelay)
 			})
 			if errors.Is(err, storage.ErrNotEmpty) {
 				return addHint(err, "Choose another --data-dir, or stop its replica and move the directory away.")
@@ -122,6 +126,8 @@ func newBackupRestoreCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&dataDirectory, "data-dir", "", "the `directory` to create; it must be absent or empty")
+	command.Flags().DurationVar(&grantDelay, "grant-delay", backup.SafeGrantDelay,
+		"how long the new cell grants no lock; lower it only if the old cell's leases have ended, and equally on every replica")
 	registerJSONFlag(command)
 	return command
 }

@@ -46,7 +46,7 @@ type header struct {
 	LeaseClock time.Duration
 	// The lease extensions with epochs in [OldestExtension, ExtensionCount) are stored.
 	OldestExtension, ExtensionCount uint64
-	// The longest lease and lock-delay ever requested decide GrantsResumeAt after a restore.
+	// The longest lease and lock-delay ever requested are a lower bound of GrantsResumeAt after a restore.
 	LongestLease, LongestLockDelay, GrantsResumeAt time.Duration
 
 	Limits                                                       limits

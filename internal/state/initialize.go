@@ -3,6 +3,7 @@ package state
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/rookline/lockcell/internal/kv"
 	"github.com/rookline/lockcell/internal/wire"
@@ -11,11 +12,21 @@ import (
 // PrepareRestore detaches a store that was filled from a backup from the log of its old cell. The
 // Initialize entry of the new cell completes the restore.
 func PrepareRestore(store kv.Store) error {
+	return rewriteHeader(store, func(h *header) { h.Index, h.Term, h.IsInitialized, h.IsRestored = 0, 0, false, true })
+}
+
+// DelayGrants follows PrepareRestore. The new cell then grants no lock for at least delay, because
+// a holder of the old cell may have a longer lease or lock-delay than any that the backup knows.
+func DelayGrants(store kv.Store, delay time.Duration) error {
+	return rewriteHeader(store, func(h *header) { h.GrantsResumeAt = h.LeaseClock + delay })
+}
+
+func rewriteHeader(store kv.Store, change func(*header)) error {
 	h, _, err := readHeader(store)
 	if err != nil {
 		return err
 	}
-	h.Index, h.Term, h.IsInitialized, h.IsRestored = 0, 0, false, true
+	change(&h)
 	batch := store.NewBatch()
 	batch.Set(headerKey, appendHeader(nil, &h, nil))
 	return batch.Commit(0)
@@ -35,7 +46,7 @@ func (m *Machine) initialize(floor uint64) {
 		*counter = max(*counter, floor)
 	}
 	if h.IsRestored {
-		h.GrantsResumeAt = h.LeaseClock + max(h.LongestLease, wire.DefaultSessionLease) + h.LongestLockDelay
+		h.GrantsResumeAt = max(h.GrantsResumeAt, h.LeaseClock+max(h.LongestLease, wire.DefaultSessionLease)+h.LongestLockDelay)
 		for _, id := range slices.Sorted(maps.Keys(m.sessions.byID)) {
 			m.endSession(m.sessions.byID[id], wire.Event_CELL_RESTORED)
 		}
