@@ -1,0 +1,63 @@
+# Review of assumptions and defaults
+
+The packages were written in parallel against short interface descriptions. This review read the product code for what one
+package assumes about another or about a library, and reread every caveat in `docs/`. It found the faults by reading.
+
+## Faults
+
+| Assumption | What happened | Fix | Test |
+|---|---|---|---|
+| A replica at the primary's revision has every acknowledged change | Rules, quotas and sessions change without a revision, so a lagging replica saved a backup without them and denied a permitted watch. A restarted engine is also "caught up" at delivery, before it has applied its log | `Usage.read_index`. Backups and watches wait for it, and the backup checks its own view | `TestLaggingReplicaDoesNotMissAChangeWithoutARevision`, `TestBackupRequiresTheReadIndex` |
+| A backup knows the old cell's longest lease | A 60 s lease that began after the backup overlapped grants that resumed after 12 s | No grant for 2 minutes; `--grant-delay` | `TestRestoredCellOutlastsALeaseThatBeganAfterTheBackup` |
+| A listed holder has a current sequencer | During a mass expiry, `GET /v1/locks/PATH?sequencer=N` returned 200 for an expired session | Always `CheckSequencer` | `TestSequencerOfListedButExpiredHolderIsStale` |
+| A membership change is sent once (client) | The router resends it. The second copy of a completed removal returned `not_found` | `outcome_unknown` | `TestRejectionOfResentAdministrationIsAnUnknownOutcome` |
+| A failed precondition precedes the effect | It was checked again after the proposal, which could still commit | `outcome_unknown` | `TestProposedRemovalIsNotReportedAsRejected` |
+| Only a current primary answers `Administer` | A resumed, deposed primary answered from its old view, and confirmed a transfer to itself | It needs a read index first | `TestDeposedPrimaryDoesNotConfirmATransferToItself` |
+| `unavailable` means not executed | An interrupted or slow `init` returned it after forming the cell | `outcome_unknown` | `TestInterruptedInitializationIsAnUnknownOutcome` |
+| A keyed result outlives its resends | The retention could be 1 s, and the router resends for 10 s | At least 10 minutes | `TestResultRetentionOutlivesResends` |
+| A principal without rules only gets `permission_denied` | A keyed close of an absent session charged the storage quota for 24 hours | Kept 10 minutes, uncharged | `TestPrincipalWithoutRulesUsesNoStorageQuota` |
+| A rejection holds for every copy (Python client) | A body timeout was `invalid_argument` | `unavailable` | `TestBodyTimeoutIsNotARejection` |
+| `WriteFile` with mode 0600 gives a private file | It keeps the mode and links of an existing file, and the temporary name of `export` is predictable | `O_EXCL` | `TestExportDoesNotWriteThroughAnExistingTemporaryFile` |
+| Every HTTP write has a timeout | `/metrics` had none, and allows four scrapes at a time | Same timeout | `TestMetricsHaveAWriteTimeout` |
+| The gateway's limits cover HTTP | Unsent responses and handshakes were unlimited | Shared buffer budget; a second token bucket | `TestUnreadHTTPResponsesStayWithinTheBufferLimit`, `TestHTTPHandshakesHaveTheirOwnRateLimit` |
+
+Rejected options:
+
+- One token bucket for both ports. A reconnect storm would delay HTTPS liveness probes by up to 2 s, beyond a 1 s probe timeout.
+- Charging HTTP responses at the socket. It sees one 16 KiB TLS record while the handler holds the whole body.
+- Deriving the restore delay from the backup's age. The old cell may have run until a moment ago.
+
+## Confirmed in the source
+
+| Assumption | Source |
+|---|---|
+| `Propose` copies its data, so the primary can reuse its buffer. This is undocumented and has a TODO to remove the copy, so `TestProposeCopiesItsData` guards upgrades | raft v3.7.0 `raft.go`, `appendEntry` |
+| With asynchronous writes only durable entries are delivered, and none during a snapshot's installation | `rawnode.go`, `applyUnstableEntries`; `log.go`, `nextCommittedEnts` |
+| A storage message has term, vote and commit together, or none | `rawnode.go`, `newStorageAppendMsg` |
+| No campaign starts with an unapplied configuration change | `raft.go`, `hup` |
+| `Open` flushes the replayed write-ahead log, so entries that a killed process left unsynced are durable before they are acknowledged | Pebble v2.1.7 `open.go` |
+| An iterator copies its bounds | `iterator.go`, `processBounds` |
+| Resumption checks the client's expiry and the current `ClientCAs`; ticket keys come from the outer configuration | Go 1.26.8 `crypto/tls`, `checkForResumption` and `ticketKeys` |
+| `UnmarshalVT` copies strings and bytes and `UnmarshalVTUnsafe` aliases them. Both keep unknown fields, merge a repeated operation, size a packed list by the bytes received, and do not validate UTF-8 | vtprotobuf v0.6.0, `client_vtproto.pb.go` |
+| The server bounds the TLS handshake, and clears the write deadline between requests | `net/http/server.go`, `conn.serve` |
+
+## Traced without finding a fault
+
+- Client, router and state machine together apply a write at most once, and report "not executed" only if that holds for
+  every copy, with hedges, relays, snapshots and engine restarts.
+- A watch continues from the stored history after a reset in either direction, or ends with an error.
+- The relay carries the caller, stored results are scoped to their principal, and a session's owner is checked before a replay.
+- Unsafe decoding is used only on a cloned frame or on log entries. `validateText` checks UTF-8.
+- No failed sync is retried. Both parent-death signals are set from a locked thread. Replica data, keys, backups and exports
+  are created for their owner only.
+
+The Linux items were judged from this project's code, without rereading the kernel's source.
+
+## Remaining limits
+
+- Leases need `CLOCK_BOOTTIME` to run. A hypervisor that freezes a guest together with its clock breaks the rate bound: the
+  resumed primary can answer reads for the rest of its 50 ms lease. `--master-lease 0` removes that; a frozen client needs fencing.
+- `/metrics` and `/v1/status` give totals and member addresses, but no path or content, to any valid certificate. Requiring
+  `read` on `/` would give a scraper every file.
+- A client whose endpoints include another cell with the same CA can adopt that cell while its own is unusable.
+- `init` without a restore grants locks at once, also if clients of a destroyed cell still have leases. Sequencers fence them.
