@@ -167,7 +167,8 @@ func (n *Node) isHealthy(raftID uint64) bool {
 // Resign makes a primary with a local fault step down and leave the election to the others.
 func (n *Node) Resign(cause string) {
 	if n.leadership != nil {
-		n.election.resignedUntil = n.now + resignationPeriod
+		timing := n.options.Timing
+		n.election.resignedUntil = n.now + max(timing.SilenceTimeout, timing.MaxSilenceTimeout) + resignationPeriod
 		n.stepDown(cause)
 	}
 }

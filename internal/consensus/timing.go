@@ -31,7 +31,8 @@ const (
 	diskStallTimeout   = time.Second
 	commitStallTimeout = 3 * time.Second
 	applyStallTimeout  = 5 * time.Second
-	// resignationPeriod is how long a primary that resigned over its own fault declines candidacy.
+	// resignationPeriod is how long a primary that resigned over its own fault declines candidacy,
+	// after the backups have noticed its silence.
 	resignationPeriod = time.Second
 
 	// appendRetryInterval spaces the retransmissions to a follower that does not move.

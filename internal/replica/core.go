@@ -90,7 +90,7 @@ func (c *Core) FinishApply(batches []*consensus.ApplyBatch, output *state.Output
 
 // ResetState reports that a snapshot has replaced the state.
 func (c *Core) ResetState(position state.Position) {
-	c.position = position
+	c.position, c.checksums = position, checksumHistory{} // The replaced state may have diverged.
 	c.checksums.record(position.Index, []uint64{position.Checksum})
 }
 

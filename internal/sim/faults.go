@@ -188,11 +188,10 @@ func (in *injector) restartAfterDataLoss(target *host) bool {
 }
 
 func (in *injector) divergeState(target *host) bool {
-	e := target.getEngine()
-	if e == nil || !in.simulation.canLoseData(target) {
+	if target.getEngine() == nil || !in.simulation.canLoseData(target) {
 		return false
 	}
-	e.divergesNext, target.hasLostData = true, true
+	target.divergeAtNextEntry()
 	return true
 }
 

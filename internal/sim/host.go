@@ -147,3 +147,6 @@ func (h *host) rollBack(image *disk, isCopied bool) {
 	h.disk.isRolledBack, h.disk.isCopied = true, isCopied || image.isCopied
 	h.simulation.tracef(h.name, "rolled back to last index %d, %v, copied=%t", image.log.LastIndex(), image.log.HardState(), h.disk.isCopied)
 }
+
+// divergeAtNextEntry makes the running engine apply one entry incorrectly.
+func (h *host) divergeAtNextEntry() { h.getEngine().divergesNext, h.hasLostData = true, true }

@@ -1,0 +1,44 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// The backups notice the resignation only after a long silence, and the diverged replica has the longest log.
+func TestDivergedPrimaryIsNotElectedAgain(t *testing.T) {
+	chosen := newSettings(3)
+	chosen.timing.SilenceTimeout = 2 * time.Second
+	runScript(t, chosen, func(s *simulation, hosts []*host) {
+		diverged := hosts[0]
+		diverged.divergeAtNextEntry()
+		s.writeFile(diverged)
+		s.dropMessages(selectRaftTypes(raftpb.MsgApp), diverged)
+		s.sendOnce(diverged, s.newPutRequest(filePaths[0]))
+		s.stopAtNextTransition("no longer primary")
+		s.stopAtNextTransition("became primary")
+		s.requireTrue(!diverged.isPrimary(), "another replica wins")
+	})
+}
+
+// The snapshot replaces the diverged state before the replica gets a checksum for an index that it had applied incorrectly.
+func TestSnapshotDiscardsTheChecksumsOfADivergedState(t *testing.T) {
+	chosen := newSettings(3)
+	chosen.flushInterval, chosen.logRetentionBytes = maintenanceInterval, 0
+	runScript(t, chosen, func(s *simulation, hosts []*host) {
+		primary, diverged := hosts[0], hosts[1]
+		releaseHeartbeats := s.holdMessages(isHeartbeat, primary, diverged)
+		diverged.divergeAtNextEntry()
+		s.writeFile(primary)
+		s.runFor(time.Second)
+		s.dropMessages(isAnyMessage, primary, diverged)
+		s.runFor(time.Second)
+
+		s.network.rules = nil
+		s.stopAtNextTransition("repaired after a data loss")
+		releaseHeartbeats()
+		s.runFor(pollInterval)
+	})
+}
