@@ -22,3 +22,12 @@ const (
 	RestartLeasesAtElection   Name = "restart-leases-at-election"
 	ClientDeadlineFromReceipt Name = "client-deadline-from-receipt"
 )
+
+// ListNames returns all deliberate bugs.
+func ListNames() []Name {
+	return []Name{
+		AcknowledgeBeforeSync, ReadWithoutLease, ReadBeforeApply, ReadBeforeFirstCommit, VoteDuringLease,
+		VoteFromEmptyDisk, SkipAdmission, SkipDeduplication, SkipGatewayRequestID, ReuseSequencer,
+		SkipFencing, ExpireEarly, RestartLeasesAtElection, ClientDeadlineFromReceipt,
+	}
+}
