@@ -33,6 +33,9 @@ type admission struct {
 // IsCaughtUp reports whether the replica may vote and serve local reads.
 func (n *Node) IsCaughtUp() bool { return n.recovery.phase == wire.Phase_PHASE_CAUGHT_UP }
 
+// IsAdmissionCommitted reports whether the cell has committed an admission entry for this start.
+func (n *Node) IsAdmissionCommitted() bool { return n.recovery.target.index != 0 }
+
 func (n *Node) isCopied() bool { return n.options.Copied && !n.IsCaughtUp() }
 
 // acceptsTerm reports whether the replica may step a message of the primary of term. The first such

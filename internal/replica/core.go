@@ -56,6 +56,7 @@ func (c *Core) Advance(now time.Duration) {
 func (c *Core) Step(peer string, message *wire.PeerMessage) {
 	if message.CommandBatch == nil && message.ReadIndexRequest == nil {
 		c.Node.Step(peer, message)
+		c.noteAdmission()
 	}
 	c.updateRole()
 	if message.CellId != c.CellID() {
@@ -63,7 +64,7 @@ func (c *Core) Step(peer string, message *wire.PeerMessage) {
 	}
 	switch {
 	case message.Heartbeat != nil && c.Primary() == peer:
-		c.primaryLeaseClock = max(c.primaryLeaseClock, time.Duration(message.Heartbeat.LeaseClockNs))
+		c.notePrimaryLeaseClock(time.Duration(message.Heartbeat.LeaseClockNs))
 		c.verifyChecksum(message.Heartbeat.Verified)
 	case c.primary == nil: // The gateway resends when it learns of the next primary.
 	case message.CommandBatch != nil:

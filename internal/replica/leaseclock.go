@@ -67,3 +67,20 @@ func (c *Core) noteService(leaseClock time.Duration) {
 		c.servedAt = c.now
 	}
 }
+
+// noteAdmission counts the commit of this start's admission entry as service. The replica can become
+// the primary before it applies another entry, and must not take its own restart for an outage.
+func (c *Core) noteAdmission() {
+	if c.servedAt == 0 && c.IsAdmissionCommitted() {
+		c.servedAt = c.now
+	}
+}
+
+// notePrimaryLeaseClock takes leaseClock from a heartbeat. That clock runs only while the cell serves,
+// so its advance is no part of an outage, even if this replica was paused or cut off meanwhile.
+func (c *Core) notePrimaryLeaseClock(leaseClock time.Duration) {
+	if advance := leaseClock - c.getLeaseClock(); advance > 0 && c.servedAt != 0 {
+		c.servedAt = min(c.now, c.servedAt+advance)
+	}
+	c.primaryLeaseClock = max(c.primaryLeaseClock, leaseClock)
+}

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rookline/lockcell/internal/consensus"
+	"github.com/rookline/lockcell/internal/replica"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
@@ -26,6 +28,43 @@ func TestCrashedSessionExpiresWhileFailoversContinue(t *testing.T) {
 				}
 				s.requireTrue(s.model.findSession(crashed.session.id) == nil, "the crashed client's session has expired")
 				s.requireTrue(s.model.findSession(healthyID) != nil, "the healthy client's session is alive")
+			})
+		})
+	}
+}
+
+// The successor was absent while the cell served, and becomes the primary before it applies a new entry.
+func TestAbsenceOfTheSuccessorExtendsNoLease(t *testing.T) {
+	const absence = wire.DefaultSessionLease / 2
+	for name, beginAbsence := range map[string]func(*simulation, *host) (end func()){
+		"restart":   func(_ *simulation, h *host) func() { h.kill(); return h.start },
+		"pause":     func(s *simulation, h *host) func() { return s.pause(&h.process.tasks) },
+		"partition": func(s *simulation, h *host) func() { return s.network.addRule(newPartition(h)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+				primary, successor := hosts[0], hosts[1]
+				crashed := s.addClientWithSession(wire.DefaultSessionLease)
+				// The first session of an idle cell is extended at once, and again only after a renewal.
+				s.runFor(wire.DefaultSessionLease / 2)
+				crashed.crash()
+				endAbsence := beginAbsence(s, successor)
+				s.runFor(absence)
+				endAbsence()
+				resumeApplier := s.pause(&successor.applier)
+				transfer := &consensus.Administration{Request: &wire.Administer{Action: wire.Administer_TRANSFER_PRIMARY, Name: successor.name}}
+				for attempt := 0; !successor.isPrimary(); attempt++ {
+					s.requireTrue(attempt < 2000, "the transfer succeeds")
+					primary.postToCore(func(core *replica.Core) {
+						if core.IsPrimary() {
+							core.Node.Administer(transfer)
+						}
+					})
+					s.runFor(time.Millisecond)
+				}
+				resumeApplier()
+				s.runFor(wire.DefaultSessionLease - absence + time.Second)
+				s.requireTrue(s.model.findSession(crashed.session.id) == nil, "the crashed client's session has expired")
 			})
 		})
 	}
