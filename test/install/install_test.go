@@ -73,6 +73,11 @@ func findReadmeCommand(t *testing.T, clone, prefix string) string {
 
 func requirePassingDrill(t *testing.T, directory, command string) {
 	t.Helper()
+	defer func() {
+		if t.Failed() {
+			t.Log("the drill's output is kept in", runShell(t, directory, `kept=$(mktemp -d); mv drill-output "$kept"; echo "$kept"`))
+		}
+	}()
 	runShell(t, directory, command)
 	var report struct {
 		Passed    bool `json:"passed"`
