@@ -83,8 +83,14 @@ func (c *Core) compareChecksum(raftID uint64, report *wire.StateChecksum) {
 		}
 		return 0
 	})
-	if disputedIndex != 0 {
-		// The others may also differ from each other, so this is no proof that the fault is here.
+	p.isDisputed = p.isDisputed || disputedIndex != 0
+}
+
+// maybeResignOverChecksum only resigns: the others may also differ from each other, so there is no
+// proof that the fault is here. It first lets a majority copy the log, because a cold start would
+// otherwise elect this replica again.
+func (c *Core) maybeResignOverChecksum() {
+	if c.primary != nil && c.primary.isDisputed && c.position.Term == c.primary.term {
 		c.Resign("a majority has another state checksum")
 	}
 }

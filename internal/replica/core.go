@@ -97,17 +97,20 @@ func (c *Core) ResetState(position state.Position) {
 
 // Flush runs due timers and emits all pending effects.
 func (c *Core) Flush() {
-	if c.updateRole(); c.primary != nil {
+	c.maybeResignOverChecksum()
+	if c.updateRole(); c.isServingPrimary() {
 		// Proposing before the node is drained lets the next entry carry the new commit index.
 		c.proposeEntries()
 		c.continueAdministration()
 	}
 	c.Node.Flush()
-	if c.updateRole(); c.primary != nil {
+	if c.updateRole(); c.isServingPrimary() {
 		c.answerReads()
 	}
 	c.updateView()
 }
+
+func (c *Core) isServingPrimary() bool { return c.primary != nil && !c.primary.isDisputed }
 
 // updateRole keeps c.primary in step with the node's role and term.
 func (c *Core) updateRole() {

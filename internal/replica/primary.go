@@ -34,6 +34,8 @@ type primary struct {
 	// agreements and verified belong to the checksum comparison.
 	agreements map[uint64]agreement
 	verified   *wire.StateChecksum
+	// isDisputed says that a majority has another checksum. The primary then serves no request.
+	isDisputed bool
 }
 
 type pendingRead struct {

@@ -42,3 +42,35 @@ func TestSnapshotDiscardsTheChecksumsOfADivergedState(t *testing.T) {
 		s.runFor(pollInterval)
 	})
 }
+
+// Only the longest log can win a cold start, so its replica must pass it on before it resigns.
+func TestDivergedWinnerOfAColdStartReplicatesItsLog(t *testing.T) {
+	chosen := newSettings(3)
+	chosen.writeLatency = 15 * time.Millisecond
+	runScript(t, chosen, func(s *simulation, hosts []*host) {
+		diverged := hosts[0]
+		s.dropMessages(isHeartbeatReply, nil)
+		diverged.divergeAtNextEntry()
+		s.writeFile(diverged)
+		s.runFor(100 * time.Millisecond)
+		s.dropMessages(selectRaftTypes(raftpb.MsgApp), diverged)
+		s.sendOnce(diverged, s.newPutRequest(filePaths[0]))
+		s.runFor(100 * time.Millisecond)
+		for _, backup := range hosts[1:] {
+			backup.disk.store.Flush()
+			backup.cutPower()
+			backup.start()
+		}
+
+		s.network.rules = nil
+		s.dropMessages(selectRaftTypes(raftpb.MsgApp), diverged)
+		s.stopAtNextTransition("became primary")
+		s.runFor(time.Second)
+		s.requireTrue(diverged.isPrimary(), "the winner waits for its first commit")
+		read := s.sendOnce(diverged, newGetRequest(filePaths[0]))
+		s.network.rules = nil
+		s.stopAtNextTransition("no longer primary")
+		s.runFor(pollInterval)
+		s.requireTrue(read.response == nil, "the diverged primary has served no read")
+	})
+}
