@@ -86,6 +86,7 @@ func (n *Node) applyConfigurationChange(entry *raftpb.Entry) []byte {
 		n.ReportDataLoss("decode the configuration change at index %d: %v", entry.GetIndex(), err)
 		return nil
 	}
+	membership.LogIndex, membership.LogTerm = entry.GetIndex(), entry.GetTerm()
 	n.configuration = newConfiguration(membership, n.raft.ApplyConfChange(change))
 	n.configuration.index = entry.GetIndex()
 	n.learnMembership(membership)
@@ -98,6 +99,23 @@ func (n *Node) applyConfigurationChange(entry *raftpb.Entry) []byte {
 		}
 	}
 	return n.configuration.encode()
+}
+
+// maybeCommitReportedMembership commits the entry of the newest membership, which a peer in peerTerm
+// has reported, if the log holds it. The primary that committed it may be gone, and the previous
+// configuration may be unable to elect another: a removed voter with a longer log neither votes nor campaigns.
+func (n *Node) maybeCommitReportedMembership(peerTerm uint64) {
+	index := n.directory.membership.GetLogIndex()
+	if n.hasPrimary() || index <= n.progress.commitIndex {
+		return
+	}
+	n.drainRaft() // The stored log equals the library's only while no write is pending.
+	if term, err := n.log.Term(index); err != nil || term != n.directory.membership.LogTerm || n.IsWriting() {
+		return
+	}
+	n.options.Logger.Info("committing a membership that a peer reported", "index", index)
+	n.raiseTerm(peerTerm) // A primary of an earlier term may lack the entry.
+	n.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(n.progress.term), Commit: &index})
 }
 
 // voterSets holds one set of Raft IDs, or two during a joint change. A quorum is a majority of each.

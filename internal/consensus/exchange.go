@@ -97,6 +97,7 @@ func (n *Node) receiveStatus(name string, message *wire.PeerMessage) {
 		n.maybeAdoptGenesis(status)
 	} else {
 		n.learnMembership(status.Membership)
+		n.maybeCommitReportedMembership(status.Term)
 		n.continueRecovery(status, isFirstAnswer)
 		n.maybeProposeAdmission(sender)
 	}

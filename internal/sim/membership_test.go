@@ -96,3 +96,26 @@ func TestUnsafeAdministrationIsRefused(t *testing.T) {
 		s.requireSuccess(s.sendOnce(hosts[1], newAdministerRequest(wire.Administer_REMOVE_MEMBER, stopped, "")))
 	})
 }
+
+// The removed primary has the longer log, and only it knows that the joint configuration has ended.
+func TestLastVoterLearnsFromTheRemovedOneThatTheChangeCommitted(t *testing.T) {
+	runScript(t, newSettings(2), func(s *simulation, hosts []*host) {
+		remaining, removed := hosts[0], hosts[1]
+		s.restrictCandidates(removed)
+		s.dropMessages(selectRaftTypes(raftpb.MsgAppResp), removed)
+		s.sendOnce(remaining, newAdministerRequest(wire.Administer_REMOVE_MEMBER, removed.name, ""))
+		s.runFor(50 * time.Millisecond)
+		remaining.kill()
+		remaining.start()
+		s.stopWhen("the configuration is joint", func() bool { return s.log.isJoint })
+
+		lastIndex := s.log.getLastIndex() + 1
+		releaseAcknowledgement := s.holdNextMessage(func(m *wire.PeerMessage) bool { return m.Raft.GetIndex() == lastIndex }, remaining)
+		s.dropMessages(isAnyMessage, removed)
+		s.sendOnce(removed, s.newPutRequest(filePaths[0]))
+		s.runFor(pollInterval)
+		releaseAcknowledgement()
+		s.stopAtNextTransition("no longer primary")
+		s.requireTrue(!s.log.isJoint && removed.disk.log.LastIndex() > remaining.disk.log.LastIndex(), "the removal has committed")
+	})
+}

@@ -1102,8 +1102,11 @@ type Membership struct {
 	Members []*Member              `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
 	// The voters before the change, while the configuration is joint.
 	OutgoingVoterIds []uint64 `protobuf:"fixed64,3,rep,packed,name=outgoing_voter_ids,json=outgoingVoterIds,proto3" json:"outgoing_voter_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The entry of the change; set when it has committed.
+	LogIndex      uint64 `protobuf:"varint,4,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	LogTerm       uint64 `protobuf:"varint,5,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Membership) Reset() {
@@ -1155,6 +1158,20 @@ func (x *Membership) GetOutgoingVoterIds() []uint64 {
 		return x.OutgoingVoterIds
 	}
 	return nil
+}
+
+func (x *Membership) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
+}
+
+func (x *Membership) GetLogTerm() uint64 {
+	if x != nil {
+		return x.LogTerm
+	}
+	return 0
 }
 
 // Configuration is stored with the state machine, at its applied index.
@@ -1450,12 +1467,14 @@ const file_peer_proto_rawDesc = "" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x19\n" +
 	"\bvoter_id\x18\x03 \x01(\x06R\avoterId\x12\x1d\n" +
 	"\n" +
-	"learner_id\x18\x04 \x01(\x06R\tlearnerId\"\x83\x01\n" +
+	"learner_id\x18\x04 \x01(\x06R\tlearnerId\"\xbb\x01\n" +
 	"\n" +
 	"Membership\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12-\n" +
 	"\amembers\x18\x02 \x03(\v2\x13.lockcell.v1.MemberR\amembers\x12,\n" +
-	"\x12outgoing_voter_ids\x18\x03 \x03(\x06R\x10outgoingVoterIds\"w\n" +
+	"\x12outgoing_voter_ids\x18\x03 \x03(\x06R\x10outgoingVoterIds\x12\x1b\n" +
+	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\x12\x19\n" +
+	"\blog_term\x18\x05 \x01(\x04R\alogTerm\"w\n" +
 	"\rConfiguration\x127\n" +
 	"\n" +
 	"membership\x18\x01 \x01(\v2\x17.lockcell.v1.MembershipR\n" +
