@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,6 +13,12 @@ import (
 
 const maxSeedsPerDefect = 3000
 
+// isSafetyViolation excludes the side effects of a defect that give no client a wrong answer.
+func isSafetyViolation(violation *Violation) bool {
+	return violation != nil && !strings.HasPrefix(violation.Check, "timeout") &&
+		violation.Check != "panic" && violation.Check != "intact data set aside"
+}
+
 // TestRandomSchedulesCatchEachDefect tests the checks and the schedules together, without any script.
 func TestRandomSchedulesCatchEachDefect(t *testing.T) {
 	for _, name := range defect.ListNames() {
@@ -20,7 +27,7 @@ func TestRandomSchedulesCatchEachDefect(t *testing.T) {
 			var violation *Violation
 			defect.Enable(name)
 			runSeeds(maxSeedsPerDefect, RunSeed, func(seed uint64, result Result) bool {
-				if result.Violation != nil && (violation == nil || seed < failedSeed) {
+				if isSafetyViolation(result.Violation) && (violation == nil || seed < failedSeed) {
 					failedSeed, violation = seed, result.Violation
 				}
 				return violation == nil

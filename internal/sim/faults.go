@@ -10,10 +10,7 @@ import (
 	"github.com/rookline/lockcell/internal/wire"
 )
 
-const (
-	maxExtraWriteLatency = 400 * time.Millisecond
-	maxAddedHostCount    = 2
-)
+const maxAddedHostCount = 2
 
 // fault is one kind of fault. inject returns false if it does not apply to target now.
 type fault struct {
@@ -38,6 +35,11 @@ func listFaults() []fault {
 		{"empty disk", (*injector).eraseDisk},
 		{"copied disk", func(in *injector, target *host) bool { return in.rollBackDisk(target, true) }},
 		{"undetectable rollback", func(in *injector, target *host) bool { return in.rollBackDisk(target, false) }},
+		{"data loss in a bare majority", (*injector).loseDataInBareMajority},
+		{"partition with crash hints", func(in *injector, target *host) bool {
+			// A firewall that resets connections starts an election within the master lease.
+			return in.addLinkRule(newPartition(target)) && in.sendFalseCrashHints(target)
+		}},
 		{"diverged state", (*injector).divergeState},
 		{"transfer", (*injector).transferPrimary},
 		{"membership change", (*injector).changeMembership},
@@ -96,9 +98,6 @@ func (in *injector) addLinkRule(rule *linkRule) bool {
 func (in *injector) partitionNetwork(target *host) bool {
 	side := in.drawGroup(target, 0.2)
 	in.simulation.tracef("fault", "side %v", side)
-	if in.simulation.drawBool(0.3) { // A firewall that resets connections starts an election within the master lease.
-		in.sendFalseCrashHints(target)
-	}
 	return in.addLinkRule(newPartition(side...))
 }
 
@@ -139,59 +138,6 @@ func (in *injector) sendFalseCrashHints(target *host) bool {
 			p.postToRouter(func() { p.router.ReportReconnect(target.name) })
 		}
 	}
-	return true
-}
-
-func (in *injector) slowDisk(target *host) bool {
-	target.extraWriteLatency = in.simulation.drawSkewedDuration(maxExtraWriteLatency, 5)
-	in.scheduleRepair(func() { target.extraWriteLatency = 0 })
-	return true
-}
-
-func (in *injector) stallDisk(target *host) bool {
-	in.scheduleRepair(in.simulation.pause(drawElement(in.simulation.random, &target.logWriter, &target.applier)))
-	return true
-}
-
-func (in *injector) failWrite(target *host) bool {
-	target.disk.writesUntilFailure = 1 + in.simulation.random.IntN(4)
-	return true
-}
-
-func (in *injector) eraseDisk(target *host) bool {
-	if !in.simulation.canLoseData(target) {
-		return false
-	}
-	target.kill()
-	in.saveDiskImage(target)
-	target.replaceDisk(newDisk())
-	return in.restartAfterDataLoss(target)
-}
-
-func (in *injector) rollBackDisk(target *host, isCopied bool) bool {
-	images := in.imagesByHost[target]
-	if len(images) == 0 {
-		return false
-	}
-	image := drawElement(in.simulation.random, images[len(images)-1], drawElement(in.simulation.random, images...))
-	if !in.simulation.canRollBack(target, image) {
-		return false
-	}
-	target.kill()
-	target.rollBack(image, isCopied)
-	return in.restartAfterDataLoss(target)
-}
-
-// restartAfterDataLoss often restarts other replicas too, since a data loss is hardest to survive in a cold start.
-func (in *injector) restartAfterDataLoss(target *host) bool {
-	return in.cutPower(in.drawGroup(target, drawElement(in.simulation.random, 0, 0, 0.5, 1)))
-}
-
-func (in *injector) divergeState(target *host) bool {
-	if target.getEngine() == nil || !in.simulation.canLoseData(target) {
-		return false
-	}
-	target.divergeAtNextEntry()
 	return true
 }
 

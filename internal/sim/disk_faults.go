@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"slices"
+	"time"
+)
+
+const maxExtraWriteLatency = 400 * time.Millisecond
+
+func (in *injector) slowDisk(target *host) bool {
+	target.extraWriteLatency = in.simulation.drawSkewedDuration(maxExtraWriteLatency, 5)
+	in.scheduleRepair(func() { target.extraWriteLatency = 0 })
+	return true
+}
+
+func (in *injector) stallDisk(target *host) bool {
+	in.scheduleRepair(in.simulation.pause(drawElement(in.simulation.random, &target.logWriter, &target.applier)))
+	return true
+}
+
+func (in *injector) failWrite(target *host) bool {
+	target.disk.writesUntilFailure = 1 + in.simulation.random.IntN(4)
+	return true
+}
+
+func (in *injector) eraseDisk(target *host) bool {
+	if !in.simulation.canLoseData(target) {
+		return false
+	}
+	target.kill()
+	in.saveDiskImage(target)
+	target.replaceDisk(newDisk())
+	return in.restartAfterDataLoss(target)
+}
+
+func (in *injector) rollBackDisk(target *host, isCopied bool) bool {
+	images := in.imagesByHost[target]
+	if len(images) == 0 {
+		return false
+	}
+	image := drawElement(in.simulation.random, images[len(images)-1], drawElement(in.simulation.random, images...))
+	if !in.simulation.canRollBack(target, image) {
+		return false
+	}
+	target.kill()
+	target.rollBack(image, isCopied)
+	return in.restartAfterDataLoss(target)
+}
+
+// restartAfterDataLoss often restarts other replicas too, since a data loss is hardest to survive in a cold start.
+func (in *injector) restartAfterDataLoss(target *host) bool {
+	return in.cutPower(in.drawGroup(target, drawElement(in.simulation.random, 0, 0, 0.5, 1)))
+}
+
+func (in *injector) divergeState(target *host) bool {
+	if target.getEngine() == nil || !in.simulation.canLoseData(target) {
+		return false
+	}
+	target.divergeAtNextEntry()
+	return true
+}
+
+
+// loseDataInBareMajority lets a bare majority commit entries. Then target loses them and changes
+// sides, so that the hosts without them are a majority.
+func (in *injector) loseDataInBareMajority(target *host) bool {
+	s := in.simulation
+	others := slices.DeleteFunc(s.listMembers(), func(h *host) bool { return h == target })
+	s.random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	in.saveDiskImage(target)
+	heal := s.network.addRule(newPartition(others[:len(others)/2]...))
+	in.repairs = append(in.repairs, heal)
+	s.schedule(&in.tasks, s.drawSkewedDuration(time.Second, 4), func() {
+		heal()
+		in.addLinkRule(newPartition(others[len(others)/2:][:s.random.IntN((len(others)+1)/2+1)]...))
+		if s.drawBool(0.3) {
+			in.eraseDisk(target)
+		} else {
+			in.rollBackDisk(target, s.drawBool(0.3))
+		}
+	})
+	return true
+}
