@@ -72,8 +72,9 @@ func (in *injector) loseDataInBareMajority(target *host) bool {
 	in.repairs = append(in.repairs, heal)
 	s.schedule(&in.tasks, s.drawSkewedDuration(time.Second, 4), func() {
 		heal()
-		in.addLinkRule(newPartition(others[len(others)/2:][:s.random.IntN((len(others)+1)/2+1)]...))
-		if s.drawBool(0.3) {
+		holders := slices.DeleteFunc(others[len(others)/2:], func(*host) bool { return s.drawBool(0.25) })
+		in.scheduleRepairAfter(s.drawDuration(0, maxFaultDuration), s.network.addRule(newPartition(holders...)))
+		if s.drawBool(0.5) {
 			in.eraseDisk(target)
 		} else {
 			in.rollBackDisk(target, s.drawBool(0.3))

@@ -56,12 +56,14 @@ func (s *simulation) servesReadAlone(primary *host) bool {
 func TestMasterLeaseEndsWithItsConfiguration(t *testing.T) {
 	runScript(t, newLongLeaseSettings(5), func(s *simulation, hosts []*host) {
 		primary := hosts[0]
-		s.dropMessages(isHeartbeatReply, nil)
+		resumeRounds := s.dropMessages(isHeartbeatReply, nil)
 		s.requireTrue(s.servesReadAlone(primary), "the primary holds a lease")
+		resumeRounds()
 
 		releaseAppends := s.holdMessages(selectRaftTypes(raftpb.MsgApp), primary)
 		change := s.sendOnce(primary, newAdministerRequest(wire.Administer_REPLACE_MEMBER, hosts[1].name, "other:7601"))
-		s.runFor(5 * time.Millisecond)
+		s.stopWhen("the change is proposed", primary.getEngine().core.IsWriting)
+		s.dropMessages(isHeartbeatReply, nil)
 		s.requireTrue(!s.servesReadAlone(primary), "the primary holds no lease while the change is proposed")
 
 		releaseAppends()
@@ -73,9 +75,11 @@ func TestMasterLeaseEndsWithItsConfiguration(t *testing.T) {
 func TestDelayedTransferFindsNoMasterLease(t *testing.T) {
 	runScript(t, newLongLeaseSettings(3), func(s *simulation, hosts []*host) {
 		primary, successor := hosts[0], hosts[1]
-		primary.postToCore(func(core *replica.Core) { // One step of the operation, so that it is not repeated.
-			core.Node.Administer(&consensus.Administration{Request: &wire.Administer{Action: wire.Administer_TRANSFER_PRIMARY, Name: successor.name}})
-		})
+		// The operation ends after two steps, so that the transfer is not repeated after its timeout.
+		transfer := &consensus.Administration{Request: &wire.Administer{Action: wire.Administer_TRANSFER_PRIMARY, Name: successor.name}}
+		for _, delay := range []time.Duration{0, 50 * time.Millisecond} {
+			s.schedule(nil, delay, func() { primary.postToCore(func(core *replica.Core) { core.Node.Administer(transfer) }) })
+		}
 		releaseTransfer := s.holdNextMessage(selectRaftTypes(raftpb.MsgTimeoutNow), primary)
 		s.runFor(time.Second)
 		s.writeFile(primary)

@@ -120,8 +120,12 @@ func (in *injector) saveDiskImage(h *host) {
 	in.imagesByHost[h] = append(in.imagesByHost[h], h.disk.cloneDurable())
 }
 
-// scheduleRepair calls repair once: after a random time, or when the injector stops.
 func (in *injector) scheduleRepair(repair func()) {
+	in.scheduleRepairAfter(in.simulation.drawSkewedDuration(in.maxDuration, drawElement(in.simulation.random, 4, 10)), repair)
+}
+
+// scheduleRepairAfter calls repair once: after duration, or when the injector stops.
+func (in *injector) scheduleRepairAfter(duration time.Duration, repair func()) {
 	isRepaired := false
 	repairOnce := func() {
 		if !isRepaired {
@@ -129,7 +133,6 @@ func (in *injector) scheduleRepair(repair func()) {
 			repair()
 		}
 	}
-	duration := in.simulation.drawSkewedDuration(in.maxDuration, drawElement(in.simulation.random, 4, 10))
 	in.simulation.tracef("fault", "until %v", in.simulation.now+duration)
 	in.repairs = append(in.repairs, repairOnce)
 	in.simulation.schedule(&in.tasks, duration, repairOnce)

@@ -109,8 +109,8 @@ func TestLastVoterLearnsFromTheRemovedOneThatTheChangeCommitted(t *testing.T) {
 		remaining.start()
 		s.stopWhen("the configuration is joint", func() bool { return s.log.isJoint })
 
-		lastIndex := s.log.getLastIndex() + 1
-		releaseAcknowledgement := s.holdNextMessage(func(m *wire.PeerMessage) bool { return m.Raft.GetIndex() == lastIndex }, remaining)
+		lastIndex := removed.disk.log.LastIndex()
+		releaseAcknowledgement := s.holdNextMessage(func(m *wire.PeerMessage) bool { return m.Raft.GetIndex() > lastIndex }, remaining)
 		s.dropMessages(isAnyMessage, removed)
 		s.sendOnce(removed, s.newPutRequest(filePaths[0]))
 		s.runFor(pollInterval)
