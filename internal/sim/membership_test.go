@@ -110,7 +110,8 @@ func TestLastVoterLearnsFromTheRemovedOneThatTheChangeCommitted(t *testing.T) {
 		s.stopWhen("the configuration is joint", func() bool { return s.log.isJoint })
 
 		lastIndex := removed.disk.log.LastIndex()
-		releaseAcknowledgement := s.holdNextMessage(func(m *wire.PeerMessage) bool { return m.Raft.GetIndex() > lastIndex }, remaining)
+		releaseAcknowledgement := s.holdMessages(func(m *wire.PeerMessage) bool { return m.Raft.GetIndex() > lastIndex }, remaining)
+		s.stopWhen("both logs hold the final configuration", func() bool { return remaining.disk.log.LastIndex() > lastIndex })
 		s.dropMessages(isAnyMessage, removed)
 		s.sendOnce(removed, s.newPutRequest(filePaths[0]))
 		s.runFor(pollInterval)
