@@ -9,6 +9,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/pprof"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -47,6 +48,7 @@ type steadyLoad struct {
 	// versions holds each file's newest version whose Apply has returned.
 	versions     []atomic.Uint32
 	writtenFiles []uint64
+	applyTimes   []time.Duration
 	// jobs are visited in turn, alternately for an acquire and for a release.
 	jobs                                []wire.Release
 	writeCount, lockCount, renewalCount int
@@ -75,12 +77,19 @@ func newFileSampler(random *rand.Rand) func() uint64 {
 	return func() uint64 { return ranks.Uint64() * math.MaxInt32 % fileCount }
 }
 
+// newFileRequest avoids newRequest, whose reflection takes longer than Apply.
+func (l *steadyLoad) newFileRequest(kind wire.FileOperation_Kind, path string, content []byte) *wire.Request {
+	return l.addSessionID(&wire.Request{Operation: &wire.Request_Transaction{
+		Transaction: &wire.Transaction{Operations: []*wire.FileOperation{{Kind: kind, Path: path, Content: content}}},
+	}})
+}
+
 // newVersionedWrite uses the index of the next entry as the version.
 func (l *steadyLoad) newVersionedWrite(path string, fileIndex uint64) *wire.Request {
 	content := make([]byte, drawFileSize(l.random))
 	_, _ = l.source.Read(content)
 	binary.LittleEndian.PutUint64(content, fileIndex<<32|(l.Position().Index+1))
-	return l.addSessionID(newPutRequest(path, content))
+	return l.newFileRequest(wire.FileOperation_PUT, path, content)
 }
 
 // newMixedWrite returns 60% overwrites, 20% writes of shard states, 10% creates and 10% deletes.
@@ -91,9 +100,7 @@ func (l *steadyLoad) newMixedWrite(drawFile func() uint64) *wire.Request {
 	case step == 0:
 		return l.newVersionedWrite("/drill/orders/"+strconv.Itoa(cycle), 0)
 	case step == 1 && cycle > orderLifetime:
-		return l.addSessionID(newRequest(&wire.Transaction{Operations: []*wire.FileOperation{
-			{Kind: wire.FileOperation_DELETE, Path: "/drill/orders/" + strconv.Itoa(cycle-orderLifetime)},
-		}}))
+		return l.newFileRequest(wire.FileOperation_DELETE, "/drill/orders/"+strconv.Itoa(cycle-orderLifetime), nil)
 	case step < 4:
 		return l.newVersionedWrite("/drill/state/"+strconv.Itoa(l.random.IntN(*steadySessionCount/2)), 0)
 	}
@@ -110,9 +117,13 @@ func (l *steadyLoad) newJobRequest(sequencer *uint64) (request *wire.Request) {
 	if job.Sequencer == 0 {
 		*sequencer++
 		job.SessionId, job.Sequencer = l.firstSessionID+l.random.Uint64N(uint64(*steadySessionCount)), *sequencer
-		request = newRequest(&wire.Acquire{Path: path, SessionId: job.SessionId})
+		request = &wire.Request{Operation: &wire.Request_Acquire{
+			Acquire: &wire.Acquire{Path: path, SessionId: job.SessionId},
+		}}
 	} else {
-		request = newRequest(&wire.Release{Path: path, SessionId: job.SessionId, Sequencer: job.Sequencer})
+		request = &wire.Request{Operation: &wire.Request_Release{
+			Release: &wire.Release{Path: path, SessionId: job.SessionId, Sequencer: job.Sequencer},
+		}}
 		job.Sequencer = 0
 	}
 	l.addSessionID(request).Id.SessionId = job.SessionId
@@ -125,7 +136,9 @@ func (l *steadyLoad) newRenewal() *wire.Request {
 		l.renewalCount++
 		sessionIDs[index] = l.firstSessionID + uint64(l.renewalCount*7919%*steadySessionCount)
 	}
-	return newRequest(&wire.RenewSessions{SessionIds: sessionIDs})
+	return &wire.Request{Operation: &wire.Request_RenewSessions{
+		RenewSessions: &wire.RenewSessions{SessionIds: sessionIDs},
+	}}
 }
 
 func countDue(elapsed time.Duration, referenceRate float64) int {
@@ -171,7 +184,9 @@ func (l *steadyLoad) runMutations(b *testing.B, cost *pacedCost) {
 		entry.Body.ClockAdvanceNs, entry.Body.TimeUnixUs = int64(entryInterval), time.Now().UnixMicro()
 		var output Output
 		var err error
+		start := time.Now()
 		cost.measureCall(func() { output, err = l.Apply([]Entry{entry}, testGatewayNonce) })
+		l.applyTimes = append(l.applyTimes, time.Since(start))
 		require.NoError(b, err)
 		for _, result := range output.Results {
 			if result.Response.Error != nil {
@@ -204,7 +219,9 @@ func (l *steadyLoad) runReads(b *testing.B, cost *pacedCost) {
 			if readCount%10 == 0 {
 				path, index = path+".absent", absentIndex
 			}
-			reads = append(reads, read{fileIndex: index, minVersion: minVersion, request: newRequest(&wire.GetFile{Path: path})})
+			reads = append(reads, read{fileIndex: index, minVersion: minVersion, request: &wire.Request{Operation: &wire.Request_GetFile{
+				GetFile: &wire.GetFile{Path: path},
+			}}})
 		}
 		cost.measureCall(func() {
 			for index := range reads {
@@ -274,7 +291,9 @@ func BenchmarkSteadyState(b *testing.B) {
 	b.ReportMetric(totalSeconds/seconds, "total-cores")
 	b.ReportMetric((after.writtenMB-before.writtenMB)/seconds, "written-MB/s")
 	b.ReportMetric(after.peakResidentMB, "resident-MB")
-	var openCost serialCost
-	openCost.measureCall(func() { openHarness(b, l.store, defaultBounds) })
-	b.ReportMetric(float64(openCost.cpuTime.Milliseconds()), "open-cpu-ms")
+	slices.Sort(l.applyTimes)
+	b.ReportMetric(l.applyTimes[len(l.applyTimes)*999/1000].Seconds()*1e3, "apply-p99.9-ms")
+	start = time.Now()
+	openHarness(b, l.store, defaultBounds)
+	b.ReportMetric(float64(time.Since(start).Milliseconds()), "open-ms")
 }
