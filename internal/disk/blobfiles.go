@@ -15,7 +15,8 @@ import (
 // has a damaged footer (findOrCreateBlob in its file_cache.go). The checks here find both first.
 
 const (
-	blobSuffix = ".blob"
+	blobSuffix  = ".blob"
+	tableSuffix = ".sst"
 	// A blob file's footer starts with the masked CRC-32C of its other bytes.
 	blobFooterBytes      = 38
 	checksumMaskRotation = -15

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bufio"
 	"errors"
 	"io"
 	"os"
@@ -10,6 +11,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// tableBufferBytes merges the writes to a table or blob file, which Pebble issues in units of 4 KiB.
+const tableBufferBytes = 128 << 10
 
 // errStopped is what Pebble sees instead of the first failure, which it might take for a missing or
 // corrupt file.
@@ -100,7 +104,13 @@ func (fs *failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 		syncDirectory()
 		defer syncDirectory()
 	}
-	return fs.openForWrite(func() (vfs.File, error) { return fs.FS.Create(name, category) })
+	return fs.openForWrite(func() (vfs.File, error) {
+		file, err := fs.FS.Create(name, category)
+		if err == nil && (strings.HasSuffix(name, blobSuffix) || strings.HasSuffix(name, tableSuffix)) {
+			file = bufferedFile{file, bufio.NewWriterSize(file, tableBufferBytes)}
+		}
+		return file, err
+	})
 }
 
 func (fs *failStopFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
@@ -178,6 +188,18 @@ func (fs *failStopFS) MkdirAll(name string, _ os.FileMode) error {
 func (fs *failStopFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
 
 func (fs *failStopFS) Unwrap() vfs.FS { return fs.FS }
+
+// bufferedFile is a file that Pebble writes sequentially, and either syncs before it uses the file or discards.
+type bufferedFile struct {
+	vfs.File
+	buffer *bufio.Writer
+}
+
+func (f bufferedFile) Write(data []byte) (int, error) { return f.buffer.Write(data) }
+
+func (f bufferedFile) Sync() error { return errors.Join(f.buffer.Flush(), f.File.Sync()) }
+
+func (f bufferedFile) SyncData() error { return errors.Join(f.buffer.Flush(), f.File.SyncData()) }
 
 // failStopFile is a file of a failStopFS.
 type failStopFile struct {
