@@ -46,6 +46,12 @@ func (k *keyIndex) findKey(key []byte, keyHash uint32) (number int, found bool) 
 	return number, number >= 0
 }
 
+// guessNumber returns the number in the first slot for keyHash, or 0 if that slot is free.
+func (k *keyIndex) guessNumber(keyHash uint32) uint32 {
+	number := int32(k.slots[keyHash&uint32(len(k.slots)-1)]) - 1
+	return uint32(number &^ (number >> 31)) // A branch would wait for the load.
+}
+
 func (k *keyIndex) addKey(key []byte, keyHash uint32) (number int, isNew bool) {
 	if 2*len(k.locations) >= len(k.slots) {
 		k.growSlots()

@@ -14,6 +14,7 @@ const (
 type writeHeader struct {
 	keyLength, valueLength, keyHash uint32
 	kind                            writeKind
+	partitionIndex                  uint8
 }
 
 // writeBehindBatch lists writes. data holds the key and the value of each, in order.
@@ -21,6 +22,8 @@ type writeBehindBatch struct {
 	store  *WriteBehindStore
 	writes []writeHeader
 	data   []byte
+	// loadedSum keeps the compiler from removing the loads of prefetchKeys.
+	loadedSum uint32
 }
 
 // NewBatch implements Store.
@@ -41,7 +44,7 @@ func (b *writeBehindBatch) DeleteRange(lower, upper []byte) {
 }
 
 func (b *writeBehindBatch) addWrite(kind writeKind, key, value []byte) {
-	b.writes = append(b.writes, writeHeader{uint32(len(key)), uint32(len(value)), hashKey(key), kind})
+	b.writes = append(b.writes, writeHeader{uint32(len(key)), uint32(len(value)), hashKey(key), kind, uint8(getPartitionIndex(key))})
 	b.data = append(append(b.data, key...), value...)
 }
 
@@ -59,6 +62,17 @@ func (b *writeBehindBatch) Commit(appliedIndex uint64) error {
 	return err
 }
 
+// prefetchKeys loads the index entries of the writes into the CPU's cache. The cache misses of one
+// short loop overlap, while those of successive writes follow each other.
+func (b *writeBehindBatch) prefetchKeys(d *delta) {
+	for _, write := range b.writes {
+		if p := d.partitions[write.partitionIndex]; p != nil && len(p.versions) > 0 {
+			number := p.keys.guessNumber(write.keyHash)
+			b.loadedSum += p.versions[number].length + p.keys.locations[number].start
+		}
+	}
+}
+
 // applyWrites returns a channel if the writer must wait for the next drain.
 func (b *writeBehindBatch) applyWrites(appliedIndex uint64) (drainStarted <-chan struct{}, err error) {
 	s := b.store
@@ -68,6 +82,7 @@ func (b *writeBehindBatch) applyWrites(appliedIndex uint64) (drainStarted <-chan
 		return nil, err
 	}
 	s.active.beginBatch(appliedIndex)
+	b.prefetchKeys(s.active)
 	data := b.data
 	for _, write := range b.writes {
 		key, value := data[:write.keyLength], data[write.keyLength:][:write.valueLength]

@@ -19,8 +19,11 @@ const (
 // prefetcher performs in parallel the store lookups that Apply would perform one by one. A lookup
 // costs several times as much as the rest of a command. Prefetching changes no result.
 type prefetcher struct {
-	keys    kv.Table
-	workers [maxPrefetchWorkers]kv.Table
+	keys       kv.Table
+	sessionIDs []uint64
+	// loadedSum keeps the compiler from removing the loads of prefetchSessions.
+	loadedSum uint64
+	workers   [maxPrefetchWorkers]kv.Table
 }
 
 func (m *Machine) prefetchRecords(entries []Entry) {
@@ -33,6 +36,7 @@ func (m *Machine) prefetchRecords(entries []Entry) {
 			}
 		}
 	}
+	m.prefetchSessions()
 	workerCount := p.keys.Len() / minKeysPerPrefetchWorker
 	if workerCount < 2 {
 		return
@@ -49,6 +53,29 @@ func (m *Machine) prefetchRecords(entries []Entry) {
 		results[index].CopyTo(&m.writes.prefetched)
 		results[index].Reset()
 	}
+}
+
+// prefetchSessions loads sessions and their results into the CPU's cache. The cache misses of one
+// short loop overlap, while those of a command follow each other.
+func (m *Machine) prefetchSessions() {
+	p := &m.prefetcher
+	m.references = m.references[:0]
+	for _, id := range p.sessionIDs {
+		if found := m.sessions.byID[id]; found != none {
+			m.references = append(m.references, found)
+		}
+	}
+	for index, found := range m.references {
+		s := m.sessions.get(found)
+		m.references[index] = s.results.last
+		p.loadedSum += s.id + s.renewalNumber
+	}
+	for _, result := range m.references {
+		if result != none {
+			p.loadedSum += m.results.get(result).number
+		}
+	}
+	p.sessionIDs = p.sessionIDs[:0]
 }
 
 // fetchKeys skips a key whose lookup fails. Apply repeats that lookup if it needs the key.
@@ -69,7 +96,10 @@ func (p *prefetcher) fetchKeys(store kv.Reader, nextIndex *atomic.Int64, results
 func (m *Machine) collectPrefetchKeys(request *wire.Request, caller *wire.Caller) {
 	if id := request.GetId(); id != nil && id.SessionId == 0 {
 		m.addPrefetchKey(buildRetainedResultKey(m.key, id, caller))
+	} else if id != nil {
+		m.prefetcher.sessionIDs = append(m.prefetcher.sessionIDs, id.SessionId)
 	}
+	m.prefetcher.sessionIDs = append(m.prefetcher.sessionIDs, request.GetRenewSessions().GetSessionIds()...)
 	for _, condition := range request.GetTransaction().GetConditions() {
 		if condition.Kind != wire.Condition_SEQUENCER {
 			m.addPrefetchKey(buildPathKey(m.key, kindFileInfo, condition.Path))
