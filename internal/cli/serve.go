@@ -57,7 +57,6 @@ func (f *serveFlags) register(command *cobra.Command) {
 	flags.IntVar(&config.Gateway.MaxConnections, "max-connections", 0, "limit of client and HTTP connections (default: the descriptor limit less a reserve)")
 	flags.IntVar(&config.Gateway.MaxWatches, "max-watches", gateway.DefaultMaxWatches, "limit of open watches")
 	flags.Uint64Var(&config.LogRetentionBytes, "log-retention-bytes", server.DefaultLogRetentionBytes, "applied log to keep for backups that return after a failure")
-	flags.StringVar((*string)(&config.Storage.LogFormat), "raft-log", "", "format of a new Raft log: pebble or segments")
 	flags.DurationVar(&config.Timing.HeartbeatInterval, "heartbeat-interval", timing.HeartbeatInterval, "period of the primary's heartbeats")
 	flags.DurationVar(&config.Timing.MasterLease, "master-lease", timing.MasterLease, "master lease; 0 makes every read wait for a quorum round")
 	flags.DurationVar(&config.Timing.SilenceTimeout, "silence-timeout", timing.SilenceTimeout, "shortest silence after which a backup suspects the primary")

@@ -22,7 +22,6 @@ type restarter func(log Log, unsyncedPercent int, seed uint64) Log
 
 var logFactories = map[string]func(require.TestingT) (Log, restarter){
 	"memory":   createMemoryLog,
-	"pebble":   opener(OpenPebble).createRestartableLog,
 	"segments": opener(OpenSegments).createRestartableLog,
 }
 

@@ -90,7 +90,7 @@ func TestPowerLossAtEveryWriteKeepsSyncedEntries(t *testing.T) {
 }
 
 func TestPowerLossCheckDetectsEachMissingSync(t *testing.T) {
-	for suffix, open := range map[string]opener{".log": OpenPebble, segmentSuffix: OpenSegments, stagingName: OpenSegments, testPath: OpenSegments} {
+	for suffix, open := range map[string]opener{segmentSuffix: OpenSegments, stagingName: OpenSegments, testPath: OpenSegments} {
 		require.Error(t, checkPowerLosses(t, open, func(path string) bool { return strings.HasSuffix(path, suffix) }), suffix)
 	}
 }

@@ -28,7 +28,7 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 type opener func(path string, options Options) (Log, error)
 
-var diskOpeners = map[string]opener{"pebble": OpenPebble, "segments": OpenSegments}
+var diskOpeners = map[string]opener{"segments": OpenSegments}
 
 func (open opener) reopenLog(fs vfs.FS) (Log, error) {
 	return open(testPath, Options{FS: fs, SegmentBytes: testSegmentBytes, CacheBytes: testCacheBytes})

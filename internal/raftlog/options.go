@@ -2,7 +2,6 @@ package raftlog
 
 import (
 	"cmp"
-	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -14,8 +13,7 @@ const (
 
 // Options configures a log on disk. A zero field selects its default.
 type Options struct {
-	FS     vfs.FS
-	Logger *slog.Logger
+	FS vfs.FS
 	// Create makes a new log at a path that does not exist; the caller syncs its parent directory.
 	// Without Create, a missing log is corrupt.
 	Create bool
@@ -29,7 +27,6 @@ func (o Options) withDefaults() Options {
 	if o.FS == nil {
 		o.FS = vfs.Default
 	}
-	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	o.CacheBytes = cmp.Or(o.CacheBytes, defaultCacheBytes)
 	o.SegmentBytes = cmp.Or(o.SegmentBytes, defaultSegmentBytes)
 	return o

@@ -97,7 +97,7 @@ func (w *fileWriter) reportCosts(b *testing.B, operation func()) {
 // BenchmarkState measures the phases of a replica's life. The later ones need "preload".
 func BenchmarkState(b *testing.B) {
 	path, fileCount := b.TempDir(), *benchmarkFileCount
-	directory := openDirectory(b, path, Options{LogFormat: LogFormatSegments})
+	directory := openDirectory(b, path, Options{})
 	writer := newFileWriter(directory)
 	zipf := rand.NewZipf(writer.random, 1.01, 1, fileCount-1)
 	b.Run("preload", func(b *testing.B) {
@@ -165,12 +165,10 @@ func benchmarkSnapshot(b *testing.B, sender *Directory) {
 
 // BenchmarkLog measures a synced append, alone and while the state takes 20,000 files per second.
 func BenchmarkLog(b *testing.B) {
-	for _, format := range []LogFormat{LogFormatPebble, LogFormatSegments} {
-		b.Run(string(format)+"/2KiB", func(b *testing.B) { benchmarkAppend(b, format, 2<<10, false) })
-		b.Run(string(format)+"/2KiB-busy", func(b *testing.B) { benchmarkAppend(b, format, 2<<10, true) })
-		b.Run(string(format)+"/256KiB", func(b *testing.B) { benchmarkAppend(b, format, 256<<10, false) })
-		b.Run(string(format)+"/open-1GiB", func(b *testing.B) { benchmarkOpenLog(b, format) })
-	}
+	b.Run("2KiB", func(b *testing.B) { benchmarkAppend(b, 2<<10, false) })
+	b.Run("2KiB-busy", func(b *testing.B) { benchmarkAppend(b, 2<<10, true) })
+	b.Run("256KiB", func(b *testing.B) { benchmarkAppend(b, 256<<10, false) })
+	b.Run("open-1GiB", func(b *testing.B) { benchmarkOpenLog(b) })
 }
 
 func appendData(b *testing.B, directory *Directory, data []byte) {
@@ -179,9 +177,9 @@ func appendData(b *testing.B, directory *Directory, data []byte) {
 	require.NoError(b, directory.Log().Append(nil, []*raftpb.Entry{entry}))
 }
 
-func benchmarkAppend(b *testing.B, format LogFormat, entryBytes int, isBusy bool) {
+func benchmarkAppend(b *testing.B, entryBytes int, isBusy bool) {
 	b.Helper()
-	directory := openDirectory(b, b.TempDir(), Options{LogFormat: format})
+	directory := openDirectory(b, b.TempDir(), Options{})
 	writer := newFileWriter(directory)
 	var isDone atomic.Bool
 	var background sync.WaitGroup
@@ -210,10 +208,10 @@ func benchmarkAppend(b *testing.B, format LogFormat, entryBytes int, isBusy bool
 }
 
 // benchmarkOpenLog appends 6 MiB, which is three seconds of the reference load, before each Open.
-func benchmarkOpenLog(b *testing.B, format LogFormat) {
+func benchmarkOpenLog(b *testing.B) {
 	b.Helper()
 	path, data := b.TempDir(), make([]byte, 2<<10)
-	directory := openDirectory(b, path, Options{LogFormat: format})
+	directory := openDirectory(b, path, Options{})
 	for appendedBytes := 1 << 30; b.Loop(); appendedBytes = 6 << 20 {
 		b.StopTimer()
 		for range appendedBytes / len(data) {

@@ -101,7 +101,7 @@ func TestFullDiskFailsCommitInsteadOfStallingIt(t *testing.T) {
 func TestBitFlipInAnyFileIsCorruptionOrHarmless(t *testing.T) {
 	const flipsPerFile = 60
 	fs := disktest.NewFS()
-	populateDirectory(t, testPath, Options{FS: fs, LogFormat: LogFormatSegments, LogSegmentBytes: 16 << 10})
+	populateDirectory(t, testPath, Options{FS: fs, LogSegmentBytes: 16 << 10})
 	detectedCount := 0
 	for _, path := range disktest.ListFiles(t, fs, testPath) {
 		size := len(disktest.ReadFile(t, fs, path))

@@ -97,7 +97,7 @@ func (d *Directory) openData(path string) error {
 	if err := d.removeLeftovers(stored.StateName); err != nil {
 		return err
 	}
-	if d.log, err = openLog(d.dataPath, stored.LogFormat, d.options, false); err != nil {
+	if d.log, err = openLog(d.dataPath, d.options, false); err != nil {
 		return err
 	}
 	state, err := openStore(d.joinPath(stored.StateName), d.cache, d.options, false)
@@ -108,17 +108,9 @@ func (d *Directory) openData(path string) error {
 	return d.updateMetadata(func(*metadata) {})
 }
 
-func openLog(dataPath string, format LogFormat, options Options, create bool) (raftlog.Log, error) {
+func openLog(dataPath string, options Options, create bool) (raftlog.Log, error) {
 	path := options.FS.PathJoin(dataPath, logName)
-	logOptions := raftlog.Options{FS: options.FS, Logger: options.Logger, Create: create, SegmentBytes: options.LogSegmentBytes}
-	switch format {
-	case LogFormatPebble:
-		return raftlog.OpenPebble(path, logOptions)
-	case LogFormatSegments:
-		return raftlog.OpenSegments(path, logOptions)
-	default:
-		return nil, fmt.Errorf("%w: log format %q", ErrUnsupportedFormat, format)
-	}
+	return raftlog.OpenSegments(path, raftlog.Options{FS: options.FS, Create: create, SegmentBytes: options.LogSegmentBytes})
 }
 
 // removeLeftovers removes the checkpoints and unused states of earlier processes. It starts before

@@ -52,7 +52,7 @@ func TestOpenDirectoryIsLocked(t *testing.T) {
 func TestNewerFormatIsNeitherCorruptNorSetAside(t *testing.T) {
 	path := t.TempDir()
 	populateDirectory(t, path, Options{})
-	document := []byte(`{"state":{"changed":"type"},"version":2}`)
+	document := []byte(`{"state":{"changed":"type"},"version":3}`)
 	content := string(document) + "\n" + formatChecksumLine(document)
 	require.NoError(t, os.WriteFile(filepath.Join(path, dataName, metadataName), []byte(content), 0o600))
 	_, err := Open(path, Options{})

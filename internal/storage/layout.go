@@ -106,7 +106,7 @@ func stageData(stagingPath string, options Options, fill func(kv.Store) error) e
 	if err := options.FS.MkdirAll(stagingPath, disk.DirectoryMode); err != nil {
 		return err
 	}
-	log, err := openLog(stagingPath, options.LogFormat, options, true)
+	log, err := openLog(stagingPath, options, true)
 	if err != nil {
 		return err
 	}
@@ -128,7 +128,7 @@ func stageData(stagingPath string, options Options, fill func(kv.Store) error) e
 	if err != nil {
 		return err
 	}
-	return writeMetadata(options.FS, stagingPath, metadata{Version: FormatVersion, LogFormat: options.LogFormat, StateName: initialStateName})
+	return writeMetadata(options.FS, stagingPath, metadata{Version: FormatVersion, StateName: initialStateName})
 }
 
 // CreateWithState creates a data directory at path that has no identity, an empty log and the state

@@ -15,7 +15,7 @@ import (
 )
 
 // FormatVersion covers the layout of a data directory, the log's format and Pebble's.
-const FormatVersion = 1
+const FormatVersion = 2
 
 const maxMetadataBytes = 16 << 20
 
@@ -23,8 +23,7 @@ const maxMetadataBytes = 16 << 20
 // The file is one line of JSON and one line with its checksum. All versions must keep this envelope
 // and the version field, so that any of them can tell a newer format from corruption.
 type metadata struct {
-	Version   int       `json:"version"`
-	LogFormat LogFormat `json:"log_format"`
+	Version int `json:"version"`
 	// StateName is the subdirectory that holds the current state.
 	StateName string `json:"state"`
 	Identity  []byte `json:"identity,omitempty"`
@@ -77,8 +76,8 @@ func decodeMetadata(content []byte) (metadata, error) {
 	var result metadata
 	// Unmarshal sets the version even if another field has changed its type.
 	err := json.Unmarshal(document, &result)
-	if result.Version > FormatVersion {
-		return metadata{}, fmt.Errorf("%w: version %d, this program reads up to %d", ErrUnsupportedFormat, result.Version, FormatVersion)
+	if result.Version != FormatVersion && result.Version != 0 {
+		return metadata{}, fmt.Errorf("%w: version %d, this program reads version %d", ErrUnsupportedFormat, result.Version, FormatVersion)
 	}
 	if err != nil {
 		return metadata{}, disk.NewCorruptionError("%w", err)

@@ -8,16 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// LogFormat selects the implementation of the Raft log.
-type LogFormat string
-
-// The log formats. Segments halve the latency of a synced append; they are not the default until both
-// have been compared in the drill (journal/raft-log.md).
-const (
-	LogFormatPebble   LogFormat = "pebble"
-	LogFormatSegments LogFormat = "segments"
-)
-
 const (
 	defaultCacheBytes             = 96 << 20
 	defaultValueCacheBytes        = 64 << 20
@@ -38,8 +28,6 @@ type Options struct {
 	FlushInterval time.Duration
 	// SnapshotBytesPerSecond limits all concurrent WriteSnapshot calls together.
 	SnapshotBytesPerSecond int
-	// LogFormat applies to a new directory. An existing one keeps its format.
-	LogFormat LogFormat
 	// LogSegmentBytes is the size to which log segments grow.
 	LogSegmentBytes uint64
 }
@@ -53,6 +41,5 @@ func (o Options) withDefaults() Options {
 	o.ValueCacheBytes = cmp.Or(o.ValueCacheBytes, defaultValueCacheBytes)
 	o.FlushInterval = cmp.Or(o.FlushInterval, defaultFlushInterval)
 	o.SnapshotBytesPerSecond = cmp.Or(o.SnapshotBytesPerSecond, defaultSnapshotBytesPerSecond)
-	o.LogFormat = cmp.Or(o.LogFormat, LogFormatPebble)
 	return o
 }

@@ -25,8 +25,6 @@ const snapshotIndex = 40
 
 var faultStride = flag.Int64("fault-stride", 7, "distance between the operations at which I/O errors are injected")
 
-var logFormats = []LogFormat{LogFormatPebble, LogFormatSegments}
-
 // content summarizes a data directory.
 type content struct {
 	identity                                string
@@ -78,8 +76,8 @@ type lifecycle struct {
 	bounds bounds
 }
 
-func newLifecycle(fs vfs.FS, format LogFormat, stream []byte) *lifecycle {
-	return &lifecycle{options: Options{FS: fs, LogFormat: format, LogSegmentBytes: 1024}, stream: stream}
+func newLifecycle(fs vfs.FS, stream []byte) *lifecycle {
+	return &lifecycle{options: Options{FS: fs, LogSegmentBytes: 1024}, stream: stream}
 }
 
 func (l *lifecycle) runStep(after content, operations ...func() error) {
@@ -146,11 +144,11 @@ func (l *lifecycle) runSteps() error {
 
 // checkPowerLosses cuts the power before every write of a lifecycle and after its end, once for each
 // of unsyncedPercents. It returns the first wrong recovery. Matching syncs are skipped.
-func checkPowerLosses(t *testing.T, format LogFormat, skipsSync func(path string) bool, unsyncedPercents ...int) error {
+func checkPowerLosses(t *testing.T, skipsSync func(path string) bool, unsyncedPercents ...int) error {
 	t.Helper()
 	var checks []func() error
 	fs := disktest.NewFS()
-	l := newLifecycle(fs, format, createSnapshotStream(t, snapshotIndex))
+	l := newLifecycle(fs, createSnapshotStream(t, snapshotIndex))
 	recordCrashes := func() {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
@@ -180,12 +178,8 @@ func checkPowerLosses(t *testing.T, format LogFormat, skipsSync func(path string
 }
 
 func TestPowerLossAtEveryWriteKeepsOldOrNewContent(t *testing.T) {
-	for _, format := range logFormats {
-		t.Run(string(format), func(t *testing.T) {
-			t.Parallel()
-			require.NoError(t, checkPowerLosses(t, format, func(string) bool { return false }, 0, 50, 100))
-		})
-	}
+	t.Parallel()
+	require.NoError(t, checkPowerLosses(t, func(string) bool { return false }, 0, 50, 100))
 }
 
 func TestPowerLossCheckDetectsEachMissingSync(t *testing.T) {
@@ -198,7 +192,7 @@ func TestPowerLossCheckDetectsEachMissingSync(t *testing.T) {
 		"snapshot directory": `/state-\w{12}$`,
 		"flushed table":      `/state-initial/.*\.sst$`,
 	} {
-		err := checkPowerLosses(t, LogFormatSegments, regexp.MustCompile(pattern).MatchString, 0)
+		err := checkPowerLosses(t, regexp.MustCompile(pattern).MatchString, 0)
 		require.Error(t, err, name)
 		t.Logf("%s: %v", name, err)
 	}
@@ -223,14 +217,14 @@ func (f ioFault) newHook(count *atomic.Int64, limit int64) disktest.Hook {
 	}
 }
 
-func (f ioFault) checkLifecycles(t *testing.T, format LogFormat) {
+func (f ioFault) checkLifecycles(t *testing.T) {
 	t.Helper()
 	stream, failureCount := createSnapshotStream(t, snapshotIndex), 0
 	for limit := int64(1); ; limit += *faultStride {
 		var count atomic.Int64
 		fs := disktest.NewFS()
 		fs.SetHook(f.newHook(&count, limit))
-		l := newLifecycle(fs, format, stream)
+		l := newLifecycle(fs, stream)
 		if err := l.runSteps(); err != nil {
 			failureCount++
 			require.ErrorIs(t, err, f.errno, "operation %d", limit)
@@ -246,12 +240,10 @@ func (f ioFault) checkLifecycles(t *testing.T, format LogFormat) {
 }
 
 func TestIOErrorIsReportedAndRecoverable(t *testing.T) {
-	for _, format := range logFormats {
-		for _, fault := range []ioFault{{syscall.ENOSPC, true, true}, {syscall.EIO, true, false}, {syscall.EACCES, false, true}} {
-			t.Run(fmt.Sprintf("%s/%v", format, fault.errno), func(t *testing.T) {
-				t.Parallel()
-				fault.checkLifecycles(t, format)
-			})
-		}
+	for _, fault := range []ioFault{{syscall.ENOSPC, true, true}, {syscall.EIO, true, false}, {syscall.EACCES, false, true}} {
+		t.Run(fault.errno.Error(), func(t *testing.T) {
+			t.Parallel()
+			fault.checkLifecycles(t)
+		})
 	}
 }

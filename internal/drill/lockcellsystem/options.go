@@ -35,7 +35,6 @@ var serveOptions = map[string]optionType{
 	"log-retention-bytes": integerType,
 	"max-connections":     integerType,
 	"max-watches":         integerType,
-	"raft-log":            newChoiceType("pebble", "segments"),
 	"log-level":           newChoiceType("debug", "info", "warn", "error"),
 
 	"gogc":       integerType,

@@ -14,9 +14,7 @@ import (
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/celltest"
 	"github.com/rookline/lockcell/internal/disk/disktest"
-	"github.com/rookline/lockcell/internal/server"
 	"github.com/rookline/lockcell/internal/server/servertest"
-	"github.com/rookline/lockcell/internal/storage"
 	"github.com/rookline/lockcell/internal/wire"
 	"github.com/rookline/lockcell/test/failure/harness"
 )
@@ -114,25 +112,20 @@ func requireNoAcknowledgement(t *testing.T, cell *servertest.Cell) {
 
 func TestFullDisksLoseNoWriteAndRecover(t *testing.T) {
 	t.Parallel()
-	for _, format := range []storage.LogFormat{storage.LogFormatPebble, storage.LogFormatSegments} {
-		t.Run(string(format), func(t *testing.T) {
-			t.Parallel()
-			cell := servertest.Start(t, servertest.Options{ReplicaCount: 5, Configure: func(config *server.Config) { config.Storage.LogFormat = format }})
-			load := harness.StartLoad(t, cell.Endpoints(), contentBytes)
+	cell := servertest.Start(t, servertest.Options{ReplicaCount: 5})
+	load := harness.StartLoad(t, cell.Endpoints(), contentBytes)
 
-			primary, _ := cell.WaitUntilHealthy()
-			fillDisks(primary)
-			cell.WaitUntilHealthyWithout(primary)
-			load.WaitForProgress()
-			requireRecovery(t, cell, primary)
+	primary, _ := cell.WaitUntilHealthy()
+	fillDisks(primary)
+	cell.WaitUntilHealthyWithout(primary)
+	load.WaitForProgress()
+	requireRecovery(t, cell, primary)
 
-			primary, backups := cell.WaitUntilHealthy()
-			fillDisks(primary, backups[0], backups[1])
-			requireNoAcknowledgement(t, cell)
-			requireRecovery(t, cell, primary, backups[0], backups[1])
-			load.Stop()
-		})
-	}
+	primary, backups := cell.WaitUntilHealthy()
+	fillDisks(primary, backups[0], backups[1])
+	requireNoAcknowledgement(t, cell)
+	requireRecovery(t, cell, primary, backups[0], backups[1])
+	load.Stop()
 }
 
 func TestReplicaThatStartsOnAFullDiskWaitsForSpace(t *testing.T) {

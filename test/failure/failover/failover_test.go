@@ -89,25 +89,21 @@ func TestResumedPrimaryServesNoStaleReadAndGrantsNoLock(t *testing.T) {
 
 func TestRepeatedKillsLeaveIdenticalStates(t *testing.T) {
 	t.Parallel()
-	for _, format := range []string{"pebble", "segments"} {
-		t.Run(format, func(t *testing.T) {
-			// With a short log, some restarts need a snapshot.
-			cell := harness.StartProcesses(t, celltest.Options{ReplicaCount: 5, Arguments: []string{"--raft-log=" + format, "--log-retention-bytes=1"}})
-			load := harness.StartLoad(t, cell.Endpoints(), 4<<10)
-			writer := harness.NewClient(t, cell.Endpoints()...)
-			random := rand.New(rand.NewPCG(1, 1))
-			for index := range harness.SelectSize(15, 200) {
-				target := cell.Replicas[random.IntN(len(cell.Replicas))]
-				harness.KillReplicas(t, target)
-				path := fmt.Sprint("/files/", index)
-				_, err := writer.Put(celltest.NewContext(t), path, []byte(path), client.IfAbsent(), client.WithRequestID(fmt.Sprint("request-", index)))
-				require.NoError(t, err)
-				harness.StartReplicas(t, target)
-				// The next kill does not wait for this recovery, and can interrupt it.
-				time.Sleep(time.Duration(random.IntN(300)) * time.Millisecond)
-			}
-			load.Stop()
-			harness.RequireEqualStates(t, cell, 5)
-		})
+	// With a short log, some restarts need a snapshot.
+	cell := harness.StartProcesses(t, celltest.Options{ReplicaCount: 5, Arguments: []string{"--log-retention-bytes=1"}})
+	load := harness.StartLoad(t, cell.Endpoints(), 4<<10)
+	writer := harness.NewClient(t, cell.Endpoints()...)
+	random := rand.New(rand.NewPCG(1, 1))
+	for index := range harness.SelectSize(15, 200) {
+		target := cell.Replicas[random.IntN(len(cell.Replicas))]
+		harness.KillReplicas(t, target)
+		path := fmt.Sprint("/files/", index)
+		_, err := writer.Put(celltest.NewContext(t), path, []byte(path), client.IfAbsent(), client.WithRequestID(fmt.Sprint("request-", index)))
+		require.NoError(t, err)
+		harness.StartReplicas(t, target)
+		// The next kill does not wait for this recovery, and can interrupt it.
+		time.Sleep(time.Duration(random.IntN(300)) * time.Millisecond)
 	}
+	load.Stop()
+	harness.RequireEqualStates(t, cell, 5)
 }

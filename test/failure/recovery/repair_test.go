@@ -77,22 +77,21 @@ func requireRepair(t *testing.T, cell *celltest.Cell, load *harness.Load, repair
 func TestDamagedReplicaRepairsItself(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {
-		name, logFormat string
-		damage          func(*testing.T, *localcell.Replica, string)
-		pattern         string
+		name    string
+		damage  func(*testing.T, *localcell.Replica, string)
+		pattern string
 	}{
-		{"empty disk", "pebble", removeFiles, ".."},
-		{"corrupt identity", "pebble", corruptFiles, "metadata"},
-		{"missing identity", "segments", removeFiles, "metadata"},
-		{"corrupt Pebble log", "pebble", corruptFiles, "log/*.log"},
-		{"corrupt log segments", "segments", corruptFiles, "log/*"},
-		{"missing log", "segments", removeFiles, "log"},
-		{"corrupt state tables", "pebble", corruptFiles, "state-*/*.sst"},
-		{"corrupt file content", "segments", corruptFiles, "state-*/*.blob"},
-		{"missing state", "pebble", removeFiles, "state-*"},
+		{"empty disk", removeFiles, ".."},
+		{"corrupt identity", corruptFiles, "metadata"},
+		{"missing identity", removeFiles, "metadata"},
+		{"corrupt log segments", corruptFiles, "log/*"},
+		{"missing log", removeFiles, "log"},
+		{"corrupt state tables", corruptFiles, "state-*/*.sst"},
+		{"corrupt file content", corruptFiles, "state-*/*.blob"},
+		{"missing state", removeFiles, "state-*"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			cell := harness.StartProcesses(t, celltest.Options{Arguments: []string{"--raft-log=" + test.logFormat}})
+			cell := harness.StartProcesses(t, celltest.Options{})
 			load := harness.StartLoad(t, cell.Endpoints(), 100)
 			damaged := cell.WaitForPrimary()
 			user, content := harness.NewClient(t, damaged.ClientAddress), hex.EncodeToString(harness.GenerateContent(16<<10))
