@@ -11,7 +11,7 @@ import (
 const (
 	defaultCacheBytes             = 96 << 20
 	defaultValueCacheBytes        = 64 << 20
-	defaultFlushInterval          = time.Second
+	defaultFlushInterval          = 2 * time.Second
 	defaultSnapshotBytesPerSecond = 256 << 20
 )
 

@@ -23,22 +23,25 @@ const (
 	// baseLevelBytes and tableBytes keep each compaction short, so that it completes even in a process
 	// that lives for a few seconds.
 	baseLevelBytes = 16 << 20
-	tableBytes     = 8 << 20
-	// deepTableBytes, below level 0, keeps the number of files low.
-	deepTableBytes = 16 << 20
 	// maxCompactionCount is reached only with a backlog; otherwise one compaction runs at a time.
 	maxCompactionCount = 2
 	// bytesPerSync bounds the dirty data of a file, behind which a sync of the log could queue.
 	bytesPerSync    = 256 << 10
 	bloomBitsPerKey = 10
+	// indexBlockBytes gives most tables an index of one level.
+	indexBlockBytes = 256 << 10
 
 	// minSeparatedValueBytes is the size from which a value is stored in a blob file, where most
 	// compactions do not rewrite it.
-	minSeparatedValueBytes = 256
-	maxBlobReferenceDepth  = 32
+	minSeparatedValueBytes = 96
+	maxBlobReferenceDepth  = 128
 	blobRewriteMinimumAge  = time.Minute
 	blobGarbageRatio       = 0.3
 )
+
+// tableBytes is the size of a table and its separated values, in level 0, the base level and each
+// level below that. Only a large state has the deep levels, whose tables keep the number of files low.
+var tableBytes = [...]int64{8 << 20, 16 << 20, 16 << 20, 16 << 20, 64 << 20, 64 << 20, 64 << 20}
 
 // getMaxOpenFiles bounds the descriptors of tables and blob files to a part of those that the gateway
 // leaves unused. Pebble raises it to at least 64.
@@ -61,17 +64,18 @@ func newPebbleOptions(options Options, cache *pebble.Cache) *pebble.Options {
 		MemTableSize:                memtableBytes,
 		MemTableStopWritesThreshold: maxMemtableCount,
 		L0CompactionThreshold:       level0Threshold,
+		TargetFileSizes:             tableBytes,
 		LBaseMaxBytes:               baseLevelBytes,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, maxCompactionCount },
 		BytesPerSync:                bytesPerSync,
 		MaxOpenFiles:                getMaxOpenFiles(),
 	}
 	for level := range result.Levels {
-		result.TargetFileSizes[level] = deepTableBytes
+		result.Levels[level].IndexBlockSize = indexBlockBytes
 		result.Levels[level].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 		result.Levels[level].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	}
-	result.TargetFileSizes[0] = tableBytes
+	result.Levels[len(result.Levels)-1].FilterPolicy = pebble.NoFilterPolicy // Get never reads the filters of the last level.
 	result.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
 			Enabled:               true,
