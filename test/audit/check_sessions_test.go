@@ -1,0 +1,155 @@
+package audit
+
+import (
+	"sort"
+	"strings"
+	"time"
+)
+
+const (
+	// maxServingGap is the longest time between two new revisions that counts as uninterrupted service.
+	maxServingGap = 50 * time.Millisecond
+	// maxRenewalDelay bounds the time of service for which a fault holds the last renewal of a crashed worker.
+	maxRenewalDelay = 10 * time.Second
+)
+
+// sessionFacts is what the history says about one session.
+type sessionFacts struct {
+	opened     record
+	closes     []*record
+	validUntil time.Duration
+	// ended is the first event that the end of the session caused, or zero.
+	ended event
+	// removalRevision is the revision that removed its grants and ephemeral files.
+	removalRevision uint64
+}
+
+func (c *checker) getSession(id uint64) *sessionFacts {
+	if c.sessions[id] == nil {
+		c.sessions[id] = new(sessionFacts)
+	}
+	return c.sessions[id]
+}
+
+func (c *checker) collectSessions() {
+	for _, r := range c.history {
+		if r.ValidUntil != 0 {
+			facts := c.getSession(r.Session)
+			facts.validUntil = max(facts.validUntil, r.ValidUntil)
+		}
+	}
+	for _, r := range c.requests {
+		switch {
+		case r.Kind == kindOpenSession && r.Outcome == outcomeOK:
+			facts := c.getSession(r.Session)
+			if facts.opened.Kind != "" {
+				c.reportViolation(ruleDurability, "%s has the session ID of %s", r, &facts.opened)
+			}
+			facts.opened = *r
+		case r.Kind == kindCloseSession:
+			facts := c.getSession(r.Session)
+			facts.closes = append(facts.closes, r)
+		}
+	}
+}
+
+func (c *checker) checkSessions() {
+	c.collectSessionEnds()
+	c.checkFinalState()
+	crashTimes := map[string]time.Duration{}
+	for _, r := range c.requests {
+		switch {
+		case r.Kind == kindCrash:
+			crashTimes[r.Message] = r.Start
+		case r.Kind == kindSessionLost && r.MustSurvive:
+			c.reportViolation(ruleSurvival, "%s", r)
+		case r.Kind == kindSessionLost, r.Code == "session_expired" && r.Session != 0:
+			// No fault lasts for the grace period, so only the cell can have ended the session.
+			facts, at := c.getSession(r.Session), max(r.Start, r.End)
+			if facts.ended.Revision > c.getMaxRevision(at) || facts.validUntil > at {
+				c.reportViolation(ruleReplies, "the session was valid until %d and ended with %v: %s", facts.validUntil, facts.ended, r)
+			}
+		}
+	}
+	for id, facts := range c.sessions {
+		c.checkSessionEnd(id, facts)
+		if crashedAt, hasCrashed := crashTimes[facts.opened.Worker]; hasCrashed {
+			c.checkCrashedSession(id, facts, crashedAt)
+		}
+	}
+}
+
+func (c *checker) collectSessionEnds() {
+	for _, e := range c.events {
+		if !strings.HasPrefix(e.Cause, "session_") {
+			continue
+		}
+		id := e.Session
+		if id == 0 {
+			id = c.findFile(e.Path, e.Revision-1).Owner
+		}
+		if id == 0 {
+			c.reportViolation(ruleSessionEnd, "%v deletes a permanent file", e)
+			continue
+		}
+		facts := c.getSession(id)
+		if facts.ended.Revision == 0 {
+			facts.ended = e
+		}
+		// A queue that advances drops an expired waiter before that waiter's session is removed.
+		if e.Type != "waiter_removed" && facts.removalRevision == 0 {
+			facts.removalRevision = e.Revision
+		}
+		if facts.removalRevision != 0 && facts.removalRevision != e.Revision || facts.ended.Cause != e.Cause {
+			c.reportViolation(ruleSessionEnd, "%v follows the end of session %d at revision %d", e, id, facts.removalRevision)
+		}
+	}
+}
+
+// checkFinalState relies on all sessions having ended before the event log was read.
+func (c *checker) checkFinalState() {
+	for path := range c.files {
+		if version := c.findFile(path, c.finalRevision); version.Owner != 0 {
+			c.reportViolation(ruleSessionEnd, "ephemeral file %+v remains", *version)
+		}
+	}
+	for path := range c.locks {
+		if lock := c.findLock(path, c.finalRevision); len(lock.holders)+len(lock.waiters) > 0 {
+			c.reportViolation(ruleSessionEnd, "lock %s remains as %+v", path, lock)
+		}
+	}
+}
+
+func (c *checker) checkSessionEnd(id uint64, facts *sessionFacts) {
+	switch facts.ended.Cause {
+	case "":
+	case "session_expired":
+		if c.getMinRevision(facts.validUntil) >= facts.ended.Revision {
+			c.reportViolation(ruleValidity, "session %d was valid until %d, but %v was observed earlier: %s", id, facts.validUntil, facts.ended, &facts.opened)
+		}
+	default:
+		for _, r := range facts.closes {
+			if c.canCause(r, facts.ended.Revision) {
+				return
+			}
+		}
+		c.reportViolation(ruleAtMostOnce, "no request explains the end of session %d with %v; its closes are %v", id, facts.ended, facts.closes)
+	}
+}
+
+func (c *checker) checkCrashedSession(id uint64, facts *sessionFacts, crashedAt time.Duration) {
+	if facts.opened.MustSurvive && facts.ended.Revision != 0 && facts.ended.Revision <= c.getMinRevision(crashedAt) {
+		c.reportViolation(ruleSurvival, "session %d ended with %v while its worker was healthy", id, facts.ended)
+	}
+	// An outage may restart the lease once.
+	remaining := 2*facts.opened.Lease + maxRenewalDelay
+	first := sort.Search(len(c.observations), func(index int) bool { return c.observations[index].at > crashedAt })
+	for index := first + 1; index < len(c.observations) && c.observations[index].revision < facts.ended.Revision; index++ {
+		if gap := c.observations[index].at - c.observations[index-1].at; gap <= maxServingGap {
+			remaining -= gap
+		}
+	}
+	if remaining < 0 {
+		c.reportViolation(ruleExpiry, "session %d of a worker that crashed at %d ended %v too late, with %v", id, crashedAt, -remaining, facts.ended)
+	}
+}

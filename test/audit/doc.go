@@ -1,0 +1,12 @@
+// Package audit checks lockcell's promises with a recorder and a checker that share no code with the
+// drill. Worker processes use the public Go client and plain HTTP against five replica processes,
+// while replicas, disks, links and workers fail.
+//
+// "go test" includes a short run. A long run, which also contains an outage longer than a session lease:
+//
+//	go test ./test/audit -v -count=1 -timeout 30m -run TestPromises -audit.duration 5m -audit.seed 7
+//
+// The seed selects the faults and the requests, but not their interleaving. A failed run keeps its
+// directory, and -audit.recheck DIRECTORY checks that history again. With GOFLAGS=-tags=defects and
+// LOCKCELL_DEFECT=NAME in the environment, replicas and workers contain that deliberate bug.
+package audit

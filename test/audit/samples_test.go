@@ -1,0 +1,139 @@
+package audit
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// sample is a history by record ID.
+type sample map[string]*record
+
+// addRecord adds a record that lasts from second to half a second later.
+func (s sample) addRecord(id, kind string, second int, arguments request, result reply) {
+	start := time.Duration(second) * time.Second
+	s[id] = &record{ID: id, Kind: kind, Worker: "worker", Start: start, End: start + time.Second/2, request: arguments, reply: result}
+}
+
+func (s sample) getEvent(index int) *event { return &s["log"].Events[index] }
+
+func (s sample) checkRecords() map[string][]string {
+	// The recorder reads file events and lock events with separate watches.
+	fileLog, lockLog := s["log"], new(*s["log"])
+	lockLog.WatchesLocks, lockLog.Events = true, slices.DeleteFunc(slices.Clone(fileLog.Events), func(e event) bool { return e.Session == 0 })
+	fileLog.Events = slices.DeleteFunc(fileLog.Events, func(e event) bool { return e.Session != 0 })
+	s["lock log"] = lockLog
+	return checkHistory(slices.SortedFunc(maps.Values(s), func(a, b *record) int { return cmp.Compare(a.Start, b.Start) }))
+}
+
+// newSample returns a correct history. Session 1 holds a lock and expires, and session 2 gets the lock.
+func newSample() sample {
+	s := sample{}
+	succeedAt := func(revision uint64) reply { return reply{Outcome: outcomeOK, Revision: revision} }
+	newPut := func(text string) []change { return []change{{Path: "/d/f", Text: text, RepeatCount: 1}} }
+	fence := []condition{{Type: "sequencer", Path: "/l", Sequencer: 7}}
+	first, waiter, second := claim{1, 7, "exclusive"}, claim{2, 0, "exclusive"}, claim{2, 8, "exclusive"}
+	version := file{Path: "/d/f", CreateRevision: 11, ModifyRevision: 12}
+	version.setContent([]byte("b"))
+	events := []event{
+		0: {"file_created", "/d/f", "requested", 11, claim{}},
+		1: {"file_modified", "/d/f", "requested", 12, claim{}},
+		2: {"lock_acquired", "/l", "requested", 13, first},
+		3: {"file_created", "/e", "requested", 14, claim{}},
+		4: {"waiter_added", "/l", "requested", 15, waiter},
+		5: {"file_deleted", "/e", "session_expired", 16, claim{}},
+		6: {"lock_released", "/l", "session_expired", 16, first},
+		7: {"lock_acquired", "/l", "queue_advanced", 16, second},
+		8: {"lock_released", "/l", "requested", 17, second},
+	}
+	s.addRecord("put", kindWrite, 1, request{Key: "k", Changes: newPut("a")}, succeedAt(11))
+	s.addRecord("unknown put", kindWrite, 2, request{Changes: newPut("b")}, reply{Outcome: outcomeUnknown})
+	s.addRecord("get", kindGet, 3, request{Path: "/d/f"}, reply{Outcome: outcomeOK, Revision: 12, Files: []file{version}})
+	s.addRecord("copy", kindWrite, 4, request{Key: "k", Changes: newPut("a")}, succeedAt(11))
+	s.addRecord("list", kindList, 5, request{Path: "/d"}, reply{Outcome: outcomeOK, Revision: 12, Files: []file{version}})
+	s.addRecord("open", kindOpenSession, 6, request{Session: 1, Lease: time.Second}, reply{Outcome: outcomeOK, ValidUntil: 12 * time.Second})
+	s.addRecord("acquire", kindAcquire, 7, request{Path: "/l", Session: 1, Sequencer: 7}, succeedAt(13))
+	s.addRecord("fenced put", kindWrite, 8, request{Session: 1, Conditions: fence, Changes: []change{{"/e", "e", 1, true}}}, succeedAt(14))
+	s.addRecord("hold", kindHold, 9, request{Path: "/l", Session: 1, Sequencer: 7}, reply{})
+	s.addRecord("try", kindAcquire, 10, request{Path: "/l", Session: 2}, reply{Outcome: outcomeRejected, Code: "lock_held", Revision: 14})
+	s.addRecord("wait", kindAcquire, 12, request{Path: "/l", Session: 2, Sequencer: 8, Wait: time.Second}, succeedAt(16))
+	s.addRecord("stale put", kindWrite, 13, request{Conditions: fence, Changes: newPut("c")}, reply{Outcome: outcomeRejected, Code: "stale_sequencer", Revision: 16})
+	s.addRecord("get lock", kindGetLock, 14, request{Path: "/l", Session: 2}, reply{Outcome: outcomeOK, Revision: 16, Holders: []claim{second}})
+	s.addRecord("release", kindRelease, 15, request{Path: "/l", Session: 2, Sequencer: 8}, succeedAt(17))
+	s.addRecord("crash", kindCrash, 16, request{}, reply{Message: "worker"})
+	s.addRecord("watch", kindWatchBatch, 17, request{Path: "/d", AfterRevision: 10}, reply{Outcome: outcomeOK, Revision: 17, Events: slices.Clone(events[:2])})
+	s.addRecord("log", kindEventLog, 18, request{Path: "/", AfterRevision: 10}, reply{Outcome: outcomeOK, Revision: 17, Events: events})
+	return s
+}
+
+func TestCheckerAcceptsCorrectHistory(t *testing.T) {
+	require.Empty(t, newSample().checkRecords())
+}
+
+func TestCheckerRejectsWrongHistories(t *testing.T) {
+	for _, testCase := range []struct {
+		name, expectedRule string
+		modify             func(sample)
+	}{
+		{"lost write", ruleDurability, func(s sample) { s["stale put"].reply = reply{Outcome: outcomeOK, Revision: 17} }},
+		{"lost grant", ruleDurability, func(s sample) { s["acquire"].Sequencer = 6 }},
+		{"revision above the final one", ruleDurability, func(s sample) { s["release"].Revision = 18 }},
+		{"write executed twice", ruleAtMostOnce, func(s sample) { delete(s, "unknown put") }},
+		{"effect after not_executed", ruleAtMostOnce, func(s sample) { s["unknown put"].Outcome = outcomeNotExecuted }},
+		{"content that nobody wrote", ruleAtMostOnce, func(s sample) { s["unknown put"].Changes[0].Text = "z" }},
+		{"effect before its request", ruleAtMostOnce, func(s sample) { s["unknown put"].Start = 4 * time.Second }},
+		{"release without a request", ruleAtMostOnce, func(s sample) { delete(s, "release") }},
+		{"close without a request", ruleAtMostOnce, func(s sample) { s.getEvent(5).Cause, s.getEvent(6).Cause = "session_closed", "session_closed" }},
+		{"two causes of one end", ruleSessionEnd, func(s sample) { s.getEvent(5).Cause = "session_closed" }},
+		{"copy with another result", ruleSameResult, func(s sample) { s["copy"].Revision = 12 }},
+		{"stale read", ruleRealTime, func(s sample) { s["list"].reply = reply{Outcome: outcomeOK, Revision: 10} }},
+		{"wrong metadata", ruleReplies, func(s sample) { s["get"].Files[0].CreateRevision = 12 }},
+		{"wrong not_modified", ruleReplies, func(s sample) { s["get"].CachedRevision, s["get"].IsNotModified = 11, true }},
+		{"incomplete listing", ruleReplies, func(s sample) { s["list"].Files = nil }},
+		{"ignored condition", ruleReplies, func(s sample) { s["put"].Conditions = []condition{{Type: "exists", Path: "/x"}} }},
+		{"wrong holders", ruleReplies, func(s sample) { s["get lock"].Holders = nil }},
+		{"lock_held for a free lock", ruleReplies, func(s sample) { s["try"].Path = "/free" }},
+		{"session_expired for a live session", ruleReplies, func(s sample) { s.addRecord("lost", kindSessionLost, 7, request{Session: 1}, reply{}) }},
+		{"partial transaction", ruleDurability, func(s sample) { s["fenced put"].Changes = append(s["fenced put"].Changes, change{Path: "/d/f"}) }},
+		{"two holders", ruleExclusion, func(s sample) { s["log"].Events = slices.Delete(s["log"].Events, 6, 7) }},
+		{"reused sequencer", ruleSequencers, func(s sample) { s.getEvent(7).Sequencer = 7 }},
+		{"write with a stale sequencer", ruleFencing, func(s sample) { s["fenced put"].Conditions[0].Sequencer = 6 }},
+		{"check of a stale sequencer", ruleFencing, func(s sample) {
+			s.addRecord("check", kindCheckSequencer, 14, request{Path: "/l", Sequencer: 7}, reply{Outcome: outcomeOK})
+		}},
+		{"overtaken waiter", ruleQueue, func(s sample) { s.getEvent(4).Session = 3 }},
+		{"missing grant", ruleQueue, func(s sample) { s["log"].Events = s["log"].Events[:7] }},
+		{"grant after a failed acquire", ruleNoClaim, func(s sample) { s["wait"].reply = reply{Outcome: outcomeRejected, Code: "lock_held"} }},
+		{"early expiry", ruleValidity, func(s sample) { s["open"].ValidUntil = 13 * time.Second }},
+		{"lost lock reported as valid", ruleValidity, func(s sample) { s["hold"].Start = 13 * time.Second }},
+		{"ignored lock-delay", ruleLockDelay, func(s sample) { s["open"].LockDelay = time.Second }},
+		{"remaining ephemeral file", ruleSessionEnd, func(s sample) { s["log"].Events = slices.Delete(s["log"].Events, 5, 6) }},
+		{"deleted permanent file", ruleSessionEnd, func(s sample) { s["fenced put"].Changes[0].IsEphemeral = false }},
+		{"expired healthy session", ruleSurvival, func(s sample) { s["open"].MustSurvive = true }},
+		{"read without a majority", ruleMajority, func(s sample) { s["outage"] = &record{Kind: kindOutage, Start: 2 * time.Second, End: 4 * time.Second} }},
+		{"skipped event", ruleWatches, func(s sample) { s["watch"].Events = s["watch"].Events[1:] }},
+		{"reordered events", ruleWatches, func(s sample) { slices.Reverse(s["watch"].Events) }},
+		{"error without a class", ruleErrorFormat, func(s sample) { s["try"].Outcome = outcomeMalformed }},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			s := newSample()
+			testCase.modify(s)
+			require.Contains(t, s.checkRecords(), testCase.expectedRule)
+		})
+	}
+}
+
+func TestCheckerCountsOnlyServiceTowardExpiry(t *testing.T) {
+	for interval, isLate := range map[time.Duration]bool{maxServingGap: true, 2 * maxServingGap: false} {
+		c := &checker{violations: map[string][]string{}}
+		for revision := range uint64(1000) {
+			c.observations = append(c.observations, observation{time.Duration(revision) * interval, revision})
+		}
+		c.checkCrashedSession(1, &sessionFacts{opened: record{request: request{Lease: defaultLease}}, ended: event{Revision: 999}}, 0)
+		require.Equal(t, isLate, len(c.violations[ruleExpiry]) > 0, "interval %v", interval)
+	}
+}
