@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/rookline/lockcell/internal/wire"
@@ -85,6 +86,9 @@ func (n *Node) describeProblem() string {
 		return "no primary" + n.describePeers()
 	case !n.IsCaughtUp() || !n.configuration.isVoter(n.identity.RaftId):
 		return "the replica is catching up"
+	case n.configuration.isJoint() && !slices.Contains(n.configuration.raft.VotersOutgoing, n.identity.RaftId):
+		// The cell still needs a majority of the outgoing voters, so it cannot yet lose the next disk.
+		return "the replica is replacing its previous voter"
 	default:
 		return ""
 	}
