@@ -7,6 +7,6 @@
 //	go test ./test/audit -v -count=1 -timeout 30m -run TestPromises -audit.duration 5m -audit.seed 7
 //
 // The seed selects the faults and the requests, but not their interleaving. A failed run keeps its
-// directory, and -audit.recheck DIRECTORY checks that history again. With GOFLAGS=-tags=defects and
+// directory, and -audit.recheck DIRECTORY checks that history again. With -tags defects, and
 // LOCKCELL_DEFECT=NAME in the environment, replicas and workers contain that deliberate bug.
 package audit
