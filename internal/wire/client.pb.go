@@ -573,7 +573,9 @@ type GatewayStatus struct {
 	Serving   bool `protobuf:"varint,3,opt,name=serving,proto3" json:"serving,omitempty"`
 	IsPrimary bool `protobuf:"varint,4,opt,name=is_primary,json=isPrimary,proto3" json:"is_primary,omitempty"`
 	// True while the gateway lags and relays every request to the primary.
-	Relaying      bool `protobuf:"varint,5,opt,name=relaying,proto3" json:"relaying,omitempty"`
+	Relaying bool `protobuf:"varint,5,opt,name=relaying,proto3" json:"relaying,omitempty"`
+	// True for the second or two before a planned stop, in which clients should move at leisure.
+	Draining      bool `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -639,6 +641,13 @@ func (x *GatewayStatus) GetIsPrimary() bool {
 func (x *GatewayStatus) GetRelaying() bool {
 	if x != nil {
 		return x.Relaying
+	}
+	return false
+}
+
+func (x *GatewayStatus) GetDraining() bool {
+	if x != nil {
+		return x.Draining
 	}
 	return false
 }
@@ -4914,14 +4923,15 @@ const file_client_proto_rawDesc = "" +
 	"\vServerHello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x122\n" +
 	"\x06status\x18\x02 \x01(\v2\x1a.lockcell.v1.GatewayStatusR\x06status\x12(\n" +
-	"\x05error\x18\x03 \x01(\v2\x12.lockcell.v1.ErrorR\x05error\"\x91\x01\n" +
+	"\x05error\x18\x03 \x01(\v2\x12.lockcell.v1.ErrorR\x05error\"\xad\x01\n" +
 	"\rGatewayStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\x06R\x06cellId\x12\x18\n" +
 	"\aserving\x18\x03 \x01(\bR\aserving\x12\x1d\n" +
 	"\n" +
 	"is_primary\x18\x04 \x01(\bR\tisPrimary\x12\x1a\n" +
-	"\brelaying\x18\x05 \x01(\bR\brelaying\"\xcf\r\n" +
+	"\brelaying\x18\x05 \x01(\bR\brelaying\x12\x1a\n" +
+	"\bdraining\x18\x06 \x01(\bR\bdraining\"\xcf\r\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12&\n" +
 	"\x02id\x18\x02 \x01(\v2\x16.lockcell.v1.RequestIdR\x02id\x12<\n" +

@@ -420,10 +420,12 @@ type Heartbeat struct {
 	LeaseNs int64  `protobuf:"varint,4,opt,name=lease_ns,json=leaseNs,proto3" json:"lease_ns,omitempty"`
 	Commit  uint64 `protobuf:"varint,5,opt,name=commit,proto3" json:"commit,omitempty"`
 	// The last entry that the receiver acknowledged. match_term is 0 if the primary has truncated it.
-	MatchIndex   uint64 `protobuf:"varint,6,opt,name=match_index,json=matchIndex,proto3" json:"match_index,omitempty"`
-	MatchTerm    uint64 `protobuf:"varint,7,opt,name=match_term,json=matchTerm,proto3" json:"match_term,omitempty"`
-	RoundTripNs  int64  `protobuf:"varint,8,opt,name=round_trip_ns,json=roundTripNs,proto3" json:"round_trip_ns,omitempty"`
-	LeaseClockNs int64  `protobuf:"varint,9,opt,name=lease_clock_ns,json=leaseClockNs,proto3" json:"lease_clock_ns,omitempty"`
+	MatchIndex  uint64 `protobuf:"varint,6,opt,name=match_index,json=matchIndex,proto3" json:"match_index,omitempty"`
+	MatchTerm   uint64 `protobuf:"varint,7,opt,name=match_term,json=matchTerm,proto3" json:"match_term,omitempty"`
+	RoundTripNs int64  `protobuf:"varint,8,opt,name=round_trip_ns,json=roundTripNs,proto3" json:"round_trip_ns,omitempty"`
+	// The longest recent gap between heartbeats that every reachable backup has seen.
+	CommonGapNs  int64 `protobuf:"varint,11,opt,name=common_gap_ns,json=commonGapNs,proto3" json:"common_gap_ns,omitempty"`
+	LeaseClockNs int64 `protobuf:"varint,9,opt,name=lease_clock_ns,json=leaseClockNs,proto3" json:"lease_clock_ns,omitempty"`
 	// A state checksum on which a majority agrees.
 	Verified      *StateChecksum `protobuf:"bytes,10,opt,name=verified,proto3" json:"verified,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -516,6 +518,13 @@ func (x *Heartbeat) GetRoundTripNs() int64 {
 	return 0
 }
 
+func (x *Heartbeat) GetCommonGapNs() int64 {
+	if x != nil {
+		return x.CommonGapNs
+	}
+	return 0
+}
+
 func (x *Heartbeat) GetLeaseClockNs() int64 {
 	if x != nil {
 		return x.LeaseClockNs
@@ -534,9 +543,14 @@ type HeartbeatReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	// 0 if the heartbeat's term was outdated.
-	Round         int64          `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
-	CaughtUp      bool           `protobuf:"varint,3,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
-	Applied       *StateChecksum `protobuf:"bytes,4,opt,name=applied,proto3" json:"applied,omitempty"`
+	Round    int64          `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	CaughtUp bool           `protobuf:"varint,3,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	Applied  *StateChecksum `protobuf:"bytes,4,opt,name=applied,proto3" json:"applied,omitempty"`
+	// As in PeerStatus; they select the successor of a planned stop.
+	Lagging         bool   `protobuf:"varint,5,opt,name=lagging,proto3" json:"lagging,omitempty"`
+	ConnectionCount uint32 `protobuf:"varint,6,opt,name=connection_count,json=connectionCount,proto3" json:"connection_count,omitempty"`
+	// The longest recent gap between heartbeats that the sender has seen.
+	PeakGapNs     int64 `protobuf:"varint,7,opt,name=peak_gap_ns,json=peakGapNs,proto3" json:"peak_gap_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -597,6 +611,27 @@ func (x *HeartbeatReply) GetApplied() *StateChecksum {
 		return x.Applied
 	}
 	return nil
+}
+
+func (x *HeartbeatReply) GetLagging() bool {
+	if x != nil {
+		return x.Lagging
+	}
+	return false
+}
+
+func (x *HeartbeatReply) GetConnectionCount() uint32 {
+	if x != nil {
+		return x.ConnectionCount
+	}
+	return 0
+}
+
+func (x *HeartbeatReply) GetPeakGapNs() int64 {
+	if x != nil {
+		return x.PeakGapNs
+	}
+	return 0
 }
 
 type StateChecksum struct {
@@ -672,10 +707,12 @@ type PeerStatus struct {
 	Copied bool `protobuf:"varint,11,opt,name=copied,proto3" json:"copied,omitempty"`
 	// The sender will not campaign.
 	DeclinesCandidacy bool `protobuf:"varint,12,opt,name=declines_candidacy,json=declinesCandidacy,proto3" json:"declines_candidacy,omitempty"`
-	// The sender's state is far behind its log, so among equal logs it campaigns last.
+	// The sender's state is far behind its log, so it campaigns after the other electable replicas.
 	Lagging bool `protobuf:"varint,18,opt,name=lagging,proto3" json:"lagging,omitempty"`
 	// A cold start does not wait for the sender's log.
 	DiskStalled bool `protobuf:"varint,19,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
+	// Among the rest, the one with the fewest client connections campaigns first.
+	ConnectionCount uint32 `protobuf:"varint,20,opt,name=connection_count,json=connectionCount,proto3" json:"connection_count,omitempty"`
 	// From the primary: the committed entry that admits the start named by echo_nonce.
 	AdmissionIndex    uint64 `protobuf:"varint,13,opt,name=admission_index,json=admissionIndex,proto3" json:"admission_index,omitempty"`
 	MembershipVersion uint64 `protobuf:"varint,14,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
@@ -815,6 +852,13 @@ func (x *PeerStatus) GetDiskStalled() bool {
 		return x.DiskStalled
 	}
 	return false
+}
+
+func (x *PeerStatus) GetConnectionCount() uint32 {
+	if x != nil {
+		return x.ConnectionCount
+	}
+	return 0
 }
 
 func (x *PeerStatus) GetAdmissionIndex() uint64 {
@@ -1400,7 +1444,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xba\x02\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xde\x02\n" +
 	"\tHeartbeat\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1411,18 +1455,22 @@ const file_peer_proto_rawDesc = "" +
 	"matchIndex\x12\x1d\n" +
 	"\n" +
 	"match_term\x18\a \x01(\x04R\tmatchTerm\x12\"\n" +
-	"\rround_trip_ns\x18\b \x01(\x03R\vroundTripNs\x12$\n" +
+	"\rround_trip_ns\x18\b \x01(\x03R\vroundTripNs\x12\"\n" +
+	"\rcommon_gap_ns\x18\v \x01(\x03R\vcommonGapNs\x12$\n" +
 	"\x0elease_clock_ns\x18\t \x01(\x03R\fleaseClockNs\x126\n" +
 	"\bverified\x18\n" +
-	" \x01(\v2\x1a.lockcell.v1.StateChecksumR\bverified\"\x8d\x01\n" +
+	" \x01(\v2\x1a.lockcell.v1.StateChecksumR\bverified\"\xf2\x01\n" +
 	"\x0eHeartbeatReply\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x03R\x05round\x12\x1b\n" +
 	"\tcaught_up\x18\x03 \x01(\bR\bcaughtUp\x124\n" +
-	"\aapplied\x18\x04 \x01(\v2\x1a.lockcell.v1.StateChecksumR\aapplied\"A\n" +
+	"\aapplied\x18\x04 \x01(\v2\x1a.lockcell.v1.StateChecksumR\aapplied\x12\x18\n" +
+	"\alagging\x18\x05 \x01(\bR\alagging\x12)\n" +
+	"\x10connection_count\x18\x06 \x01(\rR\x0fconnectionCount\x12\x1e\n" +
+	"\vpeak_gap_ns\x18\a \x01(\x03R\tpeakGapNs\"A\n" +
 	"\rStateChecksum\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xab\x05\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xd6\x05\n" +
 	"\n" +
 	"PeerStatus\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1a\n" +
@@ -1442,7 +1490,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x06copied\x18\v \x01(\bR\x06copied\x12-\n" +
 	"\x12declines_candidacy\x18\f \x01(\bR\x11declinesCandidacy\x12\x18\n" +
 	"\alagging\x18\x12 \x01(\bR\alagging\x12!\n" +
-	"\fdisk_stalled\x18\x13 \x01(\bR\vdiskStalled\x12'\n" +
+	"\fdisk_stalled\x18\x13 \x01(\bR\vdiskStalled\x12)\n" +
+	"\x10connection_count\x18\x14 \x01(\rR\x0fconnectionCount\x12'\n" +
 	"\x0fadmission_index\x18\r \x01(\x04R\x0eadmissionIndex\x12-\n" +
 	"\x12membership_version\x18\x0e \x01(\x04R\x11membershipVersion\x127\n" +
 	"\n" +
