@@ -90,7 +90,7 @@ func (l *limitedListener) acceptCounted() (*countedSocket, error) {
 			return nil, err
 		}
 		excessCount := s.socketCount.Add(1) - int64(s.config.MaxConnections)
-		socket := &countedSocket{Conn: accepted, count: &s.socketCount, isOverLimit: excessCount > 0}
+		socket := &countedSocket{Conn: transport.NewDirectSocket(accepted), count: &s.socketCount, isOverLimit: excessCount > 0}
 		if excessCount <= l.overflowCount {
 			return socket, nil
 		}
@@ -122,7 +122,7 @@ func (c *countedSocket) Close() error {
 
 // CloseWrite lets a server end its last response without a reset. net/http looks for it.
 func (c *countedSocket) CloseWrite() error {
-	if socket, ok := c.Conn.(*net.TCPConn); ok {
+	if socket, ok := c.Conn.(interface{ CloseWrite() error }); ok {
 		return socket.CloseWrite()
 	}
 	return errors.ErrUnsupported

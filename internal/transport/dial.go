@@ -93,7 +93,7 @@ func (m *Mesh) dialPeer(ctx context.Context, p *peer, channel Channel) (net.Conn
 		return nil, err
 	}
 	stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
-	socket, err := m.requestAcceptance(raw, Preamble{Version: wire.ProtocolVersion, Channel: channel, From: m.config.Name, To: p.name})
+	socket, err := m.requestAcceptance(NewDirectSocket(raw), Preamble{Version: wire.ProtocolVersion, Channel: channel, From: m.config.Name, To: p.name})
 	if !stop() {
 		err = ctx.Err()
 	}
