@@ -13,6 +13,9 @@ import (
 
 const (
 	maxEntryBytes = 1 << 20
+	// An entry need not wait for the previous one's commit if it has pipelineBytes, or after pipelineDelay.
+	pipelineBytes = 256 << 10
+	pipelineDelay = 5 * time.Millisecond
 	// maxQueuedBytes and maxQueuedReads are above what the gateways' own limits let them send.
 	maxQueuedBytes = 64 << 20
 	maxQueuedReads = 1 << 14
@@ -58,13 +61,13 @@ func (p *primary) enqueueBatch(batch []byte) {
 	}
 }
 
-// proposeEntries is the group commit: everything that arrived during the previous write goes into
-// one entry, with no batching timer.
+// proposeEntries is the group commit: everything that arrived while the previous entry was being
+// committed goes into one entry, which also announces that commit. A lone request never waits.
 func (c *Core) proposeEntries() {
 	p := c.primary
 	for len(p.batches) > 0 || c.isStampDue() {
 		uncommittedCount := c.CountUncommitted()
-		if uncommittedCount > 0 && (len(p.batches) == 0 || c.IsWriting() && p.queuedBytes < maxEntryBytes) {
+		if uncommittedCount > 0 && (len(p.batches) == 0 || p.queuedBytes < pipelineBytes && c.now-p.clock.stampedAt < pipelineDelay) {
 			return
 		}
 		if !c.proposeEntry(uncommittedCount) {
