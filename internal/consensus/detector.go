@@ -1,6 +1,9 @@
 package consensus
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // gapHalfLife is how fast the failure detector forgets a late heartbeat.
 const gapHalfLife = 20 * time.Second
@@ -13,9 +16,13 @@ type detector struct {
 	// lastPrimary sent the latest heartbeat, at heardAt in heardTerm.
 	lastPrimary *peer
 	heardAt     time.Duration
+	// silentSince is the time of the latest heartbeat or append.
+	silentSince time.Duration
 	heardTerm   uint64
 	// peakGap is the longest recent time between two heartbeats of one primary.
-	peakGap time.Duration
+	// commonGap is the least peakGap among the backups. It reveals stalls of the primary and of the
+	// whole network, and ignores one overloaded backup, which could otherwise delay every failover.
+	peakGap, commonGap time.Duration
 	// roundTrip and primaryCommit are from the latest heartbeat.
 	roundTrip     time.Duration
 	primaryCommit uint64
@@ -24,7 +31,7 @@ type detector struct {
 // SilenceTimeout returns the current time without heartbeats after which the primary is suspected.
 func (n *Node) SilenceTimeout() time.Duration {
 	timing := n.options.Timing
-	return max(timing.SilenceTimeout, min(2*n.detector.peakGap+2*n.detector.roundTrip, timing.MaxSilenceTimeout))
+	return max(timing.SilenceTimeout, min(n.detector.commonGap*3/2+n.detector.roundTrip, timing.MaxSilenceTimeout))
 }
 
 func (n *Node) trustPrimary(primary *peer) {
@@ -39,11 +46,31 @@ func (n *Node) trustPrimary(primary *peer) {
 		n.endElection()
 	}
 	d.primary, d.lastPrimary, d.heardAt, d.heardTerm = primary, primary, n.awake, n.progress.term
-	n.election.times.LastHeartbeat = n.now
+	n.noteActivity(n.progress.term)
+}
+
+// noteActivity records a message from the primary of term. Appends count too, because under a bulk
+// load they are what delays the heartbeats.
+func (n *Node) noteActivity(term uint64) {
+	if n.detector.primary != nil && term == n.progress.term {
+		n.detector.silentSince, n.election.times.LastHeartbeat = n.awake, n.now
+	}
+}
+
+func (n *Node) updateCommonGap() {
+	var gaps []time.Duration
+	for raftID, follower := range n.leadership.followers {
+		if n.isReachable(raftID) {
+			gaps = append(gaps, follower.peakGap)
+		}
+	}
+	if len(gaps) > 0 {
+		n.detector.commonGap = slices.Min(gaps)
+	}
 }
 
 func (n *Node) checkSilence() {
-	if n.detector.primary != nil && n.awake-n.detector.heardAt >= n.SilenceTimeout() {
+	if n.detector.primary != nil && n.awake-n.detector.silentSince >= n.SilenceTimeout() {
 		n.suspectPrimary("silence")
 	}
 }
@@ -53,6 +80,7 @@ func (n *Node) ReportPeerDown(name string) {
 	if primary := n.detector.primary; primary != nil && primary.name == name {
 		// The hint can overtake the last heartbeats, which travel on another connection.
 		primary.downUntil = n.now + 2*n.options.Timing.HeartbeatInterval
+		n.election.hasCrashHint = true
 		n.suspectPrimary("connection closed")
 	}
 }
@@ -62,7 +90,7 @@ func (n *Node) suspectPrimary(cause string) {
 		return
 	}
 	n.options.Logger.Info("lost the primary", "primary", n.detector.primary.name, "cause", cause,
-		"silence", n.awake-n.detector.heardAt)
+		"silence", n.awake-n.detector.silentSince)
 	n.detector.primary = nil
 	n.election.times.Suspected = n.now
 }

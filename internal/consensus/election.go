@@ -18,8 +18,8 @@ type ElectionTimes struct {
 
 // election decides when to campaign and when to release votes.
 //
-// Replicas without a primary exchange log positions first, and the most current log campaigns. The
-// others follow in rank order, one election timeout apart, in case it cannot reach a majority.
+// Replicas without a primary exchange log positions first, and the least loaded of those whose log
+// can win campaigns. The others follow in rank order, one election timeout apart, in case it cannot reach a majority.
 type election struct {
 	// promiseUntil is the end of the latest master lease that this replica may have supported.
 	promiseUntil time.Duration
@@ -41,6 +41,8 @@ type election struct {
 	notBefore, campaignAt time.Duration
 	attemptCount          int
 	resignedUntil         time.Duration
+	connectionCount       uint32
+	hasCrashHint          bool
 	retiring              bool
 	times                 ElectionTimes
 }
@@ -61,7 +63,7 @@ func (n *Node) endElection() {
 	e := &n.election
 	e.majoritySince, e.coldStartSince, e.coldStartElectors = 0, 0, nil
 	e.notBefore, e.campaignAt, e.attemptCount = 0, 0, 0
-	e.times = ElectionTimes{}
+	e.times, e.hasCrashHint = ElectionTimes{}, false
 }
 
 func (n *Node) enterTerm(term uint64) {
@@ -108,13 +110,14 @@ func (n *Node) getCandidateRank(electors electorate) (rank int, hasMajority bool
 	isOrdinary := n.configuration.voters.getSurplus(caughtUp.contains) >= 0
 	switch {
 	case isOrdinary && self.caughtUp:
-		return caughtUp.getRank(self), true
+		floor := caughtUp.getElectableFloor(n.configuration.voters)
+		return caughtUp.getRank(self, func(last logPosition) bool { return last.compare(floor) >= 0 }), true
 	case !n.mayVoteInColdStart(self.last):
 		return 0, false
 	case isOrdinary:
-		return len(caughtUp) + n.election.coldStartElectors.getRank(self), true
+		return len(caughtUp) + n.election.coldStartElectors.getRank(self, n.mayVoteInColdStart), true
 	default:
-		return n.election.coldStartElectors.getRank(self), true
+		return n.election.coldStartElectors.getRank(self, n.mayVoteInColdStart), true
 	}
 }
 
@@ -157,6 +160,20 @@ func (n *Node) campaign(electors electorate) {
 	n.deferCampaign()
 	n.election.attemptCount++
 	_ = n.raft.Campaign() // The library ignores a campaign that it cannot start; the next attempt follows.
+	if n.election.attemptCount == 1 && n.election.hasCrashHint && n.IsCaughtUp() {
+		n.skipPreVote(electors)
+	}
+}
+
+// skipPreVote takes the electors' statuses as their pre-votes, which saves a round trip. After a mere
+// silence the statuses may be outdated, since the primary can have resumed, but not after a crash.
+func (n *Node) skipPreVote(electors electorate) {
+	term := n.progress.term + 1
+	for _, member := range electors.selectCaughtUp() {
+		if member.term == n.detector.heardTerm && member.term+1 == term && member.last.compare(n.progress.last) <= 0 {
+			n.stepRaft(&raftpb.Message{Type: raftpb.MsgPreVoteResp.Enum(), From: &member.raftID, Term: &term})
+		}
+	}
 }
 
 func (n *Node) receiveVoteRequest(request *raftpb.Message, candidateNonce uint64) {

@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/rookline/lockcell/internal/wire"
@@ -10,10 +11,41 @@ import (
 
 // elector is a voter that has no primary and a working disk.
 type elector struct {
-	raftID                              uint64
-	term                                uint64
-	last                                logPosition
-	caughtUp, copied, declines, lagging bool
+	raftID                     uint64
+	term                       uint64
+	last                       logPosition
+	caughtUp, copied, declines bool
+	load                       candidateLoad
+}
+
+// candidateLoad says how much a replica's election would disturb the cell. Clients leave the gateway
+// of a primary, and moving them costs more than the election itself.
+type candidateLoad struct {
+	lagging         bool
+	connectionCount uint32
+}
+
+func (l candidateLoad) compare(other candidateLoad) int {
+	switch {
+	case l.lagging == other.lagging:
+		return cmp.Compare(l.connectionCount, other.connectionCount)
+	case l.lagging:
+		return 1
+	default:
+		return -1
+	}
+}
+
+// SetConnectionCount reports the number of client connections of this replica's gateway.
+func (n *Node) SetConnectionCount(connectionCount uint32) {
+	// During an election the load must not change, or the replicas would rank each other differently.
+	if n.hasPrimary() {
+		n.election.connectionCount = connectionCount
+	}
+}
+
+func (n *Node) getOwnLoad() candidateLoad {
+	return candidateLoad{n.IsLagging(), n.election.connectionCount}
 }
 
 // electorate is the set of electors that this replica currently hears from, itself included.
@@ -35,7 +67,7 @@ func (n *Node) declinesCandidacy() bool {
 }
 
 func (n *Node) getOwnElector() elector {
-	return elector{n.identity.RaftId, n.progress.term, n.progress.last, n.IsCaughtUp(), n.isCopied(), n.declinesCandidacy(), n.IsLagging()}
+	return elector{n.identity.RaftId, n.progress.term, n.progress.last, n.IsCaughtUp(), n.isCopied(), n.declinesCandidacy(), n.getOwnLoad()}
 }
 
 func (n *Node) collectElectorate() electorate {
@@ -45,7 +77,8 @@ func (n *Node) collectElectorate() electorate {
 			(n.configuration.isVoter(source.raftID) || hasRaftID(FindMember(n.directory.membership, source.name), source.raftID)) {
 			electors = append(electors, elector{
 				source.raftID, status.Term, logPosition{status.LastTerm, status.LastIndex},
-				status.Phase == wire.Phase_PHASE_CAUGHT_UP, status.Copied, status.DeclinesCandidacy, status.Lagging,
+				status.Phase == wire.Phase_PHASE_CAUGHT_UP, status.Copied, status.DeclinesCandidacy,
+				candidateLoad{status.Lagging, status.ConnectionCount},
 			})
 		}
 	}
@@ -64,23 +97,22 @@ func (e electorate) selectCaughtUp() electorate {
 	return e.without(func(member elector) bool { return !member.caughtUp })
 }
 
-// precedes reports whether e should campaign before other.
-func (e elector) precedes(other elector) bool {
-	if e.last == other.last && e.lagging != other.lagging {
-		return other.lagging
-	}
-	return cmp.Or(e.last.compare(other.last), cmp.Compare(e.raftID, other.raftID)) > 0
-}
-
 // getRank returns the number of electors that should campaign before self.
-func (e electorate) getRank(self elector) int {
-	rank := 0
+func (e electorate) getRank(self elector, isElectable func(logPosition) bool) int {
+	rank, isSelfElectable := 0, isElectable(self.last)
 	for _, other := range e {
-		if !other.declines && other.precedes(self) {
+		precedes := cmp.Or(self.load.compare(other.load), cmp.Compare(other.raftID, self.raftID)) > 0
+		if !other.declines && (precedes || !isSelfElectable) && isElectable(other.last) {
 			rank++
 		}
 	}
 	return rank
+}
+
+// getElectableFloor returns the least current log for which a quorum of e would vote. e holds a quorum.
+func (e electorate) getElectableFloor(voters voterSets) logPosition {
+	sorted := slices.SortedFunc(slices.Values(e), func(a, b elector) int { return a.last.compare(b.last) })
+	return sorted[sort.Search(len(sorted), func(i int) bool { return voters.getSurplus(electorate(sorted[:i+1]).contains) >= 0 })].last
 }
 
 // selectColdStartElectors returns those of electors that count toward a cold start, and how long

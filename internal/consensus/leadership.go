@@ -36,8 +36,10 @@ type leadership struct {
 // follower is the primary's view of one other Raft ID.
 type follower struct {
 	answeredRound time.Duration
+	peakGap       time.Duration
 	repliedAt     time.Duration // awake time
 	caughtUp      bool
+	load          candidateLoad
 	// match is the library's Progress.Match at the latest round. isStuck says that it had not
 	// moved since the round before, although entries were outstanding.
 	match     uint64
@@ -133,6 +135,7 @@ func (n *Node) tickPrimary() {
 	if n.now >= l.nextProbe {
 		l.nextProbe = n.now + n.getStatusInterval()
 		n.probeMembers()
+		n.updateCommonGap()
 		n.repairMembership()
 	}
 }

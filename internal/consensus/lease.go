@@ -68,7 +68,7 @@ func (n *Node) startRound() {
 		n.send(receiver, &wire.PeerMessage{Heartbeat: &wire.Heartbeat{
 			To: raftID, Term: n.progress.term, Round: int64(lease.latestRound), LeaseNs: int64(n.options.Timing.MasterLease),
 			Commit: n.progress.commitIndex, MatchIndex: progress.Match, MatchTerm: matchTerm,
-			RoundTripNs: int64(n.detector.roundTrip),
+			RoundTripNs: int64(n.detector.roundTrip), CommonGapNs: int64(n.detector.commonGap),
 		}})
 	})
 	n.updateConfirmedRound()
@@ -109,9 +109,11 @@ func (n *Node) receiveHeartbeat(sender *peer, heartbeat *wire.Heartbeat) {
 	n.election.heldVotes = nil
 	n.election.promiseUntil = max(n.election.promiseUntil, n.now+time.Duration(heartbeat.LeaseNs))
 	n.detector.roundTrip, n.detector.primaryCommit = time.Duration(heartbeat.RoundTripNs), heartbeat.Commit
+	n.detector.commonGap = time.Duration(heartbeat.CommonGapNs)
 	n.trustPrimary(sender)
 	n.send(sender, &wire.PeerMessage{HeartbeatReply: &wire.HeartbeatReply{
 		Term: heartbeat.Term, Round: heartbeat.Round, CaughtUp: n.IsCaughtUp() && !n.isDiskStalled() && !n.election.retiring,
+		Lagging: n.IsLagging(), ConnectionCount: n.election.connectionCount, PeakGapNs: int64(n.detector.peakGap),
 	}})
 }
 
@@ -138,6 +140,7 @@ func (n *Node) receiveHeartbeatReply(sender *peer, reply *wire.HeartbeatReply) {
 		return
 	}
 	follower.answeredRound, follower.repliedAt, follower.caughtUp = time.Duration(reply.Round), n.awake, reply.CaughtUp
+	follower.load, follower.peakGap = candidateLoad{reply.Lagging, reply.ConnectionCount}, time.Duration(reply.PeakGapNs)
 	n.updateConfirmedRound()
 	if follower.isStuck && n.now >= follower.nextRetry {
 		// The library answers each heartbeat response with an append of up to maxAppendBytes. A moving

@@ -20,11 +20,12 @@ import (
 
 // Flow control of the Raft library.
 const (
-	maxAppendBytes      = 1 << 20
+	maxAppendBytes      = 256 << 10
 	maxInflightMessages = 512
-	maxInflightBytes    = 8 << 20
-	maxApplyingBytes    = 8 << 20
-	maxUnappliedBytes   = 64 << 20
+	// maxInflightBytes bounds the queue that a backup's catch-up builds on the primary's network link.
+	maxInflightBytes  = 1 << 20
+	maxApplyingBytes  = 8 << 20
+	maxUnappliedBytes = 64 << 20
 )
 
 // ErrDataLoss reports that the replica's data is not what it acknowledged. The caller must set the
@@ -180,9 +181,17 @@ func (n *Node) receiveRaftMessage(message *raftpb.Message, candidateNonce uint64
 	}
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgAppResp:
-		if n.acceptsTerm(message.GetTerm()) {
-			n.stepRaft(message)
+		if !n.acceptsTerm(message.GetTerm()) {
+			return
 		}
+		if message.GetType() == raftpb.MsgAppResp && message.GetIndex() == 0 && !message.GetReject() {
+			// This answers an append of an older term. If the receiver leads the newer term too, the
+			// library would take it for the acknowledgement of an empty log, and send a snapshot.
+			n.raiseTerm(message.GetTerm())
+			return
+		}
+		n.noteActivity(message.GetTerm())
+		n.stepRaft(message)
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		n.receiveVoteRequest(message, candidateNonce)
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
@@ -243,7 +252,7 @@ func (n *Node) NextWakeup() time.Duration {
 		wakeup = min(wakeup, n.election.campaignAt)
 	}
 	if n.detector.primary != nil {
-		wakeup = min(wakeup, n.now+n.detector.heardAt+n.SilenceTimeout()-n.awake)
+		wakeup = min(wakeup, n.now+n.detector.silentSince+n.SilenceTimeout()-n.awake)
 	}
 	return wakeup
 }

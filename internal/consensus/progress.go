@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -24,6 +25,9 @@ type logProgress struct {
 	commitIndex    uint64
 	deliveredIndex uint64 // passed to Effects.Apply
 	appliedIndex   uint64
+	// acknowledged is the term and index of the latest acknowledgement, sent at acknowledgedAt.
+	acknowledged   logPosition
+	acknowledgedAt time.Duration
 
 	pendingWriteCount int
 	// writeProgressAt and applyProgressAt are the awake times at which pending work last started or moved.
@@ -71,13 +75,37 @@ func (n *Node) drainRaft() {
 				n.enterTerm(ready.GetTerm())
 			}
 		}
-		for _, message := range ready.Messages {
-			n.dispatchRaftMessage(message)
+		for i, message := range ready.Messages {
+			if !isSuperseded(message, ready.Messages[i+1:]) {
+				n.dispatchRaftMessage(message)
+			}
 		}
 		if ready.SoftState != nil {
 			n.updateRole(ready.RaftState == raft.StateLeader)
 		}
 	}
+}
+
+// isSuperseded reports whether message only announces a commit index that one of later also carries.
+func isSuperseded(message *raftpb.Message, later []*raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 &&
+		slices.ContainsFunc(later, func(other *raftpb.Message) bool {
+			return other.GetType() == raftpb.MsgApp && other.GetTo() == message.GetTo()
+		})
+}
+
+// isRepeatedAcknowledgement reports whether response says what the primary was just told, as the
+// answer to an append without entries does.
+func (n *Node) isRepeatedAcknowledgement(response *raftpb.Message) bool {
+	if response.GetType() != raftpb.MsgAppResp || response.GetReject() {
+		return false
+	}
+	position := logPosition{response.GetTerm(), response.GetIndex()}
+	if position == n.progress.acknowledged && n.now-n.progress.acknowledgedAt < appendRetryInterval/2 {
+		return true
+	}
+	n.progress.acknowledged, n.progress.acknowledgedAt = position, n.now
+	return false
 }
 
 func (n *Node) dispatchRaftMessage(message *raftpb.Message) {
@@ -135,7 +163,7 @@ func (n *Node) FinishPersist(messages []*raftpb.Message) {
 				n.election.heldVotes = append(n.election.heldVotes, response)
 			case response.GetTo() == n.identity.RaftId:
 				n.stepRaft(response)
-			default:
+			case !n.isRepeatedAcknowledgement(response):
 				n.sendRaftMessage(response)
 			}
 		}

@@ -58,9 +58,9 @@ type Timing struct {
 // DefaultTiming returns the default settings.
 func DefaultTiming() Timing {
 	return Timing{
-		HeartbeatInterval: 10 * time.Millisecond,
-		MasterLease:       50 * time.Millisecond,
-		SilenceTimeout:    150 * time.Millisecond,
+		HeartbeatInterval: 5 * time.Millisecond,
+		MasterLease:       20 * time.Millisecond,
+		SilenceTimeout:    60 * time.Millisecond,
 		MaxSilenceTimeout: time.Second,
 	}
 }

@@ -19,12 +19,13 @@ func (n *Node) Retire() {
 // CanTransfer reports whether the replica is a primary with a healthy backup to take over.
 func (n *Node) CanTransfer() bool { return n.leadership != nil && n.chooseSuccessor() != 0 }
 
-// chooseSuccessor returns the healthy voter with the longest log, or 0.
+// chooseSuccessor returns the least loaded healthy voter, or 0.
 func (n *Node) chooseSuccessor() uint64 {
-	var successor, bestMatch uint64
-	n.visitFollowers(func(raftID uint64, _ *follower, progress *tracker.Progress) {
-		if !progress.IsLearner && n.isHealthy(raftID) && progress.Match >= bestMatch {
-			successor, bestMatch = raftID, progress.Match
+	var successor uint64
+	var leastLoad candidateLoad
+	n.visitFollowers(func(raftID uint64, follower *follower, progress *tracker.Progress) {
+		if !progress.IsLearner && n.isHealthy(raftID) && (successor == 0 || follower.load.compare(leastLoad) < 0) {
+			successor, leastLoad = raftID, follower.load
 		}
 	})
 	return successor
