@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/rookline/lockcell/internal/companion"
 	"github.com/rookline/lockcell/internal/consensus"
 	"github.com/rookline/lockcell/internal/gateway"
 	"github.com/rookline/lockcell/internal/pki"
@@ -35,6 +36,9 @@ func newServeCommand() *cobra.Command {
 			if err := settings.complete(command); err != nil {
 				return err
 			}
+			companions := companion.Start(settings.config.Logger)
+			defer companions.Close()
+			settings.config.CrashNotifier = companions
 			return server.Run(command.Context(), settings.config)
 		},
 	}

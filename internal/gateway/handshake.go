@@ -13,7 +13,9 @@ import (
 const (
 	// A full handshake costs a server about 0.4 ms, so this rate takes about a fifth of each core.
 	handshakesPerCoreSecond = 500
-	handshakeBurstPerCore   = 4
+	// The primary takes fewer, since a stall there starts an election.
+	primaryHandshakesPerCoreSecond = 125
+	handshakeBurstPerCore          = 4
 	// A handshake that cannot start within maxHandshakeQueueDelay is refused at once, since its
 	// client would give up first and the work would be wasted.
 	maxHandshakeQueueDelay = 2 * time.Second
@@ -28,6 +30,14 @@ type handshakeLimiter struct{ starts *rate.Limiter }
 func newHandshakeLimiter() handshakeLimiter {
 	coreCount := runtime.GOMAXPROCS(0)
 	return handshakeLimiter{rate.NewLimiter(rate.Limit(coreCount*handshakesPerCoreSecond), coreCount*handshakeBurstPerCore)}
+}
+
+func (l handshakeLimiter) setRole(isPrimary bool) {
+	perCoreSecond := handshakesPerCoreSecond
+	if isPrimary {
+		perCoreSecond = primaryHandshakesPerCoreSecond
+	}
+	l.starts.SetLimit(rate.Limit(runtime.GOMAXPROCS(0) * perCoreSecond))
 }
 
 // waitForAdmission blocks until one handshake may start.

@@ -15,9 +15,10 @@ const (
 
 	// The status changes during a failover, when CPU time is scarcest, so pushes are paced. A
 	// status that tells clients to leave is pushed faster than one that only informs them.
-	statusPushInterval     = time.Millisecond
-	urgentStatusPushCount  = 256
-	routineStatusPushCount = 16
+	statusPushInterval    = time.Millisecond
+	urgentStatusPushCount = 256
+	// A routine push is spread over about routineStatusPushSteps intervals.
+	routineStatusPushSteps = 700
 )
 
 // SetStatus publishes a copy of status to the clients. It never blocks.
@@ -30,6 +31,7 @@ func (s *Service) SetStatus(status *wire.GatewayStatus) {
 		return
 	}
 	s.status.Store(status)
+	s.handshakes.setRole(status.IsPrimary)
 	s.trackOutageLocked(!status.Serving || status.Relaying)
 	select {
 	case s.statusChanged <- struct{}{}:
@@ -80,11 +82,12 @@ func (s *Service) runStatusPushes() {
 // pushStatus stops early if the status changes again. The order of connections is random, so
 // repeated changes do not starve any of them.
 func (s *Service) pushStatus() {
-	status, pushCount := s.status.Load(), routineStatusPushCount
+	status, receivers := s.status.Load(), s.listConnections()
+	pushCount := 1 + len(receivers)/routineStatusPushSteps
 	if !status.Serving {
 		pushCount = urgentStatusPushCount
 	}
-	for connections := range slices.Chunk(s.listConnections(), pushCount) {
+	for connections := range slices.Chunk(receivers, pushCount) {
 		if s.status.Load() != status || s.ctx.Err() != nil {
 			return
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/rookline/lockcell/internal/gateway"
 	"github.com/rookline/lockcell/internal/pki"
 	"github.com/rookline/lockcell/internal/storage"
+	"github.com/rookline/lockcell/internal/transport"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
@@ -32,6 +33,9 @@ type Config struct {
 	Insecure    bool
 	// ConfirmCopiedData lets a copied data directory count toward a cold start.
 	ConfirmCopiedData bool
+
+	// CrashNotifier, if not nil, tells the peers of this process's death sooner than the kernel does.
+	CrashNotifier transport.CrashNotifier
 
 	Timing            consensus.Timing
 	LogRetentionBytes uint64

@@ -116,6 +116,7 @@ func (e *engine) runCore() (err error) {
 		if now >= nextMaintenance {
 			nextMaintenance = now + maintenanceInterval
 			e.requestMaintenance()
+			e.core.SetConnectionCount(uint32(e.server.service.Statistics().Connections))
 		}
 		wakeup = e.core.NextWakeup()
 		timer.Reset(wakeup - now)

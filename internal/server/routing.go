@@ -23,8 +23,8 @@ type routerEvent struct {
 
 // gatewayState is the comparable form of wire.GatewayStatus.
 type gatewayState struct {
-	cellID                       uint64
-	serving, isPrimary, relaying bool
+	cellID                                 uint64
+	serving, isPrimary, relaying, draining bool
 }
 
 func (s *server) postToRouter(run func(*router.Router)) { s.routerInbox.put(routerEvent{run: run}) }
@@ -61,8 +61,8 @@ func (s *server) runRouter(ctx context.Context) {
 			}
 		}
 		r.Flush()
-		serving := (view.Primary != "" || now < servingUntil) && !s.retiring.Load()
-		if current := (gatewayState{s.cellID.Load(), serving, view.Primary == s.config.Name, view.Lagging}); current != published {
+		serving := view.Primary != "" || now < servingUntil
+		if current := (gatewayState{s.cellID.Load(), serving, view.Primary == s.config.Name, view.Lagging, s.retiring.Load()}); current != published {
 			published = current
 			s.publishStatus(current)
 		}
@@ -71,7 +71,8 @@ func (s *server) runRouter(ctx context.Context) {
 
 func (s *server) publishStatus(current gatewayState) {
 	s.service.SetStatus(&wire.GatewayStatus{
-		Name: s.config.Name, CellId: current.cellID, Serving: current.serving, IsPrimary: current.isPrimary, Relaying: current.relaying,
+		Name: s.config.Name, CellId: current.cellID, Serving: current.serving, IsPrimary: current.isPrimary,
+		Relaying: current.relaying, Draining: current.draining,
 	})
 }
 

@@ -26,9 +26,9 @@ import (
 
 const (
 	// retireTimeout bounds the leadership transfer of a planned stop, and drainTimeout the wait for
-	// the requests in progress after it.
+	// clients to move their requests elsewhere.
 	retireTimeout = 2 * time.Second
-	drainTimeout  = time.Second
+	drainTimeout  = 2 * time.Second
 	// drainQuietPeriod is how long after the status push no request may be pending.
 	drainQuietPeriod = 50 * time.Millisecond
 	pollInterval     = 5 * time.Millisecond
@@ -82,6 +82,7 @@ func Run(ctx context.Context, config Config) error {
 	s.service = gateway.NewService(s, config.Gateway)
 	s.mesh = transport.NewMesh(transport.MeshConfig{
 		Name: config.Name, Listener: ports.peer, Credentials: config.Credentials, Handler: s, Logger: s.logger,
+		CrashNotifier: config.CrashNotifier,
 	})
 	s.logger.Info("serving", "peer_address", ports.peer.Addr().String(), "client_address", ports.client.Addr().String(),
 		"http_address", ports.http.Addr().String(), "tls", config.Credentials != nil)
@@ -120,7 +121,7 @@ func (s *server) retire(ctx context.Context) {
 	})
 	quietSince := time.Now()
 	pollUntil(ctx, drainTimeout, func() bool {
-		if s.service.Statistics().BytesInFlight > 0 {
+		if load := s.service.Statistics(); load.BytesInFlight+load.LockWaits+load.Watches > 0 {
 			quietSince = time.Now()
 		}
 		return time.Since(quietSince) >= drainQuietPeriod
