@@ -13,8 +13,9 @@ import (
 type rank uint8
 
 const (
-	rankBackup rank = iota
-	rankPrimary
+	rankPreferred rank = iota
+	// rankAvoided is the primary, or a gateway that is about to stop.
+	rankAvoided
 	rankRelaying
 	// rankStalled and the ranks after it are not usable. A stalled gateway reports that it is serving,
 	// but its latest request timed out or was unavailable.
@@ -29,9 +30,10 @@ const stallPenalty = 5 * time.Second
 
 // connection is an established connection to one gateway. A time of 0 means "not set".
 type connection struct {
-	endpoint *endpoint
-	frames   *transport.Conn
-	status   *wire.GatewayStatus
+	endpoint       *endpoint
+	frames         *transport.Conn
+	status         *wire.GatewayStatus
+	prefersPrimary bool
 	// copies holds the unanswered copies by tag, also of calls that have ended.
 	copies  map[uint64]sentCopy
 	streams map[uint64]*Stream
@@ -68,10 +70,10 @@ func (c *connection) getRank(now time.Duration) rank {
 		return rankStalled
 	case c.status.GetRelaying():
 		return rankRelaying
-	case c.status.GetIsPrimary():
-		return rankPrimary
+	case c.status.GetIsPrimary() != c.prefersPrimary || c.status.GetDraining():
+		return rankAvoided
 	default:
-		return rankBackup
+		return rankPreferred
 	}
 }
 

@@ -63,7 +63,7 @@ func (p *Pool) getDialReason(now time.Duration) dialReason {
 		return reasonNoneServing
 	case p.active.getRank(now) == rankStalled:
 		return reasonAllStalled
-	case p.active.getRank(now) > rankBackup:
+	case p.active.getRank(now) > rankPreferred:
 		return reasonOnlyPrimary
 	case p.countConnectionsBefore(rankSilent, now) < targetConnectionCount:
 		return reasonNoStandby
@@ -160,7 +160,7 @@ func (p *Pool) addConnection(target *endpoint, frames *transport.Conn, status *w
 		return err
 	}
 	c := &connection{
-		endpoint: target, frames: frames, status: status, receivedAt: now,
+		endpoint: target, frames: frames, status: status, receivedAt: now, prefersPrimary: p.config.PreferPrimary,
 		copies: make(map[uint64]sentCopy), streams: make(map[uint64]*Stream),
 	}
 	target.connection = c

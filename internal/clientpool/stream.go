@@ -159,7 +159,7 @@ func (s *Stream) scheduleMove(now time.Duration) {
 	if s.reopenAt != 0 {
 		return
 	}
-	if connectionRank := s.connection.getRank(now); connectionRank == rankPrimary || connectionRank == rankRetired {
+	if connectionRank := s.connection.getRank(now); connectionRank == rankAvoided || connectionRank == rankRetired {
 		s.reopenAt = now + addJitter(demotedMoveDelay)
 	} else {
 		s.reopenAt = s.getMoveTime(failedMoveDelay, now)
