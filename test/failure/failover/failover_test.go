@@ -88,7 +88,6 @@ func TestResumedPrimaryServesNoStaleReadAndGrantsNoLock(t *testing.T) {
 }
 
 func TestRepeatedKillsLeaveIdenticalStates(t *testing.T) {
-	t.Parallel()
 	// With a short log, some restarts need a snapshot.
 	cell := harness.StartProcesses(t, celltest.Options{ReplicaCount: 5, Arguments: []string{"--log-retention-bytes=1"}})
 	load := harness.StartLoad(t, cell.Endpoints(), 4<<10)
