@@ -9,10 +9,9 @@ import (
 )
 
 const (
-	// maxSentBytes bounds a gateway's unanswered requests, and so the primary's queue. Requests
-	// beyond it wait here, where renewals and releases can overtake them.
-	maxSentBytes = 2 << 20
-	// commandOverheadBytes is added to each request's size, so that maxSentBytes also bounds their number.
+	// largeRequestBytes is the size from which a request belongs to laneLarge.
+	largeRequestBytes = 16 << 10
+	// commandOverheadBytes is added to each request's size, so that a window also bounds their number.
 	commandOverheadBytes = 256
 	maxBatchBytes        = 512 << 10
 	// gatewayIDLifetime is how long, on the lease clock, the result of a gateway-assigned ID is kept.
@@ -20,10 +19,29 @@ const (
 	maxResendBackoff  = 3
 )
 
+// Each kind of request has a lane with its own queue and window, so that none can starve another:
+// renewals pass a mass shutdown's releases, and small requests pass a bulk import.
+const (
+	laneRenewals = iota
+	laneReleases
+	laneSmall
+	laneLarge
+	laneCount
+)
+
+// windowBytes bounds the unanswered requests of each lane, and so the primary's single queue.
+var windowBytes = [laneCount]int{laneRenewals: 2 << 20, laneReleases: 256 << 10, laneSmall: 1 << 20, laneLarge: 1 << 20}
+
+type lane struct {
+	queue     []*Call
+	sentBytes int
+}
+
 // forwarding is the state of a call that goes to the primary.
 type forwarding struct {
 	token     uint64
 	sizeBytes int
+	laneIndex int
 	// sendNumber orders the sends of all calls. It is 0 while the call is queued.
 	sendNumber uint64
 	sentAt     time.Duration
@@ -38,10 +56,8 @@ type forwarding struct {
 // forwarder holds the calls for the primary. Finished calls leave the slices lazily.
 type forwarder struct {
 	callByToken map[uint64]*Call
-	// queues holds the unsent calls: those with priority, then the others.
-	queues    [2][]*Call
-	sent      []*Call
-	sentBytes int
+	lanes       [laneCount]lane
+	sent        []*Call
 
 	lastToken, lastSendNumber uint64
 	// answeredNumber is the latest send that was answered, at answeredAt.
@@ -50,11 +66,17 @@ type forwarder struct {
 	resetCount     int
 }
 
-func getQueueIndex(call *Call) int {
-	if call.Request.HasPriority() {
-		return 0
+func chooseLane(call *Call) int {
+	switch {
+	case call.Request.GetRenewSessions() != nil:
+		return laneRenewals
+	case call.Request.HasPriority():
+		return laneReleases
+	case call.sizeBytes < largeRequestBytes:
+		return laneSmall
+	default:
+		return laneLarge
 	}
-	return 1
 }
 
 func (r *Router) enqueue(call *Call) {
@@ -62,17 +84,17 @@ func (r *Router) enqueue(call *Call) {
 	f.lastToken++
 	call.token, call.sizeBytes = f.lastToken, call.Request.SizeVT()+commandOverheadBytes
 	f.callByToken[call.token] = call
-	index := getQueueIndex(call)
-	f.queues[index] = append(f.queues[index], call)
+	call.laneIndex = chooseLane(call)
+	f.lanes[call.laneIndex].queue = append(f.lanes[call.laneIndex].queue, call)
 }
 
 func (r *Router) sendQueued() {
 	f := &r.forwarder
 	var direct, relayed []*wire.Command
 	batchBytes := 0
-	for index, limit := range [...]int{2 * maxSentBytes, maxSentBytes} {
-		queue, takenCount := f.queues[index], 0
-		for ; takenCount < len(queue) && f.sentBytes < limit; takenCount++ {
+	for index, limit := range windowBytes {
+		queue, takenCount := f.lanes[index].queue, 0
+		for ; takenCount < len(queue) && f.lanes[index].sentBytes < limit; takenCount++ {
 			call := queue[takenCount]
 			if call.finished {
 				continue
@@ -89,8 +111,8 @@ func (r *Router) sendQueued() {
 			}
 		}
 		clear(queue[:takenCount])
-		if f.queues[index] = queue[takenCount:]; takenCount == len(queue) {
-			f.queues[index] = queue[:0]
+		if f.lanes[index].queue = queue[takenCount:]; takenCount == len(queue) {
+			f.lanes[index].queue = queue[:0]
 		}
 	}
 	r.sendCommands(direct, relayed)
@@ -116,7 +138,7 @@ func (r *Router) markSent(call *Call) *wire.Command {
 	call.sendNumber, call.sentAt = f.lastSendNumber, r.now
 	call.sendCount++
 	f.sent = append(f.sent, call)
-	f.sentBytes += call.sizeBytes
+	f.lanes[call.laneIndex].sentBytes += call.sizeBytes
 	return &wire.Command{Token: call.token, Caller: call.Caller, Request: call.Request}
 }
 
@@ -170,7 +192,7 @@ func (r *Router) finish(call *Call, response *wire.Response) {
 	f := &r.forwarder
 	delete(f.callByToken, call.token)
 	if call.sendNumber != 0 {
-		f.sentBytes -= call.sizeBytes
+		f.lanes[call.laneIndex].sentBytes -= call.sizeBytes
 	}
 	call.finished = true
 	call.Done(response)
@@ -189,20 +211,19 @@ func (r *Router) resendLost() {
 // requeueSent moves the selected calls to the front of their queues.
 func (r *Router) requeueSent(isSelected func(*Call) bool) {
 	f := &r.forwarder
-	var requeued [2][]*Call
+	var requeued [laneCount][]*Call
 	f.sent = slices.DeleteFunc(f.sent, func(call *Call) bool {
 		if call.finished || !isSelected(call) {
 			return call.finished
 		}
 		call.sendNumber = 0
-		f.sentBytes -= call.sizeBytes
-		index := getQueueIndex(call)
-		requeued[index] = append(requeued[index], call)
+		f.lanes[call.laneIndex].sentBytes -= call.sizeBytes
+		requeued[call.laneIndex] = append(requeued[call.laneIndex], call)
 		return true
 	})
 	for index, calls := range requeued {
 		if len(calls) > 0 {
-			f.queues[index] = slices.Concat(calls, f.queues[index])
+			f.lanes[index].queue = slices.Concat(calls, f.lanes[index].queue)
 		}
 	}
 }
@@ -225,7 +246,7 @@ func (r *Router) expireForwarded() {
 		return call.finished
 	}
 	f.sent = slices.DeleteFunc(f.sent, expire)
-	for index := range f.queues {
-		f.queues[index] = slices.DeleteFunc(f.queues[index], expire)
+	for index := range f.lanes {
+		f.lanes[index].queue = slices.DeleteFunc(f.lanes[index].queue, expire)
 	}
 }
