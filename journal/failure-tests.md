@@ -40,10 +40,17 @@ about 200 ms.
 One run of the majority-loss test passed in 74 s instead of 7 s, on a heavily overloaded machine. It did not recur, and the
 cause is unknown; the harness now logs the duration of each command.
 
+## Testing the tests
+
+Five deliberate bugs each failed the test meant for them: a vote from an empty disk, leases restarted at each election, an
+acknowledgement before fsync, a snapshot that pins no log, and reads without a lease (3 runs of 5, because the resumed
+primary can learn of its successor first). A first attempt with `GOFLAGS=-tags=defects` caught none of those that need real
+processes, apparently because `go tool`, which builds their binary, ignores the tag. The runs used a copy without it.
+
 ## Full-size runs
 
-`go test ./test/failure/PACKAGE -full-size`, once each, with default timeouts on two cores of a machine with a load average
-of about 70. All passed.
+`go test ./test/failure/PACKAGE -full-size`, once each, with a silence timeout of 150 ms, on two cores of a machine with a
+load average of about 70. All passed.
 
 | Test | Size | Observation |
 |---|---|---|
