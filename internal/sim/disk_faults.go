@@ -60,7 +60,6 @@ func (in *injector) divergeState(target *host) bool {
 	return true
 }
 
-
 // loseDataInBareMajority lets a bare majority commit entries. Then target loses them and changes
 // sides, so that the hosts without them are a majority.
 func (in *injector) loseDataInBareMajority(target *host) bool {
