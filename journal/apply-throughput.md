@@ -28,3 +28,5 @@ differences mean anything. Wall time in the last two runs was 2 to 5 times the C
 **Open.** 5 µs has not been shown. What remains is mostly cache misses: a quarter is the apply thread's share of the
 prefetch, and another quarter is the three hash tables that a write passes through. `Open` took 157 ms for 46,000 sessions
 and 1.7 s for 400,000; it has since been changed to load leases, results and locks in parallel, which is not measured.
+
+`state-store-speed.md` continues this work and replaces the drain every 100 ms.

@@ -32,3 +32,10 @@ Pebble's open time is the mean of only three, the first of them directly after t
 **What failed.** The first checksum did not cover the salt, on the reasoning that it is compared anyway. But the prologue
 defines the salt: one flipped bit there made the newest segment look empty, and three synced entries vanished without an
 error. The bit-flip test found it.
+
+**Choice.** Segments. In the drill at the reference load, one run each, they lowered the median write latency from 19.2 to
+15.6 ms and the p99 from 48 to 44 ms, at equal CPU. Commit 92be491, "Remove the Pebble implementation of the Raft log",
+removes the other.
+
+The entry cache stays at 32 MiB or 8,192 entries. By calculation that is 8 s of the reference load, which covers a killed
+replica's restart, and 1.3 s at ten times the rates, which covers followers that are up. Others are served from the disk.

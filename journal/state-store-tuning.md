@@ -25,3 +25,5 @@ Opening and closing the directory then took 69 ms. That run's preload had a writ
 
 Pebble's own stall for a deep level 0 is disabled, because it never ends if compactions fail. `Commit` waits instead,
 above 48 sublevels, and stops waiting at a failure.
+
+`state-store-speed.md` later changed the flush interval, the separation threshold and the memtables.

@@ -9,7 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 )
 
-// Pebble's settings for the state. journal/state-store-tuning.md has the measurements.
+// Pebble's settings for the state. journal/state-store-tuning.md and journal/state-store-speed.md have
+// the measurements.
 const (
 	// memtableBytes is small, because Pebble flushes a batch of half that size as it is, without
 	// inserting its keys into a memtable. The drains of a busy store are such batches.
