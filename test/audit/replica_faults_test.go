@@ -49,6 +49,7 @@ var replicaFaults = map[string]func(*faultInjector, replicas){
 	"empty disk":     func(f *faultInjector, all replicas) { f.damageMinority(all, f.eraseDisk) },
 	"old disk":       func(f *faultInjector, all replicas) { f.rollBackMinority(all) },
 	"corrupt disk":   func(f *faultInjector, all replicas) { f.damageMinority(all, f.corruptDisk) },
+	"zombie primary": (*faultInjector).resumeDeposedPrimary,
 	"stale majority": (*faultInjector).formStaleMajority,
 }
 
@@ -144,6 +145,17 @@ func (f *faultInjector) terminateReplica(all replicas) {
 func (f *faultInjector) partitionMinority(all replicas) {
 	minority := f.pickMinority(all)
 	f.blockLinks(minority, all[len(minority):])
+	f.waitForFault()
+}
+
+// resumeDeposedPrimary lets a replica see the requests that arrived during its pause before it can learn
+// of a successor.
+func (f *faultInjector) resumeDeposedPrimary(all replicas) {
+	f.waitUntilHealthy()
+	f.pauseReplicas(all[:1], func() {
+		f.blockLinks(all[:1], all[1:])
+		time.Sleep(2 * time.Second) // Twice the longest silence timeout.
+	})
 	f.waitForFault()
 }
 
