@@ -78,7 +78,7 @@ func (m *Mesh) removeHandshaking(raw net.Conn) {
 }
 
 func (m *Mesh) serveInbound(raw net.Conn) error {
-	socket, preamble, err := m.authenticate(delayAcknowledgements(NewDirectSocket(raw)))
+	socket, preamble, err := m.authenticate(NewDirectSocket(raw))
 	m.removeHandshaking(raw)
 	if err != nil {
 		return err

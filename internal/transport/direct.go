@@ -46,22 +46,6 @@ func NewDirectSocket(socket net.Conn) net.Conn {
 	return s
 }
 
-// delayAcknowledgements makes the kernel acknowledge several small messages on socket with one packet.
-// It does so by itself only on a connection that carries replies, which a peer connection does not,
-// and it leaves that mode whenever its timer fires, so each read sets it again.
-func delayAcknowledgements(socket net.Conn) net.Conn {
-	if s, ok := socket.(*directSocket); ok {
-		s.read.attempt = func(descriptor uintptr) bool {
-			isDone := s.read.run(syscall.SYS_READ, descriptor)
-			if !isDone {
-				_ = syscall.SetsockoptInt(int(descriptor), syscall.IPPROTO_TCP, syscall.TCP_QUICKACK, 0) // Only an optimization.
-			}
-			return isDone
-		}
-	}
-	return socket
-}
-
 func (c *directCall) run(trap, descriptor uintptr) (isDone bool) {
 	for {
 		count, _, errno := syscall.RawSyscall(trap, descriptor, uintptr(unsafe.Pointer(&c.data[0])), uintptr(len(c.data)))
