@@ -108,6 +108,3 @@ func (n *Node) Primary() string {
 		return ""
 	}
 }
-
-// CellCommitIndex returns the highest commit index that this replica has heard of.
-func (n *Node) CellCommitIndex() uint64 { return max(n.detector.primaryCommit, n.progress.commitIndex) }

@@ -104,6 +104,7 @@ type Node struct {
 
 // NewNode starts a replica's consensus at the clock reading now.
 func NewNode(options Options, stored StoredState, effects Effects, now time.Duration) (*Node, error) {
+	options.Timing = options.Timing.scaleForCell(len(options.Peers))
 	n := &Node{
 		options: options, effects: effects, identity: stored.Identity, log: stored.Log,
 		nonce: NewRandomID(options.Random), now: now, nextTick: now,

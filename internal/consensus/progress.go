@@ -223,5 +223,8 @@ func (n *Node) isDiskStalled() bool {
 // Term returns the replica's Raft term.
 func (n *Node) Term() uint64 { return n.progress.term }
 
-// IsWriting reports whether a write to the local log is in progress.
-func (n *Node) IsWriting() bool { return n.progress.pendingWriteCount > 0 }
+// CommitIndex returns the last index that this replica knows to be committed.
+func (n *Node) CommitIndex() uint64 { return n.progress.commitIndex }
+
+// isWriting reports whether a write to the local log is in progress.
+func (n *Node) isWriting() bool { return n.progress.pendingWriteCount > 0 }

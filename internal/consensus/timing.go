@@ -31,6 +31,8 @@ const (
 	diskStallTimeout   = time.Second
 	commitStallTimeout = 3 * time.Second
 	applyStallTimeout  = 5 * time.Second
+	// slowDiskLatency is the mean write time above which a lagging primary hands over its role.
+	slowDiskLatency = 250 * time.Millisecond
 	// resignationPeriod is how long a primary that resigned over its own fault declines candidacy,
 	// after the backups have noticed its silence.
 	resignationPeriod = time.Second
@@ -76,6 +78,15 @@ func (t Timing) Validate() error {
 		return fmt.Errorf("silence timeout %v is less than 3 heartbeat intervals of %v", t.SilenceTimeout, t.HeartbeatInterval)
 	}
 	return nil
+}
+
+// scaleForCell slows the heartbeats of a cell with more than statusScaleMembers, so that their total
+// rate stays about that of such a cell.
+func (t Timing) scaleForCell(memberCount int) Timing {
+	factor := time.Duration(min(1+(memberCount-1)/statusScaleMembers, int(statusInterval/t.HeartbeatInterval)))
+	t.HeartbeatInterval, t.SilenceTimeout = factor*t.HeartbeatInterval, factor*t.SilenceTimeout
+	t.MasterLease = min(factor*t.MasterLease, MaxMasterLease)
+	return t
 }
 
 // smooth moves a running estimate a quarter of the way to sample.

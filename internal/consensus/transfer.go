@@ -47,9 +47,17 @@ func (n *Node) continueTransfer() {
 		l.transferDeadline = 0
 		n.raft.TransferLeader(n.identity.RaftId) // A transfer to the leader aborts the pending one.
 	}
-	if n.election.retiring {
+	if n.election.retiring || n.hasSlowDisk() {
 		n.startTransfer(n.chooseSuccessor())
 	}
+}
+
+// hasSlowDisk reports whether the primary's log writes make it lag while a quorum of backups keeps up.
+func (n *Node) hasSlowDisk() bool {
+	return n.progress.writeLatency > slowDiskLatency && n.IsLagging() &&
+		n.configuration.voters.getSurplus(func(raftID uint64) bool {
+			return raftID != n.identity.RaftId && n.isHealthy(raftID) && !n.leadership.followers[raftID].load.lagging
+		}) >= 0
 }
 
 func (n *Node) receiveTransfer(message *raftpb.Message) {

@@ -105,6 +105,7 @@ func (c *Core) Flush() {
 	}
 	c.Node.Flush()
 	if c.updateRole(); c.isServingPrimary() {
+		c.noteCommits()
 		c.answerReads()
 	}
 	c.updateView()

@@ -24,7 +24,8 @@ const (
 type leaseClock struct {
 	stampedAt time.Duration
 	// stampedAtIndex is the applied index at the latest stamp.
-	stampedAtIndex uint64
+	stampedAtIndex   uint64
+	notedCommitIndex uint64
 	// advances belong to the latest entries, which may be uncommitted.
 	advances     []time.Duration
 	extendLeases bool
@@ -66,6 +67,17 @@ func (c *Core) noteService(leaseClock time.Duration) {
 	if c.IsCaughtUp() && c.Primary() != "" && leaseClock > c.position.LeaseClock {
 		c.servedAt = c.now
 	}
+}
+
+// noteCommits counts the commit of this primary's stamps as service. The backups serve from those
+// entries even while a slow disk keeps the primary from applying them.
+func (c *Core) noteCommits() {
+	l := &c.primary.clock
+	if c.CommitIndex() > l.notedCommitIndex && l.notedCommitIndex != 0 && len(l.advances) > 0 {
+		c.detectOutage()
+		c.servedAt = c.now
+	}
+	l.notedCommitIndex = c.CommitIndex()
 }
 
 // noteAdmission counts the commit of this start's admission entry as service. The replica can become

@@ -15,7 +15,7 @@ const (
 	maxEntryBytes = 1 << 20
 	// An entry need not wait for the previous one's commit if it has pipelineBytes, or after pipelineDelay.
 	pipelineBytes = 256 << 10
-	pipelineDelay = 5 * time.Millisecond
+	pipelineDelay = 1500 * time.Microsecond
 	// maxQueuedBytes and maxQueuedReads are above what the gateways' own limits let them send.
 	maxQueuedBytes = 64 << 20
 	maxQueuedReads = 1 << 14

@@ -70,6 +70,32 @@ func TestAbsenceOfTheSuccessorExtendsNoLease(t *testing.T) {
 	}
 }
 
+// The backups keep committing and serving, so the primary must not take its own delay for an outage.
+func TestSlowPrimaryExtendsNoLease(t *testing.T) {
+	const delay = wire.DefaultSessionLease / 4
+	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+		crashed := s.addClientWithSession(wire.DefaultSessionLease)
+		s.runFor(wire.DefaultSessionLease / 2)
+		crashed.crash()
+		s.runFor(delay)
+		resumeApplier := s.pause(&hosts[0].applier)
+		s.runFor(delay)
+		s.requireTrue(hosts[0].isPrimary(), "the slow replica is still the primary")
+		resumeApplier()
+		s.runFor(wire.DefaultSessionLease - 2*delay + time.Second)
+		s.requireTrue(s.model.findSession(crashed.session.id) == nil, "the crashed client's session has expired")
+	})
+}
+
+func TestPrimaryWithASlowDiskHandsOver(t *testing.T) {
+	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+		s.addClientWithSession(wire.DefaultSessionLease)
+		hosts[0].extraWriteLatency = 500 * time.Millisecond
+		s.runFor(10 * time.Second)
+		s.requireTrue(hosts[1].isPrimary() || hosts[2].isPrimary(), "a replica with a fast disk is the primary")
+	})
+}
+
 func TestSessionSurvivesAnOutageWithinTheGracePeriod(t *testing.T) {
 	for name, beginOutage := range map[string]func(*simulation, *host) (end func()){
 		"power loss":   func(_ *simulation, h *host) func() { h.cutPower(); return h.start },
