@@ -47,6 +47,11 @@ A second series, with 13 new variants against 4 old ones at a time and some CPU 
 | 1x, 400,000 sessions | 0.90, 12.2, 644 | 0.76, 6.3, 771 |
 | 1x, 10,000,000 files | not run | 0.67, 3.9, 378 |
 
+**Restart.** `Open` took 0.9 s with 400,000 sessions on the idle VM, two fifths of it in cache misses of Go maps. It now finds
+sessions in a sorted slice, fills the maps in loops of their own, and scans locks beside sessions. In three pairs of
+`BenchmarkOpen` at a load average of 70, its CPU time fell from 2.06-2.10 to 1.11-1.16 s, and its wall time from 1.7-2.3 to
+0.8-1.2 s.
+
 **What failed or was rejected.**
 
 | Attempt | Result |
@@ -65,4 +70,4 @@ A second series, with 13 new variants against 4 old ones at a time and some CPU 
 **Open.** The total is three times the roofline: a third each for `Apply`, read misses and background work. At 1x every call
 finds the CPU's caches cold, so a mutation takes 20 µs and the CPU gain is small. The p99.9 of one `Apply` at 10x is still
 4 to 6 ms; its cause is unknown. With 10,000,000 files a read takes 57 µs, and the state's 1,300 files exceed the 500 that
-stay open. `Open` takes 0.9 s with 400,000 sessions. The effect on the log's sync latency was not measured.
+stay open. The effect on the log's sync latency was not measured.

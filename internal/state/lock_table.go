@@ -122,6 +122,18 @@ func (t *lockTable) removeIfUnused(r reference) {
 func (t *lockTable) appendWaiter(c claim, owner *session) *claim {
 	appended, record := t.claims.allocate()
 	*record = c
+	t.linkWaiter(appended, owner)
+	t.indexClaim(appended)
+	return record
+}
+
+func (t *lockTable) indexClaim(r reference) {
+	c := t.claims.get(r)
+	t.claimByOwner[getOwnerKey(c.lock, c.session)] = r
+}
+
+func (t *lockTable) linkWaiter(appended reference, owner *session) {
+	c := t.claims.get(appended)
 	l := t.get(c.lock)
 	l.claims.insertAfter(l.claims.last, appended, t.getLockLinks)
 	if l.waiterCount++; l.firstWaiter == none {
@@ -129,8 +141,6 @@ func (t *lockTable) appendWaiter(c claim, owner *session) *claim {
 	}
 	owner.claims.insertAfter(owner.claims.last, appended, t.getSessionLinks)
 	owner.claimCount++
-	t.claimByOwner[getOwnerKey(c.lock, c.session)] = appended
-	return record
 }
 
 // getNextPosition returns the position of a claim that joins the lock r.

@@ -48,6 +48,8 @@ type loader struct {
 	*Machine
 	rules        map[aclSubject]uint32
 	clockByEpoch map[uint64]time.Duration
+	// sessionIDs, which is sorted, and claimOwnerIDs have the element for reference r at index r-1.
+	sessionIDs, claimOwnerIDs []uint64
 	// unsortedResults are the results of resultOwner that were read so far, in order of slot.
 	resultOwner     *session
 	unsortedResults []sessionResult
@@ -55,13 +57,16 @@ type loader struct {
 
 func (m *Machine) loadRecords() error {
 	l := &loader{Machine: m, rules: make(map[aclSubject]uint32), clockByEpoch: make(map[uint64]time.Duration)}
-	if err := l.loadInParallel(loadersByKind{kindACLRule: l.loadACLRule, kindExtension: l.loadExtension, kindSession: l.loadSession}); err != nil {
+	l.sessionIDs, l.claimOwnerIDs = make([]uint64, 0, m.header.SessionCount), make([]uint64, 0, m.header.ClaimCount)
+	m.sessions.timers = make(timerHeap, 0, m.header.SessionCount)
+	if err := l.loadInParallel(loadersByKind{
+		kindACLRule: l.loadACLRule, kindExtension: l.loadExtension, kindSession: l.loadSession, kindLock: l.loadLockRecord,
+	}); err != nil {
 		return err
 	}
-	// These three look sessions up, and write disjoint fields of them.
-	if err := l.loadInParallel(loadersByKind{
-		kindSessionLease: l.loadSessionLease, kindSessionResult: l.loadSessionResult, kindLock: l.loadLockRecord,
-	}); err != nil {
+	// These look sessions up, and write disjoint fields of them.
+	if err := l.loadInParallel(loadersByKind{kindSessionLease: l.loadSessionLease, kindSessionResult: l.loadSessionResult},
+		l.indexSessions, l.linkClaims); err != nil {
 		return err
 	}
 	l.insertUnsortedResults()
@@ -78,8 +83,11 @@ func (m *Machine) loadRecords() error {
 
 type loadersByKind map[byte]func(key, value []byte) error
 
-func (l *loader) loadInParallel(loaders loadersByKind) error {
+func (l *loader) loadInParallel(loaders loadersByKind, tasks ...func() error) error {
 	var group errgroup.Group
+	for _, task := range tasks {
+		group.Go(task)
+	}
 	for kind, load := range loaders {
 		group.Go(func() error { return scanPrefix(l.store, []byte{kind}, load) })
 	}
@@ -109,16 +117,25 @@ func (l *loader) loadSession(key, value []byte) error {
 		name: storeInArena(&l.sessions.text, record.name), principal: storeInArena(&l.sessions.text, record.principal),
 	}
 	copy(s.nonce[:], record.nonce)
-	l.sessions.insert(s)
+	_, allocated := l.sessions.allocate()
+	*allocated, l.sessionIDs = s, append(l.sessionIDs, s.id)
+	return nil
+}
+
+// indexSessions fills the maps in a loop of its own, in which their cache misses overlap.
+func (l *loader) indexSessions() error {
+	for index := range l.sessionIDs {
+		l.sessions.indexSession(reference(index + 1))
+	}
 	return nil
 }
 
 func (l *loader) findLoadedSession(id uint64) (reference, *session, error) {
-	found, s := l.sessions.find(id)
-	if s == nil {
+	index, isFound := slices.BinarySearch(l.sessionIDs, id)
+	if !isFound {
 		return none, nil, fmt.Errorf("%w: a record refers to the absent session %d", kv.ErrCorrupt, id)
 	}
-	return found, s, nil
+	return reference(index + 1), l.sessions.get(reference(index + 1)), nil
 }
 
 func (l *loader) loadSessionLease(key, value []byte) error {
@@ -181,16 +198,30 @@ func (l *loader) loadClaim(lockReference reference, position uint64, value []byt
 	if err != nil {
 		return err
 	}
-	sessionReference, owner, err := l.findLoadedSession(record.sessionID)
-	if err != nil {
-		return err
-	}
-	l.locks.appendWaiter(claim{
+	_, c := l.locks.claims.allocate()
+	*c = claim{
 		claimFields: record.claimFields, serial: record.serial, position: position,
-		value: storeInArena(&l.locks.text, record.value), lock: lockReference, session: sessionReference,
-	}, owner)
-	if record.sequencer != 0 {
-		l.locks.promoteFirstWaiter(l.locks.get(lockReference), owner, record.sequencer)
+		value: storeInArena(&l.locks.text, record.value), lock: lockReference,
+	}
+	l.claimOwnerIDs = append(l.claimOwnerIDs, record.sessionID)
+	return nil
+}
+
+// linkClaims adds the loaded claims, in key order, to their locks and sessions.
+func (l *loader) linkClaims() (err error) {
+	for index, ownerID := range l.claimOwnerIDs {
+		var owner *session
+		c := l.locks.claims.get(reference(index + 1))
+		if c.session, owner, err = l.findLoadedSession(ownerID); err != nil {
+			return err
+		}
+		l.locks.linkWaiter(reference(index+1), owner)
+		if c.sequencer != 0 {
+			l.locks.promoteFirstWaiter(l.locks.get(c.lock), owner, c.sequencer)
+		}
+	}
+	for index := range l.claimOwnerIDs {
+		l.locks.indexClaim(reference(index + 1))
 	}
 	return nil
 }

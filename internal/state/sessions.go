@@ -59,11 +59,16 @@ func (t *sessionTable) find(id uint64) (reference, *session) {
 func (t *sessionTable) insert(s session) (reference, *session) {
 	inserted, record := t.allocate()
 	*record = s
-	t.byID[s.id] = inserted
-	if s.nonce != (nonceDigest{}) {
-		t.byNonce[s.nonce] = inserted
-	}
+	t.indexSession(inserted)
 	return inserted, record
+}
+
+func (t *sessionTable) indexSession(r reference) {
+	s := t.get(r)
+	t.byID[s.id] = r
+	if s.nonce != (nonceDigest{}) {
+		t.byNonce[s.nonce] = r
+	}
 }
 
 func (t *sessionTable) remove(r reference) {
