@@ -36,16 +36,18 @@ func TestColdStartWaitDependsOnTheElectors(t *testing.T) {
 	}
 }
 
-func TestCandidatesRankByLogThenLagThenRaftID(t *testing.T) {
+func TestElectableCandidatesRankByLagThenConnectionsThenRaftID(t *testing.T) {
 	ranked := electorate{
-		{raftID: 1, last: logPosition{3, 10}, lagging: true},
 		{raftID: 3, last: logPosition{2, 20}},
 		{raftID: 2, last: logPosition{2, 20}},
-		{raftID: 4, last: logPosition{2, 20}, lagging: true},
+		{raftID: 4, last: logPosition{2, 20}, load: candidateLoad{connectionCount: 1}},
+		{raftID: 1, last: logPosition{3, 10}, load: candidateLoad{lagging: true}},
 		{raftID: 5, last: logPosition{2, 19}},
 	}
 	electors := append(electorate{{raftID: 6, last: logPosition{9, 99}, declines: true}}, ranked...)
+	floor := electors.getElectableFloor(voterSets{{1, 2, 3, 4, 5, 6}})
+	require.Equal(t, logPosition{2, 20}, floor)
 	for expected, candidate := range ranked {
-		require.Equal(t, expected, electors.getRank(candidate), "%+v", candidate)
+		require.Equal(t, expected, electors.getRank(candidate, func(last logPosition) bool { return last.compare(floor) >= 0 }), "%+v", candidate)
 	}
 }

@@ -15,7 +15,8 @@ type recovery struct {
 	// term of a cold start.
 	target logPosition
 	// delivered is the last entry delivered in this start.
-	delivered logPosition
+	delivered     logPosition
+	caughtUpIndex uint64
 	// coldStartTerm is the latest term in which this start voted or campaigned before it caught up.
 	coldStartTerm uint64
 	// voteFloor is the highest term that any peer had when it first answered this start. An earlier
@@ -35,6 +36,11 @@ func (n *Node) IsCaughtUp() bool { return n.recovery.phase == wire.Phase_PHASE_C
 
 // IsAdmissionCommitted reports whether the cell has committed an admission entry for this start.
 func (n *Node) IsAdmissionCommitted() bool { return n.recovery.target.index != 0 }
+
+// IsRecoveryDurable reports whether the disk has caught up too, so that it need no longer be marked as a copy.
+func (n *Node) IsRecoveryDurable() bool {
+	return n.IsCaughtUp() && n.progress.appliedIndex >= n.recovery.caughtUpIndex
+}
 
 func (n *Node) isCopied() bool { return n.options.Copied && !n.IsCaughtUp() }
 
@@ -59,7 +65,7 @@ func (n *Node) maybeFinishRecovery(delivered logPosition) {
 	n.recovery.delivered = delivered
 	target := n.recovery.target
 	if n.recovery.phase == wire.Phase_PHASE_ADMITTED && delivered.term >= target.term && delivered.index >= target.index {
-		n.recovery.phase = wire.Phase_PHASE_CAUGHT_UP
+		n.recovery.phase, n.recovery.caughtUpIndex = wire.Phase_PHASE_CAUGHT_UP, delivered.index
 		n.options.Logger.Info("caught up", "index", delivered.index)
 	}
 }

@@ -168,7 +168,7 @@ func TestTimeoutIsRetryableOnlyIfNoMutationWasSent(t *testing.T) {
 		f.advanceTime(TickInterval)
 		f.router.Complete(1, &wire.Response{})
 		require.Equal(t, test.expected, f.responses[call].GetError().GetCode(), "%+v", test)
-		require.Zero(t, f.router.forwarder.sentBytes)
+		require.Zero(t, f.router.forwarder.lanes[laneSmall].sentBytes)
 	}
 }
 
@@ -201,7 +201,7 @@ func TestErrorOfALaterCopyIsUnknownIfAnEarlierOneMayHaveSucceeded(t *testing.T) 
 func TestRenewalOvertakesWritesThatExceedTheWindow(t *testing.T) {
 	f := newFixture(t, View{Primary: "primary"})
 	for range 4 {
-		f.submit(newWrite(maxSentBytes / 2))
+		f.submit(newWrite(windowBytes[laneLarge] / 2))
 	}
 	f.submit(&wire.Request{Operation: &wire.Request_RenewSessions{RenewSessions: &wire.RenewSessions{}}})
 	require.Equal(t, []uint64{1, 2, 5}, f.takeSentTokens())

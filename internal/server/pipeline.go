@@ -10,13 +10,13 @@ import (
 
 // maintenance is what the log writer needs to know from the core.
 type maintenance struct {
-	truncationLimit uint64
-	isCaughtUp      bool
+	truncationLimit   uint64
+	isRecoveryDurable bool
 }
 
 func (e *engine) requestMaintenance() {
 	select {
-	case e.maintenance <- maintenance{e.core.TruncationLimit(), e.core.IsCaughtUp()}:
+	case e.maintenance <- maintenance{e.core.TruncationLimit(), e.core.IsRecoveryDurable()}:
 	default:
 	}
 }
@@ -49,7 +49,7 @@ func (e *engine) maintainDirectory(request maintenance) error {
 	if err := e.directory.Log().Truncate(index, e.server.config.LogRetentionBytes); err != nil {
 		return fmt.Errorf("truncate the log to index %d: %w", index, err)
 	}
-	if request.isCaughtUp && e.directory.IsCopied() {
+	if request.isRecoveryDurable && e.directory.IsCopied() {
 		return e.directory.ClearCopied()
 	}
 	// An idle replica applies nothing, and would not notice a failed read or compaction otherwise.

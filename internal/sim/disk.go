@@ -21,6 +21,8 @@ type disk struct {
 	isCopied bool
 	// isRolledBack is the truth, which the replica cannot read. It lasts until the replica has caught up.
 	isRolledBack bool
+	// committedAtRollback is the last committed index at the time of the rollback.
+	committedAtRollback uint64
 	// divergedIndex is the first entry that may have been applied incorrectly, or 0.
 	divergedIndex uint64
 	// writesUntilFailure is 1 if the next write fails, and 0 if none will.

@@ -110,7 +110,7 @@ func TestPrimaryThatCommitsItsOwnRemovalServesNoRead(t *testing.T) {
 		s.sendOnce(first, newAdministerRequest(wire.Administer_REMOVE_MEMBER, removed.name, ""))
 		s.dropMessages(selectRaftTypes(raftpb.MsgAppResp), nil, first)
 		s.runFor(50 * time.Millisecond)
-		first.kill()
+		first.cutPower() // After a crash hint the other backup would need no pre-vote.
 		first.start()
 		s.stopWhen("the removed replica wins", removed.isPrimary)
 		s.network.rules = nil
@@ -119,5 +119,24 @@ func TestPrimaryThatCommitsItsOwnRemovalServesNoRead(t *testing.T) {
 		s.network.addRule(newPartition(removed))
 		s.writeFile(first)
 		s.requireTrue(len(s.listMembers()) == 2 && !s.servesReadAlone(removed), "the removed replica serves no read")
+	})
+}
+
+// The restarted backup catches up through appends alone, so no heartbeat renews its forgotten promise.
+func TestRestartedBackupWaitsForTheMasterLease(t *testing.T) {
+	runScript(t, newLongLeaseSettings(3), func(s *simulation, hosts []*host) {
+		primary, restarted := hosts[0], hosts[1]
+		s.dropMessages(isHeartbeat, primary, hosts[2])
+		s.runFor(time.Second)
+		s.dropMessages(isHeartbeat, primary)
+		s.runFor(time.Millisecond)
+		restarted.cutPower()
+		restarted.start()
+		s.stopAtNextTransition("admitted, cold_start=false")
+		s.sendOnce(primary, s.newPutRequest(filePaths[0]))
+		s.stopAtNextTransition("caught up")
+		s.network.addRule(newPartition(primary))
+		s.stopAtNextTransition("read sent to a deposed primary")
+		s.runFor(consensus.MaxMasterLease)
 	})
 }

@@ -98,6 +98,7 @@ func (e *engine) stepCore(events []func(*replica.Core), now time.Duration) {
 	if now >= e.nextMaintenance {
 		e.nextMaintenance = now + maintenanceInterval
 		e.maintainDisk()
+		e.core.SetConnectionCount(e.simulation.random.Uint32N(3))
 		e.simulation.detectRepair(e)
 	}
 	if e.isCoreRunnable = false; len(e.coreInbox) > 0 {
@@ -129,13 +130,16 @@ func (e *engine) scheduleIO(device *taskGroup, latency time.Duration, run func()
 
 func (e *engine) maintainDisk() {
 	s := e.simulation
-	limit, isCaughtUp := e.core.TruncationLimit(), e.core.IsCaughtUp()
+	limit, isRecoveryDurable := e.core.TruncationLimit(), e.core.IsRecoveryDurable()
 	e.scheduleIO(&e.host.logWriter, s.writeLatency, func() {
 		if s.drawBool(float64(maintenanceInterval) / float64(s.flushInterval)) {
 			e.disk.store.Flush()
 		}
 		s.requireNoError(e.disk.log.Truncate(min(limit, e.disk.store.DurableIndex()), s.logRetentionBytes))
-		e.disk.isCopied = e.disk.isCopied && !isCaughtUp
+		if isRecoveryDurable && e.disk.isCopied {
+			s.checkCopiedDiskIsCurrent(e)
+			e.disk.isCopied = false
+		}
 	})
 }
 

@@ -66,6 +66,14 @@ func (s *simulation) classifyVote(e *engine) {
 	}
 }
 
+// checkCopiedDiskIsCurrent is called before e clears the mark of a copy, which would otherwise turn it
+// into an undetectable rollback.
+func (s *simulation) checkCopiedDiskIsCurrent(e *engine) {
+	if lastIndex := e.disk.log.CloneDurable().LastIndex(); lastIndex < e.disk.committedAtRollback {
+		s.failf("copied disk trusted too early", "%s has synced index %d of %d", e.host, lastIndex, e.disk.committedAtRollback)
+	}
+}
+
 // classifySnapshot is called after e has installed a snapshot. That of a diverged primary is one more data loss.
 func (s *simulation) classifySnapshot(e *engine) {
 	if e.disk.divergedIndex == 0 {

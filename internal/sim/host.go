@@ -145,6 +145,7 @@ func (h *host) replaceDisk(replacement *disk) {
 func (h *host) rollBack(image *disk, isCopied bool) {
 	h.replaceDisk(image.cloneDurable())
 	h.disk.isRolledBack, h.disk.isCopied = true, isCopied || image.isCopied
+	h.disk.committedAtRollback = h.simulation.log.getLastIndex()
 	h.simulation.tracef(h.name, "rolled back to last index %d, %v, copied=%t", image.log.LastIndex(), image.log.HardState(), h.disk.isCopied)
 }
 

@@ -16,6 +16,8 @@ import (
 // referenceNonce replaces every gateway's nonce, so that the reference machine returns all results.
 const referenceNonce = 1
 
+const stateLeasesExtended = "extended the session leases"
+
 // committedEntry is an entry as the first replica delivered it.
 type committedEntry struct {
 	consensus.CommittedEntry
@@ -179,7 +181,7 @@ func (c *logChecker) appendEntry(committed consensus.CommittedEntry, deliveryTer
 		s.tracef("commit", "index %d term %d %v", entry.Index, entry.Term, entry.Body)
 	}
 	if entry.Body.GetExtendLeases() {
-		s.countState("extended the session leases")
+		s.countState(stateLeasesExtended)
 	}
 	if committed.Configuration != nil {
 		c.appendMembership(committed.Configuration)

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/clientcore"
+	"github.com/rookline/lockcell/internal/replica"
 )
 
 // c votes for e and forgets it. If a heartbeat round admitted c, then a would commit on a, b and c,
@@ -159,5 +160,42 @@ func TestColdStartRespectsTheLogOfAVoterThatHasAPrimary(t *testing.T) {
 		s.writeFile(a)
 		b.restartOnImage(image, false)
 		c.start()
+	})
+}
+
+// c votes for a and forgets it. It hears from every voter, but b does not know the term of a.
+func TestColdStartRefusesATermThatAPeerHadBefore(t *testing.T) {
+	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+		b, a, c := hosts[0], hosts[1], hosts[2]
+		image := c.disk.cloneDurable()
+		s.dropMessages(isAnyMessage, a, b)
+		s.dropMessages(isAnyMessage, b, a)
+		s.restrictCandidates(a, b)
+		allowB := s.restrictCandidates(a)
+		b.resign()
+		releaseVote := s.holdNextMessage(selectRaftTypes(raftpb.MsgVoteResp), c)
+		c.restartOnImage(image, false)
+		c.postToCore((*replica.Core).Retire) // Its own campaign would tell b the term.
+		s.runFor(pollInterval)
+		s.dropMessages(isAnyMessage, c, a)
+		allowB()
+		s.stopWhen("b wins", b.isPrimary)
+		releaseVote()
+		s.stopWhen("a wins an earlier term", a.isPrimary)
+	})
+}
+
+func TestCopiedDiskStaysMarkedUntilItsSnapshotIsDurable(t *testing.T) {
+	chosen := newSettings(3)
+	chosen.flushInterval, chosen.logRetentionBytes = maintenanceInterval, 0
+	runScript(t, chosen, func(s *simulation, hosts []*host) {
+		copied := hosts[1]
+		copied.cutPower()
+		s.writeFile(hosts[0])
+		s.runFor(time.Second)
+		copied.extraWriteLatency = maxExtraWriteLatency
+		copied.restartOnImage(copied.disk, true)
+		s.stopAtNextTransition("repaired after a data loss")
+		copied.extraWriteLatency = 0
 	})
 }

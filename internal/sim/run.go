@@ -38,12 +38,12 @@ func RunSeed(seed uint64, trace io.Writer) Result {
 }
 
 func (s *simulation) drawMasterLease() time.Duration {
-	return drawElement(s.random, 0, 20*time.Millisecond, consensus.DefaultTiming().MasterLease, consensus.MaxMasterLease)
+	return drawElement(s.random, 0, 20*time.Millisecond, 50*time.Millisecond, consensus.MaxMasterLease)
 }
 
 func (s *simulation) drawSettings() settings {
 	timing := consensus.DefaultTiming()
-	if s.drawBool(0.8) {
+	if s.drawBool(0.85) {
 		timing.HeartbeatInterval = drawElement(s.random, 10*time.Millisecond, 25*time.Millisecond, 50*time.Millisecond, 50*time.Millisecond)
 		timing.MasterLease = s.drawMasterLease()
 		timing.SilenceTimeout = drawElement(s.random, 3*timing.HeartbeatInterval, 150*time.Millisecond, 150*time.Millisecond, 700*time.Millisecond)
@@ -88,7 +88,7 @@ func (s *simulation) checkSessionLiveness() {
 		c.crash()
 	}
 	healthy, crashed := s.addClientWithSession(lease), s.addClientWithSession(lease)
-	healthyID := healthy.session.id
+	healthyID, extensionCount := healthy.session.id, s.result.Coverage[stateLeasesExtended]
 	crashed.crash()
 	s.waitUntil("the crashed clients' sessions expire", func() bool {
 		s.waitUntilHealthy()
@@ -100,6 +100,10 @@ func (s *simulation) checkSessionLiveness() {
 	})
 	if s.model.findSession(healthyID) == nil {
 		s.failf("healthy session expired", "session %d of %s", healthyID, healthy.name)
+	}
+	// A smaller cell has no majority during a restart, so its outages are real.
+	if len(s.listMembers()) >= 3 && s.result.Coverage[stateLeasesExtended] != extensionCount {
+		s.failf("late expiry", "an ordinary failover extended the session leases")
 	}
 }
 
