@@ -1,0 +1,62 @@
+# Deterministic simulation
+
+**Problem.** The recovery rules were reasoned but untested. Their failures need three or four faults in a certain order
+within milliseconds, which no drill produces, and the Spin models leave out snapshots, asynchronous writes, membership
+changes and all of liveness.
+
+## Design
+
+| Question | Options | Choice |
+|---|---|---|
+| What runs | The whole server under `testing/synctest`, or the cores under a second driver | The cores. Goroutine order is not seeded, so the server would not replay. The price is a driver that must follow `internal/server`. |
+| How answers are checked | A search over the client history, or the committed log as the order | The log. A read must reflect every entry that had committed when it began, and clock entries commit every 100 ms, so a stale read shows without a write to the same file. |
+| How runs stay within the fault model | Inject only harmless combinations, or end a run when it exceeds the model | Data loss is limited to a minority; everything else is free, and a run ends when a rolled-back replica votes without hearing from enough others. Forbidding cold starts after a rollback would have hidden bug 1. |
+| Which faults | All kinds in each run, or a random subset | A subset, and part of the faults follow a logged transition within a few round trips. |
+
+A seed has 2 to 16 s of faults and costs 0.03 to 0.05 s of one core.
+
+## Bugs
+
+Each has a script that fails without its fix. Rates are from the first 18,000 seeds.
+
+1. **A lost write** (2 seeds in 5,000). A cold start compared logs only among electors. A reachable voter that still was
+   or followed a primary was no elector, and with a long silence timeout a primary outlasts the 2 s wait. One rollback and
+   one restart among three replicas lost an entry, with no link down. Now every voter that answered in the last 2 s counts,
+   unless its disk is stalled.
+2. **No primary, forever.** A voter that had missed a joint change took only the incoming voters from a peer's membership,
+   saw a caught-up majority among them, and withheld the vote that the outgoing set needed. The membership now names both sets.
+3. **An erased replica never rejoined.** A delayed heartbeat reply of its old voter removed its learner after admission,
+   and only unadmitted replicas were added. Together with bug 2 this failed 1 seed in 200.
+4. **An idle cell forgot a membership change.** The commit index is synced only with an entry, so a power loss restored the
+   joint configuration, which counts the replaced voter. The primary now appends an empty entry after each change. The window
+   until that entry is synced remains, and is now part of the stated fault model and of the simulation's limit on data loss.
+5. **A diverged primary was elected forever**, because it declined candidacy for 1 s and its backups needed 1 s to miss it.
+6. **The same in a cold start**, where only its log could win and it resigned before any backup had copied it. It now
+   stops serving at once and resigns after its first commit.
+7. **Correct data was set aside.** A snapshot replaced a diverged state but kept its checksum history.
+8. **A removal from two voters to one hung.** The removed primary had the longer log and was alone in knowing that the joint
+   configuration had ended. A replica without a primary now commits a change that a peer reports, if its log holds the entry.
+9. **A copied directory lost its mark** before the snapshot that caught it up was durable. Found by reading, then reproduced.
+
+Bugs 5 to 8 together failed 5 seeds in 15,000.
+
+## Testing the simulation
+
+Random seeds caught all 14 deliberate bugs at once, but that flattered them: the vote from an empty disk showed only as a
+timeout, and the skipped admission as needlessly discarded data. The test now accepts safety violations only. Two compound
+faults made the schedules sharper. A partition with crash hints moved the read without a lease from seed 265 to seed 35.
+A commit on a bare majority, after which one of its members loses the data and changes sides, exposes the other two.
+
+Removing single rules showed whether the scripts reach their schedules. Three rules had no script. Two got one: the vote
+floor, and the hold after a start, which matters only if a replica catches up through appends without any heartbeat. For
+adopting the admitting primary's term we found no schedule in the code; the Spin model has one.
+
+## Not changed
+
+- **The rollback limit** could be narrowed by making a cold-start candidate wait for the vote of every elector instead of a
+  majority. That closes the third case in `docs/guarantees.md`, but one elector that cannot vote would then block every
+  attempt, or delay each by a timeout. Not built.
+- **A diverged primary's snapshot** spreads the divergence. Withholding snapshots until a majority agrees would leave a cell
+  of three with one diverged and one empty replica stuck, since nothing can tell which of the two states is right.
+- **Duplicated gateway messages** are not simulated. The router counts its own copies to classify an error, and the
+  transport never duplicates. `peer.proto` claimed that any message may be duplicated, and was corrected.
