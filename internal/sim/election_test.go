@@ -62,7 +62,7 @@ func TestMasterLeaseEndsWithItsConfiguration(t *testing.T) {
 
 		releaseAppends := s.holdMessages(selectRaftTypes(raftpb.MsgApp), primary)
 		change := s.sendOnce(primary, newAdministerRequest(wire.Administer_REPLACE_MEMBER, hosts[1].name, "other:7601"))
-		s.stopWhen("the change is proposed", primary.getEngine().core.IsWriting)
+		s.stopWhen("the change is proposed", func() bool { return primary.getEngine().core.CountUncommitted() > 0 })
 		s.dropMessages(isHeartbeatReply, nil)
 		s.requireTrue(!s.servesReadAlone(primary), "the primary holds no lease while the change is proposed")
 
