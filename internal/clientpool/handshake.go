@@ -55,12 +55,8 @@ func exchangeHellos(frames *transport.Conn) (*wire.ServerHello, error) {
 	if err := frames.Send(&wire.ClientHello{ProtocolVersion: wire.ProtocolVersion}); err != nil {
 		return nil, err
 	}
-	frame, err := frames.ReadFrame()
-	if err != nil {
-		return nil, err
-	}
 	hello := &wire.ServerHello{}
-	return hello, hello.UnmarshalVT(frame)
+	return hello, frames.ReadMessage(hello)
 }
 
 // checkHandshake classifies the results of exchangeHellos.

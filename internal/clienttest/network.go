@@ -24,7 +24,7 @@ type Message struct {
 	// Response is nil in a message from the client.
 	Response *wire.Response
 
-	payload             transport.Message
+	payload             wire.Message
 	destination, client *transport.Conn
 }
 
@@ -134,11 +134,11 @@ func (l *link) close() {
 func (n *Network) relayRequests(l *link) {
 	defer l.close()
 	hello := &wire.ClientHello{}
-	if !readMessage(l.client, hello) {
+	if l.client.ReadMessage(hello) != nil {
 		return
 	}
 	n.applyFilter(l, Message{payload: hello, destination: l.gateway})
-	for request := new(wire.Request); readMessage(l.client, request); request = new(wire.Request) {
+	for request := new(wire.Request); l.client.ReadMessage(request) == nil; request = new(wire.Request) {
 		l.requestsByTag.Store(request.GetTag(), request)
 		n.applyFilter(l, Message{Request: request, payload: request, destination: l.gateway})
 	}
@@ -147,10 +147,10 @@ func (n *Network) relayRequests(l *link) {
 func (n *Network) relayResponses(l *link) {
 	defer l.close()
 	hello := &wire.ServerHello{}
-	if !readMessage(l.gateway, hello) || l.client.Send(hello) != nil {
+	if l.gateway.ReadMessage(hello) != nil || l.client.Send(hello) != nil {
 		return
 	}
-	for response := new(wire.Response); readMessage(l.gateway, response); response = new(wire.Response) {
+	for response := new(wire.Response); l.gateway.ReadMessage(response) == nil; response = new(wire.Response) {
 		stored, _ := l.requestsByTag.Load(response.GetTag())
 		request, _ := stored.(*wire.Request)
 		n.applyFilter(l, Message{Request: request, Response: response, payload: response, destination: l.client})
@@ -164,9 +164,4 @@ func (n *Network) applyFilter(l *link, message Message) {
 	if n.filter == nil || n.filter(message) {
 		message.Deliver()
 	}
-}
-
-func readMessage(source *transport.Conn, message interface{ UnmarshalVT([]byte) error }) bool {
-	frame, err := source.ReadFrame()
-	return err == nil && message.UnmarshalVT(frame) == nil
 }

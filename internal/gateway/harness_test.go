@@ -208,10 +208,8 @@ func (c *testClient) send(request *wire.Request) (tag uint64) {
 
 func (c *testClient) receive() *wire.Response {
 	c.t.Helper()
-	frame, err := c.ReadFrame()
-	require.NoError(c.t, err)
 	response := &wire.Response{}
-	require.NoError(c.t, response.UnmarshalVT(frame))
+	require.NoError(c.t, c.ReadMessage(response))
 	return response
 }
 

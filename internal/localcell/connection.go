@@ -3,11 +3,10 @@ package localcell
 import (
 	"context"
 	"crypto/tls"
-	"encoding/binary"
 	"fmt"
-	"io"
 	"net"
 
+	"github.com/rookline/lockcell/internal/transport"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
@@ -17,12 +16,12 @@ type Connection struct {
 	address   string
 	tlsConfig *tls.Config
 	// idle holds the open connection, or nil, while no call is in progress.
-	idle chan net.Conn
+	idle chan *transport.Conn
 }
 
 // NewConnection returns a Connection to a client address. tlsConfig is nil for plain TCP.
 func NewConnection(address string, tlsConfig *tls.Config) *Connection {
-	connection := &Connection{address: address, tlsConfig: tlsConfig, idle: make(chan net.Conn, 1)}
+	connection := &Connection{address: address, tlsConfig: tlsConfig, idle: make(chan *transport.Conn, 1)}
 	connection.idle <- nil
 	return connection
 }
@@ -30,7 +29,7 @@ func NewConnection(address string, tlsConfig *tls.Config) *Connection {
 // Call returns the first response to request, whose tag it sets. A rejection by the replica is in
 // Response.Error, not in the returned error.
 func (c *Connection) Call(ctx context.Context, request *wire.Request) (response *wire.Response, err error) {
-	var conn net.Conn
+	var conn *transport.Conn
 	select {
 	case conn = <-c.idle:
 	case <-ctx.Done():
@@ -39,9 +38,11 @@ func (c *Connection) Call(ctx context.Context, request *wire.Request) (response 
 	defer func() { c.idle <- conn }()
 	isNew := conn == nil
 	if isNew {
-		if conn, err = c.dial(ctx); err != nil {
+		socket, err := c.dial(ctx)
+		if err != nil {
 			return nil, err
 		}
+		conn = transport.NewConn(socket, transport.ConnOptions{MaxFrameBytes: wire.MaxClientFrameBytes})
 	}
 	closeConn := conn.Close
 	stop := context.AfterFunc(ctx, func() { _ = closeConn() })
@@ -64,13 +65,13 @@ func (c *Connection) dial(ctx context.Context) (net.Conn, error) {
 	return (&net.Dialer{}).DialContext(ctx, "tcp", c.address)
 }
 
-func exchangeRequest(conn net.Conn, request *wire.Request, needsHello bool) (*wire.Response, error) {
+func exchangeRequest(conn *transport.Conn, request *wire.Request, needsHello bool) (*wire.Response, error) {
 	if needsHello {
-		if err := writeMessage(conn, &wire.ClientHello{ProtocolVersion: wire.ProtocolVersion}); err != nil {
+		if err := conn.Send(&wire.ClientHello{ProtocolVersion: wire.ProtocolVersion}); err != nil {
 			return nil, err
 		}
 		hello := &wire.ServerHello{}
-		if err := readMessage(conn, hello); err != nil {
+		if err := conn.ReadMessage(hello); err != nil {
 			return nil, err
 		}
 		if err := ConvertError(hello.GetError()); err != nil {
@@ -78,39 +79,15 @@ func exchangeRequest(conn net.Conn, request *wire.Request, needsHello bool) (*wi
 		}
 	}
 	request.Tag = 1
-	if err := writeMessage(conn, request); err != nil {
+	if err := conn.Send(request); err != nil {
 		return nil, err
 	}
 	for {
 		response := &wire.Response{}
-		if err := readMessage(conn, response); err != nil || response.GetTag() == request.GetTag() {
+		if err := conn.ReadMessage(response); err != nil || response.GetTag() == request.GetTag() {
 			return response, err
 		}
 	}
-}
-
-func writeMessage(conn net.Conn, message interface{ MarshalVT() ([]byte, error) }) error {
-	body, err := message.MarshalVT()
-	if err != nil {
-		return err
-	}
-	_, err = conn.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(body))), body...))
-	return err
-}
-
-func readMessage(conn net.Conn, message interface{ UnmarshalVT([]byte) error }) error {
-	var length uint32
-	if err := binary.Read(conn, binary.BigEndian, &length); err != nil {
-		return err
-	}
-	if length > wire.MaxClientFrameBytes {
-		return fmt.Errorf("frame of %d bytes exceeds the limit of %d", length, wire.MaxClientFrameBytes)
-	}
-	body := make([]byte, length)
-	if _, err := io.ReadFull(conn, body); err != nil {
-		return err
-	}
-	return message.UnmarshalVT(body)
 }
 
 // ConvertError returns the error of a response as a Go error, or nil if there is none.

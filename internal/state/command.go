@@ -71,8 +71,8 @@ func (m *Machine) computeFingerprint(request *wire.Request) uint64 {
 		// The encoded message would include acquire_id.lowest_outstanding.
 		m.value = appendNumbers(m.value[:0], 0, cancel.SessionId, hashRequestID(cancel.AcquireId), encodeBool(cancel.KeepGrant))
 		m.value = append(m.value, cancel.Path...)
-	} else if operation, isSet := request.Operation.(message); isSet {
-		m.value = marshalMessage(m.value, operation)
+	} else if operation, isSet := request.Operation.(wire.Message); isSet {
+		m.value = wire.AppendMessage(m.value[:0], operation)
 	} else {
 		m.value = m.value[:0]
 	}
@@ -120,7 +120,7 @@ func (m *Machine) replayResult(record decoder, fingerprint uint64) *wire.Error {
 func (m *Machine) recordCancellation(id *wire.RequestId, caller *wire.Caller) *wire.Error {
 	response := wire.NewErrorResponse(wire.Code_CANCELLED, "the acquire was cancelled")
 	response.Revision = m.header.Revision
-	result := storedResult{anyFingerprint, wire.Code_CANCELLED, marshalMessage(nil, response)}
+	result := storedResult{anyFingerprint, wire.Code_CANCELLED, wire.AppendMessage(nil, response)}
 	if id.SessionId != 0 {
 		return m.storeSessionResultIfAbsent(id, caller, result)
 	}

@@ -27,7 +27,7 @@ func FuzzValidatedRequests(f *testing.F) {
 				batch.Commands = append(batch.Commands, &wire.Command{Request: request, Token: 500, Caller: &wire.Caller{Operator: true}})
 			}
 		}
-		f.Add(marshalMessage(nil, batch))
+		f.Add(wire.AppendMessage(nil, batch))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		batch := new(wire.CommandBatch)

@@ -43,7 +43,7 @@ func (h *harness) reopen() { h.Machine = openHarness(h.t, h.store, h.bounds).Mac
 func (h *harness) applyLogEntries(bodies ...*wire.Entry) Output {
 	var entries []Entry
 	for index, body := range bodies {
-		encoded, decoded := marshalMessage(nil, body), new(wire.Entry)
+		encoded, decoded := wire.AppendMessage(nil, body), new(wire.Entry)
 		defer clear(encoded)
 		require.NoError(h.t, decoded.UnmarshalVTUnsafe(encoded))
 		entries = append(entries, Entry{Index: h.Position().Index + uint64(index) + 1, Term: 1, Body: decoded})

@@ -63,7 +63,7 @@ func (r *reply) setStored(encoded []byte) {
 
 func (r *reply) encode() []byte {
 	if len(r.encoded) == 0 {
-		r.encoded = marshalMessage(r.encoded, &r.response)
+		r.encoded = wire.AppendMessage(r.encoded, &r.response)
 	}
 	return r.encoded
 }
@@ -75,19 +75,4 @@ func (r *reply) newResponse() (*wire.Response, error) {
 		return nil, fmt.Errorf("%w: stored result: %w", kv.ErrCorrupt, err)
 	}
 	return response, nil
-}
-
-type message interface {
-	SizeVT() int
-	MarshalToSizedBufferVT([]byte) (int, error)
-}
-
-// marshalMessage overwrites buffer.
-func marshalMessage(buffer []byte, source message) []byte {
-	size := source.SizeVT()
-	buffer = slices.Grow(buffer[:0], size)[:size]
-	if _, err := source.MarshalToSizedBufferVT(buffer); err != nil {
-		panic(fmt.Sprintf("marshal %T: %v", source, err))
-	}
-	return buffer
 }

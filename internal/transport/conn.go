@@ -12,6 +12,8 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+
+	"github.com/rookline/lockcell/internal/wire"
 )
 
 const (
@@ -28,12 +30,6 @@ var (
 
 	errMemoryExhausted = errors.New("transport: buffer memory is exhausted")
 )
-
-// Message is implemented by the generated types of package wire.
-type Message interface {
-	SizeVT() int
-	MarshalToSizedBufferVT([]byte) (int, error)
-}
 
 // ConnOptions bounds the memory of a Conn.
 type ConnOptions struct {
@@ -83,7 +79,7 @@ func NewConn(socket net.Conn, options ConnOptions) *Conn {
 
 // Send queues message and never blocks. It is safe for concurrent use and does not retain message.
 // After any error the message was not sent.
-func (c *Conn) Send(message Message) error {
+func (c *Conn) Send(message wire.Message) error {
 	size := message.SizeVT()
 	if size > c.options.MaxFrameBytes {
 		return fmt.Errorf("%w: %d bytes, limit %d", ErrFrameTooLarge, size, c.options.MaxFrameBytes)

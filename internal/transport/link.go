@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/rookline/lockcell/internal/wire"
 )
 
 const (
@@ -63,7 +65,7 @@ func (l *link) setEager(isEager bool) {
 	}
 }
 
-func (l *link) send(message Message) bool {
+func (l *link) send(message wire.Message) bool {
 	err := l.conn.Load().Send(message)
 	notify(l.demand)
 	if errors.Is(err, ErrFrameTooLarge) {

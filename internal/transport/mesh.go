@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/rookline/lockcell/internal/pki"
+	"github.com/rookline/lockcell/internal/wire"
 )
 
 const (
@@ -160,7 +161,7 @@ func (m *Mesh) getLinks(peerName string) []*link {
 
 // Send queues message and never blocks. It returns false if it dropped the message. A queued
 // message can still be lost, in which case HandleReconnect follows once the peer is reachable.
-func (m *Mesh) Send(peerName string, channel Channel, message Message) bool {
+func (m *Mesh) Send(peerName string, channel Channel, message wire.Message) bool {
 	links := m.getLinks(peerName)
 	return links != nil && links[channel].send(message)
 }

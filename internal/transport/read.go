@@ -71,6 +71,15 @@ func (c *Conn) ReadFrame() ([]byte, error) {
 	}
 }
 
+// ReadMessage decodes the next frame into message, which shares no memory with the frame.
+func (c *Conn) ReadMessage(message interface{ UnmarshalVT([]byte) error }) error {
+	frame, err := c.ReadFrame()
+	if err != nil {
+		return err
+	}
+	return message.UnmarshalVT(frame)
+}
+
 // prepareStorage moves unread, the start of a frame of frameBytes, to the front of a storage that
 // has room for more.
 func (c *Conn) prepareStorage(unread []byte, frameBytes int) (hasRoom bool) {

@@ -71,7 +71,7 @@ func convertCode(code int32) error {
 	}
 }
 
-// record is a message in Jute, ZooKeeper's big-endian encoding. It implements transport.Message.
+// record is a message in Jute, ZooKeeper's big-endian encoding. It implements wire.Message.
 type record []byte
 
 func (r record) SizeVT() int { return len(r) }

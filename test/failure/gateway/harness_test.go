@@ -172,10 +172,8 @@ func connectRaw(t *testing.T, replica *localcell.Replica) rawConnection {
 func (c rawConnection) receiveResponse(t *testing.T) *wire.Response {
 	t.Helper()
 	for {
-		frame, err := c.ReadFrame()
-		require.NoError(t, err)
 		response := &wire.Response{}
-		require.NoError(t, response.UnmarshalVT(frame))
+		require.NoError(t, c.ReadMessage(response))
 		if response.GetGatewayStatus() == nil {
 			return response
 		}
