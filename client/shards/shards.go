@@ -11,10 +11,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"time"
 
 	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/internal/clock"
 )
 
 const (
@@ -156,8 +156,5 @@ func isPermanent(err error) bool {
 }
 
 func waitBeforeRetry(ctx context.Context) {
-	select {
-	case <-time.After(meanRetryDelay/2 + rand.N(meanRetryDelay)):
-	case <-ctx.Done():
-	}
+	_ = clock.Sleep(ctx, clock.AddJitter(meanRetryDelay))
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/apijson"
+	"github.com/rookline/lockcell/internal/clock"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
@@ -66,13 +67,11 @@ func (z *initializer) run(ctx context.Context) (*apijson.ReplicaStatus, error) {
 		if lastErr == nil || ctx.Err() == nil {
 			lastErr = err
 		}
-		select {
-		case <-ctx.Done():
+		if clock.Sleep(ctx, initializationRetryDelay) != nil {
 			return nil, addHint(lastErr, "Start every replica in --peers with 'lockcell serve', then run 'lockcell init' again.")
-		case <-time.After(initializationRetryDelay):
-			if !z.isJSON {
-				notes.Do(func() { z.printNote("waiting: %v", err) })
-			}
+		}
+		if !z.isJSON {
+			notes.Do(func() { z.printNote("waiting: %v", err) })
 		}
 	}
 }

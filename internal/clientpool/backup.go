@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/clientcore"
+	"github.com/rookline/lockcell/internal/clock"
 	"github.com/rookline/lockcell/internal/transport"
 	"github.com/rookline/lockcell/internal/wire"
 )
@@ -41,10 +42,7 @@ func (p *Pool) SaveBackup(ctx context.Context, consume func(*wire.BackupChunk) e
 		if hasStarted || cause != nil {
 			return &Failure{Outcome: clientcore.NotExecuted, Reply: reply, Cause: cause}
 		}
-		select {
-		case <-time.After(getBackoff(initialDialBackoff, failureCount)):
-		case <-ctx.Done():
-		}
+		_ = clock.Sleep(ctx, getBackoff(initialDialBackoff, failureCount))
 	}
 }
 

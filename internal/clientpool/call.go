@@ -7,6 +7,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/clientcore"
 	"github.com/rookline/lockcell/internal/transport"
+	"github.com/rookline/lockcell/internal/wakeup"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
@@ -257,4 +258,4 @@ func (c *call) reject(rejection *wire.Error) {
 	}
 }
 
-func (c *call) wake() { notify(c.signal) }
+func (c *call) wake() { wakeup.Notify(c.signal) }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/clientcore"
+	"github.com/rookline/lockcell/internal/clock"
 	"github.com/rookline/lockcell/internal/transport"
 	"github.com/rookline/lockcell/internal/wire"
 )
@@ -79,9 +80,9 @@ func (p *Pool) maybeDial(now time.Duration) time.Duration {
 	reason := p.getDialReason(now)
 	if reason != p.schedule.reason {
 		if p.schedule.reason == reasonNoneServing || p.schedule.reason == reasonAllStalled {
-			p.schedule.retainUntil = now + addJitter(extraConnectionRetention)
+			p.schedule.retainUntil = now + clock.AddJitter(extraConnectionRetention)
 		}
-		p.schedule.reason, p.schedule.dialAt = reason, now+addJitter(meanDialDelays[reason])
+		p.schedule.reason, p.schedule.dialAt = reason, now+clock.AddJitter(meanDialDelays[reason])
 	}
 	if reason == reasonNone {
 		return clientcore.Never
@@ -97,7 +98,7 @@ func (p *Pool) maybeDial(now time.Duration) time.Duration {
 		return target.retryAt
 	}
 	p.startDial(target, false)
-	p.schedule.dialAt = now + addJitter(dialStagger<<min(p.countDials()-1, 3))
+	p.schedule.dialAt = now + clock.AddJitter(dialStagger<<min(p.countDials()-1, 3))
 	return p.schedule.dialAt
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/clientcore"
+	"github.com/rookline/lockcell/internal/clock"
 )
 
 const (
@@ -152,7 +153,7 @@ func (p *Pool) maybeRebalance(now time.Duration) {
 	if now < p.schedule.rebalanceAt {
 		return
 	}
-	p.schedule.rebalanceAt = now + addJitter(rebalanceInterval)
+	p.schedule.rebalanceAt = now + clock.AddJitter(rebalanceInterval)
 	target := &p.endpoints[rand.IntN(len(p.endpoints))]
 	if target.connection != nil {
 		p.selectActive(target.connection, now)

@@ -10,13 +10,13 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/rookline/lockcell/internal/clientcore"
+	"github.com/rookline/lockcell/internal/clock"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
@@ -98,7 +98,7 @@ func New(config Config) *Pool {
 	for _, address := range config.Endpoints {
 		p.endpoints = append(p.endpoints, endpoint{address: address})
 	}
-	p.schedule.rebalanceAt = addJitter(rebalanceInterval)
+	p.schedule.rebalanceAt = clock.AddJitter(rebalanceInterval)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.timer = time.AfterFunc(0, func() {
@@ -212,19 +212,8 @@ func getStopCause(ctx, scope context.Context) error {
 	return ctx.Err()
 }
 
-// addJitter returns a uniformly random duration from half to one and a half times mean.
-func addJitter(mean time.Duration) time.Duration { return mean/2 + rand.N(mean+1) }
-
 // getBackoff returns the delay after failureCount consecutive failures, at most maxBackoff.
 func getBackoff(initial time.Duration, failureCount int) time.Duration {
 	const maxBackoff, maxDoublings = time.Second, 10
-	return addJitter(min(initial<<min(failureCount-1, maxDoublings), maxBackoff*2/3))
-}
-
-// notify makes signal, which has capacity 1, ready.
-func notify(signal chan struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
+	return clock.AddJitter(min(initial<<min(failureCount-1, maxDoublings), maxBackoff*2/3))
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/clientcore"
+	"github.com/rookline/lockcell/internal/clock"
+	"github.com/rookline/lockcell/internal/wakeup"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
@@ -125,7 +127,7 @@ func (s *Stream) handleResponse(response *wire.Response, now time.Duration) {
 	s.pool.observeReply(s.connection, ReplyEvent{
 		Context: s.ctx, Request: s.request, Response: response, SentAt: s.observedOpenedAt, Discarded: shouldRetry,
 	})
-	notify(s.signal)
+	wakeup.Notify(s.signal)
 	if shouldRetry {
 		s.connection.recordProgress(code, now)
 		s.scheduleRetry(response.GetError(), now)
@@ -151,7 +153,7 @@ func (s *Stream) scheduleRetry(reply *wire.Error, now time.Duration) {
 func (s *Stream) handleLoss(loss *wire.Error, now time.Duration) {
 	s.detach()
 	s.lastError, s.reopenAt = loss, s.getMoveTime(failedMoveDelay, now)
-	notify(s.signal)
+	wakeup.Notify(s.signal)
 }
 
 // scheduleMove makes the read leave its connection, whose rank is worse than the active one's.
@@ -160,17 +162,17 @@ func (s *Stream) scheduleMove(now time.Duration) {
 		return
 	}
 	if connectionRank := s.connection.getRank(now); connectionRank == rankAvoided || connectionRank == rankRetired {
-		s.reopenAt = now + addJitter(demotedMoveDelay)
+		s.reopenAt = now + clock.AddJitter(demotedMoveDelay)
 	} else {
 		s.reopenAt = s.getMoveTime(failedMoveDelay, now)
 	}
-	notify(s.signal)
+	wakeup.Notify(s.signal)
 }
 
 // getMoveTime spreads the thousands of long-lived reads of a failed gateway over meanDelay. A recent
 // read, whose caller probably expects an answer soon, is delayed by only a fraction of its age.
 func (s *Stream) getMoveTime(meanDelay, now time.Duration) time.Duration {
-	return now + addJitter(min(meanDelay, (now-s.openedAt)/8))
+	return now + clock.AddJitter(min(meanDelay, (now-s.openedAt)/8))
 }
 
 // cancelRead ends the read at its gateway, if it is open.

@@ -1,4 +1,4 @@
-// Package clock reads the clock on which all leases are measured.
+// Package clock reads the clock on which all leases are measured, and provides retry delays.
 package clock
 
 import (

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rookline/lockcell/internal/wakeup"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
@@ -33,10 +34,7 @@ func (s *Service) SetStatus(status *wire.GatewayStatus) {
 	s.status.Store(status)
 	s.handshakes.setRole(status.IsPrimary)
 	s.trackOutageLocked(!status.Serving || status.Relaying)
-	select {
-	case s.statusChanged <- struct{}{}:
-	default:
-	}
+	wakeup.Notify(s.statusChanged)
 }
 
 func (s *Service) trackOutageLocked(isOutage bool) {

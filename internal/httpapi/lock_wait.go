@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rookline/lockcell/internal/clock"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
@@ -154,9 +155,7 @@ func (w *lockWait) retryWithdrawal(attempt int) *wire.Response {
 		if code := response.GetError().GetCode(); !code.IsRetryable() && code != wire.Code_OUTCOME_UNKNOWN {
 			return response
 		}
-		select {
-		case <-time.After(retryDelay):
-		case <-ctx.Done():
+		if clock.Sleep(ctx, retryDelay) != nil {
 			w.logger.Warn("lock waiter was not removed", "path", w.acquire.GetPath(), "session_id", w.acquire.GetSessionId(),
 				"error", response.GetError().GetMessage())
 			return response

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rookline/lockcell/internal/clock"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
@@ -28,10 +29,8 @@ func WaitUntil(ctx context.Context, action string, check func() error) error {
 		if lastErr == nil || ctx.Err() == nil {
 			lastErr = err
 		}
-		select {
-		case <-ctx.Done():
+		if clock.Sleep(ctx, pollInterval) != nil {
 			return fmt.Errorf("%s: %w: %w", action, context.Cause(ctx), lastErr)
-		case <-time.After(pollInterval):
 		}
 	}
 }

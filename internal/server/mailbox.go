@@ -1,6 +1,10 @@
 package server
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/rookline/lockcell/internal/wakeup"
+)
 
 // mailbox is a queue with many producers, which never block, and one consumer, which takes all
 // items at once and so batches by itself under load. Its length is bounded by its producers: Raft
@@ -20,10 +24,7 @@ func (m *mailbox[T]) put(item T) {
 	isFirst := len(m.items) == 1
 	m.mutex.Unlock()
 	if isFirst {
-		select {
-		case m.ready <- struct{}{}:
-		default:
-		}
+		wakeup.Notify(m.ready)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protodelim"
 
+	"github.com/rookline/lockcell/internal/clock"
 	"github.com/rookline/lockcell/internal/consensus"
 	"github.com/rookline/lockcell/internal/replica"
 	"github.com/rookline/lockcell/internal/state"
@@ -79,10 +80,7 @@ func (e *engine) SendSnapshot(peer string, header *wire.PeerMessage) {
 			e.stop(err)
 		} else if err != nil {
 			e.server.logger.Warn("sending a snapshot failed", "peer", peer, "cause", err)
-			select {
-			case <-time.After(snapshotRetryDelay):
-			case <-e.ctx.Done():
-			}
+			_ = clock.Sleep(e.ctx, snapshotRetryDelay)
 		}
 		e.coreInbox.put(func(core *replica.Core) { core.FinishSnapshot(header, err == nil) })
 	})

@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/rookline/lockcell/internal/clock"
 	"github.com/rookline/lockcell/internal/replica"
 	"github.com/rookline/lockcell/internal/storage"
 )
@@ -47,10 +48,7 @@ func (s *server) superviseEngine(ctx context.Context) error {
 			s.metrics.storageFailures.Inc()
 			s.engineProblem.Store("storage failed: " + err.Error())
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(delay):
-		}
+		_ = clock.Sleep(ctx, delay)
 		delay = min(2*delay, maxRestartDelay)
 	}
 	return nil

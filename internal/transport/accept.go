@@ -9,6 +9,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"github.com/rookline/lockcell/internal/wakeup"
 )
 
 const (
@@ -89,7 +91,7 @@ func (m *Mesh) serveInbound(raw net.Conn) error {
 	// The peer is evidently running, so links to it need not wait for their backoff.
 	for _, l := range m.getLinks(preamble.From) {
 		if preamble.Channel == ChannelControl || preamble.Channel == l.channel {
-			notify(l.redial)
+			wakeup.Notify(l.redial)
 		}
 	}
 	if preamble.Channel == ChannelStream {

@@ -4,6 +4,8 @@ import (
 	"math/bits"
 	"sync"
 	"sync/atomic"
+
+	"github.com/rookline/lockcell/internal/wakeup"
 )
 
 // Buffer capacities are powers of two.
@@ -94,6 +96,6 @@ func (a *MemoryAccount) Exceeded() <-chan struct{} { return a.exceeded }
 // Add changes the sum by delta bytes.
 func (a *MemoryAccount) Add(delta int64) {
 	if a.usedBytes.Add(delta) > a.limitBytes && delta > 0 {
-		notify(a.exceeded)
+		wakeup.Notify(a.exceeded)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"time"
 
+	"github.com/rookline/lockcell/internal/clock"
 	"github.com/rookline/lockcell/internal/pki"
 )
 
@@ -92,12 +93,7 @@ func (m *Mesh) isTrusted(conn *Conn) bool {
 
 // reloadCredentials has its own goroutine, so that a stalled disk does not stop the keepalives.
 func (m *Mesh) reloadCredentials() {
-	for {
-		select {
-		case <-m.ctx.Done():
-			return
-		case <-time.After(pki.ReloadInterval):
-			m.config.Credentials.MaybeReload()
-		}
+	for clock.Sleep(m.ctx, pki.ReloadInterval) == nil {
+		m.config.Credentials.MaybeReload()
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/rookline/lockcell/internal/wakeup"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
@@ -50,24 +51,16 @@ func newPeerConn(socket net.Conn) *Conn {
 	return NewConn(socket, ConnOptions{MaxFrameBytes: MaxPeerFrameBytes, MaxQueuedBytes: maxPeerQueuedBytes})
 }
 
-// notify sends on a channel of capacity 1 unless a notification is already pending.
-func notify(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
-}
-
 func (l *link) setEager(isEager bool) {
 	l.isEager.Store(isEager)
 	if isEager {
-		notify(l.demand)
+		wakeup.Notify(l.demand)
 	}
 }
 
 func (l *link) send(message wire.Message) bool {
 	err := l.conn.Load().Send(message)
-	notify(l.demand)
+	wakeup.Notify(l.demand)
 	if errors.Is(err, ErrFrameTooLarge) {
 		l.mesh.config.Logger.Error("peer message dropped", "peer", l.peer.name, "channel", l.channel.String(), "error", err)
 	}

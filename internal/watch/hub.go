@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rookline/lockcell/internal/wakeup"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
@@ -105,7 +106,7 @@ func (h *Hub) Publish(events []*wire.Event, revision uint64) {
 	}
 	h.queue.events = append(h.queue.events, events...)
 	h.queue.revision = revision
-	h.wakeDispatcher()
+	wakeup.Notify(h.published)
 }
 
 // Reset says that the state has moved to revision, in either direction, without its events.
@@ -113,14 +114,7 @@ func (h *Hub) Reset(revision uint64) {
 	h.queueMutex.Lock()
 	defer h.queueMutex.Unlock()
 	h.queue = publication{revision: revision, followsGap: true, gapRevision: revision}
-	h.wakeDispatcher()
-}
-
-func (h *Hub) wakeDispatcher() {
-	select {
-	case h.published <- struct{}{}:
-	default:
-	}
+	wakeup.Notify(h.published)
 }
 
 // WaitForRevision blocks until the local state has reached revision or ctx ends.

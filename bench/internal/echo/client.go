@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/rookline/lockcell/internal/clock"
 	"github.com/rookline/lockcell/internal/drill/workload"
 	"github.com/rookline/lockcell/internal/transport"
 )
@@ -84,7 +85,7 @@ func (driver) Connect(ctx context.Context, config workload.ClientConfig) (worklo
 	go func() {
 		// These round trips correspond to lease renewals.
 		interval := config.SessionLease / 3
-		for delay := rand.N(interval); workload.Sleep(c.lifetime, delay) == nil; delay = interval {
+		for delay := rand.N(interval); clock.Sleep(c.lifetime, delay) == nil; delay = interval {
 			_ = c.Exchange(c.lifetime, 0, 0) // A failure also fails the timed operations.
 		}
 	}()

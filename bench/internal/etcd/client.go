@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/rookline/lockcell/bench/internal/monitor"
+	"github.com/rookline/lockcell/internal/clock"
 	"github.com/rookline/lockcell/internal/drill/workload"
 )
 
@@ -97,7 +98,7 @@ func callWithRetries[Request, Reply any](
 		case codes.OK, codes.InvalidArgument, codes.NotFound, codes.OutOfRange:
 			return reply, err
 		}
-		if c.lifetime.Err() != nil || workload.Sleep(ctx, min(time.Duration(attempt)*retryDelay, maxRetryDelay)) != nil {
+		if c.lifetime.Err() != nil || clock.Sleep(ctx, min(time.Duration(attempt)*retryDelay, maxRetryDelay)) != nil {
 			return reply, err
 		}
 	}

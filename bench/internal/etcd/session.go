@@ -50,7 +50,7 @@ func (c *client) removeLease(leaseID int64) bool {
 // runRenewals renews every third of the lease, as the official client does, at a random phase.
 func (c *client) runRenewals() {
 	interval := c.config.SessionLease / 3
-	for delay := rand.N(interval); workload.Sleep(c.lifetime, delay) == nil; delay = interval {
+	for delay := rand.N(interval); clock.Sleep(c.lifetime, delay) == nil; delay = interval {
 		if leaseIDs := c.listLeases(); len(leaseIDs) > 0 {
 			expiredIDs, _ := callWithRetries(c.lifetime, c, c.renewLeases, leaseIDs) // It fails only when the client ends.
 			c.recordExpiries(expiredIDs)

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rookline/lockcell/internal/clock"
 	"github.com/rookline/lockcell/internal/drill/system"
 	"github.com/rookline/lockcell/internal/drill/workload"
 )
@@ -54,7 +55,7 @@ func Start(ctx context.Context, probes []Probe, interval time.Duration) *Monitor
 	m := newMonitor(len(probes))
 	for index, probe := range probes {
 		go func() {
-			for delay := time.Duration(0); workload.Sleep(ctx, delay) == nil; delay = interval {
+			for delay := time.Duration(0); clock.Sleep(ctx, delay) == nil; delay = interval {
 				probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
 				status, err := probe(probeContext)
 				cancel()

@@ -66,11 +66,11 @@ func (s *session) maintainConnection() {
 func (s *session) selectServer(attempt, failureCount int) (int, error) {
 	if s.client.monitor == nil {
 		delay := rand.N(maxStandardReconnectDelay) * time.Duration(min(attempt, 1))
-		return s.preferences[attempt%len(s.preferences)], workload.Sleep(s.lifetime, delay)
+		return s.preferences[attempt%len(s.preferences)], clock.Sleep(s.lifetime, delay)
 	}
 	// The first delay lets the monitor notice an election, which ends every connection.
 	delay := min(failedAttemptDelay*time.Duration(failureCount), maxStandardReconnectDelay) + s.client.pollInterval
-	if err := workload.Sleep(s.lifetime, delay*time.Duration(min(attempt, 1))); err != nil {
+	if err := clock.Sleep(s.lifetime, delay*time.Duration(min(attempt, 1))); err != nil {
 		return 0, err
 	}
 	for {

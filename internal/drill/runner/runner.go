@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rookline/lockcell/internal/clock"
 	"github.com/rookline/lockcell/internal/drill/agent"
 	"github.com/rookline/lockcell/internal/drill/script"
 	"github.com/rookline/lockcell/internal/drill/system"
@@ -166,11 +167,9 @@ func runOnAll[Item any](items []Item, action func(Item) error) error {
 	return first
 }
 
+// sleepFor is clock.Sleep, but returns the cause of ctx, which is the error that ended the run.
 func sleepFor(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
+	_ = clock.Sleep(ctx, duration)
 	return context.Cause(ctx)
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rookline/lockcell/internal/clock"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
@@ -63,13 +64,13 @@ func (r *taskRun) replaceWorker(w *worker) {
 	r.startBackground(func() {
 		for r.backgroundContext.Err() == nil {
 			err := r.addWorker(r.backgroundContext, w.index, w.generation+1)
-			if err == nil || Sleep(r.backgroundContext, retirementDelay) != nil {
+			if err == nil || clock.Sleep(r.backgroundContext, retirementDelay) != nil {
 				break
 			}
 			r.host.logFailure(w, err)
 		}
 		if !w.hasEnded.Load() {
-			_ = Sleep(r.backgroundContext, retirementDelay) // The end of the task only shortens the delay.
+			_ = clock.Sleep(r.backgroundContext, retirementDelay) // The end of the task only shortens the delay.
 			r.closeWorkers(context.Background(), []*worker{w})
 		}
 	})

@@ -65,7 +65,7 @@ func (g *networkGate) disconnectUntil(deadline time.Duration) {
 func (g *networkGate) waitUntilResumed() {
 	for g.pausedUntil.Load() != 0 {
 		remaining := time.Duration(g.pausedUntil.Load()) - clock.Now()
-		if remaining <= 0 || Sleep(g.lifetime, remaining) != nil {
+		if remaining <= 0 || clock.Sleep(g.lifetime, remaining) != nil {
 			return
 		}
 	}
@@ -93,17 +93,4 @@ func (c *gatedConnection) Close() error {
 	delete(c.gate.connections, c)
 	c.gate.mutex.Unlock()
 	return c.Conn.Close()
-}
-
-// Sleep waits for duration. It returns the error of ctx if ctx ends first.
-func Sleep(ctx context.Context, duration time.Duration) error {
-	if duration <= 0 {
-		return ctx.Err()
-	}
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

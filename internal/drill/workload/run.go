@@ -146,7 +146,7 @@ func (r *taskRun) generateLoad(startTime time.Duration) {
 // no iteration has started for Task.DrainTimeout.
 func (r *taskRun) enforceDrainTimeout(ctx context.Context) {
 	for remaining := r.Task.DrainTimeout; remaining > 0; {
-		if Sleep(ctx, remaining) != nil {
+		if clock.Sleep(ctx, remaining) != nil {
 			return
 		}
 		remaining = time.Duration(r.lastClosedLoopStart.Load()) + r.Task.DrainTimeout - clock.Now()

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rookline/lockcell/internal/clock"
 	"github.com/rookline/lockcell/internal/drill/history"
 )
 
@@ -87,7 +88,7 @@ func (t *shardsTask) verifyState(ctx context.Context) error {
 		if err == nil {
 			return nil
 		}
-		if Sleep(ctx, convergencePollInterval) != nil {
+		if clock.Sleep(ctx, convergencePollInterval) != nil {
 			return fmt.Errorf("the group did not converge: %w", err)
 		}
 	}

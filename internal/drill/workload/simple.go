@@ -125,7 +125,7 @@ func (t *simpleTask) runIteration(i iteration) {
 			return err
 		})
 	case TaskLock:
-		t.runUnderLock(i, t.directory+"/locks/"+strconv.Itoa(key), func(Lock) { _ = Sleep(w.loadContext, t.Task.HoldTime) })
+		t.runUnderLock(i, t.directory+"/locks/"+strconv.Itoa(key), func(Lock) { _ = clock.Sleep(w.loadContext, t.Task.HoldTime) })
 	case TaskCounter:
 		t.runUnderLock(i, t.directory+"/locks/"+strconv.Itoa(key), func(lock Lock) {
 			_ = t.incrementCounter(w, clock.Now(), t.directory+"/counters/"+strconv.Itoa(key), lock)
@@ -196,7 +196,7 @@ func (r *taskRun) incrementCounter(w *worker, intended time.Duration, path strin
 	if err != nil {
 		return err
 	}
-	if err := Sleep(w.loadContext, r.Task.HoldTime); err != nil {
+	if err := clock.Sleep(w.loadContext, r.Task.HoldTime); err != nil {
 		return err
 	}
 	return r.measure(w, history.ClassWrite, clock.Now(), func(ctx context.Context) error {

@@ -104,7 +104,7 @@ func (c *httpClient) execute(ctx context.Context, call httpCall) (*wire.Response
 	}
 
 	base := history.Record{Sent: clock.Now(), Value: call.counterValue}
-	for attempt := 0; workload.Sleep(ctx, min(time.Duration(attempt/2)*retryDelay, maxRetryDelay)) == nil; attempt++ {
+	for attempt := 0; clock.Sleep(ctx, min(time.Duration(attempt/2)*retryDelay, maxRetryDelay)) == nil; attempt++ {
 		replica, cursor := c.getReplica()
 		if call.request.GetId() == nil {
 			// Each attempt of a read or a renewal takes effect by itself.

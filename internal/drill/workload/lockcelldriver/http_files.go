@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/apijson"
+	"github.com/rookline/lockcell/internal/clock"
 	"github.com/rookline/lockcell/internal/drill/workload"
 	"github.com/rookline/lockcell/internal/wire"
 )
@@ -97,7 +98,7 @@ func (c *httpClient) Watch(ctx context.Context, path string) error {
 
 func (w *httpWatch) run() {
 	var code wire.Code
-	for delay := time.Duration(0); code == 0 && workload.Sleep(w.client.lifetime, delay) == nil; delay = maxRetryDelay {
+	for delay := time.Duration(0); code == 0 && clock.Sleep(w.client.lifetime, delay) == nil; delay = maxRetryDelay {
 		replica, cursor := w.client.getReplica()
 		if errors.Is(w.readStream(replica), errHistoryCompacted) {
 			code = wire.Code_HISTORY_COMPACTED

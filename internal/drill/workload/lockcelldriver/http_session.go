@@ -69,7 +69,7 @@ func (c *httpClient) OpenSession(ctx context.Context) (workload.Session, error) 
 	defer c.mutex.Unlock()
 	c.sessions = append(c.sessions, s)
 	c.background.Go(func() {
-		for workload.Sleep(renewalContext, c.config.SessionLease/3) == nil {
+		for clock.Sleep(renewalContext, c.config.SessionLease/3) == nil {
 			s.renewLease(renewalContext)
 		}
 	})
