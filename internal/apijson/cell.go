@@ -2,12 +2,6 @@ package apijson
 
 import "github.com/rookline/lockcell/internal/wire"
 
-// Roles of a replica.
-const (
-	RolePrimary       = "primary"
-	RoleUninitialized = "uninitialized"
-)
-
 // Member is a replica in the membership of a cell.
 type Member struct {
 	Name        string `json:"name"`
@@ -56,7 +50,7 @@ func NewReplicaStatus(response *wire.Response) ReplicaStatus {
 		Problem:       status.GetProblem(),
 		Version:       status.GetVersion(),
 		Members: convertAll(status.GetMembers(), func(member *wire.MemberStatus) Member {
-			return newMember(member, status.GetRole() == RolePrimary)
+			return newMember(member, status.GetRole() == wire.RolePrimary)
 		}),
 	}
 	if status.GetCellId() != 0 {

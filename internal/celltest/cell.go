@@ -127,7 +127,7 @@ func (c *Cell) waitUntilStorageIsOpen() {
 	for _, replica := range c.Replicas {
 		WaitUntil(c.t, func() error {
 			status, err := replica.GetStatus(ctx)
-			if err == nil && status.GetRole() != "uninitialized" {
+			if err == nil && status.GetRole() != wire.RoleUninitialized {
 				return fmt.Errorf("replica %s is %s: %s", replica.Name, status.GetRole(), status.GetProblem())
 			}
 			return err

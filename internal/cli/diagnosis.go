@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/rookline/lockcell/internal/apijson"
+	"github.com/rookline/lockcell/internal/wire"
 )
 
 // The states of a cell.
@@ -78,7 +79,7 @@ func explainOutage(current *apijson.ReplicaStatus, answers []endpointStatus) str
 	switch {
 	case current == nil:
 		return "no endpoint answers; check --endpoints and the TLS flags, or start a local cell with 'lockcell dev'"
-	case current.CellID == "" && current.Role != apijson.RoleUninitialized:
+	case current.CellID == "" && current.Role != wire.RoleUninitialized:
 		return fmt.Sprintf("replica %s is not ready: %s", current.Name, current.Problem)
 	case current.CellID == "":
 		return "the replicas that answer belong to no cell; if the cell is new, run 'lockcell init'"
@@ -116,7 +117,7 @@ func findMostCurrent(answers []endpointStatus) *apijson.ReplicaStatus {
 			compareBools(a.Ready, b.Ready),
 			compareBools(a.CellID != "", b.CellID != ""),
 			cmp.Compare(a.Term, b.Term),
-			compareBools(a.Role == apijson.RolePrimary, b.Role == apijson.RolePrimary),
+			compareBools(a.Role == wire.RolePrimary, b.Role == wire.RolePrimary),
 			cmp.Compare(a.AppliedIndex, b.AppliedIndex),
 		)
 	}).ReplicaStatus

@@ -47,7 +47,7 @@ func getErrorCode(err error) wire.Code {
 		return local.failure.GetCode()
 	}
 	if remote, ok := errors.AsType[*client.Error](err); ok {
-		return wire.Code(wire.Code_value[strings.ToUpper(remote.Code)])
+		return wire.ParseCode(remote.Code)
 	}
 	return wire.Code_CODE_UNSPECIFIED
 }

@@ -86,7 +86,7 @@ func (z *initializer) attempt(ctx context.Context) (*apijson.ReplicaStatus, erro
 	switch {
 	case current == nil:
 		return nil, endpoints[0].err
-	case current.CellID == "" && answers[0].Role != apijson.RoleUninitialized:
+	case current.CellID == "" && answers[0].Role != wire.RoleUninitialized:
 		// The replica is still opening its data directory.
 	case current.CellID == "":
 		z.hasRequested = true

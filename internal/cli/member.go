@@ -51,10 +51,10 @@ func newAdministerCommand(action wire.Administer_Action, command *cobra.Command)
 func printMembers(p *printer, status apijson.ReplicaStatus) {
 	p.printRow("NAME", "PEER", "ROLE", "STATE", "LAG")
 	for _, member := range status.Members {
-		role := "backup"
+		role := wire.RoleBackup
 		switch {
 		case member.Name == status.Primary:
-			role = apijson.RolePrimary
+			role = wire.RolePrimary
 		case !member.Voter:
 			role = "learner"
 		}

@@ -102,7 +102,7 @@ func findPrimaryStatus(i *invocation, endpoints []endpointStatus) *apijson.Repli
 	switch {
 	case current == nil || !current.Ready:
 		return nil
-	case current.Role == apijson.RolePrimary:
+	case current.Role == wire.RolePrimary:
 		return current
 	}
 	response, err := i.execute(&wire.Request{Operation: &wire.Request_Administer{Administer: &wire.Administer{}}})

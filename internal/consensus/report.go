@@ -8,14 +8,6 @@ import (
 	"github.com/rookline/lockcell/internal/wire"
 )
 
-// The values of ReplicaStatus.Role.
-const (
-	RolePrimary       = "primary"
-	RoleBackup        = "backup"
-	RoleRecovering    = "recovering"
-	RoleUninitialized = "uninitialized"
-)
-
 // GetStatus returns the consensus fields of the replica's status.
 func (n *Node) GetStatus() *wire.ReplicaStatus {
 	status := &wire.ReplicaStatus{
@@ -54,13 +46,13 @@ func (n *Node) GetMajorityValue(getValue func(raftID uint64, isSelf bool) uint64
 func (n *Node) getRole() string {
 	switch {
 	case n.recovery.phase == wire.Phase_PHASE_UNINITIALIZED:
-		return RoleUninitialized
+		return wire.RoleUninitialized
 	case n.leadership != nil && n.leadership.hasCommitted:
-		return RolePrimary
+		return wire.RolePrimary
 	case n.IsCaughtUp() && n.configuration.isVoter(n.identity.RaftId):
-		return RoleBackup
+		return wire.RoleBackup
 	default:
-		return RoleRecovering
+		return wire.RoleRecovering
 	}
 }
 

@@ -77,7 +77,7 @@ func (c *Cell) findPrimary(ctx context.Context) (*Replica, error) {
 		highestTerm = max(highestTerm, status.GetTerm())
 	}
 	for index, status := range statuses {
-		if status.GetRole() == "primary" && status.GetReady() && status.GetTerm() == highestTerm {
+		if status.GetRole() == wire.RolePrimary && status.GetReady() && status.GetTerm() == highestTerm {
 			return c.Replicas[index], nil
 		}
 	}

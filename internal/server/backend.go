@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/rookline/lockcell/internal/consensus"
 	"github.com/rookline/lockcell/internal/gateway"
 	"github.com/rookline/lockcell/internal/replica"
 	"github.com/rookline/lockcell/internal/router"
@@ -37,7 +36,7 @@ func (s *server) getStatus() *wire.ReplicaStatus {
 	status, ok := callCore(s.engine.Load(), (*replica.Core).GetStatus)
 	if !ok {
 		problem, _ := s.engineProblem.Load().(string)
-		status = &wire.ReplicaStatus{Name: s.config.Name, Role: consensus.RoleRecovering, CellId: s.cellID.Load(), Problem: problem}
+		status = &wire.ReplicaStatus{Name: s.config.Name, Role: wire.RoleRecovering, CellId: s.cellID.Load(), Problem: problem}
 	}
 	if s.retiring.Load() {
 		status.Ready, status.Problem = false, "the replica is stopping"
@@ -58,7 +57,7 @@ func (s *server) initializeCell(request *wire.InitializeCell) *wire.Response {
 		status := s.getStatus()
 		response = wire.NewErrorResponse(wire.Code_UNAVAILABLE, "%s", status.Problem)
 		switch {
-		case status.Role == consensus.RoleUninitialized:
+		case status.Role == wire.RoleUninitialized:
 			wasUninitialized = true
 			if failure, _ := callCore(s.engine.Load(), func(core *replica.Core) *wire.Error { return core.Initialize(proposal) }); failure != nil {
 				response.Error = failure

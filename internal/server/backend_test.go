@@ -39,7 +39,7 @@ func startBackend(t *testing.T) *server {
 		require.NoError(t, s.service.Close())
 		require.NoError(t, s.mesh.Close())
 	})
-	waitForRole(t, s, consensus.RoleUninitialized)
+	waitForRole(t, s, wire.RoleUninitialized)
 	return s
 }
 
@@ -52,14 +52,14 @@ func TestInterruptedInitializationIsAnUnknownOutcome(t *testing.T) {
 	s := startBackend(t)
 	s.retiring.Store(true)
 	response := s.initializeCell(&wire.InitializeCell{})
-	waitForRole(t, s, consensus.RolePrimary)
+	waitForRole(t, s, wire.RolePrimary)
 	require.Equal(t, wire.Code_OUTCOME_UNKNOWN, response.GetError().GetCode())
 }
 
 func TestBackupRequiresTheReadIndex(t *testing.T) {
 	s := startBackend(t)
 	s.initializeCell(&wire.InitializeCell{})
-	waitForRole(t, s, consensus.RolePrimary)
+	waitForRole(t, s, wire.RolePrimary)
 	commitIndex := s.getStatus().CommitIndex
 	usage := s.service.Execute(t.Context(), &wire.Request{Operation: &wire.Request_GetUsage{GetUsage: &wire.GetUsage{}}}, nil).GetUsage()
 	require.GreaterOrEqual(t, usage.GetReadIndex(), commitIndex)

@@ -10,7 +10,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/rookline/lockcell/internal/consensus"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
@@ -74,12 +73,12 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	sink := metricSink(output)
 	status := c.server.getStatus()
 	sink.addGauge("ready", "1 on a caught-up voter that has a primary.", toFloat(status.Ready))
-	sink.addGauge("is_primary", "1 on the primary.", toFloat(status.Role == consensus.RolePrimary))
+	sink.addGauge("is_primary", "1 on the primary.", toFloat(status.Role == wire.RolePrimary))
 	sink.addGauge("has_primary", "1 if this replica knows a serving primary.", toFloat(status.Primary != ""))
 	sink.addGauge("term", "Raft term, which grows with each election.", float64(status.Term))
 	sink.addGauge("commit_index", "Last committed log index.", float64(status.CommitIndex))
 	sink.addGauge("applied_index", "Last applied log index.", float64(status.AppliedIndex))
-	if status.Role == consensus.RolePrimary {
+	if status.Role == wire.RolePrimary {
 		for _, member := range status.Members {
 			labels := prometheus.Labels{"member": member.Name}
 			sink.add(prometheus.GaugeValue, "member_healthy", "1 if the member is a reachable, caught-up voter.", toFloat(member.Voter && member.CaughtUp), labels)

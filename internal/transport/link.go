@@ -67,12 +67,6 @@ func (l *link) send(message wire.Message) bool {
 	return err == nil
 }
 
-func (l *link) reset() {
-	if conn := l.established.Load(); conn != nil {
-		l.retire(conn)
-	}
-}
-
 // replaceIfDead retires a silent connection if a trial dial has a result before the next keepalive.
 // A peer that is only slow or paused thus keeps its connections and loses no message.
 func (l *link) replaceIfDead(conn *Conn) {

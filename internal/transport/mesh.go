@@ -166,13 +166,6 @@ func (m *Mesh) Send(peerName string, channel Channel, message wire.Message) bool
 	return links != nil && links[channel].send(message)
 }
 
-// ResetPeer replaces the established connections to a silent peer. The peer gets no crash hint.
-func (m *Mesh) ResetPeer(peerName string) {
-	for _, l := range m.getLinks(peerName) {
-		l.reset()
-	}
-}
-
 // DialStream opens an authenticated connection that the peer passes to HandleStream. ctx limits
 // only the dial. The caller closes the connection.
 func (m *Mesh) DialStream(ctx context.Context, peerName string) (net.Conn, error) {

@@ -144,7 +144,11 @@ func TestReplacingAConnectionIsNoCrashHint(t *testing.T) {
 	a, b := startReplica(t, MeshConfig{Name: "a"}), startReplica(t, MeshConfig{Name: "b"})
 	connectReplicas(a, b)
 	a.waitForLinks(t, messageChannelCount)
-	a.ResetPeer("b")
+	for _, l := range a.getLinks("b") {
+		if conn := l.established.Load(); conn != nil {
+			l.retire(conn)
+		}
+	}
 	a.Send("b", ChannelControl, rawMessage("after reset"))
 	b.waitForEvent(t, "frame a control after reset")
 	b.Send("a", ChannelControl, rawMessage("invalid"))

@@ -18,5 +18,8 @@ func NewErrorResponse(code Code, format string, arguments ...any) *Response {
 // Name returns the code as the HTTP API and the CLI spell it, such as "stale_sequencer".
 func (c Code) Name() string { return strings.ToLower(c.String()) }
 
+// ParseCode is the inverse of Code.Name. It returns Code_CODE_UNSPECIFIED for an unknown name.
+func ParseCode(name string) Code { return Code(Code_value[strings.ToUpper(name)]) }
+
 // IsRetryable reports whether the code says that this copy of a request was not executed.
 func (c Code) IsRetryable() bool { return c == Code_UNAVAILABLE || c == Code_OVERLOADED }

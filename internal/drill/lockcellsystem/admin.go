@@ -46,7 +46,7 @@ func (a *admin) GetStatus(ctx context.Context) (system.Status, error) {
 	status, err := a.statusConnection.GetStatus(ctx)
 	election := status.GetElection()
 	return system.Status{
-		IsPrimary: status.GetRole() == "primary", IsReady: status.GetReady(), Problem: status.GetProblem(), Term: status.GetTerm(),
+		IsPrimary: status.GetRole() == wire.RolePrimary, IsReady: status.GetReady(), Problem: status.GetProblem(), Term: status.GetTerm(),
 		AppliedIndex: status.GetAppliedIndex(), Revision: status.GetRevision(), Checksum: status.GetStateChecksum(),
 		Election: system.Election{
 			LastHeartbeat: election.GetLastHeartbeatUnixNs(), Suspected: election.GetSuspectedUnixNs(),

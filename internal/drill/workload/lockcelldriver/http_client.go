@@ -11,7 +11,6 @@ import (
 	"net"
 	"net/http"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -178,11 +177,11 @@ func decodeError(body []byte) (*wire.Error, error) {
 	if err := json.Unmarshal(body, &failure); err != nil {
 		return nil, err
 	}
-	code, isKnown := wire.Code_value[strings.ToUpper(failure.Code)]
-	if !isKnown {
+	code := wire.ParseCode(failure.Code)
+	if code == wire.Code_CODE_UNSPECIFIED {
 		return nil, fmt.Errorf("unknown error code %q", failure.Code)
 	}
-	return &wire.Error{Code: wire.Code(code), Message: failure.Message, Sequencer: uint64(failure.Sequencer)}, nil
+	return &wire.Error{Code: code, Message: failure.Message, Sequencer: uint64(failure.Sequencer)}, nil
 }
 
 func (c *httpClient) Close(ctx context.Context) error {

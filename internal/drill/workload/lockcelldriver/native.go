@@ -3,7 +3,6 @@ package lockcelldriver
 import (
 	"context"
 	"errors"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -52,7 +51,7 @@ func getErrorCode(err error) wire.Code {
 		return wire.Code_SESSION_EXPIRED
 	}
 	if failure, isClientError := errors.AsType[*client.Error](err); isClientError {
-		return wire.Code(wire.Code_value[strings.ToUpper(failure.Code)])
+		return wire.ParseCode(failure.Code)
 	}
 	return wire.Code_CODE_UNSPECIFIED
 }
