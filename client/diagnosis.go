@@ -28,7 +28,7 @@ type LockClaim struct {
 	IsShared    bool
 	Sequencer   Sequencer
 	Value       []byte
-	// Since is the primary's wall clock when the session got the grant or joined the queue.
+	// Since is the primary's wall clock when the session received the grant or joined the queue.
 	Since time.Time
 }
 

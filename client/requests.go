@@ -25,7 +25,7 @@ func (s *Session) mutate(ctx context.Context, request *wire.Request) (*wire.Resp
 	return s.send(ctx, request)
 }
 
-// beginRequest sets request.Id once the request window has room. finishRequest must follow.
+// beginRequest sets request.Id once the request window has capacity. finishRequest must follow.
 func (s *Session) beginRequest(ctx context.Context, request *wire.Request) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -77,7 +77,7 @@ type Session struct {
 	// mutex guards the fields below and the mutable fields of the session's locks.
 	mutex sync.Mutex
 	state SessionState
-	// changed is closed when the state or a lock changes, or the request window has room again. It is
+	// changed is closed when the state or a lock changes, or the request window has capacity again. It is
 	// nil while nobody waits.
 	changed chan struct{}
 	numbers clientcore.RequestNumbers

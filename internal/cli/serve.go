@@ -28,7 +28,7 @@ func newServeCommand() *cobra.Command {
 		Short: "Run one replica",
 		Long: "Run one replica. The same command line starts it for the first time, restarts it, and repairs it after\n" +
 			"the loss of its data directory. A new cell serves only after `lockcell init`.\n" +
-			"On SIGTERM the replica hands over leadership, finishes its requests and exits.",
+			"On SIGTERM the replica transfers the primary role, finishes its requests and exits.",
 		Example: "  lockcell serve --name a --data-dir data/a --listen-client 127.0.0.1:7401 --listen-http 127.0.0.1:7501 \\\n" +
 			"    --peers a=127.0.0.1:7601,b=127.0.0.1:7602,c=127.0.0.1:7603",
 		Args: cobra.NoArgs,

@@ -133,8 +133,8 @@ func (p *Pool) planHedge(c *call, now time.Duration) (target *connection, wakeTi
 	}
 	target = p.selectTarget(c, now)
 	isExempt := c.request.GetRenewSessions() != nil
-	isAffordable := isExempt || c.lastConnection.mayHedgeAll || p.hedging.hasCredit()
-	if p.config.DisableHedging || !isAffordable || target == nil || target.getRank(now) > rankStalled {
+	isWithinBudget := isExempt || c.lastConnection.mayHedgeAll || p.hedging.hasCredit()
+	if p.config.DisableHedging || !isWithinBudget || target == nil || target.getRank(now) > rankStalled {
 		// A change of the active connection wakes the call earlier.
 		return nil, now + p.hedging.getStallDelay()
 	}
@@ -145,7 +145,7 @@ func (p *Pool) planHedge(c *call, now time.Duration) (target *connection, wakeTi
 }
 
 // checkProgress probes or penalizes the connection of the latest copy of c if the reply is late. It
-// returns now if the copy deserves a hedge, and otherwise when to check again.
+// returns now if a hedge is due, and otherwise when to check again.
 func (p *Pool) checkProgress(c *call, now time.Duration) time.Duration {
 	last := c.lastConnection
 	_, isAwaited := last.copies[c.request.GetTag()]

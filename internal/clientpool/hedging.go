@@ -10,7 +10,7 @@ const (
 	stallFactor   = 12
 	maxStallDelay = 2 * time.Second
 
-	// Each completed request earns one credit and each hedge costs hedgeCost, so hedges add at most
+	// Each completed request adds one credit and each hedge costs hedgeCost, so hedges add at most
 	// 10% to the load beyond a burst of maxHedgeCredit/hedgeCost.
 	hedgeCost      = 10
 	maxHedgeCredit = 10 * hedgeCost
@@ -50,5 +50,5 @@ func (h *hedgePolicy) recordCompletion(latency time.Duration) {
 
 func (h *hedgePolicy) hasCredit() bool { return h.credit >= hedgeCost }
 
-// chargeHedge may leave a debt, because all requests of a failed connection are hedged together.
+// chargeHedge may make credit negative, because all requests of a failed connection are hedged together.
 func (h *hedgePolicy) chargeHedge() { h.credit -= hedgeCost }

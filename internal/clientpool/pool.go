@@ -145,7 +145,7 @@ func (p *Pool) WaitUntilConnected(ctx context.Context, failFast bool) *Failure {
 	return nil
 }
 
-// now returns the time on the monotonic clock, which is cheaper to read than the lease clock. No
+// now returns the time on the monotonic clock, which is cheaper to read than clock.Now. No
 // decision in this package affects safety through time.
 func (p *Pool) now() time.Duration { return time.Since(p.startTime) }
 

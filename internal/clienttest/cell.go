@@ -103,7 +103,7 @@ func (c *Cell) Connect(config client.Config) (*client.Client, *Network) {
 	return connected, network
 }
 
-// AdvanceClientClocks moves the lease clock of every client without running its timers, which is what
+// AdvanceClientClocks moves the local clock of every client without running its timers, which is what
 // a process sees in the first moment after a pause.
 func (c *Cell) AdvanceClientClocks(duration time.Duration) { c.clientClockOffset.Add(int64(duration)) }
 

@@ -141,7 +141,7 @@ func (v voterSets) countAbsent(isPresent func(raftID uint64) bool) int {
 	return absentCount
 }
 
-// getSurplus returns by how many the present voters exceed a bare quorum; negative if they are none.
+// getSurplus returns by how many the present voters exceed a bare quorum; negative if they are no quorum.
 func (v voterSets) getSurplus(isPresent func(raftID uint64) bool) int {
 	surplus := math.MaxInt
 	for _, set := range v {

@@ -16,19 +16,20 @@ type detector struct {
 	// lastPrimary sent the latest heartbeat, at heardAt in heardTerm.
 	lastPrimary *peer
 	heardAt     time.Duration
+	heardTerm   uint64
 	// silentSince is the time of the latest heartbeat or append.
 	silentSince time.Duration
-	heardTerm   uint64
 	// peakGap is the longest recent time between two heartbeats of one primary.
 	// commonGap is the least peakGap among the backups. It reveals stalls of the primary and of the
 	// whole network, and ignores one overloaded backup, which could otherwise delay every failover.
 	peakGap, commonGap time.Duration
-	// roundTrip and primaryCommit are from the latest heartbeat.
+	// roundTrip and primaryCommit are from the latest heartbeat. The primary measures roundTrip itself.
 	roundTrip     time.Duration
 	primaryCommit uint64
 }
 
-// SilenceTimeout returns the current time without heartbeats after which the primary is suspected.
+// SilenceTimeout returns the current time without a heartbeat or append after which the primary is
+// suspected.
 func (n *Node) SilenceTimeout() time.Duration {
 	timing := n.options.Timing
 	return max(timing.SilenceTimeout, min(n.detector.commonGap*3/2+n.detector.roundTrip, timing.MaxSilenceTimeout))
@@ -46,12 +47,12 @@ func (n *Node) trustPrimary(primary *peer) {
 		n.endElection()
 	}
 	d.primary, d.lastPrimary, d.heardAt, d.heardTerm = primary, primary, n.awake, n.progress.term
-	n.noteActivity(n.progress.term)
+	n.recordActivity(n.progress.term)
 }
 
-// noteActivity records a message from the primary of term. Appends count too, because under a bulk
+// recordActivity records a message from the primary of term. Appends count too, because under a bulk
 // load they are what delays the heartbeats.
-func (n *Node) noteActivity(term uint64) {
+func (n *Node) recordActivity(term uint64) {
 	if n.detector.primary != nil && term == n.progress.term {
 		n.detector.silentSince, n.election.times.LastHeartbeat = n.awake, n.now
 	}

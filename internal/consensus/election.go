@@ -52,7 +52,7 @@ func (n *Node) getElectionTimeout() time.Duration {
 	return base<<min(n.election.attemptCount, maxElectionBackoff) + 3*n.detector.roundTrip + 4*n.progress.writeLatency
 }
 
-// deferCampaign gives the candidate of the moment, this replica or another, time to win.
+// deferCampaign gives the current candidate, this replica or another, time to win.
 func (n *Node) deferCampaign() {
 	timeout := n.getElectionTimeout()
 	jitter := time.Duration(n.options.Random.Int64N(int64(timeout / 2)))

@@ -51,7 +51,7 @@ func (n *Node) getOwnLoad() candidateLoad {
 // electorate is the set of electors that this replica currently hears from, itself included.
 //
 // An ordinary election needs a majority of caught-up electors. Without one, as after a power loss on
-// all replicas, nobody can commit an admission, and the cell makes a cold start: recovering electors
+// all replicas, no primary can commit an admission, and the cell makes a cold start: recovering electors
 // vote too, but only after the absent voters have had time to answer, and only for a log that is as
 // current as every log that they heard of. One surviving copy of an entry is then enough to keep it.
 type electorate []elector
@@ -89,12 +89,12 @@ func (e electorate) contains(raftID uint64) bool {
 	return slices.ContainsFunc(e, func(member elector) bool { return member.raftID == raftID })
 }
 
-func (e electorate) without(isExcluded func(elector) bool) electorate {
+func (e electorate) excludeElectors(isExcluded func(elector) bool) electorate {
 	return slices.DeleteFunc(slices.Clone(e), isExcluded)
 }
 
 func (e electorate) selectCaughtUp() electorate {
-	return e.without(func(member elector) bool { return !member.caughtUp })
+	return e.excludeElectors(func(member elector) bool { return !member.caughtUp })
 }
 
 // getRank returns the number of electors that should campaign before self.
@@ -126,7 +126,7 @@ func (n *Node) selectColdStartElectors(electors electorate) (electorate, time.Du
 		// An ordinary election is possible, so there is no reason to trust a disk that may be rolled back.
 		return nil, 0
 	}
-	electors = electors.without(func(member elector) bool { return member.copied })
+	electors = electors.excludeElectors(func(member elector) bool { return member.copied })
 	switch surplus := voters.getSurplus(electors.contains); {
 	case surplus < 0:
 		return nil, 0

@@ -45,11 +45,11 @@ func (n *Node) maybeBroadcastStatus() {
 	}
 }
 
-func (n *Node) sendStatus(receiver *peer, wantsReply bool) {
+func (n *Node) sendStatus(receiver *peer, expectsReply bool) {
 	n.exchange.sequence++
 	status := &wire.PeerStatus{
 		Nonce: n.nonce, Sequence: n.exchange.sequence, EchoNonce: receiver.status.GetNonce(),
-		WantsReply: wantsReply, PeerAddress: n.options.Peers[n.options.Name],
+		ExpectsReply: expectsReply, PeerAddress: n.options.Peers[n.options.Name],
 		Phase: n.recovery.phase, Term: n.progress.term, LastIndex: n.progress.last.index, LastTerm: n.progress.last.term,
 		DiskStalled: n.isDiskStalled(),
 		Electing:    n.isElecting(), Copied: n.isCopied(), DeclinesCandidacy: n.declinesCandidacy(),
@@ -103,7 +103,7 @@ func (n *Node) receiveStatus(name string, message *wire.PeerMessage) {
 		n.maybeProposeAdmission(sender)
 	}
 	// An unsettled replica's own broadcasts serve as its replies.
-	if n.stopReason == nil && (isNewStart || status.WantsReply && n.isSettled()) {
+	if n.stopReason == nil && (isNewStart || status.ExpectsReply && n.isSettled()) {
 		n.sendStatus(sender, false)
 	}
 }

@@ -40,10 +40,11 @@ type follower struct {
 	repliedAt     time.Duration // awake time
 	caughtUp      bool
 	load          candidateLoad
-	// match is the library's Progress.Match at the latest round. isStuck says that it had not
-	// moved since the round before, although entries were outstanding.
+	// match is the library's Progress.Match at the latest round. isStalled says that it had not
+	// advanced since the round before although entries were outstanding, or that the library was
+	// probing the follower or sending it a snapshot.
 	match     uint64
-	isStuck   bool
+	isStalled bool
 	nextRetry time.Duration
 	// isCurrent says that match has reached what was committed one probe interval earlier.
 	isCurrent   bool
@@ -92,7 +93,7 @@ func (n *Node) updateRole(isLeader bool) {
 	n.options.Logger.Info("became primary", "term", n.progress.term)
 }
 
-// IsPrimary reports whether this replica is the leader of its term. It may have been deposed unawares.
+// IsPrimary reports whether this replica is the primary of its term. A later term may exist already.
 func (n *Node) IsPrimary() bool { return n.leadership != nil }
 
 // Propose appends an entry whose data starts with AppendPayloadHeader, and copies data. It returns
@@ -162,7 +163,8 @@ func (n *Node) isReachable(raftID uint64) bool {
 		known != nil && known.answeredRound != 0 && n.awake-known.repliedAt < 2*n.SilenceTimeout()
 }
 
-// isHealthy reports whether raftID could vote in an election now.
+// isHealthy reports whether raftID is the primary, or a reachable, caught-up replica that has a working
+// disk and is not retiring. It can be a learner.
 func (n *Node) isHealthy(raftID uint64) bool {
 	return raftID == n.identity.RaftId || n.isReachable(raftID) && n.leadership.followers[raftID].caughtUp
 }

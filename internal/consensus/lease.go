@@ -56,7 +56,7 @@ func (n *Node) startRound() {
 	lease := &n.leadership.lease
 	lease.latestRound = max(n.now, lease.latestRound+1)
 	n.visitFollowers(func(raftID uint64, follower *follower, progress *tracker.Progress) {
-		follower.isStuck = progress.State != tracker.StateReplicate ||
+		follower.isStalled = progress.State != tracker.StateReplicate ||
 			progress.Match == follower.match && progress.Match < n.progress.last.index
 		follower.match = progress.Match
 		receiver := n.directory.findPeer(raftID)
@@ -84,7 +84,7 @@ func (n *Node) updateConfirmedRound() {
 	}))
 	if confirmed > l.lease.confirmedRound {
 		l.lease.confirmedRound, l.confirmedAt = confirmed, n.awake
-		n.detector.roundTrip = smooth(n.detector.roundTrip, min(n.now-confirmed, n.SilenceTimeout()))
+		n.detector.roundTrip = smoothEstimate(n.detector.roundTrip, min(n.now-confirmed, n.SilenceTimeout()))
 	}
 }
 
@@ -142,7 +142,7 @@ func (n *Node) receiveHeartbeatReply(sender *peer, reply *wire.HeartbeatReply) {
 	follower.answeredRound, follower.repliedAt, follower.caughtUp = time.Duration(reply.Round), n.awake, reply.CaughtUp
 	follower.load, follower.peakGap = candidateLoad{reply.Lagging, reply.ConnectionCount}, time.Duration(reply.PeakGapNs)
 	n.updateConfirmedRound()
-	if follower.isStuck && n.now >= follower.nextRetry {
+	if follower.isStalled && n.now >= follower.nextRetry {
 		// The library answers each heartbeat response with an append of up to maxAppendBytes. A moving
 		// follower needs none, and one that returns from a pause answers hundreds of heartbeats at once.
 		follower.nextRetry = n.now + appendRetryInterval

@@ -83,7 +83,7 @@ type Node struct {
 	raft     *raft.RawNode
 
 	// now is the clock of leases. awake excludes this process's own stalls and drives failure
-	// detection, so that a replica that resumes from a pause blames nobody else for it.
+	// detection, so that a replica that resumes from a pause suspects no peer because of it.
 	now, awake time.Duration
 	nextTick   time.Duration
 
@@ -191,7 +191,7 @@ func (n *Node) receiveRaftMessage(message *raftpb.Message, candidateNonce uint64
 			n.raiseTerm(message.GetTerm())
 			return
 		}
-		n.noteActivity(message.GetTerm())
+		n.recordActivity(message.GetTerm())
 		n.stepRaft(message)
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		n.receiveVoteRequest(message, candidateNonce)

@@ -152,7 +152,7 @@ func (n *Node) startPersist(message *raftpb.Message) {
 func (n *Node) FinishPersist(messages []*raftpb.Message) {
 	progress := &n.progress
 	latency := min(n.awake-progress.writeProgressAt, 2*n.getDiskStallTimeout())
-	progress.writeLatency = smooth(progress.writeLatency, latency)
+	progress.writeLatency = smoothEstimate(progress.writeLatency, latency)
 	progress.writeProgressAt = n.awake
 	progress.pendingWriteCount -= len(messages)
 	for _, message := range messages {
@@ -188,12 +188,12 @@ func (n *Node) startApply(message *raftpb.Message) {
 		batch.Entries[i] = committed
 	}
 	last := batch.Entries[len(batch.Entries)-1]
-	n.noteDelivery(logPosition{last.Term, last.Index})
+	n.recordDelivery(logPosition{last.Term, last.Index})
 	n.effects.Apply(batch)
 }
 
-// noteDelivery records that the log up to position is committed and durable here.
-func (n *Node) noteDelivery(position logPosition) {
+// recordDelivery records that the log up to position is committed and durable here.
+func (n *Node) recordDelivery(position logPosition) {
 	n.progress.deliveredIndex = position.index
 	n.maybeFinishRecovery(position)
 	if n.leadership != nil && !n.leadership.hasCommitted && position.term == n.progress.term {

@@ -24,7 +24,7 @@ func (n *Node) GetStatus() *wire.ReplicaStatus {
 		if !entry.Voter {
 			raftID = member.LearnerId
 		}
-		entry.Reachable = n.isReachable(raftID) || n.getCurrentStatus(n.directory.peerByName[member.Name]).GetWantsReply()
+		entry.Reachable = n.isReachable(raftID) || n.getCurrentStatus(n.directory.peerByName[member.Name]).GetExpectsReply()
 		entry.CaughtUp = n.isHealthy(raftID)
 		if known := n.leadership.followers[raftID]; known != nil && known.match != 0 {
 			entry.LagEntries = n.progress.commitIndex - min(known.match, n.progress.commitIndex)

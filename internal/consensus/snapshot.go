@@ -75,7 +75,7 @@ func (n *Node) adoptSnapshot(snapshot *raftpb.Snapshot) {
 		n.ReportDataLoss("%v", err)
 	}
 	// The snapshot is not durable yet, but any vote is written after it.
-	n.noteDelivery(n.progress.last)
+	n.recordDelivery(n.progress.last)
 	n.options.Logger.Info("installing a snapshot", "index", n.progress.last.index)
 }
 

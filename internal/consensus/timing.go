@@ -31,7 +31,7 @@ const (
 	diskStallTimeout   = time.Second
 	commitStallTimeout = 3 * time.Second
 	applyStallTimeout  = 5 * time.Second
-	// slowDiskLatency is the mean write time above which a lagging primary hands over its role.
+	// slowDiskLatency is the mean write time above which a lagging primary transfers its role.
 	slowDiskLatency = 250 * time.Millisecond
 	// resignationPeriod is how long a primary that resigned over its own fault declines candidacy,
 	// after the backups have noticed its silence.
@@ -50,7 +50,8 @@ type Timing struct {
 	// MasterLease is how long after the start of a completed round the primary serves read indexes
 	// alone. With 0, every read waits for a quorum round.
 	MasterLease time.Duration
-	// SilenceTimeout is the shortest time without a heartbeat after which a backup suspects the primary.
+	// SilenceTimeout is the shortest time without a heartbeat or append after which a backup suspects
+	// the primary.
 	SilenceTimeout time.Duration
 	// MaxSilenceTimeout bounds the growth of the silence timeout when heartbeats arrive late.
 	// A value up to SilenceTimeout fixes the timeout.
@@ -89,7 +90,7 @@ func (t Timing) scaleForCell(memberCount int) Timing {
 	return t
 }
 
-// smooth moves a running estimate a quarter of the way to sample.
-func smooth(estimate, sample time.Duration) time.Duration {
+// smoothEstimate moves a running estimate a quarter of the way to sample.
+func smoothEstimate(estimate, sample time.Duration) time.Duration {
 	return estimate + (sample-estimate)/4
 }

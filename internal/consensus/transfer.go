@@ -8,7 +8,7 @@ import (
 // transferVoteContext marks the library's vote requests that follow MsgTimeoutNow.
 const transferVoteContext = "CampaignTransfer"
 
-// Retire prepares a planned stop: the replica hands over leadership and never campaigns again.
+// Retire prepares a planned stop: the replica transfers the primary role and never campaigns again.
 func (n *Node) Retire() {
 	n.election.retiring = true
 	if n.leadership != nil {

@@ -164,8 +164,8 @@ func (c *connection) respond(response *wire.Response) {
 	}
 }
 
-// CheckBacklog implements Receiver. It is stricter when buffer memory is scarce, which spares
-// clients an eviction.
+// CheckBacklog implements Receiver. It is stricter once half of the buffer memory is used, which
+// avoids evictions.
 func (c *connection) CheckBacklog() *wire.Error {
 	if c.isClosed.Load() {
 		return backlogError

@@ -17,7 +17,7 @@ const (
 	primaryHandshakesPerCoreSecond = 125
 	handshakeBurstPerCore          = 4
 	// A handshake that cannot start within maxHandshakeQueueDelay is refused at once, since its
-	// client would give up first and the work would be wasted.
+	// client would time out first and the work would be wasted.
 	maxHandshakeQueueDelay = 2 * time.Second
 )
 

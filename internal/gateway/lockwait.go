@@ -29,7 +29,7 @@ type lockWaitState struct {
 	followsGap bool
 }
 
-func (call *openRead) claim() claim {
+func (call *openRead) getClaim() claim {
 	return claim{call.request.GetWaitLock().Path, call.request.GetWaitLock().SessionId}
 }
 
@@ -42,7 +42,7 @@ func (s *Service) startLockWait(call *openRead) *wire.Error {
 }
 
 func (s *Service) registerLockWait(call *openRead) *wire.Error {
-	table, key := &s.openReads, call.claim()
+	table, key := &s.openReads, call.getClaim()
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	if len(table.lockWaits[key]) >= maxWaitsPerClaim {
@@ -58,7 +58,7 @@ func (s *Service) registerLockWait(call *openRead) *wire.Error {
 
 // removeLockWaitLocked leaves the release of the charge to a read in progress, if there is one.
 func (s *Service) removeLockWaitLocked(call *openRead) {
-	waits, key := s.openReads.lockWaits, call.claim()
+	waits, key := s.openReads.lockWaits, call.getClaim()
 	if remaining := slices.DeleteFunc(waits[key], func(other *openRead) bool { return other == call }); len(remaining) > 0 {
 		waits[key] = remaining
 	} else {

@@ -14,8 +14,8 @@ const (
 	// openReadOutageTimeout is how long open reads survive a status that cannot support them.
 	openReadOutageTimeout = time.Second
 
-	// The status changes during a failover, when CPU time is scarcest, so pushes are paced. A
-	// status that tells clients to leave is pushed faster than one that only informs them.
+	// The status changes during a failover, when the CPU load peaks, so pushes are paced. Only
+	// "not serving" is urgent; after any other status the clients move gradually.
 	statusPushInterval    = time.Millisecond
 	urgentStatusPushCount = 256
 	// A routine push is spread over about routineStatusPushSteps intervals.

@@ -1,7 +1,7 @@
 // Package replica joins consensus and the state machine into one replica: group commit, the lease
 // clock, read indexes, checksum comparison, and recovery from what the disk holds. Core performs no
-// I/O and reads no clock; the functions in disk.go do blocking I/O through interfaces. The server and
-// the simulator drive the same code.
+// I/O and reads no clock; the functions in disk.go and replay.go do blocking I/O through interfaces.
+// The server and the simulator drive the same code.
 package replica
 
 import (
@@ -56,7 +56,7 @@ func (c *Core) Advance(now time.Duration) {
 func (c *Core) Step(peer string, message *wire.PeerMessage) {
 	if message.CommandBatch == nil && message.ReadIndexRequest == nil {
 		c.Node.Step(peer, message)
-		c.noteAdmission()
+		c.recordAdmission()
 	}
 	c.updateRole()
 	if message.CellId != c.CellID() {
@@ -64,7 +64,7 @@ func (c *Core) Step(peer string, message *wire.PeerMessage) {
 	}
 	switch {
 	case message.Heartbeat != nil && c.Primary() == peer:
-		c.notePrimaryLeaseClock(time.Duration(message.Heartbeat.LeaseClockNs))
+		c.recordPrimaryLeaseClock(time.Duration(message.Heartbeat.LeaseClockNs))
 		c.verifyChecksum(message.Heartbeat.Verified)
 	case c.primary == nil: // The gateway resends when it learns of the next primary.
 	case message.CommandBatch != nil:
@@ -82,7 +82,7 @@ func (c *Core) FinishApply(batches []*consensus.ApplyBatch, output *state.Output
 		c.Node.FinishApply(batch)
 	}
 	c.updateRole()
-	c.noteService(output.Position.LeaseClock)
+	c.recordService(output.Position.LeaseClock)
 	c.position = output.Position
 	c.checksums.record(output.Position.Index, output.Checksums)
 	// A replica that is catching up must compare before its view allows local reads.
@@ -105,7 +105,7 @@ func (c *Core) Flush() {
 	}
 	c.Node.Flush()
 	if c.updateRole(); c.isServingPrimary() {
-		c.noteCommits()
+		c.recordCommits()
 		c.answerReads()
 	}
 	c.updateView()

@@ -24,8 +24,8 @@ const (
 type leaseClock struct {
 	stampedAt time.Duration
 	// stampedAtIndex is the applied index at the latest stamp.
-	stampedAtIndex   uint64
-	notedCommitIndex uint64
+	stampedAtIndex      uint64
+	recordedCommitIndex uint64
 	// advances belong to the latest entries, which may be uncommitted.
 	advances     []time.Duration
 	extendLeases bool
@@ -60,37 +60,37 @@ func (c *Core) detectOutage() {
 	}
 }
 
-// noteService is called when entries are applied, which happens at least every idleStampInterval
+// recordService is called when entries are applied, which happens at least every idleStampInterval
 // while the cell serves and has sessions.
-func (c *Core) noteService(leaseClock time.Duration) {
+func (c *Core) recordService(leaseClock time.Duration) {
 	c.detectOutage()
 	if c.IsCaughtUp() && c.Primary() != "" && leaseClock > c.position.LeaseClock {
 		c.servedAt = c.now
 	}
 }
 
-// noteCommits counts the commit of this primary's stamps as service. The backups serve from those
+// recordCommits counts the commit of this primary's stamps as service. The backups serve from those
 // entries even while a slow disk keeps the primary from applying them.
-func (c *Core) noteCommits() {
+func (c *Core) recordCommits() {
 	l := &c.primary.clock
-	if c.CommitIndex() > l.notedCommitIndex && l.notedCommitIndex != 0 && len(l.advances) > 0 {
+	if c.CommitIndex() > l.recordedCommitIndex && l.recordedCommitIndex != 0 && len(l.advances) > 0 {
 		c.detectOutage()
 		c.servedAt = c.now
 	}
-	l.notedCommitIndex = c.CommitIndex()
+	l.recordedCommitIndex = c.CommitIndex()
 }
 
-// noteAdmission counts the commit of this start's admission entry as service. The replica can become
+// recordAdmission counts the commit of this start's admission entry as service. The replica can become
 // the primary before it applies another entry, and must not take its own restart for an outage.
-func (c *Core) noteAdmission() {
+func (c *Core) recordAdmission() {
 	if c.servedAt == 0 && c.IsAdmissionCommitted() {
 		c.servedAt = c.now
 	}
 }
 
-// notePrimaryLeaseClock takes leaseClock from a heartbeat. That clock runs only while the cell serves,
+// recordPrimaryLeaseClock takes leaseClock from a heartbeat. That clock runs only while the cell serves,
 // so its advance is no part of an outage, even if this replica was paused or cut off meanwhile.
-func (c *Core) notePrimaryLeaseClock(leaseClock time.Duration) {
+func (c *Core) recordPrimaryLeaseClock(leaseClock time.Duration) {
 	if advance := leaseClock - c.getLeaseClock(); advance > 0 && c.servedAt != 0 {
 		c.servedAt = min(c.now, c.servedAt+advance)
 	}

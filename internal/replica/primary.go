@@ -16,7 +16,8 @@ const (
 	// An entry need not wait for the previous one's commit if it has pipelineBytes, or after pipelineDelay.
 	pipelineBytes = 256 << 10
 	pipelineDelay = 1500 * time.Microsecond
-	// maxQueuedBytes and maxQueuedReads are above what the gateways' own limits let them send.
+	// Beyond maxQueuedBytes and maxQueuedReads the primary drops messages, which the routers resend.
+	// The windows of 15 routers fit in maxQueuedBytes.
 	maxQueuedBytes = 64 << 20
 	maxQueuedReads = 1 << 14
 	// entryBatchesField is the field number of wire.Entry.Batches.

@@ -1,9 +1,9 @@
 // Package router is the deterministic core of a gateway. It keeps each request until it has the
-// result, sends it to the primary of the moment, and resends it after a failover, so that clients
+// result, sends it to the current primary, and resends it after a failover, so that clients
 // need not notice one. It performs no I/O and reads no clock.
 //
 // A mutation's result comes from the gateway's own replica when that applies the entry, so it
-// arrives even if the primary dies after the commit. A read is served from the local state once that
+// arrives even if the primary crashes after the commit. A read is served from the local state once that
 // has reached a read index from the primary. A gateway whose replica lags relays whole requests instead.
 package router
 
@@ -160,5 +160,5 @@ func (r *Router) Flush() {
 }
 
 func (r *Router) newUnavailableResponse() *wire.Response {
-	return wire.NewErrorResponse(wire.Code_UNAVAILABLE, "replica %q got no answer from a primary within %v", r.name, CallTimeout)
+	return wire.NewErrorResponse(wire.Code_UNAVAILABLE, "replica %q received no answer from a primary within %v", r.name, CallTimeout)
 }

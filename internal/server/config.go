@@ -34,7 +34,7 @@ type Config struct {
 	// ConfirmCopiedData lets a copied data directory count toward a cold start.
 	ConfirmCopiedData bool
 
-	// CrashNotifier, if not nil, tells the peers of this process's death sooner than the kernel does.
+	// CrashNotifier, if not nil, tells the peers of this process's exit sooner than the kernel does.
 	CrashNotifier transport.CrashNotifier
 
 	Timing            consensus.Timing

@@ -14,7 +14,7 @@ import (
 	"github.com/rookline/lockcell/internal/wire"
 )
 
-// readsPerGoroutine is the number of point reads that one goroutine executes in turn.
+// readsPerGoroutine is the number of point reads that one goroutine executes sequentially.
 const readsPerGoroutine = 32
 
 var errStateClosed = errors.New("the replica's state is being replaced")
@@ -34,16 +34,16 @@ func (s *server) executeReads(calls []*router.Call, minIndex uint64) {
 		case *wire.Request_GetFile, *wire.Request_CheckSequencer, *wire.Request_GetLock, *wire.Request_WaitLock, *wire.Request_GetUsage:
 			return false
 		default:
-			go s.executeReadsInTurn([]*router.Call{call}, minIndex)
+			go s.executeReadsSequentially([]*router.Call{call}, minIndex)
 			return true
 		}
 	})
 	for chunk := range slices.Chunk(calls, readsPerGoroutine) {
-		go s.executeReadsInTurn(chunk, minIndex)
+		go s.executeReadsSequentially(chunk, minIndex)
 	}
 }
 
-func (s *server) executeReadsInTurn(calls []*router.Call, minIndex uint64) {
+func (s *server) executeReadsSequentially(calls []*router.Call, minIndex uint64) {
 	// A machine that was reopened since the router released the calls can be behind their index.
 	machine := s.machine.Load()
 	isCurrent := machine.Position().Index >= minIndex

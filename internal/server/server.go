@@ -7,9 +7,6 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
-	"net"
-	"net/http"
-	"net/http/pprof"
 	"sync/atomic"
 	"time"
 
@@ -17,26 +14,11 @@ import (
 
 	"github.com/rookline/lockcell/internal/consensus"
 	"github.com/rookline/lockcell/internal/gateway"
-	"github.com/rookline/lockcell/internal/httpapi"
-	"github.com/rookline/lockcell/internal/replica"
-	"github.com/rookline/lockcell/internal/router"
 	"github.com/rookline/lockcell/internal/state"
 	"github.com/rookline/lockcell/internal/transport"
 )
 
-const (
-	// retireTimeout bounds the leadership transfer of a planned stop, and drainTimeout the wait for
-	// clients to move their requests elsewhere.
-	retireTimeout = 2 * time.Second
-	drainTimeout  = 2 * time.Second
-	// drainQuietPeriod is how long after the status push no request may be pending.
-	drainQuietPeriod = 50 * time.Millisecond
-	pollInterval     = 5 * time.Millisecond
-
-	httpHeaderTimeout  = 10 * time.Second
-	httpIdleTimeout    = time.Minute
-	maxHTTPHeaderBytes = 32 << 10
-)
+const pollInterval = 5 * time.Millisecond
 
 // server is the part of a replica that lives as long as the process. The engine, which holds the
 // data directory and consensus, is replaced after a disk error or data loss while clients stay connected.
@@ -63,8 +45,8 @@ type server struct {
 
 func newRandom() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) }
 
-// Run serves until ctx ends, then hands over leadership and drains. It returns early only for an
-// error that a retry cannot cure.
+// Run serves until ctx ends, then transfers the primary role and drains. It returns early only for
+// a permanent error.
 func Run(ctx context.Context, config Config) error {
 	ports, err := openListeners(ctx, &config)
 	if err != nil {
@@ -107,58 +89,8 @@ func Run(ctx context.Context, config Config) error {
 	return errors.Join(group.Wait(), closeErr, s.mesh.Close())
 }
 
-// retire sends clients elsewhere, hands over leadership and lets pending requests finish.
-func (s *server) retire(ctx context.Context) {
-	s.logger.Info("stopping")
-	s.retiring.Store(true)
-	s.postToRouter(func(*router.Router) {})
-	pollUntil(ctx, retireTimeout, func() bool {
-		canTransfer, _ := callCore(s.engine.Load(), func(core *replica.Core) bool {
-			core.Retire()
-			return core.CanTransfer()
-		})
-		return !canTransfer
-	})
-	quietSince := time.Now()
-	pollUntil(ctx, drainTimeout, func() bool {
-		if load := s.service.Statistics(); load.BytesInFlight+load.LockWaits+load.Watches > 0 {
-			quietSince = time.Now()
-		}
-		return time.Since(quietSince) >= drainQuietPeriod
-	})
-}
-
 func pollUntil(ctx context.Context, timeout time.Duration, isDone func() bool) {
 	for deadline := time.Now().Add(timeout); !isDone() && ctx.Err() == nil && time.Now().Before(deadline); {
 		time.Sleep(pollInterval)
 	}
-}
-
-func (s *server) serveAPI(ctx context.Context, listener net.Listener) error {
-	handler := httpapi.NewHandler(httpapi.Config{
-		Service: s.service, Metrics: s.metrics.handler, Logger: s.logger, Loopback: isLoopback(listener.Addr()),
-	})
-	return s.serveHTTP(ctx, s.service.LimitListener(listener, s.config.Credentials), s.service.LimitResponses(handler))
-}
-
-func (s *server) serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler) error {
-	httpServer := &http.Server{
-		Handler: handler, ReadHeaderTimeout: httpHeaderTimeout, IdleTimeout: httpIdleTimeout, MaxHeaderBytes: maxHTTPHeaderBytes,
-		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug), ConnContext: gateway.WithConnection,
-		ConnState: s.service.NewConnStateHook(s.config.Credentials),
-	}
-	defer httpServer.Close()
-	defer context.AfterFunc(ctx, func() { _ = httpServer.Close() })()
-	if err := httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) && !errors.Is(err, net.ErrClosed) {
-		return err
-	}
-	return nil
-}
-
-func newDebugHandler() http.Handler {
-	mux := http.NewServeMux()
-	mux.HandleFunc("/debug/pprof/", pprof.Index)
-	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	return mux
 }

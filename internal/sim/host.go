@@ -115,7 +115,7 @@ func (h *host) reportPeerDown(peer *host) {
 	h.postToCore(func(core *replica.Core) { core.ReportPeerDown(peer.name) })
 }
 
-// retire is a planned stop: it hands over leadership, ends the process and calls onExit.
+// retire is a planned stop: it transfers the primary role, ends the process and calls onExit.
 func (h *host) retire(onExit func()) {
 	s, p := h.simulation, h.process
 	deadline, canTransfer := s.now+retireTimeout, true

@@ -94,7 +94,7 @@ func (d *Directory) openData(path string) error {
 		return err
 	}
 	d.metadata.Store(&stored)
-	if err := d.removeLeftovers(stored.StateName); err != nil {
+	if err := d.removeObsoleteFiles(stored.StateName); err != nil {
 		return err
 	}
 	if d.log, err = openLog(d.dataPath, d.options, false); err != nil {
@@ -113,9 +113,9 @@ func openLog(dataPath string, options Options, create bool) (raftlog.Log, error)
 	return raftlog.OpenSegments(path, raftlog.Options{FS: options.FS, Create: create, SegmentBytes: options.LogSegmentBytes})
 }
 
-// removeLeftovers removes the checkpoints and unused states of earlier processes. It starts before
+// removeObsoleteFiles removes the checkpoints and unused states of earlier processes. It starts before
 // Open's first write, which would fail every time if they are what fills the disk.
-func (d *Directory) removeLeftovers(stateName string) error {
+func (d *Directory) removeObsoleteFiles(stateName string) error {
 	// The metadata that names stateName must be durable before the previous state is removed.
 	if err := disk.SyncDirectory(d.options.FS, d.dataPath); err != nil {
 		return err

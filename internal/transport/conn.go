@@ -109,7 +109,7 @@ func (c *Conn) Send(message wire.Message) error {
 	return nil
 }
 
-func (c *Conn) growQueueLocked(extraBytes int) (hasRoom bool) {
+func (c *Conn) growQueueLocked(extraBytes int) (hasCapacity bool) {
 	if c.queue == nil {
 		c.queue = c.acquireBuffer(extraBytes)
 		return true

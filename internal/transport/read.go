@@ -12,7 +12,7 @@ const (
 	bulkReadBytes   = 32 << 10
 )
 
-// frameReader is the read state of a Conn. Unconsumed bytes are storage()[start:end].
+// frameReader is the read state of a Conn. Unconsumed bytes are getStorage()[start:end].
 type frameReader struct {
 	pooled *buffer // nil while inline is the storage
 	err    error
@@ -27,7 +27,7 @@ type frameReader struct {
 	inline          [inlineReadBytes]byte
 }
 
-func (r *frameReader) storage() []byte {
+func (r *frameReader) getStorage() []byte {
 	if r.pooled != nil {
 		return r.pooled.data[:cap(r.pooled.data)]
 	}
@@ -40,7 +40,7 @@ func (r *frameReader) storage() []byte {
 func (c *Conn) ReadFrame() ([]byte, error) {
 	r := &c.reader
 	for {
-		unread := r.storage()[r.start:r.end]
+		unread := r.getStorage()[r.start:r.end]
 		frameBytes := frameHeaderBytes
 		if len(unread) >= frameHeaderBytes {
 			size := binary.BigEndian.Uint32(unread)
@@ -63,7 +63,7 @@ func (c *Conn) ReadFrame() ([]byte, error) {
 		if !c.prepareStorage(unread, frameBytes) {
 			return nil, c.failReads(errMemoryExhausted)
 		}
-		storage := r.storage()
+		storage := r.getStorage()
 		var count int
 		count, r.err = c.socket.Read(storage[r.end:])
 		r.end += count
@@ -81,15 +81,15 @@ func (c *Conn) ReadMessage(message interface{ UnmarshalVT([]byte) error }) error
 }
 
 // prepareStorage moves unread, the start of a frame of frameBytes, to the front of a storage that
-// has room for more.
-func (c *Conn) prepareStorage(unread []byte, frameBytes int) (hasRoom bool) {
+// has capacity for more.
+func (c *Conn) prepareStorage(unread []byte, frameBytes int) (hasCapacity bool) {
 	r := &c.reader
 	capacity := min(frameBytes, 4*len(unread))
 	if r.wasFilled || r.keepsBulkBuffer {
 		capacity = max(capacity, bulkReadBytes)
 	}
 	previous := r.pooled
-	current := len(r.storage())
+	current := len(r.getStorage())
 	switch {
 	case capacity <= inlineReadBytes:
 		r.pooled = nil
@@ -99,7 +99,7 @@ func (c *Conn) prepareStorage(unread []byte, frameBytes int) (hasRoom bool) {
 		r.pooled = c.acquireBuffer(capacity)
 	}
 	if r.pooled != previous || r.start > 0 {
-		r.start, r.end = 0, copy(r.storage(), unread)
+		r.start, r.end = 0, copy(r.getStorage(), unread)
 	}
 	if r.pooled != previous {
 		c.releaseBuffer(previous)

@@ -121,7 +121,7 @@ func (h *Hub) Reset(revision uint64) {
 func (h *Hub) WaitForRevision(ctx context.Context, revision uint64) error {
 	for {
 		h.mutex.Lock()
-		if h.dispatchedRevisionLocked() >= revision {
+		if h.getDispatchedRevisionLocked() >= revision {
 			h.mutex.Unlock()
 			return nil
 		}
@@ -138,7 +138,7 @@ func (h *Hub) WaitForRevision(ctx context.Context, revision uint64) error {
 	}
 }
 
-func (h *Hub) dispatchedRevisionLocked() uint64 { return h.recent.open.lastRevision }
+func (h *Hub) getDispatchedRevisionLocked() uint64 { return h.recent.open.lastRevision }
 
 func (h *Hub) runDispatcher(ctx context.Context) {
 	ticker := time.NewTicker(progressStepDuration)

@@ -49,9 +49,9 @@ func (s *Subscriber) takeScheduled() *Watch {
 func (w *Watch) deliverNext() error {
 	h := w.subscriber.hub
 	h.mutex.Lock()
-	if w.isLive || w.cursor >= h.dispatchedRevisionLocked() {
+	if w.isLive || w.cursor >= h.getDispatchedRevisionLocked() {
 		w.isLive = true
-		w.cursor = max(w.cursor, h.dispatchedRevisionLocked())
+		w.cursor = max(w.cursor, h.getDispatchedRevisionLocked())
 	}
 	events, cursor, isLive, isProgressDue := w.takePendingLocked(), w.cursor, w.isLive, w.isProgressDue
 	w.isProgressDue = false
@@ -84,7 +84,7 @@ func (w *Watch) readHistory(cursor uint64) (events []*wire.Event, nextCursor uin
 
 	h.mutex.Lock()
 	w.cursor = nextCursor
-	w.isLive = nextCursor >= h.dispatchedRevisionLocked()
+	w.isLive = nextCursor >= h.getDispatchedRevisionLocked()
 	if !w.isLive {
 		w.scheduleLocked()
 	}

@@ -574,7 +574,7 @@ type GatewayStatus struct {
 	IsPrimary bool `protobuf:"varint,4,opt,name=is_primary,json=isPrimary,proto3" json:"is_primary,omitempty"`
 	// True while the gateway lags and relays every request to the primary.
 	Relaying bool `protobuf:"varint,5,opt,name=relaying,proto3" json:"relaying,omitempty"`
-	// True for the second or two before a planned stop, in which clients should move at leisure.
+	// True for the second or two before a planned stop, in which clients should move gradually.
 	Draining      bool `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

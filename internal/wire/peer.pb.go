@@ -694,13 +694,13 @@ type PeerStatus struct {
 	Nonce    uint64 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The receiver's nonce as the sender last saw it. It proves that the status postdates that start.
-	EchoNonce   uint64 `protobuf:"fixed64,3,opt,name=echo_nonce,json=echoNonce,proto3" json:"echo_nonce,omitempty"`
-	WantsReply  bool   `protobuf:"varint,4,opt,name=wants_reply,json=wantsReply,proto3" json:"wants_reply,omitempty"`
-	PeerAddress string `protobuf:"bytes,5,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
-	Phase       Phase  `protobuf:"varint,6,opt,name=phase,proto3,enum=lockcell.v1.Phase" json:"phase,omitempty"`
-	Term        uint64 `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
-	LastIndex   uint64 `protobuf:"varint,8,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	LastTerm    uint64 `protobuf:"varint,9,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	EchoNonce    uint64 `protobuf:"fixed64,3,opt,name=echo_nonce,json=echoNonce,proto3" json:"echo_nonce,omitempty"`
+	ExpectsReply bool   `protobuf:"varint,4,opt,name=expects_reply,json=expectsReply,proto3" json:"expects_reply,omitempty"`
+	PeerAddress  string `protobuf:"bytes,5,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
+	Phase        Phase  `protobuf:"varint,6,opt,name=phase,proto3,enum=lockcell.v1.Phase" json:"phase,omitempty"`
+	Term         uint64 `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
+	LastIndex    uint64 `protobuf:"varint,8,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastTerm     uint64 `protobuf:"varint,9,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	// The sender has a log, a working disk and no primary.
 	Electing bool `protobuf:"varint,10,opt,name=electing,proto3" json:"electing,omitempty"`
 	// The sender's data directory was copied or restored.
@@ -777,9 +777,9 @@ func (x *PeerStatus) GetEchoNonce() uint64 {
 	return 0
 }
 
-func (x *PeerStatus) GetWantsReply() bool {
+func (x *PeerStatus) GetExpectsReply() bool {
 	if x != nil {
-		return x.WantsReply
+		return x.ExpectsReply
 	}
 	return false
 }
@@ -1470,15 +1470,14 @@ const file_peer_proto_rawDesc = "" +
 	"\vpeak_gap_ns\x18\a \x01(\x03R\tpeakGapNs\"A\n" +
 	"\rStateChecksum\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xd6\x05\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xda\x05\n" +
 	"\n" +
 	"PeerStatus\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
 	"\n" +
-	"echo_nonce\x18\x03 \x01(\x06R\techoNonce\x12\x1f\n" +
-	"\vwants_reply\x18\x04 \x01(\bR\n" +
-	"wantsReply\x12!\n" +
+	"echo_nonce\x18\x03 \x01(\x06R\techoNonce\x12#\n" +
+	"\rexpects_reply\x18\x04 \x01(\bR\fexpectsReply\x12!\n" +
 	"\fpeer_address\x18\x05 \x01(\tR\vpeerAddress\x12(\n" +
 	"\x05phase\x18\x06 \x01(\x0e2\x12.lockcell.v1.PhaseR\x05phase\x12\x12\n" +
 	"\x04term\x18\a \x01(\x04R\x04term\x12\x1d\n" +

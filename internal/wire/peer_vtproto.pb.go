@@ -700,9 +700,9 @@ func (m *PeerStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x2a
 	}
-	if m.WantsReply {
+	if m.ExpectsReply {
 		i--
-		if m.WantsReply {
+		if m.ExpectsReply {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1405,7 +1405,7 @@ func (m *PeerStatus) SizeVT() (n int) {
 	if m.EchoNonce != 0 {
 		n += 9
 	}
-	if m.WantsReply {
+	if m.ExpectsReply {
 		n += 2
 	}
 	l = len(m.PeerAddress)
@@ -3098,7 +3098,7 @@ func (m *PeerStatus) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WantsReply", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectsReply", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3115,7 +3115,7 @@ func (m *PeerStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.WantsReply = bool(v != 0)
+			m.ExpectsReply = bool(v != 0)
 		case 5:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PeerAddress", wireType)
@@ -5963,7 +5963,7 @@ func (m *PeerStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx += 8
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WantsReply", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectsReply", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -5980,7 +5980,7 @@ func (m *PeerStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.WantsReply = bool(v != 0)
+			m.ExpectsReply = bool(v != 0)
 		case 5:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PeerAddress", wireType)

@@ -1,0 +1,49 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/rookline/lockcell/internal/gateway"
+	"github.com/rookline/lockcell/internal/httpapi"
+)
+
+const (
+	httpHeaderTimeout  = 10 * time.Second
+	httpIdleTimeout    = time.Minute
+	maxHTTPHeaderBytes = 32 << 10
+)
+
+func (s *server) serveAPI(ctx context.Context, listener net.Listener) error {
+	handler := httpapi.NewHandler(httpapi.Config{
+		Service: s.service, Metrics: s.metrics.handler, Logger: s.logger, Loopback: isLoopback(listener.Addr()),
+	})
+	return s.serveHTTP(ctx, s.service.LimitListener(listener, s.config.Credentials), s.service.LimitResponses(handler))
+}
+
+func (s *server) serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	httpServer := &http.Server{
+		Handler: handler, ReadHeaderTimeout: httpHeaderTimeout, IdleTimeout: httpIdleTimeout, MaxHeaderBytes: maxHTTPHeaderBytes,
+		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug), ConnContext: gateway.WithConnection,
+		ConnState: s.service.NewConnStateHook(s.config.Credentials),
+	}
+	defer httpServer.Close()
+	defer context.AfterFunc(ctx, func() { _ = httpServer.Close() })()
+	if err := httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) && !errors.Is(err, net.ErrClosed) {
+		return err
+	}
+	return nil
+}
+
+func newDebugHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	return mux
+}

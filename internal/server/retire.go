@@ -1,0 +1,39 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"github.com/rookline/lockcell/internal/replica"
+	"github.com/rookline/lockcell/internal/router"
+)
+
+const (
+	// retireTimeout bounds the role transfer of a planned stop, and drainTimeout the wait for
+	// clients to move their requests elsewhere.
+	retireTimeout = 2 * time.Second
+	drainTimeout  = 2 * time.Second
+	// drainQuietPeriod is how long no request, lock wait or watch must be open for the drain to end.
+	drainQuietPeriod = 50 * time.Millisecond
+)
+
+// retire sends clients elsewhere, hands over leadership and lets pending requests finish.
+func (s *server) retire(ctx context.Context) {
+	s.logger.Info("stopping")
+	s.retiring.Store(true)
+	s.postToRouter(func(*router.Router) {})
+	pollUntil(ctx, retireTimeout, func() bool {
+		canTransfer, _ := callCore(s.engine.Load(), func(core *replica.Core) bool {
+			core.Retire()
+			return core.CanTransfer()
+		})
+		return !canTransfer
+	})
+	quietSince := time.Now()
+	pollUntil(ctx, drainTimeout, func() bool {
+		if load := s.service.Statistics(); load.BytesInFlight+load.LockWaits+load.Watches > 0 {
+			quietSince = time.Now()
+		}
+		return time.Since(quietSince) >= drainQuietPeriod
+	})
+}
