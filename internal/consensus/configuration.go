@@ -110,7 +110,7 @@ func (n *Node) maybeCommitReportedMembership(peerTerm uint64) {
 		return
 	}
 	n.drainRaft() // The stored log equals the library's only while no write is pending.
-	if term, err := n.log.Term(index); err != nil || term != n.directory.membership.LogTerm || n.isWriting() {
+	if term, err := n.log.Term(index); err != nil || term != n.directory.membership.LogTerm || n.IsWriting() {
 		return
 	}
 	n.options.Logger.Info("committing a membership that a peer reported", "index", index)

@@ -99,7 +99,7 @@ func (n *Node) maybeCampaign() {
 		start += candidateGrace + n.detector.roundTrip/2
 	}
 	e.campaignAt = max(start, e.notBefore) + time.Duration(rank)*n.getElectionTimeout()
-	if n.now >= e.campaignAt && (e.attemptCount == 0 || !n.isWriting()) {
+	if n.now >= e.campaignAt && (e.attemptCount == 0 || !n.IsWriting()) {
 		n.campaign(electors)
 	}
 }

@@ -226,5 +226,5 @@ func (n *Node) Term() uint64 { return n.progress.term }
 // CommitIndex returns the last index that this replica knows to be committed.
 func (n *Node) CommitIndex() uint64 { return n.progress.commitIndex }
 
-// isWriting reports whether a write to the local log is in progress.
-func (n *Node) isWriting() bool { return n.progress.pendingWriteCount > 0 }
+// IsWriting reports whether a write to the local log is in progress.
+func (n *Node) IsWriting() bool { return n.progress.pendingWriteCount > 0 }

@@ -95,6 +95,10 @@ func (c *Core) proposeEntry(uncommittedCount uint64) bool {
 	}
 	p.batches = slices.Delete(p.batches, 0, batchCount)
 	p.queuedBytes -= batchBytes
+	if p.clock.extendLeases {
+		// The next entry must not extend too: it would use up the extension of a session created in this one.
+		c.servedAt = c.now
+	}
 	p.clock.recordStamp(c.now, advance, c.position.Index)
 	return true
 }
