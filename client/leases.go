@@ -12,14 +12,13 @@ import (
 )
 
 const (
-	sessionNonceBytes = 16
 	// maxLeaseTimerDelay bounds how late a lock's context ends after the machine was suspended: Go's
 	// timers do not count that time, and leases do.
 	maxLeaseTimerDelay = time.Second
 )
 
 func (c *Client) createSession(ctx context.Context, options sessionOptions) (*Session, error) {
-	nonce := make([]byte, sessionNonceBytes)
+	nonce := make([]byte, wire.SessionNonceBytes)
 	_, _ = rand.Read(nonce) // It never fails.
 	cell, sentAt := c.pool.CellContext(), c.readClock()
 	response, err := c.Execute(ctx, &wire.Request{Operation: &wire.Request_CreateSession{

@@ -13,6 +13,7 @@ import (
 
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/client/election"
+	"github.com/rookline/lockcell/internal/wire"
 )
 
 const (
@@ -20,9 +21,8 @@ const (
 	// the few candidates pay for the frequent renewals, and an expiry costs no ownership.
 	coordinatorLease = 2 * time.Second
 	// batchWindow is how long the coordinator collects membership changes before it balances.
-	batchWindow              = 50 * time.Millisecond
-	maxConcurrentReads       = 64
-	maxTransactionOperations = 128
+	batchWindow        = 50 * time.Millisecond
+	maxConcurrentReads = 64
 )
 
 // runCandidate campaigns for coordinator until ctx ends or an error is permanent.
@@ -108,7 +108,7 @@ func (c *coordinator) writeAssignments(ctx context.Context, balanced map[string]
 	// A write abandoned at jeopardy could commit after the next period has read the files, under the same
 	// sequencer. So it waits for its answer, or for the end of the session, which fences it.
 	ctx = context.WithoutCancel(ctx)
-	for names := range slices.Chunk(findChangedMembers(c.stored, balanced), maxTransactionOperations) {
+	for names := range slices.Chunk(findChangedMembers(c.stored, balanced), wire.MaxTransactionOperations) {
 		var transaction client.Transaction
 		for _, name := range names {
 			if next, isMember := balanced[name]; isMember {

@@ -18,7 +18,7 @@ const (
 	Unknown
 )
 
-// Copies classifies the outcome of one request from the fate of each copy that was sent. A reply
+// Copies classifies the outcome of one request from the result of each copy that was sent. A reply
 // describes only its own copy: "not executed" from one gateway says nothing about a hedged copy at another.
 type Copies struct {
 	hasEffect     bool

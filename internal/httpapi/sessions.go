@@ -10,8 +10,6 @@ import (
 	"github.com/rookline/lockcell/internal/wire"
 )
 
-const sessionNonceBytes = 16
-
 // sessionLease is the response to the creation or renewal of a session.
 type sessionLease struct {
 	SessionID apijson.Uint64 `json:"session_id"`
@@ -40,7 +38,7 @@ func createSession(c *call) *wire.Error {
 	}
 	create := &wire.CreateSession{Name: body.Name, LeaseMs: body.LeaseMs}
 	if c.id == nil {
-		create.Nonce = make([]byte, sessionNonceBytes)
+		create.Nonce = make([]byte, wire.SessionNonceBytes)
 		rand.Read(create.Nonce)
 	}
 	response, failure := c.execute(&wire.Request{Id: c.id, Operation: &wire.Request_CreateSession{CreateSession: create}})

@@ -1,8 +1,8 @@
 // Package sim runs the production cores of a cell and its clients in one goroutine, on simulated
 // time, disks and links. A seed decides every delay and fault, so a run replays exactly.
 //
-// process and engine mirror the driver in internal/server. logChecker, model and faultModel observe
-// every step, and end the run with a Violation. docs/guarantees.md describes the checks and the flags.
+// process and engine mirror the driver in internal/server. logChecker and model observe every step,
+// and end the run with a Violation. docs/guarantees.md describes the checks and the flags.
 package sim
 
 import (

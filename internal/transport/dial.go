@@ -30,7 +30,7 @@ type dialResult struct {
 
 // connect returns the first result of a series of overlapping dials. The oldest gets the full
 // timeout, which a slow network needs; the newer ones find a healed network without waiting for
-// TCP's retransmission timer. It gives up if shouldContinue returns false before a new dial.
+// TCP's retransmission timer. It stops if shouldContinue returns false before a new dial.
 func (l *link) connect(shouldContinue func() bool) (net.Conn, error) {
 	ctx, cancelAll := context.WithCancel(l.peer.ctx)
 	defer cancelAll()

@@ -146,7 +146,7 @@ func (l *link) reportDialError(err error) {
 	})
 }
 
-// serve sends on socket until it fails or is reset.
+// serve sends on socket until it fails or is retired.
 func (l *link) serve(socket net.Conn) {
 	conn := l.conn.Load()
 	conn.attachSocket(socket)

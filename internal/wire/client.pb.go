@@ -569,7 +569,7 @@ type GatewayStatus struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// 0 until the replica belongs to a cell.
 	CellId uint64 `protobuf:"fixed64,2,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
-	// False while the gateway has had no primary for one silence timeout, or is shutting down.
+	// False while the gateway has had no primary for 250 ms or since its start, or is shutting down.
 	Serving   bool `protobuf:"varint,3,opt,name=serving,proto3" json:"serving,omitempty"`
 	IsPrimary bool `protobuf:"varint,4,opt,name=is_primary,json=isPrimary,proto3" json:"is_primary,omitempty"`
 	// True while the gateway lags and relays every request to the primary.
