@@ -26,7 +26,7 @@ func getProcessCPUTime(b *testing.B) time.Duration {
 // BenchmarkOperations measures one client of a local cell. cpu-ns/op is the client's CPU time alone.
 func BenchmarkOperations(b *testing.B) {
 	ctx := b.Context()
-	c := connectToProcesses(b, client.Config{Endpoints: celltest.Start(b, celltest.Options{}).Endpoints()})
+	c := celltest.NewClient(b, client.Config{Endpoints: celltest.Start(b, celltest.Options{}).Endpoints()})
 	session, err := c.NewSession(ctx)
 	require.NoError(b, err)
 	small, large, files := make([]byte, 256), make([]byte, client.MaxFileSizeBytes), cache.New(c, 1<<20)
@@ -87,7 +87,7 @@ func BenchmarkIdleClient(b *testing.B) {
 	for b.Loop() {
 		startBytes, startCount := measureFootprint()
 		for range clientCount {
-			require.NoError(b, getError(connectToProcesses(b, client.Config{Endpoints: endpoints}).NewSession(b.Context())))
+			require.NoError(b, getError(celltest.NewClient(b, client.Config{Endpoints: endpoints}).NewSession(b.Context())))
 		}
 		time.Sleep(3 * standbyDialTime)
 		usedBytes, goroutineCount := measureFootprint()

@@ -15,14 +15,6 @@ import (
 	"github.com/rookline/lockcell/internal/pki/pkitest"
 )
 
-func connectToProcesses(t testing.TB, config client.Config) *client.Client {
-	t.Helper()
-	connected, err := client.New(celltest.NewContext(t), config)
-	require.NoError(t, err)
-	t.Cleanup(connected.Abort)
-	return connected
-}
-
 func TestErrorForHTTPEndpointNamesTheClientAddress(t *testing.T) {
 	cell := celltest.Start(t, celltest.Options{ReplicaCount: 1})
 	_, err := client.New(celltest.NewContext(t), client.Config{Endpoints: []string{cell.Replicas[0].HTTPAddress}, FailFast: true})
@@ -51,14 +43,14 @@ func TestRejectedCredentialsAreNotRetriedAndAreReloaded(t *testing.T) {
 	})
 	defer worker.Abort()
 	requireClass(t, getError(worker.Put(ctx, "/app/a", nil)), client.ErrRejected, client.ErrPermissionDenied)
-	operator := connectToProcesses(t, newConfig(cell.Authority.Issue("operator", pki.RoleOperator)))
+	operator := celltest.NewClient(t, newConfig(cell.Authority.Issue("operator", pki.RoleOperator)))
 	require.NoError(t, operator.SetACL(ctx, client.ACLRule{Path: "/app", Principal: "worker", Permissions: client.PermissionWrite}))
 	require.NoError(t, getError(worker.Put(ctx, "/app/a", nil)))
 }
 
 func TestAdministrationFromInitializationToRestore(t *testing.T) {
 	cell, ctx := celltest.Start(t, celltest.Options{SkipInitialization: true}), celltest.NewContext(t)
-	operator := connectToProcesses(t, client.Config{Endpoints: cell.Endpoints()})
+	operator := celltest.NewClient(t, client.Config{Endpoints: cell.Endpoints()})
 	celltest.WaitUntil(t, func() error {
 		// A replica reports "recovering" until it has opened its data directory.
 		status, err := operator.GetStatus(ctx)

@@ -23,7 +23,7 @@ func silenceEndpoints(f *fixture, endpoints ...string) {
 // readConcurrently starts one read every interval and waits for all of them.
 func readConcurrently(f *fixture, readCount int, interval time.Duration) {
 	var readers errgroup.Group
-	ctx := f.ctx()
+	ctx := f.getContext()
 	for range readCount {
 		readers.Go(func() error { return getError(f.GetLock(ctx, "/any")) })
 		time.Sleep(interval)
@@ -70,11 +70,11 @@ func TestActiveConnectionLeavesADemotedGateway(t *testing.T) {
 	for _, status := range []*wire.GatewayStatus{{Serving: true, IsPrimary: true}, {Serving: true, Relaying: true}, {}} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFixture(t)
-			watcher, err := f.Watch(f.ctx(), "/a", client.WatchOptions{})
+			watcher, err := f.Watch(f.getContext(), "/a", client.WatchOptions{})
 			require.NoError(t, err)
 			defer watcher.Close()
 			time.Sleep(time.Second)
-			result := startCall(func() error { return getError(watcher.Next(f.ctx())) })
+			result := startCall(func() error { return getError(watcher.Next(f.getContext())) })
 			previous, standbys := f.recorder.GetConnections()
 			f.cell.SetStatus(previous, status)
 			time.Sleep(3 * time.Second)
@@ -198,7 +198,7 @@ func TestPinnedClientWaitsForItsPausedReplica(t *testing.T) {
 		cell := clienttest.StartCell(t)
 		f := connect(t, cell, client.Config{PinnedEndpoint: cell.Endpoints[2]})
 		requests := f.network.Withhold(message.IsRequest)
-		result := startCall(func() error { return getError(f.GetLock(f.ctx(), "/any")) })
+		result := startCall(func() error { return getError(f.GetLock(f.getContext(), "/any")) })
 		time.Sleep(15 * time.Second)
 		(<-requests).Deliver()
 		require.NoError(t, <-result)
@@ -273,7 +273,7 @@ func TestNewReportsWhyNoEndpointIsReachable(t *testing.T) {
 
 		config.FailFast = true
 		startTime := time.Now()
-		_, err = client.New(f.ctx(), config)
+		_, err = client.New(f.getContext(), config)
 		require.ErrorContains(t, err, f.cell.Endpoints[4]+": connection refused")
 		require.Zero(t, time.Since(startTime))
 	})

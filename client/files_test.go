@@ -19,7 +19,7 @@ import (
 func TestFileLifecycle(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
-		ctx := f.ctx()
+		ctx := f.getContext()
 		requireClass(t, getError(f.Put(ctx, "/a", nil, client.IfExists())), client.ErrRejected, client.ErrRevisionMismatch)
 		created := f.putFile("/a", "one", client.IfAbsent())
 		requireClass(t, getError(f.Put(ctx, "/a", nil, client.IfAbsent())), client.ErrRejected, client.ErrRevisionMismatch)
@@ -47,12 +47,12 @@ func TestTransactionIsAtomicAndReusable(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		transaction := new(client.Transaction).RequireAbsent("/new").Put("/new", []byte("x")).Delete("/old")
-		require.ErrorIs(t, getError(f.Commit(f.ctx(), transaction)), client.ErrNotFound)
-		require.ErrorIs(t, getError(f.Get(f.ctx(), "/new")), client.ErrNotFound)
+		require.ErrorIs(t, getError(f.Commit(f.getContext(), transaction)), client.ErrNotFound)
+		require.ErrorIs(t, getError(f.Get(f.getContext(), "/new")), client.ErrNotFound)
 		f.putFile("/old", "")
-		require.ErrorIs(t, getError(f.Commit(f.ctx(), transaction, client.IfSequencer("/lock", 1))), client.ErrStaleSequencer)
+		require.ErrorIs(t, getError(f.Commit(f.getContext(), transaction, client.IfSequencer("/lock", 1))), client.ErrStaleSequencer)
 
-		result, err := f.Commit(f.ctx(), transaction)
+		result, err := f.Commit(f.getContext(), transaction)
 		require.NoError(t, err)
 		require.Equal(t, result.Revision, result.Files[0].CreateRevision)
 		require.Zero(t, result.Files[1])
@@ -67,12 +67,12 @@ func TestListingCoversEveryPage(t *testing.T) {
 			expected = append(expected, fmt.Sprintf("sub/%04d", index))
 			f.putFile("/d/"+expected[index], "")
 		}
-		for entry, err := range f.Walk(f.ctx(), "/d") {
+		for entry, err := range f.Walk(f.getContext(), "/d") {
 			require.NoError(t, err)
 			actual = append(actual, entry.Name)
 		}
 		require.Equal(t, expected, actual)
-		page, err := f.List(f.ctx(), "/d", client.ListOptions{})
+		page, err := f.List(f.getContext(), "/d", client.ListOptions{})
 		require.NoError(t, err)
 		require.Equal(t, []client.DirectoryEntry{{Name: "sub", IsDirectory: true}}, page.Entries)
 	})
@@ -81,7 +81,7 @@ func TestListingCoversEveryPage(t *testing.T) {
 func TestInvalidInputIsRejectedWithoutARequest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
-		ctx := f.ctx()
+		ctx := f.getContext()
 		requireClass(t, getError(f.Put(ctx, "/a", make([]byte, client.MaxFileSizeBytes+1))), client.ErrRejected, client.ErrTooLarge)
 		for _, err := range []error{
 			getError(f.Get(ctx, "relative")),
@@ -105,12 +105,12 @@ func TestMutationsWorkWhenTheSessionQuotaIsExhausted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		f.putFile("/a", "")
-		require.NoError(t, f.SetLimits(f.ctx(), client.Limits{MaxSessions: 1}))
+		require.NoError(t, f.SetLimits(f.getContext(), client.Limits{MaxSessions: 1}))
 		other := f.connectAnother()
-		requireClass(t, getError(other.NewSession(f.ctx())), client.ErrRejected, client.ErrQuotaExceeded)
-		require.NoError(t, getError(other.Delete(f.ctx(), "/a")))
-		require.NoError(t, other.SetLimits(f.ctx(), client.Limits{MaxSessions: 7}))
-		usage, err := other.GetUsage(f.ctx())
+		requireClass(t, getError(other.NewSession(f.getContext())), client.ErrRejected, client.ErrQuotaExceeded)
+		require.NoError(t, getError(other.Delete(f.getContext(), "/a")))
+		require.NoError(t, other.SetLimits(f.getContext(), client.Limits{MaxSessions: 7}))
+		usage, err := other.GetUsage(f.getContext())
 		require.NoError(t, err)
 		require.EqualValues(t, 7, usage.Limits.MaxSessions)
 		require.EqualValues(t, 1, usage.SessionCount)
@@ -121,8 +121,8 @@ func TestACLRulesRoundTrip(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		rule := client.ACLRule{Path: "/app", Principal: "worker", Permissions: client.PermissionRead | client.PermissionLock}
-		require.NoError(t, f.SetACL(f.ctx(), rule))
-		rules, err := f.ListACLs(f.ctx())
+		require.NoError(t, f.SetACL(f.getContext(), rule))
+		rules, err := f.ListACLs(f.getContext())
 		require.NoError(t, err)
 		require.Equal(t, []client.ACLRule{rule}, rules)
 	})
@@ -134,13 +134,13 @@ func TestBackupIsRetriedOnlyBeforeItsFirstChunk(t *testing.T) {
 		failFirstCopies(f, 2, wire.Code_UNAVAILABLE)
 		var output bytes.Buffer
 		var reportedBytes uint64
-		require.NoError(t, f.SaveBackup(f.ctx(), &output, func(writtenBytes, _ uint64) { reportedBytes = writtenBytes }))
+		require.NoError(t, f.SaveBackup(f.getContext(), &output, func(writtenBytes, _ uint64) { reportedBytes = writtenBytes }))
 		require.Equal(t, clienttest.BackupSizeBytes, output.Len())
 		require.EqualValues(t, clienttest.BackupSizeBytes, reportedBytes)
 
 		_, closedPipe := io.Pipe()
 		require.NoError(t, closedPipe.Close())
-		require.ErrorIs(t, f.SaveBackup(f.ctx(), closedPipe, nil), io.ErrClosedPipe)
+		require.ErrorIs(t, f.SaveBackup(f.getContext(), closedPipe, nil), io.ErrClosedPipe)
 
 		f.network.SetFilter(func(m message) bool {
 			if m.Response.GetBackup().GetLast() {
@@ -149,7 +149,7 @@ func TestBackupIsRetriedOnlyBeforeItsFirstChunk(t *testing.T) {
 			return !m.Response.GetBackup().GetLast()
 		})
 		output.Reset()
-		require.ErrorIs(t, f.SaveBackup(f.ctx(), &output, nil), client.ErrUnavailable)
+		require.ErrorIs(t, f.SaveBackup(f.getContext(), &output, nil), client.ErrUnavailable)
 		require.LessOrEqual(t, output.Len(), clienttest.BackupSizeBytes)
 	})
 }

@@ -51,32 +51,32 @@ func (f *fixture) newContext(timeout time.Duration) context.Context {
 }
 
 // ctx returns a context whose timeout fails a test that would otherwise run on virtual time forever.
-func (f *fixture) ctx() context.Context { return f.newContext(5 * time.Minute) }
+func (f *fixture) getContext() context.Context { return f.newContext(5 * time.Minute) }
 
 func (f *fixture) createSession() *client.Session {
 	f.t.Helper()
-	session, err := f.NewSession(f.ctx())
+	session, err := f.NewSession(f.getContext())
 	require.NoError(f.t, err)
 	return session
 }
 
 func (f *fixture) acquireLock(path string) *client.Lock {
 	f.t.Helper()
-	lock, err := f.createSession().Acquire(f.ctx(), path)
+	lock, err := f.createSession().Acquire(f.getContext(), path)
 	require.NoError(f.t, err)
 	return lock
 }
 
 func (f *fixture) putFile(path, content string, options ...client.WriteOption) client.FileInfo {
 	f.t.Helper()
-	info, err := f.Put(f.ctx(), path, []byte(content), options...)
+	info, err := f.Put(f.getContext(), path, []byte(content), options...)
 	require.NoError(f.t, err)
 	return info
 }
 
 func (f *fixture) readLock(path string) client.LockInfo {
 	f.t.Helper()
-	info, err := f.GetLock(f.ctx(), path)
+	info, err := f.GetLock(f.getContext(), path)
 	require.NoError(f.t, err)
 	return info
 }

@@ -17,27 +17,27 @@ func TestLockIsGrantedInQueueOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		first := f.acquireLock("/lock")
-		requireClass(t, getError(f.createSession().TryAcquire(f.ctx(), "/lock")), client.ErrRejected, client.ErrLockHeld)
-		_, err := first.Session().Acquire(f.ctx(), "/lock")
+		requireClass(t, getError(f.createSession().TryAcquire(f.getContext(), "/lock")), client.ErrRejected, client.ErrLockHeld)
+		_, err := first.Session().Acquire(f.getContext(), "/lock")
 		requireClass(t, err, client.ErrRejected, client.ErrAlreadyHeld)
 		details, _ := errors.AsType[*client.Error](err)
 		require.Equal(t, first.Sequencer(), details.Sequencer)
 
 		waiter := f.createSession()
-		second, third := startAcquire(f.ctx(), waiter), startAcquire(f.ctx(), f.createSession())
-		require.ErrorIs(t, getError(waiter.Acquire(f.ctx(), "/lock")), client.ErrAlreadyHeld)
+		second, third := startAcquire(f.getContext(), waiter), startAcquire(f.getContext(), f.createSession())
+		require.ErrorIs(t, getError(waiter.Acquire(f.getContext(), "/lock")), client.ErrAlreadyHeld)
 		firstContext := first.Context()
-		require.NoError(t, first.Release(f.ctx()))
-		require.NoError(t, first.Release(f.ctx()))
+		require.NoError(t, first.Release(f.getContext()))
+		require.NoError(t, first.Release(f.getContext()))
 		require.ErrorIs(t, context.Cause(firstContext), client.ErrLockReleased)
-		require.ErrorIs(t, first.WaitUntilValid(f.ctx()), client.ErrLockReleased)
-		require.ErrorIs(t, f.CheckSequencer(f.ctx(), "/lock", first.Sequencer()), client.ErrStaleSequencer)
+		require.ErrorIs(t, first.WaitUntilValid(f.getContext()), client.ErrLockReleased)
+		require.ErrorIs(t, f.CheckSequencer(f.getContext(), "/lock", first.Sequencer()), client.ErrStaleSequencer)
 
 		granted := <-second
 		require.NoError(t, granted.err)
-		require.NoError(t, f.CheckSequencer(f.ctx(), "/lock", granted.lock.Sequencer()))
+		require.NoError(t, f.CheckSequencer(f.getContext(), "/lock", granted.lock.Sequencer()))
 		require.Empty(t, third)
-		require.NoError(t, waiter.Close(f.ctx()))
+		require.NoError(t, waiter.Close(f.getContext()))
 		require.Greater(t, (<-third).lock.Sequencer(), granted.lock.Sequencer())
 		require.False(t, granted.lock.IsValid())
 	})
@@ -46,7 +46,7 @@ func TestLockIsGrantedInQueueOrder(t *testing.T) {
 func TestDiagnosisShowsHoldersSessionsAndHistory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
-		ctx := f.ctx()
+		ctx := f.getContext()
 		session, err := f.NewSession(ctx, client.WithName("worker"), client.WithLease(5*time.Second))
 		require.NoError(t, err)
 		lock, err := session.Acquire(ctx, "/d/lock", client.Shared(), client.WithValue([]byte("address")))
@@ -95,13 +95,13 @@ func TestCancelledAcquireReleasesAGrantThatItNeverSaw(t *testing.T) {
 			f := newFixture(t)
 			holder, session := f.acquireLock("/lock"), f.createSession()
 			if !isQueued {
-				require.NoError(t, holder.Release(f.ctx()))
+				require.NoError(t, holder.Release(f.getContext()))
 			}
 			f.network.Withhold(func(m message) bool {
 				return m.Response.GetAcquire().GetSequencer() != 0 && m.Request.GetCancelAcquire() == nil
 			})
 			result := startAcquire(f.newContext(time.Second), session)
-			require.NoError(t, holder.Release(f.ctx()))
+			require.NoError(t, holder.Release(f.getContext()))
 			require.Equal(t, session.ID(), f.readLock("/lock").Holders[0].SessionID)
 			// These let the cell drop every result that the session does not keep outstanding.
 			f.putFile("/a", "", client.InSession(session))
@@ -139,11 +139,11 @@ func TestCancellationContinuesThroughAnOutage(t *testing.T) {
 		f.network.Refuse(f.cell.Endpoints...)
 		requireClass(t, (<-result).err, client.ErrOutcomeUnknown, context.DeadlineExceeded)
 
-		next := startAcquire(f.ctx(), session)
+		next := startAcquire(f.getContext(), session)
 		f.network.Refuse()
 		time.Sleep(2 * time.Second)
 		require.Equal(t, 1, f.readLock("/lock").WaiterCount)
-		require.NoError(t, holder.Release(f.ctx()))
+		require.NoError(t, holder.Release(f.getContext()))
 		require.NoError(t, (<-next).err)
 	})
 }
@@ -164,7 +164,7 @@ func TestRefusedReleaseEndsTheSession(t *testing.T) {
 		f := newFixture(t)
 		lock := f.acquireLock("/lock")
 		failFirstCopies(f, 1, wire.Code_PERMISSION_DENIED)
-		require.ErrorIs(t, lock.Release(f.ctx()), client.ErrPermissionDenied)
+		require.ErrorIs(t, lock.Release(f.getContext()), client.ErrPermissionDenied)
 		require.Greater(t, f.acquireLock("/lock").Sequencer(), lock.Sequencer())
 	})
 }
@@ -173,9 +173,9 @@ func TestWaiterGetsAGrantMadeWhileItWasDisconnected(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		holder := f.connectAnother().acquireLock("/lock")
-		result := startAcquire(f.ctx(), f.createSession())
+		result := startAcquire(f.getContext(), f.createSession())
 		f.network.Refuse(f.cell.Endpoints...)
-		require.NoError(t, holder.Release(f.ctx()))
+		require.NoError(t, holder.Release(f.getContext()))
 		f.network.Refuse()
 		require.NoError(t, (<-result).err)
 	})
@@ -188,7 +188,7 @@ func TestDelayedGrantIsNotReturnedAfterTheSessionExpired(t *testing.T) {
 		withheld := f.network.Withhold(func(m message) bool {
 			return m.Response.GetAcquire() != nil || m.Request.GetRenewSessions() != nil
 		})
-		result := startAcquire(f.ctx(), session)
+		result := startAcquire(f.getContext(), session)
 		f.connectAnother().acquireLock("/lock")
 		(<-withheld).Deliver()
 		f.network.SetFilter(nil)

@@ -39,7 +39,7 @@ func TestWriteWithALostReplyIsResentAtOnceAndAppliedOnce(t *testing.T) {
 		f := newFixture(t)
 		active, _ := f.recorder.GetConnections()
 		replies := f.network.Withhold(func(m message) bool { return isWriteReply(m) && m.Endpoint == active })
-		result := startCall(func() error { return getError(f.Put(f.ctx(), "/a", nil, client.IfAbsent())) })
+		result := startCall(func() error { return getError(f.Put(f.getContext(), "/a", nil, client.IfAbsent())) })
 		<-replies
 		closeTime := time.Now()
 		f.network.Refuse(active)
@@ -106,7 +106,7 @@ func TestRefusedHedgeOfACommittedWriteIsOutcomeUnknown(t *testing.T) {
 		requireClass(t, err, client.ErrOutcomeUnknown, context.DeadlineExceeded)
 		require.NotErrorIs(t, err, client.ErrUnavailable)
 		require.Positive(t, f.recorder.CountSends(client.SendHedge))
-		require.NoError(t, getError(f.Get(f.ctx(), "/a")))
+		require.NoError(t, getError(f.Get(f.getContext(), "/a")))
 	})
 }
 
@@ -114,7 +114,7 @@ func TestCommittedWriteWhoseSessionExpiredIsOutcomeUnknown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		replies := f.network.Withhold(isWriteReply)
-		result := startCall(func() error { return getError(f.Put(f.ctx(), "/a", []byte("first"))) })
+		result := startCall(func() error { return getError(f.Put(f.getContext(), "/a", []byte("first"))) })
 		<-replies
 		f.network.Refuse(f.cell.Endpoints...)
 		f.network.SetFilter(nil)
@@ -122,7 +122,7 @@ func TestCommittedWriteWhoseSessionExpiredIsOutcomeUnknown(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		f.network.Refuse()
 		requireClass(t, <-result, client.ErrOutcomeUnknown)
-		actual, err := f.Stat(f.ctx(), "/a")
+		actual, err := f.Stat(f.getContext(), "/a")
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
 	})
@@ -140,7 +140,7 @@ func TestExpiredInternalSessionIsReplaced(t *testing.T) {
 		// This time the client learns of the end only from the reply to its write.
 		sessions := f.recorder.Events().Sessions
 		closeSession := &wire.CloseSession{SessionId: uint64(sessions[len(sessions)-1].SessionID)}
-		require.NoError(t, getError(f.Execute(f.ctx(), &wire.Request{Operation: &wire.Request_CloseSession{CloseSession: closeSession}})))
+		require.NoError(t, getError(f.Execute(f.getContext(), &wire.Request{Operation: &wire.Request_CloseSession{CloseSession: closeSession}})))
 		f.putFile("/c", "", client.IfAbsent())
 	})
 }
@@ -154,7 +154,7 @@ func TestCallerRequestIDSurvivesTheClient(t *testing.T) {
 		f.Abort()
 		restarted := f.connectAnother()
 		require.Equal(t, original, restarted.putFile("/a", "x", id))
-		requireClass(t, getError(restarted.Put(f.ctx(), "/a", []byte("y"), id)), client.ErrRejected, client.ErrRequestIDReused)
+		requireClass(t, getError(restarted.Put(f.getContext(), "/a", []byte("y"), id)), client.ErrRejected, client.ErrRequestIDReused)
 	})
 }
 
@@ -162,7 +162,7 @@ func TestMembershipChangeIsSentOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		requests := f.network.Withhold(isOperation)
-		result := startCall(func() error { return getError(f.RemoveMember(f.ctx(), "r3")) })
+		result := startCall(func() error { return getError(f.RemoveMember(f.getContext(), "r3")) })
 		time.Sleep(5 * time.Second)
 		f.network.Refuse((<-requests).Endpoint)
 		requireClass(t, <-result, client.ErrOutcomeUnknown)
@@ -174,7 +174,7 @@ func TestRequestWindowBlocksWritesBehindAnUnansweredOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		replies := f.network.Withhold(func(m message) bool { return isWriteReply(m) && m.Request.GetId().GetNumber() == 1 })
-		first := startCall(func() error { return getError(f.Put(f.ctx(), "/first", nil)) })
+		first := startCall(func() error { return getError(f.Put(f.getContext(), "/first", nil)) })
 		var writers sync.WaitGroup
 		const writerCount = 16
 		for index := range writerCount {
@@ -198,15 +198,15 @@ func TestReplacedCellInvalidatesSessionsAndWatches(t *testing.T) {
 		f.putFile("/a", "")
 		lock := f.acquireLock("/lock")
 		lockContext := lock.Context()
-		watcher, err := f.Watch(f.ctx(), "/a", client.WatchOptions{})
+		watcher, err := f.Watch(f.getContext(), "/a", client.WatchOptions{})
 		require.NoError(t, err)
 		defer watcher.Close()
 
 		f.cell.Replace()
-		requireClass(t, getError(watcher.Next(f.ctx())), client.ErrRejected, client.ErrCellReplaced, client.ErrHistoryCompacted)
+		requireClass(t, getError(watcher.Next(f.getContext())), client.ErrRejected, client.ErrCellReplaced, client.ErrHistoryCompacted)
 		<-lockContext.Done()
-		requireClass(t, lock.WaitUntilValid(f.ctx()), client.ErrRejected, client.ErrCellReplaced, client.ErrSessionExpired)
-		require.ErrorIs(t, getError(f.Put(f.ctx(), "/a", nil, client.FencedBy(lock))), client.ErrStaleSequencer)
+		requireClass(t, lock.WaitUntilValid(f.getContext()), client.ErrRejected, client.ErrCellReplaced, client.ErrSessionExpired)
+		require.ErrorIs(t, getError(f.Put(f.getContext(), "/a", nil, client.FencedBy(lock))), client.ErrStaleSequencer)
 		require.Greater(t, f.acquireLock("/lock").Sequencer(), lock.Sequencer())
 	})
 }

@@ -49,7 +49,7 @@ func TestLockContextEndsBeforeTheNextGrant(t *testing.T) {
 				lock := f.acquireLock("/lock")
 				ended := lock.Context().Done()
 				f.network.SetFilter(shouldDeliver)
-				result := startAcquire(f.ctx(), f.connectAnother().createSession())
+				result := startAcquire(f.getContext(), f.connectAnother().createSession())
 				<-ended
 				synctest.Wait()
 				require.Empty(t, result)
@@ -57,7 +57,7 @@ func TestLockContextEndsBeforeTheNextGrant(t *testing.T) {
 				jeopardyTime := time.Now()
 				require.NoError(t, (<-result).err)
 
-				requireClass(t, lock.WaitUntilValid(f.ctx()), client.ErrRejected, client.ErrSessionExpired)
+				requireClass(t, lock.WaitUntilValid(f.getContext()), client.ErrRejected, client.ErrSessionExpired)
 				require.Equal(t, wire.GracePeriod, time.Since(jeopardyTime))
 			})
 		})
@@ -91,7 +91,7 @@ func TestEachValidityCheckIsRightImmediatelyAfterAPause(t *testing.T) {
 			first := f.acquireLock("/first")
 			checkAcrossPause(first.Context(), first)
 			second := f.acquireLock("/second")
-			require.ErrorIs(t, second.RunWhileValid(f.ctx(), func(ctx context.Context) error {
+			require.ErrorIs(t, second.RunWhileValid(f.getContext(), func(ctx context.Context) error {
 				checkAcrossPause(ctx, second)
 				return nil
 			}), client.ErrSessionExpired)
@@ -125,7 +125,7 @@ func TestLockSurvivesAnOutageWithinTheGracePeriod(t *testing.T) {
 		lock := f.acquireLock("/lock")
 		f.cell.Suspend(44 * time.Second)
 		var causes []error
-		require.NoError(t, lock.RunWhileValid(f.ctx(), func(ctx context.Context) error {
+		require.NoError(t, lock.RunWhileValid(f.getContext(), func(ctx context.Context) error {
 			if len(causes) == 0 {
 				<-ctx.Done()
 			}
@@ -143,14 +143,14 @@ func TestCloseReleasesAtOnceAndAbortAfterTheLease(t *testing.T) {
 		closed, aborted := f.connectAnother(), f.connectAnother()
 		closedLock, abortedLock := closed.acquireLock("/closed"), aborted.acquireLock("/aborted")
 		closed.putFile("/ephemeral", "", client.Ephemeral(closedLock.Session()))
-		require.NoError(t, closed.Close(f.ctx()))
+		require.NoError(t, closed.Close(f.getContext()))
 		aborted.Abort()
 		require.ErrorIs(t, context.Cause(closedLock.Context()), client.ErrSessionClosed)
 		require.ErrorIs(t, context.Cause(abortedLock.Context()), client.ErrClosed)
-		requireClass(t, getError(aborted.Put(f.ctx(), "/a", nil)), client.ErrRejected, client.ErrClosed)
+		requireClass(t, getError(aborted.Put(f.getContext(), "/a", nil)), client.ErrRejected, client.ErrClosed)
 
 		require.Empty(t, f.readLock("/closed").Holders)
-		require.ErrorIs(t, getError(f.Get(f.ctx(), "/ephemeral")), client.ErrNotFound)
+		require.ErrorIs(t, getError(f.Get(f.getContext(), "/ephemeral")), client.ErrNotFound)
 		abortTime := time.Now()
 		f.acquireLock("/aborted")
 		require.InDelta(t, wire.DefaultSessionLease, time.Since(abortTime), float64(200*time.Millisecond))

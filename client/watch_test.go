@@ -17,7 +17,7 @@ import (
 func (f *fixture) startWatch(options client.WatchOptions) *client.Watcher {
 	f.t.Helper()
 	options.Recursive = true
-	watcher, err := f.Watch(f.ctx(), "/d", options)
+	watcher, err := f.Watch(f.getContext(), "/d", options)
 	require.NoError(f.t, err)
 	f.t.Cleanup(watcher.Close)
 	return watcher
@@ -93,12 +93,12 @@ func TestWatchResumesFromACursor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		first := f.startWatch(client.WatchOptions{Locks: true})
-		result := startCall(func() error { return getError(first.Next(f.ctx())) })
+		result := startCall(func() error { return getError(first.Next(f.getContext())) })
 		first.Close()
 		require.ErrorIs(t, <-result, client.ErrClosed)
 
 		lock := f.acquireLock("/d/lock")
-		events, err := f.startWatch(client.WatchOptions{Locks: true, AfterRevision: first.Cursor()}).Next(f.ctx())
+		events, err := f.startWatch(client.WatchOptions{Locks: true, AfterRevision: first.Cursor()}).Next(f.getContext())
 		require.NoError(t, err)
 		require.Equal(t, []client.Event{{
 			Type: client.LockAcquired, Path: "/d/lock", Revision: first.Cursor() + 1,
@@ -106,7 +106,7 @@ func TestWatchResumesFromACursor(t *testing.T) {
 		}}, events)
 
 		failFirstCopies(f, 1, wire.Code_HISTORY_COMPACTED)
-		_, err = f.Watch(f.ctx(), "/d", client.WatchOptions{AfterRevision: first.Cursor()})
+		_, err = f.Watch(f.getContext(), "/d", client.WatchOptions{AfterRevision: first.Cursor()})
 		requireClass(t, err, client.ErrRejected, client.ErrHistoryCompacted)
 	})
 }

@@ -78,10 +78,7 @@ func restoreCell(t *testing.T, cell *celltest.Cell, path string, flags ...string
 
 func connectClient(t *testing.T, cell *celltest.Cell) *client.Client {
 	t.Helper()
-	connected, err := client.New(celltest.NewContext(t), client.Config{Endpoints: cell.Endpoints()})
-	require.NoError(t, err)
-	t.Cleanup(connected.Abort)
-	return connected
+	return celltest.NewClient(t, client.Config{Endpoints: cell.Endpoints()})
 }
 
 func acquireLock(t *testing.T, connected *client.Client, path string) *client.Lock {

@@ -4,7 +4,6 @@ package gateway_test
 
 import (
 	"context"
-	"flag"
 	"fmt"
 	"net"
 	"os"
@@ -21,37 +20,20 @@ import (
 	"github.com/rookline/lockcell/internal/localcell"
 	"github.com/rookline/lockcell/internal/transport"
 	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/test/failure/harness"
 )
 
 // maxResidentBytes is the memory budget of a replica.
 const maxResidentBytes = 768 << 20
 
-var isFullSize = flag.Bool("full-size", false, "use production sizes and default timeouts, which requires an idle machine")
-
-func selectSize(reduced, full int) int {
-	if *isFullSize {
-		return full
-	}
-	return reduced
-}
-
 // startCell raises the silence timeout at the reduced size, so that an election shows a blocked
 // replica and not a busy test machine.
 func startCell(t *testing.T, options celltest.Options) *celltest.Cell {
 	t.Helper()
-	options.ReplicaCount = selectSize(3, 5)
-	if !*isFullSize {
-		options.Arguments = append(options.Arguments, "--silence-timeout=3s", "--max-silence-timeout=0")
-	}
+	options.ReplicaCount = harness.SelectSize(3, 5)
+	timingArguments := harness.SelectSize([]string{"--silence-timeout=3s", "--max-silence-timeout=0"}, nil)
+	options.Arguments = append(options.Arguments, timingArguments...)
 	return celltest.Start(t, options)
-}
-
-func connectClient(t *testing.T, config client.Config) *client.Client {
-	t.Helper()
-	connected, err := client.New(celltest.NewContext(t), config)
-	require.NoError(t, err)
-	t.Cleanup(connected.Abort)
-	return connected
 }
 
 func getTerm(t *testing.T, cell *celltest.Cell) uint64 {
@@ -112,7 +94,7 @@ func waitForRenewal(ctx context.Context, c *client.Client, lock *client.Lock, si
 // write succeeded, that the session was renewed and never in jeopardy, and that there was no election.
 func startHealthyWorker(t *testing.T, cell *celltest.Cell, config client.Config) (stop func()) {
 	t.Helper()
-	term, c := getTerm(t, cell), connectClient(t, config)
+	term, c := getTerm(t, cell), celltest.NewClient(t, config)
 	lock, err := acquireLock(celltest.NewContext(t), c, "/healthy/lock")
 	require.NoError(t, err)
 	start, validPeriod := time.Now(), lock.Context()

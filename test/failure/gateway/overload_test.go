@@ -16,6 +16,7 @@ import (
 	"github.com/rookline/lockcell/internal/celltest"
 	"github.com/rookline/lockcell/internal/localcell"
 	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/test/failure/harness"
 )
 
 func TestStalledWatcherGetsAnErrorAndDelaysNobody(t *testing.T) {
@@ -23,7 +24,7 @@ func TestStalledWatcherGetsAnErrorAndDelaysNobody(t *testing.T) {
 	cell := startCell(t, celltest.Options{})
 	gateway := cell.WaitForBackups()[0]
 	config := client.Config{PinnedEndpoint: gateway.ClientAddress}
-	stopWorker, c := startHealthyWorker(t, cell, config), connectClient(t, config)
+	stopWorker, c := startHealthyWorker(t, cell, config), celltest.NewClient(t, config)
 
 	stalled := connectRaw(t, gateway)
 	for tag := range uint64(watchCount) {
@@ -85,10 +86,10 @@ func isCompacted(t *testing.T, c *client.Client, revision client.Revision) bool 
 
 func TestConcurrentListingsOfALargeDirectory(t *testing.T) {
 	const clientCount = 100
-	fileCount := selectSize(20_000, 300_000)
+	fileCount := harness.SelectSize(20_000, 300_000)
 	cell := startCell(t, celltest.Options{})
 	config := client.Config{Endpoints: cell.Endpoints()}
-	createFiles(t, connectClient(t, config), "/large/", fileCount)
+	createFiles(t, celltest.NewClient(t, config), "/large/", fileCount)
 	stopWorker := startHealthyWorker(t, cell, config)
 	runParallel(t, clientCount, clientCount, func(ctx context.Context, _ int) error {
 		c, err := client.New(ctx, config)
@@ -113,11 +114,11 @@ func TestConcurrentListingsOfALargeDirectory(t *testing.T) {
 }
 
 func TestSlowReadersFloodsAndPartialFramesLeaveMemoryBounded(t *testing.T) {
-	connectionCount := selectSize(20, 100)
+	connectionCount := harness.SelectSize(20, 100)
 	cell := startCell(t, celltest.Options{})
 	gateway := cell.WaitForPrimary()
 	config := client.Config{PinnedEndpoint: gateway.ClientAddress}
-	c := connectClient(t, config)
+	c := celltest.NewClient(t, config)
 	_, err := c.Put(celltest.NewContext(t), "/large", make([]byte, wire.MaxFileSizeBytes))
 	require.NoError(t, err)
 	stopWorker := startHealthyWorker(t, cell, config)
@@ -154,7 +155,7 @@ func TestReplicaAtItsDescriptorLimitKeepsItsPeersAndFiles(t *testing.T) {
 	limited.Executable = "/bin/sh"
 	require.NoError(t, limited.Start())
 	cell.WaitUntilHealthy()
-	c := connectClient(t, client.Config{PinnedEndpoint: limited.ClientAddress})
+	c := celltest.NewClient(t, client.Config{PinnedEndpoint: limited.ClientAddress})
 
 	var refusals []error
 	for range descriptorLimit {

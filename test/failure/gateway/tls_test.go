@@ -23,6 +23,7 @@ import (
 	"github.com/rookline/lockcell/internal/localcell"
 	"github.com/rookline/lockcell/internal/pki"
 	"github.com/rookline/lockcell/internal/pki/pkitest"
+	"github.com/rookline/lockcell/test/failure/harness"
 )
 
 func newTLSClientConfig(t *testing.T, cell *celltest.Cell, files pki.Files) client.Config {
@@ -36,7 +37,7 @@ func newTLSClientConfig(t *testing.T, cell *celltest.Cell, files pki.Files) clie
 func startTLSCell(t *testing.T) (*celltest.Cell, pki.Files) {
 	t.Helper()
 	cell := startCell(t, celltest.Options{TLS: true})
-	operator := connectClient(t, newTLSClientConfig(t, cell, cell.OperatorFiles))
+	operator := celltest.NewClient(t, newTLSClientConfig(t, cell, cell.OperatorFiles))
 	rule := client.ACLRule{Path: "/", Principal: "worker", Permissions: client.PermissionRead | client.PermissionWrite | client.PermissionLock}
 	require.NoError(t, operator.SetACL(celltest.NewContext(t), rule))
 	return cell, cell.Authority.Issue("worker", pki.RoleClient)
@@ -60,7 +61,7 @@ func (s *socketTracker) closeAll() {
 }
 
 func TestHandshakeStormCausesNoSecondElection(t *testing.T) {
-	clientCount := selectSize(300, 5000) // each has two connections
+	clientCount := harness.SelectSize(300, 5000) // each has two connections
 	cell, files := startTLSCell(t)
 	var tracker socketTracker
 	config := newTLSClientConfig(t, cell, files)

@@ -70,10 +70,7 @@ func StartReplicas(t testing.TB, replicas ...*localcell.Replica) {
 // NewClient returns a client that is aborted when the test ends.
 func NewClient(t testing.TB, endpoints ...string) *client.Client {
 	t.Helper()
-	connected, err := client.New(celltest.NewContext(t), client.Config{Endpoints: endpoints})
-	require.NoError(t, err)
-	t.Cleanup(connected.Abort)
-	return connected
+	return celltest.NewClient(t, client.Config{Endpoints: endpoints})
 }
 
 // AcquireLock acquires the lock at path in a new session of owner.

@@ -1,0 +1,25 @@
+package client_test
+
+import (
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// An application that imports the client must not link the server, Raft or Pebble.
+func TestClientImportsNoServerPackage(t *testing.T) {
+	const module = "github.com/rookline/lockcell/"
+	allowed := regexp.MustCompile(`^(golang\.org/x/|google\.golang\.org/protobuf/|github\.com/planetscale/vtprotobuf/|` +
+		module + `(client(/|$)|internal/(clientcore|clientpool|clock|defect|pki|transport|wakeup|wire)$))`)
+	output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}", "./...").Output()
+	require.NoError(t, err)
+	importPaths := strings.Fields(string(output))
+	require.Contains(t, importPaths, module+"internal/wire")
+	for _, importPath := range importPaths {
+		assert.Regexp(t, allowed, importPath)
+	}
+}
