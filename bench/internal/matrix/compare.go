@@ -77,7 +77,7 @@ func NewCompareCommand(systems []system.System) *cobra.Command {
 	return command
 }
 
-// listPhases puts the light loads first, so that a collapse spoils as few later phases as possible.
+// listPhases puts the light loads first, so that an overload affects as few later phases as possible.
 func listPhases(faults []string, loads []float64) ([]phase, error) {
 	var phases []phase
 	for _, load := range slices.Sorted(slices.Values(loads)) {

@@ -12,7 +12,7 @@ import (
 	"github.com/rookline/lockcell/internal/drill/system"
 )
 
-// The search gives up outside these rates.
+// The search stops outside these rates.
 const (
 	minPeakRate = 100
 	maxPeakRate = 10_000_000

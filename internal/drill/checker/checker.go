@@ -111,7 +111,7 @@ func Check(ctx context.Context, directory string, run *history.Run, options Opti
 		return result, ctx.Err()
 	}
 	a.checkReplicas()
-	// The models would blame the cell for the effects of operations that a damaged file omits.
+	// The models would report the effects of operations that a damaged file omits as violations.
 	if isComplete {
 		if err := a.checkOperations(ctx, options, result); err != nil {
 			return nil, fmt.Errorf("check history: %w", err)

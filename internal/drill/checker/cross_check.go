@@ -73,7 +73,7 @@ func (c *crossChecker) reportFailure(promise Promise, calls []entry, partialOrde
 			impossible.keepEarliest(occurrence{getReturnTime(&calls[index]), calls[index].source})
 		}
 	}
-	sources := cite(impossible.source)
+	sources := listSources(impossible.source)
 	for _, index := range longest[max(0, len(longest)-citedPredecessorCount):] {
 		sources = append(sources, calls[index].source)
 	}

@@ -142,7 +142,7 @@ func (m *fileModel) applyWrite(write *entry) {
 	}
 	previous := m.version
 	if previous.confirmedRevision >= write.revision {
-		m.findings.add(previous.confirmationPromise, write.completed, cite(previous.confirmedBy, write.source, previous.source),
+		m.findings.add(previous.confirmationPromise, write.completed, listSources(previous.confirmedBy, write.source, previous.source),
 			"a read at revision %d found that %s, but a %v took effect at revision %d",
 			previous.confirmedRevision, previous.describe(), write.kind, write.revision)
 	}
@@ -165,11 +165,11 @@ func (m *fileModel) applyWrite(write *entry) {
 func (m *fileModel) checkPrecondition(write *entry) {
 	previous := &m.version
 	if predictResult(write, previous.exists, previous.revision) != 0 {
-		m.findings.add(Durability, write.completed, cite(write.source, previous.source),
+		m.findings.add(Durability, write.completed, listSources(write.source, previous.source),
 			"a %v took effect at revision %d, but had to be rejected because %s", write.kind, write.revision, previous.describe())
 	}
 	if write.flags.Has(history.FlagCounter) && previous.isCounter && write.value != previous.counter+1 {
-		m.findings.add(MutualExclusion, write.completed, cite(write.source, previous.source),
+		m.findings.add(MutualExclusion, write.completed, listSources(write.source, previous.source),
 			"an increment under the lock changed the counter from %d to %d", previous.counter, write.value)
 	}
 }
@@ -183,14 +183,14 @@ func (m *fileModel) applyGet(e *entry) {
 	v := &m.version
 	switch {
 	case !v.exists || v.checksum != e.identity || e.position > e.revision:
-		m.findings.add(getStalenessPromise(e), e.completed, cite(e.source, v.source),
+		m.findings.add(getStalenessPromise(e), e.completed, listSources(e.source, v.source),
 			"a read at revision %d returned content %016x with modify revision %d, which was not the file's state",
 			e.revision, e.identity, e.position)
 	case e.argument != 0 && v.createRevision != 0 && e.argument != v.createRevision:
-		m.findings.add(getStalenessPromise(e), e.completed, cite(e.source, v.source),
+		m.findings.add(getStalenessPromise(e), e.completed, listSources(e.source, v.source),
 			"a read returned create revision %d, expected %d", e.argument, v.createRevision)
 	case v.owner != 0 && m.sessions.get(v.owner).isClosedBefore(e.revision+1):
-		m.findings.add(getStalenessPromise(e), e.completed, cite(e.source, v.source, m.sessions.get(v.owner).closeSent.source),
+		m.findings.add(getStalenessPromise(e), e.completed, listSources(e.source, v.source, m.sessions.get(v.owner).closeSent.source),
 			"an ephemeral file was read at revision %d, after its session %d was closed", e.revision, v.owner)
 	}
 	if e.argument != 0 {
@@ -214,7 +214,7 @@ func (m *fileModel) resolveUnknownPut(get *entry) {
 		}
 	} else if m.version.confirmedRevision < get.position {
 		m.findings.addFinding(finding{
-			promise: AtMostOnce, time: get.completed, sources: cite(get.source), content: &contentKey{get.key, get.identity},
+			promise: AtMostOnce, time: get.completed, sources: listSources(get.source), content: &contentKey{get.key, get.identity},
 			message: fmt.Sprintf("content %016x was written at revision %d, but every put of it was rejected, was sent later or took effect at another revision",
 				get.identity, get.position),
 		})
@@ -230,7 +230,7 @@ func (m *fileModel) applyAbsence(e *entry) {
 		v.confirm(e)
 		return
 	}
-	m.findings.add(getStalenessPromise(e), e.completed, cite(e.source, v.source, v.confirmedBy),
+	m.findings.add(getStalenessPromise(e), e.completed, listSources(e.source, v.source, v.confirmedBy),
 		"%v found no file at revision %d, but %s and nothing deleted it", e.kind, e.revision, v.describe())
 }
 
@@ -274,7 +274,7 @@ func (m *fileModel) applyMismatch(e *entry) {
 		v.isUncertain, v.exists = true, true
 	default:
 		// A retry that is executed again fails its own condition.
-		m.findings.add(AtMostOnce, e.completed, cite(e.source, v.source, v.confirmedBy),
+		m.findings.add(AtMostOnce, e.completed, listSources(e.source, v.source, v.confirmedBy),
 			"a %v was rejected at revision %d, but its condition held: %s", e.kind, e.revision, v.describe())
 	}
 }
@@ -285,7 +285,7 @@ func (m *fileModel) applyEvent(e *entry) {
 	eventType := e.getEventType()
 	if e.revision != v.revision {
 		if !m.mayHaveChanged(e, e.revision) {
-			m.findings.add(WatchDelivery, e.completed, cite(e.source, v.source),
+			m.findings.add(WatchDelivery, e.completed, listSources(e.source, v.source),
 				"a watch reported a change at revision %d that no request made", e.revision)
 		}
 		exists := eventType != wire.Event_FILE_DELETED
@@ -294,7 +294,7 @@ func (m *fileModel) applyEvent(e *entry) {
 	}
 	isWrongCreation := v.exists && v.createRevision != 0 && (v.createRevision == v.revision) != (eventType == wire.Event_FILE_CREATED)
 	if !v.isUncertain && (v.exists == (eventType == wire.Event_FILE_DELETED) || isWrongCreation) {
-		m.findings.add(WatchDelivery, e.completed, cite(e.source, v.source),
+		m.findings.add(WatchDelivery, e.completed, listSources(e.source, v.source),
 			"a watch reported %v, which is not the change made at revision %d", eventType, e.revision)
 	}
 }

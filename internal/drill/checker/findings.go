@@ -59,8 +59,8 @@ func newFindings() *findings {
 	return &findings{earliest: map[Promise][]finding{}, counts: map[Promise]int{}}
 }
 
-// cite lists the records that prove a violation, the one that revealed it first. Zeros are ignored.
-func cite(sources ...reference) []reference { return sources }
+// listSources returns the records that prove a violation, the one that revealed it first. Zeros are ignored.
+func listSources(sources ...reference) []reference { return sources }
 
 func (f *findings) add(promise Promise, instant time.Duration, sources []reference, format string, arguments ...any) {
 	f.addFinding(finding{promise: promise, time: instant, sources: sources, message: fmt.Sprintf(format, arguments...)})

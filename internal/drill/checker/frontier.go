@@ -6,26 +6,26 @@ import (
 	"time"
 )
 
-// sighting says that a client had seen revision, which was therefore committed, by time.
-type sighting struct {
+// observation says that a client had seen revision, which was therefore committed, by time.
+type observation struct {
 	time     time.Duration
 	revision uint64
 	source   reference
 }
 
-// frontier relates revisions to real time. After a merge, it holds the sightings that raised the
+// frontier relates revisions to real time. After a merge, it holds the observations that raised the
 // highest revision seen by any client, so both time and revision increase along it.
-type frontier []sighting
+type frontier []observation
 
-// add appends next unless the last sighting implies it.
-func (f frontier) add(next sighting) frontier {
+// add appends next unless the last observation implies it.
+func (f frontier) add(next observation) frontier {
 	if last := len(f) - 1; last >= 0 && f[last].time <= next.time && f[last].revision >= next.revision {
 		return f
 	}
 	return append(f, next)
 }
 
-func compareSightings(a, b sighting) int {
+func compareObservations(a, b observation) int {
 	if a.time != b.time {
 		return cmp.Compare(a.time, b.time)
 	}
@@ -33,10 +33,10 @@ func compareSightings(a, b sighting) int {
 }
 
 // merge adds a sorted batch, and reuses the memory of f.
-func (f frontier) merge(batch []sighting) frontier {
+func (f frontier) merge(batch []observation) frontier {
 	merged := append(f, batch...) //nolint:gocritic // f keeps its length for the backward merge
 	for index := len(merged) - 1; len(batch) > 0; index-- {
-		if len(f) > 0 && compareSightings(f[len(f)-1], batch[len(batch)-1]) > 0 {
+		if len(f) > 0 && compareObservations(f[len(f)-1], batch[len(batch)-1]) > 0 {
 			merged[index], f = f[len(f)-1], f[:len(f)-1]
 		} else {
 			merged[index], batch = batch[len(batch)-1], batch[:len(batch)-1]
@@ -49,11 +49,11 @@ func (f frontier) merge(batch []sighting) frontier {
 	return kept
 }
 
-// findHighestBefore returns the highest sighting strictly before instant, or the zero value.
-func (f frontier) findHighestBefore(instant time.Duration) sighting {
+// findHighestBefore returns the highest observation strictly before instant, or the zero value.
+func (f frontier) findHighestBefore(instant time.Duration) observation {
 	index := sort.Search(len(f), func(index int) bool { return f[index].time >= instant })
 	if index == 0 {
-		return sighting{}
+		return observation{}
 	}
 	return f[index-1]
 }

@@ -15,7 +15,7 @@ func (m *lockModel) applyGrant(c *claim, e *entry, revision uint64) {
 		previous = &m.lastExclusiveGrant
 	}
 	if e.identity <= previous.sequencer {
-		m.findings.add(MutualExclusion, e.completed, cite(e.source, previous.created.source),
+		m.findings.add(MutualExclusion, e.completed, listSources(e.source, previous.created.source),
 			"sequencer %d does not exceed the earlier sequencer %d", e.identity, previous.sequencer)
 	}
 	isWaiter := m.claimBySession[c.sessionID] == c
@@ -63,7 +63,7 @@ func (m *lockModel) reportEarlyLoss(c *claim, e *entry, instant time.Duration, h
 	if !m.health.IsHealthy(c.session.worker, instant-c.session.lease, instant) {
 		promise = LeaseExpiry
 	}
-	m.findings.add(promise, instant, cite(e.source, c.created.source, c.session.lastRenewal.source),
+	m.findings.add(promise, instant, listSources(e.source, c.created.source, c.session.lastRenewal.source),
 		"%v shows that session %d lost its claim (sequencer %d) without a release, at least %v before the end of its lease",
 		e.kind, c.sessionID, c.sequencer, roundDuration(c.session.leaseEnd-instant))
 }
@@ -78,7 +78,7 @@ func (m *lockModel) evictWaitersBefore(c *claim, e *entry, revision uint64) {
 			continue
 		}
 		if !m.mayBeGone(waiter, m.frontier.findCommitBound(revision), revision) {
-			m.findings.add(MutualExclusion, e.completed, cite(e.source, c.created.source, waiter.created.source),
+			m.findings.add(MutualExclusion, e.completed, listSources(e.source, c.created.source, waiter.created.source),
 				"sequencer %d was granted ahead of session %d, which was earlier in the queue", e.identity, waiter.sessionID)
 			waiter.isUncertain = true
 			continue

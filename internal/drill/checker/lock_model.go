@@ -217,13 +217,13 @@ func (m *lockModel) observeHolder(e *entry, revision uint64) *claim {
 	}
 	switch {
 	case holder == nil && e.getCode() == wire.Code_ALREADY_HELD:
-		m.findings.add(AtMostOnce, e.completed, cite(e.source, m.lastGrant.created.source, m.lastRelease.source),
+		m.findings.add(AtMostOnce, e.completed, listSources(e.source, m.lastGrant.created.source, m.lastRelease.source),
 			"an acquire found that its session holds sequencer %d, which no other request obtained", e.identity)
 	case holder == nil || e.session != 0 && e.session != holder.sessionID:
-		m.findings.add(MutualExclusion, e.completed, cite(e.source, m.lastGrant.created.source, m.lastRelease.source),
+		m.findings.add(MutualExclusion, e.completed, listSources(e.source, m.lastGrant.created.source, m.lastRelease.source),
 			"%v succeeded at revision %d with sequencer %d, which was not a current grant to its session", e.kind, e.revision, e.identity)
 	case holder.session.isClosedBefore(revision + 1):
-		m.findings.add(MutualExclusion, e.completed, cite(e.source, holder.created.source, holder.session.closeSent.source),
+		m.findings.add(MutualExclusion, e.completed, listSources(e.source, holder.created.source, holder.session.closeSent.source),
 			"%v succeeded at revision %d with sequencer %d, whose session was closed", e.kind, e.revision, e.identity)
 	default:
 		return holder
@@ -245,7 +245,7 @@ func (m *lockModel) applyAcceptance(e *entry, revision uint64) *claim {
 }
 
 func (m *lockModel) reportAcceptanceOfStale(holder *claim, instant time.Duration) {
-	m.findings.add(MutualExclusion, instant, cite(holder.accepted.source, holder.stale, holder.created.source),
+	m.findings.add(MutualExclusion, instant, listSources(holder.accepted.source, holder.stale, holder.created.source),
 		"sequencer %d was accepted after the cell had reported it as stale", holder.sequencer)
 }
 
@@ -305,6 +305,6 @@ func (m *lockModel) checkContention(e *entry) {
 		m.reportOverdue(overdue, occurrence{e.sent, e.source}, 0)
 		return
 	}
-	m.findings.add(MutualExclusion, e.completed, cite(e.source, m.lastGrant.created.source, m.lastRelease.source),
+	m.findings.add(MutualExclusion, e.completed, listSources(e.source, m.lastGrant.created.source, m.lastRelease.source),
 		"an acquire was not granted at revision %d, but the lock had no conflicting holder or waiter", e.revision)
 }

@@ -33,7 +33,7 @@ func (a *analysis) checkRealTime(record *history.Record, e *entry) {
 	if a.isRecovering(record.Replica, e) {
 		promise = Recovery
 	}
-	a.findings.add(promise, e.completed, cite(e.source, seen.source),
+	a.findings.add(promise, e.completed, listSources(e.source, seen.source),
 		"%v was answered at revision %d, but revision %d was acknowledged %v before it was sent",
 		record.Kind, record.Revision, seen.revision, roundDuration(e.sent-seen.time))
 }
@@ -65,7 +65,7 @@ func (a *analysis) checkMajority(record *history.Record, e *entry) {
 		tolerance = injectionTolerance
 	}
 	if len(outages) > 0 && outages[0].start+tolerance < e.sent {
-		a.findings.add(Majority, e.completed, cite(e.source),
+		a.findings.add(Majority, e.completed, listSources(e.source),
 			"%v was sent %v after the cell lost its majority, and was answered before the majority returned",
 			record.Kind, roundDuration(e.sent-outages[0].start))
 	}
@@ -80,13 +80,13 @@ func (a *analysis) checkSessionUse(record *history.Record, e *entry) {
 	needsLiveSession := record.Kind == history.KindAcquire || record.Kind == history.KindPut || record.Kind == history.KindRenewSession
 	switch {
 	case reportsSessionEnd(record) && !s.mayHaveEnded(e.completed, s.closeRevision):
-		a.findings.add(LeaseExpiry, e.completed, cite(e.source, s.lastRenewal.source),
+		a.findings.add(LeaseExpiry, e.completed, listSources(e.source, s.lastRenewal.source),
 			"session %d was reported as ended %v before the end of its lease", record.Session, roundDuration(s.leaseEnd-e.completed))
 	case record.Code != 0 || !needsLiveSession:
 	case !s.lastRenewal.exists():
 		a.findings.addInconclusive("the history has a successful %v by a session whose creation it lacks", record.Kind)
 	case s.isClosedBefore(record.Revision):
-		a.findings.add(Durability, e.completed, cite(e.source, s.closeSent.source),
+		a.findings.add(Durability, e.completed, listSources(e.source, s.closeSent.source),
 			"%v succeeded at revision %d, but session %d was closed at revision %d", record.Kind, record.Revision, record.Session, s.closeRevision)
 	}
 }

@@ -120,7 +120,7 @@ func (a *analysis) checkReplicas() {
 	for _, restart := range a.run.Restarts {
 		seen := a.frontier.findHighestBefore(restart.Start)
 		if restart.Ready != 0 && restart.ReadyRevision < seen.revision {
-			a.findings.add(Recovery, restart.Ready, cite(seen.source),
+			a.findings.add(Recovery, restart.Ready, listSources(seen.source),
 				"replica %s restarted with disk=%s and reported ready at revision %d, but revision %d was acknowledged before it started",
 				restart.Replica, restart.Disk, restart.ReadyRevision, seen.revision)
 		}

@@ -181,7 +181,7 @@ func (a *analysis) checkExpiry(id uint64, s *session) (isLost bool) {
 	}
 	outage := a.possibleOutages.measureOverlap(interval{s.lastRenewal.time, s.expiry.time})
 	if outage < wire.GracePeriod {
-		a.findings.add(SessionSurvival, s.expiry.time, cite(s.expiry.source, s.lastRenewal.source),
+		a.findings.add(SessionSurvival, s.expiry.time, listSources(s.expiry.source, s.lastRenewal.source),
 			"healthy session %d was lost; since its last renewal the script had removed the majority for %v, less than the grace period",
 			id, roundDuration(outage))
 	}
@@ -198,7 +198,7 @@ func (a *analysis) checkJeopardies(id uint64, s *session) (wasInJeopardy bool) {
 		// backoff prolong an outage, so one of a third of a lease can cause it.
 		outage := a.possibleOutages.measureOverlap(interval{jeopardy.time - s.lease, jeopardy.time})
 		if outage < s.lease/3 {
-			a.findings.add(SessionSurvival, jeopardy.time, cite(jeopardy.source),
+			a.findings.add(SessionSurvival, jeopardy.time, listSources(jeopardy.source),
 				"healthy session %d was in jeopardy; in the preceding lease the script had removed the majority for only %v",
 				id, roundDuration(outage))
 		}

@@ -27,20 +27,20 @@ type survey struct {
 // surveyor is the first pass over some of the files.
 type surveyor struct {
 	survey
-	analysis    *analysis
-	openWatches map[uint64]*watch
-	sightings   frontier // not yet merged into analysis.frontier
+	analysis     *analysis
+	openWatches  map[uint64]*watch
+	observations frontier // not yet merged into analysis.frontier
 }
 
-// maxBatchedSightings bounds surveyor.sightings. Every file sees most revisions, so a whole frontier
+// maxBatchedObservations bounds surveyor.observations. Every file sees most revisions, so a whole frontier
 // for each goroutine would multiply the memory.
-const maxBatchedSightings = 1 << 18
+const maxBatchedObservations = 1 << 18
 
-func (s *surveyor) flushSightings() {
-	slices.SortFunc(s.sightings, compareSightings)
+func (s *surveyor) flushObservations() {
+	slices.SortFunc(s.observations, compareObservations)
 	s.analysis.frontierMutex.Lock()
 	defer s.analysis.frontierMutex.Unlock()
-	s.analysis.frontier, s.sightings = s.analysis.frontier.merge(s.sightings), s.sightings[:0]
+	s.analysis.frontier, s.observations = s.analysis.frontier.merge(s.observations), s.observations[:0]
 }
 
 // surveyHistory sets a.survey and reports whether all files are complete.
@@ -60,7 +60,7 @@ func (a *analysis) surveyHistory(ctx context.Context) bool {
 		a.merge(&part.survey)
 	}
 	for _, part := range parts {
-		part.flushSightings()
+		part.flushObservations()
 	}
 	a.sessions.setLeaseEnds(a.run)
 	return len(failures) == 0
@@ -97,8 +97,8 @@ func (s *surveyor) Visit(fileIndex, recordIndex int, record *history.Record) {
 	s.analysis.progress.countItem(&s.recordCount)
 	e := makeEntry(makeReference(fileIndex, recordIndex), record, s.analysis.run.Files[fileIndex].ClockUncertainty)
 	if record.Revision != 0 && (record.Kind.IsCall() && isAnswer(record.Code) || record.Kind == history.KindWatchEvent) {
-		if s.sightings = s.sightings.add(sighting{e.completed, record.Revision, e.source}); len(s.sightings) == maxBatchedSightings {
-			s.flushSightings()
+		if s.observations = s.observations.add(observation{e.completed, record.Revision, e.source}); len(s.observations) == maxBatchedObservations {
+			s.flushObservations()
 		}
 	}
 	s.sessions.observe(record, &e)

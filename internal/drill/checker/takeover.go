@@ -34,7 +34,7 @@ func (a *analysis) isOverdue(crash workerFault, lease, instant time.Duration) bo
 
 func (m *lockModel) reportOverdue(c *claim, blocked occurrence, queued reference) {
 	crash, _ := m.health.findCrash(c.session.worker)
-	m.findings.add(LeaseExpiry, blocked.time, cite(blocked.source, queued, c.created.source, crash.source),
+	m.findings.add(LeaseExpiry, blocked.time, listSources(blocked.source, queued, c.created.source, crash.source),
 		"session %d still blocked the lock %v after its worker crashed; its lease is %v and the cell stalled for %v",
 		c.sessionID, roundDuration(blocked.time-crash.start), c.session.lease,
 		roundDuration(m.stalls.measureOverlap(interval{crash.start, blocked.time})))

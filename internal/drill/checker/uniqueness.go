@@ -21,14 +21,14 @@ func (m *requestModel) apply(e *entry) {
 	case m.answer.source == 0:
 		m.answer = *e
 	case e.code != m.answer.code || e.identity != m.answer.identity || e.session != m.answer.session || e.revision != m.answer.revision:
-		m.findings.add(AtMostOnce, max(e.completed, m.answer.completed), cite(e.source, m.answer.source),
+		m.findings.add(AtMostOnce, max(e.completed, m.answer.completed), listSources(e.source, m.answer.source),
 			"two replies to one %v request have different results", e.kind)
 	}
 }
 
 func (m *requestModel) finishKey() {
 	if m.notExecuted != 0 && m.answer.source != 0 && m.answer.code == 0 {
-		m.findings.add(AtMostOnce, m.answer.completed, cite(m.answer.source, m.notExecuted),
+		m.findings.add(AtMostOnce, m.answer.completed, listSources(m.answer.source, m.notExecuted),
 			"a %v request took effect, but its caller was told that it did not", m.answer.kind)
 	}
 	*m = requestModel{findings: m.findings}
@@ -47,7 +47,7 @@ func (m *revisionModel) apply(e *entry) {
 	}
 	isSameRequest := e.requestID == m.producer.requestID && (e.requestID != 0 || (e.flags | m.producer.flags).Has(history.FlagDiscarded))
 	if !isSameRequest {
-		m.findings.add(Durability, e.completed, cite(e.source, m.producer.source),
+		m.findings.add(Durability, e.completed, listSources(e.source, m.producer.source),
 			"two mutations were acknowledged at revision %d, so one of them is not in the log", e.revision)
 	}
 }
@@ -65,9 +65,9 @@ type grantModel struct {
 func (m *grantModel) apply(e *entry) {
 	switch {
 	case e.identity == m.previous.identity && (e.session != m.previous.session || e.argument != m.previous.argument):
-		m.findings.add(MutualExclusion, e.completed, cite(e.source, m.previous.source), "sequencer %d was granted twice", e.identity)
+		m.findings.add(MutualExclusion, e.completed, listSources(e.source, m.previous.source), "sequencer %d was granted twice", e.identity)
 	case e.identity > m.previousDirect.identity && e.revision < m.previousDirect.revision:
-		m.findings.add(MutualExclusion, m.previousDirect.completed, cite(m.previousDirect.source, e.source),
+		m.findings.add(MutualExclusion, m.previousDirect.completed, listSources(m.previousDirect.source, e.source),
 			"sequencer %d was granted after the larger sequencer %d", m.previousDirect.identity, e.identity)
 	}
 	m.previous = *e

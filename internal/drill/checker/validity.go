@@ -22,7 +22,7 @@ func (m *validityModel) apply(e *entry) {
 	}
 	if e.rank == rankRejected {
 		if m.current.sent < e.sent && e.completed < m.current.completed {
-			m.findings.add(MutualExclusion, e.completed, cite(m.current.source, e.source),
+			m.findings.add(MutualExclusion, e.completed, listSources(m.current.source, e.source),
 				"the library reported sequencer %d as valid for %v after the cell rejected it as stale",
 				e.identity, roundDuration(m.current.completed-e.completed))
 		}
@@ -37,7 +37,7 @@ func (m *validityModel) apply(e *entry) {
 		conflicting = &m.earlierExclusive
 	}
 	if conflicting.completed > grantedBy {
-		m.findings.add(MutualExclusion, grantedBy, cite(conflicting.source, e.source),
+		m.findings.add(MutualExclusion, grantedBy, listSources(conflicting.source, e.source),
 			"the library reported sequencer %d as valid for %v after another client held the lock with sequencer %d",
 			conflicting.identity, roundDuration(conflicting.completed-grantedBy), e.identity)
 		*conflicting = entry{}

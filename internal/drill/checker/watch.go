@@ -83,9 +83,9 @@ func (w *watch) checkEvent(record *history.Record, e *entry, found *findings) {
 	identity := eventIdentity{record.Path, record.EventType, record.Session}
 	switch {
 	case !w.target.matches(record):
-		found.add(WatchDelivery, e.completed, cite(e.source, w.start.source), "a watch delivered an event that it does not select")
+		found.add(WatchDelivery, e.completed, listSources(e.source, w.start.source), "a watch delivered an event that it does not select")
 	case record.Revision < w.dueRevision || record.Revision <= w.startRevision || slices.Contains(w.delivered, identity):
-		found.add(WatchDelivery, e.completed, cite(e.source, w.lastEvent, w.start.source),
+		found.add(WatchDelivery, e.completed, listSources(e.source, w.lastEvent, w.start.source),
 			"a watch delivered revision %d after it had reached revision %d", record.Revision, w.dueRevision)
 	default:
 		w.lastEvent, w.delivered = e.source, append(w.delivered, identity)
@@ -149,7 +149,7 @@ func (x *watchIndex) findRecursiveScope(pathDomain domain, path string) scopeID 
 }
 
 // setDueRevisions completes the index. A watch that stalls without an error reports no later cursor,
-// so it also owes the events that committed long before it was closed.
+// so it must also deliver the events that committed long before it was closed.
 func (x *watchIndex) setDueRevisions(a *analysis) {
 	for id := range x.scopes {
 		scope := &x.scopes[id]
@@ -176,7 +176,7 @@ func (x *watchIndex) countDueWatches(id scopeID, revision uint64) (dueCount int)
 	return dueCount
 }
 
-// findOmittingWatch returns a watch that owes revision and whose key is not in sortedKeys.
+// findOmittingWatch returns a watch that must deliver revision and whose key is not in sortedKeys.
 func (x *watchIndex) findOmittingWatch(id scopeID, revision uint64, sortedKeys []uint64) *watch {
 	for ; id != 0; id = x.scopes[id].parent {
 		for _, w := range x.scopes[id].watches {
@@ -189,7 +189,7 @@ func (x *watchIndex) findOmittingWatch(id scopeID, revision uint64, sortedKeys [
 }
 
 // deliveryModel checks that every change of a path, known from a reply or from any one watch,
-// reached all watches that owe it.
+// reached all watches that must deliver it.
 type deliveryModel struct {
 	*analysis
 	change    entry
@@ -217,7 +217,7 @@ func (m *deliveryModel) finishKey() {
 	m.watchKeys = slices.Compact(m.watchKeys)
 	if len(m.watchKeys) < m.watches.countDueWatches(m.change.scope, m.change.revision) {
 		if w := m.watches.findOmittingWatch(m.change.scope, m.change.revision, m.watchKeys); w != nil {
-			m.findings.add(WatchDelivery, m.change.completed, cite(m.change.source, w.start.source, w.end.source),
+			m.findings.add(WatchDelivery, m.change.completed, listSources(m.change.source, w.start.source, w.end.source),
 				"a watch that had to deliver revisions %d to %d omitted the change at revision %d",
 				w.startRevision+1, w.dueRevision, m.change.revision)
 		}

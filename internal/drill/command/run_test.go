@@ -79,11 +79,11 @@ func TestInvalidScriptStartsNothing(t *testing.T) {
 
 func TestUnexpectedExitEndsTheRun(t *testing.T) {
 	t.Parallel()
-	for _, victim := range []string{"--name=r1", "drill worker", "drill proxy"} {
+	for _, targetArguments := range []string{"--name=r1", "drill worker", "drill proxy"} {
 		runner := startRunner(t, blockedScript)
 		runner.waitForOutput("> wait")
 		for commandLine, process := range runner.listDescendants() {
-			if strings.Contains(commandLine, victim) {
+			if strings.Contains(commandLine, targetArguments) {
 				require.NoError(t, syscall.Kill(process.PID, syscall.SIGKILL))
 			}
 		}

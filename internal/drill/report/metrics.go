@@ -91,9 +91,6 @@ func (t metricTable) evaluate(expectation history.Expectation) (actual float64, 
 	return actual, err == nil && compare(actual, expectation.Value), err
 }
 
-// GetMetric returns the number at path in report.json, such as "latency_ms.p99".
-func (r *Report) GetMetric(path string) (float64, error) { return r.listMetrics().get(path) }
-
 // ValidateExpectation returns an error unless the report of a script with timerNames can evaluate expectation.
 func ValidateExpectation(expectation history.Expectation, timerNames []string) error {
 	empty := Report{Phase: newPhaseMeter(nil).summarize(&history.Run{}), Timers: map[string]Phase{}, TimersMs: map[string]float64{}}

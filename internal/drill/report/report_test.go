@@ -84,7 +84,7 @@ func generateReport(t *testing.T, run *history.Run, records []history.Record) (*
 func requireMetrics(t *testing.T, r *Report, expectedByPath map[string]float64) {
 	t.Helper()
 	for path, expected := range expectedByPath {
-		actual, err := r.GetMetric(path)
+		actual, err := r.listMetrics().get(path)
 		require.NoError(t, err)
 		require.InDelta(t, expected, actual, expected/500, path)
 	}
