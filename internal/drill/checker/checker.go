@@ -86,6 +86,9 @@ type analysis struct {
 	certainOutages, possibleOutages intervalSet
 	// stalls are the times at which the lease clock may have stood still.
 	stalls intervalSet
+	// observedOutages are the stalls of an external cell in which it answered no mutation. They cover
+	// the whole run unless the history is complete.
+	observedOutages intervalSet
 }
 
 // Check tests the history in directory. It returns an error only if the check itself cannot finish.
@@ -95,6 +98,7 @@ func Check(ctx context.Context, directory string, run *history.Run, options Opti
 		directory: directory, run: run, findings: newFindings(), progress: startProgress(options.Progress),
 		repeats:        newRepeatFilter(measureHistoryBytes(directory, run)),
 		certainOutages: findCertainOutages(run), possibleOutages: findPossibleOutages(run),
+		observedOutages: intervalSet{{0, never}},
 	}
 	defer a.progress.stop()
 	for _, message := range run.Errors {
@@ -105,8 +109,8 @@ func Check(ctx context.Context, directory string, run *history.Run, options Opti
 		RecordCount: a.recordCount, Health: a.health, SessionCount: len(a.sessions),
 		MajorityLoss: a.certainOutages.measureOverlap(interval{run.Start, run.End}), possibleOutages: a.possibleOutages,
 	}
-	a.checkSessions(result)
 	if run.System != "" {
+		a.checkSessions(result)
 		result.Inconclusive = a.findings.inconclusive
 		return result, ctx.Err()
 	}
@@ -117,6 +121,7 @@ func Check(ctx context.Context, directory string, run *history.Run, options Opti
 			return nil, fmt.Errorf("check history: %w", err)
 		}
 	}
+	a.checkSessions(result)
 	result.Violations = a.describeViolations(ctx)
 	result.ViolationCounts, result.Inconclusive = a.findings.counts, a.findings.inconclusive
 	return result, ctx.Err()
@@ -132,11 +137,15 @@ func (a *analysis) checkOperations(ctx context.Context, options Options, result 
 	entries := newSorter(a.directory, options.SortMemoryBytes)
 	defer entries.close()
 	a.watches = newWatchIndex(a.watchList)
-	slowMutations, err := a.extractEntries(ctx, entries)
+	mutations, err := a.extractEntries(ctx, entries)
 	if err != nil {
 		return err
 	}
-	a.stalls = a.findStalls(slowMutations)
+	a.stalls = a.findStalls(mutations.overdue)
+	if a.run.ExternalCell {
+		// A renewal need not produce a revision, so a stall alone does not show that no client was served.
+		a.observedOutages = a.stalls.subtract(mutations.answered)
+	}
 	a.watches.setDueRevisions(a)
 	return a.replayEntries(ctx, entries, result)
 }

@@ -56,6 +56,11 @@ func TestAcceptsValidHistories(t *testing.T) {
 			holder, standby, crash, newPut(2000, 3, 0xa).withEnd(32000), newWait(30, 4, 2, 51).withEnd(44000),
 		}, nil},
 		{"jeopardy in a long outage", []step{jeopardy}, removeMajority(3000, 30000)},
+		{"jeopardy in a stall of an external cell", []step{newPut(2500, 1, 0xa).withEnd(12500), jeopardy}, useExternalCell},
+		{"expiry after an external cell stalled for the grace period", []step{
+			newSessionStep(history.KindRenewSession, 4000, 1).withEnd(57000).withUnknownOutcome(),
+			jeopardy, newSessionStep(history.KindSessionExpired, 57000, 1),
+		}, useExternalCell},
 		{"expiry after the grace period", []step{newSessionStep(history.KindSessionExpired, 57000, 1)}, removeMajority(3000, 60000)},
 		{"paused worker loses its session", []step{
 			newSessionStep(history.KindWorkerPause, 100, 1).withEnd(20000), jeopardy, newSessionStep(history.KindSessionExpired, 20100, 1),

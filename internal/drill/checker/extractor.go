@@ -11,31 +11,37 @@ import (
 // extractor is the second pass over some of the files. It turns records into entries.
 type extractor struct {
 	*analysis
-	sorter        *sorter
-	batches       [partitionCount][]entry
-	slowMutations intervalSet
-	visitedCount  int64
-	err           error
+	sorter       *sorter
+	batches      [partitionCount][]entry
+	mutations    mutationTimes
+	visitedCount int64
+	err          error
 }
 
-// extractEntries fills entries and returns the times at which a healthy worker's mutation was overdue.
-func (a *analysis) extractEntries(ctx context.Context, entries *sorter) (intervalSet, error) {
+// mutationTimes shows when the cell made progress.
+type mutationTimes struct {
+	overdue  intervalSet // the calls of healthy workers that took longer than stallThreshold
+	answered intervalSet // the stallThreshold after each answer; only for an external cell
+}
+
+// extractEntries fills entries and returns the times of the mutations.
+func (a *analysis) extractEntries(ctx context.Context, entries *sorter) (mutationTimes, error) {
 	a.progress.startStage("step 2 of 3, sorting", a.recordCount)
 	extractors, failures := history.Scan(ctx, a.directory, a.run, func() *extractor {
 		return &extractor{analysis: a, sorter: entries}
 	})
 	if ctx.Err() != nil {
-		return nil, ctx.Err()
+		return mutationTimes{}, ctx.Err()
 	}
-	var slowMutations intervalSet
+	var overdue, answered intervalSet
 	for _, x := range extractors {
 		for partitionIndex := range x.batches {
 			x.flushBatch(partitionIndex)
 		}
 		failures = append(failures, x.err)
-		slowMutations = append(slowMutations, x.slowMutations...)
+		overdue, answered = append(overdue, x.mutations.overdue...), append(answered, x.mutations.answered...)
 	}
-	return slowMutations.normalize(), errors.Join(failures...)
+	return mutationTimes{overdue.normalize(), answered.normalize()}, errors.Join(failures...)
 }
 
 func (x *extractor) emit(e entry, key groupKey, position uint64, entryRank rank) {
@@ -116,7 +122,10 @@ func (x *extractor) isInformative(record *history.Record) bool {
 func (x *extractor) extractMutation(record *history.Record, e *entry) {
 	if record.Completed-record.Sent > stallThreshold && !record.Flags.Has(history.FlagDiscarded) &&
 		x.health.IsHealthy(record.Worker, e.sent, e.completed) {
-		x.slowMutations = x.slowMutations.add(interval{e.sent, e.completed})
+		x.mutations.overdue = x.mutations.overdue.add(interval{e.sent, e.completed})
+	}
+	if x.run.ExternalCell && isAnswer(record.Code) {
+		x.mutations.answered = x.mutations.answered.add(interval{e.completed, e.completed + stallThreshold})
 	}
 	if record.RequestID != 0 && x.repeats.mayRepeat(record.RequestID) {
 		x.emit(*e, groupKey{hash: record.RequestID, domain: domainRequest}, 0, rankMutation)

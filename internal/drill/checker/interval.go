@@ -54,6 +54,16 @@ func (s intervalSet) clip(window interval) intervalSet {
 	return parts
 }
 
+// subtract returns the parts of s outside other.
+func (s intervalSet) subtract(other intervalSet) intervalSet {
+	var parts intervalSet
+	var gapStart time.Duration
+	for _, next := range other {
+		parts, gapStart = append(parts, s.clip(interval{gapStart, next.start})...), next.end
+	}
+	return append(parts, s.clip(interval{gapStart, never})...)
+}
+
 func (s intervalSet) measureOverlap(window interval) (overlap time.Duration) {
 	for _, part := range s.clip(window) {
 		overlap += part.end - part.start

@@ -170,6 +170,8 @@ func requireViolation(t *testing.T, result *Result, promise Promise, expectedSte
 	require.Failf(t, "violation is missing", "expected %s citing steps %v, actual %+v", promise, expectedSteps, result.Violations)
 }
 
+func useExternalCell(run *history.Run) { run.ExternalCell = true }
+
 // removeMajority kills three of the five replicas from startMs to endMs.
 func removeMajority(startMs, endMs int) func(*history.Run) {
 	return func(run *history.Run) {

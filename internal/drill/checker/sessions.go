@@ -175,15 +175,34 @@ func (a *analysis) isExpectedToLive(s *session, instant time.Duration) bool {
 	return (!s.closeSent.exists() || s.closeSent.time > instant) && a.health.IsHealthy(s.worker, start, instant)
 }
 
+// measureOutage counts only the longest outage of an external cell. Their sum would include the idle
+// times between the renewals of sessions that were served.
+func (a *analysis) measureOutage(window interval) (outage time.Duration) {
+	if !a.run.ExternalCell {
+		return a.possibleOutages.measureOverlap(window)
+	}
+	for _, part := range a.observedOutages.clip(window) {
+		outage = max(outage, part.end-part.start)
+	}
+	return outage
+}
+
+func (a *analysis) describeOutage() string {
+	if a.run.ExternalCell {
+		return "the cell had stalled"
+	}
+	return "the script had removed the majority"
+}
+
 func (a *analysis) checkExpiry(id uint64, s *session) (isLost bool) {
 	if !s.expiry.exists() || !a.isExpectedToLive(s, s.expiry.time) {
 		return false
 	}
-	outage := a.possibleOutages.measureOverlap(interval{s.lastRenewal.time, s.expiry.time})
+	outage := a.measureOutage(interval{s.lastRenewal.time, s.expiry.time})
 	if outage < wire.GracePeriod {
 		a.findings.add(SessionSurvival, s.expiry.time, listSources(s.expiry.source, s.lastRenewal.source),
-			"healthy session %d was lost; since its last renewal the script had removed the majority for %v, less than the grace period",
-			id, roundDuration(outage))
+			"healthy session %d was lost; since its last renewal %s for %v, less than the grace period",
+			id, a.describeOutage(), roundDuration(outage))
 	}
 	return true
 }
@@ -196,11 +215,11 @@ func (a *analysis) checkJeopardies(id uint64, s *session) (wasInJeopardy bool) {
 		wasInJeopardy = true
 		// Jeopardy takes two thirds of a lease without a renewal. A cold start and the clients'
 		// backoff prolong an outage, so one of a third of a lease can cause it.
-		outage := a.possibleOutages.measureOverlap(interval{jeopardy.time - s.lease, jeopardy.time})
+		outage := a.measureOutage(interval{jeopardy.time - s.lease, jeopardy.time})
 		if outage < s.lease/3 {
 			a.findings.add(SessionSurvival, jeopardy.time, listSources(jeopardy.source),
-				"healthy session %d was in jeopardy; in the preceding lease the script had removed the majority for only %v",
-				id, roundDuration(outage))
+				"healthy session %d was in jeopardy; in the preceding lease %s for only %v",
+				id, a.describeOutage(), roundDuration(outage))
 		}
 	}
 	return wasInJeopardy

@@ -151,6 +151,7 @@ func TestReportsWrongExpiryTimes(t *testing.T) {
 
 func TestReportsLostSessions(t *testing.T) {
 	jeopardy, expiry := newSessionStep(history.KindSessionJeopardy, 12000, 1), newSessionStep(history.KindSessionExpired, 32000, 1)
+	slowRenewal := newSessionStep(history.KindRenewSession, 4000, 1).withEnd(31000).withUnknownOutcome()
 	runViolationCases(t, SessionSurvival, []violationCase{
 		{"expiry", []step{expiry}, nil, []int{0}},
 		{"expiry in an outage shorter than the grace period", []step{expiry}, removeMajority(1000, 31000), []int{0}},
@@ -159,6 +160,13 @@ func TestReportsLostSessions(t *testing.T) {
 		}, nil, []int{1, 2}},
 		{"jeopardy", []step{jeopardy}, nil, []int{0}},
 		{"jeopardy after a short outage", []step{jeopardy}, removeMajority(5000, 6000), []int{0}},
+		{"jeopardy in a stall that the script did not cause", []step{jeopardy, slowRenewal}, nil, []int{0}},
+		{"jeopardy on an external cell without a stall", []step{jeopardy}, useExternalCell, []int{0}},
+		{"jeopardy after a short stall of an external cell", []step{jeopardy, newPut(5000, 1, 0xa).withEnd(8000)}, useExternalCell, []int{0}},
+		{"jeopardy while an external cell renews other sessions", []step{
+			jeopardy, slowRenewal, newSessionStep(history.KindRenewSession, 7000, 2), newSessionStep(history.KindRenewSession, 10000, 3),
+		}, useExternalCell, []int{0}},
+		{"expiry after an external cell stalled for less than the grace period", []step{expiry, slowRenewal}, useExternalCell, []int{0}},
 		{"lock is lost", []step{newAcquire(10, 1, 1, 50), newRelease(20, 2, 1, 50).withCode(wire.Code_STALE_SEQUENCER)}, nil, []int{0, 1}},
 		{"waiter is lost", []step{
 			newAcquire(10, 1, 1, 50), newAcquire(20, 2, 2, 0), newWait(30, 3, 2, 0).withCode(wire.Code_CANCELLED),

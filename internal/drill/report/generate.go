@@ -60,7 +60,7 @@ func newReport(run *history.Run, result *checker.Result) *Report {
 		Inconclusive: append([]string{}, result.Inconclusive...),
 		System:       cmp.Or(run.System, "lockcell"),
 		Script:       run.Script, Seed: run.Seed, Variables: run.Variables,
-		TLS: run.TLS, Network: run.Network, Machines: run.MachineCount, Replicas: len(run.Replicas),
+		ExistingCell: run.ExternalCell, TLS: run.TLS, Network: run.Network, Machines: run.MachineCount, Replicas: len(run.Replicas),
 		StartedAt: run.StartedAt, DurationMs: run.MeasureElapsedMs(run.End),
 
 		Sessions:                  result.SessionCount,

@@ -1,7 +1,9 @@
 package report
 
 import (
+	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -37,6 +39,18 @@ func TestPageShowsPassedRun(t *testing.T) {
 	require.Contains(t, sections["elections"], "pause a → b 150 20 25 5 200 30")
 	require.Contains(t, sections["expectations"], "failovers >= 1 actual 1")
 	require.NotContains(t, sections, "violations")
+}
+
+func TestElectionsAreShownOnlyIfObserved(t *testing.T) {
+	for _, isObserved := range []bool{false, true} {
+		run, records := newFailoverRun()
+		run.ExternalCell, run.Primaries = !isObserved, nil
+		r, directory := generateReport(t, run, records)
+		page, err := os.ReadFile(filepath.Join(directory, "report.html"))
+		require.NoError(t, err)
+		require.Equal(t, isObserved, strings.Contains(string(page), "0 elections"))
+		require.Equal(t, isObserved, strings.Contains(formatSummary(r), "elections"))
+	}
 }
 
 func TestPageShowsViolationWithMarkupAsText(t *testing.T) {

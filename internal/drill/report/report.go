@@ -32,16 +32,17 @@ type Report struct {
 	Inconclusive []string            `json:"inconclusive"`
 	Expectations []ExpectationResult `json:"expectations"`
 
-	System     string            `json:"system"`
-	Script     string            `json:"script"`
-	Seed       uint64            `json:"seed,string"`
-	Variables  map[string]string `json:"variables,omitempty"`
-	TLS        bool              `json:"tls"`
-	Network    string            `json:"network,omitempty"`
-	Machines   int               `json:"machines"`
-	Replicas   int               `json:"replicas"`
-	StartedAt  time.Time         `json:"started_at"`
-	DurationMs float64           `json:"duration_ms"`
+	System       string            `json:"system"`
+	Script       string            `json:"script"`
+	Seed         uint64            `json:"seed,string"`
+	Variables    map[string]string `json:"variables,omitempty"`
+	ExistingCell bool              `json:"existing_cell"`
+	TLS          bool              `json:"tls"`
+	Network      string            `json:"network,omitempty"`
+	Machines     int               `json:"machines"`
+	Replicas     int               `json:"replicas"`
+	StartedAt    time.Time         `json:"started_at"`
+	DurationMs   float64           `json:"duration_ms"`
 
 	Phase
 	TimersMs map[string]float64 `json:"timers_ms"`

@@ -67,7 +67,7 @@ func (r *Report) writeFigures(output io.Writer) {
 	writeLine(true, "operations", "%d completed, %d failed, %d unfinished; generator lag p99 %s ms",
 		r.Operations.Completed, r.Operations.Failed, r.Operations.Unfinished, formatNumber(r.GeneratorLagMs.P99))
 	writeLine(true, "sessions", "%d; %d healthy lost, %d healthy in jeopardy", r.Sessions, r.HealthySessionsLost, r.HealthySessionsInJeopardy)
-	writeLine(true, "elections", "%d, of which %d after an injected fault", r.Elections, r.Failovers)
+	writeLine(!r.ExistingCell, "elections", "%d, of which %d after an injected fault", r.Elections, r.Failovers)
 	steps := &r.FailoverMs
 	writeLine(r.Failovers > 0, "outage", "median %s ms, max %s ms (medians: detection %s, lease wait %s, election %s, first commit %s; then drain %s)",
 		formatNumber(steps.Outage.P50), formatNumber(steps.Outage.Max), formatNumber(steps.Detection.P50), formatNumber(steps.LeaseWait.P50),
