@@ -54,6 +54,7 @@ func (w *workerPool) joinTasks(ctx context.Context) error {
 func (w *workerPool) preloadFiles(ctx context.Context, count int) error {
 	firstIndex := w.environment.PreloadedFileCount
 	w.environment.PreloadedFileCount += count
+	w.requestedFileCount.Add(int64(count))
 	return w.executeOnAll(ctx, func(p *workerProcess) workload.Operation {
 		return workload.Operation{Preload: &workload.Preload{Environment: w.environment, Slice: p.slice, FirstIndex: firstIndex}}
 	})

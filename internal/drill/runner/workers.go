@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,6 +40,8 @@ type workerPool struct {
 
 	lastTaskID        uint32
 	backgroundTaskIDs []uint32
+	// requestedFileCount is environment.PreloadedFileCount, for the goroutine of reportProgress.
+	requestedFileCount atomic.Int64
 }
 
 type workerProcess struct {
@@ -116,13 +119,20 @@ func (w *workerPool) reportProgress(ctx context.Context) error {
 	var previous workload.Result
 	previousTime := time.Now()
 	return runPeriodically(ctx, progressInterval, func() error {
+		requestedFileCount := w.requestedFileCount.Load()
 		total, err := w.queryProgress(ctx)
-		if err == nil && total != (workload.Result{}) {
+		if err != nil {
+			return err
+		}
+		if total.PreloadedFileCount < requestedFileCount {
+			w.recorder.printEvent("preloaded %d of %d files", total.PreloadedFileCount, requestedFileCount)
+		}
+		if total.LiveWorkerCount > 0 || total.InFlightCount > 0 || total.CompletedCount > previous.CompletedCount {
 			w.recorder.printEvent("%d workers, %d operations (%.0f/s), %d failed, %d in flight", total.LiveWorkerCount, total.CompletedCount,
 				float64(total.CompletedCount-previous.CompletedCount)/time.Since(previousTime).Seconds(), total.FailedCount, total.InFlightCount)
 		}
 		previous, previousTime = total, time.Now()
-		return err
+		return nil
 	})
 }
 
@@ -137,6 +147,7 @@ func (w *workerPool) queryProgress(ctx context.Context) (total workload.Result, 
 		total.CompletedCount += result.CompletedCount
 		total.FailedCount += result.FailedCount
 		total.InFlightCount += result.InFlightCount
+		total.PreloadedFileCount += result.PreloadedFileCount
 	}
 	return total, err
 }

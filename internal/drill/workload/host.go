@@ -37,7 +37,7 @@ type Host struct {
 	logger     *slog.Logger
 	logSampler rate.Sometimes
 
-	completedCount, failedCount, inFlightCount atomic.Int64
+	completedCount, failedCount, inFlightCount, preloadedFileCount atomic.Int64
 
 	mutex sync.Mutex
 	// tasks holds the prepared tasks. It is nil after Close.
@@ -85,7 +85,7 @@ func (h *Host) Execute(ctx context.Context, operation Operation) (Result, error)
 		result.LiveWorkerCount += len(r.listLiveWorkers())
 	}
 	result.CompletedCount, result.FailedCount = h.completedCount.Load(), h.failedCount.Load()
-	result.InFlightCount = h.inFlightCount.Load()
+	result.InFlightCount, result.PreloadedFileCount = h.inFlightCount.Load(), h.preloadedFileCount.Load()
 	return result, err
 }
 

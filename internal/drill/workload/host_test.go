@@ -58,6 +58,7 @@ func (f *fixture) broadcast(newOperation func(Slice) Operation) (total Result) {
 		total.LiveWorkerCount += result.LiveWorkerCount
 		total.InFlightCount += result.InFlightCount
 		total.FailedCount += result.FailedCount
+		total.PreloadedFileCount += result.PreloadedFileCount
 	}
 	return total
 }
@@ -256,9 +257,10 @@ func TestPreloadsCreateEachFileOnce(t *testing.T) {
 	for _, fileCount := range []int{2500, 4100} {
 		firstIndex := f.environment.PreloadedFileCount
 		f.environment.PreloadedFileCount = fileCount
-		f.broadcast(func(slice Slice) Operation {
+		result := f.broadcast(func(slice Slice) Operation {
 			return Operation{Preload: &Preload{Environment: f.environment, Slice: slice, FirstIndex: firstIndex}}
 		})
+		require.EqualValues(t, fileCount, result.PreloadedFileCount)
 	}
 	require.Len(t, f.driver.writeCounts, 4100)
 	for index := range 4100 {

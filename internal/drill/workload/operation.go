@@ -137,4 +137,6 @@ type Result struct {
 	CompletedCount  int64 `json:"completed_count"`
 	FailedCount     int64 `json:"failed_count"`
 	InFlightCount   int64 `json:"in_flight_count"`
+	// PreloadedFileCount is the number of files that every Preload has created so far.
+	PreloadedFileCount int64 `json:"preloaded_file_count"`
 }

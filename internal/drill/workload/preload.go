@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/rookline/lockcell/internal/clock"
 	"github.com/rookline/lockcell/internal/drill/history"
@@ -29,6 +30,7 @@ type fileRange struct {
 	firstIndex, endIndex int
 	formatPath           func(index int) string
 	contents             *contentSource
+	createdCount         *atomic.Int64
 }
 
 func (h *Host) preloadFiles(ctx context.Context, preload *Preload) error {
@@ -38,16 +40,17 @@ func (h *Host) preloadFiles(ctx context.Context, preload *Preload) error {
 	// The top bit separates these streams from those of tasks.
 	streamID := 1<<63 | uint64(preload.FirstIndex)<<24 | uint64(preload.Slice.Index)
 	return h.createFileRange(ctx, &preload.Environment, preload.Slice, &fileRange{
-		firstIndex: preload.FirstIndex,
-		endIndex:   preload.Environment.PreloadedFileCount,
-		formatPath: func(index int) string { return formatDatasetPath(preload.Environment.Prefix, index) },
-		contents:   &contentSource{seed: preload.Environment.Seed, streamID: streamID},
+		firstIndex:   preload.FirstIndex,
+		endIndex:     preload.Environment.PreloadedFileCount,
+		formatPath:   func(index int) string { return formatDatasetPath(preload.Environment.Prefix, index) },
+		contents:     &contentSource{seed: preload.Environment.Seed, streamID: streamID},
+		createdCount: &h.preloadedFileCount,
 	})
 }
 
 // createFiles creates the slice's share of fileCount files of the task.
 func (r *taskRun) createFiles(ctx context.Context, fileCount int, formatPath func(index int) string) error {
-	files := &fileRange{endIndex: fileCount, formatPath: formatPath, contents: r.contents}
+	files := &fileRange{endIndex: fileCount, formatPath: formatPath, contents: r.contents, createdCount: new(atomic.Int64)}
 	return r.host.createFileRange(ctx, &r.Environment, r.Slice, files)
 }
 
@@ -77,6 +80,7 @@ func (f *fileRange) createBlock(ctx context.Context, client Client, blockIndex i
 		if err := client.CreateFiles(ctx, files); err != nil {
 			return fmt.Errorf("create %d files from %q: %w", len(files), files[0].Path, err)
 		}
+		f.createdCount.Add(int64(len(files)))
 	}
 	return nil
 }
