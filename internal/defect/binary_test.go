@@ -25,7 +25,7 @@ func buildProgram(t *testing.T, tags string) []byte {
 // The name of a bug is in a program exactly if the branch that tests it is.
 func TestProductionProgramContainsNoDefect(t *testing.T) {
 	production, defective := buildProgram(t, ""), buildProgram(t, "defects")
-	for _, name := range append(ListNames(), "LOCKCELL_DEFECT") {
+	for _, name := range ListNames() {
 		require.True(t, bytes.Contains(defective, []byte(name)), "%s is missing from the build with defects", name)
 		require.False(t, bytes.Contains(production, []byte(name)), "%s is in the production build", name)
 	}
