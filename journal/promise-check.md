@@ -1,0 +1,89 @@
+# An independent check of the promises
+
+**Problem.** The drill's recorder and checker were written together with the product, so they can share its mistakes.
+`test/audit` was written without reading them or the simulation. It shares only the code that starts processes.
+
+## Method
+
+Three worker processes use the public Go client and plain HTTP, with and without request keys, against five replica
+processes. Each writes a request to its history file before sending it, and again with the reply, so it can be killed.
+At the end all workers are killed, their sessions expire, and all files and all events are read from every replica.
+
+The checker takes the event log as a *claimed* serial order. Requests must explain every event, the log must explain
+every reply, and the order must agree with `CLOCK_BOOTTIME`. Writes with an unknown outcome are assigned to the remaining
+revisions by bipartite matching. A search such as Porcupine's was not tried: a run has thousands of unknown outcomes.
+
+| Target | Faults |
+|---|---|
+| Replicas | SIGKILL and SIGSTOP of one to five, SIGTERM, repeated failovers, a primary that resumes while cut off |
+| Peer links | Minority, one-way and three-way partitions; random delays, blocks and resets |
+| Disks | Empty; old, as a copy or with its file identity; deleted, shortened and overwritten files. Empty and corrupt ones also in a cold start. An empty or old disk that reaches only the two replicas that missed its writes |
+| Workers | SIGKILL, SIGSTOP, lost replies, late replies, late requests. One worker has no fault |
+| Cell | One outage of 20 s in a run of 80 s or more |
+
+## Promises
+
+| Source | Promise | Check |
+|---|---|---|
+| P1, P8 | Acknowledged changes are durable | Each is in the log at its revision; all replicas have the same files and events |
+| P2 | At most once; a retry returns the first result; one HTTP request takes effect once | Each revision has its own request; copies with one key have equal results |
+| P3, P8 | Reads, listings, lock reads, sequencer checks and watch starts are linearizable | The reply equals the state at its revision, which is at least every revision seen before the request |
+| P4 | One exclusive holder, increasing sequencers, fencing | Replay of the lock events; every fenced write and check |
+| P5 | No early expiry; a lock is not reported as valid in jeopardy | Nobody saw the end before the client's deadline or its report of validity |
+| P5 | A crashed client's locks are freed | Within two leases and 10 s of observed service; nothing remains at the end |
+| P6 | Sessions survive failovers and outages | The healthy worker keeps its 12 s sessions for the whole run |
+| P7 | No answer without a majority | No request starts and gets a result inside an outage |
+| Data model | Atomic transactions, conditions, metadata, `not_modified` | Replay of the files |
+| Data model | FIFO order, shared locks, a grant in the revision of the release, lock-delay | Replay of the lock events |
+| Data model | A session's end removes its claims and ephemeral files together, and nothing else | Owners come from the requests |
+| Client docs | A failed acquire leaves neither holder nor waiter | The session's next read and acquire |
+| Client docs | A watch delivers each event once, in order, and resumes on any replica | Each batch equals that range of the log |
+| Client docs | An error has one class; *rejected* and *not executed* have no effect; HTTP statuses | Such a write explains no revision |
+
+Not checked here: power loss (SIGKILL keeps unsynced writes), clock drift, the end of the grace period, TLS, ACLs, quotas,
+revocation, membership commands, restore, history compaction, the CLI, the Python client and the packages below `client/`.
+
+## Runs
+
+The machine had 8 cores and a load average of 50 to 115.
+
+| Seed | Minutes | Replica faults | Records | Result |
+|---|---|---|---|---|
+| 2 | 1 of 3 | 13 | | No primary; finding 1 |
+| 3 | 3 | 50 | 78,216 | 2 reports; finding 3. None after the checker was corrected |
+| 2, 4 | 3 each | 85 | 183,760 | No violation |
+| 5 | 4 | 68 | 172,786 | No violation |
+| 6 to 9, with the 20 ms master lease and the segment log | 4 each | 272 | 757,359 | No violation |
+
+The checker's own tests give it 38 wrong histories, at least one for each rule. It also caught each of the ten deliberate
+bugs that were tried: `skip-gateway-request-id`, `client-deadline-from-receipt`, `skip-deduplication`, `read-before-apply`,
+`expire-early`, `skip-fencing` and `reuse-sequencer` in a 20 s run, and three that such a run missed at first:
+
+| Bug | Needs | Caught by seed |
+|---|---|---|
+| `read-without-lease` | Reads at a primary without a majority | 3 (3 minutes), 84 |
+| `vote-from-empty-disk` | The stale majority with an empty disk | 84 |
+| `skip-admission` | The stale majority with an old disk | 29 |
+
+## Findings
+
+No run of the real product gave a wrong answer or lost an acknowledged write.
+
+1. **Undetected corruption is a future data loss.** One replica restarted with an overwritten blob file and was ready.
+   Two others were then emptied. It found the damage 21 s after the fault, before their replacement was complete, and the
+   cell stayed without a primary. Three lost disks of five are outside the fault model, so the test was wrong: it now
+   counts a corrupted replica toward the minority. The guarantees say that a ready replica can have such damage. Only a
+   background scan of the files would bound the time for which it stays undetected.
+2. **A replacement was ready during its joint configuration**, which reading the code for finding 1 showed. The cell then
+   still needs a majority of the outgoing voters, so replacing the next disk on that signal could stop it for good. The
+   replica now reports ready after the change ends (`TestReplacementIsNotReadyInJointConfiguration`).
+3. **A sequencer can be stale a few revisions before its release event**, because an entry advances the lease clock before
+   its commands and removes sessions after them. The data model says so. The checker now accepts that only after the
+   holder's deadline, and only if the removal precedes every later write.
+
+## Wrong guesses
+
+- `GOFLAGS=-tags=defects` does not reach `go tool`, so the first runs with server bugs tested a correct server and
+  passed. The audit now builds that binary itself.
+- Sequential workers block early in a fault and then send nothing to a deposed primary, so some requests are now open-loop.
+- A release by the Go client need not come from `Release`: it also undoes a grant that overtook a cancellation.
