@@ -103,7 +103,7 @@ func (c *Client) Watch(ctx context.Context, path string, options WatchOptions) (
 }
 
 // Next waits for the events of one or more whole revisions. If ctx ends, the watcher stays usable. A
-// slow caller delays no other client and buffers about 1 MiB.
+// slow caller delays no other call and buffers about 1 MiB.
 //
 // [ErrHistoryCompacted] means that events were lost, because the watcher fell behind the retained
 // history or the cell was restored. Read the current state and start a new watch from its revision.
