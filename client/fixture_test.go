@@ -50,7 +50,7 @@ func (f *fixture) newContext(timeout time.Duration) context.Context {
 	return ctx
 }
 
-// ctx returns a context whose timeout fails a test that would otherwise run on virtual time forever.
+// getContext returns a context whose timeout fails a test that would otherwise run on virtual time forever.
 func (f *fixture) getContext() context.Context { return f.newContext(5 * time.Minute) }
 
 func (f *fixture) createSession() *client.Session {

@@ -84,9 +84,9 @@ func (t Timing) Validate() error {
 // scaleForCell slows the heartbeats of a cell with more than statusScaleMembers, so that their total
 // rate stays about that of such a cell.
 func (t Timing) scaleForCell(memberCount int) Timing {
-	factor := time.Duration(min(1+(memberCount-1)/statusScaleMembers, int(statusInterval/t.HeartbeatInterval)))
-	t.HeartbeatInterval, t.SilenceTimeout = factor*t.HeartbeatInterval, factor*t.SilenceTimeout
-	t.MasterLease = min(factor*t.MasterLease, MaxMasterLease)
+	factor := min(1+(memberCount-1)/statusScaleMembers, int(statusInterval/t.HeartbeatInterval))
+	t.HeartbeatInterval, t.SilenceTimeout = time.Duration(factor)*t.HeartbeatInterval, time.Duration(factor)*t.SilenceTimeout
+	t.MasterLease = min(time.Duration(factor)*t.MasterLease, MaxMasterLease)
 	return t
 }
 

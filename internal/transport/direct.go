@@ -85,8 +85,10 @@ func (s *directSocket) Write(data []byte) (written int, err error) {
 	if len(data) > maxDirectBytes {
 		return s.TCPConn.Write(data)
 	}
-	for count := 0; written < len(data) && err == nil; written += count {
+	for written < len(data) && err == nil {
+		var count int
 		count, err = s.transfer("write", s.raw.Write, &s.write, data[written:])
+		written += count
 	}
 	return written, err
 }
