@@ -26,7 +26,6 @@ type fixture struct {
 
 func newFixture(t *testing.T, view View) *fixture {
 	t.Helper()
-	t.Helper()
 	f := &fixture{t: t, responses: map[*Call]*wire.Response{}}
 	f.router = New("gateway", testNonce, f)
 	f.router.SetView(view)
