@@ -10,6 +10,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -61,8 +62,9 @@ type Failure struct {
 
 // Pool is the set of connections of one client. It is safe for concurrent use.
 type Pool struct {
-	config    Config
-	startTime time.Time
+	config           Config
+	startTime        time.Time
+	moveJitterFactor float64
 	// lifetime ends with ErrClosed.
 	lifetime    context.Context
 	endLifetime context.CancelCauseFunc
@@ -92,7 +94,7 @@ type Pool struct {
 
 // New returns a Pool that connects in the background.
 func New(config Config) *Pool {
-	p := &Pool{config: config, startTime: time.Now(), hedging: newHedgePolicy()}
+	p := &Pool{config: config, startTime: time.Now(), hedging: newHedgePolicy(), moveJitterFactor: 0.5 + rand.Float64()}
 	p.lifetime, p.endLifetime = context.WithCancelCause(context.Background())
 	p.cell, p.replaceCell = context.WithCancelCause(p.lifetime)
 	for _, address := range config.Endpoints {

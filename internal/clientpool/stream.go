@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/clientcore"
-	"github.com/rookline/lockcell/internal/clock"
 	"github.com/rookline/lockcell/internal/wakeup"
 	"github.com/rookline/lockcell/internal/wire"
 )
@@ -17,18 +16,28 @@ const (
 	// responseOverheadBytes estimates the memory of a decoded response beyond its encoded size.
 	responseOverheadBytes = 256
 
-	// The mean delay before an open read leaves a failed gateway, and one that merely has a worse rank.
-	failedMoveDelay  = 100 * time.Millisecond
-	demotedMoveDelay = 700 * time.Millisecond
+	// The mean delay before an open read leaves a closed connection, one that has a worse rank and may
+	// recover, and one that works but is to be avoided.
+	lostMoveDelay    = 100 * time.Millisecond
+	demotedMoveDelay = 400 * time.Millisecond
+	avoidedMoveDelay = 700 * time.Millisecond
+
+	// A read that keeps moving must stay ever longer, between these bounds. In an overloaded cell every
+	// gateway looks bad in turn, and the moves of its open reads would keep it overloaded.
+	minMoveBackoff    = 200 * time.Millisecond
+	maxMoveBackoff    = 8 * time.Second
+	moveBackoffFactor = 4
 )
 
 // Stream is an open read, Watch or WaitLock, that follows the active connection. It has no goroutine:
 // it opens and moves inside Receive.
 type Stream struct {
-	pool       *Pool
-	scope      context.Context
-	newRequest func() *wire.Request
-	signal     chan struct{}
+	pool        *Pool
+	scope       context.Context
+	newRequest  func() *wire.Request
+	signal      chan struct{}
+	createdAt   time.Duration
+	moveBackoff time.Duration
 
 	// connection is nil while the read is not open. The next fields describe the latest opening.
 	connection       *connection
@@ -49,7 +58,7 @@ type Stream struct {
 // for each opening, and only after it has returned every earlier response, so a watch can resume
 // from the last cursor that it saw. The caller must call Close.
 func (p *Pool) NewStream(scope context.Context, newRequest func() *wire.Request) *Stream {
-	return &Stream{pool: p, scope: scope, newRequest: newRequest, signal: make(chan struct{}, 1)}
+	return &Stream{pool: p, scope: scope, newRequest: newRequest, signal: make(chan struct{}, 1), createdAt: p.now()}
 }
 
 // Receive returns the next successful response. One goroutine at a time may call it. After ctx has
@@ -107,6 +116,8 @@ func (s *Stream) open(ctx context.Context, now time.Duration) {
 	reason := SendRetry
 	if s.request == nil {
 		reason = SendFirst
+	} else {
+		s.moveBackoff = min(max(moveBackoffFactor*s.moveBackoff-(now-s.openedAt), 0)+minMoveBackoff, maxMoveBackoff)
 	}
 	s.connection, s.ctx, s.request, s.openedAt, s.reopenAt = p.active, ctx, s.newRequest(), now, 0
 	s.request.Tag = p.allocateTag()
@@ -152,7 +163,7 @@ func (s *Stream) scheduleRetry(reply *wire.Error, now time.Duration) {
 // handleLoss processes the end of the read at its gateway.
 func (s *Stream) handleLoss(loss *wire.Error, now time.Duration) {
 	s.detach()
-	s.lastError, s.reopenAt = loss, s.getMoveTime(failedMoveDelay, now)
+	s.lastError, s.reopenAt = loss, s.getMoveTime(lostMoveDelay, now)
 	wakeup.Notify(s.signal)
 }
 
@@ -162,9 +173,9 @@ func (s *Stream) scheduleMove(now time.Duration) {
 		return
 	}
 	if connectionRank := s.connection.getRank(now); connectionRank == rankAvoided || connectionRank == rankRetired {
-		s.reopenAt = now + clock.AddJitter(demotedMoveDelay)
+		s.reopenAt = now + s.pool.addMoveJitter(max(avoidedMoveDelay, s.openedAt+s.moveBackoff-now))
 	} else {
-		s.reopenAt = s.getMoveTime(failedMoveDelay, now)
+		s.reopenAt = s.getMoveTime(demotedMoveDelay, now)
 	}
 	wakeup.Notify(s.signal)
 }
@@ -172,7 +183,12 @@ func (s *Stream) scheduleMove(now time.Duration) {
 // getMoveTime spreads the thousands of long-lived reads of a failed gateway over meanDelay. A recent
 // read, whose caller probably expects an answer soon, is delayed by only a fraction of its age.
 func (s *Stream) getMoveTime(meanDelay, now time.Duration) time.Duration {
-	return now + clock.AddJitter(min(meanDelay, (now-s.openedAt)/8))
+	return now + s.pool.addMoveJitter(min(max(meanDelay, s.openedAt+s.moveBackoff-now), (now-s.createdAt)/8))
+}
+
+// addMoveJitter scales delay by a factor that all reads of the pool share, so that they move in one packet.
+func (p *Pool) addMoveJitter(delay time.Duration) time.Duration {
+	return time.Duration(float64(delay) * p.moveJitterFactor)
 }
 
 // cancelRead ends the read at its gateway, if it is open.
