@@ -33,18 +33,43 @@ type Hook func(Operation) error
 // FS is a crashable in-memory file system that calls a Hook.
 type FS struct {
 	vfs.FS
-	memory *vfs.MemFS
+	memory *memoryFS
 
 	mutex sync.Mutex
 	hook  Hook
+}
+
+// memoryFS prevents a deadlock in vfs.MemFS of Pebble 2.1: Link and Lock acquire a read lock twice, and
+// CrashClone can request the write lock in between.
+type memoryFS struct {
+	*vfs.MemFS
+	cloneMutex sync.Mutex
+}
+
+func (fs *memoryFS) Link(oldPath, path string) error {
+	fs.cloneMutex.Lock()
+	defer fs.cloneMutex.Unlock()
+	return fs.MemFS.Link(oldPath, path)
+}
+
+func (fs *memoryFS) Lock(path string) (io.Closer, error) {
+	fs.cloneMutex.Lock()
+	defer fs.cloneMutex.Unlock()
+	return fs.MemFS.Lock(path)
+}
+
+func (fs *memoryFS) CrashClone(config vfs.CrashCloneCfg) *vfs.MemFS {
+	fs.cloneMutex.Lock()
+	defer fs.cloneMutex.Unlock()
+	return fs.MemFS.CrashClone(config)
 }
 
 // NewFS returns an empty file system without a hook.
 func NewFS() *FS { return wrapMemory(vfs.NewCrashableMem()) }
 
 func wrapMemory(memory *vfs.MemFS) *FS {
-	fs := &FS{memory: memory}
-	fs.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	fs := &FS{memory: &memoryFS{MemFS: memory}}
+	fs.FS = errorfs.Wrap(fs.memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		switch op.Kind {
 		case errorfs.OpFileSync, errorfs.OpFileSyncData, errorfs.OpFileSyncTo:
 			return nil // hookedFile reports them.
