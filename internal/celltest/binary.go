@@ -5,12 +5,15 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/defect"
 )
 
 const (
@@ -59,10 +62,19 @@ func runGo(arguments ...string) (string, error) {
 	return strings.TrimSpace(string(output)), nil
 }
 
-// GetBinary returns the path of the lockcell binary, built from the current source.
+// GetBinary returns the path of the lockcell binary, built from the current source. It contains the
+// deliberate bugs exactly if the test does.
 func GetBinary(t testing.TB) string {
 	t.Helper()
 	path, err := buildBinary()
+	require.NoError(t, err)
+	if !defect.IsCompiledIn {
+		require.Empty(t, os.Getenv("LOCKCELL_DEFECT"), "LOCKCELL_DEFECT requires -tags defects")
+		return path
+	}
+	// "go tool" ignores build tags.
+	path = filepath.Join(t.TempDir(), "lockcell")
+	_, err = runGo("build", "-tags=defects", "-o", path, mainPackage)
 	require.NoError(t, err)
 	return path
 }

@@ -6,6 +6,9 @@ import "os"
 
 var enabled = Name(os.Getenv("LOCKCELL_DEFECT"))
 
+// IsCompiledIn reports whether the build contains the deliberate bugs.
+const IsCompiledIn = true
+
 // IsEnabled reports whether LOCKCELL_DEFECT or Enable selected name.
 func IsEnabled(name Name) bool { return name == enabled }
 

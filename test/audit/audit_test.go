@@ -8,8 +8,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -20,7 +18,6 @@ import (
 
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/celltest"
-	"github.com/rookline/lockcell/internal/defect"
 	"github.com/rookline/lockcell/internal/localcell"
 )
 
@@ -99,21 +96,6 @@ func createOutputDirectory(t *testing.T) string {
 	return directory
 }
 
-// getExecutable builds its own binary for a deliberate bug, because "go tool", which celltest uses,
-// ignores build tags.
-func getExecutable(t *testing.T) string {
-	t.Helper()
-	name := os.Getenv("LOCKCELL_DEFECT")
-	if name == "" {
-		return celltest.GetBinary(t)
-	}
-	require.True(t, defect.IsEnabled(defect.Name(name)), "LOCKCELL_DEFECT=%s requires -tags defects", name)
-	path := filepath.Join(t.TempDir(), "lockcell")
-	output, err := exec.Command("go", "build", "-tags=defects", "-o", path, "../../cmd/lockcell").CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	return path
-}
-
 // fixture is a cell whose replicas reach each other through proxies.
 type fixture struct {
 	t         *testing.T
@@ -131,7 +113,7 @@ func startFixture(t *testing.T, directory string, seed uint64) *fixture {
 	t.Cleanup(func() { require.NoError(t, ports.Close()) })
 	arguments := map[string][]string{}
 	config := localcell.Config{
-		Executable: getExecutable(t), Directory: directory, ReplicaCount: replicaCount,
+		Executable: celltest.GetBinary(t), Directory: directory, ReplicaCount: replicaCount,
 		GetArguments: func(name string) []string { return arguments[name] },
 	}
 	for index := range replicaCount {
