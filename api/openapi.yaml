@@ -394,7 +394,7 @@ paths:
       summary: Check that this replica serves requests
       responses:
         "200":
-          description: The replica is a caught-up voter and has just completed a linearizable read.
+          description: The replica is a caught-up voter or gateway-only member and has just completed a linearizable read.
           content:
             text/plain:
               schema: { type: string }
@@ -745,7 +745,7 @@ components:
       required: [name, role, primary, term, applied_index, commit_index, revision, state_checksum, ready, version, members]
       properties:
         name: { type: string }
-        role: { type: string, enum: [primary, backup, recovering, uninitialized] }
+        role: { type: string, enum: [primary, backup, gateway-only, recovering, uninitialized] }
         primary: { type: string } # empty if there is none
         term: { $ref: "#/components/schemas/Uint64" }
         applied_index: { $ref: "#/components/schemas/Uint64" }
@@ -761,11 +761,12 @@ components:
     Member:
       type: object
       additionalProperties: false
-      required: [name, peer_address, voter]
+      required: [name, peer_address, voter, gateway_only]
       properties:
         name: { type: string }
         peer_address: { type: string }
         voter: { type: boolean }
+        gateway_only: { type: boolean } # serves clients and never votes
         # Only the primary reports the following.
         reachable: { type: boolean }
         caught_up: { type: boolean }

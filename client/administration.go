@@ -11,7 +11,7 @@ import (
 // ReplicaStatus is one replica's view of itself and of the cell.
 type ReplicaStatus struct {
 	Name string
-	// Role is "primary", "backup", "recovering" or "uninitialized".
+	// Role is "primary", "backup", "gateway-only", "recovering" or "uninitialized".
 	Role string
 	// Primary is the name of the primary, or empty.
 	Primary                         string
@@ -20,7 +20,8 @@ type ReplicaStatus struct {
 	Revision                        Revision
 	// StateChecksum is the checksum of the state at AppliedIndex.
 	StateChecksum uint64
-	// IsReady is true on a caught-up voter that has a primary. Otherwise Problem gives the reason.
+	// IsReady is true on a caught-up voter or gateway-only member that has a primary. Otherwise
+	// Problem gives the reason.
 	IsReady bool
 	Problem string
 	Members []MemberStatus
@@ -34,6 +35,8 @@ type MemberStatus struct {
 	Name        string
 	PeerAddress string
 	IsVoter     bool
+	// IsGatewayOnly is true for a member that serves clients and never votes.
+	IsGatewayOnly bool
 	// Only the primary sets the remaining fields.
 	IsReachable, IsCaughtUp bool
 	LagEntries              uint64
@@ -68,6 +71,13 @@ func (c *Client) ListMembers(ctx context.Context) (ReplicaStatus, error) {
 // AddMember adds a replica to the cell.
 func (c *Client) AddMember(ctx context.Context, name, peerAddress string) (ReplicaStatus, error) {
 	return c.administer(ctx, wire.Administer_ADD_MEMBER, name, peerAddress)
+}
+
+// AddGatewayOnlyMember adds a replica that holds the state and serves clients, but never votes.
+func (c *Client) AddGatewayOnlyMember(ctx context.Context, name, peerAddress string) (ReplicaStatus, error) {
+	return c.requestStatus(ctx, &wire.Request{Operation: &wire.Request_Administer{
+		Administer: &wire.Administer{Action: wire.Administer_ADD_MEMBER, Name: name, PeerAddress: peerAddress, GatewayOnly: true},
+	}})
 }
 
 // RemoveMember removes a replica from the cell, unless that would lose the majority.
@@ -135,12 +145,13 @@ func (c *Client) requestStatus(ctx context.Context, request *wire.Request) (Repl
 
 func convertMemberStatus(member *wire.MemberStatus) MemberStatus {
 	return MemberStatus{
-		Name:        member.GetName(),
-		PeerAddress: member.GetPeerAddress(),
-		IsVoter:     member.GetVoter(),
-		IsReachable: member.GetReachable(),
-		IsCaughtUp:  member.GetCaughtUp(),
-		LagEntries:  member.GetLagEntries(),
+		Name:          member.GetName(),
+		PeerAddress:   member.GetPeerAddress(),
+		IsVoter:       member.GetVoter(),
+		IsGatewayOnly: member.GetGatewayOnly(),
+		IsReachable:   member.GetReachable(),
+		IsCaughtUp:    member.GetCaughtUp(),
+		LagEntries:    member.GetLagEntries(),
 	}
 }
 

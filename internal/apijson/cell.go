@@ -7,6 +7,7 @@ type Member struct {
 	Name        string `json:"name"`
 	PeerAddress string `json:"peer_address"`
 	Voter       bool   `json:"voter"`
+	GatewayOnly bool   `json:"gateway_only"`
 	*MemberProgress
 }
 
@@ -60,7 +61,7 @@ func NewReplicaStatus(response *wire.Response) ReplicaStatus {
 }
 
 func newMember(member *wire.MemberStatus, hasProgress bool) Member {
-	converted := Member{Name: member.GetName(), PeerAddress: member.GetPeerAddress(), Voter: member.GetVoter()}
+	converted := Member{Name: member.GetName(), PeerAddress: member.GetPeerAddress(), Voter: member.GetVoter(), GatewayOnly: member.GetGatewayOnly()}
 	if hasProgress {
 		converted.MemberProgress = &MemberProgress{
 			Reachable:  member.GetReachable(),

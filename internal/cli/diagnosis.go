@@ -68,7 +68,7 @@ func (h *cellHealth) addMemberProblems(members []apijson.Member) {
 		case !member.Reachable:
 			h.addProblem("the primary cannot reach replica %s at %s; start it, or use 'lockcell member replace' if it has moved",
 				member.Name, member.PeerAddress)
-		case !member.CaughtUp || !member.Voter:
+		case !member.CaughtUp || !member.Voter && !member.GatewayOnly:
 			h.addProblem("replica %s is catching up, %d entries behind the primary", member.Name, member.LagEntries)
 		}
 	}

@@ -40,8 +40,12 @@ func newMemberCommand() *cobra.Command {
 
 // newAdministerCommand makes command perform action and print the resulting membership.
 func newAdministerCommand(action wire.Administer_Action, command *cobra.Command) *cobra.Command {
+	var isGatewayOnly bool
+	if action == wire.Administer_ADD_MEMBER {
+		command.Flags().BoolVar(&isGatewayOnly, "gateway-only", false, "the member serves clients but never votes")
+	}
 	return newClientCommand(command, func(i *invocation, arguments []string) error {
-		administer := &wire.Administer{Action: action}
+		administer := &wire.Administer{Action: action, GatewayOnly: isGatewayOnly}
 		// NAME=HOST:PORT, as in --peers, is the same as two arguments.
 		administer.Name, administer.PeerAddress, _ = strings.Cut(strings.Join(arguments, "="), "=")
 		return printResponse(i, &wire.Request{Operation: &wire.Request_Administer{Administer: administer}}, apijson.NewReplicaStatus, printMembers)
@@ -55,6 +59,8 @@ func printMembers(p *printer, status apijson.ReplicaStatus) {
 		switch {
 		case member.Name == status.Primary:
 			role = wire.RolePrimary
+		case member.GatewayOnly:
+			role = wire.RoleGatewayOnly
 		case !member.Voter:
 			role = "learner"
 		}

@@ -110,7 +110,10 @@ func (n *Node) addMember(request *wire.Administer, existing *wire.Member) (bool,
 	case existing == nil && len(n.configuration.membership.Members) >= maxPeerCount:
 		return true, wire.NewError(wire.Code_FAILED_PRECONDITION, "the cell has the maximum of %d members", maxPeerCount)
 	case existing == nil:
-		return n.setMemberAddress(&wire.Member{Name: request.Name}, request.PeerAddress)
+		return n.setMemberAddress(&wire.Member{Name: request.Name, GatewayOnly: request.GatewayOnly}, request.PeerAddress)
+	case existing.GatewayOnly != request.GatewayOnly:
+		return true, wire.NewError(wire.Code_FAILED_PRECONDITION,
+			"member %q exists with gateway-only=%t; remove it and add it again to change that", existing.Name, existing.GatewayOnly)
 	case existing.PeerAddress != request.PeerAddress:
 		return true, wire.NewError(wire.Code_FAILED_PRECONDITION,
 			"member %q exists with peer address %s; replace it to change the address", existing.Name, existing.PeerAddress)
@@ -126,8 +129,9 @@ func (n *Node) setMemberAddress(member *wire.Member, address string) (bool, *wir
 		}
 	}
 	if n.canChangeConfiguration() && !n.configuration.isJoint() {
-		n.proposeMember(&wire.Member{Name: member.Name, PeerAddress: address, VoterId: member.VoterId, LearnerId: member.LearnerId},
-			newChange(raftpb.ConfChangeUpdateNode, 0))
+		n.proposeMember(&wire.Member{
+			Name: member.Name, PeerAddress: address, VoterId: member.VoterId, LearnerId: member.LearnerId, GatewayOnly: member.GatewayOnly,
+		}, newChange(raftpb.ConfChangeUpdateNode, 0))
 	}
 	return false, nil
 }

@@ -28,6 +28,13 @@ func (c *configuration) isJoint() bool { return len(c.voters) > 1 }
 
 func (c *configuration) isVoter(raftID uint64) bool { return c.voters.contains(raftID) }
 
+// isGatewayOnly reports whether raftID is a learner that is never promoted.
+func (c *configuration) isGatewayOnly(raftID uint64) bool {
+	return slices.ContainsFunc(c.membership.GetMembers(), func(member *wire.Member) bool {
+		return member.GatewayOnly && member.LearnerId == raftID
+	})
+}
+
 func (c *configuration) encode() []byte {
 	state, err := proto.MarshalOptions{Deterministic: true}.Marshal(c.raft)
 	if err != nil {

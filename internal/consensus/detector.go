@@ -61,7 +61,7 @@ func (n *Node) recordActivity(term uint64) {
 func (n *Node) updateCommonGap() {
 	var gaps []time.Duration
 	for raftID, follower := range n.leadership.followers {
-		if n.isReachable(raftID) {
+		if n.isReachable(raftID) && !n.configuration.isGatewayOnly(raftID) {
 			gaps = append(gaps, follower.peakGap)
 		}
 	}

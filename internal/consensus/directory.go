@@ -19,6 +19,7 @@ const (
 // peer is what this replica knows about another.
 type peer struct {
 	name, address string
+	isGatewayOnly bool
 	// raftID is the sender of the peer's latest message.
 	raftID uint64
 	// expiresAt applies only to a non-member.
@@ -48,6 +49,8 @@ type directory struct {
 	peerByName map[string]*peer
 	// peers is sorted by name, so that effects do not depend on map order.
 	peers []*peer
+	// votingPeerCount is the number of peers that are not gateway-only.
+	votingPeerCount int
 }
 
 func (n *Node) initializeDirectory() {
@@ -105,13 +108,16 @@ func (n *Node) addPeer(name, address string) *peer {
 func (n *Node) setAddresses(addressByName map[string]string) {
 	delete(addressByName, n.options.Name)
 	previous := n.directory.peerByName
-	n.directory.peerByName, n.directory.peers = map[string]*peer{}, nil
+	n.directory.peerByName, n.directory.peers, n.directory.votingPeerCount = map[string]*peer{}, nil, 0
 	for _, name := range slices.Sorted(maps.Keys(addressByName)) {
 		known := previous[name]
 		if known == nil {
 			known = &peer{name: name}
 		}
-		known.address = addressByName[name]
+		known.address, known.isGatewayOnly = addressByName[name], FindMember(n.directory.membership, name).GetGatewayOnly()
+		if !known.isGatewayOnly {
+			n.directory.votingPeerCount++
+		}
 		n.directory.peerByName[name] = known
 		n.directory.peers = append(n.directory.peers, known)
 	}

@@ -73,8 +73,7 @@ func (n *Node) getOwnElector() elector {
 func (n *Node) collectElectorate() electorate {
 	electors := electorate{n.getOwnElector()}
 	for _, source := range n.directory.peers {
-		if status := n.getCurrentStatus(source); status.GetElecting() &&
-			(n.configuration.isVoter(source.raftID) || hasRaftID(FindMember(n.directory.membership, source.name), source.raftID)) {
+		if status := n.getCurrentStatus(source); status.GetElecting() && n.mayBeVoter(source) {
 			electors = append(electors, elector{
 				source.raftID, status.Term, logPosition{status.LastTerm, status.LastIndex},
 				status.Phase == wire.Phase_PHASE_CAUGHT_UP, status.Copied, status.DeclinesCandidacy,
@@ -83,6 +82,12 @@ func (n *Node) collectElectorate() electorate {
 		}
 	}
 	return electors
+}
+
+// mayBeVoter reports whether source is a voter, or a learner whose promotion may have committed.
+func (n *Node) mayBeVoter(source *peer) bool {
+	return n.configuration.isVoter(source.raftID) ||
+		!source.isGatewayOnly && hasRaftID(FindMember(n.directory.membership, source.name), source.raftID)
 }
 
 func (e electorate) contains(raftID uint64) bool {

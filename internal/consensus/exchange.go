@@ -26,7 +26,7 @@ func (n *Node) isSettled() bool {
 }
 
 func (n *Node) getStatusInterval() time.Duration {
-	return statusInterval * time.Duration(1+2*(len(n.directory.peers)/statusScaleMembers))
+	return statusInterval * time.Duration(1+2*(n.directory.votingPeerCount/statusScaleMembers))
 }
 
 func (n *Node) maybeBroadcastStatus() {
@@ -40,8 +40,12 @@ func (n *Node) maybeBroadcastStatus() {
 	}
 	n.exchange.lastSummary = summary
 	n.exchange.nextBroadcast = n.now + n.getStatusInterval()
+	// The status interval does not grow with the gateway-only members, so they must not broadcast to each other.
+	isGatewayOnly := n.configuration.isGatewayOnly(n.identity.RaftId)
 	for _, receiver := range n.directory.peers {
-		n.sendStatus(receiver, !n.isSettled())
+		if !isGatewayOnly || !receiver.isGatewayOnly {
+			n.sendStatus(receiver, !n.isSettled())
+		}
 	}
 }
 

@@ -19,7 +19,7 @@ func (n *Node) canChangeConfiguration() bool {
 
 // repairMembership takes the next step, if any, that brings the Raft configuration in line with the
 // replicas that are running: a member with an empty directory becomes a learner under its new Raft
-// ID, and a learner that has caught up replaces the member's old voter.
+// ID, and a learner that has caught up replaces the member's old voter, unless the member is gateway-only.
 func (n *Node) repairMembership() {
 	if !n.canChangeConfiguration() {
 		return
@@ -43,7 +43,7 @@ func (n *Node) repairMembership() {
 func (n *Node) repairMember(member *wire.Member) {
 	running := n.directory.peerByName[member.Name]
 	status := n.getCurrentStatus(running)
-	updated := &wire.Member{Name: member.Name, PeerAddress: member.PeerAddress, VoterId: member.VoterId}
+	updated := &wire.Member{Name: member.Name, PeerAddress: member.PeerAddress, VoterId: member.VoterId, GatewayOnly: member.GatewayOnly}
 	switch {
 	case status.GetPhase() != wire.Phase_PHASE_UNINITIALIZED && status.LastIndex == 0 && !hasRaftID(member, running.raftID):
 		// The replica can be admitted already, if a delayed message of its old voter has removed its learner.
@@ -51,7 +51,7 @@ func (n *Node) repairMember(member *wire.Member) {
 		updated.LearnerId = running.raftID
 		n.proposeMember(updated, newChange(raftpb.ConfChangeRemoveNode, member.LearnerId),
 			newChange(raftpb.ConfChangeAddLearnerNode, running.raftID))
-	case member.LearnerId == 0:
+	case member.LearnerId == 0 || member.GatewayOnly:
 	case n.isHealthy(member.LearnerId) && n.leadership.getFollower(member.LearnerId).isCurrent && member.VoterId != n.identity.RaftId:
 		n.options.Logger.Info("promoting a learner", "peer", member.Name)
 		updated.VoterId = member.LearnerId

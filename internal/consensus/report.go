@@ -15,7 +15,9 @@ func (n *Node) GetStatus() *wire.ReplicaStatus {
 		CommitIndex: n.progress.commitIndex, CellId: n.CellID(), Problem: n.describeProblem(),
 	}
 	for _, member := range n.directory.membership.GetMembers() {
-		entry := &wire.MemberStatus{Name: member.Name, PeerAddress: member.PeerAddress, Voter: member.VoterId != 0 && member.LearnerId == 0}
+		entry := &wire.MemberStatus{
+			Name: member.Name, PeerAddress: member.PeerAddress, Voter: member.VoterId != 0 && member.LearnerId == 0, GatewayOnly: member.GatewayOnly,
+		}
 		status.Members = append(status.Members, entry)
 		if n.leadership == nil {
 			continue
@@ -51,12 +53,14 @@ func (n *Node) getRole() string {
 		return wire.RolePrimary
 	case n.IsCaughtUp() && n.configuration.isVoter(n.identity.RaftId):
 		return wire.RoleBackup
+	case n.IsCaughtUp() && n.configuration.isGatewayOnly(n.identity.RaftId):
+		return wire.RoleGatewayOnly
 	default:
 		return wire.RoleRecovering
 	}
 }
 
-// describeProblem returns why the replica is not a caught-up voter with a primary, or "".
+// describeProblem returns why the replica is not a caught-up voter or gateway-only member with a primary, or "".
 func (n *Node) describeProblem() string {
 	switch {
 	case n.recovery.phase == wire.Phase_PHASE_UNINITIALIZED:
@@ -76,6 +80,8 @@ func (n *Node) describeProblem() string {
 		return "no primary has admitted the replica since it started" + n.describePeers()
 	case !n.hasPrimary():
 		return "no primary" + n.describePeers()
+	case n.getRole() == wire.RoleGatewayOnly:
+		return ""
 	case !n.IsCaughtUp() || !n.configuration.isVoter(n.identity.RaftId):
 		return "the replica is catching up"
 	case n.configuration.isJoint() && !slices.Contains(n.configuration.raft.VotersOutgoing, n.identity.RaftId):
@@ -86,13 +92,13 @@ func (n *Node) describeProblem() string {
 	}
 }
 
-// describePeers names the peers that do not answer this replica's status.
+// describePeers names the peers that do not answer this replica's status, except gateway-only members.
 func (n *Node) describePeers() string {
 	var description strings.Builder
 	for _, known := range n.directory.peers {
 		if known.foreignCellID != 0 {
 			fmt.Fprintf(&description, "; %s (%s) belongs to another cell", known.name, known.address)
-		} else if n.getCurrentStatus(known) == nil {
+		} else if n.getCurrentStatus(known) == nil && !known.isGatewayOnly {
 			fmt.Fprintf(&description, "; %s (%s) does not answer", known.name, known.address)
 		}
 	}

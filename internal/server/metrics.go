@@ -38,7 +38,7 @@ func newMetrics(s *server) *metrics {
 	return &metrics{
 		handler:            promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes, DisableCompression: true}),
 		dataLosses:         newCounter("data_losses_total", "Times this process set its data aside to rejoin the cell."),
-		storageFailures:    newCounter("storage_failures_total", "Storage errors after which the replica started again."),
+		storageFailures:    newCounter("storage_failures_total", "Storage errors after which the replica started again, and failed scrubs."),
 		snapshotsInstalled: newCounter("snapshots_installed_total", "Snapshots received from a primary."),
 		requestSeconds: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "lockcell_request_duration_seconds", Help: "Time from a request's arrival at this gateway to its response.",
@@ -72,7 +72,7 @@ func (statusCollector) Describe(chan<- *prometheus.Desc) {}
 func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	sink := metricSink(output)
 	status := c.server.getStatus()
-	sink.addGauge("ready", "1 on a caught-up voter that has a primary.", toFloat(status.Ready))
+	sink.addGauge("ready", "1 on a caught-up voter or gateway-only member that has a primary.", toFloat(status.Ready))
 	sink.addGauge("is_primary", "1 on the primary.", toFloat(status.Role == wire.RolePrimary))
 	sink.addGauge("has_primary", "1 if this replica knows a serving primary.", toFloat(status.Primary != ""))
 	sink.addGauge("term", "Raft term, which grows with each election.", float64(status.Term))
@@ -81,7 +81,9 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	if status.Role == wire.RolePrimary {
 		for _, member := range status.Members {
 			labels := prometheus.Labels{"member": member.Name}
-			sink.add(prometheus.GaugeValue, "member_healthy", "1 if the member is a reachable, caught-up voter.", toFloat(member.Voter && member.CaughtUp), labels)
+			if !member.GatewayOnly { // Alerts compute the fault tolerance from the number of these series.
+				sink.add(prometheus.GaugeValue, "member_healthy", "1 if the member is a reachable, caught-up voter.", toFloat(member.Voter && member.CaughtUp), labels)
+			}
 			sink.add(prometheus.GaugeValue, "member_lag_entries", "Committed entries that the member lacks.", float64(member.LagEntries), labels)
 		}
 	}

@@ -60,7 +60,7 @@ func (s *simulation) listMembers() (members []*host) {
 
 func (h *host) isReady() bool { return h.getEngine() != nil && h.getEngine().core.GetStatus().Ready }
 
-// isHealthy reports whether every member is a correct, caught-up voter with a primary.
+// isHealthy reports whether every member is a correct, caught-up replica with a primary.
 func (s *simulation) isHealthy() bool {
 	members := s.listMembers()
 	return len(members) > 0 && !s.log.isJoint && s.findPrimary() != nil &&

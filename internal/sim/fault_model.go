@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rookline/lockcell/internal/consensus"
 	"github.com/rookline/lockcell/internal/state"
 	"github.com/rookline/lockcell/internal/wire"
 )
@@ -129,15 +130,20 @@ func (s *simulation) hasIntactMajority(damaged, removed *host) bool {
 	return balance > 0
 }
 
-// detectRepair ends the data loss of a replica that is a correct, caught-up voter again.
+// detectRepair ends the data loss of a replica that is a correct, caught-up voter or gateway-only member again.
 func (s *simulation) detectRepair(e *engine) {
 	if !e.host.hasLostData || !e.core.IsCaughtUp() || e.stagedSnapshot != nil {
 		return
 	}
 	e.disk.isRolledBack = false
 	isVoter := s.log.getSettledVoterID(e.host) == e.disk.getRaftID()
-	if isVoter && !e.divergesNext && e.disk.divergedIndex == 0 && !e.disk.isCopied {
+	member := consensus.FindMember(s.log.getMembership(), e.host.name)
+	isGatewayOnly := member.GetGatewayOnly() && member.LearnerId == e.disk.getRaftID()
+	if (isVoter || isGatewayOnly) && !e.divergesNext && e.disk.divergedIndex == 0 && !e.disk.isCopied {
 		e.host.hasLostData = false
+		if isGatewayOnly {
+			s.countState("repaired a gateway-only member")
+		}
 		s.tracef(e.host.name, "repaired")
 		s.reportTransition(e.host, "repaired after a data loss")
 	}

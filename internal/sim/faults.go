@@ -145,6 +145,12 @@ func newAdministerRequest(action wire.Administer_Action, name, peerAddress strin
 	return &wire.Request{Operation: &wire.Request_Administer{Administer: &wire.Administer{Action: action, Name: name, PeerAddress: peerAddress}}}
 }
 
+func newAddRequest(added *host, isGatewayOnly bool) *wire.Request {
+	request := newAdministerRequest(wire.Administer_ADD_MEMBER, added.name, added.peers[added.name])
+	request.GetAdminister().GatewayOnly = isGatewayOnly
+	return request
+}
+
 func (in *injector) transferPrimary(target *host) bool {
 	s := in.simulation
 	if target.process == nil {
@@ -167,7 +173,7 @@ func (in *injector) changeMembership(target *host) bool {
 		target.start()
 		fallthrough
 	case choice < 4 && slices.Contains(s.removalTargets, target):
-		s.sendOnce(gateway, newAdministerRequest(wire.Administer_ADD_MEMBER, target.name, target.peers[target.name]))
+		s.sendOnce(gateway, newAddRequest(target, s.drawBool(0.5)))
 	case choice < 4 && s.hasIntactMajority(nil, target):
 		s.removalTargets = append(s.removalTargets, target)
 		s.sendOnce(gateway, newAdministerRequest(wire.Administer_REMOVE_MEMBER, target.name, ""))

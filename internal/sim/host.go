@@ -28,7 +28,7 @@ type host struct {
 	logWriter, applier taskGroup
 	extraWriteLatency  time.Duration
 
-	// hasLostData lasts from a loss, rollback or divergence until the replica is a correct, caught-up voter again.
+	// hasLostData lasts from a loss, rollback or divergence until the replica is a correct, caught-up member again.
 	hasLostData bool
 	// lostDisks were replaced by an empty or an older one.
 	lostDisks []*disk

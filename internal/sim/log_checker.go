@@ -193,9 +193,27 @@ func (c *logChecker) appendMembership(encoded []byte) {
 	configuration, raftConfiguration := &wire.Configuration{}, &raftpb.ConfState{}
 	c.simulation.requireNoError(configuration.UnmarshalVT(encoded))
 	c.simulation.requireNoError(proto.Unmarshal(configuration.RaftConfiguration, raftConfiguration))
+	c.checkGatewayOnlyMembers(configuration.Membership, raftConfiguration)
 	c.memberships, c.isJoint = append(c.memberships, configuration.Membership), len(raftConfiguration.VotersOutgoing) > 0
 	c.configurationIndex = c.getLastIndex()
 	c.simulation.tracef("members", "index %d joint=%t %v", c.configurationIndex, c.isJoint, configuration.Membership)
+}
+
+// checkGatewayOnlyMembers is called with each membership before it is recorded.
+func (c *logChecker) checkGatewayOnlyMembers(next *wire.Membership, raftConfiguration *raftpb.ConfState) {
+	s := c.simulation
+	for _, member := range next.Members {
+		if previous := consensus.FindMember(c.getMembership(), member.Name); previous != nil && previous.GatewayOnly != member.GatewayOnly {
+			s.failf("gateway_only changed", "member %v was %v", member, previous)
+		}
+		if !member.GatewayOnly {
+			continue
+		}
+		s.countState("membership with a gateway-only member")
+		if member.VoterId != 0 || member.LearnerId != 0 && !slices.Contains(raftConfiguration.Learners, member.LearnerId) {
+			s.failf("gateway-only member votes", "member %v in configuration %v", member, raftConfiguration)
+		}
+	}
 }
 
 // checkState compares the state of e with the reference at the same index.

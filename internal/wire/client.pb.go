@@ -4439,7 +4439,9 @@ type Administer struct {
 	PeerAddress string                 `protobuf:"bytes,3,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
 	// Set by the gateway: the term in which it first sent the request, so that a resend does not
 	// transfer the primary again.
-	Term          uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	Term uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	// With ADD_MEMBER: the member serves clients and never votes.
+	GatewayOnly   bool `protobuf:"varint,5,opt,name=gateway_only,json=gatewayOnly,proto3" json:"gateway_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4500,6 +4502,13 @@ func (x *Administer) GetTerm() uint64 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *Administer) GetGatewayOnly() bool {
+	if x != nil {
+		return x.GatewayOnly
+	}
+	return false
 }
 
 // SaveBackup is answered by a series of BackupChunk responses with its tag.
@@ -4602,7 +4611,7 @@ func (x *BackupChunk) GetEstimatedTotalBytes() uint64 {
 type ReplicaStatus struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Name         string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Role         string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"` // primary, backup, recovering or uninitialized
+	Role         string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"` // primary, backup, gateway-only, recovering or uninitialized
 	Primary      string                 `protobuf:"bytes,3,opt,name=primary,proto3" json:"primary,omitempty"`
 	Term         uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	AppliedIndex uint64                 `protobuf:"varint,5,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
@@ -4611,7 +4620,7 @@ type ReplicaStatus struct {
 	Revision     uint64                 `protobuf:"varint,8,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The state checksum at applied_index.
 	StateChecksum uint64 `protobuf:"fixed64,9,opt,name=state_checksum,json=stateChecksum,proto3" json:"state_checksum,omitempty"`
-	// True on a caught-up voter that has a primary.
+	// True on a caught-up voter or gateway-only member that has a primary.
 	Ready bool `protobuf:"varint,10,opt,name=ready,proto3" json:"ready,omitempty"`
 	// Why the replica is not ready.
 	Problem string          `protobuf:"bytes,11,opt,name=problem,proto3" json:"problem,omitempty"`
@@ -4756,6 +4765,7 @@ type MemberStatus struct {
 	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	PeerAddress string                 `protobuf:"bytes,2,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
 	Voter       bool                   `protobuf:"varint,3,opt,name=voter,proto3" json:"voter,omitempty"`
+	GatewayOnly bool                   `protobuf:"varint,7,opt,name=gateway_only,json=gatewayOnly,proto3" json:"gateway_only,omitempty"`
 	// The remaining fields are set by the primary only.
 	Reachable     bool   `protobuf:"varint,4,opt,name=reachable,proto3" json:"reachable,omitempty"`
 	CaughtUp      bool   `protobuf:"varint,5,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
@@ -4811,6 +4821,13 @@ func (x *MemberStatus) GetPeerAddress() string {
 func (x *MemberStatus) GetVoter() bool {
 	if x != nil {
 		return x.Voter
+	}
+	return false
+}
+
+func (x *MemberStatus) GetGatewayOnly() bool {
+	if x != nil {
+		return x.GatewayOnly
 	}
 	return false
 }
@@ -5242,13 +5259,14 @@ const file_client_proto_rawDesc = "" +
 	"read_index\x18\x06 \x01(\x04R\treadIndex\"\v\n" +
 	"\tGetStatus\"&\n" +
 	"\x0eInitializeCell\x12\x14\n" +
-	"\x05floor\x18\x01 \x01(\x04R\x05floor\"\x88\x02\n" +
+	"\x05floor\x18\x01 \x01(\x04R\x05floor\"\xab\x02\n" +
 	"\n" +
 	"Administer\x126\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1e.lockcell.v1.Administer.ActionR\x06action\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
 	"\fpeer_address\x18\x03 \x01(\tR\vpeerAddress\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\x04R\x04term\"w\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\x12!\n" +
+	"\fgateway_only\x18\x05 \x01(\bR\vgatewayOnly\"w\n" +
 	"\x06Action\x12\x10\n" +
 	"\fLIST_MEMBERS\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -5279,11 +5297,12 @@ const file_client_proto_rawDesc = "" +
 	"\aproblem\x18\v \x01(\tR\aproblem\x123\n" +
 	"\amembers\x18\f \x03(\v2\x19.lockcell.v1.MemberStatusR\amembers\x127\n" +
 	"\belection\x18\r \x01(\v2\x1b.lockcell.v1.ElectionTimingR\belection\x12\x18\n" +
-	"\aversion\x18\x0e \x01(\tR\aversion\"\xb7\x01\n" +
+	"\aversion\x18\x0e \x01(\tR\aversion\"\xda\x01\n" +
 	"\fMemberStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x14\n" +
-	"\x05voter\x18\x03 \x01(\bR\x05voter\x12\x1c\n" +
+	"\x05voter\x18\x03 \x01(\bR\x05voter\x12!\n" +
+	"\fgateway_only\x18\a \x01(\bR\vgatewayOnly\x12\x1c\n" +
 	"\treachable\x18\x04 \x01(\bR\treachable\x12\x1b\n" +
 	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\x12\x1f\n" +
 	"\vlag_entries\x18\x06 \x01(\x04R\n" +

@@ -1076,7 +1076,9 @@ type Member struct {
 	// 0 until a new member has caught up.
 	VoterId uint64 `protobuf:"fixed64,3,opt,name=voter_id,json=voterId,proto3" json:"voter_id,omitempty"`
 	// The Raft ID that replaces voter_id once it has caught up.
-	LearnerId     uint64 `protobuf:"fixed64,4,opt,name=learner_id,json=learnerId,proto3" json:"learner_id,omitempty"`
+	LearnerId uint64 `protobuf:"fixed64,4,opt,name=learner_id,json=learnerId,proto3" json:"learner_id,omitempty"`
+	// The learner is never promoted, so voter_id stays 0.
+	GatewayOnly   bool `protobuf:"varint,5,opt,name=gateway_only,json=gatewayOnly,proto3" json:"gateway_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1137,6 +1139,13 @@ func (x *Member) GetLearnerId() uint64 {
 		return x.LearnerId
 	}
 	return 0
+}
+
+func (x *Member) GetGatewayOnly() bool {
+	if x != nil {
+		return x.GatewayOnly
+	}
+	return false
 }
 
 // Membership is the context of every configuration change.
@@ -1509,13 +1518,14 @@ const file_peer_proto_rawDesc = "" +
 	"\bresponse\x18\x03 \x01(\v2\x15.lockcell.v1.ResponseR\bresponse\"5\n" +
 	"\tAdmission\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"y\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\x9c\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x19\n" +
 	"\bvoter_id\x18\x03 \x01(\x06R\avoterId\x12\x1d\n" +
 	"\n" +
-	"learner_id\x18\x04 \x01(\x06R\tlearnerId\"\xbb\x01\n" +
+	"learner_id\x18\x04 \x01(\x06R\tlearnerId\x12!\n" +
+	"\fgateway_only\x18\x05 \x01(\bR\vgatewayOnly\"\xbb\x01\n" +
 	"\n" +
 	"Membership\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12-\n" +

@@ -4,6 +4,7 @@ package wire
 const (
 	RolePrimary       = "primary"
 	RoleBackup        = "backup"
+	RoleGatewayOnly   = "gateway-only"
 	RoleRecovering    = "recovering"
 	RoleUninitialized = "uninitialized"
 )

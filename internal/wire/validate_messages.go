@@ -152,6 +152,9 @@ func (a *Administer) validate() *Error {
 	if a.Name == "" && a.Action != Administer_LIST_MEMBERS && a.Action != Administer_TRANSFER_PRIMARY {
 		return newInvalidError("action %s requires a member name", a.Action)
 	}
+	if a.GatewayOnly && a.Action != Administer_ADD_MEMBER {
+		return newInvalidError("action %s takes no gateway_only", a.Action)
+	}
 	if a.Action == Administer_ADD_MEMBER || a.Action == Administer_REPLACE_MEMBER {
 		host, port, _ := net.SplitHostPort(a.PeerAddress)
 		if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 || host == "" {

@@ -136,7 +136,7 @@ async function renderMembers(_, status) {
       "Members",
       createTable(membership.members, {
         "Name": (member) => member.name,
-        "Role": (member) => (member.name === membership.primary ? "primary" : member.voter ? "backup" : "learner"),
+        "Role": (member) => getMemberRole(member, membership.primary),
         "State": createMemberState,
         "Lag (entries)": (member) => member.lag_entries,
         "Peer address": (member) => member.peer_address,
@@ -145,6 +145,16 @@ async function renderMembers(_, status) {
     ),
     usage.value ? createUsage(usage.value) : "",
   ];
+}
+
+function getMemberRole(member, primaryName) {
+  if (member.name === primaryName) {
+    return "primary";
+  }
+  if (member.gateway_only) {
+    return "gateway-only";
+  }
+  return member.voter ? "backup" : "learner";
 }
 
 function createMemberState(member) {

@@ -1,0 +1,82 @@
+package membership_test
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/celltest"
+	"github.com/rookline/lockcell/internal/localcell"
+	"github.com/rookline/lockcell/test/failure/harness"
+)
+
+func fetchPage(t *testing.T, url string) string {
+	t.Helper()
+	request, err := http.NewRequestWithContext(celltest.NewContext(t), http.MethodGet, url, nil)
+	require.NoError(t, err)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Equal(t, http.StatusOK, response.StatusCode, "%s", body)
+	return string(body)
+}
+
+// requireGatewayOnlyReports checks what the commands and the metrics say about a healthy gateway-only member.
+func requireGatewayOnlyReports(t *testing.T, cell *celltest.Cell, member *localcell.Replica) {
+	t.Helper()
+	var status string
+	celltest.WaitUntil(t, func() (err error) {
+		status, err = harness.RunCommand(t, cell, "status")
+		return err
+	})
+	require.Regexp(t, member.Name+` +gateway-only`, status)
+	require.Regexp(t, member.Name+` +\S+ +gateway-only`, harness.RequireCommand(t, cell, "member", "list"))
+	fetchPage(t, cell.URL(member)+"/readyz")
+	metrics := fetchPage(t, cell.URL(cell.WaitForPrimary())+"/metrics")
+	require.Contains(t, metrics, fmt.Sprintf("lockcell_member_lag_entries{member=%q}", member.Name))
+	require.NotContains(t, metrics, fmt.Sprintf("lockcell_member_healthy{member=%q}", member.Name))
+}
+
+func TestGatewayOnlyMemberServesThroughFailoversAndRepair(t *testing.T) {
+	cell := harness.StartProcesses(t, celltest.Options{})
+	voters := cell.Replicas
+	member, err := cell.AddReplica(celltest.NewContext(t))
+	require.NoError(t, err)
+	harness.RequireCommand(t, cell, "member", "add", member.Name, member.PeerAddress, "--gateway-only")
+	requireGatewayOnlyReports(t, cell, member)
+	administrator := harness.NewClient(t, cell.Endpoints()...)
+	status, err := administrator.AddGatewayOnlyMember(celltest.NewContext(t), member.Name, member.PeerAddress)
+	require.NoError(t, err, "the addition is idempotent")
+	require.True(t, status.Members[len(voters)].IsGatewayOnly)
+
+	load := harness.StartLoad(t, []string{member.ClientAddress}, 1<<10)
+	for range 3 {
+		cell.RestartPrimary()
+		load.WaitForProgress()
+	}
+	harness.KillReplicas(t, voters...)
+	harness.StartReplicas(t, voters...)
+	load.WaitForProgress()
+
+	harness.KillReplicas(t, member)
+	require.NoError(t, os.RemoveAll(member.DataDirectory))
+	harness.StartReplicas(t, member)
+	requireGatewayOnlyReports(t, cell, member)
+	load.WaitForProgress()
+	load.Stop()
+
+	harness.KillReplicas(t, voters[1:]...)
+	celltest.WaitForProblem(t, member, "no primary")
+	harness.RequireUnavailable(t, member)
+	harness.StartReplicas(t, voters[1:]...)
+	cell.WaitUntilHealthy()
+
+	require.NotContains(t, harness.RequireCommand(t, cell, "member", "remove", member.Name), member.Name)
+	celltest.WaitForProblem(t, member, "removed from the cell")
+}
