@@ -2,7 +2,7 @@
 
 ## Writer goroutines
 
-A replica holds up to 19,000 mostly idle connections. A permanent writer doubles the stacks that the garbage collector
+A replica holds up to 18,000 mostly idle connections. A permanent writer doubles the stacks that the garbage collector
 scans, and writing inside `Send` would put a system call per response into the serial router. A `Conn` therefore starts a
 writer for each burst and holds pooled buffers only while they have data.
 

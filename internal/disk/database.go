@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -33,11 +34,12 @@ const (
 type Database struct {
 	Pebble *pebble.DB
 
-	path       string
-	fs         *failStopFS
-	logger     *slog.Logger
-	references atomic.Int64
-	closeOnce  sync.Once
+	path         string
+	fs           *failStopFS
+	logger       *slog.Logger
+	tableOptions sstable.ReaderOptions
+	references   atomic.Int64
+	closeOnce    sync.Once
 }
 
 // OpenDatabase opens the database at path, which the caller has locked. It takes ownership of
@@ -57,6 +59,9 @@ func OpenDatabase(path string, options *pebble.Options, logger *slog.Logger) (*D
 	}
 	options.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) { _ = d.Check(info.Details) }
 	options.EventListener.BackgroundError = d.handleBackgroundError
+	effectiveOptions := options.Clone()
+	effectiveOptions.EnsureDefaults()
+	d.tableOptions = effectiveOptions.MakeReaderOptions()
 
 	if err := d.openPebble(options); err != nil {
 		return nil, d.Check(err)

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/rookline/lockcell/internal/descriptors"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
@@ -71,7 +72,7 @@ type Config struct {
 
 func (c *Config) applyDefaults() {
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
-	supported := getSupportedConnectionCount()
+	supported := descriptors.GetBudget().ConnectionCount
 	if c.MaxConnections > supported {
 		c.Logger.Warn("connection limit lowered to fit the descriptor limit", "configured", c.MaxConnections, "effective", supported)
 	}

@@ -7,31 +7,17 @@ import (
 	"fmt"
 	"net"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/rookline/lockcell/internal/pki"
 	"github.com/rookline/lockcell/internal/transport"
 )
 
 const (
-	// reservedDescriptorCount descriptors, half of a small limit or a twentieth of a large one, are
-	// left to peers and files.
-	reservedDescriptorCount = 1000
 	// Beyond MaxConnections, overflowConnectionCount framed connections are kept long enough to be
 	// told the reason, and as many HTTP connections again are served, so that health checks and
 	// metrics keep working. Any others are closed at once.
 	overflowConnectionCount = 32
-	maxDescriptorCount      = 1 << 17
 )
-
-func getSupportedConnectionCount() int {
-	var limit syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
-		panic(fmt.Sprintf("read RLIMIT_NOFILE: %v", err))
-	}
-	descriptorCount := int(min(limit.Cur, maxDescriptorCount))
-	return descriptorCount - min(max(reservedDescriptorCount, descriptorCount/20), descriptorCount/2)
-}
 
 // Serve runs the framed client protocol on listener, with mutual TLS unless credentials is nil.
 // It closes listener, and returns nil after Close.

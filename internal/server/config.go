@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/rookline/lockcell/internal/consensus"
 	"github.com/rookline/lockcell/internal/gateway"
@@ -36,6 +37,10 @@ type Config struct {
 
 	// CrashNotifier, if not nil, tells the peers of this process's exit sooner than the kernel does.
 	CrashNotifier transport.CrashNotifier
+
+	// ScrubDelay is the approximate time from a start or a failed scrub of the state files to the next
+	// scrub, and ScrubInterval that from a successful one. Zero selects the default.
+	ScrubDelay, ScrubInterval time.Duration
 
 	Timing            consensus.Timing
 	LogRetentionBytes uint64

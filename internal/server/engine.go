@@ -73,6 +73,7 @@ func (e *engine) run() error {
 	s.engine.Store(e)
 	e.workers.Go(func() { e.stop(e.runLogWriter()) })
 	e.workers.Go(func() { e.stop(e.runApplier()) })
+	e.workers.Go(func() { e.stop(e.runScrubber()) })
 	e.stop(e.runCore())
 
 	s.engine.Store(nil)

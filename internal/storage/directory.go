@@ -8,6 +8,7 @@ package storage
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -17,7 +18,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/time/rate"
 
 	"github.com/rookline/lockcell/internal/disk"
@@ -41,7 +41,7 @@ type Directory struct {
 	options         Options
 	dataPath        string
 	lock            io.Closer
-	cache           *pebble.Cache
+	caches          sharedCaches
 	log             raftlog.Log
 	state           atomic.Pointer[store]
 	metadata        atomic.Pointer[metadata]
@@ -67,7 +67,7 @@ func Open(path string, options Options) (*Directory, error) {
 		options:         options,
 		dataPath:        options.FS.PathJoin(path, dataName),
 		lock:            lock,
-		cache:           newBlockCache(options),
+		caches:          newSharedCaches(options),
 		snapshotLimiter: rate.NewLimiter(rate.Limit(options.SnapshotBytesPerSecond), snapshotChunkBytes),
 		staged:          map[*Snapshot]struct{}{},
 	}
@@ -100,7 +100,7 @@ func (d *Directory) openData(path string) error {
 	if d.log, err = openLog(d.dataPath, d.options, false); err != nil {
 		return err
 	}
-	state, err := openStore(d.joinPath(stored.StateName), d.cache, d.options, false)
+	state, err := openStore(d.joinPath(stored.StateName), d.caches, d.options, false)
 	if err != nil {
 		return err
 	}
@@ -208,6 +208,12 @@ func (d *Directory) Err() error {
 	}
 }
 
+// ScrubState slowly verifies the files of the current state on the device. Damage yields kv.ErrCorrupt
+// but, unlike in VerifyState, does not stop the store. It can return ErrClosed if the state is replaced.
+func (d *Directory) ScrubState(ctx context.Context) error {
+	return d.state.Load().database.Scrub(ctx, rate.NewLimiter(rate.Limit(d.options.ScrubBytesPerSecond), scrubBurstBytes))
+}
+
 // Close flushes the state, unless it has failed, and releases the directory even if it returns an
 // error. The log's writer must have stopped. Readers and snapshot transfers that remain get errors.
 func (d *Directory) Close() (err error) {
@@ -230,6 +236,6 @@ func (d *Directory) Close() (err error) {
 		err = errors.Join(err, d.log.Close())
 	}
 	d.removals.Wait()
-	d.cache.Unref()
+	d.caches.release()
 	return errors.Join(err, d.lock.Close())
 }

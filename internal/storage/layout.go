@@ -113,9 +113,9 @@ func stageData(stagingPath string, options Options, fill func(kv.Store) error) e
 	if err := log.Close(); err != nil {
 		return err
 	}
-	cache := newBlockCache(options)
-	defer cache.Unref()
-	state, err := openStore(options.FS.PathJoin(stagingPath, initialStateName), cache, options, true)
+	caches := newSharedCaches(options)
+	defer caches.release()
+	state, err := openStore(options.FS.PathJoin(stagingPath, initialStateName), caches, options, true)
 	if err != nil {
 		return err
 	}

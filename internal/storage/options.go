@@ -13,6 +13,8 @@ const (
 	defaultValueCacheBytes        = 64 << 20
 	defaultFlushInterval          = 2 * time.Second
 	defaultSnapshotBytesPerSecond = 256 << 20
+	defaultScrubBytesPerSecond    = 4 << 20
+	scrubBurstBytes               = 128 << 10
 )
 
 // Options configures a Directory. A zero field selects its default.
@@ -28,6 +30,8 @@ type Options struct {
 	FlushInterval time.Duration
 	// SnapshotBytesPerSecond limits all concurrent WriteSnapshot calls together.
 	SnapshotBytesPerSecond int
+	// ScrubBytesPerSecond limits one ScrubState call.
+	ScrubBytesPerSecond int
 	// LogSegmentBytes is the size to which log segments grow.
 	LogSegmentBytes uint64
 }
@@ -41,5 +45,6 @@ func (o Options) withDefaults() Options {
 	o.ValueCacheBytes = cmp.Or(o.ValueCacheBytes, defaultValueCacheBytes)
 	o.FlushInterval = cmp.Or(o.FlushInterval, defaultFlushInterval)
 	o.SnapshotBytesPerSecond = cmp.Or(o.SnapshotBytesPerSecond, defaultSnapshotBytesPerSecond)
+	o.ScrubBytesPerSecond = cmp.Or(o.ScrubBytesPerSecond, defaultScrubBytesPerSecond)
 	return o
 }

@@ -86,7 +86,7 @@ func (s *Snapshot) receiveState(ctx context.Context, r io.Reader) error {
 		return err
 	}
 	err := d.runWhileOpen(func() (err error) {
-		if s.state, err = openStore(path, d.cache, d.options, false); err == nil {
+		if s.state, err = openStore(path, d.caches, d.options, false); err == nil {
 			d.staged[s] = struct{}{}
 		}
 		return err

@@ -36,8 +36,8 @@ type store struct {
 	previousBatchBytes int
 }
 
-func openStore(path string, cache *pebble.Cache, options Options, create bool) (*store, error) {
-	pebbleOptions := newPebbleOptions(options, cache)
+func openStore(path string, caches sharedCaches, options Options, create bool) (*store, error) {
+	pebbleOptions := newPebbleOptions(options, caches)
 	pebbleOptions.ErrorIfNotExists = !create
 	database, err := disk.OpenDatabase(path, pebbleOptions, options.Logger)
 	if err != nil {

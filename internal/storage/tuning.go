@@ -1,12 +1,13 @@
 package storage
 
 import (
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/rookline/lockcell/internal/descriptors"
 )
 
 // Pebble's settings for the state. journal/state-store-tuning.md and journal/state-store-speed.md have
@@ -44,23 +45,35 @@ const (
 // level below that. Only a large state has the deep levels, whose tables keep the number of files low.
 var tableBytes = [...]int64{8 << 20, 16 << 20, 16 << 20, 16 << 20, 64 << 20, 64 << 20, 64 << 20}
 
-// getMaxOpenFiles bounds the descriptors of tables and blob files to a part of those that the gateway
-// leaves unused. Pebble raises it to at least 64.
-func getMaxOpenFiles() int {
-	var limit syscall.Rlimit
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // It fails only for an invalid argument.
-	return int(min(max(500, limit.Cur/40), limit.Cur/4, 1<<14))
+// fileCacheShardCount is small, because each shard gets an equal part of the descriptors, and a shard
+// that is full closes files even if the others have room.
+const fileCacheShardCount = 4
+
+// sharedCaches serve all states of a directory, so that a received snapshot needs no memory or
+// descriptors of its own.
+type sharedCaches struct {
+	blocks *pebble.Cache
+	files  *pebble.FileCache
 }
 
-// newBlockCache adds room for the memtables, which Pebble charges to the cache.
-func newBlockCache(options Options) *pebble.Cache {
-	return pebble.NewCache(options.CacheBytes + 2*memtableBytes)
+// newSharedCaches adds room for the memtables, which Pebble charges to the block cache.
+func newSharedCaches(options Options) sharedCaches {
+	return sharedCaches{
+		blocks: pebble.NewCache(options.CacheBytes + 2*memtableBytes),
+		files:  pebble.NewFileCache(fileCacheShardCount, descriptors.GetBudget().StateFileCount),
+	}
 }
 
-func newPebbleOptions(options Options, cache *pebble.Cache) *pebble.Options {
+func (c sharedCaches) release() {
+	c.files.Unref()
+	c.blocks.Unref()
+}
+
+func newPebbleOptions(options Options, caches sharedCaches) *pebble.Options {
 	result := &pebble.Options{
 		FS:                          options.FS,
-		Cache:                       cache,
+		Cache:                       caches.blocks,
+		FileCache:                   caches.files,
 		DisableWAL:                  true,
 		MemTableSize:                memtableBytes,
 		MemTableStopWritesThreshold: maxMemtableCount,
@@ -69,7 +82,6 @@ func newPebbleOptions(options Options, cache *pebble.Cache) *pebble.Options {
 		LBaseMaxBytes:               baseLevelBytes,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, maxCompactionCount },
 		BytesPerSync:                bytesPerSync,
-		MaxOpenFiles:                getMaxOpenFiles(),
 	}
 	for level := range result.Levels {
 		result.Levels[level].IndexBlockSize = indexBlockBytes

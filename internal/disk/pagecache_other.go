@@ -1,0 +1,8 @@
+//go:build !linux
+
+package disk
+
+import "github.com/cockroachdb/pebble/v2/vfs"
+
+// dropCachedPages has no portable implementation.
+func dropCachedPages(vfs.File) {}

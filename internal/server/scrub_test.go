@@ -1,0 +1,64 @@
+package server_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/celltest"
+	"github.com/rookline/lockcell/internal/disk/disktest"
+	"github.com/rookline/lockcell/internal/server"
+	"github.com/rookline/lockcell/internal/server/servertest"
+	"github.com/rookline/lockcell/test/failure/harness"
+)
+
+// damageContent waits until a blob file of replica holds content, and flips one bit of it.
+func damageContent(t *testing.T, replica *servertest.Replica, content string) {
+	t.Helper()
+	celltest.WaitUntil(t, func() error {
+		for _, path := range disktest.ListFiles(t, replica.Disk, replica.DataDirectory+"/replica-data/state-initial") {
+			file, err := replica.Disk.Open(path)
+			if err != nil {
+				return err
+			}
+			data, err := io.ReadAll(file)
+			require.NoError(t, errors.Join(err, file.Close()))
+			if offset := bytes.Index(data, []byte(content)); offset >= 0 {
+				disktest.FlipBit(t, replica.Disk, path, offset)
+				return nil
+			}
+		}
+		return errors.New("no state file holds the content")
+	})
+}
+
+func waitForLog(t *testing.T, replica *servertest.Replica, text string) {
+	t.Helper()
+	require.Eventually(t, func() bool { return strings.Contains(replica.ReadLog(), text) }, celltest.Timeout, 10*time.Millisecond, text)
+}
+
+func TestScrubRepairsUnreadDamageOnceTheCellCanLoseTheReplica(t *testing.T) {
+	cell := servertest.Start(t, servertest.Options{Configure: func(config *server.Config) {
+		config.ScrubDelay, config.ScrubInterval = 50*time.Millisecond, 200*time.Millisecond
+	}})
+	primary, backups := cell.WaitUntilHealthy()
+	damaged, stopped := backups[0], backups[1]
+	content := strings.Repeat("never read ", 1000)
+	harness.PutFile(t, harness.NewClient(t, primary.ClientAddress), "/unread", content)
+	waitForLog(t, damaged, "the scrub found no damage")
+
+	stopped.Stop()
+	damageContent(t, damaged, content)
+	waitForLog(t, damaged, "the scrub failed")
+	waitForMetrics(t, damaged, "lockcell_data_losses_total 0", "lockcell_ready 1")
+
+	stopped.Start()
+	waitForMetrics(t, damaged, "lockcell_data_losses_total 1", "lockcell_snapshots_installed_total 1", "lockcell_ready 1")
+	harness.RequireContent(t, harness.NewClient(t, damaged.ClientAddress), "/unread", content)
+	waitForMetrics(t, primary, "lockcell_data_losses_total 0", "lockcell_storage_failures_total 0")
+}
