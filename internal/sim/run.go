@@ -7,6 +7,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/clientcore"
 	"github.com/rookline/lockcell/internal/consensus"
+	"github.com/rookline/lockcell/internal/wire"
 )
 
 // RunSeed runs one random schedule: a new cell under load and faults, then the checks of liveness
@@ -101,8 +102,9 @@ func (s *simulation) checkSessionLiveness() {
 	if s.model.findSession(healthyID) == nil {
 		s.failf("healthy session expired", "session %d of %s", healthyID, healthy.name)
 	}
-	// A smaller cell has no majority during a restart, so its outages are real.
-	if len(s.listMembers()) >= 3 && s.result.Coverage[stateLeasesExtended] != extensionCount {
+	// A cell with fewer voters has no majority during a restart, so its outages are real.
+	voters := slices.DeleteFunc(slices.Clone(s.log.getMembership().Members), (*wire.Member).GetGatewayOnly)
+	if len(voters) >= 3 && s.result.Coverage[stateLeasesExtended] != extensionCount {
 		s.failf("late expiry", "an ordinary failover extended the session leases")
 	}
 }
