@@ -3,7 +3,9 @@ package audit
 import (
 	"cmp"
 	"maps"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -135,5 +137,53 @@ func TestCheckerCountsOnlyServiceTowardExpiry(t *testing.T) {
 		}
 		c.checkCrashedSession(1, &sessionFacts{opened: record{request: request{Lease: defaultLease}}, ended: event{Revision: 999}}, 0)
 		require.Equal(t, isLate, len(c.violations[ruleExpiry]) > 0, "interval %v", interval)
+	}
+}
+
+// In the sample, the holder's deadline is second 12, and its session is removed in revision 16.
+func TestCheckerAcceptsAStaleSequencerBeforeItsReleaseOnlyAtExpiry(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		isAccepted bool
+		modify     func(sample)
+	}{
+		"after the deadline":  {true, func(sample) {}},
+		"before the deadline": {false, func(s sample) { s["stale"].End = 12*time.Second - 1 }},
+		"without an expiry":   {false, func(s sample) { s.getEvent(6).Cause = "requested" }},
+		"before a write that precedes the removal": {false, func(s sample) {
+			s["fenced put"].Start, s["fenced put"].End = 12*time.Second+1, 12*time.Second+2
+			s["stale"].Revision = 13
+		}},
+	} {
+		for _, kind := range []string{kindWrite, kindCheckSequencer} {
+			s := newSample()
+			arguments := request{Path: "/l", Sequencer: 7}
+			if kind == kindWrite {
+				arguments = s["stale put"].request
+			}
+			delete(s, "try")
+			s.addRecord("stale", kind, 11, arguments, reply{Outcome: outcomeRejected, Code: "stale_sequencer", Revision: 14})
+			s["stale"].End = 12 * time.Second
+			testCase.modify(s)
+			if violations := s.checkRecords(); testCase.isAccepted {
+				require.Empty(t, violations, "%s %s", kind, name)
+			} else {
+				require.Contains(t, strings.Join(violations[ruleReplies], "\n"), s["stale"].String(), "%s %s", kind, name)
+			}
+		}
+	}
+}
+
+func TestDamagedDisksStayAMinority(t *testing.T) {
+	all := replicas{{Name: "r1"}, {Name: "r2"}, {Name: "r3"}, {Name: "r4"}, {Name: "r5"}}
+	for _, corrupted := range append(replicas{nil}, all...) {
+		f := &faultInjector{random: rand.New(rand.NewPCG(1, 1)), corrupted: corrupted}
+		pickedCounts := map[int]bool{}
+		for range 100 {
+			picked := f.pickDisks(all)
+			require.Same(t, all[0], picked[0], "the first replica is usually the primary")
+			pickedCounts[len(slices.Compact(getNames(picked)))] = true
+			require.True(t, len(picked) == 1 || corrupted == nil || slices.Contains(picked, corrupted), "picked %v", getNames(picked))
+		}
+		require.Equal(t, map[int]bool{1: true, 2: true}, pickedCounts)
 	}
 }
