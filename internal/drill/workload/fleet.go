@@ -110,7 +110,9 @@ func (r *taskRun) drawWorker(excluded *worker) *worker {
 // scheduleArrivals adds the slice's share of a Poisson process with ratePerSecond for the whole task.
 func (r *taskRun) scheduleArrivals(start time.Duration, ratePerSecond float64, arrive func(w *worker, intended time.Duration)) {
 	share := float64(len(r.workers)) / float64(r.Task.WorkerCount)
-	r.scheduler.addPoissonArrivals(start, ratePerSecond*share, r.random, func(intended time.Duration) {
+	// The number of draws from r.random depends on replies, so it cannot repeat the arrival times of a seed.
+	intervals := newRandom(r.random.Uint64(), 0)
+	r.scheduler.addPoissonArrivals(start, ratePerSecond*share, intervals, func(intended time.Duration) {
 		if w := r.drawWorker(nil); w != nil {
 			arrive(w, intended)
 		}
