@@ -30,9 +30,9 @@ type testGateway struct {
 	t       testing.TB
 	service *Service
 	address string
-	backup  []byte
 
-	mutex sync.Mutex
+	mutex  sync.Mutex
+	backup []byte
 	// While isHolding is set, requests are executed but their responses wait in held.
 	isHolding bool
 	held      []func()
@@ -116,7 +116,10 @@ func (g *testGateway) SubmitRead(request *wire.Request, caller *wire.Caller, _ R
 func (*testGateway) WaitForIndex(context.Context, uint64) error { return nil }
 
 func (g *testGateway) WriteBackup(_ context.Context, w io.Writer, _ uint64) error {
-	_, err := w.Write(g.backup)
+	g.mutex.Lock()
+	backup := g.backup
+	g.mutex.Unlock()
+	_, err := w.Write(backup)
 	return err
 }
 

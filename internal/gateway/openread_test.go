@@ -160,8 +160,10 @@ func TestStreamEndsWhenThePermissionIsRemoved(t *testing.T) {
 
 func TestBackupArrivesInChunks(t *testing.T) {
 	g := startGateway(t, Config{}, nil)
+	g.mutex.Lock()
 	g.backup = make([]byte, 3*maxQueuedBytes/2+17)
 	_, _ = rand.Read(g.backup)
+	g.mutex.Unlock()
 	c := g.connect()
 	c.send(&wire.Request{Operation: &wire.Request_SaveBackup{SaveBackup: &wire.SaveBackup{}}})
 	var actual []byte
