@@ -73,7 +73,7 @@ func (r *replica) sampleResources(ctx context.Context) history.ResourceSample {
 	if admin, isSupported := r.admin.(system.ProfilingAdmin); isSupported && !process.isPaused.Load() {
 		ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 		defer cancel()
-		sample.Goroutines, _ = admin.CountGoroutines(ctx)
+		sample.Goroutines, sample.HeapBytes, _ = admin.ReadRuntimeUsage(ctx)
 	}
 	return sample
 }

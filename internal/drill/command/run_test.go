@@ -49,6 +49,7 @@ func TestEveryFaultOfThePrimaryCausesFailover(t *testing.T) {
 	require.EqualValues(t, 1, result.WorkerCrashes)
 	require.Positive(t, result.Reconnects)
 	require.Positive(t, result.Resources.Goroutines.Peak)
+	require.Positive(t, result.Resources.HeapBytes.Peak)
 	profiles, err := os.ReadDir(filepath.Join(runner.directory, "profiles"))
 	require.NoError(t, err)
 	require.Len(t, profiles, 1)

@@ -119,6 +119,7 @@ type ResourceSample struct {
 	Time          time.Duration `json:"time_ns"`
 	CPU           time.Duration `json:"cpu_ns"` // user and system time since the process started
 	ResidentBytes uint64        `json:"resident_bytes"`
+	HeapBytes     uint64        `json:"heap_bytes,omitempty"` // live at the last garbage collection
 	Descriptors   uint64        `json:"descriptors,omitempty"`
 	Goroutines    uint64        `json:"goroutines,omitempty"`
 	DiskBytes     uint64        `json:"disk_bytes,omitempty"`

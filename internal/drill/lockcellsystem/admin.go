@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"regexp"
 	"slices"
 	"strconv"
 	"time"
@@ -15,8 +14,6 @@ import (
 	"github.com/rookline/lockcell/internal/localcell"
 	"github.com/rookline/lockcell/internal/wire"
 )
-
-var goroutineMetricPattern = regexp.MustCompile(`(?m)^go_goroutines (\d+)$`)
 
 // admin implements system.Admin, system.MembershipAdmin and system.ProfilingAdmin.
 type admin struct {
@@ -96,7 +93,7 @@ func (a *admin) Administer(ctx context.Context, action wire.Administer_Action, m
 	return err
 }
 
-func (a *admin) CountGoroutines(ctx context.Context) (uint64, error) {
+func (a *admin) ReadRuntimeUsage(ctx context.Context) (goroutineCount, heapBytes uint64, err error) {
 	scheme := "http://"
 	if a.usesTLS {
 		scheme = "https://"
@@ -104,13 +101,23 @@ func (a *admin) CountGoroutines(ctx context.Context) (uint64, error) {
 	url := scheme + a.replica.FormatAddress(a.replica.HTTPPort) + "/metrics"
 	var metrics bytes.Buffer
 	if err := a.downloadURL(ctx, &metrics, url); err != nil {
-		return 0, err
+		return 0, 0, err
 	}
-	match := goroutineMetricPattern.FindSubmatch(metrics.Bytes())
-	if match == nil {
-		return 0, fmt.Errorf("%s lacks go_goroutines", url)
+	if goroutineCount, err = parseGauge(metrics.Bytes(), "go_goroutines"); err != nil {
+		return 0, 0, err
 	}
-	return strconv.ParseUint(string(match[1]), 10, 64)
+	heapBytes, err = parseGauge(metrics.Bytes(), "go_gc_heap_live_bytes")
+	return goroutineCount, heapBytes, err
+}
+
+func parseGauge(metrics []byte, name string) (uint64, error) {
+	_, rest, found := bytes.Cut(metrics, []byte("\n"+name+" "))
+	if !found {
+		return 0, fmt.Errorf("metric %s is missing", name)
+	}
+	text, _, _ := bytes.Cut(rest, []byte("\n"))
+	value, err := strconv.ParseFloat(string(text), 64)
+	return uint64(value), err
 }
 
 func (a *admin) WriteProfile(ctx context.Context, output io.Writer, kind string, duration time.Duration) error {

@@ -166,7 +166,7 @@ func TestMeasuresResources(t *testing.T) {
 	for second := 1; second <= 8; second++ {
 		run.Samples = append(run.Samples, history.ResourceSample{
 			Replica: "a", ProcessID: 1, Time: convertMs(second * 1000), CPU: time.Duration(second) * time.Second / 2,
-			ResidentBytes: uint64(second * 100), Goroutines: 40,
+			ResidentBytes: uint64(second * 100), HeapBytes: uint64(70 + second*10), Goroutines: 40,
 		})
 	}
 	run.Samples = append(run.Samples, history.ResourceSample{Replica: "c", ProcessID: 2, Time: convertMs(8000), CPU: 2 * time.Second})
@@ -174,7 +174,10 @@ func TestMeasuresResources(t *testing.T) {
 	requireMetrics(t, r, map[string]float64{
 		"resources.cell_cpu_seconds": 6, "cell_cpu_cores": 0.6, "timers.fault.free.cell_cpu_cores": 1,
 		"resources.resident_bytes.peak": 800, "resources.resident_bytes.growth_percent": 100, "resources.goroutines.growth_percent": 0,
+		"resources.heap_bytes.peak": 150,
 	})
+	run.Timers = append(run.Timers, history.Timer{Name: warmupTimerName, Start: run.Start, End: convertMs(5500)})
+	require.Equal(t, Gauge{Peak: 800, Early: 600, Late: 800, GrowthPercent: 33.3}, summarizeResources(run).ResidentBytes)
 }
 
 func TestMissingHistoryIsInconclusive(t *testing.T) {

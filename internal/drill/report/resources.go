@@ -9,17 +9,21 @@ import (
 	"github.com/rookline/lockcell/internal/drill/history"
 )
 
+// warmupTimerName ends the warm-up of a Gauge. Without it, the warm-up is the first quarter of the samples.
+const warmupTimerName = "warmup"
+
 // Resources describes what the replica processes used.
 type Resources struct {
 	CellCPUSeconds float64 `json:"cell_cpu_seconds"`
 	ResidentBytes  Gauge   `json:"resident_bytes"`
+	HeapBytes      Gauge   `json:"heap_bytes"`
 	Goroutines     Gauge   `json:"goroutines"`
 	Descriptors    Gauge   `json:"descriptors"`
 	DiskBytes      Gauge   `json:"disk_bytes"`
 }
 
-// Gauge describes one resource of a single replica. Early and Late are the medians of the second and
-// the last quarter of the samples; the first quarter is warm-up. Their difference reveals a leak.
+// Gauge describes one resource of a single replica. Early and Late are the medians of the first and
+// the last third of the samples after the warm-up. Their difference reveals a leak.
 type Gauge struct {
 	Peak          float64 `json:"peak"`
 	Early         float64 `json:"early"`
@@ -33,24 +37,38 @@ func sortSamples(run *history.Run) []history.ResourceSample {
 
 func summarizeResources(run *history.Run) Resources {
 	samples := sortSamples(run)
+	var warmupEnd time.Duration
+	for _, timer := range run.Timers {
+		if timer.Name == warmupTimerName {
+			warmupEnd = max(warmupEnd, timer.End)
+		}
+	}
 	return Resources{
 		CellCPUSeconds: math.Round(measureCPUSeconds(run, spanList{{run.Start, run.End}})*1000) / 1000,
-		ResidentBytes:  summarizeGauge(samples, func(s *history.ResourceSample) uint64 { return s.ResidentBytes }),
-		Goroutines:     summarizeGauge(samples, func(s *history.ResourceSample) uint64 { return s.Goroutines }),
-		Descriptors:    summarizeGauge(samples, func(s *history.ResourceSample) uint64 { return s.Descriptors }),
-		DiskBytes:      summarizeGauge(samples, func(s *history.ResourceSample) uint64 { return s.DiskBytes }),
+		ResidentBytes:  summarizeGauge(samples, warmupEnd, func(s *history.ResourceSample) uint64 { return s.ResidentBytes }),
+		HeapBytes:      summarizeGauge(samples, warmupEnd, func(s *history.ResourceSample) uint64 { return s.HeapBytes }),
+		Goroutines:     summarizeGauge(samples, warmupEnd, func(s *history.ResourceSample) uint64 { return s.Goroutines }),
+		Descriptors:    summarizeGauge(samples, warmupEnd, func(s *history.ResourceSample) uint64 { return s.Descriptors }),
+		DiskBytes:      summarizeGauge(samples, warmupEnd, func(s *history.ResourceSample) uint64 { return s.DiskBytes }),
 	}
 }
 
-func summarizeGauge(samples []history.ResourceSample, getValue func(*history.ResourceSample) uint64) Gauge {
+func summarizeGauge(samples []history.ResourceSample, warmupEnd time.Duration, getValue func(*history.ResourceSample) uint64) Gauge {
 	var values []float64
+	var warmupCount int
 	for index := range samples {
 		if value := getValue(&samples[index]); value != 0 {
 			values = append(values, float64(value))
+			if samples[index].Time < warmupEnd {
+				warmupCount++
+			}
 		}
 	}
-	count := len(values)
-	gauge := Gauge{Peak: summarize(values).Max, Early: summarize(values[count/4 : count/2]).P50, Late: summarize(values[count*3/4:]).P50}
+	if warmupEnd == 0 {
+		warmupCount = len(values) / 4
+	}
+	steady := values[warmupCount:]
+	gauge := Gauge{Peak: summarize(values).Max, Early: summarize(steady[:len(steady)/3]).P50, Late: summarize(steady[len(steady)*2/3:]).P50}
 	if gauge.Early != 0 {
 		gauge.GrowthPercent = math.Round((gauge.Late/gauge.Early-1)*1000) / 10
 	}

@@ -55,7 +55,8 @@ type MembershipAdmin interface {
 
 // ProfilingAdmin is an Admin of a Go process.
 type ProfilingAdmin interface {
-	CountGoroutines(ctx context.Context) (uint64, error)
+	// ReadRuntimeUsage returns the heap that was live at the last garbage collection.
+	ReadRuntimeUsage(ctx context.Context) (goroutineCount, heapBytes uint64, err error)
 	// WriteProfile takes a kind of script.ProfileKinds.
 	WriteProfile(ctx context.Context, output io.Writer, kind string, duration time.Duration) error
 }
