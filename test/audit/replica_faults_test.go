@@ -29,8 +29,8 @@ type faultInjector struct {
 	random *rand.Rand
 	// faultDuration is the duration of the current fault.
 	faultDuration time.Duration
-	// corrupted may have damage that it has not read yet. No other replica is corrupted until its disk
-	// is replaced, because a majority of damaged disks is outside the fault model.
+	// corrupted may have damage that it has not read yet. It counts toward each damaged minority until its
+	// disk is replaced, because a majority of damaged disks is outside the fault model.
 	corrupted *localcell.Replica
 }
 
@@ -48,7 +48,7 @@ var replicaFaults = map[string]func(*faultInjector, replicas){
 	"failovers":      (*faultInjector).repeatFailovers,
 	"empty disk":     func(f *faultInjector, all replicas) { f.damageMinority(all, f.eraseDisk) },
 	"old disk":       func(f *faultInjector, all replicas) { f.rollBackMinority(all) },
-	"corrupt disk":   func(f *faultInjector, all replicas) { f.damageMinority(all, f.corruptDisk) },
+	"corrupt disk":   (*faultInjector).corruptMinority,
 	"zombie primary": (*faultInjector).resumeDeposedPrimary,
 	"stale majority": (*faultInjector).formStaleMajority,
 }
@@ -221,6 +221,28 @@ func (f *faultInjector) damageMinority(all replicas, damageDisk func(*localcell.
 	})
 }
 
+// corruptMinority corrupts one or two disks. Only the first keeps its damage for the following faults.
+func (f *faultInjector) corruptMinority(all replicas) {
+	if f.corrupted != nil {
+		f.replaceDisk(f.corrupted)
+	}
+	var corrupted replicas
+	f.damageMinority(all, func(replica *localcell.Replica) {
+		f.corruptDisk(replica)
+		corrupted = append(corrupted, replica)
+	})
+	f.corrupted = corrupted[0]
+	for _, replica := range corrupted[1:] {
+		f.waitForFault()
+		f.replaceDisk(replica)
+	}
+}
+
+func (f *faultInjector) replaceDisk(replica *localcell.Replica) {
+	f.waitUntilHealthy()
+	f.restartReplicas(replicas{replica}, func() { f.eraseDisk(replica) })
+}
+
 // rollBackMinority restores copies that a replica can detect, or block-level snapshots that it cannot.
 func (f *faultInjector) rollBackMinority(all replicas) {
 	minority := f.pickDisks(all)
@@ -281,10 +303,6 @@ func (f *faultInjector) eraseDisk(replica *localcell.Replica) {
 
 // corruptDisk deletes, shortens or overwrites some files.
 func (f *faultInjector) corruptDisk(replica *localcell.Replica) {
-	if f.corrupted != nil && f.corrupted != replica {
-		return
-	}
-	f.corrupted = replica
 	var paths []string
 	require.NoError(f.t, filepath.WalkDir(filepath.Join(replica.DataDirectory, "replica-data"), func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {
