@@ -26,6 +26,9 @@ type observer struct {
 	// openWaits holds the latest copy of each unanswered WaitLock.
 	openWaits map[waitKey]client.SendEvent
 	hasEnded  bool
+	// renewalNumber is the highest sent; overtakenAt has the lower ones that were not sent before it.
+	renewalNumber uint64
+	overtakenAt   map[uint64]time.Duration
 }
 
 type waitKey struct {
@@ -50,11 +53,12 @@ type observedSession struct {
 
 func newObserver(r recorder, isPinned bool) *observer {
 	return &observer{
-		recorder:  r,
-		isPinned:  isPinned,
-		openWaits: make(map[waitKey]client.SendEvent),
-		calls:     make(map[uint64]trackedCall),
-		sessions:  make(map[client.SessionID]*observedSession),
+		recorder:    r,
+		isPinned:    isPinned,
+		overtakenAt: make(map[uint64]time.Duration),
+		openWaits:   make(map[waitKey]client.SendEvent),
+		calls:       make(map[uint64]trackedCall),
+		sessions:    make(map[client.SessionID]*observedSession),
 	}
 }
 
@@ -80,6 +84,9 @@ func (o *observer) ObserveSend(event client.SendEvent) {
 	call, exists := o.calls[event.Request.GetTag()]
 	if !exists {
 		call = trackedCall{request: event.Request, firstSendTime: event.At, firstReplica: event.Replica}
+		if renewal := event.Request.GetRenewSessions(); renewal.GetNumber() != 0 {
+			call.firstSendTime = o.getLeaseStartLocked(renewal.Number, event.At)
+		}
 		call.counterValue, _ = event.Context.Value(counterValueKey{}).(uint64)
 	}
 	call.copyCount++
@@ -87,6 +94,21 @@ func (o *observer) ObserveSend(event client.SendEvent) {
 	if o.hasEnded {
 		o.recordUnansweredLocked()
 	}
+}
+
+// getLeaseStartLocked returns the earliest time from which the renewal with number, first sent at
+// sendTime, can count. One that a later renewal overtook, while both waited for a connection, is
+// acknowledged without moving the deadline, so it proves only the lease of that later one.
+func (o *observer) getLeaseStartLocked(number uint64, sendTime time.Duration) time.Duration {
+	for skipped := o.renewalNumber + 1; skipped < number; skipped++ {
+		o.overtakenAt[skipped] = sendTime
+	}
+	o.renewalNumber = max(o.renewalNumber, number)
+	if overtakenAt, isOvertaken := o.overtakenAt[number]; isOvertaken {
+		delete(o.overtakenAt, number)
+		return overtakenAt
+	}
+	return sendTime
 }
 
 // ObserveReply records a read with the send time of the answered copy, since each copy must be
