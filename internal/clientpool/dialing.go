@@ -20,6 +20,14 @@ const (
 	// extraConnectionRetention is how long extra connections stay open after none was usable. An
 	// overloaded cell fails and recovers repeatedly, and must not pay for handshakes each time.
 	extraConnectionRetention = 20 * time.Second
+	// Once every endpoint has had its turn, failed dials are this far apart on average: less often if
+	// an open connection will report when its gateway serves again.
+	disconnectedDialInterval = 700 * time.Millisecond
+	connectedDialInterval    = 4 * time.Second
+	// A round of failed dials, or a wait of slowHandshake in a gateway's queue, indicates a reconnect storm.
+	// A client that is being served then leaves the handshakes to others for about stormDuration.
+	slowHandshake = 500 * time.Millisecond
+	stormDuration = 20 * time.Second
 )
 
 // dialReason says why the pool needs another connection.
@@ -54,6 +62,10 @@ type dialSchedule struct {
 	rebalanceAt time.Duration
 	// No connection is retired before retainUntil.
 	retainUntil time.Duration
+	// failureCount counts the dials that failed since the last success.
+	failureCount int
+	// Before stormUntil only a client without a usable connection dials.
+	stormUntil time.Duration
 }
 
 func (p *Pool) getDialReason(now time.Duration) dialReason {
@@ -89,6 +101,9 @@ func (p *Pool) maybeDial(now time.Duration) time.Duration {
 	}
 	if now < p.schedule.dialAt {
 		return p.schedule.dialAt
+	}
+	if reason >= reasonOnlyPrimary && now < p.schedule.stormUntil {
+		return p.schedule.stormUntil
 	}
 	target := p.selectEndpoint(now)
 	if target == nil {
@@ -139,6 +154,10 @@ func (p *Pool) startDial(target *endpoint, shouldActivate bool) {
 		now := p.now()
 		if err == nil {
 			target.recordDelay(now-startTime, now)
+			if now-startTime > slowHandshake || p.schedule.failureCount > len(p.endpoints) {
+				p.schedule.stormUntil = now + clock.AddJitter(stormDuration)
+			}
+			p.schedule.failureCount = 0
 			err = p.addConnection(target, frames, status, now)
 		}
 		target.isDialing, target.dialError = false, err
@@ -176,7 +195,14 @@ func (p *Pool) addConnection(target *endpoint, frames *transport.Conn, status *w
 
 func (p *Pool) handleDialError(target *endpoint, now time.Duration) {
 	target.recordFailure(now)
-	p.schedule.dialAt = now
+	switch p.schedule.failureCount++; {
+	case p.schedule.failureCount < len(p.endpoints):
+		p.schedule.dialAt = now
+	case p.active == nil || p.active.isSilent:
+		p.schedule.dialAt = now + clock.AddJitter(disconnectedDialInterval)
+	default:
+		p.schedule.dialAt = now + clock.AddJitter(connectedDialInterval)
+	}
 	p.signalChange()
 	if p.config.Observer != nil && p.lifetime.Err() == nil {
 		p.config.Observer.ObserveConnection(ConnectionEvent{
