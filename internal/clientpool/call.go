@@ -78,6 +78,14 @@ func (p *Pool) Execute(ctx, scope context.Context, request *wire.Request) (*wire
 
 // runCall decides c.outcome. It returns why it stopped before a final answer, or nil.
 func (p *Pool) runCall(scope context.Context, c *call, timer *time.Timer) error {
+	if p.isWindowed(c.request) {
+		if cause := p.enterWindow(scope, c); cause != nil {
+			c.outcome = clientcore.NotExecuted
+			c.lastError = wire.NewError(wire.Code_OVERLOADED, "the request waited behind %d that the cell has not answered", p.window.callCount)
+			return cause
+		}
+		defer p.window.leave()
+	}
 	for c.outcome == clientcore.Pending {
 		if cause := getStopCause(c.ctx, scope); cause != nil {
 			c.outcome = c.copies.Abandon()
@@ -155,6 +163,7 @@ func (p *Pool) checkProgress(c *call, now time.Duration) time.Duration {
 	}
 	stallTime := c.lastSentAt + p.hedging.getStallDelay()
 	if now >= stallTime {
+		p.window.decrease(c.lastSentAt, now)
 		if now >= last.stalledUntil {
 			last.stalledUntil = now + stallPenalty
 			p.maintainConnections(now)
@@ -226,6 +235,7 @@ func (p *Pool) handleReply(source *connection, sent sentCopy, response *wire.Res
 	source.recordProgress(response.GetError().GetCode(), now)
 	c := sent.call
 	if c.outcome == clientcore.Pending {
+		p.window.recordReply(response.GetError().GetCode(), sent.sentAt, now)
 		c.outcome, c.lastError = c.copies.RecordReply(response), response.GetError()
 		if c.outcome == clientcore.Pending {
 			c.errorCount++

@@ -83,6 +83,7 @@ type Pool struct {
 	// lostCount is how many connections are still missing since the last loss.
 	lostCount int
 	hedging   hedgePolicy
+	window    callWindow
 	schedule  dialSchedule
 	timer     *time.Timer
 
@@ -95,6 +96,7 @@ type Pool struct {
 // New returns a Pool that connects in the background.
 func New(config Config) *Pool {
 	p := &Pool{config: config, startTime: time.Now(), hedging: newHedgePolicy(), moveJitterFactor: 0.5 + rand.Float64()}
+	p.window.limit = wire.MaxOutstandingRequests
 	p.lifetime, p.endLifetime = context.WithCancelCause(context.Background())
 	p.cell, p.replaceCell = context.WithCancelCause(p.lifetime)
 	for _, address := range config.Endpoints {

@@ -1,0 +1,84 @@
+package clientpool
+
+import (
+	"container/list"
+	"context"
+	"time"
+
+	"github.com/rookline/lockcell/internal/wakeup"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+// A reply that takes congestionDelay longer than congestionFactor times the fastest one indicates overload.
+const (
+	congestionDelay  = 250 * time.Millisecond
+	congestionFactor = 3
+)
+
+// callWindow is the client's congestion control. It halves the number of calls in progress when the
+// cell is overloaded and adds one for each prompt reply. The excess waits here, in order, and not in
+// sockets and network queues, where it would delay the renewals too. See journal/overload.md.
+type callWindow struct {
+	limit, callCount int
+	// waiters holds the signal channel of each waiting call.
+	waiters     list.List
+	decreasedAt time.Duration
+	minLatency  time.Duration
+}
+
+func (p *Pool) isWindowed(request *wire.Request) bool {
+	class := request.Class()
+	return !p.config.DisableProbes && !request.HasPriority() && (class == wire.ClassRead || class == wire.ClassMutation)
+}
+
+// enterWindow waits for the turn of c. Unless it returns why c must stop, the caller must call leave.
+func (p *Pool) enterWindow(scope context.Context, c *call) error {
+	w := &p.window
+	if w.callCount >= w.limit || w.waiters.Len() > 0 {
+		element := w.waiters.PushBack(c.signal)
+		defer func() {
+			w.waiters.Remove(element)
+			w.wakeNext()
+		}()
+		for w.callCount >= w.limit || w.waiters.Front() != element {
+			if cause := getStopCause(c.ctx, scope); cause != nil {
+				return cause
+			}
+			p.waitUnlocked(c.ctx, scope, c.signal, nil)
+		}
+	}
+	w.callCount++
+	return nil
+}
+
+func (w *callWindow) leave() {
+	w.callCount--
+	w.wakeNext()
+}
+
+func (w *callWindow) wakeNext() {
+	if next := w.waiters.Front(); next != nil && w.callCount < w.limit {
+		signal, _ := next.Value.(chan struct{})
+		wakeup.Notify(signal)
+	}
+}
+
+// recordReply adjusts the limit for a reply with code to a copy that was sent at sentAt.
+func (w *callWindow) recordReply(code wire.Code, sentAt, now time.Duration) {
+	latency := now - sentAt
+	if !code.IsRetryable() && (w.minLatency == 0 || latency < w.minLatency) {
+		w.minLatency = latency
+	}
+	if code == wire.Code_OVERLOADED || latency > congestionDelay+congestionFactor*w.minLatency {
+		w.decrease(sentAt, now)
+	} else if !code.IsRetryable() {
+		w.limit = min(w.limit+1, wire.MaxOutstandingRequests)
+	}
+}
+
+// decrease ignores a copy that was sent before the last decrease, whose delay says nothing new.
+func (w *callWindow) decrease(sentAt, now time.Duration) {
+	if sentAt >= w.decreasedAt {
+		w.limit, w.decreasedAt = max(1, min(w.limit, w.callCount)/2), now
+	}
+}
