@@ -163,7 +163,7 @@ func (p *Pool) checkProgress(c *call, now time.Duration) time.Duration {
 	}
 	stallTime := c.lastSentAt + p.hedging.getStallDelay()
 	if now >= stallTime {
-		p.window.decrease(c.lastSentAt, now)
+		p.window.recordStall(c.lastSentAt, now)
 		if now >= last.stalledUntil {
 			last.stalledUntil = now + stallPenalty
 			p.maintainConnections(now)

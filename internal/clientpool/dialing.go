@@ -28,6 +28,11 @@ const (
 	// A client that is being served then leaves the handshakes to others for about stormDuration.
 	slowHandshake = 500 * time.Millisecond
 	stormDuration = 20 * time.Second
+	// stormDialInterval is how long, on average, a handshake or a new connection gets in a storm before
+	// the client tries another gateway, which is no less busy.
+	stormDialInterval = 8 * time.Second
+	// stormDialSpread spreads the first dials of clients that lose their connections together.
+	stormDialSpread = 3 * time.Second
 )
 
 // dialReason says why the pool needs another connection.
@@ -66,6 +71,8 @@ type dialSchedule struct {
 	failureCount int
 	// Before stormUntil only a client without a usable connection dials.
 	stormUntil time.Duration
+	// stormDialAt is the earliest further dial in a storm, while a dial or a connection is open.
+	stormDialAt time.Duration
 }
 
 func (p *Pool) getDialReason(now time.Duration) dialReason {
@@ -95,6 +102,9 @@ func (p *Pool) maybeDial(now time.Duration) time.Duration {
 			p.schedule.retainUntil = now + clock.AddJitter(extraConnectionRetention)
 		}
 		p.schedule.reason, p.schedule.dialAt = reason, now+clock.AddJitter(meanDialDelays[reason])
+		if reason == reasonNoConnection && now < p.schedule.stormUntil {
+			p.schedule.dialAt += rand.N(stormDialSpread)
+		}
 	}
 	if reason == reasonNone {
 		return clientcore.Never
@@ -104,6 +114,9 @@ func (p *Pool) maybeDial(now time.Duration) time.Duration {
 	}
 	if reason >= reasonOnlyPrimary && now < p.schedule.stormUntil {
 		return p.schedule.stormUntil
+	}
+	if now < min(p.schedule.stormUntil, p.schedule.stormDialAt) && (p.active != nil || p.countDials() > 0) {
+		return min(p.schedule.stormUntil, p.schedule.stormDialAt)
 	}
 	target := p.selectEndpoint(now)
 	if target == nil {
@@ -146,6 +159,7 @@ func (p *Pool) selectEndpoint(now time.Duration) (selected *endpoint) {
 // active one of equal rank.
 func (p *Pool) startDial(target *endpoint, shouldActivate bool) {
 	target.isDialing = true
+	p.schedule.stormDialAt = p.now() + clock.AddJitter(stormDialInterval)
 	p.goroutines.Go(func() {
 		startTime := p.now()
 		frames, status, err := p.connect(p.lifetime, target.address)
@@ -155,7 +169,7 @@ func (p *Pool) startDial(target *endpoint, shouldActivate bool) {
 		if err == nil {
 			target.recordDelay(now-startTime, now)
 			if now-startTime > slowHandshake || p.schedule.failureCount > len(p.endpoints) {
-				p.schedule.stormUntil = now + clock.AddJitter(stormDuration)
+				p.schedule.stormUntil, p.schedule.stormDialAt = now+clock.AddJitter(stormDuration), now+clock.AddJitter(stormDialInterval)
 			}
 			p.schedule.failureCount = 0
 			err = p.addConnection(target, frames, status, now)
@@ -195,7 +209,10 @@ func (p *Pool) addConnection(target *endpoint, frames *transport.Conn, status *w
 
 func (p *Pool) handleDialError(target *endpoint, now time.Duration) {
 	target.recordFailure(now)
-	switch p.schedule.failureCount++; {
+	if p.schedule.failureCount++; p.schedule.failureCount > len(p.endpoints) {
+		p.schedule.stormUntil = now + clock.AddJitter(stormDuration)
+	}
+	switch {
 	case p.schedule.failureCount < len(p.endpoints):
 		p.schedule.dialAt = now
 	case p.active == nil || p.active.isSilent:

@@ -69,11 +69,22 @@ func (w *callWindow) recordReply(code wire.Code, sentAt, now time.Duration) {
 	if !code.IsRetryable() && (w.minLatency == 0 || latency < w.minLatency) {
 		w.minLatency = latency
 	}
-	if code == wire.Code_OVERLOADED || latency > congestionDelay+congestionFactor*w.minLatency {
+	if code == wire.Code_OVERLOADED || w.isLate(latency) {
 		w.decrease(sentAt, now)
 	} else if !code.IsRetryable() {
 		w.limit = min(w.limit+1, wire.MaxOutstandingRequests)
 	}
+}
+
+// recordStall is for a copy, sent at sentAt, that is still unanswered.
+func (w *callWindow) recordStall(sentAt, now time.Duration) {
+	if w.isLate(now - sentAt) {
+		w.decrease(sentAt, now)
+	}
+}
+
+func (w *callWindow) isLate(latency time.Duration) bool {
+	return w.minLatency != 0 && latency > congestionDelay+congestionFactor*w.minLatency
 }
 
 // decrease ignores a copy that was sent before the last decrease, whose delay says nothing new.

@@ -8,17 +8,19 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/rookline/lockcell/internal/wire"
 )
 
 const (
 	// A full handshake costs a server about 0.4 ms, so this rate takes about a fifth of each core.
 	handshakesPerCoreSecond = 500
-	// The primary takes fewer, since a stall there starts an election.
+	// The primary takes fewer, since a stall there starts an election, and so does a replica that has none.
 	primaryHandshakesPerCoreSecond = 125
 	handshakeBurstPerCore          = 4
 	// A handshake that cannot start within maxHandshakeQueueDelay is refused at once, since its
 	// client would time out first and the work would be wasted.
-	maxHandshakeQueueDelay = 2 * time.Second
+	maxHandshakeQueueDelay = 6 * time.Second
 )
 
 var errHandshakeQueueFull = errors.New("too many TLS handshakes are waiting")
@@ -32,9 +34,9 @@ func newHandshakeLimiter() handshakeLimiter {
 	return handshakeLimiter{rate.NewLimiter(rate.Limit(coreCount*handshakesPerCoreSecond), coreCount*handshakeBurstPerCore)}
 }
 
-func (l handshakeLimiter) setRole(isPrimary bool) {
+func (l handshakeLimiter) setStatus(status *wire.GatewayStatus) {
 	perCoreSecond := handshakesPerCoreSecond
-	if isPrimary {
+	if status.IsPrimary || !status.Serving {
 		perCoreSecond = primaryHandshakesPerCoreSecond
 	}
 	l.starts.SetLimit(rate.Limit(runtime.GOMAXPROCS(0) * perCoreSecond))

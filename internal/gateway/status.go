@@ -32,7 +32,7 @@ func (s *Service) SetStatus(status *wire.GatewayStatus) {
 		return
 	}
 	s.status.Store(status)
-	s.handshakes.setRole(status.IsPrimary)
+	s.handshakes.setStatus(status)
 	s.trackOutageLocked(!status.Serving || status.Relaying)
 	wakeup.Notify(s.statusChanged)
 }
