@@ -183,6 +183,36 @@ func TestSlowGatewaysCauseFewHandshakes(t *testing.T) {
 	}
 }
 
+// The cell serves one request in each serviceTime, in order of arrival, and is offered five times as many.
+func TestOverloadDoesNotDelayRenewals(t *testing.T) {
+	const serviceTime = 50 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		session, err := f.client.NewSession(t.Context())
+		require.NoError(t, err)
+		var busyUntil time.Time
+		var longestDelay time.Duration
+		f.network.SetFilter(func(m message) bool {
+			if m.Request == nil || m.Response != nil {
+				return true
+			}
+			delay := max(time.Until(busyUntil), 0) + serviceTime
+			busyUntil, longestDelay = time.Now().Add(delay), max(longestDelay, delay)
+			time.AfterFunc(delay, m.Deliver)
+			return false
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		for ctx.Err() == nil {
+			go func() { _, _ = f.client.Stat(ctx, "/absent") }()
+			time.Sleep(serviceTime / 5)
+			require.Equal(t, client.SessionSafe, session.State())
+		}
+		f.network.SetFilter(nil)
+		assert.Less(t, longestDelay, 4*time.Second)
+	})
+}
+
 func TestDisabledHedgingWaitsUntilTheSilentConnectionCloses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := connect(t, clienttest.StartCell(t), client.Config{DisableHedging: true})

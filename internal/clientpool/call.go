@@ -79,7 +79,7 @@ func (p *Pool) Execute(ctx, scope context.Context, request *wire.Request) (*wire
 // runCall decides c.outcome. It returns why it stopped before a final answer, or nil.
 func (p *Pool) runCall(scope context.Context, c *call, timer *time.Timer) error {
 	if p.isWindowed(c.request) {
-		if cause := p.enterWindow(scope, c); cause != nil {
+		if cause := p.enterWindow(scope, c, timer); cause != nil {
 			c.outcome = clientcore.NotExecuted
 			c.lastError = wire.NewError(wire.Code_OVERLOADED, "the request waited behind %d that the cell has not answered", p.window.callCount)
 			return cause

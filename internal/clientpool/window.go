@@ -21,9 +21,9 @@ const (
 type callWindow struct {
 	limit, callCount int
 	// waiters holds the signal channel of each waiting call.
-	waiters     list.List
-	decreasedAt time.Duration
-	minLatency  time.Duration
+	waiters                list.List
+	enteredAt, decreasedAt time.Duration
+	minLatency             time.Duration
 }
 
 func (p *Pool) isWindowed(request *wire.Request) bool {
@@ -32,7 +32,9 @@ func (p *Pool) isWindowed(request *wire.Request) bool {
 }
 
 // enterWindow waits for the turn of c. Unless it returns why c must stop, the caller must call leave.
-func (p *Pool) enterWindow(scope context.Context, c *call) error {
+// One call enters in each congestionDelay regardless of the limit, so a cell that is slow for other
+// reasons than load still gets requests.
+func (p *Pool) enterWindow(scope context.Context, c *call, timer *time.Timer) error {
 	w := &p.window
 	if w.callCount >= w.limit || w.waiters.Len() > 0 {
 		element := w.waiters.PushBack(c.signal)
@@ -40,14 +42,18 @@ func (p *Pool) enterWindow(scope context.Context, c *call) error {
 			w.waiters.Remove(element)
 			w.wakeNext()
 		}()
-		for w.callCount >= w.limit || w.waiters.Front() != element {
+		for w.waiters.Front() != element || w.callCount >= w.limit && p.now() < w.enteredAt+congestionDelay {
 			if cause := getStopCause(c.ctx, scope); cause != nil {
 				return cause
 			}
-			p.waitUnlocked(c.ctx, scope, c.signal, nil)
+			if w.waiters.Front() == element {
+				timer.Reset(w.enteredAt + congestionDelay - p.now())
+			}
+			p.waitUnlocked(c.ctx, scope, c.signal, timer.C)
 		}
 	}
 	w.callCount++
+	w.enteredAt = p.now()
 	return nil
 }
 
@@ -57,7 +63,7 @@ func (w *callWindow) leave() {
 }
 
 func (w *callWindow) wakeNext() {
-	if next := w.waiters.Front(); next != nil && w.callCount < w.limit {
+	if next := w.waiters.Front(); next != nil {
 		signal, _ := next.Value.(chan struct{})
 		wakeup.Notify(signal)
 	}
