@@ -38,10 +38,6 @@ type Config struct {
 	// error. That saves at most 10% of the requests during a fault, but a silent gateway then delays
 	// requests for up to 3 s instead of 50 ms. Set it only to measure hedging; see journal/client-hedging.md.
 	DisableHedging bool
-	// PreferPrimary sends requests to the primary's own gateway, which saves a round trip. It is off
-	// because every such client loses its connection when the primary fails, and all load meets on one
-	// machine. Set it for a few latency-critical clients; see journal/gateways-or-direct.md.
-	PreferPrimary bool
 	// PinnedEndpoint replaces Endpoints with one address, whose connection is kept even while it is
 	// silent. It is for diagnosing one replica: the client does not survive that replica's failure.
 	PinnedEndpoint string
@@ -102,7 +98,6 @@ func newPoolConfig(config Config) (clientpool.Config, error) {
 		Endpoints:      slices.Compact(slices.Sorted(slices.Values(config.Endpoints))),
 		Dial:           config.Dialer,
 		DisableHedging: config.DisableHedging,
-		PreferPrimary:  config.PreferPrimary,
 		Observer:       config.Observer,
 	}
 	if config.PinnedEndpoint != "" {

@@ -30,10 +30,9 @@ const stallPenalty = 5 * time.Second
 
 // connection is an established connection to one gateway. A time of 0 means "not set".
 type connection struct {
-	endpoint       *endpoint
-	frames         *transport.Conn
-	status         *wire.GatewayStatus
-	prefersPrimary bool
+	endpoint *endpoint
+	frames   *transport.Conn
+	status   *wire.GatewayStatus
 	// copies holds the unanswered copies by tag, also of calls that have ended.
 	copies  map[uint64]sentCopy
 	streams map[uint64]*Stream
@@ -70,7 +69,7 @@ func (c *connection) getRank(now time.Duration) rank {
 		return rankStalled
 	case c.status.GetRelaying():
 		return rankRelaying
-	case c.status.GetIsPrimary() != c.prefersPrimary || c.status.GetDraining():
+	case c.status.GetIsPrimary() || c.status.GetDraining():
 		return rankAvoided
 	default:
 		return rankPreferred

@@ -194,7 +194,7 @@ func (p *Pool) addConnection(target *endpoint, frames *transport.Conn, status *w
 		return err
 	}
 	c := &connection{
-		endpoint: target, frames: frames, status: status, receivedAt: now, prefersPrimary: p.config.PreferPrimary,
+		endpoint: target, frames: frames, status: status, receivedAt: now,
 		copies: make(map[uint64]sentCopy), streams: make(map[uint64]*Stream),
 	}
 	target.connection = c

@@ -38,8 +38,6 @@ type Config struct {
 	TLS *tls.Config
 	// DisableHedging limits a request to one unanswered copy.
 	DisableHedging bool
-	// PreferPrimary swaps the ranks of the primary and the backups.
-	PreferPrimary bool
 	// DisableProbes keeps a connection however long it is silent.
 	DisableProbes bool
 	// Observer may be nil.

@@ -41,7 +41,6 @@ func (r *taskRun) connectClient(ctx context.Context, w *worker) (Client, error) 
 		Replicas:       r.Environment.Replicas,
 		Protocol:       r.Task.Protocol,
 		DisableHedging: r.Task.DisableHedging,
-		PreferPrimary:  r.Task.PreferPrimary,
 		SessionLease:   cmp.Or(r.Task.SessionLease, wire.DefaultSessionLease),
 		Dial:           w.gate.dial,
 	}

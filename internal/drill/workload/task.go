@@ -64,7 +64,6 @@ type Task struct {
 	// Pin is a replica target, such as "primary". The runner resolves it into Prepare.PinnedReplica.
 	Pin            string        `json:"pin,omitempty"`
 	DisableHedging bool          `json:"disable_hedging,omitempty"`
-	PreferPrimary  bool          `json:"prefer_primary,omitempty"`
 	SessionLease   time.Duration `json:"session_lease,omitempty"`
 
 	// KeyCount is the number of files, locks or counters that the workers share.
@@ -85,7 +84,7 @@ type Task struct {
 	ClientPerSession bool    `json:"client_per_session,omitempty"`
 }
 
-var commonOptions = []string{"duration", "warmup", "drain", "protocol", "pin", "hedging", "prefer_primary", "lease"}
+var commonOptions = []string{"duration", "warmup", "drain", "protocol", "pin", "hedging", "lease"}
 
 var optionsByTask = map[string][]string{
 	TaskCreateFile: {"count", "rate", "size"},
@@ -179,8 +178,6 @@ func (t *Task) setOption(key, value string) (err error) {
 		var isEnabled bool
 		isEnabled, err = parseBoolean(value)
 		t.DisableHedging = !isEnabled
-	case "prefer_primary":
-		t.PreferPrimary, err = parseBoolean(value)
 	case "pin":
 		t.Pin = value
 	case "protocol":

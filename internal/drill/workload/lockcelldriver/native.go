@@ -29,7 +29,6 @@ func connectNativeClient(ctx context.Context, config *workload.ClientConfig, cre
 		Credentials:    credentials,
 		Name:           formatSessionName(config.WorkerID),
 		DisableHedging: config.DisableHedging,
-		PreferPrimary:  config.PreferPrimary,
 		Dialer:         config.Dial,
 		Observer:       c.observer,
 	}
