@@ -82,3 +82,22 @@ func TestValidityEndsAtTheDeadlineEvenIfJeopardyIsReportedLate(t *testing.T) {
 		Kind: history.KindLockValid, Path: "/lock", Session: 1, Sequencer: 7, Sent: deadline + 20, Completed: deadline + 30,
 	}, records[2])
 }
+
+func TestOnlyAnOvertakenRenewalGetsAnEarlierSendTime(t *testing.T) {
+	records, _ := recordEvents(t, func(o *observer) {
+		for index, number := range []uint64{1, 3, 5, 4, 2, 0, 6} {
+			sentAt := time.Duration(10 * (index + 1))
+			request := &wire.Request{Tag: uint64(index + 1), Operation: &wire.Request_RenewSessions{
+				RenewSessions: &wire.RenewSessions{SessionIds: []uint64{1}, Number: number},
+			}}
+			o.ObserveSend(client.SendEvent{Context: context.Background(), Request: request, At: sentAt})
+			o.ObserveReply(client.ReplyEvent{Request: request, Response: &wire.Response{}, SentAt: sentAt, At: sentAt + 1})
+		}
+		require.Empty(t, o.overtakenAt)
+	})
+	var sendTimes []time.Duration
+	for _, record := range records {
+		sendTimes = append(sendTimes, record.Sent)
+	}
+	require.Equal(t, []time.Duration{10, 20, 30, 30, 20, 60, 70}, sendTimes)
+}

@@ -1,0 +1,65 @@
+# Corrections of failed fault tests
+
+A fault test that fails may be changed only if the test was wrong, and only into one that is as strict. These verdicts
+come from a review that was independent of the changes.
+
+| Change | Was the old test wrong? | As strict? |
+|---|---|---|
+| Audit: `pickDisks` | Yes | The function is; its companion in `corruptDisk` was not, and is replaced |
+| Audit: `hasExpired` | Yes | Yes |
+| Drill: P6 on an existing cell | Yes | Yes on the drill's own cells; weaker on an existing one, of necessity |
+| Drill: `getLeaseStartLocked` | Yes | Yes |
+| Soak drill: warm-up | Probably; no control run was reviewed | For the Go heap; not for other memory or the disk at the old percentages |
+
+## `pickDisks`
+
+[Finding 1](promise-check.md#findings) was three lost disks of five, which is outside the fault model. The function still
+picks one or two disks and always the first, which is usually the primary. `formStaleMajority` damages one disk and needs
+no such rule. `TestDamagedDisksStayAMinority` is new.
+
+`corruptDisk` also began to skip every replica but the one already corrupted. Two corrupt disks, which the cell must
+survive, no longer occurred, and some of these faults corrupted nothing. `corruptMinority` now replaces the earlier disk
+first and corrupts one or two. A run of 150 s with seed 2 (44 faults, three of this kind) passed.
+
+## `hasExpired`
+
+The data model makes a sequencer stale at the deadline, before the removal in the same entry. The exception accepts only
+rejections, so fencing is checked as before. It requires that the grant ended by expiry, that the holder's deadline had
+passed at the reply, and that the removal precedes every later write. It had no test.
+`TestCheckerAcceptsAStaleSequencerBeforeItsReleaseOnlyAtExpiry` violates each condition, for a write and for a check.
+
+## P6 on an existing cell (6517032)
+
+The old rule assumed that a cell whose faults the runner cannot see has none. For the drill's own cells the rule is
+unchanged. For an existing cell, it counts only the longest interval in which a healthy worker waited and no mutation was
+answered, against the same thresholds. A stall that a bug causes is excused there, since the history cannot distinguish it
+from an outage; an expiry within the grace period is still reported. With an incomplete history every interval counts,
+but that run is inconclusive. The seven test cases of the commit cover both directions.
+
+## `getLeaseStartLocked`
+
+The cell acknowledges a renewal with a lower number without moving the deadline. The recorder now dates it at the first
+send of any higher number. The client counts from the creation of the renewal, which is earlier still, so an expiry before
+the client's deadline is still reported. Renewals in order and unnumbered ones keep their times, as the new
+`TestOnlyAnOvertakenRenewalGetsAnEarlierSendTime` checks. The wording of P5 omitted this case and now has it. A client
+with more than `wire.MaxRenewedSessions` sessions sends several requests with one number, of which at most the first is
+corrected. That can cause a false report, but hide none.
+
+## The soak drill's warm-up (fbc8592)
+
+Without the timer the compared samples are the same as before, up to rounding. The limit on the live heap, about 15 MB, is
+stricter than any earlier one. But the limits are relative, and the warm-up doubles their bases:
+
+| Resource | Base before | Allowed growth | Base after | Allowed growth | Equal limit |
+|---|---|---|---|---|---|
+| Resident memory, 25% | 124 MB | 31 MB | 241 MB | 60 MB | 13% |
+| Disk, 50% | 107 MB | 53 MB | 202 MB | 101 MB | 26% |
+
+The drill is as strict only with the limits of the last column.
+
+## Not yet reviewed independently
+
+The simulation requires that restarts of the primary extend no lease in a cell of three or more members. With
+[gateway-only members](gateway-only-members.md), seeds 2383 and 2499 applied that to two voters and to one, which have no
+majority during a restart. `checkSessionLiveness` now omits gateway-only members from the count, which changes nothing for
+a cell without them.
