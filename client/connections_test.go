@@ -188,7 +188,7 @@ func TestOverloadDoesNotDelayRenewals(t *testing.T) {
 	const serviceTime = 50 * time.Millisecond
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
-		session, err := f.client.NewSession(t.Context())
+		session, err := f.NewSession(t.Context())
 		require.NoError(t, err)
 		var busyUntil time.Time
 		var longestDelay time.Duration
@@ -204,7 +204,7 @@ func TestOverloadDoesNotDelayRenewals(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 		defer cancel()
 		for ctx.Err() == nil {
-			go func() { _, _ = f.client.Stat(ctx, "/absent") }()
+			go func() { _, _ = f.Stat(ctx, "/absent") }()
 			time.Sleep(serviceTime / 5)
 			require.Equal(t, client.SessionSafe, session.State())
 		}
