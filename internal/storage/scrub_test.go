@@ -20,6 +20,10 @@ func TestScrubFindsDamageInCachedBlocksWithoutStoppingTheStore(t *testing.T) {
 		populateDirectory(t, testPath, Options{FS: fs})
 		directory := openDirectory(t, testPath, Options{FS: fs, ScrubBytesPerSecond: math.MaxInt})
 		requireState(t, directory.Store(), 10)
+		// After Open, Pebble reads each file's properties in the background. Damage there would stop the store.
+		require.Eventually(t, func() bool {
+			return directory.state.Load().database.Pebble.Metrics().Table.InitialStatsCollectionComplete
+		}, time.Minute, time.Millisecond)
 		path := findStateFile(t, fs, suffix)
 		size := len(disktest.ReadFile(t, fs, path))
 		for offset := range size {
