@@ -62,7 +62,7 @@ type Timing struct {
 func DefaultTiming() Timing {
 	return Timing{
 		HeartbeatInterval: 5 * time.Millisecond,
-		MasterLease:       20 * time.Millisecond,
+		MasterLease:       12 * time.Millisecond,
 		SilenceTimeout:    60 * time.Millisecond,
 		MaxSilenceTimeout: time.Second,
 	}
