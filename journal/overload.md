@@ -19,6 +19,10 @@ without it, and it would delay every takeover after an outage.
 **A wrong first version of the window.** It shrank to one call on a cell that was slow regardless of load, and starved
 the client. One call now enters every 250 ms whatever the window.
 
+**Two corrections.** The 20 s without a standby also followed one slow handshake at an ordinary start, and raised the
+p99.9 of the first failovers from about 100 ms to 700-1,760 ms. That case now lasts three times the handshake. With moves
+backing off to 8 s, a second storm delivered two watch events later than the checker's 15 s; the bound is now 4 s.
+
 **A false alarm.** The first storm reported 17 violations of P4 and 6 of P5. In the four that were traced, the client had
 entered jeopardy before the lock moved: an older renewal had been sent after a newer one, and the checker counted the
 lease from that late send. See `test-corrections.md`. The 3,558 watch reports that it also made were, in the one that was

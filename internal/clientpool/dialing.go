@@ -25,9 +25,11 @@ const (
 	disconnectedDialInterval = 700 * time.Millisecond
 	connectedDialInterval    = 4 * time.Second
 	// A round of failed dials, or a wait of slowHandshake in a gateway's queue, indicates a reconnect storm.
-	// A client that is being served then leaves the handshakes to others for about stormDuration.
-	slowHandshake = 500 * time.Millisecond
-	stormDuration = 20 * time.Second
+	// A client that is being served then leaves the handshakes to others for about stormDuration, or
+	// for slowHandshakeFactor times its own wait.
+	slowHandshakeFactor = 3
+	slowHandshake       = 500 * time.Millisecond
+	stormDuration       = 20 * time.Second
 	// stormDialInterval is how long, on average, a handshake or a new connection gets in a storm before
 	// the client tries another gateway, which is no less busy.
 	stormDialInterval = 8 * time.Second
@@ -102,7 +104,7 @@ func (p *Pool) maybeDial(now time.Duration) time.Duration {
 			p.schedule.retainUntil = now + clock.AddJitter(extraConnectionRetention)
 		}
 		p.schedule.reason, p.schedule.dialAt = reason, now+clock.AddJitter(meanDialDelays[reason])
-		if reason == reasonNoConnection && now < p.schedule.stormUntil {
+		if reason == reasonNoConnection && p.schedule.failureCount > len(p.endpoints) {
 			p.schedule.dialAt += rand.N(stormDialSpread)
 		}
 	}
@@ -168,10 +170,7 @@ func (p *Pool) startDial(target *endpoint, shouldActivate bool) {
 		now := p.now()
 		if err == nil {
 			target.recordDelay(now-startTime, now)
-			if now-startTime > slowHandshake || p.schedule.failureCount > len(p.endpoints) {
-				p.schedule.stormUntil, p.schedule.stormDialAt = now+clock.AddJitter(stormDuration), now+clock.AddJitter(stormDialInterval)
-			}
-			p.schedule.failureCount = 0
+			p.recordHandshake(now-startTime, now)
 			err = p.addConnection(target, frames, status, now)
 		}
 		target.isDialing, target.dialError = false, err
@@ -182,6 +181,17 @@ func (p *Pool) startDial(target *endpoint, shouldActivate bool) {
 		}
 		p.maintainConnections(now)
 	})
+}
+
+// recordHandshake decides from a successful dial that took duration whether a storm is in progress.
+func (p *Pool) recordHandshake(duration, now time.Duration) {
+	s := &p.schedule
+	if s.failureCount > len(p.endpoints) {
+		s.stormUntil = now + clock.AddJitter(stormDuration)
+	} else if duration > slowHandshake && p.active == nil {
+		s.stormUntil = max(s.stormUntil, now+clock.AddJitter(min(slowHandshakeFactor*duration, stormDuration)))
+	}
+	s.failureCount, s.stormDialAt = 0, now+clock.AddJitter(stormDialInterval)
 }
 
 func (p *Pool) addConnection(target *endpoint, frames *transport.Conn, status *wire.GatewayStatus, now time.Duration) error {

@@ -25,7 +25,7 @@ const (
 	// A read that keeps moving must stay ever longer, between these bounds. In an overloaded cell every
 	// gateway looks bad in turn, and the moves of its open reads would keep it overloaded.
 	minMoveBackoff    = 200 * time.Millisecond
-	maxMoveBackoff    = 8 * time.Second
+	maxMoveBackoff    = 4 * time.Second
 	moveBackoffFactor = 4
 )
 
