@@ -23,6 +23,10 @@ the client. One call now enters every 250 ms whatever the window.
 p99.9 of the first failovers from about 100 ms to 700-1,760 ms. That case now lasts three times the handshake. With moves
 backing off to 8 s, a second storm delivered two watch events later than the checker's 15 s; the bound is now 4 s.
 
+On 120 machines two more storms lost no session, but 9 and 12 sessions entered jeopardy a second time. Dropping the renewals
+that piled up without a connection did not help. The history showed an 11 s old renewal acknowledged just before a new one,
+which made the session safe for 9-135 ms. A renewal older than three quarters of the lease no longer ends a jeopardy, and the same seed then passed.
+
 **A false alarm.** The first storm reported 17 violations of P4 and 6 of P5. In the four that were traced, the client had
 entered jeopardy before the lock moved: an older renewal had been sent after a newer one, and the checker counted the
 lease from that late send. See `test-corrections.md`. The 3,558 watch reports that it also made were, in the one that was

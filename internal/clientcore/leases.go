@@ -164,6 +164,13 @@ func (l *Leases) Acknowledge(renewal Renewal, result *wire.RenewResult, now time
 			continue
 		}
 		session := &l.sessions[index]
+		// After an outage several renewals are answered together. The oldest would end the jeopardy for only
+		// a moment, and make the application resume and stop again.
+		remaining := renewal.SentAt + clock.SubtractDriftMargin(session.duration) - now
+		if session.State == Jeopardy && remaining > 0 && remaining < session.duration/4 {
+			session.expireAt = max(session.expireAt, renewal.SentAt+wire.GracePeriod)
+			continue
+		}
 		previous := session.LeaseUpdate
 		if session.extend(renewal.SentAt, now); session.LeaseUpdate != previous {
 			updates = append(updates, session.LeaseUpdate)

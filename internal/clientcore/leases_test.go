@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
@@ -104,4 +105,17 @@ func TestClientDeadlineNeverPassesTheCellDeadline(t *testing.T) {
 			},
 		})
 	})
+}
+
+func TestNearlyExpiredRenewalDoesNotEndJeopardy(t *testing.T) {
+	const lease = wire.DefaultSessionLease
+	var leases Leases
+	leases.Add(1, lease, 0, 0)
+	_, older := leases.Advance(2 * lease)
+	_, newer := leases.Advance(2*lease + lease/2)
+	now := 3*lease - time.Second
+	assert.Empty(t, leases.Acknowledge(older[0], nil, now))
+	assert.False(t, leases.IsValid(1, now))
+	assert.Len(t, leases.Acknowledge(newer[0], nil, now), 1)
+	assert.True(t, leases.IsValid(1, now))
 }
