@@ -29,6 +29,9 @@ type peer struct {
 	statusAt time.Duration
 	// reportedLog outlives status, which a restart of the peer replaces.
 	reportedLog reportedLog
+	// startSequence is this replica's status sequence when the peer's nonce last changed. Only a start
+	// that is still running can echo a later one.
+	startSequence uint64
 	// foreignCellID is not 0 if the peer's latest status came from another cell.
 	foreignCellID uint64
 	// downUntil is the end of the time in which heartbeats count as sent before a crash hint.

@@ -52,7 +52,7 @@ func (n *Node) maybeBroadcastStatus() {
 func (n *Node) sendStatus(receiver *peer, expectsReply bool) {
 	n.exchange.sequence++
 	status := &wire.PeerStatus{
-		Nonce: n.nonce, Sequence: n.exchange.sequence, EchoNonce: receiver.status.GetNonce(),
+		Nonce: n.nonce, Sequence: n.exchange.sequence, EchoNonce: receiver.status.GetNonce(), EchoSequence: receiver.status.GetSequence(),
 		ExpectsReply: expectsReply, PeerAddress: n.options.Peers[n.options.Name],
 		Phase: n.recovery.phase, Term: n.progress.term, LastIndex: n.progress.last.index, LastTerm: n.progress.last.term,
 		DiskStalled: n.isDiskStalled(),
@@ -90,6 +90,9 @@ func (n *Node) receiveStatus(name string, message *wire.PeerMessage) {
 	isNewStart := status.Nonce != sender.status.GetNonce()
 	if !isNewStart && status.Sequence <= sender.status.GetSequence() {
 		return
+	}
+	if isNewStart {
+		sender.startSequence = n.exchange.sequence
 	}
 	isFirstAnswer := status.EchoNonce == n.nonce && (isNewStart || sender.status.EchoNonce != n.nonce)
 	sender.raftID, sender.status, sender.statusAt, sender.foreignCellID = message.FromId, status, n.now, 0

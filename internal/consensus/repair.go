@@ -46,6 +46,9 @@ func (n *Node) repairMember(member *wire.Member) {
 	updated := &wire.Member{Name: member.Name, PeerAddress: member.PeerAddress, VoterId: member.VoterId, GatewayOnly: member.GatewayOnly}
 	switch {
 	case status.GetPhase() != wire.Phase_PHASE_UNINITIALIZED && status.LastIndex == 0 && !hasRaftID(member, running.raftID):
+		if status.EchoSequence <= running.startSequence {
+			return // A delayed status of an erased start would displace the learner that succeeded it.
+		}
 		// The replica can be admitted already, if a delayed message of its old voter has removed its learner.
 		n.options.Logger.Info("adding an empty replica as a learner", "peer", member.Name)
 		updated.LearnerId = running.raftID

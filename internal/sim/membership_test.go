@@ -120,3 +120,28 @@ func TestLastVoterLearnsFromTheRemovedOneThatTheChangeCommitted(t *testing.T) {
 		s.requireTrue(!s.log.isJoint && removed.disk.log.LastIndex() > remaining.disk.log.LastIndex(), "the removal has committed")
 	})
 }
+
+// The replica is erased twice, and a status of its first empty start arrives after the second has rejoined.
+func TestDelayedStatusOfAnErasedStartAddsNoLearner(t *testing.T) {
+	const addition = "adding an empty replica as a learner"
+	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+		primary, erased := hosts[0], hosts[2]
+		erased.restartOnEmptyDisk()
+		release := s.holdNextMessage(func(message *wire.PeerMessage) bool {
+			status := message.Status
+			return status.GetPhase() == wire.Phase_PHASE_RECOVERING && status.LastIndex == 0 && status.EchoNonce != 0
+		}, erased, primary)
+		s.runFor(time.Second)
+		erased.restartOnEmptyDisk()
+		s.runFor(time.Second)
+		s.waitUntilHealthy()
+		additionCount := s.result.Coverage[addition]
+		s.requireTrue(additionCount == 2, "each empty start became a learner")
+		resume := s.pause(&erased.process.tasks)
+		s.runFor(100 * time.Millisecond)
+		release()
+		s.runFor(time.Second)
+		resume()
+		s.requireTrue(s.result.Coverage[addition] == additionCount, "the delayed status adds no learner")
+	})
+}

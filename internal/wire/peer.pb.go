@@ -694,7 +694,9 @@ type PeerStatus struct {
 	Nonce    uint64 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The receiver's nonce as the sender last saw it. It proves that the status postdates that start.
-	EchoNonce    uint64 `protobuf:"fixed64,3,opt,name=echo_nonce,json=echoNonce,proto3" json:"echo_nonce,omitempty"`
+	EchoNonce uint64 `protobuf:"fixed64,3,opt,name=echo_nonce,json=echoNonce,proto3" json:"echo_nonce,omitempty"`
+	// The sequence of the receiver's latest status.
+	EchoSequence uint64 `protobuf:"varint,25,opt,name=echo_sequence,json=echoSequence,proto3" json:"echo_sequence,omitempty"`
 	ExpectsReply bool   `protobuf:"varint,4,opt,name=expects_reply,json=expectsReply,proto3" json:"expects_reply,omitempty"`
 	PeerAddress  string `protobuf:"bytes,5,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
 	Phase        Phase  `protobuf:"varint,6,opt,name=phase,proto3,enum=lockcell.v1.Phase" json:"phase,omitempty"`
@@ -773,6 +775,13 @@ func (x *PeerStatus) GetSequence() uint64 {
 func (x *PeerStatus) GetEchoNonce() uint64 {
 	if x != nil {
 		return x.EchoNonce
+	}
+	return 0
+}
+
+func (x *PeerStatus) GetEchoSequence() uint64 {
+	if x != nil {
+		return x.EchoSequence
 	}
 	return 0
 }
@@ -1479,13 +1488,14 @@ const file_peer_proto_rawDesc = "" +
 	"\vpeak_gap_ns\x18\a \x01(\x03R\tpeakGapNs\"A\n" +
 	"\rStateChecksum\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xda\x05\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xff\x05\n" +
 	"\n" +
 	"PeerStatus\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
 	"\n" +
 	"echo_nonce\x18\x03 \x01(\x06R\techoNonce\x12#\n" +
+	"\recho_sequence\x18\x19 \x01(\x04R\fechoSequence\x12#\n" +
 	"\rexpects_reply\x18\x04 \x01(\bR\fexpectsReply\x12!\n" +
 	"\fpeer_address\x18\x05 \x01(\tR\vpeerAddress\x12(\n" +
 	"\x05phase\x18\x06 \x01(\x0e2\x12.lockcell.v1.PhaseR\x05phase\x12\x12\n" +

@@ -572,6 +572,13 @@ func (m *PeerStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EchoSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoSequence))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.ConnectionCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConnectionCount))
 		i--
@@ -1468,6 +1475,9 @@ func (m *PeerStatus) SizeVT() (n int) {
 	}
 	if m.ConnectionCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConnectionCount))
+	}
+	if m.EchoSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3472,6 +3482,25 @@ func (m *PeerStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ConnectionCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoSequence", wireType)
+			}
+			m.EchoSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6361,6 +6390,25 @@ func (m *PeerStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ConnectionCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoSequence", wireType)
+			}
+			m.EchoSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
