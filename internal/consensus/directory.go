@@ -24,9 +24,10 @@ type peer struct {
 	raftID uint64
 	// expiresAt applies only to a non-member.
 	expiresAt time.Duration
-	// status is the peer's latest status, received at statusAt; nil before the first.
-	status   *wire.PeerStatus
-	statusAt time.Duration
+	// status is the peer's latest status, received from statusRaftID at statusAt; nil before the first.
+	status       *wire.PeerStatus
+	statusRaftID uint64
+	statusAt     time.Duration
 	// reportedLog outlives status, which a restart of the peer replaces.
 	reportedLog reportedLog
 	// startSequence is this replica's status sequence when the peer's nonce last changed. Only a start

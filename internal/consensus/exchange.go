@@ -95,7 +95,8 @@ func (n *Node) receiveStatus(name string, message *wire.PeerMessage) {
 		sender.startSequence = n.exchange.sequence
 	}
 	isFirstAnswer := status.EchoNonce == n.nonce && (isNewStart || sender.status.EchoNonce != n.nonce)
-	sender.raftID, sender.status, sender.statusAt, sender.foreignCellID = message.FromId, status, n.now, 0
+	sender.raftID, sender.foreignCellID = message.FromId, 0
+	sender.status, sender.statusRaftID, sender.statusAt = status, message.FromId, n.now
 	if status.EchoNonce == n.nonce && !status.DiskStalled {
 		sender.reportedLog = reportedLog{message.FromId, logPosition{status.LastTerm, status.LastIndex}, n.now}
 	}
@@ -120,6 +121,9 @@ func (n *Node) getCurrentStatus(source *peer) *wire.PeerStatus {
 	if source == nil || source.status.GetEchoNonce() != n.nonce ||
 		n.now-source.statusAt > statusLifetimeIntervals*n.getStatusInterval() {
 		return nil
+	}
+	if source.statusRaftID != source.raftID {
+		return nil // One of the two messages is a delayed one from an erased data directory.
 	}
 	return source.status
 }
