@@ -37,8 +37,14 @@ Each has a script that fails without its fix. Rates are from the first 18,000 se
 8. **A removal from two voters to one hung.** The removed primary had the longer log and was alone in knowing that the joint
    configuration had ended. A replica without a primary now commits a change that a peer reports, if its log holds the entry.
 9. **A copied directory lost its mark** before the snapshot that caught it up was durable. Found by reading, then reproduced.
+10. **A delayed message from an erased directory displaced its successor**, which then set its correct data aside and copied
+    it again. The first fix required a fresh echo in the status, and cured two of three seeds. In the third, a delayed append
+    response had changed the peer's Raft ID under a current status. Elections paired the two in the same way, so a status
+    now counts only while the peer's latest message has its Raft ID.
 
-Bugs 5 to 8 together failed 5 seeds in 15,000.
+Bugs 5 to 8 together failed 5 seeds in 15,000. Seeds 1 to 100,000 then passed (785 s on 8 cores). Of those, 58,791 installed
+a snapshot, 27,328 had a cold-start vote on a rolled-back disk and 15,679 sent a read to a deposed primary; 1.7% left the
+fault model and ended early. Bug 10 showed only in the second 100,000, in 3 seeds.
 
 ## Testing the simulation
 

@@ -114,7 +114,8 @@ func (p *commandProcess) readLine() string {
 	p.t.Helper()
 	line, err := p.stdout.ReadString('\n')
 	if err != nil {
-		p.t.Fatalf("read the output of %s: %v\n%s", p, err, p.wait().stderr)
+		stderr := p.wait().stderr
+		p.t.Fatalf("read the output of %s: %v (%s)\n%s", p, err, p.ProcessState, stderr)
 	}
 	return strings.TrimSuffix(line, "\n")
 }
