@@ -17,8 +17,8 @@ import (
 )
 
 // ignoreTermScript prints the process IDs of its supervisor, itself and a child. Neither of the last two
-// exits on SIGTERM.
-const ignoreTermScript = `(trap '' TERM; exec sleep 120) & trap 'echo terminated' TERM; echo $PPID $$ $!; wait; wait`
+// exits on SIGTERM. The child inherits the ignored signal, so that holds before it is first scheduled.
+const ignoreTermScript = `trap '' TERM; sleep 120 & trap 'echo terminated' TERM; echo $PPID $$ $!; wait; wait`
 
 func readProcessIDs(job *commandProcess) []int {
 	job.t.Helper()
