@@ -44,7 +44,7 @@ Each has a script that fails without its fix. Rates are from the first 18,000 se
 
 Bugs 5 to 8 together failed 5 seeds in 15,000. Seeds 1 to 100,000 then passed (785 s on 8 cores). Of those, 58,791 installed
 a snapshot, 27,328 had a cold-start vote on a rolled-back disk and 15,679 sent a read to a deposed primary; 1.7% left the
-fault model and ended early. Bug 10 showed only in the second 100,000, in 3 seeds.
+fault model and ended early. Bug 10 showed only in the second 100,000, in 3 seeds. After its fix, 20,000 new seeds passed.
 
 ## Testing the simulation
 

@@ -57,9 +57,18 @@ stricter than any earlier one. But the limits are relative, and the warm-up doub
 
 The drill is as strict only with the limits of the last column.
 
-## Not yet reviewed independently
+## Lease extensions with gateway-only members
 
 The simulation requires that restarts of the primary extend no lease in a cell of three or more members. With
 [gateway-only members](gateway-only-members.md), seeds 2383 and 2499 applied that to two voters and to one, which have no
 majority during a restart. `checkSessionLiveness` now omits gateway-only members from the count, which changes nothing for
 a cell without them.
+An independent review found the old check wrong and the new one as strict.
+
+## Races in the tests
+
+An independent review found these as strict as before: `8db7e69` (a deadlock in the test file system), `add613a` (bits
+flipped during Pebble's first reads), `20825e6` (a data race) and `0a78116` (SIGTERM before the child's trap).
+
+Not reviewed: the watch example of `docs/http-api.md` now shows only its first six lines. On a slow machine the periodic
+`id` of an idle stream arrived within its 3 s, and the transcript did not match.
