@@ -85,6 +85,10 @@ func TestWatchResumesAfterWholeRevisions(t *testing.T) {
 		resumed := connectToReplica(t, replica).openWatch("/d?recursive=true&after_revision="+start, "Last-Event-ID: "+second.id)
 		require.Equal(t, "file_deleted", resumed.readEvent().data["type"])
 	}
+	replayed := connectToReplica(t, cell.Replicas[0]).openWatch("/d?recursive=true&after_revision=" + start)
+	for _, expectedType := range []string{"file_created", "file_created", "file_deleted"} {
+		require.Equal(t, expectedType, replayed.readEvent().data["type"])
+	}
 	api.send("GET /v1/watch/d?after_revision=1", "").requireError(http.StatusGone, "history_compacted")
 }
 
