@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
-	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -30,8 +29,6 @@ const (
 	fixtureBackupPath    = "testdata/version1.backup"
 	fixtureDirectoryPath = "testdata/version1-data-directory.zip"
 )
-
-var updateFixtures = flag.Bool("update-fixtures", false, "rewrite the fixtures; allowed only until their format is released")
 
 var fixtureFiles = map[string]string{"/empty": "", "/shards/map": "small", "/large": strings.Repeat("0123456789", 500)}
 
@@ -214,28 +211,8 @@ func TestCommandsRejectInvalidInput(t *testing.T) {
 	}
 }
 
-func writeFixtures(t *testing.T) {
-	t.Helper()
-	cell := celltest.Start(t, celltest.Options{ReplicaCount: 1})
-	connected := connectClient(t, cell)
-	acquireLock(t, connected, "/shard")
-	for path, content := range fixtureFiles {
-		_, err := connected.Put(celltest.NewContext(t), path, []byte(content), client.WithRequestID(path))
-		require.NoError(t, err)
-	}
-	saveBackup(t, cell, fixtureBackupPath)
-	require.NoError(t, cell.Replicas[0].Terminate())
-	var content bytes.Buffer
-	archive := zip.NewWriter(&content)
-	require.NoError(t, errors.Join(archive.AddFS(os.DirFS(cell.Replicas[0].DataDirectory)), archive.Close()))
-	require.NoError(t, os.WriteFile(fixtureDirectoryPath, content.Bytes(), 0o600))
-}
-
 // TestStoredFixturesOpen guards compatibility: every later version must serve these files.
 func TestStoredFixturesOpen(t *testing.T) {
-	if *updateFixtures {
-		writeFixtures(t)
-	}
 	cell := celltest.Start(t, celltest.Options{ReplicaCount: 1, SkipInitialization: true})
 	requireFixtureFiles := func() {
 		connected := connectClient(t, cell)

@@ -78,7 +78,7 @@ func Start(t testing.TB, options Options) *Cell {
 	if options.SkipInitialization {
 		cell.waitUntilStorageIsOpen()
 	} else {
-		cell.initialize(options.Floor)
+		cell.InitializeAbove(options.Floor)
 		cell.WaitUntilHealthy()
 	}
 	return cell
@@ -135,7 +135,8 @@ func (c *Cell) waitUntilStorageIsOpen() {
 	}
 }
 
-func (c *Cell) initialize(floor uint64) {
+// InitializeAbove forms the cell with floor as InitializeCell.Floor.
+func (c *Cell) InitializeAbove(floor uint64) {
 	c.t.Helper()
 	ctx := NewContext(c.t)
 	WaitUntil(c.t, func() error {

@@ -1,0 +1,70 @@
+package compatibility
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rookline/lockcell/internal/celltest"
+	"github.com/rookline/lockcell/internal/localcell"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+// sendRequest returns the response of replica, without the values that depend on the time.
+func sendRequest(t *testing.T, replica *localcell.Replica, request *wire.Request) *wire.Response {
+	t.Helper()
+	response, err := replica.Call(celltest.NewContext(t), request)
+	require.NoError(t, err)
+	if rejection := response.GetError(); rejection != nil {
+		rejection.Message = ""
+	}
+	switch result := response.Result.(type) {
+	case *wire.Response_Session:
+		result.Session.RemainingMs = min(result.Session.RemainingMs, 1)
+	case *wire.Response_Lock:
+		result.Lock.DelayRemainingMs = min(result.Lock.DelayRemainingMs, 1)
+	case *wire.Response_Usage:
+		result.Usage.ReadIndex = 0
+	case *wire.Response_LockHistory:
+		for _, event := range result.LockHistory.Events {
+			if event.Cause == wire.Event_CELL_RESTORED {
+				event.TimeUnixUs = 0
+			}
+		}
+	}
+	return response
+}
+
+// writeTranscript stores each of requests and the response of replica as two lines of JSON.
+func writeTranscript(t *testing.T, path string, replica *localcell.Replica, requests []*wire.Request) {
+	t.Helper()
+	var transcript bytes.Buffer
+	for _, request := range requests {
+		for _, message := range []proto.Message{request, sendRequest(t, replica, request)} {
+			encoded, err := protojson.Marshal(message)
+			require.NoError(t, err)
+			require.NoError(t, json.NewEncoder(&transcript).Encode(json.RawMessage(encoded)))
+		}
+	}
+	require.NoError(t, os.WriteFile(path, transcript.Bytes(), 0o600))
+}
+
+// requireTranscript requires that replica responds as recorded by writeTranscript.
+func requireTranscript(t *testing.T, path string, replica *localcell.Replica) {
+	t.Helper()
+	transcript, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NotEmpty(t, transcript)
+	for lines := range slices.Chunk(slices.Collect(bytes.Lines(transcript)), 2) {
+		request, expected := &wire.Request{}, &wire.Response{}
+		require.NoError(t, protojson.Unmarshal(lines[0], request))
+		require.NoError(t, protojson.Unmarshal(lines[1], expected))
+		require.Equal(t, protojson.Format(expected), protojson.Format(sendRequest(t, replica, request)), "request %s", lines[0])
+	}
+}
