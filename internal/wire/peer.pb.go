@@ -230,8 +230,10 @@ type RaftMessage struct {
 	Context    []byte                 `protobuf:"bytes,10,opt,name=context,proto3" json:"context,omitempty"`
 	// In a vote request, the candidate's nonce. The response carries it back as its context.
 	CandidateNonce uint64 `protobuf:"fixed64,11,opt,name=candidate_nonce,json=candidateNonce,proto3" json:"candidate_nonce,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In the header of a snapshot stream: the sender expects acknowledgements and keepalives.
+	ExpectsProgress bool `protobuf:"varint,12,opt,name=expects_progress,json=expectsProgress,proto3" json:"expects_progress,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -341,6 +343,13 @@ func (x *RaftMessage) GetCandidateNonce() uint64 {
 	return 0
 }
 
+func (x *RaftMessage) GetExpectsProgress() bool {
+	if x != nil {
+		return x.ExpectsProgress
+	}
+	return false
+}
+
 type RaftEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Type          int32                  `protobuf:"varint,1,opt,name=type,proto3" json:"type,omitempty"`
@@ -427,9 +436,12 @@ type Heartbeat struct {
 	CommonGapNs  int64 `protobuf:"varint,11,opt,name=common_gap_ns,json=commonGapNs,proto3" json:"common_gap_ns,omitempty"`
 	LeaseClockNs int64 `protobuf:"varint,9,opt,name=lease_clock_ns,json=leaseClockNs,proto3" json:"lease_clock_ns,omitempty"`
 	// A state checksum on which a majority agrees.
-	Verified      *StateChecksum `protobuf:"bytes,10,opt,name=verified,proto3" json:"verified,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Verified *StateChecksum `protobuf:"bytes,10,opt,name=verified,proto3" json:"verified,omitempty"`
+	// The last index that every answering member has stored. Backups retain the log after it, in case
+	// they become the primary.
+	ReplicatedIndex uint64 `protobuf:"varint,12,opt,name=replicated_index,json=replicatedIndex,proto3" json:"replicated_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -537,6 +549,13 @@ func (x *Heartbeat) GetVerified() *StateChecksum {
 		return x.Verified
 	}
 	return nil
+}
+
+func (x *Heartbeat) GetReplicatedIndex() uint64 {
+	if x != nil {
+		return x.ReplicatedIndex
+	}
+	return 0
 }
 
 type HeartbeatReply struct {
@@ -1443,7 +1462,7 @@ const file_peer_proto_rawDesc = "" +
 	" \x01(\v2\x19.lockcell.v1.CommandBatchR\frelayRequest\x12@\n" +
 	"\x10read_index_reply\x18\v \x01(\v2\x16.lockcell.v1.ReadIndexR\x0ereadIndexReply\x128\n" +
 	"\vrelay_reply\x18\f \x01(\v2\x17.lockcell.v1.RelayReplyR\n" +
-	"relayReply\"\xbc\x02\n" +
+	"relayReply\"\xe7\x02\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x12\n" +
@@ -1457,12 +1476,13 @@ const file_peer_proto_rawDesc = "" +
 	"rejectHint\x12\x18\n" +
 	"\acontext\x18\n" +
 	" \x01(\fR\acontext\x12'\n" +
-	"\x0fcandidate_nonce\x18\v \x01(\x06R\x0ecandidateNonce\"]\n" +
+	"\x0fcandidate_nonce\x18\v \x01(\x06R\x0ecandidateNonce\x12)\n" +
+	"\x10expects_progress\x18\f \x01(\bR\x0fexpectsProgress\"]\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xde\x02\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\x89\x03\n" +
 	"\tHeartbeat\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1477,7 +1497,8 @@ const file_peer_proto_rawDesc = "" +
 	"\rcommon_gap_ns\x18\v \x01(\x03R\vcommonGapNs\x12$\n" +
 	"\x0elease_clock_ns\x18\t \x01(\x03R\fleaseClockNs\x126\n" +
 	"\bverified\x18\n" +
-	" \x01(\v2\x1a.lockcell.v1.StateChecksumR\bverified\"\xf2\x01\n" +
+	" \x01(\v2\x1a.lockcell.v1.StateChecksumR\bverified\x12)\n" +
+	"\x10replicated_index\x18\f \x01(\x04R\x0freplicatedIndex\"\xf2\x01\n" +
 	"\x0eHeartbeatReply\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x03R\x05round\x12\x1b\n" +
