@@ -137,6 +137,7 @@ func (n *Node) tickPrimary() {
 		l.nextProbe = n.now + n.getStatusInterval()
 		n.probeMembers()
 		n.updateCommonGap()
+		n.updateReplicatedIndex()
 		n.repairMembership()
 	}
 }

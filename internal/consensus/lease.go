@@ -67,7 +67,7 @@ func (n *Node) startRound() {
 		matchTerm, _ := n.log.Term(progress.Match)
 		n.send(receiver, &wire.PeerMessage{Heartbeat: &wire.Heartbeat{
 			To: raftID, Term: n.progress.term, Round: int64(lease.latestRound), LeaseNs: int64(n.options.Timing.MasterLease),
-			Commit: n.progress.commitIndex, MatchIndex: progress.Match, MatchTerm: matchTerm,
+			Commit: n.progress.commitIndex, MatchIndex: progress.Match, MatchTerm: matchTerm, ReplicatedIndex: n.progress.replicatedIndex,
 			RoundTripNs: int64(n.detector.roundTrip), CommonGapNs: int64(n.detector.commonGap),
 		}})
 	})
@@ -110,6 +110,7 @@ func (n *Node) receiveHeartbeat(sender *peer, heartbeat *wire.Heartbeat) {
 	n.election.promiseUntil = max(n.election.promiseUntil, n.now+time.Duration(heartbeat.LeaseNs))
 	n.detector.roundTrip, n.detector.primaryCommit = time.Duration(heartbeat.RoundTripNs), heartbeat.Commit
 	n.detector.commonGap = time.Duration(heartbeat.CommonGapNs)
+	n.progress.replicatedIndex = heartbeat.ReplicatedIndex
 	n.trustPrimary(sender)
 	n.send(sender, &wire.PeerMessage{HeartbeatReply: &wire.HeartbeatReply{
 		Term: heartbeat.Term, Round: heartbeat.Round, CaughtUp: n.IsCaughtUp() && !n.isDiskStalled() && !n.election.retiring,

@@ -25,6 +25,8 @@ type logProgress struct {
 	commitIndex    uint64
 	deliveredIndex uint64 // passed to Effects.Apply
 	appliedIndex   uint64
+	// replicatedIndex is the last index that every answering member has stored, according to the primary.
+	replicatedIndex uint64
 	// acknowledged is the term and index of the latest acknowledgement, sent at acknowledgedAt.
 	acknowledged   logPosition
 	acknowledgedAt time.Duration

@@ -1,18 +1,11 @@
 package consensus
 
 import (
-	"time"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/rookline/lockcell/internal/wire"
 )
-
-// maxLogPinTime bounds how long the primary keeps log entries for a backup that is catching up
-// through a snapshot, and so bounds its disk use if the backup is slower than the writes.
-const maxLogPinTime = 15 * time.Minute
 
 func (n *Node) startSnapshot(message *raftpb.Message) {
 	receiver := n.directory.findPeer(message.GetTo())
@@ -48,16 +41,23 @@ func (n *Node) AcceptsSnapshot(header *wire.PeerMessage) bool {
 		message.GetTerm() >= n.progress.term && n.acceptsTerm(message.GetTerm())
 }
 
-// StepSnapshot offers received state, whose last applied entry and stored configuration are in last.
-// If it returns true, a message with the snapshot has been passed to Effects.Persist, which must
-// install that state. Otherwise the caller discards it.
-func (n *Node) StepSnapshot(header *wire.PeerMessage, last CommittedEntry) bool {
+// IsCommittedAtPrimary reports whether this replica follows a primary whose log holds the committed
+// entries up to index. A state at index then continues in that log, whichever primary sent it.
+func (n *Node) IsCommittedAtPrimary(index uint64) bool {
+	return n.stopReason == nil && n.detector.primary != nil && n.detector.primaryCommit >= index
+}
+
+// StepSnapshot offers received state, whose last applied entry and stored configuration are in last,
+// as a snapshot from the current primary. If it returns true, a message with the snapshot has been
+// passed to Effects.Persist, which must install that state. Otherwise the caller discards it.
+func (n *Node) StepSnapshot(last CommittedEntry) bool {
 	decoded, err := decodeConfiguration(last.Configuration)
-	// A deposed primary can have applied entries of a later term before it took the checkpoint.
-	if err != nil || !n.AcceptsSnapshot(header) || last.Term > header.Raft.Term {
+	if err != nil || !n.IsCommittedAtPrimary(last.Index) {
 		return false
 	}
-	message := decodeRaftMessage(header)
+	message := &raftpb.Message{
+		Type: raftpb.MsgSnap.Enum(), From: new(n.detector.primary.raftID), To: new(n.identity.RaftId), Term: new(n.progress.term),
+	}
 	message.Snapshot = &raftpb.Snapshot{
 		Data:     last.Configuration,
 		Metadata: &raftpb.SnapshotMetadata{Index: &last.Index, Term: &last.Term, ConfState: decoded.raft},
@@ -77,18 +77,4 @@ func (n *Node) adoptSnapshot(snapshot *raftpb.Snapshot) {
 	// The snapshot is not durable yet, but any vote is written after it.
 	n.recordDelivery(n.progress.last)
 	n.options.Logger.Info("installing a snapshot", "index", n.progress.last.index)
-}
-
-// TruncationLimit returns the last index that consensus no longer needs in the log.
-func (n *Node) TruncationLimit() uint64 {
-	limit := n.progress.appliedIndex
-	if n.leadership == nil {
-		return limit
-	}
-	n.visitFollowers(func(_ uint64, follower *follower, progress *tracker.Progress) {
-		if n.now < follower.pinnedUntil && n.awake-follower.repliedAt < applyStallTimeout {
-			limit = min(limit, max(follower.snapshotIndex, progress.Match))
-		}
-	})
-	return limit
 }

@@ -34,21 +34,45 @@ func (d *Database) Scrub(ctx context.Context, limiter *rate.Limiter) error {
 		return err
 	}
 	for _, name := range names {
-		path := d.fs.PathJoin(d.path, name)
-		err := d.scrubFile(ctx, limiter, path)
-		isMissing := errors.Is(err, os.ErrNotExist)
-		if isMissing {
+		err := d.verifyPath(ctx, d.fs.PathJoin(d.path, name), func(file vfs.File) vfs.File {
+			dropCachedPages(file)
+			return limitedFile{file, ctx, limiter}
+		})
+		if errors.Is(err, os.ErrNotExist) {
 			if currentNames, err := d.listDataFiles(); err != nil {
 				return err
 			} else if !slices.Contains(currentNames, name) {
 				continue
 			}
 		}
-		if isMissing || errors.Is(err, io.EOF) || pebble.IsCorruptionError(err) {
-			return NewCorruptionError("scrub %s: %w", path, err)
-		} else if err != nil {
-			return fmt.Errorf("scrub %s: %w", path, err)
+		if err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+// VerifyFile verifies every block of the table or blob file at path, which can belong to another
+// database with the same options, and ignores other files. Damage yields kv.ErrCorrupt. It also works
+// after Close, and no error stops the database.
+func (d *Database) VerifyFile(ctx context.Context, path string) error {
+	if !strings.HasSuffix(path, tableSuffix) && !strings.HasSuffix(path, blobSuffix) {
+		return nil
+	}
+	return d.verifyPath(ctx, path, func(file vfs.File) vfs.File { return file })
+}
+
+// verifyPath reads the file at path through wrapFile.
+func (d *Database) verifyPath(ctx context.Context, path string, wrapFile func(vfs.File) vfs.File) error {
+	file, err := d.fs.FS.Open(path)
+	if err == nil {
+		defer file.Close()
+		err = d.verifyBlocks(ctx, path, borrowedFile{wrapFile(file)})
+	}
+	if errors.Is(err, os.ErrNotExist) || errors.Is(err, io.EOF) || pebble.IsCorruptionError(err) {
+		return NewCorruptionError("verify %s: %w", path, err)
+	} else if err != nil {
+		return fmt.Errorf("verify %s: %w", path, err)
 	}
 	return nil
 }
@@ -81,14 +105,8 @@ func (d *Database) listDataFiles() (names []string, err error) {
 	return names, err
 }
 
-func (d *Database) scrubFile(ctx context.Context, limiter *rate.Limiter, path string) error {
-	file, err := d.fs.FS.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	dropCachedPages(file)
-	readable, err := sstable.NewSimpleReadable(limitedFile{file, ctx, limiter})
+func (d *Database) verifyBlocks(ctx context.Context, path string, file vfs.File) error {
+	readable, err := sstable.NewSimpleReadable(file)
 	if err != nil {
 		return err
 	}
@@ -143,5 +161,7 @@ func (f limitedFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	return f.File.ReadAt(buffer, offset)
 }
 
-// Close leaves the file open: Pebble's readers close it only if their creation succeeded.
-func (limitedFile) Close() error { return nil }
+// borrowedFile stays open at Close: Pebble's readers close a file only if their creation succeeded.
+type borrowedFile struct{ vfs.File }
+
+func (borrowedFile) Close() error { return nil }

@@ -120,7 +120,7 @@ func (a *allocator) waitForJob() func() error {
 	}
 	sequence := a.requestedSequence
 	if sequence == 0 {
-		return func() error { return a.directory.fs.Remove(a.directory.getPath(a.takeUnused())) }
+		return a.removeUnused
 	}
 	a.requestedSequence = 0
 	return func() error {
@@ -138,6 +138,14 @@ func (a *allocator) takeUnused() (sequence uint64) {
 		sequence, a.unusedSequences = a.unusedSequences[0], a.unusedSequences[1:]
 	}
 	return sequence
+}
+
+// removeUnused deletes the oldest released segment, if there is one.
+func (a *allocator) removeUnused() error {
+	if sequence := a.takeUnused(); sequence != 0 {
+		return a.directory.fs.Remove(a.directory.getPath(sequence))
+	}
+	return nil
 }
 
 func (a *allocator) computeSize(sequence uint64) uint64 {

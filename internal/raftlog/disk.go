@@ -18,6 +18,8 @@ type backend interface {
 	truncate(next *summary) error
 	// findRetainedIndex returns an index from which the log holds at least retainBytes, or 0.
 	findRetainedIndex(retainBytes uint64) uint64
+	getSizeBytes() uint64
+	removeUnusedFiles() error
 	// readEntries offers a non-empty prefix of [low, high) to result.
 	readEntries(low, high uint64, result *collector) error
 	close(hasFailed bool) error
@@ -155,6 +157,15 @@ func (l *diskLog) Truncate(index, retainBytes uint64) error {
 	l.cache.dropPrefix(firstIndex - 1)
 	l.mutex.Unlock()
 	return l.recordFailure("truncate", l.backend.truncate(&l.summary))
+}
+
+func (l *diskLog) SizeBytes() uint64 { return l.backend.getSizeBytes() }
+
+func (l *diskLog) ReleaseSpace() error {
+	if err := l.Sync(); err != nil {
+		return err
+	}
+	return l.recordFailure("remove unused files of", l.backend.removeUnusedFiles())
 }
 
 func (l *diskLog) Close() error {

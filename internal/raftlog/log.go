@@ -13,7 +13,7 @@ var ErrClosed = errors.New("raft log is closed")
 
 // Log is a sequence of entries with consecutive indexes, and a hard state.
 //
-// One writer goroutine calls Append, Sync, Reset and Truncate. The other methods may run
+// One writer goroutine calls the methods from Append to Close. The other methods may run
 // concurrently with it, never wait for its I/O, and see appended data before it is durable. Entries
 // are shared with the caller in both directions, so nobody may modify them.
 //
@@ -45,6 +45,10 @@ type Log interface {
 	// Truncate may drop entries up to index, but keeps about the newest retainBytes of the log. It
 	// frees disk space in the background, and a crash may undo it.
 	Truncate(index, retainBytes uint64) error
+	// SizeBytes returns about the size of all entries, in the unit of retainBytes.
+	SizeBytes() uint64
+	// ReleaseSpace makes truncations durable, and deletes the files that the log keeps for reuse.
+	ReleaseSpace() error
 	// Close releases the log's resources, also after an error. It does not imply Sync.
 	Close() error
 }

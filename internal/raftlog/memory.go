@@ -139,5 +139,15 @@ func (l *MemoryLog) Truncate(index, retainBytes uint64) error {
 	return nil
 }
 
+// SizeBytes implements Log.
+func (l *MemoryLog) SizeBytes() uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return measureEntries(l.current.entries)
+}
+
+// ReleaseSpace implements Log.
+func (l *MemoryLog) ReleaseSpace() error { return l.Sync() }
+
 // Close implements Log. The log stays usable.
 func (l *MemoryLog) Close() error { return nil }

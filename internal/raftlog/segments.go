@@ -180,6 +180,21 @@ func (b *segmentBackend) findRetainedIndex(retainBytes uint64) uint64 {
 	return b.extents.findRetainedIndex(retainBytes)
 }
 
+func (b *segmentBackend) getSizeBytes() uint64 {
+	if len(b.extents) == 0 {
+		return 0
+	}
+	return b.extents.getEndBytes() - b.extents[0].precedingBytes
+}
+
+// removeUnusedFiles leaves those beyond maxRecycledSegments to the allocator's goroutine.
+func (b *segmentBackend) removeUnusedFiles() (err error) {
+	for range maxRecycledSegments {
+		err = errors.Join(err, b.allocator.removeUnused())
+	}
+	return err
+}
+
 func (b *segmentBackend) readEntries(low, high uint64, result *collector) error {
 	b.mutex.RLock()
 	position := b.extents.findIndex(low)

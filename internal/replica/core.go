@@ -37,6 +37,7 @@ type Core struct {
 
 	position  state.Position
 	checksums checksumHistory
+	incoming  incomingSnapshot
 	view      router.View
 	// primaryLeaseClock is from the latest heartbeat.
 	primaryLeaseClock time.Duration
@@ -66,6 +67,7 @@ func (c *Core) Step(peer string, message *wire.PeerMessage) {
 	case message.Heartbeat != nil && c.Primary() == peer:
 		c.recordPrimaryLeaseClock(time.Duration(message.Heartbeat.LeaseClockNs))
 		c.verifyChecksum(message.Heartbeat.Verified)
+		c.incoming.recordHeartbeat(message.Heartbeat, c.now)
 	case c.primary == nil: // The gateway resends when it learns of the next primary.
 	case message.CommandBatch != nil:
 		c.primary.enqueueBatch(message.CommandBatch)

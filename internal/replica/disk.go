@@ -135,7 +135,7 @@ func alignLog(log raftlog.Log, appliedIndex, appliedTerm uint64) error {
 
 // Persist writes messages from Effects.Persist to log, with at most one fsync unless one of them has
 // a snapshot. installSnapshot must wait for all earlier ApplyBatches, durably replace the state with
-// the one that Core.StepSnapshot accepted, and report it to Core.ResetState and the router.
+// the one that Core.OfferSnapshot accepted, and report it to Core.ResetState and the router.
 func Persist(log raftlog.Log, messages []*raftpb.Message, installSnapshot func() error) error {
 	needsSync := false
 	for _, message := range messages {

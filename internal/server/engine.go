@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/time/rate"
 
 	"github.com/rookline/lockcell/internal/clock"
 	"github.com/rookline/lockcell/internal/consensus"
@@ -18,8 +19,9 @@ import (
 
 const (
 	// maintenanceInterval is the period of log truncation.
-	maintenanceInterval   = 500 * time.Millisecond
-	stallWarningThreshold = 30 * time.Millisecond
+	maintenanceInterval      = 500 * time.Millisecond
+	diskSpaceWarningInterval = time.Minute
+	stallWarningThreshold    = 30 * time.Millisecond
 )
 
 // engine is one start of the replica on an open data directory. Three goroutines form a pipeline,
@@ -35,7 +37,8 @@ type engine struct {
 	coreInbox *mailbox[func(*replica.Core)]
 	logInbox  *mailbox[*raftpb.Message]
 	// maintenance carries the core's view to the log writer.
-	maintenance chan maintenance
+	maintenance      chan maintenance
+	diskSpaceWarning rate.Sometimes
 	// machine belongs to the applier.
 	machine    *state.Machine
 	applyInbox *mailbox[*consensus.ApplyBatch]
@@ -49,6 +52,7 @@ func openEngine(ctx context.Context, s *server, directory *storage.Directory) (*
 		server: s, directory: directory, coreInbox: newMailbox[func(*replica.Core)](),
 		logInbox: newMailbox[*raftpb.Message](), maintenance: make(chan maintenance, 1),
 		applyInbox: newMailbox[*consensus.ApplyBatch](), snapshots: newSnapshotTransfers(),
+		diskSpaceWarning: rate.Sometimes{Interval: diskSpaceWarningInterval},
 	}
 	options := replica.Options{
 		Options: consensus.Options{

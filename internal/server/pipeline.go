@@ -1,22 +1,22 @@
 package server
 
 import (
-	"fmt"
 	"slices"
 
+	"github.com/rookline/lockcell/internal/consensus"
 	"github.com/rookline/lockcell/internal/replica"
 	"github.com/rookline/lockcell/internal/router"
 )
 
 // maintenance is what the log writer needs to know from the core.
 type maintenance struct {
-	truncationLimit   uint64
+	truncationLimits  consensus.TruncationLimits
 	isRecoveryDurable bool
 }
 
 func (e *engine) requestMaintenance() {
 	select {
-	case e.maintenance <- maintenance{e.core.TruncationLimit(), e.core.IsRecoveryDurable()}:
+	case e.maintenance <- maintenance{e.core.GetTruncationLimits(), e.core.IsRecoveryDurable()}:
 	default:
 	}
 }
@@ -45,15 +45,29 @@ func (e *engine) runLogWriter() error {
 }
 
 func (e *engine) maintainDirectory(request maintenance) error {
-	index := min(request.truncationLimit, e.directory.Store().DurableIndex())
-	if err := e.directory.Log().Truncate(index, e.server.config.LogRetentionBytes); err != nil {
-		return fmt.Errorf("truncate the log to index %d: %w", index, err)
+	if err := e.truncateLog(request.truncationLimits); err != nil {
+		return err
 	}
 	if request.isRecoveryDurable && e.directory.IsCopied() {
 		return e.directory.ClearCopied()
 	}
 	// An idle replica applies nothing, and would not notice a failed read or compaction otherwise.
 	return e.directory.Err()
+}
+
+func (e *engine) truncateLog(limits consensus.TruncationLimits) error {
+	retention := replica.Retention{
+		MinBytes: e.server.config.LogRetentionBytes, StateBytes: e.server.machine.Load().Usage().StoredBytes,
+		MaxBytes: e.directory.MeasureLogCapacity(),
+	}
+	isDiskNearlyFull := e.directory.Log().SizeBytes() >= retention.MaxBytes
+	if err := replica.TruncateLog(e.directory, limits, retention); err != nil || !isDiskNearlyFull {
+		return err
+	}
+	e.diskSpaceWarning.Do(func() {
+		e.server.logger.Warn("the disk is nearly full; the replica retains less log", "retained_bytes", retention.MaxBytes)
+	})
+	return e.directory.Log().ReleaseSpace()
 }
 
 func (e *engine) runApplier() error {

@@ -5,38 +5,44 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/rookline/lockcell/internal/clock"
-	"github.com/rookline/lockcell/internal/consensus"
 	"github.com/rookline/lockcell/internal/replica"
 	"github.com/rookline/lockcell/internal/state"
 	"github.com/rookline/lockcell/internal/storage"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
+// A transfer as a whole has no time limit.
 const (
-	// snapshotIdleTimeout ends a transfer that moves no byte. A transfer as a whole has no time limit.
-	snapshotIdleTimeout    = 10 * time.Second
-	snapshotRetryDelay     = 250 * time.Millisecond
-	maxSnapshotHeaderBytes = 1024
+	// snapshotIdleTimeout ends a transfer whose other side sends no byte.
+	snapshotIdleTimeout = 10 * time.Second
+	// snapshotCheckpointTimeout replaces it before the first byte of the state, while the sender flushes.
+	snapshotCheckpointTimeout = 30 * time.Second
+	// The receiver sends keepalives while it writes, verifies or waits for a confirmation, until it has
+	// read nothing for snapshotStallTimeout.
+	snapshotKeepaliveInterval = time.Second
+	snapshotStallTimeout      = 2 * time.Minute
+	snapshotOfferInterval     = 10 * time.Millisecond
+	snapshotRetryDelay        = 250 * time.Millisecond
+	maxSnapshotHeaderBytes    = 1024
 )
 
-// The receiver's one-byte answers.
-const (
-	answerAccepted byte = iota + 1
-	answerSenderCorrupt
+var (
+	errSnapshotRefused  = errors.New("the replica does not accept this snapshot now")
+	errSnapshotObsolete = errors.New("the replica is catching up from the log instead")
+	errSnapshotStalled  = fmt.Errorf("the transfer made no progress for %v", snapshotStallTimeout)
 )
-
-var errSnapshotRefused = errors.New("the replica does not accept this snapshot now")
 
 // snapshotTransfers passes one received snapshot at a time from its stream to the applier.
 //
 // A stream carries a header, one byte back that accepts it, the state, and one byte back that confirms it.
+// In between, the receiver reports its progress.
 type snapshotTransfers struct {
 	// slot is full from the start of a transfer until its snapshot is installed or discarded.
 	slot chan struct{}
@@ -57,19 +63,6 @@ func (t *snapshotTransfers) close() {
 	case snapshot := <-t.staged:
 		snapshot.Discard()
 	}
-}
-
-// idleTimeoutConn renews its deadline at each read and write.
-type idleTimeoutConn struct{ net.Conn }
-
-func (c idleTimeoutConn) Read(buffer []byte) (int, error) {
-	_ = c.SetDeadline(time.Now().Add(snapshotIdleTimeout)) // On a closed connection the read fails too.
-	return c.Conn.Read(buffer)
-}
-
-func (c idleTimeoutConn) Write(buffer []byte) (int, error) {
-	_ = c.SetDeadline(time.Now().Add(snapshotIdleTimeout))
-	return c.Conn.Write(buffer)
 }
 
 // SendSnapshot implements replica.Effects.
@@ -95,71 +88,100 @@ func (e *engine) sendSnapshot(peer string, header *wire.PeerMessage) error {
 	}
 	defer connection.Close()
 	defer context.AfterFunc(e.ctx, func() { _ = connection.Close() })()
-	stream, answer := idleTimeoutConn{connection}, make([]byte, 1)
-	if _, err := protodelim.MarshalTo(stream, header); err != nil {
+	header.Raft.ExpectsProgress = true
+	if _, err := protodelim.MarshalTo(idleTimeoutWriter{connection}, header); err != nil {
 		return err
 	}
-	if _, err := io.ReadFull(stream, answer); err != nil {
-		return fmt.Errorf("%w: %w", errSnapshotRefused, err)
+	err = streamState(e.ctx, connection, e.directory.WriteSnapshot)
+	if errors.Is(err, storage.ErrSenderCorrupt) {
+		return errors.Join(err, e.directory.VerifyState(e.ctx))
 	}
-	if err := e.directory.WriteSnapshot(e.ctx, stream); err != nil {
-		return err
-	}
-	if _, err := io.ReadFull(stream, answer); err != nil || answer[0] == answerAccepted {
-		return err
-	}
-	return errors.Join(storage.ErrSenderCorrupt, e.directory.VerifyState(e.ctx))
+	return err
 }
 
 func (e *engine) receiveSnapshot(connection net.Conn) error {
-	defer context.AfterFunc(e.ctx, func() { _ = connection.Close() })()
-	stream := idleTimeoutConn{connection}
-	reader, header := bufio.NewReader(stream), &wire.PeerMessage{}
-	if err := (protodelim.UnmarshalOptions{MaxSize: maxSnapshotHeaderBytes}).UnmarshalFrom(reader, header); err != nil {
+	ctx, cancel := context.WithCancelCause(e.ctx)
+	var monitor sync.WaitGroup
+	defer monitor.Wait()
+	defer cancel(nil)
+	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
+	_ = connection.SetReadDeadline(time.Now().Add(snapshotIdleTimeout))
+	input, header := bufio.NewReader(connection), &wire.PeerMessage{}
+	if err := (protodelim.UnmarshalOptions{MaxSize: maxSnapshotHeaderBytes}).UnmarshalFrom(input, header); err != nil {
 		return err
-	}
-	if accepts, _ := callCore(e, func(core *replica.Core) bool { return core.AcceptsSnapshot(header) }); !accepts {
-		return errSnapshotRefused
 	}
 	select {
 	case e.snapshots.slot <- struct{}{}:
 	default:
 		return errSnapshotRefused
 	}
-	snapshot, err := e.stageSnapshot(header, reader, stream)
-	if snapshot == nil {
-		<-e.snapshots.slot
-	} else {
-		e.snapshots.staged <- snapshot
-	}
+	reader := &acknowledgingReader{connection: connection, input: input, sendsProgress: header.GetRaft().GetExpectsProgress()}
+	monitor.Go(func() { cancel(e.monitorTransfer(ctx, reader)) })
+	snapshot, err := e.stageSnapshot(ctx, header, reader)
 	if err == nil {
-		_, err = stream.Write([]byte{answerAccepted})
-	} else if errors.Is(err, storage.ErrSenderCorrupt) {
-		_, _ = stream.Write([]byte{answerSenderCorrupt}) // The next transfer reports it again.
+		e.snapshots.staged <- snapshot
+		return writeAnswer(connection, answerAccepted)
 	}
-	return err
+	<-e.snapshots.slot
+	if errors.Is(err, storage.ErrSenderCorrupt) {
+		_ = writeAnswer(connection, answerSenderCorrupt) // The next transfer reports it again.
+	}
+	return errors.Join(context.Cause(ctx), err)
 }
 
-// stageSnapshot receives the state and offers it to the core. It returns errSnapshotRefused if the
-// core no longer needs it.
-func (e *engine) stageSnapshot(header *wire.PeerMessage, reader io.Reader, writer io.Writer) (*storage.Snapshot, error) {
-	if _, err := writer.Write([]byte{answerAccepted}); err != nil {
+// monitorTransfer sends keepalives until ctx ends or the transfer should end, and returns the reason.
+func (e *engine) monitorTransfer(ctx context.Context, reader *acknowledgingReader) error {
+	initialCommitIndex, _ := callCore(e, (*replica.Core).CommitIndex)
+	receivedBytes, progressAt := int64(0), time.Now()
+	for clock.Sleep(ctx, snapshotKeepaliveInterval) == nil {
+		if current := reader.receivedBytes.Load(); current != receivedBytes {
+			receivedBytes, progressAt = current, time.Now()
+		} else if time.Since(progressAt) > snapshotStallTimeout {
+			return errSnapshotStalled
+		}
+		if commitIndex, _ := callCore(e, (*replica.Core).CommitIndex); commitIndex > initialCommitIndex {
+			return errSnapshotObsolete
+		}
+		reader.reportProgress(answerKeepalive)
+	}
+	return ctx.Err()
+}
+
+// stageSnapshot receives the state and returns it once the core has accepted it.
+func (e *engine) stageSnapshot(ctx context.Context, header *wire.PeerMessage, reader *acknowledgingReader) (*storage.Snapshot, error) {
+	if accepts, _ := callCore(e, func(core *replica.Core) bool { return core.BeginSnapshot(header) }); !accepts {
+		return nil, errSnapshotRefused
+	}
+	if err := reader.acceptHeader(); err != nil {
 		return nil, err
 	}
-	snapshot, err := e.directory.ReceiveSnapshot(e.ctx, reader)
+	startedAt := time.Now()
+	snapshot, err := e.directory.ReceiveSnapshot(ctx, reader)
 	if err != nil {
 		return nil, err
 	}
-	position, err := state.ReadPosition(snapshot.Reader())
-	if err == nil {
-		last := consensus.CommittedEntry{Index: position.Index, Term: position.Term, Configuration: position.Metadata}
-		if accepted, _ := callCore(e, func(core *replica.Core) bool { return core.StepSnapshot(header, last) }); accepted {
-			return snapshot, nil
-		}
-		err = errSnapshotRefused
+	e.server.logger.Info("received a snapshot", "bytes", reader.receivedBytes.Load(), "duration", time.Since(startedAt))
+	if err := e.offerSnapshot(ctx, snapshot); err != nil {
+		snapshot.Discard()
+		return nil, err
 	}
-	snapshot.Discard()
-	return nil, err
+	return snapshot, nil
+}
+
+// offerSnapshot returns nil if the core accepts snapshot.
+func (e *engine) offerSnapshot(ctx context.Context, snapshot *storage.Snapshot) error {
+	position, err := state.ReadPosition(snapshot.Reader())
+	for err == nil {
+		switch decision, _ := callCore(e, func(core *replica.Core) replica.SnapshotDecision { return core.OfferSnapshot(position) }); decision {
+		case replica.SnapshotAccepted:
+			return nil
+		case replica.SnapshotRefused:
+			return errSnapshotRefused
+		case replica.SnapshotDeferred:
+			err = clock.Sleep(ctx, snapshotOfferInterval)
+		}
+	}
+	return err
 }
 
 // awaitInstallation runs on the log writer, and has the applier install the staged snapshot.

@@ -74,3 +74,22 @@ func TestDivergedWinnerOfAColdStartReplicatesItsLog(t *testing.T) {
 		s.requireTrue(read.response == nil, "the diverged primary has served no read")
 	})
 }
+
+// The transfer takes less time than the comparison that deposes the primary.
+func TestDivergedPrimaryDoesNotSpreadItsStateBySnapshot(t *testing.T) {
+	runScript(t, newSettingsWithoutRetention(5), func(s *simulation, hosts []*host) {
+		diverged, receiver := hosts[0], hosts[1]
+		allowSnapshots := s.dropMessages(selectRaftTypes(raftpb.MsgSnap), nil, receiver)
+		reconnect := s.dropMessages(isAnyMessage, nil, receiver)
+		s.writeFilesFor(time.Second, diverged)
+		reconnect()
+		s.stopAtNextTransition("sending a snapshot")
+		s.runFor(snapshotRetryDelay - 20*time.Millisecond)
+		diverged.divergeAtNextEntry()
+		s.writeFile(diverged)
+		allowSnapshots()
+		s.stopWhen("a snapshot is accepted", func() bool { return receiver.getEngine().stagedSnapshot != nil })
+		s.stopWhen("the snapshot is installed", func() bool { return receiver.getEngine().stagedSnapshot == nil })
+		s.requireTrue(receiver.disk.divergedIndex == 0, "the installed state has not diverged")
+	})
+}

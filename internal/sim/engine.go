@@ -2,6 +2,7 @@ package sim
 
 import (
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -130,12 +131,13 @@ func (e *engine) scheduleIO(device *taskGroup, latency time.Duration, run func()
 
 func (e *engine) maintainDisk() {
 	s := e.simulation
-	limit, isRecoveryDurable := e.core.TruncationLimit(), e.core.IsRecoveryDurable()
+	limits, isRecoveryDurable := e.core.GetTruncationLimits(), e.core.IsRecoveryDurable()
 	e.scheduleIO(&e.host.logWriter, s.writeLatency, func() {
 		if s.drawBool(float64(maintenanceInterval) / float64(s.flushInterval)) {
 			e.disk.store.Flush()
 		}
-		s.requireNoError(e.disk.log.Truncate(min(limit, e.disk.store.DurableIndex()), s.logRetentionBytes))
+		retention := replica.Retention{MinBytes: s.logRetentionBytes, StateBytes: s.stateBytes, MaxBytes: math.MaxUint64}
+		s.requireNoError(replica.TruncateLog(e.disk, limits, retention))
 		if isRecoveryDurable && e.disk.isCopied {
 			s.checkCopiedDiskIsCurrent(e)
 			e.disk.isCopied = false

@@ -49,6 +49,9 @@ type settings struct {
 	// flushInterval is the mean time between two flushes of a state store.
 	flushInterval     time.Duration
 	logRetentionBytes uint64
+	// stateBytes is replica.Retention.StateBytes.
+	stateBytes              uint64
+	minSnapshotTransferTime time.Duration
 	// floor is the first log index, revision, sequencer and session ID.
 	floor uint64
 }

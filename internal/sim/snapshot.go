@@ -3,7 +3,6 @@ package sim
 import (
 	"time"
 
-	"github.com/rookline/lockcell/internal/consensus"
 	"github.com/rookline/lockcell/internal/replica"
 	"github.com/rookline/lockcell/internal/state"
 	"github.com/rookline/lockcell/internal/wire"
@@ -11,9 +10,12 @@ import (
 
 const (
 	maxSnapshotTransferTime = 400 * time.Millisecond
+	snapshotOfferInterval   = 10 * time.Millisecond
 	snapshotRetryDelay      = 250 * time.Millisecond
 	// snapshotTimeout ends a transfer whose other side has stopped.
 	snapshotTimeout = 2 * time.Second
+	// snapshotStallTimeout ends the wait of a delivered snapshot, as in the server.
+	snapshotStallTimeout = 2 * time.Minute
 )
 
 // snapshotTransfer is one snapshot stream. Each side ends its part at most once.
@@ -22,12 +24,13 @@ type snapshotTransfer struct {
 	sender, receiver                 *engine
 	header                           *wire.PeerMessage
 	hasSenderEnded, hasReceiverEnded bool
+	isDelivered                      bool
 }
 
 func (e *engine) SendSnapshot(peer string, header *wire.PeerMessage) {
 	s, destination := e.simulation, e.simulation.findHost(peer)
 	t := &snapshotTransfer{simulation: s, sender: e, header: header}
-	s.schedule(&e.tasks, snapshotTimeout, func() { t.finish(false) })
+	s.schedule(&e.tasks, s.minSnapshotTransferTime+snapshotTimeout, func() { t.finish(false) })
 	s.schedule(&e.tasks, s.network.drawDelay(), func() {
 		if t.receiver = destination.getEngine(); t.receiver == nil || !t.isConnected() {
 			t.finish(false)
@@ -44,29 +47,49 @@ func (t *snapshotTransfer) isConnected() bool {
 
 func (t *snapshotTransfer) acceptHeader(core *replica.Core) {
 	s := t.simulation
-	if !core.AcceptsSnapshot(t.header) || t.receiver.isReceivingSnapshot {
+	if t.receiver.isReceivingSnapshot || !core.BeginSnapshot(t.header) {
 		t.finish(false)
 		return
 	}
 	t.receiver.isReceivingSnapshot = true
-	s.schedule(&t.receiver.tasks, snapshotTimeout, t.abortReceiver)
+	s.schedule(&t.receiver.tasks, s.minSnapshotTransferTime+snapshotTimeout, func() {
+		if !t.isDelivered {
+			t.abortReceiver()
+		}
+	})
+	s.schedule(&t.receiver.tasks, snapshotStallTimeout, t.abortReceiver)
 	s.schedule(&t.sender.tasks, s.network.drawDelay(), func() {
 		snapshot := &disk{store: t.sender.disk.store.Clone(), divergedIndex: t.sender.disk.divergedIndex}
 		snapshot.store.Flush()
-		s.schedule(&t.receiver.tasks, s.drawSkewedDuration(maxSnapshotTransferTime, 8), func() {
-			t.receiver.postToCore(func(core *replica.Core) { t.offerSnapshot(core, snapshot) })
-		})
+		t.scheduleOffer(s.minSnapshotTransferTime+s.drawSkewedDuration(maxSnapshotTransferTime, 8), snapshot)
+	})
+}
+
+func (t *snapshotTransfer) scheduleOffer(delay time.Duration, snapshot *disk) {
+	t.simulation.schedule(&t.receiver.tasks, delay, func() {
+		t.receiver.postToCore(func(core *replica.Core) { t.offerSnapshot(core, snapshot) })
 	})
 }
 
 func (t *snapshotTransfer) offerSnapshot(core *replica.Core, snapshot *disk) {
 	position, err := state.ReadPosition(snapshot.store)
 	t.simulation.requireNoError(err)
-	last := consensus.CommittedEntry{Index: position.Index, Term: position.Term, Configuration: position.Metadata}
-	if t.hasReceiverEnded || !core.StepSnapshot(t.header, last) {
+	t.isDelivered = true
+	decision := replica.SnapshotRefused
+	if !t.hasReceiverEnded {
+		decision = core.OfferSnapshot(position)
+	}
+	if decision == replica.SnapshotDeferred {
+		t.scheduleOffer(snapshotOfferInterval, snapshot)
+		return
+	}
+	if decision == replica.SnapshotRefused {
 		t.simulation.countState("discarded a received snapshot")
 		t.abortReceiver()
 		return
+	}
+	if core.Term() != t.header.Raft.Term {
+		t.simulation.countState("accepted a snapshot of an earlier term")
 	}
 	t.hasReceiverEnded, t.receiver.stagedSnapshot = true, snapshot
 	t.finish(t.isConnected())

@@ -4,6 +4,7 @@ import (
 	"archive/tar"
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,11 +12,14 @@ import (
 	"io"
 	"regexp"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/rookline/lockcell/internal/disk"
+	"github.com/rookline/lockcell/internal/kv"
 )
 
 // A snapshot stream is snapshotHeader, a tar archive of a checkpoint's files, and the CRC-32C of both.
@@ -23,6 +27,9 @@ const snapshotHeader = "lockcell snapshot 0001\n"
 
 // snapshotChunkBytes is the unit of reads, writes and rate limiting.
 const snapshotChunkBytes = 128 << 10
+
+// maxUnfinishedFiles bounds the received files that are being synced and verified.
+const maxUnfinishedFiles = 4
 
 // fileNamePattern matches the names of Pebble's files, none of which leaves its directory.
 var fileNamePattern = regexp.MustCompile(`^[0-9A-Za-z][0-9A-Za-z._-]{0,99}$`)
@@ -69,8 +76,37 @@ func archiveFile(archive *tar.Writer, fs vfs.FS, path string, buffer []byte) err
 	return err
 }
 
-// extractArchive durably stores the files of a snapshot stream in the directory at path.
-func extractArchive(r io.Reader, fs vfs.FS, path string) error {
+// extractArchive durably stores the files of a snapshot stream in the directory at path. It syncs
+// each file and passes it to verifyFile while the next ones arrive.
+func extractArchive(ctx context.Context, r io.Reader, fs vfs.FS, path string, verifyFile func(path string) error) error {
+	finishers, ctx := errgroup.WithContext(ctx)
+	finishers.SetLimit(maxUnfinishedFiles)
+	// Damage does not end the transfer: only the stream's checksum tells whether the sender has it too.
+	var damage atomic.Pointer[error]
+	err := extractFiles(&cancellableReader{ctx, r}, fs, path, func(file vfs.File, filePath string) {
+		finishers.Go(func() error {
+			err := errors.Join(file.Sync(), file.Close())
+			if err == nil {
+				err = verifyFile(filePath)
+			}
+			if errors.Is(err, kv.ErrCorrupt) {
+				damage.Store(&err)
+				return nil
+			}
+			return err
+		})
+	})
+	if err := cmp.Or(finishers.Wait(), err); err != nil {
+		return err
+	}
+	if err := damage.Load(); err != nil {
+		return *err
+	}
+	return disk.SyncDirectory(fs, path)
+}
+
+// extractFiles passes each written file to finishFile, which must close it.
+func extractFiles(r io.Reader, fs vfs.FS, path string, finishFile func(file vfs.File, path string)) error {
 	checksum := crc32.New(disk.CastagnoliTable)
 	input := io.TeeReader(r, checksum)
 	if err := expectBytes(input, "header", []byte(snapshotHeader)); err != nil {
@@ -88,14 +124,14 @@ func extractArchive(r io.Reader, fs vfs.FS, path string) error {
 		if header.Typeflag != tar.TypeReg || !fileNamePattern.MatchString(header.Name) {
 			return fmt.Errorf("%w: unexpected file %q", ErrInvalidSnapshot, header.Name)
 		}
-		if err := extractFile(archive, fs, fs.PathJoin(path, header.Name), buffer); err != nil {
+		filePath := fs.PathJoin(path, header.Name)
+		file, err := extractFile(archive, fs, filePath, buffer)
+		if err != nil {
 			return err
 		}
+		finishFile(file, filePath)
 	}
-	if err := expectBytes(r, "checksum", checksum.Sum(nil)); err != nil {
-		return err
-	}
-	return disk.SyncDirectory(fs, path)
+	return expectBytes(r, "checksum", checksum.Sum(nil))
 }
 
 func expectBytes(r io.Reader, description string, expected []byte) error {
@@ -109,16 +145,16 @@ func expectBytes(r io.Reader, description string, expected []byte) error {
 	return nil
 }
 
-func extractFile(content io.Reader, fs vfs.FS, path string, buffer []byte) error {
+func extractFile(content io.Reader, fs vfs.FS, path string, buffer []byte) (vfs.File, error) {
 	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
-	if _, err = io.CopyBuffer(file, content, buffer); err == nil {
-		err = file.Sync()
+	if _, err := io.CopyBuffer(file, content, buffer); err != nil {
+		return nil, errors.Join(err, file.Close())
 	}
-	return errors.Join(err, file.Close())
+	return file, nil
 }
 
 // limitedWriter delays writes according to a rate limiter.

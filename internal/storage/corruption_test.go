@@ -173,3 +173,21 @@ func TestDamagedSenderDoesNotSpreadItsDamage(t *testing.T) {
 	require.NoError(t, receiver.VerifyState(t.Context()))
 	require.ErrorIs(t, sender.VerifyState(t.Context()), kv.ErrCorrupt)
 }
+
+func TestReceiverFindsDamageInAnyBlockOfTheSender(t *testing.T) {
+	const flipsPerFile = 40
+	for _, suffix := range []string{".sst", ".blob"} {
+		fs := disktest.NewFS()
+		populateDirectory(t, testPath, Options{FS: fs})
+		receiver, path := openDirectory(t, "/receiver", Options{FS: fs}), findStateFile(t, fs, suffix)
+		size := len(disktest.ReadFile(t, fs, path))
+		for offset := size - 1; offset >= 0; offset -= size/flipsPerFile + 1 {
+			var stream bytes.Buffer
+			disktest.FlipBit(t, fs, path, offset)
+			require.NoError(t, writeArchive(&stream, fs, fs.PathDir(path)))
+			disktest.FlipBit(t, fs, path, offset)
+			_, err := receiver.ReceiveSnapshot(t.Context(), &stream)
+			require.ErrorIs(t, err, ErrSenderCorrupt, "%s, offset %d of %d", path, offset, size)
+		}
+	}
+}

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"context"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -50,21 +49,6 @@ func (r reader) NewIterator(lower, upper []byte) (kv.Iterator, error) {
 		return nil, r.database.Check(err)
 	}
 	return &iterator{database: r.database, source: source}, nil
-}
-
-// verifyChecksums reads every key and value, which checks the blocks that hold them.
-func (r reader) verifyChecksums(ctx context.Context) error {
-	all, err := r.NewIterator(nil, nil)
-	if err != nil {
-		return err
-	}
-	for exists := all.First(); exists && ctx.Err() == nil; exists = all.Next() {
-		_, _ = all.Value() // An error ends the iteration, and Close returns it.
-	}
-	if err := all.Close(); err != nil {
-		return err
-	}
-	return ctx.Err()
 }
 
 // view implements kv.View. It holds a reference to the database while snapshot is set.

@@ -64,7 +64,12 @@ func attributeToSender(err error) error {
 
 // VerifyState reads the whole state. If it finds damage, the store fails with kv.ErrCorrupt.
 func (d *Directory) VerifyState(ctx context.Context) error {
-	return d.state.Load().verifyChecksums(ctx)
+	database := d.state.Load().database
+	err := database.Scrub(ctx, d.snapshotLimiter)
+	if errors.Is(err, kv.ErrCorrupt) {
+		return database.Check(err)
+	}
+	return err
 }
 
 // runWhileOpen runs operation, during which the directory cannot close, unless it has failed.
@@ -82,19 +87,16 @@ func (s *Snapshot) receiveState(ctx context.Context, r io.Reader) error {
 	if err := d.runWhileOpen(func() error { return createDirectory(d.options.FS, path) }); err != nil {
 		return err
 	}
-	if err := extractArchive(&cancellableReader{ctx, r}, d.options.FS, path); err != nil {
+	verifyFile := func(filePath string) error { return d.state.Load().database.VerifyFile(ctx, filePath) }
+	if err := extractArchive(ctx, r, d.options.FS, path, verifyFile); err != nil {
 		return err
 	}
-	err := d.runWhileOpen(func() (err error) {
+	return d.runWhileOpen(func() (err error) {
 		if s.state, err = openStore(path, d.caches, d.options, false); err == nil {
 			d.staged[s] = struct{}{}
 		}
 		return err
 	})
-	if err != nil {
-		return err
-	}
-	return s.state.verifyChecksums(ctx)
 }
 
 // Reader reads the received state.
