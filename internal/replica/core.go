@@ -135,6 +135,10 @@ func (c *Core) GetStatus() *wire.ReplicaStatus {
 	if status.Problem == "" && c.view.Lagging {
 		status.Problem = "the replica's state lags behind the primary's"
 	}
+	if status.Problem == "" && !c.IsRecoveryDurable() {
+		// A replica can win an election as soon as its log has caught up, and a primary's view never lags.
+		status.Problem = "the replica is applying the log from before its start"
+	}
 	status.Ready = status.Problem == ""
 	if c.IsPrimary() {
 		times := c.GetElectionTimes()

@@ -140,3 +140,23 @@ func TestRestartedBackupWaitsForTheMasterLease(t *testing.T) {
 		s.runFor(consensus.MaxMasterLease)
 	})
 }
+
+func TestRestartedPrimaryIsNotReadyBeforeItHasAppliedItsAdmission(t *testing.T) {
+	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+		first, restarted := hosts[0], hosts[1]
+		restarted.cutPower()
+		s.writeFile(first)
+		restarted.start()
+		resumeApplier := s.pause(&restarted.applier)
+		s.waitUntil("the log has caught up", func() bool { return restarted.getEngine() != nil && restarted.getEngine().core.IsCaughtUp() })
+		allowCandidates := s.restrictCandidates(restarted)
+		first.resign()
+		core := restarted.getEngine().core
+		s.stopWhen("the restarted replica commits", func() bool { return core.GetStatus().Role == wire.RolePrimary })
+
+		s.requireTrue(!core.GetStatus().Ready, "the primary is not ready with the state from before its restart")
+		resumeApplier()
+		allowCandidates()
+		s.waitUntil("the primary is ready", func() bool { return core.GetStatus().Ready })
+	})
+}
