@@ -1,0 +1,148 @@
+package connections_test
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/internal/localcell"
+	"github.com/rookline/lockcell/internal/pki"
+)
+
+const (
+	// workerVariable holds a workerConfig as JSON, and makes the test binary a worker process.
+	workerVariable        = "CONNECTIONS_TEST_WORKER"
+	connectionsPerClient  = 2
+	concurrentClientCount = 32
+)
+
+type workerConfig struct {
+	Directory   string
+	ClientCount int
+	Endpoints   []string
+	TLS         pki.Files
+}
+
+// lockHolder is one client with a session and a lock. It is the client's Observer.
+type lockHolder struct {
+	path            string
+	cell            *client.Client
+	lock            *client.Lock
+	connectionCount atomic.Int32
+	wasUnsafe       atomic.Bool
+}
+
+func (h *lockHolder) ObserveSend(client.SendEvent)   {}
+func (h *lockHolder) ObserveReply(client.ReplyEvent) {}
+
+func (h *lockHolder) ObserveConnection(event client.ConnectionEvent) {
+	switch event.Kind {
+	case client.ConnectionOpened:
+		h.connectionCount.Add(1)
+	case client.ConnectionLost, client.ConnectionClosed:
+		h.connectionCount.Add(-1)
+	}
+}
+
+func (h *lockHolder) ObserveSession(event client.SessionEvent) {
+	if event.State != client.SessionSafe {
+		h.wasUnsafe.Store(true)
+	}
+}
+
+func (h *lockHolder) acquireLock(ctx context.Context, config client.Config) (err error) {
+	config.Observer = h
+	if h.cell, err = client.New(ctx, config); err != nil {
+		return err
+	}
+	session, err := h.cell.NewSession(ctx)
+	if err != nil {
+		return err
+	}
+	h.lock, err = session.TryAcquire(ctx, h.path)
+	return err
+}
+
+// checkRequests writes content under the original sequencer and reads it back.
+func (h *lockHolder) checkRequests(ctx context.Context, content string) error {
+	if _, err := h.cell.Put(ctx, h.path, []byte(content), client.FencedBy(h.lock), client.InSession(h.lock.Session())); err != nil {
+		return err
+	}
+	file, err := h.cell.Get(ctx, h.path)
+	if err == nil && string(file.Content) != content {
+		return fmt.Errorf("the content is %q, expected %q", file.Content, content)
+	}
+	return err
+}
+
+func (h *lockHolder) waitForConnections(ctx context.Context) error {
+	return localcell.WaitUntil(ctx, "wait for the connections", func() error {
+		if actual := h.connectionCount.Load(); actual < connectionsPerClient {
+			return fmt.Errorf("%d connections are open, expected %d", actual, connectionsPerClient)
+		}
+		return nil
+	})
+}
+
+func runOnAll(holders []lockHolder, action func(*lockHolder, context.Context) error) error {
+	ctx, cancel := context.WithTimeout(context.Background(), stepTimeout)
+	defer cancel()
+	var group errgroup.Group
+	group.SetLimit(concurrentClientCount)
+	for index := range holders {
+		group.Go(func() error {
+			if err := action(&holders[index], ctx); err != nil {
+				return fmt.Errorf("client %s: %w", holders[index].path, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// runWorker connects the clients. For each line of standard input it checks their requests and
+// connections, and prints how many of their sessions have ever been in jeopardy or expired.
+func runWorker(encodedConfig string) error {
+	var config workerConfig
+	if err := json.Unmarshal([]byte(encodedConfig), &config); err != nil {
+		return err
+	}
+	credentials, err := client.LoadCredentials(config.TLS.CA, config.TLS.Certificate, config.TLS.Key)
+	if err != nil {
+		return err
+	}
+	holders := make([]lockHolder, config.ClientCount)
+	for index := range holders {
+		holders[index].path = fmt.Sprint(config.Directory, "/", index)
+	}
+	err = runOnAll(holders, func(h *lockHolder, ctx context.Context) error {
+		return h.acquireLock(ctx, client.Config{Endpoints: config.Endpoints, Credentials: credentials})
+	})
+	for lines := bufio.NewScanner(os.Stdin); err == nil && lines.Scan(); {
+		err = checkHolders(holders, lines.Text())
+	}
+	return err
+}
+
+func checkHolders(holders []lockHolder, content string) error {
+	if err := runOnAll(holders, (*lockHolder).waitForConnections); err != nil {
+		return err
+	}
+	if err := runOnAll(holders, func(h *lockHolder, ctx context.Context) error { return h.checkRequests(ctx, content) }); err != nil {
+		return err
+	}
+	unsafeCount := 0
+	for index := range holders {
+		if holders[index].wasUnsafe.Load() {
+			unsafeCount++
+		}
+	}
+	_, err := fmt.Println(unsafeCount)
+	return err
+}
