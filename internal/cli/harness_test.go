@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -102,6 +103,9 @@ func (r commandRunner) start(arguments ...string) *commandProcess {
 	process.Cmd = exec.CommandContext(celltest.NewContext(r.t), celltest.GetBinary(r.t), slices.Concat(r.flags, arguments)...)
 	process.Env = append(os.Environ(), "BINARY="+process.Path)
 	process.Stdout, process.Stderr, process.WaitDelay = writer, &process.stderr, time.Second
+	// In the process group of the test, a stopped process would get SIGHUP and SIGCONT from the kernel
+	// when the shell that started the test exits and orphans that group.
+	process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	require.NoError(r.t, process.Start())
 	r.t.Cleanup(func() {
 		_ = process.Wait() // The end of the test has killed it, unless wait was called.
