@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,19 +10,16 @@ import (
 	"strconv"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/rookline/lockcell/internal/clock"
 )
-
-// sendTimeout keeps a stopped supervisor, whose socket fills up, from blocking the holder.
-const sendTimeout = 10 * time.Millisecond
 
 // Process is the holder's handle of a supervised command.
 type Process struct {
 	socket *os.File
 	// processGroupID is 0 unless the command is running.
 	processGroupID atomic.Int64
+	unsentSignal   syscall.Signal
 	done           chan struct{}
 	result         *Result
 	err            error
@@ -76,14 +74,34 @@ func (p *Process) killCommand() {
 	}
 }
 
-// Update replaces the deadlines and forwards signal, unless it is 0.
+// Update replaces the deadlines and forwards signal, unless it is 0. A signal that cannot be sent is
+// forwarded by a later call. Calls must not overlap.
 func (p *Process) Update(deadlines Deadlines, signal syscall.Signal) {
+	p.unsentSignal = cmp.Or(signal, p.unsentSignal)
 	// A lost message leaves earlier deadlines in force, and Done reports a dead supervisor.
-	_ = p.socket.SetWriteDeadline(time.Now().Add(sendTimeout))
-	_ = json.NewEncoder(p.socket).Encode(instruction{Deadlines: deadlines, Signal: signal})
-	if clock.Now() >= deadlines.KillAt {
+	err := p.sendInstruction(instruction{Deadlines: deadlines, Signal: p.unsentSignal})
+	if err == nil {
+		p.unsentSignal = 0
+	}
+	// If the supervisor exited while this process was stopped, the group ID may belong to another program by now.
+	if clock.Now() >= deadlines.KillAt && !errors.Is(err, syscall.EPIPE) {
 		p.killCommand()
 	}
+}
+
+// sendInstruction makes one nonblocking write, so a stopped supervisor with a full socket cannot block
+// the holder. A write deadline could pass before the attempt on a busy machine.
+func (p *Process) sendInstruction(message instruction) error {
+	encoded, err := json.Marshal(message)
+	if err != nil {
+		return err
+	}
+	socket, err := p.socket.SyscallConn()
+	if err != nil {
+		return err
+	}
+	closedErr := socket.Control(func(descriptor uintptr) { _, err = syscall.Write(int(descriptor), encoded) })
+	return cmp.Or(closedErr, err)
 }
 
 // Done is closed when every process in the group of the command has exited or been killed.
