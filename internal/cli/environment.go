@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/pflag"
@@ -14,16 +15,22 @@ func getVariableName(flagName string) string {
 	return "LOCKCELL_" + strings.ToUpper(strings.ReplaceAll(flagName, "-", "_"))
 }
 
+// guardFlagNames are the flags whose empty variable is an error, because ignoring it would make a
+// conditional write unconditional or execute a repeated one twice.
+var guardFlagNames = []string{"if-revision", "request-id"}
+
 // applyEnvironment sets each flag that is absent from the command line from its environment
-// variable. An empty variable counts as unset. --help and --version have no variable, because
-// container images commonly define LOCKCELL_VERSION for another purpose.
+// variable. An empty variable counts as unset, except for guardFlagNames. --help and --version have no
+// variable, because container images commonly define LOCKCELL_VERSION for another purpose.
 func applyEnvironment(flags *pflag.FlagSet) error {
 	var failures []error
 	flags.VisitAll(func(flag *pflag.Flag) {
 		variable := getVariableName(flag.Name)
+		value, isDefined := os.LookupEnv(variable)
 		// An environment file with CRLF line endings leaves a carriage return in each value.
-		value := strings.TrimSpace(os.Getenv(variable))
-		if flag.Changed || value == "" || flag.Name == "help" || flag.Name == "version" {
+		value = strings.TrimSpace(value)
+		isSet := value != "" || isDefined && slices.Contains(guardFlagNames, flag.Name)
+		if flag.Changed || !isSet || flag.Name == "help" || flag.Name == "version" {
 			return
 		}
 		if err := flags.Set(flag.Name, value); err != nil {

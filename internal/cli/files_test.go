@@ -135,3 +135,14 @@ func TestLargeNumbersInEveryFormat(t *testing.T) {
 		require.Greater(t, uint64(min(previous.Sequencer, previous.SessionID, revision)), boundary)
 	}
 }
+
+func TestEmptyVariableRemovesNoGuard(t *testing.T) {
+	_, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	runner.putFile("/a", "kept")
+	for _, variable := range []string{"LOCKCELL_IF_REVISION", "LOCKCELL_REQUEST_ID"} {
+		t.Setenv(variable, "")
+		runner.run("put", "/a").requireExit(exitUsage, variable)
+		runner.run("rm", "/a").requireExit(exitUsage, variable)
+	}
+	require.Equal(t, "kept", runner.getOutput("get", "/a"))
+}
