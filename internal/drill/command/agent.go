@@ -29,7 +29,7 @@ func newAgentCommand(config Config) *cobra.Command {
 		Long: "Run replicas and workers on this machine for a drill with --inventory.\n\n" +
 			"The agent accepts only a runner that has the same token, and only the drill's typed operations.\n" +
 			"It removes the processes and files of a run when the runner disconnects or is silent for a minute.",
-		Example: "  openssl rand -hex 32 > drill.token    # once; copy it to every machine\n" +
+		Example: "  (umask 077; openssl rand -hex 32 > drill.token)    # once; copy it to every machine\n" +
 			"  lockcell drill agent --token-file drill.token",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return flags.runAgent(command, config) },

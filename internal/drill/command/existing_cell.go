@@ -60,3 +60,19 @@ func (f *existingCellFlags) loadCell() (*runner.ExternalCell, error) {
 	cell.Credentials.KeyPEM, keyErr = pki.ReadFile(f.tls.Key)
 	return cell, errors.Join(caErr, certificateErr, keyErr)
 }
+
+// checkKeyMayBeSent keeps a key that has every permission from reaching the agents. An operator's shell
+// commonly has one in LOCKCELL_TLS_KEY, and only a new CA revokes it. cell may be nil.
+func checkKeyMayBeSent(cell *runner.ExternalCell) error {
+	if cell == nil || cell.Credentials.KeyPEM == nil {
+		return nil
+	}
+	chain, err := pki.ParseCertificates(cell.Credentials.CertificatePEM)
+	if err != nil {
+		return err
+	}
+	if role := pki.GetRole(chain[0]); role != pki.RoleClient {
+		return fmt.Errorf("--tls-cert has the role %s, expected client: --inventory sends its key to every worker agent", role)
+	}
+	return nil
+}

@@ -159,6 +159,9 @@ func (f *runFlags) loadInventory() error {
 	if f.LocalAgent.ServerExecutable != "" {
 		return errors.New("with --inventory, pass --server-binary to the agents")
 	}
+	if err := checkKeyMayBeSent(f.ExternalCell); err != nil {
+		return err
+	}
 	if f.tokenPath == "" {
 		return errors.New("--inventory needs --token-file, with the token of the agents")
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/rookline/lockcell/internal/celltest"
 	"github.com/rookline/lockcell/internal/drill/agent"
 	"github.com/rookline/lockcell/internal/drill/report"
+	"github.com/rookline/lockcell/internal/pki"
 )
 
 // blockedScript prints "> wait" and then keeps a paused replica, proxies and workers alive.
@@ -114,4 +115,42 @@ func TestExistingCellIsCheckedUnderNewPrefix(t *testing.T) {
 	}
 	runner := startRunner(t, "startnodes 3", flag)
 	require.EqualError(t, runner.Wait(), "exit status 2")
+}
+
+func TestOnlyAClientKeyIsSentToAgents(t *testing.T) {
+	t.Parallel()
+	cell, tokenPath := celltest.Start(t, celltest.Options{ReplicaCount: 1, TLS: true}), writeFile(t, strings.Repeat("t", 32))
+	_, address := startAgent(t, tokenPath)
+	flags := []string{"--existing-cell", cell.Endpoints()[0], "--inventory", writeFile(t, "worker "+address), "--token-file", tokenPath}
+	operatorFlags := celltest.BuildTLSArguments(cell.OperatorFiles)
+	runner := startRunner(t, "do createfile 1", append(flags, operatorFlags...)...)
+	require.EqualError(t, runner.Wait(), "exit status 2")
+	require.Contains(t, runner.readOutput(), "has the role operator")
+
+	require.NoError(t, exec.Command(celltest.GetBinary(t), append(operatorFlags, "acl", "set", "/drill", "drill", "read,write,lock", "--endpoints", cell.Endpoints()[0])...).Run())
+	clientFlags := celltest.BuildTLSArguments(cell.Authority.Issue("drill", pki.RoleClient))
+	startRunner(t, "do createfile 1", append(flags, clientFlags...)...).requireVerdict(report.VerdictPassed)
+}
+
+func TestOutputDirectoryLosesOnlyEarlierResults(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	scriptPath := writeFile(t, "startnodes 3; partition backup; heal; profilenode any 0 kind=heap; do createfile 1")
+	runDrill := func() ([]byte, error) {
+		return exec.CommandContext(t.Context(), celltest.GetBinary(t), "drill", "run", scriptPath, "--output-dir", directory).CombinedOutput()
+	}
+	for range 2 {
+		output, err := runDrill()
+		require.NoError(t, err, "%s", output)
+	}
+	for _, name := range []string{"data/orders.db", "logs/application.log"} {
+		path := filepath.Join(directory, name)
+		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+		require.NoError(t, os.WriteFile(path, nil, 0o600))
+		output, err := runDrill()
+		require.Error(t, err)
+		require.Contains(t, string(output), name)
+		require.FileExists(t, filepath.Join(directory, agent.FormatHistoryPath(0)))
+		require.NoError(t, os.Remove(path))
+	}
 }

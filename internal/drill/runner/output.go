@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"time"
 
@@ -29,7 +30,7 @@ const (
 )
 
 // prepareOutputDirectory creates and locks directory and removes the results of an earlier run. It
-// deletes nothing in a directory that has no run.json.
+// deletes nothing in a directory that has no run.json, or other files among those results.
 func prepareOutputDirectory(directory string) (lock io.Closer, err error) {
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return nil, err
@@ -49,19 +50,38 @@ func prepareOutputDirectory(directory string) (lock io.Closer, err error) {
 	return file, nil
 }
 
+// generatedPathPattern matches what a run creates in the subdirectories of its output directory.
+var generatedPathPattern = regexp.MustCompile(`^(data/data-\d+|history/worker-\d+\.history|logs/(r\d+|r\d+-proxy|worker-\d+)\.log|profiles/\d+-r\d+\.\w+)$`)
+
 func removeEarlierResults(directory string) error {
 	_, loadErr := history.LoadRun(directory)
-	names := slices.Concat(agent.ResultDirectories, []string{localDataDirectory, report.JSONFileName, "report.html", history.RunFileName})
+	names := slices.Concat(agent.ResultDirectories, []string{localDataDirectory, report.JSONFileName, report.HTMLFileName, history.RunFileName})
 	for _, name := range names {
-		path := filepath.Join(directory, name)
-		if _, err := os.Lstat(path); err == nil && loadErr != nil {
+		if path := findForeignPath(directory, name, loadErr == nil); path != "" {
 			return fmt.Errorf("%s exists and is not from an earlier drill: select another output directory", path)
 		}
-		if err := os.RemoveAll(path); err != nil {
+	}
+	for _, name := range names {
+		if err := os.RemoveAll(filepath.Join(directory, name)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// findForeignPath returns the path of name in directory, or of an entry in it, that no run created, or "".
+func findForeignPath(directory, name string, hasEarlierRun bool) string {
+	path := filepath.Join(directory, name)
+	if _, err := os.Lstat(path); err == nil && !hasEarlierRun {
+		return path
+	}
+	entries, _ := os.ReadDir(path) // A directory that cannot be read cannot be emptied either.
+	for _, entry := range entries {
+		if !generatedPathPattern.MatchString(name + "/" + entry.Name()) {
+			return filepath.Join(path, entry.Name())
+		}
+	}
+	return ""
 }
 
 // collectResults completes the histories, ends all processes and copies the result files. An
