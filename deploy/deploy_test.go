@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -84,4 +85,22 @@ func TestAlertsFireOnlyOnTheirFaults(t *testing.T) {
 	runProgram(t, promtool, "check", "config", "--syntax-only", "prometheus/prometheus.yml")
 	runProgram(t, promtool, "test", "rules", "prometheus/alerts_test.yml")
 	require.Equal(t, findMatches(t, `alert: (\w+)`, "prometheus/alerts.yml"), findMatches(t, `alertname="(\w+)"`, "prometheus/alerts_test.yml"))
+}
+
+func TestBuildContextHasOnlyTheCopiedSources(t *testing.T) {
+	expected := []string{"*", "!go.mod", "!go.sum"}
+	for _, directory := range findMatches(t, `(?m)^COPY (\w+) `, "Dockerfile") {
+		expected = append(expected, "!"+directory)
+	}
+	require.Equal(t, expected, findMatches(t, `(?m)^([^#\n].*)$`, "../.dockerignore"))
+}
+
+func TestGitIgnoresTheSecretsOfTheManual(t *testing.T) {
+	git, repository := celltest.FindProgram(t, "git"), t.TempDir()
+	patternsPath, err := filepath.Abs("../.gitignore")
+	require.NoError(t, err)
+	runProgram(t, git, "init", repository)
+	for _, path := range []string{"certs/ca.key", "machines/r1/replica.key", "pods/lockcell-0.key", "cell.backup", "drill.token"} {
+		runProgram(t, git, "-C", repository, "-c", "core.excludesFile="+patternsPath, "check-ignore", path)
+	}
 }
