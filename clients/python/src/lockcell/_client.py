@@ -152,7 +152,9 @@ class Client:
         return session
 
     def close(self) -> None:
-        """Close all sessions, watches and connections."""
+        """Close all sessions, watches and connections. In a forked process this does nothing."""
+        if self._transport.is_inherited:
+            return
         self._close_sessions()
         self._transport.close()
         self._close_sessions()  # Those that other threads created meanwhile stop renewing.

@@ -5,8 +5,11 @@ import socket
 import ssl
 import threading
 from collections.abc import Iterator
+from http import HTTPStatus
 from http.client import HTTPConnection, HTTPSConnection
 from urllib.parse import urlsplit
+
+from ._errors import UnauthenticatedError
 
 _MAX_IDLE_CONNECTIONS = 16
 
@@ -23,6 +26,7 @@ class Endpoint:
             raise ValueError(f"endpoint {address!r} is not HOST:PORT")
         self.address = url.netloc
         self._ssl_context = ssl_context
+        self._is_scheme_confirmed = ssl_context is not None
         self._mutex = threading.Lock()
         self._idle_connections: list[HTTPConnection] = []
         self._waiting_sockets: set[socket.socket] = set()
@@ -66,8 +70,23 @@ class Endpoint:
             if self._ssl_context
             else HTTPConnection(self.address, timeout=timeout)
         )
-        connection.connect()
+        with contextlib.ExitStack() as cleanup:
+            cleanup.callback(connection.close)
+            if not self._is_scheme_confirmed:
+                self._confirm_plain_http(connection)
+            if connection.sock is None:
+                connection.connect()
+            cleanup.pop_all()
         return connection
+
+    def _confirm_plain_http(self, connection: HTTPConnection) -> None:
+        """Fail before any path or content is sent unencrypted to a replica that expects TLS."""
+        connection.request("GET", "/livez")
+        with connection.getresponse() as response:
+            if response.status == HTTPStatus.BAD_REQUEST:
+                raise UnauthenticatedError(f"{self.address} requires TLS; pass ssl_context")
+            response.read()
+        self._is_scheme_confirmed = True
 
     def close_idle_connections(self) -> None:
         with self._mutex:

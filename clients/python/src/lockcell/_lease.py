@@ -47,6 +47,8 @@ class Lease:
             ).start()
 
     def get_state(self) -> SessionState:
+        if self._transport.is_inherited:
+            return SessionState.CLOSED
         with self._changed:
             now = read_clock()
             if now >= self._deadline + _GRACE_PERIOD_SECONDS:
@@ -54,6 +56,8 @@ class Lease:
             return self._final_state or (SessionState.SAFE if now < self._deadline else SessionState.JEOPARDY)
 
     def get_remaining_seconds(self) -> float:
+        if self._transport.is_inherited:
+            return 0.0
         with self._changed:
             return 0.0 if self._final_state else max(0.0, self._deadline - read_clock())
 

@@ -102,6 +102,8 @@ class Session:
 
         If the cell is unavailable, this returns after the client's timeout and the lease expires instead.
         """
+        if self._transport.is_inherited:
+            return
         self._lease.end(SessionState.CLOSED)
         with self._claims_changed:
             was_closed, self._is_closed = self._is_closed, True

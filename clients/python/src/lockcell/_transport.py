@@ -1,6 +1,7 @@
 """Retries and endpoint failover."""
 
 import json
+import os
 import random
 import ssl
 import threading
@@ -16,6 +17,7 @@ from ._endpoint import Endpoint
 from ._errors import (
     InvalidArgumentError,
     OutcomeUnknownError,
+    RejectedError,
     UnauthenticatedError,
     UnavailableError,
     parse_error,
@@ -95,6 +97,16 @@ class Transport:
         random.shuffle(self._endpoints)
         self._mutex = threading.Lock()
         self._closed = threading.Event()
+        self._process_id = os.getpid()
+
+    @property
+    def is_inherited(self) -> bool:
+        """Whether this process is a fork of the creator, whose sockets and sessions it must not use."""
+        return os.getpid() != self._process_id
+
+    def check_not_inherited(self) -> None:
+        if self.is_inherited:
+            raise RejectedError(f"this client belongs to process {self._process_id}; create one after a fork")
 
     @property
     def is_closed(self) -> bool:
@@ -140,6 +152,7 @@ class Transport:
 
     def retry(self, attempt: Callable[[Endpoint, float], _Result], deadline: float) -> _Result:
         """Call `attempt` with one endpoint after another, with a backoff after each full round."""
+        self.check_not_inherited()
         backoff = _MIN_BACKOFF_SECONDS
         description = "no attempt was made"
         while True:

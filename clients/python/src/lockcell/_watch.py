@@ -55,6 +55,7 @@ class Watch:
         return self
 
     def __next__(self) -> Event:
+        self._transport.check_not_inherited()
         with self._reader_mutex:
             while not self._has_ended():
                 if self._events:
@@ -69,6 +70,8 @@ class Watch:
 
     def close(self) -> None:
         """End the iteration."""
+        if self._transport.is_inherited:
+            return
         self._is_closed = True
         if stream := self._stream:
             interrupt_socket(stream.connection_socket)
