@@ -149,6 +149,31 @@ func TestFailedSaveKeepsPreviousFile(t *testing.T) {
 	require.Equal(t, os.FileMode(0o600), status.Mode())
 }
 
+func TestSaveReplacesOnlyAnEmptyFileOrABackupThatIsNotNewer(t *testing.T) {
+	next, path := createBackup(t, 1), filepath.Join(t.TempDir(), "cell.backup")
+	newer, err := os.ReadFile("testdata/version1.backup")
+	require.NoError(t, err)
+	for _, test := range []struct {
+		previous      []byte
+		expectedError string
+	}{{nil, ""}, {createBackup(t, 0), ""}, {newer, "it has revision"}, {[]byte("a private key"), "does not start with"}} {
+		require.NoError(t, os.WriteFile(path, test.previous, 0o600))
+		_, saveErr := SaveFile(path, func(w io.Writer) error {
+			_, err := w.Write(next)
+			return err
+		})
+		actual, err := os.ReadFile(path)
+		require.NoError(t, err)
+		if test.expectedError == "" {
+			require.NoError(t, saveErr)
+			require.Equal(t, next, actual)
+		} else {
+			require.ErrorContains(t, saveErr, test.expectedError)
+			require.Equal(t, test.previous, actual)
+		}
+	}
+}
+
 func FuzzVerify(f *testing.F) {
 	valid := createBackup(f, 3)
 	f.Add(valid)

@@ -21,7 +21,7 @@ func Verify(r io.Reader) (Summary, error) {
 
 // scanFile calls visit for each record. The records are verified only when it returns nil.
 func scanFile(r io.Reader, visit func(key, value []byte) error) (Summary, error) {
-	input := &fileReader{buffered: bufio.NewReaderSize(r, bufferBytes), checksum: sha256.New()}
+	input := newFileReader(r)
 	err := input.readHeader()
 	if err == nil {
 		err = input.readRecords(visit)
@@ -43,6 +43,10 @@ type fileReader struct {
 	buffered *bufio.Reader
 	checksum hash.Hash
 	summary  Summary
+}
+
+func newFileReader(r io.Reader) *fileReader {
+	return &fileReader{buffered: bufio.NewReaderSize(r, bufferBytes), checksum: sha256.New()}
 }
 
 func (f *fileReader) Read(buffer []byte) (int, error) {

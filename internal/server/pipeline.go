@@ -48,6 +48,9 @@ func (e *engine) maintainDirectory(request maintenance) error {
 	if err := e.truncateLog(request.truncationLimits); err != nil {
 		return err
 	}
+	if request.isRecoveryDurable {
+		e.directory.MarkSetAsideSuperseded()
+	}
 	if request.isRecoveryDurable && e.directory.IsCopied() {
 		return e.directory.ClearCopied()
 	}

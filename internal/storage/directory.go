@@ -48,6 +48,8 @@ type Directory struct {
 	snapshotLimiter *rate.Limiter
 	removals        sync.WaitGroup
 
+	markSupersededOnce sync.Once
+
 	// mutex serializes changes of the layout.
 	mutex    sync.Mutex
 	staged   map[*Snapshot]struct{}

@@ -74,6 +74,9 @@ func TestMissingPartIsCorruptUntilSetAside(t *testing.T) {
 	path := t.TempDir()
 	for _, name := range []string{metadataName, logName, initialStateName} {
 		populateDirectory(t, path, Options{})
+		caughtUp := openDirectory(t, path, Options{})
+		caughtUp.MarkSetAsideSuperseded()
+		require.NoError(t, caughtUp.Close())
 		require.NoError(t, os.RemoveAll(filepath.Join(path, dataName, name)))
 		for range 2 {
 			_, err := Open(path, Options{})

@@ -22,6 +22,8 @@ const (
 	dataName       = "replica-data"
 	stagingSuffix  = ".new"
 	setAsideSuffix = ".set-aside"
+	// secondSetAsideSuffix holds data that was lost before it had superseded that of setAsideSuffix.
+	secondSetAsideSuffix = ".set-aside-2"
 )
 
 // Names in the subdirectory dataName.
@@ -173,38 +175,4 @@ func checkEmpty(fs vfs.FS, path string) error {
 		}
 	}
 	return err
-}
-
-// SetAside moves the data of the closed directory at path to a subdirectory, where it replaces the
-// data of any earlier call. The next Open finds an empty directory. After a crash, either all of the
-// data is in use or none. Data in an unsupported format is not moved.
-func SetAside(path string, options Options) error {
-	fs := options.withDefaults().FS
-	lock, err := lockDirectory(fs, path)
-	if err == nil {
-		err = errors.Join(moveDataAside(fs, path), lock.Close())
-	}
-	if err != nil {
-		return fmt.Errorf("set aside data directory %s: %w", path, err)
-	}
-	return nil
-}
-
-func moveDataAside(fs vfs.FS, path string) error {
-	dataPath := fs.PathJoin(path, dataName)
-	if _, err := fs.Stat(dataPath); errors.Is(err, os.ErrNotExist) {
-		return disk.SyncDirectory(fs, path)
-	} else if err != nil {
-		return err
-	}
-	if _, err := readMetadata(fs, dataPath); errors.Is(err, ErrUnsupportedFormat) {
-		return err
-	}
-	if err := fs.RemoveAll(dataPath + setAsideSuffix); err != nil {
-		return err
-	}
-	if err := fs.Rename(dataPath, dataPath+setAsideSuffix); err != nil {
-		return err
-	}
-	return disk.SyncDirectory(fs, path)
 }

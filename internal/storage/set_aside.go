@@ -1,0 +1,83 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rookline/lockcell/internal/disk"
+)
+
+// supersededName is an empty file that marks set-aside data as replaceable.
+const supersededName = "superseded"
+
+// MarkSetAsideSuperseded declares that d has caught up with its cell, so that the next SetAside may delete
+// the data of the previous one. Only the first call does I/O. A lost mark only keeps that data longer, so
+// it is not synced, and errors are ignored.
+func (d *Directory) MarkSetAsideSuperseded() {
+	d.markSupersededOnce.Do(func() {
+		fs := d.options.FS
+		if marker, err := fs.Create(fs.PathJoin(d.dataPath+setAsideSuffix, supersededName), vfs.WriteCategoryUnspecified); err == nil {
+			_ = marker.Close()
+		}
+	})
+}
+
+// SetAside moves the data of the closed directory at path to a subdirectory. The data of an earlier call
+// may be the last copy, and stays unless MarkSetAsideSuperseded was called since. The next Open finds an
+// empty directory. After a crash, either all of the data is in use or none. Data in an unsupported format
+// is not moved.
+func SetAside(path string, options Options) error {
+	fs := options.withDefaults().FS
+	lock, err := lockDirectory(fs, path)
+	if err == nil {
+		err = errors.Join(moveDataAside(fs, path), lock.Close())
+	}
+	if err != nil {
+		return fmt.Errorf("set aside data directory %s: %w", path, err)
+	}
+	return nil
+}
+
+func moveDataAside(fs vfs.FS, path string) error {
+	dataPath := fs.PathJoin(path, dataName)
+	if _, err := fs.Stat(dataPath); errors.Is(err, os.ErrNotExist) {
+		return disk.SyncDirectory(fs, path)
+	} else if err != nil {
+		return err
+	}
+	if _, err := readMetadata(fs, dataPath); errors.Is(err, ErrUnsupportedFormat) {
+		return err
+	}
+	destination, err := freeSetAsidePath(fs, dataPath)
+	if err != nil {
+		return err
+	}
+	if err := fs.Rename(dataPath, destination); err != nil {
+		return err
+	}
+	return disk.SyncDirectory(fs, path)
+}
+
+// freeSetAsidePath deletes the replaceable set-aside data and returns the path for the next.
+func freeSetAsidePath(fs vfs.FS, dataPath string) (string, error) {
+	firstPath, secondPath := dataPath+setAsideSuffix, dataPath+secondSetAsideSuffix
+	if err := fs.RemoveAll(secondPath); err != nil {
+		return "", err
+	}
+	if _, err := fs.Stat(firstPath); errors.Is(err, os.ErrNotExist) {
+		return firstPath, nil
+	}
+	if _, err := fs.Stat(fs.PathJoin(firstPath, supersededName)); errors.Is(err, os.ErrNotExist) {
+		return secondPath, nil
+	} else if err != nil {
+		return "", err
+	}
+	// An interrupted deletion in place could leave a remainder that has lost its mark.
+	if err := fs.Rename(firstPath, secondPath); err != nil {
+		return "", err
+	}
+	return firstPath, fs.RemoveAll(secondPath)
+}
