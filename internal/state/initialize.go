@@ -1,8 +1,6 @@
 package state
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/rookline/lockcell/internal/kv"
@@ -47,8 +45,8 @@ func (m *Machine) initialize(floor uint64) {
 	}
 	if h.IsRestored {
 		h.GrantsResumeAt = max(h.GrantsResumeAt, h.LeaseClock+max(h.LongestLease, wire.DefaultSessionLease)+h.LongestLockDelay)
-		for _, id := range slices.Sorted(maps.Keys(m.sessions.byID)) {
-			m.endSession(m.sessions.byID[id], wire.Event_CELL_RESTORED)
+		for _, ended := range m.sessions.listInOrder() {
+			m.endSession(ended, wire.Event_CELL_RESTORED)
 		}
 		h.Revision++
 	}

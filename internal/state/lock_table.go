@@ -10,8 +10,6 @@ import (
 // lock is in memory while it has a claim or a lock-delay.
 type lock struct {
 	path span
-	// nextWithHash chains the locks whose paths have one hash.
-	nextWithHash reference
 	// claims is in order of serial. Grants follow that order, so the holders precede firstWaiter.
 	claims      list
 	firstWaiter reference
@@ -54,66 +52,62 @@ type claim struct {
 
 type lockTable struct {
 	slab[lock]
-	claims slab[claim]
-	text   arena
-	// seed is random. It affects only which locks share a chain.
-	seed       maphash.Seed
-	byPathHash map[uint64]reference
-	// claimByOwner is keyed by getOwnerKey.
-	claimByOwner map[uint64]reference
+	claims     slab[claim]
+	text       arena
+	byPathHash referenceIndex
+	// claimByOwner is keyed by lock and session.
+	claimByOwner referenceIndex
 	// sharedHolders is keyed by sequencer. An exclusive holder is the first claim of its lock.
 	sharedHolders map[uint64]reference
 	delayTimers   timerHeap
 }
 
-func getOwnerKey(lock, session reference) uint64 { return uint64(lock)<<32 | uint64(session) }
+func hashOwner(lock, session reference) uint32 {
+	return hashIndexKey(uint64(lock)<<32 | uint64(session))
+}
 
 func (t *lockTable) getLockLinks(r reference) *links    { return &t.claims.get(r).lockLinks }
 func (t *lockTable) getSessionLinks(r reference) *links { return &t.claims.get(r).sessionLinks }
 func (t *lockTable) getPath(r reference) []byte         { return t.text.get(t.get(r).path) }
 
+func (t *lockTable) hashPath(r reference) uint32 {
+	return uint32(maphash.Bytes(indexSeed, t.getPath(r)))
+}
+
 func (t *lockTable) find(path string) reference {
-	found := t.byPathHash[maphash.String(t.seed, path)]
-	for found != none && string(t.getPath(found)) != path {
-		found = t.get(found).nextWithHash
-	}
-	return found
+	return t.byPathHash.find(uint32(maphash.String(indexSeed, path)), func(r reference) bool { return string(t.getPath(r)) == path })
 }
 
 // findClaim accepts none as lock.
 func (t *lockTable) findClaim(lock, session reference) (reference, *claim) {
-	if lock != none {
-		if found := t.claimByOwner[getOwnerKey(lock, session)]; found != none {
-			return found, t.claims.get(found)
-		}
+	if lock == none {
+		return none, nil
 	}
-	return none, nil
+	found := t.claimByOwner.find(hashOwner(lock, session), func(r reference) bool {
+		c := t.claims.get(r)
+		return c.lock == lock && c.session == session
+	})
+	if found == none {
+		return none, nil
+	}
+	return found, t.claims.get(found)
 }
 
 func (t *lockTable) insert(path string) reference {
-	hash := maphash.String(t.seed, path)
 	inserted, l := t.allocate()
-	l.path, l.nextWithHash = storeInArena(&t.text, path), t.byPathHash[hash]
-	t.byPathHash[hash] = inserted
+	l.path = storeInArena(&t.text, path)
+	t.indexLock(inserted)
 	return inserted
 }
+
+func (t *lockTable) indexLock(r reference) { t.byPathHash.insert(t.hashPath(r), r) }
 
 func (t *lockTable) removeIfUnused(r reference) {
 	l := t.get(r)
 	if l.claims.first != none || l.delaySerial != 0 {
 		return
 	}
-	hash := maphash.Bytes(t.seed, t.getPath(r))
-	first := t.byPathHash[hash]
-	link := &first
-	for *link != r {
-		link = &t.get(*link).nextWithHash
-	}
-	if *link = l.nextWithHash; first == none {
-		delete(t.byPathHash, hash)
-	} else {
-		t.byPathHash[hash] = first
-	}
+	t.byPathHash.remove(t.hashPath(r), r)
 	t.text.release(l.path)
 	t.release(r)
 }
@@ -129,7 +123,7 @@ func (t *lockTable) appendWaiter(c claim, owner *session) *claim {
 
 func (t *lockTable) indexClaim(r reference) {
 	c := t.claims.get(r)
-	t.claimByOwner[getOwnerKey(c.lock, c.session)] = r
+	t.claimByOwner.insert(hashOwner(c.lock, c.session), r)
 }
 
 func (t *lockTable) linkWaiter(appended reference, owner *session) {
@@ -176,7 +170,7 @@ func (t *lockTable) removeClaim(r reference, owner *session) {
 	l.claims.remove(r, t.getLockLinks)
 	owner.claims.remove(r, t.getSessionLinks)
 	owner.claimCount--
-	delete(t.claimByOwner, getOwnerKey(c.lock, c.session))
+	t.claimByOwner.remove(hashOwner(c.lock, c.session), r)
 	t.text.release(c.value)
 	t.claims.release(r)
 }

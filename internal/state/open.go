@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"container/heap"
 	"fmt"
-	"hash/maphash"
 	"slices"
 	"time"
 
@@ -24,13 +23,12 @@ func Open(store kv.Store) (*Machine, error) {
 		store: store, header: h, metadata: metadata, bounds: defaultBounds,
 		newEphemeralPaths: make(map[uint64][]string),
 		sessions: sessionTable{
-			byID:    make(map[uint64]reference, h.SessionCount),
-			byNonce: make(map[nonceDigest]reference, h.SessionCount),
+			byID:    newReferenceIndex(int(h.SessionCount)),
+			byNonce: newReferenceIndex(int(h.SessionCount)),
 		},
 		locks: lockTable{
-			seed:          maphash.MakeSeed(),
-			byPathHash:    make(map[uint64]reference, h.ClaimCount/2),
-			claimByOwner:  make(map[uint64]reference, h.ClaimCount),
+			byPathHash:    newReferenceIndex(int(h.ClaimCount / 2)),
+			claimByOwner:  newReferenceIndex(int(h.ClaimCount)),
 			sharedHolders: make(map[uint64]reference),
 		},
 	}

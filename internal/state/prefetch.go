@@ -61,7 +61,7 @@ func (m *Machine) prefetchSessions() {
 	p := &m.prefetcher
 	m.references = m.references[:0]
 	for _, id := range p.sessionIDs {
-		if found := m.sessions.byID[id]; found != none {
+		if found, _ := m.sessions.find(id); found != none {
 			m.references = append(m.references, found)
 		}
 	}

@@ -43,17 +43,34 @@ type session struct {
 type sessionTable struct {
 	slab[session]
 	text    arena
-	byID    map[uint64]reference
-	byNonce map[nonceDigest]reference
+	byID    referenceIndex
+	byNonce referenceIndex
 	timers  timerHeap
 }
 
 // find also returns a session that is past its deadline but not yet removed.
 func (t *sessionTable) find(id uint64) (reference, *session) {
-	if found := t.byID[id]; found != none {
+	if found := t.byID.find(hashIndexKey(id), func(r reference) bool { return t.get(r).id == id }); found != none {
 		return found, t.get(found)
 	}
 	return none, nil
+}
+
+// findByNonce returns none for the zero nonce.
+func (t *sessionTable) findByNonce(nonce nonceDigest) reference {
+	return t.byNonce.find(hashIndexKey(nonce), func(r reference) bool { return t.get(r).nonce == nonce })
+}
+
+// listInOrder returns all sessions, in order of ID.
+func (t *sessionTable) listInOrder() []reference {
+	sessions := make([]reference, 0, len(t.byID))
+	for r := reference(1); r <= t.newest; r++ {
+		if t.get(r).id != 0 {
+			sessions = append(sessions, r)
+		}
+	}
+	slices.SortFunc(sessions, func(a, b reference) int { return cmp.Compare(t.get(a).id, t.get(b).id) })
+	return sessions
 }
 
 func (t *sessionTable) insert(s session) (reference, *session) {
@@ -65,16 +82,18 @@ func (t *sessionTable) insert(s session) (reference, *session) {
 
 func (t *sessionTable) indexSession(r reference) {
 	s := t.get(r)
-	t.byID[s.id] = r
+	t.byID.insert(hashIndexKey(s.id), r)
 	if s.nonce != (nonceDigest{}) {
-		t.byNonce[s.nonce] = r
+		t.byNonce.insert(hashIndexKey(s.nonce), r)
 	}
 }
 
 func (t *sessionTable) remove(r reference) {
 	s := t.get(r)
-	delete(t.byID, s.id)
-	delete(t.byNonce, s.nonce)
+	t.byID.remove(hashIndexKey(s.id), r)
+	if s.nonce != (nonceDigest{}) {
+		t.byNonce.remove(hashIndexKey(s.nonce), r)
+	}
 	t.text.release(s.name)
 	t.text.release(s.principal)
 	t.release(r)
@@ -117,7 +136,7 @@ func (m *Machine) createSession(request *wire.CreateSession, caller *wire.Caller
 	}
 	lease := cmp.Or(time.Duration(request.LeaseMs)*time.Millisecond, wire.DefaultSessionLease)
 	nonce := m.computeNonceDigest(request.Nonce, caller)
-	if existing := m.sessions.byNonce[nonce]; existing != none {
+	if existing := m.sessions.findByNonce(nonce); existing != none {
 		return m.replayCreateSession(m.sessions.get(existing).id, request.Name, lease)
 	}
 	h := &m.header
