@@ -109,10 +109,7 @@ func (s *session) replayExtensions(clockByEpoch map[uint64]time.Duration) {
 }
 
 func (m *Machine) findDueSession() reference {
-	return m.sessions.timers.findDue(m.getExpiryClock(), func(t timer) (time.Duration, bool) {
-		s := m.sessions.get(t.target)
-		return s.deadline, s.id == t.id
-	})
+	return m.sessions.timers.findDue(m.getExpiryClock(), m.sessions.refreshTimer)
 }
 
 func (m *Machine) expireSessions(budget int) {

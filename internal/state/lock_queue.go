@@ -102,9 +102,9 @@ func decodeLockDelay(value []byte) (serial uint64, until time.Duration, err erro
 }
 
 func (m *Machine) findDueLock() reference {
-	return m.locks.delayTimers.findDue(m.header.LeaseClock, func(t timer) (time.Duration, bool) {
+	return m.locks.delayTimers.findDue(m.header.LeaseClock, func(t timer) (timer, bool) {
 		l := m.locks.get(t.target)
-		return l.delayedUntil, l.delaySerial == t.id
+		return timer{deadline: l.delayedUntil, id: t.id, target: t.target}, l.delaySerial == t.id
 	})
 }
 

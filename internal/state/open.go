@@ -3,7 +3,6 @@ package state
 import (
 	"bytes"
 	"cmp"
-	"container/heap"
 	"fmt"
 	"slices"
 	"time"
@@ -23,8 +22,9 @@ func Open(store kv.Store) (*Machine, error) {
 		store: store, header: h, metadata: metadata, bounds: defaultBounds,
 		newEphemeralPaths: make(map[uint64][]string),
 		sessions: sessionTable{
-			byID:    newReferenceIndex(int(h.SessionCount)),
-			byNonce: newReferenceIndex(int(h.SessionCount)),
+			principals: make(map[string]*sharedPrincipal),
+			byID:       newReferenceIndex(int(h.SessionCount)),
+			byNonce:    newReferenceIndex(int(h.SessionCount)),
 		},
 		locks: lockTable{
 			byPathHash:    newReferenceIndex(int(h.ClaimCount / 2)),
@@ -49,6 +49,7 @@ type loader struct {
 	// sessionIDs, which is sorted, and claimOwnerIDs have the element for reference r at index r-1.
 	sessionIDs, claimOwnerIDs []uint64
 	// unsortedResults are the results of resultOwner that were read so far, in order of slot.
+	leaseCount      int
 	resultOwner     *session
 	unsortedResults []sessionResult
 }
@@ -56,7 +57,6 @@ type loader struct {
 func (m *Machine) loadRecords() error {
 	l := &loader{Machine: m, rules: make(map[aclSubject]uint32), clockByEpoch: make(map[uint64]time.Duration)}
 	l.sessionIDs, l.claimOwnerIDs = make([]uint64, 0, m.header.SessionCount), make([]uint64, 0, m.header.ClaimCount)
-	m.sessions.timers = make(timerHeap, 0, m.header.SessionCount)
 	if err := l.loadInParallel(loadersByKind{
 		kindACLRule: l.loadACLRule, kindExtension: l.loadExtension, kindSession: l.loadSession, kindLock: l.loadLockRecord,
 	}); err != nil {
@@ -68,10 +68,10 @@ func (m *Machine) loadRecords() error {
 		return err
 	}
 	l.insertUnsortedResults()
-	heap.Init(&m.sessions.timers)
+	m.sessions.buildTimers()
 	m.acl.Store(newACLTable(l.rules))
 
-	actual := [...]int{len(m.sessions.byID), len(m.sessions.timers), len(m.locks.claimByOwner), len(m.locks.delayTimers)}
+	actual := [...]int{len(m.sessions.byID), l.leaseCount, len(m.locks.claimByOwner), len(m.locks.delayTimers)}
 	expected := [...]int{int(m.header.SessionCount), int(m.header.SessionCount), int(m.header.ClaimCount), int(m.header.DelayCount)}
 	if actual != expected {
 		return fmt.Errorf("%w: the counts of sessions, leases, claims and lock-delays are %v, expected %v", kv.ErrCorrupt, actual, expected)
@@ -112,7 +112,7 @@ func (l *loader) loadSession(key, value []byte) error {
 	}
 	s := session{
 		id: parseKeyNumber(key, 0), lease: record.lease, createdAtUnixUs: record.createdAtUnixUs,
-		name: storeInArena(&l.sessions.text, record.name), principal: storeInArena(&l.sessions.text, record.principal),
+		name: storeInArena(&l.sessions.text, record.name), principal: l.sessions.retainPrincipal(record.principal),
 	}
 	copy(s.nonce[:], record.nonce)
 	_, allocated := l.sessions.allocate()
@@ -137,7 +137,7 @@ func (l *loader) findLoadedSession(id uint64) (reference, *session, error) {
 }
 
 func (l *loader) loadSessionLease(key, value []byte) error {
-	found, s, err := l.findLoadedSession(parseKeyNumber(key, 0))
+	_, s, err := l.findLoadedSession(parseKeyNumber(key, 0))
 	if err != nil {
 		return err
 	}
@@ -145,7 +145,7 @@ func (l *loader) loadSessionLease(key, value []byte) error {
 		return err
 	}
 	s.replayExtensions(l.clockByEpoch)
-	l.sessions.timers = append(l.sessions.timers, timer{deadline: s.deadline, id: s.id, target: found})
+	l.leaseCount++
 	return nil
 }
 

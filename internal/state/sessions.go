@@ -12,14 +12,8 @@ import (
 // nonceDigest identifies a CreateSession request of one principal. It is zero without a nonce.
 type nonceDigest [16]byte
 
+// session fills two cache lines, of which a renewal uses only the first.
 type session struct {
-	// The record of kindSession. id is 0 in a released slab record.
-	id              uint64
-	lease           time.Duration
-	createdAtUnixUs int64
-	nonce           nonceDigest
-	name, principal span
-
 	// The record of kindSessionLease.
 	deadline      time.Duration
 	renewalNumber uint64
@@ -28,6 +22,13 @@ type session struct {
 	extensionEpoch     uint64
 	ephemeralFileCount uint32
 	isRevoked          bool
+
+	// The record of kindSession. id is 0 in a released slab record.
+	id              uint64
+	lease           time.Duration
+	principal, name span
+	createdAtUnixUs int64
+	nonce           nonceDigest
 
 	// Derived from the records of kindLock.
 	claims                list
@@ -45,7 +46,35 @@ type sessionTable struct {
 	text    arena
 	byID    referenceIndex
 	byNonce referenceIndex
-	timers  timerHeap
+	// principals has one copy of each principal, which therefore stays in the CPU's cache.
+	principals map[string]*sharedPrincipal
+	// groupTimers has the valid timer, if any, of each group of sessionsPerTimer records. timers holds
+	// those and the ones that they replaced.
+	groupTimers []timer
+	timers      timerHeap
+}
+
+type sharedPrincipal struct {
+	text         span
+	sessionCount int
+}
+
+func (t *sessionTable) retainPrincipal(principal []byte) span {
+	shared := t.principals[string(principal)]
+	if shared == nil {
+		shared = &sharedPrincipal{text: storeInArena(&t.text, principal)}
+		t.principals[string(principal)] = shared
+	}
+	shared.sessionCount++
+	return shared.text
+}
+
+func (t *sessionTable) releasePrincipal(principal span) {
+	shared := t.principals[string(t.text.get(principal))]
+	if shared.sessionCount--; shared.sessionCount == 0 {
+		delete(t.principals, string(t.text.get(principal)))
+		t.text.release(principal)
+	}
 }
 
 // find also returns a session that is past its deadline but not yet removed.
@@ -95,7 +124,7 @@ func (t *sessionTable) remove(r reference) {
 		t.byNonce.remove(hashIndexKey(s.nonce), r)
 	}
 	t.text.release(s.name)
-	t.text.release(s.principal)
+	t.releasePrincipal(s.principal)
 	t.release(r)
 }
 
@@ -149,11 +178,11 @@ func (m *Machine) createSession(request *wire.CreateSession, caller *wire.Caller
 	created, s := m.sessions.insert(session{
 		id: h.SessionID, lease: lease, createdAtUnixUs: m.timeUnixUs, nonce: nonce,
 		name:      storeInArena(&m.sessions.text, request.Name),
-		principal: storeInArena(&m.sessions.text, caller.GetPrincipal()),
+		principal: m.sessions.retainPrincipal([]byte(caller.GetPrincipal())),
 	})
 	m.writeSession(s)
 	m.startLease(s)
-	m.sessions.timers.add(timer{deadline: s.deadline, id: s.id, target: created})
+	m.sessions.scheduleExpiry(created)
 	m.reply.setSession(s.id, lease)
 	return nil
 }

@@ -13,6 +13,10 @@ type timer struct {
 	target   reference
 }
 
+func (t timer) precedes(other timer) bool {
+	return t.deadline < other.deadline || t.deadline == other.deadline && t.id < other.id
+}
+
 // timerHeap is updated lazily: a renewal or a close leaves its timer alone, and findDue corrects a
 // timer when the clock reaches it.
 type timerHeap []timer
@@ -20,15 +24,15 @@ type timerHeap []timer
 func (h *timerHeap) add(t timer) { heap.Push(h, t) }
 
 // findDue returns the target with the smallest (deadline, id) among those whose current deadline is
-// at most now, or none. getDeadline returns false for a timer whose record is gone.
-func (h *timerHeap) findDue(now time.Duration, getDeadline func(timer) (time.Duration, bool)) reference {
+// at most now, or none. refresh returns the exact timer for a lower bound, or false to discard it.
+func (h *timerHeap) findDue(now time.Duration, refresh func(timer) (timer, bool)) reference {
 	for len(*h) > 0 && (*h)[0].deadline <= now {
 		first := &(*h)[0]
-		switch deadline, exists := getDeadline(*first); {
+		switch exact, exists := refresh(*first); {
 		case !exists:
 			heap.Pop(h)
-		case deadline > first.deadline:
-			first.deadline = deadline
+		case exact != *first:
+			*first = exact
 			heap.Fix(h, 0)
 		default:
 			return first.target
@@ -41,10 +45,7 @@ func (h *timerHeap) Len() int      { return len(*h) }
 func (h *timerHeap) Swap(i, j int) { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
 func (h *timerHeap) Push(t any)    { *h = append(*h, t.(timer)) }
 
-func (h *timerHeap) Less(i, j int) bool {
-	a, b := &(*h)[i], &(*h)[j]
-	return a.deadline < b.deadline || a.deadline == b.deadline && a.id < b.id
-}
+func (h *timerHeap) Less(i, j int) bool { return (*h)[i].precedes((*h)[j]) }
 
 // Pop discards the timer, which no caller needs.
 func (h *timerHeap) Pop() any {
