@@ -27,7 +27,7 @@ func (m *Machine) writeSessionLease(s *session) {
 	m.key = buildNumberKey(m.key, kindSessionLease, s.id)
 	m.value = appendNumbers(m.value[:0], uint64(s.deadline), s.renewalNumber, s.extensionEpoch,
 		uint64(s.ephemeralFileCount), encodeBool(s.isRevoked))
-	m.writes.set(m.key, m.value)
+	m.writes.setUnbuffered(m.key, m.value)
 }
 
 func (s *session) decodeLease(value []byte) error {

@@ -85,20 +85,15 @@ type committedState struct {
 	position Position
 }
 
-// Apply applies entries and commits their effects to the store in one batch. After an error the
-// machine is unusable: every further Apply returns that error and reads return UNAVAILABLE. That
-// includes corruption that a read has met.
+// Apply applies entries and commits their effects to the store, in batches of whole entries. After
+// an error the machine is unusable: every further Apply returns that error and reads return
+// UNAVAILABLE. That includes corruption that a read has met.
 func (m *Machine) Apply(entries []Entry, gatewayNonce uint64) (Output, error) {
-	output := Output{Checksums: make([]uint64, len(entries))}
-	m.prefetchRecords(entries)
-	for index := range entries {
-		if m.getFailure() == nil {
-			m.applyEntry(&entries[index], gatewayNonce, &output)
-			output.Checksums[index] = m.header.Checksum
-		}
-	}
-	if len(entries) > 0 && m.getFailure() == nil {
-		m.commit()
+	output := Output{Checksums: make([]uint64, 0, len(entries))}
+	for len(entries) > 0 && m.getFailure() == nil {
+		entryCount := m.prefetchRecords(entries)
+		m.applyAndCommit(entries[:entryCount], gatewayNonce, &output)
+		entries = entries[entryCount:]
 	}
 	if err := m.getFailure(); err != nil {
 		return Output{}, err
@@ -109,6 +104,17 @@ func (m *Machine) Apply(entries []Entry, gatewayNonce uint64) (Output, error) {
 
 // Position describes the state that Apply last committed. No later read observes an older state.
 func (m *Machine) Position() Position { return m.committed.Load().position }
+
+func (m *Machine) applyAndCommit(entries []Entry, gatewayNonce uint64, output *Output) {
+	m.writes.batch = m.store.NewBatch()
+	for index := range entries {
+		if m.applyEntry(&entries[index], gatewayNonce, output); m.getFailure() != nil {
+			return
+		}
+		output.Checksums = append(output.Checksums, m.header.Checksum)
+	}
+	m.commit()
+}
 
 func (m *Machine) applyEntry(entry *Entry, gatewayNonce uint64, output *Output) {
 	m.mutex.Lock()
@@ -159,8 +165,7 @@ func (m *Machine) applyBody(body *wire.Entry, gatewayNonce uint64, output *Outpu
 }
 
 func (m *Machine) commit() {
-	batch := m.store.NewBatch()
-	m.writes.moveTo(batch)
+	batch := m.writes.takeBatch()
 	clear(m.newEphemeralPaths)
 	m.value = appendHeader(m.value[:0], &m.header, m.metadata)
 	batch.Set(headerKey, m.value)

@@ -14,29 +14,40 @@ const (
 	maxPrefetchWorkers = 8
 	// minKeysPerPrefetchWorker makes a worker's lookups take longer than starting it does.
 	minKeysPerPrefetchWorker = 12
+	// maxPrefetchedRecords ends a batch of the store, so that a long series of entries, as after a
+	// restart, is applied with buffers that fit the CPU's cache.
+	maxPrefetchedRecords = 4096
 )
 
 // prefetcher performs in parallel the store lookups that Apply would perform one by one. A lookup
 // costs several times as much as the rest of a command. Prefetching changes no result.
 type prefetcher struct {
-	keys       kv.Table
-	sessionIDs []uint64
+	keys kv.Table
+	// requesterIDs are those of sessionIDs that store a result.
+	sessionIDs, requesterIDs []uint64
 	// loadedSum keeps the compiler from removing the loads of prefetchSessions.
 	loadedSum uint64
 	workers   [maxPrefetchWorkers]kv.Table
 }
 
-func (m *Machine) prefetchRecords(entries []Entry) {
+// prefetchRecords returns for how many of entries it has loaded the records: at least one.
+func (m *Machine) prefetchRecords(entries []Entry) (entryCount int) {
 	p := &m.prefetcher
-	defer p.keys.Reset()
-	for index := range entries {
-		for _, batch := range entries[index].Body.GetBatches() {
+	for ; entryCount < len(entries) && p.keys.Len()+len(p.sessionIDs) < maxPrefetchedRecords; entryCount++ {
+		for _, batch := range entries[entryCount].Body.GetBatches() {
 			for _, command := range batch.Commands {
 				m.collectPrefetchKeys(command.Request, command.Caller)
 			}
 		}
 	}
+	m.prefetchKeys()
 	m.prefetchSessions()
+	return entryCount
+}
+
+func (m *Machine) prefetchKeys() {
+	p := &m.prefetcher
+	defer p.keys.Reset()
 	workerCount := p.keys.Len() / minKeysPerPrefetchWorker
 	if workerCount < 2 {
 		return
@@ -59,23 +70,24 @@ func (m *Machine) prefetchRecords(entries []Entry) {
 // short loop overlap, while those of a command follow each other.
 func (m *Machine) prefetchSessions() {
 	p := &m.prefetcher
+	for _, id := range p.sessionIDs {
+		p.loadedSum += uint64(m.sessions.byID.prefetchSlot(hashIndexKey(id)))
+	}
 	m.references = m.references[:0]
 	for _, id := range p.sessionIDs {
-		if found, _ := m.sessions.find(id); found != none {
+		if found := m.sessions.byID.find(hashIndexKey(id), func(reference) bool { return true }); found != none {
 			m.references = append(m.references, found)
 		}
 	}
-	for index, found := range m.references {
-		s := m.sessions.get(found)
-		m.references[index] = s.results.last
-		p.loadedSum += s.id + s.renewalNumber
+	for _, found := range m.references {
+		p.loadedSum += m.sessions.get(found).id
 	}
-	for _, result := range m.references {
-		if result != none {
-			p.loadedSum += m.results.get(result).number
+	for _, id := range p.requesterIDs {
+		if _, s := m.sessions.find(id); s != nil && s.results.last != none {
+			p.loadedSum += m.results.get(s.results.last).number
 		}
 	}
-	p.sessionIDs = p.sessionIDs[:0]
+	p.sessionIDs, p.requesterIDs = p.sessionIDs[:0], p.requesterIDs[:0]
 }
 
 // fetchKeys skips a key whose lookup fails. Apply repeats that lookup if it needs the key.
@@ -98,6 +110,7 @@ func (m *Machine) collectPrefetchKeys(request *wire.Request, caller *wire.Caller
 		m.addPrefetchKey(buildRetainedResultKey(m.key, id, caller))
 	} else if id != nil {
 		m.prefetcher.sessionIDs = append(m.prefetcher.sessionIDs, id.SessionId)
+		m.prefetcher.requesterIDs = append(m.prefetcher.requesterIDs, id.SessionId)
 	}
 	m.prefetcher.sessionIDs = append(m.prefetcher.sessionIDs, request.GetRenewSessions().GetSessionIds()...)
 	for _, condition := range request.GetTransaction().GetConditions() {

@@ -227,10 +227,10 @@ func (m *Machine) endSession(r reference, cause wire.Event_Cause) {
 		m.removeClaim(owned, cause)
 	}
 	m.deleteSessionResults(s)
-	for _, kind := range [...]byte{kindSession, kindSessionLease} {
-		m.key = buildNumberKey(m.key, kind, s.id)
-		m.writes.delete(m.key)
-	}
+	m.key = buildNumberKey(m.key, kindSession, s.id)
+	m.writes.delete(m.key)
+	m.key = buildNumberKey(m.key, kindSessionLease, s.id)
+	m.writes.deleteUnbuffered(m.key)
 	m.sessions.remove(r)
 	m.header.SessionCount--
 }

@@ -6,10 +6,11 @@ import (
 	"github.com/rookline/lockcell/internal/kv"
 )
 
-// writeBuffer holds the writes of one Apply call. It answers reads of them, hashes them for the
+// writeBuffer holds the writes of one batch. It answers reads of them, hashes them for the
 // checksum, and passes only the last write of each key to the store.
 type writeBuffer struct {
 	store kv.Reader
+	batch kv.Batch
 	// cache and prefetched hold parts of the store. pending overrides them.
 	cache               recordCache
 	prefetched, pending kv.Table
@@ -73,6 +74,17 @@ func (b *writeBuffer) delete(key []byte) {
 	b.pending.Delete(key)
 }
 
+// setUnbuffered and deleteUnbuffered are for a key that Apply never reads and writes in no other way.
+func (b *writeBuffer) setUnbuffered(key, value []byte) {
+	b.hashEffect(key, xxhash.Sum64(value))
+	b.batch.Set(key, value)
+}
+
+func (b *writeBuffer) deleteUnbuffered(key []byte) {
+	b.hashEffect(key, 0)
+	b.batch.Delete(key)
+}
+
 // deleteRange deletes [lower, upper) and keeps both slices. Apply must never again read or write a
 // key in that range.
 func (b *writeBuffer) deleteRange(lower, upper []byte) {
@@ -90,8 +102,9 @@ func (b *writeBuffer) takeEffectHash() (hash uint64) {
 	return hash
 }
 
-// moveTo adds the buffered writes to batch and empties the buffer.
-func (b *writeBuffer) moveTo(batch kv.Batch) {
+// takeBatch returns the batch with all writes, and empties the buffer.
+func (b *writeBuffer) takeBatch() (batch kv.Batch) {
+	batch, b.batch = b.batch, nil
 	b.pending.CopyTo(batch)
 	b.pending.CopyTo(&b.cache)
 	for _, keyRange := range b.deletedRanges {
@@ -100,4 +113,5 @@ func (b *writeBuffer) moveTo(batch kv.Batch) {
 	b.pending.Reset()
 	b.prefetched.Reset()
 	b.deletedRanges = nil
+	return batch
 }
