@@ -22,18 +22,16 @@ const (
 // prefetcher performs in parallel the store lookups that Apply would perform one by one. A lookup
 // costs several times as much as the rest of a command. Prefetching changes no result.
 type prefetcher struct {
-	keys kv.Table
-	// requesterIDs are those of sessionIDs that store a result.
-	sessionIDs, requesterIDs []uint64
-	// loadedSum keeps the compiler from removing the loads of prefetchSessions.
-	loadedSum uint64
-	workers   [maxPrefetchWorkers]kv.Table
+	keys                     kv.Table
+	renewedIDs, requesterIDs []uint64
+	sessions                 sessionPrefetcher
+	workers                  [maxPrefetchWorkers]kv.Table
 }
 
 // prefetchRecords returns for how many of entries it has loaded the records: at least one.
 func (m *Machine) prefetchRecords(entries []Entry) (entryCount int) {
 	p := &m.prefetcher
-	for ; entryCount < len(entries) && p.keys.Len()+len(p.sessionIDs) < maxPrefetchedRecords; entryCount++ {
+	for ; entryCount < len(entries) && p.keys.Len()+len(p.renewedIDs)+len(p.requesterIDs) < maxPrefetchedRecords; entryCount++ {
 		for _, batch := range entries[entryCount].Body.GetBatches() {
 			for _, command := range batch.Commands {
 				m.collectPrefetchKeys(command.Request, command.Caller)
@@ -66,28 +64,45 @@ func (m *Machine) prefetchKeys() {
 	}
 }
 
-// prefetchSessions loads sessions and their results into the CPU's cache. The cache misses of one
-// short loop overlap, while those of a command follow each other.
+// prefetchSessions loads the sessions of a batch, and the results that it follows, into the CPU's cache.
 func (m *Machine) prefetchSessions() {
 	p := &m.prefetcher
-	for _, id := range p.sessionIDs {
-		p.loadedSum += uint64(m.sessions.byID.prefetchSlot(hashIndexKey(id)))
+	p.sessions.prefetch(&m.sessions, p.renewedIDs, func(s *session) uint64 { return s.id })
+	p.sessions.prefetch(&m.sessions, p.requesterIDs, func(s *session) uint64 {
+		if s.results.last == none {
+			return s.id
+		}
+		return s.id + m.results.get(s.results.last).number
+	})
+	p.renewedIDs, p.requesterIDs = p.renewedIDs[:0], p.requesterIDs[:0]
+}
+
+// sessionPrefetcher loads sessions into the CPU's cache. The cache misses of one short loop overlap,
+// while those of a command follow each other.
+type sessionPrefetcher struct {
+	hashes     []uint32
+	references []reference
+	// loadedSum keeps the compiler from removing the loads.
+	loadedSum uint64
+}
+
+// prefetch calls load for the sessions with ids or, after a collision of hashes, for others.
+func (p *sessionPrefetcher) prefetch(sessions *sessionTable, ids []uint64, load func(*session) uint64) {
+	p.hashes, p.references = p.hashes[:0], p.references[:0]
+	for _, id := range ids {
+		p.hashes = append(p.hashes, hashIndexKey(id))
 	}
-	m.references = m.references[:0]
-	for _, id := range p.sessionIDs {
-		if found := m.sessions.byID.find(hashIndexKey(id), func(reference) bool { return true }); found != none {
-			m.references = append(m.references, found)
+	for _, hash := range p.hashes {
+		p.loadedSum += uint64(sessions.byID.prefetchSlot(hash))
+	}
+	for _, hash := range p.hashes {
+		if found := sessions.byID.find(hash, func(reference) bool { return true }); found != none {
+			p.references = append(p.references, found)
 		}
 	}
-	for _, found := range m.references {
-		p.loadedSum += m.sessions.get(found).id
+	for _, found := range p.references {
+		p.loadedSum += load(sessions.get(found))
 	}
-	for _, id := range p.requesterIDs {
-		if _, s := m.sessions.find(id); s != nil && s.results.last != none {
-			p.loadedSum += m.results.get(s.results.last).number
-		}
-	}
-	p.sessionIDs, p.requesterIDs = p.sessionIDs[:0], p.requesterIDs[:0]
 }
 
 // fetchKeys skips a key whose lookup fails. Apply repeats that lookup if it needs the key.
@@ -109,10 +124,9 @@ func (m *Machine) collectPrefetchKeys(request *wire.Request, caller *wire.Caller
 	if id := request.GetId(); id != nil && id.SessionId == 0 {
 		m.addPrefetchKey(buildRetainedResultKey(m.key, id, caller))
 	} else if id != nil {
-		m.prefetcher.sessionIDs = append(m.prefetcher.sessionIDs, id.SessionId)
 		m.prefetcher.requesterIDs = append(m.prefetcher.requesterIDs, id.SessionId)
 	}
-	m.prefetcher.sessionIDs = append(m.prefetcher.sessionIDs, request.GetRenewSessions().GetSessionIds()...)
+	m.prefetcher.renewedIDs = append(m.prefetcher.renewedIDs, request.GetRenewSessions().GetSessionIds()...)
 	for _, condition := range request.GetTransaction().GetConditions() {
 		if condition.Kind != wire.Condition_SEQUENCER {
 			m.addPrefetchKey(buildPathKey(m.key, kindFileInfo, condition.Path))

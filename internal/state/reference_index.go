@@ -30,9 +30,19 @@ type indexSlot struct {
 // As with a map, len is the number of references. The slots are the whole capacity.
 type referenceIndex []indexSlot
 
-// newReferenceIndex returns an empty index that holds referenceCount references without growing.
-func newReferenceIndex(referenceCount int) referenceIndex {
-	return make(referenceIndex, 0, max(slotsPerReference*referenceCount, minIndexSlots))
+func getSlotCount(referenceCount int) int {
+	return max(slotsPerReference*referenceCount, minIndexSlots)
+}
+
+// buildReferenceIndex indexes those of the references from 1 to referenceCount for which getHash returns true.
+func buildReferenceIndex(referenceCount int, getHash func(reference) (uint32, bool)) referenceIndex {
+	index := referenceIndex(allocateTable[indexSlot](getSlotCount(referenceCount))[:0])
+	for r := reference(1); int(r) <= referenceCount; r++ {
+		if hash, hasKey := getHash(r); hasKey {
+			index.insert(hash, r)
+		}
+	}
+	return index
 }
 
 func (x *referenceIndex) getSlots() indexSlots { return indexSlots((*x)[:cap(*x)]) }
@@ -65,7 +75,7 @@ func (x *referenceIndex) insert(hash uint32, target reference) {
 // grow reads and writes sequentially, because slots are in order of hash.
 func (x *referenceIndex) grow() {
 	previous := x.getSlots()
-	*x = newReferenceIndex(len(*x))
+	*x = make(referenceIndex, 0, getSlotCount(len(*x)))
 	for _, slot := range previous {
 		if slot.target != none {
 			x.insert(slot.hash, slot.target)

@@ -18,6 +18,17 @@ type slab[Record any] struct {
 	newest reference
 }
 
+// reserve gives an empty slab the pages for recordCount records, in one allocation.
+func (s *slab[Record]) reserve(recordCount int) {
+	if recordCount == 0 {
+		return
+	}
+	pages := allocateTable[[slabPageRecords]Record](recordCount/slabPageRecords + 1)
+	for index := range pages {
+		s.pages = append(s.pages, &pages[index])
+	}
+}
+
 // allocate returns a zeroed record.
 func (s *slab[Record]) allocate() (reference, *Record) {
 	if last := len(s.free) - 1; last >= 0 {

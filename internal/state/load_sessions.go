@@ -1,0 +1,106 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/rookline/lockcell/internal/kv"
+)
+
+// scanSessionRecords passes each value of kind to decode, with the session record that has the same
+// index in key order. It returns the session IDs of the keys.
+func (l *loader) scanSessionRecords(kind byte, decode func(s *session, id uint64, value []byte) error) ([]uint64, error) {
+	ids := allocateTable[uint64](int(l.header.SessionCount))[:0]
+	err := scanPrefix(l.store, []byte{kind}, func(key, value []byte) error {
+		if len(ids) == cap(ids) {
+			return fmt.Errorf("%w: more than the expected %d records have kind %q", kv.ErrCorrupt, len(ids), kind)
+		}
+		id := parseKeyNumber(key, 0)
+		ids = append(ids, id)
+		return decode(l.sessions.get(reference(len(ids))), id, value)
+	})
+	return ids, err
+}
+
+func (l *loader) loadSessions() (err error) {
+	l.sessionIDs, err = l.scanSessionRecords(kindSession, func(s *session, id uint64, value []byte) error {
+		record, err := decodeSession(value)
+		s.id, s.lease, s.createdAtUnixUs = id, record.lease, record.createdAtUnixUs
+		s.name, s.principal = storeInArena(&l.sessions.text, record.name), l.sessions.retainPrincipal(record.principal)
+		copy(s.nonce[:], record.nonce)
+		return err
+	})
+	l.sessions.byID = buildReferenceIndex(len(l.sessionIDs), func(r reference) (uint32, bool) {
+		return hashIndexKey(l.sessionIDs[r-1]), true
+	})
+	return err
+}
+
+func (l *loader) indexNonces() {
+	l.sessions.byNonce = buildReferenceIndex(len(l.sessionIDs), func(r reference) (uint32, bool) {
+		nonce := l.sessions.get(r).nonce
+		return hashIndexKey(nonce), nonce != nonceDigest{}
+	})
+}
+
+func (l *loader) loadLeases() (err error) {
+	l.leaseOwnerIDs, err = l.scanSessionRecords(kindSessionLease, func(s *session, _ uint64, value []byte) error {
+		return s.decodeLease(value)
+	})
+	return err
+}
+
+// scheduleExpiries raises the stored deadlines by the stored extensions, and builds the timers.
+func (l *loader) scheduleExpiries() error {
+	clockByEpoch := make(map[uint64]time.Duration)
+	err := scanPrefix(l.store, []byte{kindExtension}, func(key, value []byte) error {
+		record := decoder{data: value}
+		clockByEpoch[parseKeyNumber(key, 0)] = time.Duration(record.readNumber())
+		return record.getError("lease extension")
+	})
+	for index := range l.sessionIDs {
+		l.sessions.get(reference(index + 1)).replayExtensions(clockByEpoch)
+	}
+	l.sessions.buildTimers()
+	return err
+}
+
+func (l *loader) loadResults() error {
+	var results slab[sessionResult]
+	expectedCount := int(l.header.SessionCount)
+	results.reserve(expectedCount)
+	ownerIDs, lowestOutstanding := allocateTable[uint64](2 * expectedCount)[:0], allocateTable[uint64](2 * expectedCount)[:0]
+	err := scanPrefix(l.store, []byte{kindSessionResult}, func(key, value []byte) error {
+		record := decoder{data: value}
+		_, result := results.allocate()
+		result.number, result.slot = record.readNumber(), parseKeyNumber(key, 1)
+		ownerIDs, lowestOutstanding = append(ownerIDs, parseKeyNumber(key, 0)), append(lowestOutstanding, record.readNumber())
+		return record.getError("session result")
+	})
+	l.results, l.resultOwnerIDs, l.lowestOutstanding = results, ownerIDs, lowestOutstanding
+	return err
+}
+
+// linkResults merges the results with the sessions; both are in order of session ID.
+func (l *loader) linkResults() error {
+	var owned []reference
+	next := 0
+	for index, id := range l.sessionIDs {
+		owner := l.sessions.get(reference(index + 1))
+		for owned = owned[:0]; next < len(l.resultOwnerIDs) && l.resultOwnerIDs[next] == id; next++ {
+			owned = append(owned, reference(next+1))
+			owner.lowestOutstanding = max(owner.lowestOutstanding, l.lowestOutstanding[next])
+		}
+		slices.SortFunc(owned, func(a, b reference) int { return cmp.Compare(l.results.get(a).number, l.results.get(b).number) })
+		for _, result := range owned {
+			owner.results.insertAfter(owner.results.last, result, l.getResultLinks)
+		}
+		owner.resultCount = uint32(len(owned))
+	}
+	if next < len(l.resultOwnerIDs) {
+		return newAbsentSessionError(l.resultOwnerIDs[next])
+	}
+	return nil
+}
