@@ -68,30 +68,27 @@ func (l *loader) scheduleExpiries() error {
 }
 
 func (l *loader) loadResults() error {
-	var results slab[sessionResult]
-	expectedCount := int(l.header.SessionCount)
-	results.reserve(expectedCount)
-	ownerIDs, lowestOutstanding := allocateTable[uint64](2 * expectedCount)[:0], allocateTable[uint64](2 * expectedCount)[:0]
-	err := scanPrefix(l.store, []byte{kindSessionResult}, func(key, value []byte) error {
+	l.results.reserve(int(l.header.SessionCount))
+	l.resultOwners.reserve(int(l.header.SessionCount))
+	return scanPrefix(l.store, []byte{kindSessionResult}, func(key, value []byte) error {
 		record := decoder{data: value}
-		_, result := results.allocate()
+		_, result := l.results.allocate()
+		_, owner := l.resultOwners.allocate()
 		result.number, result.slot = record.readNumber(), parseKeyNumber(key, 1)
-		ownerIDs, lowestOutstanding = append(ownerIDs, parseKeyNumber(key, 0)), append(lowestOutstanding, record.readNumber())
+		owner.id, owner.lowestOutstanding = parseKeyNumber(key, 0), record.readNumber()
 		return record.getError("session result")
 	})
-	l.results, l.resultOwnerIDs, l.lowestOutstanding = results, ownerIDs, lowestOutstanding
-	return err
 }
 
 // linkResults merges the results with the sessions; both are in order of session ID.
 func (l *loader) linkResults() error {
 	var owned []reference
-	next := 0
+	next := reference(1)
 	for index, id := range l.sessionIDs {
 		owner := l.sessions.get(reference(index + 1))
-		for owned = owned[:0]; next < len(l.resultOwnerIDs) && l.resultOwnerIDs[next] == id; next++ {
-			owned = append(owned, reference(next+1))
-			owner.lowestOutstanding = max(owner.lowestOutstanding, l.lowestOutstanding[next])
+		for owned = owned[:0]; next <= l.results.newest && l.resultOwners.get(next).id == id; next++ {
+			owned = append(owned, next)
+			owner.lowestOutstanding = max(owner.lowestOutstanding, l.resultOwners.get(next).lowestOutstanding)
 		}
 		slices.SortFunc(owned, func(a, b reference) int { return cmp.Compare(l.results.get(a).number, l.results.get(b).number) })
 		for _, result := range owned {
@@ -99,8 +96,8 @@ func (l *loader) linkResults() error {
 		}
 		owner.resultCount = uint32(len(owned))
 	}
-	if next < len(l.resultOwnerIDs) {
-		return newAbsentSessionError(l.resultOwnerIDs[next])
+	if next <= l.results.newest {
+		return newAbsentSessionError(l.resultOwners.get(next).id)
 	}
 	return nil
 }

@@ -35,10 +35,12 @@ func Open(store kv.Store) (*Machine, error) {
 type loader struct {
 	*Machine
 	// These have the session ID of the record with reference r at index r-1. All but claimOwnerIDs are sorted.
-	sessionIDs, leaseOwnerIDs, resultOwnerIDs, claimOwnerIDs []uint64
-	// lowestOutstanding has the number that was stored with each result.
-	lowestOutstanding []uint64
+	sessionIDs, leaseOwnerIDs, claimOwnerIDs []uint64
+	// resultOwners has the same references as Machine.results.
+	resultOwners slab[resultOwner]
 }
+
+type resultOwner struct{ id, lowestOutstanding uint64 }
 
 // loadRecords first scans all kinds of keys at once, and then joins the records. The tasks of each
 // step write disjoint fields.

@@ -3,10 +3,12 @@ package state
 import (
 	"fmt"
 	"hash/maphash"
+	"runtime"
 )
 
 const (
-	minIndexSlots = 16
+	minIndexSlots    = 16
+	slotsPerPrefetch = 256
 	// An index has slotsPerReference slots for each reference after it has grown, and grows when
 	// maxIndexLoadPercent of them are used.
 	slotsPerReference   = 2
@@ -30,19 +32,37 @@ type indexSlot struct {
 // As with a map, len is the number of references. The slots are the whole capacity.
 type referenceIndex []indexSlot
 
-func getSlotCount(referenceCount int) int {
-	return max(slotsPerReference*referenceCount, minIndexSlots)
+// newReferenceIndex returns an empty index that holds referenceCount references without growing.
+func newReferenceIndex(referenceCount int) referenceIndex {
+	return allocateTable[indexSlot](max(slotsPerReference*referenceCount, minIndexSlots))[:0]
 }
 
 // buildReferenceIndex indexes those of the references from 1 to referenceCount for which getHash returns true.
 func buildReferenceIndex(referenceCount int, getHash func(reference) (uint32, bool)) referenceIndex {
-	index := referenceIndex(allocateTable[indexSlot](getSlotCount(referenceCount))[:0])
+	index := newReferenceIndex(referenceCount)
+	chunk := make([]indexSlot, 0, slotsPerPrefetch)
 	for r := reference(1); int(r) <= referenceCount; r++ {
 		if hash, hasKey := getHash(r); hasKey {
-			index.insert(hash, r)
+			chunk = append(chunk, indexSlot{hash, r})
+		}
+		if len(chunk) == cap(chunk) || int(r) == referenceCount {
+			index.insertChunk(chunk)
+			chunk = chunk[:0]
 		}
 	}
 	return index
+}
+
+// insertChunk first loads all slots in a loop without branches, in which the cache misses overlap.
+func (x *referenceIndex) insertChunk(chunk []indexSlot) {
+	var loadedSum uint32
+	for _, slot := range chunk {
+		loadedSum += x.prefetchSlot(slot.hash)
+	}
+	runtime.KeepAlive(loadedSum)
+	for _, slot := range chunk {
+		x.insert(slot.hash, slot.target)
+	}
 }
 
 func (x *referenceIndex) getSlots() indexSlots { return indexSlots((*x)[:cap(*x)]) }
@@ -75,7 +95,7 @@ func (x *referenceIndex) insert(hash uint32, target reference) {
 // grow reads and writes sequentially, because slots are in order of hash.
 func (x *referenceIndex) grow() {
 	previous := x.getSlots()
-	*x = make(referenceIndex, 0, getSlotCount(len(*x)))
+	*x = newReferenceIndex(len(*x))
 	for _, slot := range previous {
 		if slot.target != none {
 			x.insert(slot.hash, slot.target)

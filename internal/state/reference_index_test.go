@@ -16,7 +16,7 @@ func TestReferenceIndexAgreesWithMap(t *testing.T) {
 	for index := range hashes {
 		hashes[index] = ^(random.Uint32() >> (index % 2 * 6))
 	}
-	index, isInserted := buildReferenceIndex(0, nil), map[reference]bool{}
+	index, isInserted := newReferenceIndex(0), map[reference]bool{}
 	for range 5000 {
 		if changed := 1 + reference(random.IntN(referenceCount)); isInserted[changed] {
 			index.remove(hashes[changed%hashCount], changed)
