@@ -108,6 +108,7 @@ func (m *Machine) Position() Position { return m.committed.Load().position }
 func (m *Machine) applyAndCommit(entries []Entry, gatewayNonce uint64, output *Output) {
 	m.writes.batch = m.store.NewBatch()
 	for index := range entries {
+		m.prefetchSessions(entries[index].Body)
 		if m.applyEntry(&entries[index], gatewayNonce, output); m.getFailure() != nil {
 			return
 		}

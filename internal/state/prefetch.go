@@ -14,9 +14,9 @@ const (
 	maxPrefetchWorkers = 8
 	// minKeysPerPrefetchWorker makes a worker's lookups take longer than starting it does.
 	minKeysPerPrefetchWorker = 12
-	// maxPrefetchedRecords ends a batch of the store, so that a long series of entries, as after a
-	// restart, is applied with buffers that fit the CPU's cache.
-	maxPrefetchedRecords = 4096
+	// maxBatchRecords commands and renewed sessions end a batch of the store, so that a long series of
+	// entries, as after a restart, is applied with buffers that fit the CPU's cache.
+	maxBatchRecords = 2048
 )
 
 // prefetcher performs in parallel the store lookups that Apply would perform one by one. A lookup
@@ -30,16 +30,15 @@ type prefetcher struct {
 
 // prefetchRecords returns for how many of entries it has loaded the records: at least one.
 func (m *Machine) prefetchRecords(entries []Entry) (entryCount int) {
-	p := &m.prefetcher
-	for ; entryCount < len(entries) && p.keys.Len()+len(p.renewedIDs)+len(p.requesterIDs) < maxPrefetchedRecords; entryCount++ {
+	for recordCount := 0; entryCount < len(entries) && recordCount < maxBatchRecords; entryCount++ {
 		for _, batch := range entries[entryCount].Body.GetBatches() {
 			for _, command := range batch.Commands {
 				m.collectPrefetchKeys(command.Request, command.Caller)
+				recordCount += 1 + len(command.Request.GetRenewSessions().GetSessionIds())
 			}
 		}
 	}
 	m.prefetchKeys()
-	m.prefetchSessions()
 	return entryCount
 }
 
@@ -64,9 +63,18 @@ func (m *Machine) prefetchKeys() {
 	}
 }
 
-// prefetchSessions loads the sessions of a batch, and the results that it follows, into the CPU's cache.
-func (m *Machine) prefetchSessions() {
+// prefetchSessions loads the sessions of one entry, and their last results, into the CPU's cache.
+// The pages of a whole batch would not fit the TLB.
+func (m *Machine) prefetchSessions(body *wire.Entry) {
 	p := &m.prefetcher
+	for _, batch := range body.GetBatches() {
+		for _, command := range batch.Commands {
+			if id := command.Request.GetId().GetSessionId(); id != 0 {
+				p.requesterIDs = append(p.requesterIDs, id)
+			}
+			p.renewedIDs = append(p.renewedIDs, command.Request.GetRenewSessions().GetSessionIds()...)
+		}
+	}
 	p.sessions.prefetch(&m.sessions, p.renewedIDs, func(s *session) uint64 { return s.id })
 	p.sessions.prefetch(&m.sessions, p.requesterIDs, func(s *session) uint64 {
 		if s.results.last == none {
@@ -123,10 +131,7 @@ func (p *prefetcher) fetchKeys(store kv.Reader, nextIndex *atomic.Int64, results
 func (m *Machine) collectPrefetchKeys(request *wire.Request, caller *wire.Caller) {
 	if id := request.GetId(); id != nil && id.SessionId == 0 {
 		m.addPrefetchKey(buildRetainedResultKey(m.key, id, caller))
-	} else if id != nil {
-		m.prefetcher.requesterIDs = append(m.prefetcher.requesterIDs, id.SessionId)
 	}
-	m.prefetcher.renewedIDs = append(m.prefetcher.renewedIDs, request.GetRenewSessions().GetSessionIds()...)
 	for _, condition := range request.GetTransaction().GetConditions() {
 		if condition.Kind != wire.Condition_SEQUENCER {
 			m.addPrefetchKey(buildPathKey(m.key, kindFileInfo, condition.Path))
