@@ -121,7 +121,7 @@ func (d *delta) put(key []byte, keyHash uint32, value []byte, exists bool) {
 	}
 	number, isNew := p.keys.addKey(key, keyHash)
 	if isNew {
-		p.versions = append(p.versions, valueVersion{epoch: d.epoch})
+		p.versions = appendDoubling(p.versions, valueVersion{epoch: d.epoch})
 		d.sizeBytes += len(key) + keyOverheadBytes
 	}
 	d.replaceVersion(&p.versions[number], value, exists)

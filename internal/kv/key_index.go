@@ -60,8 +60,8 @@ func (k *keyIndex) addKey(key []byte, keyHash uint32) (number int, isNew bool) {
 	if number >= 0 {
 		return number, false
 	}
-	k.locations = append(k.locations, keyLocation{uint32(len(k.data)), uint32(len(k.data) + len(key)), slot})
-	k.data = append(k.data, key...)
+	k.locations = appendDoubling(k.locations, keyLocation{uint32(len(k.data)), uint32(len(k.data) + len(key)), slot})
+	k.data = appendDoubling(k.data, key...)
 	k.slots[slot] = uint64(keyHash)<<slotHashShift | uint64(len(k.locations))
 	return len(k.locations) - 1, true
 }
@@ -78,15 +78,30 @@ func (k *keyIndex) findSlot(key []byte, keyHash uint32) (slot uint32, number int
 	return slot, -1
 }
 
+// growSlots visits the slots in order, so that its reads are sequential.
 func (k *keyIndex) growSlots() {
 	previous := k.slots
 	k.slots = make([]uint64, max(minIndexSlots, 2*len(previous)))
-	for number := range k.locations {
-		location := &k.locations[number]
-		content := previous[location.slot]
-		location.slot, _ = k.findSlot(k.getKey(number), uint32(content>>slotHashShift))
-		k.slots[location.slot] = content
+	clear(k.slots) // A new page that is read before it is written costs two page faults.
+	mask := uint32(len(k.slots) - 1)
+	for _, content := range previous {
+		if content == 0 {
+			continue
+		}
+		slot := uint32(content>>slotHashShift) & mask
+		for k.slots[slot] != 0 {
+			slot = (slot + 1) & mask
+		}
+		k.slots[slot], k.locations[uint32(content)-1].slot = content, slot
 	}
+}
+
+// appendDoubling is append, which by itself grows a large slice by a quarter and so copies it five times.
+func appendDoubling[Element any](slice []Element, elements ...Element) []Element {
+	if len(slice)+len(elements) > cap(slice) {
+		slice = append(make([]Element, 0, 2*len(slice)+len(elements)), slice...)
+	}
+	return append(slice, elements...)
 }
 
 // reset removes all keys, in time proportional to their number.
