@@ -5,9 +5,6 @@ import (
 	"slices"
 )
 
-// claimsPerPrefetch keeps the prefetched sessions within the first-level cache.
-const claimsPerPrefetch = 128
-
 func (l *loader) loadLocks() error {
 	claimCount := int(l.header.ClaimCount)
 	l.locks.claims.reserve(claimCount)
@@ -59,7 +56,7 @@ func (l *loader) indexLocks() {
 func (l *loader) linkClaims() error {
 	var prefetcher sessionPrefetcher
 	linked := none
-	for ownerIDs := range slices.Chunk(l.claimOwnerIDs, claimsPerPrefetch) {
+	for ownerIDs := range slices.Chunk(l.claimOwnerIDs, sessionsPerPrefetch) {
 		prefetcher.prefetch(&l.sessions, ownerIDs, func(s *session) uint64 { return s.id + uint64(s.claimCount) })
 		for _, ownerID := range ownerIDs {
 			linked++

@@ -108,7 +108,6 @@ func (m *Machine) Position() Position { return m.committed.Load().position }
 func (m *Machine) applyAndCommit(entries []Entry, gatewayNonce uint64, output *Output) {
 	m.writes.batch = m.store.NewBatch()
 	for index := range entries {
-		m.prefetchSessions(entries[index].Body)
 		if m.applyEntry(&entries[index], gatewayNonce, output); m.getFailure() != nil {
 			return
 		}
@@ -150,19 +149,27 @@ func (m *Machine) applyBody(body *wire.Entry, gatewayNonce uint64, output *Outpu
 	commandCount := 0
 	for _, batch := range body.Batches {
 		commandCount += len(batch.Commands)
-		for _, command := range batch.Commands {
-			m.applyCommand(command.Request, command.Caller)
-			if batch.GatewayNonce == gatewayNonce {
-				response, err := m.reply.newResponse()
-				m.writes.recordError(err)
-				output.Results = append(output.Results, Result{Token: command.Token, Response: response})
-			}
-		}
+		m.applyCommands(batch.Commands, batch.GatewayNonce == gatewayNonce, output)
 	}
 	m.expireSessions(m.bounds.maxExpiryWorkPerEntry)
 	m.endLockDelays(m.bounds.maxExpiryWorkPerEntry)
 	// A command retains at most two results, so removal keeps up with any load.
 	m.expireRetainedResults(m.bounds.maxExpiryWorkPerEntry + 2*commandCount)
+}
+
+func (m *Machine) applyCommands(commands []*wire.Command, needsResults bool, output *Output) {
+	prefetchedCount := 0
+	for index, command := range commands {
+		if index == prefetchedCount {
+			prefetchedCount += m.prefetchSessions(commands[index:])
+		}
+		m.applyCommand(command.Request, command.Caller)
+		if needsResults {
+			response, err := m.reply.newResponse()
+			m.writes.recordError(err)
+			output.Results = append(output.Results, Result{Token: command.Token, Response: response})
+		}
+	}
 }
 
 func (m *Machine) commit() {

@@ -16,7 +16,9 @@ const (
 	minKeysPerPrefetchWorker = 12
 	// maxBatchRecords commands and renewed sessions end a batch of the store, so that a long series of
 	// entries, as after a restart, is applied with buffers that fit the CPU's cache.
-	maxBatchRecords = 2048
+	maxBatchRecords = 4096
+	// sessionsPerPrefetch keeps the pages of the prefetched sessions within the TLB.
+	sessionsPerPrefetch = 128
 )
 
 // prefetcher performs in parallel the store lookups that Apply would perform one by one. A lookup
@@ -63,17 +65,16 @@ func (m *Machine) prefetchKeys() {
 	}
 }
 
-// prefetchSessions loads the sessions of one entry, and their last results, into the CPU's cache.
-// The pages of a whole batch would not fit the TLB.
-func (m *Machine) prefetchSessions(body *wire.Entry) {
+// prefetchSessions loads the sessions of commands, and their last results, into the CPU's cache. It
+// returns for how many commands it has: at least one.
+func (m *Machine) prefetchSessions(commands []*wire.Command) (commandCount int) {
 	p := &m.prefetcher
-	for _, batch := range body.GetBatches() {
-		for _, command := range batch.Commands {
-			if id := command.Request.GetId().GetSessionId(); id != 0 {
-				p.requesterIDs = append(p.requesterIDs, id)
-			}
-			p.renewedIDs = append(p.renewedIDs, command.Request.GetRenewSessions().GetSessionIds()...)
+	for ; commandCount < len(commands) && len(p.renewedIDs)+len(p.requesterIDs) < sessionsPerPrefetch; commandCount++ {
+		request := commands[commandCount].Request
+		if id := request.GetId().GetSessionId(); id != 0 {
+			p.requesterIDs = append(p.requesterIDs, id)
 		}
+		p.renewedIDs = append(p.renewedIDs, request.GetRenewSessions().GetSessionIds()...)
 	}
 	p.sessions.prefetch(&m.sessions, p.renewedIDs, func(s *session) uint64 { return s.id })
 	p.sessions.prefetch(&m.sessions, p.requesterIDs, func(s *session) uint64 {
@@ -83,6 +84,7 @@ func (m *Machine) prefetchSessions(body *wire.Entry) {
 		return s.id + m.results.get(s.results.last).number
 	})
 	p.renewedIDs, p.requesterIDs = p.renewedIDs[:0], p.requesterIDs[:0]
+	return commandCount
 }
 
 // sessionPrefetcher loads sessions into the CPU's cache. The cache misses of one short loop overlap,
