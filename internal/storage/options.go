@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	defaultCacheBytes             = 96 << 20
+	defaultCacheBytes             = 32 << 20
 	defaultValueCacheBytes        = 64 << 20
 	defaultFlushInterval          = 2 * time.Second
 	defaultSnapshotBytesPerSecond = 256 << 20
