@@ -141,7 +141,7 @@ func (c *connection) handleControlRequest(request *wire.Request) *wire.Error {
 }
 
 func (c *connection) startOpenRead(request *wire.Request) *wire.Error {
-	call := &openRead{request: request, caller: c.caller, sink: c, subscriber: c.subscriber}
+	call := &openRead{tag: request.Tag, request: request, caller: c.caller, sink: c, subscriber: c.subscriber}
 	c.mutex.Lock()
 	if c.openReads[request.Tag] != nil {
 		c.mutex.Unlock()
@@ -199,12 +199,12 @@ func (c *connection) sendLast(call *openRead, response *wire.Response) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.sendIfOpenLocked(call, response) {
-		delete(c.openReads, call.request.Tag)
+		delete(c.openReads, call.tag)
 	}
 }
 
 func (c *connection) sendIfOpenLocked(call *openRead, response *wire.Response) (isOpen bool) {
-	response.Tag = call.request.Tag
+	response.Tag = call.tag
 	if c.openReads[response.Tag] != call {
 		return false
 	}

@@ -1,10 +1,6 @@
 package gateway
 
-import (
-	"slices"
-
-	"github.com/rookline/lockcell/internal/wire"
-)
+import "github.com/rookline/lockcell/internal/wire"
 
 // maxWaitsPerClaim bounds the calls that wait for the same session and lock.
 const maxWaitsPerClaim = 256
@@ -21,6 +17,9 @@ type claim struct {
 // so a grant is either in the result of the read or in an event with a later revision. After any
 // other change to the claim, or a gap in the events, it reads again.
 type lockWaitState struct {
+	// claim never changes. next is another call with the same claim.
+	claim claim
+	next  *openRead
 	// queuedRevision is the revision at which the last read found the session queued.
 	queuedRevision uint64
 	lastEvent      *wire.Event
@@ -29,11 +28,9 @@ type lockWaitState struct {
 	followsGap bool
 }
 
-func (call *openRead) getClaim() claim {
-	return claim{call.request.GetWaitLock().Path, call.request.GetWaitLock().SessionId}
-}
-
 func (s *Service) startLockWait(call *openRead) *wire.Error {
+	request := call.request
+	call.request, call.wait.claim = nil, claim{request.GetWaitLock().Path, request.GetWaitLock().SessionId}
 	err := s.registerLockWait(call)
 	if err == nil {
 		s.readClaim(call)
@@ -42,25 +39,34 @@ func (s *Service) startLockWait(call *openRead) *wire.Error {
 }
 
 func (s *Service) registerLockWait(call *openRead) *wire.Error {
-	table, key := &s.openReads, call.getClaim()
+	table, key := &s.openReads, call.wait.claim
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	if len(table.lockWaits[key]) >= maxWaitsPerClaim {
+	first, waitCount := table.lockWaits[key], 0
+	for other := first; other != nil; other = other.wait.next {
+		waitCount++
+	}
+	if waitCount >= maxWaitsPerClaim {
 		return wire.NewError(wire.Code_OVERLOADED, "%d calls already wait for lock %q in session %d", maxWaitsPerClaim, key.path, key.sessionID)
 	}
 	if err := s.registerOpenReadLocked(call); err != nil {
 		return err
 	}
-	table.lockWaits[key] = append(table.lockWaits[key], call)
+	table.lockWaits[key], call.wait.next = call, first
 	call.wait.isReading = true
 	return nil
 }
 
 // removeLockWaitLocked leaves the release of the charge to a read in progress, if there is one.
 func (s *Service) removeLockWaitLocked(call *openRead) {
-	waits, key := s.openReads.lockWaits, call.getClaim()
-	if remaining := slices.DeleteFunc(waits[key], func(other *openRead) bool { return other == call }); len(remaining) > 0 {
-		waits[key] = remaining
+	waits, key := s.openReads.lockWaits, call.wait.claim
+	first := waits[key]
+	link := &first
+	for *link != call {
+		link = &(*link).wait.next
+	}
+	if *link = call.wait.next; first != nil {
+		waits[key] = first
 	} else {
 		delete(waits, key)
 	}
@@ -69,16 +75,26 @@ func (s *Service) removeLockWaitLocked(call *openRead) {
 	}
 }
 
+func (t *openReadTable) listLockWaitsLocked() (calls []*openRead) {
+	for _, call := range t.lockWaits {
+		for ; call != nil; call = call.wait.next {
+			calls = append(calls, call)
+		}
+	}
+	return calls
+}
+
 // readClaim requires that the caller has set isReading.
 func (s *Service) readClaim(call *openRead) {
-	s.backend.Submit(&wire.Request{Operation: call.request.Operation}, call.caller, func(response *wire.Response) {
+	wait := &wire.WaitLock{Path: call.wait.claim.path, SessionId: call.wait.claim.sessionID}
+	s.backend.Submit(&wire.Request{Operation: &wire.Request_WaitLock{WaitLock: wait}}, call.caller, func(response *wire.Response) {
 		revision := response.Revision
 		if response.Error != nil || response.GetAcquire().GetSequencer() != 0 {
 			s.endOpenRead(call, response)
 		}
 		s.openReads.mutex.Lock()
 		call.wait.isReading, call.wait.queuedRevision = false, revision
-		_, isOpen := s.openReads.calls[call]
+		isOpen := call.isOpen
 		s.openReads.mutex.Unlock()
 		if !isOpen {
 			s.release(call.held)
@@ -94,7 +110,7 @@ func (s *Service) readClaim(call *openRead) {
 func (s *Service) advanceLockWait(call *openRead) (needsRead bool) {
 	s.openReads.mutex.Lock()
 	wait := &call.wait
-	if _, isOpen := s.openReads.calls[call]; !isOpen || wait.isReading {
+	if !call.isOpen || wait.isReading {
 		s.openReads.mutex.Unlock()
 		return false
 	}
@@ -125,9 +141,7 @@ func (t *openReadTable) recordEvents(events []*wire.Event, followsGap bool) (aff
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if followsGap {
-		for _, calls := range t.lockWaits {
-			affected = append(affected, calls...)
-		}
+		affected = t.listLockWaitsLocked()
 		for _, call := range affected {
 			call.wait.followsGap = true
 		}
@@ -136,7 +150,7 @@ func (t *openReadTable) recordEvents(events []*wire.Event, followsGap bool) (aff
 		if !event.IsLockEvent() {
 			continue
 		}
-		for _, call := range t.lockWaits[claim{event.Path, event.SessionId}] {
+		for call := t.lockWaits[claim{event.Path, event.SessionId}]; call != nil; call = call.wait.next {
 			call.wait.lastEvent = event
 			affected = append(affected, call)
 		}

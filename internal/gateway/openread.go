@@ -19,13 +19,17 @@ type openReadSink interface {
 	sendLast(call *openRead, response *wire.Response)
 }
 
-// openRead is a WaitLock, Watch or SaveBackup call. Its creator sets the first four fields.
+// openRead is a WaitLock, Watch or SaveBackup call. Its creator sets the first five fields.
 type openRead struct {
+	tag uint64
+	// request is nil once a WaitLock has started, which leaves the garbage collector fewer objects to scan.
 	request    *wire.Request
 	caller     *wire.Caller
 	sink       openReadSink
 	subscriber *watch.Subscriber
 
+	// isOpen is guarded by the mutex of the openReadTable.
+	isOpen bool
 	timing observation
 	held   charge
 	cancel context.CancelFunc // Watch and SaveBackup
@@ -34,9 +38,10 @@ type openRead struct {
 
 // openReadTable holds the calls that have started and not ended.
 type openReadTable struct {
-	mutex     sync.Mutex
-	calls     map[*openRead]struct{}
-	lockWaits map[claim][]*openRead
+	mutex   sync.Mutex
+	streams map[*openRead]struct{}
+	// lockWaits has the first call of each claim's list.
+	lockWaits map[claim]*openRead
 	// isSuspended is set during an outage longer than openReadOutageTimeout.
 	isSuspended bool
 }
@@ -67,7 +72,7 @@ func (s *Service) registerOpenReadLocked(call *openRead) *wire.Error {
 	case s.openReads.isSuspended:
 		return newOutageError()
 	}
-	s.openReads.calls[call] = struct{}{}
+	call.isOpen = true
 	return nil
 }
 
@@ -78,6 +83,9 @@ func (s *Service) startStream(call *openRead) *wire.Error {
 	call.cancel = cancel
 	s.openReads.mutex.Lock()
 	err := s.registerOpenReadLocked(call)
+	if err == nil {
+		s.openReads.streams[call] = struct{}{}
+	}
 	s.openReads.mutex.Unlock()
 	if err != nil {
 		return err
@@ -100,14 +108,15 @@ func (s *Service) startStream(call *openRead) *wire.Error {
 func (s *Service) endOpenRead(call *openRead, response *wire.Response) {
 	table := &s.openReads
 	table.mutex.Lock()
-	if _, isOpen := table.calls[call]; !isOpen {
+	if !call.isOpen {
 		table.mutex.Unlock()
 		return
 	}
-	delete(table.calls, call)
+	call.isOpen = false
 	if call.held.kind == quotaLockWaits {
 		s.removeLockWaitLocked(call)
 	} else {
+		delete(table.streams, call)
 		call.cancel()
 	}
 	table.mutex.Unlock()
@@ -121,7 +130,7 @@ func (s *Service) cancelOpenRead(call *openRead) {
 
 func (s *Service) endAllOpenReads(err *wire.Error) {
 	s.openReads.mutex.Lock()
-	calls := slices.Collect(maps.Keys(s.openReads.calls))
+	calls := slices.AppendSeq(s.openReads.listLockWaitsLocked(), maps.Keys(s.openReads.streams))
 	s.openReads.mutex.Unlock()
 	for _, call := range calls {
 		s.endOpenRead(call, &wire.Response{Error: err})

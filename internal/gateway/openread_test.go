@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -83,6 +84,27 @@ func TestCancelledCallsAreSilentAndFreeTheirQuota(t *testing.T) {
 	g.mutate(newPut("/file", nil))
 	waitUntil(t, "quotas are free", func() bool { return g.service.Statistics().Watches+g.service.Statistics().LockWaits == 0 })
 	require.Empty(t, c.receiveUntilPing())
+}
+
+func TestCancellingOneWaitKeepsTheOthersOfItsClaim(t *testing.T) {
+	const waitCount = 3
+	for cancelledIndex := range waitCount {
+		g := startGateway(t, Config{}, nil)
+		holder, _, wait := g.queueWaiter()
+		c := g.connect()
+		var tags []uint64
+		for range waitCount {
+			tags = append(tags, c.send(wait))
+		}
+		c.send(newCancelCall(tags[cancelledIndex]))
+		c.call(&wire.Request{Operation: &wire.Request_Ping{Ping: &wire.Ping{}}})
+		g.mutate(newCloseSession(holder))
+
+		first, second := c.receive(), c.receive()
+		require.ElementsMatch(t, slices.Delete(tags, cancelledIndex, cancelledIndex+1), []uint64{first.Tag, second.Tag})
+		require.NotZero(t, first.GetAcquire().GetSequencer())
+		require.Equal(t, first.GetAcquire().Sequencer, second.GetAcquire().GetSequencer())
+	}
 }
 
 func TestOutageEndsOpenReadsAndIsPushed(t *testing.T) {

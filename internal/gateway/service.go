@@ -71,7 +71,7 @@ func NewService(backend Backend, config Config) *Service {
 		handshakes:     newHandshakeLimiter(),
 		httpHandshakes: newHandshakeLimiter(),
 		listings:       make(chan listing, maxQueuedListings),
-		openReads:      openReadTable{calls: map[*openRead]struct{}{}, lockWaits: map[claim][]*openRead{}},
+		openReads:      openReadTable{streams: map[*openRead]struct{}{}, lockWaits: map[claim]*openRead{}},
 		warnings:       rate.Sometimes{Interval: warningInterval},
 		statusChanged:  make(chan struct{}, 1),
 		connections:    map[*connection]struct{}{},
