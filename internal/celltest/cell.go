@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -164,6 +166,24 @@ func (c *Cell) URL(replica *localcell.Replica) string {
 		return "https://" + replica.HTTPAddress
 	}
 	return "http://" + replica.HTTPAddress
+}
+
+// FetchPage returns the body of a successful GET of urlPath from replica, as an operator.
+func (c *Cell) FetchPage(replica *localcell.Replica, urlPath string) string {
+	c.t.Helper()
+	transport := &http.Transport{DisableKeepAlives: true}
+	if c.Authority != nil {
+		credentials, err := pki.Load(c.OperatorFiles)
+		require.NoError(c.t, err)
+		transport.TLSClientConfig = credentials.ClientConfig()
+	}
+	response, err := (&http.Client{Transport: transport, Timeout: Timeout}).Get(c.URL(replica) + urlPath)
+	require.NoError(c.t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(c.t, err)
+	require.Equal(c.t, http.StatusOK, response.StatusCode, "%s", body)
+	return string(body)
 }
 
 // WaitForPrimary returns the replica that is a ready primary in the highest reported term.

@@ -10,13 +10,10 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/time/rate"
 
 	"github.com/rookline/lockcell/internal/backup"
 	"github.com/rookline/lockcell/internal/storage"
 )
-
-const backupProgressInterval = time.Second
 
 func newBackupCommand() *cobra.Command {
 	return newCommandGroup("backup", "Save, verify and restore backup files",
@@ -166,37 +163,4 @@ func printBackupSummary(output *printer, heading string, summary backup.Summary)
 		output.printRow("Size:", fmt.Sprintf("%d bytes", summary.SizeBytes))
 		output.printRow("Checksum:", summary.Checksum)
 	})
-}
-
-// newBackupProgress returns a function that prints a note for each backupProgressInterval that passes.
-func newBackupProgress(output *printer, verb string) func(doneBytes, totalBytes uint64) {
-	notes := &rate.Sometimes{Interval: backupProgressInterval}
-	notes.Do(func() {})
-	return func(doneBytes, totalBytes uint64) {
-		notes.Do(func() {
-			if totalBytes < doneBytes {
-				output.printNote("%s %d MiB", verb, doneBytes>>20)
-			} else {
-				output.printNote("%s %d of about %d MiB", verb, doneBytes>>20, totalBytes>>20)
-			}
-		})
-	}
-}
-
-// progressReader reports the bytes read so far, and fails once its context is done.
-type progressReader struct {
-	ctx                   context.Context
-	source                io.Reader
-	report                func(doneBytes, totalBytes uint64)
-	readBytes, totalBytes uint64
-}
-
-func (r *progressReader) Read(buffer []byte) (int, error) {
-	if err := context.Cause(r.ctx); err != nil {
-		return 0, err
-	}
-	count, err := r.source.Read(buffer)
-	r.readBytes += uint64(count)
-	r.report(r.readBytes, r.totalBytes)
-	return count, err
 }

@@ -30,7 +30,7 @@ func (i *invocation) completeArgument(command *cobra.Command, arguments []string
 
 // completePath returns the paths that start with prefix, from the first page of its directory.
 func (i *invocation) completePath(prefix string) []string {
-	if applyEnvironment(i.command.Flags()) != nil || i.prepare() != nil {
+	if applyEnvironment(i.command.Flags()) != nil || i.resolveFlags() != nil {
 		return nil
 	}
 	defer i.close()

@@ -74,7 +74,7 @@ func (f *changeFlags) changeFile(i *invocation, operation *wire.FileOperation) e
 	if err != nil {
 		return err
 	}
-	response, err := i.mutate(string(f.requestID), &wire.Request{Operation: &wire.Request_Transaction{Transaction: transaction}})
+	response, err := i.executeMutation(string(f.requestID), &wire.Request{Operation: &wire.Request_Transaction{Transaction: transaction}})
 	if err != nil {
 		return err
 	}

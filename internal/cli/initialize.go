@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/time/rate"
 
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/apijson"
@@ -57,10 +56,9 @@ type initializer struct {
 
 func (z *initializer) run(ctx context.Context) (*apijson.ReplicaStatus, error) {
 	var lastErr error
-	notes := rate.Sometimes{Interval: defaultStatusTimeout}
-	notes.Do(func() {}) // A short wait needs no progress note.
+	notes := newProgressLimiter(defaultStatusTimeout)
 	for {
-		status, err := z.attempt(ctx)
+		status, err := z.attemptInitialization(ctx)
 		if err == nil || errors.Is(err, client.ErrRejected) || getErrorCode(err) == wire.Code_FAILED_PRECONDITION {
 			return status, err
 		}
@@ -76,7 +74,7 @@ func (z *initializer) run(ctx context.Context) (*apijson.ReplicaStatus, error) {
 	}
 }
 
-func (z *initializer) attempt(ctx context.Context) (*apijson.ReplicaStatus, error) {
+func (z *initializer) attemptInitialization(ctx context.Context) (*apijson.ReplicaStatus, error) {
 	endpoints, err := queryEndpoints(ctx, z.invocation)
 	if err != nil {
 		return nil, err

@@ -52,7 +52,7 @@ func newClientCommand(command *cobra.Command, run func(i *invocation, arguments 
 		command.ValidArgsFunction = i.completeArgument
 	}
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		if err := i.prepare(); err != nil {
+		if err := i.resolveFlags(); err != nil {
 			return err
 		}
 		defer i.close()
@@ -61,8 +61,8 @@ func newClientCommand(command *cobra.Command, run func(i *invocation, arguments 
 	return command
 }
 
-// prepare validates the flags.
-func (i *invocation) prepare() error {
+// resolveFlags validates the flags.
+func (i *invocation) resolveFlags() error {
 	i.ctx, i.printer = i.command.Context(), newPrinter(i.command)
 	if err := i.setTimeout(i.timeout); err != nil {
 		return err
@@ -147,9 +147,9 @@ func (i *invocation) execute(request *wire.Request) (*wire.Response, error) {
 	return response, i.annotateTimeout(err)
 }
 
-// mutate executes a mutation under requestID or, if that is empty, a random ID. After an unknown
+// executeMutation executes a mutation under requestID or, if that is empty, a random ID. After an unknown
 // outcome the user can repeat the command with that ID.
-func (i *invocation) mutate(requestID string, request *wire.Request) (*wire.Response, error) {
+func (i *invocation) executeMutation(requestID string, request *wire.Request) (*wire.Response, error) {
 	requestID = cmp.Or(requestID, rand.Text())
 	request.Id = &wire.RequestId{Key: requestID}
 	response, err := i.execute(request)
@@ -171,7 +171,7 @@ func printResponse[Result any](i *invocation, request *wire.Request, convert fun
 
 // changeSettings executes a mutation that returns only a revision, which is printed with --json.
 func (i *invocation) changeSettings(request *wire.Request) error {
-	response, err := i.mutate("", request)
+	response, err := i.executeMutation("", request)
 	if err != nil {
 		return err
 	}

@@ -87,7 +87,7 @@ func (f *lockFlags) run(i *invocation, arguments []string) error {
 		return &exitError{code: exitCannotExecute, cause: err}
 	}
 	// Closing the client ends the session, which releases the lock.
-	lock, err := f.acquire(i, path)
+	lock, err := f.acquireLock(i, path)
 	if err != nil {
 		return err
 	}
@@ -95,7 +95,7 @@ func (f *lockFlags) run(i *invocation, arguments []string) error {
 	return job.run(&exec.Cmd{Path: executable, Args: arguments[1:]})
 }
 
-func (f *lockFlags) acquire(i *invocation, path string) (*client.Lock, error) {
+func (f *lockFlags) acquireLock(i *invocation, path string) (*client.Lock, error) {
 	ctx := i.ctx
 	if f.timeout > 0 || f.isTry {
 		var cancel context.CancelFunc

@@ -33,7 +33,7 @@ func newServeCommand() *cobra.Command {
 			"    --peers a=127.0.0.1:7601,b=127.0.0.1:7602,c=127.0.0.1:7603",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := settings.complete(command); err != nil {
+			if err := settings.completeConfig(command); err != nil {
 				return err
 			}
 			companions := companion.Start(settings.config.Logger)
@@ -69,7 +69,7 @@ func (f *serveFlags) register(command *cobra.Command) {
 	flags.StringVar(&f.logFormat, "log-format", "text", "`format` of the log on standard error: text or json")
 }
 
-func (f *serveFlags) complete(command *cobra.Command) error {
+func (f *serveFlags) completeConfig(command *cobra.Command) error {
 	config, logOptions := &f.config, &slog.HandlerOptions{Level: f.logLevel}
 	switch f.logFormat {
 	case "text":

@@ -12,8 +12,6 @@ import (
 	"github.com/rookline/lockcell/internal/wire"
 )
 
-const treeProgressInterval = time.Second
-
 func newImportCommand() *cobra.Command {
 	var fence fenceFlags
 	command := &cobra.Command{
@@ -63,7 +61,7 @@ func runTreeJob(i *invocation, verb, path string, fence fenceFlags, job func(*fi
 	tree := &filetree.Tree{Path: path, Conditions: conditions, Execute: i.execute}
 	finished := make(chan error, 1)
 	go func() { finished <- job(tree) }()
-	for ticks := time.Tick(treeProgressInterval); ; {
+	for ticks := time.Tick(progressInterval); ; {
 		select {
 		case <-ticks:
 			if !i.isJSON {

@@ -58,7 +58,7 @@ func (w *lockWait) run(ctx context.Context, timeout time.Duration) *wire.Respons
 			if w.key == "" {
 				return w.newTimeoutResponse()
 			}
-			if withdrawal := w.withdraw(attempt); isFinal(withdrawal) {
+			if withdrawal := w.withdrawWaiter(attempt); isFinal(withdrawal) {
 				return withdrawal
 			}
 		}
@@ -92,7 +92,7 @@ func (w *lockWait) runAttempt(ctx context.Context, attempt int) *wire.Response {
 		return response
 	}
 	// Under a key the withdrawal also follows a grant, to store the sequencer for later copies.
-	switch withdrawal := w.withdraw(attempt); {
+	switch withdrawal := w.withdrawWaiter(attempt); {
 	case isFinal(withdrawal):
 		return withdrawal
 	case w.key != "" && withdrawal.GetDeduplicated():
@@ -122,9 +122,9 @@ func (w *lockWait) waitForGrant(ctx context.Context) *wire.Response {
 	}
 }
 
-// withdraw ends an attempt. If that takes longer than outageTimeout, it continues in the background
+// withdrawWaiter ends an attempt. If that takes longer than outageTimeout, it continues in the background
 // and the client is told to ask another replica.
-func (w *lockWait) withdraw(attempt int) *wire.Response {
+func (w *lockWait) withdrawWaiter(attempt int) *wire.Response {
 	responses := make(chan *wire.Response, 1)
 	go func() { responses <- w.retryWithdrawal(attempt) }()
 	select {

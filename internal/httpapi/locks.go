@@ -23,7 +23,7 @@ type grant struct {
 	Sequencer apijson.Uint64 `json:"sequencer"`
 }
 
-func (b *acquireBody) convert(path string) (acquire *wire.Acquire, failure *wire.Error) {
+func (b *acquireBody) buildMessage(path string) (acquire *wire.Acquire, failure *wire.Error) {
 	acquire = &wire.Acquire{Path: path, Wait: b.WaitMs > 0, Value: []byte(b.Value), LockDelayMs: b.LockDelayMs}
 	switch {
 	case b.Mode == nil || *b.Mode == "exclusive":
@@ -44,7 +44,7 @@ func acquireLock(c *call) *wire.Error {
 	if failure := c.decodeBody(&body, maxSmallBodyBytes); failure != nil {
 		return failure
 	}
-	acquire, failure := body.convert(c.getPath())
+	acquire, failure := body.buildMessage(c.getPath())
 	if failure != nil {
 		return failure
 	}

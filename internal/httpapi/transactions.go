@@ -38,11 +38,11 @@ func commitTransaction(c *call) *wire.Error {
 	if failure := c.decodeBody(&body, maxTransactionBodyBytes); failure != nil {
 		return failure
 	}
-	conditions, failure := decodeList("conditions", body.Conditions, wire.MaxTransactionConditions, (*conditionBody).convert)
+	conditions, failure := decodeList("conditions", body.Conditions, wire.MaxTransactionConditions, (*conditionBody).buildMessage)
 	if failure != nil {
 		return failure
 	}
-	operations, failure := decodeList("operations", body.Operations, wire.MaxTransactionOperations, (*operationBody).convert)
+	operations, failure := decodeList("operations", body.Operations, wire.MaxTransactionOperations, (*operationBody).buildMessage)
 	if failure != nil {
 		return failure
 	}
@@ -89,7 +89,7 @@ func decodeList[Body, Item any](field string, array []byte, limit int, convert f
 	return items, nil
 }
 
-func (b *conditionBody) convert() (condition *wire.Condition, failure *wire.Error) {
+func (b *conditionBody) buildMessage() (condition *wire.Condition, failure *wire.Error) {
 	condition = &wire.Condition{Path: b.Path}
 	switch hasRevision, hasSequencer := b.Revision != nil, b.Sequencer != nil; {
 	case b.Type == "revision" && hasRevision && !hasSequencer:
@@ -109,7 +109,7 @@ func (b *conditionBody) convert() (condition *wire.Condition, failure *wire.Erro
 	return condition, failure
 }
 
-func (b *operationBody) convert() (*wire.FileOperation, *wire.Error) {
+func (b *operationBody) buildMessage() (*wire.FileOperation, *wire.Error) {
 	switch b.Type {
 	case "put":
 		return b.convertPut()

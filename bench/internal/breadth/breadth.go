@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rookline/lockcell/bench/internal/timing"
+	"github.com/rookline/lockcell/internal/drill/history"
 	"github.com/rookline/lockcell/internal/localcell"
 	"github.com/rookline/lockcell/internal/pki"
 )
@@ -91,7 +92,7 @@ func (s *settings) measureAll(ctx context.Context, output io.Writer) error {
 		return err
 	}
 	defer func() { _ = f.cell.Close(ctx) }()
-	if err := f.populate(ctx); err != nil {
+	if err := f.populateCell(ctx); err != nil {
 		return err
 	}
 	fmt.Fprintf(output, "%-34s%27s%27s%27s\n%-34s", "", "Go client", "HTTP", "CLI", "operation")
@@ -124,7 +125,7 @@ func (f *fixture) measureRow(ctx context.Context, output io.Writer, op *operatio
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(output, "%10.2f%8.2f%9.0f", timing.ConvertToMs(summary.P50), timing.ConvertToMs(summary.P99), summary.RatePerSecond)
+		fmt.Fprintf(output, "%10.2f%8.2f%9.0f", history.ConvertToMs(summary.P50), history.ConvertToMs(summary.P99), summary.RatePerSecond)
 	}
 	return nil
 }

@@ -81,7 +81,7 @@ func generateContent(path string, sizeBytes int) []byte {
 	return content
 }
 
-func (f *fixture) populate(ctx context.Context) (err error) {
+func (f *fixture) populateCell(ctx context.Context) (err error) {
 	if f.sharedSession, err = f.cell.NewSession(ctx); err != nil {
 		return err
 	}

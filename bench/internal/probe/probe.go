@@ -15,6 +15,7 @@ import (
 
 	"github.com/rookline/lockcell/bench/internal/echo"
 	"github.com/rookline/lockcell/bench/internal/timing"
+	"github.com/rookline/lockcell/internal/drill/history"
 )
 
 const (
@@ -45,7 +46,7 @@ func NewCommand() *cobra.Command {
 	return parent
 }
 
-func (p *prober) measure(ctx context.Context, name string, operation func() error) error {
+func (p *prober) measureOperation(ctx context.Context, name string, operation func() error) error {
 	summary, err := timing.Measure(ctx, 1, p.duration, func(context.Context) (time.Duration, error) {
 		start := time.Now()
 		err := operation()
@@ -53,7 +54,7 @@ func (p *prober) measure(ctx context.Context, name string, operation func() erro
 	})
 	if err == nil {
 		fmt.Fprintf(p.output, "%s: p50 %.3f ms, p99 %.3f ms, max %.3f ms, %d samples\n", name,
-			timing.ConvertToMs(summary.P50), timing.ConvertToMs(summary.P99), timing.ConvertToMs(summary.Max), summary.Count)
+			history.ConvertToMs(summary.P50), history.ConvertToMs(summary.P99), history.ConvertToMs(summary.Max), summary.Count)
 	}
 	return err
 }
@@ -65,7 +66,7 @@ func (p *prober) measureRoundTrip(ctx context.Context, address string) error {
 	}
 	connection := echo.NewConnection(socket)
 	defer connection.Abort()
-	return p.measure(ctx, "round trip", func() error { return connection.Exchange(ctx, payloadBytes, payloadBytes) })
+	return p.measureOperation(ctx, "round trip", func() error { return connection.Exchange(ctx, payloadBytes, payloadBytes) })
 }
 
 // measureFsync times an append, which also commits file system metadata, and then an overwrite of
@@ -88,7 +89,7 @@ func (p *prober) measureFsync(ctx context.Context, directory string) error {
 		}
 		return unix.Fdatasync(int(file.Fd()))
 	}
-	if err := p.measure(ctx, "append and fdatasync", func() error { return writeRecord(offset) }); err != nil {
+	if err := p.measureOperation(ctx, "append and fdatasync", func() error { return writeRecord(offset) }); err != nil {
 		return err
 	}
 	if _, err := file.WriteAt(make([]byte, segmentBytes), 0); err != nil {
@@ -97,5 +98,5 @@ func (p *prober) measureFsync(ctx context.Context, directory string) error {
 	if err := file.Sync(); err != nil {
 		return err
 	}
-	return p.measure(ctx, "overwrite and fdatasync", func() error { return writeRecord(offset % segmentBytes) })
+	return p.measureOperation(ctx, "overwrite and fdatasync", func() error { return writeRecord(offset % segmentBytes) })
 }

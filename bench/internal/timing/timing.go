@@ -38,10 +38,10 @@ func Measure(ctx context.Context, concurrency int, duration time.Duration, sampl
 	if err := group.Wait(); err != nil {
 		return Summary{}, err
 	}
-	return summarize(slices.Concat(latenciesByGoroutine...), concurrency), nil
+	return summarizeLatencies(slices.Concat(latenciesByGoroutine...), concurrency), nil
 }
 
-func summarize(latencies []time.Duration, concurrency int) Summary {
+func summarizeLatencies(latencies []time.Duration, concurrency int) Summary {
 	slices.Sort(latencies)
 	var total time.Duration
 	for _, latency := range latencies {
@@ -53,6 +53,3 @@ func summarize(latencies []time.Duration, concurrency int) Summary {
 		RatePerSecond: float64(count*concurrency) / total.Seconds(),
 	}
 }
-
-// ConvertToMs returns duration in milliseconds.
-func ConvertToMs(duration time.Duration) float64 { return duration.Seconds() * 1000 }

@@ -95,7 +95,7 @@ func (c *client) writeNode(ctx context.Context, change request, fence workload.L
 	if fence != nil {
 		change = newMulti(newCheck(fence.(*lock).nodePath), change)
 	}
-	body, wasRetried, err := c.firstSession.call(ctx, change)
+	body, wasRetried, err := c.firstSession.callWithRetries(ctx, change)
 	if err == nil && change.operation == operationMulti {
 		var failedIndex int
 		if failedIndex, err = findMultiFailure(body); fence != nil && failedIndex == 0 && isNotFound(err) {
@@ -114,7 +114,7 @@ func (s *session) retryWithParents(ctx context.Context, directory string, create
 		return err
 	}
 	err := s.retryWithParents(ctx, path.Dir(directory), func() error {
-		_, _, err := s.call(ctx, newCreate(directory, nil, modePersistent))
+		_, _, err := s.callWithRetries(ctx, newCreate(directory, nil, modePersistent))
 		return err
 	})
 	if err != nil && !errors.Is(err, workload.ErrExists) {
@@ -166,7 +166,7 @@ func (c *client) Close(ctx context.Context) error {
 	sessions := c.sessions
 	c.mutex.Unlock()
 	for _, s := range sessions {
-		_, _, err := s.call(ctx, request{operation: operationCloseSession})
+		_, _, err := s.callWithRetries(ctx, request{operation: operationCloseSession})
 		s.endLifetime(nil)
 		if err != nil && !errors.Is(err, workload.ErrSessionExpired) {
 			return err

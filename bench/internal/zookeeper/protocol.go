@@ -102,7 +102,7 @@ func (r record) appendBool(value bool) record {
 // decoder reads a record. Past its end, every value is zero.
 type decoder []byte
 
-func (d *decoder) take(byteCount int) []byte {
+func (d *decoder) takeBytes(byteCount int) []byte {
 	taken := (*d)[:min(max(byteCount, 0), len(*d))]
 	*d = (*d)[len(taken):]
 	return taken
@@ -110,12 +110,12 @@ func (d *decoder) take(byteCount int) []byte {
 
 func (d *decoder) readInt() int32 {
 	var encoded [4]byte
-	copy(encoded[:], d.take(len(encoded)))
+	copy(encoded[:], d.takeBytes(len(encoded)))
 	return int32(binary.BigEndian.Uint32(encoded[:]))
 }
 
 func (d *decoder) readLong() int64   { return int64(d.readInt())<<32 | int64(uint32(d.readInt())) }
-func (d *decoder) readBytes() []byte { return d.take(int(d.readInt())) }
+func (d *decoder) readBytes() []byte { return d.takeBytes(int(d.readInt())) }
 
 func (d *decoder) readStrings() []string {
 	var values []string
@@ -171,7 +171,7 @@ func newMulti(requests ...request) request {
 // every result is an error result.
 func findMultiFailure(body decoder) (int, error) {
 	for index := 0; body.readInt() == operationError; index++ {
-		body.take(1 + 4) // the rest of the header
+		body.takeBytes(1 + 4) // the rest of the header
 		if code := body.readInt(); code != 0 && code != codeRolledBack {
 			return index, convertCode(code)
 		}

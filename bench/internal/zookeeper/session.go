@@ -83,8 +83,8 @@ func (s *session) callOnce(ctx context.Context, requests ...request) ([]decoder,
 	return bodies, nil
 }
 
-// call repeats callOnce after a lost connection. It returns the reply to the last request.
-func (s *session) call(ctx context.Context, requests ...request) (body decoder, wasRetried bool, err error) {
+// callWithRetries repeats callOnce after a lost connection. It returns the reply to the last request.
+func (s *session) callWithRetries(ctx context.Context, requests ...request) (body decoder, wasRetried bool, err error) {
 	for ; ; wasRetried = true {
 		bodies, err := s.callOnce(ctx, requests...)
 		if err == nil {
@@ -98,13 +98,13 @@ func (s *session) call(ctx context.Context, requests ...request) (body decoder, 
 
 // read pipelines a sync before the read. Without it, a follower may return stale data.
 func (s *session) read(ctx context.Context, operation int32, path string) (decoder, error) {
-	body, _, err := s.call(ctx, newSync(path), newRead(operation, path, false))
+	body, _, err := s.callWithRetries(ctx, newSync(path), newRead(operation, path, false))
 	return body, err
 }
 
 // deleteNode takes an absent node after a retry as the effect of its own earlier attempt.
 func (s *session) deleteNode(ctx context.Context, path string) error {
-	_, wasRetried, err := s.call(ctx, newDelete(path))
+	_, wasRetried, err := s.callWithRetries(ctx, newDelete(path))
 	if wasRetried && isNotFound(err) {
 		return nil
 	}
@@ -118,7 +118,7 @@ func (s *session) setWatch(ctx context.Context, key string, watch request) (<-ch
 	s.mutex.Lock()
 	s.watches[key] = notification
 	s.mutex.Unlock()
-	_, _, err := s.call(ctx, watch)
+	_, _, err := s.callWithRetries(ctx, watch)
 	return notification, err
 }
 
@@ -128,7 +128,7 @@ func (s *session) handleFrame(frame decoder) {
 	defer s.mutex.Unlock()
 	switch {
 	case requestID == watchEventID:
-		frame.take(4 + 4) // the event type and the session state
+		frame.takeBytes(4 + 4) // the event type and the session state
 		path := string(frame.readBytes())
 		if notification := s.watches[path]; notification != nil {
 			notification <- struct{}{}

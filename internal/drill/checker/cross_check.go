@@ -115,11 +115,11 @@ func (c *crossChecker) specifyRegister() porcupine.Model {
 		Init: func() []any { return []any{register{}} },
 		Step: func(state, input, _ any) (successors []any) {
 			current, call := state.(register), input.(*entry)
-			if next, isValid := current.step(call); isValid {
+			if next, isValid := current.applyCall(call); isValid {
 				successors = append(successors, next)
 			}
 			if current.owner != 0 && c.sessions.get(current.owner).mayHaveEnded(getReturnTime(call), math.MaxUint64) {
-				if next, isValid := (register{}).step(call); isValid {
+				if next, isValid := (register{}).applyCall(call); isValid {
 					successors = append(successors, next)
 				}
 			}
@@ -129,7 +129,7 @@ func (c *crossChecker) specifyRegister() porcupine.Model {
 	return specification.ToModel()
 }
 
-func (r register) step(call *entry) (next register, isValid bool) {
+func (r register) applyCall(call *entry) (next register, isValid bool) {
 	code := call.getCode()
 	if call.kind == history.KindGet && code == 0 {
 		isValid = r.exists && r.checksum == call.identity && (r.tag == 0 || r.tag == call.position)

@@ -16,7 +16,7 @@ type reference uint64
 
 const recordIndexBits = 40
 
-func makeReference(fileIndex, recordIndex int) reference {
+func newReference(fileIndex, recordIndex int) reference {
 	return reference(fileIndex+1)<<recordIndexBits | reference(recordIndex)
 }
 
@@ -55,7 +55,7 @@ type groupKey struct {
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
-func makePathKey(keyDomain domain, path string) groupKey {
+func buildPathKey(keyDomain domain, path string) groupKey {
 	pathBytes := unsafe.Slice(unsafe.StringData(path), len(path)) // a conversion would allocate
 	return groupKey{xxhash.Sum64String(path), crc32.Checksum(pathBytes, castagnoliTable), keyDomain}
 }
@@ -87,7 +87,7 @@ type entry struct {
 	eventType uint8
 }
 
-func makeEntry(source reference, record *history.Record, uncertainty time.Duration) entry {
+func newEntry(source reference, record *history.Record, uncertainty time.Duration) entry {
 	return entry{
 		source: source, sent: record.Sent - uncertainty, completed: record.Completed + uncertainty,
 		revision: record.Revision, requestID: record.RequestID, session: record.Session,

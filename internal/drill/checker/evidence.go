@@ -52,10 +52,10 @@ type evidenceLoader struct {
 
 // Visit implements history.Visitor.
 func (l *evidenceLoader) Visit(fileIndex, recordIndex int, record *history.Record) {
-	source := makeReference(fileIndex, recordIndex)
+	source := newReference(fileIndex, recordIndex)
 	var content contentKey
 	if record.Kind == history.KindPut {
-		content = contentKey{makePathKey(domainFile, record.Path), record.Checksum}
+		content = contentKey{buildPathKey(domainFile, record.Path), record.Checksum}
 	}
 	if !l.isCited[source] && !l.isCitedContent[content] {
 		return

@@ -44,7 +44,7 @@ func (a *analysis) extractEntries(ctx context.Context, entries *sorter) (mutatio
 	return mutationTimes{overdue.normalize(), answered.normalize()}, errors.Join(failures...)
 }
 
-func (x *extractor) emit(e entry, key groupKey, position uint64, entryRank rank) {
+func (x *extractor) emitEntry(e entry, key groupKey, position uint64, entryRank rank) {
 	e.key, e.position, e.rank = key, position, entryRank
 	if e.isUnknown() {
 		e.position, e.rank = 0, rankMutation
@@ -67,7 +67,7 @@ func (x *extractor) flushBatch(partitionIndex int) {
 func (x *extractor) Visit(fileIndex, recordIndex int, record *history.Record) {
 	x.progress.countItem(&x.visitedCount)
 	uncertainty := x.run.Files[fileIndex].ClockUncertainty
-	e := makeEntry(makeReference(fileIndex, recordIndex), record, uncertainty)
+	e := newEntry(newReference(fileIndex, recordIndex), record, uncertainty)
 	switch {
 	case record.Kind.IsCall():
 		x.extractCall(record, &e)
@@ -75,13 +75,13 @@ func (x *extractor) Visit(fileIndex, recordIndex int, record *history.Record) {
 		// Unlike a call, a validity interval is a claim about every instant, so uncertainty narrows it.
 		e.sent, e.completed = record.Sent+uncertainty, record.Completed-uncertainty
 		if record.Sent <= record.Completed {
-			x.emit(e, makePathKey(domainValidity, record.Path), record.Sequencer, rankObserved)
+			x.emitEntry(e, buildPathKey(domainValidity, record.Path), record.Sequencer, rankObserved)
 		}
 	case record.Kind == history.KindWatchEvent:
-		e.value = makeWatchKey(fileIndex, record.Value)
+		e.value = buildWatchKey(fileIndex, record.Value)
 		eventDomain := getEventDomain(record.EventType)
 		e.scope = x.watches.findScope(eventDomain, record.Path)
-		x.emit(e, makePathKey(eventDomain, record.Path), record.Revision, rankAccepted)
+		x.emitEntry(e, buildPathKey(eventDomain, record.Path), record.Revision, rankAccepted)
 	}
 }
 
@@ -128,28 +128,28 @@ func (x *extractor) extractMutation(record *history.Record, e *entry) {
 		x.mutations.answered = x.mutations.answered.add(interval{e.completed, e.completed + stallThreshold})
 	}
 	if record.RequestID != 0 && x.repeats.mayRepeat(record.RequestID) {
-		x.emit(*e, groupKey{hash: record.RequestID, domain: domainRequest}, 0, rankMutation)
+		x.emitEntry(*e, groupKey{hash: record.RequestID, domain: domainRequest}, 0, rankMutation)
 	}
 	if hasProducedRevision(record) && record.Revision != 0 && x.repeats.mayRepeat(record.Revision) {
-		x.emit(*e, groupKey{hash: record.Revision, domain: domainRevision}, 0, rankMutation)
+		x.emitEntry(*e, groupKey{hash: record.Revision, domain: domainRevision}, 0, rankMutation)
 	}
 }
 
 func (x *extractor) extractGet(record *history.Record, e entry) {
-	key := makePathKey(domainFile, record.Path)
+	key := buildPathKey(domainFile, record.Path)
 	if record.Code != 0 {
-		x.emit(e, key, record.Revision, rankRejected)
+		x.emitEntry(e, key, record.Revision, rankRejected)
 		return
 	}
 	// A get follows the put that it read, and claims that version to be current up to its own revision.
 	e.identity, e.argument = record.Checksum, record.CreateRevision
-	x.emit(e, key, record.ModifyRevision, rankObserved)
+	x.emitEntry(e, key, record.ModifyRevision, rankObserved)
 	if len(x.unknownFences) == 0 {
 		return
 	}
 	if fence, found := x.unknownFences[hashContent(record)]; found && !x.repeats.mayRepeat(hashContent(record)) {
 		fence.code, fence.revision, fence.completed = 0, record.ModifyRevision, e.completed
-		x.emit(fence, fence.key, fence.revision, rankAccepted)
+		x.emitEntry(fence, fence.key, fence.revision, rankAccepted)
 	}
 }
 
@@ -165,25 +165,25 @@ func (x *extractor) extractFileWrite(record *history.Record, e entry) {
 	if record.Code == 0 {
 		entryRank, e.scope = rankMutation, x.watches.findScope(domainFile, record.Path)
 	}
-	x.emit(e, makePathKey(domainFile, record.Path), record.Revision, entryRank)
+	x.emitEntry(e, buildPathKey(domainFile, record.Path), record.Revision, entryRank)
 }
 
 func (x *extractor) extractLockCall(record *history.Record, e entry, path string) {
-	key, entryRank := makePathKey(domainLock, path), getLockRank(record)
+	key, entryRank := buildPathKey(domainLock, path), getLockRank(record)
 	if entryRank == rankMutation {
 		e.scope = x.watches.findScope(domainLock, path)
 	}
-	x.emit(e, key, record.Revision, entryRank)
+	x.emitEntry(e, key, record.Revision, entryRank)
 
 	isGrant := record.Code == 0 && record.Sequencer != 0 && (record.Kind == history.KindAcquire || record.Kind == history.KindWaitLock)
 	if isGrant {
 		e.argument = key.hash
-		x.emit(e, groupKey{domain: domainGrant}, record.Sequencer, entryRank)
+		x.emitEntry(e, groupKey{domain: domainGrant}, record.Sequencer, entryRank)
 	}
 	// The reply to WaitLock does not say whether the grant is shared.
 	if isGrant && record.Kind == history.KindAcquire || record.Code == wire.Code_STALE_SEQUENCER {
 		key.domain = domainValidity
-		x.emit(e, key, record.Sequencer, entryRank)
+		x.emitEntry(e, key, record.Sequencer, entryRank)
 	}
 }
 

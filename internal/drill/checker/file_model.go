@@ -36,14 +36,14 @@ type fileVersion struct {
 	confirmationPromise Promise
 }
 
-func (v *fileVersion) describe() string {
+func (v *fileVersion) formatDescription() string {
 	if v.exists {
 		return fmt.Sprintf("the file had modify revision %d", v.revision)
 	}
 	return "the file was absent"
 }
 
-func (v *fileVersion) confirm(e *entry) {
+func (v *fileVersion) recordConfirmation(e *entry) {
 	if e.revision > v.confirmedRevision && !v.isUncertain {
 		v.confirmedRevision, v.confirmedBy = e.revision, e.source
 		v.confirmationPromise = getStalenessPromise(e)
@@ -144,7 +144,7 @@ func (m *fileModel) applyWrite(write *entry) {
 	if previous.confirmedRevision >= write.revision {
 		m.findings.add(previous.confirmationPromise, write.completed, listSources(previous.confirmedBy, write.source, previous.source),
 			"a read at revision %d found that %s, but a %v took effect at revision %d",
-			previous.confirmedRevision, previous.describe(), write.kind, write.revision)
+			previous.confirmedRevision, previous.formatDescription(), write.kind, write.revision)
 	}
 	next := fileVersion{
 		exists: write.kind == history.KindPut, revision: write.revision, checksum: write.identity, owner: write.session,
@@ -166,7 +166,7 @@ func (m *fileModel) checkPrecondition(write *entry) {
 	previous := &m.version
 	if predictResult(write, previous.exists, previous.revision) != 0 {
 		m.findings.add(Durability, write.completed, listSources(write.source, previous.source),
-			"a %v took effect at revision %d, but had to be rejected because %s", write.kind, write.revision, previous.describe())
+			"a %v took effect at revision %d, but had to be rejected because %s", write.kind, write.revision, previous.formatDescription())
 	}
 	if write.flags.Has(history.FlagCounter) && previous.isCounter && write.value != previous.counter+1 {
 		m.findings.add(MutualExclusion, write.completed, listSources(write.source, previous.source),
@@ -196,7 +196,7 @@ func (m *fileModel) applyGet(e *entry) {
 	if e.argument != 0 {
 		v.createRevision = e.argument
 	}
-	v.confirm(e)
+	v.recordConfirmation(e)
 }
 
 // resolveUnknownPut finds the put that wrote the version that get returned, which no reply acknowledged.
@@ -227,11 +227,11 @@ func (m *fileModel) resolveUnknownPut(get *entry) {
 func (m *fileModel) applyAbsence(e *entry) {
 	v := &m.version
 	if m.assumeAbsence(e, e.revision) {
-		v.confirm(e)
+		v.recordConfirmation(e)
 		return
 	}
 	m.findings.add(getStalenessPromise(e), e.completed, listSources(e.source, v.source, v.confirmedBy),
-		"%v found no file at revision %d, but %s and nothing deleted it", e.kind, e.revision, v.describe())
+		"%v found no file at revision %d, but %s and nothing deleted it", e.kind, e.revision, v.formatDescription())
 }
 
 // assumeAbsence removes the file from the model, and reports whether it can be absent at revision.
@@ -275,7 +275,7 @@ func (m *fileModel) applyMismatch(e *entry) {
 	default:
 		// A retry that is executed again fails its own condition.
 		m.findings.add(AtMostOnce, e.completed, listSources(e.source, v.source, v.confirmedBy),
-			"a %v was rejected at revision %d, but its condition held: %s", e.kind, e.revision, v.describe())
+			"a %v was rejected at revision %d, but its condition held: %s", e.kind, e.revision, v.formatDescription())
 	}
 }
 

@@ -269,7 +269,7 @@ func (g *generator) runLockOperation(s *generatedSession) {
 	case s.mustCancel || g.drawChance(0.1):
 		request.Kind, request.Value, s.mustCancel = history.KindCancelAcquire, s.acquireID, true
 	default:
-		g.learnGrant(s, g.runCall(s, request, func(reply *history.Record) { reply.Sequencer = s.sequencer }))
+		g.recordGrant(s, g.runCall(s, request, func(reply *history.Record) { reply.Sequencer = s.sequencer }))
 		return
 	}
 	reply := g.runCall(s, request, func(reply *history.Record) {
@@ -305,13 +305,13 @@ func (g *generator) runAcquire(s *generatedSession) {
 		}
 	})
 	s.acquireID, s.mustCancel = reply.RequestID, reply.Code == wire.Code_OUTCOME_UNKNOWN
-	g.learnGrant(s, reply)
+	g.recordGrant(s, reply)
 	if reply.Code == wire.Code_LOCK_HELD {
 		s.lock = nil
 	}
 }
 
-func (g *generator) learnGrant(s *generatedSession, reply history.Record) {
+func (g *generator) recordGrant(s *generatedSession, reply history.Record) {
 	if reply.Sequencer != 0 {
 		s.knownSequencer, s.lock.published, s.validSince = reply.Sequencer, reply.Sequencer, reply.Completed
 	}

@@ -52,7 +52,7 @@ func (m *lockModel) applyGrant(c *claim, e *entry, revision uint64) {
 func (m *lockModel) evictHolder(holder *claim, e *entry, revision uint64) {
 	m.removeClaim(holder)
 	m.lastRemovalTime = m.frontier.findCommitBound(revision)
-	if !m.mayBeGone(holder, m.lastRemovalTime, revision) {
+	if !m.mayClaimHaveEnded(holder, m.lastRemovalTime, revision) {
 		m.reportEarlyLoss(holder, e, m.lastRemovalTime, MutualExclusion)
 	}
 }
@@ -77,7 +77,7 @@ func (m *lockModel) evictWaitersBefore(c *claim, e *entry, revision uint64) {
 			index++
 			continue
 		}
-		if !m.mayBeGone(waiter, m.frontier.findCommitBound(revision), revision) {
+		if !m.mayClaimHaveEnded(waiter, m.frontier.findCommitBound(revision), revision) {
 			m.findings.add(MutualExclusion, e.completed, listSources(e.source, c.created.source, waiter.created.source),
 				"sequencer %d was granted ahead of session %d, which was earlier in the queue", e.identity, waiter.sessionID)
 			waiter.isUncertain = true

@@ -108,8 +108,8 @@ func (m *lockModel) hasUnknownRemoval(c *claim, instant time.Duration) bool {
 	})
 }
 
-// mayBeGone reports whether c can have ended, by both instant and revision, without a reply that says so.
-func (m *lockModel) mayBeGone(c *claim, instant time.Duration, revision uint64) bool {
+// mayClaimHaveEnded reports whether c can have ended, by both instant and revision, without a reply that says so.
+func (m *lockModel) mayClaimHaveEnded(c *claim, instant time.Duration, revision uint64) bool {
 	return c.isUncertain || c.stale != 0 || c.session.mayHaveEnded(instant, revision) || m.hasUnknownRemoval(c, instant)
 }
 
@@ -133,7 +133,7 @@ func (m *lockModel) applyQueued(e *entry) {
 	if existing != nil && existing.sequencer == 0 {
 		// A waiter that acquires again keeps its position, unless it had left the queue meanwhile.
 		if existing.requestID != e.requestID {
-			existing.isUncertain, existing.requestID = m.mayBeGone(existing, e.completed, e.revision), 0
+			existing.isUncertain, existing.requestID = m.mayClaimHaveEnded(existing, e.completed, e.revision), 0
 		}
 		return
 	}
@@ -258,7 +258,7 @@ func (m *lockModel) applyRejection(e *entry) {
 			m.observeEnd(holder, e)
 		}
 	case code == wire.Code_CANCELLED && e.kind == history.KindWaitLock:
-		if c := m.claimBySession[e.session]; c != nil && !m.mayBeGone(c, e.completed, e.revision) {
+		if c := m.claimBySession[e.session]; c != nil && !m.mayClaimHaveEnded(c, e.completed, e.revision) {
 			m.reportEarlyLoss(c, e, e.completed, SessionSurvival)
 		}
 	case code == 0 && e.kind == history.KindGetLock:
@@ -274,7 +274,7 @@ func (m *lockModel) observeEnd(holder *claim, e *entry) {
 	if holder.stale != 0 {
 		return
 	}
-	if !m.mayBeGone(holder, e.completed, e.revision) {
+	if !m.mayClaimHaveEnded(holder, e.completed, e.revision) {
 		m.reportEarlyLoss(holder, e, e.completed, SessionSurvival)
 		return
 	}

@@ -34,14 +34,14 @@ func startProgress(output io.Writer) *progress {
 			case <-p.stopped:
 				return
 			case <-time.After(progressInterval):
-				fmt.Fprintln(output, p.describe())
+				fmt.Fprintln(output, p.formatDescription())
 			}
 		}
 	})
 	return p
 }
 
-func (p *progress) describe() string {
+func (p *progress) formatDescription() string {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.totalCount == 0 {

@@ -20,7 +20,7 @@ const (
 	lockPath = "/d/lock"
 )
 
-func convertMs(milliseconds int) time.Duration {
+func getInstantAtMs(milliseconds int) time.Duration {
 	return runStart + time.Duration(milliseconds)*time.Millisecond
 }
 
@@ -28,7 +28,7 @@ func convertMs(milliseconds int) time.Duration {
 type step history.Record
 
 func newStep(kind history.Kind, sentMs int, revision uint64) step {
-	return step{Kind: kind, Sent: convertMs(sentMs), Completed: convertMs(sentMs + 1), Revision: revision}
+	return step{Kind: kind, Sent: getInstantAtMs(sentMs), Completed: getInstantAtMs(sentMs + 1), Revision: revision}
 }
 
 func newPut(sentMs int, revision, checksum uint64) step {
@@ -94,7 +94,7 @@ func newEvent(sentMs int, revision uint64, eventType wire.Event_Type) step {
 func (s step) withPath(path string) step          { s.Path = path; return s }
 func (s step) withCode(code wire.Code) step       { s.Code = code; return s }
 func (s step) withUnknownOutcome() step           { return s.withCode(wire.Code_OUTCOME_UNKNOWN) }
-func (s step) withEnd(completedMs int) step       { s.Completed = convertMs(completedMs); return s }
+func (s step) withEnd(completedMs int) step       { s.Completed = getInstantAtMs(completedMs); return s }
 func (s step) withFlags(flags history.Flags) step { s.Flags |= flags; return s }
 func (s step) withRequestID(id uint64) step       { s.RequestID = id; return s }
 func (s step) withValue(value uint64) step        { s.Value = value; return s }
@@ -178,7 +178,7 @@ func removeMajority(startMs, endMs int) func(*history.Run) {
 		for _, replica := range run.Replicas[:3] {
 			run.Faults = append(run.Faults, history.Fault{
 				Kind: history.FaultKill, Replicas: []string{replica},
-				Start: convertMs(startMs), Injected: convertMs(startMs), Repaired: convertMs(endMs),
+				Start: getInstantAtMs(startMs), Injected: getInstantAtMs(startMs), Repaired: getInstantAtMs(endMs),
 			})
 		}
 	}

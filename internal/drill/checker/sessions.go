@@ -101,7 +101,7 @@ func reportsSessionEnd(record *history.Record) bool {
 	return record.Code == wire.Code_SESSION_EXPIRED && record.Kind.IsCall() && record.Kind != history.KindPut && record.Session != 0
 }
 
-func (t sessionTable) observe(record *history.Record, e *entry) {
+func (t sessionTable) observeRecord(record *history.Record, e *entry) {
 	if record.Session == 0 {
 		return
 	}

@@ -95,13 +95,13 @@ func (s *survey) addAudit(part entry) {
 // Visit implements history.Visitor.
 func (s *surveyor) Visit(fileIndex, recordIndex int, record *history.Record) {
 	s.analysis.progress.countItem(&s.recordCount)
-	e := makeEntry(makeReference(fileIndex, recordIndex), record, s.analysis.run.Files[fileIndex].ClockUncertainty)
+	e := newEntry(newReference(fileIndex, recordIndex), record, s.analysis.run.Files[fileIndex].ClockUncertainty)
 	if record.Revision != 0 && (record.Kind.IsCall() && isAnswer(record.Code) || record.Kind == history.KindWatchEvent) {
 		if s.observations = s.observations.add(observation{e.completed, record.Revision, e.source}); len(s.observations) == maxBatchedObservations {
 			s.flushObservations()
 		}
 	}
-	s.sessions.observe(record, &e)
+	s.sessions.observeRecord(record, &e)
 	switch record.Kind {
 	case history.KindWorkerCrash:
 		s.health[record.Worker] = append(s.health[record.Worker], workerFault{interval{record.Completed, never}, e.source})
@@ -134,7 +134,7 @@ func (s *surveyor) observeMutation(record *history.Record, e *entry) {
 	s.analysis.repeats.add(hashContent(record))
 	if e.isUnknown() && record.LockPath != "" {
 		fence := *e
-		fence.key, fence.session = makePathKey(domainLock, record.LockPath), 0
+		fence.key, fence.session = buildPathKey(domainLock, record.LockPath), 0
 		s.unknownFences[hashContent(record)] = fence
 	}
 }

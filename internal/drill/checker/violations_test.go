@@ -189,7 +189,7 @@ func TestReportsAnswersWithoutMajority(t *testing.T) {
 
 func TestReportsIncompleteRecovery(t *testing.T) {
 	restartReplica := func(run *history.Run) {
-		run.Restarts = []history.Restart{{Replica: "c", Disk: "old", Start: convertMs(100), Ready: convertMs(200), ReadyRevision: 4}}
+		run.Restarts = []history.Restart{{Replica: "c", Disk: "old", Start: getInstantAtMs(100), Ready: getInstantAtMs(200), ReadyRevision: 4}}
 	}
 	runViolationCases(t, Recovery, []violationCase{
 		{"ready while behind", []step{newPut(10, 5, 0xa)}, restartReplica, []int{0}},

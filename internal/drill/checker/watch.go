@@ -35,7 +35,7 @@ type eventIdentity struct {
 	session   uint64
 }
 
-func makeWatchKey(fileIndex int, watchID uint64) uint64 {
+func buildWatchKey(fileIndex int, watchID uint64) uint64 {
 	return watchID*fibonacciMultiplier + uint64(fileIndex)
 }
 
@@ -53,7 +53,7 @@ func (t watchTarget) matches(event *history.Record) bool {
 
 // observeWatch follows the records of each watch in delivery order.
 func (s *surveyor) observeWatch(fileIndex int, record *history.Record, e *entry) {
-	key := makeWatchKey(fileIndex, record.Value)
+	key := buildWatchKey(fileIndex, record.Value)
 	switch w := s.openWatches[key]; {
 	case record.Kind == history.KindWatchStart:
 		target := watchTarget{domainFile, strings.TrimSuffix(record.Path, "/"), record.Flags.Has(history.FlagRecursive)}

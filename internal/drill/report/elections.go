@@ -90,7 +90,7 @@ func (l electionList) findZombieSpans(run *history.Run) map[string]spanList {
 	return spansByReplica
 }
 
-func (e *election) describe(run *history.Run) Election {
+func (e *election) describeElection(run *history.Run) Election {
 	start := e.next.LastHeartbeat
 	if e.fault != nil {
 		start = max(start, e.fault.Start)
@@ -115,7 +115,7 @@ func (r *Report) setElections(run *history.Run, elections electionList) {
 	r.Elections, r.ElectionDetails = len(elections), []Election{}
 	var durations FailoverSteps[[]float64]
 	for _, e := range elections {
-		details := e.describe(run)
+		details := e.describeElection(run)
 		r.ElectionDetails = append(r.ElectionDetails, details)
 		if e.cause == "" {
 			continue

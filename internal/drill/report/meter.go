@@ -67,7 +67,7 @@ func (m *meter) Visit(_, _ int, record *history.Record) {
 	if record.Class == history.ClassNone {
 		return
 	}
-	operation := m.measure(record)
+	operation := m.measureRecord(record)
 	for _, phase := range m.phases {
 		phase.add(&operation)
 	}
@@ -84,7 +84,7 @@ func (m *meter) Visit(_, _ int, record *history.Record) {
 	}
 }
 
-func (m *meter) measure(record *history.Record) measurement {
+func (m *meter) measureRecord(record *history.Record) measurement {
 	intended, completed := cmp.Or(record.Intended, record.Sent), cmp.Or(record.Completed, m.run.End)
 	operation := measurement{
 		class: record.Class, outcome: record.Outcome, intended: intended, completed: completed,

@@ -82,7 +82,7 @@ func (t metricTable) get(path string) (float64, error) {
 	return 0, fmt.Errorf("unknown metric %q; the report has %s", path, strings.Join(slices.Sorted(maps.Keys(names)), ", "))
 }
 
-func (t metricTable) evaluate(expectation history.Expectation) (actual float64, isMet bool, err error) {
+func (t metricTable) evaluateExpectation(expectation history.Expectation) (actual float64, isMet bool, err error) {
 	compare := comparisonByOperator[expectation.Operator]
 	if compare == nil {
 		return 0, false, fmt.Errorf("unknown operator %q, expected <, <=, ==, !=, >= or >", expectation.Operator)
@@ -97,7 +97,7 @@ func ValidateExpectation(expectation history.Expectation, timerNames []string) e
 	for _, name := range timerNames {
 		empty.Timers[name], empty.TimersMs[name] = empty.Phase, 0
 	}
-	_, _, err := empty.listMetrics().evaluate(expectation)
+	_, _, err := empty.listMetrics().evaluateExpectation(expectation)
 	return err
 }
 
@@ -105,7 +105,7 @@ func (r *Report) evaluateExpectations(expectations []history.Expectation) {
 	metrics := r.listMetrics()
 	r.Expectations = make([]ExpectationResult, len(expectations))
 	for index, expectation := range expectations {
-		actual, isMet, err := metrics.evaluate(expectation)
+		actual, isMet, err := metrics.evaluateExpectation(expectation)
 		r.Expectations[index] = ExpectationResult{Expectation: expectation, Actual: actual, Passed: isMet}
 		if err != nil {
 			r.Expectations[index].Error = err.Error()

@@ -59,9 +59,9 @@ func TestPageShowsViolationWithMarkupAsText(t *testing.T) {
 	run.Script, run.Timers[0].Name, run.Replicas[2], run.Variables = markup, markup, markup, map[string]string{"name": markup}
 	records[500].Outcome = history.OutcomeFailed
 	sections := loadSections(t, run, append(records,
-		history.Record{Kind: history.KindPut, Path: markup, Revision: 1, Checksum: 0xa, Sent: convertMs(9000), Completed: convertMs(9002)},
-		history.Record{Kind: history.KindPut, Path: markup, Revision: 2, Checksum: 0xb, Sent: convertMs(9004), Completed: convertMs(9007)},
-		history.Record{Kind: history.KindGet, Path: markup, Revision: 2, ModifyRevision: 1, Checksum: 0xa, Sent: convertMs(9010), Completed: convertMs(9011)},
+		history.Record{Kind: history.KindPut, Path: markup, Revision: 1, Checksum: 0xa, Sent: getInstantAtMs(9000), Completed: getInstantAtMs(9002)},
+		history.Record{Kind: history.KindPut, Path: markup, Revision: 2, Checksum: 0xb, Sent: getInstantAtMs(9004), Completed: getInstantAtMs(9007)},
+		history.Record{Kind: history.KindGet, Path: markup, Revision: 2, ModifyRevision: 1, Checksum: 0xa, Sent: getInstantAtMs(9010), Completed: getInstantAtMs(9011)},
 		history.Record{Kind: history.KindAudit},
 	))
 	require.Contains(t, sections["verdict"], "failed P3 violated")

@@ -14,14 +14,14 @@ import (
 	"github.com/rookline/lockcell/internal/wire"
 )
 
-func convertMs(milliseconds int) time.Duration {
+func getInstantAtMs(milliseconds int) time.Duration {
 	return time.Hour + time.Duration(milliseconds)*time.Millisecond
 }
 
 func newMeasurement(class history.Class, intendedMs, completedMs int) history.Record {
 	return history.Record{
 		Kind: history.KindMeasurement, Class: class,
-		Intended: convertMs(intendedMs), Sent: convertMs(intendedMs) + 250*time.Microsecond, Completed: convertMs(completedMs),
+		Intended: getInstantAtMs(intendedMs), Sent: getInstantAtMs(intendedMs) + 250*time.Microsecond, Completed: getInstantAtMs(completedMs),
 	}
 }
 
@@ -30,21 +30,21 @@ func newMeasurement(class history.Class, intendedMs, completedMs int) history.Re
 // without a fault.
 func newFailoverRun() (*history.Run, []history.Record) {
 	run := &history.Run{
-		Script: "failover.drill", Seed: 7, Start: convertMs(0), End: convertMs(10000), Replicas: []string{"a", "b", "c"},
+		Script: "failover.drill", Seed: 7, Start: getInstantAtMs(0), End: getInstantAtMs(10000), Replicas: []string{"a", "b", "c"},
 		Faults: []history.Fault{
-			{Kind: history.FaultPause, Replicas: []string{"a"}, Start: convertMs(3000), Injected: convertMs(3001), Repaired: convertMs(4000)},
-			{Kind: history.FaultKill, Replicas: []string{"c"}, Start: convertMs(5000), Injected: convertMs(5001), Repaired: convertMs(6000)},
+			{Kind: history.FaultPause, Replicas: []string{"a"}, Start: getInstantAtMs(3000), Injected: getInstantAtMs(3001), Repaired: getInstantAtMs(4000)},
+			{Kind: history.FaultKill, Replicas: []string{"c"}, Start: getInstantAtMs(5000), Injected: getInstantAtMs(5001), Repaired: getInstantAtMs(6000)},
 		},
 		Primaries: []history.PrimaryChange{
-			{Replica: "a", Term: 1, Observed: convertMs(0)},
+			{Replica: "a", Term: 1, Observed: getInstantAtMs(0)},
 			{
-				Replica: "b", Term: 2, Observed: convertMs(3240), LastHeartbeat: convertMs(2995), Suspected: convertMs(3150),
-				LeaseEnded: convertMs(3170), Elected: convertMs(3195), FirstCommit: convertMs(3200),
+				Replica: "b", Term: 2, Observed: getInstantAtMs(3240), LastHeartbeat: getInstantAtMs(2995), Suspected: getInstantAtMs(3150),
+				LeaseEnded: getInstantAtMs(3170), Elected: getInstantAtMs(3195), FirstCommit: getInstantAtMs(3200),
 			},
-			{Replica: "c", Term: 3, Observed: convertMs(8000)},
+			{Replica: "c", Term: 3, Observed: getInstantAtMs(8000)},
 		},
-		Restarts:    []history.Restart{{Replica: "c", Disk: "keep", Start: convertMs(6000), Ready: convertMs(6400)}},
-		Timers:      []history.Timer{{Name: "fault.free", Start: convertMs(0), End: convertMs(1000)}, {Name: "fault.free", Start: convertMs(7000), End: convertMs(8000)}},
+		Restarts:    []history.Restart{{Replica: "c", Disk: "keep", Start: getInstantAtMs(6000), Ready: getInstantAtMs(6400)}},
+		Timers:      []history.Timer{{Name: "fault.free", Start: getInstantAtMs(0), End: getInstantAtMs(1000)}, {Name: "fault.free", Start: getInstantAtMs(7000), End: getInstantAtMs(8000)}},
 		FinalStates: []history.ReplicaState{{Replica: "a"}},
 	}
 	var records []history.Record
@@ -129,13 +129,13 @@ func TestJSONHasDocumentedFields(t *testing.T) {
 }
 
 func TestFailedOperationsHaveInfiniteLatency(t *testing.T) {
-	records := []history.Record{{Kind: history.KindWorkerCrash, Worker: 1, Completed: convertMs(5)}}
+	records := []history.Record{{Kind: history.KindWorkerCrash, Worker: 1, Completed: getInstantAtMs(5)}}
 	for index := range 151 {
 		records = append(records, newMeasurement(history.ClassLock, index+10, index+11))
 	}
 	records[1].Outcome, records[2].Outcome = history.OutcomeFailed, history.OutcomeUnfinished
 	records[3].Outcome, records[3].Worker = history.OutcomeFailed, 1
-	r, _ := generateReport(t, &history.Run{Start: convertMs(0), End: convertMs(200), Expectations: []history.Expectation{
+	r, _ := generateReport(t, &history.Run{Start: getInstantAtMs(0), End: getInstantAtMs(200), Expectations: []history.Expectation{
 		{Location: "x.drill:3", Metric: "latency_ms.p99", Operator: "<=", Value: 1e9},
 		{Location: "x.drill:4", Metric: "latency_ms.p50", Operator: "<", Value: 2},
 	}}, records)
@@ -149,7 +149,7 @@ func TestFailedOperationsHaveInfiniteLatency(t *testing.T) {
 func TestCountsEvents(t *testing.T) {
 	run, _ := newFailoverRun()
 	newProbe := func(replica string, sentMs int) history.Record {
-		return history.Record{Kind: history.KindGet, Code: wire.Code_UNAVAILABLE, Replica: replica, Sent: convertMs(sentMs), Completed: convertMs(5000)}
+		return history.Record{Kind: history.KindGet, Code: wire.Code_UNAVAILABLE, Replica: replica, Sent: getInstantAtMs(sentMs), Completed: getInstantAtMs(5000)}
 	}
 	r, _ := generateReport(t, run, []history.Record{
 		newProbe("a", 3100), newProbe("a", 3500), newProbe("b", 3500), newProbe("a", 4100),
@@ -165,18 +165,18 @@ func TestMeasuresResources(t *testing.T) {
 	run, records := newFailoverRun()
 	for second := 1; second <= 8; second++ {
 		run.Samples = append(run.Samples, history.ResourceSample{
-			Replica: "a", ProcessID: 1, Time: convertMs(second * 1000), CPU: time.Duration(second) * time.Second / 2,
+			Replica: "a", ProcessID: 1, Time: getInstantAtMs(second * 1000), CPU: time.Duration(second) * time.Second / 2,
 			ResidentBytes: uint64(second * 100), HeapBytes: uint64(70 + second*10), Goroutines: 40,
 		})
 	}
-	run.Samples = append(run.Samples, history.ResourceSample{Replica: "c", ProcessID: 2, Time: convertMs(8000), CPU: 2 * time.Second})
+	run.Samples = append(run.Samples, history.ResourceSample{Replica: "c", ProcessID: 2, Time: getInstantAtMs(8000), CPU: 2 * time.Second})
 	r, _ := generateReport(t, run, records)
 	requireMetrics(t, r, map[string]float64{
 		"resources.cell_cpu_seconds": 6, "cell_cpu_cores": 0.6, "timers.fault.free.cell_cpu_cores": 1,
 		"resources.resident_bytes.peak": 800, "resources.resident_bytes.growth_percent": 100, "resources.goroutines.growth_percent": 0,
 		"resources.heap_bytes.peak": 150,
 	})
-	run.Timers = append(run.Timers, history.Timer{Name: warmupTimerName, Start: run.Start, End: convertMs(5500)})
+	run.Timers = append(run.Timers, history.Timer{Name: warmupTimerName, Start: run.Start, End: getInstantAtMs(5500)})
 	require.Equal(t, Gauge{Peak: 800, Early: 600, Late: 800, GrowthPercent: 33.3}, summarizeResources(run).ResidentBytes)
 }
 
@@ -192,7 +192,7 @@ func TestMissingHistoryIsInconclusive(t *testing.T) {
 func TestOtherSystemIsTimedButNotChecked(t *testing.T) {
 	run, records := newFailoverRun()
 	run.System = "etcd"
-	r, _ := generateReport(t, run, append(records, history.Record{Kind: history.KindSessionExpired, Session: 1, Completed: convertMs(9000)}))
+	r, _ := generateReport(t, run, append(records, history.Record{Kind: history.KindSessionExpired, Session: 1, Completed: getInstantAtMs(9000)}))
 	requireMetrics(t, r, map[string]float64{"checked": 0, "violations": 0, "healthy_sessions_lost": 1, "latency_ms.p99": 130})
 	for _, promise := range r.Promises {
 		require.Equal(t, VerdictUnchecked, promise.Verdict)

@@ -104,7 +104,7 @@ func joinKeys[Value any](values map[string]Value) string {
 	return strings.Join(slices.Sorted(maps.Keys(values)), ", ")
 }
 
-func (a argument) reject(expected string) {
+func (a argument) rejectValue(expected string) {
 	a.parent.recordError(fmt.Errorf("%s is %q, expected %s", a.name, a.text, expected))
 }
 
@@ -112,62 +112,62 @@ func (a argument) withText(text string) argument { return argument{a.parent, a.n
 
 func (a argument) toLowerCase() string { return strings.ToLower(a.text) }
 
-func (a argument) toChoice(choices ...string) string {
+func (a argument) parseChoice(choices ...string) string {
 	if !slices.Contains(choices, a.toLowerCase()) {
-		a.reject("one of " + strings.Join(choices, ", "))
+		a.rejectValue("one of " + strings.Join(choices, ", "))
 	}
 	return a.toLowerCase()
 }
 
-func (a argument) toName() string {
+func (a argument) parseName() string {
 	if !namePattern.MatchString(a.text) {
-		a.reject("letters, digits, underscores and hyphens")
+		a.rejectValue("letters, digits, underscores and hyphens")
 	}
 	return a.text
 }
 
-func (a argument) toInteger(minimum, maximum int) int {
+func (a argument) parseInteger(minimum, maximum int) int {
 	value, err := strconv.Atoi(a.text)
 	if err != nil || value < minimum || value > maximum {
-		a.reject(fmt.Sprintf("an integer between %d and %d", minimum, maximum))
+		a.rejectValue(fmt.Sprintf("an integer between %d and %d", minimum, maximum))
 	}
 	return value
 }
 
-func (a argument) toDuration() time.Duration {
-	return time.Duration(a.toInteger(0, maxMilliseconds)) * time.Millisecond
+func (a argument) parseDuration() time.Duration {
+	return time.Duration(a.parseInteger(0, maxMilliseconds)) * time.Millisecond
 }
 
-func (a argument) toDurationRange() DurationRange {
+func (a argument) parseDurationRange() DurationRange {
 	low, high, isRange := strings.Cut(a.text, "..")
 	if !isRange {
 		high = low
 	}
-	durations := DurationRange{Min: a.withText(low).toDuration(), Max: a.withText(high).toDuration()}
+	durations := DurationRange{Min: a.withText(low).parseDuration(), Max: a.withText(high).parseDuration()}
 	if durations.Min > durations.Max {
-		a.reject("MIN..MAX with MIN at most MAX")
+		a.rejectValue("MIN..MAX with MIN at most MAX")
 	}
 	return durations
 }
 
-func (a argument) toTarget() Target {
+func (a argument) parseTarget() Target {
 	target := Target(a.toLowerCase())
 	roles := []Target{TargetPrimary, TargetBackup, TargetAny, TargetNext, TargetLast}
 	if !slices.Contains(roles, target) && !replicaNamePattern.MatchString(string(target)) {
-		a.reject("primary, backup, any, next, last or a replica name such as r1")
+		a.rejectValue("primary, backup, any, next, last or a replica name such as r1")
 	}
 	return target
 }
 
-func (a argument) toTargets() []Target {
+func (a argument) parseTargets() []Target {
 	if Target(a.toLowerCase()) == TargetAll {
 		return []Target{TargetAll}
 	}
 	var targets []Target
 	for text := range strings.SplitSeq(a.text, ",") {
-		target := a.withText(text).toTarget()
+		target := a.withText(text).parseTarget()
 		if slices.Contains(targets, target) && !slices.Contains([]Target{TargetBackup, TargetAny, TargetNext}, target) {
-			a.reject(fmt.Sprintf("%s only once", target))
+			a.rejectValue(fmt.Sprintf("%s only once", target))
 		}
 		targets = append(targets, target)
 	}

@@ -103,7 +103,7 @@ func (p *parser) parseLine(keyword string, line textfile.Line) ([]Step, error) {
 	if !exists {
 		return nil, fmt.Errorf("unknown step %q: expected one of %s", keyword, joinKeys(syntaxByKeyword))
 	}
-	text, err := p.variables.expand(line.Text, p.isSkipping)
+	text, err := p.variables.expandReferences(line.Text, p.isSkipping)
 	if err != nil {
 		return nil, err
 	}
@@ -167,7 +167,7 @@ func (p *parser) addDeclaration(keyword string, step Step) error {
 	}
 	switch command := step.Command.(type) {
 	case assignment:
-		return p.variables.assign(command, p.isSkipping)
+		return p.variables.applyAssignment(command, p.isSkipping)
 	case Expectation:
 		if command.Line = step.Line; !p.isSkipping {
 			p.script.Expectations = append(p.script.Expectations, command)
@@ -181,14 +181,14 @@ type condition bool
 
 func parseCondition(a *arguments) any {
 	value := a.takePositional("VALUE").toLowerCase()
-	isEquality := a.takePositional("the operator").toChoice("==", "!=") == "=="
+	isEquality := a.takePositional("the operator").parseChoice("==", "!=") == "=="
 	alternatives := strings.Split(a.takePositional("VALUE").toLowerCase(), ",")
 	return condition(slices.Contains(alternatives, value) == isEquality)
 }
 
 func parseRepeat(a *arguments) any {
 	return Repeat{
-		Count:    a.takePositional("N").toInteger(0, maxRepeatCount),
-		Interval: a.takeOption("interval", "0").toDuration(),
+		Count:    a.takePositional("N").parseInteger(0, maxRepeatCount),
+		Interval: a.takeOption("interval", "0").parseDuration(),
 	}
 }

@@ -26,9 +26,9 @@ type Settings struct {
 }
 
 var settingParsers = map[string]func(*Settings, argument){
-	"tls":              func(s *Settings, a argument) { s.UsesTLS = a.toChoice("true", "false") == "true" },
-	"network":          func(s *Settings, a argument) { s.Network = a.toChoice(NetworkProxy, NetworkNftables) },
-	"worker_processes": func(s *Settings, a argument) { s.WorkerProcessCount = a.toInteger(1, maxWorkerProcessCount) },
+	"tls":              func(s *Settings, a argument) { s.UsesTLS = a.parseChoice("true", "false") == "true" },
+	"network":          func(s *Settings, a argument) { s.Network = a.parseChoice(NetworkProxy, NetworkNftables) },
+	"worker_processes": func(s *Settings, a argument) { s.WorkerProcessCount = a.parseInteger(1, maxWorkerProcessCount) },
 }
 
 func isSetting(name string) bool {

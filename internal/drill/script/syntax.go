@@ -30,39 +30,39 @@ type stepSyntax struct {
 
 var syntaxByKeyword = map[string]stepSyntax{
 	"startnodes": {"N", func(a *arguments) any {
-		return StartNodes{Count: a.takePositional("N").toInteger(1, maxReplicaCount)}
+		return StartNodes{Count: a.takePositional("N").parseInteger(1, maxReplicaCount)}
 	}},
 	"stopnode": {"TARGET[,TARGET...] [mode=kill|term|silent]", func(a *arguments) any {
 		return StopNode{
-			Targets: a.takePositional("TARGET").toTargets(),
-			Mode:    StopMode(a.takeOption("mode", "kill").toChoice("kill", "term", "silent")),
+			Targets: a.takePositional("TARGET").parseTargets(),
+			Mode:    StopMode(a.takeOption("mode", "kill").parseChoice("kill", "term", "silent")),
 		}
 	}},
 	"revivenode": {"[all] [disk=keep|empty|old|rollback|corrupt]", func(a *arguments) any {
 		return ReviveNode{
 			All:  a.takeKeyword("all"),
-			Disk: Disk(a.takeOption("disk", "keep").toChoice("keep", "empty", "old", "rollback", "corrupt")),
+			Disk: Disk(a.takeOption("disk", "keep").parseChoice("keep", "empty", "old", "rollback", "corrupt")),
 		}
 	}},
 	"pausenode": {"TARGET[,TARGET...] [MS]", func(a *arguments) any {
-		return PauseNode{Targets: a.takePositional("TARGET").toTargets(), Duration: takeFaultDuration(a)}
+		return PauseNode{Targets: a.takePositional("TARGET").parseTargets(), Duration: takeFaultDuration(a)}
 	}},
 	"resumenode":      {"[all]", func(a *arguments) any { return ResumeNode{All: a.takeKeyword("all")} }},
-	"removenode":      {"TARGET", func(a *arguments) any { return RemoveNode{Target: a.takePositional("TARGET").toTarget()} }},
+	"removenode":      {"TARGET", func(a *arguments) any { return RemoveNode{Target: a.takePositional("TARGET").parseTarget()} }},
 	"addnode":         {"", func(*arguments) any { return AddNode{} }},
 	"transferprimary": {"", func(*arguments) any { return TransferPrimary{} }},
 	"profilenode": {"TARGET[,TARGET...] MS [kind=" + strings.Join(ProfileKinds, "|") + "]", func(a *arguments) any {
 		return ProfileNode{
-			Targets:  a.takePositional("TARGET").toTargets(),
-			Duration: a.takePositional("MS").toDuration(),
-			Kind:     a.takeOption("kind", "cpu").toChoice(ProfileKinds...),
+			Targets:  a.takePositional("TARGET").parseTargets(),
+			Duration: a.takePositional("MS").parseDuration(),
+			Kind:     a.takeOption("kind", "cpu").parseChoice(ProfileKinds...),
 		}
 	}},
 	"waitprimary": {"[timeout=MS]", func(a *arguments) any {
-		return WaitPrimary{Timeout: a.takeOption("timeout", defaultWaitTimeoutMS).toDuration()}
+		return WaitPrimary{Timeout: a.takeOption("timeout", defaultWaitTimeoutMS).parseDuration()}
 	}},
 	"waithealthy": {"[timeout=MS]", func(a *arguments) any {
-		return WaitHealthy{Timeout: a.takeOption("timeout", defaultWaitTimeoutMS).toDuration()}
+		return WaitHealthy{Timeout: a.takeOption("timeout", defaultWaitTimeoutMS).parseDuration()}
 	}},
 
 	"partition":   {"TARGET[,TARGET...] " + linksUsage, func(a *arguments) any { return Partition{Links: takeLinks(a)} }},
@@ -73,13 +73,13 @@ var syntaxByKeyword = map[string]stepSyntax{
 	"spawn": {"TASK N [OPTION=VALUE...]", func(a *arguments) any { return parseTask(a, true) }},
 	"join":  {"", func(*arguments) any { return Join{} }},
 	"preloadfiles": {"N", func(a *arguments) any {
-		return PreloadFiles{Count: a.takePositional("N").toInteger(0, maxFileCount)}
+		return PreloadFiles{Count: a.takePositional("N").parseInteger(0, maxFileCount)}
 	}},
 	"stopworkers": {"N|all", func(a *arguments) any {
 		return FaultWorkers{Kind: workload.FaultCrash, Count: takeWorkerCount(a)}
 	}},
 	"pauseworkers": {"N|all MS", func(a *arguments) any {
-		return FaultWorkers{Kind: workload.FaultPause, Count: takeWorkerCount(a), Duration: a.takePositional("MS").toDurationRange()}
+		return FaultWorkers{Kind: workload.FaultPause, Count: takeWorkerCount(a), Duration: a.takePositional("MS").parseDurationRange()}
 	}},
 	"disconnectworkers": {"N|all [MS]", func(a *arguments) any {
 		return FaultWorkers{Kind: workload.FaultDisconnect, Count: takeWorkerCount(a), Duration: takeFaultDuration(a)}
@@ -88,9 +88,9 @@ var syntaxByKeyword = map[string]stepSyntax{
 	"repeat":     {"N [interval=MS]", parseRepeat},
 	"choose":     {"", func(*arguments) any { return Choose{} }},
 	"if":         {"VALUE ==|!= VALUE[,VALUE...]", parseCondition},
-	"wait":       {"MS", func(a *arguments) any { return Wait{Duration: a.takePositional("MS").toDurationRange()} }},
-	"starttimer": {"NAME", func(a *arguments) any { return StartTimer{Name: a.takePositional("NAME").toName()} }},
-	"stoptimer":  {"NAME", func(a *arguments) any { return StopTimer{Name: a.takePositional("NAME").toName()} }},
+	"wait":       {"MS", func(a *arguments) any { return Wait{Duration: a.takePositional("MS").parseDurationRange()} }},
+	"starttimer": {"NAME", func(a *arguments) any { return StartTimer{Name: a.takePositional("NAME").parseName()} }},
+	"stoptimer":  {"NAME", func(a *arguments) any { return StopTimer{Name: a.takePositional("NAME").parseName()} }},
 	"set":        {"NAME VALUE [choices=VALUE,VALUE...]", parseAssignment},
 	"expect":     {"METRIC <|<=|==|!=|>=|> VALUE", parseExpectation},
 }
@@ -101,9 +101,9 @@ func takeFaultDuration(a *arguments) DurationRange {
 		return DurationRange{}
 	}
 	value := a.takePositional("MS")
-	duration := value.toDurationRange()
+	duration := value.parseDurationRange()
 	if duration.Min == 0 {
-		value.reject("at least 1")
+		value.rejectValue("at least 1")
 	}
 	return duration
 }
@@ -112,14 +112,14 @@ func takeWorkerCount(a *arguments) int {
 	if a.takeKeyword("all") {
 		return workload.AllWorkers
 	}
-	return a.takePositional("N").toInteger(1, maxFaultedWorkerCount)
+	return a.takePositional("N").parseInteger(1, maxFaultedWorkerCount)
 }
 
 // takeLinks reads oneway=true as oneway=out, and clients=true as clients=cut.
 func takeLinks(a *arguments) Links {
-	targets := a.takePositional("TARGET").toTargets()
-	direction := a.takeOption("oneway", "false").toChoice("in", "out", "true", "false")
-	clients := a.takeOption("clients", "keep").toChoice("keep", "cut", "true", "false")
+	targets := a.takePositional("TARGET").parseTargets()
+	direction := a.takeOption("oneway", "false").parseChoice("in", "out", "true", "false")
+	clients := a.takeOption("clients", "keep").parseChoice("keep", "cut", "true", "false")
 	return Links{
 		Targets: targets, Inbound: direction == "in" || direction == "false", Outbound: direction != "in",
 		IncludesClients: clients == "cut" || clients == "true",
@@ -129,9 +129,9 @@ func takeLinks(a *arguments) Links {
 func parseDegradeLink(a *arguments) any {
 	command := DegradeLink{
 		Links:          takeLinks(a),
-		Delay:          a.takeOption("delay", "0").toDurationRange(),
-		LossPercent:    a.takeOption("loss", "0").toInteger(0, 99),
-		BytesPerSecond: a.takeOption("bandwidth", "0").toInteger(0, maxKibibytesPerSecond) << 10,
+		Delay:          a.takeOption("delay", "0").parseDurationRange(),
+		LossPercent:    a.takeOption("loss", "0").parseInteger(0, 99),
+		BytesPerSecond: a.takeOption("bandwidth", "0").parseInteger(0, maxKibibytesPerSecond) << 10,
 	}
 	if a.finish() == nil && command.Delay.Max == 0 && command.LossPercent == 0 && command.BytesPerSecond == 0 {
 		a.recordError(errors.New("at least one of delay, loss and bandwidth must be above 0"))
@@ -140,12 +140,12 @@ func parseDegradeLink(a *arguments) any {
 }
 
 func parseTask(a *arguments, isBackground bool) RunTask {
-	name, workerCount := a.takePositional("TASK").text, a.takePositional("N").toInteger(1, math.MaxInt32)
+	name, workerCount := a.takePositional("TASK").text, a.takePositional("N").parseInteger(1, math.MaxInt32)
 	task, err := workload.ParseTask(name, workerCount, a.options, isBackground)
 	a.recordError(err)
 	clear(a.options)
 	if task.Pin != "" {
-		argument{a, "pin", task.Pin}.toTarget()
+		argument{a, "pin", task.Pin}.parseTarget()
 	}
 	return RunTask{Task: task, IsBackground: isBackground}
 }
@@ -153,12 +153,12 @@ func parseTask(a *arguments, isBackground bool) RunTask {
 func parseExpectation(a *arguments) any {
 	expectation := Expectation{
 		Metric:   a.takePositional("METRIC").text,
-		Operator: a.takePositional("the operator").toChoice("<", "<=", "==", "!=", ">=", ">"),
+		Operator: a.takePositional("the operator").parseChoice("<", "<=", "==", "!=", ">=", ">"),
 	}
 	value := a.takePositional("VALUE")
 	var err error
 	if expectation.Value, err = strconv.ParseFloat(value.text, 64); err != nil || math.IsNaN(expectation.Value) || math.IsInf(expectation.Value, 0) {
-		value.reject("a number")
+		value.rejectValue("a number")
 	}
 	return expectation
 }

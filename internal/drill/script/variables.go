@@ -71,7 +71,7 @@ func (v *variables) checkOverridesUsed(scriptName string) error {
 	return nil
 }
 
-func (v *variables) assign(command assignment, isSkipping bool) error {
+func (v *variables) applyAssignment(command assignment, isSkipping bool) error {
 	v.isUsed[command.name] = true
 	if isSkipping {
 		v.skippedValues[command.name] = command.value
@@ -84,7 +84,7 @@ func (v *variables) assign(command assignment, isSkipping bool) error {
 	}
 	var a arguments
 	if command.choices != nil {
-		argument{&a, "variable " + command.name, v.values[command.name]}.toChoice(command.choices...)
+		argument{&a, "variable " + command.name, v.values[command.name]}.parseChoice(command.choices...)
 	}
 	return a.err
 }
@@ -107,8 +107,8 @@ func (v *variables) setValue(name, value string) error {
 	return v.settings.apply(name, value)
 }
 
-// expand replaces each ${NAME} and ${EXPRESSION} in text.
-func (v *variables) expand(text string, isSkipping bool) (string, error) {
+// expandReferences replaces each ${NAME} and ${EXPRESSION} in text.
+func (v *variables) expandReferences(text string, isSkipping bool) (string, error) {
 	var firstErr error
 	expanded := referencePattern.ReplaceAllStringFunc(text, func(reference string) string {
 		value, err := v.evaluateReference(reference, isSkipping)

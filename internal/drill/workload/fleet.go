@@ -120,16 +120,16 @@ func (r *taskRun) scheduleArrivals(start time.Duration, ratePerSecond float64, a
 
 // scheduleCrashes crashes and replaces one even worker of the task in each Task.CrashInterval.
 func (r *taskRun) scheduleCrashes(start time.Duration) {
-	r.scheduleTurnover(start, r.Task.CrashInterval, 0, func(w *worker) {
+	r.scheduleReplacements(start, r.Task.CrashInterval, 0, func(w *worker) {
 		if w.crash() {
 			r.replaceWorker(w)
 		}
 	})
 }
 
-// scheduleTurnover calls remove in the background, in each interval, for one worker whose index has the
+// scheduleReplacements calls remove in the background, in each interval, for one worker whose index has the
 // given parity. Every slice computes the same sequence and executes its own part of it.
-func (r *taskRun) scheduleTurnover(start, interval time.Duration, parity int, remove func(*worker)) {
+func (r *taskRun) scheduleReplacements(start, interval time.Duration, parity int, remove func(*worker)) {
 	if interval == 0 || r.Task.WorkerCount == 1 {
 		return
 	}

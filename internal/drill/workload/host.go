@@ -77,7 +77,7 @@ func (h *Host) Execute(ctx context.Context, operation Operation) (Result, error)
 	case operation.Preload != nil:
 		err = h.preloadFiles(ctx, operation.Preload)
 	case operation.Audit != nil:
-		err = h.audit(ctx, operation.Audit)
+		err = h.runAudit(ctx, operation.Audit)
 	case operation.Progress == nil:
 		err = errors.New("the operation has no field set")
 	}

@@ -49,8 +49,8 @@ func (f *fixture) closeHosts() {
 	require.NoError(f.t, f.writer.Close())
 }
 
-// broadcast returns the sums of the hosts' results.
-func (f *fixture) broadcast(newOperation func(Slice) Operation) (total Result) {
+// broadcastOperation returns the sums of the hosts' results.
+func (f *fixture) broadcastOperation(newOperation func(Slice) Operation) (total Result) {
 	for index, host := range f.hosts {
 		result, err := host.Execute(f.t.Context(), newOperation(Slice{index, len(f.hosts)}))
 		require.NoError(f.t, err)
@@ -64,7 +64,7 @@ func (f *fixture) broadcast(newOperation func(Slice) Operation) (total Result) {
 }
 
 func (f *fixture) send(operation Operation) Result {
-	return f.broadcast(func(Slice) Operation { return operation })
+	return f.broadcastOperation(func(Slice) Operation { return operation })
 }
 
 func splitArguments(text string) map[string]string {
@@ -79,7 +79,7 @@ func splitArguments(text string) map[string]string {
 func (f *fixture) prepareTask(name string, workerCount int, arguments string) {
 	task, err := ParseTask(name, workerCount, splitArguments(arguments), true)
 	require.NoError(f.t, err)
-	f.broadcast(func(slice Slice) Operation {
+	f.broadcastOperation(func(slice Slice) Operation {
 		return Operation{Prepare: &Prepare{TaskID: testTaskID, Task: task, Slice: slice, Environment: f.environment}}
 	})
 }
@@ -114,7 +114,7 @@ func countCompletedByClass(t *testing.T, measurements []history.Record) map[hist
 func TestDispatchIsProportionalToTheReferenceLoad(t *testing.T) {
 	f := newFixture(t)
 	f.prepareTask(TaskDispatch, 600, "duration=2000 load=5 crash_interval=0")
-	f.driver.inspect(func() {
+	f.driver.inspectState(func() {
 		require.Equal(t, 4000, f.driver.sessionCount)
 		require.Equal(t, 600, f.driver.watchCount)
 		require.Len(t, f.driver.queues, 2000)
@@ -155,10 +155,10 @@ func TestDispatchReplacesCrashedWorkers(t *testing.T) {
 	f.startTask()
 	require.Zero(t, f.send(Operation{Join: &Join{TaskID: testTaskID}}).FailedCount)
 	require.Eventually(t, func() (isRestored bool) {
-		f.driver.inspect(func() { isRestored = f.driver.watchCount == 35 })
+		f.driver.inspectState(func() { isRestored = f.driver.watchCount == 35 })
 		return isRestored && f.send(Operation{Progress: &ProgressQuery{}}).LiveWorkerCount == 30
 	}, time.Minute, 10*time.Millisecond)
-	f.driver.inspect(func() {
+	f.driver.inspectState(func() {
 		require.Len(t, f.driver.queues, 100)
 		for path, claims := range f.driver.queues {
 			require.Len(t, claims, 2, path)
@@ -257,7 +257,7 @@ func TestPreloadsCreateEachFileOnce(t *testing.T) {
 	for _, fileCount := range []int{2500, 4100} {
 		firstIndex := f.environment.PreloadedFileCount
 		f.environment.PreloadedFileCount = fileCount
-		result := f.broadcast(func(slice Slice) Operation {
+		result := f.broadcastOperation(func(slice Slice) Operation {
 			return Operation{Preload: &Preload{Environment: f.environment, Slice: slice, FirstIndex: firstIndex}}
 		})
 		require.EqualValues(t, fileCount, result.PreloadedFileCount)

@@ -66,8 +66,8 @@ func (r *taskRun) handleFailure(w *worker, err error) {
 	}
 }
 
-// measure runs and times operation on the calling goroutine.
-func (r *taskRun) measure(w *worker, class history.Class, intended time.Duration, operation func(context.Context) error) error {
+// measureOperation runs and times operation on the calling goroutine.
+func (r *taskRun) measureOperation(w *worker, class history.Class, intended time.Duration, operation func(context.Context) error) error {
 	m := r.startMeasurement(w, class, intended)
 	w.gate.waitUntilResumed()
 	err := operation(w.loadContext)
@@ -104,13 +104,13 @@ func (r *taskRun) submit(w *worker, class history.Class, intended time.Duration,
 // submitOperation starts a job that has one operation.
 func (r *taskRun) submitOperation(w *worker, class history.Class, intended time.Duration, operation func(context.Context) error) {
 	r.submit(w, class, intended, func() {
-		_ = r.measure(w, class, intended, operation) // measure has recorded the error.
+		_ = r.measureOperation(w, class, intended, operation) // measureOperation has recorded the error.
 	})
 }
 
 // releaseLock times a release and reports whether it succeeded.
 func (r *taskRun) releaseLock(w *worker, lock Lock, intended time.Duration) bool {
-	return r.measure(w, history.ClassLock, intended, lock.Release) == nil
+	return r.measureOperation(w, history.ClassLock, intended, lock.Release) == nil
 }
 
 // ignoreError returns err unless it matches expected.

@@ -27,11 +27,11 @@ func newMemoryDriver() *memoryDriver {
 
 func (d *memoryDriver) startOutage() (endOutage func()) {
 	available := make(chan struct{})
-	d.inspect(func() { d.available = available })
+	d.inspectState(func() { d.available = available })
 	return func() { close(available) }
 }
 
-func (d *memoryDriver) inspect(read func()) {
+func (d *memoryDriver) inspectState(read func()) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	read()
@@ -39,10 +39,10 @@ func (d *memoryDriver) inspect(read func()) {
 
 func (d *memoryDriver) execute(ctx context.Context, operation func() error) (err error) {
 	var available chan struct{}
-	d.inspect(func() { available = d.available })
+	d.inspectState(func() { available = d.available })
 	select {
 	case <-available:
-		d.inspect(func() { err = operation() })
+		d.inspectState(func() { err = operation() })
 		return err
 	case <-ctx.Done():
 		return ctx.Err()
@@ -50,7 +50,7 @@ func (d *memoryDriver) execute(ctx context.Context, operation func() error) (err
 }
 
 func (d *memoryDriver) Connect(context.Context, ClientConfig) (Client, error) {
-	d.inspect(func() { d.clientCount++ })
+	d.inspectState(func() { d.clientCount++ })
 	return &memoryClient{memoryDriver: d}, nil
 }
 
@@ -112,12 +112,12 @@ func (c *memoryClient) CreateFiles(ctx context.Context, files []File) error {
 }
 
 func (c *memoryClient) Watch(context.Context, string) error {
-	c.inspect(func() { c.watchCount++ })
+	c.inspectState(func() { c.watchCount++ })
 	return nil
 }
 
 func (c *memoryClient) OpenSession(context.Context) (Session, error) {
-	c.inspect(func() { c.sessionCount++ })
+	c.inspectState(func() { c.sessionCount++ })
 	return c, nil
 }
 
@@ -127,7 +127,7 @@ func (c *memoryClient) Close(context.Context) error {
 }
 
 func (c *memoryClient) Abort() {
-	c.inspect(func() {
+	c.inspectState(func() {
 		c.hasEnded = true
 		for path := range c.queues {
 			c.removeClaims(path, func(claim *memoryLock) bool { return claim.client == c })
@@ -157,7 +157,7 @@ func (c *memoryClient) Acquire(ctx context.Context, path string, onQueued func()
 	case <-lock.granted:
 		return lock, nil
 	case <-ctx.Done():
-		c.inspect(lock.remove)
+		c.inspectState(lock.remove)
 		return nil, ctx.Err()
 	}
 }

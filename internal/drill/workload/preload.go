@@ -85,8 +85,8 @@ func (f *fileRange) createBlock(ctx context.Context, client Client, blockIndex i
 	return nil
 }
 
-// audit does nothing for a system whose history is not checked.
-func (h *Host) audit(ctx context.Context, audit *Audit) error {
+// runAudit does nothing for a system whose history is not checked.
+func (h *Host) runAudit(ctx context.Context, audit *Audit) error {
 	if err := audit.Slice.validate(); err != nil {
 		return err
 	}

@@ -134,7 +134,7 @@ func (r *taskRun) generateLoad(startTime time.Duration) {
 		r.behavior.scheduleLoad(startTime)
 	}
 	if r.loadErr = r.scheduler.run(); r.loadErr != nil {
-		r.scheduler.abort()
+		r.scheduler.fireRemainingEvents()
 	}
 	drainContext, cancel := context.WithCancel(context.Background())
 	defer cancel()

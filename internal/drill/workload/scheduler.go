@@ -133,8 +133,8 @@ func (s *scheduler) fireDueEvents(now time.Duration) (hasFired bool) {
 	return hasFired
 }
 
-// abort fires the pending signals at once, after run has failed.
-func (s *scheduler) abort() {
+// fireRemainingEvents fires the pending signals at once, after run has failed.
+func (s *scheduler) fireRemainingEvents() {
 	s.endAt(0)
 	s.fireDueEvents(math.MaxInt64)
 }

@@ -115,7 +115,7 @@ func (t *shardsTask) scheduleLoad(start time.Duration) {
 	t.scheduleArrivals(start, t.Task.Rate, t.incrementShardCounter)
 	t.scheduleCrashes(start)
 	// Handovers hit the odd workers, since crashes hit the even ones.
-	t.scheduleTurnover(start, t.Task.HandoverInterval, 1, func(w *worker) {
+	t.scheduleReplacements(start, t.Task.HandoverInterval, 1, func(w *worker) {
 		if w.member.drain(t.backgroundContext) == nil {
 			t.replaceWorker(w)
 		}

@@ -116,11 +116,11 @@ func (t *simpleTask) runIteration(i iteration) {
 	case TaskCreateFile:
 		_ = t.createAndVerifyFile(i)
 	case TaskOverwrite:
-		_ = t.measure(w, history.ClassWrite, i.intended, func(ctx context.Context) error {
+		_ = t.measureOperation(w, history.ClassWrite, i.intended, func(ctx context.Context) error {
 			return client.Put(ctx, Write{File: File{t.formatSharedPath(key), t.contents.generateContent(t.Task.FileBytes)}})
 		})
 	case TaskRead:
-		_ = t.measure(w, history.ClassRead, i.intended, func(ctx context.Context) error {
+		_ = t.measureOperation(w, history.ClassRead, i.intended, func(ctx context.Context) error {
 			_, err := client.Get(ctx, t.formatSharedPath(key))
 			return err
 		})
@@ -136,13 +136,13 @@ func (t *simpleTask) runIteration(i iteration) {
 func (t *simpleTask) createAndVerifyFile(i iteration) error {
 	client := i.worker.clients[0]
 	file := File{fmt.Sprintf("%s/%d-%d", t.directory, i.worker.index, i.number), t.contents.generateContent(t.Task.FileBytes)}
-	err := t.measure(i.worker, history.ClassWrite, i.intended, func(ctx context.Context) error {
+	err := t.measureOperation(i.worker, history.ClassWrite, i.intended, func(ctx context.Context) error {
 		return client.Put(ctx, Write{File: file, IsCreate: true})
 	})
 	if err != nil {
 		return err
 	}
-	return t.measure(i.worker, history.ClassRead, clock.Now(), func(ctx context.Context) error {
+	return t.measureOperation(i.worker, history.ClassRead, clock.Now(), func(ctx context.Context) error {
 		content, err := client.Get(ctx, file.Path)
 		if err == nil && string(content) != string(file.Content) {
 			return fmt.Errorf("file %q differs from the content that was written", file.Path)
@@ -182,7 +182,7 @@ func (t *simpleTask) runUnderLock(i iteration, path string, criticalSection func
 // incrementCounter relies on the fence alone: the write has no condition on the file's revision.
 func (r *taskRun) incrementCounter(w *worker, intended time.Duration, path string, lock Lock) error {
 	var value uint64
-	err := r.measure(w, history.ClassRead, intended, func(ctx context.Context) error {
+	err := r.measureOperation(w, history.ClassRead, intended, func(ctx context.Context) error {
 		content, err := w.clients[0].Get(ctx, path)
 		if err != nil {
 			return ignoreError(err, ErrNotFound)
@@ -199,7 +199,7 @@ func (r *taskRun) incrementCounter(w *worker, intended time.Duration, path strin
 	if err := clock.Sleep(w.loadContext, r.Task.HoldTime); err != nil {
 		return err
 	}
-	return r.measure(w, history.ClassWrite, clock.Now(), func(ctx context.Context) error {
+	return r.measureOperation(w, history.ClassWrite, clock.Now(), func(ctx context.Context) error {
 		content := binary.BigEndian.AppendUint64(r.contents.generateContent(minFileBytes), value+1)
 		return w.clients[0].Put(ctx, Write{File: File{path, content}, Fence: lock, CounterValue: value + 1})
 	})

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"log"
-	"net/http"
 	"os"
 	"os/exec"
 	"regexp"
@@ -66,16 +65,9 @@ func startWorker(t *testing.T, config workerConfig) (worker workerProcess) {
 // scrapeMetrics returns the metrics of member that have no labels.
 func scrapeMetrics(t *testing.T, cell *celltest.Cell, member *localcell.Replica) map[string]float64 {
 	t.Helper()
-	credentials, err := pki.Load(cell.OperatorFiles)
-	require.NoError(t, err)
-	scraper := http.Client{Transport: &http.Transport{TLSClientConfig: credentials.ClientConfig(), DisableKeepAlives: true}, Timeout: celltest.Timeout}
-	response, err := scraper.Get(cell.URL(member) + "/metrics")
-	require.NoError(t, err)
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	require.NoError(t, err)
 	metrics := map[string]float64{}
-	for _, match := range regexp.MustCompile(`(?m)^(\w+) (\S+)$`).FindAllStringSubmatch(string(body), -1) {
+	for _, match := range regexp.MustCompile(`(?m)^(\w+) (\S+)$`).FindAllStringSubmatch(cell.FetchPage(member, "/metrics"), -1) {
+		var err error
 		metrics[match[1]], err = strconv.ParseFloat(match[2], 64)
 		require.NoError(t, err)
 	}

@@ -2,8 +2,6 @@ package membership_test
 
 import (
 	"fmt"
-	"io"
-	"net/http"
 	"os"
 	"testing"
 
@@ -13,19 +11,6 @@ import (
 	"github.com/rookline/lockcell/internal/localcell"
 	"github.com/rookline/lockcell/test/failure/harness"
 )
-
-func fetchPage(t *testing.T, url string) string {
-	t.Helper()
-	request, err := http.NewRequestWithContext(celltest.NewContext(t), http.MethodGet, url, nil)
-	require.NoError(t, err)
-	response, err := http.DefaultClient.Do(request)
-	require.NoError(t, err)
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	require.NoError(t, err)
-	require.Equal(t, http.StatusOK, response.StatusCode, "%s", body)
-	return string(body)
-}
 
 // requireGatewayOnlyReports checks what the commands and the metrics say about a healthy gateway-only member.
 func requireGatewayOnlyReports(t *testing.T, cell *celltest.Cell, member *localcell.Replica) {
@@ -37,8 +22,8 @@ func requireGatewayOnlyReports(t *testing.T, cell *celltest.Cell, member *localc
 	})
 	require.Regexp(t, member.Name+` +gateway-only`, status)
 	require.Regexp(t, member.Name+` +\S+ +gateway-only`, harness.RequireCommand(t, cell, "member", "list"))
-	fetchPage(t, cell.URL(member)+"/readyz")
-	metrics := fetchPage(t, cell.URL(cell.WaitForPrimary())+"/metrics")
+	cell.FetchPage(member, "/readyz")
+	metrics := cell.FetchPage(cell.WaitForPrimary(), "/metrics")
 	require.Contains(t, metrics, fmt.Sprintf("lockcell_member_lag_entries{member=%q}", member.Name))
 	require.NotContains(t, metrics, fmt.Sprintf("lockcell_member_healthy{member=%q}", member.Name))
 }

@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/internal/apijson"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+// endpointStatus has either the answer of one endpoint or the reason why there is none.
+type endpointStatus struct {
+	Endpoint string `json:"endpoint"`
+	*apijson.ReplicaStatus
+	Error string `json:"error,omitempty"`
+	err   error
+}
+
+// executeAt sends one copy of request to one endpoint, even if that replica is not serving.
+func (i *invocation) executeAt(ctx context.Context, endpoint string, request *wire.Request) (*wire.Response, error) {
+	config := i.config
+	config.PinnedEndpoint, config.FailFast = endpoint, true
+	replica, err := client.New(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	defer replica.Abort()
+	return replica.Execute(ctx, request)
+}
+
+// queryEndpoints asks all endpoints concurrently. It fails only if none answers and one of them
+// rejects the credentials.
+func queryEndpoints(ctx context.Context, i *invocation) ([]endpointStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, i.timeout)
+	defer cancel()
+	statuses := make([]endpointStatus, len(i.config.Endpoints))
+	var queries sync.WaitGroup
+	for index, endpoint := range i.config.Endpoints {
+		queries.Go(func() {
+			response, err := i.executeAt(ctx, endpoint, &wire.Request{Operation: &wire.Request_GetStatus{GetStatus: &wire.GetStatus{}}})
+			if err != nil {
+				statuses[index] = endpointStatus{Endpoint: endpoint, Error: err.Error(), err: err}
+			} else {
+				statuses[index] = endpointStatus{Endpoint: endpoint, ReplicaStatus: new(apijson.NewReplicaStatus(response))}
+			}
+		})
+	}
+	queries.Wait()
+
+	answers := getAnswers(statuses)
+	for _, status := range statuses {
+		if len(answers) == 0 && errors.Is(status.err, client.ErrUnauthenticated) {
+			return nil, status.err
+		}
+	}
+	if usesDefaultEndpoints(i.command) && len(answers) > 0 && len(answers[0].Members) > 0 {
+		// "lockcell dev --replicas 3" listens only on the first three default endpoints.
+		statuses = statuses[:min(len(statuses), len(answers[0].Members))]
+	}
+	return statuses, nil
+}
