@@ -79,6 +79,7 @@ func restoreBackup(t *testing.T, releaseDirectory string) *localcell.Replica {
 
 func TestReleasedDataDirectoryOpens(t *testing.T) {
 	runForEachRelease(t, func(t *testing.T, releaseDirectory string) {
+		t.Helper()
 		replica := openDataDirectory(t, releaseDirectory)
 		requireTranscript(t, filepath.Join(releaseDirectory, directoryTranscriptName), replica)
 
@@ -102,6 +103,7 @@ func TestReleasedDataDirectoryOpens(t *testing.T) {
 // The snapshot holds the flushed state of the data directory, so its installation changes no response.
 func TestReleasedSnapshotInstalls(t *testing.T) {
 	runForEachRelease(t, func(t *testing.T, releaseDirectory string) {
+		t.Helper()
 		cell := startOnData(t, func(dataDirectory string) {
 			unpackDataDirectory(t, releaseDirectory, dataDirectory)
 			directory, err := storage.Open(dataDirectory, storage.Options{})
@@ -119,6 +121,7 @@ func TestReleasedSnapshotInstalls(t *testing.T) {
 
 func TestReleasedBackupRestores(t *testing.T) {
 	runForEachRelease(t, func(t *testing.T, releaseDirectory string) {
+		t.Helper()
 		requireTranscript(t, filepath.Join(releaseDirectory, backupTranscriptName), restoreBackup(t, releaseDirectory))
 	})
 }
