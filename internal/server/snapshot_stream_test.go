@@ -48,6 +48,7 @@ func requireBytes(t *testing.T, reader io.Reader, expected []byte) {
 
 func TestTransferOutlastsTheIdleTimeoutWhileTheReceiverSendsKeepalives(t *testing.T) {
 	require.NoError(t, runTransfer(t, true, func(t *testing.T, reader *acknowledgingReader) {
+		t.Helper()
 		for _, part := range [][]byte{streamedState[:100_000], streamedState[100_000:]} {
 			requireBytes(t, reader, part)
 			for range 3 * snapshotIdleTimeout / snapshotKeepaliveInterval {
@@ -63,6 +64,7 @@ func TestTransferToASilentReceiverTimesOut(t *testing.T) {
 	for _, sendsProgress := range []bool{false, true} {
 		for _, receivedBytes := range []int{0, 100_000, len(streamedState)} {
 			require.ErrorIs(t, runTransfer(t, sendsProgress, func(t *testing.T, reader *acknowledgingReader) {
+				t.Helper()
 				requireBytes(t, reader, streamedState[:receivedBytes])
 			}), os.ErrDeadlineExceeded)
 		}
@@ -73,6 +75,7 @@ func TestSenderGetsTheResultWithAndWithoutProgressReports(t *testing.T) {
 	for _, sendsProgress := range []bool{false, true} {
 		for answer, expected := range map[byte]error{answerAccepted: nil, answerSenderCorrupt: storage.ErrSenderCorrupt} {
 			require.ErrorIs(t, runTransfer(t, sendsProgress, func(t *testing.T, reader *acknowledgingReader) {
+				t.Helper()
 				requireBytes(t, reader, streamedState)
 				require.NoError(t, writeAnswer(reader.connection, answer))
 			}), expected)

@@ -96,3 +96,21 @@ func TestSlowSnapshotTransferCompletesUnderLoad(t *testing.T) {
 		return err
 	})
 }
+
+// The other two replicas commit the load, which is many times the retained log, before the slow link has carried it.
+func TestBulkLoadPushesNoSlowBackupIntoASnapshot(t *testing.T) {
+	t.Parallel()
+	const logRetentionBytes, linkBytesPerSecond, loadBytes = 256 << 10, 4 << 20, 32 << 20
+	cell := startCell(t, 3, logRetentionBytes)
+	primary, backups := cell.WaitUntilHealthy()
+	slow, writer := backups[0], harness.NewClient(t, primary.ClientAddress)
+	cell.SetRules(network.Rule{From: cell.Names(), To: []string{slow.Name}, Condition: network.Condition{BytesPerSecond: linkBytesPerSecond}})
+	var path, content string
+	for index := range loadBytes / wire.MaxFileSizeBytes {
+		path, content = fmt.Sprint("/files/", index), string(harness.GenerateContent(wire.MaxFileSizeBytes))
+		harness.PutFile(t, writer, path, content)
+	}
+	cell.WaitUntilHealthy()
+	harness.RequireContent(t, harness.NewClient(t, slow.ClientAddress), path, content)
+	require.NotContains(t, slow.ReadLog(), "snapshot")
+}
