@@ -64,5 +64,6 @@ adopting the admitting primary's term we found no schedule in the code; the Spin
   attempt, or delay each by a timeout. Not built.
 - **A diverged primary's snapshot** spreads the divergence. Withholding snapshots until a majority agrees would leave a cell
   of three with one diverged and one empty replica stuck, since nothing can tell which of the two states is right.
+  `large-state-catch-up.md` later closed this where a majority exists.
 - **Duplicated gateway messages** are not simulated. The router counts its own copies to classify an error, and the
   transport never duplicates. `peer.proto` claimed that any message may be duplicated, and was corrected.
