@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -100,11 +101,6 @@ func readAnswer(connection net.Conn) (byte, error) {
 	return answer[0], err
 }
 
-func writeAnswer(connection net.Conn, answer byte) error {
-	_, err := idleTimeoutWriter{connection}.Write([]byte{answer})
-	return err
-}
-
 // readResult reads the receiver's answers up to its last. acknowledgements must have room for a full window.
 func readResult(connection net.Conn, acknowledgements chan<- struct{}) error {
 	for {
@@ -171,19 +167,28 @@ type acknowledgingReader struct {
 	input         io.Reader
 	sendsProgress bool
 	receivedBytes atomic.Int64
+	// writeMutex serializes keepalives with the other answers: connection allows one writer at a time.
+	writeMutex sync.Mutex
+}
+
+func (r *acknowledgingReader) writeAnswer(answer byte) error {
+	r.writeMutex.Lock()
+	defer r.writeMutex.Unlock()
+	_, err := idleTimeoutWriter{r.connection}.Write([]byte{answer})
+	return err
 }
 
 func (r *acknowledgingReader) acceptHeader() error {
 	if r.sendsProgress {
-		return writeAnswer(r.connection, answerAcceptedWithProgress)
+		return r.writeAnswer(answerAcceptedWithProgress)
 	}
-	return writeAnswer(r.connection, answerAccepted)
+	return r.writeAnswer(answerAccepted)
 }
 
 // reportProgress ignores errors: the next read reveals them, and a complete snapshot needs no sender.
 func (r *acknowledgingReader) reportProgress(answer byte) {
 	if r.sendsProgress {
-		_ = writeAnswer(r.connection, answer)
+		_ = r.writeAnswer(answer)
 	}
 }
 

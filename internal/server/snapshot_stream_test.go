@@ -56,7 +56,7 @@ func TestTransferOutlastsTheIdleTimeoutWhileTheReceiverSendsKeepalives(t *testin
 				reader.reportProgress(answerKeepalive)
 			}
 		}
-		require.NoError(t, writeAnswer(reader.connection, answerAccepted))
+		require.NoError(t, reader.writeAnswer(answerAccepted))
 	}))
 }
 
@@ -77,7 +77,7 @@ func TestSenderGetsTheResultWithAndWithoutProgressReports(t *testing.T) {
 			require.ErrorIs(t, runTransfer(t, sendsProgress, func(t *testing.T, reader *acknowledgingReader) {
 				t.Helper()
 				requireBytes(t, reader, streamedState)
-				require.NoError(t, writeAnswer(reader.connection, answer))
+				require.NoError(t, reader.writeAnswer(answer))
 			}), expected)
 		}
 	}

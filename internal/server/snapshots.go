@@ -120,11 +120,11 @@ func (e *engine) receiveSnapshot(connection net.Conn) error {
 	snapshot, err := e.stageSnapshot(ctx, header, reader)
 	if err == nil {
 		e.snapshots.staged <- snapshot
-		return writeAnswer(connection, answerAccepted)
+		return reader.writeAnswer(answerAccepted)
 	}
 	<-e.snapshots.slot
 	if errors.Is(err, storage.ErrSenderCorrupt) {
-		_ = writeAnswer(connection, answerSenderCorrupt) // The next transfer reports it again.
+		_ = reader.writeAnswer(answerSenderCorrupt) // The next transfer reports it again.
 	}
 	return errors.Join(context.Cause(ctx), err)
 }
