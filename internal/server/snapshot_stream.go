@@ -136,8 +136,8 @@ func streamState(ctx context.Context, connection net.Conn, writeState func(conte
 	return readResult(connection, nil)
 }
 
-// streamStateInWindow sets no write deadline: the transfer lasts as long as the receiver answers.
 func streamStateInWindow(ctx context.Context, connection net.Conn, writeState func(context.Context, io.Writer) error) error {
+	_ = connection.SetWriteDeadline(time.Time{}) // The transfer lasts as long as the receiver answers.
 	ctx, cancel := context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
 	acknowledgements, result := make(chan struct{}, maxWindowUnits), make(chan error)

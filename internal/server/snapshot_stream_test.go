@@ -23,6 +23,7 @@ func runTransfer(t *testing.T, sendsProgress bool, receive func(*testing.T, *ack
 	synctest.Test(t, func(t *testing.T) {
 		sender, receiver := net.Pipe()
 		defer receiver.Close()
+		require.NoError(t, sender.SetWriteDeadline(time.Now().Add(snapshotIdleTimeout))) // As after the header.
 		result := make(chan error)
 		go func() {
 			result <- streamState(t.Context(), sender, func(_ context.Context, output io.Writer) error {
