@@ -206,7 +206,7 @@ func (m *Machine) deleteEphemeralFiles(owner *session, cause wire.Event_Cause) {
 	paths = append(paths, m.newEphemeralPaths[owner.id]...)
 	slices.Sort(paths)
 	for _, path := range paths {
-		// paths includes files that the current Apply call has deleted or given to another session.
+		// paths includes files that the current batch has deleted or given to another session.
 		if info := m.getFileInfo(path); info.ephemeralSessionID == owner.id {
 			m.deleteFile(path, info, cause)
 		}
