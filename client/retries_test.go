@@ -17,7 +17,7 @@ import (
 
 // isOperation reports whether m is a request that the application caused.
 func isOperation(m message) bool {
-	return m.IsRequest() && m.Request.GetPing() == nil && m.Request.GetRenewSessions() == nil
+	return m.IsRequest() && m.Request.GetPing() == nil && m.Request.GetBatchBoundary() == nil && m.Request.GetRenewSessions() == nil
 }
 
 func isWriteReply(m message) bool { return m.Request.GetTransaction() != nil && m.Response != nil }

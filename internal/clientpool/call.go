@@ -65,6 +65,9 @@ func (p *Pool) Execute(ctx, scope context.Context, request *wire.Request) (*wire
 	c := &call{ctx: ctx, request: request, copies: clientcore.NewCopies(request)}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if renewal := request.GetRenewSessions(); renewal != nil {
+		p.renewalNumber = renewal.GetNumber()
+	}
 	w := p.takeWaiter()
 	defer p.returnWaiter(w)
 	c.signal, request.Tag = w.signal, p.allocateTag()
@@ -118,6 +121,9 @@ func (p *Pool) planCopy(c *call, now time.Duration) (target *connection, wakeTim
 	if c.copies.InFlightCount() > 0 {
 		return p.planHedge(c, now)
 	}
+	if c.errorCount > 0 && p.isBatchTooLate(c, now) {
+		return nil, now + p.pacer.interval/2 + minBatchInterval
+	}
 	// The first retry needs no backoff if it goes to another gateway.
 	if now < c.retryAt && (c.errorCount > 1 || p.active == c.lastConnection) {
 		return nil, c.retryAt
@@ -126,7 +132,7 @@ func (p *Pool) planCopy(c *call, now time.Duration) (target *connection, wakeTim
 	if c.request.GetAdminister() != nil && !c.copies.IsRepeatable() && !target.status.GetServing() {
 		// A membership change is never hedged, so it would wait there even if another gateway serves.
 		c.lastError = wire.NewError(wire.Code_UNAVAILABLE, "no reachable replica has a primary")
-		return nil, now + p.hedging.getStallDelay()
+		return nil, now + p.getStallDelay()
 	}
 	return target, 0
 }
@@ -140,11 +146,12 @@ func (p *Pool) planHedge(c *call, now time.Duration) (target *connection, wakeTi
 		return nil, hedgeTime
 	}
 	target = p.selectTarget(c, now)
-	isExempt := c.request.GetRenewSessions() != nil
+	renewal := c.request.GetRenewSessions()
+	isExempt := renewal != nil && renewal.GetNumber() == p.renewalNumber
 	isWithinBudget := isExempt || c.lastConnection.mayHedgeAll || p.hedging.hasCredit()
 	if p.config.DisableHedging || !isWithinBudget || target == nil || target.getRank(now) > rankStalled {
 		// A change of the active connection wakes the call earlier.
-		return nil, now + p.hedging.getStallDelay()
+		return nil, now + p.getStallDelay()
 	}
 	if !isExempt {
 		p.hedging.chargeHedge()
@@ -155,17 +162,21 @@ func (p *Pool) planHedge(c *call, now time.Duration) (target *connection, wakeTi
 // checkProgress probes or penalizes the connection of the latest copy of c if the reply is late. It
 // returns now if a hedge is due, and otherwise when to check again.
 func (p *Pool) checkProgress(c *call, now time.Duration) time.Duration {
+	p.recordStall(c.lastSentAt, now)
 	last := c.lastConnection
 	_, isAwaited := last.copies[c.request.GetTag()]
 	isDemoted := last.getRank(now) > p.active.getRank(now)
 	if !isAwaited || last.isSilent || !last.status.GetServing() || (isDemoted && last.receivedAt < c.lastSentAt) {
 		return now
 	}
-	stallTime := c.lastSentAt + p.hedging.getStallDelay()
+	stallTime := c.lastSentAt + p.getStallDelay()
+	if c.request.GetRenewSessions() != nil {
+		stallTime = min(stallTime, c.lastSentAt+maxRenewalStallDelay)
+	}
 	if now >= stallTime {
-		p.window.recordStall(c.lastSentAt, now)
 		if now >= last.stalledUntil {
 			last.stalledUntil = now + stallPenalty
+			p.schedule.retainConnections(now)
 			p.maintainConnections(now)
 		}
 		return now
@@ -173,7 +184,7 @@ func (p *Pool) checkProgress(c *call, now time.Duration) time.Duration {
 	if last.verifiedAt > c.lastSentAt || last.probedAt != 0 {
 		return stallTime
 	}
-	if probeTime := max(c.lastSentAt, last.receivedAt) + p.hedging.getProbeDelay(); now < probeTime {
+	if probeTime := max(c.lastSentAt, last.receivedAt) + p.getProbeDelay(); now < probeTime {
 		return min(probeTime, stallTime)
 	}
 	p.sendProbe(last, now)
@@ -210,9 +221,9 @@ func (p *Pool) sendCopy(c *call, target *connection, now time.Duration) {
 	}
 	observedSentAt := p.observeSend(target, SendEvent{Context: c.ctx, Request: c.request, Reason: reason})
 	tag := c.request.GetTag()
-	target.copies[tag] = sentCopy{call: c, sentAt: now, observedSentAt: observedSentAt}
+	c.lastConnection, c.lastSentAt = target, p.joinBatch(target, c.getMaxBatchDelay(), now)
+	target.copies[tag] = sentCopy{call: c, sentAt: c.lastSentAt, observedSentAt: observedSentAt}
 	c.copies.RecordSend()
-	c.lastConnection, c.lastSentAt = target, now
 
 	p.mutex.Unlock()
 	err := target.frames.Send(c.request)
@@ -235,14 +246,14 @@ func (p *Pool) handleReply(source *connection, sent sentCopy, response *wire.Res
 	source.recordProgress(response.GetError().GetCode(), now)
 	c := sent.call
 	if c.outcome == clientcore.Pending {
-		p.window.recordReply(response.GetError().GetCode(), sent.sentAt, now)
+		p.recordReply(response.GetError().GetCode(), sent.sentAt, now)
 		c.outcome, c.lastError = c.copies.RecordReply(response), response.GetError()
 		if c.outcome == clientcore.Pending {
 			c.errorCount++
 			c.retryAt = now + getBackoff(initialRetryBackoff, c.errorCount)
 		} else {
 			c.response = response
-			p.hedging.recordCompletion(now - sent.sentAt)
+			p.hedging.recordCompletion(max(now-sent.sentAt, 0))
 		}
 		c.wake()
 	}

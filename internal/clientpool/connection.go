@@ -36,8 +36,10 @@ type connection struct {
 	// copies holds the unanswered copies by tag, also of calls that have ended.
 	copies  map[uint64]sentCopy
 	streams map[uint64]*Stream
+	// isInBatch is set while frames wait for the pacer.
+	isInBatch bool
 
-	receivedAt time.Duration
+	openedAt, receivedAt time.Duration
 	// probedAt is set while a probe has been sent and no frame has arrived since.
 	probedAt time.Duration
 	// verifiedAt is when the last probe ended.
@@ -118,6 +120,10 @@ func (p *Pool) handleResponse(c *connection, response *wire.Response) error {
 	c.receivedAt = now
 	if c.probedAt != 0 {
 		c.endpoint.recordDelay(now-c.probedAt, now)
+		// A longer silence was a pause or a partition, which says nothing about the other gateways.
+		if c.isSilent && now-c.probedAt < maxProbeDelay {
+			p.hedging.recordSlowGateway(now - c.probedAt + p.getProbeDelay())
+		}
 		c.probedAt, c.verifiedAt, c.isSilent = 0, now, false
 	}
 	if sent, found := c.copies[response.GetTag()]; found {
@@ -153,7 +159,7 @@ func (p *Pool) sendProbe(c *connection, now time.Duration) {
 	if c.probedAt != 0 || p.config.DisableProbes {
 		return
 	}
-	c.probedAt = now
+	c.probedAt = p.joinBatch(c, maxBatchInterval, now)
 	// A probe that cannot be sent is not answered, which has the right effect.
 	_ = c.frames.Send(&wire.Request{Tag: p.allocateTag(), Operation: &wire.Request_Ping{Ping: &wire.Ping{}}})
 }

@@ -77,6 +77,10 @@ type dialSchedule struct {
 	stormDialAt time.Duration
 }
 
+func (s *dialSchedule) retainConnections(now time.Duration) {
+	s.retainUntil = max(s.retainUntil, now+clock.AddJitter(extraConnectionRetention))
+}
+
 func (p *Pool) getDialReason(now time.Duration) dialReason {
 	switch {
 	case p.active == nil:
@@ -101,9 +105,9 @@ func (p *Pool) maybeDial(now time.Duration) time.Duration {
 	reason := p.getDialReason(now)
 	if reason != p.schedule.reason {
 		if p.schedule.reason == reasonNoneServing || p.schedule.reason == reasonAllStalled {
-			p.schedule.retainUntil = now + clock.AddJitter(extraConnectionRetention)
+			p.schedule.retainConnections(now)
 		}
-		p.schedule.reason, p.schedule.dialAt = reason, now+clock.AddJitter(meanDialDelays[reason])
+		p.schedule.reason, p.schedule.dialAt = reason, now+clock.AddJitter(meanDialDelays[reason]+p.pacer.getDialDelay())
 		if reason == reasonNoConnection && p.schedule.failureCount > len(p.endpoints) {
 			p.schedule.dialAt += rand.N(stormDialSpread)
 		}
@@ -128,7 +132,7 @@ func (p *Pool) maybeDial(now time.Duration) time.Duration {
 		return target.retryAt
 	}
 	p.startDial(target, false)
-	p.schedule.dialAt = now + clock.AddJitter(dialStagger<<min(p.countDials()-1, 3))
+	p.schedule.dialAt = now + clock.AddJitter(dialStagger<<min(p.countDials()-1, 3)+p.pacer.getDialDelay())
 	return p.schedule.dialAt
 }
 
@@ -204,7 +208,7 @@ func (p *Pool) addConnection(target *endpoint, frames *transport.Conn, status *w
 		return err
 	}
 	c := &connection{
-		endpoint: target, frames: frames, status: status, receivedAt: now,
+		endpoint: target, frames: frames, status: status, openedAt: now, receivedAt: now,
 		copies: make(map[uint64]sentCopy), streams: make(map[uint64]*Stream),
 	}
 	target.connection = c

@@ -18,6 +18,8 @@ const (
 	// open reads, and is longer than the default renewal interval so that renewals replace its probes.
 	streamProbeInterval = 5 * time.Second
 	idleProbeInterval   = 10 * time.Second
+	// pacedSilenceFactor is the least silence timeout in units of the batch interval.
+	pacedSilenceFactor = 10
 	// drainTimeout is how long a retired connection stays open for its calls and streams.
 	drainTimeout = 2 * time.Second
 	// rebalanceInterval is the mean time between moves to a random endpoint. They spread clients over
@@ -61,10 +63,13 @@ func (p *Pool) getTimeoutTime(c *connection) time.Duration {
 		return c.closeAt
 	case p.config.DisableProbes:
 		return clientcore.Never
-	case c.isSilent:
+	case c.isSilent && p.config.DisableHedging:
 		return c.probedAt + c.endpoint.getSilenceTimeout()
+	case c.isSilent:
+		// Its calls have been hedged, and a new handshake would only add to the congestion.
+		return c.probedAt + max(c.endpoint.getSilenceTimeout(), pacedSilenceFactor*p.pacer.interval)
 	case c.probedAt != 0:
-		return c.probedAt + p.hedging.getProbeDelay()
+		return c.probedAt + p.getProbeDelay()
 	case len(c.streams) > 0:
 		return c.receivedAt + streamProbeInterval
 	default:

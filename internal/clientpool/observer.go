@@ -7,7 +7,7 @@ import (
 	"github.com/rookline/lockcell/internal/wire"
 )
 
-// Observer sees every request copy, reply and connection of a Pool, except Ping and CancelCall. Its
+// Observer sees every request copy, reply and connection of a Pool, except control frames. Its
 // methods run with the pool's mutex held: they must not block, call the pool or modify a message.
 // All times are readings of clock.Now.
 type Observer interface {

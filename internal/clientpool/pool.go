@@ -81,9 +81,15 @@ type Pool struct {
 	// lostCount is how many connections are still missing since the last loss.
 	lostCount int
 	hedging   hedgePolicy
-	window    callWindow
-	schedule  dialSchedule
-	timer     *time.Timer
+	// renewalNumber is that of the latest renewal, which supersedes the earlier ones.
+	renewalNumber uint64
+	// minLatency is that of the fastest reply, once hasLatency is set.
+	minLatency time.Duration
+	hasLatency bool
+	window     callWindow
+	pacer      pacer
+	schedule   dialSchedule
+	timer      *time.Timer
 
 	// cellID is 0 until a gateway is serving.
 	cellID      uint64
@@ -94,7 +100,7 @@ type Pool struct {
 // New returns a Pool that connects in the background.
 func New(config Config) *Pool {
 	p := &Pool{config: config, startTime: time.Now(), hedging: newHedgePolicy(), moveJitterFactor: 0.5 + rand.Float64()}
-	p.window.limit = wire.MaxOutstandingRequests
+	p.window.limit, p.minLatency = wire.MaxOutstandingRequests, initialMinLatency
 	p.lifetime, p.endLifetime = context.WithCancelCause(context.Background())
 	p.cell, p.replaceCell = context.WithCancelCause(p.lifetime)
 	for _, address := range config.Endpoints {

@@ -123,9 +123,10 @@ func (s *Stream) open(ctx context.Context, now time.Duration) {
 	s.request.Tag = p.allocateTag()
 	s.connection.streams[s.request.Tag] = s
 	s.observedOpenedAt = p.observeSend(s.connection, SendEvent{Context: ctx, Request: s.request, Reason: reason})
+	p.joinBatch(s.connection, maxBatchInterval, now)
 	if err := s.connection.frames.Send(s.request); err != nil {
 		s.scheduleRetry(wire.NewError(wire.Code_UNAVAILABLE, "send to %s: %v", s.connection.endpoint.address, err), now)
-	} else if now-s.connection.receivedAt > p.hedging.getProbeDelay() {
+	} else if now-s.connection.receivedAt > p.getProbeDelay() {
 		// An open read has no reply that could be late, so only a probe shows that its gateway is silent.
 		p.sendProbe(s.connection, now)
 		p.maintainConnections(now)
@@ -169,7 +170,8 @@ func (s *Stream) handleLoss(loss *wire.Error, now time.Duration) {
 
 // scheduleMove makes the read leave its connection, whose rank is worse than the active one's.
 func (s *Stream) scheduleMove(now time.Duration) {
-	if s.reopenAt != 0 {
+	// In a congested cell the gateways stall in turn. One that lags or has no primary ends its open reads.
+	if s.reopenAt != 0 || s.pool.pacer.interval >= congestionDelay && s.connection.getRank(now) <= rankStalled {
 		return
 	}
 	if connectionRank := s.connection.getRank(now); connectionRank == rankAvoided || connectionRank == rankRetired {
@@ -197,6 +199,7 @@ func (s *Stream) cancelRead() {
 		return
 	}
 	cancel := &wire.Request_CancelCall{CancelCall: &wire.CancelCall{Tag: s.request.GetTag()}}
+	s.pool.joinBatch(s.connection, maxBatchInterval, s.pool.now())
 	// If the send fails, the pool ignores the read's responses until the connection ends.
 	_ = s.connection.frames.Send(&wire.Request{Tag: s.pool.allocateTag(), Operation: cancel})
 	s.detach()

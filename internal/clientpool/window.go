@@ -9,13 +9,7 @@ import (
 	"github.com/rookline/lockcell/internal/wire"
 )
 
-// A reply that takes congestionDelay longer than congestionFactor times the fastest one indicates overload.
-const (
-	congestionDelay  = 250 * time.Millisecond
-	congestionFactor = 3
-)
-
-// callWindow is the client's congestion control. It halves the number of calls in progress when the
+// callWindow halves the number of calls in progress when the
 // cell is overloaded and adds one for each prompt reply. The excess waits here, in order, and not in
 // sockets and network queues, where it would delay the renewals too. See journal/overload.md.
 type callWindow struct {
@@ -23,7 +17,6 @@ type callWindow struct {
 	// waiters holds the signal channel of each waiting call.
 	waiters                list.List
 	enteredAt, decreasedAt time.Duration
-	minLatency             time.Duration
 }
 
 func (p *Pool) isWindowed(request *wire.Request) bool {
@@ -36,13 +29,13 @@ func (p *Pool) isWindowed(request *wire.Request) bool {
 // reasons than load still gets requests.
 func (p *Pool) enterWindow(scope context.Context, c *call, timer *time.Timer) error {
 	w := &p.window
-	if w.callCount >= w.limit || w.waiters.Len() > 0 {
+	if p.isWindowFull() || w.waiters.Len() > 0 {
 		element := w.waiters.PushBack(c.signal)
 		defer func() {
 			w.waiters.Remove(element)
 			w.wakeNext()
 		}()
-		for w.waiters.Front() != element || w.callCount >= w.limit && p.now() < w.enteredAt+congestionDelay {
+		for w.waiters.Front() != element || p.isWindowFull() && p.now() < w.enteredAt+congestionDelay {
 			if cause := getStopCause(c.ctx, scope); cause != nil {
 				return cause
 			}
@@ -57,6 +50,11 @@ func (p *Pool) enterWindow(scope context.Context, c *call, timer *time.Timer) er
 	return nil
 }
 
+// isWindowFull allows for the calls that wait for their batch, so that pacing does not lower the rate.
+func (p *Pool) isWindowFull() bool {
+	return p.window.callCount >= p.window.limit+int(2*p.pacer.interval/congestionDelay)
+}
+
 func (w *callWindow) leave() {
 	w.callCount--
 	w.wakeNext()
@@ -69,29 +67,7 @@ func (w *callWindow) wakeNext() {
 	}
 }
 
-// recordReply adjusts the limit for a reply with code to a copy that was sent at sentAt.
-func (w *callWindow) recordReply(code wire.Code, sentAt, now time.Duration) {
-	latency := now - sentAt
-	if !code.IsRetryable() && (w.minLatency == 0 || latency < w.minLatency) {
-		w.minLatency = latency
-	}
-	if code == wire.Code_OVERLOADED || w.isLate(latency) {
-		w.decrease(sentAt, now)
-	} else if !code.IsRetryable() {
-		w.limit = min(w.limit+1, wire.MaxOutstandingRequests)
-	}
-}
-
-// recordStall is for a copy, sent at sentAt, that is still unanswered.
-func (w *callWindow) recordStall(sentAt, now time.Duration) {
-	if w.isLate(now - sentAt) {
-		w.decrease(sentAt, now)
-	}
-}
-
-func (w *callWindow) isLate(latency time.Duration) bool {
-	return w.minLatency != 0 && latency > congestionDelay+congestionFactor*w.minLatency
-}
+func (w *callWindow) increase() { w.limit = min(w.limit+1, wire.MaxOutstandingRequests) }
 
 // decrease ignores a copy that was sent before the last decrease, whose delay says nothing new.
 func (w *callWindow) decrease(sentAt, now time.Duration) {

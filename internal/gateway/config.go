@@ -52,7 +52,7 @@ const (
 type Config struct {
 	Logger *slog.Logger
 	// Observe is called when a request ends, with an operation such as "get_file", and code 0
-	// after a success. It is not called for Ping and CancelCall. It must not block.
+	// after a success. It is not called for Ping, CancelCall and BatchBoundary. It must not block.
 	Observe func(operation string, code wire.Code, duration time.Duration)
 
 	// MaxConnections counts framed and HTTP connections. It is lowered to what the descriptor

@@ -45,6 +45,7 @@ type connection struct {
 	sentStatus *wire.GatewayStatus
 
 	client client
+	batch  responseBatch
 	// idleDuration is advanced by each sweep and cleared by each frame.
 	idleDuration atomic.Int64
 	isClosed     atomic.Bool
@@ -86,6 +87,7 @@ func (c *connection) serveRequests() {
 
 func (c *connection) unregister() {
 	c.isClosed.Store(true)
+	c.releaseResponses()
 	s := c.service
 	s.mutex.Lock()
 	delete(s.connections, c)
@@ -107,12 +109,12 @@ func (c *connection) handleFrame(frame []byte) *wire.Error {
 	}
 	if err == nil {
 		switch request.Operation.(type) {
-		case *wire.Request_Ping, *wire.Request_CancelCall:
+		case *wire.Request_Ping, *wire.Request_CancelCall, *wire.Request_BatchBoundary:
 			err = c.handleControlRequest(request)
 		case *wire.Request_WaitLock, *wire.Request_Watch, *wire.Request_SaveBackup:
 			return c.startOpenRead(request)
 		default:
-			c.service.startRequest(&c.client, request, c.caller, c)
+			c.service.startRequest(&c.client, request, c.caller, c.countRequest())
 		}
 	}
 	if err != nil {
@@ -127,6 +129,10 @@ func (c *connection) handleControlRequest(request *wire.Request) *wire.Error {
 	}
 	if request.GetPing() != nil {
 		c.sendStatus(request.Tag)
+		return nil
+	}
+	if boundary := request.GetBatchBoundary(); boundary != nil {
+		c.handleBatchBoundary(boundary)
 		return nil
 	}
 	tag := request.GetCancelCall().GetTag()

@@ -63,7 +63,7 @@ func (b *blockingCall) sendPart(ctx context.Context, _ *openRead, response *wire
 // an effect and UNAVAILABLE for any other.
 func (s *Service) Execute(ctx context.Context, request *wire.Request, caller *wire.Caller) *wire.Response {
 	switch request.Operation.(type) {
-	case *wire.Request_Watch, *wire.Request_SaveBackup, *wire.Request_Ping, *wire.Request_CancelCall:
+	case *wire.Request_Watch, *wire.Request_SaveBackup, *wire.Request_Ping, *wire.Request_CancelCall, *wire.Request_BatchBoundary:
 		return wire.NewErrorResponse(wire.Code_INVALID_ARGUMENT, "the operation requires a stream or a framed connection")
 	}
 	interruptedCode := wire.Code_UNAVAILABLE

@@ -14,6 +14,13 @@ import (
 // an ordinary failover, during which the notice would only cost one frame for each connection.
 const notServingDelay = 250 * time.Millisecond
 
+// Within flapMemory of an outage, the next notice waits for repeatedNotServingDelay. The notices of a
+// gateway whose link is congested would otherwise displace the heartbeats that it waits for.
+const (
+	flapMemory              = 4 * time.Second
+	repeatedNotServingDelay = 2 * time.Second
+)
+
 // routerEvent has exactly one field set.
 type routerEvent struct {
 	call *router.Call
@@ -34,7 +41,7 @@ func (s *server) runRouter(ctx context.Context) {
 	ticker := time.NewTicker(router.TickInterval)
 	defer ticker.Stop()
 	var view router.View
-	var servingUntil time.Duration
+	var servingUntil, flappingUntil time.Duration
 	var published gatewayState
 	s.publishStatus(published)
 	for {
@@ -45,8 +52,13 @@ func (s *server) runRouter(ctx context.Context) {
 			return
 		}
 		now := clock.Now()
-		if view.Primary != "" {
+		switch {
+		case view.Primary != "" && now < flappingUntil:
+			servingUntil = now + repeatedNotServingDelay
+		case view.Primary != "":
 			servingUntil = now + notServingDelay
+		case servingUntil != 0 && now >= servingUntil:
+			flappingUntil = now + flapMemory
 		}
 		r.Advance(now)
 		for _, event := range s.routerInbox.takeAll() {

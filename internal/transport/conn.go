@@ -20,6 +20,8 @@ const (
 	frameHeaderBytes      = 4
 	defaultMaxFrameBytes  = 4 << 20
 	defaultMaxQueuedBytes = 16 << 20
+	// maxHeldBytes fills several packets, so holding more would save none.
+	maxHeldBytes = 16 << 10
 )
 
 var (
@@ -61,6 +63,8 @@ type Conn struct {
 	queue       *buffer
 	queuedBytes int // in queue and in the write in progress
 	isWriting   bool
+	isHeld      bool
+	isReleased  bool // queue has messages from before the latest ReleaseWrites
 	sendError   error
 	progress    chan struct{} // if not nil, closed after the next write
 
@@ -126,8 +130,27 @@ func (c *Conn) growQueueLocked(extraBytes int) (hasCapacity bool) {
 	return true
 }
 
+// HoldWrites keeps small messages in the queue until ReleaseWrites, so that they leave in one packet.
+func (c *Conn) HoldWrites() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isHeld = true
+}
+
+// ReleaseWrites ends HoldWrites.
+func (c *Conn) ReleaseWrites() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isHeld, c.isReleased = false, c.queue != nil
+	c.maybeStartWriterLocked()
+}
+
+func (c *Conn) hasBatchLocked() bool {
+	return c.queue != nil && (!c.isHeld || c.isReleased || len(c.queue.data) >= maxHeldBytes)
+}
+
 func (c *Conn) maybeStartWriterLocked() {
-	if !c.isWriting && c.socket != nil && c.queue != nil {
+	if !c.isWriting && c.socket != nil && c.hasBatchLocked() {
 		c.isWriting = true
 		go c.runWriter()
 	}
@@ -147,9 +170,9 @@ func (c *Conn) attachSocket(socket net.Conn) {
 func (c *Conn) writeQueue() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for c.queue != nil {
+	for c.hasBatchLocked() {
 		batch := c.queue
-		c.queue = nil
+		c.queue, c.isReleased = nil, false
 		c.mutex.Unlock()
 		batchBytes := len(batch.data)
 		_, err := c.socket.Write(batch.data)
@@ -191,7 +214,7 @@ func (c *Conn) QueuedBytes() int {
 }
 
 // WaitForQueue blocks until QueuedBytes is at most maxBytes, sending has failed, or ctx ends.
-// With maxBytes 0 it flushes the connection.
+// With maxBytes 0 it flushes the connection, even if writes are held.
 func (c *Conn) WaitForQueue(ctx context.Context, maxBytes int) error {
 	for {
 		c.mutex.Lock()
@@ -199,6 +222,8 @@ func (c *Conn) WaitForQueue(ctx context.Context, maxBytes int) error {
 			c.mutex.Unlock()
 			return err
 		}
+		c.isReleased = c.queue != nil
+		c.maybeStartWriterLocked()
 		if c.progress == nil {
 			c.progress = make(chan struct{})
 		}

@@ -87,7 +87,7 @@ func (l *link) startDial(ctx context.Context, results chan<- dialResult) context
 func (m *Mesh) dialPeer(ctx context.Context, p *peer, channel Channel) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, peerSetupTimeout)
 	defer cancel()
-	var dialer net.Dialer
+	dialer := net.Dialer{Control: shortenRetransmissions}
 	raw, err := dialer.DialContext(ctx, "tcp", p.address)
 	if err != nil {
 		return nil, err

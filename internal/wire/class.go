@@ -26,7 +26,7 @@ func (r *Request) Class() Class {
 		return ClassRead
 	case *Request_WaitLock, *Request_Watch:
 		return ClassOpenRead
-	case *Request_Ping, *Request_CancelCall, *Request_GetStatus:
+	case *Request_Ping, *Request_CancelCall, *Request_BatchBoundary, *Request_GetStatus:
 		return ClassLocal
 	case *Request_InitializeCell, *Request_Administer, *Request_SaveBackup:
 		return ClassAdministration

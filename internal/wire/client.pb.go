@@ -455,7 +455,7 @@ func (x Administer_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Administer_Action.Descriptor instead.
 func (Administer_Action) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{54, 0}
+	return file_client_proto_rawDescGZIP(), []int{55, 0}
 }
 
 type ClientHello struct {
@@ -569,7 +569,8 @@ type GatewayStatus struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// 0 until the replica belongs to a cell.
 	CellId uint64 `protobuf:"fixed64,2,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
-	// False while the gateway has had no primary for 250 ms or since its start, or is shutting down.
+	// False while the gateway is shutting down, or has had no primary since its start or for 250 ms (2 s
+	// within 4 s of the previous such outage).
 	Serving   bool `protobuf:"varint,3,opt,name=serving,proto3" json:"serving,omitempty"`
 	IsPrimary bool `protobuf:"varint,4,opt,name=is_primary,json=isPrimary,proto3" json:"is_primary,omitempty"`
 	// True while the gateway lags and relays every request to the primary.
@@ -685,6 +686,7 @@ type Request struct {
 	//	*Request_Ping
 	//	*Request_CancelCall
 	//	*Request_GetStatus
+	//	*Request_BatchBoundary
 	//	*Request_InitializeCell
 	//	*Request_Administer
 	//	*Request_SaveBackup
@@ -969,6 +971,15 @@ func (x *Request) GetGetStatus() *GetStatus {
 	return nil
 }
 
+func (x *Request) GetBatchBoundary() *BatchBoundary {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_BatchBoundary); ok {
+			return x.BatchBoundary
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetInitializeCell() *InitializeCell {
 	if x != nil {
 		if x, ok := x.Operation.(*Request_InitializeCell); ok {
@@ -1104,6 +1115,10 @@ type Request_GetStatus struct {
 	GetStatus *GetStatus `protobuf:"bytes,42,opt,name=get_status,json=getStatus,proto3,oneof"`
 }
 
+type Request_BatchBoundary struct {
+	BatchBoundary *BatchBoundary `protobuf:"bytes,43,opt,name=batch_boundary,json=batchBoundary,proto3,oneof"`
+}
+
 type Request_InitializeCell struct {
 	// Cell administration.
 	InitializeCell *InitializeCell `protobuf:"bytes,50,opt,name=initialize_cell,json=initializeCell,proto3,oneof"`
@@ -1166,6 +1181,8 @@ func (*Request_Ping) isRequest_Operation() {}
 func (*Request_CancelCall) isRequest_Operation() {}
 
 func (*Request_GetStatus) isRequest_Operation() {}
+
+func (*Request_BatchBoundary) isRequest_Operation() {}
 
 func (*Request_InitializeCell) isRequest_Operation() {}
 
@@ -3921,6 +3938,54 @@ func (x *CancelCall) GetTag() uint64 {
 	return 0
 }
 
+// BatchBoundary precedes and follows requests that the gateway should answer in one packet. It holds small
+// responses from the start of the batch until it has the end and has answered every request but the open
+// reads, or until a request arrives outside a batch. It has no reply.
+type BatchBoundary struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At the start, how long a response may wait for the others: 10 to 1,000. At the end, 0.
+	MaxHoldMs     uint32 `protobuf:"varint,1,opt,name=max_hold_ms,json=maxHoldMs,proto3" json:"max_hold_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchBoundary) Reset() {
+	*x = BatchBoundary{}
+	mi := &file_client_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchBoundary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchBoundary) ProtoMessage() {}
+
+func (x *BatchBoundary) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchBoundary.ProtoReflect.Descriptor instead.
+func (*BatchBoundary) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *BatchBoundary) GetMaxHoldMs() uint32 {
+	if x != nil {
+		return x.MaxHoldMs
+	}
+	return 0
+}
+
 type AclRule struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`                // covers path and everything below it
@@ -3932,7 +3997,7 @@ type AclRule struct {
 
 func (x *AclRule) Reset() {
 	*x = AclRule{}
-	mi := &file_client_proto_msgTypes[44]
+	mi := &file_client_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3944,7 +4009,7 @@ func (x *AclRule) String() string {
 func (*AclRule) ProtoMessage() {}
 
 func (x *AclRule) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[44]
+	mi := &file_client_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3957,7 +4022,7 @@ func (x *AclRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AclRule.ProtoReflect.Descriptor instead.
 func (*AclRule) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{44}
+	return file_client_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *AclRule) GetPath() string {
@@ -3991,7 +4056,7 @@ type SetAcl struct {
 
 func (x *SetAcl) Reset() {
 	*x = SetAcl{}
-	mi := &file_client_proto_msgTypes[45]
+	mi := &file_client_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4003,7 +4068,7 @@ func (x *SetAcl) String() string {
 func (*SetAcl) ProtoMessage() {}
 
 func (x *SetAcl) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[45]
+	mi := &file_client_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4016,7 +4081,7 @@ func (x *SetAcl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAcl.ProtoReflect.Descriptor instead.
 func (*SetAcl) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{45}
+	return file_client_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SetAcl) GetRule() *AclRule {
@@ -4034,7 +4099,7 @@ type ListAcls struct {
 
 func (x *ListAcls) Reset() {
 	*x = ListAcls{}
-	mi := &file_client_proto_msgTypes[46]
+	mi := &file_client_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4046,7 +4111,7 @@ func (x *ListAcls) String() string {
 func (*ListAcls) ProtoMessage() {}
 
 func (x *ListAcls) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[46]
+	mi := &file_client_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4059,7 +4124,7 @@ func (x *ListAcls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAcls.ProtoReflect.Descriptor instead.
 func (*ListAcls) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{46}
+	return file_client_proto_rawDescGZIP(), []int{47}
 }
 
 type AclList struct {
@@ -4071,7 +4136,7 @@ type AclList struct {
 
 func (x *AclList) Reset() {
 	*x = AclList{}
-	mi := &file_client_proto_msgTypes[47]
+	mi := &file_client_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4083,7 +4148,7 @@ func (x *AclList) String() string {
 func (*AclList) ProtoMessage() {}
 
 func (x *AclList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[47]
+	mi := &file_client_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4096,7 +4161,7 @@ func (x *AclList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AclList.ProtoReflect.Descriptor instead.
 func (*AclList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{47}
+	return file_client_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *AclList) GetRules() []*AclRule {
@@ -4118,7 +4183,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_client_proto_msgTypes[48]
+	mi := &file_client_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4130,7 +4195,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[48]
+	mi := &file_client_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4143,7 +4208,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{48}
+	return file_client_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Limits) GetMaxStoredBytes() uint64 {
@@ -4184,7 +4249,7 @@ type SetLimits struct {
 
 func (x *SetLimits) Reset() {
 	*x = SetLimits{}
-	mi := &file_client_proto_msgTypes[49]
+	mi := &file_client_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4196,7 +4261,7 @@ func (x *SetLimits) String() string {
 func (*SetLimits) ProtoMessage() {}
 
 func (x *SetLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[49]
+	mi := &file_client_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4209,7 +4274,7 @@ func (x *SetLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimits.ProtoReflect.Descriptor instead.
 func (*SetLimits) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{49}
+	return file_client_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *SetLimits) GetLimits() *Limits {
@@ -4229,7 +4294,7 @@ type GetUsage struct {
 
 func (x *GetUsage) Reset() {
 	*x = GetUsage{}
-	mi := &file_client_proto_msgTypes[50]
+	mi := &file_client_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4241,7 +4306,7 @@ func (x *GetUsage) String() string {
 func (*GetUsage) ProtoMessage() {}
 
 func (x *GetUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[50]
+	mi := &file_client_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4254,7 +4319,7 @@ func (x *GetUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsage.ProtoReflect.Descriptor instead.
 func (*GetUsage) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{50}
+	return file_client_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GetUsage) GetRequireAdmin() bool {
@@ -4280,7 +4345,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_client_proto_msgTypes[51]
+	mi := &file_client_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4292,7 +4357,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[51]
+	mi := &file_client_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4305,7 +4370,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{51}
+	return file_client_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Usage) GetLimits() *Limits {
@@ -4358,7 +4423,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_client_proto_msgTypes[52]
+	mi := &file_client_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4370,7 +4435,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[52]
+	mi := &file_client_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4383,7 +4448,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{52}
+	return file_client_proto_rawDescGZIP(), []int{53}
 }
 
 type InitializeCell struct {
@@ -4397,7 +4462,7 @@ type InitializeCell struct {
 
 func (x *InitializeCell) Reset() {
 	*x = InitializeCell{}
-	mi := &file_client_proto_msgTypes[53]
+	mi := &file_client_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4409,7 +4474,7 @@ func (x *InitializeCell) String() string {
 func (*InitializeCell) ProtoMessage() {}
 
 func (x *InitializeCell) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[53]
+	mi := &file_client_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4422,7 +4487,7 @@ func (x *InitializeCell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitializeCell.ProtoReflect.Descriptor instead.
 func (*InitializeCell) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{53}
+	return file_client_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *InitializeCell) GetFloor() uint64 {
@@ -4448,7 +4513,7 @@ type Administer struct {
 
 func (x *Administer) Reset() {
 	*x = Administer{}
-	mi := &file_client_proto_msgTypes[54]
+	mi := &file_client_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4460,7 +4525,7 @@ func (x *Administer) String() string {
 func (*Administer) ProtoMessage() {}
 
 func (x *Administer) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[54]
+	mi := &file_client_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4473,7 +4538,7 @@ func (x *Administer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Administer.ProtoReflect.Descriptor instead.
 func (*Administer) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{54}
+	return file_client_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Administer) GetAction() Administer_Action {
@@ -4520,7 +4585,7 @@ type SaveBackup struct {
 
 func (x *SaveBackup) Reset() {
 	*x = SaveBackup{}
-	mi := &file_client_proto_msgTypes[55]
+	mi := &file_client_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4532,7 +4597,7 @@ func (x *SaveBackup) String() string {
 func (*SaveBackup) ProtoMessage() {}
 
 func (x *SaveBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[55]
+	mi := &file_client_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4545,7 +4610,7 @@ func (x *SaveBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveBackup.ProtoReflect.Descriptor instead.
 func (*SaveBackup) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{55}
+	return file_client_proto_rawDescGZIP(), []int{56}
 }
 
 type BackupChunk struct {
@@ -4559,7 +4624,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_client_proto_msgTypes[56]
+	mi := &file_client_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4571,7 +4636,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[56]
+	mi := &file_client_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4584,7 +4649,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{56}
+	return file_client_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *BackupChunk) GetData() []byte {
@@ -4634,7 +4699,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_client_proto_msgTypes[57]
+	mi := &file_client_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4646,7 +4711,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[57]
+	mi := &file_client_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4659,7 +4724,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{57}
+	return file_client_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ReplicaStatus) GetName() string {
@@ -4776,7 +4841,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_client_proto_msgTypes[58]
+	mi := &file_client_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4788,7 +4853,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[58]
+	mi := &file_client_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4801,7 +4866,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{58}
+	return file_client_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *MemberStatus) GetName() string {
@@ -4867,7 +4932,7 @@ type ElectionTiming struct {
 
 func (x *ElectionTiming) Reset() {
 	*x = ElectionTiming{}
-	mi := &file_client_proto_msgTypes[59]
+	mi := &file_client_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4879,7 +4944,7 @@ func (x *ElectionTiming) String() string {
 func (*ElectionTiming) ProtoMessage() {}
 
 func (x *ElectionTiming) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[59]
+	mi := &file_client_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4892,7 +4957,7 @@ func (x *ElectionTiming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ElectionTiming.ProtoReflect.Descriptor instead.
 func (*ElectionTiming) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{59}
+	return file_client_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ElectionTiming) GetLastHeartbeatUnixNs() int64 {
@@ -4948,7 +5013,7 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"is_primary\x18\x04 \x01(\bR\tisPrimary\x12\x1a\n" +
 	"\brelaying\x18\x05 \x01(\bR\brelaying\x12\x1a\n" +
-	"\bdraining\x18\x06 \x01(\bR\bdraining\"\xcf\r\n" +
+	"\bdraining\x18\x06 \x01(\bR\bdraining\"\x94\x0e\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12&\n" +
 	"\x02id\x18\x02 \x01(\v2\x16.lockcell.v1.RequestIdR\x02id\x12<\n" +
@@ -4982,7 +5047,8 @@ const file_client_proto_rawDesc = "" +
 	"\vcancel_call\x18) \x01(\v2\x17.lockcell.v1.CancelCallH\x00R\n" +
 	"cancelCall\x127\n" +
 	"\n" +
-	"get_status\x18* \x01(\v2\x16.lockcell.v1.GetStatusH\x00R\tgetStatus\x12F\n" +
+	"get_status\x18* \x01(\v2\x16.lockcell.v1.GetStatusH\x00R\tgetStatus\x12C\n" +
+	"\x0ebatch_boundary\x18+ \x01(\v2\x1a.lockcell.v1.BatchBoundaryH\x00R\rbatchBoundary\x12F\n" +
 	"\x0finitialize_cell\x182 \x01(\v2\x1b.lockcell.v1.InitializeCellH\x00R\x0einitializeCell\x129\n" +
 	"\n" +
 	"administer\x183 \x01(\v2\x17.lockcell.v1.AdministerH\x00R\n" +
@@ -5228,7 +5294,9 @@ const file_client_proto_rawDesc = "" +
 	"\x04Ping\"\x1e\n" +
 	"\n" +
 	"CancelCall\x12\x10\n" +
-	"\x03tag\x18\x01 \x01(\x04R\x03tag\"]\n" +
+	"\x03tag\x18\x01 \x01(\x04R\x03tag\"/\n" +
+	"\rBatchBoundary\x12\x1e\n" +
+	"\vmax_hold_ms\x18\x01 \x01(\rR\tmaxHoldMs\"]\n" +
 	"\aAclRule\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1c\n" +
 	"\tprincipal\x18\x02 \x01(\tR\tprincipal\x12 \n" +
@@ -5353,7 +5421,7 @@ func file_client_proto_rawDescGZIP() []byte {
 }
 
 var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_client_proto_goTypes = []any{
 	(Code)(0),                 // 0: lockcell.v1.Code
 	(LockMode)(0),             // 1: lockcell.v1.LockMode
@@ -5406,22 +5474,23 @@ var file_client_proto_goTypes = []any{
 	(*Event)(nil),             // 48: lockcell.v1.Event
 	(*Ping)(nil),              // 49: lockcell.v1.Ping
 	(*CancelCall)(nil),        // 50: lockcell.v1.CancelCall
-	(*AclRule)(nil),           // 51: lockcell.v1.AclRule
-	(*SetAcl)(nil),            // 52: lockcell.v1.SetAcl
-	(*ListAcls)(nil),          // 53: lockcell.v1.ListAcls
-	(*AclList)(nil),           // 54: lockcell.v1.AclList
-	(*Limits)(nil),            // 55: lockcell.v1.Limits
-	(*SetLimits)(nil),         // 56: lockcell.v1.SetLimits
-	(*GetUsage)(nil),          // 57: lockcell.v1.GetUsage
-	(*Usage)(nil),             // 58: lockcell.v1.Usage
-	(*GetStatus)(nil),         // 59: lockcell.v1.GetStatus
-	(*InitializeCell)(nil),    // 60: lockcell.v1.InitializeCell
-	(*Administer)(nil),        // 61: lockcell.v1.Administer
-	(*SaveBackup)(nil),        // 62: lockcell.v1.SaveBackup
-	(*BackupChunk)(nil),       // 63: lockcell.v1.BackupChunk
-	(*ReplicaStatus)(nil),     // 64: lockcell.v1.ReplicaStatus
-	(*MemberStatus)(nil),      // 65: lockcell.v1.MemberStatus
-	(*ElectionTiming)(nil),    // 66: lockcell.v1.ElectionTiming
+	(*BatchBoundary)(nil),     // 51: lockcell.v1.BatchBoundary
+	(*AclRule)(nil),           // 52: lockcell.v1.AclRule
+	(*SetAcl)(nil),            // 53: lockcell.v1.SetAcl
+	(*ListAcls)(nil),          // 54: lockcell.v1.ListAcls
+	(*AclList)(nil),           // 55: lockcell.v1.AclList
+	(*Limits)(nil),            // 56: lockcell.v1.Limits
+	(*SetLimits)(nil),         // 57: lockcell.v1.SetLimits
+	(*GetUsage)(nil),          // 58: lockcell.v1.GetUsage
+	(*Usage)(nil),             // 59: lockcell.v1.Usage
+	(*GetStatus)(nil),         // 60: lockcell.v1.GetStatus
+	(*InitializeCell)(nil),    // 61: lockcell.v1.InitializeCell
+	(*Administer)(nil),        // 62: lockcell.v1.Administer
+	(*SaveBackup)(nil),        // 63: lockcell.v1.SaveBackup
+	(*BackupChunk)(nil),       // 64: lockcell.v1.BackupChunk
+	(*ReplicaStatus)(nil),     // 65: lockcell.v1.ReplicaStatus
+	(*MemberStatus)(nil),      // 66: lockcell.v1.MemberStatus
+	(*ElectionTiming)(nil),    // 67: lockcell.v1.ElectionTiming
 }
 var file_client_proto_depIdxs = []int32{
 	9,  // 0: lockcell.v1.ServerHello.status:type_name -> lockcell.v1.GatewayStatus
@@ -5435,8 +5504,8 @@ var file_client_proto_depIdxs = []int32{
 	24, // 8: lockcell.v1.Request.create_session:type_name -> lockcell.v1.CreateSession
 	27, // 9: lockcell.v1.Request.close_session:type_name -> lockcell.v1.CloseSession
 	28, // 10: lockcell.v1.Request.revoke_session:type_name -> lockcell.v1.RevokeSession
-	52, // 11: lockcell.v1.Request.set_acl:type_name -> lockcell.v1.SetAcl
-	56, // 12: lockcell.v1.Request.set_limits:type_name -> lockcell.v1.SetLimits
+	53, // 11: lockcell.v1.Request.set_acl:type_name -> lockcell.v1.SetAcl
+	57, // 12: lockcell.v1.Request.set_limits:type_name -> lockcell.v1.SetLimits
 	19, // 13: lockcell.v1.Request.get_file:type_name -> lockcell.v1.GetFile
 	21, // 14: lockcell.v1.Request.list_directory:type_name -> lockcell.v1.ListDirectory
 	38, // 15: lockcell.v1.Request.get_lock:type_name -> lockcell.v1.GetLock
@@ -5445,66 +5514,67 @@ var file_client_proto_depIdxs = []int32{
 	44, // 18: lockcell.v1.Request.get_lock_history:type_name -> lockcell.v1.GetLockHistory
 	30, // 19: lockcell.v1.Request.list_sessions:type_name -> lockcell.v1.ListSessions
 	29, // 20: lockcell.v1.Request.get_session:type_name -> lockcell.v1.GetSession
-	53, // 21: lockcell.v1.Request.list_acls:type_name -> lockcell.v1.ListAcls
-	57, // 22: lockcell.v1.Request.get_usage:type_name -> lockcell.v1.GetUsage
+	54, // 21: lockcell.v1.Request.list_acls:type_name -> lockcell.v1.ListAcls
+	58, // 22: lockcell.v1.Request.get_usage:type_name -> lockcell.v1.GetUsage
 	35, // 23: lockcell.v1.Request.wait_lock:type_name -> lockcell.v1.WaitLock
 	46, // 24: lockcell.v1.Request.watch:type_name -> lockcell.v1.Watch
 	49, // 25: lockcell.v1.Request.ping:type_name -> lockcell.v1.Ping
 	50, // 26: lockcell.v1.Request.cancel_call:type_name -> lockcell.v1.CancelCall
-	59, // 27: lockcell.v1.Request.get_status:type_name -> lockcell.v1.GetStatus
-	60, // 28: lockcell.v1.Request.initialize_cell:type_name -> lockcell.v1.InitializeCell
-	61, // 29: lockcell.v1.Request.administer:type_name -> lockcell.v1.Administer
-	62, // 30: lockcell.v1.Request.save_backup:type_name -> lockcell.v1.SaveBackup
-	13, // 31: lockcell.v1.Response.error:type_name -> lockcell.v1.Error
-	17, // 32: lockcell.v1.Response.transaction:type_name -> lockcell.v1.TransactionResult
-	34, // 33: lockcell.v1.Response.acquire:type_name -> lockcell.v1.AcquireResult
-	26, // 34: lockcell.v1.Response.renew:type_name -> lockcell.v1.RenewResult
-	31, // 35: lockcell.v1.Response.session:type_name -> lockcell.v1.SessionInfo
-	20, // 36: lockcell.v1.Response.file:type_name -> lockcell.v1.File
-	22, // 37: lockcell.v1.Response.directory:type_name -> lockcell.v1.Directory
-	40, // 38: lockcell.v1.Response.lock:type_name -> lockcell.v1.LockInfo
-	47, // 39: lockcell.v1.Response.watch:type_name -> lockcell.v1.WatchBatch
-	9,  // 40: lockcell.v1.Response.gateway_status:type_name -> lockcell.v1.GatewayStatus
-	43, // 41: lockcell.v1.Response.locks:type_name -> lockcell.v1.LockList
-	45, // 42: lockcell.v1.Response.lock_history:type_name -> lockcell.v1.LockHistory
-	32, // 43: lockcell.v1.Response.sessions:type_name -> lockcell.v1.SessionList
-	54, // 44: lockcell.v1.Response.acls:type_name -> lockcell.v1.AclList
-	58, // 45: lockcell.v1.Response.usage:type_name -> lockcell.v1.Usage
-	64, // 46: lockcell.v1.Response.status:type_name -> lockcell.v1.ReplicaStatus
-	63, // 47: lockcell.v1.Response.backup:type_name -> lockcell.v1.BackupChunk
-	0,  // 48: lockcell.v1.Error.code:type_name -> lockcell.v1.Code
-	15, // 49: lockcell.v1.Transaction.conditions:type_name -> lockcell.v1.Condition
-	16, // 50: lockcell.v1.Transaction.operations:type_name -> lockcell.v1.FileOperation
-	2,  // 51: lockcell.v1.Condition.kind:type_name -> lockcell.v1.Condition.Kind
-	3,  // 52: lockcell.v1.FileOperation.kind:type_name -> lockcell.v1.FileOperation.Kind
-	18, // 53: lockcell.v1.TransactionResult.files:type_name -> lockcell.v1.FileInfo
-	18, // 54: lockcell.v1.File.info:type_name -> lockcell.v1.FileInfo
-	23, // 55: lockcell.v1.Directory.entries:type_name -> lockcell.v1.DirectoryEntry
-	18, // 56: lockcell.v1.DirectoryEntry.info:type_name -> lockcell.v1.FileInfo
-	31, // 57: lockcell.v1.SessionList.sessions:type_name -> lockcell.v1.SessionInfo
-	1,  // 58: lockcell.v1.Acquire.mode:type_name -> lockcell.v1.LockMode
-	11, // 59: lockcell.v1.CancelAcquire.acquire_id:type_name -> lockcell.v1.RequestId
-	41, // 60: lockcell.v1.LockInfo.holders:type_name -> lockcell.v1.LockClaim
-	41, // 61: lockcell.v1.LockInfo.waiters:type_name -> lockcell.v1.LockClaim
-	1,  // 62: lockcell.v1.LockClaim.mode:type_name -> lockcell.v1.LockMode
-	40, // 63: lockcell.v1.LockList.locks:type_name -> lockcell.v1.LockInfo
-	48, // 64: lockcell.v1.LockHistory.events:type_name -> lockcell.v1.Event
-	48, // 65: lockcell.v1.WatchBatch.events:type_name -> lockcell.v1.Event
-	4,  // 66: lockcell.v1.Event.type:type_name -> lockcell.v1.Event.Type
-	5,  // 67: lockcell.v1.Event.cause:type_name -> lockcell.v1.Event.Cause
-	1,  // 68: lockcell.v1.Event.mode:type_name -> lockcell.v1.LockMode
-	51, // 69: lockcell.v1.SetAcl.rule:type_name -> lockcell.v1.AclRule
-	51, // 70: lockcell.v1.AclList.rules:type_name -> lockcell.v1.AclRule
-	55, // 71: lockcell.v1.SetLimits.limits:type_name -> lockcell.v1.Limits
-	55, // 72: lockcell.v1.Usage.limits:type_name -> lockcell.v1.Limits
-	6,  // 73: lockcell.v1.Administer.action:type_name -> lockcell.v1.Administer.Action
-	65, // 74: lockcell.v1.ReplicaStatus.members:type_name -> lockcell.v1.MemberStatus
-	66, // 75: lockcell.v1.ReplicaStatus.election:type_name -> lockcell.v1.ElectionTiming
-	76, // [76:76] is the sub-list for method output_type
-	76, // [76:76] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	60, // 27: lockcell.v1.Request.get_status:type_name -> lockcell.v1.GetStatus
+	51, // 28: lockcell.v1.Request.batch_boundary:type_name -> lockcell.v1.BatchBoundary
+	61, // 29: lockcell.v1.Request.initialize_cell:type_name -> lockcell.v1.InitializeCell
+	62, // 30: lockcell.v1.Request.administer:type_name -> lockcell.v1.Administer
+	63, // 31: lockcell.v1.Request.save_backup:type_name -> lockcell.v1.SaveBackup
+	13, // 32: lockcell.v1.Response.error:type_name -> lockcell.v1.Error
+	17, // 33: lockcell.v1.Response.transaction:type_name -> lockcell.v1.TransactionResult
+	34, // 34: lockcell.v1.Response.acquire:type_name -> lockcell.v1.AcquireResult
+	26, // 35: lockcell.v1.Response.renew:type_name -> lockcell.v1.RenewResult
+	31, // 36: lockcell.v1.Response.session:type_name -> lockcell.v1.SessionInfo
+	20, // 37: lockcell.v1.Response.file:type_name -> lockcell.v1.File
+	22, // 38: lockcell.v1.Response.directory:type_name -> lockcell.v1.Directory
+	40, // 39: lockcell.v1.Response.lock:type_name -> lockcell.v1.LockInfo
+	47, // 40: lockcell.v1.Response.watch:type_name -> lockcell.v1.WatchBatch
+	9,  // 41: lockcell.v1.Response.gateway_status:type_name -> lockcell.v1.GatewayStatus
+	43, // 42: lockcell.v1.Response.locks:type_name -> lockcell.v1.LockList
+	45, // 43: lockcell.v1.Response.lock_history:type_name -> lockcell.v1.LockHistory
+	32, // 44: lockcell.v1.Response.sessions:type_name -> lockcell.v1.SessionList
+	55, // 45: lockcell.v1.Response.acls:type_name -> lockcell.v1.AclList
+	59, // 46: lockcell.v1.Response.usage:type_name -> lockcell.v1.Usage
+	65, // 47: lockcell.v1.Response.status:type_name -> lockcell.v1.ReplicaStatus
+	64, // 48: lockcell.v1.Response.backup:type_name -> lockcell.v1.BackupChunk
+	0,  // 49: lockcell.v1.Error.code:type_name -> lockcell.v1.Code
+	15, // 50: lockcell.v1.Transaction.conditions:type_name -> lockcell.v1.Condition
+	16, // 51: lockcell.v1.Transaction.operations:type_name -> lockcell.v1.FileOperation
+	2,  // 52: lockcell.v1.Condition.kind:type_name -> lockcell.v1.Condition.Kind
+	3,  // 53: lockcell.v1.FileOperation.kind:type_name -> lockcell.v1.FileOperation.Kind
+	18, // 54: lockcell.v1.TransactionResult.files:type_name -> lockcell.v1.FileInfo
+	18, // 55: lockcell.v1.File.info:type_name -> lockcell.v1.FileInfo
+	23, // 56: lockcell.v1.Directory.entries:type_name -> lockcell.v1.DirectoryEntry
+	18, // 57: lockcell.v1.DirectoryEntry.info:type_name -> lockcell.v1.FileInfo
+	31, // 58: lockcell.v1.SessionList.sessions:type_name -> lockcell.v1.SessionInfo
+	1,  // 59: lockcell.v1.Acquire.mode:type_name -> lockcell.v1.LockMode
+	11, // 60: lockcell.v1.CancelAcquire.acquire_id:type_name -> lockcell.v1.RequestId
+	41, // 61: lockcell.v1.LockInfo.holders:type_name -> lockcell.v1.LockClaim
+	41, // 62: lockcell.v1.LockInfo.waiters:type_name -> lockcell.v1.LockClaim
+	1,  // 63: lockcell.v1.LockClaim.mode:type_name -> lockcell.v1.LockMode
+	40, // 64: lockcell.v1.LockList.locks:type_name -> lockcell.v1.LockInfo
+	48, // 65: lockcell.v1.LockHistory.events:type_name -> lockcell.v1.Event
+	48, // 66: lockcell.v1.WatchBatch.events:type_name -> lockcell.v1.Event
+	4,  // 67: lockcell.v1.Event.type:type_name -> lockcell.v1.Event.Type
+	5,  // 68: lockcell.v1.Event.cause:type_name -> lockcell.v1.Event.Cause
+	1,  // 69: lockcell.v1.Event.mode:type_name -> lockcell.v1.LockMode
+	52, // 70: lockcell.v1.SetAcl.rule:type_name -> lockcell.v1.AclRule
+	52, // 71: lockcell.v1.AclList.rules:type_name -> lockcell.v1.AclRule
+	56, // 72: lockcell.v1.SetLimits.limits:type_name -> lockcell.v1.Limits
+	56, // 73: lockcell.v1.Usage.limits:type_name -> lockcell.v1.Limits
+	6,  // 74: lockcell.v1.Administer.action:type_name -> lockcell.v1.Administer.Action
+	66, // 75: lockcell.v1.ReplicaStatus.members:type_name -> lockcell.v1.MemberStatus
+	67, // 76: lockcell.v1.ReplicaStatus.election:type_name -> lockcell.v1.ElectionTiming
+	77, // [77:77] is the sub-list for method output_type
+	77, // [77:77] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -5538,6 +5608,7 @@ func file_client_proto_init() {
 		(*Request_Ping)(nil),
 		(*Request_CancelCall)(nil),
 		(*Request_GetStatus)(nil),
+		(*Request_BatchBoundary)(nil),
 		(*Request_InitializeCell)(nil),
 		(*Request_Administer)(nil),
 		(*Request_SaveBackup)(nil),
@@ -5566,7 +5637,7 @@ func file_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   60,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -118,9 +118,21 @@ func validateListing(r *Request) *Error {
 	return newMissingArgumentsError()
 }
 
+// The bounds of BatchBoundary.MaxHoldMs at the start of a batch.
+const (
+	MinBatchHoldMs = 10
+	MaxBatchHoldMs = 1000
+)
+
 func validateControl(r *Request) *Error {
 	if o := r.GetPing(); o != nil {
 		return rejectUnknownFields("ping", o.unknownFields)
+	}
+	if o := r.GetBatchBoundary(); o != nil {
+		if o.MaxHoldMs != 0 && (o.MaxHoldMs < MinBatchHoldMs || o.MaxHoldMs > MaxBatchHoldMs) {
+			return NewError(Code_INVALID_ARGUMENT, "max_hold_ms is %d, expected 0 or %d to %d", o.MaxHoldMs, MinBatchHoldMs, MaxBatchHoldMs)
+		}
+		return rejectUnknownFields("batch_boundary", o.unknownFields)
 	}
 	if o := r.GetCancelCall(); o != nil {
 		return cmp.Or(rejectUnknownFields("cancel_call", o.unknownFields), requireNonzero("tag", o.Tag))
