@@ -64,7 +64,7 @@ func (p *pacer) speedUp(queueingDelay, sentAt, now time.Duration) {
 	if now-p.congestedAt >= congestionMemory {
 		p.relapseCount = 0
 	}
-	p.interval -= (p.interval / 2 >> p.relapseCount) * (congestionDelay - queueingDelay) / congestionDelay
+	p.interval -= time.Duration(float64(p.interval/2>>p.relapseCount) * (1 - float64(queueingDelay)/float64(congestionDelay)))
 	p.adjustedAt, p.isRecovering = now, true
 	if p.interval < minBatchInterval {
 		p.interval = 0

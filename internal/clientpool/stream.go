@@ -170,8 +170,11 @@ func (s *Stream) handleLoss(loss *wire.Error, now time.Duration) {
 
 // scheduleMove makes the read leave its connection, whose rank is worse than the active one's.
 func (s *Stream) scheduleMove(now time.Duration) {
-	// In a congested cell the gateways stall in turn. One that lags or has no primary ends its open reads.
-	if s.reopenAt != 0 || s.pool.pacer.interval >= congestionDelay && s.connection.getRank(now) <= rankStalled {
+	if s.reopenAt != 0 {
+		return
+	}
+	// In a congested cell the backups stall in turn. One that lags or has no primary ends its open reads.
+	if s.pool.pacer.interval >= congestionDelay && s.connection.getRank(now) == rankStalled && !s.connection.status.GetIsPrimary() {
 		return
 	}
 	if connectionRank := s.connection.getRank(now); connectionRank == rankAvoided || connectionRank == rankRetired {
