@@ -46,6 +46,12 @@ keeps a window that shrinks when the round trip is 10 ms above its minimum. A fi
 The floor of 512 KiB keeps log traffic, which does not yield, from starving the snapshot. In a model of links of 50 and
 250 MB/s and 1 to 30 ms, the window uses over 90% of the link with under 30 ms of queue. It was not measured on a real link.
 
+Through the drill's proxy, under load, single transfers ran at 49.5 of 51.2 MB/s and at 8.0 of 8.2 MB/s. The second took 37 s,
+and survived an election and a further bulk load with 1 MB of `--log-retention-bytes`.
+
+The first version had two bugs. The header's write deadline stayed on the connection and ended every transfer after 10 s, which
+the timed runs missed by a second. And keepalives raced with acknowledgements on a socket that allows one writer.
+
 Not built: resuming a transfer from another primary. Replicas do not have identical files, so a transfer starts again if its
 sender is killed.
 

@@ -71,3 +71,5 @@ sessions in a sorted slice, fills the maps in loops of their own, and scans lock
 finds the CPU's caches cold, so a mutation takes 20 µs and the CPU gain is small. The p99.9 of one `Apply` at 10x is still
 4 to 6 ms; its cause is unknown. With 10,000,000 files a read takes 57 µs, and the state's 1,300 files exceed the 500 that
 stay open. The effect on the log's sync latency was not measured.
+
+`file-count.md` later shrank the block cache.

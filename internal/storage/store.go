@@ -26,7 +26,6 @@ type store struct {
 	// buffered is the store as the state machine sees it.
 	buffered    *kv.WriteBehindStore
 	maintenance sync.WaitGroup
-	pacing      *pacingFS
 
 	committedIndex atomic.Uint64
 	durableIndex   atomic.Uint64
@@ -39,35 +38,24 @@ type store struct {
 
 func openStore(path string, caches sharedCaches, options Options, create bool) (*store, error) {
 	pebbleOptions := newPebbleOptions(options, caches)
-	pacing := &pacingFS{FS: options.FS}
-	pebbleOptions.FS, pebbleOptions.ErrorIfNotExists = pacing, !create
+	pebbleOptions.ErrorIfNotExists = !create
 	database, err := disk.OpenDatabase(path, pebbleOptions, options.Logger)
 	if err != nil {
 		return nil, fmt.Errorf("open state: %w", err)
 	}
-	s := &store{reader: reader{database: database, source: database.Pebble}, pacing: pacing}
-	pacing.recordLoad(s.getLevel0Depth(), 0)
+	s := &store{reader: reader{database: database, source: database.Pebble}}
 	s.buffered = kv.NewWriteBehindStore(s, kv.NewCache(options.ValueCacheBytes), database)
 	s.maintenance.Go(func() { s.buffered.Run(options.FlushInterval, s.flush) })
 	return s, nil
 }
 
-// getLevel0Depth returns the number of overlapping tables in level 0, or 0 if the database has stopped.
-func (s *store) getLevel0Depth() int {
+// hasBacklog reports whether level 0 is deeper than maxLevel0Depth in a database that has not stopped.
+func (s *store) hasBacklog() bool {
 	if s.database.Acquire() != nil {
-		return 0
+		return false
 	}
 	defer s.database.Release()
-	return int(s.database.Pebble.Metrics().Levels[0].Sublevels)
-}
-
-// waitForCompactions sets their pace for a batch of batchBytes, and waits while level 0 is deeper than maxLevel0Depth.
-func (s *store) waitForCompactions(batchBytes int) {
-	depth := s.getLevel0Depth()
-	s.pacing.recordLoad(depth, batchBytes)
-	for ; depth > maxLevel0Depth; depth = s.getLevel0Depth() {
-		time.Sleep(backlogPollInterval)
-	}
+	return s.database.Pebble.Metrics().Levels[0].Sublevels > maxLevel0Depth
 }
 
 // flush makes every batch durable whose Commit returned before the call.
@@ -148,7 +136,9 @@ func (b *batch) DeleteRange(lower, upper []byte) { _ = b.writes.DeleteRange(lowe
 func (b *batch) Commit(appliedIndex uint64) error {
 	s := b.store
 	s.previousBatchBytes = b.writes.Len()
-	s.waitForCompactions(s.previousBatchBytes)
+	for s.hasBacklog() {
+		time.Sleep(backlogPollInterval)
+	}
 	err := s.database.Acquire()
 	if err == nil {
 		err = s.database.Check(errors.Join(b.writes.Commit(pebble.NoSync), b.writes.Close()))
