@@ -68,6 +68,7 @@ func (p *Pool) Execute(ctx, scope context.Context, request *wire.Request) (*wire
 	if renewal := request.GetRenewSessions(); renewal != nil {
 		p.renewalNumber = renewal.GetNumber()
 	}
+	p.schedule.recordCall(p.now())
 	w := p.takeWaiter()
 	defer p.returnWaiter(w)
 	c.signal, request.Tag = w.signal, p.allocateTag()

@@ -33,6 +33,11 @@ const (
 	// stormDialInterval is how long, on average, a handshake or a new connection gets in a storm before
 	// the client tries another gateway, which is no less busy.
 	stormDialInterval = 8 * time.Second
+	// A client that is being served waits for about callsPerDial of its own calls before it adds a connection,
+	// and at most maxIdleDialDelay. The handshakes after a failure are thus in proportion to the cell's
+	// request rate, and not to its number of clients.
+	callsPerDial     = 2
+	maxIdleDialDelay = 8 * time.Second
 	// stormDialSpread spreads the first dials of clients that lose their connections together.
 	stormDialSpread = 3 * time.Second
 )
@@ -75,6 +80,22 @@ type dialSchedule struct {
 	stormUntil time.Duration
 	// stormDialAt is the earliest further dial in a storm, while a dial or a connection is open.
 	stormDialAt time.Duration
+	// callInterval is the smoothed time between two calls, the last of which began at calledAt.
+	callInterval, calledAt time.Duration
+}
+
+func (s *dialSchedule) recordCall(now time.Duration) {
+	s.callInterval += (min(now-s.calledAt, maxIdleDialDelay) - s.callInterval) / 2
+	s.calledAt = now
+}
+
+// getDialDelay returns how long, on average, reason must last before the first dial.
+func (p *Pool) getDialDelay(reason dialReason) time.Duration {
+	delay := meanDialDelays[reason]
+	if reason >= reasonOnlyPrimary {
+		delay = max(delay, min(callsPerDial*p.schedule.callInterval, maxIdleDialDelay))
+	}
+	return delay + p.pacer.getDialDelay()
 }
 
 func (s *dialSchedule) retainConnections(now time.Duration) {
@@ -107,7 +128,7 @@ func (p *Pool) maybeDial(now time.Duration) time.Duration {
 		if p.schedule.reason == reasonNoneServing || p.schedule.reason == reasonAllStalled {
 			p.schedule.retainConnections(now)
 		}
-		p.schedule.reason, p.schedule.dialAt = reason, now+clock.AddJitter(meanDialDelays[reason]+p.pacer.getDialDelay())
+		p.schedule.reason, p.schedule.dialAt = reason, now+clock.AddJitter(p.getDialDelay(reason))
 		if reason == reasonNoConnection && p.schedule.failureCount > len(p.endpoints) {
 			p.schedule.dialAt += rand.N(stormDialSpread)
 		}
@@ -192,7 +213,7 @@ func (p *Pool) recordHandshake(duration, now time.Duration) {
 	s := &p.schedule
 	if s.failureCount > len(p.endpoints) {
 		s.stormUntil = now + clock.AddJitter(stormDuration)
-	} else if duration > slowHandshake && p.active == nil {
+	} else if duration > slowHandshake {
 		s.stormUntil = max(s.stormUntil, now+clock.AddJitter(min(slowHandshakeFactor*duration, stormDuration)))
 	}
 	s.failureCount, s.stormDialAt = 0, now+clock.AddJitter(stormDialInterval)
@@ -227,7 +248,7 @@ func (p *Pool) handleDialError(target *endpoint, now time.Duration) {
 		p.schedule.stormUntil = now + clock.AddJitter(stormDuration)
 	}
 	switch {
-	case p.schedule.failureCount < len(p.endpoints):
+	case p.schedule.failureCount <= len(p.endpoints)/2, p.active == nil && p.schedule.failureCount < len(p.endpoints):
 		p.schedule.dialAt = now
 	case p.active == nil || p.active.isSilent:
 		p.schedule.dialAt = now + clock.AddJitter(disconnectedDialInterval)

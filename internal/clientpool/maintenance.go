@@ -63,6 +63,9 @@ func (p *Pool) getTimeoutTime(c *connection) time.Duration {
 		return c.closeAt
 	case p.config.DisableProbes:
 		return clientcore.Never
+	case c.isSilent && len(p.connections) == 1 && len(p.endpoints) > 1:
+		// A cell at its connection limit would not let the client back in.
+		return c.probedAt + maxSilenceTimeout
 	case c.isSilent && p.config.DisableHedging:
 		return c.probedAt + c.endpoint.getSilenceTimeout()
 	case c.isSilent:
