@@ -41,7 +41,8 @@ type openReadTable struct {
 	mutex   sync.Mutex
 	streams map[*openRead]struct{}
 	// lockWaits has the first call of each claim's list.
-	lockWaits map[claim]*openRead
+	lockWaits  map[claim]*openRead
+	claimReads claimReadQueue
 	// isSuspended is set during an outage longer than openReadOutageTimeout.
 	isSuspended bool
 }
