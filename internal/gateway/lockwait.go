@@ -84,7 +84,8 @@ func (t *openReadTable) listLockWaitsLocked() (calls []*openRead) {
 	return calls
 }
 
-func (s *Service) submitClaimRead(call *openRead) {
+// readClaim requires that the caller has set isReading.
+func (s *Service) readClaim(call *openRead) {
 	wait := &wire.WaitLock{Path: call.wait.claim.path, SessionId: call.wait.claim.sessionID}
 	s.backend.Submit(&wire.Request{Operation: &wire.Request_WaitLock{WaitLock: wait}}, call.caller, func(response *wire.Response) {
 		revision := response.Revision
@@ -93,11 +94,8 @@ func (s *Service) submitClaimRead(call *openRead) {
 		}
 		s.openReads.mutex.Lock()
 		call.wait.isReading, call.wait.queuedRevision = false, revision
-		isOpen, needsDrain := call.isOpen, s.openReads.claimReads.finishRead()
+		isOpen := call.isOpen
 		s.openReads.mutex.Unlock()
-		if needsDrain {
-			s.startTask(s.submitQueuedClaimReads)
-		}
 		if !isOpen {
 			s.release(call.held)
 		} else if s.advanceLockWait(call) {

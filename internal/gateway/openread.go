@@ -41,8 +41,7 @@ type openReadTable struct {
 	mutex   sync.Mutex
 	streams map[*openRead]struct{}
 	// lockWaits has the first call of each claim's list.
-	lockWaits  map[claim]*openRead
-	claimReads claimReadQueue
+	lockWaits map[claim]*openRead
 	// isSuspended is set during an outage longer than openReadOutageTimeout.
 	isSuspended bool
 }

@@ -107,26 +107,6 @@ func TestCancellingOneWaitKeepsTheOthersOfItsClaim(t *testing.T) {
 	}
 }
 
-func TestReadsOfLockWaitsAreBoundedAndAllComplete(t *testing.T) {
-	const waitCount = maxClaimReadsInFlight + 100
-	g := startGateway(t, Config{}, nil)
-	c := g.connect()
-	g.holdResponses()
-	var lastTag uint64
-	for absentSession := range uint64(waitCount) {
-		lastTag = c.send(&wire.Request{Operation: &wire.Request_WaitLock{WaitLock: &wire.WaitLock{Path: "/lock", SessionId: 1 + absentSession}}})
-	}
-	c.send(newCancelCall(lastTag))
-	require.Empty(t, c.receiveUntilPing())
-	g.waitForHeld(maxClaimReadsInFlight)
-
-	g.releaseResponses()
-	for range waitCount - 1 {
-		requireCode(t, wire.Code_SESSION_EXPIRED, c.receive())
-	}
-	waitUntil(t, "the quota is free", func() bool { return g.service.Statistics().LockWaits == 0 })
-}
-
 func TestOutageEndsOpenReadsAndIsPushed(t *testing.T) {
 	g := startGateway(t, Config{}, nil)
 	_, _, wait := g.queueWaiter()
