@@ -58,6 +58,7 @@ VM. Old and new alternated; these are all runs.
 | Option | Reason |
 |---|---|
 | Huge pages for the loaded tables | Half the page faults, but 1,415 against 1,434 ms |
+| At most 2,048 reads of lock waits in flight (`6d4d4c5`) | In the outage drill below, the p99 stayed above 100 ms for 12.6, 11.4 and 12.0 s, against 13.8, 15.0 and 12.0 s. That is within the spread, and the queue can delay a new wait |
 | A lower `GOGC` | Not run. A collection marked for 20 to 170 ms, partly in the goroutines of requests, so more of them would cost p99 |
 | One stored record for each renewal command | Not built. It would remove most of the flushed keys, but changes the stored format and the checksum |
 | An image of the slabs on disk | Not built. It is a second stored format, and would save at most the 0.6 s of the load |
@@ -67,6 +68,9 @@ VM. Old and new alternated; these are all runs.
 ready at an old revision, because a primary's view never lags. No read was wrong, but the checker counts it against P8. The
 status now waits until the admission entry is applied.
 
-**Open.** `Open` takes about 0.45 s, half of it in Pebble's iterators. That overloaded run, with three replicas and their workers
-on eight busy cores, lost its majority because restarts took longer than the interval between kills. It then served almost
-nothing for 70 s, and lost its sessions.
+**An outage.** That overloaded run, before these changes, had three replicas and 1,500 workers on eight busy cores. Slow
+restarts cost it the majority; it then served almost nothing for 70 s and lost its sessions. The cause was not isolated. A similar
+drill at `114c8a4`, which also paces clients, ran on five cores and killed two of the three replicas for 2 s. It lost no
+session in three runs.
+
+**Open.** `Open` takes about 0.45 s, half of it in Pebble's iterators. The effect of these changes with 40,000 sessions was not measured.
