@@ -26,7 +26,9 @@ A backup that lags only in applying never needed a snapshot: it keeps its own lo
 backpressure is that a backup which is slower than the writes converges only when they slow down.
 
 Free space overrides all retention. The recycled segments, up to 256 MiB, are deleted then too; otherwise a truncation frees
-nothing, and the next check truncates again.
+nothing, and the next check truncates again. The first rule retained no log at all once the free space was below the reserve.
+With 1 GiB free and a state of a few kilobytes, a backup then received snapshots without end, each out of date on arrival
+(`TestBackupCatchesUpWithLessFreeSpaceThanTheReserve`). The log may now always use a quarter of what is left.
 
 ## Transfer
 

@@ -19,23 +19,27 @@ import (
 	"github.com/rookline/lockcell/test/failure/harness"
 )
 
+// restartWithEmptyDisk calls delaySync before each sync of a file whose path contains pathPart.
+func restartWithEmptyDisk(replica *servertest.Replica, pathPart string, delaySync func()) {
+	replica.Stop()
+	replica.Disk = disktest.NewFS()
+	replica.Storage.FS = replica.Disk
+	replica.Disk.SetHook(func(operation disktest.Operation) error {
+		if operation.IsSync && strings.Contains(operation.Path, pathPart) {
+			delaySync()
+		}
+		return nil
+	})
+	replica.Start()
+}
+
 func TestSnapshotTransferSurvivesASlowSyncOfTheReceiver(t *testing.T) {
 	const syncDelay = 11 * time.Second // Longer than the idle timeout.
 	cell := servertest.Start(t, servertest.Options{})
 	primary, backups := cell.WaitUntilHealthy()
 	harness.PutFile(t, harness.NewClient(t, primary.ClientAddress), "/file", "content")
 	receiver := backups[0]
-	receiver.Stop()
-	receiver.Disk = disktest.NewFS()
-	receiver.Storage.FS = receiver.Disk
-	delaySync := sync.OnceFunc(func() { time.Sleep(syncDelay) })
-	receiver.Disk.SetHook(func(operation disktest.Operation) error {
-		if operation.IsSync && strings.HasSuffix(operation.Path, ".sst") {
-			delaySync()
-		}
-		return nil
-	})
-	receiver.Start()
+	restartWithEmptyDisk(receiver, ".sst", sync.OnceFunc(func() { time.Sleep(syncDelay) }))
 	waitForMetrics(t, receiver, "lockcell_snapshots_installed_total 1", "lockcell_ready 1")
 	harness.RequireContent(t, harness.NewClient(t, receiver.ClientAddress), "/file", "content")
 	for _, replica := range cell.Replicas {
@@ -95,4 +99,20 @@ func TestLogRetentionYieldsWhenTheDiskIsNearlyFull(t *testing.T) {
 	replica.Start()
 	cell.WaitUntilHealthy()
 	harness.RequireContent(t, writer, "/file", content)
+}
+
+// Each transfer outlasts several truncations, so it is useful only if the primary retains the log after it.
+func TestBackupCatchesUpWithLessFreeSpaceThanTheReserve(t *testing.T) {
+	const totalBytes, freeBytes, flushInterval, transferTime = 100 << 30, 1 << 30, 100 * time.Millisecond, 1500 * time.Millisecond
+	var usableBytes atomic.Uint64
+	usableBytes.Store(freeBytes)
+	cell := servertest.Start(t, servertest.Options{Configure: func(config *server.Config) {
+		config.Storage.FS = boundedFS{config.Storage.FS, config.DataDirectory + "/replica-data/log", totalBytes, &usableBytes}
+		config.Storage.FlushInterval = flushInterval
+	}})
+	primary, backups := cell.WaitUntilHealthy()
+	load := harness.StartLoad(t, []string{primary.ClientAddress}, 1)
+	restartWithEmptyDisk(backups[0], "OPTIONS", func() { time.Sleep(transferTime) })
+	cell.WaitUntilHealthy()
+	load.Stop()
 }
