@@ -14,13 +14,14 @@ import (
 const supersededName = "superseded"
 
 // MarkSetAsideSuperseded declares that d has caught up with its cell, so that the next SetAside may delete
-// the data of the previous one. Only the first call does I/O. A lost mark only keeps that data longer, so
-// it is not synced, and errors are ignored.
+// the data of the previous one. Only the first call does I/O. Errors are ignored: there is usually no
+// such data, and without the mark it stays until a later start repeats the call.
 func (d *Directory) MarkSetAsideSuperseded() {
 	d.markSupersededOnce.Do(func() {
-		fs := d.options.FS
-		if marker, err := fs.Create(fs.PathJoin(d.dataPath+setAsideSuffix, supersededName), vfs.WriteCategoryUnspecified); err == nil {
-			_ = marker.Close()
+		fs, path := d.options.FS, d.dataPath+setAsideSuffix
+		if marker, err := fs.Create(fs.PathJoin(path, supersededName), vfs.WriteCategoryUnspecified); err == nil {
+			// After a lost mark, SetAside would protect the superseded data instead of the current.
+			_ = errors.Join(marker.Close(), disk.SyncDirectory(fs, path))
 		}
 	})
 }
@@ -49,6 +50,10 @@ func moveDataAside(fs vfs.FS, path string) error {
 		return err
 	}
 	if _, err := readMetadata(fs, dataPath); errors.Is(err, ErrUnsupportedFormat) {
+		return err
+	}
+	// Data that an operator has moved back into use can still have its mark.
+	if err := fs.Remove(fs.PathJoin(dataPath, supersededName)); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
 	destination, err := freeSetAsidePath(fs, dataPath)
