@@ -322,3 +322,36 @@ func TestNewSkipsSilentEndpoints(t *testing.T) {
 		}
 	})
 }
+
+// The client's only connection is silent for 10 s, and the other gateways do not complete a handshake.
+func TestLastConnectionSurvivesWhileOtherGatewaysAreBusy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		active, standbys := f.recorder.GetConnections()
+		f.network.SetFilter(func(m message) bool {
+			if m.IsRequest() {
+				time.AfterFunc(10*time.Second, m.Deliver)
+			}
+			return m.Response != nil
+		})
+		f.network.Refuse(standbys...)
+		require.Equal(t, 10*time.Second, f.measureRead())
+		actual, _ := f.recorder.GetConnections()
+		require.Equal(t, active, actual)
+	})
+}
+
+// The other replicas are down, and the only connection is lost without a reset.
+func TestSilentLastConnectionIsRedialedIfNoOtherGatewayIsReachable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		active, _ := f.recorder.GetConnections()
+		f.network.Refuse(slices.DeleteFunc(slices.Clone(f.cell.Endpoints), func(endpoint string) bool { return endpoint == active })...)
+		hasRedialed := false
+		f.network.SetFilter(func(m message) bool {
+			hasRedialed = hasRedialed || m.Request == nil && m.Response == nil
+			return hasRedialed
+		})
+		require.Less(t, f.measureRead(), 20*time.Second)
+	})
+}

@@ -108,3 +108,84 @@ func TestPacingWorksWithAGatewayThatRejectsBatches(t *testing.T) {
 		require.Positive(t, boundaryCount)
 	})
 }
+
+// refuseOperations answers every operation with OVERLOADED, as a gateway does for a client that floods it.
+func refuseOperations(m message) (shouldDeliver bool) {
+	if isOperation(m) {
+		m.ReplyWithError(wire.Code_OVERLOADED)
+	}
+	return !isOperation(m)
+}
+
+// One message renews both sessions, and its deadline is that of the longer lease.
+func TestPacingKeepsASessionWithTheMinimumLeaseSafe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.createSession()
+		_, err := f.NewSession(f.getContext(), client.WithLease(wire.MinSessionLease))
+		require.NoError(t, err)
+		f.network.SetFilter(refuseOperations)
+		requireClass(t, getError(f.GetLock(f.newContext(30*time.Second), "/any")), client.ErrNotExecuted)
+		for _, event := range f.recorder.Events().Sessions {
+			require.Equal(t, client.SessionSafe, event.State)
+		}
+	})
+}
+
+func TestPacingEndsWhileTheClientIsIdle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		failFirstCopies(f, 10, wire.Code_OVERLOADED)
+		f.measureRead()
+		time.Sleep(2 * time.Minute)
+		require.Zero(t, f.measureRead()+f.measureRead())
+	})
+}
+
+// The primary moves from the client's region to a distant one.
+func TestPacingEndsAfterALastingRiseInLatency(t *testing.T) {
+	const latency = 450 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		require.Zero(t, f.measureRead())
+		f.network.SetFilter(func(m message) bool {
+			if isOperation(m) {
+				time.AfterFunc(latency, m.Deliver)
+			}
+			return !isOperation(m)
+		})
+		for startTime := time.Now(); time.Since(startTime) < 75*time.Second; {
+			f.measureRead()
+		}
+		require.Equal(t, 2*latency, f.measureRead()+f.measureRead())
+	})
+}
+
+// A request that missed its batch would wait for the next, and that wait would count as congestion.
+func TestPacedRequestsStayInsideTheirBatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		failFirstCopies(f, 10, wire.Code_OVERLOADED)
+		f.measureRead()
+		isInBatch := map[string]bool{}
+		var outsideCount atomic.Int64
+		f.network.SetFilter(func(m message) bool {
+			if boundary := m.Request.GetBatchBoundary(); boundary != nil {
+				isInBatch[m.Endpoint] = boundary.GetMaxHoldMs() != 0
+			} else if isOperation(m) && !isInBatch[m.Endpoint] {
+				outsideCount.Add(1)
+			}
+			return refuseOperations(m)
+		})
+		for range 100 {
+			ctx := f.newContext(10 * time.Millisecond)
+			for range 100 {
+				// The window does not limit this operation.
+				request := &wire.Request{Operation: &wire.Request_GetStatus{GetStatus: &wire.GetStatus{}}}
+				go func() { _, _ = f.Execute(ctx, request) }()
+			}
+			time.Sleep(3 * time.Second)
+		}
+		require.Zero(t, outsideCount.Load())
+	})
+}

@@ -68,6 +68,9 @@ func (p *Pool) Execute(ctx, scope context.Context, request *wire.Request) (*wire
 	if renewal := request.GetRenewSessions(); renewal != nil {
 		p.renewalNumber = renewal.GetNumber()
 	}
+	if leaseMs := request.GetCreateSession().GetLeaseMs(); leaseMs != 0 {
+		p.pacer.recordLease(time.Duration(leaseMs) * time.Millisecond)
+	}
 	p.schedule.recordCall(p.now())
 	w := p.takeWaiter()
 	defer p.returnWaiter(w)
@@ -212,7 +215,7 @@ func (p *Pool) selectTarget(c *call, now time.Duration) (best *connection) {
 	return best
 }
 
-// sendCopy sends a copy of c on target. It releases the mutex while it encodes the request.
+// sendCopy sends a copy of c on target. It may release the mutex.
 func (p *Pool) sendCopy(c *call, target *connection, now time.Duration) {
 	reason := SendRetry
 	if c.lastConnection == nil {
@@ -222,13 +225,11 @@ func (p *Pool) sendCopy(c *call, target *connection, now time.Duration) {
 	}
 	observedSentAt := p.observeSend(target, SendEvent{Context: c.ctx, Request: c.request, Reason: reason})
 	tag := c.request.GetTag()
-	c.lastConnection, c.lastSentAt = target, p.joinBatch(target, c.getMaxBatchDelay(), now)
+	c.lastConnection, c.lastSentAt = target, p.joinBatch(target, p.pacer.getMaxDelay(c), now)
 	target.copies[tag] = sentCopy{call: c, sentAt: c.lastSentAt, observedSentAt: observedSentAt}
 	c.copies.RecordSend()
 
-	p.mutex.Unlock()
-	err := target.frames.Send(c.request)
-	p.mutex.Lock()
+	err := p.sendRequest(target, c.request)
 	if err == nil {
 		return
 	}
@@ -240,6 +241,15 @@ func (p *Pool) sendCopy(c *call, target *connection, now time.Duration) {
 	}
 	p.removeConnection(target, ConnectionLost, err)
 	p.maintainConnections(now)
+}
+
+// sendRequest releases the mutex while it encodes request, unless the batch of request could leave meanwhile.
+func (p *Pool) sendRequest(target *connection, request *wire.Request) error {
+	if !target.isInBatch {
+		p.mutex.Unlock()
+		defer p.mutex.Lock()
+	}
+	return target.frames.Send(request)
 }
 
 // handleReply processes the reply to a copy that was removed from source.copies.

@@ -14,14 +14,25 @@ const (
 	maxIntervalFactor = 4
 	// initialMinLatency lets a client that starts during an overload recognize it.
 	initialMinLatency = 300 * time.Millisecond
+	// Replies that stay late for latencyMemory despite pacing indicate a greater distance to the primary.
+	latencyMemory = time.Minute
 )
+
+// lateReplies describes consecutive late replies. The zero value is an empty series.
+type lateReplies struct{ firstAt, minLatency time.Duration }
 
 // recordReply adjusts the window and the pacer for a reply with code to a copy that was sent at sentAt.
 func (p *Pool) recordReply(code wire.Code, sentAt, now time.Duration) {
 	if !code.IsRetryable() {
 		p.recordLatency(now - sentAt)
 	}
-	switch delay := p.getQueueingDelay(sentAt, now); {
+	delay := p.getQueueingDelay(sentAt, now)
+	if delay > congestionDelay && !code.IsRetryable() {
+		p.recordLateReply(now-sentAt, now)
+	} else {
+		p.lateReplies = lateReplies{}
+	}
+	switch {
 	case code == wire.Code_OVERLOADED:
 		p.recordCongestion(maxBatchInterval, sentAt, now)
 	case delay > congestionDelay:
@@ -36,6 +47,19 @@ func (p *Pool) recordLatency(latency time.Duration) {
 	// A batch can leave before its planned time, so the latency of a paced copy may be too low.
 	if latency >= 0 && (!p.hasLatency || latency < p.minLatency && p.pacer.interval == 0) {
 		p.minLatency, p.hasLatency = latency, true
+	}
+}
+
+// recordLateReply raises minLatency after latencyMemory, just enough to explain the fastest late reply.
+func (p *Pool) recordLateReply(latency, now time.Duration) {
+	late := &p.lateReplies
+	if late.firstAt == 0 {
+		late.firstAt, late.minLatency = now, latency
+	}
+	late.minLatency = min(late.minLatency, latency)
+	if now-late.firstAt >= latencyMemory {
+		p.minLatency = max(p.minLatency, min(late.minLatency/congestionFactor, initialMinLatency))
+		*late = lateReplies{}
 	}
 }
 

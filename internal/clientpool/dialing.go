@@ -142,8 +142,8 @@ func (p *Pool) maybeDial(now time.Duration) time.Duration {
 	if reason >= reasonOnlyPrimary && now < p.schedule.stormUntil {
 		return p.schedule.stormUntil
 	}
-	if now < min(p.schedule.stormUntil, p.schedule.stormDialAt) && (p.active != nil || p.countDials() > 0) {
-		return min(p.schedule.stormUntil, p.schedule.stormDialAt)
+	if dialTime := p.getStormDialTime(); now < dialTime {
+		return dialTime
 	}
 	target := p.selectEndpoint(now)
 	if target == nil {
@@ -155,6 +155,29 @@ func (p *Pool) maybeDial(now time.Duration) time.Duration {
 	p.startDial(target, false)
 	p.schedule.dialAt = now + clock.AddJitter(dialStagger<<min(p.countDials()-1, 3)+p.pacer.getDialDelay())
 	return p.schedule.dialAt
+}
+
+// getStormDialTime returns the earliest time at which a storm allows a dial. A silent connection delays
+// it only for its silence timeout, even if it stays open for longer.
+func (p *Pool) getStormDialTime() time.Duration {
+	switch dialTime := min(p.schedule.stormUntil, p.schedule.stormDialAt); {
+	case p.countDials() > 0:
+		return dialTime
+	case p.active == nil:
+		return 0
+	case p.active.isSilent && len(p.connections) == 1:
+		return min(dialTime, p.active.probedAt+p.active.endpoint.getSilenceTimeout())
+	default:
+		return dialTime
+	}
+}
+
+// hasOtherReachableEndpoint reports whether an endpoint without a connection may accept a dial.
+func (p *Pool) hasOtherReachableEndpoint() bool {
+	return slices.ContainsFunc(p.endpoints, func(e endpoint) bool {
+		_, isUnreachable := errors.AsType[unreachableError](e.dialError)
+		return e.connection == nil && !isUnreachable
+	})
 }
 
 func (p *Pool) countDials() (dialCount int) {

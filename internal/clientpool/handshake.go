@@ -25,6 +25,11 @@ type rejectionError struct{ reply *wire.Error }
 
 func (e *rejectionError) Error() string { return e.reply.GetMessage() }
 
+// unreachableError is an error of Config.Dial. A gateway that is busy or full accepts the TCP connection.
+type unreachableError struct{ error }
+
+func (e unreachableError) Unwrap() error { return e.error }
+
 // connect dials address and completes the TLS and protocol handshakes.
 func (p *Pool) connect(ctx context.Context, address string) (*transport.Conn, *wire.GatewayStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
@@ -33,7 +38,7 @@ func (p *Pool) connect(ctx context.Context, address string) (*transport.Conn, *w
 	defer cancelDial()
 	socket, err := p.config.Dial(dialContext, address)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, unreachableError{err}
 	}
 	if p.config.TLS != nil {
 		socket = tls.Client(socket, p.config.TLS)

@@ -38,6 +38,7 @@ func (p *Pool) maintainConnections(now time.Duration) {
 	if p.lifetime.Err() != nil {
 		return
 	}
+	p.pacer.applyTimeout(now)
 	for _, c := range slices.Backward(p.connections) {
 		p.applyTimeouts(c, now)
 	}
@@ -63,10 +64,10 @@ func (p *Pool) getTimeoutTime(c *connection) time.Duration {
 		return c.closeAt
 	case p.config.DisableProbes:
 		return clientcore.Never
-	case c.isSilent && len(p.connections) == 1 && len(p.endpoints) > 1:
+	case c.isSilent && len(p.connections) == 1 && p.hasOtherReachableEndpoint():
 		// A cell at its connection limit would not let the client back in.
 		return c.probedAt + maxSilenceTimeout
-	case c.isSilent && p.config.DisableHedging:
+	case c.isSilent && (p.config.DisableHedging || len(p.connections) == 1):
 		return c.probedAt + c.endpoint.getSilenceTimeout()
 	case c.isSilent:
 		// Its calls have been hedged, and a new handshake would only add to the congestion.

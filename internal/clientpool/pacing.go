@@ -19,6 +19,10 @@ const (
 	// of the time to its deadline.
 	deadlineDivisor        = 2
 	renewalDeadlineDivisor = 12
+	// minBatchesPerLease scales the interval down for a session lease that is shorter than the default.
+	minBatchesPerLease = wire.DefaultSessionLease / maxBatchInterval
+	// pacingTimeout ends the pacing of a client that has had too few replies to recover.
+	pacingTimeout = time.Minute
 )
 
 // pacer bounds the packets of a client while the cell is congested, by sending its frames in batches.
@@ -37,7 +41,22 @@ type pacer struct {
 	congestedAt  time.Duration
 	isRecovering bool
 	relapseCount int
-	timer        *time.Timer
+	// minLease is the shortest session lease that the client has requested, and at most the default.
+	minLease time.Duration
+	timer    *time.Timer
+}
+
+func (p *pacer) recordLease(lease time.Duration) {
+	p.minLease = min(p.minLease, lease)
+	p.interval = min(p.interval, p.getMaxInterval())
+}
+
+func (p *pacer) getMaxInterval() time.Duration { return p.minLease / minBatchesPerLease }
+
+func (p *pacer) applyTimeout(now time.Duration) {
+	if now-p.congestedAt >= pacingTimeout {
+		p.interval = 0
+	}
 }
 
 // slowDown is for a copy, sent at sentAt, that was refused as overload or is late.
@@ -52,7 +71,7 @@ func (p *pacer) slowDown(maxInterval, sentAt, now time.Duration) {
 	if sentAt >= p.adjustedAt {
 		interval, p.adjustedAt = max(interval, 2*p.interval), now
 	}
-	p.interval = max(p.interval, min(interval, maxInterval))
+	p.interval = max(p.interval, min(interval, maxInterval, p.getMaxInterval()))
 }
 
 // speedUp is for a copy, sent at sentAt, that was answered in time. A reply that was nearly late
@@ -101,7 +120,7 @@ func (p *Pool) joinBatch(c *connection, maxDelay, now time.Duration) time.Durati
 		pacer.departureAt = now
 		return now
 	}
-	pacer.departureAt, pacer.isHolding = now+min(pacer.getBatchDelay(now), maxDelay), true
+	pacer.departureAt, pacer.isHolding = now+min(pacer.getBatchDelay(now), maxDelay, pacer.getMaxInterval()), true
 	if !c.isInBatch {
 		c.frames.HoldWrites()
 		p.sendBatchBoundary(c)
@@ -113,13 +132,13 @@ func (p *Pool) joinBatch(c *connection, maxDelay, now time.Duration) time.Durati
 	return max(now, pacer.departureAt)
 }
 
-// getMaxBatchDelay returns how long the next copy of c may wait for its batch.
-func (c *call) getMaxBatchDelay() time.Duration {
+// getMaxDelay returns how long the next copy of c may wait for its batch.
+func (p *pacer) getMaxDelay(c *call) time.Duration {
 	switch deadline, hasDeadline := c.ctx.Deadline(); {
 	case !hasDeadline || c.errorCount > 0 || c.copies.InFlightCount() > 0:
 		return maxBatchInterval
 	case c.request.GetRenewSessions() != nil:
-		return time.Until(deadline) / renewalDeadlineDivisor
+		return min(time.Until(deadline), p.minLease) / renewalDeadlineDivisor
 	default:
 		return time.Until(deadline) / deadlineDivisor
 	}

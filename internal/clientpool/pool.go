@@ -83,13 +83,14 @@ type Pool struct {
 	hedging   hedgePolicy
 	// renewalNumber is that of the latest renewal, which supersedes the earlier ones.
 	renewalNumber uint64
-	// minLatency is that of the fastest reply, once hasLatency is set.
-	minLatency time.Duration
-	hasLatency bool
-	window     callWindow
-	pacer      pacer
-	schedule   dialSchedule
-	timer      *time.Timer
+	// minLatency is that of the fastest reply, once hasLatency is set. recordLateReply can raise it.
+	minLatency  time.Duration
+	hasLatency  bool
+	lateReplies lateReplies
+	window      callWindow
+	pacer       pacer
+	schedule    dialSchedule
+	timer       *time.Timer
 
 	// cellID is 0 until a gateway is serving.
 	cellID      uint64
@@ -101,6 +102,7 @@ type Pool struct {
 func New(config Config) *Pool {
 	p := &Pool{config: config, startTime: time.Now(), hedging: newHedgePolicy(), moveJitterFactor: 0.5 + rand.Float64()}
 	p.window.limit, p.minLatency = wire.MaxOutstandingRequests, initialMinLatency
+	p.pacer.minLease = wire.DefaultSessionLease
 	p.lifetime, p.endLifetime = context.WithCancelCause(context.Background())
 	p.cell, p.replaceCell = context.WithCancelCause(p.lifetime)
 	for _, address := range config.Endpoints {
@@ -122,6 +124,9 @@ func (p *Pool) Close() {
 	p.mutex.Lock()
 	p.endLifetime(ErrClosed)
 	p.timer.Stop()
+	if p.pacer.timer != nil {
+		p.pacer.timer.Stop()
+	}
 	for len(p.connections) > 0 {
 		p.removeConnection(p.connections[0], ConnectionClosed, ErrClosed)
 	}
