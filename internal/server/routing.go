@@ -10,17 +10,6 @@ import (
 	"github.com/rookline/lockcell/internal/wire"
 )
 
-// notServingDelay is how long a gateway is without a primary before it tells its clients. It exceeds
-// an ordinary failover, during which the notice would only cost one frame for each connection.
-const notServingDelay = 250 * time.Millisecond
-
-// Within flapMemory of an outage, the next notice waits for repeatedNotServingDelay. The notices of a
-// gateway whose link is congested would otherwise displace the heartbeats that it waits for.
-const (
-	flapMemory              = 4 * time.Second
-	repeatedNotServingDelay = 2 * time.Second
-)
-
 // routerEvent has exactly one field set.
 type routerEvent struct {
 	call *router.Call
@@ -41,7 +30,7 @@ func (s *server) runRouter(ctx context.Context) {
 	ticker := time.NewTicker(router.TickInterval)
 	defer ticker.Stop()
 	var view router.View
-	var servingUntil, flappingUntil time.Duration
+	var notice outageNotice
 	var published gatewayState
 	s.publishStatus(published)
 	for {
@@ -52,14 +41,7 @@ func (s *server) runRouter(ctx context.Context) {
 			return
 		}
 		now := clock.Now()
-		switch {
-		case view.Primary != "" && now < flappingUntil:
-			servingUntil = now + repeatedNotServingDelay
-		case view.Primary != "":
-			servingUntil = now + notServingDelay
-		case servingUntil != 0 && now >= servingUntil:
-			flappingUntil = now + flapMemory
-		}
+		notice.advance(view.Primary != "", now)
 		r.Advance(now)
 		for _, event := range s.routerInbox.takeAll() {
 			switch {
@@ -73,7 +55,7 @@ func (s *server) runRouter(ctx context.Context) {
 			}
 		}
 		r.Flush()
-		serving := view.Primary != "" || now < servingUntil
+		serving := view.Primary != "" || now < notice.dueAt
 		if current := (gatewayState{s.cellID.Load(), serving, view.Primary == s.config.Name, view.Lagging, s.retiring.Load()}); current != published {
 			published = current
 			s.publishStatus(current)
