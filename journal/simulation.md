@@ -57,6 +57,11 @@ Removing single rules showed whether the scripts reach their schedules. Three ru
 floor, and the hold after a start, which matters only if a replica catches up through appends without any heartbeat. For
 adopting the admitting primary's term we found no schedule in the code; the Spin model has one.
 
+## A seed is no regression test
+
+`TestDelayedMessageKeepsTheNewLearner` first replayed the seed that had found its bug. A change to snapshots altered that
+schedule, and the test then passed with the fix removed. It is now a script, which fails without the fix.
+
 ## Not changed
 
 - **The rollback limit** could be narrowed by making a cold-start candidate wait for the vote of every elector instead of a

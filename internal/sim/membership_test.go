@@ -145,3 +145,28 @@ func TestDelayedStatusOfAnErasedStartAddsNoLearner(t *testing.T) {
 		s.requireTrue(s.result.Coverage[addition] == additionCount, "the delayed status adds no learner")
 	})
 }
+
+// A message with a Raft ID that is no longer a member arrives after the latest status of an empty learner.
+func TestDelayedMessageKeepsTheNewLearner(t *testing.T) {
+	const addition = "adding an empty replica as a learner"
+	runScript(t, newSettings(5), func(s *simulation, hosts []*host) {
+		primary, erased := hosts[0], hosts[1]
+		s.sendOnce(primary, s.newPutRequest(filePaths[0]))
+		releaseReply := s.holdNextMessage(selectRaftTypes(raftpb.MsgAppResp), erased, primary)
+		erased.restartOnEmptyDisk()
+		s.waitUntilHealthy()
+
+		allowCatchUp := s.dropMessages(selectRaftTypes(raftpb.MsgApp, raftpb.MsgSnap), nil, erased)
+		erased.restartOnEmptyDisk()
+		s.stopAtNextTransition(addition)
+		s.runFor(time.Second)
+		reconnect := s.dropMessages(isAnyMessage, erased, primary)
+		s.runFor(2 * s.linkLatency)
+		releaseReply()
+		s.runFor(time.Second)
+		reconnect()
+		allowCatchUp()
+		s.waitUntilHealthy()
+		s.requireTrue(s.result.Coverage[addition] == 2, "the primary has added one learner for each erasure")
+	})
+}

@@ -42,9 +42,6 @@ func (s *simulation) drawMasterLease() time.Duration {
 	return drawElement(s.random, 0, 20*time.Millisecond, 50*time.Millisecond, consensus.MaxMasterLease)
 }
 
-// drawnStateBytes is small, so that lagging backups catch up from the log in some runs and by snapshot in others.
-const drawnStateBytes = 1 << 10
-
 func (s *simulation) drawSettings() settings {
 	timing := consensus.DefaultTiming()
 	if s.drawBool(0.85) {
@@ -61,7 +58,7 @@ func (s *simulation) drawSettings() settings {
 		applyLatency:      drawElement(s.random, 50*time.Microsecond, 3*time.Millisecond),
 		flushInterval:     drawElement(s.random, 100*time.Millisecond, 500*time.Millisecond, 5*time.Second),
 		logRetentionBytes: drawElement[uint64](s.random, 0, 2<<10, 1<<30),
-		stateBytes:        drawnStateBytes,
+		stateBytes:        drawElement[uint64](s.random, 0, 0, 0, 1<<10),
 		floor:             drawElement[uint64](s.random, 1, 1, 1, 1<<31-20, 1<<32-20, 1<<53-20),
 	}
 }

@@ -98,8 +98,3 @@ func TestSeedReplaysExactly(t *testing.T) {
 	}
 	require.Equal(t, RunSeed(1, nil), RunSeed(1, io.Discard), "tracing changed the run")
 }
-
-// In this seed a message from an erased data directory arrives after a status of its successor.
-func TestDelayedMessageKeepsTheNewLearner(t *testing.T) {
-	require.Nil(t, RunSeed(1070124, nil).Violation)
-}

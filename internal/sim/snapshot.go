@@ -24,13 +24,14 @@ type snapshotTransfer struct {
 	sender, receiver                 *engine
 	header                           *wire.PeerMessage
 	hasSenderEnded, hasReceiverEnded bool
-	isDelivered                      bool
+	// offeredAt is the time of the latest offer to the receiver's core, or 0 before the delivery.
+	offeredAt time.Duration
 }
 
 func (e *engine) SendSnapshot(peer string, header *wire.PeerMessage) {
 	s, destination := e.simulation, e.simulation.findHost(peer)
 	t := &snapshotTransfer{simulation: s, sender: e, header: header}
-	s.schedule(&e.tasks, s.minSnapshotTransferTime+snapshotTimeout, func() { t.finish(false) })
+	s.schedule(&e.tasks, s.minSnapshotTransferTime+snapshotTimeout, t.checkKeepalives)
 	s.schedule(&e.tasks, s.network.drawDelay(), func() {
 		if t.receiver = destination.getEngine(); t.receiver == nil || !t.isConnected() {
 			t.finish(false)
@@ -38,6 +39,15 @@ func (e *engine) SendSnapshot(peer string, header *wire.PeerMessage) {
 		}
 		t.receiver.postToCore(t.acceptHeader)
 	})
+}
+
+// checkKeepalives ends the sender's part, unless a running receiver waits with the delivered snapshot.
+func (t *snapshotTransfer) checkKeepalives() {
+	if s := t.simulation; t.offeredAt != 0 && s.now-t.offeredAt < snapshotTimeout && t.isConnected() {
+		s.schedule(&t.sender.tasks, snapshotTimeout, t.checkKeepalives)
+	} else {
+		t.finish(false)
+	}
 }
 
 func (t *snapshotTransfer) isConnected() bool {
@@ -53,7 +63,7 @@ func (t *snapshotTransfer) acceptHeader(core *replica.Core) {
 	}
 	t.receiver.isReceivingSnapshot = true
 	s.schedule(&t.receiver.tasks, s.minSnapshotTransferTime+snapshotTimeout, func() {
-		if !t.isDelivered {
+		if t.offeredAt == 0 {
 			t.abortReceiver()
 		}
 	})
@@ -74,7 +84,7 @@ func (t *snapshotTransfer) scheduleOffer(delay time.Duration, snapshot *disk) {
 func (t *snapshotTransfer) offerSnapshot(core *replica.Core, snapshot *disk) {
 	position, err := state.ReadPosition(snapshot.store)
 	t.simulation.requireNoError(err)
-	t.isDelivered = true
+	t.offeredAt = t.simulation.now
 	decision := replica.SnapshotRefused
 	if !t.hasReceiverEnded {
 		decision = core.OfferSnapshot(position)
