@@ -1,4 +1,3 @@
-import contextlib
 import itertools
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -71,13 +70,10 @@ def test_wait_moves_away_from_a_silent_replica(cell: LocalCell, client: lockcell
 
 def test_errors_say_whether_a_write_may_have_taken_effect(cell: LocalCell, client: lockcell.Client) -> None:
     writer = cell.create_client(timeout=1, attempt_timeout=0.1)
-
-    def connect_writer() -> bool:
-        with contextlib.suppress(lockcell.UnavailableError):
-            return not writer.list_directory("/").entries
-        return False
-
-    wait_until(connect_writer)  # Without TLS, a client sends no data to a replica that has never answered.
+    # Without TLS, a client sends no data to a replica that has never answered. Each one must get a copy.
+    for endpoint in writer._transport._endpoints:
+        with endpoint.borrow_connection(TIMEOUT_SECONDS, wait=0):
+            pass
     with cell.pause_all(), pytest.raises(lockcell.OutcomeUnknownError) as unknown:
         writer.put("/a", "once", if_absent=True)
     revision = client.put("/a", "once", if_absent=True, request_id=unknown.value.request_id)
