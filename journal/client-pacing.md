@@ -46,6 +46,16 @@ The client's tests had run without the window, because a latency of zero on virt
 exposed three faults of the first pacer: 8 s to leave two isolated gateways, a refused write reported as outcome unknown, and
 redials of connections that it had just retired.
 
+**Bounds.** A review found four more faults, each reproduced on virtual time in `client/pacing_test.go`. The fixes leave the
+values for the default lease unchanged, and were not run behind the token bucket.
+
+| Fault | Fix |
+|---|---|
+| A 1 s session beside a 12 s one went into jeopardy, because their common renewal waited up to 1 s | The shortest lease bounds the interval and the renewal's wait |
+| After the latency rose for good from 0 to 450 ms, sequential reads took 1.8 s each, indefinitely | A minute of late replies raises the minimum latency |
+| A client without calls kept its interval, and two reads took 1.5 s two minutes later | Pacing ends a minute after the last congestion |
+| A batch could leave while a request was being encoded, which then missed it | A paced request is queued under the pool's mutex |
+
 **Not built.** Pacing that the gateway directs would react within tens of milliseconds instead of a second, but would also
 engage in ordinary failovers. A longer silence timeout after failed elections was unnecessary once the links drained.
 

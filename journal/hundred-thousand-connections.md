@@ -4,7 +4,7 @@
 processes, on loopback under TLS. Each member accepts 18,000 connections. Each client holds a lock, and writes under it
 before and after a kill of the primary. All processes shared one machine with 32 cores.
 
-In all nine runs, every client had two connections and had completed its requests within 14 s. The kill had three outcomes:
+In the first nine runs, every client had two connections and had completed its requests within 14 s. The kill had three outcomes:
 
 | Client | Passed | Every member at its limit, no session lost | Sessions lost |
 |---|---|---|---|
@@ -32,5 +32,25 @@ dials the next endpoint at once, and recognizes a storm only after more failures
 one renewal in 4 s gives its pacer almost no signal. Clients on their own machines would not take the members' cores; that
 was not run.
 
-**Not fixed.** Candidates: recognize a storm at the first refused or slow dial while two connections are open, wait longer
-before a third connection, and close extra connections sooner after a refusal.
+**Change.** A client that is being served waits for about two of its own calls, at most 8 s on average, before it adds a
+connection. Any slow handshake starts a storm, and only half the endpoints are tried without a delay. A silent last connection
+stays open for 30 s. These were measured only together.
+
+| Client | Passed | Failed | Refused connections in the passing runs |
+|---|---|---|---|
+| With that change | 3 | 0 | 0 |
+| Also with the bounds on [pacing](client-pacing.md) and the correction below | 14 | 1, before its kill | 0 |
+
+After each of the 17 kills, every client had two connections and had completed its requests within 6-19 s. Four of those runs
+waited 400-940 CPU seconds for a busy host. Without the change, four of nine kills had filled every member.
+
+**The failed run is unexplained.** All clients had connected. The metrics that were due at 12 s arrived at 15 s, with one member
+not ready, and an election followed that the test had not caused. The connections rose to 109,000, none was refused, and all
+50,000 sessions remained. The first check failed, and the output filter dropped its message. Sessions in jeopardy fit. So does a
+stall of the shared disk, because the process took another 24 s to exit. Six more runs that kept the logs and timed an fsync
+twice a second all passed, with no fsync over 40 ms.
+
+**Correction.** The first version kept the silent last connection even when every other replica was down. A read then took 34 s,
+because the only live endpoint could not be dialed again. The client now keeps it only while another endpoint may accept TCP connections.
+
+**Limit.** The delay follows the calls, so a client that only watches and has no session still dials its standby after about 1 s.
