@@ -17,10 +17,17 @@ interfaces dropped hundreds of thousands of outgoing packets (783,000 beside 2.1
 21-26 on 4 cores. In one sample the virtual machine's own processes, the tunnel among them, used 2 cores and lockcell 0.85.
 One gateway reached its 128 MiB limit of requests in flight.
 
-**Hypothesis, not confirmed.** Reconnections and retries after a failover fill the replicas' links, which consensus shares.
-The lost heartbeats cause the next failover and more retries. The [lanes](overload.md) order requests inside a process, and
-cannot protect peer traffic from packet loss below it.
+**Cause.** Late replies multiplied the packets on links that consensus shares. The [lanes](overload.md) order requests inside a
+process, and cannot protect peer traffic from packet loss below it. [Client pacing](client-pacing.md) has the reproduction on one
+machine and the fix.
 
-**Not fixed.** The next step is to reproduce it on a few machines with capped replica links. Candidates: a silence timeout
-that grows after consecutive elections, a retry budget in the client, and a lease clock that stops while the cell commits
-entries but few renewals reach it.
+## With pacing
+
+The same drills at `4dd557c` on 1,000 other machines, once each, with 20 faults. All three passed: no operation failed or was
+unfinished, no healthy session was lost or in jeopardy, and each fault caused one election. The clock uncertainty was 4.4-6.0 ms.
+
+| Fault | Operations | Median, worst-class p99 (ms) | Outage, median and maximum (ms) | Longest takeover (s) | Peak memory (MB) |
+|---|---|---|---|---|---|
+| kill | 1,230,828 | 30, 1,243 | 22, 146 | 13.0 | 811 |
+| partition | 1,235,440 | 71, 1,426 | 88, 227 | 13.0 | 1,238 |
+| pause | 2,460,400 | 467, 2,210 | 259, 470 | 13.3 | 855 |
