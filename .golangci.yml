@@ -12,6 +12,7 @@ linters:
     - durationcheck
     - errname
     - errorlint
+    - forbidigo
     - funlen
     - gocheckcompilerdirectives
     - gocognit
@@ -37,6 +38,10 @@ linters:
         - fmt.Fprint
         - fmt.Fprintf
         - fmt.Fprintln
+    forbidigo:
+      forbid:
+        - pattern: ^synctest\.Test$
+          msg: use virtualtime.RunTest, which does not crash under the race detector
     funlen:
       lines: 80
       statements: 50
@@ -60,6 +65,9 @@ linters:
       - linters: [unparam]
         path: _test\.go
         text: always receives
+      # That function is the body of a test, like the argument of t.Run.
+      - linters: [thelper]
+        source: 'virtualtime\.RunTest\('
       # Table-driven tests are long because of their data.
       - linters: [funlen]
         path: _test\.go

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/clienttest"
+	"github.com/rookline/lockcell/internal/virtualtime"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
@@ -32,7 +32,7 @@ func readConcurrently(f *fixture, readCount int, interval time.Duration) {
 }
 
 func TestActiveConnectionsAvoidThePrimaryAndRebalance(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		const clientCount = 120
 		cell := clienttest.StartCell(t)
 		primary := cell.Endpoints[0]
@@ -68,7 +68,7 @@ func TestActiveConnectionsAvoidThePrimaryAndRebalance(t *testing.T) {
 
 func TestActiveConnectionLeavesADemotedGateway(t *testing.T) {
 	for _, status := range []*wire.GatewayStatus{{Serving: true, IsPrimary: true}, {Serving: true, Relaying: true}, {}} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			f := newFixture(t)
 			watcher, err := f.Watch(f.getContext(), "/a", client.WatchOptions{})
 			require.NoError(t, err)
@@ -93,7 +93,7 @@ func TestActiveConnectionLeavesADemotedGateway(t *testing.T) {
 
 func TestOrdinaryFailoverCausesNoHedgeAndOneProbe(t *testing.T) {
 	for _, outage := range []time.Duration{20 * time.Millisecond, 100 * time.Millisecond, 250 * time.Millisecond} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			f := newFixture(t)
 			probeCount := 0
 			f.network.SetFilter(func(m message) bool {
@@ -112,7 +112,7 @@ func TestOrdinaryFailoverCausesNoHedgeAndOneProbe(t *testing.T) {
 }
 
 func TestSilentGatewayCostsOneHedgeDelayAndIsReplaced(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		silent, _ := f.recorder.GetConnections()
 		silenceEndpoints(f, silent)
@@ -129,7 +129,7 @@ func TestSilentGatewayCostsOneHedgeDelayAndIsReplaced(t *testing.T) {
 }
 
 func TestSilentIdleStandbyIsReplaced(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		_, silent := f.recorder.GetConnections()
 		silenceEndpoints(f, silent...)
@@ -144,7 +144,7 @@ func TestSilentIdleStandbyIsReplaced(t *testing.T) {
 }
 
 func TestHedgesStayWithinTheBudgetUnderOverload(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		const readCount = 2000
 		f.network.SetFilter(func(m message) bool {
@@ -162,7 +162,7 @@ func TestHedgesStayWithinTheBudgetUnderOverload(t *testing.T) {
 // Every gateway is slow but alive. Replacing such connections adds handshakes to the overload.
 func TestSlowGatewaysCauseFewHandshakes(t *testing.T) {
 	for _, maxDelay := range []time.Duration{8 * time.Second, time.Second} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			f := newFixture(t)
 			handshakeCount := 0
 			f.network.SetFilter(func(m message) bool {
@@ -186,7 +186,7 @@ func TestSlowGatewaysCauseFewHandshakes(t *testing.T) {
 // The cell serves one request in each serviceTime, in order of arrival, and is offered five times as many.
 func TestOverloadDoesNotDelayRenewals(t *testing.T) {
 	const serviceTime = 50 * time.Millisecond
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		session, err := f.NewSession(t.Context())
 		require.NoError(t, err)
@@ -214,7 +214,7 @@ func TestOverloadDoesNotDelayRenewals(t *testing.T) {
 }
 
 func TestDisabledHedgingWaitsUntilTheSilentConnectionCloses(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := connect(t, clienttest.StartCell(t), client.Config{DisableHedging: true})
 		active, _ := f.recorder.GetConnections()
 		silenceEndpoints(f, active)
@@ -224,7 +224,7 @@ func TestDisabledHedgingWaitsUntilTheSilentConnectionCloses(t *testing.T) {
 }
 
 func TestPinnedClientWaitsForItsPausedReplica(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		cell := clienttest.StartCell(t)
 		f := connect(t, cell, client.Config{PinnedEndpoint: cell.Endpoints[2]})
 		requests := f.network.Withhold(message.IsRequest)
@@ -256,7 +256,7 @@ func TestSessionSurvivesWhenBothGatewaysMakeNoProgress(t *testing.T) {
 		}, 5 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			virtualtime.RunTest(t, func(t *testing.T) {
 				f := newFixture(t)
 				lockContext := f.acquireLock("/lock").Context()
 				active, isolated := f.recorder.GetConnections()
@@ -274,7 +274,7 @@ func TestSessionSurvivesWhenBothGatewaysMakeNoProgress(t *testing.T) {
 }
 
 func TestOutageCostsOneHandshakeForEachEndpoint(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		setServing := func(isServing bool) {
 			for _, endpoint := range f.cell.Endpoints {
@@ -294,7 +294,7 @@ func TestOutageCostsOneHandshakeForEachEndpoint(t *testing.T) {
 }
 
 func TestNewReportsWhyNoEndpointIsReachable(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		f.network.Refuse(f.cell.Endpoints...)
 		config := client.Config{Endpoints: f.cell.Endpoints, Dialer: f.network.Dial}
@@ -310,7 +310,7 @@ func TestNewReportsWhyNoEndpointIsReachable(t *testing.T) {
 }
 
 func TestNewSkipsSilentEndpoints(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		silenceEndpoints(f, f.cell.Endpoints[1:]...)
 		// The four staggers double from at most 750 ms.
@@ -325,7 +325,7 @@ func TestNewSkipsSilentEndpoints(t *testing.T) {
 
 // The client's only connection is silent for 10 s, and the other gateways do not complete a handshake.
 func TestLastConnectionSurvivesWhileOtherGatewaysAreBusy(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		active, standbys := f.recorder.GetConnections()
 		f.network.SetFilter(func(m message) bool {
@@ -343,7 +343,7 @@ func TestLastConnectionSurvivesWhileOtherGatewaysAreBusy(t *testing.T) {
 
 // The other replicas are down, and the only connection is lost without a reset.
 func TestSilentLastConnectionIsRedialedIfNoOtherGatewayIsReachable(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		active, _ := f.recorder.GetConnections()
 		f.network.Refuse(slices.DeleteFunc(slices.Clone(f.cell.Endpoints), func(endpoint string) bool { return endpoint == active })...)

@@ -6,18 +6,18 @@ import (
 	"fmt"
 	"io"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/clienttest"
+	"github.com/rookline/lockcell/internal/virtualtime"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
 func TestFileLifecycle(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		ctx := f.getContext()
 		requireClass(t, getError(f.Put(ctx, "/a", nil, client.IfExists())), client.ErrRejected, client.ErrRevisionMismatch)
@@ -44,7 +44,7 @@ func TestFileLifecycle(t *testing.T) {
 }
 
 func TestTransactionIsAtomicAndReusable(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		transaction := new(client.Transaction).RequireAbsent("/new").Put("/new", []byte("x")).Delete("/old")
 		require.ErrorIs(t, getError(f.Commit(f.getContext(), transaction)), client.ErrNotFound)
@@ -60,7 +60,7 @@ func TestTransactionIsAtomicAndReusable(t *testing.T) {
 }
 
 func TestListingCoversEveryPage(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		var expected, actual []string
 		for index := range wire.MaxPageSize + 5 {
@@ -79,7 +79,7 @@ func TestListingCoversEveryPage(t *testing.T) {
 }
 
 func TestInvalidInputIsRejectedWithoutARequest(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		ctx := f.getContext()
 		requireClass(t, getError(f.Put(ctx, "/a", make([]byte, client.MaxFileSizeBytes+1))), client.ErrRejected, client.ErrTooLarge)
@@ -102,7 +102,7 @@ func TestInvalidInputIsRejectedWithoutARequest(t *testing.T) {
 }
 
 func TestMutationsWorkWhenTheSessionQuotaIsExhausted(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		f.putFile("/a", "")
 		require.NoError(t, f.SetLimits(f.getContext(), client.Limits{MaxSessions: 1}))
@@ -118,7 +118,7 @@ func TestMutationsWorkWhenTheSessionQuotaIsExhausted(t *testing.T) {
 }
 
 func TestACLRulesRoundTrip(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		rule := client.ACLRule{Path: "/app", Principal: "worker", Permissions: client.PermissionRead | client.PermissionLock}
 		require.NoError(t, f.SetACL(f.getContext(), rule))
@@ -129,7 +129,7 @@ func TestACLRulesRoundTrip(t *testing.T) {
 }
 
 func TestBackupIsRetriedOnlyBeforeItsFirstChunk(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		failFirstCopies(f, 2, wire.Code_UNAVAILABLE)
 		var output bytes.Buffer

@@ -10,11 +10,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/internal/virtualtime"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
 func TestLockIsGrantedInQueueOrder(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		first := f.acquireLock("/lock")
 		requireClass(t, getError(f.createSession().TryAcquire(f.getContext(), "/lock")), client.ErrRejected, client.ErrLockHeld)
@@ -44,7 +45,7 @@ func TestLockIsGrantedInQueueOrder(t *testing.T) {
 }
 
 func TestDiagnosisShowsHoldersSessionsAndHistory(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		ctx := f.getContext()
 		session, err := f.NewSession(ctx, client.WithName("worker"), client.WithLease(5*time.Second))
@@ -77,7 +78,7 @@ func TestDiagnosisShowsHoldersSessionsAndHistory(t *testing.T) {
 }
 
 func TestTimedOutAcquireLeavesTheQueue(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		f.acquireLock("/lock")
 		session, wasQueued := f.createSession(), false
@@ -91,7 +92,7 @@ func TestTimedOutAcquireLeavesTheQueue(t *testing.T) {
 
 func TestCancelledAcquireReleasesAGrantThatItNeverSaw(t *testing.T) {
 	for _, isQueued := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			f := newFixture(t)
 			holder, session := f.acquireLock("/lock"), f.createSession()
 			if !isQueued {
@@ -115,7 +116,7 @@ func TestCancelledAcquireReleasesAGrantThatItNeverSaw(t *testing.T) {
 }
 
 func TestAcquireDelayedPastItsCancellationIsNotGranted(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		session := f.createSession()
 		copies := f.network.Withhold(func(m message) bool { return m.IsRequest() && m.Request.GetAcquire() != nil })
@@ -132,7 +133,7 @@ func TestAcquireDelayedPastItsCancellationIsNotGranted(t *testing.T) {
 }
 
 func TestCancellationContinuesThroughAnOutage(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		holder, session := f.acquireLock("/lock"), f.createSession()
 		result := startAcquire(f.newContext(time.Second), session)
@@ -149,7 +150,7 @@ func TestCancellationContinuesThroughAnOutage(t *testing.T) {
 }
 
 func TestReleaseWithAnEndedContextStillReleases(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		lock := f.acquireLock("/lock")
 		f.cell.Suspend(time.Second)
@@ -160,7 +161,7 @@ func TestReleaseWithAnEndedContextStillReleases(t *testing.T) {
 }
 
 func TestRefusedReleaseEndsTheSession(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		lock := f.acquireLock("/lock")
 		failFirstCopies(f, 1, wire.Code_PERMISSION_DENIED)
@@ -170,7 +171,7 @@ func TestRefusedReleaseEndsTheSession(t *testing.T) {
 }
 
 func TestWaiterGetsAGrantMadeWhileItWasDisconnected(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		holder := f.connectAnother().acquireLock("/lock")
 		result := startAcquire(f.getContext(), f.createSession())
@@ -182,7 +183,7 @@ func TestWaiterGetsAGrantMadeWhileItWasDisconnected(t *testing.T) {
 }
 
 func TestDelayedGrantIsNotReturnedAfterTheSessionExpired(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		session := f.createSession()
 		withheld := f.network.Withhold(func(m message) bool {

@@ -5,13 +5,13 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/clienttest"
+	"github.com/rookline/lockcell/internal/virtualtime"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
@@ -54,7 +54,7 @@ func TestCongestedCellGetsFewerPacketsThanRequests(t *testing.T) {
 		"no primary": func(m message) { time.AfterFunc(10*time.Second, func() { m.ReplyWithError(wire.Code_UNAVAILABLE) }) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			virtualtime.RunTest(t, func(t *testing.T) {
 				f, writeCount := newCountingFixture(t)
 				f.network.SetFilter(func(m message) bool {
 					if isOperation(m) {
@@ -79,7 +79,7 @@ func TestCongestedCellGetsFewerPacketsThanRequests(t *testing.T) {
 }
 
 func TestPacedRequestLeavesBeforeItsDeadline(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f, _ := newCountingFixture(t)
 		failFirstCopies(f, 5, wire.Code_OVERLOADED)
 		f.measureRead()
@@ -91,7 +91,7 @@ func TestPacedRequestLeavesBeforeItsDeadline(t *testing.T) {
 
 // A gateway of the first release answers a BatchBoundary as it does any unknown operation.
 func TestPacingWorksWithAGatewayThatRejectsBatches(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f, _ := newCountingFixture(t)
 		boundaryCount := 0
 		f.network.SetFilter(func(m message) bool {
@@ -119,7 +119,7 @@ func refuseOperations(m message) (shouldDeliver bool) {
 
 // One message renews both sessions, and its deadline is that of the longer lease.
 func TestPacingKeepsASessionWithTheMinimumLeaseSafe(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		f.createSession()
 		_, err := f.NewSession(f.getContext(), client.WithLease(wire.MinSessionLease))
@@ -133,7 +133,7 @@ func TestPacingKeepsASessionWithTheMinimumLeaseSafe(t *testing.T) {
 }
 
 func TestPacingEndsWhileTheClientIsIdle(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		failFirstCopies(f, 10, wire.Code_OVERLOADED)
 		f.measureRead()
@@ -145,7 +145,7 @@ func TestPacingEndsWhileTheClientIsIdle(t *testing.T) {
 // The primary moves from the client's region to a distant one.
 func TestPacingEndsAfterALastingRiseInLatency(t *testing.T) {
 	const latency = 450 * time.Millisecond
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		require.Zero(t, f.measureRead())
 		f.network.SetFilter(func(m message) bool {
@@ -163,7 +163,7 @@ func TestPacingEndsAfterALastingRiseInLatency(t *testing.T) {
 
 // A request that missed its batch would wait for the next, and that wait would count as congestion.
 func TestPacedRequestsStayInsideTheirBatch(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		failFirstCopies(f, 10, wire.Code_OVERLOADED)
 		f.measureRead()

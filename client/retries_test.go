@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/internal/virtualtime"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
@@ -35,7 +36,7 @@ func failFirstCopies(f *fixture, copyCount int, code wire.Code) {
 }
 
 func TestWriteWithALostReplyIsResentAtOnceAndAppliedOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		active, _ := f.recorder.GetConnections()
 		replies := f.network.Withhold(func(m message) bool { return isWriteReply(m) && m.Endpoint == active })
@@ -52,7 +53,7 @@ func TestWriteWithALostReplyIsResentAtOnceAndAppliedOnce(t *testing.T) {
 
 func TestRetryableRepliesAreRetriedUnderOneID(t *testing.T) {
 	for _, code := range []wire.Code{wire.Code_UNAVAILABLE, wire.Code_OVERLOADED, wire.Code_OUTCOME_UNKNOWN} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			f := newFixture(t)
 			session := f.createSession()
 			failFirstCopies(f, 4, code)
@@ -67,7 +68,7 @@ func TestRetryableRepliesAreRetriedUnderOneID(t *testing.T) {
 }
 
 func TestWriteThatEveryGatewayRefusesIsNotExecuted(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		f.putFile("/first", "")
 		failFirstCopies(f, 1000, wire.Code_OVERLOADED)
@@ -78,7 +79,7 @@ func TestWriteThatEveryGatewayRefusesIsNotExecuted(t *testing.T) {
 }
 
 func TestWriteIsNotExecutedWhileItsSessionIsUnanswered(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		f.network.SetFilter(func(message) bool { return false })
 		requireClass(t, getError(f.Put(f.newContext(time.Second), "/a", nil)), client.ErrNotExecuted, context.DeadlineExceeded)
@@ -89,7 +90,7 @@ func TestWriteIsNotExecutedWhileItsSessionIsUnanswered(t *testing.T) {
 // One copy commits without a reply and every other copy is refused. "Not executed" would invite the
 // caller to repeat the write under a new ID.
 func TestRefusedHedgeOfACommittedWriteIsOutcomeUnknown(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		isFirstCopy := true
 		f.network.SetFilter(func(m message) bool {
@@ -111,7 +112,7 @@ func TestRefusedHedgeOfACommittedWriteIsOutcomeUnknown(t *testing.T) {
 }
 
 func TestCommittedWriteWhoseSessionExpiredIsOutcomeUnknown(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		replies := f.network.Withhold(isWriteReply)
 		result := startCall(func() error { return getError(f.Put(f.getContext(), "/a", []byte("first"))) })
@@ -129,7 +130,7 @@ func TestCommittedWriteWhoseSessionExpiredIsOutcomeUnknown(t *testing.T) {
 }
 
 func TestExpiredInternalSessionIsReplaced(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		f.putFile("/a", "")
 		f.network.Refuse(f.cell.Endpoints...)
@@ -146,7 +147,7 @@ func TestExpiredInternalSessionIsReplaced(t *testing.T) {
 }
 
 func TestCallerRequestIDSurvivesTheClient(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		id := client.WithRequestID(client.NewRequestID())
 		original := f.putFile("/a", "x", id)
@@ -159,7 +160,7 @@ func TestCallerRequestIDSurvivesTheClient(t *testing.T) {
 }
 
 func TestMembershipChangeIsSentOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		requests := f.network.Withhold(isOperation)
 		result := startCall(func() error { return getError(f.RemoveMember(f.getContext(), "r3")) })
@@ -171,7 +172,7 @@ func TestMembershipChangeIsSentOnce(t *testing.T) {
 }
 
 func TestRequestWindowBlocksWritesBehindAnUnansweredOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		replies := f.network.Withhold(func(m message) bool { return isWriteReply(m) && m.Request.GetId().GetNumber() == 1 })
 		first := startCall(func() error { return getError(f.Put(f.getContext(), "/first", nil)) })
@@ -193,7 +194,7 @@ func TestRequestWindowBlocksWritesBehindAnUnansweredOne(t *testing.T) {
 }
 
 func TestReplacedCellInvalidatesSessionsAndWatches(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		f.putFile("/a", "")
 		lock := f.acquireLock("/lock")

@@ -10,11 +10,12 @@ import (
 
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/clienttest"
+	"github.com/rookline/lockcell/internal/virtualtime"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
 func TestAllSessionsAreRenewedInOneMessage(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		var sessions []*client.Session
 		for range 20 {
@@ -44,7 +45,7 @@ func TestLockContextEndsBeforeTheNextGrant(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			virtualtime.RunTest(t, func(t *testing.T) {
 				f := newFixture(t)
 				lock := f.acquireLock("/lock")
 				ended := lock.Context().Done()
@@ -80,7 +81,7 @@ func TestEachValidityCheckIsRightImmediatelyAfterAPause(t *testing.T) {
 			}
 		},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			f := newFixture(t)
 			checkAcrossPause := func(ctx context.Context, lock *client.Lock) {
 				require.True(t, isValid(lock, ctx), name)
@@ -100,7 +101,7 @@ func TestEachValidityCheckIsRightImmediatelyAfterAPause(t *testing.T) {
 }
 
 func TestDelayedRenewalReplyDoesNotRevalidateALostLock(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		lock := f.acquireLock("/lock")
 		withheld := f.network.Withhold(func(m message) bool {
@@ -120,7 +121,7 @@ func TestDelayedRenewalReplyDoesNotRevalidateALostLock(t *testing.T) {
 }
 
 func TestLockSurvivesAnOutageWithinTheGracePeriod(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		lock := f.acquireLock("/lock")
 		f.cell.Suspend(44 * time.Second)
@@ -138,7 +139,7 @@ func TestLockSurvivesAnOutageWithinTheGracePeriod(t *testing.T) {
 }
 
 func TestCloseReleasesAtOnceAndAbortAfterTheLease(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		closed, aborted := f.connectAnother(), f.connectAnother()
 		closedLock, abortedLock := closed.acquireLock("/closed"), aborted.acquireLock("/aborted")
@@ -159,7 +160,7 @@ func TestCloseReleasesAtOnceAndAbortAfterTheLease(t *testing.T) {
 
 // A worker that closes its session when it ends must not turn an emulated crash into a release.
 func TestAbortClosesConnectionsBeforeItEndsSessions(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		observer := &sessionEndObserver{}
 		aborted, _ := clienttest.StartCell(t).Connect(client.Config{Observer: observer})
 		require.NoError(t, getError(aborted.NewSession(t.Context())))

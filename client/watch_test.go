@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/internal/virtualtime"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
@@ -36,7 +36,7 @@ func collectRevisions(ctx context.Context, watcher *client.Watcher) (revisions [
 }
 
 func TestWatchDeliversEachEventOnceAcrossFaults(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		writer, watcher := f.connectAnother(), f.startWatch(client.WatchOptions{})
 		var expected, actual []client.Revision
@@ -63,7 +63,7 @@ func TestWatchDeliversEachEventOnceAcrossFaults(t *testing.T) {
 }
 
 func TestWatchStartsPromptlyDespiteASilentGateway(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		active, _ := f.recorder.GetConnections()
 		silenceEndpoints(f, active)
@@ -74,7 +74,7 @@ func TestWatchStartsPromptlyDespiteASilentGateway(t *testing.T) {
 }
 
 func TestSlowWatcherResumesAfterItsQueueOverflowed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		watcher := f.startWatch(client.WatchOptions{})
 		var expected []client.Revision
@@ -90,7 +90,7 @@ func TestSlowWatcherResumesAfterItsQueueOverflowed(t *testing.T) {
 }
 
 func TestWatchResumesFromACursor(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		first := f.startWatch(client.WatchOptions{Locks: true})
 		result := startCall(func() error { return getError(first.Next(f.getContext())) })

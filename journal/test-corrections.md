@@ -73,3 +73,27 @@ flipped during Pebble's first reads), `20825e6` (a data race) and `0a78116` (SIG
 The watch example of `docs/http-api.md` now shows only its first six lines. On a slow machine the periodic
 `id` of an idle stream arrived within its 3 s, and the transcript did not match. The review found that this dropped a
 check, that no extra event follows a replay, so `TestWatchResumesAfterWholeRevisions` now makes it.
+
+## A crash of the race detector on virtual time
+
+One of 22 runs of `go test -race ./client` ended with a register dump. Go 1.26.8 runs a `synctest` timer that is already due
+on the calling thread (`timer.modify`, `timer.maybeRunChan`), and `unlockAndRun` gives all such threads one race context.
+The crash did not recur in six more runs, so the evidence is indirect: a runtime patched with a counter found two threads in that
+function 39 times in two runs of the client's tests, and a program without any lockcell code crashes with a register dump too.
+
+| Eight goroutines that repeat | Failures in 10 runs | With `GOMAXPROCS=1` |
+|---|---|---|
+| `AfterFunc` with a delay of 0 | 10 | 0 |
+| `AfterFunc` with 1 ns | 0 | 0 |
+| A receive from a 1 ns timer that has expired | 2 | 0 |
+
+The last row rules out the first idea, a minimum delay in `clientpool`. `virtualtime.RunTest` instead sets `GOMAXPROCS` to 1,
+only under the race detector and only for these tests. The counter then found no overlap, and the detector still reports a
+write moved outside the pool's mutex. A fault that needs parallel threads is left to the run without `-race`: with its fix
+removed, `TestPacedRequestsStayInsideTheirBatch` fails 9 of 10 times there, and 0 of 10 with `-race`.
+
+## The simulator's and the Python client's tests (df79fe7, f047928)
+
+Both are as strict as before. `TestDelayedMessageKeepsTheNewLearner` fails with its fix removed, and the Python test has its
+original assertions. `TestSnapshotTransferSurvivesASlowSyncOfTheReceiver`, whose setup moved to a helper function, fails
+without keepalives.

@@ -3,17 +3,17 @@ package cache_test
 import (
 	"bytes"
 	"testing"
-	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/client/cache"
 	"github.com/rookline/lockcell/internal/clienttest"
+	"github.com/rookline/lockcell/internal/virtualtime"
 )
 
 func TestCacheValidatesEveryReadAndEvictsTheLeastRecent(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		const fileSizeBytes, maxBytes = 10_000, 25_000
 		cell := clienttest.StartCell(t)
 		reader, _ := cell.Connect(client.Config{})

@@ -12,12 +12,13 @@ import (
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/client/election"
 	"github.com/rookline/lockcell/internal/clienttest"
+	"github.com/rookline/lockcell/internal/virtualtime"
 )
 
 const path = "/leader"
 
 func TestLeadershipMovesAfterAPartitionAndAResignation(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		cell := clienttest.StartCell(t)
 		steps, observed := make(chan string, 100), make(chan string, 100)
 		startCandidate := func(name string) (*clienttest.Network, context.CancelFunc) {
@@ -64,7 +65,7 @@ func TestLeadershipMovesAfterAPartitionAndAResignation(t *testing.T) {
 }
 
 func TestRunResignsWithTheResultOfLead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		candidate, _ := clienttest.StartCell(t).Connect(client.Config{})
 		expected := errors.New("lead failed")
 		err := election.Run(t.Context(), candidate, election.Config{Path: path}, func(context.Context, *client.Lock) error { return expected })

@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -19,6 +18,7 @@ import (
 	"github.com/rookline/lockcell/client/election"
 	"github.com/rookline/lockcell/client/shards"
 	"github.com/rookline/lockcell/internal/clienttest"
+	"github.com/rookline/lockcell/internal/virtualtime"
 )
 
 const (
@@ -132,7 +132,7 @@ func (g *group) findCoordinator() int {
 }
 
 func TestJoinAndDrainMoveOnlyOneShare(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		g := newGroup(t, 60)
 		g.addWorkers(4)
 		g.requireBalance(4)
@@ -147,7 +147,7 @@ func TestJoinAndDrainMoveOnlyOneShare(t *testing.T) {
 }
 
 func TestShardIsHandedOverOnlyAfterItsHandlerReturned(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		g := newGroup(t, 10)
 		g.stopDelay = 30 * time.Second
 		g.addWorkers(2)
@@ -162,7 +162,7 @@ func TestShardIsHandedOverOnlyAfterItsHandlerReturned(t *testing.T) {
 }
 
 func TestShardsMoveAfterTheLeaseEvenIfTheCoordinatorCrashesToo(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		g := newGroup(t, 60)
 		g.addWorkers(6)
 		g.requireBalance(6)
@@ -185,7 +185,7 @@ func TestShardsMoveAfterTheLeaseEvenIfTheCoordinatorCrashesToo(t *testing.T) {
 }
 
 func TestGroupRecoversWhenEveryCandidateCrashes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		g := newGroup(t, 20)
 		g.addWorkers(3)
 		g.addWorkers(2)
@@ -198,7 +198,7 @@ func TestGroupRecoversWhenEveryCandidateCrashes(t *testing.T) {
 }
 
 func TestWorkersRecoverFromPartitionOutageAndRestore(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		g := newGroup(t, 30)
 		g.addWorkers(3)
 		g.workers[0].network.Refuse(g.cell.Endpoints...)
@@ -222,7 +222,7 @@ func TestWorkersRecoverFromPartitionOutageAndRestore(t *testing.T) {
 }
 
 func TestJoinRejectsSettingsThatDifferFromTheGroup(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		g := newGroup(t, 10)
 		g.addWorkers(1)
 		for _, config := range []shards.Config{
@@ -240,7 +240,7 @@ func TestJoinRejectsSettingsThatDifferFromTheGroup(t *testing.T) {
 }
 
 func TestLoadIsProportionalToMoves(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		workerCount := *scaleWorkerCount
 		g := newGroup(t, workerCount*10/3)
 		g.addWorkers(workerCount)

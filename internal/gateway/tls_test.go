@@ -4,7 +4,6 @@ import (
 	"crypto/tls"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/pki"
 	"github.com/rookline/lockcell/internal/pki/pkitest"
+	"github.com/rookline/lockcell/internal/virtualtime"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
@@ -73,7 +73,7 @@ func TestRemovingAnAuthorityClosesItsConnections(t *testing.T) {
 }
 
 func TestHandshakeStormIsPacedAndItsExcessRefusedAtOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		limiter, start := handshakeLimiter{rate.NewLimiter(100, 1)}, time.Now()
 		var admittedCount, refusedCount atomic.Int64
 		for range 1000 {

@@ -10,13 +10,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/pki"
 	"github.com/rookline/lockcell/internal/pki/pkitest"
+	"github.com/rookline/lockcell/internal/virtualtime"
 )
 
 // runHandshake returns the server's view of a connection and the client's error.
@@ -78,7 +78,7 @@ func TestRoles(t *testing.T) {
 
 func TestSessionsDoNotOutliveTheirAuthorityOrCertificate(t *testing.T) {
 	for _, change := range []string{"server removes the CA", "client removes the CA", "certificates expire"} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			first, second := pkitest.NewAuthority(t), pkitest.NewAuthority(t)
 			serverFiles, clientFiles := first.Issue("r1", pki.RoleReplica), first.Issue("alice", pki.RoleClient)
 			server, client := load(t, serverFiles).GatewayConfig(), load(t, clientFiles).ClientConfig()
@@ -105,7 +105,7 @@ func TestSessionsDoNotOutliveTheirAuthorityOrCertificate(t *testing.T) {
 }
 
 func TestMismatchedPairIsLoggedOnceAndIgnored(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		authority := pkitest.NewAuthority(t)
 		files, next := authority.Issue("alice", pki.RoleClient), authority.Issue("bob", pki.RoleClient)
 		var log strings.Builder

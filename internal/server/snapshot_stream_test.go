@@ -7,12 +7,12 @@ import (
 	"net"
 	"os"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/storage"
+	"github.com/rookline/lockcell/internal/virtualtime"
 )
 
 var streamedState = bytes.Repeat([]byte("state"), 1<<20)
@@ -20,7 +20,7 @@ var streamedState = bytes.Repeat([]byte("state"), 1<<20)
 // runTransfer accepts the header, calls receive and returns the sender's result, in virtual time.
 func runTransfer(t *testing.T, sendsProgress bool, receive func(*testing.T, *acknowledgingReader)) (err error) {
 	t.Helper()
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		sender, receiver := net.Pipe()
 		defer receiver.Close()
 		require.NoError(t, sender.SetWriteDeadline(time.Now().Add(snapshotIdleTimeout))) // As after the header.

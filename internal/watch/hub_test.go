@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/virtualtime"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
@@ -116,7 +117,7 @@ func (r *recorder) requireComplete(t *testing.T, history []*wire.Event) {
 func TestEveryWatchSeesItsEventsInOrder(t *testing.T) {
 	paths := []string{"/", "/a", "/ab", "/a/b", "/a/b/c", "/a/lock", "/lock", "/rare"}
 	for seed := range uint64(10) {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			random, replica := rand.New(rand.NewPCG(seed, 0)), startReplica(t)
 			subscribers := []*Subscriber{replica.NewSubscriber(), replica.NewSubscriber(), replica.NewSubscriber()}
 			var recorders []*recorder
@@ -148,7 +149,7 @@ func TestEveryWatchSeesItsEventsInOrder(t *testing.T) {
 }
 
 func TestBlockedSubscriberIsBoundedAndLearnsOfCompaction(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		replica, unblocked := startReplica(t), make(chan struct{})
 		everything, slowSubscriber := Selector{Path: "/", Recursive: true}, replica.NewSubscriber()
 		var slowWatches []*recorder
@@ -177,7 +178,7 @@ func TestBlockedSubscriberIsBoundedAndLearnsOfCompaction(t *testing.T) {
 }
 
 func TestLargeBacklogIsSplitBetweenRevisions(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		replica, longPath := startReplica(t), "/"+strings.Repeat("x", wire.MaxPathBytes-1)
 		r := startRecorder(replica.NewSubscriber(), Selector{Path: longPath}, 0, func() {})
 		synctest.Wait()
@@ -191,7 +192,7 @@ func TestLargeBacklogIsSplitBetweenRevisions(t *testing.T) {
 }
 
 func TestResumingWatchesShareReadsOfTheStoredHistory(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		replica := startReplica(t)
 		for index := range 5000 {
 			replica.store(fmt.Sprint("/file/", index%200))
