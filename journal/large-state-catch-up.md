@@ -30,6 +30,10 @@ nothing, and the next check truncates again. The first rule retained no log at a
 With 1 GiB free and a state of a few kilobytes, a backup then received snapshots without end, each out of date on arrival
 (`TestBackupCatchesUpWithLessFreeSpaceThanTheReserve`). The log may now always use a quarter of what is left.
 
+The limit was first passed to `Truncate` as the size to retain, which rounds up to a record. An excess smaller than the oldest
+record then stayed for good, and `TestLogRetentionYieldsWhenTheDiskIsNearlyFull` failed by 4 KB whenever the segments' sizes
+happened to produce one. The limit now rounds down, and the test also has an excess of one byte.
+
 ## Transfer
 
 **Roofline.** The minimum of the link, the receiver's disk and the sender's limit of 268 MB/s: 100 to 200 s for 10 GB on the

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/rookline/lockcell/internal/consensus"
+	"github.com/rookline/lockcell/internal/raftlog"
 )
 
 // Retention says how much applied log a replica keeps for other members.
@@ -22,11 +23,21 @@ func TruncateLog(disk Disk, limits consensus.TruncationLimits, retention Retenti
 	for _, rule := range []struct{ index, retainBytes uint64 }{
 		{limits.Replicated, retention.MinBytes},
 		{limits.Snapshot, max(retention.MinBytes, retention.MinBytes+retention.StateBytes)}, // The sum can overflow.
-		{limits.Applied, retention.MaxBytes},
 	} {
 		index := min(rule.index, disk.Store().DurableIndex())
 		if err := disk.Log().Truncate(index, min(rule.retainBytes, retention.MaxBytes)); err != nil {
 			return fmt.Errorf("truncate the log to index %d: %w", index, err)
+		}
+	}
+	return enforceMaxLogSize(disk.Log(), min(limits.Applied, disk.Store().DurableIndex()), retention.MaxBytes)
+}
+
+// enforceMaxLogSize drops entries up to index until log has at most maxBytes. Truncate rounds retainBytes up
+// to a record boundary, so the margin below maxBytes doubles until it passes one.
+func enforceMaxLogSize(log raftlog.Log, index, maxBytes uint64) error {
+	for marginBytes := uint64(0); marginBytes <= maxBytes && log.SizeBytes() > maxBytes; marginBytes = 2*marginBytes + 1 {
+		if err := log.Truncate(index, maxBytes-marginBytes); err != nil {
+			return fmt.Errorf("truncate the log to %d bytes: %w", maxBytes, err)
 		}
 	}
 	return nil

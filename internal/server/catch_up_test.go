@@ -86,13 +86,17 @@ func TestLogRetentionYieldsWhenTheDiskIsNearlyFull(t *testing.T) {
 	}
 	require.Greater(t, fs.measureLogFiles(), uint64(writtenBytes))
 
-	usableBytes.Store(reservedBytes + capacityBytes)
-	celltest.WaitUntil(t, func() error {
-		if actual := fs.measureLogFiles(); actual > capacityBytes {
-			return fmt.Errorf("the log has %d bytes, expected at most %d", actual, capacityBytes)
-		}
-		return nil
-	})
+	requireLogShrinksTo := func(maxBytes uint64) {
+		usableBytes.Store(reservedBytes + maxBytes)
+		celltest.WaitUntil(t, func() error {
+			if actual := fs.measureLogFiles(); actual > maxBytes {
+				return fmt.Errorf("the log has %d bytes, expected at most %d", actual, maxBytes)
+			}
+			return nil
+		})
+	}
+	requireLogShrinksTo(capacityBytes)
+	requireLogShrinksTo(fs.measureLogFiles() - 1) // The excess is smaller than any entry.
 	require.Greater(t, fs.measureLogFiles(), uint64(capacityBytes/3), "the log keeps what fits")
 	waitForLog(t, replica, "the disk is nearly full")
 	replica.Stop()
