@@ -118,6 +118,7 @@ func (d *Database) verifyBlocks(ctx context.Context, path string, file vfs.File)
 		return err
 	}
 	defer table.Close()
+	// This skips value blocks. With the default comparer they hold only overwritten versions of a key.
 	return table.ValidateBlockChecksums()
 }
 
