@@ -46,6 +46,14 @@ Bugs 5 to 8 together failed 5 seeds in 15,000. Seeds 1 to 100,000 then passed (7
 a snapshot, 27,328 had a cold-start vote on a rolled-back disk and 15,679 sent a read to a deposed primary; 1.7% left the
 fault model and ended early. Bug 10 showed only in the second 100,000, in 3 seeds. After its fix, 20,000 new seeds passed.
 
+11. **A delivered snapshot blocked its replacement for 2 minutes** (seeds 3015437 and 3073425 of 100,000 at 3c9dff7). Since
+    `large-state-catch-up.md`, a snapshot outlives its sender's term and waits until the current primary has committed its index.
+    In both seeds the sender lost its disk, and the successor's commit index was one below the snapshot's. It needed the receiver
+    to commit that entry, and the receiver refused its transfers because one was in progress. A snapshot whose index one
+    primary has not committed after 1 s of heartbeats is now discarded. Installing it would save a transfer, but heartbeats do not
+    show that the primary's log holds the entry, and after a rollback it may not. Discarding it at once would waste a transfer
+    in a failover whose first commit is a round trip away.
+
 ## Testing the simulation
 
 Random seeds caught all 14 deliberate bugs at once, but that flattered them: the vote from an empty disk showed only as a

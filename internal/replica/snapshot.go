@@ -11,7 +11,8 @@ import (
 // snapshotConfirmationTimeout is how long a received snapshot waits under one primary for a majority's
 // checksum. A majority that disagrees makes that primary resign within three checksumReportIntervals.
 // After the timeout no majority exists that could tell which state is correct, as in a cell of three
-// with one member down, and the snapshot is installed unconfirmed.
+// with one member down, and the snapshot is installed unconfirmed. The same timeout limits the wait for
+// that primary to commit the snapshot's index.
 const snapshotConfirmationTimeout = time.Second
 
 // SnapshotDecision says what happens to a received snapshot.
@@ -58,13 +59,17 @@ func (c *Core) OfferSnapshot(position state.Position) SnapshotDecision {
 	if s.waitTerm != c.Term() || c.Primary() == "" {
 		s.waitTerm, s.waitingSince = c.Term(), c.now
 	}
-	isConfirmed := s.confirmedIndex >= position.Index
+	isConfirmed, isCommitted := s.confirmedIndex >= position.Index, c.IsCommittedAtPrimary(position.Index)
+	hasTimedOut := s.heartbeatAt-s.waitingSince >= snapshotConfirmationTimeout
 	switch {
 	case c.IsPrimary():
 		return SnapshotRefused
 	case !isConfirmed && s.verifiedIndex >= position.Index:
 		return SnapshotRefused // The sender may have been deposed over its checksum. Its successor's is confirmed.
-	case !c.IsCommittedAtPrimary(position.Index), !isConfirmed && s.heartbeatAt-s.waitingSince < snapshotConfirmationTimeout:
+	case !isCommitted && hasTimedOut:
+		// The primary may need this replica to commit anything, and this snapshot blocks the primary's own.
+		return SnapshotRefused
+	case !isCommitted, !isConfirmed && !hasTimedOut:
 		return SnapshotDeferred
 	case c.StepSnapshot(consensus.CommittedEntry{Index: position.Index, Term: position.Term, Configuration: position.Metadata}):
 		return SnapshotAccepted

@@ -77,3 +77,31 @@ func TestSnapshotThatOutlastsTheSendersTermRestoresTheMajority(t *testing.T) {
 		s.requireSnapshotCount(1)
 	})
 }
+
+// The successor has stored the snapshot's last entry, but cannot commit it without the receiver.
+func TestSnapshotBeyondTheSuccessorsCommitIndexDoesNotBlockTheNextOne(t *testing.T) {
+	runScript(t, newSettingsWithoutRetention(3), func(s *simulation, hosts []*host) {
+		sender, receiver, successor := hosts[0], hosts[1], hosts[2]
+		allowSnapshots := s.dropMessages(selectRaftTypes(raftpb.MsgSnap), nil, receiver)
+		reconnect := s.dropMessages(isAnyMessage, nil, receiver)
+		s.writeFilesFor(time.Second, sender)
+		reconnect()
+		s.stopAtNextTransition("sending a snapshot")
+
+		snapshotIndex := successor.disk.log.LastIndex() + 1
+		s.sendOnce(sender, s.newPutRequest(filePaths[0]))
+		s.stopWhen("the successor stores an entry", func() bool { return successor.disk.log.LastIndex() >= snapshotIndex })
+		s.dropMessages(isAnyMessage, sender, successor)
+		s.stopWhen("the sender applies it", func() bool { return sender.getEngine().machine.Position().Index >= snapshotIndex })
+		allowSnapshots()
+		s.stopWhen("the transfer starts", func() bool { return receiver.getEngine().isReceivingSnapshot })
+		s.runFor(maxSnapshotTransferTime)
+		sender.cutPower()
+
+		s.stopWhen("the successor is elected", successor.isPrimary)
+		s.requireTrue(successor.getEngine().core.CommitIndex() < snapshotIndex && receiver.getEngine().isReceivingSnapshot,
+			"a snapshot beyond the successor's commit index is waiting")
+		s.writeFile(successor)
+		s.requireSnapshotCount(1)
+	})
+}
