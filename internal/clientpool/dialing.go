@@ -124,6 +124,10 @@ func (p *Pool) getDialReason(now time.Duration) dialReason {
 // maybeDial starts a dial if one is due, and returns when to check again.
 func (p *Pool) maybeDial(now time.Duration) time.Duration {
 	reason := p.getDialReason(now)
+	if min(reason, p.schedule.reason) == reasonAllStalled && max(reason, p.schedule.reason) == reasonOnlyPrimary && p.selectStreamTarget(now).status.GetStale() {
+		// Gateways that refuse open reads and relay calls alternate between these reasons, which must not postpone the dial.
+		reason = p.schedule.reason
+	}
 	if reason != p.schedule.reason {
 		if p.schedule.reason == reasonNoneServing || p.schedule.reason == reasonAllStalled {
 			p.schedule.retainConnections(now)

@@ -47,7 +47,7 @@ func (p *Pool) maintainConnections(now time.Duration) {
 	wakeTime := min(p.maybeDial(now), p.schedule.rebalanceAt)
 	p.retireExtraConnections(now)
 	for _, c := range p.connections {
-		if c.getRank(now) > p.active.getRank(now) {
+		if p.shouldStreamsLeave(c, now) {
 			for _, stream := range c.streams {
 				stream.scheduleMove(now)
 			}

@@ -83,7 +83,7 @@ func (s *Stream) Receive(ctx context.Context) (*wire.Response, *Failure) {
 				return nil, &Failure{Outcome: clientcore.Rejected, Reply: rejection}
 			}
 			p.waitUnlocked(ctx, s.scope, p.getChangeSignal(), nil)
-		case s.connection != nil && s.connection.getRank(now) <= p.active.getRank(now):
+		case s.connection != nil && !p.shouldStreamsLeave(s.connection, now):
 			s.reopenAt = 0
 		default:
 			s.cancelRead()
@@ -119,7 +119,7 @@ func (s *Stream) open(ctx context.Context, now time.Duration) {
 	} else {
 		s.moveBackoff = min(max(moveBackoffFactor*s.moveBackoff-(now-s.openedAt), 0)+minMoveBackoff, maxMoveBackoff)
 	}
-	s.connection, s.ctx, s.request, s.openedAt, s.reopenAt = p.active, ctx, s.newRequest(), now, 0
+	s.connection, s.ctx, s.request, s.openedAt, s.reopenAt = p.selectStreamTarget(now), ctx, s.newRequest(), now, 0
 	s.request.Tag = p.allocateTag()
 	s.connection.streams[s.request.Tag] = s
 	s.observedOpenedAt = p.observeSend(s.connection, SendEvent{Context: ctx, Request: s.request, Reason: reason})
@@ -164,17 +164,39 @@ func (s *Stream) scheduleRetry(reply *wire.Error, now time.Duration) {
 // handleLoss processes the end of the read at its gateway.
 func (s *Stream) handleLoss(loss *wire.Error, now time.Duration) {
 	s.detach()
-	s.lastError, s.reopenAt = loss, s.getMoveTime(lostMoveDelay, now)
+	// A read that is not open delivers nothing, so its backoff is bounded more tightly than that of a move.
+	s.lastError, s.reopenAt = loss, min(s.getMoveTime(lostMoveDelay, now), now+s.pool.addMoveJitter(avoidedMoveDelay))
 	wakeup.Notify(s.signal)
 }
 
-// scheduleMove makes the read leave its connection, whose rank is worse than the active one's.
+// selectStreamTarget returns the connection for an open read. A relaying gateway delivers events late or
+// refuses the read, so one that is only slow to answer calls is better.
+func (p *Pool) selectStreamTarget(now time.Duration) *connection {
+	best := p.active
+	for _, c := range p.connections {
+		if c.getRank(now) <= rankStalled && c.isMoreCurrentThan(best) {
+			best = c
+		}
+	}
+	return best
+}
+
+func (c *connection) isMoreCurrentThan(other *connection) bool {
+	return other.status.GetRelaying() && !c.status.GetRelaying() || other.status.GetStale() && !c.status.GetStale()
+}
+
+func (p *Pool) shouldStreamsLeave(c *connection, now time.Duration) bool {
+	connectionRank := c.getRank(now)
+	// In a congested cell the backups stall and lag in turn. One that is stale or has no primary ends its open reads.
+	if p.pacer.interval >= congestionDelay && (connectionRank == rankRelaying || connectionRank == rankStalled) && !c.status.GetIsPrimary() {
+		return false
+	}
+	return connectionRank > p.selectStreamTarget(now).getRank(now)
+}
+
+// scheduleMove makes the read leave its connection, for which shouldStreamsLeave holds.
 func (s *Stream) scheduleMove(now time.Duration) {
 	if s.reopenAt != 0 {
-		return
-	}
-	// In a congested cell the backups stall in turn. One that lags or has no primary ends its open reads.
-	if s.pool.pacer.interval >= congestionDelay && s.connection.getRank(now) == rankStalled && !s.connection.status.GetIsPrimary() {
 		return
 	}
 	if connectionRank := s.connection.getRank(now); connectionRank == rankAvoided || connectionRank == rankRetired {

@@ -7,6 +7,8 @@ import "time"
 const (
 	maxApplyLag       = 400 * time.Millisecond
 	recoveredApplyLag = 50 * time.Millisecond
+	// staleApplyLag is the lag beyond which a watch is better ended than served late.
+	staleApplyLag = 2 * time.Second
 )
 
 // lagMonitor times how long the cell's commits take to be applied here, one sample at a time.
@@ -14,6 +16,7 @@ type lagMonitor struct {
 	sampleIndex uint64
 	sampledAt   time.Duration
 	isCurrent   bool
+	isStale     bool
 }
 
 func (n *Node) measureLag() {
@@ -23,13 +26,18 @@ func (n *Node) measureLag() {
 	}
 	waited := n.now - lag.sampledAt
 	if waited > maxApplyLag {
-		lag.isCurrent = false
+		lag.isCurrent, lag.isStale = false, lag.isStale || waited > staleApplyLag
 	}
 	if n.progress.appliedIndex >= lag.sampleIndex {
 		lag.isCurrent = lag.isCurrent || lag.sampleIndex != 0 && waited <= recoveredApplyLag+n.options.Timing.HeartbeatInterval
+		lag.isStale = waited > staleApplyLag
 		lag.sampleIndex, lag.sampledAt = max(n.detector.primaryCommit, n.progress.commitIndex), n.now
 	}
 }
 
 // IsLagging reports whether the local state is too far behind the cell to serve requests promptly.
 func (n *Node) IsLagging() bool { return !n.lag.isCurrent }
+
+// IsStale reports whether a lagging replica is recovering or seconds behind. Under overload all backups lag
+// a little, and must still deliver events.
+func (n *Node) IsStale() bool { return !n.IsCaughtUp() || n.lag.isStale }

@@ -33,7 +33,7 @@ func (s *Service) SetStatus(status *wire.GatewayStatus) {
 	}
 	s.status.Store(status)
 	s.handshakes.setStatus(status)
-	s.trackOutageLocked(!status.Serving || status.Relaying)
+	s.trackOutageLocked(!status.Serving || status.Stale)
 	wakeup.Notify(s.statusChanged)
 }
 
@@ -63,7 +63,7 @@ func (s *Service) trackOutageLocked(isOutage bool) {
 }
 
 func newOutageError() *wire.Error {
-	return wire.NewError(wire.Code_UNAVAILABLE, "this replica has had no primary or has lagged for over %s", openReadOutageTimeout)
+	return wire.NewError(wire.Code_UNAVAILABLE, "this replica has had no primary or has been far behind for over %s", openReadOutageTimeout)
 }
 
 func (s *Service) runStatusPushes() {

@@ -18,8 +18,9 @@ func (c *Core) updateView() {
 		Primary: c.Primary(), Term: c.Term(), Lagging: c.IsLagging() && c.primary == nil,
 		LeaseClock: c.getLeaseClock().Truncate(viewClockStep),
 	}
+	view.Stale = view.Lagging && c.IsStale()
 	if c.StopReason() != nil {
-		view = router.View{Lagging: true}
+		view = router.View{Lagging: true, Stale: true}
 	}
 	if view != c.view {
 		c.view = view

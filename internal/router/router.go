@@ -43,6 +43,8 @@ type View struct {
 	Term    uint64
 	// Lagging says that the local state is too far behind to wait for.
 	Lagging bool
+	// Stale says that a lagging state is also too far behind for open reads.
+	Stale bool
 	// LeaseClock is a recent lower bound of the primary's lease clock.
 	LeaseClock time.Duration
 }

@@ -81,7 +81,7 @@ func (e *engine) run() error {
 	e.stop(e.runCore())
 
 	s.engine.Store(nil)
-	e.SetView(router.View{Lagging: true})
+	e.SetView(router.View{Lagging: true, Stale: true})
 	e.workers.Wait()
 	e.snapshots.close()
 	return context.Cause(e.ctx)

@@ -19,8 +19,8 @@ type routerEvent struct {
 
 // gatewayState is the comparable form of wire.GatewayStatus.
 type gatewayState struct {
-	cellID                                 uint64
-	serving, isPrimary, relaying, draining bool
+	cellID                                        uint64
+	serving, isPrimary, relaying, stale, draining bool
 }
 
 func (s *server) postToRouter(run func(*router.Router)) { s.routerInbox.put(routerEvent{run: run}) }
@@ -56,7 +56,7 @@ func (s *server) runRouter(ctx context.Context) {
 		}
 		r.Flush()
 		serving := view.Primary != "" || now < notice.dueAt
-		if current := (gatewayState{s.cellID.Load(), serving, view.Primary == s.config.Name, view.Lagging, s.retiring.Load()}); current != published {
+		if current := (gatewayState{s.cellID.Load(), serving, view.Primary == s.config.Name, view.Lagging, view.Stale, s.retiring.Load()}); current != published {
 			published = current
 			s.publishStatus(current)
 		}
@@ -66,7 +66,7 @@ func (s *server) runRouter(ctx context.Context) {
 func (s *server) publishStatus(current gatewayState) {
 	s.service.SetStatus(&wire.GatewayStatus{
 		Name: s.config.Name, CellId: current.cellID, Serving: current.serving, IsPrimary: current.isPrimary,
-		Relaying: current.relaying, Draining: current.draining,
+		Relaying: current.relaying, Stale: current.stale, Draining: current.draining,
 	})
 }
 

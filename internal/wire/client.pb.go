@@ -576,7 +576,9 @@ type GatewayStatus struct {
 	// True while the gateway lags and relays every request to the primary.
 	Relaying bool `protobuf:"varint,5,opt,name=relaying,proto3" json:"relaying,omitempty"`
 	// True for the second or two before a planned stop, in which clients should move gradually.
-	Draining      bool `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
+	Draining bool `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
+	// True while a relaying gateway is recovering or over 2 s behind. It then ends and refuses open reads.
+	Stale         bool `protobuf:"varint,7,opt,name=stale,proto3" json:"stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -649,6 +651,13 @@ func (x *GatewayStatus) GetRelaying() bool {
 func (x *GatewayStatus) GetDraining() bool {
 	if x != nil {
 		return x.Draining
+	}
+	return false
+}
+
+func (x *GatewayStatus) GetStale() bool {
+	if x != nil {
+		return x.Stale
 	}
 	return false
 }
@@ -5005,7 +5014,7 @@ const file_client_proto_rawDesc = "" +
 	"\vServerHello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x122\n" +
 	"\x06status\x18\x02 \x01(\v2\x1a.lockcell.v1.GatewayStatusR\x06status\x12(\n" +
-	"\x05error\x18\x03 \x01(\v2\x12.lockcell.v1.ErrorR\x05error\"\xad\x01\n" +
+	"\x05error\x18\x03 \x01(\v2\x12.lockcell.v1.ErrorR\x05error\"\xc3\x01\n" +
 	"\rGatewayStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\x06R\x06cellId\x12\x18\n" +
@@ -5013,7 +5022,8 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"is_primary\x18\x04 \x01(\bR\tisPrimary\x12\x1a\n" +
 	"\brelaying\x18\x05 \x01(\bR\brelaying\x12\x1a\n" +
-	"\bdraining\x18\x06 \x01(\bR\bdraining\"\x94\x0e\n" +
+	"\bdraining\x18\x06 \x01(\bR\bdraining\x12\x14\n" +
+	"\x05stale\x18\a \x01(\bR\x05stale\"\x94\x0e\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12&\n" +
 	"\x02id\x18\x02 \x01(\v2\x16.lockcell.v1.RequestIdR\x02id\x12<\n" +
