@@ -110,3 +110,20 @@ func TestWatchResumesFromACursor(t *testing.T) {
 		requireClass(t, err, client.ErrRejected, client.ErrHistoryCompacted)
 	})
 }
+
+func TestWatchIsServedWhileEveryGatewayLags(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		f := newFixture(t)
+		watcher, err := f.Watch(f.getContext(), "/a", client.WatchOptions{})
+		require.NoError(t, err)
+		defer watcher.Close()
+		result := startCall(func() error { return getError(watcher.Next(f.newContext(12 * time.Second))) })
+		_, standbys := f.recorder.GetConnections()
+		for _, endpoint := range f.cell.Endpoints {
+			f.cell.SetStatus(endpoint, &wire.GatewayStatus{Serving: true, Relaying: true, Stale: endpoint != standbys[0]})
+		}
+		time.Sleep(10 * time.Second)
+		f.putFile("/a", "")
+		require.NoError(t, <-result)
+	})
+}

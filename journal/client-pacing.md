@@ -47,7 +47,7 @@ exposed three faults of the first pacer: 8 s to leave two isolated gateways, a r
 redials of connections that it had just retired.
 
 **Bounds.** A review found four more faults, each reproduced on virtual time in `client/pacing_test.go`. The fixes leave the
-values for the default lease unchanged, and were not run behind the token bucket.
+values for the default lease unchanged, and the client then passed one run at 14,000 and four of four at 9,000.
 
 | Fault | Fix |
 |---|---|
@@ -59,4 +59,5 @@ values for the default lease unchanged, and were not run behind the token bucket
 **Not built.** Pacing that the gateway directs would react within tens of milliseconds instead of a second, but would also
 engage in ordinary failovers. A longer silence timeout after failed elections was unnecessary once the links drained.
 
-**Limit.** At 9,000 packets a second, which is below the fault-free demand of two gateways, some runs still put sessions in jeopardy.
+**Limit.** At 9,000 packets a second, which is below the fault-free demand of two gateways, two of the last ten runs put sessions in
+jeopardy. [Bulk transfers](pacing-bulk-transfers.md) has the cost for a single client.
