@@ -20,17 +20,21 @@ const (
 )
 
 // Each kind of request has a lane with its own queue and window, so that none can starve another:
-// renewals pass a mass shutdown's releases, and small requests pass a bulk import.
+// renewals pass a mass shutdown's releases, the relayed reads that start lock waits and watches pass an
+// overload, and small requests pass a bulk import.
 const (
 	laneRenewals = iota
 	laneReleases
+	laneOpenReads
 	laneSmall
 	laneLarge
 	laneCount
 )
 
 // windowBytes bounds the unanswered requests of each lane, and so the primary's single queue.
-var windowBytes = [laneCount]int{laneRenewals: 2 << 20, laneReleases: 256 << 10, laneSmall: 1 << 20, laneLarge: 1 << 20}
+var windowBytes = [laneCount]int{
+	laneRenewals: 2 << 20, laneReleases: 256 << 10, laneOpenReads: 256 << 10, laneSmall: 1 << 20, laneLarge: 1 << 20,
+}
 
 type lane struct {
 	queue     []*Call
@@ -72,6 +76,8 @@ func chooseLane(call *Call) int {
 		return laneRenewals
 	case call.Request.HasPriority():
 		return laneReleases
+	case call.Request.GetWaitLock() != nil || call.Request.GetGetUsage() != nil:
+		return laneOpenReads
 	case call.sizeBytes < largeRequestBytes:
 		return laneSmall
 	default:
