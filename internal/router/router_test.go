@@ -211,6 +211,17 @@ func TestRenewalOvertakesWritesThatExceedTheWindow(t *testing.T) {
 	require.Equal(t, []uint64{3}, f.takeSentTokens())
 }
 
+func TestRelayedLockWaitOvertakesRequestsThatExceedTheWindow(t *testing.T) {
+	f := newFixture(t, View{Primary: "primary", Lagging: true})
+	writeCount := 4 * windowBytes[laneSmall] / largeRequestBytes
+	for range writeCount {
+		f.submit(newWrite(largeRequestBytes / 2))
+	}
+	require.Less(t, len(f.takeSentTokens()), writeCount)
+	wait := f.submit(&wire.Request{Operation: &wire.Request_WaitLock{WaitLock: &wire.WaitLock{}}})
+	require.Equal(t, []uint64{wait.token}, f.takeSentTokens())
+}
+
 func TestReadNeedsAnIndexThatWasRequestedAfterItArrived(t *testing.T) {
 	f := newFixture(t, View{Primary: "primary"})
 	first, second := f.submit(newRead()), f.submit(newRead())
