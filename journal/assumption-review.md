@@ -41,6 +41,21 @@ Rejected options:
 | `UnmarshalVT` copies strings and bytes and `UnmarshalVTUnsafe` aliases them. Both keep unknown fields, merge a repeated operation, size a packed list by the bytes received, and do not validate UTF-8 | vtprotobuf v0.6.0, `client_vtproto.pb.go` |
 | The server bounds the TLS handshake, and clears the write deadline between requests | `net/http/server.go`, `conn.serve` |
 
+### Assumptions added after v0.1.0
+
+| Assumption | Source |
+|---|---|
+| A snapshot can be stepped in the name of the current primary, which accepts any index that continues in its log | `raft.go`, `restore` and the `MsgAppResp` case of `stepLeader` |
+| A truncation past a follower's position causes a snapshot, not a panic | `raft.go`, `maybeSendAppend`; `log.go`, `slice` |
+| Verifying another database's table uses no shared cache | Pebble `options.go`, `MakeReaderOptions` |
+| `AvailBytes` is what an unprivileged process can use | Pebble `vfs/disk_usage_linux.go` |
+| Both retransmission options survive `connect`. Timeouts are linear only for a thin stream. A delayed acknowledgement takes at most 40 ms or one round trip | A test socket; excerpts of Linux `tcp.c`, `tcp_timer.c` and `tcp_output.c` |
+| `MADV_POPULATE_WRITE` changes no content, and needs Linux 5.14 | `madvise(2)` |
+| A short nonblocking write to a socket pair is whole or `EAGAIN`, and `EPIPE` after the peer has closed | A test socket pair |
+
+One was wrong: `ValidateBlockChecksums` skips a table's value blocks. With the default comparer they hold only overwritten
+versions (`colblk_writer.go`), which no new reader can see, so the documentation was corrected and the code was not.
+
 ## Traced without finding a fault
 
 - Client, router and state machine together apply a write at most once, and report "not executed" only if that holds for

@@ -43,9 +43,27 @@ revisions by bipartite matching. A search such as Porcupine's was not tried: a r
 Not checked here: power loss (SIGKILL keeps unsynced writes), clock drift, the end of the grace period, TLS, ACLs, quotas,
 revocation, membership commands, restore, history compaction, the CLI, the Python client and the packages below `client/`.
 
+The changes after v0.1.0 add these promises. The audit has no rule for them, so other tests must check them.
+
+| Promise | Test |
+|---|---|
+| A congested cell gets batches, which endanger no short lease and end afterwards | `client/pacing_test.go` |
+| Replicas and clients can be upgraded in either order | `TestPacingWorksWithAGatewayThatRejectsBatches`; [two drills](pacing-bulk-transfers.md) |
+| The redials after the loss of a replica lose no session | `TestEveryConnectedSessionSurvivesAKillOfThePrimary` |
+| A backup that lags by less than 2 s serves watches and lock waits | `TestWatchIsServedWhileEveryGatewayLags`, which sets the status itself. Nothing tests the 2 s threshold |
+| The Python client refuses a forked process, and sends no plain data to a cell with TLS | `test_misuse.py` |
+| Set-aside data stays until the replica has caught up | `TestSetAsideDataStaysUntilTheReplicaHasCaughtUp` |
+| A backup replaces neither a newer one nor another file | `TestSaveReplacesOnlyAnEmptyFileOrABackupThatIsNotNewer` |
+| An empty variable removes no condition or request ID | `TestEmptyVariableRemovesNoGuard` |
+| `lock` loses no signal, and signals no reused process group | `internal/supervisor/holder_test.go` |
+| A drill deletes only its own files, and sends only a client's key | `TestOutputDirectoryLosesOnlyEarlierResults`, `TestOnlyAClientKeyIsSentToAgents` |
+| More log is retained for a lagging backup, and less on a full disk; a long snapshot completes | `catch_up_test.go` in `internal/sim` and `internal/server` |
+| A snapshot waits for a majority's checksum | `TestDivergedPrimaryDoesNotSpreadItsStateBySnapshot` |
+| A restarted primary is ready only after it has applied its log | `TestRestartedPrimaryIsNotReadyBeforeItHasAppliedItsAdmission` |
+
 ## Runs
 
-The machine had 8 cores and a load average of 50 to 115.
+The machine had 8 cores, and up to seed 9 a load average of 50 to 115. The later runs had six of the cores.
 
 | Seed | Minutes | Replica faults | Records | Result |
 |---|---|---|---|---|
@@ -54,6 +72,9 @@ The machine had 8 cores and a load average of 50 to 115.
 | 2, 4 | 3 each | 85 | 183,760 | No violation |
 | 5 | 4 | 68 | 172,786 | No violation |
 | 6 to 9, with the 20 ms master lease and the segment log | 4 each | 272 | 757,359 | No violation |
+| 303, 404, at 4d42f1a | 4 each | 173 | 839,318 | No violation |
+| 505, 606, at 0416903, at the same time | 4 each | 159 | 627,963 | No violation |
+| 707, at 2a418a5 | 4 | 78 | 357,871 | No violation |
 
 The checker's own tests give it 38 wrong histories, at least one for each rule. It also caught each of the ten deliberate
 bugs that were tried: `skip-gateway-request-id`, `client-deadline-from-receipt`, `skip-deduplication`, `read-before-apply`,
