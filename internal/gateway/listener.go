@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync"
 	"sync/atomic"
 
 	"github.com/rookline/lockcell/internal/pki"
@@ -22,8 +23,10 @@ const (
 // Serve runs the framed client protocol on listener, with mutual TLS unless credentials is nil.
 // It closes listener, and returns nil after Close.
 func (s *Service) Serve(listener net.Listener, credentials *pki.Credentials) error {
-	defer listener.Close()
-	stop := context.AfterFunc(s.ctx, func() { _ = listener.Close() })
+	// A second Close would return while the first still holds the port.
+	closeListener := sync.OnceFunc(func() { _ = listener.Close() })
+	defer closeListener()
+	stop := context.AfterFunc(s.ctx, closeListener)
 	defer stop()
 	var tlsConfig *tls.Config
 	if credentials != nil {
