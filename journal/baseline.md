@@ -34,3 +34,13 @@ with 3,000 workers and 100,000 files.
 | kill, one machine | 43, 32, 28 | 7.2, 7.7, 6.8 | 52, 51, 49 | 12, 13, 12 |
 
 Without faults the latency did not improve, and the cell's CPU fell from 6.2-6.5 to 5.5-5.7 cores.
+
+## Against `2a418a5`
+
+The same load, alternating, with one pair on each of three groups of machines.
+
+| Fault | p99, baseline (ms) | p99 after | Median outage, baseline (ms) | Outage after |
+|---|---|---|---|---|
+| none | 29, 110, 32 | 33, 35, 30 | | |
+| kill | 143, 166, 114 | 40, 131, 38 | 90, 76, 63 | 17, 18, 17 |
+| silent | 303, 239, 268 | 116, 128, 138 | 174, 180, 168 | 81, 87, 85 |
