@@ -142,6 +142,9 @@ func (m *Machine) applyBody(body *wire.Entry, gatewayNonce uint64, output *Outpu
 	if body.Initialize != nil {
 		m.initialize(body.Initialize.Floor)
 	}
+	if body.ColdStartFloor != 0 {
+		m.raiseCounters(body.ColdStartFloor)
+	}
 	if body.ExtendLeases {
 		m.extendLeases()
 	}

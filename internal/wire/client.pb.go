@@ -455,7 +455,7 @@ func (x Administer_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Administer_Action.Descriptor instead.
 func (Administer_Action) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{55, 0}
+	return file_client_proto_rawDescGZIP(), []int{56, 0}
 }
 
 type ClientHello struct {
@@ -699,6 +699,7 @@ type Request struct {
 	//	*Request_InitializeCell
 	//	*Request_Administer
 	//	*Request_SaveBackup
+	//	*Request_ConfirmDisk
 	Operation     isRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1016,6 +1017,15 @@ func (x *Request) GetSaveBackup() *SaveBackup {
 	return nil
 }
 
+func (x *Request) GetConfirmDisk() *ConfirmDisk {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_ConfirmDisk); ok {
+			return x.ConfirmDisk
+		}
+	}
+	return nil
+}
+
 type isRequest_Operation interface {
 	isRequest_Operation()
 }
@@ -1141,6 +1151,10 @@ type Request_SaveBackup struct {
 	SaveBackup *SaveBackup `protobuf:"bytes,52,opt,name=save_backup,json=saveBackup,proto3,oneof"`
 }
 
+type Request_ConfirmDisk struct {
+	ConfirmDisk *ConfirmDisk `protobuf:"bytes,53,opt,name=confirm_disk,json=confirmDisk,proto3,oneof"`
+}
+
 func (*Request_Transaction) isRequest_Operation() {}
 
 func (*Request_Acquire) isRequest_Operation() {}
@@ -1198,6 +1212,8 @@ func (*Request_InitializeCell) isRequest_Operation() {}
 func (*Request_Administer) isRequest_Operation() {}
 
 func (*Request_SaveBackup) isRequest_Operation() {}
+
+func (*Request_ConfirmDisk) isRequest_Operation() {}
 
 // RequestId identifies a mutation across retries. It has exactly one of three forms.
 type RequestId struct {
@@ -4506,6 +4522,53 @@ func (x *InitializeCell) GetFloor() uint64 {
 	return 0
 }
 
+// ConfirmDisk declares that the disk of the receiving replica is its latest, so that its vote counts
+// toward a bare majority. It needs no primary, and is answered by the replica's status.
+type ConfirmDisk struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Required if the data directory is a copy, or is known to be old.
+	AcceptDataLoss bool `protobuf:"varint,1,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ConfirmDisk) Reset() {
+	*x = ConfirmDisk{}
+	mi := &file_client_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmDisk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmDisk) ProtoMessage() {}
+
+func (x *ConfirmDisk) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmDisk.ProtoReflect.Descriptor instead.
+func (*ConfirmDisk) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *ConfirmDisk) GetAcceptDataLoss() bool {
+	if x != nil {
+		return x.AcceptDataLoss
+	}
+	return false
+}
+
 type Administer struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Action      Administer_Action      `protobuf:"varint,1,opt,name=action,proto3,enum=lockcell.v1.Administer_Action" json:"action,omitempty"`
@@ -4522,7 +4585,7 @@ type Administer struct {
 
 func (x *Administer) Reset() {
 	*x = Administer{}
-	mi := &file_client_proto_msgTypes[55]
+	mi := &file_client_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4534,7 +4597,7 @@ func (x *Administer) String() string {
 func (*Administer) ProtoMessage() {}
 
 func (x *Administer) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[55]
+	mi := &file_client_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4547,7 +4610,7 @@ func (x *Administer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Administer.ProtoReflect.Descriptor instead.
 func (*Administer) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{55}
+	return file_client_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Administer) GetAction() Administer_Action {
@@ -4594,7 +4657,7 @@ type SaveBackup struct {
 
 func (x *SaveBackup) Reset() {
 	*x = SaveBackup{}
-	mi := &file_client_proto_msgTypes[56]
+	mi := &file_client_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4606,7 +4669,7 @@ func (x *SaveBackup) String() string {
 func (*SaveBackup) ProtoMessage() {}
 
 func (x *SaveBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[56]
+	mi := &file_client_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4619,7 +4682,7 @@ func (x *SaveBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveBackup.ProtoReflect.Descriptor instead.
 func (*SaveBackup) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{56}
+	return file_client_proto_rawDescGZIP(), []int{57}
 }
 
 type BackupChunk struct {
@@ -4633,7 +4696,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_client_proto_msgTypes[57]
+	mi := &file_client_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4645,7 +4708,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[57]
+	mi := &file_client_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4658,7 +4721,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{57}
+	return file_client_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *BackupChunk) GetData() []byte {
@@ -4708,7 +4771,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_client_proto_msgTypes[58]
+	mi := &file_client_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4720,7 +4783,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[58]
+	mi := &file_client_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4733,7 +4796,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{58}
+	return file_client_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ReplicaStatus) GetName() string {
@@ -4850,7 +4913,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_client_proto_msgTypes[59]
+	mi := &file_client_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4862,7 +4925,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[59]
+	mi := &file_client_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4875,7 +4938,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{59}
+	return file_client_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *MemberStatus) GetName() string {
@@ -4941,7 +5004,7 @@ type ElectionTiming struct {
 
 func (x *ElectionTiming) Reset() {
 	*x = ElectionTiming{}
-	mi := &file_client_proto_msgTypes[60]
+	mi := &file_client_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4953,7 +5016,7 @@ func (x *ElectionTiming) String() string {
 func (*ElectionTiming) ProtoMessage() {}
 
 func (x *ElectionTiming) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[60]
+	mi := &file_client_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4966,7 +5029,7 @@ func (x *ElectionTiming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ElectionTiming.ProtoReflect.Descriptor instead.
 func (*ElectionTiming) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{60}
+	return file_client_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ElectionTiming) GetLastHeartbeatUnixNs() int64 {
@@ -5023,7 +5086,7 @@ const file_client_proto_rawDesc = "" +
 	"is_primary\x18\x04 \x01(\bR\tisPrimary\x12\x1a\n" +
 	"\brelaying\x18\x05 \x01(\bR\brelaying\x12\x1a\n" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x12\x14\n" +
-	"\x05stale\x18\a \x01(\bR\x05stale\"\x94\x0e\n" +
+	"\x05stale\x18\a \x01(\bR\x05stale\"\xd3\x0e\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12&\n" +
 	"\x02id\x18\x02 \x01(\v2\x16.lockcell.v1.RequestIdR\x02id\x12<\n" +
@@ -5064,7 +5127,8 @@ const file_client_proto_rawDesc = "" +
 	"administer\x183 \x01(\v2\x17.lockcell.v1.AdministerH\x00R\n" +
 	"administer\x12:\n" +
 	"\vsave_backup\x184 \x01(\v2\x17.lockcell.v1.SaveBackupH\x00R\n" +
-	"saveBackupB\v\n" +
+	"saveBackup\x12=\n" +
+	"\fconfirm_disk\x185 \x01(\v2\x18.lockcell.v1.ConfirmDiskH\x00R\vconfirmDiskB\v\n" +
 	"\toperation\"\xcc\x01\n" +
 	"\tRequestId\x12\x1d\n" +
 	"\n" +
@@ -5337,7 +5401,9 @@ const file_client_proto_rawDesc = "" +
 	"read_index\x18\x06 \x01(\x04R\treadIndex\"\v\n" +
 	"\tGetStatus\"&\n" +
 	"\x0eInitializeCell\x12\x14\n" +
-	"\x05floor\x18\x01 \x01(\x04R\x05floor\"\xab\x02\n" +
+	"\x05floor\x18\x01 \x01(\x04R\x05floor\"7\n" +
+	"\vConfirmDisk\x12(\n" +
+	"\x10accept_data_loss\x18\x01 \x01(\bR\x0eacceptDataLoss\"\xab\x02\n" +
 	"\n" +
 	"Administer\x126\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1e.lockcell.v1.Administer.ActionR\x06action\x12\x12\n" +
@@ -5431,7 +5497,7 @@ func file_client_proto_rawDescGZIP() []byte {
 }
 
 var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
 var file_client_proto_goTypes = []any{
 	(Code)(0),                 // 0: lockcell.v1.Code
 	(LockMode)(0),             // 1: lockcell.v1.LockMode
@@ -5495,12 +5561,13 @@ var file_client_proto_goTypes = []any{
 	(*Usage)(nil),             // 59: lockcell.v1.Usage
 	(*GetStatus)(nil),         // 60: lockcell.v1.GetStatus
 	(*InitializeCell)(nil),    // 61: lockcell.v1.InitializeCell
-	(*Administer)(nil),        // 62: lockcell.v1.Administer
-	(*SaveBackup)(nil),        // 63: lockcell.v1.SaveBackup
-	(*BackupChunk)(nil),       // 64: lockcell.v1.BackupChunk
-	(*ReplicaStatus)(nil),     // 65: lockcell.v1.ReplicaStatus
-	(*MemberStatus)(nil),      // 66: lockcell.v1.MemberStatus
-	(*ElectionTiming)(nil),    // 67: lockcell.v1.ElectionTiming
+	(*ConfirmDisk)(nil),       // 62: lockcell.v1.ConfirmDisk
+	(*Administer)(nil),        // 63: lockcell.v1.Administer
+	(*SaveBackup)(nil),        // 64: lockcell.v1.SaveBackup
+	(*BackupChunk)(nil),       // 65: lockcell.v1.BackupChunk
+	(*ReplicaStatus)(nil),     // 66: lockcell.v1.ReplicaStatus
+	(*MemberStatus)(nil),      // 67: lockcell.v1.MemberStatus
+	(*ElectionTiming)(nil),    // 68: lockcell.v1.ElectionTiming
 }
 var file_client_proto_depIdxs = []int32{
 	9,  // 0: lockcell.v1.ServerHello.status:type_name -> lockcell.v1.GatewayStatus
@@ -5533,58 +5600,59 @@ var file_client_proto_depIdxs = []int32{
 	60, // 27: lockcell.v1.Request.get_status:type_name -> lockcell.v1.GetStatus
 	51, // 28: lockcell.v1.Request.batch_boundary:type_name -> lockcell.v1.BatchBoundary
 	61, // 29: lockcell.v1.Request.initialize_cell:type_name -> lockcell.v1.InitializeCell
-	62, // 30: lockcell.v1.Request.administer:type_name -> lockcell.v1.Administer
-	63, // 31: lockcell.v1.Request.save_backup:type_name -> lockcell.v1.SaveBackup
-	13, // 32: lockcell.v1.Response.error:type_name -> lockcell.v1.Error
-	17, // 33: lockcell.v1.Response.transaction:type_name -> lockcell.v1.TransactionResult
-	34, // 34: lockcell.v1.Response.acquire:type_name -> lockcell.v1.AcquireResult
-	26, // 35: lockcell.v1.Response.renew:type_name -> lockcell.v1.RenewResult
-	31, // 36: lockcell.v1.Response.session:type_name -> lockcell.v1.SessionInfo
-	20, // 37: lockcell.v1.Response.file:type_name -> lockcell.v1.File
-	22, // 38: lockcell.v1.Response.directory:type_name -> lockcell.v1.Directory
-	40, // 39: lockcell.v1.Response.lock:type_name -> lockcell.v1.LockInfo
-	47, // 40: lockcell.v1.Response.watch:type_name -> lockcell.v1.WatchBatch
-	9,  // 41: lockcell.v1.Response.gateway_status:type_name -> lockcell.v1.GatewayStatus
-	43, // 42: lockcell.v1.Response.locks:type_name -> lockcell.v1.LockList
-	45, // 43: lockcell.v1.Response.lock_history:type_name -> lockcell.v1.LockHistory
-	32, // 44: lockcell.v1.Response.sessions:type_name -> lockcell.v1.SessionList
-	55, // 45: lockcell.v1.Response.acls:type_name -> lockcell.v1.AclList
-	59, // 46: lockcell.v1.Response.usage:type_name -> lockcell.v1.Usage
-	65, // 47: lockcell.v1.Response.status:type_name -> lockcell.v1.ReplicaStatus
-	64, // 48: lockcell.v1.Response.backup:type_name -> lockcell.v1.BackupChunk
-	0,  // 49: lockcell.v1.Error.code:type_name -> lockcell.v1.Code
-	15, // 50: lockcell.v1.Transaction.conditions:type_name -> lockcell.v1.Condition
-	16, // 51: lockcell.v1.Transaction.operations:type_name -> lockcell.v1.FileOperation
-	2,  // 52: lockcell.v1.Condition.kind:type_name -> lockcell.v1.Condition.Kind
-	3,  // 53: lockcell.v1.FileOperation.kind:type_name -> lockcell.v1.FileOperation.Kind
-	18, // 54: lockcell.v1.TransactionResult.files:type_name -> lockcell.v1.FileInfo
-	18, // 55: lockcell.v1.File.info:type_name -> lockcell.v1.FileInfo
-	23, // 56: lockcell.v1.Directory.entries:type_name -> lockcell.v1.DirectoryEntry
-	18, // 57: lockcell.v1.DirectoryEntry.info:type_name -> lockcell.v1.FileInfo
-	31, // 58: lockcell.v1.SessionList.sessions:type_name -> lockcell.v1.SessionInfo
-	1,  // 59: lockcell.v1.Acquire.mode:type_name -> lockcell.v1.LockMode
-	11, // 60: lockcell.v1.CancelAcquire.acquire_id:type_name -> lockcell.v1.RequestId
-	41, // 61: lockcell.v1.LockInfo.holders:type_name -> lockcell.v1.LockClaim
-	41, // 62: lockcell.v1.LockInfo.waiters:type_name -> lockcell.v1.LockClaim
-	1,  // 63: lockcell.v1.LockClaim.mode:type_name -> lockcell.v1.LockMode
-	40, // 64: lockcell.v1.LockList.locks:type_name -> lockcell.v1.LockInfo
-	48, // 65: lockcell.v1.LockHistory.events:type_name -> lockcell.v1.Event
-	48, // 66: lockcell.v1.WatchBatch.events:type_name -> lockcell.v1.Event
-	4,  // 67: lockcell.v1.Event.type:type_name -> lockcell.v1.Event.Type
-	5,  // 68: lockcell.v1.Event.cause:type_name -> lockcell.v1.Event.Cause
-	1,  // 69: lockcell.v1.Event.mode:type_name -> lockcell.v1.LockMode
-	52, // 70: lockcell.v1.SetAcl.rule:type_name -> lockcell.v1.AclRule
-	52, // 71: lockcell.v1.AclList.rules:type_name -> lockcell.v1.AclRule
-	56, // 72: lockcell.v1.SetLimits.limits:type_name -> lockcell.v1.Limits
-	56, // 73: lockcell.v1.Usage.limits:type_name -> lockcell.v1.Limits
-	6,  // 74: lockcell.v1.Administer.action:type_name -> lockcell.v1.Administer.Action
-	66, // 75: lockcell.v1.ReplicaStatus.members:type_name -> lockcell.v1.MemberStatus
-	67, // 76: lockcell.v1.ReplicaStatus.election:type_name -> lockcell.v1.ElectionTiming
-	77, // [77:77] is the sub-list for method output_type
-	77, // [77:77] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	63, // 30: lockcell.v1.Request.administer:type_name -> lockcell.v1.Administer
+	64, // 31: lockcell.v1.Request.save_backup:type_name -> lockcell.v1.SaveBackup
+	62, // 32: lockcell.v1.Request.confirm_disk:type_name -> lockcell.v1.ConfirmDisk
+	13, // 33: lockcell.v1.Response.error:type_name -> lockcell.v1.Error
+	17, // 34: lockcell.v1.Response.transaction:type_name -> lockcell.v1.TransactionResult
+	34, // 35: lockcell.v1.Response.acquire:type_name -> lockcell.v1.AcquireResult
+	26, // 36: lockcell.v1.Response.renew:type_name -> lockcell.v1.RenewResult
+	31, // 37: lockcell.v1.Response.session:type_name -> lockcell.v1.SessionInfo
+	20, // 38: lockcell.v1.Response.file:type_name -> lockcell.v1.File
+	22, // 39: lockcell.v1.Response.directory:type_name -> lockcell.v1.Directory
+	40, // 40: lockcell.v1.Response.lock:type_name -> lockcell.v1.LockInfo
+	47, // 41: lockcell.v1.Response.watch:type_name -> lockcell.v1.WatchBatch
+	9,  // 42: lockcell.v1.Response.gateway_status:type_name -> lockcell.v1.GatewayStatus
+	43, // 43: lockcell.v1.Response.locks:type_name -> lockcell.v1.LockList
+	45, // 44: lockcell.v1.Response.lock_history:type_name -> lockcell.v1.LockHistory
+	32, // 45: lockcell.v1.Response.sessions:type_name -> lockcell.v1.SessionList
+	55, // 46: lockcell.v1.Response.acls:type_name -> lockcell.v1.AclList
+	59, // 47: lockcell.v1.Response.usage:type_name -> lockcell.v1.Usage
+	66, // 48: lockcell.v1.Response.status:type_name -> lockcell.v1.ReplicaStatus
+	65, // 49: lockcell.v1.Response.backup:type_name -> lockcell.v1.BackupChunk
+	0,  // 50: lockcell.v1.Error.code:type_name -> lockcell.v1.Code
+	15, // 51: lockcell.v1.Transaction.conditions:type_name -> lockcell.v1.Condition
+	16, // 52: lockcell.v1.Transaction.operations:type_name -> lockcell.v1.FileOperation
+	2,  // 53: lockcell.v1.Condition.kind:type_name -> lockcell.v1.Condition.Kind
+	3,  // 54: lockcell.v1.FileOperation.kind:type_name -> lockcell.v1.FileOperation.Kind
+	18, // 55: lockcell.v1.TransactionResult.files:type_name -> lockcell.v1.FileInfo
+	18, // 56: lockcell.v1.File.info:type_name -> lockcell.v1.FileInfo
+	23, // 57: lockcell.v1.Directory.entries:type_name -> lockcell.v1.DirectoryEntry
+	18, // 58: lockcell.v1.DirectoryEntry.info:type_name -> lockcell.v1.FileInfo
+	31, // 59: lockcell.v1.SessionList.sessions:type_name -> lockcell.v1.SessionInfo
+	1,  // 60: lockcell.v1.Acquire.mode:type_name -> lockcell.v1.LockMode
+	11, // 61: lockcell.v1.CancelAcquire.acquire_id:type_name -> lockcell.v1.RequestId
+	41, // 62: lockcell.v1.LockInfo.holders:type_name -> lockcell.v1.LockClaim
+	41, // 63: lockcell.v1.LockInfo.waiters:type_name -> lockcell.v1.LockClaim
+	1,  // 64: lockcell.v1.LockClaim.mode:type_name -> lockcell.v1.LockMode
+	40, // 65: lockcell.v1.LockList.locks:type_name -> lockcell.v1.LockInfo
+	48, // 66: lockcell.v1.LockHistory.events:type_name -> lockcell.v1.Event
+	48, // 67: lockcell.v1.WatchBatch.events:type_name -> lockcell.v1.Event
+	4,  // 68: lockcell.v1.Event.type:type_name -> lockcell.v1.Event.Type
+	5,  // 69: lockcell.v1.Event.cause:type_name -> lockcell.v1.Event.Cause
+	1,  // 70: lockcell.v1.Event.mode:type_name -> lockcell.v1.LockMode
+	52, // 71: lockcell.v1.SetAcl.rule:type_name -> lockcell.v1.AclRule
+	52, // 72: lockcell.v1.AclList.rules:type_name -> lockcell.v1.AclRule
+	56, // 73: lockcell.v1.SetLimits.limits:type_name -> lockcell.v1.Limits
+	56, // 74: lockcell.v1.Usage.limits:type_name -> lockcell.v1.Limits
+	6,  // 75: lockcell.v1.Administer.action:type_name -> lockcell.v1.Administer.Action
+	67, // 76: lockcell.v1.ReplicaStatus.members:type_name -> lockcell.v1.MemberStatus
+	68, // 77: lockcell.v1.ReplicaStatus.election:type_name -> lockcell.v1.ElectionTiming
+	78, // [78:78] is the sub-list for method output_type
+	78, // [78:78] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -5622,6 +5690,7 @@ func file_client_proto_init() {
 		(*Request_InitializeCell)(nil),
 		(*Request_Administer)(nil),
 		(*Request_SaveBackup)(nil),
+		(*Request_ConfirmDisk)(nil),
 	}
 	file_client_proto_msgTypes[5].OneofWrappers = []any{
 		(*Response_Transaction)(nil),
@@ -5647,7 +5716,7 @@ func file_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   61,
+			NumMessages:   62,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

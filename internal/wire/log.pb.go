@@ -35,9 +35,12 @@ type Entry struct {
 	ExtendLeases bool            `protobuf:"varint,3,opt,name=extend_leases,json=extendLeases,proto3" json:"extend_leases,omitempty"`
 	Batches      []*CommandBatch `protobuf:"bytes,4,rep,name=batches,proto3" json:"batches,omitempty"`
 	// Only in the first entry of a cell.
-	Initialize    *Initialize `protobuf:"bytes,5,opt,name=initialize,proto3" json:"initialize,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Initialize *Initialize `protobuf:"bytes,5,opt,name=initialize,proto3" json:"initialize,omitempty"`
+	// Raises revisions, sequencers and session IDs above this Unix time in microseconds. A primary that
+	// was elected without a verified majority proposes it alone, before any command.
+	ColdStartFloor uint64 `protobuf:"varint,10,opt,name=cold_start_floor,json=coldStartFloor,proto3" json:"cold_start_floor,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -103,6 +106,13 @@ func (x *Entry) GetInitialize() *Initialize {
 		return x.Initialize
 	}
 	return nil
+}
+
+func (x *Entry) GetColdStartFloor() uint64 {
+	if x != nil {
+		return x.ColdStartFloor
+	}
+	return 0
 }
 
 // Initialize raises revisions, sequencers and session IDs above floor. On state restored from a
@@ -323,7 +333,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\vlockcell.v1\x1a\fclient.proto\"\xe6\x01\n" +
+	"\tlog.proto\x12\vlockcell.v1\x1a\fclient.proto\"\x90\x02\n" +
 	"\x05Entry\x12(\n" +
 	"\x10clock_advance_ns\x18\x01 \x01(\x03R\x0eclockAdvanceNs\x12 \n" +
 	"\ftime_unix_us\x18\x02 \x01(\x03R\n" +
@@ -332,7 +342,9 @@ const file_log_proto_rawDesc = "" +
 	"\abatches\x18\x04 \x03(\v2\x19.lockcell.v1.CommandBatchR\abatches\x127\n" +
 	"\n" +
 	"initialize\x18\x05 \x01(\v2\x17.lockcell.v1.InitializeR\n" +
-	"initialize\"\"\n" +
+	"initialize\x12(\n" +
+	"\x10cold_start_floor\x18\n" +
+	" \x01(\x04R\x0ecoldStartFloor\"\"\n" +
 	"\n" +
 	"Initialize\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\"e\n" +

@@ -23,6 +23,62 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// DiskTrust says whether a replica's disk holds every vote and entry that the replica acknowledged.
+type DiskTrust int32
+
+const (
+	DiskTrust_DISK_VERIFIED   DiskTrust = 0 // it has reached its continuity record, or the replica has caught up
+	DiskTrust_DISK_CONFIRMED  DiskTrust = 1 // an operator has declared that it does
+	DiskTrust_DISK_UNVERIFIED DiskTrust = 2 // there is no continuity record
+	DiskTrust_DISK_COPIED     DiskTrust = 3 // the data directory was copied or restored
+	DiskTrust_DISK_OUTDATED   DiskTrust = 4 // it is behind its continuity record
+)
+
+// Enum value maps for DiskTrust.
+var (
+	DiskTrust_name = map[int32]string{
+		0: "DISK_VERIFIED",
+		1: "DISK_CONFIRMED",
+		2: "DISK_UNVERIFIED",
+		3: "DISK_COPIED",
+		4: "DISK_OUTDATED",
+	}
+	DiskTrust_value = map[string]int32{
+		"DISK_VERIFIED":   0,
+		"DISK_CONFIRMED":  1,
+		"DISK_UNVERIFIED": 2,
+		"DISK_COPIED":     3,
+		"DISK_OUTDATED":   4,
+	}
+)
+
+func (x DiskTrust) Enum() *DiskTrust {
+	p := new(DiskTrust)
+	*p = x
+	return p
+}
+
+func (x DiskTrust) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DiskTrust) Descriptor() protoreflect.EnumDescriptor {
+	return file_peer_proto_enumTypes[0].Descriptor()
+}
+
+func (DiskTrust) Type() protoreflect.EnumType {
+	return &file_peer_proto_enumTypes[0]
+}
+
+func (x DiskTrust) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DiskTrust.Descriptor instead.
+func (DiskTrust) EnumDescriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{0}
+}
+
 // Phase is the progress of one start of a replica.
 type Phase int32
 
@@ -60,11 +116,11 @@ func (x Phase) String() string {
 }
 
 func (Phase) Descriptor() protoreflect.EnumDescriptor {
-	return file_peer_proto_enumTypes[0].Descriptor()
+	return file_peer_proto_enumTypes[1].Descriptor()
 }
 
 func (Phase) Type() protoreflect.EnumType {
-	return &file_peer_proto_enumTypes[0]
+	return &file_peer_proto_enumTypes[1]
 }
 
 func (x Phase) Number() protoreflect.EnumNumber {
@@ -73,7 +129,7 @@ func (x Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Phase.Descriptor instead.
 func (Phase) EnumDescriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{0}
+	return file_peer_proto_rawDescGZIP(), []int{1}
 }
 
 // PeerMessage has exactly one of the fields after from_id. Any message may be lost, delayed or
@@ -232,8 +288,12 @@ type RaftMessage struct {
 	CandidateNonce uint64 `protobuf:"fixed64,11,opt,name=candidate_nonce,json=candidateNonce,proto3" json:"candidate_nonce,omitempty"`
 	// In the header of a snapshot stream: the sender expects acknowledgements and keepalives.
 	ExpectsProgress bool `protobuf:"varint,12,opt,name=expects_progress,json=expectsProgress,proto3" json:"expects_progress,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In a vote or an acknowledgement: the trust in the sender's disk when it gave that answer.
+	DiskTrust DiskTrust `protobuf:"varint,20,opt,name=disk_trust,json=diskTrust,proto3,enum=lockcell.v1.DiskTrust" json:"disk_trust,omitempty"`
+	// In the header of a snapshot stream: the sender's Configuration.cold_starts.
+	ColdStarts    []*LogPosition `protobuf:"bytes,21,rep,name=cold_starts,json=coldStarts,proto3" json:"cold_starts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -350,6 +410,72 @@ func (x *RaftMessage) GetExpectsProgress() bool {
 	return false
 }
 
+func (x *RaftMessage) GetDiskTrust() DiskTrust {
+	if x != nil {
+		return x.DiskTrust
+	}
+	return DiskTrust_DISK_VERIFIED
+}
+
+func (x *RaftMessage) GetColdStarts() []*LogPosition {
+	if x != nil {
+		return x.ColdStarts
+	}
+	return nil
+}
+
+type LogPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogPosition) Reset() {
+	*x = LogPosition{}
+	mi := &file_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogPosition) ProtoMessage() {}
+
+func (x *LogPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
+func (*LogPosition) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LogPosition) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LogPosition) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 type RaftEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Type          int32                  `protobuf:"varint,1,opt,name=type,proto3" json:"type,omitempty"`
@@ -362,7 +488,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +500,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +513,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{2}
+	return file_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RaftEntry) GetType() int32 {
@@ -446,7 +572,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -458,7 +584,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -471,7 +597,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Heartbeat) GetTo() uint64 {
@@ -576,7 +702,7 @@ type HeartbeatReply struct {
 
 func (x *HeartbeatReply) Reset() {
 	*x = HeartbeatReply{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +714,7 @@ func (x *HeartbeatReply) String() string {
 func (*HeartbeatReply) ProtoMessage() {}
 
 func (x *HeartbeatReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +727,7 @@ func (x *HeartbeatReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatReply.ProtoReflect.Descriptor instead.
 func (*HeartbeatReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HeartbeatReply) GetTerm() uint64 {
@@ -663,7 +789,7 @@ type StateChecksum struct {
 
 func (x *StateChecksum) Reset() {
 	*x = StateChecksum{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -675,7 +801,7 @@ func (x *StateChecksum) String() string {
 func (*StateChecksum) ProtoMessage() {}
 
 func (x *StateChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,7 +814,7 @@ func (x *StateChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateChecksum.ProtoReflect.Descriptor instead.
 func (*StateChecksum) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StateChecksum) GetIndex() uint64 {
@@ -725,7 +851,8 @@ type PeerStatus struct {
 	// The sender has a log, a working disk and no primary.
 	Electing bool `protobuf:"varint,10,opt,name=electing,proto3" json:"electing,omitempty"`
 	// The sender's data directory was copied or restored.
-	Copied bool `protobuf:"varint,11,opt,name=copied,proto3" json:"copied,omitempty"`
+	Copied    bool      `protobuf:"varint,11,opt,name=copied,proto3" json:"copied,omitempty"`
+	DiskTrust DiskTrust `protobuf:"varint,30,opt,name=disk_trust,json=diskTrust,proto3,enum=lockcell.v1.DiskTrust" json:"disk_trust,omitempty"`
 	// The sender will not campaign.
 	DeclinesCandidacy bool `protobuf:"varint,12,opt,name=declines_candidacy,json=declinesCandidacy,proto3" json:"declines_candidacy,omitempty"`
 	// The sender's state is far behind its log, so it campaigns after the other electable replicas.
@@ -749,7 +876,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +888,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +901,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PeerStatus) GetNonce() uint64 {
@@ -861,6 +988,13 @@ func (x *PeerStatus) GetCopied() bool {
 	return false
 }
 
+func (x *PeerStatus) GetDiskTrust() DiskTrust {
+	if x != nil {
+		return x.DiskTrust
+	}
+	return DiskTrust_DISK_VERIFIED
+}
+
 func (x *PeerStatus) GetDeclinesCandidacy() bool {
 	if x != nil {
 		return x.DeclinesCandidacy
@@ -935,7 +1069,7 @@ type ReadIndex struct {
 
 func (x *ReadIndex) Reset() {
 	*x = ReadIndex{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1081,7 @@ func (x *ReadIndex) String() string {
 func (*ReadIndex) ProtoMessage() {}
 
 func (x *ReadIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1094,7 @@ func (x *ReadIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndex.ProtoReflect.Descriptor instead.
 func (*ReadIndex) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadIndex) GetGatewayNonce() uint64 {
@@ -995,7 +1129,7 @@ type RelayReply struct {
 
 func (x *RelayReply) Reset() {
 	*x = RelayReply{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1141,7 @@ func (x *RelayReply) String() string {
 func (*RelayReply) ProtoMessage() {}
 
 func (x *RelayReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1154,7 @@ func (x *RelayReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayReply.ProtoReflect.Descriptor instead.
 func (*RelayReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RelayReply) GetGatewayNonce() uint64 {
@@ -1055,7 +1189,7 @@ type Admission struct {
 
 func (x *Admission) Reset() {
 	*x = Admission{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1201,7 @@ func (x *Admission) String() string {
 func (*Admission) ProtoMessage() {}
 
 func (x *Admission) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1214,7 @@ func (x *Admission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admission.ProtoReflect.Descriptor instead.
 func (*Admission) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Admission) GetName() string {
@@ -1113,7 +1247,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1259,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1272,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Member) GetName() string {
@@ -1192,7 +1326,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1338,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1351,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Membership) GetVersion() uint64 {
@@ -1261,13 +1395,15 @@ type Configuration struct {
 	Membership *Membership            `protobuf:"bytes,1,opt,name=membership,proto3" json:"membership,omitempty"`
 	// The Raft library's encoded ConfState.
 	RaftConfiguration []byte `protobuf:"bytes,2,opt,name=raft_configuration,json=raftConfiguration,proto3" json:"raft_configuration,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The first entries of the latest terms that were won without a verified majority, oldest first.
+	ColdStarts    []*LogPosition `protobuf:"bytes,3,rep,name=cold_starts,json=coldStarts,proto3" json:"cold_starts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1415,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1428,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Configuration) GetMembership() *Membership {
@@ -1305,6 +1441,13 @@ func (x *Configuration) GetMembership() *Membership {
 func (x *Configuration) GetRaftConfiguration() []byte {
 	if x != nil {
 		return x.RaftConfiguration
+	}
+	return nil
+}
+
+func (x *Configuration) GetColdStarts() []*LogPosition {
+	if x != nil {
+		return x.ColdStarts
 	}
 	return nil
 }
@@ -1322,7 +1465,7 @@ type Genesis struct {
 
 func (x *Genesis) Reset() {
 	*x = Genesis{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1477,7 @@ func (x *Genesis) String() string {
 func (*Genesis) ProtoMessage() {}
 
 func (x *Genesis) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1490,7 @@ func (x *Genesis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Genesis.ProtoReflect.Descriptor instead.
 func (*Genesis) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Genesis) GetCellId() uint64 {
@@ -1391,7 +1534,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1546,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1559,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Identity) GetName() string {
@@ -1462,7 +1605,7 @@ const file_peer_proto_rawDesc = "" +
 	" \x01(\v2\x19.lockcell.v1.CommandBatchR\frelayRequest\x12@\n" +
 	"\x10read_index_reply\x18\v \x01(\v2\x16.lockcell.v1.ReadIndexR\x0ereadIndexReply\x128\n" +
 	"\vrelay_reply\x18\f \x01(\v2\x17.lockcell.v1.RelayReplyR\n" +
-	"relayReply\"\xe7\x02\n" +
+	"relayReply\"\xd9\x03\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x12\n" +
@@ -1477,7 +1620,14 @@ const file_peer_proto_rawDesc = "" +
 	"\acontext\x18\n" +
 	" \x01(\fR\acontext\x12'\n" +
 	"\x0fcandidate_nonce\x18\v \x01(\x06R\x0ecandidateNonce\x12)\n" +
-	"\x10expects_progress\x18\f \x01(\bR\x0fexpectsProgress\"]\n" +
+	"\x10expects_progress\x18\f \x01(\bR\x0fexpectsProgress\x125\n" +
+	"\n" +
+	"disk_trust\x18\x14 \x01(\x0e2\x16.lockcell.v1.DiskTrustR\tdiskTrust\x129\n" +
+	"\vcold_starts\x18\x15 \x03(\v2\x18.lockcell.v1.LogPositionR\n" +
+	"coldStarts\"7\n" +
+	"\vLogPosition\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"]\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1509,7 +1659,7 @@ const file_peer_proto_rawDesc = "" +
 	"\vpeak_gap_ns\x18\a \x01(\x03R\tpeakGapNs\"A\n" +
 	"\rStateChecksum\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xff\x05\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xb6\x06\n" +
 	"\n" +
 	"PeerStatus\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1a\n" +
@@ -1526,7 +1676,9 @@ const file_peer_proto_rawDesc = "" +
 	"\tlast_term\x18\t \x01(\x04R\blastTerm\x12\x1a\n" +
 	"\belecting\x18\n" +
 	" \x01(\bR\belecting\x12\x16\n" +
-	"\x06copied\x18\v \x01(\bR\x06copied\x12-\n" +
+	"\x06copied\x18\v \x01(\bR\x06copied\x125\n" +
+	"\n" +
+	"disk_trust\x18\x1e \x01(\x0e2\x16.lockcell.v1.DiskTrustR\tdiskTrust\x12-\n" +
 	"\x12declines_candidacy\x18\f \x01(\bR\x11declinesCandidacy\x12\x18\n" +
 	"\alagging\x18\x12 \x01(\bR\alagging\x12!\n" +
 	"\fdisk_stalled\x18\x13 \x01(\bR\vdiskStalled\x12)\n" +
@@ -1563,12 +1715,14 @@ const file_peer_proto_rawDesc = "" +
 	"\amembers\x18\x02 \x03(\v2\x13.lockcell.v1.MemberR\amembers\x12,\n" +
 	"\x12outgoing_voter_ids\x18\x03 \x03(\x06R\x10outgoingVoterIds\x12\x1b\n" +
 	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\x12\x19\n" +
-	"\blog_term\x18\x05 \x01(\x04R\alogTerm\"w\n" +
+	"\blog_term\x18\x05 \x01(\x04R\alogTerm\"\xb2\x01\n" +
 	"\rConfiguration\x127\n" +
 	"\n" +
 	"membership\x18\x01 \x01(\v2\x17.lockcell.v1.MembershipR\n" +
 	"membership\x12-\n" +
-	"\x12raft_configuration\x18\x02 \x01(\fR\x11raftConfiguration\"\x99\x01\n" +
+	"\x12raft_configuration\x18\x02 \x01(\fR\x11raftConfiguration\x129\n" +
+	"\vcold_starts\x18\x03 \x03(\v2\x18.lockcell.v1.LogPositionR\n" +
+	"coldStarts\"\x99\x01\n" +
 	"\aGenesis\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x127\n" +
 	"\n" +
@@ -1579,7 +1733,13 @@ const file_peer_proto_rawDesc = "" +
 	"\bIdentity\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x06R\x06raftId\x12.\n" +
-	"\agenesis\x18\x03 \x01(\v2\x14.lockcell.v1.GenesisR\agenesis*_\n" +
+	"\agenesis\x18\x03 \x01(\v2\x14.lockcell.v1.GenesisR\agenesis*k\n" +
+	"\tDiskTrust\x12\x11\n" +
+	"\rDISK_VERIFIED\x10\x00\x12\x12\n" +
+	"\x0eDISK_CONFIRMED\x10\x01\x12\x13\n" +
+	"\x0fDISK_UNVERIFIED\x10\x02\x12\x0f\n" +
+	"\vDISK_COPIED\x10\x03\x12\x11\n" +
+	"\rDISK_OUTDATED\x10\x04*_\n" +
 	"\x05Phase\x12\x17\n" +
 	"\x13PHASE_UNINITIALIZED\x10\x00\x12\x14\n" +
 	"\x10PHASE_RECOVERING\x10\x01\x12\x12\n" +
@@ -1598,54 +1758,60 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_peer_proto_goTypes = []any{
-	(Phase)(0),             // 0: lockcell.v1.Phase
-	(*PeerMessage)(nil),    // 1: lockcell.v1.PeerMessage
-	(*RaftMessage)(nil),    // 2: lockcell.v1.RaftMessage
-	(*RaftEntry)(nil),      // 3: lockcell.v1.RaftEntry
-	(*Heartbeat)(nil),      // 4: lockcell.v1.Heartbeat
-	(*HeartbeatReply)(nil), // 5: lockcell.v1.HeartbeatReply
-	(*StateChecksum)(nil),  // 6: lockcell.v1.StateChecksum
-	(*PeerStatus)(nil),     // 7: lockcell.v1.PeerStatus
-	(*ReadIndex)(nil),      // 8: lockcell.v1.ReadIndex
-	(*RelayReply)(nil),     // 9: lockcell.v1.RelayReply
-	(*Admission)(nil),      // 10: lockcell.v1.Admission
-	(*Member)(nil),         // 11: lockcell.v1.Member
-	(*Membership)(nil),     // 12: lockcell.v1.Membership
-	(*Configuration)(nil),  // 13: lockcell.v1.Configuration
-	(*Genesis)(nil),        // 14: lockcell.v1.Genesis
-	(*Identity)(nil),       // 15: lockcell.v1.Identity
-	(*CommandBatch)(nil),   // 16: lockcell.v1.CommandBatch
-	(*Response)(nil),       // 17: lockcell.v1.Response
+	(DiskTrust)(0),         // 0: lockcell.v1.DiskTrust
+	(Phase)(0),             // 1: lockcell.v1.Phase
+	(*PeerMessage)(nil),    // 2: lockcell.v1.PeerMessage
+	(*RaftMessage)(nil),    // 3: lockcell.v1.RaftMessage
+	(*LogPosition)(nil),    // 4: lockcell.v1.LogPosition
+	(*RaftEntry)(nil),      // 5: lockcell.v1.RaftEntry
+	(*Heartbeat)(nil),      // 6: lockcell.v1.Heartbeat
+	(*HeartbeatReply)(nil), // 7: lockcell.v1.HeartbeatReply
+	(*StateChecksum)(nil),  // 8: lockcell.v1.StateChecksum
+	(*PeerStatus)(nil),     // 9: lockcell.v1.PeerStatus
+	(*ReadIndex)(nil),      // 10: lockcell.v1.ReadIndex
+	(*RelayReply)(nil),     // 11: lockcell.v1.RelayReply
+	(*Admission)(nil),      // 12: lockcell.v1.Admission
+	(*Member)(nil),         // 13: lockcell.v1.Member
+	(*Membership)(nil),     // 14: lockcell.v1.Membership
+	(*Configuration)(nil),  // 15: lockcell.v1.Configuration
+	(*Genesis)(nil),        // 16: lockcell.v1.Genesis
+	(*Identity)(nil),       // 17: lockcell.v1.Identity
+	(*CommandBatch)(nil),   // 18: lockcell.v1.CommandBatch
+	(*Response)(nil),       // 19: lockcell.v1.Response
 }
 var file_peer_proto_depIdxs = []int32{
-	2,  // 0: lockcell.v1.PeerMessage.raft:type_name -> lockcell.v1.RaftMessage
-	4,  // 1: lockcell.v1.PeerMessage.heartbeat:type_name -> lockcell.v1.Heartbeat
-	5,  // 2: lockcell.v1.PeerMessage.heartbeat_reply:type_name -> lockcell.v1.HeartbeatReply
-	7,  // 3: lockcell.v1.PeerMessage.status:type_name -> lockcell.v1.PeerStatus
-	14, // 4: lockcell.v1.PeerMessage.initialize:type_name -> lockcell.v1.Genesis
-	8,  // 5: lockcell.v1.PeerMessage.read_index_request:type_name -> lockcell.v1.ReadIndex
-	16, // 6: lockcell.v1.PeerMessage.relay_request:type_name -> lockcell.v1.CommandBatch
-	8,  // 7: lockcell.v1.PeerMessage.read_index_reply:type_name -> lockcell.v1.ReadIndex
-	9,  // 8: lockcell.v1.PeerMessage.relay_reply:type_name -> lockcell.v1.RelayReply
-	3,  // 9: lockcell.v1.RaftMessage.entries:type_name -> lockcell.v1.RaftEntry
-	6,  // 10: lockcell.v1.Heartbeat.verified:type_name -> lockcell.v1.StateChecksum
-	6,  // 11: lockcell.v1.HeartbeatReply.applied:type_name -> lockcell.v1.StateChecksum
-	0,  // 12: lockcell.v1.PeerStatus.phase:type_name -> lockcell.v1.Phase
-	12, // 13: lockcell.v1.PeerStatus.membership:type_name -> lockcell.v1.Membership
-	14, // 14: lockcell.v1.PeerStatus.genesis:type_name -> lockcell.v1.Genesis
-	17, // 15: lockcell.v1.RelayReply.response:type_name -> lockcell.v1.Response
-	11, // 16: lockcell.v1.Membership.members:type_name -> lockcell.v1.Member
-	12, // 17: lockcell.v1.Configuration.membership:type_name -> lockcell.v1.Membership
-	12, // 18: lockcell.v1.Genesis.membership:type_name -> lockcell.v1.Membership
-	14, // 19: lockcell.v1.Identity.genesis:type_name -> lockcell.v1.Genesis
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	3,  // 0: lockcell.v1.PeerMessage.raft:type_name -> lockcell.v1.RaftMessage
+	6,  // 1: lockcell.v1.PeerMessage.heartbeat:type_name -> lockcell.v1.Heartbeat
+	7,  // 2: lockcell.v1.PeerMessage.heartbeat_reply:type_name -> lockcell.v1.HeartbeatReply
+	9,  // 3: lockcell.v1.PeerMessage.status:type_name -> lockcell.v1.PeerStatus
+	16, // 4: lockcell.v1.PeerMessage.initialize:type_name -> lockcell.v1.Genesis
+	10, // 5: lockcell.v1.PeerMessage.read_index_request:type_name -> lockcell.v1.ReadIndex
+	18, // 6: lockcell.v1.PeerMessage.relay_request:type_name -> lockcell.v1.CommandBatch
+	10, // 7: lockcell.v1.PeerMessage.read_index_reply:type_name -> lockcell.v1.ReadIndex
+	11, // 8: lockcell.v1.PeerMessage.relay_reply:type_name -> lockcell.v1.RelayReply
+	5,  // 9: lockcell.v1.RaftMessage.entries:type_name -> lockcell.v1.RaftEntry
+	0,  // 10: lockcell.v1.RaftMessage.disk_trust:type_name -> lockcell.v1.DiskTrust
+	4,  // 11: lockcell.v1.RaftMessage.cold_starts:type_name -> lockcell.v1.LogPosition
+	8,  // 12: lockcell.v1.Heartbeat.verified:type_name -> lockcell.v1.StateChecksum
+	8,  // 13: lockcell.v1.HeartbeatReply.applied:type_name -> lockcell.v1.StateChecksum
+	1,  // 14: lockcell.v1.PeerStatus.phase:type_name -> lockcell.v1.Phase
+	0,  // 15: lockcell.v1.PeerStatus.disk_trust:type_name -> lockcell.v1.DiskTrust
+	14, // 16: lockcell.v1.PeerStatus.membership:type_name -> lockcell.v1.Membership
+	16, // 17: lockcell.v1.PeerStatus.genesis:type_name -> lockcell.v1.Genesis
+	19, // 18: lockcell.v1.RelayReply.response:type_name -> lockcell.v1.Response
+	13, // 19: lockcell.v1.Membership.members:type_name -> lockcell.v1.Member
+	14, // 20: lockcell.v1.Configuration.membership:type_name -> lockcell.v1.Membership
+	4,  // 21: lockcell.v1.Configuration.cold_starts:type_name -> lockcell.v1.LogPosition
+	14, // 22: lockcell.v1.Genesis.membership:type_name -> lockcell.v1.Membership
+	16, // 23: lockcell.v1.Identity.genesis:type_name -> lockcell.v1.Genesis
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1660,8 +1826,8 @@ func file_peer_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   15,
+			NumEnums:      2,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
