@@ -153,6 +153,8 @@ type PeerMessage struct {
 	// From the primary to a gateway.
 	ReadIndexReply *ReadIndex  `protobuf:"bytes,11,opt,name=read_index_reply,json=readIndexReply,proto3" json:"read_index_reply,omitempty"`
 	RelayReply     *RelayReply `protobuf:"bytes,12,opt,name=relay_reply,json=relayReply,proto3" json:"relay_reply,omitempty"`
+	// Between any two replicas.
+	ChecksumReport *ChecksumReport `protobuf:"bytes,40,opt,name=checksum_report,json=checksumReport,proto3" json:"checksum_report,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -267,6 +269,13 @@ func (x *PeerMessage) GetReadIndexReply() *ReadIndex {
 func (x *PeerMessage) GetRelayReply() *RelayReply {
 	if x != nil {
 		return x.RelayReply
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetChecksumReport() *ChecksumReport {
+	if x != nil {
+		return x.ChecksumReport
 	}
 	return nil
 }
@@ -566,8 +575,16 @@ type Heartbeat struct {
 	// The last index that every answering member has stored. Backups retain the log after it, in case
 	// they become the primary.
 	ReplicatedIndex uint64 `protobuf:"varint,12,opt,name=replicated_index,json=replicatedIndex,proto3" json:"replicated_index,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The last index at which another replica had the primary's state checksum.
+	ConfirmedIndex uint64 `protobuf:"varint,40,opt,name=confirmed_index,json=confirmedIndex,proto3" json:"confirmed_index,omitempty"`
+	// No reachable replica can confirm a later index, and none has reported another checksum.
+	SoleSource bool `protobuf:"varint,41,opt,name=sole_source,json=soleSource,proto3" json:"sole_source,omitempty"`
+	// The primary's stored state is damaged.
+	Damaged bool `protobuf:"varint,42,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	// The receiver, whose stored state is damaged, may set its data aside.
+	PermitsDiscard bool `protobuf:"varint,43,opt,name=permits_discard,json=permitsDiscard,proto3" json:"permits_discard,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -684,6 +701,34 @@ func (x *Heartbeat) GetReplicatedIndex() uint64 {
 	return 0
 }
 
+func (x *Heartbeat) GetConfirmedIndex() uint64 {
+	if x != nil {
+		return x.ConfirmedIndex
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetSoleSource() bool {
+	if x != nil {
+		return x.SoleSource
+	}
+	return false
+}
+
+func (x *Heartbeat) GetDamaged() bool {
+	if x != nil {
+		return x.Damaged
+	}
+	return false
+}
+
+func (x *Heartbeat) GetPermitsDiscard() bool {
+	if x != nil {
+		return x.PermitsDiscard
+	}
+	return false
+}
+
 type HeartbeatReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -695,7 +740,9 @@ type HeartbeatReply struct {
 	Lagging         bool   `protobuf:"varint,5,opt,name=lagging,proto3" json:"lagging,omitempty"`
 	ConnectionCount uint32 `protobuf:"varint,6,opt,name=connection_count,json=connectionCount,proto3" json:"connection_count,omitempty"`
 	// The longest recent gap between heartbeats that the sender has seen.
-	PeakGapNs     int64 `protobuf:"varint,7,opt,name=peak_gap_ns,json=peakGapNs,proto3" json:"peak_gap_ns,omitempty"`
+	PeakGapNs int64 `protobuf:"varint,7,opt,name=peak_gap_ns,json=peakGapNs,proto3" json:"peak_gap_ns,omitempty"`
+	// The sender's stored state is damaged.
+	Damaged       bool `protobuf:"varint,40,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -779,6 +826,75 @@ func (x *HeartbeatReply) GetPeakGapNs() int64 {
 	return 0
 }
 
+func (x *HeartbeatReply) GetDamaged() bool {
+	if x != nil {
+		return x.Damaged
+	}
+	return false
+}
+
+// ChecksumReport holds the sender's state checksums after consecutive entries, up to last_index.
+type ChecksumReport struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	LastIndex uint64                 `protobuf:"varint,1,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	Checksums []uint64               `protobuf:"fixed64,2,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
+	// The receiver reports its own checksums until it has applied last_index.
+	ExpectsReply  bool `protobuf:"varint,3,opt,name=expects_reply,json=expectsReply,proto3" json:"expects_reply,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChecksumReport) Reset() {
+	*x = ChecksumReport{}
+	mi := &file_peer_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChecksumReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChecksumReport) ProtoMessage() {}
+
+func (x *ChecksumReport) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChecksumReport.ProtoReflect.Descriptor instead.
+func (*ChecksumReport) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ChecksumReport) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *ChecksumReport) GetChecksums() []uint64 {
+	if x != nil {
+		return x.Checksums
+	}
+	return nil
+}
+
+func (x *ChecksumReport) GetExpectsReply() bool {
+	if x != nil {
+		return x.ExpectsReply
+	}
+	return false
+}
+
 type StateChecksum struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -789,7 +905,7 @@ type StateChecksum struct {
 
 func (x *StateChecksum) Reset() {
 	*x = StateChecksum{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +917,7 @@ func (x *StateChecksum) String() string {
 func (*StateChecksum) ProtoMessage() {}
 
 func (x *StateChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +930,7 @@ func (x *StateChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateChecksum.ProtoReflect.Descriptor instead.
 func (*StateChecksum) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StateChecksum) GetIndex() uint64 {
@@ -876,7 +992,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +1004,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +1017,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PeerStatus) GetNonce() uint64 {
@@ -1069,7 +1185,7 @@ type ReadIndex struct {
 
 func (x *ReadIndex) Reset() {
 	*x = ReadIndex{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1197,7 @@ func (x *ReadIndex) String() string {
 func (*ReadIndex) ProtoMessage() {}
 
 func (x *ReadIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1210,7 @@ func (x *ReadIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndex.ProtoReflect.Descriptor instead.
 func (*ReadIndex) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadIndex) GetGatewayNonce() uint64 {
@@ -1129,7 +1245,7 @@ type RelayReply struct {
 
 func (x *RelayReply) Reset() {
 	*x = RelayReply{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1257,7 @@ func (x *RelayReply) String() string {
 func (*RelayReply) ProtoMessage() {}
 
 func (x *RelayReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1270,7 @@ func (x *RelayReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayReply.ProtoReflect.Descriptor instead.
 func (*RelayReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RelayReply) GetGatewayNonce() uint64 {
@@ -1189,7 +1305,7 @@ type Admission struct {
 
 func (x *Admission) Reset() {
 	*x = Admission{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1317,7 @@ func (x *Admission) String() string {
 func (*Admission) ProtoMessage() {}
 
 func (x *Admission) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1330,7 @@ func (x *Admission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admission.ProtoReflect.Descriptor instead.
 func (*Admission) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Admission) GetName() string {
@@ -1247,7 +1363,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1375,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1388,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Member) GetName() string {
@@ -1326,7 +1442,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1454,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1467,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Membership) GetVersion() uint64 {
@@ -1403,7 +1519,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1531,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1544,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Configuration) GetMembership() *Membership {
@@ -1465,7 +1581,7 @@ type Genesis struct {
 
 func (x *Genesis) Reset() {
 	*x = Genesis{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1593,7 @@ func (x *Genesis) String() string {
 func (*Genesis) ProtoMessage() {}
 
 func (x *Genesis) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1606,7 @@ func (x *Genesis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Genesis.ProtoReflect.Descriptor instead.
 func (*Genesis) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Genesis) GetCellId() uint64 {
@@ -1534,7 +1650,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1662,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1675,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Identity) GetName() string {
@@ -1588,7 +1704,7 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\vlockcell.v1\x1a\fclient.proto\x1a\tlog.proto\"\xf7\x04\n" +
+	"peer.proto\x12\vlockcell.v1\x1a\fclient.proto\x1a\tlog.proto\"\xbd\x05\n" +
 	"\vPeerMessage\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x17\n" +
 	"\afrom_id\x18\x02 \x01(\x06R\x06fromId\x12,\n" +
@@ -1605,7 +1721,8 @@ const file_peer_proto_rawDesc = "" +
 	" \x01(\v2\x19.lockcell.v1.CommandBatchR\frelayRequest\x12@\n" +
 	"\x10read_index_reply\x18\v \x01(\v2\x16.lockcell.v1.ReadIndexR\x0ereadIndexReply\x128\n" +
 	"\vrelay_reply\x18\f \x01(\v2\x17.lockcell.v1.RelayReplyR\n" +
-	"relayReply\"\xd9\x03\n" +
+	"relayReply\x12D\n" +
+	"\x0fchecksum_report\x18( \x01(\v2\x1b.lockcell.v1.ChecksumReportR\x0echecksumReport\"\xd9\x03\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x12\n" +
@@ -1632,7 +1749,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\x89\x03\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\x96\x04\n" +
 	"\tHeartbeat\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1648,7 +1765,12 @@ const file_peer_proto_rawDesc = "" +
 	"\x0elease_clock_ns\x18\t \x01(\x03R\fleaseClockNs\x126\n" +
 	"\bverified\x18\n" +
 	" \x01(\v2\x1a.lockcell.v1.StateChecksumR\bverified\x12)\n" +
-	"\x10replicated_index\x18\f \x01(\x04R\x0freplicatedIndex\"\xf2\x01\n" +
+	"\x10replicated_index\x18\f \x01(\x04R\x0freplicatedIndex\x12'\n" +
+	"\x0fconfirmed_index\x18( \x01(\x04R\x0econfirmedIndex\x12\x1f\n" +
+	"\vsole_source\x18) \x01(\bR\n" +
+	"soleSource\x12\x18\n" +
+	"\adamaged\x18* \x01(\bR\adamaged\x12'\n" +
+	"\x0fpermits_discard\x18+ \x01(\bR\x0epermitsDiscard\"\x8c\x02\n" +
 	"\x0eHeartbeatReply\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x03R\x05round\x12\x1b\n" +
@@ -1656,7 +1778,13 @@ const file_peer_proto_rawDesc = "" +
 	"\aapplied\x18\x04 \x01(\v2\x1a.lockcell.v1.StateChecksumR\aapplied\x12\x18\n" +
 	"\alagging\x18\x05 \x01(\bR\alagging\x12)\n" +
 	"\x10connection_count\x18\x06 \x01(\rR\x0fconnectionCount\x12\x1e\n" +
-	"\vpeak_gap_ns\x18\a \x01(\x03R\tpeakGapNs\"A\n" +
+	"\vpeak_gap_ns\x18\a \x01(\x03R\tpeakGapNs\x12\x18\n" +
+	"\adamaged\x18( \x01(\bR\adamaged\"r\n" +
+	"\x0eChecksumReport\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x01 \x01(\x04R\tlastIndex\x12\x1c\n" +
+	"\tchecksums\x18\x02 \x03(\x06R\tchecksums\x12#\n" +
+	"\rexpects_reply\x18\x03 \x01(\bR\fexpectsReply\"A\n" +
 	"\rStateChecksum\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xb6\x06\n" +
@@ -1759,7 +1887,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_peer_proto_goTypes = []any{
 	(DiskTrust)(0),         // 0: lockcell.v1.DiskTrust
 	(Phase)(0),             // 1: lockcell.v1.Phase
@@ -1769,49 +1897,51 @@ var file_peer_proto_goTypes = []any{
 	(*RaftEntry)(nil),      // 5: lockcell.v1.RaftEntry
 	(*Heartbeat)(nil),      // 6: lockcell.v1.Heartbeat
 	(*HeartbeatReply)(nil), // 7: lockcell.v1.HeartbeatReply
-	(*StateChecksum)(nil),  // 8: lockcell.v1.StateChecksum
-	(*PeerStatus)(nil),     // 9: lockcell.v1.PeerStatus
-	(*ReadIndex)(nil),      // 10: lockcell.v1.ReadIndex
-	(*RelayReply)(nil),     // 11: lockcell.v1.RelayReply
-	(*Admission)(nil),      // 12: lockcell.v1.Admission
-	(*Member)(nil),         // 13: lockcell.v1.Member
-	(*Membership)(nil),     // 14: lockcell.v1.Membership
-	(*Configuration)(nil),  // 15: lockcell.v1.Configuration
-	(*Genesis)(nil),        // 16: lockcell.v1.Genesis
-	(*Identity)(nil),       // 17: lockcell.v1.Identity
-	(*CommandBatch)(nil),   // 18: lockcell.v1.CommandBatch
-	(*Response)(nil),       // 19: lockcell.v1.Response
+	(*ChecksumReport)(nil), // 8: lockcell.v1.ChecksumReport
+	(*StateChecksum)(nil),  // 9: lockcell.v1.StateChecksum
+	(*PeerStatus)(nil),     // 10: lockcell.v1.PeerStatus
+	(*ReadIndex)(nil),      // 11: lockcell.v1.ReadIndex
+	(*RelayReply)(nil),     // 12: lockcell.v1.RelayReply
+	(*Admission)(nil),      // 13: lockcell.v1.Admission
+	(*Member)(nil),         // 14: lockcell.v1.Member
+	(*Membership)(nil),     // 15: lockcell.v1.Membership
+	(*Configuration)(nil),  // 16: lockcell.v1.Configuration
+	(*Genesis)(nil),        // 17: lockcell.v1.Genesis
+	(*Identity)(nil),       // 18: lockcell.v1.Identity
+	(*CommandBatch)(nil),   // 19: lockcell.v1.CommandBatch
+	(*Response)(nil),       // 20: lockcell.v1.Response
 }
 var file_peer_proto_depIdxs = []int32{
 	3,  // 0: lockcell.v1.PeerMessage.raft:type_name -> lockcell.v1.RaftMessage
 	6,  // 1: lockcell.v1.PeerMessage.heartbeat:type_name -> lockcell.v1.Heartbeat
 	7,  // 2: lockcell.v1.PeerMessage.heartbeat_reply:type_name -> lockcell.v1.HeartbeatReply
-	9,  // 3: lockcell.v1.PeerMessage.status:type_name -> lockcell.v1.PeerStatus
-	16, // 4: lockcell.v1.PeerMessage.initialize:type_name -> lockcell.v1.Genesis
-	10, // 5: lockcell.v1.PeerMessage.read_index_request:type_name -> lockcell.v1.ReadIndex
-	18, // 6: lockcell.v1.PeerMessage.relay_request:type_name -> lockcell.v1.CommandBatch
-	10, // 7: lockcell.v1.PeerMessage.read_index_reply:type_name -> lockcell.v1.ReadIndex
-	11, // 8: lockcell.v1.PeerMessage.relay_reply:type_name -> lockcell.v1.RelayReply
-	5,  // 9: lockcell.v1.RaftMessage.entries:type_name -> lockcell.v1.RaftEntry
-	0,  // 10: lockcell.v1.RaftMessage.disk_trust:type_name -> lockcell.v1.DiskTrust
-	4,  // 11: lockcell.v1.RaftMessage.cold_starts:type_name -> lockcell.v1.LogPosition
-	8,  // 12: lockcell.v1.Heartbeat.verified:type_name -> lockcell.v1.StateChecksum
-	8,  // 13: lockcell.v1.HeartbeatReply.applied:type_name -> lockcell.v1.StateChecksum
-	1,  // 14: lockcell.v1.PeerStatus.phase:type_name -> lockcell.v1.Phase
-	0,  // 15: lockcell.v1.PeerStatus.disk_trust:type_name -> lockcell.v1.DiskTrust
-	14, // 16: lockcell.v1.PeerStatus.membership:type_name -> lockcell.v1.Membership
-	16, // 17: lockcell.v1.PeerStatus.genesis:type_name -> lockcell.v1.Genesis
-	19, // 18: lockcell.v1.RelayReply.response:type_name -> lockcell.v1.Response
-	13, // 19: lockcell.v1.Membership.members:type_name -> lockcell.v1.Member
-	14, // 20: lockcell.v1.Configuration.membership:type_name -> lockcell.v1.Membership
-	4,  // 21: lockcell.v1.Configuration.cold_starts:type_name -> lockcell.v1.LogPosition
-	14, // 22: lockcell.v1.Genesis.membership:type_name -> lockcell.v1.Membership
-	16, // 23: lockcell.v1.Identity.genesis:type_name -> lockcell.v1.Genesis
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	10, // 3: lockcell.v1.PeerMessage.status:type_name -> lockcell.v1.PeerStatus
+	17, // 4: lockcell.v1.PeerMessage.initialize:type_name -> lockcell.v1.Genesis
+	11, // 5: lockcell.v1.PeerMessage.read_index_request:type_name -> lockcell.v1.ReadIndex
+	19, // 6: lockcell.v1.PeerMessage.relay_request:type_name -> lockcell.v1.CommandBatch
+	11, // 7: lockcell.v1.PeerMessage.read_index_reply:type_name -> lockcell.v1.ReadIndex
+	12, // 8: lockcell.v1.PeerMessage.relay_reply:type_name -> lockcell.v1.RelayReply
+	8,  // 9: lockcell.v1.PeerMessage.checksum_report:type_name -> lockcell.v1.ChecksumReport
+	5,  // 10: lockcell.v1.RaftMessage.entries:type_name -> lockcell.v1.RaftEntry
+	0,  // 11: lockcell.v1.RaftMessage.disk_trust:type_name -> lockcell.v1.DiskTrust
+	4,  // 12: lockcell.v1.RaftMessage.cold_starts:type_name -> lockcell.v1.LogPosition
+	9,  // 13: lockcell.v1.Heartbeat.verified:type_name -> lockcell.v1.StateChecksum
+	9,  // 14: lockcell.v1.HeartbeatReply.applied:type_name -> lockcell.v1.StateChecksum
+	1,  // 15: lockcell.v1.PeerStatus.phase:type_name -> lockcell.v1.Phase
+	0,  // 16: lockcell.v1.PeerStatus.disk_trust:type_name -> lockcell.v1.DiskTrust
+	15, // 17: lockcell.v1.PeerStatus.membership:type_name -> lockcell.v1.Membership
+	17, // 18: lockcell.v1.PeerStatus.genesis:type_name -> lockcell.v1.Genesis
+	20, // 19: lockcell.v1.RelayReply.response:type_name -> lockcell.v1.Response
+	14, // 20: lockcell.v1.Membership.members:type_name -> lockcell.v1.Member
+	15, // 21: lockcell.v1.Configuration.membership:type_name -> lockcell.v1.Membership
+	4,  // 22: lockcell.v1.Configuration.cold_starts:type_name -> lockcell.v1.LogPosition
+	15, // 23: lockcell.v1.Genesis.membership:type_name -> lockcell.v1.Membership
+	17, // 24: lockcell.v1.Identity.genesis:type_name -> lockcell.v1.Genesis
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1827,7 +1957,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
