@@ -68,7 +68,7 @@ func (f *fileReader) readHeader() error {
 	if err := binary.Read(f, binary.BigEndian, &header); err != nil {
 		return err
 	}
-	if header.FormatVersion != FormatVersion || header.StateFormatVersion != state.FormatVersion {
+	if header.FormatVersion != FormatVersion || !state.IsSupportedFormat(uint64(header.StateFormatVersion)) {
 		return fmt.Errorf("%w: file version %d with state version %d, this program reads %d with %d",
 			ErrUnsupportedFormat, header.FormatVersion, header.StateFormatVersion, FormatVersion, state.FormatVersion)
 	}

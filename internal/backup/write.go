@@ -23,7 +23,7 @@ func Write(ctx context.Context, w io.Writer, view kv.Reader) error {
 	// The buffer keeps its first error and returns it from every later call.
 	output := bufio.NewWriterSize(io.MultiWriter(checksum, w), bufferBytes)
 	_, _ = output.WriteString(magic)
-	_ = binary.Write(output, binary.BigEndian, fileHeader{FormatVersion, state.FormatVersion, position.Revision, position.Index})
+	_ = binary.Write(output, binary.BigEndian, fileHeader{FormatVersion, position.Format, position.Revision, position.Index})
 	iterator, err := view.NewIterator(nil, nil)
 	if err != nil {
 		return err

@@ -43,7 +43,7 @@ func (n *Node) Initialize(proposal *wire.Genesis) *wire.Error {
 	}
 	n.adoptGenesis(&wire.Genesis{
 		CellId: NewRandomID(n.options.Random), Membership: membership,
-		Floor: proposal.Floor, FirstLogIndex: max(proposal.FirstLogIndex, 1),
+		Floor: proposal.Floor, FirstLogIndex: max(proposal.FirstLogIndex, 1), StateFormat: wire.StateFormatVersion,
 	})
 	return nil
 }

@@ -85,6 +85,7 @@ func (s *Service) admit(c *client, request *wire.Request, caller *wire.Caller) (
 	if err := wire.ValidateRequest(request); err != nil {
 		return charge{}, err
 	}
+	request.HashSecrets()
 	if s.isClosing.Load() {
 		return charge{}, newShutdownError()
 	}

@@ -112,7 +112,7 @@ func applyGenesis(machine *state.Machine, identity *wire.Identity) error {
 	}
 	_, err := machine.Apply([]state.Entry{{
 		Index: genesis.FirstLogIndex, Term: 1, Metadata: consensus.EncodeInitialConfiguration(genesis),
-		Body: &wire.Entry{Initialize: &wire.Initialize{Floor: genesis.Floor}},
+		Body: &wire.Entry{Initialize: &wire.Initialize{Floor: genesis.Floor, KeepsFormat2: genesis.StateFormat == 0}},
 	}}, 0)
 	return err
 }

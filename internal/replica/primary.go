@@ -66,7 +66,7 @@ func (p *primary) enqueueBatch(batch []byte) {
 // committed goes into one entry, which also announces that commit. A lone request never waits.
 func (c *Core) proposeEntries() {
 	p := c.primary
-	for len(p.batches) > 0 || c.isStampDue() {
+	for len(p.batches) > 0 || c.isStampDue() || c.isUpgradeDue() {
 		uncommittedCount := c.CountUncommitted()
 		if uncommittedCount > 0 && (len(p.batches) == 0 || p.queuedBytes < pipelineBytes && c.now-p.clock.stampedAt < pipelineDelay) {
 			return
@@ -83,6 +83,7 @@ func (c *Core) proposeEntry(uncommittedCount uint64) bool {
 	advance := p.clock.getAdvance(c.now, uncommittedCount)
 	p.buffer = wire.AppendMessage(consensus.AppendPayloadHeader(p.buffer[:0]), &wire.Entry{
 		ClockAdvanceNs: int64(advance), ExtendLeases: p.clock.extendLeases, TimeUnixUs: c.options.GetWallTime(c.now).UnixMicro(),
+		StateFormat: c.getUpgradeFormat(),
 	})
 	batchCount, batchBytes := 0, 0
 	for ; batchCount < len(p.batches) && batchBytes < maxEntryBytes; batchCount++ {

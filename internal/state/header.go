@@ -3,7 +3,6 @@ package state
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"time"
 
@@ -12,15 +11,11 @@ import (
 	"github.com/rookline/lockcell/internal/kv"
 )
 
-// FormatVersion is the version of the keys and records in the store.
-const FormatVersion = 2
-
-// ErrUnsupportedFormat reports a store that another version of the program wrote.
-var ErrUnsupportedFormat = errors.New("unsupported state format")
-
 // Position describes the state after one log entry.
 type Position struct {
 	Index, Term uint64
+	// Format is below FormatVersion until an entry has upgraded the state.
+	Format uint32
 	// Metadata is opaque to the state machine. It must not be modified.
 	Metadata   []byte
 	Revision   uint64
@@ -33,8 +28,18 @@ type Position struct {
 	HasDueWork bool
 }
 
-// header holds every scalar of the state. Its fields, in this order, are the stored format.
+// header holds every scalar of the state. It is stored as Format, a varint, followed by the fields
+// of that format and of the earlier ones, in this order.
 type header struct {
+	Format uint32
+	format2Fields
+	format3Fields
+}
+
+// format3Fields is zero before the upgrade to format 3.
+type format3Fields struct{}
+
+type format2Fields struct {
 	Index, Term, Checksum uint64
 	IsInitialized         bool
 	// IsRestored is true from PrepareRestore until the new cell's first entry.
@@ -63,7 +68,7 @@ func (h *header) getPosition(metadata []byte) Position {
 		needsClock = needsClock || queue.Head < queue.Tail
 	}
 	return Position{
-		Index: h.Index, Term: h.Term, Metadata: metadata, Revision: h.Revision,
+		Index: h.Index, Term: h.Term, Format: h.Format, Metadata: metadata, Revision: h.Revision,
 		LeaseClock: h.LeaseClock, Checksum: h.Checksum, NeedsClock: needsClock,
 	}
 }
@@ -77,28 +82,41 @@ func (h *header) updateChecksum(effectHash uint64) {
 	}
 }
 
+// getStoredFields returns pointers to the groups of fields that h.Format has.
+func (h *header) getStoredFields() []any {
+	return []any{&h.format2Fields, &h.format3Fields}[:h.Format-oldestFormatVersion+1]
+}
+
 func appendHeader(buffer []byte, h *header, metadata []byte) []byte {
-	buffer, err := binary.Append(appendNumbers(buffer, FormatVersion), binary.LittleEndian, h)
-	if err != nil {
-		panic(fmt.Sprintf("header has a field without a fixed size: %v", err))
+	buffer = appendNumbers(buffer, uint64(h.Format))
+	for _, fields := range h.getStoredFields() {
+		var err error
+		if buffer, err = binary.Append(buffer, binary.LittleEndian, fields); err != nil {
+			panic(fmt.Sprintf("header has a field without a fixed size: %v", err))
+		}
 	}
 	return append(buffer, metadata...)
 }
 
 // readHeader returns the stored header, or that of an empty state.
 func readHeader(reader kv.Reader) (h header, metadata []byte, err error) {
-	h.Limits = defaultLimits
+	h.Format, h.Limits = oldestFormatVersion, defaultLimits
 	_, err = reader.Get(headerKey, func(value []byte) error {
 		record := decoder{data: value}
-		if version := record.readNumber(); version != FormatVersion {
-			return fmt.Errorf("%w: version %d, expected %d", ErrUnsupportedFormat, version, FormatVersion)
+		version := record.readNumber()
+		if !IsSupportedFormat(version) {
+			return newUnsupportedFormatError(version)
 		}
-		length, err := binary.Decode(record.data, binary.LittleEndian, &h)
-		if err != nil {
-			return fmt.Errorf("%w: state header: %w", kv.ErrCorrupt, err)
+		h.Format = uint32(version)
+		for _, fields := range h.getStoredFields() {
+			length, err := binary.Decode(record.data, binary.LittleEndian, fields)
+			if err != nil {
+				return fmt.Errorf("%w: state header: %w", kv.ErrCorrupt, err)
+			}
+			record.data = record.data[length:]
 		}
-		if length < len(record.data) {
-			metadata = bytes.Clone(record.data[length:])
+		if len(record.data) > 0 {
+			metadata = bytes.Clone(record.data)
 		}
 		return nil
 	})

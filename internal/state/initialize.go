@@ -31,10 +31,13 @@ func rewriteHeader(store kv.Store, change func(*header)) error {
 }
 
 // initialize applies the first Initialize entry of a cell, and ignores any later one.
-func (m *Machine) initialize(floor uint64) {
-	h := &m.header
+func (m *Machine) initialize(entry *wire.Initialize) {
+	h, floor := &m.header, entry.Floor
 	if h.IsInitialized {
 		return
+	}
+	if !entry.KeepsFormat2 {
+		m.upgradeFormat(FormatVersion)
 	}
 	for _, counter := range []*uint64{&h.Revision, &h.Sequencer, &h.SessionID} {
 		if h.IsRestored && floor <= *counter {

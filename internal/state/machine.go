@@ -140,8 +140,9 @@ func (m *Machine) applyEntry(entry *Entry, gatewayNonce uint64, output *Output) 
 func (m *Machine) applyBody(body *wire.Entry, gatewayNonce uint64, output *Output) {
 	m.timeUnixUs = body.TimeUnixUs
 	if body.Initialize != nil {
-		m.initialize(body.Initialize.Floor)
+		m.initialize(body.Initialize)
 	}
+	m.upgradeFormat(body.StateFormat)
 	if body.ColdStartFloor != 0 {
 		m.raiseCounters(body.ColdStartFloor)
 	}

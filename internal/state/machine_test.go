@@ -40,14 +40,14 @@ func TestCountersCrossIntegerBoundaries(t *testing.T) {
 func TestPositionIsStoredWithState(t *testing.T) {
 	store := kv.NewMemoryStore()
 	h := openHarness(t, store, defaultBounds)
-	require.Equal(t, Position{}, h.Position())
+	require.Equal(t, Position{Format: oldestFormatVersion}, h.Position())
 	output, err := h.Apply([]Entry{
 		{Index: 1, Term: 1, Metadata: []byte("members")},
 		{Index: 2, Term: 3, Body: newLogEntry(nil, newPutRequest("/f", nil))},
 	}, testGatewayNonce+1)
 	require.NoError(t, err)
 	require.Empty(t, output.Results, "the batch belongs to another gateway")
-	expected := Position{Index: 2, Term: 3, Metadata: []byte("members"), Revision: 1, Checksum: output.Checksums[1]}
+	expected := Position{Index: 2, Term: 3, Format: oldestFormatVersion, Metadata: []byte("members"), Revision: 1, Checksum: output.Checksums[1]}
 	require.Equal(t, expected, output.Position)
 
 	store.Flush()

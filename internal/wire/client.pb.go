@@ -668,6 +668,10 @@ type Request struct {
 	Tag uint64 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
 	// Mutations only.
 	Id *RequestId `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// 16 to 256 random bytes. CreateSession gives the new session this secret. Any other mutation that
+	// names such a session, in its operation or its ID, needs the same secret or gets PERMISSION_DENIED.
+	// RevokeSession, reads and sessions without a secret ignore it. The gateway replaces it by its digest.
+	SessionSecret []byte `protobuf:"bytes,16,opt,name=session_secret,json=sessionSecret,proto3" json:"session_secret,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Request_Transaction
@@ -745,6 +749,13 @@ func (x *Request) GetTag() uint64 {
 func (x *Request) GetId() *RequestId {
 	if x != nil {
 		return x.Id
+	}
+	return nil
+}
+
+func (x *Request) GetSessionSecret() []byte {
+	if x != nil {
+		return x.SessionSecret
 	}
 	return nil
 }
@@ -1829,8 +1840,10 @@ type FileOperation struct {
 	Content []byte                 `protobuf:"bytes,3,opt,name=content,proto3" json:"content,omitempty"`
 	// PUT: the session whose end deletes the file. 0 makes the file permanent.
 	EphemeralSessionId uint64 `protobuf:"varint,4,opt,name=ephemeral_session_id,json=ephemeralSessionId,proto3" json:"ephemeral_session_id,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// That session's secret, if it is not Request.session_secret.
+	EphemeralSessionSecret []byte `protobuf:"bytes,5,opt,name=ephemeral_session_secret,json=ephemeralSessionSecret,proto3" json:"ephemeral_session_secret,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *FileOperation) Reset() {
@@ -1889,6 +1902,13 @@ func (x *FileOperation) GetEphemeralSessionId() uint64 {
 		return x.EphemeralSessionId
 	}
 	return 0
+}
+
+func (x *FileOperation) GetEphemeralSessionSecret() []byte {
+	if x != nil {
+		return x.EphemeralSessionSecret
+	}
+	return nil
 }
 
 type TransactionResult struct {
@@ -2376,7 +2396,7 @@ func (x *CreateSession) GetLeaseMs() uint32 {
 	return 0
 }
 
-// RenewSessions has no RequestId.
+// RenewSessions has no RequestId. Sessions that are renewed together share a secret.
 type RenewSessions struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	SessionIds []uint64               `protobuf:"varint,1,rep,packed,name=session_ids,json=sessionIds,proto3" json:"session_ids,omitempty"`
@@ -2433,12 +2453,14 @@ func (x *RenewSessions) GetNumber() uint64 {
 
 type RenewResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Sessions that have ended or were revoked. All others were renewed.
+	// Sessions that have ended, were revoked or are in denied_session_ids. All others were renewed.
 	EndedSessionIds []uint64 `protobuf:"varint,1,rep,packed,name=ended_session_ids,json=endedSessionIds,proto3" json:"ended_session_ids,omitempty"`
 	// The shortest lease among the renewed sessions.
-	LeaseMs       uint32 `protobuf:"varint,2,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LeaseMs uint32 `protobuf:"varint,2,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
+	// Sessions whose secret is not Request.session_secret. They are unchanged.
+	DeniedSessionIds []uint64 `protobuf:"varint,3,rep,packed,name=denied_session_ids,json=deniedSessionIds,proto3" json:"denied_session_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RenewResult) Reset() {
@@ -2483,6 +2505,13 @@ func (x *RenewResult) GetLeaseMs() uint32 {
 		return x.LeaseMs
 	}
 	return 0
+}
+
+func (x *RenewResult) GetDeniedSessionIds() []uint64 {
+	if x != nil {
+		return x.DeniedSessionIds
+	}
+	return nil
 }
 
 type CloseSession struct {
@@ -5086,10 +5115,11 @@ const file_client_proto_rawDesc = "" +
 	"is_primary\x18\x04 \x01(\bR\tisPrimary\x12\x1a\n" +
 	"\brelaying\x18\x05 \x01(\bR\brelaying\x12\x1a\n" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x12\x14\n" +
-	"\x05stale\x18\a \x01(\bR\x05stale\"\xd3\x0e\n" +
+	"\x05stale\x18\a \x01(\bR\x05stale\"\xfa\x0e\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12&\n" +
-	"\x02id\x18\x02 \x01(\v2\x16.lockcell.v1.RequestIdR\x02id\x12<\n" +
+	"\x02id\x18\x02 \x01(\v2\x16.lockcell.v1.RequestIdR\x02id\x12%\n" +
+	"\x0esession_secret\x18\x10 \x01(\fR\rsessionSecret\x12<\n" +
 	"\vtransaction\x18\x03 \x01(\v2\x18.lockcell.v1.TransactionH\x00R\vtransaction\x120\n" +
 	"\aacquire\x18\x04 \x01(\v2\x14.lockcell.v1.AcquireH\x00R\aacquire\x120\n" +
 	"\arelease\x18\x05 \x01(\v2\x14.lockcell.v1.ReleaseH\x00R\arelease\x12C\n" +
@@ -5183,12 +5213,13 @@ const file_client_proto_rawDesc = "" +
 	"\x06ABSENT\x10\x02\x12\n" +
 	"\n" +
 	"\x06EXISTS\x10\x03\x12\r\n" +
-	"\tSEQUENCER\x10\x04\"\xd7\x01\n" +
+	"\tSEQUENCER\x10\x04\"\x91\x02\n" +
 	"\rFileOperation\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.lockcell.v1.FileOperation.KindR\x04kind\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x18\n" +
 	"\acontent\x18\x03 \x01(\fR\acontent\x120\n" +
-	"\x14ephemeral_session_id\x18\x04 \x01(\x04R\x12ephemeralSessionId\"1\n" +
+	"\x14ephemeral_session_id\x18\x04 \x01(\x04R\x12ephemeralSessionId\x128\n" +
+	"\x18ephemeral_session_secret\x18\x05 \x01(\fR\x16ephemeralSessionSecret\"1\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03PUT\x10\x01\x12\n" +
@@ -5230,10 +5261,11 @@ const file_client_proto_rawDesc = "" +
 	"\rRenewSessions\x12\x1f\n" +
 	"\vsession_ids\x18\x01 \x03(\x04R\n" +
 	"sessionIds\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\"T\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"\x82\x01\n" +
 	"\vRenewResult\x12*\n" +
 	"\x11ended_session_ids\x18\x01 \x03(\x04R\x0fendedSessionIds\x12\x19\n" +
-	"\blease_ms\x18\x02 \x01(\rR\aleaseMs\"-\n" +
+	"\blease_ms\x18\x02 \x01(\rR\aleaseMs\x12,\n" +
+	"\x12denied_session_ids\x18\x03 \x03(\x04R\x10deniedSessionIds\"-\n" +
 	"\fCloseSession\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\".\n" +

@@ -23,8 +23,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Entry is applied in this order: initialize, extend_leases, the clock advance, the commands, and
-// then a bounded number of expirations.
+// Entry is applied in this order: initialize, state_format, extend_leases, the clock advance, the
+// commands, and then a bounded number of expirations.
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How far the lease clock moves. The lease clock is the sum over all entries.
@@ -36,6 +36,8 @@ type Entry struct {
 	Batches      []*CommandBatch `protobuf:"bytes,4,rep,name=batches,proto3" json:"batches,omitempty"`
 	// Only in the first entry of a cell.
 	Initialize *Initialize `protobuf:"bytes,5,opt,name=initialize,proto3" json:"initialize,omitempty"`
+	// If not 0, upgrades an older state to this format, whose rules apply from this entry on.
+	StateFormat uint32 `protobuf:"varint,6,opt,name=state_format,json=stateFormat,proto3" json:"state_format,omitempty"`
 	// Raises revisions, sequencers and session IDs above this Unix time in microseconds. A primary that
 	// was elected without a verified majority proposes it alone, before any command.
 	ColdStartFloor uint64 `protobuf:"varint,10,opt,name=cold_start_floor,json=coldStartFloor,proto3" json:"cold_start_floor,omitempty"`
@@ -108,6 +110,13 @@ func (x *Entry) GetInitialize() *Initialize {
 	return nil
 }
 
+func (x *Entry) GetStateFormat() uint32 {
+	if x != nil {
+		return x.StateFormat
+	}
+	return 0
+}
+
 func (x *Entry) GetColdStartFloor() uint64 {
 	if x != nil {
 		return x.ColdStartFloor
@@ -118,8 +127,10 @@ func (x *Entry) GetColdStartFloor() uint64 {
 // Initialize raises revisions, sequencers and session IDs above floor. On state restored from a
 // backup it also ends all sessions, drops the watch history and grants no lock for one lease.
 type Initialize struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Floor         uint64                 `protobuf:"varint,1,opt,name=floor,proto3" json:"floor,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Floor uint64                 `protobuf:"varint,1,opt,name=floor,proto3" json:"floor,omitempty"`
+	// Set for a Genesis without state_format. Otherwise the entry first upgrades the state to format 3.
+	KeepsFormat2  bool `protobuf:"varint,2,opt,name=keeps_format2,json=keepsFormat2,proto3" json:"keeps_format2,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +170,13 @@ func (x *Initialize) GetFloor() uint64 {
 		return x.Floor
 	}
 	return 0
+}
+
+func (x *Initialize) GetKeepsFormat2() bool {
+	if x != nil {
+		return x.KeepsFormat2
+	}
+	return false
 }
 
 // CommandBatch holds mutations from one gateway, which reads their results from its own replica.
@@ -333,7 +351,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\vlockcell.v1\x1a\fclient.proto\"\x90\x02\n" +
+	"\tlog.proto\x12\vlockcell.v1\x1a\fclient.proto\"\xb3\x02\n" +
 	"\x05Entry\x12(\n" +
 	"\x10clock_advance_ns\x18\x01 \x01(\x03R\x0eclockAdvanceNs\x12 \n" +
 	"\ftime_unix_us\x18\x02 \x01(\x03R\n" +
@@ -342,12 +360,14 @@ const file_log_proto_rawDesc = "" +
 	"\abatches\x18\x04 \x03(\v2\x19.lockcell.v1.CommandBatchR\abatches\x127\n" +
 	"\n" +
 	"initialize\x18\x05 \x01(\v2\x17.lockcell.v1.InitializeR\n" +
-	"initialize\x12(\n" +
+	"initialize\x12!\n" +
+	"\fstate_format\x18\x06 \x01(\rR\vstateFormat\x12(\n" +
 	"\x10cold_start_floor\x18\n" +
-	" \x01(\x04R\x0ecoldStartFloor\"\"\n" +
+	" \x01(\x04R\x0ecoldStartFloor\"G\n" +
 	"\n" +
 	"Initialize\x12\x14\n" +
-	"\x05floor\x18\x01 \x01(\x04R\x05floor\"e\n" +
+	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12#\n" +
+	"\rkeeps_format2\x18\x02 \x01(\bR\fkeepsFormat2\"e\n" +
 	"\fCommandBatch\x12#\n" +
 	"\rgateway_nonce\x18\x01 \x01(\x06R\fgatewayNonce\x120\n" +
 	"\bcommands\x18\x02 \x03(\v2\x14.lockcell.v1.CommandR\bcommands\"|\n" +

@@ -1575,6 +1575,8 @@ type Genesis struct {
 	Membership    *Membership            `protobuf:"bytes,2,opt,name=membership,proto3" json:"membership,omitempty"`
 	Floor         uint64                 `protobuf:"varint,3,opt,name=floor,proto3" json:"floor,omitempty"`
 	FirstLogIndex uint64                 `protobuf:"varint,4,opt,name=first_log_index,json=firstLogIndex,proto3" json:"first_log_index,omitempty"`
+	// The format of the cell's first state. 0 stands for 2.
+	StateFormat   uint32 `protobuf:"varint,5,opt,name=state_format,json=stateFormat,proto3" json:"state_format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1633,6 +1635,13 @@ func (x *Genesis) GetFloor() uint64 {
 func (x *Genesis) GetFirstLogIndex() uint64 {
 	if x != nil {
 		return x.FirstLogIndex
+	}
+	return 0
+}
+
+func (x *Genesis) GetStateFormat() uint32 {
+	if x != nil {
+		return x.StateFormat
 	}
 	return 0
 }
@@ -1850,14 +1859,15 @@ const file_peer_proto_rawDesc = "" +
 	"membership\x12-\n" +
 	"\x12raft_configuration\x18\x02 \x01(\fR\x11raftConfiguration\x129\n" +
 	"\vcold_starts\x18\x03 \x03(\v2\x18.lockcell.v1.LogPositionR\n" +
-	"coldStarts\"\x99\x01\n" +
+	"coldStarts\"\xbc\x01\n" +
 	"\aGenesis\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x127\n" +
 	"\n" +
 	"membership\x18\x02 \x01(\v2\x17.lockcell.v1.MembershipR\n" +
 	"membership\x12\x14\n" +
 	"\x05floor\x18\x03 \x01(\x04R\x05floor\x12&\n" +
-	"\x0ffirst_log_index\x18\x04 \x01(\x04R\rfirstLogIndex\"g\n" +
+	"\x0ffirst_log_index\x18\x04 \x01(\x04R\rfirstLogIndex\x12!\n" +
+	"\fstate_format\x18\x05 \x01(\rR\vstateFormat\"g\n" +
 	"\bIdentity\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x06R\x06raftId\x12.\n" +

@@ -1326,6 +1326,11 @@ func (m *Genesis) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StateFormat != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StateFormat))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.FirstLogIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstLogIndex))
 		i--
@@ -1930,6 +1935,9 @@ func (m *Genesis) SizeVT() (n int) {
 	}
 	if m.FirstLogIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstLogIndex))
+	}
+	if m.StateFormat != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StateFormat))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5225,6 +5233,25 @@ func (m *Genesis) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstLogIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StateFormat", wireType)
+			}
+			m.StateFormat = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StateFormat |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8653,6 +8680,25 @@ func (m *Genesis) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstLogIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StateFormat", wireType)
+			}
+			m.StateFormat = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StateFormat |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -82,7 +82,7 @@ func (o *FileOperation) validate() *Error {
 	default:
 		return newInvalidError("file operation kind %d is not defined", o.GetKind())
 	}
-	return cmp.Or(rejectUnknownFields("file operation", o.unknownFields), validateLeafPath(o.Path), err)
+	return cmp.Or(rejectUnknownFields("file operation", o.unknownFields), validateLeafPath(o.Path), validateSecret(o.EphemeralSessionSecret), err)
 }
 
 func (a *Acquire) validate() *Error {
