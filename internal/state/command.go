@@ -15,6 +15,7 @@ const anyFingerprint = 0
 func (m *Machine) applyCommand(request *wire.Request, caller *wire.Caller) {
 	m.reply.reset()
 	m.events.closeRevision()
+	m.secret = newSecretDigest(request.GetSessionSecret())
 	var err *wire.Error
 	switch id := request.GetId(); {
 	case id == nil || request.GetRenewSessions() != nil || defect.IsEnabled(defect.SkipDeduplication):
@@ -76,6 +77,7 @@ func (m *Machine) computeFingerprint(request *wire.Request) uint64 {
 	} else {
 		m.value = m.value[:0]
 	}
+	m.value = append(m.value, request.SessionSecret...)
 	return max(xxhash.Sum64(m.value), anyFingerprint+1)
 }
 

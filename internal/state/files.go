@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -114,7 +115,7 @@ func (m *Machine) checkOperations(operations []*wire.FileOperation, replaced []f
 			addedBytes += getChargedFileBytes(operation.Path, uint64(len(operation.Content)))
 		}
 		if operation.EphemeralSessionId != 0 {
-			if err := m.checkEphemeralOwner(operation.EphemeralSessionId, operations, replaced, caller); err != nil {
+			if err := m.checkEphemeralOwner(operation, operations, replaced, caller); err != nil {
 				return err
 			}
 		}
@@ -125,8 +126,9 @@ func (m *Machine) checkOperations(operations []*wire.FileOperation, replaced []f
 	return m.checkStorageQuota(addedBytes - freedBytes)
 }
 
-func (m *Machine) checkEphemeralOwner(id uint64, operations []*wire.FileOperation, replaced []fileInfo, caller *wire.Caller) *wire.Error {
-	_, owner, err := m.findOwnedSession(id, caller)
+func (m *Machine) checkEphemeralOwner(put *wire.FileOperation, operations []*wire.FileOperation, replaced []fileInfo, caller *wire.Caller) *wire.Error {
+	id := put.EphemeralSessionId
+	_, owner, err := m.authenticateSession(id, caller, cmp.Or(newSecretDigest(put.EphemeralSessionSecret), m.secret))
 	if err != nil {
 		return err
 	}

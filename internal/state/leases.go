@@ -19,7 +19,7 @@ func (m *Machine) getExpiryClock() time.Duration {
 func (m *Machine) isAlive(s *session) bool { return m.getExpiryClock() < s.deadline }
 
 func (m *Machine) startLease(s *session) {
-	s.deadline, s.extensionEpoch = m.header.LeaseClock+s.lease, m.header.ExtensionCount
+	s.deadline, s.extensionEpoch = m.header.LeaseClock+s.getLease(), m.header.ExtensionCount
 	m.writeSessionLease(s)
 }
 
@@ -33,12 +33,13 @@ func (m *Machine) writeSessionLease(s *session) {
 func (s *session) decodeLease(value []byte) error {
 	record := decoder{data: value}
 	s.deadline, s.renewalNumber, s.extensionEpoch = time.Duration(record.readNumber()), record.readNumber(), record.readNumber()
-	s.ephemeralFileCount, s.isRevoked = uint32(record.readNumber()), record.readNumber() != 0
+	s.ephemeralFileCount, s.isRevoked = uint16(record.readNumber()), record.readNumber() != 0
 	return record.getError("session lease")
 }
 
 func (m *Machine) renewSessions(request *wire.RenewSessions, caller *wire.Caller) *wire.Error {
 	m.references = m.references[:0]
+	var deniedIDs []uint64
 	for _, id := range request.SessionIds {
 		found, s := m.sessions.find(id)
 		switch {
@@ -46,18 +47,21 @@ func (m *Machine) renewSessions(request *wire.RenewSessions, caller *wire.Caller
 			found = none
 		case !m.sessions.isOwner(s, caller):
 			return newNotOwnerError(id, caller)
+		case !s.acceptsSecret(m.secret):
+			found, deniedIDs = none, append(deniedIDs, id)
 		}
 		m.references = append(m.references, found)
 	}
 	result := m.reply.setRenewal()
+	result.DeniedSessionIds = deniedIDs
 	for index, found := range m.references {
 		if found == none {
 			result.EndedSessionIds = append(result.EndedSessionIds, request.SessionIds[index])
 			continue
 		}
 		s := m.sessions.get(found)
-		if leaseMs := uint32(s.lease.Milliseconds()); result.LeaseMs == 0 || leaseMs < result.LeaseMs {
-			result.LeaseMs = leaseMs
+		if result.LeaseMs == 0 || s.leaseMs < result.LeaseMs {
+			result.LeaseMs = s.leaseMs
 		}
 		if request.Number == 0 || request.Number > s.renewalNumber {
 			s.renewalNumber = max(s.renewalNumber, request.Number)
@@ -71,7 +75,7 @@ func (m *Machine) renewSessions(request *wire.RenewSessions, caller *wire.Caller
 // Applying it twice changes nothing.
 func (s *session) applyExtension(now time.Duration) {
 	if !s.isRevoked && now < s.deadline {
-		s.deadline = max(s.deadline, now+s.lease)
+		s.deadline = max(s.deadline, now+s.getLease())
 	}
 }
 
@@ -115,7 +119,7 @@ func (m *Machine) findDueSession() reference {
 func (m *Machine) expireSessions(budget int) {
 	for due := m.findDueSession(); due != none && budget > 0; due = m.findDueSession() {
 		s := m.sessions.get(due)
-		budget -= 1 + int(s.claimCount+s.ephemeralFileCount+s.resultCount)
+		budget -= 1 + int(s.claimCount+uint32(s.ephemeralFileCount)+s.resultCount)
 		m.endSession(due, s.getExpiryCause())
 	}
 }

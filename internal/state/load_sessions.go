@@ -27,9 +27,9 @@ func (l *loader) scanSessionRecords(kind byte, decode func(s *session, id uint64
 func (l *loader) loadSessions() (err error) {
 	l.sessionIDs, err = l.scanSessionRecords(kindSession, func(s *session, id uint64, value []byte) error {
 		record, err := decodeSession(value)
-		s.id, s.lease, s.createdAtUnixUs = id, record.lease, record.createdAtUnixUs
+		s.id, s.leaseMs, s.createdAtUnixUs = id, uint32(record.lease.Milliseconds()), record.createdAtUnixUs
 		s.name, s.principal = storeInArena(&l.sessions.text, record.name), l.sessions.retainPrincipal(record.principal)
-		copy(s.nonce[:], record.nonce)
+		s.nonce, s.secret = l.sessions.storeNonce(record.nonce), record.secret
 		return err
 	})
 	l.sessions.byID = buildReferenceIndex(len(l.sessionIDs), func(r reference) (uint32, bool) {
@@ -40,7 +40,7 @@ func (l *loader) loadSessions() (err error) {
 
 func (l *loader) indexNonces() {
 	l.sessions.byNonce = buildReferenceIndex(len(l.sessionIDs), func(r reference) (uint32, bool) {
-		nonce := l.sessions.get(r).nonce
+		nonce := l.sessions.getNonce(l.sessions.get(r))
 		return hashIndexKey(nonce), nonce != nonceDigest{}
 	})
 }

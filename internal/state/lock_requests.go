@@ -7,7 +7,7 @@ import (
 )
 
 func (m *Machine) acquireLock(request *wire.Acquire, id *wire.RequestId, caller *wire.Caller) *wire.Error {
-	sessionReference, owner, err := m.findOwnedSession(request.SessionId, caller)
+	sessionReference, owner, err := m.authenticateSession(request.SessionId, caller, m.secret)
 	if err != nil {
 		return err
 	}
@@ -108,7 +108,7 @@ func (m *Machine) findGrant(path string, sequencer uint64) (reference, *wire.Err
 }
 
 func (m *Machine) releaseLock(request *wire.Release, caller *wire.Caller) *wire.Error {
-	sessionReference, _, err := m.findOwnedSession(request.SessionId, caller)
+	sessionReference, _, err := m.authenticateSession(request.SessionId, caller, m.secret)
 	if err != nil {
 		return err
 	}
@@ -125,7 +125,7 @@ func (m *Machine) releaseLock(request *wire.Release, caller *wire.Caller) *wire.
 }
 
 func (m *Machine) cancelAcquire(request *wire.CancelAcquire, caller *wire.Caller) *wire.Error {
-	sessionReference, _, err := m.findOwnedSession(request.SessionId, caller)
+	sessionReference, _, err := m.authenticateSession(request.SessionId, caller, m.secret)
 	if err != nil {
 		return err
 	}

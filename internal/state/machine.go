@@ -73,6 +73,8 @@ type Machine struct {
 	events     eventBuffer
 	reply      reply
 	timeUnixUs int64
+	// secret is that of the current command.
+	secret secretDigest
 	// newEphemeralPaths lists, by session ID, the ephemeral files that are not yet in the store.
 	newEphemeralPaths map[uint64][]string
 	// key, value and references are scratch space.

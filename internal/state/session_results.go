@@ -24,7 +24,7 @@ func (m *Machine) getResultLinks(r reference) *links { return &m.results.get(r).
 // applySessionRequest completes m.reply, or returns an error that is not stored as the result.
 func (m *Machine) applySessionRequest(request *wire.Request, caller *wire.Caller) *wire.Error {
 	id := request.Id
-	_, owner, err := m.findOwnedSession(id.SessionId, caller)
+	_, owner, err := m.authenticateSession(id.SessionId, caller, m.secret)
 	if err != nil {
 		return err
 	}
@@ -57,7 +57,7 @@ func (m *Machine) applySessionRequest(request *wire.Request, caller *wire.Caller
 }
 
 func (m *Machine) storeSessionResultIfAbsent(id *wire.RequestId, caller *wire.Caller, result storedResult) *wire.Error {
-	_, owner, err := m.findOwnedSession(id.SessionId, caller)
+	_, owner, err := m.authenticateSession(id.SessionId, caller, m.secret)
 	if err.GetCode() == wire.Code_SESSION_EXPIRED {
 		return nil
 	}

@@ -20,15 +20,16 @@ type session struct {
 	// extensionEpoch is header.ExtensionCount at the last renewal. Only the extension with this
 	// epoch applies to the session.
 	extensionEpoch     uint64
-	ephemeralFileCount uint32
+	ephemeralFileCount uint16
 	isRevoked          bool
 
 	// The record of kindSession. id is 0 in a released slab record.
-	id              uint64
-	lease           time.Duration
-	principal, name span
-	createdAtUnixUs int64
-	nonce           nonceDigest
+	leaseMs uint32
+	id      uint64
+	secret  secretDigest
+	// nonce is a nonceDigest, or empty if that is zero.
+	principal, name, nonce span
+	createdAtUnixUs        int64
 
 	// Derived from the records of kindLock.
 	claims                list
@@ -40,6 +41,8 @@ type session struct {
 	resultCursor      reference
 	resultCount       uint32
 }
+
+func (s *session) getLease() time.Duration { return time.Duration(s.leaseMs) * time.Millisecond }
 
 type sessionTable struct {
 	slab[session]
@@ -85,9 +88,21 @@ func (t *sessionTable) find(id uint64) (reference, *session) {
 	return none, nil
 }
 
+func (t *sessionTable) storeNonce(nonce nonceDigest) span {
+	if nonce == (nonceDigest{}) {
+		return span{}
+	}
+	return storeInArena(&t.text, nonce[:])
+}
+
+func (t *sessionTable) getNonce(s *session) (nonce nonceDigest) {
+	copy(nonce[:], t.text.get(s.nonce))
+	return nonce
+}
+
 // findByNonce returns none for the zero nonce.
 func (t *sessionTable) findByNonce(nonce nonceDigest) reference {
-	return t.byNonce.find(hashIndexKey(nonce), func(r reference) bool { return t.get(r).nonce == nonce })
+	return t.byNonce.find(hashIndexKey(nonce), func(r reference) bool { return t.getNonce(t.get(r)) == nonce })
 }
 
 // listInOrder returns all sessions, in order of ID.
@@ -112,42 +127,21 @@ func (t *sessionTable) insert(s session) (reference, *session) {
 func (t *sessionTable) indexSession(r reference) {
 	s := t.get(r)
 	t.byID.insert(hashIndexKey(s.id), r)
-	if s.nonce != (nonceDigest{}) {
-		t.byNonce.insert(hashIndexKey(s.nonce), r)
+	if s.nonce != (span{}) {
+		t.byNonce.insert(hashIndexKey(t.getNonce(s)), r)
 	}
 }
 
 func (t *sessionTable) remove(r reference) {
 	s := t.get(r)
 	t.byID.remove(hashIndexKey(s.id), r)
-	if s.nonce != (nonceDigest{}) {
-		t.byNonce.remove(hashIndexKey(s.nonce), r)
+	if s.nonce != (span{}) {
+		t.byNonce.remove(hashIndexKey(t.getNonce(s)), r)
 	}
 	t.text.release(s.name)
+	t.text.release(s.nonce)
 	t.releasePrincipal(s.principal)
 	t.release(r)
-}
-
-// isOwner is false for an operator too: closing another client's session would free its locks
-// while it still relies on them.
-func (t *sessionTable) isOwner(s *session, caller *wire.Caller) bool {
-	return caller == nil || caller.Principal == string(t.text.get(s.principal))
-}
-
-// findOwnedSession returns the session with id if it is alive and caller may use it.
-func (m *Machine) findOwnedSession(id uint64, caller *wire.Caller) (reference, *session, *wire.Error) {
-	found, s := m.sessions.find(id)
-	if s == nil || !m.isAlive(s) {
-		return none, nil, wire.NewError(wire.Code_SESSION_EXPIRED, "session %d has ended or never existed", id)
-	}
-	if !m.sessions.isOwner(s, caller) {
-		return none, nil, newNotOwnerError(id, caller)
-	}
-	return found, s, nil
-}
-
-func newNotOwnerError(id uint64, caller *wire.Caller) *wire.Error {
-	return wire.NewError(wire.Code_PERMISSION_DENIED, "principal %q does not own session %d", caller.Principal, id)
 }
 
 func (m *Machine) computeNonceDigest(nonce []byte, caller *wire.Caller) nonceDigest {
@@ -176,7 +170,8 @@ func (m *Machine) createSession(request *wire.CreateSession, caller *wire.Caller
 	h.SessionCount++
 	h.LongestLease = max(h.LongestLease, lease)
 	created, s := m.sessions.insert(session{
-		id: h.SessionID, lease: lease, createdAtUnixUs: m.timeUnixUs, nonce: nonce,
+		id: h.SessionID, leaseMs: uint32(lease.Milliseconds()), createdAtUnixUs: m.timeUnixUs, secret: m.secret,
+		nonce:     m.sessions.storeNonce(nonce),
 		name:      storeInArena(&m.sessions.text, request.Name),
 		principal: m.sessions.retainPrincipal([]byte(caller.GetPrincipal())),
 	})
@@ -192,8 +187,8 @@ func (m *Machine) replayCreateSession(id uint64, name string, lease time.Duratio
 	if err != nil {
 		return err
 	}
-	if s.lease != lease || string(m.sessions.text.get(s.name)) != name {
-		return wire.NewError(wire.Code_REQUEST_ID_REUSED, "the nonce was already used with a different name or lease_ms")
+	if s.getLease() != lease || s.secret != m.secret || string(m.sessions.text.get(s.name)) != name {
+		return wire.NewError(wire.Code_REQUEST_ID_REUSED, "the nonce was already used with a different name, lease_ms or secret")
 	}
 	m.reply.setSession(id, lease)
 	m.reply.isDeduplicated = true
@@ -201,7 +196,7 @@ func (m *Machine) replayCreateSession(id uint64, name string, lease time.Duratio
 }
 
 func (m *Machine) closeSession(id uint64, caller *wire.Caller) *wire.Error {
-	found, _, err := m.findOwnedSession(id, caller)
+	found, _, err := m.authenticateSession(id, caller, m.secret)
 	if err == nil {
 		m.endSession(found, wire.Event_SESSION_CLOSED)
 	}
@@ -248,23 +243,29 @@ func (m *Machine) appendClaimsInOrder(claims []reference, s *session) []referenc
 
 // sessionRecord is a decoded record of kindSession. Its slices point into the stored value.
 type sessionRecord struct {
-	lease                  time.Duration
-	createdAtUnixUs        int64
-	nonce, name, principal []byte
+	lease           time.Duration
+	createdAtUnixUs int64
+	nonce           nonceDigest
+	secret          secretDigest
+	name, principal []byte
 }
 
 func (m *Machine) writeSession(s *session) {
 	m.key = buildNumberKey(m.key, kindSession, s.id)
-	m.value = appendBytes(appendNumbers(m.value[:0], uint64(s.lease), uint64(s.createdAtUnixUs)), s.nonce[:])
+	nonce := m.sessions.getNonce(s)
+	m.value = appendBytes(appendNumbers(m.value[:0], uint64(s.getLease()), uint64(s.createdAtUnixUs)), nonce[:])
 	m.value = appendBytes(appendBytes(m.value, m.sessions.text.get(s.name)), m.sessions.text.get(s.principal))
+	if s.secret != (secretDigest{}) {
+		m.value = append(m.value, s.secret[:]...)
+	}
 	m.writes.set(m.key, m.value)
 }
 
 func decodeSession(value []byte) (sessionRecord, error) {
 	record := decoder{data: value}
-	s := sessionRecord{
-		lease: time.Duration(record.readNumber()), createdAtUnixUs: int64(record.readNumber()),
-		nonce: record.readBytes(), name: record.readBytes(), principal: record.readBytes(),
-	}
+	s := sessionRecord{lease: time.Duration(record.readNumber()), createdAtUnixUs: int64(record.readNumber())}
+	copy(s.nonce[:], record.readBytes())
+	s.name, s.principal = record.readBytes(), record.readBytes()
+	s.secret = newSecretDigest(record.data)
 	return s, record.getError("session")
 }
