@@ -23,6 +23,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// DiskPressure says for which requests a disk lacks space. Each value includes the lower ones.
+type DiskPressure int32
+
+const (
+	DiskPressure_DISK_PRESSURE_NONE            DiskPressure = 0
+	DiskPressure_DISK_PRESSURE_REFUSE_WRITES   DiskPressure = 1 // transactions that write a file
+	DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES DiskPressure = 2
+)
+
+// Enum value maps for DiskPressure.
+var (
+	DiskPressure_name = map[int32]string{
+		0: "DISK_PRESSURE_NONE",
+		1: "DISK_PRESSURE_REFUSE_WRITES",
+		2: "DISK_PRESSURE_REFUSE_ACQUIRES",
+	}
+	DiskPressure_value = map[string]int32{
+		"DISK_PRESSURE_NONE":            0,
+		"DISK_PRESSURE_REFUSE_WRITES":   1,
+		"DISK_PRESSURE_REFUSE_ACQUIRES": 2,
+	}
+)
+
+func (x DiskPressure) Enum() *DiskPressure {
+	p := new(DiskPressure)
+	*p = x
+	return p
+}
+
+func (x DiskPressure) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DiskPressure) Descriptor() protoreflect.EnumDescriptor {
+	return file_log_proto_enumTypes[0].Descriptor()
+}
+
+func (DiskPressure) Type() protoreflect.EnumType {
+	return &file_log_proto_enumTypes[0]
+}
+
+func (x DiskPressure) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DiskPressure.Descriptor instead.
+func (DiskPressure) EnumDescriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{0}
+}
+
 // Entry is applied in this order: initialize, state_format, extend_leases, the clock advance, the
 // commands, and then a bounded number of expirations.
 type Entry struct {
@@ -41,8 +91,10 @@ type Entry struct {
 	// Raises revisions, sequencers and session IDs above this Unix time in microseconds. A primary that
 	// was elected without a verified majority proposes it alone, before any command.
 	ColdStartFloor uint64 `protobuf:"varint,10,opt,name=cold_start_floor,json=coldStartFloor,proto3" json:"cold_start_floor,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// That of a majority of the voters. It decides which commands of this entry are refused.
+	DiskPressure  DiskPressure `protobuf:"varint,12,opt,name=disk_pressure,json=diskPressure,proto3,enum=lockcell.v1.DiskPressure" json:"disk_pressure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -122,6 +174,13 @@ func (x *Entry) GetColdStartFloor() uint64 {
 		return x.ColdStartFloor
 	}
 	return 0
+}
+
+func (x *Entry) GetDiskPressure() DiskPressure {
+	if x != nil {
+		return x.DiskPressure
+	}
+	return DiskPressure_DISK_PRESSURE_NONE
 }
 
 // Initialize raises revisions, sequencers and session IDs above floor. On state restored from a
@@ -351,7 +410,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\vlockcell.v1\x1a\fclient.proto\"\xb3\x02\n" +
+	"\tlog.proto\x12\vlockcell.v1\x1a\fclient.proto\"\xf3\x02\n" +
 	"\x05Entry\x12(\n" +
 	"\x10clock_advance_ns\x18\x01 \x01(\x03R\x0eclockAdvanceNs\x12 \n" +
 	"\ftime_unix_us\x18\x02 \x01(\x03R\n" +
@@ -363,7 +422,8 @@ const file_log_proto_rawDesc = "" +
 	"initialize\x12!\n" +
 	"\fstate_format\x18\x06 \x01(\rR\vstateFormat\x12(\n" +
 	"\x10cold_start_floor\x18\n" +
-	" \x01(\x04R\x0ecoldStartFloor\"G\n" +
+	" \x01(\x04R\x0ecoldStartFloor\x12>\n" +
+	"\rdisk_pressure\x18\f \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\"G\n" +
 	"\n" +
 	"Initialize\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12#\n" +
@@ -377,7 +437,11 @@ const file_log_proto_rawDesc = "" +
 	"\arequest\x18\x03 \x01(\v2\x14.lockcell.v1.RequestR\arequest\"B\n" +
 	"\x06Caller\x12\x1c\n" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x1a\n" +
-	"\boperator\x18\x02 \x01(\bR\boperatorB,Z*github.com/rookline/lockcell/internal/wireb\x06proto3"
+	"\boperator\x18\x02 \x01(\bR\boperator*j\n" +
+	"\fDiskPressure\x12\x16\n" +
+	"\x12DISK_PRESSURE_NONE\x10\x00\x12\x1f\n" +
+	"\x1bDISK_PRESSURE_REFUSE_WRITES\x10\x01\x12!\n" +
+	"\x1dDISK_PRESSURE_REFUSE_ACQUIRES\x10\x02B,Z*github.com/rookline/lockcell/internal/wireb\x06proto3"
 
 var (
 	file_log_proto_rawDescOnce sync.Once
@@ -391,26 +455,29 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
+var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_log_proto_goTypes = []any{
-	(*Entry)(nil),        // 0: lockcell.v1.Entry
-	(*Initialize)(nil),   // 1: lockcell.v1.Initialize
-	(*CommandBatch)(nil), // 2: lockcell.v1.CommandBatch
-	(*Command)(nil),      // 3: lockcell.v1.Command
-	(*Caller)(nil),       // 4: lockcell.v1.Caller
-	(*Request)(nil),      // 5: lockcell.v1.Request
+	(DiskPressure)(0),    // 0: lockcell.v1.DiskPressure
+	(*Entry)(nil),        // 1: lockcell.v1.Entry
+	(*Initialize)(nil),   // 2: lockcell.v1.Initialize
+	(*CommandBatch)(nil), // 3: lockcell.v1.CommandBatch
+	(*Command)(nil),      // 4: lockcell.v1.Command
+	(*Caller)(nil),       // 5: lockcell.v1.Caller
+	(*Request)(nil),      // 6: lockcell.v1.Request
 }
 var file_log_proto_depIdxs = []int32{
-	2, // 0: lockcell.v1.Entry.batches:type_name -> lockcell.v1.CommandBatch
-	1, // 1: lockcell.v1.Entry.initialize:type_name -> lockcell.v1.Initialize
-	3, // 2: lockcell.v1.CommandBatch.commands:type_name -> lockcell.v1.Command
-	4, // 3: lockcell.v1.Command.caller:type_name -> lockcell.v1.Caller
-	5, // 4: lockcell.v1.Command.request:type_name -> lockcell.v1.Request
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	3, // 0: lockcell.v1.Entry.batches:type_name -> lockcell.v1.CommandBatch
+	2, // 1: lockcell.v1.Entry.initialize:type_name -> lockcell.v1.Initialize
+	0, // 2: lockcell.v1.Entry.disk_pressure:type_name -> lockcell.v1.DiskPressure
+	4, // 3: lockcell.v1.CommandBatch.commands:type_name -> lockcell.v1.Command
+	5, // 4: lockcell.v1.Command.caller:type_name -> lockcell.v1.Caller
+	6, // 5: lockcell.v1.Command.request:type_name -> lockcell.v1.Request
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -424,13 +491,14 @@ func file_log_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_log_proto_goTypes,
 		DependencyIndexes: file_log_proto_depIdxs,
+		EnumInfos:         file_log_proto_enumTypes,
 		MessageInfos:      file_log_proto_msgTypes,
 	}.Build()
 	File_log_proto = out.File

@@ -50,6 +50,11 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DiskPressure != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskPressure))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.ColdStartFloor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ColdStartFloor))
 		i--
@@ -343,6 +348,9 @@ func (m *Entry) SizeVT() (n int) {
 	if m.ColdStartFloor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ColdStartFloor))
 	}
+	if m.DiskPressure != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskPressure))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -611,6 +619,25 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ColdStartFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskPressure", wireType)
+			}
+			m.DiskPressure = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskPressure |= DiskPressure(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1258,6 +1285,25 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ColdStartFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskPressure", wireType)
+			}
+			m.DiskPressure = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskPressure |= DiskPressure(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -583,8 +583,10 @@ type Heartbeat struct {
 	Damaged bool `protobuf:"varint,42,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// The receiver, whose stored state is damaged, may set its data aside.
 	PermitsDiscard bool `protobuf:"varint,43,opt,name=permits_discard,json=permitsDiscard,proto3" json:"permits_discard,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in the primary's next Entry.
+	DiskPressure  DiskPressure `protobuf:"varint,20,opt,name=disk_pressure,json=diskPressure,proto3,enum=lockcell.v1.DiskPressure" json:"disk_pressure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -729,6 +731,13 @@ func (x *Heartbeat) GetPermitsDiscard() bool {
 	return false
 }
 
+func (x *Heartbeat) GetDiskPressure() DiskPressure {
+	if x != nil {
+		return x.DiskPressure
+	}
+	return DiskPressure_DISK_PRESSURE_NONE
+}
+
 type HeartbeatReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -742,7 +751,8 @@ type HeartbeatReply struct {
 	// The longest recent gap between heartbeats that the sender has seen.
 	PeakGapNs int64 `protobuf:"varint,7,opt,name=peak_gap_ns,json=peakGapNs,proto3" json:"peak_gap_ns,omitempty"`
 	// The sender's stored state is damaged.
-	Damaged       bool `protobuf:"varint,40,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	Damaged       bool         `protobuf:"varint,40,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	DiskPressure  DiskPressure `protobuf:"varint,20,opt,name=disk_pressure,json=diskPressure,proto3,enum=lockcell.v1.DiskPressure" json:"disk_pressure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -831,6 +841,13 @@ func (x *HeartbeatReply) GetDamaged() bool {
 		return x.Damaged
 	}
 	return false
+}
+
+func (x *HeartbeatReply) GetDiskPressure() DiskPressure {
+	if x != nil {
+		return x.DiskPressure
+	}
+	return DiskPressure_DISK_PRESSURE_NONE
 }
 
 // ChecksumReport holds the sender's state checksums after consecutive entries, up to last_index.
@@ -1758,7 +1775,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\x96\x04\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xd6\x04\n" +
 	"\tHeartbeat\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1779,7 +1796,8 @@ const file_peer_proto_rawDesc = "" +
 	"\vsole_source\x18) \x01(\bR\n" +
 	"soleSource\x12\x18\n" +
 	"\adamaged\x18* \x01(\bR\adamaged\x12'\n" +
-	"\x0fpermits_discard\x18+ \x01(\bR\x0epermitsDiscard\"\x8c\x02\n" +
+	"\x0fpermits_discard\x18+ \x01(\bR\x0epermitsDiscard\x12>\n" +
+	"\rdisk_pressure\x18\x14 \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\"\xcc\x02\n" +
 	"\x0eHeartbeatReply\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x03R\x05round\x12\x1b\n" +
@@ -1788,7 +1806,8 @@ const file_peer_proto_rawDesc = "" +
 	"\alagging\x18\x05 \x01(\bR\alagging\x12)\n" +
 	"\x10connection_count\x18\x06 \x01(\rR\x0fconnectionCount\x12\x1e\n" +
 	"\vpeak_gap_ns\x18\a \x01(\x03R\tpeakGapNs\x12\x18\n" +
-	"\adamaged\x18( \x01(\bR\adamaged\"r\n" +
+	"\adamaged\x18( \x01(\bR\adamaged\x12>\n" +
+	"\rdisk_pressure\x18\x14 \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\"r\n" +
 	"\x0eChecksumReport\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x01 \x01(\x04R\tlastIndex\x12\x1c\n" +
@@ -1919,7 +1938,8 @@ var file_peer_proto_goTypes = []any{
 	(*Genesis)(nil),        // 17: lockcell.v1.Genesis
 	(*Identity)(nil),       // 18: lockcell.v1.Identity
 	(*CommandBatch)(nil),   // 19: lockcell.v1.CommandBatch
-	(*Response)(nil),       // 20: lockcell.v1.Response
+	(DiskPressure)(0),      // 20: lockcell.v1.DiskPressure
+	(*Response)(nil),       // 21: lockcell.v1.Response
 }
 var file_peer_proto_depIdxs = []int32{
 	3,  // 0: lockcell.v1.PeerMessage.raft:type_name -> lockcell.v1.RaftMessage
@@ -1936,22 +1956,24 @@ var file_peer_proto_depIdxs = []int32{
 	0,  // 11: lockcell.v1.RaftMessage.disk_trust:type_name -> lockcell.v1.DiskTrust
 	4,  // 12: lockcell.v1.RaftMessage.cold_starts:type_name -> lockcell.v1.LogPosition
 	9,  // 13: lockcell.v1.Heartbeat.verified:type_name -> lockcell.v1.StateChecksum
-	9,  // 14: lockcell.v1.HeartbeatReply.applied:type_name -> lockcell.v1.StateChecksum
-	1,  // 15: lockcell.v1.PeerStatus.phase:type_name -> lockcell.v1.Phase
-	0,  // 16: lockcell.v1.PeerStatus.disk_trust:type_name -> lockcell.v1.DiskTrust
-	15, // 17: lockcell.v1.PeerStatus.membership:type_name -> lockcell.v1.Membership
-	17, // 18: lockcell.v1.PeerStatus.genesis:type_name -> lockcell.v1.Genesis
-	20, // 19: lockcell.v1.RelayReply.response:type_name -> lockcell.v1.Response
-	14, // 20: lockcell.v1.Membership.members:type_name -> lockcell.v1.Member
-	15, // 21: lockcell.v1.Configuration.membership:type_name -> lockcell.v1.Membership
-	4,  // 22: lockcell.v1.Configuration.cold_starts:type_name -> lockcell.v1.LogPosition
-	15, // 23: lockcell.v1.Genesis.membership:type_name -> lockcell.v1.Membership
-	17, // 24: lockcell.v1.Identity.genesis:type_name -> lockcell.v1.Genesis
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	20, // 14: lockcell.v1.Heartbeat.disk_pressure:type_name -> lockcell.v1.DiskPressure
+	9,  // 15: lockcell.v1.HeartbeatReply.applied:type_name -> lockcell.v1.StateChecksum
+	20, // 16: lockcell.v1.HeartbeatReply.disk_pressure:type_name -> lockcell.v1.DiskPressure
+	1,  // 17: lockcell.v1.PeerStatus.phase:type_name -> lockcell.v1.Phase
+	0,  // 18: lockcell.v1.PeerStatus.disk_trust:type_name -> lockcell.v1.DiskTrust
+	15, // 19: lockcell.v1.PeerStatus.membership:type_name -> lockcell.v1.Membership
+	17, // 20: lockcell.v1.PeerStatus.genesis:type_name -> lockcell.v1.Genesis
+	21, // 21: lockcell.v1.RelayReply.response:type_name -> lockcell.v1.Response
+	14, // 22: lockcell.v1.Membership.members:type_name -> lockcell.v1.Member
+	15, // 23: lockcell.v1.Configuration.membership:type_name -> lockcell.v1.Membership
+	4,  // 24: lockcell.v1.Configuration.cold_starts:type_name -> lockcell.v1.LogPosition
+	15, // 25: lockcell.v1.Genesis.membership:type_name -> lockcell.v1.Membership
+	17, // 26: lockcell.v1.Identity.genesis:type_name -> lockcell.v1.Genesis
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }

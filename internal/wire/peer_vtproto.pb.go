@@ -480,6 +480,13 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.DiskPressure != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskPressure))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.ReplicatedIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicatedIndex))
 		i--
@@ -590,6 +597,13 @@ func (m *HeartbeatReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.DiskPressure != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskPressure))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.PeakGapNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeakGapNs))
@@ -1617,6 +1631,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.ReplicatedIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplicatedIndex))
 	}
+	if m.DiskPressure != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskPressure))
+	}
 	if m.ConfirmedIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConfirmedIndex))
 	}
@@ -1660,6 +1677,9 @@ func (m *HeartbeatReply) SizeVT() (n int) {
 	}
 	if m.PeakGapNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PeakGapNs))
+	}
+	if m.DiskPressure != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskPressure))
 	}
 	if m.Damaged {
 		n += 3
@@ -3271,6 +3291,25 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskPressure", wireType)
+			}
+			m.DiskPressure = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskPressure |= DiskPressure(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedIndex", wireType)
@@ -3549,6 +3588,25 @@ func (m *HeartbeatReply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PeakGapNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskPressure", wireType)
+			}
+			m.DiskPressure = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskPressure |= DiskPressure(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6705,6 +6763,25 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskPressure", wireType)
+			}
+			m.DiskPressure = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskPressure |= DiskPressure(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedIndex", wireType)
@@ -6983,6 +7060,25 @@ func (m *HeartbeatReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PeakGapNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskPressure", wireType)
+			}
+			m.DiskPressure = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskPressure |= DiskPressure(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
