@@ -38,5 +38,5 @@ stop, so it waits for neither compactions nor readers.
 
 **Tests.** A directory is taken through creation, appends, flushes, truncation, a snapshot, a reset and two set-asides.
 Power is cut before each of its 380 to 500 writes, keeping none, half and all of the unsynced data. Skipping any of seven
-kinds of sync makes that check fail. The same lifecycle runs with ENOSPC, EIO and EACCES at every seventh operation
-(`-fault-stride 1` for all).
+kinds of sync makes that check fail. The same lifecycle runs with ENOSPC, EIO and EACCES at every operation
+(every seventh with `-short`).

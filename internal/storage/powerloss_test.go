@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"flag"
 	"fmt"
 	"math"
 	"os"
@@ -22,8 +21,6 @@ import (
 )
 
 const snapshotIndex = 40
-
-var faultStride = flag.Int64("fault-stride", 7, "distance between the operations at which I/O errors are injected")
 
 // content summarizes a data directory.
 type content struct {
@@ -220,7 +217,11 @@ func (f ioFault) newHook(count *atomic.Int64, limit int64) disktest.Hook {
 func (f ioFault) checkLifecycles(t *testing.T) {
 	t.Helper()
 	stream, failureCount := createSnapshotStream(t, snapshotIndex), 0
-	for limit := int64(1); ; limit += *faultStride {
+	stride := 1
+	if testing.Short() {
+		stride = 7
+	}
+	for limit := int64(1); ; limit += int64(stride) {
 		var count atomic.Int64
 		fs := disktest.NewFS()
 		fs.SetHook(f.newHook(&count, limit))
@@ -236,10 +237,10 @@ func (f ioFault) checkLifecycles(t *testing.T) {
 			break
 		}
 	}
-	require.Greater(t, failureCount, 200/int(*faultStride))
+	require.Greater(t, failureCount, 200/stride)
 }
 
-func TestIOErrorIsReportedAndRecoverable(t *testing.T) {
+func TestIOErrorAtEveryOperationIsReportedAndRecoverable(t *testing.T) {
 	for _, fault := range []ioFault{{syscall.ENOSPC, true, true}, {syscall.EIO, true, false}, {syscall.EACCES, false, true}} {
 		t.Run(fault.errno.Error(), func(t *testing.T) {
 			t.Parallel()

@@ -20,7 +20,7 @@ import (
 	"github.com/rookline/lockcell/internal/kv"
 )
 
-var restartCount = flag.Int("restart-count", 30, "number of restarts in TestFaultsDuringCompactionsKeepDurablePrefix")
+var restartCount = flag.Int("restart-count", 100, "number of restarts in TestFaultsDuringCompactionsKeepDurablePrefix; a third of it with -short")
 
 // ringKeyCount keys are overwritten in a scattered cycle, which keeps compactions busy.
 const ringKeyCount = 1009
@@ -72,7 +72,11 @@ func TestFaultsDuringCompactionsKeepDurablePrefix(t *testing.T) {
 	t.Parallel()
 	fs, random := disktest.NewFS(), rand.New(rand.NewPCG(1, 1))
 	var durableIndex uint64
-	for restart := range *restartCount {
+	count := *restartCount
+	if testing.Short() {
+		count /= 3
+	}
+	for restart := range count {
 		directory, err := Open(testPath, Options{FS: fs, FlushInterval: time.Millisecond})
 		require.NoError(t, err)
 		state := directory.state.Load()
@@ -112,5 +116,5 @@ func TestFaultsDuringCompactionsKeepDurablePrefix(t *testing.T) {
 		_ = directory.Close()
 		reader.Wait()
 	}
-	require.Greater(t, durableIndex, uint64(ringKeyCount))
+	require.Greater(t, durableIndex, uint64(3*ringKeyCount))
 }

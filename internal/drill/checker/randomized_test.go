@@ -17,7 +17,7 @@ import (
 )
 
 var (
-	seedCount        = flag.Uint64("seeds", 100, "number of seeds of each randomized test")
+	seedCount        = flag.Uint64("seeds", 300, "number of seeds of each randomized test")
 	historyDirectory = flag.String("history-dir", "", "existing directory in which BenchmarkCheck keeps its last history")
 )
 
