@@ -15,6 +15,8 @@ type client struct {
 	name       string
 	tasks      taskGroup
 	clock      driftingClock
+	// caller is nil for a client without a certificate.
+	caller *wire.Caller
 	// gatewayIndex selects the host that gets the next copy.
 	gatewayIndex int
 

@@ -104,6 +104,7 @@ func (c *logChecker) initialize(founder *disk) {
 	var err error
 	c.reference, err = state.Open(c.referenceStore)
 	c.simulation.requireNoError(err)
+	c.reference.SetSimulationBounds(c.simulation.bounds)
 	c.appendEntry(consensus.CommittedEntry{
 		Index: genesis.FirstLogIndex, Term: 1, Configuration: consensus.EncodeInitialConfiguration(genesis),
 		Payload: wire.AppendMessage(nil, &wire.Entry{Initialize: &wire.Initialize{Floor: genesis.Floor}}),
@@ -186,7 +187,7 @@ func (c *logChecker) appendEntry(committed consensus.CommittedEntry, deliveryTer
 	if committed.Configuration != nil {
 		c.appendMembership(committed.Configuration)
 	}
-	s.model.applyEntry(commands, &output)
+	s.model.applyEntry(entry.Body, commands, &output)
 }
 
 func (c *logChecker) appendMembership(encoded []byte) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -11,43 +12,81 @@ import (
 	"github.com/rookline/lockcell/internal/wire"
 )
 
+// States of the model that random seeds must reach.
+const (
+	stateCancelledBeforeArrival = "cancelled an acquire before its arrival"
+	stateClaimCancelled         = "cancelled a waiter or a grant"
+	stateEphemeralFileDeleted   = "deleted an ephemeral file"
+	stateLockShared             = "granted a lock to a second shared holder"
+	stateGrantDelayed           = "refused a grant during a lock-delay"
+	stateWatchResumed           = "read events from the watch history"
+	stateCursorCompacted        = "found a watch cursor compacted"
+	stateMutationDenied         = "denied a mutation"
+	stateReadDenied             = "denied a read"
+)
+
 // operation is one request of a client with all its copies. Request.Tag identifies it in the log.
 type operation struct {
-	request   *wire.Request
+	request *wire.Request
+	// caller is nil for a client without a certificate.
+	caller    *wire.Caller
 	invokedAt time.Duration
-	// committedIndex and committedRevision describe the log at the invocation.
-	committedIndex, committedRevision uint64
+	// committedIndex is the last index of the log at the invocation, and historyIndex that of model.history.
+	committedIndex uint64
+	historyIndex   int
 	// execution is the result of the copy that took effect, or nil.
 	execution *wire.Response
+	// storedResult is the result, a rejection included, that every further copy must get, or nil.
+	storedResult *wire.Response
 	// outcome and response are what the client concluded. response can be nil unless it is Succeeded or Rejected.
 	outcome  clientcore.Outcome
 	response *wire.Response
 }
 
-// version is the state of a file or an exclusive lock from revision on. The zero value is an absent
-// file or a free lock.
-type version struct {
-	revision  uint64
-	content   string
-	sequencer uint64
+// modelState is the state of the cell after one entry.
+type modelState struct {
+	revision uint64
+	files    map[string]*wire.File
+	locks    map[string]modelLock
+	// sessions holds the live sessions. Files and claims can outlast their session by a few entries.
+	sessions []*sessionRecord
+	rules    accessRules
+	// events holds every event of the cell.
+	events []*wire.Event
 }
 
-// model follows the results in the committed log, and checks them and what clients conclude.
+func (ms modelState) clone() modelState {
+	ms.files, ms.locks = maps.Clone(ms.files), maps.Clone(ms.locks)
+	ms.sessions, ms.rules = slices.Clone(ms.sessions), slices.Clone(ms.rules)
+	return ms
+}
+
+// model is an implementation of docs/data-model.md that shares no code with package state. It predicts
+// the result and the direct events of each committed command, and the answer to each read. Where the
+// cell chooses the moment, as in the removal of an ended session, it checks the precondition of each event.
 type model struct {
-	simulation     *simulation
-	operations     []*operation
-	versionsByPath map[string][]version
-	revision       uint64
-	lastSequencer  uint64
-	sessions       []*sessionRecord
+	modelState
+	simulation *simulation
+	operations []*operation
+	// history holds the state after each entry that may have changed it.
+	history []modelState
+
+	leaseClock                   time.Duration
+	lastSequencer, lastSessionID uint64
+	endCauseBySession            map[uint64]wire.Event_Cause
+	// cancelledSequencers are the grants that their own session's cancellation released.
+	cancelledSequencers []uint64
+	// historyStartRevision is the oldest cursor that the watch history has ever covered.
+	historyStartRevision uint64
 }
 
 func newModel(s *simulation) model {
-	return model{simulation: s, versionsByPath: map[string][]version{}}
+	initial := modelState{files: map[string]*wire.File{}, locks: map[string]modelLock{}}
+	return model{modelState: initial, simulation: s, history: []modelState{initial.clone()}, endCauseBySession: map[uint64]wire.Event_Cause{}}
 }
 
 func (m *model) beginOperation(request *wire.Request) *operation {
-	op := &operation{request: request, invokedAt: m.simulation.now, committedIndex: m.simulation.log.getLastIndex(), committedRevision: m.revision}
+	op := &operation{request: request, invokedAt: m.simulation.now, committedIndex: m.simulation.log.getLastIndex(), historyIndex: len(m.history) - 1}
 	m.operations = append(m.operations, op)
 	request.Tag = uint64(len(m.operations))
 	return op
@@ -55,83 +94,30 @@ func (m *model) beginOperation(request *wire.Request) *operation {
 
 func (m *model) findOperation(request *wire.Request) *operation { return m.operations[request.Tag-1] }
 
-func (m *model) findVersion(path string, revision uint64) version {
-	for _, candidate := range slices.Backward(m.versionsByPath[path]) {
-		if candidate.revision <= revision {
-			return candidate
-		}
+// applyEntry takes a committed entry, whose body may be nil, and the reference machine's output for it.
+func (m *model) applyEntry(body *wire.Entry, commands []*wire.Command, output *state.Output) {
+	previous, events := m.history[len(m.history)-1], output.Events
+	if body.GetInitialize() != nil {
+		m.historyStartRevision = output.Position.Revision
 	}
-	return version{}
-}
-
-func (m *model) appendVersion(path string, next version) {
-	m.versionsByPath[path] = append(m.versionsByPath[path], next)
-}
-
-func (m *model) applyEntry(commands []*wire.Command, output *state.Output) {
-	for _, event := range output.Events {
-		m.applyLockEvent(event)
-	}
+	m.advanceLeaseClock(body)
 	for i, command := range commands {
-		op, response := m.findOperation(command.Request), output.Results[i].Response
-		switch {
-		case response.Deduplicated:
-			m.simulation.countState("deduplicated a request")
-		case response.Error != nil:
-			m.simulation.countState("state machine returned " + response.Error.Code.Name())
-		case op.request.GetCreateSession() != nil || op.request.GetRenewSessions() != nil:
-			m.applyLeaseRequest(op, response, output.Position.LeaseClock)
-		default:
-			m.applyExecution(op, response)
-		}
+		response := output.Results[i].Response
+		eventCount := countEventsUpTo(events, response.Revision)
+		m.applyCommand(m.findOperation(command.Request), response, events[:eventCount])
+		events = events[eventCount:]
+	}
+	m.applyDerivedEvents(events)
+	if !output.Position.HasDueWork {
+		m.checkDueWorkIsComplete()
+	}
+	if output.Position.Revision < m.revision {
+		m.simulation.failf("revision decreased", "the revision is %d after %d", output.Position.Revision, m.revision)
 	}
 	m.revision = output.Position.Revision
-	m.checkExpirations(output.Position.LeaseClock)
-}
-
-func (m *model) applyLockEvent(event *wire.Event) {
-	if event.Type == wire.Event_LOCK_RELEASED {
-		m.appendVersion(event.Path, version{revision: event.Revision})
+	if len(commands) > 0 || m.revision != previous.revision || len(m.sessions) != len(previous.sessions) {
+		m.history = append(m.history, m.clone())
 	}
-	if event.Type != wire.Event_LOCK_ACQUIRED {
-		return
-	}
-	if event.Sequencer <= m.lastSequencer {
-		m.simulation.failf("sequencer reused", "%s is granted with sequencer %d after %d", event.Path, event.Sequencer, m.lastSequencer)
-	}
-	if held := m.findVersion(event.Path, event.Revision).sequencer; held != 0 {
-		m.simulation.failf("two lock holders", "%s is granted with sequencer %d while %d holds it", event.Path, event.Sequencer, held)
-	}
-	m.lastSequencer = event.Sequencer
-	m.appendVersion(event.Path, version{revision: event.Revision, sequencer: event.Sequencer})
-}
-
-func (m *model) applyExecution(op *operation, response *wire.Response) {
-	s := m.simulation
-	if op.execution != nil {
-		s.failf("executed twice", "%v took effect at revisions %d and %d", op.request, op.execution.Revision, response.Revision)
-	}
-	if op.outcome == clientcore.Rejected || op.outcome == clientcore.NotExecuted {
-		s.failf("failed request took effect", "%v took effect after the client got %v", op.request, op.response)
-	}
-	op.execution = response
-	for _, condition := range op.request.GetTransaction().GetConditions() {
-		if !m.isSatisfied(condition, response.Revision-1) {
-			s.failf("condition ignored", "%v took effect at revision %d", op.request, response.Revision)
-		}
-	}
-	for _, write := range op.request.GetTransaction().GetOperations() {
-		m.appendVersion(write.Path, version{revision: response.Revision, content: string(write.Content)})
-	}
-}
-
-// isSatisfied accepts the two kinds of condition that the workload uses.
-func (m *model) isSatisfied(condition *wire.Condition, revision uint64) bool {
-	current := m.findVersion(condition.Path, revision)
-	if condition.Kind == wire.Condition_SEQUENCER {
-		return current.sequencer == condition.Value
-	}
-	return current.content != "" && current.revision == condition.Value
 }
 
 // checkReadIndex is stricter than linearizability: a read must reflect every entry that had
@@ -147,13 +133,13 @@ func (m *model) finishOperation(op *operation, outcome clientcore.Outcome, respo
 	s := m.simulation
 	op.outcome, op.response = outcome, response
 	hasResult := outcome == clientcore.Succeeded || outcome == clientcore.Rejected
-	switch {
+	switch committedRevision := m.history[op.historyIndex].revision; {
 	case op.request.GetAdminister() != nil:
-	case hasResult && response.Revision < op.committedRevision:
-		s.failf("stale read", "%v returned %v; revision %d had committed at its invocation", op.request, response, op.committedRevision)
+	case hasResult && response.Revision < committedRevision:
+		s.failf("stale read", "%v returned %v; revision %d had committed at its invocation", op.request, response, committedRevision)
 	case op.request.Class() != wire.ClassMutation:
-		if hasResult && !m.isCorrectRead(op.request, response) {
-			s.failf("incorrect read", "%v returned %v", op.request, response)
+		if hasResult {
+			m.checkRead(op)
 		}
 	case outcome == clientcore.Unknown:
 		s.countState("client concluded that the outcome is unknown")
@@ -162,24 +148,19 @@ func (m *model) finishOperation(op *operation, outcome clientcore.Outcome, respo
 			s.failf("failed request took effect", "%v returned %v after it took effect at revision %d", op.request, response, op.execution.Revision)
 		}
 	case op.request.GetCreateSession() == nil && op.request.GetRenewSessions() == nil:
-		if !proto.Equal(&wire.Response{Revision: response.Revision, Result: response.Result}, op.execution) {
+		if !isSameResult(response, op.execution) {
 			s.failf("incorrect result", "%v returned %v, expected %v", op.request, response, op.execution)
 		}
 	}
 }
 
-func (m *model) isCorrectRead(request *wire.Request, response *wire.Response) bool {
-	if response.Revision > m.revision {
-		return false
-	}
-	switch read := request.Operation.(type) {
-	case *wire.Request_GetFile:
-		return string(response.GetFile().GetContent()) == m.findVersion(read.GetFile.Path, response.Revision).content
-	case *wire.Request_CheckSequencer:
-		isCurrent := m.findVersion(read.CheckSequencer.Path, response.Revision).sequencer == read.CheckSequencer.Sequencer
-		return isCurrent == (response.Error == nil)
-	default:
-		granted := response.GetAcquire().GetSequencer()
-		return granted == 0 || granted == m.findVersion(request.GetWaitLock().Path, response.Revision).sequencer
-	}
+// isSameResult ignores the tag, Deduplicated and the text of an error. expected may be nil.
+func isSameResult(actual, expected *wire.Response) bool {
+	return expected != nil && actual.Revision == expected.Revision &&
+		actual.Error.GetCode() == expected.Error.GetCode() && actual.Error.GetSequencer() == expected.Error.GetSequencer() &&
+		proto.Equal(&wire.Response{Result: actual.Result}, &wire.Response{Result: expected.Result})
+}
+
+func newRejection(code wire.Code) *wire.Response {
+	return &wire.Response{Error: &wire.Error{Code: code}}
 }

@@ -10,63 +10,120 @@ import (
 // sessionRecord describes a live session and the request that last started its lease.
 type sessionRecord struct {
 	id, renewalNumber uint64
+	creation          *operation
 	lease             time.Duration
-	// requestedAt is the true time of the request's invocation, and renewedAt the lease clock of its entry.
-	requestedAt, renewedAt time.Duration
+	// requestedAt is the true time of the request's invocation. deadline is on the lease clock.
+	requestedAt, deadline time.Duration
+	// isExtended is true if the leases were extended since that request.
+	isExtended, isRevoked bool
 }
 
 // findSession returns nil if the session has ended in the committed log.
-func (m *model) findSession(id uint64) *sessionRecord {
-	if index := slices.IndexFunc(m.sessions, func(session *sessionRecord) bool { return session.id == id }); index >= 0 {
-		return m.sessions[index]
+func (ms *modelState) findSession(id uint64) *sessionRecord {
+	if index := slices.IndexFunc(ms.sessions, func(session *sessionRecord) bool { return session.id == id }); index >= 0 {
+		return ms.sessions[index]
 	}
 	return nil
 }
 
-func (m *model) applyLeaseRequest(op *operation, response *wire.Response, leaseClock time.Duration) {
-	if created := response.GetSession(); created != nil {
-		m.sessions = append(m.sessions, &sessionRecord{
-			id: created.Id, lease: time.Duration(created.LeaseMs) * time.Millisecond, requestedAt: op.invokedAt, renewedAt: leaseClock,
-		})
+func (r *sessionRecord) isOwnedBy(caller *wire.Caller) bool {
+	return caller == nil || caller.Principal == r.creation.caller.GetPrincipal()
+}
+
+// checkSessionUse returns nil if op may act for the session with id.
+func (ms *modelState) checkSessionUse(id uint64, op *operation) (rejection *wire.Response) {
+	switch session := ms.findSession(id); {
+	case session == nil:
+		return newRejection(wire.Code_SESSION_EXPIRED)
+	case !session.isOwnedBy(op.caller):
+		return newRejection(wire.Code_PERMISSION_DENIED)
+	default:
+		return nil
 	}
-	renewal := op.request.GetRenewSessions()
-	for _, id := range renewal.GetSessionIds() {
-		if slices.Contains(response.GetRenew().EndedSessionIds, id) {
+}
+
+func (m *model) startLease(session *sessionRecord, op *operation) {
+	session.requestedAt, session.deadline, session.isExtended = op.invokedAt, m.leaseClock+session.lease, false
+}
+
+// createSession keeps the latest session of c's nonce in c.storedResult.
+func (m *model) createSession(c *command, request *wire.CreateSession) *wire.Response {
+	switch previousID := c.storedResult.GetSession().GetId(); {
+	case m.findSession(previousID) != nil:
+		return &wire.Response{Result: c.storedResult.Result}
+	case previousID != 0 && c.actual.Error != nil: // The cell has not yet removed that session.
+		return newRejection(wire.Code_SESSION_EXPIRED)
+	}
+	m.lastSessionID = max(c.actual.GetSession().GetId(), m.lastSessionID+1)
+	session := &sessionRecord{id: m.lastSessionID, creation: c.operation, lease: time.Duration(request.LeaseMs) * time.Millisecond}
+	m.startLease(session, c.operation)
+	m.sessions = append(m.sessions, session)
+	c.storedResult = &wire.Response{Result: &wire.Response_Session{Session: &wire.SessionInfo{Id: session.id, LeaseMs: request.LeaseMs}}}
+	return c.storedResult
+}
+
+func (m *model) renewSessions(c *command, request *wire.RenewSessions) *wire.Response {
+	result := &wire.RenewResult{}
+	for _, id := range request.SessionIds {
+		session := m.findSession(id)
+		if session == nil || session.isRevoked {
+			result.EndedSessionIds = append(result.EndedSessionIds, id)
 			continue
 		}
-		if session := m.findSession(id); session == nil {
-			m.simulation.failf("ended session renewed", "%v", op.request)
-		} else if renewal.Number > session.renewalNumber {
-			session.renewalNumber, session.requestedAt, session.renewedAt = renewal.Number, op.invokedAt, leaseClock
+		if leaseMs := uint32(session.lease.Milliseconds()); result.LeaseMs == 0 || leaseMs < result.LeaseMs {
+			result.LeaseMs = leaseMs
+		}
+		if request.Number > session.renewalNumber {
+			session.renewalNumber = request.Number
+			m.startLease(session, c.operation)
+		}
+	}
+	return &wire.Response{Result: &wire.Response_Renew{Renew: result}}
+}
+
+func (m *model) closeSession(c *command, id uint64) *wire.Response {
+	if rejection := m.checkSessionUse(id, c.operation); rejection != nil {
+		return rejection
+	}
+	m.endSession(id, wire.Event_SESSION_CLOSED)
+	return &wire.Response{}
+}
+
+func (m *model) revokeSession(id uint64) *wire.Response {
+	session := m.findSession(id)
+	if session == nil {
+		return newRejection(wire.Code_SESSION_EXPIRED)
+	}
+	session.isRevoked = true
+	return &wire.Response{}
+}
+
+func (m *model) endSession(id uint64, cause wire.Event_Cause) {
+	m.sessions = slices.DeleteFunc(m.sessions, func(session *sessionRecord) bool { return session.id == id })
+	m.endCauseBySession[id] = cause
+}
+
+// advanceLeaseClock gives a session at most two leases on the lease clock: its own and one extension.
+func (m *model) advanceLeaseClock(body *wire.Entry) {
+	previousClock := m.leaseClock
+	m.leaseClock += time.Duration(body.GetClockAdvanceNs())
+	for _, session := range slices.Clone(m.sessions) {
+		if body.GetExtendLeases() && !session.isExtended && !session.isRevoked {
+			session.deadline, session.isExtended = previousClock+session.lease, true
+		}
+		if session.deadline <= m.leaseClock {
+			m.expireSession(session)
 		}
 	}
 }
 
-// checkExpirations checks that a session lasts one lease of true time, and at most two on the lease
-// clock: its own and one extension.
-func (m *model) checkExpirations(leaseClock time.Duration) {
-	s := m.simulation
-	if s.log.reference.Usage().SessionCount != uint64(len(m.sessions)) {
-		m.sessions = slices.DeleteFunc(m.sessions, m.checkSessionEnd)
+// expireSession checks that session has lasted one lease of true time.
+func (m *model) expireSession(session *sessionRecord) {
+	s, cause := m.simulation, wire.Event_SESSION_EXPIRED
+	if session.isRevoked {
+		cause = wire.Event_SESSION_REVOKED
 	}
-	for _, session := range m.sessions {
-		if age := leaseClock - session.renewedAt; age > 2*session.lease {
-			s.failf("late expiry", "session %d with a lease of %v is alive %v after its last renewal", session.id, session.lease, age)
-		}
-	}
-}
-
-func (m *model) checkSessionEnd(session *sessionRecord) (hasEnded bool) {
-	s := m.simulation
-	request := &wire.Request{Operation: &wire.Request_GetSession{GetSession: &wire.GetSession{SessionId: session.id}}}
-	if s.log.reference.Read(request, nil).Error == nil {
-		return false
-	}
-	if slices.ContainsFunc(m.operations, func(op *operation) bool {
-		return op.execution != nil && op.request.GetCloseSession().GetSessionId() == session.id
-	}) {
-		return true
-	}
+	m.endSession(session.id, cause)
 	s.countState("expired a session")
 	s.tracef("check", "session %d expired", session.id)
 	if age := s.now - session.requestedAt; age < session.lease {
@@ -77,7 +134,6 @@ func (m *model) checkSessionEnd(session *sessionRecord) (hasEnded bool) {
 			s.failf("ended session considered valid", "%s relies on session %d at its expiry", c.name, session.id)
 		}
 	}
-	return true
 }
 
 // checkValidity is called whenever a client gains a lock or a later deadline.
@@ -89,10 +145,11 @@ func (m *model) checkValidity(c *client) {
 	if m.findSession(c.session.id) == nil {
 		s.failf("ended session considered valid", "%s relies on session %d after its expiry", c.name, c.session.id)
 	}
-	// A lock has one current grant, so two clients cannot both pass this check while they rely on it.
+	// The model's holders are compatible, so two clients cannot both pass this check with conflicting grants.
 	for index, lock := range c.session.locks {
-		if current := m.findVersion(lockPaths[index], m.revision).sequencer; lock.isHeld && lock.sequencer != current {
-			s.failf("two lock holders", "%s relies on sequencer %d of %s; the current one is %d", c.name, lock.sequencer, lockPaths[index], current)
+		_, claim := m.locks[lockPaths[index]].findClaim(c.session.id)
+		if lock.isHeld && lock.sequencer != claim.sequencer && !slices.Contains(m.cancelledSequencers, lock.sequencer) {
+			s.failf("two lock holders", "%s relies on sequencer %d of %s, which is not a current grant", c.name, lock.sequencer, lockPaths[index])
 		}
 	}
 }

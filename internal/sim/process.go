@@ -108,6 +108,7 @@ func (p *process) handleEngineError(err error) {
 }
 
 func (p *process) publishMachine(machine *state.Machine) {
+	machine.SetSimulationBounds(p.simulation.bounds)
 	p.machine = machine
 	index := machine.Position().Index
 	p.postToRouter(func() { p.router.ResetState(index) })
@@ -136,7 +137,8 @@ func (p *process) submit(request *wire.Request, done func(*wire.Response)) {
 	if failure := wire.ValidateRequest(decoded); failure != nil {
 		p.simulation.failf("invalid request", "%v: %v", request, failure)
 	}
-	p.postToRouter(func() { p.router.Submit(&router.Call{Request: decoded, Done: done}) })
+	caller := p.simulation.model.findOperation(request).caller
+	p.postToRouter(func() { p.router.Submit(&router.Call{Request: decoded, Caller: caller, Done: done}) })
 }
 
 func (p *process) sendToPeer(peer string, message *wire.PeerMessage) {

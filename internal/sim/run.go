@@ -7,6 +7,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/clientcore"
 	"github.com/rookline/lockcell/internal/consensus"
+	"github.com/rookline/lockcell/internal/state"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
@@ -20,7 +21,7 @@ func RunSeed(seed uint64, trace io.Writer) Result {
 				h.timing.MasterLease = s.drawMasterLease()
 			}
 		}
-		workloads := make([]*workload, 2+s.random.IntN(2))
+		workloads := make([]*workload, 2+s.random.IntN(3))
 		thinkTime := drawElement(s.random, 50*time.Millisecond, 150*time.Millisecond, 400*time.Millisecond)
 		for i := range workloads {
 			workloads[i] = s.startWorkload(thinkTime)
@@ -60,6 +61,10 @@ func (s *simulation) drawSettings() settings {
 		logRetentionBytes: drawElement[uint64](s.random, 0, 2<<10, 1<<30),
 		stateBytes:        drawElement[uint64](s.random, 0, 0, 0, 1<<10),
 		floor:             drawElement[uint64](s.random, 1, 1, 1, 1<<31-20, 1<<32-20, 1<<53-20),
+		bounds: state.SimulationBounds{
+			ExpiryWorkPerEntry: drawElement(s.random, 0, 1, 1, 3), WatchSegmentBytes: drawElement[uint64](s.random, 0, 256),
+		},
+		hasAccessRules: s.drawBool(0.3), sharedLockProbability: drawElement(s.random, 0, 0.3, 0.7),
 	}
 }
 
@@ -100,6 +105,7 @@ func (s *simulation) checkSessionLiveness() {
 		primary.start()
 		return !slices.ContainsFunc(s.model.sessions, func(session *sessionRecord) bool { return session.id != healthyID })
 	})
+	s.waitUntil("the ended sessions are removed", func() bool { return !s.log.reference.Position().HasDueWork })
 	if s.model.findSession(healthyID) == nil {
 		s.failf("healthy session expired", "session %d of %s", healthyID, healthy.name)
 	}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/consensus"
+	"github.com/rookline/lockcell/internal/state"
 )
 
 // maxTaskCount ends a run in which messages or timers multiply without bound.
@@ -53,7 +54,11 @@ type settings struct {
 	stateBytes              uint64
 	minSnapshotTransferTime time.Duration
 	// floor is the first log index, revision, sequencer and session ID.
-	floor uint64
+	floor  uint64
+	bounds state.SimulationBounds
+	// hasAccessRules gives each workload a principal, and makes it change the rules.
+	hasAccessRules        bool
+	sharedLockProbability float64
 }
 
 type simulation struct {

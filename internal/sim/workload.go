@@ -7,11 +7,17 @@ import (
 	"github.com/rookline/lockcell/internal/wire"
 )
 
-const maxCallTimeout = 4 * time.Second
+const (
+	maxCallTimeout = 4 * time.Second
+	fileDirectory  = "/files"
+	lockDirectory  = "/locks"
+)
 
 var (
-	filePaths = [...]string{"/files/0", "/files/1", "/files/2"}
-	lockPaths = [...]string{"/locks/0", "/locks/1"}
+	filePaths = [...]string{fileDirectory + "/0", fileDirectory + "/1", fileDirectory + "/2"}
+	lockPaths = [...]string{lockDirectory + "/0", lockDirectory + "/1"}
+	// ephemeralPaths are written less often than filePaths, so that their files last until their session ends.
+	ephemeralPaths = [...]string{fileDirectory + "/ephemeral/0", fileDirectory + "/ephemeral/1", fileDirectory + "/ephemeral/2", filePaths[2]}
 )
 
 // workload makes one client issue random requests on a few contended paths.
@@ -20,25 +26,36 @@ type workload struct {
 	// generators are the tasks that start new requests.
 	generators        taskGroup
 	thinkTime, lease  time.Duration
+	lockDelayMs       uint32
+	watchCursor       uint64
 	isCreatingSession bool
 }
 
-func newGetRequest(path string) *wire.Request {
-	return &wire.Request{Operation: &wire.Request_GetFile{GetFile: &wire.GetFile{Path: path}}}
+// newPutOperation returns a write with unique content.
+func (s *simulation) newPutOperation(path string) *wire.FileOperation {
+	return &wire.FileOperation{Kind: wire.FileOperation_PUT, Path: path, Content: strconv.AppendUint(nil, s.random.Uint64(), 36)}
 }
 
-// newPutRequest returns a write with unique content.
+func newTransactionRequest(operations ...*wire.FileOperation) *wire.Request {
+	return &wire.Request{Operation: &wire.Request_Transaction{Transaction: &wire.Transaction{Operations: operations}}}
+}
+
 func (s *simulation) newPutRequest(path string) *wire.Request {
-	put := &wire.FileOperation{Kind: wire.FileOperation_PUT, Path: path, Content: strconv.AppendUint(nil, s.random.Uint64(), 36)}
-	return &wire.Request{Operation: &wire.Request_Transaction{Transaction: &wire.Transaction{Operations: []*wire.FileOperation{put}}}}
+	return newTransactionRequest(s.newPutOperation(path))
 }
 
-func newAcquireRequest(sessionID uint64, path string, wait bool) *wire.Request {
-	return &wire.Request{Operation: &wire.Request_Acquire{Acquire: &wire.Acquire{Path: path, SessionId: sessionID, Wait: wait}}}
+func newCloseRequest(sessionID uint64) *wire.Request {
+	return &wire.Request{Operation: &wire.Request_CloseSession{CloseSession: &wire.CloseSession{SessionId: sessionID}}}
 }
 
 func (s *simulation) startWorkload(thinkTime time.Duration) *workload {
-	w := &workload{client: s.addClient(), thinkTime: thinkTime, lease: drawElement(s.random, time.Second, time.Second, 2*time.Second)}
+	w := &workload{
+		client: s.addClient(), thinkTime: thinkTime, lease: drawElement(s.random, time.Second, time.Second, 2*time.Second),
+		lockDelayMs: drawElement[uint32](s.random, 0, 200, 1000),
+	}
+	if s.hasAccessRules {
+		w.caller = &wire.Caller{Principal: drawElement(s.random, principals[:]...)}
+	}
 	w.generators.parent = &w.tasks
 	for range 1 + s.random.IntN(2) {
 		w.scheduleNext(nil)
@@ -59,6 +76,7 @@ func (w *workload) startOperation() {
 	if s.drawBool(0.2) {
 		w.gatewayIndex = s.random.IntN(len(s.hosts))
 	}
+	w.startBackgroundOperations()
 	switch percentile := s.random.IntN(100); {
 	case w.session == nil && !w.isCreatingSession:
 		w.isCreatingSession = true
@@ -66,87 +84,98 @@ func (w *workload) startOperation() {
 			w.isCreatingSession = false
 			w.scheduleNext(nil)
 		})
-	case percentile < 35:
+	case percentile < 32:
 		w.startCall(w.drawRead(), w.drawTimeout(), w.scheduleNext)
-	case percentile < 70 || w.session == nil:
+	case percentile < 58 || w.session == nil:
 		w.startWrite(w.drawWrite())
-	case percentile < 98:
+	case percentile < 66:
+		w.startWrite(w.drawEphemeralWrite())
+	case percentile < 96:
 		w.startLockOperation(s.random.IntN(len(lockPaths)))
 	default:
-		w.closeSession()
+		w.endSession()
 	}
 }
 
-// drawGrant returns a current or a stale grant of some lock. Its sequencer is never 0.
-func (w *workload) drawGrant() (path string, sequencer uint64) {
-	m := &w.simulation.model
-	path = drawElement(w.simulation.random, lockPaths[:]...)
-	age := min(m.revision, w.simulation.random.Uint64N(8))
-	return path, max(m.findVersion(path, m.revision-age).sequencer, 1)
-}
-
-func (w *workload) drawRead() *wire.Request {
-	if w.simulation.drawBool(0.8) {
-		return newGetRequest(drawElement(w.simulation.random, filePaths[:]...))
+// startBackgroundOperations starts the operations for which the client does not wait.
+func (w *workload) startBackgroundOperations() {
+	s := w.simulation
+	if s.drawBool(0.2) {
+		w.resumeWatch()
 	}
-	path, sequencer := w.drawGrant()
-	return &wire.Request{Operation: &wire.Request_CheckSequencer{CheckSequencer: &wire.CheckSequencer{Path: path, Sequencer: sequencer}}}
+	if s.hasAccessRules {
+		w.maybeChangeRules()
+	}
+	if s.drawBool(0.05) {
+		if request := w.drawForeignRequest(); request != nil {
+			w.startMutation(request, func(*operation) {})
+		}
+	}
+	if s.drawBool(0.005) {
+		revoke := &wire.RevokeSession{SessionId: w.drawSessionID()}
+		w.startMutation(&wire.Request{Operation: &wire.Request_RevokeSession{RevokeSession: revoke}}, func(*operation) {})
+	}
 }
 
 func (w *workload) drawWrite() *wire.Request {
 	s := w.simulation
 	path := drawElement(s.random, filePaths[:]...)
 	request := s.newPutRequest(path)
-	switch transaction := request.GetTransaction(); s.random.IntN(6) {
+	switch transaction := request.GetTransaction(); s.random.IntN(7) {
 	case 0:
 		transaction.Operations[0] = &wire.FileOperation{Kind: wire.FileOperation_DELETE, Path: path}
 	case 1:
-		revision := max(s.model.findVersion(path, s.model.revision).revision, 1)
+		revision := max(s.model.files[path].GetInfo().GetModifyRevision(), 1)
 		transaction.Conditions = []*wire.Condition{{Kind: wire.Condition_MODIFY_REVISION, Path: path, Value: revision}}
 	case 2:
 		lockPath, sequencer := w.drawGrant()
 		transaction.Conditions = []*wire.Condition{{Kind: wire.Condition_SEQUENCER, Path: lockPath, Value: sequencer}}
+	case 3:
+		kind := drawElement(s.random, wire.Condition_EXISTS, wire.Condition_ABSENT)
+		transaction.Conditions = []*wire.Condition{{Kind: kind, Path: drawElement(s.random, ephemeralPaths[:]...)}}
 	}
 	return request
+}
+
+func (w *workload) drawEphemeralWrite() *wire.Request {
+	s := w.simulation
+	var puts []*wire.FileOperation
+	for _, index := range s.random.Perm(len(ephemeralPaths))[:1+s.random.IntN(len(ephemeralPaths))] {
+		put := s.newPutOperation(ephemeralPaths[index])
+		put.EphemeralSessionId = w.session.id
+		puts = append(puts, put)
+	}
+	return newTransactionRequest(puts...)
 }
 
 // startWrite uses one of the three forms of request ID.
 func (w *workload) startWrite(request *wire.Request) {
 	s := w.simulation
-	switch gateway := s.hosts[w.gatewayIndex]; {
-	case gateway.process != nil && s.drawBool(0.3):
-		s.sendOnce(gateway, request)
+	if gateway := s.hosts[w.gatewayIndex]; gateway.process != nil && s.drawBool(0.3) {
+		s.sendOnce(gateway, request).caller = w.caller
 		w.scheduleNext(nil)
-	case w.session == nil || s.drawBool(0.3):
+	} else {
+		w.startMutation(request, w.scheduleNext)
+	}
+}
+
+// startMutation gives request a key or an ID of the current session.
+func (w *workload) startMutation(request *wire.Request, done func(*operation)) {
+	if s := w.simulation; w.session == nil || s.drawBool(0.3) {
 		request.Id = &wire.RequestId{Key: strconv.FormatUint(s.random.Uint64(), 36)}
-		w.startCall(request, w.drawTimeout(), w.scheduleNext)
-	default:
-		w.startSessionCall(request, w.drawTimeout(), w.scheduleNext)
+		w.startCall(request, w.drawTimeout(), done)
+	} else {
+		w.startSessionCall(request, w.drawTimeout(), done)
 	}
 }
 
-func (w *workload) startLockOperation(lockIndex int) {
-	s, session, path := w.simulation, w.session, lockPaths[lockIndex]
-	recordGrant := func(op *operation) {
-		w.recordGrant(session, lockIndex, op)
-		w.scheduleNext(op)
-	}
-	switch lock := &session.locks[lockIndex]; {
-	case lock.isHeld:
-		lock.isHeld = false
-		release := &wire.Release{Path: path, SessionId: session.id, Sequencer: lock.sequencer}
-		w.startSessionCall(&wire.Request{Operation: &wire.Request_Release{Release: release}}, w.drawTimeout(), w.scheduleNext)
-	case s.drawBool(0.3):
-		wait := &wire.WaitLock{Path: path, SessionId: session.id}
-		w.startCall(&wire.Request{Operation: &wire.Request_WaitLock{WaitLock: wait}}, w.drawTimeout(), recordGrant)
-	default:
-		w.startSessionCall(newAcquireRequest(session.id, path, s.drawBool(0.5)), w.drawTimeout(), recordGrant)
-	}
-}
-
-func (w *workload) closeSession() {
+// endSession closes the session, or lets it expire.
+func (w *workload) endSession() {
 	w.leases.Remove(w.session.id)
-	request := &wire.Request{Operation: &wire.Request_CloseSession{CloseSession: &wire.CloseSession{SessionId: w.session.id}}}
-	w.startSessionCall(request, w.drawTimeout(), w.scheduleNext)
+	if w.simulation.drawBool(0.6) {
+		w.startMutation(newCloseRequest(w.session.id), w.scheduleNext)
+	} else {
+		w.scheduleNext(nil)
+	}
 	w.session = nil
 }
