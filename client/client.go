@@ -7,6 +7,7 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"maps"
 	"net"
@@ -53,6 +54,8 @@ type Client struct {
 	name     string
 	observer Observer
 	pool     *clientpool.Pool
+	// secret is that of all the client's sessions, so that one request can renew them.
+	secret []byte
 	// readClock is clock.Now, except in tests.
 	readClock func() time.Duration
 
@@ -81,6 +84,7 @@ func New(ctx context.Context, config Config) (*Client, error) {
 		name:                     config.Name,
 		observer:                 config.Observer,
 		pool:                     clientpool.New(poolConfig),
+		secret:                   []byte(rand.Text()),
 		readClock:                poolConfig.ReadClock,
 		internalSessionSemaphore: make(chan struct{}, 1),
 		sessions:                 make(map[uint64]*Session),

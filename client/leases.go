@@ -21,7 +21,7 @@ func (c *Client) createSession(ctx context.Context, options sessionOptions) (*Se
 	nonce := make([]byte, wire.SessionNonceBytes)
 	_, _ = rand.Read(nonce) // It never fails.
 	cell, sentAt := c.pool.CellContext(), c.readClock()
-	response, err := c.Execute(ctx, &wire.Request{Operation: &wire.Request_CreateSession{
+	response, err := c.Execute(ctx, &wire.Request{SessionSecret: c.secret, Operation: &wire.Request_CreateSession{
 		CreateSession: &wire.CreateSession{Nonce: nonce, Name: options.name, LeaseMs: convertToMilliseconds(options.lease)},
 	}})
 	if err != nil {
@@ -69,7 +69,9 @@ func (c *Client) advanceLeasesLocked(now time.Duration) {
 func (c *Client) sendRenewal(renewal clientcore.Renewal) {
 	ctx, cancel := context.WithTimeout(context.Background(), renewal.UsefulUntil-renewal.SentAt)
 	defer cancel()
-	response, err := c.send(ctx, renewal.NewRequest())
+	request := renewal.NewRequest()
+	request.SessionSecret = c.secret
+	response, err := c.send(ctx, request)
 	if err != nil {
 		// The next renewal is already scheduled, and the deadlines report the consequence.
 		return

@@ -25,7 +25,7 @@ func (s *Session) mutate(ctx context.Context, request *wire.Request) (*wire.Resp
 	return s.send(ctx, request)
 }
 
-// beginRequest sets request.Id once the request window has capacity. finishRequest must follow.
+// beginRequest sets request.Id and the secret once the request window has capacity. finishRequest must follow.
 func (s *Session) beginRequest(ctx context.Context, request *wire.Request) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -33,7 +33,7 @@ func (s *Session) beginRequest(ctx context.Context, request *wire.Request) error
 		return s.numbers.WindowSize() < maxRequestWindow || request.GetCancelAcquire().GetAcquireId() != nil
 	})
 	if err == nil {
-		request.Id = s.numbers.Begin(s.id)
+		request.Id, request.SessionSecret = s.numbers.Begin(s.id), s.client.secret
 	}
 	return err
 }

@@ -141,7 +141,8 @@ func TestExpiredInternalSessionIsReplaced(t *testing.T) {
 		// This time the client learns of the end only from the reply to its write.
 		sessions := f.recorder.Events().Sessions
 		closeSession := &wire.CloseSession{SessionId: uint64(sessions[len(sessions)-1].SessionID)}
-		require.NoError(t, getError(f.Execute(f.getContext(), &wire.Request{Operation: &wire.Request_CloseSession{CloseSession: closeSession}})))
+		request := &wire.Request{SessionSecret: []byte(f.createSession().Secret()), Operation: &wire.Request_CloseSession{CloseSession: closeSession}}
+		require.NoError(t, getError(f.Execute(f.getContext(), request)))
 		f.putFile("/c", "", client.IfAbsent())
 	})
 }

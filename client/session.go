@@ -97,6 +97,10 @@ func (c *Client) NewSession(ctx context.Context, options ...SessionOption) (*Ses
 // ID returns the session's cell-wide ID.
 func (s *Session) ID() SessionID { return SessionID(s.id) }
 
+// Secret returns the secret with which another program, such as a client of the HTTP API, can act as
+// this session and as every other session of the same Client. Without it, that program can only revoke them.
+func (s *Session) Secret() string { return string(s.client.secret) }
+
 // State returns the session's current state.
 func (s *Session) State() SessionState {
 	s.applyDeadline()
@@ -136,7 +140,7 @@ func (s *Session) Err() error { return context.Cause(s.lifetime) }
 func (s *Session) Close(ctx context.Context) error {
 	// The locks must be invalid here before the cell can grant them to another session.
 	s.client.endSession(s, ErrSessionClosed)
-	request := &wire.Request{Operation: &wire.Request_CloseSession{CloseSession: &wire.CloseSession{SessionId: s.id}}}
+	request := &wire.Request{SessionSecret: s.client.secret, Operation: &wire.Request_CloseSession{CloseSession: &wire.CloseSession{SessionId: s.id}}}
 	_, failure := s.client.pool.Execute(ctx, s.cell, request)
 	if err := convertFailure(failure); !errors.Is(err, ErrSessionExpired) && !errors.Is(err, ErrCellReplaced) {
 		return err

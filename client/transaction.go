@@ -50,7 +50,10 @@ func (t *Transaction) Put(path string, content []byte) *Transaction {
 
 // PutEphemeral is like Put, but the cell deletes the file when session ends.
 func (t *Transaction) PutEphemeral(path string, content []byte, session *Session) *Transaction {
-	return t.addOperation(&wire.FileOperation{Kind: wire.FileOperation_PUT, Path: path, Content: content, EphemeralSessionId: session.id})
+	return t.addOperation(&wire.FileOperation{
+		Kind: wire.FileOperation_PUT, Path: path, Content: content,
+		EphemeralSessionId: session.id, EphemeralSessionSecret: session.client.secret,
+	})
 }
 
 // Delete deletes a file. The transaction fails with [ErrNotFound] if the file does not exist.
