@@ -171,6 +171,52 @@ func (LockMode) EnumDescriptor() ([]byte, []int) {
 	return file_client_proto_rawDescGZIP(), []int{1}
 }
 
+type ConditionSeverity int32
+
+const (
+	ConditionSeverity_WARNING  ConditionSeverity = 0
+	ConditionSeverity_REFUSING ConditionSeverity = 1 // some valid requests are refused or wait
+)
+
+// Enum value maps for ConditionSeverity.
+var (
+	ConditionSeverity_name = map[int32]string{
+		0: "WARNING",
+		1: "REFUSING",
+	}
+	ConditionSeverity_value = map[string]int32{
+		"WARNING":  0,
+		"REFUSING": 1,
+	}
+)
+
+func (x ConditionSeverity) Enum() *ConditionSeverity {
+	p := new(ConditionSeverity)
+	*p = x
+	return p
+}
+
+func (x ConditionSeverity) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ConditionSeverity) Descriptor() protoreflect.EnumDescriptor {
+	return file_client_proto_enumTypes[2].Descriptor()
+}
+
+func (ConditionSeverity) Type() protoreflect.EnumType {
+	return &file_client_proto_enumTypes[2]
+}
+
+func (x ConditionSeverity) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ConditionSeverity.Descriptor instead.
+func (ConditionSeverity) EnumDescriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{2}
+}
+
 type Condition_Kind int32
 
 const (
@@ -210,11 +256,11 @@ func (x Condition_Kind) String() string {
 }
 
 func (Condition_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_client_proto_enumTypes[2].Descriptor()
+	return file_client_proto_enumTypes[3].Descriptor()
 }
 
 func (Condition_Kind) Type() protoreflect.EnumType {
-	return &file_client_proto_enumTypes[2]
+	return &file_client_proto_enumTypes[3]
 }
 
 func (x Condition_Kind) Number() protoreflect.EnumNumber {
@@ -259,11 +305,11 @@ func (x FileOperation_Kind) String() string {
 }
 
 func (FileOperation_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_client_proto_enumTypes[3].Descriptor()
+	return file_client_proto_enumTypes[4].Descriptor()
 }
 
 func (FileOperation_Kind) Type() protoreflect.EnumType {
-	return &file_client_proto_enumTypes[3]
+	return &file_client_proto_enumTypes[4]
 }
 
 func (x FileOperation_Kind) Number() protoreflect.EnumNumber {
@@ -323,11 +369,11 @@ func (x Event_Type) String() string {
 }
 
 func (Event_Type) Descriptor() protoreflect.EnumDescriptor {
-	return file_client_proto_enumTypes[4].Descriptor()
+	return file_client_proto_enumTypes[5].Descriptor()
 }
 
 func (Event_Type) Type() protoreflect.EnumType {
-	return &file_client_proto_enumTypes[4]
+	return &file_client_proto_enumTypes[5]
 }
 
 func (x Event_Type) Number() protoreflect.EnumNumber {
@@ -384,11 +430,11 @@ func (x Event_Cause) String() string {
 }
 
 func (Event_Cause) Descriptor() protoreflect.EnumDescriptor {
-	return file_client_proto_enumTypes[5].Descriptor()
+	return file_client_proto_enumTypes[6].Descriptor()
 }
 
 func (Event_Cause) Type() protoreflect.EnumType {
-	return &file_client_proto_enumTypes[5]
+	return &file_client_proto_enumTypes[6]
 }
 
 func (x Event_Cause) Number() protoreflect.EnumNumber {
@@ -442,11 +488,11 @@ func (x Administer_Action) String() string {
 }
 
 func (Administer_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_client_proto_enumTypes[6].Descriptor()
+	return file_client_proto_enumTypes[7].Descriptor()
 }
 
 func (Administer_Action) Type() protoreflect.EnumType {
-	return &file_client_proto_enumTypes[6]
+	return &file_client_proto_enumTypes[7]
 }
 
 func (x Administer_Action) Number() protoreflect.EnumNumber {
@@ -4792,8 +4838,9 @@ type ReplicaStatus struct {
 	Problem string          `protobuf:"bytes,11,opt,name=problem,proto3" json:"problem,omitempty"`
 	Members []*MemberStatus `protobuf:"bytes,12,rep,name=members,proto3" json:"members,omitempty"`
 	// Primary only: the election that it won.
-	Election      *ElectionTiming `protobuf:"bytes,13,opt,name=election,proto3" json:"election,omitempty"`
-	Version       string          `protobuf:"bytes,14,opt,name=version,proto3" json:"version,omitempty"`
+	Election      *ElectionTiming    `protobuf:"bytes,13,opt,name=election,proto3" json:"election,omitempty"`
+	Version       string             `protobuf:"bytes,14,opt,name=version,proto3" json:"version,omitempty"`
+	Conditions    []*HealthCondition `protobuf:"bytes,15,rep,name=conditions,proto3" json:"conditions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4926,6 +4973,84 @@ func (x *ReplicaStatus) GetVersion() string {
 	return ""
 }
 
+func (x *ReplicaStatus) GetConditions() []*HealthCondition {
+	if x != nil {
+		return x.Conditions
+	}
+	return nil
+}
+
+// HealthCondition is a state in which a ready replica refuses requests, or which needs an operator.
+type HealthCondition struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Severity ConditionSeverity      `protobuf:"varint,2,opt,name=severity,proto3,enum=lockcell.v1.ConditionSeverity" json:"severity,omitempty"`
+	// The values and the remedy.
+	Message string `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
+	// The condition follows from the replicated state, so every current replica reports it.
+	CellWide      bool `protobuf:"varint,4,opt,name=cell_wide,json=cellWide,proto3" json:"cell_wide,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HealthCondition) Reset() {
+	*x = HealthCondition{}
+	mi := &file_client_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HealthCondition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HealthCondition) ProtoMessage() {}
+
+func (x *HealthCondition) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HealthCondition.ProtoReflect.Descriptor instead.
+func (*HealthCondition) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{60}
+}
+
+func (x *HealthCondition) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *HealthCondition) GetSeverity() ConditionSeverity {
+	if x != nil {
+		return x.Severity
+	}
+	return ConditionSeverity_WARNING
+}
+
+func (x *HealthCondition) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *HealthCondition) GetCellWide() bool {
+	if x != nil {
+		return x.CellWide
+	}
+	return false
+}
+
 type MemberStatus struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -4942,7 +5067,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_client_proto_msgTypes[60]
+	mi := &file_client_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4954,7 +5079,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[60]
+	mi := &file_client_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4967,7 +5092,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{60}
+	return file_client_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *MemberStatus) GetName() string {
@@ -5033,7 +5158,7 @@ type ElectionTiming struct {
 
 func (x *ElectionTiming) Reset() {
 	*x = ElectionTiming{}
-	mi := &file_client_proto_msgTypes[61]
+	mi := &file_client_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5045,7 +5170,7 @@ func (x *ElectionTiming) String() string {
 func (*ElectionTiming) ProtoMessage() {}
 
 func (x *ElectionTiming) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[61]
+	mi := &file_client_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5058,7 +5183,7 @@ func (x *ElectionTiming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ElectionTiming.ProtoReflect.Descriptor instead.
 func (*ElectionTiming) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{61}
+	return file_client_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ElectionTiming) GetLastHeartbeatUnixNs() int64 {
@@ -5457,7 +5582,7 @@ const file_client_proto_rawDesc = "" +
 	"\vBackupChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\bR\x04last\x122\n" +
-	"\x15estimated_total_bytes\x18\x03 \x01(\x04R\x13estimatedTotalBytes\"\xc1\x03\n" +
+	"\x15estimated_total_bytes\x18\x03 \x01(\x04R\x13estimatedTotalBytes\"\xff\x03\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -5473,7 +5598,15 @@ const file_client_proto_rawDesc = "" +
 	"\aproblem\x18\v \x01(\tR\aproblem\x123\n" +
 	"\amembers\x18\f \x03(\v2\x19.lockcell.v1.MemberStatusR\amembers\x127\n" +
 	"\belection\x18\r \x01(\v2\x1b.lockcell.v1.ElectionTimingR\belection\x12\x18\n" +
-	"\aversion\x18\x0e \x01(\tR\aversion\"\xda\x01\n" +
+	"\aversion\x18\x0e \x01(\tR\aversion\x12<\n" +
+	"\n" +
+	"conditions\x18\x0f \x03(\v2\x1c.lockcell.v1.HealthConditionR\n" +
+	"conditions\"\x98\x01\n" +
+	"\x0fHealthCondition\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12:\n" +
+	"\bseverity\x18\x02 \x01(\x0e2\x1e.lockcell.v1.ConditionSeverityR\bseverity\x12\x18\n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\x12\x1b\n" +
+	"\tcell_wide\x18\x04 \x01(\bR\bcellWide\"\xda\x01\n" +
 	"\fMemberStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x14\n" +
@@ -5514,7 +5647,10 @@ const file_client_proto_rawDesc = "" +
 	"\bLockMode\x12\r\n" +
 	"\tEXCLUSIVE\x10\x00\x12\n" +
 	"\n" +
-	"\x06SHARED\x10\x01B,Z*github.com/rookline/lockcell/internal/wireb\x06proto3"
+	"\x06SHARED\x10\x01*.\n" +
+	"\x11ConditionSeverity\x12\v\n" +
+	"\aWARNING\x10\x00\x12\f\n" +
+	"\bREFUSING\x10\x01B,Z*github.com/rookline/lockcell/internal/wireb\x06proto3"
 
 var (
 	file_client_proto_rawDescOnce sync.Once
@@ -5528,163 +5664,167 @@ func file_client_proto_rawDescGZIP() []byte {
 	return file_client_proto_rawDescData
 }
 
-var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
+var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
 var file_client_proto_goTypes = []any{
 	(Code)(0),                 // 0: lockcell.v1.Code
 	(LockMode)(0),             // 1: lockcell.v1.LockMode
-	(Condition_Kind)(0),       // 2: lockcell.v1.Condition.Kind
-	(FileOperation_Kind)(0),   // 3: lockcell.v1.FileOperation.Kind
-	(Event_Type)(0),           // 4: lockcell.v1.Event.Type
-	(Event_Cause)(0),          // 5: lockcell.v1.Event.Cause
-	(Administer_Action)(0),    // 6: lockcell.v1.Administer.Action
-	(*ClientHello)(nil),       // 7: lockcell.v1.ClientHello
-	(*ServerHello)(nil),       // 8: lockcell.v1.ServerHello
-	(*GatewayStatus)(nil),     // 9: lockcell.v1.GatewayStatus
-	(*Request)(nil),           // 10: lockcell.v1.Request
-	(*RequestId)(nil),         // 11: lockcell.v1.RequestId
-	(*Response)(nil),          // 12: lockcell.v1.Response
-	(*Error)(nil),             // 13: lockcell.v1.Error
-	(*Transaction)(nil),       // 14: lockcell.v1.Transaction
-	(*Condition)(nil),         // 15: lockcell.v1.Condition
-	(*FileOperation)(nil),     // 16: lockcell.v1.FileOperation
-	(*TransactionResult)(nil), // 17: lockcell.v1.TransactionResult
-	(*FileInfo)(nil),          // 18: lockcell.v1.FileInfo
-	(*GetFile)(nil),           // 19: lockcell.v1.GetFile
-	(*File)(nil),              // 20: lockcell.v1.File
-	(*ListDirectory)(nil),     // 21: lockcell.v1.ListDirectory
-	(*Directory)(nil),         // 22: lockcell.v1.Directory
-	(*DirectoryEntry)(nil),    // 23: lockcell.v1.DirectoryEntry
-	(*CreateSession)(nil),     // 24: lockcell.v1.CreateSession
-	(*RenewSessions)(nil),     // 25: lockcell.v1.RenewSessions
-	(*RenewResult)(nil),       // 26: lockcell.v1.RenewResult
-	(*CloseSession)(nil),      // 27: lockcell.v1.CloseSession
-	(*RevokeSession)(nil),     // 28: lockcell.v1.RevokeSession
-	(*GetSession)(nil),        // 29: lockcell.v1.GetSession
-	(*ListSessions)(nil),      // 30: lockcell.v1.ListSessions
-	(*SessionInfo)(nil),       // 31: lockcell.v1.SessionInfo
-	(*SessionList)(nil),       // 32: lockcell.v1.SessionList
-	(*Acquire)(nil),           // 33: lockcell.v1.Acquire
-	(*AcquireResult)(nil),     // 34: lockcell.v1.AcquireResult
-	(*WaitLock)(nil),          // 35: lockcell.v1.WaitLock
-	(*Release)(nil),           // 36: lockcell.v1.Release
-	(*CancelAcquire)(nil),     // 37: lockcell.v1.CancelAcquire
-	(*GetLock)(nil),           // 38: lockcell.v1.GetLock
-	(*CheckSequencer)(nil),    // 39: lockcell.v1.CheckSequencer
-	(*LockInfo)(nil),          // 40: lockcell.v1.LockInfo
-	(*LockClaim)(nil),         // 41: lockcell.v1.LockClaim
-	(*ListLocks)(nil),         // 42: lockcell.v1.ListLocks
-	(*LockList)(nil),          // 43: lockcell.v1.LockList
-	(*GetLockHistory)(nil),    // 44: lockcell.v1.GetLockHistory
-	(*LockHistory)(nil),       // 45: lockcell.v1.LockHistory
-	(*Watch)(nil),             // 46: lockcell.v1.Watch
-	(*WatchBatch)(nil),        // 47: lockcell.v1.WatchBatch
-	(*Event)(nil),             // 48: lockcell.v1.Event
-	(*Ping)(nil),              // 49: lockcell.v1.Ping
-	(*CancelCall)(nil),        // 50: lockcell.v1.CancelCall
-	(*BatchBoundary)(nil),     // 51: lockcell.v1.BatchBoundary
-	(*AclRule)(nil),           // 52: lockcell.v1.AclRule
-	(*SetAcl)(nil),            // 53: lockcell.v1.SetAcl
-	(*ListAcls)(nil),          // 54: lockcell.v1.ListAcls
-	(*AclList)(nil),           // 55: lockcell.v1.AclList
-	(*Limits)(nil),            // 56: lockcell.v1.Limits
-	(*SetLimits)(nil),         // 57: lockcell.v1.SetLimits
-	(*GetUsage)(nil),          // 58: lockcell.v1.GetUsage
-	(*Usage)(nil),             // 59: lockcell.v1.Usage
-	(*GetStatus)(nil),         // 60: lockcell.v1.GetStatus
-	(*InitializeCell)(nil),    // 61: lockcell.v1.InitializeCell
-	(*ConfirmDisk)(nil),       // 62: lockcell.v1.ConfirmDisk
-	(*Administer)(nil),        // 63: lockcell.v1.Administer
-	(*SaveBackup)(nil),        // 64: lockcell.v1.SaveBackup
-	(*BackupChunk)(nil),       // 65: lockcell.v1.BackupChunk
-	(*ReplicaStatus)(nil),     // 66: lockcell.v1.ReplicaStatus
-	(*MemberStatus)(nil),      // 67: lockcell.v1.MemberStatus
-	(*ElectionTiming)(nil),    // 68: lockcell.v1.ElectionTiming
+	(ConditionSeverity)(0),    // 2: lockcell.v1.ConditionSeverity
+	(Condition_Kind)(0),       // 3: lockcell.v1.Condition.Kind
+	(FileOperation_Kind)(0),   // 4: lockcell.v1.FileOperation.Kind
+	(Event_Type)(0),           // 5: lockcell.v1.Event.Type
+	(Event_Cause)(0),          // 6: lockcell.v1.Event.Cause
+	(Administer_Action)(0),    // 7: lockcell.v1.Administer.Action
+	(*ClientHello)(nil),       // 8: lockcell.v1.ClientHello
+	(*ServerHello)(nil),       // 9: lockcell.v1.ServerHello
+	(*GatewayStatus)(nil),     // 10: lockcell.v1.GatewayStatus
+	(*Request)(nil),           // 11: lockcell.v1.Request
+	(*RequestId)(nil),         // 12: lockcell.v1.RequestId
+	(*Response)(nil),          // 13: lockcell.v1.Response
+	(*Error)(nil),             // 14: lockcell.v1.Error
+	(*Transaction)(nil),       // 15: lockcell.v1.Transaction
+	(*Condition)(nil),         // 16: lockcell.v1.Condition
+	(*FileOperation)(nil),     // 17: lockcell.v1.FileOperation
+	(*TransactionResult)(nil), // 18: lockcell.v1.TransactionResult
+	(*FileInfo)(nil),          // 19: lockcell.v1.FileInfo
+	(*GetFile)(nil),           // 20: lockcell.v1.GetFile
+	(*File)(nil),              // 21: lockcell.v1.File
+	(*ListDirectory)(nil),     // 22: lockcell.v1.ListDirectory
+	(*Directory)(nil),         // 23: lockcell.v1.Directory
+	(*DirectoryEntry)(nil),    // 24: lockcell.v1.DirectoryEntry
+	(*CreateSession)(nil),     // 25: lockcell.v1.CreateSession
+	(*RenewSessions)(nil),     // 26: lockcell.v1.RenewSessions
+	(*RenewResult)(nil),       // 27: lockcell.v1.RenewResult
+	(*CloseSession)(nil),      // 28: lockcell.v1.CloseSession
+	(*RevokeSession)(nil),     // 29: lockcell.v1.RevokeSession
+	(*GetSession)(nil),        // 30: lockcell.v1.GetSession
+	(*ListSessions)(nil),      // 31: lockcell.v1.ListSessions
+	(*SessionInfo)(nil),       // 32: lockcell.v1.SessionInfo
+	(*SessionList)(nil),       // 33: lockcell.v1.SessionList
+	(*Acquire)(nil),           // 34: lockcell.v1.Acquire
+	(*AcquireResult)(nil),     // 35: lockcell.v1.AcquireResult
+	(*WaitLock)(nil),          // 36: lockcell.v1.WaitLock
+	(*Release)(nil),           // 37: lockcell.v1.Release
+	(*CancelAcquire)(nil),     // 38: lockcell.v1.CancelAcquire
+	(*GetLock)(nil),           // 39: lockcell.v1.GetLock
+	(*CheckSequencer)(nil),    // 40: lockcell.v1.CheckSequencer
+	(*LockInfo)(nil),          // 41: lockcell.v1.LockInfo
+	(*LockClaim)(nil),         // 42: lockcell.v1.LockClaim
+	(*ListLocks)(nil),         // 43: lockcell.v1.ListLocks
+	(*LockList)(nil),          // 44: lockcell.v1.LockList
+	(*GetLockHistory)(nil),    // 45: lockcell.v1.GetLockHistory
+	(*LockHistory)(nil),       // 46: lockcell.v1.LockHistory
+	(*Watch)(nil),             // 47: lockcell.v1.Watch
+	(*WatchBatch)(nil),        // 48: lockcell.v1.WatchBatch
+	(*Event)(nil),             // 49: lockcell.v1.Event
+	(*Ping)(nil),              // 50: lockcell.v1.Ping
+	(*CancelCall)(nil),        // 51: lockcell.v1.CancelCall
+	(*BatchBoundary)(nil),     // 52: lockcell.v1.BatchBoundary
+	(*AclRule)(nil),           // 53: lockcell.v1.AclRule
+	(*SetAcl)(nil),            // 54: lockcell.v1.SetAcl
+	(*ListAcls)(nil),          // 55: lockcell.v1.ListAcls
+	(*AclList)(nil),           // 56: lockcell.v1.AclList
+	(*Limits)(nil),            // 57: lockcell.v1.Limits
+	(*SetLimits)(nil),         // 58: lockcell.v1.SetLimits
+	(*GetUsage)(nil),          // 59: lockcell.v1.GetUsage
+	(*Usage)(nil),             // 60: lockcell.v1.Usage
+	(*GetStatus)(nil),         // 61: lockcell.v1.GetStatus
+	(*InitializeCell)(nil),    // 62: lockcell.v1.InitializeCell
+	(*ConfirmDisk)(nil),       // 63: lockcell.v1.ConfirmDisk
+	(*Administer)(nil),        // 64: lockcell.v1.Administer
+	(*SaveBackup)(nil),        // 65: lockcell.v1.SaveBackup
+	(*BackupChunk)(nil),       // 66: lockcell.v1.BackupChunk
+	(*ReplicaStatus)(nil),     // 67: lockcell.v1.ReplicaStatus
+	(*HealthCondition)(nil),   // 68: lockcell.v1.HealthCondition
+	(*MemberStatus)(nil),      // 69: lockcell.v1.MemberStatus
+	(*ElectionTiming)(nil),    // 70: lockcell.v1.ElectionTiming
 }
 var file_client_proto_depIdxs = []int32{
-	9,  // 0: lockcell.v1.ServerHello.status:type_name -> lockcell.v1.GatewayStatus
-	13, // 1: lockcell.v1.ServerHello.error:type_name -> lockcell.v1.Error
-	11, // 2: lockcell.v1.Request.id:type_name -> lockcell.v1.RequestId
-	14, // 3: lockcell.v1.Request.transaction:type_name -> lockcell.v1.Transaction
-	33, // 4: lockcell.v1.Request.acquire:type_name -> lockcell.v1.Acquire
-	36, // 5: lockcell.v1.Request.release:type_name -> lockcell.v1.Release
-	25, // 6: lockcell.v1.Request.renew_sessions:type_name -> lockcell.v1.RenewSessions
-	37, // 7: lockcell.v1.Request.cancel_acquire:type_name -> lockcell.v1.CancelAcquire
-	24, // 8: lockcell.v1.Request.create_session:type_name -> lockcell.v1.CreateSession
-	27, // 9: lockcell.v1.Request.close_session:type_name -> lockcell.v1.CloseSession
-	28, // 10: lockcell.v1.Request.revoke_session:type_name -> lockcell.v1.RevokeSession
-	53, // 11: lockcell.v1.Request.set_acl:type_name -> lockcell.v1.SetAcl
-	57, // 12: lockcell.v1.Request.set_limits:type_name -> lockcell.v1.SetLimits
-	19, // 13: lockcell.v1.Request.get_file:type_name -> lockcell.v1.GetFile
-	21, // 14: lockcell.v1.Request.list_directory:type_name -> lockcell.v1.ListDirectory
-	38, // 15: lockcell.v1.Request.get_lock:type_name -> lockcell.v1.GetLock
-	39, // 16: lockcell.v1.Request.check_sequencer:type_name -> lockcell.v1.CheckSequencer
-	42, // 17: lockcell.v1.Request.list_locks:type_name -> lockcell.v1.ListLocks
-	44, // 18: lockcell.v1.Request.get_lock_history:type_name -> lockcell.v1.GetLockHistory
-	30, // 19: lockcell.v1.Request.list_sessions:type_name -> lockcell.v1.ListSessions
-	29, // 20: lockcell.v1.Request.get_session:type_name -> lockcell.v1.GetSession
-	54, // 21: lockcell.v1.Request.list_acls:type_name -> lockcell.v1.ListAcls
-	58, // 22: lockcell.v1.Request.get_usage:type_name -> lockcell.v1.GetUsage
-	35, // 23: lockcell.v1.Request.wait_lock:type_name -> lockcell.v1.WaitLock
-	46, // 24: lockcell.v1.Request.watch:type_name -> lockcell.v1.Watch
-	49, // 25: lockcell.v1.Request.ping:type_name -> lockcell.v1.Ping
-	50, // 26: lockcell.v1.Request.cancel_call:type_name -> lockcell.v1.CancelCall
-	60, // 27: lockcell.v1.Request.get_status:type_name -> lockcell.v1.GetStatus
-	51, // 28: lockcell.v1.Request.batch_boundary:type_name -> lockcell.v1.BatchBoundary
-	61, // 29: lockcell.v1.Request.initialize_cell:type_name -> lockcell.v1.InitializeCell
-	63, // 30: lockcell.v1.Request.administer:type_name -> lockcell.v1.Administer
-	64, // 31: lockcell.v1.Request.save_backup:type_name -> lockcell.v1.SaveBackup
-	62, // 32: lockcell.v1.Request.confirm_disk:type_name -> lockcell.v1.ConfirmDisk
-	13, // 33: lockcell.v1.Response.error:type_name -> lockcell.v1.Error
-	17, // 34: lockcell.v1.Response.transaction:type_name -> lockcell.v1.TransactionResult
-	34, // 35: lockcell.v1.Response.acquire:type_name -> lockcell.v1.AcquireResult
-	26, // 36: lockcell.v1.Response.renew:type_name -> lockcell.v1.RenewResult
-	31, // 37: lockcell.v1.Response.session:type_name -> lockcell.v1.SessionInfo
-	20, // 38: lockcell.v1.Response.file:type_name -> lockcell.v1.File
-	22, // 39: lockcell.v1.Response.directory:type_name -> lockcell.v1.Directory
-	40, // 40: lockcell.v1.Response.lock:type_name -> lockcell.v1.LockInfo
-	47, // 41: lockcell.v1.Response.watch:type_name -> lockcell.v1.WatchBatch
-	9,  // 42: lockcell.v1.Response.gateway_status:type_name -> lockcell.v1.GatewayStatus
-	43, // 43: lockcell.v1.Response.locks:type_name -> lockcell.v1.LockList
-	45, // 44: lockcell.v1.Response.lock_history:type_name -> lockcell.v1.LockHistory
-	32, // 45: lockcell.v1.Response.sessions:type_name -> lockcell.v1.SessionList
-	55, // 46: lockcell.v1.Response.acls:type_name -> lockcell.v1.AclList
-	59, // 47: lockcell.v1.Response.usage:type_name -> lockcell.v1.Usage
-	66, // 48: lockcell.v1.Response.status:type_name -> lockcell.v1.ReplicaStatus
-	65, // 49: lockcell.v1.Response.backup:type_name -> lockcell.v1.BackupChunk
+	10, // 0: lockcell.v1.ServerHello.status:type_name -> lockcell.v1.GatewayStatus
+	14, // 1: lockcell.v1.ServerHello.error:type_name -> lockcell.v1.Error
+	12, // 2: lockcell.v1.Request.id:type_name -> lockcell.v1.RequestId
+	15, // 3: lockcell.v1.Request.transaction:type_name -> lockcell.v1.Transaction
+	34, // 4: lockcell.v1.Request.acquire:type_name -> lockcell.v1.Acquire
+	37, // 5: lockcell.v1.Request.release:type_name -> lockcell.v1.Release
+	26, // 6: lockcell.v1.Request.renew_sessions:type_name -> lockcell.v1.RenewSessions
+	38, // 7: lockcell.v1.Request.cancel_acquire:type_name -> lockcell.v1.CancelAcquire
+	25, // 8: lockcell.v1.Request.create_session:type_name -> lockcell.v1.CreateSession
+	28, // 9: lockcell.v1.Request.close_session:type_name -> lockcell.v1.CloseSession
+	29, // 10: lockcell.v1.Request.revoke_session:type_name -> lockcell.v1.RevokeSession
+	54, // 11: lockcell.v1.Request.set_acl:type_name -> lockcell.v1.SetAcl
+	58, // 12: lockcell.v1.Request.set_limits:type_name -> lockcell.v1.SetLimits
+	20, // 13: lockcell.v1.Request.get_file:type_name -> lockcell.v1.GetFile
+	22, // 14: lockcell.v1.Request.list_directory:type_name -> lockcell.v1.ListDirectory
+	39, // 15: lockcell.v1.Request.get_lock:type_name -> lockcell.v1.GetLock
+	40, // 16: lockcell.v1.Request.check_sequencer:type_name -> lockcell.v1.CheckSequencer
+	43, // 17: lockcell.v1.Request.list_locks:type_name -> lockcell.v1.ListLocks
+	45, // 18: lockcell.v1.Request.get_lock_history:type_name -> lockcell.v1.GetLockHistory
+	31, // 19: lockcell.v1.Request.list_sessions:type_name -> lockcell.v1.ListSessions
+	30, // 20: lockcell.v1.Request.get_session:type_name -> lockcell.v1.GetSession
+	55, // 21: lockcell.v1.Request.list_acls:type_name -> lockcell.v1.ListAcls
+	59, // 22: lockcell.v1.Request.get_usage:type_name -> lockcell.v1.GetUsage
+	36, // 23: lockcell.v1.Request.wait_lock:type_name -> lockcell.v1.WaitLock
+	47, // 24: lockcell.v1.Request.watch:type_name -> lockcell.v1.Watch
+	50, // 25: lockcell.v1.Request.ping:type_name -> lockcell.v1.Ping
+	51, // 26: lockcell.v1.Request.cancel_call:type_name -> lockcell.v1.CancelCall
+	61, // 27: lockcell.v1.Request.get_status:type_name -> lockcell.v1.GetStatus
+	52, // 28: lockcell.v1.Request.batch_boundary:type_name -> lockcell.v1.BatchBoundary
+	62, // 29: lockcell.v1.Request.initialize_cell:type_name -> lockcell.v1.InitializeCell
+	64, // 30: lockcell.v1.Request.administer:type_name -> lockcell.v1.Administer
+	65, // 31: lockcell.v1.Request.save_backup:type_name -> lockcell.v1.SaveBackup
+	63, // 32: lockcell.v1.Request.confirm_disk:type_name -> lockcell.v1.ConfirmDisk
+	14, // 33: lockcell.v1.Response.error:type_name -> lockcell.v1.Error
+	18, // 34: lockcell.v1.Response.transaction:type_name -> lockcell.v1.TransactionResult
+	35, // 35: lockcell.v1.Response.acquire:type_name -> lockcell.v1.AcquireResult
+	27, // 36: lockcell.v1.Response.renew:type_name -> lockcell.v1.RenewResult
+	32, // 37: lockcell.v1.Response.session:type_name -> lockcell.v1.SessionInfo
+	21, // 38: lockcell.v1.Response.file:type_name -> lockcell.v1.File
+	23, // 39: lockcell.v1.Response.directory:type_name -> lockcell.v1.Directory
+	41, // 40: lockcell.v1.Response.lock:type_name -> lockcell.v1.LockInfo
+	48, // 41: lockcell.v1.Response.watch:type_name -> lockcell.v1.WatchBatch
+	10, // 42: lockcell.v1.Response.gateway_status:type_name -> lockcell.v1.GatewayStatus
+	44, // 43: lockcell.v1.Response.locks:type_name -> lockcell.v1.LockList
+	46, // 44: lockcell.v1.Response.lock_history:type_name -> lockcell.v1.LockHistory
+	33, // 45: lockcell.v1.Response.sessions:type_name -> lockcell.v1.SessionList
+	56, // 46: lockcell.v1.Response.acls:type_name -> lockcell.v1.AclList
+	60, // 47: lockcell.v1.Response.usage:type_name -> lockcell.v1.Usage
+	67, // 48: lockcell.v1.Response.status:type_name -> lockcell.v1.ReplicaStatus
+	66, // 49: lockcell.v1.Response.backup:type_name -> lockcell.v1.BackupChunk
 	0,  // 50: lockcell.v1.Error.code:type_name -> lockcell.v1.Code
-	15, // 51: lockcell.v1.Transaction.conditions:type_name -> lockcell.v1.Condition
-	16, // 52: lockcell.v1.Transaction.operations:type_name -> lockcell.v1.FileOperation
-	2,  // 53: lockcell.v1.Condition.kind:type_name -> lockcell.v1.Condition.Kind
-	3,  // 54: lockcell.v1.FileOperation.kind:type_name -> lockcell.v1.FileOperation.Kind
-	18, // 55: lockcell.v1.TransactionResult.files:type_name -> lockcell.v1.FileInfo
-	18, // 56: lockcell.v1.File.info:type_name -> lockcell.v1.FileInfo
-	23, // 57: lockcell.v1.Directory.entries:type_name -> lockcell.v1.DirectoryEntry
-	18, // 58: lockcell.v1.DirectoryEntry.info:type_name -> lockcell.v1.FileInfo
-	31, // 59: lockcell.v1.SessionList.sessions:type_name -> lockcell.v1.SessionInfo
+	16, // 51: lockcell.v1.Transaction.conditions:type_name -> lockcell.v1.Condition
+	17, // 52: lockcell.v1.Transaction.operations:type_name -> lockcell.v1.FileOperation
+	3,  // 53: lockcell.v1.Condition.kind:type_name -> lockcell.v1.Condition.Kind
+	4,  // 54: lockcell.v1.FileOperation.kind:type_name -> lockcell.v1.FileOperation.Kind
+	19, // 55: lockcell.v1.TransactionResult.files:type_name -> lockcell.v1.FileInfo
+	19, // 56: lockcell.v1.File.info:type_name -> lockcell.v1.FileInfo
+	24, // 57: lockcell.v1.Directory.entries:type_name -> lockcell.v1.DirectoryEntry
+	19, // 58: lockcell.v1.DirectoryEntry.info:type_name -> lockcell.v1.FileInfo
+	32, // 59: lockcell.v1.SessionList.sessions:type_name -> lockcell.v1.SessionInfo
 	1,  // 60: lockcell.v1.Acquire.mode:type_name -> lockcell.v1.LockMode
-	11, // 61: lockcell.v1.CancelAcquire.acquire_id:type_name -> lockcell.v1.RequestId
-	41, // 62: lockcell.v1.LockInfo.holders:type_name -> lockcell.v1.LockClaim
-	41, // 63: lockcell.v1.LockInfo.waiters:type_name -> lockcell.v1.LockClaim
+	12, // 61: lockcell.v1.CancelAcquire.acquire_id:type_name -> lockcell.v1.RequestId
+	42, // 62: lockcell.v1.LockInfo.holders:type_name -> lockcell.v1.LockClaim
+	42, // 63: lockcell.v1.LockInfo.waiters:type_name -> lockcell.v1.LockClaim
 	1,  // 64: lockcell.v1.LockClaim.mode:type_name -> lockcell.v1.LockMode
-	40, // 65: lockcell.v1.LockList.locks:type_name -> lockcell.v1.LockInfo
-	48, // 66: lockcell.v1.LockHistory.events:type_name -> lockcell.v1.Event
-	48, // 67: lockcell.v1.WatchBatch.events:type_name -> lockcell.v1.Event
-	4,  // 68: lockcell.v1.Event.type:type_name -> lockcell.v1.Event.Type
-	5,  // 69: lockcell.v1.Event.cause:type_name -> lockcell.v1.Event.Cause
+	41, // 65: lockcell.v1.LockList.locks:type_name -> lockcell.v1.LockInfo
+	49, // 66: lockcell.v1.LockHistory.events:type_name -> lockcell.v1.Event
+	49, // 67: lockcell.v1.WatchBatch.events:type_name -> lockcell.v1.Event
+	5,  // 68: lockcell.v1.Event.type:type_name -> lockcell.v1.Event.Type
+	6,  // 69: lockcell.v1.Event.cause:type_name -> lockcell.v1.Event.Cause
 	1,  // 70: lockcell.v1.Event.mode:type_name -> lockcell.v1.LockMode
-	52, // 71: lockcell.v1.SetAcl.rule:type_name -> lockcell.v1.AclRule
-	52, // 72: lockcell.v1.AclList.rules:type_name -> lockcell.v1.AclRule
-	56, // 73: lockcell.v1.SetLimits.limits:type_name -> lockcell.v1.Limits
-	56, // 74: lockcell.v1.Usage.limits:type_name -> lockcell.v1.Limits
-	6,  // 75: lockcell.v1.Administer.action:type_name -> lockcell.v1.Administer.Action
-	67, // 76: lockcell.v1.ReplicaStatus.members:type_name -> lockcell.v1.MemberStatus
-	68, // 77: lockcell.v1.ReplicaStatus.election:type_name -> lockcell.v1.ElectionTiming
-	78, // [78:78] is the sub-list for method output_type
-	78, // [78:78] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	53, // 71: lockcell.v1.SetAcl.rule:type_name -> lockcell.v1.AclRule
+	53, // 72: lockcell.v1.AclList.rules:type_name -> lockcell.v1.AclRule
+	57, // 73: lockcell.v1.SetLimits.limits:type_name -> lockcell.v1.Limits
+	57, // 74: lockcell.v1.Usage.limits:type_name -> lockcell.v1.Limits
+	7,  // 75: lockcell.v1.Administer.action:type_name -> lockcell.v1.Administer.Action
+	69, // 76: lockcell.v1.ReplicaStatus.members:type_name -> lockcell.v1.MemberStatus
+	70, // 77: lockcell.v1.ReplicaStatus.election:type_name -> lockcell.v1.ElectionTiming
+	68, // 78: lockcell.v1.ReplicaStatus.conditions:type_name -> lockcell.v1.HealthCondition
+	2,  // 79: lockcell.v1.HealthCondition.severity:type_name -> lockcell.v1.ConditionSeverity
+	80, // [80:80] is the sub-list for method output_type
+	80, // [80:80] is the sub-list for method input_type
+	80, // [80:80] is the sub-list for extension type_name
+	80, // [80:80] is the sub-list for extension extendee
+	0,  // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -5747,8 +5887,8 @@ func file_client_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
-			NumEnums:      7,
-			NumMessages:   62,
+			NumEnums:      8,
+			NumMessages:   63,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,20 @@
+package wire
+
+import (
+	"fmt"
+	"strings"
+)
+
+// AddCondition reports a condition of this replica. The message names the values and the remedy.
+func (s *ReplicaStatus) AddCondition(severity ConditionSeverity, name, format string, arguments ...any) {
+	s.Conditions = append(s.Conditions, &HealthCondition{Name: name, Severity: severity, Message: fmt.Sprintf(format, arguments...)})
+}
+
+// AddCellCondition reports a condition that follows from the replicated state.
+func (s *ReplicaStatus) AddCellCondition(severity ConditionSeverity, name, format string, arguments ...any) {
+	s.AddCondition(severity, name, format, arguments...)
+	s.Conditions[len(s.Conditions)-1].CellWide = true
+}
+
+// Name returns the severity as it appears in JSON and in metrics.
+func (s ConditionSeverity) Name() string { return strings.ToLower(s.String()) }
