@@ -23,8 +23,9 @@ type lockstepCell struct {
 
 type lockstepReplica struct {
 	*Node
-	cell  *lockstepCell
-	inbox []func()
+	cell      *lockstepCell
+	storedLog *raftlog.MemoryLog
+	inbox     []func()
 	// A paused replica also loses its incoming messages.
 	isPaused bool
 }
@@ -38,7 +39,7 @@ func (r *lockstepReplica) Send(peer string, message *wire.PeerMessage) {
 }
 
 func (r *lockstepReplica) Persist(message *raftpb.Message) {
-	require.NoError(r.cell.t, r.log.Append(nil, message.Entries))
+	require.NoError(r.cell.t, r.storedLog.Append(nil, message.Entries))
 	r.inbox = append(r.inbox, func() { r.FinishPersist([]*raftpb.Message{message}) })
 }
 
@@ -47,6 +48,7 @@ func (r *lockstepReplica) Apply(batch *ApplyBatch) {
 }
 
 func (*lockstepReplica) SetPeers(map[string]string)             {}
+func (*lockstepReplica) ReadLog(LogRead)                        {}
 func (*lockstepReplica) SendSnapshot(string, *wire.PeerMessage) {}
 
 func startLockstepCell(t *testing.T) *lockstepCell {
@@ -55,7 +57,8 @@ func startLockstepCell(t *testing.T) *lockstepCell {
 	members := []*wire.Member{{Name: "a", VoterId: 1}, {Name: "b", VoterId: 2}, {Name: "c", VoterId: 3}}
 	genesis := &wire.Genesis{CellId: 1, Membership: &wire.Membership{Version: 1, Members: members}}
 	for _, member := range members {
-		r, log := &lockstepReplica{cell: c}, raftlog.NewMemoryLog()
+		log := raftlog.NewMemoryLog()
+		r := &lockstepReplica{cell: c, storedLog: log}
 		require.NoError(t, log.Reset(1, 1))
 		var err error
 		r.Node, err = NewNode(
@@ -139,7 +142,7 @@ func TestProposeCopiesItsData(t *testing.T) {
 	clear(data)
 	c.advanceTime(10 * time.Millisecond)
 	lastIndex := c.primary.log.LastIndex()
-	entries, err := c.primary.log.Entries(lastIndex, lastIndex+1, 0)
+	entries, err := c.primary.storedLog.Entries(lastIndex, lastIndex+1, 0)
 	require.NoError(t, err)
 	require.Equal(t, "original", string(getEntryData(entries[0], entryKindPayload)))
 }

@@ -159,7 +159,7 @@ func (n *Node) campaign(electors electorate) {
 	n.options.Logger.Info("campaigning", "term", n.progress.term+1, "attempt", n.election.attemptCount+1, "electors", len(electors))
 	n.deferCampaign()
 	n.election.attemptCount++
-	_ = n.raft.Campaign() // The library ignores a campaign that it cannot start; the next attempt follows.
+	n.runCampaignStep(n.raft.Campaign)
 	if n.election.attemptCount == 1 && n.election.hasCrashHint && n.IsCaughtUp() {
 		n.skipPreVote(electors)
 	}

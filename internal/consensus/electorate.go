@@ -63,7 +63,8 @@ func (n *Node) isElecting() bool {
 }
 
 func (n *Node) declinesCandidacy() bool {
-	return n.election.retiring || n.now < n.election.resignedUntil || !n.configuration.isVoter(n.identity.RaftId)
+	return n.election.retiring || n.now < n.election.resignedUntil || !n.configuration.isVoter(n.identity.RaftId) ||
+		n.hasUndeliveredEntriesOnDisk()
 }
 
 func (n *Node) getOwnElector() elector {

@@ -1,20 +1,11 @@
 package consensus
 
 import (
-	"errors"
 	"fmt"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
-
-// LogReadError is the value of a panic from any Node method that could not read the log. The Raft
-// library has no other way to abandon an operation. The caller recovers it and discards the Node.
-type LogReadError struct{ Cause error }
-
-func (e LogReadError) Error() string { return "read the Raft log: " + e.Cause.Error() }
-
-func (e LogReadError) Unwrap() error { return e.Cause }
 
 // raftStorage presents the node's log to the library.
 type raftStorage struct{ node *Node }
@@ -26,14 +17,7 @@ func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 }
 
 func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
-	entries, err := s.node.log.Entries(low, high, maxBytes)
-	if errors.Is(err, raft.ErrCompacted) {
-		return nil, raft.ErrCompacted // The library compares errors by identity.
-	}
-	if err != nil {
-		panic(LogReadError{err})
-	}
-	return entries, nil
+	return s.node.getEntries(low, high, maxBytes)
 }
 
 func (s raftStorage) Term(index uint64) (uint64, error) { return s.node.log.Term(index) }

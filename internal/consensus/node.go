@@ -42,6 +42,8 @@ type Effects interface {
 	Persist(message *raftpb.Message)
 	// Apply queues committed entries. The caller completes them in order, with Node.FinishApply.
 	Apply(batch *ApplyBatch)
+	// ReadLog reads entries from the disk, then calls Node.FinishLogRead.
+	ReadLog(request LogRead)
 	// SendSnapshot streams header and the current state to peer, then calls Node.FinishSnapshot.
 	SendSnapshot(peer string, header *wire.PeerMessage)
 }
@@ -62,7 +64,7 @@ type Options struct {
 type StoredState struct {
 	Identity *wire.Identity
 	// Log holds the entry at AppliedIndex, or starts right after it.
-	Log          raftlog.Log
+	Log          raftlog.MemoryView
 	AppliedIndex uint64
 	// Configuration is the encoded wire.Configuration at AppliedIndex.
 	Configuration []byte
@@ -79,7 +81,8 @@ type Node struct {
 	effects  Effects
 	identity *wire.Identity
 	nonce    uint64
-	log      raftlog.Log
+	log      raftlog.MemoryView
+	logReads logReads
 	raft     *raft.RawNode
 
 	// now is the clock of leases. awake excludes this process's own stalls and drives failure

@@ -71,6 +71,9 @@ func (n *Node) restoreProgress(appliedIndex uint64) error {
 func (n *Node) drainRaft() {
 	for n.stopReason == nil && n.raft.HasReady() {
 		ready := n.raft.Ready()
+		if len(ready.Messages) == 0 && ready.HardState == nil && ready.SoftState == nil {
+			return // Only committed entries are pending, and they are being read from the disk.
+		}
 		if ready.HardState != nil {
 			n.progress.commitIndex = ready.GetCommit()
 			if ready.GetTerm() != n.progress.term {

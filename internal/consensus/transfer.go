@@ -66,5 +66,6 @@ func (n *Node) receiveTransfer(message *raftpb.Message) {
 	}
 	// The sender has forfeited its lease for this term, and earlier leases ended before its election.
 	n.election.promiseUntil = n.now
-	n.stepRaft(message)
+	n.runCampaignStep(func() error { return n.raft.Step(message) })
+	n.drainRaft()
 }

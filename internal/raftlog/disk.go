@@ -67,6 +67,20 @@ func (l *diskLog) Term(index uint64) (uint64, error) {
 	return l.summary.getTerm(index)
 }
 
+func (l *diskLog) getFirstCachedIndexLocked() uint64 {
+	return l.summary.lastIndex + 1 - uint64(len(l.cache.entries))
+}
+
+func (l *diskLog) CachedEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	firstCached := l.getFirstCachedIndexLocked()
+	if err := l.summary.checkRange(low, high); err != nil || low < firstCached {
+		return nil, err
+	}
+	return LimitEntries(l.cache.entries[low-firstCached:high-firstCached], maxBytes), nil
+}
+
 func (l *diskLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	result := collector{maxBytes: maxBytes}
 	var readErr error
@@ -77,7 +91,7 @@ func (l *diskLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 			return nil, err
 		}
 		next := low + uint64(len(result.entries))
-		firstCached := l.summary.lastIndex + 1 - uint64(len(l.cache.entries))
+		firstCached := l.getFirstCachedIndexLocked()
 		if readErr != nil || next == high || result.isFull() {
 			break
 		}

@@ -11,6 +11,21 @@ import (
 // ErrClosed is returned by a Log after Close.
 var ErrClosed = errors.New("raft log is closed")
 
+// MemoryView has the methods of a Log that neither perform I/O nor wait for it.
+type MemoryView interface {
+	// HardState returns a copy of the last appended hard state. It is never nil.
+	HardState() *raftpb.HardState
+	// FirstIndex returns the index of the oldest entry. It is 1 in a new log.
+	FirstIndex() uint64
+	// LastIndex returns the index of the newest entry, or FirstIndex()-1 if there is none.
+	LastIndex() uint64
+	// Term returns the term of an index in [FirstIndex()-1, LastIndex()]. It returns
+	// raft.ErrCompacted below that range and raft.ErrUnavailable above it, both unwrapped.
+	Term(index uint64) (uint64, error)
+	// CachedEntries is like Log.Entries, but returns no entries unless the log is in memory from low to its end.
+	CachedEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, error)
+}
+
 // Log is a sequence of entries with consecutive indexes, and a hard state.
 //
 // One writer goroutine calls the methods from Append to Close. The other methods may run
@@ -20,15 +35,7 @@ var ErrClosed = errors.New("raft log is closed")
 // An I/O error is sticky: every later write returns it, and the Log must be closed and reopened. An
 // error caused by damaged data wraps kv.ErrCorrupt.
 type Log interface {
-	// HardState returns a copy of the last appended hard state. It is never nil.
-	HardState() *raftpb.HardState
-	// FirstIndex returns the index of the oldest entry. It is 1 in a new log.
-	FirstIndex() uint64
-	// LastIndex returns the index of the newest entry, or FirstIndex()-1 if there is none.
-	LastIndex() uint64
-	// Term returns the term of an index in [FirstIndex()-1, LastIndex()] without I/O. It returns
-	// raft.ErrCompacted below that range and raft.ErrUnavailable above it, both unwrapped.
-	Term(index uint64) (uint64, error)
+	MemoryView
 	// Entries returns the longest prefix of [low, high) whose size is at most maxBytes, but at least
 	// one entry of a non-empty range. It returns the errors of Term. The caller owns the slice.
 	Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error)
@@ -66,6 +73,14 @@ func measureEntries(entries []*raftpb.Entry) (sizeBytes uint64) {
 		sizeBytes += measureEntry(entry)
 	}
 	return sizeBytes
+}
+
+// LimitEntries returns a copy of the longest prefix of entries whose size is at most maxBytes, but at least one entry
+// if there is any.
+func LimitEntries(entries []*raftpb.Entry, maxBytes uint64) []*raftpb.Entry {
+	result := collector{maxBytes: maxBytes}
+	result.addEntries(entries)
+	return result.entries
 }
 
 // collector builds the result of Entries.

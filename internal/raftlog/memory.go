@@ -82,9 +82,12 @@ func (l *MemoryLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error)
 		return nil, err
 	}
 	firstIndex := l.current.getFirstIndex()
-	result := collector{maxBytes: maxBytes}
-	result.addEntries(l.current.entries[low-firstIndex : high-firstIndex])
-	return result.entries, nil
+	return LimitEntries(l.current.entries[low-firstIndex:high-firstIndex], maxBytes), nil
+}
+
+// CachedEntries implements Log.
+func (l *MemoryLog) CachedEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
+	return l.Entries(low, high, maxBytes)
 }
 
 // Append implements Log.

@@ -87,16 +87,7 @@ func (e *engine) run() error {
 	return context.Cause(e.ctx)
 }
 
-func (e *engine) runCore() (err error) {
-	defer func() {
-		switch cause := recover().(type) {
-		case nil:
-		case consensus.LogReadError:
-			err = cause
-		default:
-			panic(cause)
-		}
-	}()
+func (e *engine) runCore() error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var wakeup, nextMaintenance time.Duration

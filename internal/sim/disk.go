@@ -25,6 +25,9 @@ type disk struct {
 	committedAtRollback uint64
 	// divergedIndex is the first entry that may have been applied incorrectly, or 0.
 	divergedIndex uint64
+	// lastIndexAtStart is the last index of log when the current engine was opened.
+	lastIndexAtStart uint64
+	cachesWholeLog   bool
 	// writesUntilFailure is 1 if the next write fails, and 0 if none will.
 	writesUntilFailure int
 }

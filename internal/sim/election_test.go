@@ -142,7 +142,9 @@ func TestRestartedBackupWaitsForTheMasterLease(t *testing.T) {
 }
 
 func TestRestartedPrimaryIsNotReadyBeforeItHasAppliedItsAdmission(t *testing.T) {
-	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+	options := newSettings(3)
+	options.cachesWholeLog = true // After a read from the disk, the library can wait for the applier before it delivers more.
+	runScript(t, options, func(s *simulation, hosts []*host) {
 		first, restarted := hosts[0], hosts[1]
 		restarted.cutPower()
 		s.writeFile(first)

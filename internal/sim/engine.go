@@ -56,6 +56,7 @@ func openEngine(p *process) (*engine, error) {
 		// Each machine has another wall clock, which steps at every boot.
 		GetWallTime: func(reading time.Duration) time.Time { return time.Unix(0, int64(reading)) },
 	}
+	h.disk.lastIndexAtStart, h.disk.cachesWholeLog = h.disk.log.LastIndex(), s.cachesWholeLog
 	var err error
 	e.core, e.machine, err = replica.Open(h.disk, options, e, h.readClock)
 	return e, err

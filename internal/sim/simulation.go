@@ -59,6 +59,8 @@ type settings struct {
 	// hasAccessRules gives each workload a principal, and makes it change the rules.
 	hasAccessRules        bool
 	sharedLockProbability float64
+	// cachesWholeLog disables reads of the log from the disk.
+	cachesWholeLog bool
 }
 
 type simulation struct {

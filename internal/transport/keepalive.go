@@ -2,6 +2,8 @@ package transport
 
 import (
 	"crypto/tls"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/rookline/lockcell/internal/clock"
@@ -60,16 +62,18 @@ func (m *Mesh) runKeepalives() {
 // sendKeepalives returns the period that it announced. It ends connections that are no longer trusted.
 func (m *Mesh) sendKeepalives() signal {
 	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.keepalivePeriod = signal(min(1+len(m.inbound)/maxKeepalivesPerTick, maxKeepalivePeriod))
-	for conn := range m.inbound {
+	period := signal(min(1+len(m.inbound)/maxKeepalivesPerTick, maxKeepalivePeriod))
+	m.keepalivePeriod = period
+	inbound := slices.Collect(maps.Keys(m.inbound))
+	m.mutex.Unlock() // SetPeers must not wait for the verification of certificates.
+	for _, conn := range inbound {
 		if m.isTrusted(conn) {
-			_ = conn.Send(m.keepalivePeriod)
+			_ = conn.Send(period)
 		} else {
 			_ = conn.socket.SetReadDeadline(time.Now()) // its reader announces the close
 		}
 	}
-	return m.keepalivePeriod
+	return period
 }
 
 // resetUnusableLinks replaces the outgoing connections that are silent or no longer trusted.

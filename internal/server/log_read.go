@@ -1,0 +1,18 @@
+package server
+
+import (
+	"github.com/rookline/lockcell/internal/consensus"
+	"github.com/rookline/lockcell/internal/replica"
+)
+
+// ReadLog implements replica.Effects. The core bounds the number of concurrent reads.
+func (e *engine) ReadLog(request consensus.LogRead) {
+	e.workers.Go(func() {
+		entries, err := replica.ReadLog(e.directory.Log(), request)
+		if err != nil {
+			e.stop(err)
+			return
+		}
+		e.coreInbox.put(func(core *replica.Core) { core.FinishLogRead(request, entries) })
+	})
+}
