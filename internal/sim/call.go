@@ -25,7 +25,7 @@ type call struct {
 func (c *client) startCall(request *wire.Request, timeout time.Duration, done func(*operation)) *operation {
 	s := c.simulation
 	pending := &call{s.model.beginOperation(request), c, clientcore.NewCopies(request), minHedgeDelay + s.getCommitLatency(), done}
-	pending.caller = c.caller
+	pending.caller, request.SessionSecret = c.caller, c.secret
 	s.schedule(&c.tasks, timeout, func() { pending.conclude(pending.copies.Abandon(), nil) })
 	pending.sendCopy(c.gatewayIndex)
 	return pending.operation

@@ -17,6 +17,8 @@ type client struct {
 	clock      driftingClock
 	// caller is nil for a client without a certificate.
 	caller *wire.Caller
+	// secret is that of the client's sessions, or nil.
+	secret []byte
 	// gatewayIndex selects the host that gets the next copy.
 	gatewayIndex int
 

@@ -22,6 +22,7 @@ const (
 	stateWatchResumed           = "read events from the watch history"
 	stateCursorCompacted        = "found a watch cursor compacted"
 	stateMutationDenied         = "denied a mutation"
+	stateWrongSecret            = "sent a request with a wrong session secret"
 	stateReadDenied             = "denied a read"
 )
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -30,12 +31,17 @@ func (r *sessionRecord) isOwnedBy(caller *wire.Caller) bool {
 	return caller == nil || caller.Principal == r.creation.caller.GetPrincipal()
 }
 
+func (r *sessionRecord) acceptsSecret(secret []byte) bool {
+	expected := r.creation.request.SessionSecret
+	return expected == nil || bytes.Equal(secret, expected)
+}
+
 // checkSessionUse returns nil if op may act for the session with id.
 func (ms *modelState) checkSessionUse(id uint64, op *operation) (rejection *wire.Response) {
 	switch session := ms.findSession(id); {
 	case session == nil:
 		return newRejection(wire.Code_SESSION_EXPIRED)
-	case !session.isOwnedBy(op.caller):
+	case !session.isOwnedBy(op.caller), op.request.Class() == wire.ClassMutation && !session.acceptsSecret(op.request.SessionSecret):
 		return newRejection(wire.Code_PERMISSION_DENIED)
 	default:
 		return nil
@@ -68,6 +74,13 @@ func (m *model) renewSessions(c *command, request *wire.RenewSessions) *wire.Res
 		session := m.findSession(id)
 		if session == nil || session.isRevoked {
 			result.EndedSessionIds = append(result.EndedSessionIds, id)
+			continue
+		}
+		if !session.isOwnedBy(c.caller) {
+			return newRejection(wire.Code_PERMISSION_DENIED)
+		}
+		if !session.acceptsSecret(c.request.SessionSecret) {
+			result.EndedSessionIds, result.DeniedSessionIds = append(result.EndedSessionIds, id), append(result.DeniedSessionIds, id)
 			continue
 		}
 		if leaseMs := uint32(session.lease.Milliseconds()); result.LeaseMs == 0 || leaseMs < result.LeaseMs {

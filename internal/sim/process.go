@@ -137,6 +137,7 @@ func (p *process) submit(request *wire.Request, done func(*wire.Response)) {
 	if failure := wire.ValidateRequest(decoded); failure != nil {
 		p.simulation.failf("invalid request", "%v: %v", request, failure)
 	}
+	decoded.HashSecrets()
 	caller := p.simulation.model.findOperation(request).caller
 	p.postToRouter(func() { p.router.Submit(&router.Call{Request: decoded, Caller: caller, Done: done}) })
 }

@@ -56,6 +56,9 @@ func (s *simulation) startWorkload(thinkTime time.Duration) *workload {
 	if s.hasAccessRules {
 		w.caller = &wire.Caller{Principal: drawElement(s.random, principals[:]...)}
 	}
+	if s.drawBool(0.7) {
+		w.secret = []byte("session secret of " + w.name)
+	}
 	w.generators.parent = &w.tasks
 	for range 1 + s.random.IntN(2) {
 		w.scheduleNext(nil)
@@ -107,9 +110,7 @@ func (w *workload) startBackgroundOperations() {
 		w.maybeChangeRules()
 	}
 	if s.drawBool(0.05) {
-		if request := w.drawForeignRequest(); request != nil {
-			w.startMutation(request, func(*operation) {})
-		}
+		w.maybeUseForeignSession()
 	}
 	if s.drawBool(0.005) {
 		revoke := &wire.RevokeSession{SessionId: w.drawSessionID()}
@@ -152,6 +153,7 @@ func (w *workload) drawEphemeralWrite() *wire.Request {
 func (w *workload) startWrite(request *wire.Request) {
 	s := w.simulation
 	if gateway := s.hosts[w.gatewayIndex]; gateway.process != nil && s.drawBool(0.3) {
+		request.SessionSecret = w.secret
 		s.sendOnce(gateway, request).caller = w.caller
 		w.scheduleNext(nil)
 	} else {

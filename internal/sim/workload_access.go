@@ -40,17 +40,26 @@ func (w *workload) drawSessionID() uint64 {
 	return lastID - w.simulation.random.Uint64N(min(lastID, 4))
 }
 
-// drawForeignRequest returns a request for a session that the client may not use, or nil if it drew none.
-func (w *workload) drawForeignRequest() *wire.Request {
+// maybeUseForeignSession sends a request for a session with another principal or secret.
+func (w *workload) maybeUseForeignSession() {
 	s := w.simulation
 	session := s.model.findSession(w.drawSessionID())
-	if session == nil || session.isOwnedBy(w.caller) {
-		return nil
+	if session == nil || session.isOwnedBy(w.caller) && session.acceptsSecret(w.secret) {
+		return
+	}
+	if session.isOwnedBy(w.caller) {
+		s.countState(stateWrongSecret)
+	}
+	if s.drawBool(0.2) {
+		renewal := &wire.RenewSessions{SessionIds: []uint64{session.id}, Number: session.renewalNumber + 1}
+		w.startCall(&wire.Request{Operation: &wire.Request_RenewSessions{RenewSessions: renewal}}, w.drawTimeout(), func(*operation) {})
+		return
 	}
 	path, put := drawElement(s.random, lockPaths[:]...), s.newPutRequest(filePaths[0])
 	put.GetTransaction().Operations[0].EphemeralSessionId = session.id
 	_, claim := s.model.locks[path].findClaim(session.id)
-	return drawElement(s.random, put, newCloseRequest(session.id), newAcquireRequest(session.id, path, true),
+	request := drawElement(s.random, put, newCloseRequest(session.id), newAcquireRequest(session.id, path, true),
 		newReleaseRequest(session.id, path, max(claim.sequencer, 1)),
 		&wire.Request{Operation: &wire.Request_CancelAcquire{CancelAcquire: &wire.CancelAcquire{Path: path, SessionId: session.id, KeepGrant: true}}})
+	w.startMutation(request, func(*operation) {})
 }

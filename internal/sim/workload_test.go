@@ -24,7 +24,7 @@ func TestWorkloadReachesEveryFeatureOfTheModel(t *testing.T) {
 	require.Nil(t, result.Violation)
 	for _, name := range []string{
 		stateCancelledBeforeArrival, stateClaimCancelled, stateEphemeralFileDeleted, stateLockShared, stateGrantDelayed,
-		stateWatchResumed, stateCursorCompacted, stateMutationDenied, stateReadDenied,
+		stateWatchResumed, stateCursorCompacted, stateMutationDenied, stateReadDenied, stateWrongSecret,
 	} {
 		require.Positive(t, result.Coverage[name], name)
 		t.Logf("%d times: %s", result.Coverage[name], name)
