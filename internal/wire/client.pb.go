@@ -1370,6 +1370,9 @@ type Response struct {
 	Revision uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The result is the stored result of an earlier copy of the request.
 	Deduplicated bool `protobuf:"varint,4,opt,name=deduplicated,proto3" json:"deduplicated,omitempty"`
+	// CloseSession: the session ended at revision, and files or claims of it were removed at later
+	// revisions, all before this response.
+	RemovalDeferred bool `protobuf:"varint,16,opt,name=removal_deferred,json=removalDeferred,proto3" json:"removal_deferred,omitempty"`
 	// Unset for operations that return nothing.
 	//
 	// Types that are valid to be assigned to Result:
@@ -1449,6 +1452,13 @@ func (x *Response) GetRevision() uint64 {
 func (x *Response) GetDeduplicated() bool {
 	if x != nil {
 		return x.Deduplicated
+	}
+	return false
+}
+
+func (x *Response) GetRemovalDeferred() bool {
+	if x != nil {
+		return x.RemovalDeferred
 	}
 	return false
 }
@@ -5292,12 +5302,13 @@ const file_client_proto_rawDesc = "" +
 	"\x12lowest_outstanding\x18\x03 \x01(\x04R\x11lowestOutstanding\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12#\n" +
 	"\rgateway_nonce\x18\x05 \x01(\x06R\fgatewayNonce\x12\"\n" +
-	"\rexpires_at_ns\x18\x06 \x01(\x03R\vexpiresAtNs\"\xe0\a\n" +
+	"\rexpires_at_ns\x18\x06 \x01(\x03R\vexpiresAtNs\"\x8b\b\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.lockcell.v1.ErrorR\x05error\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12\"\n" +
-	"\fdeduplicated\x18\x04 \x01(\bR\fdeduplicated\x12B\n" +
+	"\fdeduplicated\x18\x04 \x01(\bR\fdeduplicated\x12)\n" +
+	"\x10removal_deferred\x18\x10 \x01(\bR\x0fremovalDeferred\x12B\n" +
 	"\vtransaction\x18\x05 \x01(\v2\x1e.lockcell.v1.TransactionResultH\x00R\vtransaction\x126\n" +
 	"\aacquire\x18\x06 \x01(\v2\x1a.lockcell.v1.AcquireResultH\x00R\aacquire\x120\n" +
 	"\x05renew\x18\a \x01(\v2\x18.lockcell.v1.RenewResultH\x00R\x05renew\x124\n" +

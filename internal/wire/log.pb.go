@@ -88,6 +88,8 @@ type Entry struct {
 	Initialize *Initialize `protobuf:"bytes,5,opt,name=initialize,proto3" json:"initialize,omitempty"`
 	// If not 0, upgrades an older state to this format, whose rules apply from this entry on.
 	StateFormat uint32 `protobuf:"varint,6,opt,name=state_format,json=stateFormat,proto3" json:"state_format,omitempty"`
+	// Limits the expirations to a share in proportion to the commands, in place of a full slice.
+	DefersDueWork bool `protobuf:"varint,7,opt,name=defers_due_work,json=defersDueWork,proto3" json:"defers_due_work,omitempty"`
 	// Raises revisions, sequencers and session IDs above this Unix time in microseconds. A primary that
 	// was elected without a verified majority proposes it alone, before any command.
 	ColdStartFloor uint64 `protobuf:"varint,10,opt,name=cold_start_floor,json=coldStartFloor,proto3" json:"cold_start_floor,omitempty"`
@@ -167,6 +169,13 @@ func (x *Entry) GetStateFormat() uint32 {
 		return x.StateFormat
 	}
 	return 0
+}
+
+func (x *Entry) GetDefersDueWork() bool {
+	if x != nil {
+		return x.DefersDueWork
+	}
+	return false
 }
 
 func (x *Entry) GetColdStartFloor() uint64 {
@@ -410,7 +419,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\vlockcell.v1\x1a\fclient.proto\"\xf3\x02\n" +
+	"\tlog.proto\x12\vlockcell.v1\x1a\fclient.proto\"\x9b\x03\n" +
 	"\x05Entry\x12(\n" +
 	"\x10clock_advance_ns\x18\x01 \x01(\x03R\x0eclockAdvanceNs\x12 \n" +
 	"\ftime_unix_us\x18\x02 \x01(\x03R\n" +
@@ -420,7 +429,8 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"initialize\x18\x05 \x01(\v2\x17.lockcell.v1.InitializeR\n" +
 	"initialize\x12!\n" +
-	"\fstate_format\x18\x06 \x01(\rR\vstateFormat\x12(\n" +
+	"\fstate_format\x18\x06 \x01(\rR\vstateFormat\x12&\n" +
+	"\x0fdefers_due_work\x18\a \x01(\bR\rdefersDueWork\x12(\n" +
 	"\x10cold_start_floor\x18\n" +
 	" \x01(\x04R\x0ecoldStartFloor\x12>\n" +
 	"\rdisk_pressure\x18\f \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\"G\n" +
