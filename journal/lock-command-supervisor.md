@@ -2,37 +2,65 @@
 
 ## Problem
 
-`lockcell lock -- COMMAND` must end COMMAND before the lease ends, also when `lockcell` itself gets SIGKILL or SIGSTOP and
-can do nothing.
+`lockcell lock -- COMMAND` must end COMMAND and everything that it started before the lock moves, also when `lockcell`
+itself gets SIGKILL or SIGSTOP and can do nothing. On a terminal it should behave as flock(1) does.
+
+## The first design, and why it failed
+
+COMMAND ran in its own process group, which was the unit that got killed. That had two faults with one cause:
+
+- A descendant can leave the group. With `sh -c 'timeout 5 JOB; true'` and SIGTERM, the shell exited, the lock moved, and
+  JOB ran beside the next holder for 4 s. We had assumed that such a process was a daemon that COMMAND meant to start.
+- A background group cannot use the terminal. We moved it to the foreground when the kernel stopped it with SIGTTIN, but
+  `openssl passwd` handles that signal: its prompt failed, and the shell executed the password. `top` and a nested `lock` hung.
 
 ## Options
 
 | Option | Why not |
 |---|---|
-| A parent-death signal | Reaches only the direct child, not what a shell script starts, and does nothing on SIGSTOP |
-| A watchdog that leads COMMAND's process group and calls `kill(0, SIGKILL)` | COMMAND is then no group leader, so `timeout 60 job`, which calls `setpgid(0, 0)`, leaves the group |
-| A watchdog beside COMMAND that is told its process ID | `lockcell` can die between the fork and the message |
+| A parent-death signal | Reaches only the direct child, and does nothing on SIGSTOP |
+| An own group that is in the foreground from the start | Takes the terminal from a pager in the same pipeline, and Ctrl-C from the calling script |
 | A cgroup or a PID namespace | Needs privileges or changes what COMMAND sees |
-| **A supervisor that is COMMAND's parent** | Costs a second start of the binary |
+| ptrace with `PTRACE_O_EXITKILL` | Exact, but disables `sudo`, debuggers and a nested `lock` |
+| **A subreaper that is COMMAND's parent, with COMMAND in the caller's group** | Costs a second start of the binary |
 
 ## Choice
 
 `lockcell` sends the supervisor absolute `CLOCK_BOOTTIME` deadlines every 50 ms. Silence leaves the last deadline in force,
-and end of file is a deadline that has passed. Each failure has a test:
+and end of file is a deadline that has passed. The supervisor finds descendants in `/proc`. That listing can miss one, so
+the release does not depend on it: the supervisor reports only when `wait4` says that it has no child.
 
-| Failure | What ends COMMAND |
+| Failure | What ends the descendants |
 |---|---|
-| `lockcell` killed or stopped | The supervisor. As a subreaper it also finds descendants that left the group |
-| Supervisor killed | `lockcell`, which knows the group |
-| Both killed | The kernel: the supervisor holds both ends of a pipe whose I/O signal is SIGKILL and whose owner is the group |
+| `lockcell` or its whole group is killed or stopped | The supervisor, which has its own session |
+| The supervisor is killed | `lockcell`, which is a subreaper too |
+| The supervisor is stopped | `lockcell` resumes it with each deadline |
+| Both are killed | The kernel: for each descendant, the supervisor holds a pipe whose I/O signal is SIGKILL. This misses a grandchild younger than 100 ms. The first design covered exactly its group here, and no other process |
 
-A command in its own process group cannot read the terminal. Making it the foreground group at its start would take the
-terminal from a pager in the same pipeline, so the supervisor does that only when the kernel stops COMMAND with SIGTTIN or
-SIGTTOU.
+**Processes that remain after COMMAND.** flock(1) returns at once and lets them keep the lock through the inherited
+descriptor. We could wait for them instead, but then one forgotten `ssh-agent` blocks a job on every machine. SIGKILL at once
+loses the output of `> >(tee log)` and leaves a nested lock held for its lease. They get 1 s, then SIGTERM, and 2 s more.
+
+**Signals.** In one group, Ctrl-C reaches both `lockcell` and COMMAND, and a forwarded copy would be the second SIGINT that
+makes many programs skip their cleanup. Go does not expose `si_code`, which would not identify `killpg` anyway. Not
+forwarding SIGINT in the foreground would drop `kill -INT`, and still double a SIGTERM to the group. So `lockcell` keeps a
+`cat` with blocked signals in the group, and reads its pending mask. We first made that a child of the supervisor; it never
+started, because `setpgid` cannot cross sessions. The test for single delivery found that.
+
+**The supervisor's session.** With only a group of its own, it would keep the caller's group from being orphaned, and Ctrl-Z
+under `ssh -t host lockcell lock ...` would stop a job that no shell can resume.
+
+**Ctrl-Z** stops the renewals too. Renewing from the supervisor would let a stopped job hold a lock indefinitely, as
+flock(1) does; we kept the rule that a stopped holder counts as crashed.
 
 After SIGTERM at a deadline the exit code is 9 even if COMMAND exits with 0, since it may have done only part of its work.
 
-`lock -- true` took 50 ms and `get` 18 ms (mean of 20, three local replicas, 8 cores at a load average near 100).
+## Comparison with flock(1)
+
+We typed the same input into two tmux panes: `top`, `openssl passwd`, a nested lock with Ctrl-Z and `fg`, Ctrl-C in a loop,
+a pager, a background reader, an interactive shell, SIGPIPE, an extra descriptor, `nohup` and a PID namespace. The screens
+differed in three cases. If COMMAND handles Ctrl-C, flock dies and leaves it running, while `lock` returns its status. Bash
+prints no "Quit" after Ctrl-\\, although the status is 131 in both. And `lock` waits for a process substitution.
 
 ## Mistake
 

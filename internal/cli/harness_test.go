@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"os/signal"
 	"slices"
 	"strings"
 	"syscall"
@@ -18,6 +19,15 @@ import (
 	"github.com/rookline/lockcell/internal/apijson"
 	"github.com/rookline/lockcell/internal/celltest"
 )
+
+// A script that runs the tests in the background starts them with an ignored SIGINT, which "lock" would
+// inherit. A child inherits no handler.
+func init() {
+	if wasInterruptIgnored {
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGINT)
+		wasInterruptIgnored = false
+	}
+}
 
 // commandRunner runs client commands against one cell.
 type commandRunner struct {
@@ -126,7 +136,11 @@ func (p *commandProcess) readLine() string {
 
 func (p *commandProcess) wait() commandResult {
 	_ = p.Wait() // The exit code has the result.
-	return commandResult{t: p.t, arguments: p.Args, exitCode: p.ProcessState.ExitCode(), stderr: p.stderr.String()}
+	exitCode := p.ProcessState.ExitCode()
+	if p.ProcessState.String() == "signal: interrupt" { // A shell reports this code.
+		exitCode = exitSignalBase + int(syscall.SIGINT)
+	}
+	return commandResult{t: p.t, arguments: p.Args, exitCode: exitCode, stderr: p.stderr.String()}
 }
 
 func (r commandRunner) waitForOutput(expected string, arguments ...string) commandResult {

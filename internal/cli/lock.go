@@ -22,9 +22,10 @@ const lockHelp = `Acquire the lock at PATH, run COMMAND, release the lock and re
 COMMAND gets LOCKCELL_SEQUENCER and LOCKCELL_LOCK, which also fence every 'lockcell put', 'rm' and
 'import' that it runs, and the --endpoints and TLS flags as environment variables.
 
-COMMAND never outlives the lock. If the session cannot be renewed, its process group gets SIGTERM when a
-sixth of the lease is left and SIGKILL at the end of the lease, even if lockcell is stopped. It gets
-SIGKILL at once if lockcell dies, and when COMMAND exits and leaves processes in the group.`
+Neither COMMAND nor any process that it starts outlives the lock. If the session cannot be renewed, they
+get SIGTERM when a sixth of the lease is left and SIGKILL at the end of the lease, even if lockcell is
+stopped. They get SIGKILL at once if lockcell dies. Those that remain when COMMAND exits get SIGTERM after
+1 s and SIGKILL after 3 s, and the lock is held until all have exited.`
 
 type lockFlags struct {
 	isTry       bool
@@ -74,6 +75,7 @@ func (f *lockFlags) validate() error {
 }
 
 func (f *lockFlags) run(i *invocation, arguments []string) error {
+	restoreIgnoredSignals()
 	path := arguments[0]
 	if err := cmp.Or(f.validate(), convertFailure(wire.ValidatePath(path))); err != nil {
 		return err
@@ -83,7 +85,7 @@ func (f *lockFlags) run(i *invocation, arguments []string) error {
 	executable, err := exec.LookPath(arguments[1])
 	if errors.Is(err, exec.ErrNotFound) || errors.Is(err, fs.ErrNotExist) {
 		return &exitError{code: exitCommandNotFound, cause: err}
-	} else if err != nil {
+	} else if err != nil && !errors.Is(err, exec.ErrDot) { // A shell also searches a relative directory in PATH.
 		return &exitError{code: exitCannotExecute, cause: err}
 	}
 	// Closing the client ends the session, which releases the lock.
@@ -140,6 +142,9 @@ func convertAcquireError(err error) error {
 func newSupervisorCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: supervisor.Subcommand, Hidden: true, DisableFlagParsing: true,
-		RunE: func(_ *cobra.Command, arguments []string) error { return supervisor.Run(arguments) },
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			restoreIgnoredSignals()
+			return supervisor.Run(arguments)
+		},
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"syscall"
@@ -25,8 +26,6 @@ const (
 	grantCheckTimeout  = 250 * time.Millisecond
 )
 
-var forwardedSignals = []os.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM, syscall.SIGUSR1, syscall.SIGUSR2}
-
 // lockedJob is the COMMAND of "lock" and the grant under which it runs.
 type lockedJob struct {
 	*invocation
@@ -39,12 +38,7 @@ type lockedJob struct {
 }
 
 func (j *lockedJob) run(command *exec.Cmd) error {
-	signals := make(chan os.Signal, len(forwardedSignals))
-	for _, forwarded := range forwardedSignals {
-		if !signal.Ignored(forwarded) { // nohup(1) must keep working.
-			signal.Notify(signals, forwarded)
-		}
-	}
+	signals := supervisor.CatchSignals()
 	defer signal.Stop(signals)
 	if err := j.waitForLease(); err != nil {
 		return convertAcquireError(err)
@@ -85,9 +79,13 @@ func (j *lockedJob) buildEnvironment() []string {
 	values := map[string]string{
 		"lock":      j.path,
 		"sequencer": strconv.FormatUint(uint64(j.lock.Sequencer()), 10),
-		"tls-ca":    j.tls.caFile,
-		"tls-cert":  j.tls.certificateFile,
-		"tls-key":   j.tls.keyFile,
+	}
+	// A nested command may have another working directory.
+	for flagName, path := range map[string]string{"tls-ca": j.tls.caFile, "tls-cert": j.tls.certificateFile, "tls-key": j.tls.keyFile} {
+		if directory, err := os.Getwd(); err == nil && path != "" && !filepath.IsAbs(path) {
+			path = directory + "/" + path // filepath.Join would resolve ".." wrongly after a symbolic link.
+		}
+		values[flagName] = path
 	}
 	if !usesDefaultEndpoints(j.command) {
 		values["endpoints"] = strings.Join(j.config.Endpoints, ",")
@@ -126,9 +124,13 @@ func (j *lockedJob) isGrantCurrent() bool {
 }
 
 func (j *lockedJob) convertResult(result *supervisor.Result, err error) error {
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
+	}
+	if result.OrphanCount > 0 && !j.isJSON {
+		j.printNote("ended %d of the command's processes, which were still running after its exit", result.OrphanCount)
+	}
+	switch {
 	case result.StartError != "":
 		return &exitError{code: exitCannotExecute, cause: errors.New(result.StartError)}
 	case result.MissedDeadline || j.hasSessionEnded:

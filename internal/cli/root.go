@@ -49,7 +49,9 @@ func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Comma
 func Main() int {
 	ctx, stop := newSignalContext()
 	defer stop()
-	return Run(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr)
+	exitCode := Run(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr)
+	maybeRaiseInterrupt(ctx, exitCode)
+	return exitCode
 }
 
 // Run runs one command line and returns its exit code. arguments excludes the program name.

@@ -2,8 +2,10 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"os"
 	"os/signal"
+	"runtime"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -32,4 +34,27 @@ func newSignalContext() (context.Context, context.CancelFunc) {
 		}
 	}()
 	return ctx, func() { cancel(nil) }
+}
+
+// wasInterruptIgnored is read before newSignalContext installs its handler.
+var wasInterruptIgnored = signal.Ignored(syscall.SIGINT)
+
+// restoreIgnoredSignals lets a child process inherit the ignored SIGINT and SIGQUIT with which a script
+// starts a background command. The Go runtime records only the former.
+func restoreIgnoredSignals() {
+	if wasInterruptIgnored {
+		signal.Ignore(syscall.SIGINT, syscall.SIGQUIT)
+	}
+}
+
+// maybeRaiseInterrupt ends this process with SIGINT if that signal cancelled ctx and caused exitCode. A shell
+// reports the same status for both, but after a normal exit it continues its script or loop despite Ctrl-C.
+func maybeRaiseInterrupt(ctx context.Context, exitCode int) {
+	interruption, ok := errors.AsType[*signalError](context.Cause(ctx))
+	if ok && interruption.signal == syscall.SIGINT && exitCode == exitSignalBase+int(syscall.SIGINT) {
+		signal.Reset(syscall.SIGINT)
+		// A signal to the calling thread is handled before the call returns.
+		runtime.LockOSThread()
+		_ = unix.Tgkill(os.Getpid(), unix.Gettid(), syscall.SIGINT) // Otherwise the caller exits with exitCode.
+	}
 }

@@ -8,26 +8,32 @@ import (
 	"os"
 	"os/exec"
 	"strconv"
-	"sync/atomic"
 	"syscall"
+	"time"
 
-	"github.com/rookline/lockcell/internal/clock"
+	"golang.org/x/sys/unix"
 )
 
 // Process is the holder's handle of a supervised command.
 type Process struct {
-	socket *os.File
-	// processGroupID is 0 unless the command is running.
-	processGroupID atomic.Int64
-	unsentSignal   syscall.Signal
-	done           chan struct{}
-	result         *Result
-	err            error
+	socket     *os.File
+	supervisor *os.Process
+	// unrelated are the descendants that the holder had before Start, as after "job & exec lockcell".
+	unrelated    []processIdentity
+	detector     groupSignalDetector
+	unsentSignal receivedSignal
+	done         chan struct{}
+	result       *Result
+	err          error
 }
 
 // Start starts a supervisor for command, of which it uses the path, arguments, environment and
-// standard streams. The command itself starts at the first call of Update.
+// standard streams. The command itself starts at the first call of Update. The caller must start no
+// other process afterwards.
 func Start(command *exec.Cmd) (*Process, error) {
+	if err := becomeSubreaper(); err != nil {
+		return nil, err
+	}
 	// The supervisor inherits its end under the same number. ExtraFiles would replace a descriptor 3
 	// that the user's shell opened for the command.
 	descriptors, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_NONBLOCK, 0)
@@ -36,18 +42,20 @@ func Start(command *exec.Cmd) (*Process, error) {
 	}
 	defer syscall.Close(descriptors[1]) //nolint:errcheck // nothing was written
 	syscall.CloseOnExec(descriptors[0])
-	process := &Process{socket: os.NewFile(uintptr(descriptors[0]), "supervisor"), done: make(chan struct{})}
+	process := &Process{socket: os.NewFile(uintptr(descriptors[0]), "supervisor"), unrelated: listDescendants(), done: make(chan struct{})}
 
 	// The process name differs from the holder's, so "pkill lockcell" does not reach both.
 	supervisor := &exec.Cmd{
 		Path: "/proc/self/exe",
 		Args: append([]string{"lock-supervisor", Subcommand, strconv.Itoa(descriptors[1]), command.Path}, command.Args...),
 		Env:  command.Env, Stdin: command.Stdin, Stdout: command.Stdout, Stderr: command.Stderr,
-		SysProcAttr: &syscall.SysProcAttr{Setpgid: true},
+		// The command can only inherit a group that has no ID in this PID namespace.
+		SysProcAttr: &syscall.SysProcAttr{Setpgid: syscall.Getpgrp() != 0},
 	}
 	if err := supervisor.Start(); err != nil {
 		return nil, errors.Join(fmt.Errorf("start the supervisor: %w", err), process.socket.Close())
 	}
+	process.supervisor = supervisor.Process
 	go process.receiveReports(supervisor)
 	return process, nil
 }
@@ -59,34 +67,50 @@ func (p *Process) receiveReports(supervisor *exec.Cmd) {
 		if decoder.Decode(&received) != nil {
 			break
 		}
-		p.processGroupID.Store(int64(received.ProcessGroupID))
-		p.result = received.Result
+		if p.result = received.Result; received.HasStarted {
+			p.detector.start() // Only now, so that the command has received every signal that it detects.
+		}
 	}
-	p.killCommand()
+	p.detector.stop()
+	if p.result == nil {
+		p.killOrphans()
+	}
 	if err := errors.Join(p.socket.Close(), supervisor.Wait()); p.result == nil {
 		p.err = errors.Join(errors.New("the supervisor process ended unexpectedly, so the command was killed"), err)
 	}
 }
 
-func (p *Process) killCommand() {
-	if processGroupID := p.processGroupID.Swap(0); processGroupID != 0 {
-		signalGroup(int(processGroupID), syscall.SIGKILL)
+// killOrphans kills and reaps the processes that the holder has inherited from a dead supervisor.
+func (p *Process) killOrphans() {
+	// The supervisor's socket closes before its children are reparented.
+	for errors.Is(unix.Waitid(unix.P_PID, p.supervisor.Pid, nil, unix.WEXITED|unix.WNOWAIT, nil), syscall.EINTR) {
+		continue
+	}
+	supervisor, _ := identifyProcess(p.supervisor.Pid) // It has not been reaped, so it exists.
+	for excluded := append(p.unrelated, supervisor); ; time.Sleep(pollInterval) {
+		orphans := listDescendants(excluded...)
+		if len(orphans) == 0 {
+			return
+		}
+		signalProcesses(orphans, syscall.SIGKILL)
+		for _, orphan := range orphans {
+			_, _ = syscall.Wait4(orphan.id, nil, syscall.WNOHANG|syscall.WALL, nil) // The next iteration retries.
+		}
 	}
 }
 
 // Update replaces the deadlines and forwards signal, unless it is 0. A signal that cannot be sent is
 // forwarded by a later call. Calls must not overlap.
 func (p *Process) Update(deadlines Deadlines, signal syscall.Signal) {
-	p.unsentSignal = cmp.Or(signal, p.unsentSignal)
+	if signal != 0 {
+		p.unsentSignal = receivedSignal{Number: signal, IsSentToGroup: p.detector.consumeSignal(signal)}
+	}
 	// A lost message leaves earlier deadlines in force, and Done reports a dead supervisor.
-	err := p.sendInstruction(instruction{Deadlines: deadlines, Signal: p.unsentSignal})
-	if err == nil {
-		p.unsentSignal = 0
+	if p.sendInstruction(instruction{Deadlines: deadlines, Signal: p.unsentSignal}) == nil {
+		p.unsentSignal = receivedSignal{}
 	}
-	// If the supervisor exited while this process was stopped, the group ID may belong to another program by now.
-	if clock.Now() >= deadlines.KillAt && !errors.Is(err, syscall.EPIPE) {
-		p.killCommand()
-	}
+	// A stopped supervisor would enforce no deadline.
+	_ = p.supervisor.Signal(syscall.SIGCONT)
 }
 
 // sendInstruction makes one nonblocking write, so a stopped supervisor with a full socket cannot block
@@ -104,7 +128,7 @@ func (p *Process) sendInstruction(message instruction) error {
 	return cmp.Or(closedErr, err)
 }
 
-// Done is closed when every process in the group of the command has exited or been killed.
+// Done is closed when the command and all its descendants have exited.
 func (p *Process) Done() <-chan struct{} { return p.done }
 
 // Wait waits until Done is closed.

@@ -3,7 +3,6 @@ package supervisor
 import (
 	"encoding/json"
 	"os"
-	"os/exec"
 	"syscall"
 	"testing"
 
@@ -16,24 +15,9 @@ func newTestProcess(t *testing.T) (process *Process, supervisorEnd *os.File) {
 	supervisorEnd, holderEnd, err := os.Pipe()
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, holderEnd.Close()) })
-	return &Process{socket: holderEnd}, supervisorEnd
-}
-
-func TestPassedDeadlineKillsTheGroupOnlyWhileTheSupervisorExists(t *testing.T) {
-	for hasSupervisorExited, expected := range map[bool]string{false: "signal: killed", true: "signal: terminated"} {
-		group := exec.CommandContext(t.Context(), "sleep", "60")
-		group.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-		require.NoError(t, group.Start())
-		process, supervisorEnd := newTestProcess(t)
-		defer supervisorEnd.Close()
-		process.processGroupID.Store(int64(group.Process.Pid))
-		if hasSupervisorExited {
-			require.NoError(t, supervisorEnd.Close())
-		}
-		process.Update(Deadlines{}, 0)
-		require.NoError(t, group.Process.Signal(syscall.SIGTERM))
-		require.EqualError(t, group.Wait(), expected)
-	}
+	self, err := os.FindProcess(os.Getpid())
+	require.NoError(t, err)
+	return &Process{socket: holderEnd, supervisor: self}, supervisorEnd
 }
 
 func TestSignalSurvivesAFailedSend(t *testing.T) {
@@ -46,5 +30,5 @@ func TestSignalSurvivesAFailedSend(t *testing.T) {
 	process.Update(Deadlines{}, 0)
 	var received instruction
 	require.NoError(t, json.NewDecoder(supervisorEnd).Decode(&received))
-	require.Equal(t, syscall.SIGINT, received.Signal)
+	require.Equal(t, syscall.SIGINT, received.Signal.Number)
 }

@@ -1,16 +1,21 @@
-// Package supervisor runs a command that must not outlive a lease.
+// Package supervisor runs a command of which no descendant may outlive a lease.
 //
 // The process that holds the lease cannot enforce that, since it may be killed or stopped. It
 // therefore starts a supervisor process and keeps sending it deadlines. The supervisor starts the
-// command and kills it at the last deadline that it received, or at once if the holder dies. If the
-// supervisor is killed or stopped instead, the holder kills the command.
+// command and kills its descendants at the last deadline that it received, or at once if the holder
+// dies. If the supervisor is killed instead, the holder kills them.
 //
 //	holder (Process) --socket pair--> supervisor (Run) --> command
 //
-// Each of the three has its own process group, so no signal to a group reaches two of them.
+// The command stays in the holder's process group, so terminals and job control work as if it were the
+// holder's child. The supervisor has its own session, so no signal to that group reaches it. Both the
+// holder and the supervisor are subreapers: a process can leave its group and its session, but never
+// their tree of descendants.
 package supervisor
 
 import (
+	"os"
+	"os/signal"
 	"syscall"
 	"time"
 )
@@ -18,11 +23,25 @@ import (
 // Subcommand is the first argument of a supervisor process. The program must pass the others to Run.
 const Subcommand = "supervise-command"
 
+var forwardedSignals = []syscall.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM, syscall.SIGUSR1, syscall.SIGUSR2}
+
+// CatchSignals returns a channel of the signals that the holder passes to [Process.Update]. An ignored
+// signal stays ignored, also in the command, which nohup(1) relies on.
+func CatchSignals() chan os.Signal {
+	signals := make(chan os.Signal, len(forwardedSignals))
+	for _, forwarded := range forwardedSignals {
+		if !signal.Ignored(forwarded) {
+			signal.Notify(signals, forwarded)
+		}
+	}
+	return signals
+}
+
 // Deadlines are readings of clock.Now, which all processes of a machine share.
 type Deadlines struct {
-	// TerminateAt is when the process group of the command gets SIGTERM, once.
+	// TerminateAt is when the command and its descendants get SIGTERM, once.
 	TerminateAt time.Duration
-	// KillAt is when it gets SIGKILL.
+	// KillAt is when they get SIGKILL.
 	KillAt time.Duration
 }
 
@@ -32,6 +51,8 @@ type Result struct {
 	// MissedDeadline says that a deadline passed before the command exited or, with a zero Status,
 	// before it could start.
 	MissedDeadline bool
+	// OrphanCount is the number of descendants that got SIGTERM because the command had exited.
+	OrphanCount int
 	// StartError is the reason why the command could not be executed.
 	StartError string
 }
@@ -39,17 +60,18 @@ type Result struct {
 // instruction is a JSON message from the holder.
 type instruction struct {
 	Deadlines Deadlines
-	// Signal, if not 0, is forwarded to the process group of the command.
-	Signal syscall.Signal
+	Signal    receivedSignal
+}
+
+// receivedSignal is a signal that the holder has received, unless Number is 0.
+type receivedSignal struct {
+	Number syscall.Signal
+	// IsSentToGroup says that every process in the holder's process group has received it.
+	IsSentToGroup bool
 }
 
 // report is a JSON message from the supervisor. It has one of its fields.
 type report struct {
-	ProcessGroupID int
-	Result         *Result
-}
-
-// signalGroup ignores the error that says that no process is left.
-func signalGroup(processGroupID int, signal syscall.Signal) {
-	_ = syscall.Kill(-processGroupID, signal)
+	HasStarted bool
+	Result     *Result
 }

@@ -1,0 +1,91 @@
+package supervisor
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"strings"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// groupSignalDetector distinguishes a signal to the holder alone, which must be forwarded, from one to its
+// process group, such as Ctrl-C, which the command must not get twice. Many programs take a second SIGINT
+// as the request to skip their cleanup.
+//
+// The kernel does not report that difference to the receiver. The detector is therefore another process
+// in the group, in which these signals are blocked and stay pending. It runs cat(1) on an empty pipe,
+// because the Go runtime would unblock them. Without that process it detects nothing.
+type groupSignalDetector struct {
+	mutex   sync.Mutex
+	process *exec.Cmd
+	// receivedMask has bit N-1 set if an earlier process received signal N, until that is consumed.
+	receivedMask uint64
+}
+
+func (d *groupSignalDetector) start() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.replaceProcessLocked(startIdleProcess())
+}
+
+func (d *groupSignalDetector) stop() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.replaceProcessLocked(nil)
+}
+
+// consumeSignal reports whether the process group has received signal since the last such call.
+func (d *groupSignalDetector) consumeSignal(signal syscall.Signal) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.process != nil && readPendingMask(d.process) != 0 { // Only a new process has an empty mask.
+		d.replaceProcessLocked(startIdleProcess())
+	}
+	isReceived := d.receivedMask&(1<<(signal-1)) != 0
+	d.receivedMask &^= 1 << (signal - 1)
+	return isReceived
+}
+
+func (d *groupSignalDetector) replaceProcessLocked(next *exec.Cmd) {
+	if d.process != nil {
+		d.receivedMask |= readPendingMask(d.process)
+		_, _ = d.process.Process.Kill(), d.process.Wait() // Both errors say that it has exited.
+	}
+	d.process = next
+}
+
+// startIdleProcess returns nil if cat(1) cannot be started. The process exits when this one does.
+func startIdleProcess() *exec.Cmd {
+	command := exec.Command("cat")
+	if _, err := command.StdinPipe(); err != nil || startWithBlockedSignals(command) != nil {
+		return nil
+	}
+	return command
+}
+
+// startWithBlockedSignals relies on a child inheriting the signal mask of the forking thread.
+func startWithBlockedSignals(command *exec.Cmd) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var blocked, previous unix.Sigset_t
+	for _, signal := range forwardedSignals {
+		blocked.Val[0] |= 1 << (signal - 1)
+	}
+	if err := unix.PthreadSigmask(unix.SIG_BLOCK, &blocked, &previous); err != nil {
+		return err
+	}
+	defer unix.PthreadSigmask(unix.SIG_SETMASK, &previous, nil) //nolint:errcheck // the same call has just succeeded
+	return command.Start()
+}
+
+// readPendingMask returns 0 after an error.
+func readPendingMask(command *exec.Cmd) (mask uint64) {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", command.Process.Pid))
+	_, field, _ := strings.Cut(string(status), "\nShdPnd:")
+	_, _ = fmt.Sscanf(field, "%x", &mask)
+	return mask
+}
