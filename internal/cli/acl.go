@@ -46,7 +46,11 @@ func newSetACLCommand() *cobra.Command {
 			}
 			rule.Permissions |= 1 << bitIndex
 		}
-		return setACLRule(i, rule)
+		err := setACLRule(i, rule)
+		if err == nil && i.config.Credentials == nil && !i.isJSON {
+			i.printNote("the rule is stored, but has no effect until the cell uses TLS")
+		}
+		return err
 	})
 }
 

@@ -167,10 +167,11 @@ func newCertShowCommand() *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("file %q: %w", arguments[0], err)
 			}
+			output := newPrinter(command)
 			for _, certificate := range certificates {
-				printCertificate(command.OutOrStdout(), certificate)
+				printCertificate(output.stdout, certificate)
 			}
-			return nil
+			return output.flush()
 		},
 	}
 }
@@ -180,8 +181,8 @@ func printCertificate(output io.Writer, certificate *x509.Certificate) {
 	if certificate.IsCA {
 		role, authorityKeyID = "CA", certificate.SubjectKeyId
 	}
-	fmt.Fprintf(output, "%q\n  role:    %s\n  expires: %s\n  CA key:  %x\n  SHA-256: %x\n", certificate.Subject.CommonName,
-		role, certificate.NotAfter.Format(time.RFC3339), authorityKeyID, sha256.Sum256(certificate.Raw))
+	fmt.Fprintf(output, "%q\n  role:    %s\n  starts:  %s\n  expires: %s\n  CA key:  %x\n  SHA-256: %x\n", certificate.Subject.CommonName,
+		role, certificate.NotBefore.Format(time.RFC3339), certificate.NotAfter.Format(time.RFC3339), authorityKeyID, sha256.Sum256(certificate.Raw))
 	hosts := slices.Clone(certificate.DNSNames)
 	for _, address := range certificate.IPAddresses {
 		hosts = append(hosts, address.String())

@@ -19,6 +19,9 @@ func getVariableName(flagName string) string {
 // conditional write unconditional or execute a repeated one twice.
 var guardFlagNames = []string{"if-revision", "request-id"}
 
+// commandLineOnlyAnnotation marks a flag that has no environment variable.
+const commandLineOnlyAnnotation = "lockcell_command_line_only"
+
 // applyEnvironment sets each flag that is absent from the command line from its environment
 // variable. An empty variable counts as unset, except for guardFlagNames. --help and --version have no
 // variable, because container images commonly define LOCKCELL_VERSION for another purpose.
@@ -30,7 +33,8 @@ func applyEnvironment(flags *pflag.FlagSet) error {
 		// An environment file with CRLF line endings leaves a carriage return in each value.
 		value = strings.TrimSpace(value)
 		isSet := value != "" || isDefined && slices.Contains(guardFlagNames, flag.Name)
-		if flag.Changed || !isSet || flag.Name == "help" || flag.Name == "version" {
+		_, isCommandLineOnly := flag.Annotations[commandLineOnlyAnnotation]
+		if flag.Changed || !isSet || isCommandLineOnly || flag.Name == "help" || flag.Name == "version" {
 			return
 		}
 		if err := flags.Set(flag.Name, value); err != nil {

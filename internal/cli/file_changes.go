@@ -141,14 +141,18 @@ func readContent(ctx context.Context, source io.Reader, fileArguments []string) 
 
 func newRemoveCommand() *cobra.Command {
 	var flags changeFlags
-	command := &cobra.Command{Use: "rm PATH", Short: "Delete a file", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "rm PATH", Short: "Delete a file or a directory tree", Args: cobra.ExactArgs(1)}
 	flags.register(command.Flags())
-	// The name differs from that of "ls --recursive", so LOCKCELL_RECURSIVE cannot widen a deletion.
-	isDirectory := command.Flags().BoolP("all-below", "r", false, "delete every file below the directory PATH instead, in several transactions")
-	command.MarkFlagsMutuallyExclusive("all-below", "if-revision")
-	command.MarkFlagsMutuallyExclusive("all-below", "request-id")
+	isRecursive := command.Flags().BoolP("recursive", "r", false, "also delete every file below PATH, in several transactions")
+	// A LOCKCELL_RECURSIVE that is set for "ls" must not widen a deletion.
+	command.Flag("recursive").Annotations = map[string][]string{commandLineOnlyAnnotation: nil}
+	isBelowOnly := command.Flags().Bool("all-below", false, "like --recursive, but keep a file at PATH itself")
+	for _, flagName := range []string{"if-revision", "request-id"} {
+		command.MarkFlagsMutuallyExclusive("recursive", flagName)
+		command.MarkFlagsMutuallyExclusive("all-below", flagName)
+	}
 	return newClientCommand(command, func(i *invocation, arguments []string) error {
-		if !*isDirectory {
+		if !*isRecursive && !*isBelowOnly {
 			err := flags.changeFile(i, &wire.FileOperation{Kind: wire.FileOperation_DELETE, Path: arguments[0]})
 			return addDirectoryHint(i, arguments[0], err)
 		}
@@ -156,6 +160,11 @@ func newRemoveCommand() *cobra.Command {
 		if arguments[0] == "/" {
 			return newUsageError("refusing to delete every file of the cell; name a directory below /")
 		}
-		return runTreeJob(i, "deleted", arguments[0], flags.fence, func(tree *filetree.Tree) error { return tree.Delete(i.ctx) })
+		return runTreeJob(i, "deleted", arguments[0], flags.fence, func(tree *filetree.Tree) error {
+			if *isBelowOnly {
+				return tree.DeleteBelow(i.ctx)
+			}
+			return tree.Delete(i.ctx)
+		})
 	})
 }

@@ -54,14 +54,16 @@ func newStatRequest(path string) *wire.Request {
 
 // addDirectoryHint explains a NOT_FOUND error for a path that has files below it. It returns any other err unchanged.
 func addDirectoryHint(i *invocation, path string, err error) error {
-	if getErrorCode(err) != wire.Code_NOT_FOUND {
-		return err
-	}
-	response, listErr := i.execute(&wire.Request{Operation: &wire.Request_ListDirectory{ListDirectory: &wire.ListDirectory{Path: path, PageSize: 1}}})
-	if listErr != nil || len(response.GetDirectory().GetEntries()) == 0 {
+	if getErrorCode(err) != wire.Code_NOT_FOUND || !hasFilesBelow(i, path) {
 		return err
 	}
 	return addHint(err, "The path is a directory: 'lockcell ls' lists it, and 'lockcell rm -r' deletes the files below it.")
+}
+
+// hasFilesBelow returns false after an error.
+func hasFilesBelow(i *invocation, path string) bool {
+	response, err := i.execute(&wire.Request{Operation: &wire.Request_ListDirectory{ListDirectory: &wire.ListDirectory{Path: path, PageSize: 1}}})
+	return err == nil && len(response.GetDirectory().GetEntries()) > 0
 }
 
 func printFileInfo(p *printer, file apijson.File) {

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/celltest"
+	"github.com/rookline/lockcell/internal/pki"
 )
 
 // ignoreTermScript prints the process IDs of its supervisor, itself and a child. Neither of the last two
@@ -193,4 +194,13 @@ func TestCommandCanUseTheTerminal(t *testing.T) {
 	require.NoError(t, err, "%s", output)
 	require.Contains(t, string(output), "command read first")
 	require.Contains(t, string(output), "shell read second")
+}
+
+func TestNestedCommandFindsRelativeTLSFilesInAnyDirectory(t *testing.T) {
+	cell, runner := startTestCell(t, celltest.Options{ReplicaCount: 1, TLS: true})
+	files := cell.Authority.Issue("admin", pki.RoleOperator)
+	t.Chdir(filepath.Dir(files.Key))
+	files.Key = filepath.Base(files.Key)
+	runner.withFlags(celltest.BuildTLSArguments(files)...).
+		start("lock", "/l", "--", "sh", "-c", `cd / && "$BINARY" put /a`).wait().requireExit(exitSuccess, "")
 }

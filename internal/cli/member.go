@@ -48,6 +48,9 @@ func newAdministerCommand(action wire.Administer_Action, command *cobra.Command)
 		administer := &wire.Administer{Action: action, GatewayOnly: isGatewayOnly}
 		// NAME=HOST:PORT, as in --peers, is the same as two arguments.
 		administer.Name, administer.PeerAddress, _ = strings.Cut(strings.Join(arguments, "="), "=")
+		if len(arguments) > 0 && administer.Name == "" { // An unset shell variable must not select any backup.
+			return newUsageError("NAME is empty")
+		}
 		return printResponse(i, &wire.Request{Operation: &wire.Request_Administer{Administer: administer}}, apijson.NewReplicaStatus, printMembers)
 	})
 }

@@ -62,6 +62,7 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	root.SetOut(stdout)
 	root.SetErr(stderr)
 	root.InitDefaultCompletionCmd()
+	rejectUnknownHelpTopics(root)
 
 	hasStarted := false
 	prepareCommands(root, &hasStarted)
@@ -73,6 +74,18 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 		err = &exitError{code: exitUsage, cause: err}
 	}
 	return reportError(ctx, command, err)
+}
+
+// rejectUnknownHelpTopics validates the arguments of cobra's help command, which always reports success.
+func rejectUnknownHelpTopics(root *cobra.Command) {
+	root.InitDefaultHelpCmd()
+	help, _, _ := root.Find([]string{"help"}) // It was just added.
+	help.Args = func(_ *cobra.Command, arguments []string) error {
+		if topic, rest, err := root.Find(arguments); err != nil || len(rest) > 0 && topic.HasSubCommands() {
+			return newUsageError("unknown help topic %q", strings.Join(arguments, " "))
+		}
+		return nil
+	}
 }
 
 // prepareCommands makes every command below parent set hasStarted when it runs, which separates

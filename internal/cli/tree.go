@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -37,14 +38,19 @@ func newExportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "export PATH DIRECTORY",
 		Short: "Copy a directory tree out of the cell",
-		Long: "Copy every file below PATH to the same relative path below the local DIRECTORY.\n\n" +
+		Long: "Copy every file below PATH to the same relative path below the local DIRECTORY. If PATH is\n" +
+			"a file, copy it into DIRECTORY. Ephemeral files are skipped and counted.\n\n" +
 			"Local files with the same content are skipped, so an interrupted export can be run again.\n" +
 			"Each file is read at its own revision; 'lockcell backup save' makes a consistent copy.",
 		Args: cobra.ExactArgs(2),
 	}
 	return newClientCommand(command, func(i *invocation, arguments []string) error {
 		return runTreeJob(i, "exported", getDirectoryArgument(arguments), fenceFlags{}, func(tree *filetree.Tree) error {
-			return tree.Export(i.ctx, arguments[1])
+			err := tree.Export(i.ctx, arguments[1])
+			if errors.Is(err, filetree.ErrNoFiles) {
+				return convertFailure(wire.NewError(wire.Code_NOT_FOUND, "there is no file at or below %q", tree.Path))
+			}
+			return err
 		})
 	})
 }
@@ -69,6 +75,10 @@ func runTreeJob(i *invocation, verb, path string, fence fenceFlags, job func(*fi
 			}
 		case err := <-finished:
 			progress := tree.GetProgress()
+			if err == nil && progress.ChangedFiles == 0 && conditions != nil { // No transaction has checked the fence.
+				check := &wire.CheckSequencer{Path: string(fence.lockPath), Sequencer: uint64(fence.sequencer)}
+				_, err = i.execute(&wire.Request{Operation: &wire.Request_CheckSequencer{CheckSequencer: check}})
+			}
 			if err != nil {
 				return fmt.Errorf("%w\n%s", err, formatTreeProgress(verb, progress))
 			}
@@ -78,6 +88,10 @@ func runTreeJob(i *invocation, verb, path string, fence fenceFlags, job func(*fi
 }
 
 func formatTreeProgress(verb string, progress filetree.Progress) string {
-	return fmt.Sprintf("%s %d of %d files (%d bytes), %d unchanged",
+	text := fmt.Sprintf("%s %d of %d files (%d bytes), %d unchanged",
 		verb, progress.ChangedFiles, progress.FoundFiles, progress.ChangedBytes, progress.UnchangedFiles)
+	if progress.EphemeralFiles > 0 {
+		text += fmt.Sprintf(", %d skipped as ephemeral", progress.EphemeralFiles)
+	}
+	return text
 }

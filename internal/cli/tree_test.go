@@ -11,6 +11,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/apijson"
 	"github.com/rookline/lockcell/internal/celltest"
 	"github.com/rookline/lockcell/internal/filetree"
@@ -119,4 +120,73 @@ func TestExportDoesNotWriteThroughAnExistingTemporaryFile(t *testing.T) {
 	runner.getOutput("export", "/", destination)
 	require.Equal(t, outsideFiles, readLocalTree(t, outside))
 	require.Equal(t, map[string]string{"secret": "exported"}, readLocalTree(t, destination))
+}
+
+func TestEphemeralFilesNeverBecomePermanent(t *testing.T) {
+	cell, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	ctx := celltest.NewContext(t)
+	owner := celltest.NewClient(t, client.Config{Endpoints: cell.Endpoints()})
+	session, err := owner.NewSession(ctx)
+	require.NoError(t, err)
+	_, err = owner.Put(ctx, "/group/member", []byte("worker"), client.Ephemeral(session))
+	require.NoError(t, err)
+	runner.putFile("/group/settings", "40")
+
+	destination := t.TempDir()
+	require.Equal(t, "exported 1 of 2 files (2 bytes), 0 unchanged, 1 skipped as ephemeral\n", runner.getOutput("export", "/group", destination))
+	require.Equal(t, 1, parseOutput[filetree.Progress](t, runner.getOutput("export", "/group/member", destination, "--json")).EphemeralFiles)
+	require.Equal(t, map[string]string{"settings": "40"}, readLocalTree(t, destination))
+
+	source := createLocalTree(t, map[string]string{"member": "worker", "settings": "41"})
+	runner.run("import", source, "/group").requireExit(exitFailure, "ephemeral file of session")
+	require.Equal(t, "40", runner.getOutput("get", "/group/settings"))
+}
+
+func TestExportOfAFileOrAnAbsentPath(t *testing.T) {
+	_, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	runner.requireProgress(0, 0, "export", "/", t.TempDir())
+	destination := filepath.Join(t.TempDir(), "new")
+	runner.run("export", "/a/file", destination).requireExit(exitNotFound, `no file at or below "/a/file"`)
+	require.NoDirExists(t, destination)
+	runner.putFile("/a/file", "content")
+	runner.requireProgress(1, 0, "export", "/a/file", destination)
+	require.Equal(t, map[string]string{"file": "content"}, readLocalTree(t, destination))
+	runner.putFile("/a", "")
+	runner.run("export", "/a", t.TempDir()).requireExit(exitFailure, "exported 1 of 2 files")
+}
+
+func TestRecursiveRemoval(t *testing.T) {
+	_, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	for _, path := range []string{"/file", "/both", "/both/child", "/kept", "/kept/child"} {
+		runner.putFile(path, "")
+	}
+	runner.requireProgress(1, 0, "rm", "-r", "/file")
+	runner.requireProgress(2, 0, "rm", "--recursive", "/both")
+	runner.requireProgress(0, 0, "rm", "--recursive", "/both")
+	runner.requireProgress(1, 0, "rm", "--all-below", "/kept")
+	runner.putFile("/directory/child", "")
+	t.Setenv("LOCKCELL_RECURSIVE", "true")
+	runner.run("rm", "/directory").requireExit(exitNotFound, "is a directory")
+	require.Equal(t, "directory/child\nkept\n", runner.getOutput("ls"))
+}
+
+func TestStaleSequencerFailsAJobThatChangesNothing(t *testing.T) {
+	_, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	runner.putFile("/tree/a", "same")
+	stale := runner.withFlags("--lock=/l", "--sequencer=5")
+	stale.run("import", createLocalTree(t, map[string]string{"a": "same"}), "/tree").requireExit(exitConditionFailed, "not a current grant")
+	stale.run("rm", "-r", "/absent").requireExit(exitConditionFailed, "not a current grant")
+}
+
+func TestCommandWithoutTheExpectedEffectSaysSo(t *testing.T) {
+	_, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	local := commandRunner{t: t}
+	local.run("help", "lokc").requireExit(exitUsage, "unknown help topic")
+	local.run("help", "locks", "shwo").requireExit(exitUsage, "unknown help topic")
+	require.Contains(t, local.getOutput("help", "locks", "show"), "holders and waiters")
+	runner.run("member", "transfer-primary", "").requireExit(exitUsage, "NAME is empty")
+	runner.run("acl", "set", "/a", "worker", "read").requireExit(exitSuccess, "no effect until the cell uses TLS")
+	revision := runner.putFile("/a/b", "").Revision
+	runner.putFile("/a", "")
+	runner.run("watch", "/a", "--count=1", fmt.Sprint("--after-revision=", revision)).requireExit(exitSuccess, "only with --recursive")
 }

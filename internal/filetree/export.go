@@ -16,11 +16,24 @@ import (
 
 const maxConcurrentReads = 32
 
-// Export copies the files below t.Path into the local directory, which it creates if necessary. Only
+// Export copies the files below t.Path or, if there are none, the file at t.Path into the local directory,
+// which it creates if necessary. It skips ephemeral files, which Import would make permanent. Only
 // the owner can read what it creates. os.Root confines every write, so neither a name nor a symbolic
 // link leads outside directory. A file that cannot be written, such as /a/b beside a file /a, is
 // reported after all others have been copied.
 func (t *Tree) Export(ctx context.Context, directory string) error {
+	ownFile, err := t.findOwnFile()
+	if err != nil {
+		return err
+	}
+	response, err := t.Execute(&wire.Request{Operation: &wire.Request_ListDirectory{ListDirectory: &wire.ListDirectory{Path: t.Path, PageSize: 1}}})
+	if err != nil {
+		return err
+	}
+	isDirectory := t.Path == "/" || len(response.GetDirectory().GetEntries()) > 0
+	if !isDirectory && ownFile == nil {
+		return ErrNoFiles
+	}
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
@@ -29,25 +42,39 @@ func (t *Tree) Export(ctx context.Context, directory string) error {
 		return err
 	}
 	defer root.Close()
+	if !isDirectory {
+		return errors.Join(t.exportFile(root, path.Dir(t.Path), ownFile), t.getFailures())
+	}
+	if ownFile != nil {
+		t.recordFailure(t.Path, errors.New("the directory is also a file; 'lockcell get' reads it"))
+	}
 	err = t.processFiles(ctx, 1, maxConcurrentReads, func(entries []*wire.DirectoryEntry) error {
-		return t.exportFile(root, entries[0])
+		return t.exportFile(root, t.Path, entries[0])
 	})
 	return errors.Join(err, t.getFailures())
 }
 
-func (t *Tree) exportFile(root *os.Root, entry *wire.DirectoryEntry) error {
+func (t *Tree) exportFile(root *os.Root, parentPath string, entry *wire.DirectoryEntry) error {
 	name := entry.GetName()
+	if entry.GetInfo().GetEphemeralSessionId() != 0 {
+		t.addProgress(Progress{EphemeralFiles: 1})
+		return nil
+	}
 	if content, err := readLocalFile(root, name); err == nil && xxhash.Sum64(content) == entry.GetInfo().GetChecksum() {
 		t.addProgress(Progress{UnchangedFiles: 1})
 		return nil
 	}
-	response, err := t.Execute(&wire.Request{Operation: &wire.Request_GetFile{GetFile: &wire.GetFile{Path: path.Join(t.Path, name)}}})
+	response, err := t.Execute(&wire.Request{Operation: &wire.Request_GetFile{GetFile: &wire.GetFile{Path: path.Join(parentPath, name)}}})
 	if errors.Is(err, client.ErrNotFound) {
 		t.addProgress(Progress{FoundFiles: -1}) // It was deleted after the listing.
 		return nil
 	}
 	if err != nil {
 		return err
+	}
+	if response.GetFile().GetInfo().GetEphemeralSessionId() != 0 { // It was replaced after the listing.
+		t.addProgress(Progress{EphemeralFiles: 1})
+		return nil
 	}
 	content := response.GetFile().GetContent()
 	if err := replaceLocalFile(root, name, content); err != nil {

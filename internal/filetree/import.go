@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"slices"
 	"syscall"
 
 	"github.com/cespare/xxhash/v2"
@@ -23,8 +24,8 @@ const (
 )
 
 // Import copies the files below the local directory to t.Path. It writes nothing unless all of them
-// are regular files with a valid name and size. A file that already has the same checksum keeps its
-// revision and causes no watch event.
+// are regular files with a valid name and size, and none would replace an ephemeral file. A file that
+// already has the same checksum keeps its revision and causes no watch event.
 func (t *Tree) Import(ctx context.Context, directory string) error {
 	root, err := os.OpenRoot(directory)
 	if err != nil {
@@ -35,15 +36,18 @@ func (t *Tree) Import(ctx context.Context, directory string) error {
 	if err != nil {
 		return err
 	}
+	slices.Sort(names)
 	storedChecksums := make(map[string]uint64)
 	err = t.listFiles(ctx, func(entries []*wire.DirectoryEntry) {
 		for _, entry := range entries {
-			if entry.GetInfo().GetEphemeralSessionId() == 0 {
+			if sessionID := entry.GetInfo().GetEphemeralSessionId(); sessionID == 0 {
 				storedChecksums[entry.GetName()] = entry.GetInfo().GetChecksum()
+			} else if _, isReplaced := slices.BinarySearch(names, entry.GetName()); isReplaced {
+				t.recordFailure(entry.GetName(), fmt.Errorf("it would make an ephemeral file of session %d permanent", sessionID))
 			}
 		}
 	})
-	if err != nil {
+	if err = errors.Join(err, t.getFailures()); err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)

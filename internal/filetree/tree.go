@@ -7,16 +7,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
 // maxReportedFailures bounds the length of an error about many files.
 const maxReportedFailures = 10
+
+// ErrNoFiles says that there is no file at or below Tree.Path.
+var ErrNoFiles = errors.New("no file")
 
 // Tree is a directory of a cell. It runs one job.
 type Tree struct {
@@ -38,6 +43,8 @@ type Progress struct {
 	ChangedFiles   int    `json:"changed_files"`
 	ChangedBytes   uint64 `json:"changed_bytes"`
 	UnchangedFiles int    `json:"unchanged_files"`
+	// EphemeralFiles counts the files that Export skipped.
+	EphemeralFiles int `json:"ephemeral_files"`
 }
 
 // GetProgress may be called while the job runs.
@@ -54,6 +61,7 @@ func (t *Tree) addProgress(increment Progress) {
 	t.progress.ChangedFiles += increment.ChangedFiles
 	t.progress.ChangedBytes += increment.ChangedBytes
 	t.progress.UnchangedFiles += increment.UnchangedFiles
+	t.progress.EphemeralFiles += increment.EphemeralFiles
 }
 
 // recordFailure notes a file that cannot be copied. The job continues, to report all such files.
@@ -86,6 +94,21 @@ func (t *Tree) listFiles(ctx context.Context, visit func([]*wire.DirectoryEntry)
 		}
 	}
 	return context.Cause(ctx)
+}
+
+// findOwnFile returns the file at t.Path as an entry of its parent directory, or nil if there is none.
+func (t *Tree) findOwnFile() (*wire.DirectoryEntry, error) {
+	if t.Path == "/" {
+		return nil, nil
+	}
+	response, err := t.Execute(&wire.Request{Operation: &wire.Request_GetFile{GetFile: &wire.GetFile{Path: t.Path, MetadataOnly: true}}})
+	if errors.Is(err, client.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	t.addProgress(Progress{FoundFiles: 1})
+	return &wire.DirectoryEntry{Name: path.Base(t.Path), Info: response.GetFile().GetInfo()}, nil
 }
 
 // processFiles lists the files below t.Path and passes them to process in concurrent chunks.
