@@ -42,13 +42,16 @@ type Result struct {
 	ViolationCounts map[Promise]int
 	// Inconclusive says why the history cannot show that the promises held.
 	Inconclusive []string
+	Evidence     Evidence
 
 	RecordCount int64
 	// CrossCheckedCount is the number of operations that Porcupine checked as well.
 	CrossCheckedCount int64
 
-	Health                    Health
-	SessionCount              int
+	Health       Health
+	SessionCount int
+	// HealthySessionCount counts the sessions that were renewed or closed, or were lost or in jeopardy while healthy.
+	HealthySessionCount       int
 	HealthySessionsLost       int
 	HealthySessionsInJeopardy int
 	Takeovers                 []Takeover
@@ -114,7 +117,7 @@ func Check(ctx context.Context, directory string, run *history.Run, options Opti
 		result.Inconclusive = a.findings.inconclusive
 		return result, ctx.Err()
 	}
-	a.checkReplicas()
+	a.checkReplicas(result)
 	// The models would report the effects of operations that a damaged file omits as violations.
 	if isComplete {
 		if err := a.checkOperations(ctx, options, result); err != nil {
@@ -137,7 +140,7 @@ func (a *analysis) checkOperations(ctx context.Context, options Options, result 
 	entries := newSorter(a.directory, options.SortMemoryBytes)
 	defer entries.close()
 	a.watches = newWatchIndex(a.watchList)
-	mutations, err := a.extractEntries(ctx, entries)
+	mutations, err := a.extractEntries(ctx, entries, &result.Evidence)
 	if err != nil {
 		return err
 	}

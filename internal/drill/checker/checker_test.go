@@ -81,6 +81,42 @@ func TestMeasuresTakeover(t *testing.T) {
 	require.Equal(t, []Takeover{{11250 * time.Millisecond, 250 * time.Millisecond, true}}, result.Takeovers)
 }
 
+func TestShortWorkerFaultExcusesNothing(t *testing.T) {
+	newPause := func(worker uint64) step { return newSessionStep(history.KindWorkerPause, 5000, worker).withEnd(5100) }
+	for _, kind := range []history.Kind{history.KindSessionJeopardy, history.KindSessionExpired} {
+		result := checkSteps(t, []step{newPause(1), newSessionStep(kind, 12500, 1)}, nil)
+		requireViolation(t, result, SessionSurvival, []int{1})
+	}
+	result := checkSteps(t, []step{
+		newAcquire(10, 1, 1, 50), newAcquire(20, 2, 2, 0), newSessionStep(history.KindWorkerCrash, 999, 1),
+		newPause(2), newWait(30, 3, 2, 51).withEnd(30000),
+	}, nil)
+	require.Len(t, result.Takeovers, 1)
+	require.Equal(t, map[Promise]int{LeaseExpiry: 1}, result.ViolationCounts)
+
+	put := newPut(100, 1, 0xa)
+	result = checkSteps(t, []step{
+		newStep(history.KindWatchStart, 10, 0).withPath(put.Path), put, newPause(0), newStep(history.KindWatchEnd, 18000, 0),
+	}, nil)
+	require.Equal(t, map[Promise]int{WatchDelivery: 1}, result.ViolationCounts)
+}
+
+func TestCountsEvidenceOfEachPromise(t *testing.T) {
+	require.Zero(t, checkSteps(t, nil, removeMajority(1000, 3000)).Evidence)
+	result := checkSteps(t, []step{
+		newAcquire(10, 1, 1, 50), newAcquire(20, 2, 2, 0), newSessionStep(history.KindWorkerCrash, 999, 1),
+		newPut(2000, 3, 0xa).withEnd(3100).withRequestID(7).withFlags(history.FlagDeduplicated), newGet(4000, 3, 3, 0xa),
+		newSessionStep(history.KindRenewSession, 5000, 2), newWait(30, 4, 2, 51).withEnd(14250),
+	}, func(run *history.Run) {
+		removeMajority(1000, 3000)(run)
+		run.Restarts = []history.Restart{{Replica: "a", Start: getInstantAtMs(3000), Ready: getInstantAtMs(3050), ReadyRevision: 2}}
+	})
+	requirePass(t, result)
+	require.Equal(t, Evidence{
+		AcknowledgedWrites: 1, RepeatedMutations: 1, AnsweredReads: 1, LockDecisions: 2, Expiries: 1, SurvivingSessions: 1, CallsInOutages: 1, Recoveries: 1,
+	}, result.Evidence)
+}
+
 // A read on a second machine misses a write that was acknowledged 4 ms earlier, by the runner's clock.
 func TestAllowsForClockUncertainty(t *testing.T) {
 	directory, run := t.TempDir(), newRun()

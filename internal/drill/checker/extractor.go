@@ -14,6 +14,7 @@ type extractor struct {
 	sorter       *sorter
 	batches      [partitionCount][]entry
 	mutations    mutationTimes
+	evidence     Evidence
 	visitedCount int64
 	err          error
 }
@@ -24,8 +25,8 @@ type mutationTimes struct {
 	answered intervalSet // the stallThreshold after each answer; only for an external cell
 }
 
-// extractEntries fills entries and returns the times of the mutations.
-func (a *analysis) extractEntries(ctx context.Context, entries *sorter) (mutationTimes, error) {
+// extractEntries fills entries, adds to evidence and returns the times of the mutations.
+func (a *analysis) extractEntries(ctx context.Context, entries *sorter, evidence *Evidence) (mutationTimes, error) {
 	a.progress.startStage("step 2 of 3, sorting", a.recordCount)
 	extractors, failures := history.Scan(ctx, a.directory, a.run, func() *extractor {
 		return &extractor{analysis: a, sorter: entries}
@@ -39,6 +40,7 @@ func (a *analysis) extractEntries(ctx context.Context, entries *sorter) (mutatio
 			x.flushBatch(partitionIndex)
 		}
 		failures = append(failures, x.err)
+		evidence.merge(&x.evidence)
 		overdue, answered = append(overdue, x.mutations.overdue...), append(answered, x.mutations.answered...)
 	}
 	return mutationTimes{overdue.normalize(), answered.normalize()}, errors.Join(failures...)
@@ -68,6 +70,7 @@ func (x *extractor) Visit(fileIndex, recordIndex int, record *history.Record) {
 	x.progress.countItem(&x.visitedCount)
 	uncertainty := x.run.Files[fileIndex].ClockUncertainty
 	e := newEntry(newReference(fileIndex, recordIndex), record, uncertainty)
+	x.countEvidence(record, &e)
 	switch {
 	case record.Kind.IsCall():
 		x.extractCall(record, &e)
@@ -175,16 +178,19 @@ func (x *extractor) extractLockCall(record *history.Record, e entry, path string
 	}
 	x.emitEntry(e, key, record.Revision, entryRank)
 
-	isGrant := record.Code == 0 && record.Sequencer != 0 && (record.Kind == history.KindAcquire || record.Kind == history.KindWaitLock)
-	if isGrant {
+	if isGrant(record) {
 		e.argument = key.hash
 		x.emitEntry(e, groupKey{domain: domainGrant}, record.Sequencer, entryRank)
 	}
 	// The reply to WaitLock does not say whether the grant is shared.
-	if isGrant && record.Kind == history.KindAcquire || record.Code == wire.Code_STALE_SEQUENCER {
+	if isGrant(record) && record.Kind == history.KindAcquire || record.Code == wire.Code_STALE_SEQUENCER {
 		key.domain = domainValidity
 		x.emitEntry(e, key, record.Sequencer, entryRank)
 	}
+}
+
+func isGrant(record *history.Record) bool {
+	return record.Code == 0 && record.Sequencer != 0 && (record.Kind == history.KindAcquire || record.Kind == history.KindWaitLock)
 }
 
 func getLockRank(record *history.Record) rank {

@@ -58,16 +58,24 @@ func (a *analysis) isRecovering(replica string, e *entry) bool {
 	})
 }
 
-func (a *analysis) checkMajority(record *history.Record, e *entry) {
-	outages := a.certainOutages.skipUntil(e.completed)
+// findOutage returns the loss of the majority that forbids an answer to the call of record from sent to completed.
+func (a *analysis) findOutage(record *history.Record, sent, completed time.Duration) (outage interval, found bool) {
+	outages := a.certainOutages.skipUntil(completed)
 	tolerance := masterLeaseBound
 	if record.Kind.IsMutation() {
 		tolerance = injectionTolerance
 	}
-	if len(outages) > 0 && outages[0].start+tolerance < e.sent {
+	if len(outages) == 0 || sent <= outages[0].start+tolerance {
+		return interval{}, false
+	}
+	return outages[0], true
+}
+
+func (a *analysis) checkMajority(record *history.Record, e *entry) {
+	if outage, found := a.findOutage(record, e.sent, e.completed); found {
 		a.findings.add(Majority, e.completed, listSources(e.source),
 			"%v was sent %v after the cell lost its majority, and was answered before the majority returned",
-			record.Kind, roundDuration(e.sent-outages[0].start))
+			record.Kind, roundDuration(e.sent-outage.start))
 	}
 }
 

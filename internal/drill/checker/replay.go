@@ -76,6 +76,7 @@ func (a *analysis) replayEntries(ctx context.Context, entries *sorter, result *R
 	}
 	for _, r := range replayers {
 		result.Takeovers = append(result.Takeovers, r.locks.takeovers...)
+		result.Evidence.Expiries += int64(len(r.locks.takeovers))
 		result.CrossCheckedCount += r.crossChecker.checkedCount
 	}
 	return nil

@@ -116,9 +116,10 @@ func (a *analysis) findStalls(slowMutations intervalSet) intervalSet {
 }
 
 // checkReplicas tests P8 on what the runner saw of the replicas.
-func (a *analysis) checkReplicas() {
+func (a *analysis) checkReplicas(result *Result) {
 	for _, restart := range a.run.Restarts {
 		seen := a.frontier.findHighestBefore(restart.Start)
+		countIf(&result.Evidence.Recoveries, restart.Ready != 0 && seen.revision != 0)
 		if restart.Ready != 0 && restart.ReadyRevision < seen.revision {
 			a.findings.add(Recovery, restart.Ready, listSources(seen.source),
 				"replica %s restarted with disk=%s and reported ready at revision %d, but revision %d was acknowledged before it started",

@@ -23,6 +23,18 @@ func (h Health) IsHealthy(worker uint64, start, end time.Duration) bool {
 	return !slices.ContainsFunc(h[worker], func(fault workerFault) bool { return fault.overlaps(interval{start, end}) })
 }
 
+// measureInterruption returns how long worker was paused or cut off in window, or never if it had crashed.
+func (h Health) measureInterruption(worker uint64, window interval) time.Duration {
+	var faults intervalSet
+	for _, fault := range h[worker] {
+		if fault.end == never && fault.start <= window.end {
+			return never
+		}
+		faults = append(faults, fault.interval)
+	}
+	return faults.normalize().measureOverlap(window)
+}
+
 func (h Health) findCrash(worker uint64) (crash workerFault, found bool) {
 	for _, fault := range h[worker] {
 		if fault.end == never {
@@ -56,6 +68,8 @@ func (o *occurrence) keepLatest(other occurrence) {
 type session struct {
 	worker uint64
 	lease  time.Duration
+	// created is when the creation was acknowledged.
+	created time.Duration
 	// lastRenewal is the send time of the last acknowledged renewal, or of the creation. The session
 	// was alive then, so it cannot have expired at any time before leaseEnd.
 	lastRenewal occurrence
@@ -71,6 +85,14 @@ type session struct {
 // mayHaveEnded reports whether the session can have ended by both instant and revision.
 func (s *session) mayHaveEnded(instant time.Duration, revision uint64) bool {
 	return s.leaseEnd <= instant || s.closeSent.exists() && s.closeSent.time <= instant && s.closeRevision <= revision
+}
+
+// getConfirmedLifetime ends when the last acknowledged renewal or close was sent.
+func (s *session) getConfirmedLifetime() interval {
+	if s.closeRevision != 0 && !s.expiry.exists() {
+		return interval{s.created, s.closeSent.time}
+	}
+	return interval{s.created, s.lastRenewal.time}
 }
 
 // isClosedBefore reports whether the session was certainly closed when the cell reached revision.
@@ -111,7 +133,7 @@ func (t sessionTable) observeRecord(record *history.Record, e *entry) {
 		s := t.getOrAdd(record.Session, record.Worker)
 		s.lastRenewal.keepLatest(sent)
 		if kind == history.KindCreateSession {
-			s.lease = time.Duration(record.Value) * time.Millisecond
+			s.lease, s.created = time.Duration(record.Value)*time.Millisecond, e.completed
 		}
 	case kind == history.KindCloseSession:
 		s := t.getOrAdd(record.Session, record.Worker)
@@ -131,6 +153,7 @@ func (t sessionTable) merge(other sessionTable) {
 	for id, part := range other {
 		s := t.getOrAdd(id, part.worker)
 		s.lease, s.closeRevision = max(s.lease, part.lease), max(s.closeRevision, part.closeRevision)
+		s.created = max(s.created, part.created)
 		s.lastRenewal.keepLatest(part.lastRenewal)
 		s.closeSent.keepEarliest(part.closeSent)
 		s.expiry.keepEarliest(part.expiry)
@@ -156,23 +179,33 @@ func (t sessionTable) setLeaseEnds(run *history.Run) {
 // checkSessions tests P6 and counts the healthy sessions that were lost or in jeopardy.
 func (a *analysis) checkSessions(result *Result) {
 	for id, s := range a.sessions {
-		if a.checkExpiry(id, s) {
+		isLost, wasInJeopardy := a.checkExpiry(id, s), a.checkJeopardies(id, s)
+		if isLost {
 			result.HealthySessionsLost++
 		}
-		if a.checkJeopardies(id, s) {
+		if wasInJeopardy {
 			result.HealthySessionsInJeopardy++
 		}
+		lifetime := s.getConfirmedLifetime()
+		isConfirmed := lifetime.start < lifetime.end
+		if isConfirmed || isLost || wasInJeopardy {
+			result.HealthySessionCount++
+		}
+		countIf(&result.Evidence.SurvivingSessions, isConfirmed && a.stalls.measureOverlap(lifetime) > 0)
 	}
 }
 
-// isExpectedToLive reports whether the session was open, and its worker healthy, since its last
-// renewal and for a whole lease before instant.
+// isExpectedToLive reports whether the session was open at instant, and the faults of its worker cannot
+// explain a missed renewal. They can if, together with outages, they took a third of a lease since the
+// last renewal or in the lease before instant.
 func (a *analysis) isExpectedToLive(s *session, instant time.Duration) bool {
 	start := instant - s.lease
 	if s.lastRenewal.exists() {
 		start = min(start, s.lastRenewal.time)
 	}
-	return (!s.closeSent.exists() || s.closeSent.time > instant) && a.health.IsHealthy(s.worker, start, instant)
+	window := interval{start, instant}
+	interruption := a.health.measureInterruption(s.worker, window)
+	return (!s.closeSent.exists() || s.closeSent.time > instant) && (interruption == 0 || interruption+a.measureOutage(window) < s.lease/3)
 }
 
 // measureOutage counts only the longest outage of an external cell. Their sum would include the idle

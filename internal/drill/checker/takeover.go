@@ -76,7 +76,8 @@ func (m *lockModel) checkTakeover(waiter *claim, end occurrence, isGranted bool)
 		return
 	}
 	blocker, crash := m.findLastCrashedBlocker(waiter)
-	if blocker == nil || !m.health.IsHealthy(waiter.session.worker, waiter.created.time, end.time) {
+	// A fault of waiter delays the takeover only if the lock could already have been granted.
+	if blocker == nil || !m.health.IsHealthy(waiter.session.worker, min(max(waiter.created.time, blocker.session.leaseEnd), end.time), end.time) {
 		return
 	}
 	if m.lastRemovalTime > blocker.session.leaseEnd {

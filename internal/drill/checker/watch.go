@@ -155,8 +155,8 @@ func (x *watchIndex) setDueRevisions(a *analysis) {
 		scope := &x.scopes[id]
 		for _, w := range scope.watches {
 			window := interval{w.end.time - watchDeliveryBound, w.end.time}
-			if w.end.exists() && !w.hasFailed && a.health.IsHealthy(w.worker, window.start, window.end) &&
-				a.stalls.measureOverlap(window) < watchDeliveryBound/3 {
+			if w.end.exists() && !w.hasFailed &&
+				a.health.measureInterruption(w.worker, window)+a.stalls.measureOverlap(window) < watchDeliveryBound/3 {
 				w.dueRevision = max(w.dueRevision, a.frontier.findHighestBefore(window.start).revision)
 			}
 			scope.startRevisions = append(scope.startRevisions, w.startRevision)

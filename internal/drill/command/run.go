@@ -44,7 +44,7 @@ func newRunCommand(config Config) *cobra.Command {
 		Short: "Execute a drill script, check its history and print the verdict",
 		Long: "Execute a drill script, check its history and print the verdict.\n\n" +
 			"SCRIPT is a file or the name of a standard drill (see \"drill ls\"). The exit status is 0 only if the\n" +
-			"script completed and every promise and expectation held.",
+			"script completed, no promise was violated, every expectation held, and the run has the evidence for that.",
 		Example: "  lockcell drill run failover\n  lockcell drill run rookline --set workers=300 --set fault=pause",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {

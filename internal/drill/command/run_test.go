@@ -71,6 +71,22 @@ func TestFalseExpectationFails(t *testing.T) {
 	startRunner(t, "startnodes 1; do createfile 1; expect failovers >= 1").requireVerdict(report.VerdictFailed)
 }
 
+func TestRunWithoutEvidenceDoesNotPass(t *testing.T) {
+	t.Parallel()
+	startRunner(t, "startnodes 1; expect latency_ms.p99 < 5").requireVerdict(report.VerdictInconclusive)
+	startRunner(t, "startnodes 1; do createfile 1; spawn read 1; stopworkers all; pauseworkers all 10").requireVerdict(report.VerdictInconclusive)
+	result := startRunner(t, "startnodes 1; spawn read 2 rate=200 warmup=600000 drain=100; stopnode all; wait 500; join; expect operations.failed == 0").
+		requireVerdict(report.VerdictInconclusive)
+	require.Positive(t, result.Operations.Unfinished)
+	require.Equal(t, report.VerdictInconclusive, result.Expectations[0].Verdict)
+}
+
+func TestOutageAfterWorkerFaultIsMeasured(t *testing.T) {
+	t.Parallel()
+	startRunner(t, "startnodes 1; spawn read 2 rate=200; disconnectworkers all 100; wait 300; pausenode all; wait 1000; resumenode; expect latency_ms.max < 500").
+		requireVerdict(report.VerdictFailed)
+}
+
 func TestInvalidScriptStartsNothing(t *testing.T) {
 	t.Parallel()
 	runner := startRunner(t, "startnodes 3; stopnode leader")

@@ -157,7 +157,7 @@ func (c *chart) plotThroughput() {
 	for rate := 0.0; rate <= top; rate += step {
 		c.ThroughputTicks = append(c.ThroughputTicks, tick{getY(rate), formatTick(rate)})
 	}
-	c.ThroughputPath = c.tracePath(func(point *column) (float64, bool) { return getY(point.ThroughputPerSecond), true })
+	c.ThroughputPath = c.tracePath(func(point *column) (float64, bool) { return getY(point.ThroughputPerSecond), point.hasLoad() })
 }
 
 // addLane adds the segments of one replica. Later segments are drawn over earlier ones.

@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/rookline/lockcell/internal/drill/checker"
@@ -46,9 +45,13 @@ func Generate(ctx context.Context, directory string, options Options) (*Report, 
 	}
 	r.setElections(run, elections)
 	r.Check = CheckSummary{len(run.Files), result.RecordCount, result.CrossCheckedCount, history.ConvertToMs(time.Since(checkStart))}
+	if len(r.Inconclusive) == 0 {
+		r.Inconclusive = append(r.Inconclusive, r.listMissingEvidence()...)
+	}
+	r.setPromises(result)
 	// Expectations may refer to the verdict of the check, and then change it.
 	r.setVerdict()
-	r.evaluateExpectations(run.Expectations)
+	r.evaluateExpectations(run)
 	r.setVerdict()
 	return r, r.saveFiles(directory, run)
 }
@@ -64,6 +67,8 @@ func newReport(run *history.Run, result *checker.Result) *Report {
 		StartedAt: run.StartedAt, DurationMs: run.MeasureElapsedMs(run.End),
 
 		Sessions:                  result.SessionCount,
+		Evidence:                  result.Evidence,
+		HealthySessions:           result.HealthySessionCount,
 		HealthySessionsLost:       result.HealthySessionsLost,
 		HealthySessionsInJeopardy: result.HealthySessionsInJeopardy,
 		TakeoverMs:                summarizeTakeovers(result.Takeovers),
@@ -75,19 +80,23 @@ func newReport(run *history.Run, result *checker.Result) *Report {
 	for _, file := range run.Files {
 		r.ClockUncertaintyMs = max(r.ClockUncertaintyMs, history.ConvertToMs(file.ClockUncertainty))
 	}
-	for _, promise := range promises {
-		promise.ViolationCount = result.ViolationCounts[promise.ID]
-		promise.Verdict = r.decideVerdict(promise.ViolationCount > 0)
-		r.Promises = append(r.Promises, promise)
-	}
 	return r
 }
 
-func (r *Report) decideVerdict(hasFailure bool) Verdict {
+// setPromises makes a promise without evidence inconclusive. No script exercises every promise, so the run can still pass.
+func (r *Report) setPromises(result *checker.Result) {
+	for _, promise := range promises {
+		promise.ViolationCount, promise.EvidenceCount = result.ViolationCounts[promise.ID], result.Evidence.GetCount(promise.ID)
+		promise.Verdict = r.decideVerdict(promise.ViolationCount > 0, r.Checked && promise.EvidenceCount == 0)
+		r.Promises = append(r.Promises, promise)
+	}
+}
+
+func (r *Report) decideVerdict(hasFailure, lacksEvidence bool) Verdict {
 	switch {
 	case hasFailure:
 		return VerdictFailed
-	case len(r.Inconclusive) > 0:
+	case lacksEvidence || len(r.Inconclusive) > 0:
 		return VerdictInconclusive
 	case !r.Checked:
 		return VerdictUnchecked
@@ -97,8 +106,7 @@ func (r *Report) decideVerdict(hasFailure bool) Verdict {
 }
 
 func (r *Report) setVerdict() {
-	hasUnmetExpectation := slices.ContainsFunc(r.Expectations, func(result ExpectationResult) bool { return !result.Passed })
-	r.Verdict = r.decideVerdict(len(r.Violations) > 0 || hasUnmetExpectation)
+	r.Verdict = r.decideVerdict(len(r.listFailures()) > 0, false)
 	r.Passed = r.Verdict == VerdictPassed || r.Verdict == VerdictUnchecked
 }
 

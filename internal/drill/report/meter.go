@@ -71,10 +71,10 @@ func (m *meter) Visit(_, _ int, record *history.Record) {
 	for _, phase := range m.phases {
 		phase.add(&operation)
 	}
+	m.timeline.add(&operation)
 	if !operation.isHealthy {
 		return
 	}
-	m.timeline.add(&operation)
 	m.load = span{min(m.load.start, operation.intended), max(m.load.end, operation.intended)}
 	if operation.outcome == history.OutcomeCompleted {
 		m.load.end = max(m.load.end, operation.completed)
@@ -89,8 +89,7 @@ func (m *meter) measureRecord(record *history.Record) measurement {
 	operation := measurement{
 		class: record.Class, outcome: record.Outcome, intended: intended, completed: completed,
 		latency: min(completed-intended, maxFiniteLatency), lag: cmp.Or(record.Sent, completed) - intended,
-		// A worker that resumes needs up to a lease to learn which of its sessions expired.
-		isHealthy: m.health.IsHealthy(record.Worker, intended-wire.DefaultSessionLease, completed),
+		isHealthy: m.health.IsHealthy(record.Worker, intended, completed),
 	}
 	if record.Outcome != history.OutcomeCompleted {
 		operation.latency = infiniteLatency

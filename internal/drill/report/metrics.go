@@ -22,14 +22,30 @@ var comparisonByOperator = map[string]func(actual, expected float64) bool{
 // ExpectationResult is one evaluated expect step.
 type ExpectationResult struct {
 	history.Expectation
-	Actual float64 `json:"actual"`
-	Passed bool    `json:"passed"`
-	Error  string  `json:"error,omitempty"`
+	Actual  float64 `json:"actual"`
+	Passed  bool    `json:"passed"`
+	Verdict Verdict `json:"verdict"`
+	// Error says why Verdict is VerdictInconclusive.
+	Error string `json:"error,omitempty"`
+}
+
+// metric is one number of report.json, and what the run can prove about it.
+type metric struct {
+	// Complete evidence would have given a value between the bounds.
+	value, lowerBound, upperBound float64
+	// isVacuous marks a count over no observations. It can fail an expectation, but cannot meet one.
+	isVacuous bool
+	// reason says which evidence is missing.
+	reason string
+}
+
+func newExactMetric(value float64) *metric {
+	return &metric{value: value, lowerBound: value, upperBound: value}
 }
 
 // metricTable maps the dotted path of each number in report.json to its value. A boolean is 0 or 1,
 // and a list is its length.
-type metricTable map[string]float64
+type metricTable map[string]*metric
 
 func (r *Report) listMetrics() metricTable {
 	var document any
@@ -52,43 +68,61 @@ func (t metricTable) addValue(path string, value any) {
 			t.addValue(strings.TrimPrefix(path+"."+name, "."), child)
 		}
 	case float64:
-		t[path] = value
+		t[path] = newExactMetric(value)
 	case []any:
-		t[path] = float64(len(value))
+		t[path] = newExactMetric(float64(len(value)))
 	case nil: // an empty list
-		t[path] = 0
+		t[path] = newExactMetric(0)
 	case bool:
-		t[path] = 0
+		t[path] = newExactMetric(0)
 		if value {
-			t[path] = 1
+			t[path] = newExactMetric(1)
 		}
 	}
 }
 
 // get returns the metric at path. Its error lists the valid names at the first unknown component.
-func (t metricTable) get(path string) (float64, error) {
+func (t metricTable) get(path string) (*metric, error) {
 	if value, found := t[path]; found {
 		return value, nil
 	}
 	names := map[string]bool{}
 	for prefix := path + "."; len(names) == 0; prefix = prefix[:strings.LastIndexByte(strings.TrimSuffix(prefix, "."), '.')+1] {
-		for metric := range t {
-			if suffix, hasPrefix := strings.CutPrefix(metric, prefix); hasPrefix {
+		for knownPath := range t {
+			if suffix, hasPrefix := strings.CutPrefix(knownPath, prefix); hasPrefix {
 				name, _, _ := strings.Cut(suffix, ".")
 				names[prefix+name] = true
 			}
 		}
 	}
-	return 0, fmt.Errorf("unknown metric %q; the report has %s", path, strings.Join(slices.Sorted(maps.Keys(names)), ", "))
+	return nil, fmt.Errorf("unknown metric %q; the report has %s", path, strings.Join(slices.Sorted(maps.Keys(names)), ", "))
 }
 
-func (t metricTable) evaluateExpectation(expectation history.Expectation) (actual float64, isMet bool, err error) {
+// evaluateExpectation returns an error for an unknown metric or operator.
+func (t metricTable) evaluateExpectation(expectation history.Expectation) (ExpectationResult, error) {
+	result := ExpectationResult{Expectation: expectation, Verdict: VerdictInconclusive}
 	compare := comparisonByOperator[expectation.Operator]
 	if compare == nil {
-		return 0, false, fmt.Errorf("unknown operator %q, expected <, <=, ==, !=, >= or >", expectation.Operator)
+		return result, fmt.Errorf("unknown operator %q, expected <, <=, ==, !=, >= or >", expectation.Operator)
 	}
-	actual, err = t.get(expectation.Metric)
-	return actual, err == nil && compare(actual, expectation.Value), err
+	m, err := t.get(expectation.Metric)
+	if err != nil {
+		return result, err
+	}
+	result.Actual = m.value
+	isMet := compare(m.value, expectation.Value)
+	// A comparison changes its result only at the expected value, so these candidates represent the whole range.
+	candidates := []float64{m.lowerBound, m.upperBound, min(max(expectation.Value, m.lowerBound), m.upperBound)}
+	isUndecided := slices.ContainsFunc(candidates, func(value float64) bool { return compare(value, expectation.Value) != isMet })
+	switch {
+	case isUndecided || isMet && m.isVacuous:
+		result.Error = m.reason
+	case isMet:
+		result.Verdict, result.Passed = VerdictPassed, true
+	default:
+		result.Verdict = VerdictFailed
+	}
+	return result, nil
 }
 
 // ValidateExpectation returns an error unless the report of a script with timerNames can evaluate expectation.
@@ -97,18 +131,22 @@ func ValidateExpectation(expectation history.Expectation, timerNames []string) e
 	for _, name := range timerNames {
 		empty.Timers[name], empty.TimersMs[name] = empty.Phase, 0
 	}
-	_, _, err := empty.listMetrics().evaluateExpectation(expectation)
+	_, err := empty.listMetrics().evaluateExpectation(expectation)
 	return err
 }
 
-func (r *Report) evaluateExpectations(expectations []history.Expectation) {
+func (r *Report) evaluateExpectations(run *history.Run) {
 	metrics := r.listMetrics()
-	r.Expectations = make([]ExpectationResult, len(expectations))
-	for index, expectation := range expectations {
-		actual, isMet, err := metrics.evaluateExpectation(expectation)
-		r.Expectations[index] = ExpectationResult{Expectation: expectation, Actual: actual, Passed: isMet}
+	metrics.markMissingEvidence(r, run)
+	r.Expectations = make([]ExpectationResult, len(run.Expectations))
+	for index, expectation := range run.Expectations {
+		result, err := metrics.evaluateExpectation(expectation)
 		if err != nil {
-			r.Expectations[index].Error = err.Error()
+			result.Error = err.Error()
 		}
+		if result.Verdict == VerdictInconclusive {
+			r.Inconclusive = append(r.Inconclusive, fmt.Sprintf("%s: cannot decide %s: %s", result.Location, result.DescribeCondition(), result.Error))
+		}
+		r.Expectations[index] = result
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/browsertest"
 	"github.com/rookline/lockcell/internal/drill/history"
+	"github.com/rookline/lockcell/internal/wire"
 )
 
 // loadSections returns the text of each section of a run's report.html, by ID. It requires the page
@@ -31,9 +32,12 @@ func loadSections(t *testing.T, run *history.Run, records []history.Record) map[
 func TestPageShowsPassedRun(t *testing.T) {
 	run, records := newFailoverRun()
 	run.Expectations = []history.Expectation{{Location: "failover.drill:9", Metric: "failovers", Operator: ">=", Value: 1}}
-	sections := loadSections(t, run, records)
-	require.Contains(t, sections["verdict"], "passed every promise")
-	require.Contains(t, sections["promises"], "P3 Reads are linearizable passed")
+	sections := loadSections(t, run, append(records, newWorkerPause(900, 1000),
+		history.Record{Kind: history.KindGet, Path: "/a", Code: wire.Code_NOT_FOUND, Revision: 1, Sent: getInstantAtMs(9000), Completed: getInstantAtMs(9001)}))
+	require.Contains(t, sections["verdict"], "passed P3 and every expectation held; the run has no evidence for P1, P2, P4")
+	require.Regexp(t, `Excluded during worker faults\s*102`, sections["verdict"])
+	require.Regexp(t, `P3 Reads are linearizable\s*1 answered reads passed`, sections["promises"])
+	require.Contains(t, sections["promises"], "No acknowledged writes inconclusive")
 	require.Contains(t, sections["timeline"], "pause from 3.000 s to 4.000 s")
 	require.Contains(t, sections["timeline"], "primary from 3.200 s to 8.000 s")
 	require.Contains(t, sections["elections"], "pause a → b 150 20 25 5 200 30")
@@ -65,7 +69,7 @@ func TestPageShowsViolationWithMarkupAsText(t *testing.T) {
 		history.Record{Kind: history.KindAudit},
 	))
 	require.Contains(t, sections["verdict"], "failed P3 violated")
-	require.Contains(t, sections["promises"], "Reads are linearizable failed")
+	require.Contains(t, sections["promises"], "answered reads failed")
 	require.Contains(t, sections["violations"], "get "+markup+" → ok revision=2 modify_revision=1")
 	require.Contains(t, sections["timeline"], markup)
 	require.Contains(t, sections["latency"], markup)

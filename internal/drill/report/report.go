@@ -49,6 +49,7 @@ type Report struct {
 	Timers   map[string]Phase   `json:"timers"`
 
 	Sessions                  int             `json:"sessions"`
+	HealthySessions           int             `json:"healthy_sessions"`
 	HealthySessionsLost       int             `json:"healthy_sessions_lost"`
 	HealthySessionsInJeopardy int             `json:"healthy_sessions_in_jeopardy"`
 	TakeoverMs                TakeoverSummary `json:"takeover_ms"`
@@ -57,12 +58,13 @@ type Report struct {
 	Failovers          int                    `json:"failovers"`
 	Elections          int                    `json:"elections"`
 	FailoverMs         FailoverSteps[Summary] `json:"failover_ms"`
-	RestartMs          Summary                `json:"restart_ms"`
+	RestartMs          DurationSummary        `json:"restart_ms"`
 	MajorityLossMs     float64                `json:"majority_loss_ms"`
 	Resources          Resources              `json:"resources"`
 	GeneratorCPU       GeneratorCPU           `json:"generator_cpu"`
 	ClockUncertaintyMs float64                `json:"clock_uncertainty_ms"`
 	Check              CheckSummary           `json:"check"`
+	Evidence           checker.Evidence       `json:"evidence"`
 	Promises           []PromiseResult        `json:"promises"`
 	ElectionDetails    []Election             `json:"election_details"`
 	Timeline           []TimelinePoint        `json:"timeline"`
@@ -80,7 +82,7 @@ type Phase struct {
 	CellCPUCores               float64              `json:"cell_cpu_cores"`
 }
 
-// OperationCounts counts timed operations. Those of crashed and paused workers are only in Excluded.
+// OperationCounts counts timed operations. Those that overlap a fault of their own worker are only in Excluded.
 type OperationCounts struct {
 	Completed  int64 `json:"completed"`
 	Failed     int64 `json:"failed"`
@@ -106,10 +108,15 @@ type Summary struct {
 	Max   float64 `json:"max"`
 }
 
+// DurationSummary describes the durations of activities, of which Unfinished did not end.
+type DurationSummary struct {
+	Summary
+	Unfinished int `json:"unfinished"`
+}
+
 // TakeoverSummary describes the times from a worker's crash to the grant of its lock to a standby.
 type TakeoverSummary struct {
-	Summary
-	Unfinished       int     `json:"unfinished"`
+	DurationSummary
 	MinAfterLeaseEnd float64 `json:"min_after_lease_end"`
 }
 
@@ -140,16 +147,18 @@ type PromiseResult struct {
 	Statement      string          `json:"statement"`
 	Verdict        Verdict         `json:"verdict"`
 	ViolationCount int             `json:"violation_count"`
+	EvidenceCount  int64           `json:"evidence_count"`
+	EvidenceKind   string          `json:"evidence_kind"`
 }
 
 var promises = []PromiseResult{
-	{ID: checker.Durability, Statement: "Acknowledged writes are never lost"},
-	{ID: checker.AtMostOnce, Statement: "A retried request takes effect at most once"},
-	{ID: checker.Linearizability, Statement: "Reads are linearizable"},
-	{ID: checker.MutualExclusion, Statement: "Locks are exclusive and stale sequencers are rejected"},
-	{ID: checker.LeaseExpiry, Statement: "A crashed client's locks are freed when its lease ends"},
-	{ID: checker.SessionSurvival, Statement: "Healthy sessions survive failovers"},
-	{ID: checker.Majority, Statement: "Nothing is answered without a majority"},
-	{ID: checker.Recovery, Statement: "A returning replica catches up before it answers"},
-	{ID: checker.WatchDelivery, Statement: "Watches deliver every event, in order"},
+	{ID: checker.Durability, Statement: "Acknowledged writes are never lost", EvidenceKind: "acknowledged writes"},
+	{ID: checker.AtMostOnce, Statement: "A retried request takes effect at most once", EvidenceKind: "replies to repeated requests"},
+	{ID: checker.Linearizability, Statement: "Reads are linearizable", EvidenceKind: "answered reads"},
+	{ID: checker.MutualExclusion, Statement: "Locks are exclusive and stale sequencers are rejected", EvidenceKind: "grants or rejected sequencers"},
+	{ID: checker.LeaseExpiry, Statement: "A crashed client's locks are freed when its lease ends", EvidenceKind: "takeovers or reported expiries"},
+	{ID: checker.SessionSurvival, Statement: "Healthy sessions survive failovers", EvidenceKind: "sessions that outlasted a failover or stall"},
+	{ID: checker.Majority, Statement: "Nothing is answered without a majority", EvidenceKind: "requests sent without a majority"},
+	{ID: checker.Recovery, Statement: "A returning replica catches up before it answers", EvidenceKind: "restarts after a write"},
+	{ID: checker.WatchDelivery, Statement: "Watches deliver every event, in order", EvidenceKind: "delivered events"},
 }

@@ -86,7 +86,7 @@ func requireMetrics(t *testing.T, r *Report, expectedByPath map[string]float64) 
 	for path, expected := range expectedByPath {
 		actual, err := r.listMetrics().get(path)
 		require.NoError(t, err)
-		require.InDelta(t, expected, actual, expected/500, path)
+		require.InDelta(t, expected, actual.value, expected/500, path)
 	}
 }
 
@@ -118,7 +118,7 @@ func TestJSONHasDocumentedFields(t *testing.T) {
 	var document map[string]any
 	require.NoError(t, json.Unmarshal(encoded, &document))
 	require.Subset(t, document, map[string]any{
-		"passed": true, "violations": []any{}, "failovers": 0.0, "elections": 0.0, "healthy_sessions_lost": 0.0, "reconnects": 0.0,
+		"passed": false, "violations": []any{}, "failovers": 0.0, "elections": 0.0, "healthy_sessions_lost": 0.0, "reconnects": 0.0,
 		"zombie_requests": 0.0, "deduplicated_retries": 0.0, "clock_uncertainty_ms": 0.0, "timers_ms": map[string]any{},
 	})
 	documentation, err := os.ReadFile("../../../docs/checker.md")

@@ -72,17 +72,17 @@ func summarizeTakeovers(takeovers []checker.Takeover) TakeoverSummary {
 			unfinished = append(unfinished, history.ConvertToMs(takeover.SinceCrash))
 		}
 	}
-	summary := TakeoverSummary{summarize(sinceCrash), len(unfinished), summarize(sinceLeaseEnd).Min}
+	summary := TakeoverSummary{DurationSummary{summarize(sinceCrash), len(unfinished)}, summarize(sinceLeaseEnd).Min}
 	summary.Max = max(summary.Max, summarize(unfinished).Max)
 	return summary
 }
 
-func summarizeRestarts(restarts []history.Restart) Summary {
+func summarizeRestarts(restarts []history.Restart) DurationSummary {
 	var durations []float64
 	for _, restart := range restarts {
 		if restart.Ready != 0 {
 			durations = append(durations, history.ConvertToMs(restart.Ready-restart.Start))
 		}
 	}
-	return summarize(durations)
+	return DurationSummary{summarize(durations), len(restarts) - len(durations)}
 }

@@ -64,8 +64,8 @@ func (r *Report) writeFigures(output io.Writer) {
 			fmt.Fprintf(output, "%-12s%s\n", label, fmt.Sprintf(format, arguments...))
 		}
 	}
-	writeLine(true, "operations", "%d completed, %d failed, %d unfinished; generator lag p99 %s ms",
-		r.Operations.Completed, r.Operations.Failed, r.Operations.Unfinished, formatNumber(r.GeneratorLagMs.P99))
+	writeLine(true, "operations", "%d completed, %d failed, %d unfinished, %d excluded during faults of their workers; generator lag p99 %s ms",
+		r.Operations.Completed, r.Operations.Failed, r.Operations.Unfinished, r.Operations.Excluded, formatNumber(r.GeneratorLagMs.P99))
 	writeLine(true, "sessions", "%d; %d healthy lost, %d healthy in jeopardy", r.Sessions, r.HealthySessionsLost, r.HealthySessionsInJeopardy)
 	writeLine(!r.ExistingCell, "elections", "%d, of which %d after an injected fault", r.Elections, r.Failovers)
 	steps := &r.FailoverMs
@@ -99,7 +99,7 @@ func (r *Report) writeFailures(output io.Writer) {
 		}
 	}
 	for _, result := range r.Expectations {
-		if !result.Passed {
+		if result.Verdict == VerdictFailed {
 			fmt.Fprintf(output, "%s: expected %s, %s\n", result.Location, result.DescribeCondition(), result.DescribeActual())
 		}
 	}
@@ -129,14 +129,30 @@ func (e ExpectationResult) DescribeActual() string {
 func (r *Report) ExplainVerdict() string {
 	switch r.Verdict {
 	case VerdictPassed:
-		return fmt.Sprintf("every promise and expectation held (%d records checked in %.1f s)", r.Check.Records, r.Check.DurationMs/1000)
+		return r.explainPass()
 	case VerdictUnchecked:
 		return fmt.Sprintf("%s was only timed; its answers were not checked", r.System)
 	case VerdictInconclusive:
-		return "the history cannot show that the promises held"
+		return "the run lacks the evidence to pass"
 	default:
 		return strings.Join(r.listFailures(), "; ")
 	}
+}
+
+func (r *Report) explainPass() string {
+	idsByVerdict := map[Verdict][]string{}
+	for _, promise := range r.Promises {
+		idsByVerdict[promise.Verdict] = append(idsByVerdict[promise.Verdict], string(promise.ID))
+	}
+	explanation := strings.Join(idsByVerdict[VerdictPassed], ", ")
+	if len(r.Expectations) > 0 {
+		explanation += " and every expectation"
+	}
+	explanation += " held"
+	if untested := idsByVerdict[VerdictInconclusive]; len(untested) > 0 {
+		explanation += "; the run has no evidence for " + strings.Join(untested, ", ")
+	}
+	return fmt.Sprintf("%s (%d records checked in %.1f s)", explanation, r.Check.Records, r.Check.DurationMs/1000)
 }
 
 func (r *Report) listFailures() (failures []string) {
@@ -146,8 +162,8 @@ func (r *Report) listFailures() (failures []string) {
 		}
 	}
 	for _, result := range r.Expectations {
-		if !result.Passed {
-			failures = append(failures, "expected "+result.DescribeCondition())
+		if result.Verdict == VerdictFailed {
+			failures = append(failures, fmt.Sprintf("expected %s, %s", result.DescribeCondition(), result.DescribeActual()))
 		}
 	}
 	return failures

@@ -15,12 +15,21 @@ const (
 
 // TimelinePoint holds the latency of the operations due in one interval, and the rate of completions in it.
 type TimelinePoint struct {
-	StartMs             float64 `json:"start_ms"`
-	DueCount            int64   `json:"due_count"`
+	StartMs  float64 `json:"start_ms"`
+	DueCount int64   `json:"due_count"`
+	// ExcludedCount counts the operations that were due too, but overlapped a fault of their worker.
+	ExcludedCount int64 `json:"excluded_count"`
+	// PendingCount counts the measured operations that were due and had not ended at the end of the interval.
+	PendingCount        int64   `json:"pending_count"`
 	P50Ms               float64 `json:"p50_ms"`
 	P99Ms               float64 `json:"p99_ms"`
 	MaxMs               float64 `json:"max_ms"`
 	ThroughputPerSecond float64 `json:"throughput_per_second"`
+}
+
+// hasLoad reports whether a throughput of 0 means that the cell answered nothing, and not that nothing was measured.
+func (p *TimelinePoint) hasLoad() bool {
+	return p.DueCount+p.PendingCount > 0 || p.ThroughputPerSecond > 0
 }
 
 // timeline divides a run into equal intervals. It is safe for concurrent use.
@@ -30,9 +39,10 @@ type timeline struct {
 }
 
 type timelineBucket struct {
-	mutex          sync.Mutex
-	latency        histogram
-	completedCount atomic.Int64
+	mutex   sync.Mutex
+	latency histogram
+	// endedCount counts measured operations of any outcome, and completedCount includes the excluded ones.
+	endedCount, completedCount, excludedCount atomic.Int64
 }
 
 func newTimeline(run *history.Run) *timeline {
@@ -50,21 +60,29 @@ func (t *timeline) getBucket(instant time.Duration) *timelineBucket {
 }
 
 func (t *timeline) add(operation *measurement) {
-	bucket := t.getBucket(operation.intended)
-	bucket.mutex.Lock()
-	bucket.latency.add(operation.latency)
-	bucket.mutex.Unlock()
+	due, ended := t.getBucket(operation.intended), t.getBucket(operation.completed)
 	if operation.outcome == history.OutcomeCompleted {
-		t.getBucket(operation.completed).completedCount.Add(1)
+		ended.completedCount.Add(1)
 	}
+	if !operation.isHealthy {
+		due.excludedCount.Add(1)
+		return
+	}
+	ended.endedCount.Add(1)
+	due.mutex.Lock()
+	due.latency.add(operation.latency)
+	due.mutex.Unlock()
 }
 
 func (t *timeline) listPoints() []TimelinePoint {
 	points := make([]TimelinePoint, len(t.buckets))
+	var pendingCount int64
 	for index := range t.buckets {
 		latency := t.buckets[index].latency.computeQuantiles()
+		pendingCount += latency.Count - t.buckets[index].endedCount.Load()
 		points[index] = TimelinePoint{
 			StartMs: history.ConvertToMs(time.Duration(index) * t.width), DueCount: latency.Count,
+			ExcludedCount: t.buckets[index].excludedCount.Load(), PendingCount: pendingCount,
 			P50Ms: latency.P50, P99Ms: latency.P99, MaxMs: latency.Max,
 			ThroughputPerSecond: computeRate(float64(t.buckets[index].completedCount.Load()), t.width),
 		}

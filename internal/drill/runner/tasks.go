@@ -2,6 +2,7 @@ package runner
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -85,6 +86,9 @@ func (w *workerPool) injectFault(ctx context.Context, kind workload.FaultKind, c
 		return err
 	})
 	w.recorder.printEvent("%s %d workers", kind, affectedCount.Load())
+	if err == nil && affectedCount.Load() == 0 {
+		return errors.New("the step needs a worker, but none is running")
+	}
 	return err
 }
 

@@ -116,7 +116,7 @@ func (t *dispatchTask) runContender(job *contendedJob) {
 		m.record(history.OutcomeCompleted, now)
 	case !hasWithdrawn && (err != nil || queuedTime == 0):
 		m.finish(err)
-	case hasWithdrawn || !job.holder.worker.isHealthy() || queuedTime-m.intended > now-handoffTime:
+	case hasWithdrawn || !job.holder.worker.isHealthySince(handoffTime) || queuedTime-m.intended > now-handoffTime:
 		m.record(history.OutcomeCompleted, queuedTime)
 	default:
 		m.intended, m.started = handoffTime, handoffTime

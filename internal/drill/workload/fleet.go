@@ -156,7 +156,7 @@ func (r *taskRun) closeWorkers(ctx context.Context, workers []*worker) {
 			workerContext, cancelWorker := context.WithTimeout(ctx, closeTimeout)
 			defer cancelWorker()
 			err := w.close(workerContext)
-			if workerContext.Err() != nil && !w.wasInterrupted.Load() {
+			if workerContext.Err() != nil && w.interruptionEnd.Load() == 0 {
 				cancel()
 			}
 			return err

@@ -44,7 +44,7 @@ func (m *measurement) record(outcome history.Outcome, completed time.Duration) {
 		if m.intended < m.run.measurementStart {
 			return
 		}
-	} else if m.worker.isHealthy() {
+	} else if m.worker.isHealthySince(m.intended) {
 		host.failedCount.Add(1)
 	}
 	host.history.Write(&history.Record{
@@ -58,7 +58,7 @@ func (r *taskRun) handleFailure(w *worker, err error) {
 	if w.hasEnded.Load() {
 		return
 	}
-	if w.isHealthy() {
+	if w.isHealthySince(clock.Now()) {
 		r.host.logFailure(w, err)
 	}
 	if errors.Is(err, ErrSessionExpired) {

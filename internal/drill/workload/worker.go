@@ -49,8 +49,8 @@ type worker struct {
 
 	hasEnded   atomic.Bool
 	isReplaced atomic.Bool
-	// wasInterrupted is set once the drill has paused the worker or cut it off.
-	wasInterrupted atomic.Bool
+	// interruptionEnd is when the last pause or disconnection of the worker ends, or 0 if it had none.
+	interruptionEnd atomic.Int64
 }
 
 func newWorker(taskID uint32, index, generation int, writer *history.Writer) *worker {
@@ -108,11 +108,13 @@ func (w *worker) injectFault(fault *Fault) error {
 		return fmt.Errorf("unknown worker fault %q", fault.Kind)
 	}
 	if fault.Duration > 0 {
-		w.wasInterrupted.Store(true)
+		w.interruptionEnd.Store(max(w.interruptionEnd.Load(), int64(end)))
 		w.history.Write(&history.Record{Kind: history.KindWorkerPause, Worker: w.id, Sent: start, Completed: end})
 	}
 	return nil
 }
 
-// isHealthy reports whether the drill has never crashed, paused or cut off the worker.
-func (w *worker) isHealthy() bool { return !w.hasEnded.Load() && !w.wasInterrupted.Load() }
+// isHealthySince reports whether the worker is running, and was neither paused nor cut off since start.
+func (w *worker) isHealthySince(start time.Duration) bool {
+	return !w.hasEnded.Load() && time.Duration(w.interruptionEnd.Load()) < start
+}
