@@ -30,9 +30,11 @@ func (t *Table) Get(key []byte) (value []byte, exists, isKnown bool) {
 // Set records the value of key.
 func (t *Table) Set(key, value []byte) { t.put(key, value, nil, true) }
 
-// SetJoined is Set with a value in two parts.
-func (t *Table) SetJoined(key, valuePrefix, valueSuffix []byte) {
+// SetJoined is Set with a value in two parts. It returns the whole value, which is valid until t is modified.
+func (t *Table) SetJoined(key, valuePrefix, valueSuffix []byte) []byte {
+	start := len(t.data)
 	t.put(key, valuePrefix, valueSuffix, true)
+	return t.data[start:]
 }
 
 // Delete records that key is absent.

@@ -68,6 +68,24 @@ func (d *decoder) getError(recordName string) error {
 	return nil
 }
 
+const recordChecksumBytes = 4
+
+// computeRecordChecksum leaves the first bit clear. A damaged last varint of fields thus extends by one
+// byte, and cannot make the record pass for one without a checksum.
+func computeRecordChecksum(key, fields []byte) uint32 { return uint32(hashRecord(key, fields)) >> 1 }
+
+// appendRecordChecksum appends a checksum of m.key and m.value to m.value, except in format 2.
+func (m *Machine) appendRecordChecksum() {
+	if m.header.Format >= digestFormatVersion {
+		m.value = binary.BigEndian.AppendUint32(m.value, computeRecordChecksum(m.key, m.value))
+	}
+}
+
+// matchesRecordChecksum accepts the empty checksum of a record that format 2 wrote.
+func matchesRecordChecksum(key, fields, checksum []byte) bool {
+	return len(checksum) == 0 || len(checksum) == recordChecksumBytes && binary.BigEndian.Uint32(checksum) == computeRecordChecksum(key, fields)
+}
+
 // mixHash folds value into a running hash. It is a bijection in each argument, so two hashes that
 // differ keep differing under equal values.
 func mixHash(hash, value uint64) uint64 {

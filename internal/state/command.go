@@ -100,9 +100,9 @@ func (m *Machine) getReplyAsResult(fingerprint uint64) storedResult {
 
 // writeResult stores prefix and result under key. The checksum covers the code but not the text of
 // an error, so that two versions of the program may word it differently.
-func (m *Machine) writeResult(key, prefix []byte, result storedResult) {
+func (m *Machine) writeResult(key, prefix []byte, result storedResult, previous recordHash) recordHash {
 	m.value = appendNumbers(prefix, result.fingerprint, uint64(result.code))
-	m.writes.setWithPayload(key, m.value, result.encoded)
+	return m.writes.replaceWithPayload(key, m.value, result.encoded, previous)
 }
 
 // replayResult answers with the result that writeResult stored. record is positioned after the prefix.
@@ -110,11 +110,26 @@ func (m *Machine) replayResult(record decoder, fingerprint uint64) *wire.Error {
 	storedFingerprint := record.readNumber()
 	record.readNumber()
 	m.writes.recordError(record.getError("result"))
+	m.hashReplayedResult(storedFingerprint, record.data)
 	if storedFingerprint != fingerprint && storedFingerprint != anyFingerprint {
 		return wire.NewError(wire.Code_REQUEST_ID_REUSED, "the request ID was already used for a different request")
 	}
 	m.reply.setStored(record.data)
 	return nil
+}
+
+// hashReplayedResult adds a stored result to the checksum, so that a replica on which it is damaged diverges
+// instead of answering with it. Like writeResult, it omits the text of an error.
+func (m *Machine) hashReplayedResult(fingerprint uint64, encoded []byte) {
+	if m.header.Format < digestFormatVersion {
+		return
+	}
+	var response wire.Response
+	if response.UnmarshalVT(encoded) == nil && response.Error != nil {
+		response.Error.Message = ""
+		encoded = wire.AppendMessage(nil, &response)
+	}
+	m.writes.hashEffect(encoded, fingerprint)
 }
 
 // recordCancellation makes CANCELLED the result of the request with id, unless that request has a

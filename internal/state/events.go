@@ -65,12 +65,13 @@ func (m *Machine) flushEvents(events []*wire.Event) []*wire.Event {
 	}
 	m.key = buildNumberKey(m.key, kindWatchHistory, m.header.Revision)
 	m.value = append(appendNumbers(m.value[:0], uint64(b.count)), b.data...)
-	m.writes.set(m.key, m.value)
+	m.appendRecordChecksum()
+	m.writes.replace(m.key, m.value, absentRecord)
 	b.reset()
 	if history.SegmentBytes += uint64(len(m.key) + len(m.value)); history.SegmentBytes >= m.bounds.watchSegmentBytes {
 		m.compactWatchHistory(history.SegmentStartRevision)
 	}
-	events, err := appendDecodedEvents(events, m.value)
+	events, err := appendDecodedEvents(events, m.key, m.value)
 	m.writes.recordError(err)
 	return events
 }
@@ -84,11 +85,12 @@ func (m *Machine) compactWatchHistory(revision uint64) {
 
 func (m *Machine) dropWatchHistory() {
 	m.events.reset()
+	m.writes.digest.rotateHistory(kindWatchHistory) // The newest segment is dropped too.
 	m.compactWatchHistory(m.header.Revision)
 }
 
 // appendDecodedEvents decodes a record of kindWatchHistory with two allocations, which its events share.
-func appendDecodedEvents(events []*wire.Event, value []byte) ([]*wire.Event, error) {
+func appendDecodedEvents(events []*wire.Event, key, value []byte) ([]*wire.Event, error) {
 	record, text := decoder{data: value}, string(value)
 	decoded := make([]wire.Event, min(record.readNumber(), uint64(len(value))))
 	for index := range decoded {
@@ -102,6 +104,9 @@ func appendDecodedEvents(events []*wire.Event, value []byte) ([]*wire.Event, err
 			event.Sequencer, event.SessionId, event.Mode = record.readNumber(), record.readNumber(), wire.LockMode(record.readNumber())
 		}
 		events = append(events, event)
+	}
+	if fields := value[:len(value)-len(record.data)]; !matchesRecordChecksum(key, fields, record.data) {
+		return events, fmt.Errorf("%w: the watch history at revision %d fails its checksum", kv.ErrCorrupt, parseKeyNumber(key, 0))
 	}
 	return events, record.getError("watch history record")
 }
@@ -119,8 +124,8 @@ func (m *Machine) ReadEvents(afterRevision uint64, maxEvents int) (events []*wir
 		}
 		var decoded []*wire.Event
 		lower, upper := buildNumberKey(nil, kindWatchHistory, afterRevision+1), []byte{kindWatchHistory + 1}
-		return scanRange(view, lower, upper, func(_, value []byte) (_ bool, err error) {
-			decoded, err = appendDecodedEvents(decoded[:0], value)
+		return scanRange(view, lower, upper, func(key, value []byte) (_ bool, err error) {
+			decoded, err = appendDecodedEvents(decoded[:0], key, value)
 			for _, event := range decoded {
 				if count := len(events); count >= max(maxEvents, 1) && event.Revision != events[count-1].Revision {
 					cursor = events[count-1].Revision

@@ -28,8 +28,8 @@ func (f fileInfo) copyTo(info *wire.FileInfo) *wire.FileInfo {
 	return info
 }
 
-// decodeFile decodes a record of kindFileInfo or kindFileContent.
-func decodeFile(value []byte) (info fileInfo, content []byte, err error) {
+// decodeFileInfo decodes the start of a fileRecord.
+func decodeFileInfo(value []byte) (info fileInfo, rest []byte, err error) {
 	record := decoder{data: value}
 	info.size, info.checksum, info.createRevision = record.readNumber(), record.readNumber(), record.readNumber()
 	info.modifyRevision, info.ephemeralSessionID = info.createRevision+record.readNumber(), record.readNumber()
@@ -46,9 +46,17 @@ func (m *Machine) getFileInfo(path string) fileInfo {
 	if !found {
 		return fileInfo{}
 	}
-	info, _, err := decodeFile(value)
-	m.writes.recordError(err)
-	return info
+	record, err := decodeFileRecord(m.key, value)
+	if err != nil {
+		// The other record has the same metadata, so the entry still has the same effects as on every replica.
+		m.RecordDamage(err)
+		m.key[0] = kindFileContent
+		if value, found = m.writes.get(m.key); found {
+			record, err = decodeFileRecord(m.key, value)
+			m.writes.recordError(err)
+		}
+	}
+	return record.info
 }
 
 func (m *Machine) executeTransaction(transaction *wire.Transaction, caller *wire.Caller) *wire.Error {
@@ -161,6 +169,7 @@ func (m *Machine) putFile(operation *wire.FileOperation, replaced fileInfo) file
 	m.header.StoredBytes += getChargedFileBytes(path, info.size)
 
 	m.key, m.value = buildPathKey(m.key, kindFileInfo, path), info.appendTo(m.value[:0])
+	m.appendRecordChecksum()
 	m.writes.set(m.key, m.value)
 	m.key[0] = kindFileContent
 	m.writes.setWithPayload(m.key, m.value, operation.Content)

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"time"
@@ -100,27 +99,36 @@ func appendHeader(buffer []byte, h *header, metadata []byte) []byte {
 
 // readHeader returns the stored header, or that of an empty state.
 func readHeader(reader kv.Reader) (h header, metadata []byte, err error) {
+	value, err := readValue(reader, headerKey)
+	if err != nil {
+		return h, nil, err
+	}
+	return decodeHeader(value)
+}
+
+// decodeHeader takes nil for an empty state. metadata points into value.
+func decodeHeader(value []byte) (h header, metadata []byte, err error) {
 	h.Format, h.Limits = oldestFormatVersion, defaultLimits
-	_, err = reader.Get(headerKey, func(value []byte) error {
-		record := decoder{data: value}
-		version := record.readNumber()
-		if !IsSupportedFormat(version) {
-			return newUnsupportedFormatError(version)
+	if value == nil {
+		return h, nil, nil
+	}
+	record := decoder{data: value}
+	version := record.readNumber()
+	if !IsSupportedFormat(version) {
+		return h, nil, newUnsupportedFormatError(version)
+	}
+	h.Format = uint32(version)
+	for _, fields := range h.getStoredFields() {
+		length, err := binary.Decode(record.data, binary.LittleEndian, fields)
+		if err != nil {
+			return h, nil, fmt.Errorf("%w: state header: %w", kv.ErrCorrupt, err)
 		}
-		h.Format = uint32(version)
-		for _, fields := range h.getStoredFields() {
-			length, err := binary.Decode(record.data, binary.LittleEndian, fields)
-			if err != nil {
-				return fmt.Errorf("%w: state header: %w", kv.ErrCorrupt, err)
-			}
-			record.data = record.data[length:]
-		}
-		if len(record.data) > 0 {
-			metadata = bytes.Clone(record.data)
-		}
-		return nil
-	})
-	return h, metadata, err
+		record.data = record.data[length:]
+	}
+	if len(record.data) > 0 {
+		metadata = record.data
+	}
+	return h, metadata, nil
 }
 
 // ReadPosition returns the position of a stored state. An empty store has index 0.

@@ -20,13 +20,13 @@ func DelayGrants(store kv.Store, delay time.Duration) error {
 }
 
 func rewriteHeader(store kv.Store, change func(*header)) error {
-	h, _, err := readHeader(store)
+	stored, err := readRoot(store)
 	if err != nil {
 		return err
 	}
-	change(&h)
+	change(&stored.header)
 	batch := store.NewBatch()
-	batch.Set(headerKey, appendHeader(nil, &h, nil))
+	writeRoot(batch, nil, &stored.header, nil, &stored.digest)
 	return batch.Commit(0)
 }
 

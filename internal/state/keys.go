@@ -13,6 +13,7 @@ import (
 const (
 	kindACLRule       = 'a' // path 0 principal
 	kindFileContent   = 'c' // path: the metadata again and the content, so that a read is one lookup
+	kindDigest        = 'd' // the recordDigest, from format 3 on
 	kindEphemeralFile = 'e' // session ID, path: empty
 	kindFileInfo      = 'f' // path: the metadata
 	kindGatewayResult = 'g' // gateway nonce, number

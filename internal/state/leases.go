@@ -19,20 +19,20 @@ func (m *Machine) getExpiryClock() time.Duration {
 func (m *Machine) isAlive(s *session) bool { return m.getExpiryClock() < s.deadline }
 
 func (m *Machine) startLease(s *session) {
-	s.deadline, s.extensionEpoch = m.header.LeaseClock+s.getLease(), m.header.ExtensionCount
+	s.deadline, s.extensionEpoch = m.header.LeaseClock+s.getLease(), uint32(m.header.ExtensionCount)
 	m.writeSessionLease(s)
 }
 
 func (m *Machine) writeSessionLease(s *session) {
 	m.key = buildNumberKey(m.key, kindSessionLease, s.id)
-	m.value = appendNumbers(m.value[:0], uint64(s.deadline), s.renewalNumber, s.extensionEpoch,
+	m.value = appendNumbers(m.value[:0], uint64(s.deadline), s.renewalNumber, uint64(s.extensionEpoch),
 		uint64(s.ephemeralFileCount), encodeBool(s.isRevoked))
-	m.writes.setUnbuffered(m.key, m.value)
+	s.leaseHash = m.writes.replaceUnbuffered(m.key, m.value, s.leaseHash)
 }
 
 func (s *session) decodeLease(value []byte) error {
 	record := decoder{data: value}
-	s.deadline, s.renewalNumber, s.extensionEpoch = time.Duration(record.readNumber()), record.readNumber(), record.readNumber()
+	s.deadline, s.renewalNumber, s.extensionEpoch = time.Duration(record.readNumber()), record.readNumber(), uint32(record.readNumber())
 	s.ephemeralFileCount, s.isRevoked = uint16(record.readNumber()), record.readNumber() != 0
 	return record.getError("session lease")
 }
@@ -86,8 +86,8 @@ func (m *Machine) extendLeases() {
 	oldestEpoch := h.ExtensionCount
 	for r := reference(1); r <= m.sessions.newest; r++ {
 		if s := m.sessions.get(r); s.id != 0 {
-			oldestEpoch = min(oldestEpoch, s.extensionEpoch)
-			if s.extensionEpoch == h.ExtensionCount || defect.IsEnabled(defect.RestartLeasesAtElection) {
+			oldestEpoch = min(oldestEpoch, uint64(s.extensionEpoch))
+			if uint64(s.extensionEpoch) == h.ExtensionCount || defect.IsEnabled(defect.RestartLeasesAtElection) {
 				s.applyExtension(h.LeaseClock)
 			}
 		}
@@ -104,7 +104,7 @@ func (m *Machine) extendLeases() {
 // replayExtensions applies to a loaded session the extension, if any, that followed its last renewal.
 func (s *session) replayExtensions(clockByEpoch map[uint64]time.Duration) {
 	for epoch := s.extensionEpoch; epoch == s.extensionEpoch || defect.IsEnabled(defect.RestartLeasesAtElection); epoch++ {
-		now, hasOccurred := clockByEpoch[epoch]
+		now, hasOccurred := clockByEpoch[uint64(epoch)]
 		if !hasOccurred {
 			return
 		}

@@ -10,7 +10,7 @@ func (l *loader) loadLocks() error {
 	l.locks.claims.reserve(claimCount)
 	l.locks.reserve(claimCount / 2)
 	ownerIDs := allocateTable[uint64](claimCount)[:0]
-	err := scanPrefix(l.store, []byte{kindLock}, func(key, value []byte) error {
+	err := l.scanKind(kindLock, func(key, value []byte, hash recordHash) error {
 		path, position, err := parseLockKey(key)
 		if err != nil {
 			return err
@@ -23,7 +23,7 @@ func (l *loader) loadLocks() error {
 		_, c := l.locks.claims.allocate()
 		*c = claim{
 			claimFields: record.claimFields, serial: record.serial, position: position,
-			value: storeInArena(&l.locks.text, record.value), lock: found,
+			value: storeInArena(&l.locks.text, record.value), lock: found, hash: hash,
 		}
 		ownerIDs = append(ownerIDs, record.sessionID)
 		return err

@@ -11,21 +11,21 @@ import (
 
 // scanSessionRecords passes each value of kind to decode, with the session record that has the same
 // index in key order. It returns the session IDs of the keys.
-func (l *loader) scanSessionRecords(kind byte, decode func(s *session, id uint64, value []byte) error) ([]uint64, error) {
+func (l *loader) scanSessionRecords(kind byte, decode func(s *session, id uint64, value []byte, hash recordHash) error) ([]uint64, error) {
 	ids := allocateTable[uint64](int(l.header.SessionCount))[:0]
-	err := scanPrefix(l.store, []byte{kind}, func(key, value []byte) error {
+	err := l.scanKind(kind, func(key, value []byte, hash recordHash) error {
 		if len(ids) == cap(ids) {
 			return fmt.Errorf("%w: more than the expected %d records have kind %q", kv.ErrCorrupt, len(ids), kind)
 		}
 		id := parseKeyNumber(key, 0)
 		ids = append(ids, id)
-		return decode(l.sessions.get(reference(len(ids))), id, value)
+		return decode(l.sessions.get(reference(len(ids))), id, value, hash)
 	})
 	return ids, err
 }
 
 func (l *loader) loadSessions() (err error) {
-	l.sessionIDs, err = l.scanSessionRecords(kindSession, func(s *session, id uint64, value []byte) error {
+	l.sessionIDs, err = l.scanSessionRecords(kindSession, func(s *session, id uint64, value []byte, _ recordHash) error {
 		record, err := decodeSession(value)
 		s.id, s.leaseMs, s.createdAtUnixUs = id, uint32(record.lease.Milliseconds()), record.createdAtUnixUs
 		s.name, s.principal = storeInArena(&l.sessions.text, record.name), l.sessions.retainPrincipal(record.principal)
@@ -46,7 +46,8 @@ func (l *loader) indexNonces() {
 }
 
 func (l *loader) loadLeases() (err error) {
-	l.leaseOwnerIDs, err = l.scanSessionRecords(kindSessionLease, func(s *session, _ uint64, value []byte) error {
+	l.leaseOwnerIDs, err = l.scanSessionRecords(kindSessionLease, func(s *session, _ uint64, value []byte, hash recordHash) error {
+		s.leaseHash = hash
 		return s.decodeLease(value)
 	})
 	return err
@@ -55,7 +56,7 @@ func (l *loader) loadLeases() (err error) {
 // scheduleExpiries raises the stored deadlines by the stored extensions, and builds the timers.
 func (l *loader) scheduleExpiries() error {
 	clockByEpoch := make(map[uint64]time.Duration)
-	err := scanPrefix(l.store, []byte{kindExtension}, func(key, value []byte) error {
+	err := l.scanKind(kindExtension, func(key, value []byte, _ recordHash) error {
 		record := decoder{data: value}
 		clockByEpoch[parseKeyNumber(key, 0)] = time.Duration(record.readNumber())
 		return record.getError("lease extension")
@@ -70,11 +71,11 @@ func (l *loader) scheduleExpiries() error {
 func (l *loader) loadResults() error {
 	l.results.reserve(int(l.header.SessionCount))
 	l.resultOwners.reserve(int(l.header.SessionCount))
-	return scanPrefix(l.store, []byte{kindSessionResult}, func(key, value []byte) error {
+	return l.scanKind(kindSessionResult, func(key, value []byte, hash recordHash) error {
 		record := decoder{data: value}
 		_, result := l.results.allocate()
 		_, owner := l.resultOwners.allocate()
-		result.number, result.slot = record.readNumber(), parseKeyNumber(key, 1)
+		result.number, result.slot, result.hash = record.readNumber(), parseKeyNumber(key, 1), hash
 		owner.id, owner.lowestOutstanding = parseKeyNumber(key, 0), record.readNumber()
 		return record.getError("session result")
 	})

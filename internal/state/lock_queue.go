@@ -72,7 +72,7 @@ func (m *Machine) deleteClaim(r reference, cause wire.Event_Cause) {
 		m.emitLockEvent(wire.Event_LOCK_RELEASED, c, cause)
 	}
 	m.key = buildLockKey(m.key, m.locks.getPath(c.lock), c.position)
-	m.writes.delete(m.key)
+	m.writes.remove(m.key, c.hash)
 	m.locks.removeClaim(r, m.sessions.get(c.session))
 	m.header.ClaimCount--
 }
@@ -132,7 +132,7 @@ func (m *Machine) writeClaim(c *claim) {
 	m.value = appendNumbers(m.value[:0], c.sequencer, c.requestHash, uint64(c.sinceUnixUs), uint64(c.lockDelayMs),
 		uint64(c.mode), m.sessions.get(c.session).id, c.serial)
 	m.value = append(m.value, m.locks.text.get(c.value)...)
-	m.writes.set(m.key, m.value)
+	c.hash = m.writes.replace(m.key, m.value, c.hash)
 }
 
 func decodeClaim(value []byte) (claimRecord, error) {

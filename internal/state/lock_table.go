@@ -48,6 +48,7 @@ type claim struct {
 	value                   span
 	lock, session           reference
 	lockLinks, sessionLinks links
+	hash                    recordHash
 }
 
 type lockTable struct {

@@ -52,11 +52,12 @@ type Machine struct {
 
 	// committed is replaced after each commit to the store, and newestRevision is set before it. The
 	// store's revision therefore lies between the two. They are equal while commitMutex is free.
-	commitMutex    sync.RWMutex
-	committed      atomic.Pointer[committedState]
-	newestRevision atomic.Uint64
-	acl            atomic.Pointer[aclTable]
-	failure        atomic.Pointer[error]
+	commitMutex     sync.RWMutex
+	committed       atomic.Pointer[committedState]
+	newestRevision  atomic.Uint64
+	acl             atomic.Pointer[aclTable]
+	failure, damage atomic.Pointer[error]
+	newestIndex     atomic.Uint64
 
 	// mutex guards header, sessions and locks. Apply holds it for one entry at a time.
 	mutex    sync.RWMutex
@@ -107,6 +108,9 @@ func (m *Machine) Apply(entries []Entry, gatewayNonce uint64) (Output, error) {
 // Position describes the state that Apply last committed. No later read observes an older state.
 func (m *Machine) Position() Position { return m.committed.Load().position }
 
+// NewestIndex returns the last entry that Apply has begun. No earlier read has observed a later one.
+func (m *Machine) NewestIndex() uint64 { return m.newestIndex.Load() }
+
 func (m *Machine) applyAndCommit(entries []Entry, gatewayNonce uint64, output *Output) {
 	m.writes.batch = m.store.NewBatch()
 	for index := range entries {
@@ -125,6 +129,7 @@ func (m *Machine) applyEntry(entry *Entry, gatewayNonce uint64, output *Output) 
 		m.recordFailure(fmt.Errorf("entry index %d does not exceed applied index %d", entry.Index, m.header.Index))
 		return
 	}
+	m.newestIndex.Store(entry.Index)
 	m.header.Index, m.header.Term = entry.Index, entry.Term
 	if entry.Metadata != nil {
 		m.metadata = bytes.Clone(entry.Metadata)
@@ -181,8 +186,7 @@ func (m *Machine) applyCommands(commands []*wire.Command, needsResults bool, out
 func (m *Machine) commit() {
 	batch := m.writes.takeBatch()
 	clear(m.newEphemeralPaths)
-	m.value = appendHeader(m.value[:0], &m.header, m.metadata)
-	batch.Set(headerKey, m.value)
+	m.value = writeRoot(batch, m.value, &m.header, m.metadata, &m.writes.digest)
 	m.commitMutex.Lock()
 	defer m.commitMutex.Unlock()
 	m.newestRevision.Store(m.header.Revision)

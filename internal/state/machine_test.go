@@ -110,6 +110,7 @@ func TestCorruptionStopsMachine(t *testing.T) {
 		damaged := fileInfo{createRevision: 1, modifyRevision: 1}.appendTo(nil)
 		if kind == kindFileInfo {
 			damaged = damaged[:1]
+			overwriteKey(t, h.store, buildPathKey(nil, kindFileContent, "/f"), damaged)
 		}
 		overwriteKey(t, h.store, buildPathKey(nil, kind, "/f"), damaged)
 		h.reopen()

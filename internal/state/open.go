@@ -10,9 +10,14 @@ import (
 	"github.com/rookline/lockcell/internal/kv"
 )
 
-// Open rebuilds the in-memory state from store. It reads no file, retained result or history.
+// Open rebuilds the in-memory state from store. It reads no file, retained result or history, except
+// for the digest of a state in format 2. If the loaded records differ from the digest, Damage says so.
 func Open(store kv.Store) (*Machine, error) {
-	h, metadata, err := readHeader(store)
+	stored, err := readRoot(store)
+	h, metadata := stored.header, stored.metadata
+	if err == nil && h.Format < digestFormatVersion {
+		stored.digest, err = computeRecordDigest(store, &h)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open state: %w", err)
 	}
@@ -23,10 +28,12 @@ func Open(store kv.Store) (*Machine, error) {
 		locks:             lockTable{sharedHolders: make(map[uint64]reference)},
 	}
 	m.writes.initialize(store)
+	m.writes.digest = stored.digest
 	if err := m.loadRecords(); err != nil {
 		return nil, fmt.Errorf("open state at index %d: %w", h.Index, err)
 	}
 	m.newestRevision.Store(h.Revision)
+	m.newestIndex.Store(h.Index)
 	m.publishPosition()
 	return m, nil
 }
@@ -61,6 +68,18 @@ func (m *Machine) loadRecords() error {
 	})
 }
 
+// scanKind calls visit for every record of kind, and compares them with the digest.
+func (l *loader) scanKind(kind byte, visit func(key, value []byte, hash recordHash) error) error {
+	var sum recordHash
+	err := scanPrefix(l.store, []byte{kind}, func(key, value []byte) error {
+		hash := hashRecord(key, value)
+		sum += hash
+		return visit(key, value, hash)
+	})
+	l.RecordDamage(l.writes.digest.sums.checkSum(kind, sum))
+	return err
+}
+
 func runInParallel(tasks ...func() error) error {
 	var group errgroup.Group
 	for _, task := range tasks {
@@ -87,7 +106,7 @@ func newAbsentSessionError(id uint64) error {
 
 func (l *loader) loadACLRules() error {
 	rules := make(map[aclSubject]uint32)
-	err := scanPrefix(l.store, []byte{kindACLRule}, func(key, value []byte) error {
+	err := l.scanKind(kindACLRule, func(key, value []byte, _ recordHash) error {
 		path, principal, _ := bytes.Cut(key[1:], []byte{0})
 		record := decoder{data: value}
 		rules[aclSubject{string(path), string(principal)}] = uint32(record.readNumber())

@@ -131,7 +131,7 @@ func requireNothingLeaks(t *rapid.T, h *harness) {
 	h.applyLogEntry(&wire.Entry{ExtendLeases: true})
 	require.Equal(t, 1, h.countKeys(kindExtension))
 	for kind := byte('a'); kind <= 'z'; kind++ {
-		if !slices.Contains([]byte{kindHeader, kindWatchHistory, kindLockHistory, kindExtension}, kind) {
+		if !slices.Contains([]byte{kindHeader, kindDigest, kindWatchHistory, kindLockHistory, kindExtension}, kind) {
 			require.Zero(t, h.countKeys(kind), "keys of kind %c", kind)
 		}
 	}

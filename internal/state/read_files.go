@@ -3,10 +3,7 @@ package state
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"strings"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/rookline/lockcell/internal/kv"
 	"github.com/rookline/lockcell/internal/wire"
@@ -23,7 +20,7 @@ func (m *Machine) getFile(request *wire.GetFile) (*wire.Response, error) {
 	for range maxLookupsWithoutView {
 		response, err := readFile(m.store, nil, request)
 		if err != nil {
-			return nil, err
+			break // A commit between two lookups looks like damage too.
 		}
 		if response.Error == nil || m.newestRevision.Load() == revision {
 			response.Revision = max(revision, response.GetFile().GetInfo().GetModifyRevision())
@@ -42,44 +39,53 @@ type fileResponse struct {
 	result   wire.Response_File
 	file     wire.File
 	info     wire.FileInfo
+
+	// stored is from the record at key, or zero if that is absent.
+	key                 []byte
+	stored              fileInfo
+	hasMetadataChecksum bool
 }
 
 func readFile(reader kv.Reader, _ *header, request *wire.GetFile) (*wire.Response, error) {
-	r := new(fileResponse)
+	r := &fileResponse{key: buildPathKey(make([]byte, 0, 1+len(request.Path)), kindFileInfo, request.Path)}
 	r.response.Result, r.result.File, r.file.Info = &r.result, &r.file, &r.info
-	key := buildPathKey(make([]byte, 0, 1+len(request.Path)), kindFileInfo, request.Path)
-	found, needsContent := true, true
+	needsContent := true
 	var err error
 	if request.MetadataOnly || request.CachedRevision != 0 {
-		found, err = reader.Get(key, r.decodeMetadata)
-		r.file.NotModified = r.info.ModifyRevision == request.CachedRevision
-		needsContent = !request.MetadataOnly && !r.file.NotModified
+		err = r.readRecord(reader, kindFileInfo)
+		r.file.NotModified = r.stored.modifyRevision == request.CachedRevision
+		needsContent = r.stored.exists() && !request.MetadataOnly && !r.file.NotModified
 	}
-	if found && needsContent && err == nil {
-		key[0] = kindFileContent
-		found, err = reader.Get(key, r.decodeContent)
+	if needsContent && err == nil {
+		err = r.readRecord(reader, kindFileContent)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("file %q: %w", request.Path, err)
+		return nil, err
 	}
-	if !found {
+	if r.stored.copyTo(&r.info); !r.stored.exists() {
 		r.response.Result, r.response.Error = nil, newFileNotFoundError(request.Path)
 	}
 	return &r.response, nil
 }
 
-func (r *fileResponse) decodeMetadata(value []byte) error {
-	info, _, err := decodeFile(value)
-	info.copyTo(&r.info)
+// readRecord compares the record of kind with the file's other one, if it is absent or has no metadata checksum.
+func (r *fileResponse) readRecord(reader kv.Reader, kind byte) error {
+	r.key[0], r.stored, r.hasMetadataChecksum = kind, fileInfo{}, false
+	if _, err := reader.Get(r.key, r.decodeRecord); err != nil || r.hasMetadataChecksum {
+		return err
+	}
+	r.key[0] = getOtherFileKind(kind)
+	other, err := readFileInfo(reader, r.key)
+	if err == nil && other != r.stored {
+		return newDamagedFileError(r.key, "its two records differ, or one is absent")
+	}
 	return err
 }
 
-func (r *fileResponse) decodeContent(value []byte) error {
-	info, content, err := decodeFile(value)
-	info.copyTo(&r.info)
-	r.file.Content = bytes.Clone(content)
-	if actual := xxhash.Sum64(r.file.Content); err == nil && actual != info.checksum {
-		return fmt.Errorf("%w: content checksum is %016x, expected %016x", kv.ErrCorrupt, actual, info.checksum)
+func (r *fileResponse) decodeRecord(value []byte) error {
+	record, err := decodeFileRecord(r.key, value)
+	if r.stored, r.hasMetadataChecksum = record.info, record.hasMetadataChecksum; r.key[0] == kindFileContent {
+		r.file.Content = bytes.Clone(record.content)
 	}
 	return err
 }
@@ -106,16 +112,17 @@ func listDirectory(view kv.Reader, _ *header, request *wire.ListDirectory) (_ *w
 			page.NextPageToken = string(name)
 			break
 		}
+		// The first file of a directory is verified too, since its key supplies the directory's name.
+		info, err := readListedFileInfo(iterator)
+		if err != nil {
+			return nil, err
+		}
 		if isDirectory {
 			page.Entries = append(page.Entries, &wire.DirectoryEntry{Name: string(name[:slash]), IsDirectory: true})
 			isValid = iterator.SeekGE(getPrefixEnd(iterator.Key()[:len(prefix)+len(name)]))
 			continue
 		}
-		entry := &wire.DirectoryEntry{Name: string(name)}
-		if entry.Info, err = readListedFileInfo(iterator); err != nil {
-			return nil, err
-		}
-		page.Entries = append(page.Entries, entry)
+		page.Entries = append(page.Entries, &wire.DirectoryEntry{Name: string(name), Info: info})
 		isValid = iterator.Next()
 	}
 	return &wire.Response{Result: &wire.Response_Directory{Directory: page}}, nil
@@ -126,6 +133,6 @@ func readListedFileInfo(iterator kv.Iterator) (*wire.FileInfo, error) {
 	if err != nil {
 		return nil, err
 	}
-	info, _, err := decodeFile(value)
-	return info.copyTo(new(wire.FileInfo)), err
+	record, err := decodeFileRecord(iterator.Key(), value)
+	return record.info.copyTo(new(wire.FileInfo)), err
 }

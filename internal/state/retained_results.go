@@ -79,7 +79,7 @@ func needsStorageQuota(request *wire.Request) bool {
 
 func (m *Machine) retainResult(id *wire.RequestId, caller *wire.Caller, result storedResult, hasEffect bool) {
 	m.key = buildRetainedResultKey(m.key, id, caller)
-	m.writeResult(m.key, m.value[:0], result)
+	m.writeResult(m.key, m.value[:0], result, absentRecord)
 
 	now := m.header.LeaseClock
 	isOverQuota := m.header.StoredBytes > m.header.Limits.MaxStoredBytes

@@ -17,6 +17,7 @@ type sessionResult struct {
 	// slot is the number of the first request that used the key.
 	slot  uint64
 	links links
+	hash  recordHash
 }
 
 func (m *Machine) getResultLinks(r reference) *links { return &m.results.get(r).links }
@@ -112,42 +113,45 @@ func (m *Machine) seekResult(owner *session, number uint64) (reference, bool) {
 }
 
 func (m *Machine) storeSessionResult(owner *session, number uint64, result storedResult) {
-	slot := number
+	slot, previous := number, absentRecord
 	if m.hasResultBelow(owner, owner.lowestOutstanding) {
-		slot = m.removeFirstResult(owner)
+		slot, previous = m.removeFirstResult(owner)
 	}
 	if owner.resultCount >= spareResultSlots && m.hasResultBelow(owner, owner.lowestOutstanding) {
-		m.key = buildNumberKey(m.key, kindSessionResult, owner.id, m.removeFirstResult(owner))
-		m.writes.delete(m.key)
+		m.deleteFirstResult(owner)
 	}
-	m.insertResult(owner, number, slot)
 	m.key = buildNumberKey(m.key, kindSessionResult, owner.id, slot)
-	m.writeResult(m.key, appendNumbers(m.value[:0], number, owner.lowestOutstanding), result)
+	m.insertResult(owner, number, slot, m.writeResult(m.key, appendNumbers(m.value[:0], number, owner.lowestOutstanding), result, previous))
 }
 
-func (m *Machine) insertResult(owner *session, number, slot uint64) {
+func (m *Machine) insertResult(owner *session, number, slot uint64, hash recordHash) {
 	previous, _ := m.seekResult(owner, number)
 	inserted, result := m.results.allocate()
-	result.number, result.slot = number, slot
+	result.number, result.slot, result.hash = number, slot, hash
 	owner.results.insertAfter(previous, inserted, m.getResultLinks)
 	owner.resultCount++
 }
 
-func (m *Machine) removeFirstResult(owner *session) (slot uint64) {
+func (m *Machine) removeFirstResult(owner *session) (slot uint64, hash recordHash) {
 	first := owner.results.first
-	slot = m.results.get(first).slot
+	slot, hash = m.results.get(first).slot, m.results.get(first).hash
 	if owner.resultCursor == first {
 		owner.resultCursor = none
 	}
 	owner.results.remove(first, m.getResultLinks)
 	owner.resultCount--
 	m.results.release(first)
-	return slot
+	return slot, hash
+}
+
+func (m *Machine) deleteFirstResult(owner *session) {
+	slot, hash := m.removeFirstResult(owner)
+	m.key = buildNumberKey(m.key, kindSessionResult, owner.id, slot)
+	m.writes.remove(m.key, hash)
 }
 
 func (m *Machine) deleteSessionResults(owner *session) {
 	for owner.results.first != none {
-		m.key = buildNumberKey(m.key, kindSessionResult, owner.id, m.removeFirstResult(owner))
-		m.writes.delete(m.key)
+		m.deleteFirstResult(owner)
 	}
 }

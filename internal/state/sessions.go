@@ -19,7 +19,8 @@ type session struct {
 	renewalNumber uint64
 	// extensionEpoch is header.ExtensionCount at the last renewal. Only the extension with this
 	// epoch applies to the session.
-	extensionEpoch     uint64
+	extensionEpoch     uint32
+	leaseHash          recordHash
 	ephemeralFileCount uint16
 	isRevoked          bool
 
@@ -225,7 +226,7 @@ func (m *Machine) endSession(r reference, cause wire.Event_Cause) {
 	m.key = buildNumberKey(m.key, kindSession, s.id)
 	m.writes.delete(m.key)
 	m.key = buildNumberKey(m.key, kindSessionLease, s.id)
-	m.writes.deleteUnbuffered(m.key)
+	m.writes.removeUnbuffered(m.key, s.leaseHash)
 	m.sessions.remove(r)
 	m.header.SessionCount--
 }

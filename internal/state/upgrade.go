@@ -36,5 +36,6 @@ func (m *Machine) upgradeFormat(version uint32) {
 		m.writes.recordError(newUnsupportedFormatError(uint64(version)))
 	default:
 		m.header.Format = version
+		m.writes.hashEffect(digestKey, m.writes.digest.hashComparableKinds())
 	}
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // writeBuffer holds the writes of one batch. It answers reads of them, hashes them for the
-// checksum, and passes only the last write of each key to the store.
+// checksum and the digest, and passes only the last write of each key to the store.
 type writeBuffer struct {
 	store kv.Reader
 	batch kv.Batch
@@ -18,10 +18,11 @@ type writeBuffer struct {
 	// err is the first storage error. A failed read reports an absent key, and Apply discards the outcome.
 	err        error
 	effectHash uint64
+	digest     recordDigest
 
 	// storedValue is the value that copyValue last received from the store.
-	storedValue []byte
-	copyValue   func([]byte) error
+	storedValue, replacedValue []byte
+	copyValue                  func([]byte) error
 }
 
 func (b *writeBuffer) initialize(store kv.Reader) {
@@ -61,34 +62,76 @@ func (b *writeBuffer) get(key []byte) (value []byte, found bool) {
 	return value, found
 }
 
+// set, setWithPayload and delete look up the record that they replace. A caller that knows its hash
+// saves that lookup with replace, replaceWithPayload and remove.
 func (b *writeBuffer) set(key, value []byte) { b.setWithPayload(key, value, nil) }
 
-// setWithPayload stores summary followed by payload, and hashes only summary.
+// setWithPayload stores summary followed by payload. The checksum covers only summary.
 func (b *writeBuffer) setWithPayload(key, summary, payload []byte) {
-	b.hashEffect(key, xxhash.Sum64(summary))
-	b.pending.SetJoined(key, summary, payload)
+	b.replaceWithPayload(key, summary, payload, b.findHash(key))
 }
 
-func (b *writeBuffer) delete(key []byte) {
+func (b *writeBuffer) delete(key []byte) { b.remove(key, b.findHash(key)) }
+
+// findHash returns what the record of key contributes to the digest.
+func (b *writeBuffer) findHash(key []byte) recordHash {
+	if key[0] == kindFileContent {
+		return absentRecord
+	}
+	// The arguments of the write may point into the result of the previous get.
+	b.storedValue, b.replacedValue = b.replacedValue, b.storedValue
+	value, found := b.get(key)
+	b.storedValue, b.replacedValue = b.replacedValue, b.storedValue
+	if !found {
+		return absentRecord
+	}
+	return hashRecord(key, value)
+}
+
+// replace returns the hash of the new record.
+func (b *writeBuffer) replace(key, value []byte, previous recordHash) recordHash {
+	return b.replaceWithPayload(key, value, nil, previous)
+}
+
+func (b *writeBuffer) replaceWithPayload(key, summary, payload []byte, previous recordHash) recordHash {
+	b.hashEffect(key, xxhash.Sum64(summary))
+	value := b.pending.SetJoined(key, summary, payload)
+	if key[0] == kindFileContent {
+		return absentRecord
+	}
+	return b.updateDigest(key, value, previous)
+}
+
+func (b *writeBuffer) updateDigest(key, value []byte, previous recordHash) recordHash {
+	hash := hashRecord(key, value)
+	b.digest.replaceRecord(key[0], previous, hash)
+	return hash
+}
+
+func (b *writeBuffer) remove(key []byte, previous recordHash) {
 	b.hashEffect(key, 0)
+	b.digest.replaceRecord(key[0], previous, absentRecord)
 	b.pending.Delete(key)
 }
 
-// setUnbuffered and deleteUnbuffered are for a key that Apply never reads and writes in no other way.
-func (b *writeBuffer) setUnbuffered(key, value []byte) {
+// replaceUnbuffered and removeUnbuffered are for a key that Apply never reads and writes in no other way.
+func (b *writeBuffer) replaceUnbuffered(key, value []byte, previous recordHash) recordHash {
 	b.hashEffect(key, xxhash.Sum64(value))
 	b.batch.Set(key, value)
+	return b.updateDigest(key, value, previous)
 }
 
-func (b *writeBuffer) deleteUnbuffered(key []byte) {
+func (b *writeBuffer) removeUnbuffered(key []byte, previous recordHash) {
 	b.hashEffect(key, 0)
+	b.digest.replaceRecord(key[0], previous, absentRecord)
 	b.batch.Delete(key)
 }
 
-// deleteRange deletes [lower, upper) and keeps both slices. Apply must never again read or write a
-// key in that range.
+// deleteRange deletes [lower, upper), which holds all but the newest records of a history, and keeps both
+// slices. Apply must never again read or write a key in that range.
 func (b *writeBuffer) deleteRange(lower, upper []byte) {
 	b.hashEffect(lower, ^xxhash.Sum64(upper))
+	b.digest.rotateHistory(lower[0])
 	b.deletedRanges = append(b.deletedRanges, [2][]byte{lower, upper})
 }
 

@@ -1,0 +1,118 @@
+package state
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/rookline/lockcell/internal/kv"
+)
+
+// Verifier checks that a sequence of records is exactly the state that its header describes. In format 2,
+// which has no digest, it checks only the files. All its errors but ErrUnsupportedFormat wrap kv.ErrCorrupt.
+// The zero Verifier is ready for use.
+type Verifier struct {
+	sums                         kindSums
+	fileCount                    uint64
+	previousKey                  []byte
+	encodedHeader, encodedDigest []byte
+}
+
+// AddRecord takes the records in ascending order of key.
+func (v *Verifier) AddRecord(key, value []byte) error {
+	if !hasValidKind(key) || bytes.Compare(key, v.previousKey) <= 0 {
+		return fmt.Errorf("%w: unexpected key %.100q", kv.ErrCorrupt, key)
+	}
+	v.previousKey = append(v.previousKey[:0], key...)
+	switch kind := key[0]; {
+	case bytes.Equal(key, headerKey):
+		v.encodedHeader = append([]byte{}, value...)
+	case bytes.Equal(key, digestKey):
+		v.encodedDigest = append([]byte{}, value...)
+	case kind == kindFileInfo || kind == kindFileContent:
+		record, err := decodeFileRecord(key, value)
+		v.sums[kind-firstKind] += hashRecord(key, record.metadata)
+		v.fileCount += encodeBool(kind == kindFileInfo)
+		return err
+	default:
+		v.sums[kind-firstKind] += hashRecord(key, value)
+	}
+	return nil
+}
+
+// Finish follows the last record.
+func (v *Verifier) Finish() error {
+	stored, err := decodeRoot(v.encodedHeader, v.encodedDigest)
+	if err != nil {
+		return err
+	}
+	if v.fileCount != stored.header.FileCount {
+		return fmt.Errorf("%w: the state has %d files, expected %d", kv.ErrCorrupt, v.fileCount, stored.header.FileCount)
+	}
+	expected := stored.digest.sums
+	if stored.header.Format < digestFormatVersion {
+		expected = v.sums
+	}
+	expected[kindFileContent-firstKind] = expected[kindFileInfo-firstKind]
+	for index, actual := range v.sums {
+		if err := expected.checkSum(byte(firstKind+index), actual); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *kindSums) checkSum(kind byte, actual recordHash) error {
+	if expected := s[kind-firstKind]; actual != expected {
+		return fmt.Errorf("%w: the records of kind %q have digest %08x, expected %08x", kv.ErrCorrupt, kind, actual, expected)
+	}
+	return nil
+}
+
+// VerifyRecords passes all records of view, which must not change, to a Verifier. It calls reportProgress
+// with the size of each, and stops if that returns an error.
+func VerifyRecords(view kv.Reader, reportProgress func(sizeBytes int) error) error {
+	var verifier Verifier
+	err := scanRange(view, nil, nil, func(key, value []byte) (bool, error) {
+		if err := reportProgress(len(key) + len(value)); err != nil {
+			return false, err
+		}
+		return true, verifier.AddRecord(key, value)
+	})
+	if err != nil {
+		return err
+	}
+	return verifier.Finish()
+}
+
+// VerifyRecords verifies the current state of the store. It does not block Apply.
+func (m *Machine) VerifyRecords(reportProgress func(sizeBytes int) error) error {
+	view := m.store.NewView()
+	return errors.Join(VerifyRecords(view, reportProgress), view.Close())
+}
+
+// Damage returns the latest damage that was found in the store, or nil. The machine keeps working with it.
+func (m *Machine) Damage() error {
+	if cause := m.damage.Load(); cause != nil {
+		return *cause
+	}
+	return nil
+}
+
+// RecordDamage makes err the result of Damage, if it wraps kv.ErrCorrupt.
+func (m *Machine) RecordDamage(err error) {
+	if errors.Is(err, kv.ErrCorrupt) {
+		m.damage.Store(new(err))
+	}
+}
+
+// Scrub runs verify, which must check the whole store, and records its result. Success ends the damage that
+// was found before the call, since a write can replace a damaged record.
+func (m *Machine) Scrub(verify func() error) error {
+	previous := m.damage.Load()
+	err := verify()
+	if m.RecordDamage(err); err == nil {
+		m.damage.CompareAndSwap(previous, nil)
+	}
+	return err
+}
