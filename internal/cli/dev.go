@@ -52,6 +52,7 @@ func newDevCommand() *cobra.Command {
 			"A replica that you kill stays down, and the command that restarts it is printed.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			queueStandardError(command)
 			return runDevCell(command.Context(), newPrinter(command), flags)
 		},
 	}

@@ -67,6 +67,7 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	hasStarted := false
 	prepareCommands(root, &hasStarted)
 	command, err := root.ExecuteContextC(ctx)
+	defer flushStandardError(ctx, command)
 	if err == nil {
 		return exitSuccess
 	}

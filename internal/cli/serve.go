@@ -33,9 +33,11 @@ func newServeCommand() *cobra.Command {
 			"    --peers a=127.0.0.1:7601,b=127.0.0.1:7602,c=127.0.0.1:7603",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			settings.config.CountDroppedLogLines = queueStandardError(command).DroppedCount
 			if err := settings.completeConfig(command); err != nil {
 				return err
 			}
+			slog.SetDefault(settings.config.Logger) // For libraries that use package log.
 			companions := companion.Start(settings.config.Logger)
 			defer companions.Close()
 			settings.config.CrashNotifier = companions

@@ -46,7 +46,10 @@ type Config struct {
 	LogRetentionBytes uint64
 	Storage           storage.Options
 	Gateway           gateway.Config
-	Logger            *slog.Logger
+	// Logger must not block, because consensus uses it.
+	Logger *slog.Logger
+	// CountDroppedLogLines, if not nil, returns the number of lines that Logger has discarded.
+	CountDroppedLogLines func() uint64
 }
 
 // ParsePeers parses "NAME=HOST:PORT,...".

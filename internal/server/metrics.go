@@ -37,6 +37,10 @@ func newMetrics(s *server) *metrics {
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: "lockcell_" + name, Help: help})
 	}
+	if count := s.config.CountDroppedLogLines; count != nil {
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: "lockcell_dropped_log_lines_total", Help: "Log lines that standard error did not accept."},
+			func() float64 { return float64(count()) })
+	}
 	return &metrics{
 		handler:            promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes, DisableCompression: true}),
 		dataLosses:         newCounter("data_losses_total", "Times this process set its data aside to rejoin the cell."),

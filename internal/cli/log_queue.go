@@ -1,0 +1,34 @@
+package cli
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/rookline/lockcell/internal/logqueue"
+)
+
+// logFlushTimeout bounds the wait for standard error at exit.
+const logFlushTimeout = 2 * time.Second
+
+// queueStandardError keeps command running when its standard error is blocked or closed.
+func queueStandardError(command *cobra.Command) *logqueue.Writer {
+	// Without a handler, the Go runtime ends the process at a write to a closed pipe on descriptor 2.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	queue := logqueue.New(command.ErrOrStderr())
+	command.SetErr(queue)
+	return queue
+}
+
+// flushStandardError writes the lines that remain after queueStandardError, even if ctx has ended.
+func flushStandardError(ctx context.Context, command *cobra.Command) {
+	if queue, isQueued := command.ErrOrStderr().(*logqueue.Writer); isQueued {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), logFlushTimeout)
+		defer cancel()
+		queue.Flush(ctx)
+	}
+}
