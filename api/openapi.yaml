@@ -48,8 +48,14 @@ paths:
       summary: Create or overwrite a file
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/RequestId"
+        - $ref: "#/components/parameters/SessionSecret"
         - $ref: "#/components/parameters/FenceLock"
         - $ref: "#/components/parameters/FenceSequencer"
+        - name: Lockcell-Ephemeral-Session-Secret
+          in: header
+          description: The secret of ephemeral_session_id, if it is not Lockcell-Session-Secret.
+          schema: { $ref: "#/components/schemas/Secret" }
         - name: ephemeral_session_id
           in: query
           description: The session whose end deletes the file.
@@ -73,6 +79,8 @@ paths:
       summary: Delete a file
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/RequestId"
+        - $ref: "#/components/parameters/SessionSecret"
         - $ref: "#/components/parameters/FenceLock"
         - $ref: "#/components/parameters/FenceSequencer"
       responses:
@@ -144,6 +152,8 @@ paths:
       summary: Apply several operations at one revision, if all conditions hold
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/RequestId"
+        - $ref: "#/components/parameters/SessionSecret"
       requestBody:
         required: true
         content:
@@ -178,6 +188,8 @@ paths:
       summary: Create a session
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/RequestId"
+        - $ref: "#/components/parameters/SessionSecret"
       requestBody:
         required: false
         content:
@@ -211,6 +223,8 @@ paths:
       summary: End a session, release its locks and delete its ephemeral files
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/RequestId"
+        - $ref: "#/components/parameters/SessionSecret"
       responses:
         "200":
           description: The session has ended.
@@ -224,8 +238,9 @@ paths:
     post:
       operationId: renewSession
       summary: Extend the lease of a session
-      description: A renewal is never deduplicated. Idempotency-Key is ignored.
+      description: A renewal is never deduplicated. A request ID is ignored.
       parameters:
+        - $ref: "#/components/parameters/SessionSecret"
         - $ref: "#/components/parameters/SessionId"
       responses:
         "200":
@@ -260,6 +275,8 @@ paths:
       summary: Acquire a lock
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/RequestId"
+        - $ref: "#/components/parameters/SessionSecret"
       requestBody:
         required: true
         content:
@@ -278,6 +295,8 @@ paths:
       summary: Release a grant
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/RequestId"
+        - $ref: "#/components/parameters/SessionSecret"
         - { name: session_id, in: query, required: true, schema: { $ref: "#/components/schemas/Uint64" } }
         - { name: sequencer, in: query, required: true, schema: { $ref: "#/components/schemas/Uint64" } }
       responses:
@@ -286,6 +305,78 @@ paths:
           content:
             application/json:
               schema: { $ref: "#/components/schemas/Revision" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
+  /v1/lock-queue/{path}:
+    parameters:
+      - $ref: "#/components/parameters/Path"
+    post:
+      operationId: joinLockQueue
+      summary: Acquire a lock, or join its queue without waiting
+      description: The session keeps its position until it is granted the lock, leaves the queue or ends.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/RequestId"
+        - $ref: "#/components/parameters/SessionSecret"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/JoinQueue" }
+      responses:
+        "200":
+          description: The lock was granted.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Grant" }
+        "204":
+          description: The session is in the queue.
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+    get:
+      operationId: pollLockQueue
+      summary: Wait for the grant of a session that has joined the queue
+      description: A read that can be repeated on any replica. It fails with cancelled if the session is neither holder nor waiter.
+      parameters:
+        - { name: session_id, in: query, required: true, schema: { $ref: "#/components/schemas/Uint64" } }
+        - { name: wait_ms, in: query, schema: { type: integer, minimum: 1, maximum: 25000, default: 5000 } }
+      responses:
+        "200":
+          description: The session holds the lock.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Grant" }
+        "204":
+          description: The replica saw no grant within wait_ms. Poll again.
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: leaveLockQueue
+      summary: Leave the queue of a lock
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/RequestId"
+        - $ref: "#/components/parameters/SessionSecret"
+        - { name: session_id, in: query, required: true, schema: { $ref: "#/components/schemas/Uint64" } }
+        - name: acquire_number
+          in: query
+          description: |
+            The request number of an acquire in this session. Only the claim of that request is affected. If
+            that request has not been executed, it never will be.
+          schema: { $ref: "#/components/schemas/Uint64" }
+        - name: release
+          in: query
+          description: Release a grant instead of returning it. Requires acquire_number.
+          schema: { type: boolean, default: false }
+      responses:
+        "200":
+          description: The lock was granted first, and the session still holds it.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Grant" }
+        "204":
+          description: The claim was removed, or did not exist.
         4XX: { $ref: "#/components/responses/Error" }
         5XX: { $ref: "#/components/responses/Error" }
 
@@ -427,9 +518,9 @@ components:
       in: path
       required: true
       description: |
-        A path without its leading slash, or empty for the root directory. Its slashes may be
-        percent-encoded. It is never cleaned: an empty, "." or ".." component is an error.
-      schema: { type: string, maxLength: 1023 }
+        A path whose leading slash is omitted or percent-encoded. Its other slashes may be percent-encoded
+        too. It is never cleaned: an empty, "." or ".." component is an error.
+      schema: { type: string, maxLength: 1024 }
     SessionId:
       name: session_id
       in: path
@@ -439,9 +530,21 @@ components:
       name: Idempotency-Key
       in: header
       description: |
-        A unique request ID. A copy of the request, on any replica, returns the first result and has no
-        effect of its own. Results are kept for 24 hours by default.
+        A request ID that needs no session. A copy of the request, on any replica, returns the first result and has no
+        effect of its own. Results count against the storage quota, for 24 hours by default.
       schema: { type: string, minLength: 1, maxLength: 256 }
+    RequestId:
+      name: Lockcell-Request-Id
+      in: header
+      description: |
+        SESSION_ID:NUMBER:LOWEST_OUTSTANDING, instead of Idempotency-Key. A copy with the same session and number
+        returns the first result. The cell drops the results of the session's numbers below LOWEST_OUTSTANDING.
+      schema: { type: string, pattern: "^[0-9]{1,20}:[0-9]{1,20}:[0-9]{1,20}$" }
+    SessionSecret:
+      name: Lockcell-Session-Secret
+      in: header
+      description: createSession gives the session this secret. Every later mutation that names the session requires it.
+      schema: { $ref: "#/components/schemas/Secret" }
     FenceLock:
       name: lock
       in: query
@@ -474,6 +577,11 @@ components:
       description: A sequencer, revision, index or ID in decimal. It may exceed 2^53.
       type: string
       pattern: "^[0-9]{1,20}$"
+    Secret:
+      description: Random text that the client chooses for a session. No response contains it.
+      type: string
+      minLength: 16
+      maxLength: 256
     Hex64:
       type: string
       pattern: "^[0-9a-f]{16}$"
@@ -594,6 +702,7 @@ components:
         content: { type: string }
         content_base64: { type: string, format: byte }
         ephemeral_session_id: { $ref: "#/components/schemas/Uint64" }
+        ephemeral_session_secret: { $ref: "#/components/schemas/Secret" } # if it is not Lockcell-Session-Secret
 
     TransactionResult:
       type: object
@@ -630,6 +739,10 @@ components:
       properties:
         name: { type: string, maxLength: 256 }
         lease_ms: { type: integer, minimum: 1000, maximum: 60000, default: 12000 }
+        nonce:
+          description: 16 random bytes. Copies of the request with one nonce return one session while it lives.
+          type: string
+          pattern: "^[0-9a-fA-F]{32}$"
 
     SessionLease:
       type: object
@@ -680,16 +793,30 @@ components:
           minimum: 0
           maximum: 86400000
           default: 0
-        value:
-          description: Text that readers of the lock see, such as the holder's address.
-          type: string
-          maxLength: 1024
-        lock_delay_ms:
-          description: How long the lock is not granted after the holder's session has expired.
-          type: integer
-          minimum: 0
-          maximum: 60000
-          default: 0
+        value: { $ref: "#/components/schemas/LockValue" }
+        lock_delay_ms: { $ref: "#/components/schemas/LockDelayMs" }
+
+    JoinQueue:
+      type: object
+      additionalProperties: false
+      required: [session_id]
+      properties:
+        session_id: { $ref: "#/components/schemas/Uint64" }
+        mode: { $ref: "#/components/schemas/LockMode" }
+        value: { $ref: "#/components/schemas/LockValue" }
+        lock_delay_ms: { $ref: "#/components/schemas/LockDelayMs" }
+
+    LockValue:
+      description: Text that readers of the lock see, such as the holder's address.
+      type: string
+      maxLength: 1024
+
+    LockDelayMs:
+      description: How long the lock is not granted after the holder's session has expired.
+      type: integer
+      minimum: 0
+      maximum: 60000
+      default: 0
 
     Grant:
       type: object

@@ -103,7 +103,8 @@ func (c *call) decodeBody(target any, limitBytes int64) *wire.Error {
 func decodeJSON(encoded []byte, target any) *wire.Error {
 	violations, err := strictjson.UnmarshalStrict(encoded, target)
 	if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
-		return newInvalidError("%s is a JSON %.100s, expected %s", cmp.Or(mismatch.Field, "the value"), mismatch.Value, describeJSONType(mismatch.Type))
+		field := mismatch.Field[strings.LastIndex(mismatch.Field, ".")+1:] // The prefix names an embedded Go type.
+		return newInvalidError("%s is a JSON %.100s, expected %s", cmp.Or(field, "the value"), mismatch.Value, describeJSONType(mismatch.Type))
 	}
 	if err == nil && len(violations) > 0 {
 		err = violations[0]

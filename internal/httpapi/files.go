@@ -58,9 +58,10 @@ func getFile(c *call) *wire.Error {
 
 func putFile(c *call) *wire.Error {
 	operation := &wire.FileOperation{
-		Kind:               wire.FileOperation_PUT,
-		Path:               c.getPath(),
-		EphemeralSessionId: c.parameters.getIdentifier("ephemeral_session_id"),
+		Kind:                   wire.FileOperation_PUT,
+		Path:                   c.getPath(),
+		EphemeralSessionId:     c.parameters.getIdentifier("ephemeral_session_id"),
+		EphemeralSessionSecret: []byte(c.request.Header.Get(headerEphemeralSessionSecret)),
 	}
 	var failure *wire.Error
 	if operation.Content, failure = c.readBody(wire.MaxFileSizeBytes); failure != nil {

@@ -137,3 +137,10 @@ func TestLargeNumbersRoundTripExactly(t *testing.T) {
 		}
 	}
 }
+
+func TestPathOfAResponseIsAValidPathParameter(t *testing.T) {
+	_, api := startCell(t)
+	path := api.send("PUT /v1/files/node/state/7", "booked").getField("path")
+	require.Equal(t, "booked", api.readFile("/"+url.PathEscape(path)))
+	require.Contains(t, string(api.send("GET /v1/directories/%2f", "").requireSuccess().body), `"node"`)
+}

@@ -61,8 +61,9 @@ type call struct {
 	// resource is the part of the URL path that matched the "*" of the route.
 	resource   string
 	parameters parameters
-	// id is set if the request has an Idempotency-Key.
-	id *wire.RequestId
+	// id is set if the request has an Idempotency-Key or a Lockcell-Request-Id.
+	id            *wire.RequestId
+	sessionSecret []byte
 	// isIdempotent says that the request can be repeated after an unknown outcome.
 	isIdempotent bool
 	// bodyBytes is this call's share of handler.bufferedBodyBytes.
@@ -90,7 +91,7 @@ func (c *call) dispatch() *wire.Error {
 		c.rejectUnknownRoute()
 		return nil
 	}
-	c.resource = resource
+	c.resource = matched.trimEncodedSlash(resource, c.request.URL.RawPath)
 	var failure *wire.Error
 	if !matched.isProbe {
 		if c.caller, failure = authenticate(c.request); failure != nil {
@@ -108,9 +109,10 @@ func (c *call) dispatch() *wire.Error {
 			return failure
 		}
 	}
-	if key := c.request.Header.Get(headerIdempotencyKey); key != "" {
-		c.id = &wire.RequestId{Key: key}
+	if c.id, failure = parseRequestID(c.request.Header); failure != nil {
+		return failure
 	}
+	c.sessionSecret = []byte(c.request.Header.Get(headerSessionSecret))
 	c.isIdempotent = c.id != nil || matched.method == http.MethodGet
 	return matched.serve(c)
 }
@@ -124,9 +126,15 @@ func (c *call) execute(request *wire.Request) (*wire.Response, *wire.Error) {
 	if failure := c.parameters.failure; failure != nil {
 		return &wire.Response{Error: failure}, failure
 	}
-	response := c.handler.Service.Execute(c.request.Context(), request, c.caller)
+	response := c.submit(c.request.Context(), request)
 	c.setResultHeaders(response)
 	return response, response.GetError()
+}
+
+// submit runs request with the credentials of the HTTP client. It may be called after ServeHTTP has returned.
+func (c *call) submit(ctx context.Context, request *wire.Request) *wire.Response {
+	request.SessionSecret = c.sessionSecret
+	return c.handler.Service.Execute(ctx, request, c.caller)
 }
 
 // respond executes request and writes the converted response.

@@ -38,14 +38,14 @@ const (
 type lockWait struct {
 	service Service
 	logger  *slog.Logger
-	caller  *wire.Caller
+	submit  func(context.Context, *wire.Request) *wire.Response
 	acquire *wire.Acquire
 	// key is the Idempotency-Key, or empty.
 	key string
 }
 
 func newLockWait(c *call, acquire *wire.Acquire) *lockWait {
-	return &lockWait{service: c.handler.Service, logger: c.handler.Logger, caller: c.caller, acquire: acquire, key: c.id.GetKey()}
+	return &lockWait{service: c.handler.Service, logger: c.handler.Logger, submit: c.submit, acquire: acquire, key: c.id.GetKey()}
 }
 
 // run returns a grant or an error. Unless that error is OUTCOME_UNKNOWN, no waiter remains. ctx ends
@@ -73,7 +73,7 @@ func (w *lockWait) run(ctx context.Context, timeout time.Duration) *wire.Respons
 func (w *lockWait) runAttempt(ctx context.Context, attempt int) *wire.Response {
 	// The acquire outlives ctx: a withdrawal that overtook it would find no waiter to remove.
 	acquire := &wire.Request{Id: w.getAcquireID(attempt), Operation: &wire.Request_Acquire{Acquire: proto.CloneOf(w.acquire)}}
-	response := w.service.Execute(context.WithoutCancel(ctx), acquire, w.caller)
+	response := w.submit(context.WithoutCancel(ctx), acquire)
 	switch code := response.GetError().GetCode(); {
 	case code == wire.Code_CANCELLED:
 		return w.newTimeoutResponse()
@@ -111,7 +111,7 @@ func (w *lockWait) runAttempt(ctx context.Context, attempt int) *wire.Response {
 func (w *lockWait) waitForGrant(ctx context.Context) *wire.Response {
 	for {
 		wait := &wire.WaitLock{Path: w.acquire.GetPath(), SessionId: w.acquire.GetSessionId()}
-		response := w.service.Execute(ctx, &wire.Request{Operation: &wire.Request_WaitLock{WaitLock: wait}}, w.caller)
+		response := w.submit(ctx, &wire.Request{Operation: &wire.Request_WaitLock{WaitLock: wait}})
 		if ctx.Err() != nil || response.GetError().GetCode() != wire.Code_UNAVAILABLE {
 			return response
 		}
@@ -151,7 +151,7 @@ func (w *lockWait) retryWithdrawal(attempt int) *wire.Response {
 			KeepGrant: true,
 		}
 		request := &wire.Request{Id: w.deriveID("withdraw", attempt), Operation: &wire.Request_CancelAcquire{CancelAcquire: withdrawal}}
-		response := w.service.Execute(ctx, request, w.caller)
+		response := w.submit(ctx, request)
 		if code := response.GetError().GetCode(); !code.IsRetryable() && code != wire.Code_OUTCOME_UNKNOWN {
 			return response
 		}

@@ -11,29 +11,31 @@ import (
 // maxLockWait bounds the field wait_ms.
 const maxLockWait = 24 * time.Hour
 
-type acquireBody struct {
+// claimBody describes the claim of a session on a lock.
+type claimBody struct {
 	SessionID   string  `json:"session_id"`
 	Mode        *string `json:"mode"`
-	WaitMs      uint32  `json:"wait_ms"`
 	Value       string  `json:"value"`
 	LockDelayMs uint32  `json:"lock_delay_ms"`
+}
+
+type acquireBody struct {
+	claimBody
+	WaitMs uint32 `json:"wait_ms"`
 }
 
 type grant struct {
 	Sequencer apijson.Uint64 `json:"sequencer"`
 }
 
-func (b *acquireBody) buildMessage(path string) (acquire *wire.Acquire, failure *wire.Error) {
-	acquire = &wire.Acquire{Path: path, Wait: b.WaitMs > 0, Value: []byte(b.Value), LockDelayMs: b.LockDelayMs}
+func (b *claimBody) buildMessage(path string, waits bool) (acquire *wire.Acquire, failure *wire.Error) {
+	acquire = &wire.Acquire{Path: path, Wait: waits, Value: []byte(b.Value), LockDelayMs: b.LockDelayMs}
 	switch {
 	case b.Mode == nil || *b.Mode == "exclusive":
 	case *b.Mode == "shared":
 		acquire.Mode = wire.LockMode_SHARED
 	default:
 		return nil, newInvalidError(`field mode is %.100q, expected "exclusive" or "shared"`, *b.Mode)
-	}
-	if int64(b.WaitMs) > maxLockWait.Milliseconds() {
-		return nil, newInvalidError("field wait_ms is %d, the limit is %d", b.WaitMs, maxLockWait.Milliseconds())
 	}
 	acquire.SessionId, failure = parseIdentifier("field session_id", b.SessionID)
 	return acquire, failure
@@ -44,7 +46,13 @@ func acquireLock(c *call) *wire.Error {
 	if failure := c.decodeBody(&body, maxSmallBodyBytes); failure != nil {
 		return failure
 	}
-	acquire, failure := body.buildMessage(c.getPath())
+	if int64(body.WaitMs) > maxLockWait.Milliseconds() {
+		return newInvalidError("field wait_ms is %d, the limit is %d", body.WaitMs, maxLockWait.Milliseconds())
+	}
+	if body.WaitMs > 0 && c.id.GetSessionId() != 0 {
+		return newInvalidError("field wait_ms makes several mutations, but header %s numbers one; use /v1/lock-queue", headerRequestID)
+	}
+	acquire, failure := body.buildMessage(c.getPath(), body.WaitMs > 0)
 	if failure != nil {
 		return failure
 	}
@@ -55,10 +63,7 @@ func acquireLock(c *call) *wire.Error {
 	} else {
 		response, _ = c.execute(&wire.Request{Id: c.id, Operation: &wire.Request_Acquire{Acquire: acquire}})
 	}
-	if response.GetError() == nil {
-		c.writeJSON(http.StatusOK, grant{Sequencer: apijson.Uint64(response.GetAcquire().GetSequencer())})
-	}
-	return response.GetError()
+	return c.writeOptionalGrant(response)
 }
 
 func releaseLock(c *call) *wire.Error {

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"net/http"
@@ -18,23 +19,30 @@ const (
 	headerIfMatch        = "If-Match"
 	headerIfNoneMatch    = "If-None-Match"
 	headerLastEventID    = "Last-Event-Id"
+
+	headerRequestID              = "Lockcell-Request-Id"
+	headerSessionSecret          = "Lockcell-Session-Secret"
+	headerEphemeralSessionSecret = "Lockcell-Ephemeral-Session-Secret"
 )
 
 // checkedHeaders change the meaning of a request, so none of them is ever silently ignored on a
 // mutation.
-var checkedHeaders = []string{headerIdempotencyKey, headerIfMatch, headerIfNoneMatch, headerLastEventID, "If-Unmodified-Since", "Content-Range", "Content-Encoding"}
+var checkedHeaders = []string{
+	headerIdempotencyKey, headerRequestID, headerSessionSecret, headerEphemeralSessionSecret,
+	headerIfMatch, headerIfNoneMatch, headerLastEventID, "If-Unmodified-Since", "Content-Range", "Content-Encoding",
+}
 
 func newInvalidError(format string, arguments ...any) *wire.Error {
 	return wire.NewError(wire.Code_INVALID_ARGUMENT, format, arguments...)
 }
 
 // checkHeaders rejects any of checkedHeaders that is empty, repeated or not in accepted. A read may
-// carry an Idempotency-Key, since some clients add one to every request.
+// carry an Idempotency-Key or a session secret, since some clients add them to every request.
 func checkHeaders(header http.Header, accepted []string) *wire.Error {
 	for _, name := range checkedHeaders {
 		switch values := header[name]; {
 		case len(values) == 0:
-		case name != headerIdempotencyKey && !slices.Contains(accepted, name):
+		case name != headerIdempotencyKey && name != headerSessionSecret && !slices.Contains(accepted, name):
 			return newInvalidError("header %s is not supported on this route", name)
 		case len(values) > 1:
 			return newInvalidError("header %s is repeated", name)
@@ -43,6 +51,26 @@ func checkHeaders(header http.Header, accepted []string) *wire.Error {
 		}
 	}
 	return nil
+}
+
+// parseRequestID returns nil if header has neither form of request ID.
+func parseRequestID(header http.Header) (*wire.RequestId, *wire.Error) {
+	key, numbered := header.Get(headerIdempotencyKey), header.Get(headerRequestID)
+	switch {
+	case key != "" && numbered != "":
+		return nil, newInvalidError("a request has either the header %s or %s, not both", headerIdempotencyKey, headerRequestID)
+	case key != "":
+		return &wire.RequestId{Key: key}, nil
+	case numbered == "":
+		return nil, nil
+	case strings.Count(numbered, ":") != 2:
+		return nil, newInvalidError("header %s is %.100q, expected SESSION_ID:NUMBER:LOWEST_OUTSTANDING", headerRequestID, numbered)
+	}
+	fields := strings.Split(numbered, ":")
+	sessionID, sessionFailure := parseIdentifier("SESSION_ID in header "+headerRequestID, fields[0])
+	number, numberFailure := parseIdentifier("NUMBER in header "+headerRequestID, fields[1])
+	lowest, lowestFailure := parseInteger("LOWEST_OUTSTANDING in header "+headerRequestID, fields[2], 1, number)
+	return &wire.RequestId{SessionId: sessionID, Number: number, LowestOutstanding: lowest}, cmp.Or(sessionFailure, numberFailure, lowestFailure)
 }
 
 // parameters are the query parameters of a request. The getters return the zero value for an absent
@@ -83,7 +111,7 @@ func (p *parameters) recordFailure(failure *wire.Error) {
 func (p *parameters) requireAll(names ...string) {
 	for _, name := range names {
 		if !p.values.Has(name) {
-			p.recordFailure(newInvalidError("parameter %q is missing: %s are required together", name, strings.Join(names, " and ")))
+			p.recordFailure(newInvalidError("parameter %q is missing: the request requires %s", name, strings.Join(names, " and ")))
 		}
 	}
 }

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/rookline/lockcell/internal/wire"
@@ -23,14 +24,15 @@ type route struct {
 
 var (
 	pageParameters    = []string{"page_token", "page_size"}
-	mutationHeaders   = []string{headerIdempotencyKey}
+	mutationHeaders   = []string{headerIdempotencyKey, headerRequestID}
 	fileReadHeaders   = []string{headerIfMatch, headerIfNoneMatch}
-	fileChangeHeaders = []string{headerIdempotencyKey, headerIfMatch, headerIfNoneMatch}
+	fileChangeHeaders = slices.Concat(mutationHeaders, fileReadHeaders)
+	fileWriteHeaders  = slices.Concat(fileChangeHeaders, []string{headerEphemeralSessionSecret})
 )
 
 var routes = []route{
 	{method: http.MethodGet, pattern: "/v1/files/*", serve: getFile, headers: fileReadHeaders},
-	{method: http.MethodPut, pattern: "/v1/files/*", serve: putFile, headers: fileChangeHeaders, hasBody: true,
+	{method: http.MethodPut, pattern: "/v1/files/*", serve: putFile, headers: fileWriteHeaders, hasBody: true,
 		parameters: []string{"lock", "sequencer", "ephemeral_session_id"}},
 	{method: http.MethodDelete, pattern: "/v1/files/*", serve: deleteFile, headers: fileChangeHeaders,
 		parameters: []string{"lock", "sequencer"}},
@@ -44,6 +46,10 @@ var routes = []route{
 	{method: http.MethodPost, pattern: "/v1/locks/*", serve: acquireLock, headers: mutationHeaders, hasBody: true},
 	{method: http.MethodDelete, pattern: "/v1/locks/*", serve: releaseLock, headers: mutationHeaders,
 		parameters: []string{"session_id", "sequencer"}},
+	{method: http.MethodPost, pattern: "/v1/lock-queue/*", serve: joinLockQueue, headers: mutationHeaders, hasBody: true},
+	{method: http.MethodGet, pattern: "/v1/lock-queue/*", serve: pollLockQueue, parameters: []string{"session_id", "wait_ms"}},
+	{method: http.MethodDelete, pattern: "/v1/lock-queue/*", serve: leaveLockQueue, headers: mutationHeaders,
+		parameters: []string{"session_id", "acquire_number", "release"}},
 	{method: http.MethodGet, pattern: "/v1/lock-list/*", serve: listLocks, parameters: pageParameters},
 	{method: http.MethodGet, pattern: "/v1/lock-history/*", serve: getLockHistory, parameters: pageParameters},
 
@@ -76,6 +82,17 @@ func (r *route) match(urlPath string) (resource string, isMatch bool) {
 		return "", false
 	}
 	return strings.CutSuffix(resource, suffix)
+}
+
+// trimEncodedSlash removes the leading slash of resource if rawPath has it percent-encoded, which is how
+// a generated client sends the path of a response. A literal one stays, and makes the path invalid: it
+// is what an unset variable leaves in /v1/files/$directory/name.
+func (r *route) trimEncodedSlash(resource, rawPath string) string {
+	prefix, _, _ := strings.Cut(r.pattern, "*")
+	if encoded := strings.TrimPrefix(rawPath, prefix); strings.HasPrefix(encoded, "%2F") || strings.HasPrefix(encoded, "%2f") {
+		return strings.TrimPrefix(resource, "/")
+	}
+	return resource
 }
 
 // findRoute returns nil if no route matches. urlPath is matched as it is, never cleaned.

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"crypto/rand"
+	"encoding/hex"
 	"net/http"
 	"time"
 
@@ -30,14 +31,21 @@ func (c *call) getSessionID() uint64 {
 
 func createSession(c *call) *wire.Error {
 	var body struct {
-		Name    string `json:"name"`
-		LeaseMs uint32 `json:"lease_ms"`
+		Name    string  `json:"name"`
+		LeaseMs uint32  `json:"lease_ms"`
+		Nonce   *string `json:"nonce"`
 	}
 	if failure := c.decodeBody(&body, maxSmallBodyBytes); failure != nil {
 		return failure
 	}
 	create := &wire.CreateSession{Name: body.Name, LeaseMs: body.LeaseMs}
-	if c.id == nil {
+	if body.Nonce != nil {
+		var err error
+		if create.Nonce, err = hex.DecodeString(*body.Nonce); err != nil || len(create.Nonce) != wire.SessionNonceBytes {
+			return newInvalidError("field nonce is %.100q, expected %d hexadecimal digits", *body.Nonce, hex.EncodedLen(wire.SessionNonceBytes))
+		}
+		c.isIdempotent = true
+	} else if c.id == nil {
 		create.Nonce = make([]byte, wire.SessionNonceBytes)
 		rand.Read(create.Nonce)
 	}
@@ -50,6 +58,9 @@ func createSession(c *call) *wire.Error {
 		// The stored lease began with an earlier copy of the request, but the client counts from the
 		// send time of this one. A session that has ended since is valid for 0 ms.
 		leaseMs, failure = c.renewLease(sessionID)
+		if failure.GetCode() == wire.Code_PERMISSION_DENIED {
+			return wire.NewError(wire.Code_REQUEST_ID_REUSED, "the request ID was already used with a different session secret")
+		}
 		if failure != nil && failure.GetCode() != wire.Code_SESSION_EXPIRED {
 			return wire.NewError(wire.Code_OUTCOME_UNKNOWN, "session %d was created but could not be renewed: %s", sessionID, failure.GetMessage())
 		}
@@ -76,6 +87,9 @@ func renewSession(c *call) *wire.Error {
 func (c *call) renewLease(sessionID uint64) (leaseMs uint32, failure *wire.Error) {
 	renew := &wire.RenewSessions{SessionIds: []uint64{sessionID}}
 	response, failure := c.execute(&wire.Request{Operation: &wire.Request_RenewSessions{RenewSessions: renew}})
+	if len(response.GetRenew().GetDeniedSessionIds()) > 0 {
+		return 0, wire.NewError(wire.Code_PERMISSION_DENIED, "header %s is not the secret of session %d", headerSessionSecret, sessionID)
+	}
 	if len(response.GetRenew().GetEndedSessionIds()) > 0 {
 		return 0, wire.NewError(wire.Code_SESSION_EXPIRED, "session %d has ended or was revoked; stop using its locks and create a new session", sessionID)
 	}

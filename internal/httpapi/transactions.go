@@ -26,11 +26,12 @@ type conditionBody struct {
 }
 
 type operationBody struct {
-	Type               string  `json:"type"`
-	Path               string  `json:"path"`
-	Content            *string `json:"content"`
-	ContentBase64      *string `json:"content_base64"`
-	EphemeralSessionID *string `json:"ephemeral_session_id"`
+	Type                   string  `json:"type"`
+	Path                   string  `json:"path"`
+	Content                *string `json:"content"`
+	ContentBase64          *string `json:"content_base64"`
+	EphemeralSessionID     *string `json:"ephemeral_session_id"`
+	EphemeralSessionSecret string  `json:"ephemeral_session_secret"`
 }
 
 func commitTransaction(c *call) *wire.Error {
@@ -114,7 +115,7 @@ func (b *operationBody) buildMessage() (*wire.FileOperation, *wire.Error) {
 	case "put":
 		return b.convertPut()
 	case "delete":
-		if b.Content != nil || b.ContentBase64 != nil || b.EphemeralSessionID != nil {
+		if b.Content != nil || b.ContentBase64 != nil || b.EphemeralSessionID != nil || b.EphemeralSessionSecret != "" {
 			return nil, newInvalidError(`type "delete" takes only the field path`)
 		}
 		return &wire.FileOperation{Kind: wire.FileOperation_DELETE, Path: b.Path}, nil
@@ -124,7 +125,7 @@ func (b *operationBody) buildMessage() (*wire.FileOperation, *wire.Error) {
 }
 
 func (b *operationBody) convertPut() (operation *wire.FileOperation, failure *wire.Error) {
-	operation = &wire.FileOperation{Kind: wire.FileOperation_PUT, Path: b.Path}
+	operation = &wire.FileOperation{Kind: wire.FileOperation_PUT, Path: b.Path, EphemeralSessionSecret: []byte(b.EphemeralSessionSecret)}
 	switch {
 	case (b.Content == nil) == (b.ContentBase64 == nil):
 		return nil, newInvalidError(`type "put" takes exactly one of the fields content and content_base64`)
