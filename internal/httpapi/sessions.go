@@ -58,9 +58,6 @@ func createSession(c *call) *wire.Error {
 		// The stored lease began with an earlier copy of the request, but the client counts from the
 		// send time of this one. A session that has ended since is valid for 0 ms.
 		leaseMs, failure = c.renewLease(sessionID)
-		if failure.GetCode() == wire.Code_PERMISSION_DENIED {
-			return wire.NewError(wire.Code_REQUEST_ID_REUSED, "the request ID was already used with a different session secret")
-		}
 		if failure != nil && failure.GetCode() != wire.Code_SESSION_EXPIRED {
 			return wire.NewError(wire.Code_OUTCOME_UNKNOWN, "session %d was created but could not be renewed: %s", sessionID, failure.GetMessage())
 		}

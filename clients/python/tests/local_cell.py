@@ -9,6 +9,7 @@ import ssl
 import subprocess
 import time
 from collections.abc import Callable, Iterator
+from http.client import HTTPConnection
 from pathlib import Path
 
 import lockcell
@@ -27,9 +28,9 @@ def wait_until(predicate: Callable[[], object]) -> None:
 class Replica:
     def __init__(self, name: str, resources: contextlib.ExitStack) -> None:
         self.name = name
-        self.peer_address = _reserve_address(resources)
-        self.client_address = _reserve_address(resources)
-        self.http_address = _reserve_address(resources)
+        self.peer_address = reserve_address(resources)
+        self.client_address = reserve_address(resources)
+        self.http_address = reserve_address(resources)
         self.command: list[str] = []
 
     def start(self) -> None:
@@ -47,7 +48,7 @@ class Replica:
         self._process.send_signal(signal.SIGCONT)
 
 
-def _reserve_address(resources: contextlib.ExitStack) -> str:
+def reserve_address(resources: contextlib.ExitStack) -> str:
     """A replica can listen on the port, and no other socket gets it while the replica is down."""
     reservation = resources.enter_context(socket.socket())
     reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
@@ -59,7 +60,7 @@ class LocalCell:
     """Three replicas. Closing `resources` stops them, after the clients from create_client()."""
 
     def __init__(self, binary: str, directory: Path, resources: contextlib.ExitStack, uses_tls: bool) -> None:
-        self._binary, self._directory, self._resources = binary, directory, resources
+        self._binary, self._directory, self.resources = binary, directory, resources
         self.replicas = [Replica(name, resources) for name in ("r1", "r2", "r3")]
         self.http_addresses = [replica.http_address for replica in self.replicas]
         self._client_flags = ["--endpoints=" + ",".join(replica.client_address for replica in self.replicas)]
@@ -79,15 +80,34 @@ class LocalCell:
             ]
             if uses_tls:
                 replica.command += self._issue_certificate(
-                    replica.name, "--role=replica", "--hosts=127.0.0.1"
+                    replica.name, "--role=replica", "--hosts=127.0.0.1,lockcell"
                 )
             replica.start()
             resources.callback(replica.kill)
         self._run("init", *self._client_flags).check_returncode()
 
-    def create_client(self, timeout: float = TIMEOUT_SECONDS, attempt_timeout: float = 2) -> lockcell.Client:
-        client = lockcell.Client(self.http_addresses, timeout=timeout, attempt_timeout=attempt_timeout)
-        return self._resources.enter_context(client)
+    def create_client(
+        self, timeout: float = TIMEOUT_SECONDS, attempt_timeout: float = 2, address: str | None = None
+    ) -> lockcell.Client:
+        client = lockcell.Client(
+            address or self.http_addresses, timeout=timeout, attempt_timeout=attempt_timeout
+        )
+        return self.resources.enter_context(client)
+
+    def run_command(self, *arguments: str) -> bytes:
+        result = self._run(*arguments, *self._client_flags)
+        result.check_returncode()
+        return result.stdout
+
+    def get_stored_bytes(self) -> int:
+        return int(json.loads(self.run_command("quota", "show", "--json"))["stored_bytes"])
+
+    def send_delete(self, target: str, headers: dict[str, str]) -> int:
+        """Return the HTTP status."""
+        connection = HTTPConnection(self.wait_for_primary().http_address, timeout=TIMEOUT_SECONDS)
+        with contextlib.closing(connection):
+            connection.request("DELETE", target, headers=headers)
+            return connection.getresponse().status
 
     def create_ssl_context(self, certificate_name: str | None) -> ssl.SSLContext:
         certificates = self._directory / "certs"

@@ -1,11 +1,13 @@
 import itertools
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from local_cell import TIMEOUT_SECONDS, LocalCell, wait_until
 
 import lockcell
+from lockcell._clock import read_clock
 
 
 def test_counter_and_watch_are_exact_during_failovers(cell: LocalCell, client: lockcell.Client) -> None:
@@ -68,14 +70,50 @@ def test_wait_moves_away_from_a_silent_replica(cell: LocalCell, client: lockcell
         assert client.check_sequencer("/lock", waiter.result(TIMEOUT_SECONDS).sequencer)
 
 
+def test_wait_and_watch_leave_a_silent_replica_that_renewals_do_not_use(
+    cell: LocalCell, client: lockcell.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("lockcell._session._POLL_SECONDS", 1.0)
+    monkeypatch.setattr("lockcell._watch._HEARTBEAT_INTERVAL_SECONDS", 1.0)
+    held = cell.create_client().create_session().acquire("/lock")
+    session, replica = client.create_session(), cell.get_current_replica(client)
+    with ThreadPoolExecutor() as executor, client:
+        waiter = executor.submit(session.acquire, "/lock")
+        wait_until(lambda: client.get_lock("/lock").waiters)
+        # This acknowledges the waiting acquire, so the wait outlasts its stored result.
+        session.acquire("/other").release()
+        with client.watch("/lock", locks=True) as watch:
+            event = executor.submit(watch.__next__)
+            # An idle connection that the replica has closed has the same effect.
+            client._transport.report_failure(client._transport._endpoints[0], ConnectionResetError())
+            replica.pause()
+            held.release()
+            assert event.result(TIMEOUT_SECONDS).type == "lock_released"
+        assert client.check_sequencer("/lock", waiter.result(TIMEOUT_SECONDS).sequencer)
+
+
+def test_short_lease_survives_a_silent_replica(cell: LocalCell, client: lockcell.Client) -> None:
+    primary = cell.wait_for_primary()
+    client._transport._endpoints.sort(key=lambda endpoint: endpoint.address == primary.http_address)
+    lock = client.create_session(lease=2).acquire("/lock")
+    cell.get_current_replica(client).pause()
+    time.sleep(3)
+    assert client.check_sequencer("/lock", lock.sequencer)
+
+
 def test_errors_say_whether_a_write_may_have_taken_effect(cell: LocalCell, client: lockcell.Client) -> None:
     writer = cell.create_client(timeout=1, attempt_timeout=0.1)
+    writer._writer._get_lease(read_clock() + TIMEOUT_SECONDS)
     # Without TLS, a client sends no data to a replica that has never answered. Each one must get a copy.
     for endpoint in writer._transport._endpoints:
         with endpoint.borrow_connection(TIMEOUT_SECONDS, wait=0):
             pass
     with cell.pause_all(), pytest.raises(lockcell.OutcomeUnknownError) as unknown:
         writer.put("/a", "once", if_absent=True)
+    # Neither a later request of the writer nor its close drops that result.
+    writer._transport.timeout = writer._transport.attempt_timeout = TIMEOUT_SECONDS
+    writer.put("/b", "")
+    writer.close()
     revision = client.put("/a", "once", if_absent=True, request_id=unknown.value.request_id)
     assert client.get("/a").revision == revision
 

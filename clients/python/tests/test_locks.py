@@ -61,15 +61,25 @@ def test_interrupted_acquire_leaves_no_claim(client: lockcell.Client) -> None:
 def test_unknown_outcomes_leave_no_claim(cell: LocalCell, client: lockcell.Client) -> None:
     session = cell.create_client(timeout=3).create_session(lease=60)
     held = session.acquire("/locks/held")
-    with client.watch("/locks/requested", locks=True) as watch:
-        with cell.pause_all():
-            with pytest.raises(lockcell.OutcomeUnknownError):
-                session.try_acquire("/locks/requested")
-            with pytest.raises(lockcell.OutcomeUnknownError):
-                held.release()
-        assert [next(watch).type, next(watch).type] == ["lock_acquired", "lock_released"]
+    with cell.pause_all():
+        with pytest.raises(lockcell.OutcomeUnknownError):
+            session.try_acquire("/locks/requested")
+        with pytest.raises(lockcell.OutcomeUnknownError):
+            held.release()
+    # This waits for the cancellation, and the cell would refuse it if the session still had a claim.
+    session.acquire("/locks/requested").release()
     wait_until(lambda: not client.get_lock("/locks/held").holders)
+    assert client.get_lock("/locks/requested") == lockcell.LockState([], [])
     assert session.state is SessionState.SAFE
+
+
+def test_reader_of_a_lock_cannot_release_it(cell: LocalCell, client: lockcell.Client) -> None:
+    lock = client.create_session().acquire("/lock")
+    [holder] = client.get_lock("/lock").holders
+    release = f"/v1/locks/lock?session_id={holder.session_id}&sequencer={holder.sequencer}"
+    for target in (release, f"/v1/sessions/{holder.session_id}"):
+        assert cell.send_delete(target, {}) == 403
+    assert client.check_sequencer("/lock", lock.sequencer)
 
 
 def test_session_survives_an_outage_longer_than_its_lease(cell: LocalCell, client: lockcell.Client) -> None:

@@ -1,11 +1,9 @@
 """The client of one cell."""
 
-import dataclasses
 import enum
 import os
 import ssl
-import threading
-import uuid
+import weakref
 from collections.abc import Callable, Iterator, Sequence
 from typing import Self
 
@@ -16,6 +14,7 @@ from ._session import Session
 from ._transaction import Transaction, encode_content
 from ._transport import Request, Transport, build_target
 from ._watch import Watch
+from ._writer import Writer
 
 # The HTTP addresses of `lockcell dev`.
 _DEFAULT_ENDPOINTS = tuple(f"127.0.0.1:{port}" for port in range(7501, 7506))
@@ -48,7 +47,8 @@ class Client:
             endpoints = os.environ.get("LOCKCELL_HTTP_ENDPOINTS") or _DEFAULT_ENDPOINTS
         addresses = endpoints.split(",") if isinstance(endpoints, str) else endpoints
         self._transport = Transport(addresses, ssl_context, timeout, attempt_timeout)
-        self._mutex = threading.Lock()
+        self._writer = Writer(self._transport)
+        weakref.finalize(self, self._writer.stop_renewals)
         self._sessions: set[Session] = set()
 
     def get(self, path: str) -> File:
@@ -75,6 +75,8 @@ class Client:
         session_id = ephemeral.id if ephemeral else None
         target = build_target("files", path, ephemeral_session_id=session_id, **_encode_fence(fence))
         headers = _encode_conditions(if_revision, if_absent)
+        if ephemeral:
+            headers["Lockcell-Ephemeral-Session-Secret"] = ephemeral.secret
         return self._mutate(Request("PUT", target, encode_content(path, content), headers), request_id)
 
     def delete(
@@ -141,23 +143,22 @@ class Client:
 
         `on_state_change` is called on another background thread.
         """
-        body = {"name": name, "lease_ms": round(lease * 1000)}
-        response = self._transport.send(Request("POST", "/v1/sessions", body, request_id=uuid.uuid4().hex))
-        session_lease = Lease(self._transport, response, on_state_change)
-        session = Session(self._transport, session_lease, self._remove_session)
-        with self._mutex:
-            self._sessions.add(session)
-        if self._transport.is_closed:
-            session.close()
+        session_lease = Lease(self._transport, name, lease, on_change=on_state_change)
+        session = Session(self._transport, session_lease, self._sessions.discard)
+        self._sessions.add(session)
         return session
 
     def close(self) -> None:
-        """Close all sessions, watches and connections. In a forked process this does nothing."""
+        """Close all sessions, watches and connections.
+
+        A signal handler may call this. In a forked process it does nothing.
+        """
         if self._transport.is_inherited:
             return
-        self._close_sessions()
+        for session in self._sessions.copy():
+            session.close()
+        self._writer.close()
         self._transport.close()
-        self._close_sessions()  # Those that other threads created meanwhile stop renewing.
 
     def __enter__(self) -> Self:
         return self
@@ -165,20 +166,8 @@ class Client:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _close_sessions(self) -> None:
-        with self._mutex:
-            sessions = list(self._sessions)
-        for session in sessions:
-            session.close()
-
-    def _remove_session(self, session: Session) -> None:
-        with self._mutex:
-            self._sessions.discard(session)
-
     def _mutate(self, request: Request, request_id: str | None) -> int:
-        request_id = uuid.uuid4().hex if request_id is None else request_id
-        response = self._transport.send(dataclasses.replace(request, request_id=request_id))
-        return int(response.parse_json()["revision"])
+        return int(self._writer.send(request, request_id).parse_json()["revision"])
 
 
 def _encode_fence(fence: Fence | _Default | None) -> dict[str, str]:

@@ -27,7 +27,7 @@ class Endpoint:
         self.address = url.netloc
         self._ssl_context = ssl_context
         self._is_scheme_confirmed = ssl_context is not None
-        self._mutex = threading.Lock()
+        self._mutex = threading.RLock()
         self._idle_connections: list[HTTPConnection] = []
         self._waiting_sockets: set[socket.socket] = set()
         self._is_closed = False
@@ -38,31 +38,33 @@ class Endpoint:
 
         Reads may take `wait` seconds more than `timeout`; interrupt_waits() ends such reads early.
         """
-        with self._mutex:
-            connection = self._idle_connections.pop() if self._idle_connections else None
-        connection = connection or self._connect(timeout)
+        connection = self._take_idle_connection() or self._connect(timeout)
         connection_socket = connection.sock
         is_reusable = False
         try:
             connection_socket.settimeout(timeout + wait)
             with self._mutex:
-                if self._is_closed:
-                    raise ConnectionAbortedError("the client is closed")
                 if wait > 0:
                     self._waiting_sockets.add(connection_socket)
+                if self._is_closed:
+                    raise ConnectionAbortedError("the client is closed")
             yield connection
             is_reusable = connection.sock is not None
         finally:
             with self._mutex:
                 self._waiting_sockets.discard(connection_socket)
-                if (
-                    is_reusable
-                    and not self._is_closed
-                    and len(self._idle_connections) < _MAX_IDLE_CONNECTIONS
-                ):
+                if is_reusable and len(self._idle_connections) < _MAX_IDLE_CONNECTIONS:
                     self._idle_connections.append(connection)
                 else:
                     connection.close()
+            if self._is_closed:
+                self.close_idle_connections()
+
+    def _take_idle_connection(self) -> HTTPConnection | None:
+        try:
+            return self._idle_connections.pop()
+        except IndexError:
+            return None
 
     def _connect(self, timeout: float) -> HTTPConnection:
         connection = (
@@ -89,9 +91,8 @@ class Endpoint:
         self._is_scheme_confirmed = True
 
     def close_idle_connections(self) -> None:
-        with self._mutex:
-            while self._idle_connections:
-                self._idle_connections.pop().close()
+        while connection := self._take_idle_connection():
+            connection.close()
 
     def interrupt_waits(self) -> None:
         """Make lock waits and watches on this replica fail, so that they move to another one."""

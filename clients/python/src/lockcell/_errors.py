@@ -16,10 +16,14 @@ class UnavailableError(LockcellError):
 
 
 class OutcomeUnknownError(LockcellError):
-    """The request may have taken effect, or may still. Retry it only with the same `request_id`."""
+    """The request may have taken effect, or may still. Retry it only with the same `request_id`.
+
+    If `is_final` is true, the cell no longer has the result and will execute no further copy.
+    """
 
     code = "outcome_unknown"
     request_id: str | None = None
+    is_final = False
 
 
 class RejectedError(LockcellError):

@@ -1,17 +1,21 @@
 """The client's view of a session lease, and its renewal in the background."""
 
+import contextlib
 import enum
 import logging
+import secrets
 import threading
 from collections.abc import Callable
 
 from ._clock import read_clock
 from ._errors import LockcellError, SessionExpiredError
+from ._request_ids import RequestNumbers, encode_secret
 from ._transport import Request, Response, Transport
 
 _GRACE_PERIOD_SECONDS = 45.0
 _RENEWALS_PER_LEASE = 3
-_RENEWAL_RETRY_DELAY_SECONDS = 0.2
+# A renewal that is unanswered for this fraction of the lease is also sent to the next replica.
+_HEDGE_DELAY_FRACTION = 1 / 12
 # Timed waits do not count time in suspend, so the clock is read at least this often.
 _MAX_WAIT_SECONDS = 1.0
 
@@ -28,13 +32,28 @@ class SessionState(enum.Enum):
 
 
 class Lease:
-    """Renews one session. Its state is a function of the clock, so it is correct right after a pause."""
+    """Creates and renews a session. Its state follows the clock, so it is correct right after a pause."""
 
     def __init__(
-        self, transport: Transport, creation: Response, on_change: Callable[[SessionState], None] | None
+        self,
+        transport: Transport,
+        name: str,
+        duration: float,
+        timeout: float | None = None,
+        on_change: Callable[[SessionState], None] | None = None,
     ) -> None:
+        secret = secrets.token_hex(16)
+        self._headers = encode_secret(secret)
+        body = {"name": name, "lease_ms": round(duration * 1000), "nonce": secrets.token_hex(16)}
+        creation = transport.send(Request("POST", "/v1/sessions", body, self._headers), timeout)
         self.session_id = int(creation.parse_json()["session_id"])
+        self.numbers = RequestNumbers(self.session_id, secret)
+        # At this time the state becomes EXPIRED.
+        self.renew_until = float("inf")
         self._transport = transport
+        self._hedge_delay = self._renewal_timeout = transport.attempt_timeout
+        self._has_warned = False
+        self._close_once = threading.Lock()
         self._changed = threading.Condition()
         self._final_state: SessionState | None = None
         self._deadline = self._next_renewal_at = creation.sent_at
@@ -51,7 +70,9 @@ class Lease:
             return SessionState.CLOSED
         with self._changed:
             now = read_clock()
-            if now >= self._deadline + _GRACE_PERIOD_SECONDS:
+            if self._transport.is_closed:
+                self.end(SessionState.CLOSED)
+            elif now >= min(self._deadline + _GRACE_PERIOD_SECONDS, self.renew_until):
                 self.end(SessionState.EXPIRED)
             return self._final_state or (SessionState.SAFE if now < self._deadline else SessionState.JEOPARDY)
 
@@ -71,8 +92,17 @@ class Lease:
     def end(self, state: SessionState) -> None:
         """Enter a final state and stop renewing, unless the lease has ended already."""
         with self._changed:
-            self._final_state = self._final_state or state
-            self._changed.notify_all()
+            if self._final_state is None:
+                self._final_state = state
+                self._changed.notify_all()
+
+    def close(self, timeout: float | None = None) -> None:
+        """End the session in the cell too. If that fails within `timeout`, the session expires instead."""
+        self.end(SessionState.CLOSED)
+        if self._close_once.acquire(blocking=False):
+            with contextlib.suppress(LockcellError):
+                request = Request("DELETE", f"/v1/sessions/{self.session_id}", headers=self._headers)
+                self._transport.send(request, timeout)
 
     def wait_until(self, predicate: Callable[[], bool], deadline: float = float("inf")) -> bool:
         """Return whether `predicate`, a function of the state, became true before `deadline`."""
@@ -89,22 +119,39 @@ class Lease:
     def _extend(self, response: Response) -> None:
         validity = response.parse_json()["valid_for_ms"] / 1000
         with self._changed:
-            if not self.has_ended():
+            if not self.has_ended() and response.sent_at + validity > self._deadline:
+                self._has_warned = False
                 self._deadline = response.sent_at + validity
                 self._next_renewal_at = response.sent_at + validity / _RENEWALS_PER_LEASE
+                self._renewal_timeout = min(validity, self._transport.attempt_timeout)
+                self._hedge_delay = min(validity * _HEDGE_DELAY_FRACTION, self._renewal_timeout)
                 self._changed.notify_all()
 
     def _run_renewals(self) -> None:
-        renewal = Request("POST", f"/v1/sessions/{self.session_id}/renew")
+        """Hedge each renewal: a shorter timeout would fail all renewals on a slow link."""
+
+        def is_settled() -> bool:
+            return self.has_ended() or self._deadline > previous_deadline
+
         while not self.wait_until(self.has_ended, self._next_renewal_at):
+            previous_deadline, endpoint = self._deadline, self._transport.get_current_endpoint()
             try:
-                self._extend(self._transport.send(renewal))
-            except SessionExpiredError:
-                self.end(SessionState.EXPIRED)
-            except LockcellError as error:
-                if not self.has_ended():
-                    logger.warning("renewal of session %d failed: %s", self.session_id, error)
-                self._next_renewal_at = read_clock() + _RENEWAL_RETRY_DELAY_SECONDS
+                threading.Thread(target=self._send_renewal, name="lockcell-renewal-copy", daemon=True).start()
+            except RuntimeError:  # The process is at its thread limit, or its main thread has returned.
+                self._send_renewal()
+            if not self.wait_until(is_settled, read_clock() + self._hedge_delay):
+                self._transport.demote_endpoint(endpoint)
+
+    def _send_renewal(self) -> None:
+        renewal = Request("POST", f"/v1/sessions/{self.session_id}/renew", headers=self._headers)
+        try:
+            self._extend(self._transport.send(renewal, self._renewal_timeout))
+        except SessionExpiredError:
+            self.end(SessionState.EXPIRED)
+        except LockcellError as error:
+            if not (self.has_ended() or self._has_warned) and read_clock() >= self._next_renewal_at:
+                self._has_warned = True
+                logger.warning("renewal of session %d failed: %s", self.session_id, error)
 
     def _report_changes(self, on_change: Callable[[SessionState], None]) -> None:
         state = SessionState.SAFE

@@ -1,9 +1,7 @@
 """Sessions and locks."""
 
 import contextlib
-import dataclasses
 import threading
-import uuid
 from collections.abc import Callable
 from typing import Self
 
@@ -14,13 +12,16 @@ from ._errors import (
     LockHeldError,
     OutcomeUnknownError,
     RejectedError,
+    SessionExpiredError,
     UnavailableError,
 )
 from ._lease import Lease, SessionState
-from ._transport import Request, Transport, build_target
+from ._models import Json
+from ._request_ids import NumberedId
+from ._transport import Request, Response, Transport, build_target
 
-# The limit of wait_ms. A longer wait joins the queue again after this time.
-_MAX_WAIT_SECONDS = 24 * 3600
+# A wait is a series of polls of this length, so that a silent replica is noticed and no proxy times out.
+_POLL_SECONDS = 5.0
 
 
 class Session:
@@ -38,11 +39,15 @@ class Session:
         self._claimed_paths: set[str] = set()
         # The locks that the session may hold or await although no caller does. They are being released.
         self._abandoned_paths: set[str] = set()
-        self._is_closed = False
 
     @property
     def id(self) -> int:
         return self._lease.session_id
+
+    @property
+    def secret(self) -> str:
+        """The header Lockcell-Session-Secret, which every HTTP request that uses the session needs."""
+        return self._lease.numbers.secret
 
     @property
     def state(self) -> SessionState:
@@ -71,22 +76,10 @@ class Session:
             "value": value,
             "lock_delay_ms": round(lock_delay * 1000),
         }
-        target = build_target("locks", path)
+        target = build_target("locks" if timeout == 0 else "lock-queue", path)
         deadline = read_clock() + (float("inf") if timeout is None else timeout)
-        while True:
-            wait_deadline = min(deadline, read_clock() + _MAX_WAIT_SECONDS)
-            request = Request(
-                "POST",
-                target,
-                body,
-                request_id=uuid.uuid4().hex,
-                wait_deadline=None if timeout == 0 else wait_deadline,
-            )
-            try:
-                return self._request_grant(path, request)
-            except LockHeldError:
-                if wait_deadline == deadline:
-                    raise
+        self._add_claim(path)
+        return self._request_grant(path, target, body, deadline)
 
     def try_acquire(
         self, path: str, *, shared: bool = False, value: str = "", lock_delay: float = 0
@@ -104,13 +97,8 @@ class Session:
         """
         if self._transport.is_inherited:
             return
-        self._lease.end(SessionState.CLOSED)
-        with self._claims_changed:
-            was_closed, self._is_closed = self._is_closed, True
-        if not was_closed:
-            self._on_close(self)
-            with contextlib.suppress(LockcellError):
-                self._transport.send(Request("DELETE", f"/v1/sessions/{self.id}"))
+        self._on_close(self)
+        self._lease.close()
 
     def __enter__(self) -> Self:
         return self
@@ -118,27 +106,57 @@ class Session:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _request_grant(self, path: str, request: Request) -> "Lock":
-        self._add_claim(path)
+    def _request_grant(self, path: str, target: str, body: Json, deadline: float) -> "Lock":
+        acquire_id, has_claim = self._lease.numbers.allocate_id(), False
         try:
-            sequencer = int(self._transport.send(request).parse_json()["sequencer"])
+            with acquire_id:
+                response = self._send(Request("POST", target, body, request_id=acquire_id))
+            has_claim = True
+            sequencer = (
+                _parse_sequencer(response)
+                or self._poll_queue(path, deadline)
+                or self._leave_queue(path, acquire_id, release=False)
+            )
+            if not sequencer:
+                has_claim = False
+                raise LockHeldError(f"lock {path!r} was not granted before the timeout")
             lock = Lock(path, sequencer, self._lease, lambda: self._release(path, sequencer))
             # The reply may have been delayed past the lease, and the caller is about to use the lock.
             lock.wait_until_valid()
-        except (RejectedError, UnavailableError):
-            self._remove_claim(path)
-            raise
-        except BaseException:
-            self._abandon_claim(path, lambda: self._undo_acquire(path, request))
+        except BaseException as error:
+            if has_claim or not isinstance(error, RejectedError | UnavailableError):
+                self._abandon_claim(path, lambda: self._leave_queue(path, acquire_id, release=True))
+            else:
+                self._remove_claim(path)
             raise
         return lock
 
-    def _undo_acquire(self, path: str, request: Request) -> None:
-        """Learn the outcome of `request` from a copy that does not wait, and release any grant."""
-        if request.wait_deadline is not None:
-            request = dataclasses.replace(request, wait_deadline=0)
-        sequencer = int(self._transport.send(request).parse_json()["sequencer"])
-        self._send_release(path, sequencer)
+    def _poll_queue(self, path: str, deadline: float) -> int:
+        """Return the sequencer of the grant, or 0 at `deadline`."""
+        target = build_target("lock-queue", path, session_id=self.id)
+        while (now := read_clock()) < deadline:
+            # The session keeps its position during an outage, for as long as it lives.
+            with contextlib.suppress(UnavailableError):
+                poll = Request("GET", target, wait_deadline=min(deadline, now + _POLL_SECONDS))
+                if sequencer := _parse_sequencer(self._send(poll, self._transport.attempt_timeout)):
+                    return sequencer
+        return 0
+
+    def _leave_queue(self, path: str, acquire_id: NumberedId, *, release: bool) -> int:
+        """Undo or prevent an acquire. Without `release`, keep a grant and return its sequencer."""
+        target = build_target(
+            "lock-queue", path, session_id=self.id, acquire_number=acquire_id.number, release=release
+        )
+        with self._lease.numbers.allocate_id() as request_id:
+            return _parse_sequencer(self._send(Request("DELETE", target, request_id=request_id)))
+
+    def _send(self, request: Request, timeout: float | None = None) -> Response:
+        self._lease.check_not_ended()
+        try:
+            return self._transport.send(request, timeout)
+        except SessionExpiredError:
+            self._lease.end(SessionState.EXPIRED)
+            raise
 
     def _release(self, path: str, sequencer: int) -> None:
         try:
@@ -153,9 +171,9 @@ class Session:
         self._remove_claim(path)
 
     def _send_release(self, path: str, sequencer: int) -> None:
-        self._lease.check_not_ended()
         target = build_target("locks", path, session_id=self.id, sequencer=sequencer)
-        self._transport.send(Request("DELETE", target, request_id=uuid.uuid4().hex))
+        with self._lease.numbers.allocate_id() as request_id:
+            self._send(Request("DELETE", target, request_id=request_id))
 
     def _add_claim(self, path: str) -> None:
         """Reserve `path` for one caller. Two would share one grant, and one could release the other's."""
@@ -175,7 +193,7 @@ class Session:
             self._abandoned_paths.discard(path)
             self._claims_changed.notify_all()
 
-    def _abandon_claim(self, path: str, undo: Callable[[], None]) -> None:
+    def _abandon_claim(self, path: str, undo: Callable[[], object]) -> None:
         """Repeat `undo` in the background. Otherwise the renewals would keep the lock held forever."""
 
         def retry_undo() -> None:
@@ -194,6 +212,11 @@ class Session:
         threading.Thread(target=retry_undo, name="lockcell-release", daemon=True).start()
 
 
+def _parse_sequencer(response: Response) -> int:
+    """Return 0 if `response` has no grant."""
+    return int(response.parse_json()["sequencer"]) if response.body else 0
+
+
 class Lock:
     """One grant of a lock, from Session.acquire(). As a context manager it releases itself.
 
@@ -206,13 +229,12 @@ class Lock:
         self.sequencer = sequencer
         self._lease = lease
         self._send_release = send_release
-        self._mutex = threading.Lock()
-        self._is_released = False
+        self._release_once = threading.Lock()
 
     @property
     def valid_for(self) -> float:
         """Seconds for which no other session can be granted the lock, even if all renewals fail."""
-        return 0.0 if self._is_released else self._lease.get_remaining_seconds()
+        return 0.0 if self._release_once.locked() else self._lease.get_remaining_seconds()
 
     @property
     def is_valid(self) -> bool:
@@ -232,9 +254,7 @@ class Lock:
         SessionExpiredError says that the lock was lost earlier. After UnavailableError or
         OutcomeUnknownError the release continues in the background.
         """
-        with self._mutex:
-            was_released, self._is_released = self._is_released, True
-        if not was_released:
+        if self._release_once.acquire(blocking=False):
             self._send_release()
 
     def __enter__(self) -> Self:

@@ -52,6 +52,7 @@ class Transaction:
         operation = {"type": "put", "path": path, "content_base64": base64.b64encode(encoded).decode()}
         if ephemeral:
             operation["ephemeral_session_id"] = str(ephemeral.id)
+            operation["ephemeral_session_secret"] = ephemeral.secret
         self._operations.append(operation)
         return self
 

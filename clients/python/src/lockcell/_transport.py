@@ -1,10 +1,16 @@
-"""Retries and endpoint failover."""
+"""Retries and endpoint failover.
 
+A signal handler can call close() between any two bytecodes of the main thread. Every mutex in this package
+is therefore reentrant or acquired without blocking, and closing never waits for another thread.
+"""
+
+import functools
 import json
 import os
 import random
 import ssl
 import threading
+import time
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from http import HTTPStatus
@@ -17,18 +23,25 @@ from ._endpoint import Endpoint
 from ._errors import (
     InvalidArgumentError,
     OutcomeUnknownError,
+    PermissionDeniedError,
+    QuotaExceededError,
     RejectedError,
+    SessionExpiredError,
+    TooLargeError,
     UnauthenticatedError,
     UnavailableError,
     parse_error,
 )
 from ._models import Json
+from ._request_ids import KeyedId, NumberedId
 
 _MIN_BACKOFF_SECONDS = 0.02
 _MAX_BACKOFF_SECONDS = 1.0
 _MIN_ATTEMPT_TIMEOUT_SECONDS = 0.05
 
 RETRYABLE_ERRORS = (OSError, HTTPException, UnavailableError, OutcomeUnknownError)
+# These can precede deduplication, so another copy of the request may have had a different result.
+_SINGLE_COPY_ERRORS = (UnavailableError, UnauthenticatedError, PermissionDeniedError, QuotaExceededError)
 
 _Result = TypeVar("_Result")
 
@@ -39,8 +52,8 @@ class Request:
     target: str
     body: bytes | Json | None = None
     headers: Mapping[str, str] = field(default_factory=dict)
-    # The Idempotency-Key of every copy. Only reads and renewals have none.
-    request_id: str | None = None
+    # Reads have none, nor do the creation, renewal and close of a session, which are idempotent.
+    request_id: KeyedId | NumberedId | None = None
     # Until this time the request may wait for a lock. Each copy sends the remainder as wait_ms.
     wait_deadline: float | None = None
 
@@ -57,6 +70,16 @@ class Response:
         return body
 
 
+@dataclass
+class Copies:
+    """What is known about all copies of one request."""
+
+    # A copy has ended without proof that it had no effect.
+    is_in_doubt: bool = False
+    # The last response was the stored result of the request.
+    is_deduplicated: bool = False
+
+
 def build_target(route: str, path: str, **parameters: str | int | None) -> str:
     """Return the URL of the file or lock at `path`, without the parameters that are None."""
     if not path.startswith("/"):
@@ -67,11 +90,13 @@ def build_target(route: str, path: str, **parameters: str | int | None) -> str:
 
 def check_status(status: int, body: bytes) -> None:
     """Raise the error in a response, if any."""
-    if status == HTTPStatus.OK:
+    if status in (HTTPStatus.OK, HTTPStatus.NO_CONTENT):
         return
     try:
         error = parse_error(json.loads(body))
     except (ValueError, KeyError, TypeError):
+        if status == HTTPStatus.REQUEST_ENTITY_TOO_LARGE:
+            raise TooLargeError("a proxy refused the request body with HTTP status 413") from None
         # A proxy's error page does not say whether the replica executed the request.
         raise HTTPException(f"HTTP status {status}: {body[:200]!r}") from None
     raise error
@@ -92,11 +117,11 @@ class Transport:
         if timeout <= 0 or attempt_timeout <= 0:
             raise ValueError(f"timeout ({timeout}) and attempt_timeout ({attempt_timeout}) must be positive")
         self.timeout = timeout
-        self._attempt_timeout = attempt_timeout
+        self.attempt_timeout = attempt_timeout
         self._endpoints = [Endpoint(address.strip(), ssl_context) for address in addresses]
         random.shuffle(self._endpoints)
-        self._mutex = threading.Lock()
-        self._closed = threading.Event()
+        self._mutex = threading.RLock()
+        self.is_closed = False
         self._process_id = os.getpid()
 
     @property
@@ -108,47 +133,23 @@ class Transport:
         if self.is_inherited:
             raise RejectedError(f"this client belongs to process {self._process_id}; create one after a fork")
 
-    @property
-    def is_closed(self) -> bool:
-        return self._closed.is_set()
-
     def close(self) -> None:
-        self._closed.set()
+        self.is_closed = True
         for endpoint in self._endpoints:
             endpoint.close()
 
-    def send(self, request: Request, timeout: float | None = None) -> Response:
+    def send(self, request: Request, timeout: float | None = None, copies: Copies | None = None) -> Response:
         """Send copies of `request` until one is answered or `timeout` has passed."""
-        may_have_executed = False
-
-        def send_copy(endpoint: Endpoint, attempt_timeout: float) -> Response:
-            nonlocal may_have_executed
-            was_in_doubt, sent_at = may_have_executed, read_clock()
-            headers, body, wait = _encode_request(request)
-            try:
-                with endpoint.borrow_connection(attempt_timeout, wait) as connection:
-                    may_have_executed = True
-                    connection.request(request.method, request.target, body, headers)
-                    with connection.getresponse() as response:
-                        result = Response(response.headers, response.read(), sent_at)
-                check_status(response.status, result.body)
-            except Exception as error:
-                if isinstance(error, UnavailableError | UnauthenticatedError) or _is_certificate_failure(
-                    error
-                ):
-                    may_have_executed = was_in_doubt
-                raise
-            return result
-
-        deadline = max(read_clock(), request.wait_deadline or 0) + (timeout or self.timeout)
+        copies = copies or Copies()
+        deadline = max(read_clock(), request.wait_deadline or 0) + (
+            self.timeout if timeout is None else timeout
+        )
         try:
-            return self.retry(send_copy, deadline)
-        except (UnavailableError, UnauthenticatedError) as error:
-            if request.request_id is None or not may_have_executed:
+            return self.retry(functools.partial(_send_copy, request, copies), deadline)
+        except _SINGLE_COPY_ERRORS as error:
+            if request.request_id is None or not copies.is_in_doubt or copies.is_deduplicated:
                 raise
-            unknown = OutcomeUnknownError(f"request {request.request_id} may have taken effect: {error}")
-            unknown.request_id = request.request_id
-            raise unknown from error
+            raise OutcomeUnknownError(f"the request may have taken effect: {error}") from error
 
     def retry(self, attempt: Callable[[Endpoint, float], _Result], deadline: float) -> _Result:
         """Call `attempt` with one endpoint after another, with a backoff after each full round."""
@@ -163,8 +164,8 @@ class Transport:
                     raise UnavailableError("the client is closed")
                 if remaining <= 0:
                     raise UnavailableError(f"no replica served the request before the timeout: {description}")
-                endpoint = self._endpoints[0]
-                timeout = min(self._attempt_timeout, max(remaining, _MIN_ATTEMPT_TIMEOUT_SECONDS))
+                endpoint = self.get_current_endpoint()
+                timeout = min(self.attempt_timeout, max(remaining, _MIN_ATTEMPT_TIMEOUT_SECONDS))
                 try:
                     return attempt(endpoint, timeout)
                 except RETRYABLE_ERRORS as error:
@@ -173,33 +174,64 @@ class Transport:
                     self.report_failure(endpoint, error)
             if certificate_failures == len(self._endpoints):
                 raise UnauthenticatedError(description)
-            self._closed.wait(min(random.uniform(backoff / 2, backoff), deadline - read_clock()))
+            time.sleep(max(0, min(random.uniform(backoff / 2, backoff), deadline - read_clock())))
             backoff = min(2 * backoff, _MAX_BACKOFF_SECONDS)
 
-    def report_failure(self, endpoint: Endpoint, error: Exception) -> None:
+    def get_current_endpoint(self) -> Endpoint:
+        return self._endpoints[0]
+
+    def demote_endpoint(self, endpoint: Endpoint) -> None:
         """Make `endpoint` the last choice."""
         with self._mutex:
             self._endpoints = [*(other for other in self._endpoints if other is not endpoint), endpoint]
+
+    def report_failure(self, endpoint: Endpoint, error: Exception) -> None:
+        self.demote_endpoint(endpoint)
         if isinstance(error, OSError | HTTPException):
             endpoint.close_idle_connections()
         if isinstance(error, TimeoutError):
             endpoint.interrupt_waits()
 
 
-def _encode_request(request: Request) -> tuple[dict[str, bytes], bytes | None, float]:
-    """Return the headers and body of the next copy, and how long the replica may keep it waiting."""
-    headers = {name: value.encode() for name, value in request.headers.items()}
-    if request.request_id is not None:
-        headers["Idempotency-Key"] = request.request_id.encode()
-    if not isinstance(request.body, dict):
-        return headers, request.body, 0
-    headers["Content-Type"] = b"application/json"
-    body, wait_ms = request.body, 0
+def _send_copy(request: Request, copies: Copies, endpoint: Endpoint, timeout: float) -> Response:
+    was_in_doubt, sent_at = copies.is_in_doubt, read_clock()
+    target, wait_ms = request.target, 0
     if request.wait_deadline is not None:
-        # With wait_ms 0 the copy would be a different request: a try instead of a wait.
-        wait_ms = max(1, round((request.wait_deadline - read_clock()) * 1000))
-        body = {**body, "wait_ms": wait_ms}
-    return headers, json.dumps(body, ensure_ascii=False).encode(), wait_ms / 1000
+        wait_ms = max(1, round((request.wait_deadline - sent_at) * 1000))
+        target += f"&wait_ms={wait_ms}"
+    headers, body = _encode_request(request)
+    try:
+        with endpoint.borrow_connection(timeout, wait_ms / 1000) as connection:
+            copies.is_in_doubt = True
+            connection.request(request.method, target, body, headers)
+            with connection.getresponse() as response:
+                result = Response(response.headers, response.read(), sent_at)
+    except ssl.SSLError as error:
+        if _is_certificate_failure(error):
+            copies.is_in_doubt = was_in_doubt
+        raise
+    copies.is_deduplicated = "Lockcell-Deduplicated" in result.headers
+    try:
+        check_status(response.status, result.body)
+    except (UnavailableError, SessionExpiredError):
+        # Only a proxy adds these headers, and it may have sent this copy to another replica first.
+        copies.is_in_doubt = was_in_doubt or "Server" in result.headers or "Via" in result.headers
+        raise
+    except RejectedError:
+        copies.is_in_doubt = was_in_doubt
+        raise
+    return result
+
+
+def _encode_request(request: Request) -> tuple[dict[str, bytes], bytes | None]:
+    """Return the headers and body of the next copy."""
+    headers, body = dict(request.headers), request.body
+    if request.request_id:
+        headers |= request.request_id.get_headers()
+    if isinstance(body, dict):
+        headers["Content-Type"] = "application/json"
+        body = json.dumps(body, ensure_ascii=False).encode()
+    return {name: value.encode() for name, value in headers.items()}, body
 
 
 def _is_certificate_failure(error: Exception) -> bool:

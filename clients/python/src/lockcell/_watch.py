@@ -33,7 +33,7 @@ class Watch:
 
     When a replica fails, the watch resumes on another one, and no event is lost or repeated. If none
     answers within the client's timeout, next() raises UnavailableError and can be called again. One
-    thread may iterate while another calls close().
+    thread may iterate while another, or a signal handler, calls close().
     """
 
     def __init__(
@@ -46,7 +46,7 @@ class Watch:
         self._last_event_id: str | None = None
         self._events: deque[Event] = deque()
         self._stream: _Stream | None = None
-        self._reader_mutex = threading.RLock()
+        self._reader_mutex = threading.Lock()
         self._is_closed = False
         # The first block has the starting cursor, so every change after this constructor is reported.
         self._transport.retry(self._open_stream, read_clock() + transport.timeout)
@@ -56,17 +56,19 @@ class Watch:
 
     def __next__(self) -> Event:
         self._transport.check_not_inherited()
-        with self._reader_mutex:
-            while not self._has_ended():
-                if self._events:
-                    return self._events.popleft()
-                try:
+        try:
+            with self._reader_mutex:
+                while not self._has_ended():
+                    if self._events:
+                        return self._events.popleft()
                     self._receive()
-                except UnavailableError:
-                    if not self._has_ended():
-                        raise
-            self._close_stream()
-            raise StopIteration
+        except UnavailableError:
+            if not self._has_ended():
+                raise
+        finally:
+            if self._has_ended():
+                self.close()
+        raise StopIteration
 
     def close(self) -> None:
         """End the iteration."""
@@ -75,8 +77,12 @@ class Watch:
         self._is_closed = True
         if stream := self._stream:
             interrupt_socket(stream.connection_socket)
-        with self._reader_mutex:
-            self._close_stream()
+        # A call of next() in progress, which a signal handler may have interrupted, closes the stream itself.
+        if self._reader_mutex.acquire(blocking=False):
+            try:
+                self._close_stream()
+            finally:
+                self._reader_mutex.release()
 
     def __enter__(self) -> Self:
         return self

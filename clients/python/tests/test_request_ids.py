@@ -1,0 +1,96 @@
+import contextlib
+import gc
+import json
+import threading
+from collections.abc import Iterator
+from http.server import BaseHTTPRequestHandler, HTTPServer
+
+import pytest
+from local_cell import LocalCell, wait_until
+
+import lockcell
+
+
+def test_mutations_leave_no_stored_bytes(cell: LocalCell, client: lockcell.Client) -> None:
+    with cell.create_client().create_session() as session, session.acquire("/lock") as lock:
+        client.put("/a", "content", fence=lock, ephemeral=session)
+        client.commit(lockcell.Transaction().put("/b", "content", ephemeral=session))
+        client.delete("/a")
+        with pytest.raises(lockcell.LockHeldError):
+            client.create_session().acquire("/lock", timeout=0.01)
+    with pytest.raises(lockcell.SessionExpiredError):
+        client.put("/a", "content", ephemeral=session)
+    assert cell.get_stored_bytes() == 0
+
+
+def test_space_can_be_freed_over_the_quotas(cell: LocalCell, client: lockcell.Client) -> None:
+    for path in ("/a", "/b", "/c"):
+        client.put(path, b"x" * 10_000)
+    cell.run_command("quota", "set", "--max-stored-bytes=1000")
+    cleaner = cell.create_client()
+    with pytest.raises(lockcell.QuotaExceededError):
+        cleaner.put("/d", "")
+    with cleaner.create_session().acquire("/lock") as lock:
+        cleaner.put("/a", "shorter", fence=lock)
+        cleaner.delete("/b", fence=lock)
+    cell.run_command("quota", "set", "--max-sessions=1")
+    cell.create_client().delete("/c")
+    cleaner.put("/d", "")
+
+
+def test_write_replaces_an_internal_session_that_the_cell_has_ended(
+    cell: LocalCell, client: lockcell.Client
+) -> None:
+    client.put("/a", "first")
+    lease = client._writer._lease
+    assert lease
+    session_id, secret = lease.session_id, lease.numbers.secret
+    assert cell.send_delete(f"/v1/sessions/{session_id}", {"Lockcell-Session-Secret": secret}) == 200
+    client.put("/a", "second")
+
+    request_id = f"lockcell-session:{session_id}:1:{secret}"
+    with pytest.raises(lockcell.OutcomeUnknownError) as unknown:
+        client.put("/a", "first", request_id=request_id)
+    assert (unknown.value.is_final, unknown.value.request_id) == (True, request_id)
+    assert client.get("/a").content == b"second"
+
+
+def test_unreferenced_client_stops_renewing(cell: LocalCell) -> None:
+    client = lockcell.Client(cell.http_addresses)
+    with contextlib.closing(client._transport):
+        client.put("/a", "")
+        lease = client._writer._lease
+        assert lease
+        del client
+        gc.collect()
+        wait_until(lease.has_ended)
+
+
+@contextlib.contextmanager
+def serve_unavailable(headers: dict[str, str]) -> Iterator[str]:
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self.send_response_only(503)
+            for name, value in headers.items():
+                self.send_header(name, value)
+            self.end_headers()
+            self.wfile.write(json.dumps({"code": "unavailable", "message": "no primary"}).encode())
+
+        def do_DELETE(self) -> None:
+            self.do_GET()
+
+    with HTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        try:
+            yield f"127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
+def test_refusal_through_a_proxy_does_not_prove_that_nothing_was_executed() -> None:
+    with (
+        serve_unavailable({"Server": "nginx"}) as address,
+        lockcell.Client(address, timeout=1) as client,
+        pytest.raises(lockcell.OutcomeUnknownError),
+    ):
+        client.delete("/a", request_id="key")
