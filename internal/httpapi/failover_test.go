@@ -25,13 +25,16 @@ func TestReplicaWithoutMajorityAnswersNothing(t *testing.T) {
 	t.Parallel()
 	cell, api := startCell(t)
 	require.Equal(t, "primary", api.send("GET /v1/members", "").getField("role"))
-	api = connectToReplica(t, cell.WaitForPrimary())
+	survivor := cell.WaitForPrimary()
+	api = connectToReplica(t, survivor)
 	api.send("GET /readyz", "").requireSuccess()
 	api.send("PUT /v1/files/a", "").requireSuccess()
 	require.Contains(t, string(api.send("GET /metrics", "").requireSuccess().body), "lockcell_")
 	events := api.openWatch("/a")
-	for _, backup := range cell.WaitForBackups() {
-		require.NoError(t, backup.Kill())
+	for _, replica := range cell.Replicas {
+		if replica != survivor {
+			require.NoError(t, replica.Kill())
+		}
 	}
 
 	end := events.readEvent()

@@ -24,7 +24,7 @@ type route struct {
 
 var (
 	pageParameters    = []string{"page_token", "page_size"}
-	mutationHeaders   = []string{headerIdempotencyKey, headerRequestID}
+	mutationHeaders   = []string{headerIdempotencyKey, headerRequestID, headerSessionSecret}
 	fileReadHeaders   = []string{headerIfMatch, headerIfNoneMatch}
 	fileChangeHeaders = slices.Concat(mutationHeaders, fileReadHeaders)
 	fileWriteHeaders  = slices.Concat(fileChangeHeaders, []string{headerEphemeralSessionSecret})

@@ -70,11 +70,10 @@ def test_wait_moves_away_from_a_silent_replica(cell: LocalCell, client: lockcell
         assert client.check_sequencer("/lock", waiter.result(TIMEOUT_SECONDS).sequencer)
 
 
-def test_wait_and_watch_leave_a_silent_replica_that_renewals_do_not_use(
+def test_wait_leaves_a_silent_replica_that_renewals_do_not_use(
     cell: LocalCell, client: lockcell.Client, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr("lockcell._session._POLL_SECONDS", 1.0)
-    monkeypatch.setattr("lockcell._watch._HEARTBEAT_INTERVAL_SECONDS", 1.0)
     held = cell.create_client().create_session().acquire("/lock")
     session, replica = client.create_session(), cell.get_current_replica(client)
     with ThreadPoolExecutor() as executor, client:
@@ -82,14 +81,21 @@ def test_wait_and_watch_leave_a_silent_replica_that_renewals_do_not_use(
         wait_until(lambda: client.get_lock("/lock").waiters)
         # This acknowledges the waiting acquire, so the wait outlasts its stored result.
         session.acquire("/other").release()
-        with client.watch("/lock", locks=True) as watch:
-            event = executor.submit(watch.__next__)
-            # An idle connection that the replica has closed has the same effect.
-            client._transport.report_failure(client._transport._endpoints[0], ConnectionResetError())
-            replica.pause()
-            held.release()
-            assert event.result(TIMEOUT_SECONDS).type == "lock_released"
+        # An idle connection that the replica has closed has the same effect.
+        client._transport.report_failure(client._transport._endpoints[0], ConnectionResetError())
+        replica.pause()
+        held.release()
         assert client.check_sequencer("/lock", waiter.result(TIMEOUT_SECONDS).sequencer)
+
+
+def test_watch_leaves_a_silent_replica(
+    cell: LocalCell, client: lockcell.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("lockcell._watch._HEARTBEAT_INTERVAL_SECONDS", 0.1)
+    with ThreadPoolExecutor() as executor, client.watch("/a") as watch:
+        event = executor.submit(watch.__next__)
+        cell.get_current_replica(client).pause()
+        assert cell.create_client().put("/a", "") == event.result(TIMEOUT_SECONDS).revision
 
 
 def test_short_lease_survives_a_silent_replica(cell: LocalCell, client: lockcell.Client) -> None:

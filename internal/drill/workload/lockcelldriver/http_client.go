@@ -3,11 +3,11 @@ package lockcelldriver
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"strconv"
@@ -29,11 +29,11 @@ const (
 	pinnedAttemptTimeout = 30 * time.Second
 	retryDelay           = 10 * time.Millisecond
 	maxRetryDelay        = 500 * time.Millisecond
-	maxIdleConnections   = 16
+	maxIdleConnections   = 8
 )
 
 // httpClient uses the HTTP API as a client in another language would: it repeats a request on the
-// next replica, under one Idempotency-Key, until it has a result.
+// next replica, under one request ID, until it has a result.
 type httpClient struct {
 	recorder
 	config    workload.ClientConfig
@@ -47,12 +47,18 @@ type httpClient struct {
 	endLifetime context.CancelFunc
 	background  sync.WaitGroup
 
+	// internalSession numbers the writes that no session of the task can. It is created on first use, by
+	// the goroutine that holds internalSessionSemaphore.
+	internalSession          *httpSession
+	internalSessionSemaphore chan struct{}
+	firstSession             atomic.Pointer[httpSession]
+
 	mutex    sync.Mutex
 	sessions []*httpSession
 }
 
 func newHTTPClient(config workload.ClientConfig, tlsConfig *tls.Config) *httpClient {
-	c := &httpClient{recorder: newRecorder(&config), config: config, scheme: "http://"}
+	c := &httpClient{recorder: newRecorder(&config), config: config, scheme: "http://", internalSessionSemaphore: make(chan struct{}, 1)}
 	if tlsConfig != nil {
 		c.scheme = "https://"
 	}
@@ -97,15 +103,12 @@ func (c *httpClient) execute(ctx context.Context, call httpCall) (*wire.Response
 	if call.record == nil {
 		call.record = c.recordCall
 	}
-	if call.request.Class() == wire.ClassMutation && call.request.GetRenewSessions() == nil {
-		call.request.Id = &wire.RequestId{Key: rand.Text()}
-		call.header.Set("Idempotency-Key", call.request.Id.Key)
-	}
+	hasOneEffect := call.request.Class() == wire.ClassMutation && call.request.GetRenewSessions() == nil
 
 	base := history.Record{Sent: clock.Now(), Value: call.counterValue}
 	for attempt := 0; clock.Sleep(ctx, min(time.Duration(attempt/2)*retryDelay, maxRetryDelay)) == nil; attempt++ {
 		replica, cursor := c.getReplica()
-		if call.request.GetId() == nil {
+		if !hasOneEffect {
 			// Each attempt of a read or a renewal takes effect by itself.
 			base.Sent = clock.Now()
 		}
@@ -113,6 +116,10 @@ func (c *httpClient) execute(ctx context.Context, call httpCall) (*wire.Response
 		base.Completed, base.Replica = clock.Now(), replica.Name
 		code := response.GetError().GetCode()
 		if err == nil && !code.IsRetryable() && code != wire.Code_OUTCOME_UNKNOWN {
+			if hasOneEffect && attempt > 0 && mayDifferBetweenCopies(response) {
+				call.record(base, call.request, nil)
+				base.Flags = history.FlagDiscarded
+			}
 			call.record(base, call.request, response)
 			if response.GetError() != nil {
 				err = convertError(code, fmt.Errorf("%s %s: %s: %s", call.method, call.target, code.Name(), response.GetError().GetMessage()))
@@ -124,7 +131,7 @@ func (c *httpClient) execute(ctx context.Context, call httpCall) (*wire.Response
 			discarded.Flags = history.FlagDiscarded
 			c.recordCall(discarded, call.request, response)
 		}
-		c.replicaCursor.CompareAndSwap(cursor, cursor+1)
+		c.leaveReplica(cursor)
 	}
 	base.Completed = clock.Now()
 	call.record(base, call.request, nil)
@@ -134,6 +141,15 @@ func (c *httpClient) execute(ctx context.Context, call httpCall) (*wire.Response
 func (c *httpClient) getReplica() (replica *workload.Replica, cursor uint64) {
 	cursor = c.replicaCursor.Load()
 	return &c.config.Replicas[cursor%uint64(len(c.config.Replicas))], cursor
+}
+
+// leaveReplica moves from the replica at cursor to a random other one, so that the clients of a failed
+// replica do not all reach the connection limit of its neighbor.
+func (c *httpClient) leaveReplica(cursor uint64) {
+	step := 1 + rand.Uint64N(uint64(max(len(c.config.Replicas)-1, 1)))
+	if c.replicaCursor.CompareAndSwap(cursor, cursor+step) {
+		c.transport.CloseIdleConnections()
+	}
 }
 
 func (c *httpClient) getAttemptTimeout() time.Duration {

@@ -59,13 +59,37 @@ func (c *httpClient) Put(ctx context.Context, write workload.Write) error {
 		call.header = http.Header{"If-None-Match": {"*"}}
 		transaction.Conditions = append(transaction.Conditions, &wire.Condition{Kind: wire.Condition_ABSENT, Path: write.Path})
 	}
-	_, err := c.execute(ctx, call)
-	return err
+	return c.changeFile(ctx, call)
 }
 
 func (c *httpClient) Delete(ctx context.Context, path string) error {
-	_, err := c.execute(ctx, newFileChange(http.MethodDelete, &wire.FileOperation{Kind: wire.FileOperation_DELETE, Path: path}))
+	return c.changeFile(ctx, newFileChange(http.MethodDelete, &wire.FileOperation{Kind: wire.FileOperation_DELETE, Path: path}))
+}
+
+// changeFile numbers call in the task's first session, so that the client creates no other. A counter
+// write needs a session that outlives that one, so that the write of an expired holder reaches the fence.
+func (c *httpClient) changeFile(ctx context.Context, call httpCall) (err error) {
+	session := c.firstSession.Load()
+	if session == nil || call.counterValue != 0 {
+		if session, err = c.getInternalSession(ctx); err != nil {
+			return err
+		}
+	}
+	_, err = session.mutate(ctx, call)
 	return err
+}
+
+func (c *httpClient) getInternalSession(ctx context.Context) (session *httpSession, err error) {
+	select {
+	case c.internalSessionSemaphore <- struct{}{}:
+		defer func() { <-c.internalSessionSemaphore }()
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+	if c.internalSession == nil || c.internalSession.hasStopped() {
+		c.internalSession, err = c.createSession(ctx, wire.MaxSessionLease)
+	}
+	return c.internalSession, err
 }
 
 // CreateFiles is not supported, because a preload always uses the native protocol.
@@ -82,6 +106,9 @@ type httpWatch struct {
 	opened chan struct{}
 	cursor uint64
 }
+
+// heartbeatInterval is the longest silence of a watch on a running replica.
+const heartbeatInterval = 5 * time.Second
 
 var errHistoryCompacted = errors.New("the watch history was compacted")
 
@@ -103,7 +130,7 @@ func (w *httpWatch) run() {
 		if errors.Is(w.readStream(replica), errHistoryCompacted) {
 			code = wire.Code_HISTORY_COMPACTED
 		}
-		w.client.replicaCursor.CompareAndSwap(cursor, cursor+1)
+		w.client.leaveReplica(cursor)
 	}
 	if w.id != 0 {
 		w.client.recordWatchEnd(w.id, w.cursor, code)
@@ -115,7 +142,12 @@ func (w *httpWatch) readStream(replica *workload.Replica) error {
 	if w.id != 0 {
 		address += "?after_revision=" + strconv.FormatUint(w.cursor, 10)
 	}
-	request, err := http.NewRequestWithContext(w.client.lifetime, http.MethodGet, address, nil)
+	ctx, cancel := context.WithCancel(w.client.lifetime)
+	defer cancel()
+	silenceTimeout := heartbeatInterval + w.client.getAttemptTimeout()
+	silenceTimer := time.AfterFunc(silenceTimeout, cancel)
+	defer silenceTimer.Stop()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
 	if err != nil {
 		return err
 	}
@@ -132,6 +164,7 @@ func (w *httpWatch) readStream(replica *workload.Replica) error {
 	var eventID, data string
 	lines := bufio.NewScanner(reply.Body)
 	for lines.Scan() {
+		silenceTimer.Reset(silenceTimeout)
 		switch field, value, _ := strings.Cut(lines.Text(), ": "); {
 		case field == "id":
 			eventID = value

@@ -2,6 +2,7 @@ package lockcelldriver
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,23 +11,29 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/apijson"
+	"github.com/rookline/lockcell/internal/clientcore"
 	"github.com/rookline/lockcell/internal/clock"
 	"github.com/rookline/lockcell/internal/drill/history"
 	"github.com/rookline/lockcell/internal/drill/workload"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
-// lockWaitTime is the wait_ms of one waiting acquire. A longer wait takes several requests.
-const lockWaitTime = time.Minute
+// lockPollTime is the wait_ms of one poll. Together with attemptTimeout it bounds how long a silent
+// replica can withhold a grant, which must be less than the checker's tolerance for a takeover.
+const lockPollTime = 2 * time.Second
+
+const headerSessionSecret = "Lockcell-Session-Secret"
 
 // httpSession renews a session and follows the lease rules that the HTTP API documents.
 type httpSession struct {
 	client       *httpClient
 	id           uint64
+	secret       string
 	validity     *validityRecorder
 	stopRenewals context.CancelFunc
 
-	mutex sync.Mutex
+	mutex   sync.Mutex
+	numbers clientcore.RequestNumbers
 	// deadline is the send time of the last acknowledged renewal plus its valid_for_ms.
 	deadline  time.Duration
 	isStopped bool
@@ -48,9 +55,23 @@ func (l *sessionLease) getDeadline(sendTime time.Duration) time.Duration {
 }
 
 func (c *httpClient) OpenSession(ctx context.Context) (workload.Session, error) {
-	create := &wire.CreateSession{Name: formatSessionName(c.workerID), LeaseMs: uint32(c.config.SessionLease.Milliseconds())}
-	call := newJSONPost("/v1/sessions", fmt.Sprintf(`{"name":%q,"lease_ms":%d}`, create.Name, create.LeaseMs),
+	session, err := c.createSession(ctx, c.config.SessionLease)
+	if err != nil {
+		return nil, err
+	}
+	c.firstSession.CompareAndSwap(nil, session)
+	return session, nil
+}
+
+func (c *httpClient) createSession(ctx context.Context, duration time.Duration) (*httpSession, error) {
+	create := &wire.CreateSession{
+		Nonce: make([]byte, wire.SessionNonceBytes), Name: formatSessionName(c.workerID), LeaseMs: uint32(duration.Milliseconds()),
+	}
+	rand.Read(create.Nonce)
+	call := newJSONPost("/v1/sessions", fmt.Sprintf(`{"name":%q,"lease_ms":%d,"nonce":"%x"}`, create.Name, create.LeaseMs, create.Nonce),
 		&wire.Request{Operation: &wire.Request_CreateSession{CreateSession: create}})
+	secret := rand.Text()
+	call.header.Set(headerSessionSecret, secret)
 	var lease sessionLease
 	call.decodeResult = func(_ http.Header, body []byte, response *wire.Response) error {
 		err := json.Unmarshal(body, &lease)
@@ -63,13 +84,13 @@ func (c *httpClient) OpenSession(ctx context.Context) (workload.Session, error) 
 	}
 
 	renewalContext, stopRenewals := context.WithCancel(c.lifetime)
-	s := &httpSession{client: c, id: uint64(lease.SessionID), stopRenewals: stopRenewals, deadline: lease.getDeadline(sendTime)}
+	s := &httpSession{client: c, id: uint64(lease.SessionID), secret: secret, stopRenewals: stopRenewals, deadline: lease.getDeadline(sendTime)}
 	s.validity = newValidityRecorder(&c.recorder, s.id)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.sessions = append(c.sessions, s)
 	c.background.Go(func() {
-		for clock.Sleep(renewalContext, c.config.SessionLease/3) == nil {
+		for clock.Sleep(renewalContext, duration/3) == nil {
 			s.renewLease(renewalContext)
 		}
 	})
@@ -80,6 +101,7 @@ func (s *httpSession) renewLease(ctx context.Context) {
 	renew := &wire.RenewSessions{SessionIds: []uint64{s.id}}
 	call := newJSONPost(fmt.Sprintf("/v1/sessions/%d/renew", s.id), "{}",
 		&wire.Request{Operation: &wire.Request_RenewSessions{RenewSessions: renew}})
+	call.header.Set(headerSessionSecret, s.secret)
 	var lease sessionLease
 	call.decodeResult = func(_ http.Header, body []byte, _ *wire.Response) error { return json.Unmarshal(body, &lease) }
 	var sendTime time.Duration
@@ -123,6 +145,12 @@ func (s *httpSession) stop() {
 	s.stopLocked()
 }
 
+func (s *httpSession) hasStopped() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.isStopped
+}
+
 func (s *httpSession) stopLocked() {
 	if !s.isStopped {
 		s.isStopped = true
@@ -136,6 +164,7 @@ func (s *httpSession) close(ctx context.Context) error {
 	_, err := s.client.execute(ctx, httpCall{
 		method:  http.MethodDelete,
 		target:  fmt.Sprintf("/v1/sessions/%d", s.id),
+		header:  http.Header{headerSessionSecret: {s.secret}},
 		request: &wire.Request{Operation: &wire.Request_CloseSession{CloseSession: &wire.CloseSession{SessionId: s.id}}},
 	})
 	if errors.Is(err, workload.ErrSessionExpired) {
@@ -144,14 +173,35 @@ func (s *httpSession) close(ctx context.Context) error {
 	return err
 }
 
-// Acquire first tries without waiting, because the API has no reply that says "queued".
+// mutate executes call under the session's next request ID.
+func (s *httpSession) mutate(ctx context.Context, call httpCall) (*wire.Response, error) {
+	s.mutex.Lock()
+	id := s.numbers.Begin(s.id)
+	s.mutex.Unlock()
+	defer func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.numbers.Finish(id.Number)
+	}()
+	if call.header == nil {
+		call.header = make(http.Header)
+	}
+	call.request.Id = id
+	call.header.Set("Lockcell-Request-Id", fmt.Sprintf("%d:%d:%d", id.SessionId, id.Number, id.LowestOutstanding))
+	call.header.Set(headerSessionSecret, s.secret)
+	return s.client.execute(ctx, call)
+}
+
 func (s *httpSession) Acquire(ctx context.Context, path string, onQueued func()) (workload.Lock, error) {
-	response, err := s.client.execute(ctx, s.newAcquire(path, 0))
-	if response.GetError().GetCode() == wire.Code_LOCK_HELD {
+	join := newJSONPost(formatTarget("lock-queue", path), fmt.Sprintf(`{"session_id":"%d"}`, s.id),
+		&wire.Request{Operation: &wire.Request_Acquire{Acquire: &wire.Acquire{Path: path, SessionId: s.id, Wait: true}}})
+	join.decodeResult = decodeGrant
+	response, err := s.mutate(ctx, join)
+	if err == nil && response.GetAcquire().GetSequencer() == 0 {
 		onQueued()
 	}
-	for response.GetError().GetCode() == wire.Code_LOCK_HELD {
-		response, err = s.client.execute(ctx, s.newAcquire(path, lockWaitTime))
+	for err == nil && response.GetAcquire().GetSequencer() == 0 {
+		response, err = s.pollQueue(ctx, path)
 	}
 	if err != nil {
 		return nil, err
@@ -161,36 +211,32 @@ func (s *httpSession) Acquire(ctx context.Context, path string, onQueued func())
 	return lock, nil
 }
 
-func (s *httpSession) newAcquire(path string, waitTime time.Duration) httpCall {
-	acquire := &wire.Acquire{Path: path, SessionId: s.id, Wait: waitTime > 0}
-	call := newJSONPost(formatTarget("locks", path), fmt.Sprintf(`{"session_id":"%d","wait_ms":%d}`, s.id, waitTime.Milliseconds()),
-		&wire.Request{Operation: &wire.Request_Acquire{Acquire: acquire}})
-	call.decodeResult = func(_ http.Header, body []byte, response *wire.Response) error {
-		var result struct {
-			Sequencer apijson.Uint64 `json:"sequencer"`
-		}
-		err := json.Unmarshal(body, &result)
-		response.Result = &wire.Response_Acquire{Acquire: &wire.AcquireResult{Sequencer: uint64(result.Sequencer)}}
-		return err
-	}
-	if acquire.Wait {
-		call.waitTime, call.record = waitTime, s.recordWaitingAcquire
-	}
-	return call
+func (s *httpSession) pollQueue(ctx context.Context, path string) (*wire.Response, error) {
+	return s.client.execute(ctx, httpCall{
+		method:       http.MethodGet,
+		target:       fmt.Sprintf("%s?session_id=%d&wait_ms=%d", formatTarget("lock-queue", path), s.id, lockPollTime.Milliseconds()),
+		waitTime:     lockPollTime,
+		request:      &wire.Request{Operation: &wire.Request_WaitLock{WaitLock: &wire.WaitLock{Path: path, SessionId: s.id}}},
+		decodeResult: decodeGrant,
+		record: func(base history.Record, request *wire.Request, response *wire.Response) {
+			// A poll that ends without a grant says nothing about the lock.
+			if response.GetAcquire() == nil || response.GetAcquire().GetSequencer() != 0 {
+				s.client.recordCall(base, request, response)
+			}
+		},
+	})
 }
 
-// recordWaitingAcquire records the steps that the replica takes for an acquire with wait_ms. The
-// client learns the result of the last one only.
-func (s *httpSession) recordWaitingAcquire(base history.Record, request *wire.Request, response *wire.Response) {
-	path := request.GetAcquire().GetPath()
-	s.client.recordCall(base, &wire.Request{Operation: request.GetOperation()}, nil)
-	if response.GetAcquire().GetSequencer() != 0 {
-		wait := &wire.WaitLock{Path: path, SessionId: s.id}
-		s.client.recordCall(base, &wire.Request{Operation: &wire.Request_WaitLock{WaitLock: wait}}, response)
-		return
+// decodeGrant gives the empty body of status 204 the sequencer 0.
+func decodeGrant(_ http.Header, body []byte, response *wire.Response) (err error) {
+	var result struct {
+		Sequencer apijson.Uint64 `json:"sequencer"`
 	}
-	withdrawal := &wire.CancelAcquire{Path: path, SessionId: s.id, KeepGrant: true}
-	s.client.recordCall(base, &wire.Request{Operation: &wire.Request_CancelAcquire{CancelAcquire: withdrawal}}, nil)
+	if len(body) > 0 {
+		err = json.Unmarshal(body, &result)
+	}
+	response.Result = &wire.Response_Acquire{Acquire: &wire.AcquireResult{Sequencer: uint64(result.Sequencer)}}
+	return err
 }
 
 type httpLock struct {
@@ -214,7 +260,7 @@ func (l *httpLock) Release(ctx context.Context) error {
 	s.validity.removeGrant(l.grant, min(clock.Now(), s.deadline))
 	s.mutex.Unlock()
 	release := &wire.Release{Path: l.path, SessionId: s.id, Sequencer: l.sequencer}
-	_, err := s.client.execute(ctx, httpCall{
+	_, err := s.mutate(ctx, httpCall{
 		method:  http.MethodDelete,
 		target:  fmt.Sprintf("%s?session_id=%d&sequencer=%d", formatTarget("locks", l.path), s.id, l.sequencer),
 		request: &wire.Request{Operation: &wire.Request_Release{Release: release}},

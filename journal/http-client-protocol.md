@@ -1,0 +1,56 @@
+# HTTP as a full client protocol
+
+## Problem
+
+Three faults of the Python client were reproduced, and had one cause: HTTP had only keyed request IDs and one long request for a wait.
+
+- Each mutation stored 112 to 140 bytes for 24 hours. Over the quota, the keyed creation of a session failed too.
+- A long request cannot tell a silent replica from a held lock. The client relied on its renewals to notice, but they move to
+  another replica whenever an idle connection closes. A retry after the result retention got `already_held` and leaked the lock.
+- nginx ends a request after 60 s, counts that against the replica, and closes the connection, which removes the waiter.
+
+## Options for the wait
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Heartbeats in the response body | The status line must be sent before the result is known, and a broken connection still removes the waiter |
+| Repeat a short acquire that keeps its waiter | Each poll is a log entry, and a late copy after the release acquires the lock again |
+| Remove a waiter that has not polled for some time | A new timer. The session already bounds the waiter's life |
+| **Join, poll, leave** | These are `Acquire`, `WaitLock` and `CancelAcquire` of the native protocol, so the state machine is unchanged |
+
+A poll that times out returns 204 and no revision. It does not claim that the session is queued, because its read may not have completed.
+The one-request wait of [http-lock-wait.md](http-lock-wait.md) stays for scripts.
+
+## Repeating a Python call with an unknown outcome
+
+`OutcomeUnknownError.request_id` is documented, but a numbered result is dropped on acknowledgement.
+
+| Option | Consequence |
+|---|---|
+| No ID, as in Go | The documented retry would pass `None` and execute the write twice |
+| Leave the number outstanding | It retains every later result, until the session gets `overloaded` at 16,384 |
+| **Leave it outstanding, and number later writes in a new session** | The old session ends by the idle timeout that every internal session has |
+
+The cost: a client that is cut off for longer than the 60 s lease can no longer learn that result, as it could with a key.
+
+## Renewals and signals
+
+With a 2 s lease and a 2 s attempt timeout, one silent replica ended the session. A timeout scaled to the lease would fail every renewal on a
+link slower than that timeout, so renewals are hedged instead.
+
+A signal handler runs on the main thread, which may hold a mutex. Random signals rarely hit that. The test closes the client from a trace
+function at each line in turn, and stops the old client at the first line under the connection pool's mutex.
+
+## nginx
+
+- By default it resends `PUT` and `DELETE` after an error. The second replica's `unavailable` then does not prove that nothing happened, but
+  Python reported `UnavailableError`. It now treats a refusal that has a `Server` or `Via` header as an unknown outcome.
+- The first draft had `least_conn`. A paused replica loses its connections as clients give up, so it would attract every retry. By
+  reasoning, not measurement, the configuration uses round robin.
+
+## Mistakes
+
+- The first test of the silent wait passed on the old client: a watch in the same test timed out and interrupted the wait. They are two
+  tests now. Python's watches already had a silence timeout; those of the drill's HTTP driver had none.
