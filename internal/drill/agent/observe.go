@@ -73,7 +73,8 @@ func (r *replica) sampleResources(ctx context.Context) history.ResourceSample {
 	if admin, isSupported := r.admin.(system.ProfilingAdmin); isSupported && !process.isPaused.Load() {
 		ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 		defer cancel()
-		sample.Goroutines, sample.HeapBytes, _ = admin.ReadRuntimeUsage(ctx)
+		usage, _ := admin.ReadUsage(ctx)
+		sample.Goroutines, sample.HeapBytes, sample.StoredBytes = usage.GoroutineCount, usage.HeapBytes, usage.StoredBytes
 	}
 	return sample
 }

@@ -123,6 +123,7 @@ type ResourceSample struct {
 	Descriptors   uint64        `json:"descriptors,omitempty"`
 	Goroutines    uint64        `json:"goroutines,omitempty"`
 	DiskBytes     uint64        `json:"disk_bytes,omitempty"`
+	StoredBytes   uint64        `json:"stored_bytes,omitempty"`
 }
 
 // ReplicaState is a replica's status after the audit. The runner records one for each replica that

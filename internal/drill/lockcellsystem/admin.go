@@ -3,6 +3,7 @@ package lockcellsystem
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -93,7 +94,7 @@ func (a *admin) Administer(ctx context.Context, action wire.Administer_Action, m
 	return err
 }
 
-func (a *admin) ReadRuntimeUsage(ctx context.Context) (goroutineCount, heapBytes uint64, err error) {
+func (a *admin) ReadUsage(ctx context.Context) (system.Usage, error) {
 	scheme := "http://"
 	if a.usesTLS {
 		scheme = "https://"
@@ -101,13 +102,12 @@ func (a *admin) ReadRuntimeUsage(ctx context.Context) (goroutineCount, heapBytes
 	url := scheme + a.replica.FormatAddress(a.replica.HTTPPort) + "/metrics"
 	var metrics bytes.Buffer
 	if err := a.downloadURL(ctx, &metrics, url); err != nil {
-		return 0, 0, err
+		return system.Usage{}, err
 	}
-	if goroutineCount, err = parseGauge(metrics.Bytes(), "go_goroutines"); err != nil {
-		return 0, 0, err
-	}
-	heapBytes, err = parseGauge(metrics.Bytes(), "go_gc_heap_live_bytes")
-	return goroutineCount, heapBytes, err
+	goroutineCount, goroutineError := parseGauge(metrics.Bytes(), "go_goroutines")
+	heapBytes, heapError := parseGauge(metrics.Bytes(), "go_gc_heap_live_bytes")
+	storedBytes, storedError := parseGauge(metrics.Bytes(), "lockcell_stored_bytes")
+	return system.Usage{GoroutineCount: goroutineCount, HeapBytes: heapBytes, StoredBytes: storedBytes}, errors.Join(goroutineError, heapError, storedError)
 }
 
 func parseGauge(metrics []byte, name string) (uint64, error) {

@@ -20,6 +20,7 @@ type Resources struct {
 	Goroutines     Gauge   `json:"goroutines"`
 	Descriptors    Gauge   `json:"descriptors"`
 	DiskBytes      Gauge   `json:"disk_bytes"`
+	StoredBytes    Gauge   `json:"stored_bytes"`
 }
 
 // Gauge describes one resource of a single replica. Early and Late are the medians of the first and
@@ -50,6 +51,7 @@ func summarizeResources(run *history.Run) Resources {
 		Goroutines:     summarizeGauge(samples, warmupEnd, func(s *history.ResourceSample) uint64 { return s.Goroutines }),
 		Descriptors:    summarizeGauge(samples, warmupEnd, func(s *history.ResourceSample) uint64 { return s.Descriptors }),
 		DiskBytes:      summarizeGauge(samples, warmupEnd, func(s *history.ResourceSample) uint64 { return s.DiskBytes }),
+		StoredBytes:    summarizeGauge(samples, warmupEnd, func(s *history.ResourceSample) uint64 { return s.StoredBytes }),
 	}
 }
 

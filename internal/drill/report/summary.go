@@ -78,6 +78,8 @@ func (r *Report) writeFigures(output io.Writer) {
 		r.TakeoverMs.Count, formatNumber(r.TakeoverMs.Min), formatNumber(r.TakeoverMs.Max))
 	writeLine(r.Resources.ResidentBytes.Peak > 0, "cell", "%s cores; peak replica memory %s MB",
 		formatNumber(r.CellCPUCores), formatNumber(r.Resources.ResidentBytes.Peak/1e6))
+	writeLine(r.Resources.StoredBytes.Early > 0, "stored", "%s MB early, %s MB late",
+		formatNumber(r.Resources.StoredBytes.Early/1e6), formatNumber(r.Resources.StoredBytes.Late/1e6))
 }
 
 func writeViolation(output io.Writer, violation *checker.Violation) {

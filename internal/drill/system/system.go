@@ -53,10 +53,19 @@ type MembershipAdmin interface {
 	Administer(ctx context.Context, action wire.Administer_Action, member Member) error
 }
 
+// Usage is what a replica reports about itself.
+type Usage struct {
+	GoroutineCount uint64
+	// HeapBytes is the heap that was live at the last garbage collection.
+	HeapBytes uint64
+	// StoredBytes counts against the storage quota.
+	StoredBytes uint64
+}
+
 // ProfilingAdmin is an Admin of a Go process.
 type ProfilingAdmin interface {
-	// ReadRuntimeUsage returns the heap that was live at the last garbage collection.
-	ReadRuntimeUsage(ctx context.Context) (goroutineCount, heapBytes uint64, err error)
+	// ReadUsage returns the fields that it could read, also with an error.
+	ReadUsage(ctx context.Context) (Usage, error)
 	// WriteProfile takes a kind of script.ProfileKinds.
 	WriteProfile(ctx context.Context, output io.Writer, kind string, duration time.Duration) error
 }
