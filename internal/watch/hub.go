@@ -17,6 +17,8 @@ import (
 
 const (
 	maxQueuedEventCount = 1 << 16
+	// One dispatch ends at the first revision boundary after dispatchEventCount events.
+	dispatchEventCount = 256
 	// Progress notifications go to one of progressBucketCount sets of watches at a time, after
 	// each step of time or of events. The second keeps cursors within the retained history under
 	// any write rate.
@@ -45,6 +47,31 @@ type publication struct {
 	gapRevision uint64
 }
 
+// append adds the publication that follows p. If p is full, its events become a gap.
+func (p *publication) append(next publication) {
+	switch {
+	case next.followsGap:
+		*p = publication{followsGap: true, gapRevision: next.gapRevision}
+	case len(p.events) > maxQueuedEventCount && len(next.events) > 0:
+		*p = publication{followsGap: true, gapRevision: p.revision}
+	}
+	p.events, p.revision = append(p.events, next.events...), next.revision
+}
+
+// takePrefix removes and returns whole revisions with at least eventCount events, or all.
+func (p *publication) takePrefix(eventCount int) publication {
+	for eventCount < len(p.events) && p.events[eventCount].Revision == p.events[eventCount-1].Revision {
+		eventCount++
+	}
+	prefix := *p
+	*p = publication{revision: p.revision}
+	if eventCount < len(prefix.events) {
+		prefix.events, p.events = prefix.events[:eventCount], prefix.events[eventCount:]
+		prefix.revision = prefix.events[eventCount-1].Revision
+	}
+	return prefix
+}
+
 type watchSet map[*Watch]struct{}
 
 // Hub holds the watches of one replica.
@@ -65,7 +92,9 @@ type Hub struct {
 	progressBuckets [progressBucketCount]watchSet
 	createdCount    int
 	advanced        chan struct{} // if not nil, closed after the next dispatch
-	selectors       []Selector    // scratch space of dispatch
+	// selectors and matches are scratch space of dispatch.
+	selectors []Selector
+	matches   map[Selector][]*wire.Event
 }
 
 // NewHub starts a hub at revision 0.
@@ -78,6 +107,7 @@ func NewHub(config Config) *Hub {
 		stop:      cancel,
 		recent:    newRecentHistory(0),
 		watches:   map[Selector]watchSet{},
+		matches:   map[Selector][]*wire.Event{},
 	}
 	for index := range h.progressBuckets {
 		h.progressBuckets[index] = watchSet{}
@@ -101,11 +131,7 @@ func (h *Hub) Publish(events []*wire.Event, revision uint64) {
 	if revision == h.queue.revision {
 		return
 	}
-	if len(h.queue.events) > maxQueuedEventCount {
-		h.queue = publication{followsGap: true, gapRevision: h.queue.revision}
-	}
-	h.queue.events = append(h.queue.events, events...)
-	h.queue.revision = revision
+	h.queue.append(publication{events: events, revision: revision})
 	wakeup.Notify(h.published)
 }
 
@@ -144,6 +170,8 @@ func (h *Hub) runDispatcher(ctx context.Context) {
 	ticker := time.NewTicker(progressStepDuration)
 	defer ticker.Stop()
 	var stepEventCount, bucketIndex int
+	// backlog has been passed to HandleEvents, which therefore waits for at most one dispatch.
+	var backlog publication
 	for {
 		select {
 		case <-ctx.Done():
@@ -153,6 +181,10 @@ func (h *Hub) runDispatcher(ctx context.Context) {
 		case <-h.published:
 			next := h.takeQueue()
 			h.config.HandleEvents(next.events, next.followsGap)
+			backlog.append(next)
+			if next = backlog.takePrefix(dispatchEventCount); len(backlog.events) > 0 {
+				wakeup.Notify(h.published)
+			}
 			h.dispatch(next)
 			stepEventCount += len(next.events)
 		}
@@ -186,11 +218,18 @@ func (h *Hub) dispatch(next publication) {
 		h.selectors = appendSelectors(h.selectors[:0], event)
 		h.recent.prepareSegment(event.Revision).appendEvent(event, h.selectors)
 		for _, selector := range h.selectors {
-			for w := range h.watches[selector] {
-				w.enqueueLocked(event)
+			if h.watches[selector] != nil {
+				h.matches[selector] = append(h.matches[selector], event)
 			}
 		}
 	}
+	// Each watch is visited once, however many events it matches.
+	for selector, events := range h.matches {
+		for w := range h.watches[selector] {
+			w.enqueueLocked(events)
+		}
+	}
+	clear(h.matches)
 	h.recent.open.lastRevision = next.revision
 	if h.advanced != nil {
 		close(h.advanced)

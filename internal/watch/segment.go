@@ -69,10 +69,8 @@ func decodeEvents(encoded []byte, selector Selector, afterRevision uint64) []*wi
 	if err := batch.UnmarshalVT(encoded); err != nil {
 		panic(fmt.Sprintf("decode events after revision %d: %v", afterRevision, err))
 	}
-	var selectors []Selector
 	return slices.DeleteFunc(batch.Events, func(event *wire.Event) bool {
-		selectors = appendSelectors(selectors[:0], event)
-		return event.Revision <= afterRevision || !slices.Contains(selectors, selector)
+		return event.Revision <= afterRevision || !selector.matchesEvent(event)
 	})
 }
 

@@ -15,6 +15,11 @@ type Selector struct {
 	Locks bool
 }
 
+func (s Selector) matchesEvent(event *wire.Event) bool {
+	rest, hasPrefix := strings.CutPrefix(event.Path, strings.TrimSuffix(s.Path, "/"))
+	return hasPrefix && s.Locks == event.IsLockEvent() && (rest == "" || s.Recursive && rest[0] == '/')
+}
+
 // appendSelectors appends every selector that matches event. Their number depends only on the depth
 // of its path, which makes the cost of an event independent of the number of unrelated watches.
 func appendSelectors(selectors []Selector, event *wire.Event) []Selector {

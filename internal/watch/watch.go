@@ -1,6 +1,10 @@
 package watch
 
-import "github.com/rookline/lockcell/internal/wire"
+import (
+	"sort"
+
+	"github.com/rookline/lockcell/internal/wire"
+)
 
 // Options describe one watch.
 type Options struct {
@@ -59,14 +63,15 @@ func (w *Watch) Cancel() {
 	}
 }
 
-func (w *Watch) enqueueLocked(event *wire.Event) {
+func (w *Watch) enqueueLocked(events []*wire.Event) {
+	events = events[sort.Search(len(events), func(index int) bool { return events[index].Revision > w.cursor }):]
 	switch {
-	case !w.isLive || event.Revision <= w.cursor:
-	case w.subscriber.pendingCount >= maxPendingEventCount:
+	case !w.isLive || len(events) == 0:
+	case w.subscriber.pendingCount+len(events) > maxPendingEventCount:
 		w.startCatchUpLocked()
 	default:
-		w.pending = append(w.pending, event)
-		w.subscriber.pendingCount++
+		w.pending = append(w.pending, events...)
+		w.subscriber.pendingCount += len(events)
 		w.scheduleLocked()
 	}
 }
