@@ -205,7 +205,11 @@ func (c *Cell) execute(request *wire.Request) *wire.Response {
 		return c.getMachine().Read(request, nil)
 	}
 	batch := &wire.CommandBatch{GatewayNonce: gatewayNonce, Commands: []*wire.Command{{Token: 1, Request: request}}}
-	return c.apply(&wire.Entry{Batches: []*wire.CommandBatch{batch}}).Results[0].Response
+	output := c.apply(&wire.Entry{Batches: []*wire.CommandBatch{batch}})
+	for len(output.Results) == 0 && output.Position.HasDueWork {
+		output = c.apply(&wire.Entry{})
+	}
+	return output.Results[0].Response
 }
 
 // backend adapts a Cell to gateway.Backend.

@@ -49,7 +49,7 @@ func (l *leaseClock) recordStamp(now, advance time.Duration, appliedIndex uint64
 func (c *Core) isStampDue() bool {
 	l := &c.primary.clock
 	return c.position.NeedsClock && (l.extendLeases || c.now-l.stampedAt >= idleStampInterval) ||
-		c.position.HasDueWork && c.position.Index > l.stampedAtIndex
+		c.position.HasDueWork && c.position.Index > l.stampedAtIndex && c.isSliceAllowed()
 }
 
 // detectOutage makes the primary's next entry extend the leases if the cell has not served for

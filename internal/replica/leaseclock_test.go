@@ -44,8 +44,9 @@ func TestStampIsDueOnlyIfTheStateWaitsForIt(t *testing.T) {
 		{state.Position{Index: 2}, time.Hour, false},
 		{state.Position{Index: 2, NeedsClock: true}, idleStampInterval - 1, false},
 		{state.Position{Index: 2, NeedsClock: true}, idleStampInterval, true},
-		{state.Position{Index: 1, HasDueWork: true}, 0, false},
-		{state.Position{Index: 2, HasDueWork: true}, 0, true},
+		{state.Position{Index: 1, HasDueWork: true}, sliceInterval, false},
+		{state.Position{Index: 2, HasDueWork: true}, sliceInterval - 1, false},
+		{state.Position{Index: 2, HasDueWork: true}, sliceInterval, true},
 	} {
 		c := &Core{primary: newPrimary(2, 0), position: test.position, now: test.elapsed}
 		c.primary.clock.recordStamp(0, 0, 1)

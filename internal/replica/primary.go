@@ -34,6 +34,7 @@ type primary struct {
 	reads       []pendingRead
 
 	clock      leaseClock
+	pacer      slicePacer
 	operations []*operation
 	// agreements and verified belong to the checksum comparison.
 	agreements map[uint64]agreement
@@ -66,6 +67,7 @@ func (p *primary) enqueueBatch(batch []byte) {
 // committed goes into one entry, which also announces that commit. A lone request never waits.
 func (c *Core) proposeEntries() {
 	p := c.primary
+	p.pacer.recordProgress(c.now, c.CommitIndex(), c.position.Index)
 	for len(p.batches) > 0 || c.isStampDue() || c.isUpgradeDue() {
 		uncommittedCount := c.CountUncommitted()
 		if uncommittedCount > 0 && (len(p.batches) == 0 || p.queuedBytes < pipelineBytes && c.now-p.clock.stampedAt < pipelineDelay) {
@@ -83,7 +85,7 @@ func (c *Core) proposeEntry(uncommittedCount uint64) bool {
 	advance := p.clock.getAdvance(c.now, uncommittedCount)
 	p.buffer = wire.AppendMessage(consensus.AppendPayloadHeader(p.buffer[:0]), &wire.Entry{
 		ClockAdvanceNs: int64(advance), ExtendLeases: p.clock.extendLeases, TimeUnixUs: c.options.GetWallTime(c.now).UnixMicro(),
-		StateFormat: c.getUpgradeFormat(),
+		StateFormat: c.getUpgradeFormat(), DefersDueWork: !c.isSliceAllowed(),
 	})
 	batchCount, batchBytes := 0, 0
 	for ; batchCount < len(p.batches) && batchBytes < maxEntryBytes; batchCount++ {
@@ -96,6 +98,9 @@ func (c *Core) proposeEntry(uncommittedCount uint64) bool {
 	}
 	p.batches = slices.Delete(p.batches, 0, batchCount)
 	p.queuedBytes -= batchBytes
+	if c.isSliceAllowed() {
+		p.pacer.recordSlice(c.now, c.CommitIndex()+c.CountUncommitted())
+	}
 	if p.clock.extendLeases {
 		// The next entry must not extend too: it would use up the extension of a session created in this one.
 		c.servedAt = c.now

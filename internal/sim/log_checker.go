@@ -104,7 +104,9 @@ func (c *logChecker) initialize(founder *disk) {
 	var err error
 	c.reference, err = state.Open(c.referenceStore)
 	c.simulation.requireNoError(err)
-	c.reference.SetSimulationBounds(c.simulation.bounds)
+	bounds := c.simulation.bounds
+	bounds.AnswersClosesAtOnce = true
+	c.reference.SetSimulationBounds(bounds)
 	c.appendEntry(consensus.CommittedEntry{
 		Index: genesis.FirstLogIndex, Term: 1, Configuration: consensus.EncodeInitialConfiguration(genesis),
 		Payload: wire.AppendMessage(nil, &wire.Entry{Initialize: &wire.Initialize{Floor: genesis.Floor}}),

@@ -17,6 +17,7 @@ const (
 	stateCancelledBeforeArrival = "cancelled an acquire before its arrival"
 	stateClaimCancelled         = "cancelled a waiter or a grant"
 	stateEphemeralFileDeleted   = "deleted an ephemeral file"
+	stateRemovalDeferred        = "answered a close in a later entry"
 	stateLockShared             = "granted a lock to a second shared holder"
 	stateGrantDelayed           = "refused a grant during a lock-delay"
 	stateWatchResumed           = "read events from the watch history"
@@ -134,6 +135,9 @@ func (m *model) finishOperation(op *operation, outcome clientcore.Outcome, respo
 	s := m.simulation
 	op.outcome, op.response = outcome, response
 	hasResult := outcome == clientcore.Succeeded || outcome == clientcore.Rejected
+	if hasResult && op.request.GetCloseSession() != nil {
+		m.checkClose(op)
+	}
 	switch committedRevision := m.history[op.historyIndex].revision; {
 	case op.request.GetAdminister() != nil:
 	case hasResult && response.Revision < committedRevision:
@@ -152,6 +156,26 @@ func (m *model) finishOperation(op *operation, outcome clientcore.Outcome, respo
 		if !isSameResult(response, op.execution) {
 			s.failf("incorrect result", "%v returned %v, expected %v", op.request, response, op.execution)
 		}
+	}
+}
+
+// checkClose checks that a client learns of its session's close only when the session owns nothing.
+func (m *model) checkClose(op *operation) {
+	id := op.request.GetCloseSession().SessionId
+	if m.endCauseBySession[id] != wire.Event_SESSION_CLOSED || op.response.Error != nil && op.response.Error.Code != wire.Code_SESSION_EXPIRED {
+		return
+	}
+	if op.response.RemovalDeferred {
+		m.simulation.countState(stateRemovalDeferred)
+	}
+	paths := m.listEphemeralFiles(id)
+	for _, path := range listSortedKeys(m.locks) {
+		if index, _ := m.locks[path].findClaim(id); index >= 0 {
+			paths = append(paths, path)
+		}
+	}
+	if len(paths) > 0 {
+		m.simulation.failf("close answered early", "%v returned %v before the removal of %v", op.request, op.response, paths)
 	}
 }
 

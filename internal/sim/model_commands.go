@@ -24,7 +24,9 @@ func (m *model) applyCommand(op *operation, actual *wire.Response, events []*wir
 	}
 	expected := m.deduplicateOrExecute(c)
 	m.applyDerivedEvents(c.events)
-	m.checkQueues()
+	if s.bounds.WorkPerStep == 0 { // Otherwise due work may complete the grants.
+		m.checkQueues()
+	}
 	if expected.Revision == 0 {
 		expected.Revision = m.revision
 	}

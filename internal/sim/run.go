@@ -63,6 +63,7 @@ func (s *simulation) drawSettings() settings {
 		floor:             drawElement[uint64](s.random, 1, 1, 1, 1<<31-20, 1<<32-20, 1<<53-20),
 		bounds: state.SimulationBounds{
 			ExpiryWorkPerEntry: drawElement(s.random, 0, 1, 1, 3), WatchSegmentBytes: drawElement[uint64](s.random, 0, 256),
+			WorkPerStep: drawElement(s.random, 0, 1, 6),
 		},
 		hasAccessRules: s.drawBool(0.3), sharedLockProbability: drawElement(s.random, 0, 0.3, 0.7),
 	}

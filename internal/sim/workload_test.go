@@ -13,7 +13,7 @@ import (
 func TestWorkloadReachesEveryFeatureOfTheModel(t *testing.T) {
 	chosen := newSettings(3)
 	chosen.hasAccessRules, chosen.sharedLockProbability = true, 0.5
-	chosen.bounds = state.SimulationBounds{ExpiryWorkPerEntry: 1, WatchSegmentBytes: 256}
+	chosen.bounds = state.SimulationBounds{ExpiryWorkPerEntry: 1, WorkPerStep: 1, WatchSegmentBytes: 256}
 	result := runScenario(*firstSeed, nil, func(s *simulation) {
 		s.startCell(chosen)
 		for range 5 {
@@ -24,7 +24,7 @@ func TestWorkloadReachesEveryFeatureOfTheModel(t *testing.T) {
 	require.Nil(t, result.Violation)
 	for _, name := range []string{
 		stateCancelledBeforeArrival, stateClaimCancelled, stateEphemeralFileDeleted, stateLockShared, stateGrantDelayed,
-		stateWatchResumed, stateCursorCompacted, stateMutationDenied, stateReadDenied, stateWrongSecret,
+		stateWatchResumed, stateCursorCompacted, stateMutationDenied, stateReadDenied, stateWrongSecret, stateRemovalDeferred,
 	} {
 		require.Positive(t, result.Coverage[name], name)
 		t.Logf("%d times: %s", result.Coverage[name], name)

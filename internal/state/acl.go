@@ -22,11 +22,13 @@ var permissionNames = []string{"read", "write", "lock", "admin"}
 
 type aclSubject struct{ path, principal string }
 
-// aclTable is immutable. A permission holds if any rule for the path or an ancestor grants it.
+// aclTable is immutable once it is in Machine.acl. A permission holds if any rule for the path or an ancestor grants it.
 type aclTable struct {
 	rules map[aclSubject]uint32
-	// principals holds those that have a rule.
-	principals map[string]bool
+	// ruleCounts holds the principals that have a rule.
+	ruleCounts map[string]int
+	// maxPathBytes is at least the length of every rule's path.
+	maxPathBytes int
 }
 
 // IsPermitted reports whether caller has any of the bits of permission on path.
@@ -38,7 +40,7 @@ func (t *aclTable) isPermitted(caller *wire.Caller, path string, mask uint32) bo
 	if caller == nil || caller.Operator {
 		return true
 	}
-	for end := 1; end <= len(path); end++ {
+	for end := 1; end <= min(len(path), t.maxPathBytes); end++ {
 		if end > 1 && end < len(path) && path[end] != '/' {
 			continue
 		}
@@ -121,7 +123,7 @@ func (t *aclTable) authorizeTransaction(transaction *wire.Transaction, caller *w
 }
 
 func (t *aclTable) hasAnyPermission(caller *wire.Caller) bool {
-	return caller == nil || caller.Operator || t.principals[caller.Principal] || t.principals[anyPrincipal]
+	return caller == nil || caller.Operator || t.ruleCounts[caller.Principal] > 0 || t.ruleCounts[anyPrincipal] > 0
 }
 
 // requireAnyRule keeps a principal without any permission from using up the session quota.
@@ -132,30 +134,40 @@ func (t *aclTable) requireAnyRule(caller *wire.Caller) *wire.Error {
 	return wire.NewError(wire.Code_PERMISSION_DENIED, "principal %q has no permission on any path", caller.Principal)
 }
 
-func newACLTable(rules map[aclSubject]uint32) *aclTable {
-	table := &aclTable{rules: rules, principals: make(map[string]bool)}
-	for subject := range rules {
-		table.principals[subject.principal] = true
+// setRule removes the rule of subject if permissions is 0.
+func (t *aclTable) setRule(subject aclSubject, permissions uint32) {
+	if t.rules[subject] != 0 {
+		delete(t.rules, subject)
+		if t.ruleCounts[subject.principal]--; t.ruleCounts[subject.principal] == 0 {
+			delete(t.ruleCounts, subject.principal)
+		}
 	}
-	return table
+	if permissions != 0 {
+		t.rules[subject] = permissions
+		t.ruleCounts[subject.principal]++
+		t.maxPathBytes = max(t.maxPathBytes, len(subject.path))
+	}
 }
 
+// setACLRule copies the table once for each entry, however many rules the entry changes.
 func (m *Machine) setACLRule(rule *wire.AclRule) *wire.Error {
-	rules := maps.Clone(m.acl.Load().rules)
-	subject := aclSubject{strings.Clone(rule.Path), strings.Clone(rule.Principal)}
-	m.key = append(append(buildPathKey(m.key, kindACLRule, rule.Path), 0), rule.Principal...)
-	if rule.Permissions == 0 {
-		delete(rules, subject)
-		m.writes.delete(m.key)
-	} else {
-		rules[subject] = rule.Permissions
-		if err := checkQuota("the limit of ACL rules", uint64(len(rules)), maxACLRules); err != nil {
+	subject, table := aclSubject{strings.Clone(rule.Path), strings.Clone(rule.Principal)}, m.pendingACL
+	if rule.Permissions != 0 && table.rules[subject] == 0 {
+		if err := checkQuota("the limit of ACL rules", uint64(len(table.rules))+1, maxACLRules); err != nil {
 			return err
 		}
+	}
+	if table == m.acl.Load() {
+		m.pendingACL = &aclTable{maps.Clone(table.rules), maps.Clone(table.ruleCounts), table.maxPathBytes}
+	}
+	m.pendingACL.setRule(subject, rule.Permissions)
+	m.key = append(append(buildPathKey(m.key, kindACLRule, rule.Path), 0), rule.Principal...)
+	if rule.Permissions == 0 {
+		m.writes.delete(m.key)
+	} else {
 		m.value = appendNumbers(m.value[:0], uint64(rule.Permissions))
 		m.writes.set(m.key, m.value)
 	}
-	m.acl.Store(newACLTable(rules))
 	return nil
 }
 

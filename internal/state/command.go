@@ -15,6 +15,7 @@ const anyFingerprint = 0
 func (m *Machine) applyCommand(request *wire.Request, caller *wire.Caller) {
 	m.reply.reset()
 	m.events.closeRevision()
+	m.beginCommandStep()
 	m.secret = newSecretDigest(request.GetSessionSecret())
 	var err *wire.Error
 	switch id := request.GetId(); {
@@ -36,7 +37,7 @@ func (m *Machine) completeReply(err *wire.Error) {
 
 // execute performs a mutation. If it returns an error, it has changed nothing.
 func (m *Machine) execute(request *wire.Request, caller *wire.Caller) *wire.Error {
-	if err := m.acl.Load().authorize(request, caller); err != nil {
+	if err := m.pendingACL.authorize(request, caller); err != nil {
 		return err
 	}
 	switch operation := request.GetOperation().(type) {

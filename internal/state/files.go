@@ -2,7 +2,6 @@ package state
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -205,22 +204,6 @@ func (m *Machine) changeEphemeralOwner(path string, oldID, newID uint64) {
 		m.newEphemeralPaths[newID] = append(m.newEphemeralPaths[newID], path)
 		owner.ephemeralFileCount++
 		m.writeSessionLease(owner)
-	}
-}
-
-func (m *Machine) deleteEphemeralFiles(owner *session, cause wire.Event_Cause) {
-	if owner.ephemeralFileCount == 0 {
-		return
-	}
-	paths, err := readEphemeralPaths(m.store, owner.id, int(m.bounds.maxEphemeralFilesPerSession))
-	m.writes.recordError(err)
-	paths = append(paths, m.newEphemeralPaths[owner.id]...)
-	slices.Sort(paths)
-	for _, path := range paths {
-		// paths includes files that the current batch has deleted or given to another session.
-		if info := m.getFileInfo(path); info.ephemeralSessionID == owner.id {
-			m.deleteFile(path, info, cause)
-		}
 	}
 }
 

@@ -23,6 +23,8 @@ var (
 type logGenerator struct {
 	t     *rapid.T
 	model *referenceModel
+	// defersDueWork allows entries whose timing the model does not predict.
+	defersDueWork bool
 	// requests holds every request so far, including those that were delayed and never applied.
 	requests []*wire.Request
 }
@@ -50,6 +52,7 @@ func (g *logGenerator) drawEntry() *wire.Entry {
 	entry := newLogEntry(nil, requests...)
 	entry.ClockAdvanceNs = int64(drawValue(g.t, "advance", 0, 0, 0, time.Second/2, time.Second, 2*time.Second))
 	entry.ExtendLeases = drawValue(g.t, "extend", false, false, false, true)
+	entry.DefersDueWork = g.defersDueWork && rapid.Bool().Draw(g.t, "defer due work")
 	return entry
 }
 

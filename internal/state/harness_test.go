@@ -65,6 +65,14 @@ func (h *harness) advanceClock(duration time.Duration) {
 	h.applyLogEntry(&wire.Entry{ClockAdvanceNs: int64(duration)})
 }
 
+// completeDueWork returns the number of entries that it took.
+func (h *harness) completeDueWork() (entryCount int) {
+	for ; h.Position().HasDueWork; entryCount++ {
+		h.advanceClock(0)
+	}
+	return entryCount
+}
+
 func (h *harness) submitRequest(request *wire.Request) *wire.Response {
 	return h.applyLogEntry(newLogEntry(nil, request))[0]
 }

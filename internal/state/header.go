@@ -36,7 +36,10 @@ type header struct {
 }
 
 // format3Fields is zero before the upgrade to format 3.
-type format3Fields struct{}
+type format3Fields struct {
+	ResultOrder    resultOrder
+	ResultRunCount uint64
+}
 
 type format2Fields struct {
 	Index, Term, Checksum uint64
@@ -62,7 +65,7 @@ type format2Fields struct {
 }
 
 func (h *header) getPosition(metadata []byte) Position {
-	needsClock := h.SessionCount > 0 || h.DelayCount > 0 || h.LeaseClock < h.GrantsResumeAt
+	needsClock := h.SessionCount > 0 || h.DelayCount > 0 || h.ResultRunCount > 0 || h.LeaseClock < h.GrantsResumeAt
 	for _, queue := range h.ResultQueues {
 		needsClock = needsClock || queue.Head < queue.Tail
 	}

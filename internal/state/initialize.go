@@ -48,8 +48,12 @@ func (m *Machine) initialize(entry *wire.Initialize) {
 	}
 	if h.IsRestored {
 		h.GrantsResumeAt = max(h.GrantsResumeAt, h.LeaseClock+max(h.LongestLease, wire.DefaultSessionLease)+h.LongestLockDelay)
+		// The cell does not serve yet, and must then show no ephemeral file of the old one.
+		m.work.beginStep(unlimitedWork)
 		for _, ended := range m.sessions.listInOrder() {
-			m.endSession(ended, wire.Event_CELL_RESTORED)
+			m.sessions.get(ended).endCause = uint8(wire.Event_CELL_RESTORED)
+			m.removeSession(ended)
+			m.events.reset()
 		}
 		h.Revision++
 	}

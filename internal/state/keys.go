@@ -21,12 +21,14 @@ const (
 	kindCallerResult  = 'k' // principal 0 request key
 	kindLock          = 'l' // path 0 position: a claim, or with position 0 the lock-delay
 	kindHeader        = 'm'
+	kindResultRun     = 'p' // end index: the head of a run that was split from the queue of caller results
 	kindResultQueue   = 'q' // queue, index: when a retained result expires
 	kindSessionResult = 'r' // session ID, slot
 	kindSession       = 's' // session ID: the fields that never change
 	kindSessionLease  = 't' // session ID: the fields that do
 	kindWatchHistory  = 'w' // last revision: the events of one entry
 	kindExtension     = 'x' // epoch: the lease clock at that extension of the leases
+	kindEndedSession  = 'z' // session ID: the cause and the size of a session that awaits its removal
 )
 
 const keyNumberBytes = 8

@@ -115,18 +115,3 @@ func (s *session) replayExtensions(clockByEpoch map[uint64]time.Duration) {
 func (m *Machine) findDueSession() reference {
 	return m.sessions.timers.findDue(m.getExpiryClock(), m.sessions.refreshTimer)
 }
-
-func (m *Machine) expireSessions(budget int) {
-	for due := m.findDueSession(); due != none && budget > 0; due = m.findDueSession() {
-		s := m.sessions.get(due)
-		budget -= 1 + int(s.claimCount+uint32(s.ephemeralFileCount)+s.resultCount)
-		m.endSession(due, s.getExpiryCause())
-	}
-}
-
-func (s *session) getExpiryCause() wire.Event_Cause {
-	if s.isRevoked {
-		return wire.Event_SESSION_REVOKED
-	}
-	return wire.Event_SESSION_EXPIRED
-}

@@ -23,10 +23,10 @@ var defaultLimits = limits{
 
 // bounds holds the fixed limits, which must be equal on all replicas. Only tests change them.
 type bounds struct {
-	// maxExpiryWorkPerEntry bounds the sessions, claims, files and results that one entry removes by
-	// itself. The last session that it ends may exceed the bound.
-	maxExpiryWorkPerEntry int
-	// A session ends atomically, so these two bound the work of ending one.
+	// An entry begins no further step of one kind of due work after maxExpiryWorkPerEntry. See work.go.
+	maxExpiryWorkPerEntry, maxWorkPerStep int
+	// answersClosesAtOnce is SimulationBounds.AnswersClosesAtOnce.
+	answersClosesAtOnce                              bool
 	maxClaimsPerSession, maxEphemeralFilesPerSession uint32
 	maxResultsPerSession                             uint32
 	// maxRevisionEventBytes keeps the events of one revision within one frame.
@@ -37,7 +37,8 @@ type bounds struct {
 }
 
 var defaultBounds = bounds{
-	maxExpiryWorkPerEntry:       1024,
+	maxExpiryWorkPerEntry:       2048,
+	maxWorkPerStep:              2048,
 	maxClaimsPerSession:         32768,
 	maxEphemeralFilesPerSession: 32768,
 	maxResultsPerSession:        wire.MaxOutstandingRequests,

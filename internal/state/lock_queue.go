@@ -37,18 +37,23 @@ func (m *Machine) grantFirstWaiter(l *lock, cause wire.Event_Cause) {
 	m.emitLockEvent(wire.Event_LOCK_ACQUIRED, c, cause)
 }
 
-// advanceQueue grants a lock to every waiter that may now hold it.
+// advanceQueue grants a lock to every waiter that may now hold it. If the step ends first, a lock-delay
+// that is already over makes later due work continue.
 func (m *Machine) advanceQueue(r reference) {
 	for l := m.locks.get(r); l.firstWaiter != none; {
 		waiter := m.locks.claims.get(l.firstWaiter)
 		switch owner := m.sessions.get(waiter.session); {
-		case !m.isAlive(owner):
-			m.deleteClaim(l.firstWaiter, owner.getExpiryCause())
-		case m.isGrantable(l, waiter.mode):
+		case m.isAlive(owner) && !m.isGrantable(l, waiter.mode):
+			return
+		case m.work.isStepOver():
+			m.writeLockDelay(r, max(m.header.LeaseClock, l.delayedUntil))
+			return
+		case m.isAlive(owner):
 			m.grantFirstWaiter(l, wire.Event_QUEUE_ADVANCED)
 		default:
-			return
+			m.deleteClaim(l.firstWaiter, owner.getEndCause())
 		}
+		m.work.addChange(int(l.path.length))
 	}
 	m.locks.removeIfUnused(r)
 }
@@ -79,10 +84,13 @@ func (m *Machine) deleteClaim(r reference, cause wire.Event_Cause) {
 
 // delayLock blocks grants of a lock until the lease clock reaches until, unless it already has.
 func (m *Machine) delayLock(r reference, until time.Duration) {
-	l := m.locks.get(r)
-	if until <= max(m.header.LeaseClock, l.delayedUntil) {
-		return
+	if until > max(m.header.LeaseClock, m.locks.get(r).delayedUntil) {
+		m.writeLockDelay(r, until)
 	}
+}
+
+func (m *Machine) writeLockDelay(r reference, until time.Duration) {
+	l := m.locks.get(r)
 	if l.delaySerial == 0 {
 		m.header.LockSerial++
 		m.header.DelayCount++
@@ -108,16 +116,14 @@ func (m *Machine) findDueLock() reference {
 	})
 }
 
-func (m *Machine) endLockDelays(budget int) {
-	for due := m.findDueLock(); due != none && budget > 0; due = m.findDueLock() {
-		budget--
-		m.locks.get(due).delaySerial = 0
-		m.header.DelayCount--
-		m.key = buildLockKey(m.key, m.locks.getPath(due), lockDelayPosition)
-		m.writes.delete(m.key)
-		m.events.closeRevision()
-		m.advanceQueue(due)
-	}
+func (m *Machine) endLockDelay(due reference) {
+	m.locks.get(due).delaySerial = 0
+	m.header.DelayCount--
+	m.key = buildLockKey(m.key, m.locks.getPath(due), lockDelayPosition)
+	m.writes.delete(m.key)
+	defer m.work.addChange(len(m.locks.getPath(due)))
+	m.events.closeRevision()
+	m.advanceQueue(due)
 }
 
 // claimRecord is a decoded claim. value points into the stored value.

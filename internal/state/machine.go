@@ -37,7 +37,8 @@ type Result struct {
 
 // Output is what one Apply call produced. The caller owns it.
 type Output struct {
-	// Results covers only the batches of the caller's gateway.
+	// Results covers only the batches of the caller's gateway. That of a close comes with the entry that
+	// completes the session's removal.
 	Results []Result
 	Events  []*wire.Event
 	// Checksums holds Position.Checksum after each entry.
@@ -72,8 +73,13 @@ type Machine struct {
 	prefetcher prefetcher
 	results    slab[sessionResult]
 	events     eventBuffer
+	work       workCounter
+	removals   removalTable
+	resultRuns timerHeap
 	reply      reply
 	timeUnixUs int64
+	// pendingACL becomes acl at the end of the entry.
+	pendingACL *aclTable
 	// secret is that of the current command.
 	secret secretDigest
 	// newEphemeralPaths lists, by session ID, the ephemeral files that are not yet in the store.
@@ -94,8 +100,7 @@ type committedState struct {
 func (m *Machine) Apply(entries []Entry, gatewayNonce uint64) (Output, error) {
 	output := Output{Checksums: make([]uint64, 0, len(entries))}
 	for len(entries) > 0 && m.getFailure() == nil {
-		entryCount := m.prefetchRecords(entries)
-		m.applyAndCommit(entries[:entryCount], gatewayNonce, &output)
+		entryCount := m.applyAndCommit(entries[:m.prefetchRecords(entries)], gatewayNonce, &output)
 		entries = entries[entryCount:]
 	}
 	if err := m.getFailure(); err != nil {
@@ -111,15 +116,17 @@ func (m *Machine) Position() Position { return m.committed.Load().position }
 // NewestIndex returns the last entry that Apply has begun. No earlier read has observed a later one.
 func (m *Machine) NewestIndex() uint64 { return m.newestIndex.Load() }
 
-func (m *Machine) applyAndCommit(entries []Entry, gatewayNonce uint64, output *Output) {
+// applyAndCommit returns how many of entries it has applied.
+func (m *Machine) applyAndCommit(entries []Entry, gatewayNonce uint64, output *Output) (entryCount int) {
 	m.writes.batch = m.store.NewBatch()
-	for index := range entries {
-		if m.applyEntry(&entries[index], gatewayNonce, output); m.getFailure() != nil {
-			return
+	for m.work.batchDueWork = 0; entryCount < len(entries) && m.work.batchDueWork < maxBatchDueWork; entryCount++ {
+		if m.applyEntry(&entries[entryCount], gatewayNonce, output); m.getFailure() != nil {
+			return entryCount
 		}
 		output.Checksums = append(output.Checksums, m.header.Checksum)
 	}
 	m.commit()
+	return entryCount
 }
 
 func (m *Machine) applyEntry(entry *Entry, gatewayNonce uint64, output *Output) {
@@ -136,6 +143,7 @@ func (m *Machine) applyEntry(entry *Entry, gatewayNonce uint64, output *Output) 
 	}
 	if entry.Body != nil {
 		m.applyBody(entry.Body, gatewayNonce, output)
+		m.acl.Store(m.pendingACL)
 		output.Events = m.flushEvents(output.Events)
 	}
 	m.header.updateChecksum(m.writes.takeEffectHash())
@@ -157,15 +165,18 @@ func (m *Machine) applyBody(body *wire.Entry, gatewayNonce uint64, output *Outpu
 		m.extendLeases()
 	}
 	m.header.LeaseClock += time.Duration(max(body.ClockAdvanceNs, 0))
+	m.work.done = 0
 	commandCount := 0
 	for _, batch := range body.Batches {
 		commandCount += len(batch.Commands)
 		m.applyCommands(batch.Commands, batch.GatewayNonce == gatewayNonce, output)
 	}
-	m.expireSessions(m.bounds.maxExpiryWorkPerEntry)
-	m.endLockDelays(m.bounds.maxExpiryWorkPerEntry)
-	// A command retains at most two results, so removal keeps up with any load.
-	m.expireRetainedResults(m.bounds.maxExpiryWorkPerEntry + 2*commandCount)
+	if m.header.Format == oldestFormatVersion {
+		m.performFormat2DueWork(commandCount)
+	} else {
+		m.performDueWork(commandCount, !body.DefersDueWork)
+	}
+	output.Results, m.removals.releasedResults = append(output.Results, m.removals.releasedResults...), nil
 }
 
 func (m *Machine) applyCommands(commands []*wire.Command, needsResults bool, output *Output) {
@@ -178,7 +189,9 @@ func (m *Machine) applyCommands(commands []*wire.Command, needsResults bool, out
 		if needsResults {
 			response, err := m.reply.newResponse()
 			m.writes.recordError(err)
-			output.Results = append(output.Results, Result{Token: command.Token, Response: response})
+			if result := (Result{Token: command.Token, Response: response}); !m.holdResult(command.Request, result) {
+				output.Results = append(output.Results, result)
+			}
 		}
 	}
 }
@@ -199,7 +212,7 @@ func (m *Machine) commit() {
 
 func (m *Machine) publishPosition() {
 	position := m.header.getPosition(m.metadata)
-	position.HasDueWork = m.findDueSession() != none || m.findDueLock() != none || m.hasDueRetainedResult()
+	position.HasDueWork = m.hasDueWork()
 	m.committed.Store(&committedState{header: m.header, position: position})
 }
 

@@ -61,7 +61,10 @@ func (m *Machine) loadRecords() error {
 	if err := l.checkCounts(); err != nil {
 		return err
 	}
-	return runInParallel(l.linkClaims, l.linkResults, l.scheduleExpiries, func() error {
+	if err := l.loadEndedSessions(); err != nil {
+		return err
+	}
+	return runInParallel(l.loadResultRuns, l.linkClaims, l.linkResults, l.scheduleExpiries, func() error {
 		l.indexNonces()
 		l.indexLocks()
 		return nil
@@ -105,13 +108,13 @@ func newAbsentSessionError(id uint64) error {
 }
 
 func (l *loader) loadACLRules() error {
-	rules := make(map[aclSubject]uint32)
+	l.pendingACL = &aclTable{rules: make(map[aclSubject]uint32), ruleCounts: make(map[string]int)}
 	err := l.scanKind(kindACLRule, func(key, value []byte, _ recordHash) error {
 		path, principal, _ := bytes.Cut(key[1:], []byte{0})
 		record := decoder{data: value}
-		rules[aclSubject{string(path), string(principal)}] = uint32(record.readNumber())
+		l.pendingACL.setRule(aclSubject{string(path), string(principal)}, uint32(record.readNumber()))
 		return record.getError("ACL rule")
 	})
-	l.acl.Store(newACLTable(rules))
+	l.acl.Store(l.pendingACL)
 	return err
 }

@@ -88,6 +88,7 @@ func TestLargestResponsesFitOneFrame(t *testing.T) {
 	}
 	cursor, eventCount := h.Position().Revision, 0
 	h.requireSuccess(newRequest(&wire.CloseSession{SessionId: 1}))
+	h.completeDueWork()
 	for cursor < h.Position().Revision {
 		events, next, err := h.ReadEvents(cursor, 1)
 		require.NoError(t, err)
@@ -97,4 +98,20 @@ func TestLargestResponsesFitOneFrame(t *testing.T) {
 	require.Equal(t, 5000, eventCount)
 	require.Less(t, h.Read(newRequest(&wire.GetLock{Path: path}), nil).SizeVT(), wire.MaxClientFrameBytes)
 	require.Less(t, h.Read(newRequest(&wire.ListLocks{Path: "/"}), nil).SizeVT(), wire.MaxClientFrameBytes-maxLockPageBytes)
+}
+
+func TestLockListingSkipsTheClaimsThatItDoesNotShow(t *testing.T) {
+	for _, waiterCount := range []int{0, 1, wire.MaxPageSize, 1500} {
+		h := newHarness(t, 0)
+		h.queueSharedWaiters("/a", 1300)
+		for range waiterCount {
+			h.requireSuccess(newRequest(&wire.Acquire{Path: "/a", SessionId: h.openSession(""), Wait: true}))
+		}
+		expected := new(wire.LockList)
+		for _, path := range []string{"/a", "/b"} {
+			h.submitRequest(newRequest(&wire.Acquire{Path: path, SessionId: 1}))
+			expected.Locks = append(expected.Locks, h.Read(newRequest(&wire.GetLock{Path: path}), nil).GetLock())
+			require.Equal(t, formatMessage(expected), formatMessage(h.Read(newRequest(&wire.ListLocks{Path: "/"}), nil).GetLocks()))
+		}
+	}
 }

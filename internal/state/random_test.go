@@ -79,8 +79,9 @@ func requireEqualLocks(t *rapid.T, model *referenceModel, h *harness) {
 
 // smallBounds makes a short log reach every limit, split revisions and drop history.
 var smallBounds = bounds{
-	maxExpiryWorkPerEntry: 3, maxClaimsPerSession: 2, maxEphemeralFilesPerSession: 2, maxResultsPerSession: 3,
+	maxExpiryWorkPerEntry: 3, maxWorkPerStep: 5, maxClaimsPerSession: 2, maxEphemeralFilesPerSession: 2, maxResultsPerSession: 3,
 	maxRevisionEventBytes: 300, watchSegmentBytes: 1000, lockHistoryGenerationBytes: 300, lockHistoryRingSize: 4,
+	answersClosesAtOnce: true,
 }
 
 // TestStateDependsOnlyOnLog applies one log entry by entry, and again in random groups with reopening.
@@ -90,7 +91,7 @@ func TestStateDependsOnlyOnLog(t *testing.T) {
 		single, grouped := newHarness(t, floor), newHarness(t, floor)
 		single.bounds = drawValue(t, "bounds", smallBounds, defaultBounds)
 		grouped.bounds = single.bounds
-		generator := logGenerator{t: t, model: newReferenceModel(floor)}
+		generator := logGenerator{t: t, model: newReferenceModel(floor), defersDueWork: true}
 		for range drawValue(t, "group count", 2, 10, 20) {
 			var entries []*wire.Entry
 			var expected Output

@@ -37,7 +37,7 @@ func (m *Machine) dispatchRead(r *wire.Request, caller *wire.Caller) (*wire.Resp
 	case *wire.Request_ListDirectory:
 		return answerFromView(m, operation.ListDirectory, listDirectory)
 	case *wire.Request_ListLocks:
-		return answerFromView(m, operation.ListLocks, listLocks)
+		return answerFromView(m, operation.ListLocks, m.listLocks)
 	case *wire.Request_GetLockHistory:
 		return answerFromView(m, operation.GetLockHistory, m.readLockHistory)
 	case *wire.Request_ListSessions:

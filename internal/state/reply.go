@@ -26,7 +26,7 @@ type reply struct {
 }
 
 func (r *reply) reset() {
-	r.response.Error, r.response.Result, r.response.Revision = nil, nil, 0
+	r.response.Error, r.response.Result, r.response.Revision, r.response.RemovalDeferred = nil, nil, 0, false
 	r.encoded, r.isDeduplicated = r.encoded[:0], false
 }
 

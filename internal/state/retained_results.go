@@ -8,7 +8,7 @@ import (
 )
 
 // Results of requests with a caller-form or gateway-form ID are only in the store. Each is listed in
-// one of three queues, which remove results in the order in which they were added, and never early.
+// one of three queues, which never remove a result early.
 const (
 	gatewayQueue = iota
 	// callerQueue is the only queue that counts against the storage quota.
@@ -21,15 +21,6 @@ const (
 )
 
 const rejectionRetention = 10 * time.Minute
-
-// resultQueue holds the stored elements with indexes in [Head, Tail).
-type resultQueue struct {
-	Head, Tail uint64
-	// CheckAfter is a lower bound of the time at which the element at Head expires.
-	CheckAfter time.Duration
-}
-
-func (q *resultQueue) isDue(now time.Duration) bool { return q.Head < q.Tail && q.CheckAfter < now }
 
 func buildRetainedResultKey(buffer []byte, id *wire.RequestId, caller *wire.Caller) []byte {
 	if id.Key == "" {
@@ -86,7 +77,7 @@ func (m *Machine) retainResult(id *wire.RequestId, caller *wire.Caller, result s
 	switch {
 	case id.Key == "":
 		m.enqueueResult(gatewayQueue, m.key, time.Duration(id.ExpiresAtNs), 0)
-	case !hasEffect && (isOverQuota || result.code == wire.Code_PERMISSION_DENIED || !m.acl.Load().hasAnyPermission(caller)):
+	case !hasEffect && (isOverQuota || result.code == wire.Code_PERMISSION_DENIED || !m.pendingACL.hasAnyPermission(caller)):
 		m.enqueueResult(rejectionQueue, m.key, now+rejectionRetention, 0)
 	default:
 		retention := time.Duration(m.header.Limits.ResultRetentionSeconds) * time.Second
@@ -101,42 +92,4 @@ func getChargedResultBytes(key []byte, result storedResult) uint64 {
 		return uint64(len(key) + errorBytes + recordOverheadBytes)
 	}
 	return uint64(len(key) + len(result.encoded) + recordOverheadBytes)
-}
-
-func (m *Machine) enqueueResult(queueIndex uint64, resultKey []byte, expiresAt time.Duration, chargedBytes uint64) {
-	queue := &m.header.ResultQueues[queueIndex]
-	if queue.Head == queue.Tail {
-		queue.CheckAfter = expiresAt
-	}
-	m.value = appendBytes(appendNumbers(m.value[:0], uint64(expiresAt), chargedBytes), resultKey)
-	m.key = buildNumberKey(m.key, kindResultQueue, queueIndex, queue.Tail)
-	m.writes.set(m.key, m.value)
-	queue.Tail++
-	m.header.StoredBytes += chargedBytes
-}
-
-func (m *Machine) hasDueRetainedResult() bool {
-	return slices.ContainsFunc(m.header.ResultQueues[:], func(queue resultQueue) bool { return queue.isDue(m.header.LeaseClock) })
-}
-
-func (m *Machine) expireRetainedResults(budget int) {
-	for queueIndex := range uint64(resultQueueCount) {
-		for queue := &m.header.ResultQueues[queueIndex]; budget > 0 && queue.isDue(m.header.LeaseClock); budget-- {
-			m.key = buildNumberKey(m.key, kindResultQueue, queueIndex, queue.Head)
-			value, _ := m.writes.get(m.key)
-			record := decoder{data: value}
-			expiresAt, chargedBytes := time.Duration(record.readNumber()), record.readNumber()
-			m.value = append(m.value[:0], record.readBytes()...)
-			if record.isTruncated {
-				m.writes.recordError(record.getError("result queue element"))
-				return
-			}
-			if queue.CheckAfter = expiresAt; queue.isDue(m.header.LeaseClock) {
-				m.writes.delete(m.key)
-				m.writes.delete(m.value)
-				m.header.StoredBytes -= chargedBytes
-				queue.Head++
-			}
-		}
-	}
 }

@@ -151,7 +151,7 @@ func (m *Machine) deleteFirstResult(owner *session) {
 }
 
 func (m *Machine) deleteSessionResults(owner *session) {
-	for owner.results.first != none {
+	for ; owner.results.first != none && !m.work.isStepOver(); m.work.done += recordWork {
 		m.deleteFirstResult(owner)
 	}
 }

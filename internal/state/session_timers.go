@@ -39,13 +39,13 @@ func (t *sessionTable) refreshTimer(due timer) (timer, bool) {
 	return t.updateGroupTimer(group)
 }
 
-// updateGroupTimer returns false if group has no session.
+// updateGroupTimer returns false if group has no session, other than those in the removalTable.
 func (t *sessionTable) updateGroupTimer(group reference) (earliest timer, exists bool) {
 	for r := group * sessionsPerTimer; r < (group+1)*sessionsPerTimer && r <= t.newest; r++ {
 		if r == none {
 			continue
 		}
-		if candidate := t.getTimer(r); candidate.id != 0 && (!exists || candidate.precedes(earliest)) {
+		if candidate := t.getTimer(r); candidate.id != 0 && t.get(r).endCause == 0 && (!exists || candidate.precedes(earliest)) {
 			earliest, exists = candidate, true
 		}
 	}

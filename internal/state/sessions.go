@@ -24,6 +24,9 @@ type session struct {
 	ephemeralFileCount uint16
 	isRevoked          bool
 
+	// endCause is the wire.Event_Cause of a close, a restore or a record of kindEndedSession, and otherwise 0.
+	endCause uint8
+
 	// The record of kindSession. id is 0 in a released slab record.
 	leaseMs uint32
 	id      uint64
@@ -196,14 +199,6 @@ func (m *Machine) replayCreateSession(id uint64, name string, lease time.Duratio
 	return nil
 }
 
-func (m *Machine) closeSession(id uint64, caller *wire.Caller) *wire.Error {
-	found, _, err := m.authenticateSession(id, caller, m.secret)
-	if err == nil {
-		m.endSession(found, wire.Event_SESSION_CLOSED)
-	}
-	return err
-}
-
 func (m *Machine) revokeSession(id uint64) *wire.Error {
 	_, s, err := m.findOwnedSession(id, nil)
 	if err == nil {
@@ -213,16 +208,9 @@ func (m *Machine) revokeSession(id uint64) *wire.Error {
 	return err
 }
 
-// endSession removes a session and all that it owns, in a revision of its own.
-func (m *Machine) endSession(r reference, cause wire.Event_Cause) {
+// deleteSession deletes a session that owns nothing.
+func (m *Machine) deleteSession(r reference) {
 	s := m.sessions.get(r)
-	m.events.closeRevision()
-	m.deleteEphemeralFiles(s, cause)
-	m.references = m.appendClaimsInOrder(m.references[:0], s)
-	for _, owned := range m.references {
-		m.removeClaim(owned, cause)
-	}
-	m.deleteSessionResults(s)
 	m.key = buildNumberKey(m.key, kindSession, s.id)
 	m.writes.delete(m.key)
 	m.key = buildNumberKey(m.key, kindSessionLease, s.id)

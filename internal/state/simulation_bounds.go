@@ -4,8 +4,11 @@ import "cmp"
 
 // SimulationBounds lower fixed limits, so that a short simulated run reaches them. 0 keeps a limit.
 type SimulationBounds struct {
-	// ExpiryWorkPerEntry bounds the records that one entry removes.
-	ExpiryWorkPerEntry int
+	// ExpiryWorkPerEntry and WorkPerStep bound the records that one entry, and one step of it, removes.
+	ExpiryWorkPerEntry, WorkPerStep int
+	// AnswersClosesAtOnce returns one result for each command, in its own entry. It changes no state, and
+	// is for a machine that answers no client.
+	AnswersClosesAtOnce bool
 	// WatchSegmentBytes is the least amount of watch history that is retained.
 	WatchSegmentBytes uint64
 }
@@ -13,5 +16,7 @@ type SimulationBounds struct {
 // SetSimulationBounds must precede Apply, with the same lowered bounds on every replica of the cell.
 func (m *Machine) SetSimulationBounds(lowered SimulationBounds) {
 	m.bounds.maxExpiryWorkPerEntry = cmp.Or(lowered.ExpiryWorkPerEntry, m.bounds.maxExpiryWorkPerEntry)
+	m.bounds.maxWorkPerStep = cmp.Or(lowered.WorkPerStep, m.bounds.maxWorkPerStep)
+	m.bounds.answersClosesAtOnce = lowered.AnswersClosesAtOnce
 	m.bounds.watchSegmentBytes = cmp.Or(lowered.WatchSegmentBytes, m.bounds.watchSegmentBytes)
 }

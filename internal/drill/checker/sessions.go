@@ -75,7 +75,7 @@ type session struct {
 	lastRenewal occurrence
 	leaseEnd    time.Duration
 	closeSent   occurrence
-	// closeRevision is 0 unless the close was acknowledged.
+	// closeRevision is 0 unless an acknowledged close removed everything at one revision.
 	closeRevision uint64
 	// expiry is when a client first learned that the session had ended.
 	expiry     occurrence
@@ -138,7 +138,7 @@ func (t sessionTable) observeRecord(record *history.Record, e *entry) {
 	case kind == history.KindCloseSession:
 		s := t.getOrAdd(record.Session, record.Worker)
 		s.closeSent.keepEarliest(sent)
-		if record.Code == 0 {
+		if record.Code == 0 && !record.Flags.Has(history.FlagRemovalDeferred) {
 			s.closeRevision = record.Revision
 		}
 	case kind == history.KindSessionJeopardy:

@@ -23,6 +23,9 @@ func (w *Writer) WriteCall(base Record, request *wire.Request, response *wire.Re
 	if response.GetDeduplicated() {
 		call.base.Flags |= FlagDeduplicated
 	}
+	if response.GetRemovalDeferred() {
+		call.base.Flags |= FlagRemovalDeferred
+	}
 	call.writeFileCall(request, response)
 	call.writeLockCall(request, response)
 	call.writeSessionCall(request, response)

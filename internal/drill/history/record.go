@@ -147,6 +147,8 @@ const (
 	FlagAudit
 	// FlagCounter marks a put whose Value must be that of the previous version plus 1.
 	FlagCounter
+	// FlagRemovalDeferred is wire.Response.RemovalDeferred.
+	FlagRemovalDeferred
 )
 
 // Has reports whether any bit of flags is set.

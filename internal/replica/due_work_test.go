@@ -1,0 +1,38 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// TestSlicesBuildNoBacklog proposes and commits an entry each millisecond, while a slice takes ten to apply.
+func TestSlicesBuildNoBacklog(t *testing.T) {
+	const sliceDuration = 10 * time.Millisecond
+	var pacer slicePacer
+	applyTimes, appliedIndex, sliceCount := []time.Duration{0}, uint64(0), 0
+	for now := time.Millisecond; now < time.Second; now += time.Millisecond {
+		commitIndex := uint64(len(applyTimes) - 1)
+		for appliedIndex < commitIndex && applyTimes[appliedIndex+1] <= now {
+			appliedIndex++
+		}
+		pacer.recordProgress(now, commitIndex, appliedIndex)
+		appliedAt := max(now, applyTimes[commitIndex])
+		if now >= pacer.getNextSliceTime() {
+			pacer.recordSlice(now, commitIndex+1)
+			appliedAt += sliceDuration
+			sliceCount++
+		}
+		require.LessOrEqual(t, appliedAt-now, sliceDuration)
+		applyTimes = append(applyTimes, appliedAt)
+	}
+	require.Greater(t, sliceCount, 80)
+}
+
+func TestSlicesContinueWhileThePrimaryAppliesNothing(t *testing.T) {
+	var pacer slicePacer
+	pacer.recordSlice(0, 1)
+	pacer.recordProgress(idleStampInterval, 1, 0)
+	require.Equal(t, idleStampInterval, pacer.getNextSliceTime())
+}

@@ -1,0 +1,146 @@
+package state
+
+import (
+	"container/heap"
+	"slices"
+	"time"
+)
+
+// resultQueue holds the stored elements with indexes in [Head, Tail).
+type resultQueue struct {
+	Head, Tail uint64
+	// CheckAfter is a lower bound of the time at which the element at Head expires.
+	CheckAfter time.Duration
+}
+
+func (q resultQueue) isDue(now time.Duration) bool { return q.Head < q.Tail && q.CheckAfter < now }
+
+// resultOrder keeps callerQueue in order of expiry. Where a shorter retention breaks that order, the
+// preceding elements become a run: a queue of their own, stored in a record of kindResultRun.
+type resultOrder struct {
+	// The elements below CheckedEnd are in order, and the last of them expires at LastExpiry. Only a queue
+	// from before the upgrade to format 3 has further elements.
+	CheckedEnd uint64
+	LastExpiry time.Duration
+}
+
+func (m *Machine) enqueueResult(queueIndex uint64, resultKey []byte, expiresAt time.Duration, chargedBytes uint64) {
+	queue := &m.header.ResultQueues[queueIndex]
+	if queue.Head == queue.Tail {
+		queue.CheckAfter = expiresAt
+	}
+	m.value = appendBytes(appendNumbers(m.value[:0], uint64(expiresAt), chargedBytes), resultKey)
+	m.key = buildNumberKey(m.key, kindResultQueue, queueIndex, queue.Tail)
+	m.writes.set(m.key, m.value)
+	queue.Tail++
+	m.header.StoredBytes += chargedBytes
+	if index, exists := m.findUncheckedResult(); exists && queueIndex == callerQueue && index+1 == queue.Tail {
+		m.checkResultOrder(index, expiresAt)
+	}
+}
+
+// readQueueElement leaves the element's key in m.key, and the key of its result in m.value.
+func (m *Machine) readQueueElement(queueIndex, index uint64) (expiresAt time.Duration, chargedBytes uint64, isValid bool) {
+	m.key = buildNumberKey(m.key, kindResultQueue, queueIndex, index)
+	value, _ := m.writes.get(m.key)
+	record := decoder{data: value}
+	expiresAt, chargedBytes = time.Duration(record.readNumber()), record.readNumber()
+	m.value = append(m.value[:0], record.readBytes()...)
+	m.writes.recordError(record.getError("result queue element"))
+	return expiresAt, chargedBytes, !record.isTruncated
+}
+
+func (m *Machine) findUncheckedResult() (index uint64, exists bool) {
+	h := &m.header
+	index = max(h.ResultOrder.CheckedEnd, h.ResultQueues[callerQueue].Head)
+	return index, h.Format != oldestFormatVersion && index < h.ResultQueues[callerQueue].Tail
+}
+
+// checkResultOrder takes the element of findUncheckedResult.
+func (m *Machine) checkResultOrder(index uint64, expiresAt time.Duration) {
+	if queue := &m.header.ResultQueues[callerQueue]; queue.Head < index && expiresAt < m.header.ResultOrder.LastExpiry {
+		m.storeResultRun(resultQueue{Head: queue.Head, Tail: index, CheckAfter: queue.CheckAfter})
+		queue.Head, queue.CheckAfter = index, expiresAt
+	}
+	m.header.ResultOrder = resultOrder{CheckedEnd: index + 1, LastExpiry: expiresAt}
+}
+
+// storeResultRun takes a run that is not in m.resultRuns, and deletes it if it is empty.
+func (m *Machine) storeResultRun(run resultQueue) {
+	if m.key = buildNumberKey(m.key, kindResultRun, run.Tail); run.Head == run.Tail {
+		m.writes.delete(m.key)
+	} else {
+		m.value = appendNumbers(m.value[:0], run.Head, uint64(run.CheckAfter))
+		m.writes.set(m.key, m.value)
+		m.resultRuns.add(timer{deadline: run.CheckAfter, id: run.Tail})
+	}
+	m.header.ResultRunCount = uint64(len(m.resultRuns))
+}
+
+func decodeResultRun(key, value []byte) (resultQueue, error) {
+	record := decoder{data: value}
+	run := resultQueue{Head: record.readNumber(), Tail: parseKeyNumber(key, 0), CheckAfter: time.Duration(record.readNumber())}
+	return run, record.getError("result run")
+}
+
+func (l *loader) loadResultRuns() error {
+	return l.scanKind(kindResultRun, func(key, value []byte, _ recordHash) error {
+		run, err := decodeResultRun(key, value)
+		l.resultRuns.add(timer{deadline: run.CheckAfter, id: run.Tail})
+		return err
+	})
+}
+
+func (m *Machine) hasDueResultRun() bool {
+	return len(m.resultRuns) > 0 && m.resultRuns[0].deadline < m.header.LeaseClock
+}
+
+func (m *Machine) hasDueRetainedResult() bool {
+	_, hasUnchecked := m.findUncheckedResult()
+	return hasUnchecked || m.hasDueResultRun() ||
+		slices.ContainsFunc(m.header.ResultQueues[:], func(queue resultQueue) bool { return queue.isDue(m.header.LeaseClock) })
+}
+
+// The expire functions read at most budget elements, and return the rest of budget.
+
+func (m *Machine) expireQueuedResults(budget int) int {
+	for queueIndex := range uint64(resultQueueCount) {
+		budget = m.expireResults(queueIndex, &m.header.ResultQueues[queueIndex], budget)
+	}
+	return budget
+}
+
+// expireResultRuns also searches the unchecked elements for runs.
+func (m *Machine) expireResultRuns(budget int) int {
+	for budget > 0 && m.hasDueResultRun() {
+		m.key = buildNumberKey(m.key, kindResultRun, m.resultRuns[0].id)
+		value, _ := m.writes.get(m.key)
+		run, err := decodeResultRun(m.key, value)
+		m.writes.recordError(err)
+		heap.Pop(&m.resultRuns)
+		budget = m.expireResults(callerQueue, &run, budget)
+		m.storeResultRun(run)
+	}
+	for index, exists := m.findUncheckedResult(); exists && budget > 0; index, exists = m.findUncheckedResult() {
+		expiresAt, _, _ := m.readQueueElement(callerQueue, index)
+		m.checkResultOrder(index, expiresAt)
+		budget--
+	}
+	return budget
+}
+
+func (m *Machine) expireResults(queueIndex uint64, queue *resultQueue, budget int) int {
+	for ; budget > 0 && queue.isDue(m.header.LeaseClock); budget-- {
+		expiresAt, chargedBytes, isValid := m.readQueueElement(queueIndex, queue.Head)
+		if !isValid {
+			return 0
+		}
+		if queue.CheckAfter = expiresAt; queue.isDue(m.header.LeaseClock) {
+			m.writes.delete(m.key)
+			m.writes.delete(m.value)
+			m.header.StoredBytes -= chargedBytes
+			queue.Head++
+		}
+	}
+	return budget
+}

@@ -1,0 +1,73 @@
+package state
+
+import "math"
+
+// One request or timer can cause far more work than its size suggests: the end of a session, or a
+// release with a long queue. That work proceeds in steps, each of which stops at bounds.maxWorkPerStep and
+// stores that it is unfinished. Later entries continue it as due work.
+//
+// Work is counted in units that depend only on the log. One takes about 2 microseconds.
+const (
+	// recordWork is the deletion of a record with a short key.
+	recordWork = 1
+	// changeWork is a change that needs a lookup, such as that of a file or a claim.
+	changeWork           = 4
+	pathBytesPerWorkUnit = 32
+	// maxBatchDueWork ends a batch of the store, because entries of a few bytes can each hold a slice.
+	maxBatchDueWork = 8192
+	unlimitedWork   = math.MaxInt / 2
+)
+
+// workCounter counts the work of one phase of an entry. The current step ends when done reaches stepEnd.
+type workCounter struct {
+	done, stepEnd int
+	// batchDueWork is the due work in the current batch of the store.
+	batchDueWork int
+}
+
+func (c *workCounter) beginStep(maxWork int)   { c.stepEnd = c.done + maxWork }
+func (c *workCounter) isStepOver() bool        { return c.done >= c.stepEnd }
+func (c *workCounter) addChange(pathBytes int) { c.done += changeWork + pathBytes/pathBytesPerWorkUnit }
+
+// hasCommandBudget is true until the commands of the current entry have caused one full step of work.
+func (m *Machine) hasCommandBudget() bool { return m.work.done < m.getMaxWorkPerStep() }
+
+// beginCommandStep always allows one change, so that a release hands its lock to the next waiter.
+func (m *Machine) beginCommandStep() {
+	if m.hasCommandBudget() {
+		m.work.beginStep(m.getMaxWorkPerStep())
+	} else {
+		m.work.beginStep(1)
+	}
+}
+
+// performDueWork gives sessions, locks and retained results a budget each, so that none delays another.
+// The budget grows with commandCount, so that due work keeps its share of a saturated cell.
+func (m *Machine) performDueWork(commandCount int, hasSlice bool) {
+	budget := changeWork * commandCount
+	if hasSlice {
+		budget = max(budget, m.bounds.maxExpiryWorkPerEntry)
+	}
+	m.performSteps(min(budget, m.bounds.maxExpiryWorkPerEntry), m.findRemovableSession, m.removeSession)
+	m.performSteps(min(budget, m.bounds.maxExpiryWorkPerEntry), m.findDueLock, m.endLockDelay)
+	// A command retains at most two results, so removal keeps up with any load.
+	maxResultCount := budget/changeWork + commandCount + 1
+	m.work.batchDueWork += changeWork * (maxResultCount - m.expireResultRuns(m.expireQueuedResults(maxResultCount)))
+}
+
+func (m *Machine) performSteps(budget int, findDue func() reference, performStep func(reference)) {
+	for m.work.done = 0; m.work.done < budget; {
+		due := findDue()
+		if due == none {
+			break
+		}
+		m.work.done += recordWork
+		m.work.beginStep(m.bounds.maxWorkPerStep)
+		performStep(due)
+	}
+	m.work.batchDueWork += m.work.done
+}
+
+func (m *Machine) hasDueWork() bool {
+	return m.findRemovableSession() != none || m.findDueLock() != none || m.hasDueRetainedResult()
+}
