@@ -53,6 +53,7 @@ func TestRunWithoutCompletedOperationsIsInconclusive(t *testing.T) {
 func TestExpectationNeedsEvidence(t *testing.T) {
 	type editor func(*history.Run, []history.Record)
 	leaveUnfinished := func(_ *history.Run, records []history.Record) { records[1].Outcome = history.OutcomeUnfinished }
+	abortScript := func(run *history.Run, _ []history.Record) { run.Errors = []string{"a step timed out"} }
 	useExistingCell := func(run *history.Run, _ []history.Record) { run.ExternalCell, run.Primaries = true, nil }
 	addIdleTimer := func(run *history.Run, _ []history.Record) {
 		run.Timers = []history.Timer{{Name: "idle", Start: getInstantAtMs(20000), End: getInstantAtMs(21000)}}
@@ -99,6 +100,8 @@ func TestExpectationNeedsEvidence(t *testing.T) {
 		{"cell_cpu_cores < 3", nil, VerdictInconclusive},
 		{"resources.heap_bytes.growth_percent <= 25", nil, VerdictInconclusive},
 		{"resources.resident_bytes.peak < 1e9", nil, VerdictInconclusive},
+		{"operations.failed == 0", abortScript, VerdictInconclusive},
+		{"failovers >= 20", abortScript, VerdictInconclusive},
 		{"violations == 0", func(run *history.Run, _ []history.Record) { run.System = "etcd" }, VerdictInconclusive},
 	} {
 		t.Run(c.expectation, func(t *testing.T) {

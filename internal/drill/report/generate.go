@@ -51,7 +51,7 @@ func Generate(ctx context.Context, directory string, options Options) (*Report, 
 	r.setPromises(result)
 	// Expectations may refer to the verdict of the check, and then change it.
 	r.setVerdict()
-	r.evaluateExpectations(run)
+	r.evaluateExpectations(run, len(result.Inconclusive) == 0)
 	r.setVerdict()
 	return r, r.saveFiles(directory, run)
 }

@@ -135,7 +135,8 @@ func ValidateExpectation(expectation history.Expectation, timerNames []string) e
 	return err
 }
 
-func (r *Report) evaluateExpectations(run *history.Run) {
+// evaluateExpectations decides nothing unless isComplete, because the figures of a part of a run could be too high or too low.
+func (r *Report) evaluateExpectations(run *history.Run, isComplete bool) {
 	metrics := r.listMetrics()
 	metrics.markMissingEvidence(r, run)
 	r.Expectations = make([]ExpectationResult, len(run.Expectations))
@@ -144,7 +145,9 @@ func (r *Report) evaluateExpectations(run *history.Run) {
 		if err != nil {
 			result.Error = err.Error()
 		}
-		if result.Verdict == VerdictInconclusive {
+		if !isComplete {
+			result.Verdict, result.Passed, result.Error = VerdictInconclusive, false, "the record of the run is incomplete"
+		} else if result.Verdict == VerdictInconclusive {
 			r.Inconclusive = append(r.Inconclusive, fmt.Sprintf("%s: cannot decide %s: %s", result.Location, result.DescribeCondition(), result.Error))
 		}
 		r.Expectations[index] = result
