@@ -66,6 +66,20 @@ func TestDiskFaultsAndMembershipChanges(t *testing.T) {
 	require.Equal(t, 6, result.RestartMs.Count)
 }
 
+func TestRepairOfNamedReplica(t *testing.T) {
+	t.Parallel()
+	runner := startRunner(t, "startnodes 3; do createfile 1; stopnode r1; stopnode r2; revivenode r2; wait 0.1s; revivenode r2")
+	runner.requireVerdict(report.VerdictInconclusive)
+	require.Contains(t, runner.readOutput(), "revive r2 (disk=keep)")
+	require.Contains(t, runner.readOutput(), "input:7: replica r2 is not stopped")
+}
+
+func TestTransferAvoidsUnreachableBackup(t *testing.T) {
+	t.Parallel()
+	text := "startnodes 3; do createfile 1; degradelink backup delay=100s; repeat 3; transferprimary; endrepeat; heal; stopnode all"
+	startRunner(t, text).requireVerdict(report.VerdictPassed)
+}
+
 func TestFalseExpectationFails(t *testing.T) {
 	t.Parallel()
 	startRunner(t, "startnodes 1; do createfile 1; expect failovers >= 1").requireVerdict(report.VerdictFailed)

@@ -177,13 +177,14 @@ func (c *cell) repairAll(ctx context.Context) error {
 	if err := c.healLinks(ctx); err != nil {
 		return err
 	}
-	if err := c.resumeReplicas(ctx, true); err != nil {
+	all := []script.Target{script.TargetAll}
+	if err := c.resumeReplicas(ctx, all); err != nil {
 		return err
 	}
-	if err := c.reviveReplicas(ctx, script.ReviveNode{All: true, Disk: script.DiskKeep}); err != nil {
+	if err := c.reviveReplicas(ctx, script.ReviveNode{Targets: all, Disk: script.DiskKeep}); err != nil {
 		return err
 	}
-	if err := c.addMembers(ctx, true); err != nil {
+	if err := c.addMembers(ctx, all); err != nil {
 		return err
 	}
 	c.profiles.Wait()

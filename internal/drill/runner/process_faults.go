@@ -2,7 +2,6 @@ package runner
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -51,9 +50,9 @@ func (c *cell) injectFault(ctx context.Context, r *replica, fault history.Fault,
 }
 
 func (c *cell) reviveReplicas(ctx context.Context, command script.ReviveNode) error {
-	targets := c.selectByState(stateStopped, command.All)
-	if len(targets) == 0 {
-		return nil // the script's validation permits this only for "revivenode all"
+	targets, err := c.resolveRepairTargets(ctx, stateStopped, command.Targets)
+	if err != nil || len(targets) == 0 {
+		return err
 	}
 	c.recorder.printEvent("revive %s (disk=%s)", joinNames(targets), command.Disk)
 	return c.restartReplicas(ctx, targets, command.Disk)
@@ -115,10 +114,10 @@ func (c *cell) pauseReplicas(ctx context.Context, selectors []script.Target, dur
 	})
 }
 
-func (c *cell) resumeReplicas(ctx context.Context, all bool) error {
-	targets := c.selectByState(statePaused, all)
-	if len(targets) == 0 && !all {
-		return errors.New("no replica is paused")
+func (c *cell) resumeReplicas(ctx context.Context, selectors []script.Target) error {
+	targets, err := c.resolveRepairTargets(ctx, statePaused, selectors)
+	if err != nil {
+		return err
 	}
 	return runConcurrently(ctx, targets, func(ctx context.Context, r *replica) error {
 		_, faultIndex := r.getState()

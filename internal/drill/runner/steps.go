@@ -65,7 +65,7 @@ func (r *Runner) executeCellCommand(ctx context.Context, command any) error {
 	case script.PauseNode:
 		return r.cell.pauseReplicas(ctx, command.Targets, command.Duration.Draw(r.random))
 	case script.ResumeNode:
-		return r.cell.resumeReplicas(ctx, command.All)
+		return r.cell.resumeReplicas(ctx, command.Targets)
 	case script.Partition:
 		return r.cell.partitionReplicas(ctx, command)
 	case script.DegradeLink:
@@ -75,7 +75,7 @@ func (r *Runner) executeCellCommand(ctx context.Context, command any) error {
 	case script.RemoveNode:
 		return r.cell.removeMember(ctx, command.Target)
 	case script.AddNode:
-		return r.cell.addMembers(ctx, false)
+		return r.cell.addMembers(ctx, command.Targets)
 	case script.TransferPrimary:
 		return r.cell.transferPrimary(ctx)
 	case script.ProfileNode:

@@ -86,15 +86,26 @@ func (c *cell) isAvailable(r *replica) bool {
 	return r.hasState(stateRunning) && connectedCount > memberCount/2
 }
 
-// selectByState returns the replica that has been in state longest, if any, or with all every such replica.
-func (c *cell) selectByState(state replicaState, all bool) []*replica {
-	selected := c.selectReplicas(func(r *replica) bool { return r.hasState(state) })
-	if all || len(selected) == 0 {
-		return selected
+// resolveRepairTargets returns replicas in state. Without targets, it returns the one that has been in state longest.
+func (c *cell) resolveRepairTargets(ctx context.Context, state replicaState, targets []script.Target) ([]*replica, error) {
+	candidates := c.selectReplicas(func(r *replica) bool { return r.hasState(state) })
+	switch {
+	case slices.Contains(targets, script.TargetAll):
+		return candidates, nil
+	case len(candidates) == 0:
+		return nil, fmt.Errorf("no replica is %s", state)
+	case len(targets) == 0:
+		return []*replica{slices.MinFunc(candidates, func(a, b *replica) int {
+			_, first := a.getState()
+			_, second := b.getState()
+			return cmp.Compare(first, second)
+		})}, nil
 	}
-	return []*replica{slices.MinFunc(selected, func(a, b *replica) int {
-		_, first := a.getState()
-		_, second := b.getState()
-		return cmp.Compare(first, second)
-	})}
+	selected, err := c.resolveTargets(ctx, targets...)
+	for _, r := range selected {
+		if !slices.Contains(candidates, r) {
+			return nil, fmt.Errorf("replica %s is not %s", r.Name, state)
+		}
+	}
+	return selected, err
 }

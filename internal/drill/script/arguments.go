@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/rookline/lockcell/internal/drill/textfile"
 )
 
 const maxMilliseconds = 1_000_000_000
@@ -16,7 +18,19 @@ var (
 	optionPattern      = regexp.MustCompile(`^([A-Za-z_]+)=(.*)$`)
 	namePattern        = regexp.MustCompile(`^[\pL\pN_-]+$`)
 	replicaNamePattern = regexp.MustCompile(`^r[1-9][0-9]{0,3}$`)
+	// separatorPattern matches what joins the parts of a list, a range or an option.
+	separatorPattern = regexp.MustCompile(`\s*(,|\.\.|=)\s*`)
+	operatorPattern  = regexp.MustCompile(`[<>=!]+`)
 )
+
+// splitArguments returns the words after the keyword. Spaces around a separator or an operator are optional.
+func splitArguments(keyword string, words []string) []string {
+	text := separatorPattern.ReplaceAllString(strings.Join(words[1:], " "), "$1")
+	if keyword == "if" || keyword == "expect" {
+		text = operatorPattern.ReplaceAllString(text, " $0 ")
+	}
+	return strings.Fields(text)
+}
 
 // arguments holds the unconsumed words of a step. It keeps the first error, which finish returns,
 // so that the parser of a step is a single expression.
@@ -135,13 +149,21 @@ func (a argument) parseInteger(minimum, maximum int) int {
 }
 
 func (a argument) parseDuration() time.Duration {
-	return time.Duration(a.parseInteger(0, maxMilliseconds)) * time.Millisecond
+	duration, err := textfile.ParseDuration(a.text, 0, maxMilliseconds)
+	if err != nil {
+		a.parent.recordError(fmt.Errorf("%s is %q, %w", a.name, a.text, err))
+	}
+	return duration
 }
 
 func (a argument) parseDurationRange() DurationRange {
 	low, high, isRange := strings.Cut(a.text, "..")
 	if !isRange {
 		high = low
+	}
+	lowMs, lowErr := strconv.Atoi(low)
+	if _, highErr := strconv.Atoi(high); lowErr == nil && lowMs != 0 && highErr != nil {
+		a.rejectValue("MIN..MAX with a unit on both or on neither") // 1..2s could start at 1 ms or at 1 s
 	}
 	durations := DurationRange{Min: a.withText(low).parseDuration(), Max: a.withText(high).parseDuration()}
 	if durations.Min > durations.Max {

@@ -16,19 +16,32 @@ type cellCounts struct {
 	hasBackgroundTask                        bool
 }
 
+// faultTargets holds the targets of all earlier steps that inject one kind of fault. TargetAny stands
+// for every target that is not a replica name.
+type faultTargets map[Target]bool
+
+func (f faultTargets) add(targets ...Target) {
+	for _, target := range targets {
+		if _, isName := target.GetReplicaIndex(); !isName {
+			target = TargetAny
+		}
+		f[target] = true
+	}
+}
+
 // orderValidator executes a script without effects, to find steps that cannot succeed.
 type orderValidator struct {
 	script *Script
 	cellCounts
-	runningTimers map[string]bool
-	hasPaused     bool
-	stepCount     int
+	runningTimers            map[string]bool
+	stopped, paused, removed faultTargets
+	stepCount                int
 }
 
 // validateOrder rejects a step whose precondition the preceding steps do not establish. A script
 // without startnodes may still run tasks, on an existing cell.
 func validateOrder(script *Script) error {
-	validator := &orderValidator{script: script, runningTimers: map[string]bool{}}
+	validator := &orderValidator{script: script, runningTimers: map[string]bool{}, stopped: faultTargets{}, paused: faultTargets{}, removed: faultTargets{}}
 	if err := validator.validateSteps(script.Steps); err != nil {
 		return err
 	}
@@ -101,29 +114,24 @@ func (v *orderValidator) validateReplicaCommand(command any) (err error) {
 		v.replicaCount = command.Count
 	case StopNode:
 		err = v.validateTargets(command.Targets...)
+		v.stopped.add(command.Targets...)
 		if v.stoppedCount += len(command.Targets); command.Targets[0] == TargetAll {
 			v.stoppedCount = v.replicaCount - v.removedCount
 		}
 	case ReviveNode:
-		if v.stoppedCount--; command.All {
-			v.stoppedCount = 0
-		} else if v.stoppedCount < 0 {
-			return errors.New("no replica is stopped")
-		}
+		v.stoppedCount, err = v.validateRepair(command.Targets, "stopped", v.stopped, v.stoppedCount)
 	case PauseNode:
-		v.hasPaused = true
+		v.paused.add(command.Targets...)
 		return v.validateTargets(command.Targets...)
 	case ResumeNode:
-		if !v.hasPaused && !command.All {
-			return errors.New("no replica is paused")
-		}
+		// A pause can end by itself, so the script does not determine the number of paused replicas.
+		_, err = v.validateRepair(command.Targets, "paused", v.paused, min(len(v.paused), 1)*v.replicaCount)
 	case RemoveNode:
 		err = v.validateTargets(command.Target)
+		v.removed.add(command.Target)
 		v.removedCount++
 	case AddNode:
-		if v.removedCount--; v.removedCount < 0 {
-			return errors.New("no replica was removed: a removenode step must precede this step")
-		}
+		v.removedCount, err = v.validateRepair(command.Targets, "removed", v.removed, v.removedCount)
 	case Partition:
 		return v.validateTargets(command.Targets...)
 	case DegradeLink:
@@ -134,6 +142,25 @@ func (v *orderValidator) validateReplicaCommand(command any) (err error) {
 		return v.validateTargets(TargetPrimary, TargetBackup)
 	}
 	return err
+}
+
+// validateRepair returns how many of the faultCount replicas in state remain in it.
+func (v *orderValidator) validateRepair(targets []Target, state string, earlier faultTargets, faultCount int) (int, error) {
+	if slices.Contains(targets, TargetAll) {
+		return 0, nil
+	}
+	if faultCount == 0 {
+		return 0, fmt.Errorf("no replica is %s", state)
+	}
+	for _, target := range targets {
+		if index, isName := target.GetReplicaIndex(); isName && (index >= v.replicaCount || !earlier[target] && !earlier[TargetAny]) {
+			return 0, fmt.Errorf("replica %s is not %s", target, state)
+		}
+	}
+	if len(targets) > faultCount {
+		return 0, fmt.Errorf("the step needs %d %s replicas, but there are %d", len(targets), state, faultCount)
+	}
+	return faultCount - max(len(targets), 1), nil
 }
 
 func (v *orderValidator) validateTargets(targets ...Target) error {

@@ -108,7 +108,7 @@ func (p *parser) parseLine(keyword string, line textfile.Line) ([]Step, error) {
 		return nil, err
 	}
 	words := strings.Fields(text)
-	arguments := newArguments(words[1:])
+	arguments := newArguments(splitArguments(keyword, words))
 	step := Step{Line: line.Number, Text: strings.Join(words, " "), Command: syntax.parse(arguments)}
 	// A variable can have a value that is valid only in the branch that its value selects.
 	if err := arguments.finish(); err != nil && (!p.isSkipping || text == line.Text) {

@@ -38,8 +38,16 @@ func TestParseCommand(t *testing.T) {
 	for text, expected := range map[string]any{
 		"stopnode primary":                    StopNode{primary, StopKill},
 		"stopnode r2,backup mode=silent":      StopNode{[]Target{"r2", TargetBackup}, StopSilent},
-		"stopnode any; revivenode":            ReviveNode{false, DiskKeep},
-		"revivenode all disk=old":             ReviveNode{true, DiskOld},
+		"stopnode any; revivenode":            ReviveNode{nil, DiskKeep},
+		"stopnode r1,r2; revivenode R2":       ReviveNode{[]Target{"r2"}, DiskKeep},
+		"pausenode all; resumenode r1 ,last":  ResumeNode{[]Target{"r1", TargetLast}},
+		"removenode r3; addnode r3":           AddNode{[]Target{"r3"}},
+		"partition r1, r2":                    Partition{Links{[]Target{"r1", "r2"}, true, true, false}},
+		"stopnode primary mode = term":        StopNode{primary, StopTerm},
+		"if a!=b, c; wait 2s; endif":          Wait{newRange(2000, 2000)},
+		"wait 500MS .. 1m1.5s":                Wait{newRange(500, 61500)},
+		"wait 0..1s":                          Wait{newRange(0, 1000)},
+		"revivenode all disk=old":             ReviveNode{[]Target{TargetAll}, DiskOld},
 		"pausenode primary":                   PauseNode{Targets: primary},
 		"pausenode primary 10..20":            PauseNode{primary, newRange(10, 20)},
 		"partition primary":                   Partition{Links{primary, true, true, false}},
@@ -83,6 +91,12 @@ func TestOverrideSelectsBranch(t *testing.T) {
 	require.ErrorContains(t, err, `has no variable "falt"`)
 }
 
+func TestExpectationTakesDurationForMilliseconds(t *testing.T) {
+	parsed, err := parseText("wait 1; expect takeover_ms.max<=14s", nil)
+	require.NoError(t, err)
+	require.Equal(t, []Expectation{{Line: 2, Metric: "takeover_ms.max", Operator: "<=", Value: 14000}}, parsed.Expectations)
+}
+
 func TestSettings(t *testing.T) {
 	parsed, err := parseText("set tls true; set serve.master-lease 9ms; wait 1", map[string]string{"worker_processes": "3"})
 	require.NoError(t, err)
@@ -105,7 +119,7 @@ func TestErrorNamesLineAndCause(t *testing.T) {
 		"startnodes 3; degradelink any":                     ":2: at least one of delay",
 		"startnodes 3; revivenode":                          ":2: no replica is stopped",
 		"startnodes 3; resumenode":                          ":2: no replica is paused",
-		"startnodes 3; addnode":                             ":2: no replica was removed",
+		"startnodes 3; addnode":                             ":2: no replica is removed",
 		"startnodes 3; repeat 9; stopnode any; endrepeat":   ":3: the step needs 1 running replicas, but 0 of 3 are running (in iteration 4)",
 		"startnodes 3; choose; stopnode any; or; endchoose": ":2: branches 1 and 2 must end with the same",
 		"startnodes 1; stopnode backup":                     ":2: a cell of one replica has no backup",
@@ -114,7 +128,14 @@ func TestErrorNamesLineAndCause(t *testing.T) {
 		"startnodes 3; spawn read 1; join; stopworkers 1":   ":4: no task is running",
 		"stopnode any":                                      ":1: a startnodes step must precede",
 		"do read 1; startnodes 3":                           ":1: this step precedes startnodes at line 2",
-		"wait 1s":                                           `:1: MS is "1s"`,
+		"wait 1.5":                                          `:1: MS is "1.5"`,
+		"wait -1s":                                          `:1: MS is "-1s"`,
+		"wait 1..2s":                                        `:1: MS is "1..2s", expected MIN..MAX with a unit on both`,
+		"expect failovers = 1":                              `:1: the operator is "="`,
+		"expect failovers < 1s":                             `:1: VALUE is "1s"`,
+		"startnodes 3; stopnode r1; revivenode r2":          ":3: replica r2 is not stopped",
+		"startnodes 3; stopnode any; revivenode r1,r2":      ":3: the step needs 2 stopped replicas",
+		"startnodes 3; stopnode any; revivenode primary":    `:3: TARGET is "primary"`,
 		"wait 9..1":                                         `:1: MS is "9..1"`,
 		"wait ${x}":                                         `:1: ${x}: variable "x" is not set`,
 		"wait ${1/0}":                                       ":1: ${1/0}: division by zero",

@@ -120,22 +120,22 @@ type (
 		Targets []Target
 		Mode    StopMode
 	}
-	// ReviveNode restarts the replica that has been stopped longest, or all.
+	// ReviveNode restarts Targets or, without any, the replica that has been stopped longest.
 	ReviveNode struct {
-		All  bool
-		Disk Disk
+		Targets []Target
+		Disk    Disk
 	}
 	// PauseNode sends SIGSTOP. Unless Duration is zero, the replicas resume in the background.
 	PauseNode struct {
 		Targets  []Target
 		Duration DurationRange
 	}
-	// ResumeNode resumes the replica that has been paused longest, or all.
-	ResumeNode struct{ All bool }
+	// ResumeNode resumes Targets or, without any, the replica that has been paused longest.
+	ResumeNode struct{ Targets []Target }
 	// RemoveNode removes a member from the cell and stops it.
 	RemoveNode struct{ Target Target }
-	// AddNode adds the member that was removed first again, with an empty disk.
-	AddNode struct{}
+	// AddNode adds Targets or, without any, the member that was removed first again, with an empty disk.
+	AddNode struct{ Targets []Target }
 	// TransferPrimary asks the primary to transfer its role to a backup.
 	TransferPrimary struct{}
 	// ProfileNode captures a profile in the background.

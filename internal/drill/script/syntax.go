@@ -5,6 +5,7 @@ import (
 	"math"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/rookline/lockcell/internal/drill/workload"
 )
@@ -17,6 +18,7 @@ const (
 	maxFaultedWorkerCount = 1_000_000
 	maxKibibytesPerSecond = 100_000_000
 	defaultWaitTimeoutMS  = "60000"
+	repairUsage           = "[all|last|NAME[,NAME...]]"
 	linksUsage            = "[oneway=in|out] [clients=keep|cut]"
 )
 
@@ -38,18 +40,18 @@ var syntaxByKeyword = map[string]stepSyntax{
 			Mode:    StopMode(a.takeOption("mode", "kill").parseChoice("kill", "term", "silent")),
 		}
 	}},
-	"revivenode": {"[all] [disk=keep|empty|old|rollback|corrupt]", func(a *arguments) any {
+	"revivenode": {repairUsage + " [disk=keep|empty|old|rollback|corrupt]", func(a *arguments) any {
 		return ReviveNode{
-			All:  a.takeKeyword("all"),
-			Disk: Disk(a.takeOption("disk", "keep").parseChoice("keep", "empty", "old", "rollback", "corrupt")),
+			Targets: takeRepairTargets(a),
+			Disk:    Disk(a.takeOption("disk", "keep").parseChoice("keep", "empty", "old", "rollback", "corrupt")),
 		}
 	}},
 	"pausenode": {"TARGET[,TARGET...] [MS]", func(a *arguments) any {
 		return PauseNode{Targets: a.takePositional("TARGET").parseTargets(), Duration: takeFaultDuration(a)}
 	}},
-	"resumenode":      {"[all]", func(a *arguments) any { return ResumeNode{All: a.takeKeyword("all")} }},
+	"resumenode":      {repairUsage, func(a *arguments) any { return ResumeNode{Targets: takeRepairTargets(a)} }},
 	"removenode":      {"TARGET", func(a *arguments) any { return RemoveNode{Target: a.takePositional("TARGET").parseTarget()} }},
-	"addnode":         {"", func(*arguments) any { return AddNode{} }},
+	"addnode":         {repairUsage, func(a *arguments) any { return AddNode{Targets: takeRepairTargets(a)} }},
 	"transferprimary": {"", func(*arguments) any { return TransferPrimary{} }},
 	"profilenode": {"TARGET[,TARGET...] MS [kind=" + strings.Join(ProfileKinds, "|") + "]", func(a *arguments) any {
 		return ProfileNode{
@@ -93,6 +95,21 @@ var syntaxByKeyword = map[string]stepSyntax{
 	"stoptimer":  {"NAME", func(a *arguments) any { return StopTimer{Name: a.takePositional("NAME").parseName()} }},
 	"set":        {"NAME VALUE [choices=VALUE,VALUE...]", parseAssignment},
 	"expect":     {"METRIC <|<=|==|!=|>=|> VALUE", parseExpectation},
+}
+
+// takeRepairTargets returns the optional targets of a step that ends a fault. A role selects only running replicas.
+func takeRepairTargets(a *arguments) []Target {
+	if len(a.positional) == 0 {
+		return nil
+	}
+	value := a.takePositional("TARGET")
+	targets := value.parseTargets()
+	for _, target := range targets {
+		if _, isName := target.GetReplicaIndex(); !isName && target != TargetAll && target != TargetLast {
+			value.rejectValue("all, last or replica names such as r1")
+		}
+	}
+	return targets
 }
 
 // takeFaultDuration returns an optional duration, or zero if it is absent.
@@ -156,8 +173,10 @@ func parseExpectation(a *arguments) any {
 		Operator: a.takePositional("the operator").parseChoice("<", "<=", "==", "!=", ">=", ">"),
 	}
 	value := a.takePositional("VALUE")
-	var err error
-	if expectation.Value, err = strconv.ParseFloat(value.text, 64); err != nil || math.IsNaN(expectation.Value) || math.IsInf(expectation.Value, 0) {
+	duration, err := time.ParseDuration(value.toLowerCase())
+	if err == nil && strings.Contains(expectation.Metric, "_ms") {
+		expectation.Value = float64(duration) / float64(time.Millisecond)
+	} else if expectation.Value, err = strconv.ParseFloat(value.text, 64); err != nil || math.IsNaN(expectation.Value) || math.IsInf(expectation.Value, 0) {
 		value.rejectValue("a number")
 	}
 	return expectation

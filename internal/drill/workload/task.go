@@ -14,6 +14,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/rookline/lockcell/internal/drill/textfile"
 )
 
 // Task names.
@@ -145,19 +147,19 @@ func newDefaultTask(name string, workerCount int) Task {
 func (t *Task) setOption(key, value string) (err error) {
 	switch key {
 	case "duration":
-		t.Duration, err = parseMilliseconds(value, 1, maxOptionValue)
+		t.Duration, err = textfile.ParseDuration(value, 1, maxOptionValue)
 	case "warmup":
-		t.Warmup, err = parseMilliseconds(value, 0, maxOptionValue)
+		t.Warmup, err = textfile.ParseDuration(value, 0, maxOptionValue)
 	case "hold":
-		t.HoldTime, err = parseMilliseconds(value, 0, maxOptionValue)
+		t.HoldTime, err = textfile.ParseDuration(value, 0, maxOptionValue)
 	case "drain":
-		t.DrainTimeout, err = parseMilliseconds(value, 1, maxOptionValue)
+		t.DrainTimeout, err = textfile.ParseDuration(value, 1, maxOptionValue)
 	case "lease":
-		t.SessionLease, err = parseMilliseconds(value, 1000, 60_000)
+		t.SessionLease, err = textfile.ParseDuration(value, 1000, 60_000)
 	case "crash_interval":
-		t.CrashInterval, err = parseMilliseconds(value, 0, maxOptionValue)
+		t.CrashInterval, err = textfile.ParseDuration(value, 0, maxOptionValue)
 	case "handover_interval":
-		t.HandoverInterval, err = parseMilliseconds(value, 0, maxOptionValue)
+		t.HandoverInterval, err = textfile.ParseDuration(value, 0, maxOptionValue)
 	case "shards":
 		t.ShardCount, err = parseInteger(value, 1, maxWorkerCount)
 	case "count":
@@ -225,11 +227,6 @@ func parseInteger(text string, minimum, maximum int) (int, error) {
 		return 0, fmt.Errorf("expected an integer between %d and %d", minimum, maximum)
 	}
 	return value, nil
-}
-
-func parseMilliseconds(text string, minimum, maximum int) (time.Duration, error) {
-	value, err := parseInteger(text, minimum, maximum)
-	return time.Duration(value) * time.Millisecond, err
 }
 
 func parsePositiveNumber(text string, maximum float64) (float64, error) {
