@@ -26,21 +26,10 @@ import (
 // maxResidentBytes is the memory budget of a replica.
 const maxResidentBytes = 768 << 20
 
-// startCell raises the silence timeout at the reduced size, so that an election shows a blocked
-// replica and not a busy test machine.
 func startCell(t *testing.T, options celltest.Options) *celltest.Cell {
 	t.Helper()
 	options.ReplicaCount = harness.SelectSize(3, 5)
-	timingArguments := harness.SelectSize([]string{"--silence-timeout=3s", "--max-silence-timeout=0"}, nil)
-	options.Arguments = append(options.Arguments, timingArguments...)
 	return celltest.Start(t, options)
-}
-
-func getTerm(t *testing.T, cell *celltest.Cell) uint64 {
-	t.Helper()
-	status, err := cell.WaitForPrimary().GetStatus(celltest.NewContext(t))
-	require.NoError(t, err)
-	return status.Term
 }
 
 func requireBoundedMemory(t *testing.T, replicas ...*localcell.Replica) {
@@ -91,10 +80,10 @@ func waitForRenewal(ctx context.Context, c *client.Client, lock *client.Lock, si
 }
 
 // startHealthyWorker holds a lock and makes fenced writes until stop, which requires that every
-// write succeeded, that the session was renewed and never in jeopardy, and that there was no election.
+// write succeeded, that the session was renewed and never in jeopardy, and that the check of monitorElections passes.
 func startHealthyWorker(t *testing.T, cell *celltest.Cell, config client.Config) (stop func()) {
 	t.Helper()
-	term, c := getTerm(t, cell), celltest.NewClient(t, config)
+	checkElections, c := monitorElections(t, cell), celltest.NewClient(t, config)
 	lock, err := acquireLock(celltest.NewContext(t), c, "/healthy/lock")
 	require.NoError(t, err)
 	start, validPeriod := time.Now(), lock.Context()
@@ -116,7 +105,7 @@ func startHealthyWorker(t *testing.T, cell *celltest.Cell, config client.Config)
 		t.Logf("longest write of the healthy worker: %s", longestWrite)
 		require.NoError(t, waitForRenewal(celltest.NewContext(t), c, lock, start))
 		require.NoError(t, context.Cause(validPeriod))
-		require.Equal(t, term, getTerm(t, cell), "term")
+		checkElections()
 	}
 }
 

@@ -80,7 +80,7 @@ func TestHandshakeStormCausesNoSecondElection(t *testing.T) {
 	})
 
 	require.NoError(t, cell.WaitForPrimary().Kill())
-	term, start := getTerm(t, cell), time.Now()
+	checkElections, start := monitorElections(t, cell), time.Now()
 	tracker.closeAll()
 	runParallel(t, clientCount+clientCount/100, -1, func(ctx context.Context, index int) error {
 		if index < clientCount {
@@ -91,7 +91,7 @@ func TestHandshakeStormCausesNoSecondElection(t *testing.T) {
 		}
 		return nil
 	})
-	require.Equal(t, term, getTerm(t, cell), "term")
+	checkElections()
 	requireBoundedMemory(t, cell.WaitForBackups()...)
 }
 

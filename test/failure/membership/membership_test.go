@@ -4,6 +4,7 @@ package membership_test
 import (
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -15,7 +16,14 @@ import (
 	"github.com/rookline/lockcell/test/failure/harness"
 )
 
-// operator runs "lockcell member" commands on a cell under load.
+var (
+	unknownOutcomePattern = regexp.MustCompile(`exit status 7`)
+	healthRefusalPattern  = regexp.MustCompile(`would lose (the|its) majority|reachable, caught-up voter`)
+)
+
+// operator runs "lockcell member" commands on a cell under load. On a busy machine an election can interrupt
+// a command, and a running member can seem unhealthy, so it repeats those commands. The scripts in
+// internal/sim/procedures_test.go require each result at the first attempt.
 type operator struct {
 	*celltest.Cell
 	t    *testing.T
@@ -24,20 +32,52 @@ type operator struct {
 
 func startLoadedCell(t *testing.T, replicaCount int) *operator {
 	t.Helper()
-	// The primary judges a member's health by the silence timeout.
-	cell := harness.StartProcesses(t, celltest.Options{
-		ReplicaCount: replicaCount, Arguments: []string{fmt.Sprint("--silence-timeout=", harness.GetSilenceTimeout())},
-	})
+	cell := harness.StartProcesses(t, celltest.Options{ReplicaCount: replicaCount})
 	return &operator{cell, t, harness.StartLoad(t, cell.Endpoints(), 100)}
 }
 
+// repeatWhileMatching calls run until it succeeds, or fails with an error that pattern does not match.
+func (o *operator) repeatWhileMatching(pattern *regexp.Regexp, run func() (string, error)) (output string, err error) {
+	o.t.Helper()
+	celltest.WaitUntil(o.t, func() error {
+		if output, err = run(); err != nil && pattern.MatchString(err.Error()) {
+			o.t.Log("repeating: ", err)
+			return err
+		}
+		return nil
+	})
+	return output, err
+}
+
+// runCommand returns a known outcome.
 func (o *operator) runCommand(arguments ...string) (string, error) {
-	return harness.RunCommand(o.t, o.Cell, append([]string{"member"}, arguments...)...)
+	o.t.Helper()
+	attemptCount := 0
+	output, err := o.repeatWhileMatching(unknownOutcomePattern, func() (string, error) {
+		attemptCount++
+		return harness.RunCommand(o.t, o.Cell, append([]string{"member"}, arguments...)...)
+	})
+	if attemptCount > 1 && arguments[0] == "remove" && strings.Contains(output, "has no member") {
+		return o.runCommand("list")
+	}
+	return output, err
+}
+
+// transferPrimary also repeats a transfer that an election has undone.
+func (o *operator) transferPrimary(name string) {
+	o.t.Helper()
+	celltest.WaitUntil(o.t, func() error {
+		o.requireSuccess("transfer-primary", name)
+		if actual := o.WaitForPrimary().Name; actual != name {
+			return fmt.Errorf("the primary is %s, expected %s", actual, name)
+		}
+		return nil
+	})
 }
 
 func (o *operator) requireSuccess(arguments ...string) string {
 	o.t.Helper()
-	output, err := o.runCommand(arguments...)
+	output, err := o.repeatWhileMatching(healthRefusalPattern, func() (string, error) { return o.runCommand(arguments...) })
 	require.NoError(o.t, err)
 	o.load.WaitForProgress()
 	return output
@@ -62,8 +102,7 @@ func TestCellGrowsFromOneToThreeAndShrinks(t *testing.T) {
 	cell := startLoadedCell(t, 1)
 	cell.addMember()
 	cell.addMember()
-	cell.requireSuccess("transfer-primary", "r3")
-	require.Equal(t, "r3", cell.WaitForPrimary().Name)
+	cell.transferPrimary("r3")
 	for _, removed := range slices.Backward(cell.Replicas[1:]) {
 		require.NotContains(t, cell.requireSuccess("remove", removed.Name, "--endpoints", removed.ClientAddress), removed.Name)
 		harness.KillReplicas(t, removed)
@@ -141,9 +180,13 @@ func TestRollingRestartAndTransfersFailNoRequest(t *testing.T) {
 	cell := startLoadedCell(t, harness.SelectSize(3, 5))
 	for range harness.SelectSize(1, 10) {
 		for _, restarted := range cell.Replicas {
-			previous := cell.WaitForPrimary()
-			cell.requireSuccess("transfer-primary")
-			require.NotEqual(t, previous.Name, cell.WaitForPrimary().Name)
+			celltest.WaitUntil(t, func() error {
+				previous := cell.WaitForPrimary()
+				if cell.requireSuccess("transfer-primary"); cell.WaitForPrimary() == previous {
+					return fmt.Errorf("the primary is still %s", previous.Name)
+				}
+				return nil
+			})
 			cell.requireSuccess("transfer-primary", restarted.Name)
 			cell.requireSuccess("check-stop", restarted.Name)
 			require.NoError(t, restarted.Terminate())

@@ -1,0 +1,67 @@
+package gateway_test
+
+import (
+	"os"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/celltest"
+	"github.com/rookline/lockcell/test/failure/harness"
+)
+
+// maxSchedulingDelay is the longest stall of consensus that a busy test machine explains.
+const maxSchedulingDelay = 3 * time.Second
+
+var (
+	stallPattern    = regexp.MustCompile(`consensus was stalled.* delay=(\S+)`)
+	failoverPattern = regexp.MustCompile(`msg="(lost the primary|stepping down)".*`)
+)
+
+func getTerm(t *testing.T, cell *celltest.Cell) uint64 {
+	t.Helper()
+	status, err := cell.WaitForPrimary().GetStatus(celltest.NewContext(t))
+	require.NoError(t, err)
+	return status.Term
+}
+
+func readLogs(t *testing.T, cell *celltest.Cell) (logs []string) {
+	t.Helper()
+	for _, replica := range cell.Replicas {
+		log, err := os.ReadFile(replica.LogPath)
+		require.NoError(t, err)
+		logs = append(logs, string(log))
+	}
+	return logs
+}
+
+// monitorElections returns a check that there has been no election since the call. At the reduced size
+// it permits those that scheduling delays explain. TestClientsThatStopReadingCauseNoElection permits none.
+func monitorElections(t *testing.T, cell *celltest.Cell) (check func()) {
+	t.Helper()
+	expectedTerm := getTerm(t, cell)
+	cell.WaitUntilHealthy() // Every replica has then logged the end of the previous term.
+	earlierLogs := readLogs(t, cell)
+	return func() {
+		t.Helper()
+		actualTerm := getTerm(t, cell)
+		if actualTerm == expectedTerm {
+			return
+		}
+		require.True(t, harness.SelectSize(true, false), "the term is %d, expected %d", actualTerm, expectedTerm)
+		t.Logf("the term rose from %d to %d", expectedTerm, actualTerm)
+		for index, log := range readLogs(t, cell) {
+			log = log[len(earlierLogs[index]):]
+			for _, line := range failoverPattern.FindAllString(log, -1) {
+				require.Regexp(t, `cause=(silence|"newer term"|"no majority answers")`, line)
+			}
+			for _, match := range stallPattern.FindAllStringSubmatch(log, -1) {
+				delay, err := time.ParseDuration(match[1])
+				require.NoError(t, err)
+				require.Less(t, delay, maxSchedulingDelay, "stall of replica %s", cell.Replicas[index].Name)
+			}
+		}
+	}
+}
