@@ -631,6 +631,9 @@ components:
       required: [revision]
       properties:
         revision: { $ref: "#/components/schemas/Uint64" }
+        removal_deferred:
+          type: boolean
+          description: Files or locks of the closed session were removed after `revision`, and before this response.
 
     FileChange:
       type: object

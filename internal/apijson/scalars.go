@@ -50,12 +50,13 @@ func NewError(failure *wire.Error, isIdempotent bool) Error {
 
 // Revision is the result of a mutation that returns nothing else.
 type Revision struct {
-	Revision Uint64 `json:"revision"`
+	Revision        Uint64 `json:"revision"`
+	RemovalDeferred bool   `json:"removal_deferred,omitempty"`
 }
 
 // NewRevision converts any successful response.
 func NewRevision(response *wire.Response) Revision {
-	return Revision{Revision: Uint64(response.GetRevision())}
+	return Revision{Revision: Uint64(response.GetRevision()), RemovalDeferred: response.GetRemovalDeferred()}
 }
 
 // encodePageToken returns a token that needs no escaping in a URL.

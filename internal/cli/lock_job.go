@@ -107,7 +107,7 @@ func (j *lockedJob) updateDeadlines() {
 		j.deadlines = supervisor.Deadlines{TerminateAt: now + remaining - j.lease/terminationDivisor, KillAt: now + remaining}
 	case now < j.deadlines.KillAt:
 		// The cell has refused a renewal. A revoked session keeps its locks until the deadline, but
-		// one that another process closed has lost them.
+		// one whose cell was replaced has lost them.
 		j.hasSessionEnded, j.deadlines.TerminateAt = true, now
 		if !j.isGrantCurrent() {
 			j.deadlines.KillAt = now

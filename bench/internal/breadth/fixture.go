@@ -140,6 +140,7 @@ func (c *call) openHTTP(method, target string, body []byte, headers ...string) (
 	if err != nil {
 		return nil, err
 	}
+	request.Header.Set("Lockcell-Session-Secret", c.sharedSession.Secret())
 	for index := 0; index < len(headers); index += 2 {
 		request.Header.Set(headers[index], headers[index+1])
 	}

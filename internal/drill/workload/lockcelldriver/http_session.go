@@ -166,6 +166,12 @@ func (s *httpSession) close(ctx context.Context) error {
 		target:  fmt.Sprintf("/v1/sessions/%d", s.id),
 		header:  http.Header{headerSessionSecret: {s.secret}},
 		request: &wire.Request{Operation: &wire.Request_CloseSession{CloseSession: &wire.CloseSession{SessionId: s.id}}},
+		decodeResult: func(_ http.Header, body []byte, response *wire.Response) error {
+			var closed apijson.Revision
+			err := json.Unmarshal(body, &closed)
+			response.RemovalDeferred = closed.RemovalDeferred
+			return err
+		},
 	})
 	if errors.Is(err, workload.ErrSessionExpired) {
 		return nil
