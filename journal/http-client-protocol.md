@@ -47,6 +47,9 @@ function at each line in turn, and stops the old client at the first line under 
 
 - By default it resends `PUT` and `DELETE` after an error. The second replica's `unavailable` then does not prove that nothing happened, but
   Python reported `UnavailableError`. It now treats a refusal that has a `Server` or `Via` header as an unknown outcome.
+- Polls protect only the clients that use them: five scripts with a long `wait_ms` could still make a default nginx exclude every replica.
+  A replica now ends such a request after 55 s, with the documented `outcome_unknown`, and keeps the waiter. It does so only behind a
+  proxy, because a direct script need not expect that answer from a healthy cell.
 - The first draft had `least_conn`. A paused replica loses its connections as clients give up, so it would attract every retry. By
   reasoning, not measurement, the configuration uses round robin.
 

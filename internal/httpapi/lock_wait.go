@@ -5,6 +5,8 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"log/slog"
+	"net/http"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -23,6 +25,9 @@ const (
 	// the client has given up the session, and its expiry removes the waiter.
 	withdrawalTimeout = wire.MaxSessionLease + wire.GracePeriod
 	retryDelay        = 100 * time.Millisecond
+	// maxProxiedWait is below the 60 s after which nginx gives up on a response and excludes the replica
+	// for all of its clients.
+	maxProxiedWait = 55 * time.Second
 )
 
 // lockWait is an acquire with wait_ms. It is a series of attempts, nearly always one. An attempt
@@ -42,10 +47,21 @@ type lockWait struct {
 	acquire *wire.Acquire
 	// key is the Idempotency-Key, or empty.
 	key string
+	// isProxied ends each copy after maxProxiedWait. The waiter stays, so the next copy has its position.
+	isProxied bool
 }
 
 func newLockWait(c *call, acquire *wire.Acquire) *lockWait {
-	return &lockWait{service: c.handler.Service, logger: c.handler.Logger, submit: c.submit, acquire: acquire, key: c.id.GetKey()}
+	return &lockWait{
+		service: c.handler.Service, logger: c.handler.Logger, submit: c.submit,
+		acquire: acquire, key: c.id.GetKey(), isProxied: isProxied(c.request),
+	}
+}
+
+// isProxied recognizes a proxy by its headers. A default nginx adds none, but uses HTTP/1.0.
+func isProxied(request *http.Request) bool {
+	hasHeader := func(name string) bool { return request.Header.Get(name) != "" }
+	return !request.ProtoAtLeast(1, 1) || slices.ContainsFunc([]string{"Via", "Forwarded", "X-Forwarded-For"}, hasHeader)
 }
 
 // run returns a grant or an error. Unless that error is OUTCOME_UNKNOWN, no waiter remains. ctx ends
@@ -53,6 +69,11 @@ func newLockWait(c *call, acquire *wire.Acquire) *lockWait {
 func (w *lockWait) run(ctx context.Context, timeout time.Duration) *wire.Response {
 	waitCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	responseCtx := waitCtx
+	if w.isProxied {
+		responseCtx, cancel = context.WithTimeout(waitCtx, maxProxiedWait)
+		defer cancel()
+	}
 	for attempt := range maxAcquireAttempts {
 		if attempt > 0 && waitCtx.Err() == context.DeadlineExceeded {
 			if w.key == "" {
@@ -62,7 +83,7 @@ func (w *lockWait) run(ctx context.Context, timeout time.Duration) *wire.Respons
 				return withdrawal
 			}
 		}
-		if response := w.runAttempt(waitCtx, attempt); response != nil {
+		if response := w.runAttempt(waitCtx, responseCtx, attempt); response != nil {
 			return response
 		}
 	}
@@ -70,7 +91,8 @@ func (w *lockWait) run(ctx context.Context, timeout time.Duration) *wire.Respons
 }
 
 // runAttempt returns nil if the attempt ended without a result, so that the next one decides.
-func (w *lockWait) runAttempt(ctx context.Context, attempt int) *wire.Response {
+// If responseCtx ends before ctx, the attempt stays open for the next copy of the request.
+func (w *lockWait) runAttempt(ctx, responseCtx context.Context, attempt int) *wire.Response {
 	// The acquire outlives ctx: a withdrawal that overtook it would find no waiter to remove.
 	acquire := &wire.Request{Id: w.getAcquireID(attempt), Operation: &wire.Request_Acquire{Acquire: proto.CloneOf(w.acquire)}}
 	response := w.submit(context.WithoutCancel(ctx), acquire)
@@ -87,7 +109,12 @@ func (w *lockWait) runAttempt(ctx context.Context, attempt int) *wire.Response {
 		return response
 	}
 
-	response = w.waitForGrant(ctx)
+	response = w.waitForGrant(responseCtx)
+	if !isGranted(response) && responseCtx.Err() != nil && ctx.Err() == nil {
+		return wire.NewErrorResponse(wire.Code_OUTCOME_UNKNOWN,
+			"session %d still awaits lock %q, but a request through a proxy ends after %v; repeat it, or use /v1/lock-queue",
+			w.acquire.GetSessionId(), w.acquire.GetPath(), maxProxiedWait)
+	}
 	if w.key == "" && isGranted(response) {
 		return response
 	}

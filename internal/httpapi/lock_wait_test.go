@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/celltest"
 	"github.com/rookline/lockcell/internal/localcell"
+	"github.com/rookline/lockcell/internal/virtualtime"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
@@ -236,4 +238,39 @@ func TestWaitEndsWithItsSession(t *testing.T) {
 	lock.waitForWaiterCount("/l", 1)
 	lock.send("DELETE /v1/sessions/"+lock.waiterID, "").requireSuccess()
 	(<-wait).requireError(http.StatusGone, "session_expired")
+}
+
+func TestProxiedWaitEndsBeforeTheProxyTimeoutAndKeepsItsWaiter(t *testing.T) {
+	for _, test := range []struct {
+		protoMinor       int
+		forwardedFor     string
+		waitMs           int
+		expectedDuration time.Duration
+		expectedCode     string
+	}{
+		{0, "", 80_000, maxProxiedWait, "outcome_unknown"},
+		{1, "192.0.2.1", 80_000, maxProxiedWait, "outcome_unknown"},
+		{0, "", 50_000, 50 * time.Second, "lock_held"},
+		{1, "", 80_000, 80 * time.Second, "lock_held"},
+	} {
+		virtualtime.RunTest(t, func(t *testing.T) {
+			isWithdrawn := false
+			handler := NewHandler(Config{Service: serviceFunc(func(ctx context.Context, request *wire.Request) *wire.Response {
+				isWithdrawn = isWithdrawn || request.GetCancelAcquire() != nil
+				if request.GetWaitLock() == nil {
+					return &wire.Response{}
+				}
+				<-ctx.Done()
+				return wire.NewErrorResponse(wire.Code_UNAVAILABLE, "%v", ctx.Err())
+			})})
+			request := httptest.NewRequest(http.MethodPost, "/v1/locks/l", strings.NewReader(formatAcquire("1", test.waitMs)))
+			request.ProtoMinor = test.protoMinor
+			request.Header.Set("X-Forwarded-For", test.forwardedFor)
+			start, recorder := time.Now(), httptest.NewRecorder()
+			handler.ServeHTTP(recorder, request)
+			require.Equal(t, test.expectedDuration, time.Since(start))
+			require.Contains(t, recorder.Body.String(), test.expectedCode)
+			require.Equal(t, test.expectedCode == "lock_held", isWithdrawn)
+		})
+	}
 }
