@@ -31,7 +31,7 @@ func New(config Config) *cobra.Command {
 	}
 	drill := &cobra.Command{Use: "drill", Short: "Run scripted faults under load and check the recorded history"}
 	drill.AddCommand(
-		newRunCommand(config), newCheckCommand(), newListCommand(), newShowCommand(config), newAgentCommand(config),
+		newRunCommand(config), newCheckCommand(), newCompareCommand(), newListCommand(), newShowCommand(config), newAgentCommand(config),
 		newChildCommand(config, agent.WorkerCommand, agent.RunWorkerProcess),
 		newChildCommand(config, agent.ProxyCommand, agent.RunProxyProcess),
 	)
@@ -49,6 +49,15 @@ func newCheckCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "check DIR", Short: "Check a recorded history again and rewrite its reports", Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error { return checkHistory(command, arguments[0]) },
+	}
+}
+
+func newCompareCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "compare DIR_A DIR_B", Short: "Print two recorded runs side by side, with their differences in script and settings", Args: cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return report.WriteComparison(command.Context(), command.OutOrStdout(), arguments[0], arguments[1])
+		},
 	}
 }
 

@@ -68,7 +68,7 @@ const (
 	// KindWorkerCrash says that the drill crashed Worker at Completed.
 	KindWorkerCrash
 	// KindWorkerPause says that the drill paused or cut off Worker from Sent to Completed. Merely
-	// closing a worker's connections is not a pause: its sessions stay healthy.
+	// closing a worker's connections is not a pause: its sessions stay healthy. Path is "pause", "disconnect" or empty.
 	KindWorkerPause
 	// KindReconnect says that Value connections (0 means 1) were replaced: Completed.
 	KindReconnect

@@ -18,6 +18,11 @@ type Run struct {
 	Script        string            `json:"script"`
 	Seed          uint64            `json:"seed,string"`
 	Variables     map[string]string `json:"variables,omitempty"`
+	// Steps is the text of the script with its variables and conditionals resolved.
+	Steps string `json:"steps,omitempty"`
+	// DrillVersion is that of the runner. CellVersion lists those that the replicas reported.
+	DrillVersion string `json:"drill_version,omitempty"`
+	CellVersion  string `json:"cell_version,omitempty"`
 	// System names the service under test if it is not lockcell. Such a run is timed but not checked.
 	System string `json:"system,omitempty"`
 	// ExternalCell is true if the runner did not start the cell. FinalStates may then be empty.
@@ -35,7 +40,8 @@ type Run struct {
 	Replicas     []string         `json:"replicas"`
 	Files        []File           `json:"files"`
 	Faults       []Fault          `json:"faults,omitempty"`
-	Primaries    []PrimaryChange  `json:"primaries,omitempty"` // in order, the first primary included
+	WorkerFaults []WorkerFault    `json:"worker_faults,omitempty"` // only those that no history file records
+	Primaries    []PrimaryChange  `json:"primaries,omitempty"`     // in order, the first primary included
 	Restarts     []Restart        `json:"restarts,omitempty"`
 	Timers       []Timer          `json:"timers,omitempty"`
 	Samples      []ResourceSample `json:"samples,omitempty"`
@@ -80,6 +86,14 @@ type Fault struct {
 	Start    time.Duration `json:"start_ns"`    // read before the injection began
 	Injected time.Duration `json:"injected_ns"` // read after it took effect; for FaultTerm, after the exit
 	Repaired time.Duration `json:"repaired_ns"` // read before the revive, resume or heal began
+}
+
+// WorkerFault is one fault of WorkerCount workers.
+type WorkerFault struct {
+	Kind        string        `json:"kind"` // crash, pause or disconnect
+	WorkerCount int           `json:"worker_count"`
+	Start       time.Duration `json:"start_ns"`
+	Duration    time.Duration `json:"duration_ns"`
 }
 
 // PrimaryChange is the start of one primary's term.

@@ -45,7 +45,7 @@ func (a *admin) GetStatus(ctx context.Context) (system.Status, error) {
 	election := status.GetElection()
 	return system.Status{
 		IsPrimary: status.GetRole() == wire.RolePrimary, IsReady: status.GetReady(), Problem: status.GetProblem(), Term: status.GetTerm(),
-		AppliedIndex: status.GetAppliedIndex(), Revision: status.GetRevision(), Checksum: status.GetStateChecksum(),
+		AppliedIndex: status.GetAppliedIndex(), Revision: status.GetRevision(), Checksum: status.GetStateChecksum(), Version: status.GetVersion(),
 		Election: system.Election{
 			LastHeartbeat: election.GetLastHeartbeatUnixNs(), Suspected: election.GetSuspectedUnixNs(),
 			LeaseEnded: election.GetLeaseEndedUnixNs(), Elected: election.GetElectedUnixNs(), FirstCommit: election.GetFirstCommitUnixNs(),

@@ -1,7 +1,6 @@
 package report
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -12,22 +11,11 @@ import (
 	"github.com/rookline/lockcell/internal/drill/history"
 )
 
-// The chart's dimensions, in SVG units.
-const (
-	plotWidth        = 980
-	latencyHeight    = 200
-	throughputHeight = 110
-	laneHeight       = 20
-	// chartMargins is the height of the panels' headings and the time axis.
-	chartMargins = 140
-	// characterWidth decides whether a label fits into its segment.
-	characterWidth = 6
-)
+// plotSize is the width and the height of a panel. Coordinates are percentages, so the page can have any width.
+const plotSize = 100
 
-// chart holds the geometry of three panels on one time axis: latency, throughput and replica states.
+// chart holds the geometry of three panels on one time axis: latency, throughput, and the states of replicas and workers.
 type chart struct {
-	Width, Height, LatencyHeight, ThroughputHeight, LanesHeight float64
-
 	TimeTicks, LatencyTicks, ThroughputTicks  []tick
 	P50Path, P99Path, MaxPath, ThroughputPath string
 	Columns                                   []column
@@ -50,8 +38,7 @@ type column struct {
 }
 
 type lane struct {
-	Replica  string
-	Y        float64
+	Name     string
 	Segments []segment
 }
 
@@ -64,17 +51,13 @@ type segment struct {
 func roundCoordinate(value float64) float64 { return math.Round(value*100) / 100 }
 
 func newChart(r *Report, run *history.Run) *chart {
-	c := &chart{
-		Width: plotWidth, LatencyHeight: latencyHeight, ThroughputHeight: throughputHeight,
-		LanesHeight: float64(len(run.Replicas) * laneHeight), durationMs: max(r.DurationMs, 1),
-	}
-	c.Height = latencyHeight + throughputHeight + c.LanesHeight + chartMargins
+	c := &chart{durationMs: max(r.DurationMs, 1)}
 	stepMs := chooseStep(c.durationMs / 12)
 	for timeMs := 0.0; timeMs <= c.durationMs; timeMs += stepMs {
 		c.TimeTicks = append(c.TimeTicks, tick{c.getX(timeMs), formatTick(timeMs/1000) + " s"})
 	}
 	for index, point := range r.Timeline {
-		end := float64(plotWidth)
+		end := float64(plotSize)
 		if index+1 < len(r.Timeline) {
 			end = c.getX(r.Timeline[index+1].StartMs)
 		}
@@ -84,13 +67,14 @@ func newChart(r *Report, run *history.Run) *chart {
 	c.plotLatency()
 	c.plotThroughput()
 	for _, replica := range run.Replicas {
-		c.addLane(run, replica)
+		c.addLane(run, r.Faults, replica)
 	}
+	c.addWorkerLane(r.Faults)
 	return c
 }
 
 func (c *chart) getX(timeMs float64) float64 {
-	return roundCoordinate(min(max(timeMs/c.durationMs, 0), 1) * plotWidth)
+	return roundCoordinate(min(max(timeMs/c.durationMs, 0), 1) * plotSize)
 }
 
 func formatTick(value float64) string { return strconv.FormatFloat(value, 'f', -1, 32) }
@@ -117,7 +101,7 @@ func (c *chart) tracePath(getY func(*column) (y float64, hasValue bool)) string 
 			continue
 		}
 		// The empty line makes an isolated point visible.
-		fmt.Fprintf(&path, "%s%.1f %.1fh0", command, c.Columns[index].X+c.Columns[index].Width/2, y)
+		fmt.Fprintf(&path, "%s%.2f %.1fh0", command, c.Columns[index].X+c.Columns[index].Width/2, y)
 		command = "L"
 	}
 	return path.String()
@@ -135,7 +119,7 @@ func (c *chart) plotLatency() {
 	}
 	bottom, top := math.Floor(math.Log10(lowestMs)), math.Ceil(math.Log10(highestMs))
 	getY := func(latencyMs float64) float64 {
-		return roundCoordinate(latencyHeight * min(max((top-math.Log10(latencyMs))/(top-bottom), 0), 1))
+		return roundCoordinate(plotSize * min(max((top-math.Log10(latencyMs))/(top-bottom), 0), 1))
 	}
 	for exponent := bottom; exponent <= top; exponent++ {
 		latencyMs := math.Pow(10, exponent)
@@ -153,7 +137,7 @@ func (c *chart) plotThroughput() {
 	}
 	step := chooseStep(highest / 4)
 	top := math.Ceil(highest/step) * step
-	getY := func(rate float64) float64 { return roundCoordinate(throughputHeight * (1 - rate/top)) }
+	getY := func(rate float64) float64 { return roundCoordinate(plotSize * (1 - rate/top)) }
 	for rate := 0.0; rate <= top; rate += step {
 		c.ThroughputTicks = append(c.ThroughputTicks, tick{getY(rate), formatTick(rate)})
 	}
@@ -161,39 +145,52 @@ func (c *chart) plotThroughput() {
 }
 
 // addLane adds the segments of one replica. Later segments are drawn over earlier ones.
-func (c *chart) addLane(run *history.Run, replica string) {
-	next := lane{Replica: replica, Y: float64(len(c.Lanes) * laneHeight)}
+func (c *chart) addLane(run *history.Run, faults []Fault, replica string) {
+	next := lane{Name: replica}
+	addSegment := func(state, label string, start, end time.Duration) {
+		next.Segments = append(next.Segments, c.newSegment(state, label, run.MeasureElapsedMs(start), run.MeasureElapsedMs(end)))
+	}
 	for index, change := range run.Primaries {
 		end := run.End
 		if index+1 < len(run.Primaries) {
 			end = getServingTime(&run.Primaries[index+1])
 		}
 		if change.Replica == replica {
-			next.Segments = append(next.Segments, c.newSegment(run, "primary", "primary", getServingTime(&change), end))
+			addSegment("primary", "primary", getServingTime(&change), end)
 		}
 	}
 	for _, restart := range run.Restarts {
 		if restart.Replica == replica && restart.Ready != 0 {
-			next.Segments = append(next.Segments, c.newSegment(run, "recovering", "restart", restart.Start, restart.Ready))
+			addSegment("recovering", "restart", restart.Start, restart.Ready)
 		}
 	}
-	for _, fault := range run.Faults {
+	for _, fault := range faults {
 		if slices.Contains(fault.Replicas, replica) {
-			faulty := c.newSegment(run, "fault", string(fault.Kind), fault.Start, cmp.Or(fault.Repaired, run.End))
+			faulty := c.newSegment("fault", fault.Kind, fault.StartMs, fault.StartMs+fault.DurationMs)
 			next.Segments, c.Faults = append(next.Segments, faulty), append(c.Faults, faulty)
 		}
 	}
 	c.Lanes = append(c.Lanes, next)
 }
 
-func (c *chart) newSegment(run *history.Run, state, label string, start, end time.Duration) segment {
-	startMs, endMs := run.MeasureElapsedMs(start), run.MeasureElapsedMs(end)
-	next := segment{
-		X: c.getX(startMs), Width: max(roundCoordinate(c.getX(endMs)-c.getX(startMs)), 0.5), State: state,
-		Tooltip: fmt.Sprintf("%s from %.3f s to %.3f s", label, startMs/1000, endMs/1000),
+func (c *chart) addWorkerLane(faults []Fault) {
+	workers := lane{Name: "workers"}
+	for _, fault := range faults {
+		if fault.WorkerCount > 0 {
+			next := c.newSegment("worker-fault", fault.Kind, fault.StartMs, fault.StartMs+fault.DurationMs)
+			next.Tooltip = fault.DescribeTargets() + ": " + next.Tooltip
+			workers.Segments = append(workers.Segments, next)
+		}
 	}
-	if next.Width >= float64(len(label)*characterWidth) {
-		next.Label = label
+	if len(workers.Segments) > 0 {
+		c.Lanes, c.Faults = append(c.Lanes, workers), append(c.Faults, workers.Segments...)
 	}
-	return next
+}
+
+func (c *chart) newSegment(state, label string, startMs, endMs float64) segment {
+	tooltip := fmt.Sprintf("%s from %.3f s to %.3f s", label, startMs/1000, endMs/1000)
+	if startMs == endMs {
+		tooltip = fmt.Sprintf("%s at %.3f s", label, startMs/1000)
+	}
+	return segment{X: c.getX(startMs), Width: roundCoordinate(c.getX(endMs) - c.getX(startMs)), State: state, Label: label, Tooltip: tooltip}
 }

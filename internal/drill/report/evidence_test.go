@@ -134,6 +134,6 @@ func TestOnlyOperationsDuringWorkerFaultAreExcluded(t *testing.T) {
 func TestThroughputChartShowsZeroOnlyUnderLoad(t *testing.T) {
 	run, records := newFailoverRun()
 	r, _ := generateReport(t, run, records[1000:])
-	require.Equal(t, 1, strings.Count(newChart(r, run).ThroughputPath, fmt.Sprintf(" %d.0h0", throughputHeight)))
+	require.Equal(t, 1, strings.Count(newChart(r, run).ThroughputPath, fmt.Sprintf(" %d.0h0", plotSize)))
 	require.EqualValues(t, 200, r.Timeline[31].PendingCount)
 }

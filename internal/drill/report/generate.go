@@ -12,6 +12,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/drill/checker"
 	"github.com/rookline/lockcell/internal/drill/history"
+	"github.com/rookline/lockcell/internal/version"
 )
 
 // The names of the reports in an output directory.
@@ -33,6 +34,14 @@ func Generate(ctx context.Context, directory string, options Options) (*Report, 
 	if err != nil {
 		return nil, err
 	}
+	r, err := analyzeRun(ctx, directory, run, options)
+	if err != nil {
+		return nil, err
+	}
+	return r, r.saveFiles(directory, run)
+}
+
+func analyzeRun(ctx context.Context, directory string, run *history.Run, options Options) (*Report, error) {
 	checkStart := time.Now()
 	result, err := checker.Check(ctx, directory, run, checker.Options{Progress: options.Progress})
 	if err != nil {
@@ -44,7 +53,7 @@ func Generate(ctx context.Context, directory string, options Options) (*Report, 
 		return nil, err
 	}
 	r.setElections(run, elections)
-	r.Check = CheckSummary{len(run.Files), result.RecordCount, result.CrossCheckedCount, history.ConvertToMs(time.Since(checkStart))}
+	r.Check = CheckSummary{version.String(), len(run.Files), result.RecordCount, result.CrossCheckedCount, history.ConvertToMs(time.Since(checkStart))}
 	if len(r.Inconclusive) == 0 {
 		r.Inconclusive = append(r.Inconclusive, r.listMissingEvidence()...)
 	}
@@ -53,7 +62,7 @@ func Generate(ctx context.Context, directory string, options Options) (*Report, 
 	r.setVerdict()
 	r.evaluateExpectations(run, len(result.Inconclusive) == 0)
 	r.setVerdict()
-	return r, r.saveFiles(directory, run)
+	return r, nil
 }
 
 func newReport(run *history.Run, result *checker.Result) *Report {
@@ -62,7 +71,8 @@ func newReport(run *history.Run, result *checker.Result) *Report {
 		Violations:   append([]checker.Violation{}, result.Violations...),
 		Inconclusive: append([]string{}, result.Inconclusive...),
 		System:       cmp.Or(run.System, "lockcell"),
-		Script:       run.Script, Seed: run.Seed, Variables: run.Variables,
+		DrillVersion: run.DrillVersion, CellVersion: run.CellVersion,
+		Script: run.Script, Seed: run.Seed, Variables: run.Variables,
 		ExistingCell: run.ExternalCell, TLS: run.TLS, Network: run.Network, Machines: run.MachineCount, Replicas: len(run.Replicas),
 		StartedAt: run.StartedAt, DurationMs: run.MeasureElapsedMs(run.End),
 

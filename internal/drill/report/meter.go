@@ -24,8 +24,9 @@ type meter struct {
 	// phases holds the whole run, and then the timers in order of their names.
 	phases []*phaseMeter
 	// load lasts from the first timed operation to the last.
-	load   span
-	counts EventCounts
+	load         span
+	counts       EventCounts
+	workerFaults []history.WorkerFault
 	// drainEnds has, for each election, the last completion of an operation that waited for it.
 	drainEnds []time.Duration
 }
@@ -50,6 +51,7 @@ func (r *Report) measureOperations(ctx context.Context, directory string, run *h
 	}
 	total.phases[0].spans = spanList{total.load}
 	r.Phase, r.EventCounts, r.Timeline = total.phases[0].summarize(run), total.counts, total.timeline.listPoints()
+	r.Faults = listFaults(run, append(total.workerFaults, run.WorkerFaults...))
 	r.Timers, r.TimersMs = map[string]Phase{}, map[string]float64{}
 	for index, name := range timerNames {
 		r.Timers[name] = total.phases[1+index].summarize(run)
@@ -64,6 +66,7 @@ func (r *Report) measureOperations(ctx context.Context, directory string, run *h
 // Visit implements history.Visitor.
 func (m *meter) Visit(_, _ int, record *history.Record) {
 	m.countEvents(record)
+	m.collectWorkerFault(record)
 	if record.Class == history.ClassNone {
 		return
 	}
@@ -128,6 +131,7 @@ func (m *meter) merge(other *meter) {
 		m.drainEnds[index] = max(m.drainEnds[index], end)
 	}
 	m.load = span{min(m.load.start, other.load.start), max(m.load.end, other.load.end)}
+	m.workerFaults = append(m.workerFaults, other.workerFaults...)
 	m.counts.Reconnects += other.counts.Reconnects
 	m.counts.ZombieRequests += other.counts.ZombieRequests
 	m.counts.DeduplicatedRetries += other.counts.DeduplicatedRetries

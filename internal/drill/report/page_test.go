@@ -13,7 +13,7 @@ import (
 	"github.com/rookline/lockcell/internal/wire"
 )
 
-// loadSections returns the text of each section of a run's report.html, by ID. It requires the page
+// loadSections returns the text and tooltips of each section of a run's report.html, by ID. It requires the page
 // to have no element that runs or loads anything.
 func loadSections(t *testing.T, run *history.Run, records []history.Record) map[string]string {
 	t.Helper()
@@ -25,6 +25,9 @@ func loadSections(t *testing.T, run *history.Run, records []history.Record) map[
 	textByID := map[string]string{}
 	for _, section := range document.FindAll("section") {
 		textByID[section.GetAttribute("id")] = section.GetText()
+		for _, element := range section.FindAll("div") {
+			textByID[section.GetAttribute("id")] += element.GetAttribute("title")
+		}
 	}
 	return textByID
 }
@@ -35,14 +38,34 @@ func TestPageShowsPassedRun(t *testing.T) {
 	sections := loadSections(t, run, append(records, newWorkerPause(900, 1000),
 		history.Record{Kind: history.KindGet, Path: "/a", Code: wire.Code_NOT_FOUND, Revision: 1, Sent: getInstantAtMs(9000), Completed: getInstantAtMs(9001)}))
 	require.Contains(t, sections["verdict"], "passed P3 and every expectation held; the run has no evidence for P1, P2, P4")
-	require.Regexp(t, `Excluded during worker faults\s*102`, sections["verdict"])
+	require.Regexp(t, `Excluded operations\s*102`, sections["verdict"])
 	require.Regexp(t, `P3 Reads are linearizable\s*1 answered reads passed`, sections["promises"])
 	require.Contains(t, sections["promises"], "No acknowledged writes inconclusive")
+	require.Contains(t, sections["faults"], "0.90 pause or disconnect 1 worker 100 3 pause a 1000")
+	require.Contains(t, sections["timeline"], "1 worker: pause or disconnect from 0.900 s to 1.000 s")
 	require.Contains(t, sections["timeline"], "pause from 3.000 s to 4.000 s")
 	require.Contains(t, sections["timeline"], "primary from 3.200 s to 8.000 s")
 	require.Contains(t, sections["elections"], "pause a → b 150 20 25 5 200 30")
-	require.Contains(t, sections["expectations"], "failovers >= 1 actual 1")
+	require.Contains(t, sections["expectations"], "failovers >= 1 failover.drill:9 actual 1")
 	require.NotContains(t, sections, "violations")
+}
+
+func TestNarrowPageShowsAxesInReadableText(t *testing.T) {
+	run, records := newFailoverRun()
+	run.Expectations = parseExpectation(t, "failovers >= 2")
+	_, directory := generateReport(t, run, append(records, newWorkerPause(900, 1000)))
+	browser := browsertest.Start(t)
+	browser.SetViewport(390, 800)
+	browser.Navigate("file://" + filepath.Join(directory, HTMLFileName))
+	browser.SaveScreenshot("narrow")
+	require.Contains(t, browser.Evaluate(`document.querySelector("#verdict p").textContent`), "expected failovers >= 2, actual 1")
+	const labels = `[...document.querySelectorAll("#timeline text, .lane .name")].filter(label => label.getClientRects().length)`
+	require.Regexp(t, `^1,10,100,1000,0,.*,workers,0 s,2 s,.*,10 s$`, browser.Evaluate(labels+`.map(label => label.textContent)`))
+	require.Empty(t, browser.Evaluate(labels+`.filter(label => {
+		const box = label.getBoundingClientRect();
+		return box.height < 12 || box.left < 0 || box.right > 390;
+	}).map(label => label.textContent)`))
+	require.Equal(t, "true", browser.Evaluate(`document.documentElement.scrollWidth <= 390`))
 }
 
 func TestElectionsAreShownOnlyIfObserved(t *testing.T) {

@@ -33,6 +33,8 @@ type Report struct {
 	Expectations []ExpectationResult `json:"expectations"`
 
 	System       string            `json:"system"`
+	DrillVersion string            `json:"drill_version,omitempty"`
+	CellVersion  string            `json:"cell_version,omitempty"`
 	Script       string            `json:"script"`
 	Seed         uint64            `json:"seed,string"`
 	Variables    map[string]string `json:"variables,omitempty"`
@@ -66,6 +68,7 @@ type Report struct {
 	Check              CheckSummary           `json:"check"`
 	Evidence           checker.Evidence       `json:"evidence"`
 	Promises           []PromiseResult        `json:"promises"`
+	Faults             []Fault                `json:"faults"`
 	ElectionDetails    []Election             `json:"election_details"`
 	Timeline           []TimelinePoint        `json:"timeline"`
 }
@@ -135,6 +138,7 @@ type EventCounts struct {
 
 // CheckSummary describes the work of the checker.
 type CheckSummary struct {
+	Version                string  `json:"version"`
 	Files                  int     `json:"files"`
 	Records                int64   `json:"records"`
 	CrossCheckedOperations int64   `json:"cross_checked_operations"`

@@ -180,6 +180,19 @@ func TestMeasuresResources(t *testing.T) {
 	require.Equal(t, Gauge{Peak: 800, Early: 600, Late: 800, GrowthPercent: 33.3}, summarizeResources(run).ResidentBytes)
 }
 
+func TestListsFaultsOfWorkersAndReplicas(t *testing.T) {
+	run, _ := newFailoverRun()
+	run.Faults, run.WorkerFaults = run.Faults[:1], []history.WorkerFault{{Kind: "disconnect", WorkerCount: 9, Start: getInstantAtMs(100)}}
+	records := []history.Record{newWorkerPause(900, 1000), newWorkerPause(901, 1001), newWorkerPause(4000, 4100)}
+	for index := range records {
+		records[index].Path = "pause"
+	}
+	r, _ := generateReport(t, run, append(records, history.Record{Kind: history.KindWorkerCrash, Completed: getInstantAtMs(950)}))
+	require.Equal(t, []Fault{
+		{100, 0, "disconnect", nil, 9}, {900, 100, "pause", nil, 2}, {950, 0, "crash", nil, 1}, {3000, 1000, "pause", []string{"a"}, 0}, {4000, 100, "pause", nil, 1},
+	}, r.Faults)
+}
+
 func TestMissingHistoryIsInconclusive(t *testing.T) {
 	run, records := newFailoverRun()
 	run.Files = []history.File{{Path: "lost.history"}}

@@ -49,6 +49,7 @@ func (c *cell) observeReplica(ctx context.Context, r *replica) (system.Status, e
 	if err != nil {
 		return system.Status{}, err
 	}
+	c.recorder.recordCellVersion(observation.Version)
 	convert := func(instant int64) time.Duration { return r.machine.clock.convertTime(time.Duration(instant)) }
 	observedAt := convert(int64(observation.Time))
 	if election := observation.Election; observation.IsPrimary && c.isFormed.Load() {

@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/rookline/lockcell/internal/clock"
 	"github.com/rookline/lockcell/internal/drill/history"
 	"github.com/rookline/lockcell/internal/drill/system"
+	"github.com/rookline/lockcell/internal/version"
 )
 
 // recorder holds the runner's observations and prints its progress. It is safe for concurrent use.
@@ -21,13 +23,15 @@ type recorder struct {
 	progressMutex sync.Mutex
 	progress      io.Writer
 
-	mutex sync.Mutex
-	run   history.Run
+	mutex        sync.Mutex
+	run          history.Run
+	cellVersions []string
 }
 
 func newRecorder(config *Config, p *plan) *recorder {
 	run := history.Run{
 		Script: config.Script.Name, Seed: config.Seed, Variables: config.Script.Variables, Expectations: p.expectations,
+		Steps: config.Script.Format(), DrillVersion: version.String(),
 		StartedAt: time.Now(), Start: clock.Now(), TLS: p.authority != nil, Network: cmp.Or(p.open.Network, "direct"), MachineCount: 1,
 	}
 	if config.System.Name() != system.Lockcell {
@@ -72,6 +76,21 @@ func (r *recorder) recordFault(fault history.Fault) (index int) {
 		run.Faults = append(run.Faults, fault)
 	})
 	return index
+}
+
+// recordWorkerFault is for a fault that no worker process writes to its history.
+func (r *recorder) recordWorkerFault(fault history.WorkerFault) {
+	r.update(func(run *history.Run) { run.WorkerFaults = append(run.WorkerFaults, fault) })
+}
+
+// recordCellVersion keeps every version, because each agent can have its own server binary.
+func (r *recorder) recordCellVersion(reported string) {
+	r.update(func(run *history.Run) {
+		if index, isKnown := slices.BinarySearch(r.cellVersions, reported); !isKnown && reported != "" {
+			r.cellVersions = slices.Insert(r.cellVersions, index, reported)
+			run.CellVersion = strings.Join(r.cellVersions, ", ")
+		}
+	})
 }
 
 // recordRepair must be called before the repair begins.

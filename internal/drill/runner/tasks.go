@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rookline/lockcell/internal/clock"
+	"github.com/rookline/lockcell/internal/drill/history"
 	"github.com/rookline/lockcell/internal/drill/script"
 	"github.com/rookline/lockcell/internal/drill/workload"
 )
@@ -76,6 +78,7 @@ func (w *workerPool) injectFault(ctx context.Context, kind workload.FaultKind, c
 	if err != nil {
 		return err
 	}
+	start := clock.Now()
 	var affectedCount atomic.Int64
 	err = runConcurrently(ctx, w.processes, func(ctx context.Context, p *workerProcess) error {
 		if countByProcess[p] == 0 {
@@ -86,6 +89,9 @@ func (w *workerPool) injectFault(ctx context.Context, kind workload.FaultKind, c
 		return err
 	})
 	w.recorder.printEvent("%s %d workers", kind, affectedCount.Load())
+	if kind == workload.FaultDisconnect && duration == 0 {
+		w.recorder.recordWorkerFault(history.WorkerFault{Kind: string(kind), WorkerCount: int(affectedCount.Load()), Start: start})
+	}
 	if err == nil && affectedCount.Load() == 0 {
 		return errors.New("the step needs a worker, but none is running")
 	}

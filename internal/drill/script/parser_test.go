@@ -163,6 +163,12 @@ func TestValidationDoesNotUnrollLongLoops(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestFormatResolvesVariablesAndKeepsBlocks(t *testing.T) {
+	parsed, err := parseText("set n 2; expect failovers >= ${n}; repeat ${n} # twice; choose; wait 1; or; endchoose; endrepeat; if a == b; heal; endif", nil)
+	require.NoError(t, err)
+	require.Equal(t, "repeat 2\n  choose\n    wait 1\n  or\n  endchoose\nendrepeat\nexpect failovers >= 2\n", parsed.Format())
+}
+
 func FuzzParse(f *testing.F) {
 	for _, name := range drills.ListNames() {
 		source, err := drills.Read(name)

@@ -121,6 +121,7 @@ type Status struct {
 	Term uint64
 
 	// The remaining fields are optional.
+	Version                          string
 	AppliedIndex, Revision, Checksum uint64
 	Election                         Election
 }

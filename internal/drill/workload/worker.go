@@ -109,7 +109,7 @@ func (w *worker) injectFault(fault *Fault) error {
 	}
 	if fault.Duration > 0 {
 		w.interruptionEnd.Store(max(w.interruptionEnd.Load(), int64(end)))
-		w.history.Write(&history.Record{Kind: history.KindWorkerPause, Worker: w.id, Sent: start, Completed: end})
+		w.history.Write(&history.Record{Kind: history.KindWorkerPause, Worker: w.id, Path: string(fault.Kind), Sent: start, Completed: end})
 	}
 	return nil
 }
