@@ -1,12 +1,18 @@
 package cli
 
 import (
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/celltest"
 	"github.com/rookline/lockcell/internal/pki"
 )
 
@@ -50,5 +56,30 @@ func TestCertCommands(t *testing.T) {
 		info, err := os.Stat(path)
 		require.NoError(t, err)
 		require.Equal(t, os.FileMode(0o600), info.Mode())
+	}
+}
+
+func TestUnusableCredentialsNameTheCause(t *testing.T) {
+	cell, runner := startTestCell(t, celltest.Options{ReplicaCount: 1, TLS: true})
+	files := cell.Authority.Issue("admin", pki.RoleOperator)
+	runner = runner.withFlags(celltest.BuildTLSArguments(files)...)
+	authority, err := tls.X509KeyPair(cell.Authority.CertificatePEM, cell.Authority.KeyPEM)
+	require.NoError(t, err)
+	issued, err := tls.LoadX509KeyPair(files.Certificate, files.Key)
+	require.NoError(t, err)
+	for startOffset, expectedMessage := range map[time.Duration]string{time.Hour: `"admin" is not yet valid`, -2 * time.Hour: `"admin" has expired`} {
+		issued.Leaf.NotBefore = time.Now().Add(startOffset)
+		issued.Leaf.NotAfter = issued.Leaf.NotBefore.Add(time.Hour)
+		encoded, err := x509.CreateCertificate(rand.Reader, issued.Leaf, authority.Leaf, issued.Leaf.PublicKey, authority.PrivateKey)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(files.Certificate, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}), 0o600))
+		runner.run("ls").requireExit(exitAccessDenied, expectedMessage)
+	}
+	for _, block := range []*pem.Block{
+		{Type: "ENCRYPTED PRIVATE KEY", Bytes: []byte("ciphertext")},
+		{Type: "EC PRIVATE KEY", Headers: map[string]string{"Proc-Type": "4,ENCRYPTED"}, Bytes: []byte("ciphertext")},
+	} {
+		require.NoError(t, os.WriteFile(files.Key, pem.EncodeToMemory(block), 0o600))
+		runner.run("ls").requireExit(exitFailure, "the private key is encrypted")
 	}
 }

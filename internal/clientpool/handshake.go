@@ -49,7 +49,7 @@ func (p *Pool) connect(ctx context.Context, address string) (*transport.Conn, *w
 	if !stopClosing() {
 		err = ctx.Err()
 	}
-	if err = checkHandshake(address, hello, err); err != nil {
+	if err = checkHandshake(address, hello, pki.ExplainRejection(err, p.config.TLS)); err != nil {
 		_ = frames.Close()
 		return nil, nil, err
 	}

@@ -9,7 +9,6 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
-	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
@@ -65,7 +64,7 @@ func CreateAuthority(name string, validity time.Duration) (KeyPair, error) {
 
 // IssueCertificate returns a new key and its certificate, signed by authority.
 func IssueCertificate(authority KeyPair, request CertificateRequest) (KeyPair, error) {
-	signer, err := tls.X509KeyPair(authority.CertificatePEM, authority.KeyPEM)
+	signer, err := parseKeyPair(authority.CertificatePEM, authority.KeyPEM)
 	if err != nil {
 		return KeyPair{}, fmt.Errorf("load CA: %w", err)
 	}

@@ -156,11 +156,20 @@ func (c *Credentials) reload() (isChanged bool, err error) {
 		}
 		next.roots.AddCert(authority)
 	}
-	if next.certificate, err = tls.X509KeyPair(contents[1], contents[2]); err != nil {
+	if next.certificate, err = parseKeyPair(contents[1], contents[2]); err != nil {
 		return false, fmt.Errorf("certificate file %q and key file %q: %w", c.files.Certificate, c.files.Key, err)
 	}
 	c.current.Store(next)
 	return true, nil
+}
+
+// parseKeyPair is tls.X509KeyPair with a clear error for an encrypted key, in the PKCS #8 or the legacy form.
+func parseKeyPair(certificatePEM, keyPEM []byte) (tls.Certificate, error) {
+	pair, err := tls.X509KeyPair(certificatePEM, keyPEM)
+	if err != nil && (bytes.Contains(keyPEM, []byte("BEGIN ENCRYPTED PRIVATE KEY")) || bytes.Contains(keyPEM, []byte("Proc-Type: 4,ENCRYPTED"))) {
+		err = errors.New("the private key is encrypted, expected one without a passphrase; 'openssl pkey -in FILE -out NEW_FILE' decrypts it")
+	}
+	return pair, err
 }
 
 // ReadFile returns a PEM file without byte order marks, of which a concatenated bundle can have several.

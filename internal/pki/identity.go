@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"time"
 	"unicode"
 	"unicode/utf8"
 
@@ -56,7 +57,9 @@ func validateName(name string) error {
 
 // certificateAlerts are the alerts of RFC 8446 by which the other side rejects a certificate:
 // bad, unsupported, revoked, expired, unknown, unknown CA, and required.
-var certificateAlerts = []tls.AlertError{42, 43, 44, 45, 46, 48, 116}
+var certificateAlerts = []tls.AlertError{42, 43, 44, alertCertificateExpired, 46, 48, 116}
+
+const alertCertificateExpired = 45
 
 // IsCredentialError reports whether err says that either side rejected the other's certificate, or
 // that the server does not use TLS, so that a retry with the same files cannot succeed. In TLS 1.3 a
@@ -68,9 +71,31 @@ func IsCredentialError(err error) bool {
 	if _, ok := errors.AsType[tls.RecordHeaderError](err); ok {
 		return true
 	}
+	return slices.ContainsFunc(certificateAlerts, func(alert tls.AlertError) bool { return isReceivedAlert(err, alert) })
+}
+
+func isReceivedAlert(err error, alert tls.AlertError) bool {
 	remote, ok := errors.AsType[*net.OpError](err)
 	// crypto/tls does not export the type of a received alert, only one with the same text.
-	return ok && remote.Op == "remote error" && slices.ContainsFunc(certificateAlerts, func(alert tls.AlertError) bool {
-		return alert.Error() == remote.Err.Error()
-	})
+	return ok && remote.Op == "remote error" && alert.Error() == remote.Err.Error()
+}
+
+// ExplainRejection replaces the alert "expired certificate", which a server also sends for a certificate that
+// is not yet valid, with an error that names the validity period in config. It returns any other err unchanged.
+func ExplainRejection(err error, config *tls.Config) error {
+	if !isReceivedAlert(err, alertCertificateExpired) || config.GetClientCertificate == nil {
+		return err
+	}
+	certificate, loadErr := config.GetClientCertificate(&tls.CertificateRequestInfo{})
+	if loadErr != nil || certificate.Leaf == nil {
+		return err
+	}
+	leaf, now, problem := certificate.Leaf, time.Now(), "or its CA is not valid at the time of the replica's clock"
+	if now.Before(leaf.NotBefore) {
+		problem = "is not yet valid"
+	} else if now.After(leaf.NotAfter) {
+		problem = "has expired"
+	}
+	return &tls.CertificateVerificationError{Err: fmt.Errorf("client certificate %q %s: its period is %s to %s, and the time here is %s",
+		leaf.Subject.CommonName, problem, leaf.NotBefore.Format(time.RFC3339), leaf.NotAfter.Format(time.RFC3339), now.UTC().Format(time.RFC3339))}
 }
