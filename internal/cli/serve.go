@@ -58,7 +58,7 @@ func (f *serveFlags) register(command *cobra.Command) {
 	flags.StringVar(&config.PeerAddress, "listen-peer", "", "`address` for other replicas (default: this replica's address in --peers)")
 	flags.StringVar(&config.DebugAddress, "listen-debug", "", "loopback `address` that serves Go profiles under /debug/pprof/")
 	f.tls.register(flags)
-	flags.BoolVar(&config.Insecure, "insecure", false, "allow addresses other than loopback without TLS; anyone who reaches them has every permission")
+	flags.BoolVar(&config.Insecure, "insecure", false, "without TLS, allow other local users and addresses other than loopback; anyone who connects has every permission")
 	flags.BoolVar(&config.ConfirmCopiedData, "confirm-copied-data", false, "declare that a copied data directory holds this replica's latest data")
 	flags.IntVar(&config.Gateway.MaxConnections, "max-connections", 0, "limit of client and HTTP connections (default: the descriptor limit less a reserve)")
 	flags.IntVar(&config.Gateway.MaxWatches, "max-watches", gateway.DefaultMaxWatches, "limit of open watches")

@@ -113,6 +113,10 @@ func (s *Service) computeCharge(c *client, request *wire.Request) (quotaKind, in
 	case *wire.Request_ListDirectory, *wire.Request_ListLocks, *wire.Request_ListSessions,
 		*wire.Request_ListAcls, *wire.Request_GetLockHistory:
 		return quotaListings, 1
+	case *wire.Request_GetLock, *wire.Request_GetSession:
+		if s.largeReads.contains(s.largeReads.computeKey(request)) {
+			return quotaListings, 1
+		}
 	case *wire.Request_WaitLock:
 		return quotaLockWaits, 1
 	case *wire.Request_Watch:

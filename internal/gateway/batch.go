@@ -25,6 +25,12 @@ func (r batchResponder) respond(response *wire.Response) {
 	r.countAnswer()
 }
 
+// respondReserved releases the reservation at once, because the write buffer has its own charge.
+func (r batchResponder) respondReserved(response *wire.Response, reservedBytes int64) {
+	r.respond(response)
+	r.service.memory.Add(-reservedBytes)
+}
+
 // countRequest returns the responder of a request that is about to start.
 func (c *connection) countRequest() responder {
 	c.batch.unansweredCount.Add(1)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/descriptors"
+	"github.com/rookline/lockcell/internal/localuser"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
@@ -54,6 +55,8 @@ type Config struct {
 	// Observe is called when a request ends, with an operation such as "get_file", and code 0
 	// after a success. It is not called for Ping, CancelCall and BatchBoundary. It must not block.
 	Observe func(operation string, code wire.Code, duration time.Duration)
+	// Users decides which local users may open a framed connection.
+	Users *localuser.Checker
 
 	// MaxConnections counts framed and HTTP connections. It is lowered to what the descriptor
 	// limit allows, which is also the default.

@@ -49,6 +49,8 @@ type connection struct {
 	// idleDuration is advanced by each sweep and cleared by each frame.
 	idleDuration atomic.Int64
 	isClosed     atomic.Bool
+	// bufferedSweepCount is the number of consecutive sweeps in which the connection held exhausted memory.
+	bufferedSweepCount int
 }
 
 func (s *Service) listConnections() []*connection {
@@ -170,6 +172,12 @@ func (c *connection) respond(response *wire.Response) {
 	}
 }
 
+func (*connection) computeMemoryCharge(response *wire.Response) int64 {
+	return frameMemoryFactor * getAccountedSize(response)
+}
+
+func (c *connection) hasBacklog() bool { return c.frames.QueuedBytes() > streamPauseQueuedBytes }
+
 // CheckBacklog implements Receiver. It is stricter once half of the buffer memory is used, which
 // avoids evictions.
 func (c *connection) CheckBacklog() *wire.Error {
@@ -180,7 +188,7 @@ func (c *connection) CheckBacklog() *wire.Error {
 		return nil
 	}
 	limitBytes := readRejectQueuedBytes
-	if c.service.memory.UsedBytes() > int64(c.service.config.MaxBufferedBytes/2) {
+	if c.service.isMemoryScarce() {
 		limitBytes = streamPauseQueuedBytes
 	}
 	if c.frames.QueuedBytes() > limitBytes {

@@ -10,6 +10,8 @@ const (
 	maxSweepInterval = time.Second
 	// maxEvictionsPerSweep spreads the handshakes that follow the removal of a CA.
 	maxEvictionsPerSweep = 500
+	// While the buffer memory is exhausted, a connection may hold a part of it for maxBufferedSweeps.
+	maxBufferedSweeps = 3
 )
 
 // evict closes the connection on another goroutine, since closing waits for reads and writes in progress.
@@ -37,6 +39,7 @@ func (s *Service) runEvictions() {
 		case <-ticker.C:
 			s.sweepConnections(interval)
 			s.sweepHTTPConnections()
+			s.evictStalledBuffers()
 		case <-s.memory.Exceeded():
 			s.evictLargestBuffers()
 		}
@@ -56,6 +59,24 @@ func (s *Service) sweepConnections(interval time.Duration) {
 		case c.verification.isOutdated():
 			c.evict("its certificate expired or its CA was removed")
 			evictionCount++
+		}
+	}
+}
+
+// evictStalledBuffers keeps clients that do not read from denying large responses to all others.
+func (s *Service) evictStalledBuffers() {
+	const reason = "it has held buffers for seconds and the buffer memory is exhausted"
+	isExhausted := s.isMemoryExhausted()
+	for _, c := range s.listConnections() {
+		if !isExhausted || c.frames.BufferedBytes() == 0 {
+			c.bufferedSweepCount = 0
+		} else if c.bufferedSweepCount++; c.bufferedSweepCount > maxBufferedSweeps {
+			c.evict(reason)
+		}
+	}
+	for key := range s.unsentResponses.Range {
+		if response := key.(*accountedResponse); response.bufferedSweepCount.Add(1) > maxBufferedSweeps && isExhausted {
+			response.evict(reason)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/rookline/lockcell/internal/wire"
 )
@@ -11,10 +12,13 @@ type httpClient struct {
 	client
 	key       string
 	callCount int
+	// reservedBytes is the buffer memory of its responses.
+	reservedBytes atomic.Int64
 }
 
 // blockingCall passes the responses of one request to the goroutine in Execute or Stream.
 type blockingCall struct {
+	ctx     context.Context
 	service *Service
 	client  *httpClient
 	parts   chan *wire.Response
@@ -32,19 +36,69 @@ func (s *Service) newBlockingCall(ctx context.Context, caller *wire.Caller) *blo
 		s.httpClients[key] = c
 	}
 	c.callCount++
-	return &blockingCall{service: s, client: c, last: make(chan *wire.Response, 1)}
+	return &blockingCall{ctx: ctx, service: s, client: c, last: make(chan *wire.Response, 1)}
 }
 
 // CheckBacklog implements Receiver.
 func (*blockingCall) CheckBacklog() *wire.Error { return nil }
 
-func (b *blockingCall) respond(response *wire.Response) {
+func (b *blockingCall) hasBacklog() bool {
+	return b.client.reservedBytes.Load() > streamPauseQueuedBytes
+}
+
+func (b *blockingCall) computeMemoryCharge(response *wire.Response) int64 {
+	switch sizeBytes := getAccountedSize(response); {
+	case sizeBytes == 0 || getHTTPConnection(b.ctx).socket == nil || b.ctx.Done() == nil:
+		return 0 // No HTTP response will carry it.
+	case response.GetFile() != nil:
+		return sizeBytes // The content is written as it is.
+	default:
+		return jsonMemoryFactor * sizeBytes
+	}
+}
+
+func (b *blockingCall) addToCallCount(delta int) {
 	b.service.mutex.Lock()
-	if b.client.callCount--; b.client.callCount == 0 {
+	defer b.service.mutex.Unlock()
+	if b.client.callCount += delta; b.client.callCount == 0 && b.service.httpClients[b.client.key] == b.client {
 		delete(b.service.httpClients, b.client.key)
 	}
-	b.service.mutex.Unlock()
+}
+
+func (b *blockingCall) respond(response *wire.Response) {
+	b.addToCallCount(-1)
 	b.last <- response
+}
+
+// respondReserved keeps the reservation until the HTTP handler returns, which ends b.ctx.
+func (b *blockingCall) respondReserved(response *wire.Response, reservedBytes int64) {
+	context.AfterFunc(b.ctx, b.assignReservation(reservedBytes))
+	b.respond(response)
+}
+
+// assignReservation attributes reservedBytes of buffer memory to the client and its connection.
+func (b *blockingCall) assignReservation(reservedBytes int64) (release func()) {
+	connectionBytes := getHTTPConnection(b.ctx).reservedBytes
+	b.addToCallCount(1)
+	b.client.reservedBytes.Add(reservedBytes)
+	connectionBytes.Add(reservedBytes)
+	return func() {
+		connectionBytes.Add(-reservedBytes)
+		b.client.reservedBytes.Add(-reservedBytes)
+		b.addToCallCount(-1)
+		b.service.memory.Add(-reservedBytes)
+	}
+}
+
+// sendWithinMemory calls send once the buffer memory has room for response.
+func (b *blockingCall) sendWithinMemory(response *wire.Response, send func(*wire.Response) error) error {
+	if sizeBytes := b.computeMemoryCharge(response); sizeBytes > 0 {
+		if err := b.service.waitForMemory(b.ctx, sizeBytes); err != nil {
+			return err
+		}
+		defer b.assignReservation(sizeBytes)()
+	}
+	return send(response)
 }
 
 func (b *blockingCall) sendLast(_ *openRead, response *wire.Response) { b.respond(response) }
@@ -103,7 +157,7 @@ func (s *Service) Stream(ctx context.Context, request *wire.Request, caller *wir
 	for {
 		select {
 		case response := <-b.parts:
-			if err := send(response); err != nil {
+			if err := b.sendWithinMemory(response, send); err != nil {
 				return err
 			}
 		case response := <-b.last:

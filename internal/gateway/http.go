@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"net"
 	"net/http"
+	"sync/atomic"
 
 	"github.com/rookline/lockcell/internal/pki"
 )
@@ -16,6 +17,8 @@ type httpConnection struct {
 	// socket is below TLS, so that closing it never waits for the client.
 	socket     net.Conn
 	remoteHost string
+	// reservedBytes is the buffer memory that is reserved for the current response.
+	reservedBytes *atomic.Int64
 }
 
 // getHTTPConnection returns the zero value for a context that does not derive from WithConnection.
@@ -31,7 +34,7 @@ func WithConnection(ctx context.Context, socket net.Conn) context.Context {
 	if secured, usesTLS := socket.(*tls.Conn); usesTLS {
 		socket = secured.NetConn()
 	}
-	return context.WithValue(ctx, httpConnectionKey{}, httpConnection{socket, host})
+	return context.WithValue(ctx, httpConnectionKey{}, httpConnection{socket, host, new(atomic.Int64)})
 }
 
 // verification is the result of a TLS handshake. It is zero for a client without a certificate.

@@ -1,19 +1,19 @@
 package gateway
 
 import (
-	"net"
 	"net/http"
 	"sync/atomic"
 
 	"github.com/rookline/lockcell/internal/transport"
 )
 
-// LimitResponses makes the unsent responses of handler count toward Config.MaxBufferedBytes. The
-// http.Server must use WithConnection.
+// LimitResponses makes the unsent responses of handler count toward Config.MaxBufferedBytes, and passes it
+// only the probes among the requests beyond Config.MaxConnections. The http.Server must use WithConnection.
 func (s *Service) LimitResponses(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		socket := getHTTPConnection(request.Context()).socket
-		handler.ServeHTTP(&accountedResponse{ResponseWriter: writer, service: s, socket: socket}, request)
+		if c := getHTTPConnection(request.Context()); !s.maybeRefuseOverflow(c.socket, writer, request) {
+			handler.ServeHTTP(&accountedResponse{ResponseWriter: writer, service: s, httpConnection: c}, request)
+		}
 	})
 }
 
@@ -21,18 +21,22 @@ func (s *Service) LimitResponses(handler http.Handler) http.Handler {
 // only a few kilobytes, so that argument is the memory that a client holds by not reading.
 type accountedResponse struct {
 	http.ResponseWriter
+	httpConnection
 	service     *Service
-	socket      net.Conn
 	unsentBytes atomic.Int64
+	// bufferedSweepCount is the number of sweeps during the current Write.
+	bufferedSweepCount atomic.Int64
 }
 
 func (r *accountedResponse) Write(data []byte) (int, error) {
 	if sizeBytes := int64(len(data)); sizeBytes >= transport.MinAccountedBytes {
 		r.unsentBytes.Store(sizeBytes)
+		r.bufferedSweepCount.Store(0)
 		r.service.unsentResponses.Store(r, nil)
 		defer r.service.unsentResponses.Delete(r)
-		r.service.memory.Add(sizeBytes)
-		defer r.service.memory.Add(-sizeBytes)
+		unreservedBytes := max(sizeBytes-r.reservedBytes.Load(), 0)
+		r.service.memory.Add(unreservedBytes)
+		defer r.service.memory.Add(-unreservedBytes)
 	}
 	return r.ResponseWriter.Write(data)
 }

@@ -11,14 +11,12 @@ import (
 
 	"github.com/rookline/lockcell/internal/pki"
 	"github.com/rookline/lockcell/internal/transport"
+	"github.com/rookline/lockcell/internal/wire"
 )
 
-const (
-	// Beyond MaxConnections, overflowConnectionCount framed connections are kept long enough to be
-	// told the reason, and as many HTTP connections again are served, so that health checks and
-	// metrics keep working. Any others are closed at once.
-	overflowConnectionCount = 32
-)
+// Beyond MaxConnections, overflowConnectionCount framed connections are kept long enough to be told the
+// reason. Any others are closed at once.
+const overflowConnectionCount = 32
 
 // Serve runs the framed client protocol on listener, with mutual TLS unless credentials is nil.
 // It closes listener, and returns nil after Close.
@@ -32,9 +30,8 @@ func (s *Service) Serve(listener net.Listener, credentials *pki.Credentials) err
 	if credentials != nil {
 		tlsConfig = credentials.GatewayConfig()
 	}
-	limited := &limitedListener{Listener: listener, service: s, overflowCount: overflowConnectionCount}
 	for {
-		socket, err := limited.acceptCounted()
+		socket, err := s.acceptCounted(listener)
 		if err != nil {
 			if s.isClosing.Load() {
 				return nil
@@ -50,37 +47,22 @@ func (s *Service) Serve(listener net.Listener, credentials *pki.Credentials) err
 // LimitListener makes the connections of the HTTP listener count toward Config.MaxConnections.
 // Unless credentials is nil it adds TLS, with a limit on the rate of handshakes.
 func (s *Service) LimitListener(listener net.Listener, credentials *pki.Credentials) net.Listener {
-	listener = &limitedListener{Listener: listener, service: s, overflowCount: 2 * overflowConnectionCount}
+	listener = &httpListener{Listener: listener, service: s}
 	if credentials == nil {
 		return listener
 	}
 	return tls.NewListener(listener, s.httpHandshakes.limitConfig(credentials.HTTPConfig()))
 }
 
-type limitedListener struct {
-	net.Listener
-	service       *Service
-	overflowCount int64
-}
-
-func (l *limitedListener) Accept() (net.Conn, error) {
-	socket, err := l.acceptCounted()
-	if err != nil {
-		return nil, err
-	}
-	return socket, nil
-}
-
-func (l *limitedListener) acceptCounted() (*countedSocket, error) {
-	s := l.service
+func (s *Service) acceptCounted(listener net.Listener) (*countedSocket, error) {
 	for {
-		accepted, err := transport.AcceptWithRetry(l.Listener)
+		accepted, err := transport.AcceptWithRetry(listener)
 		if err != nil {
 			return nil, err
 		}
 		excessCount := s.socketCount.Add(1) - int64(s.config.MaxConnections)
 		socket := &countedSocket{Conn: transport.NewDirectSocket(accepted), count: &s.socketCount, isOverLimit: excessCount > 0}
-		if excessCount <= l.overflowCount {
+		if excessCount <= overflowConnectionCount {
 			return socket, nil
 		}
 		s.recordRefusal()
@@ -91,6 +73,10 @@ func (l *limitedListener) acceptCounted() (*countedSocket, error) {
 func (s *Service) recordRefusal() {
 	s.refusedConnectionCount.Add(1)
 	s.logWarning("client connections refused at the connection limit", "limit", s.config.MaxConnections)
+}
+
+func (s *Service) newConnectionLimitError() *wire.Error {
+	return wire.NewError(wire.Code_OVERLOADED, "this replica is at its limit of %d connections", s.config.MaxConnections)
 }
 
 // countedSocket is included in count until it is closed.

@@ -17,6 +17,12 @@ type responder interface {
 	Receiver
 	// respond owns response, whose tag is set.
 	respond(response *wire.Response)
+	// hasBacklog reports whether the client has over streamPauseQueuedBytes of unsent responses.
+	hasBacklog() bool
+	// computeMemoryCharge returns the buffer memory that response needs, or 0 if it is small.
+	computeMemoryCharge(response *wire.Response) int64
+	// respondReserved is respond for a response with reservedBytes of buffer memory, which it releases.
+	respondReserved(response *wire.Response, reservedBytes int64)
 }
 
 // startRequest runs a request that has one response and does not stay open. It owns request.
@@ -30,27 +36,34 @@ func (s *Service) startRequest(c *client, request *wire.Request, caller *wire.Ca
 	}
 	request.Tag = 0 // the tag belongs to this connection, not in the log
 	isRead, isFileRead := request.Class() == wire.ClassRead, request.GetGetFile() != nil
+	key := s.largeReads.computeKey(request)
 	done := func(response *wire.Response) {
 		if isFileRead && !response.GetError().GetCode().IsRetryable() {
 			c.recordFileSize(len(response.GetFile().GetContent()))
 		}
+		var reservedBytes int64
 		if isRead && response.Error == nil {
-			if err := destination.CheckBacklog(); err != nil {
-				response = &wire.Response{Error: err}
-			}
+			s.largeReads.recordResponse(key, response)
+			response, reservedBytes = s.admitResponse(response, destination)
 		}
 		s.finishObservation(timing, response.Error)
 		response.Tag = tag
-		destination.respond(response)
+		if reservedBytes > 0 {
+			destination.respondReserved(response, reservedBytes)
+		} else {
+			destination.respond(response)
+		}
 		s.release(held)
 	}
 	switch {
 	case held.kind == quotaListings:
-		s.enqueueListing(listing{request, caller, done, time.Now()})
+		s.enqueueListing(listing{request: request, caller: caller, destination: destination, key: key, done: done})
 	case request.Class() == wire.ClassAdministration && caller != nil && !caller.Operator:
 		if !s.startTask(func() { s.submitIfAdministrator(request, caller, done) }) {
 			done(&wire.Response{Error: newShutdownError()})
 		}
+	case key != 0:
+		s.submitWhileSmall(listing{request: request, caller: caller, destination: destination, key: key, done: done})
 	case isRead:
 		s.backend.SubmitRead(request, caller, destination, done)
 	default:
@@ -87,15 +100,19 @@ func (s *Service) read(request *wire.Request, caller *wire.Caller) *wire.Respons
 	}
 }
 
-// listing is a paged read. A page costs as much as a thousand other reads, so few run at a time.
+// listing is a paged or a large read. A page costs as much as a thousand other reads, so few run at a time.
 type listing struct {
-	request  *wire.Request
-	caller   *wire.Caller
-	done     func(*wire.Response)
-	queuedAt time.Time
+	request     *wire.Request
+	caller      *wire.Caller
+	done        func(*wire.Response)
+	queuedAt    time.Time
+	destination responder
+	// key is that of largeReadCache, or 0.
+	key uint64
 }
 
 func (s *Service) enqueueListing(queued listing) {
+	queued.queuedAt = time.Now()
 	select {
 	case s.listings <- queued:
 	default:
@@ -109,9 +126,12 @@ func (s *Service) runListings() {
 		case <-s.ctx.Done():
 			return
 		case next := <-s.listings:
-			if time.Since(next.queuedAt) > maxListingQueueDelay {
+			switch {
+			case time.Since(next.queuedAt) > maxListingQueueDelay:
 				next.done(wire.NewErrorResponse(wire.Code_OVERLOADED, "the listing was queued for over %s", maxListingQueueDelay))
-			} else {
+			case s.largeReads.contains(next.key) && !s.hasMemory(next.destination.hasBacklog()):
+				next.done(&wire.Response{Error: responseMemoryError})
+			default:
 				next.done(s.read(next.request, next.caller))
 			}
 		}

@@ -5,6 +5,7 @@ package gateway
 
 import (
 	"context"
+	"hash/maphash"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,6 +31,7 @@ type Service struct {
 	hub        *watch.Hub
 	quotas     [quotaCount]quota
 	memory     *transport.MemoryAccount
+	largeReads largeReadCache
 	handshakes handshakeLimiter
 	listings   chan listing
 	openReads  openReadTable
@@ -40,6 +42,8 @@ type Service struct {
 	httpHandshakes handshakeLimiter
 	// unsentResponses has a key for each accountedResponse that is charged to memory.
 	unsentResponses sync.Map
+	// reservationMutex makes a check of memory and the following reservation atomic.
+	reservationMutex sync.Mutex
 
 	// ctx ends when Close has drained the requests; isClosing is set before that.
 	ctx       context.Context
@@ -68,6 +72,7 @@ func NewService(backend Backend, config Config) *Service {
 		backend:        backend,
 		config:         config,
 		memory:         transport.NewMemoryAccount(int64(config.MaxBufferedBytes)),
+		largeReads:     largeReadCache{seed: maphash.MakeSeed()},
 		handshakes:     newHandshakeLimiter(),
 		httpHandshakes: newHandshakeLimiter(),
 		listings:       make(chan listing, maxQueuedListings),

@@ -81,14 +81,16 @@ func (c *connection) exchangeHellos() bool {
 		return false
 	}
 	var hello wire.ClientHello
-	switch {
+	switch denial := c.service.config.Users.CheckPeer(c.socket); {
+	case denial != nil:
+		c.rejectHello(wire.NewError(wire.Code_PERMISSION_DENIED, "%v", denial))
 	case err != nil || hello.UnmarshalVT(frame) != nil:
 		c.rejectHello(wire.NewError(wire.Code_INVALID_ARGUMENT, "the first frame is not a lockcell ClientHello"))
 	case hello.ProtocolVersion != wire.ProtocolVersion:
 		c.rejectHello(wire.NewError(wire.Code_FAILED_PRECONDITION, "protocol version %d, expected %d", hello.ProtocolVersion, wire.ProtocolVersion))
 	case c.socket.isOverLimit:
 		c.service.recordRefusal()
-		c.rejectHello(wire.NewError(wire.Code_OVERLOADED, "this replica is at its limit of %d connections", c.service.config.MaxConnections))
+		c.rejectHello(c.service.newConnectionLimitError())
 	default:
 		c.sentStatus = c.service.status.Load()
 		return c.socket.SetDeadline(time.Time{}) == nil &&

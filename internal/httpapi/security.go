@@ -4,8 +4,10 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strings"
 
+	"github.com/rookline/lockcell/internal/localuser"
 	"github.com/rookline/lockcell/internal/pki"
 	"github.com/rookline/lockcell/internal/wire"
 )
@@ -59,13 +61,23 @@ func canBeRebound(host string) bool {
 	return name != "" && name != "localhost" && name != "localhost."
 }
 
-// authenticate returns the caller named by the client certificate, or nil without TLS.
+// authenticate returns the caller named by the client certificate, or nil for a permitted user without TLS.
 func authenticate(request *http.Request) (*wire.Caller, *wire.Error) {
 	if request.TLS == nil {
-		return nil, nil
+		return nil, checkLocalUser(request)
 	}
 	if caller := pki.GetCaller(*request.TLS); caller.GetPrincipal() != "" {
 		return caller, nil
 	}
 	return nil, wire.NewError(wire.Code_UNAUTHENTICATED, "a client certificate is required; 'lockcell cert' issues one")
+}
+
+// pathsWithoutData report the health of a replica, or are the static parts of its status page.
+var pathsWithoutData = []string{"/livez", "/readyz", "/metrics", "/v1/status", "/", "/page.js", "/page.css"}
+
+func checkLocalUser(request *http.Request) *wire.Error {
+	if err := localuser.CheckContext(request.Context()); err != nil && !slices.Contains(pathsWithoutData, request.URL.Path) {
+		return wire.NewError(wire.Code_PERMISSION_DENIED, "%v", err)
+	}
+	return nil
 }

@@ -29,7 +29,10 @@ func (s *server) serveAPI(ctx context.Context, listener net.Listener) error {
 func (s *server) serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler) error {
 	httpServer := &http.Server{
 		Handler: handler, ReadHeaderTimeout: httpHeaderTimeout, IdleTimeout: httpIdleTimeout, MaxHeaderBytes: maxHTTPHeaderBytes,
-		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug), ConnContext: gateway.WithConnection,
+		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
+		ConnContext: func(ctx context.Context, socket net.Conn) context.Context {
+			return gateway.WithConnection(s.users.WithConnection(ctx, socket), socket)
+		},
 		ConnState: s.service.NewConnStateHook(s.config.Credentials),
 	}
 	defer httpServer.Close()

@@ -14,6 +14,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/consensus"
 	"github.com/rookline/lockcell/internal/gateway"
+	"github.com/rookline/lockcell/internal/localuser"
 	"github.com/rookline/lockcell/internal/state"
 	"github.com/rookline/lockcell/internal/transport"
 )
@@ -28,6 +29,8 @@ type server struct {
 	mesh    *transport.Mesh
 	service *gateway.Service
 	metrics *metrics
+	// users is nil if every local user may connect.
+	users *localuser.Checker
 
 	gatewayNonce uint64
 	routerInbox  *mailbox[routerEvent]
@@ -60,11 +63,12 @@ func Run(ctx context.Context, config Config) error {
 	}
 	s.engineProblem.Store("the replica is starting")
 	s.metrics = newMetrics(s)
-	config.Gateway.Logger, config.Gateway.Observe = s.logger, s.metrics.observeRequest
+	defer s.restrictLocalUsers(ports)()
+	config.Gateway.Logger, config.Gateway.Observe, config.Gateway.Users = s.logger, s.metrics.observeRequest, s.users
 	s.service = gateway.NewService(s, config.Gateway)
 	s.mesh = transport.NewMesh(transport.MeshConfig{
 		Name: config.Name, Listener: ports.peer, Credentials: config.Credentials, Handler: s, Logger: s.logger,
-		CrashNotifier: config.CrashNotifier,
+		CrashNotifier: config.CrashNotifier, CheckSocket: s.checkPeerUser,
 	})
 	s.logger.Info("serving", "peer_address", ports.peer.Addr().String(), "client_address", ports.client.Addr().String(),
 		"http_address", ports.http.Addr().String(), "tls", config.Credentials != nil)

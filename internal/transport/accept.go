@@ -105,11 +105,21 @@ func (m *Mesh) serveInbound(raw net.Conn) error {
 	return m.receiveFrames(socket, preamble)
 }
 
+func (m *Mesh) checkSocket(socket net.Conn) error {
+	if m.config.CheckSocket == nil {
+		return nil
+	}
+	return m.config.CheckSocket(socket)
+}
+
 func (m *Mesh) authenticate(socket net.Conn) (net.Conn, Preamble, error) {
 	if err := socket.SetDeadline(time.Now().Add(peerSetupTimeout)); err != nil {
 		return nil, Preamble{}, err
 	}
 	preamble, err := ReadPreamble(socket)
+	if err == nil {
+		err = m.checkSocket(socket)
+	}
 	switch usesTLS := m.config.Credentials != nil; {
 	case err != nil:
 	case preamble.To != m.config.Name:

@@ -57,6 +57,8 @@ type MeshConfig struct {
 	Credentials *pki.Credentials
 	Handler     Handler
 	Logger      *slog.Logger
+	// CheckSocket is optional. It can refuse an accepted or dialed connection before that carries a message.
+	CheckSocket func(net.Conn) error
 	// CrashNotifier is optional. It receives the accepted control connections.
 	CrashNotifier CrashNotifier
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/rookline/lockcell/internal/drill/control"
 	"github.com/rookline/lockcell/internal/drill/network"
 	"github.com/rookline/lockcell/internal/drill/system"
+	"github.com/rookline/lockcell/internal/localuser"
 )
 
 // The methods of a proxy process. openProxy returns before any other call is made.
@@ -66,6 +67,11 @@ func (p *proxyService) Open(config ProxyConfig, _ *control.Empty) error {
 	}
 	listen, backend := config.Listen, config.Backend
 	p.proxy = network.NewProxy(listen.Name)
+	// The replica sees only the proxy's user, so the proxy checks users as the replica would.
+	var users *localuser.Checker
+	if IsLoopback(listen.Host) {
+		users, _ = localuser.NewChecker() // The replica logs the same error.
+	}
 	backendPorts := map[int]int{listen.PeerPort: backend.PeerPort, listen.ClientPort: backend.ClientPort, listen.HTTPPort: backend.HTTPPort}
 	for port, backendPort := range backendPorts {
 		if port == backendPort {
@@ -75,6 +81,7 @@ func (p *proxyService) Open(config ProxyConfig, _ *control.Empty) error {
 		if err != nil {
 			return err
 		}
+		listener = users.RestrictListener(listener)
 		readSource := network.ReadClientSource
 		if port == listen.PeerPort {
 			readSource = identifier.ReadPeerName
