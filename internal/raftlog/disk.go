@@ -18,7 +18,7 @@ type backend interface {
 	truncate(next *summary) error
 	// findRetainedIndex returns an index from which the log holds at least retainBytes, or 0.
 	findRetainedIndex(retainBytes uint64) uint64
-	getSizeBytes() uint64
+	getSizeBytes(firstIndex uint64) uint64
 	removeUnusedFiles() error
 	// readEntries offers a non-empty prefix of [low, high) to result.
 	readEntries(low, high uint64, result *collector) error
@@ -173,7 +173,14 @@ func (l *diskLog) Truncate(index, retainBytes uint64) error {
 	return l.recordFailure("truncate", l.backend.truncate(&l.summary))
 }
 
-func (l *diskLog) SizeBytes() uint64 { return l.backend.getSizeBytes() }
+func (l *diskLog) SizeBytes() uint64 { return l.SizeBytesAfter(0) }
+
+func (l *diskLog) SizeBytesAfter(index uint64) uint64 {
+	if index >= l.summary.lastIndex {
+		return 0
+	}
+	return l.backend.getSizeBytes(index + 1)
+}
 
 func (l *diskLog) ReleaseSpace() error {
 	if err := l.Sync(); err != nil {

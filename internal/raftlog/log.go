@@ -54,6 +54,8 @@ type Log interface {
 	Truncate(index, retainBytes uint64) error
 	// SizeBytes returns about the size of all entries, in the unit of retainBytes.
 	SizeBytes() uint64
+	// SizeBytesAfter is like SizeBytes for the entries after index.
+	SizeBytesAfter(index uint64) uint64
 	// ReleaseSpace makes truncations durable, and deletes the files that the log keeps for reuse.
 	ReleaseSpace() error
 	// Close releases the log's resources, also after an error. It does not imply Sync.

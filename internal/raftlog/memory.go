@@ -143,10 +143,15 @@ func (l *MemoryLog) Truncate(index, retainBytes uint64) error {
 }
 
 // SizeBytes implements Log.
-func (l *MemoryLog) SizeBytes() uint64 {
+func (l *MemoryLog) SizeBytes() uint64 { return l.SizeBytesAfter(0) }
+
+// SizeBytesAfter implements Log.
+func (l *MemoryLog) SizeBytesAfter(index uint64) uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return measureEntries(l.current.entries)
+	entries := l.current.entries
+	count := min(l.current.lastIndex-min(index, l.current.lastIndex), uint64(len(entries)))
+	return measureEntries(entries[uint64(len(entries))-count:])
 }
 
 // ReleaseSpace implements Log.

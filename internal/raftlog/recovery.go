@@ -181,7 +181,7 @@ func (d segmentDirectory) repairSegment(r *replay) (*openSegment, error) {
 }
 
 func (b *segmentBackend) recoverLog() (summary, error) {
-	sequences, err := b.directory.listSequences()
+	sequences, err := b.directory.listSequences(segmentSuffix)
 	if err != nil {
 		return summary{}, err
 	}
@@ -189,6 +189,10 @@ func (b *segmentBackend) recoverLog() (summary, error) {
 		return summary{}, disk.NewCorruptionError("%s has no segments", b.directory.path)
 	}
 	tail, successor, err := b.directory.findTail(sequences[len(sequences)-1])
+	if err != nil {
+		return summary{}, err
+	}
+	hasDropped, err := b.directory.applyDroppedSegments(tail)
 	if err != nil {
 		return summary{}, err
 	}
@@ -201,6 +205,11 @@ func (b *segmentBackend) recoverLog() (summary, error) {
 	for _, sequence := range sequences {
 		if sequence < b.oldestSequence {
 			b.allocator.releaseSegment(sequence)
+		}
+	}
+	if hasDropped {
+		if err := b.recordDroppedSegments(&tail.summary); err != nil {
+			return summary{}, err
 		}
 	}
 	if successor == nil {

@@ -50,18 +50,22 @@ type segmentDirectory struct {
 }
 
 func (d segmentDirectory) getPath(sequence uint64) string {
-	return d.fs.PathJoin(d.path, fmt.Sprintf("%012d%s", sequence, segmentSuffix))
+	return d.buildPath(sequence, segmentSuffix)
 }
 
-// listSequences returns the sequence numbers of all segments in ascending order.
-func (d segmentDirectory) listSequences() ([]uint64, error) {
+func (d segmentDirectory) buildPath(sequence uint64, suffix string) string {
+	return d.fs.PathJoin(d.path, fmt.Sprintf("%012d%s", sequence, suffix))
+}
+
+// listSequences returns the sequence numbers of all files with suffix in ascending order.
+func (d segmentDirectory) listSequences(suffix string) ([]uint64, error) {
 	names, err := d.fs.List(d.path)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
 	var sequences []uint64
 	for _, name := range names {
-		digits, isSegment := strings.CutSuffix(name, segmentSuffix)
+		digits, isSegment := strings.CutSuffix(name, suffix)
 		if sequence, err := strconv.ParseUint(digits, 10, 64); isSegment && err == nil {
 			sequences = append(sequences, sequence)
 		}

@@ -180,11 +180,11 @@ func (b *segmentBackend) findRetainedIndex(retainBytes uint64) uint64 {
 	return b.extents.findRetainedIndex(retainBytes)
 }
 
-func (b *segmentBackend) getSizeBytes() uint64 {
+func (b *segmentBackend) getSizeBytes(firstIndex uint64) uint64 {
 	if len(b.extents) == 0 {
 		return 0
 	}
-	return b.extents.getEndBytes() - b.extents[0].precedingBytes
+	return b.extents.getEndBytes() - b.extents[max(0, b.extents.findIndex(firstIndex))].precedingBytes
 }
 
 // removeUnusedFiles leaves those beyond maxRecycledSegments to the allocator's goroutine.

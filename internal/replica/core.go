@@ -35,10 +35,11 @@ type Core struct {
 	effects Effects
 	now     time.Duration
 
-	position  state.Position
-	checksums checksumHistory
-	incoming  incomingSnapshot
-	view      router.View
+	position     state.Position
+	checksums    checksumHistory
+	incoming     incomingSnapshot
+	view         router.View
+	diskPressure diskPressure
 	// primaryLeaseClock is from the latest heartbeat.
 	primaryLeaseClock time.Duration
 	// servedAt is when this replica last saw the cell serving; 0 if it never has.
@@ -65,6 +66,7 @@ func (c *Core) Step(peer string, message *wire.PeerMessage) {
 	}
 	switch {
 	case message.Heartbeat != nil && c.Primary() == peer:
+		c.diskPressure.inherited = message.Heartbeat.DiskPressure
 		c.recordPrimaryLeaseClock(time.Duration(message.Heartbeat.LeaseClockNs))
 		c.verifyChecksum(message.Heartbeat.Verified)
 		c.incoming.recordHeartbeat(message.Heartbeat, c.now)
@@ -74,6 +76,7 @@ func (c *Core) Step(peer string, message *wire.PeerMessage) {
 	case message.ReadIndexRequest != nil:
 		c.enqueueRead(peer, message.ReadIndexRequest)
 	case message.HeartbeatReply != nil:
+		c.diskPressure.recordReport(message.FromId, message.HeartbeatReply.DiskPressure, c.now)
 		c.compareChecksum(message.FromId, message.HeartbeatReply.Applied)
 	}
 }
@@ -120,10 +123,12 @@ func (c *Core) updateRole() {
 	isPrimary := c.IsPrimary() && c.StopReason() == nil
 	if c.primary != nil && (!isPrimary || c.primary.term != c.Term()) {
 		c.abandonAdministration()
+		c.diskPressure.inherited = c.getCellDiskPressure()
 		c.primary = nil
 	}
 	if isPrimary && c.primary == nil {
 		c.primary = newPrimary(c.Term(), c.now)
+		c.diskPressure.startTerm(c.now)
 		c.detectOutage()
 	}
 }
@@ -139,6 +144,7 @@ func (c *Core) GetStatus() *wire.ReplicaStatus {
 		// A replica can win an election as soon as its log has caught up, and a primary's view never lags.
 		status.Problem = "the replica is applying the log from before its start"
 	}
+	c.addDiskCondition(status)
 	status.Ready = status.Problem == ""
 	if c.IsPrimary() {
 		times := c.GetElectionTimes()
@@ -165,11 +171,13 @@ type nodeEffects struct {
 func (e nodeEffects) Send(peer string, message *wire.PeerMessage) {
 	c := e.core
 	if heartbeat := message.Heartbeat; heartbeat != nil {
+		heartbeat.DiskPressure = c.getCellDiskPressure()
 		heartbeat.LeaseClockNs = int64(c.getLeaseClock())
 		if c.primary != nil {
 			heartbeat.Verified = c.primary.verified
 		}
 	} else if reply := message.HeartbeatReply; reply != nil {
+		reply.DiskPressure = c.diskPressure.own
 		reply.Applied = c.reportChecksum()
 	}
 	e.Effects.Send(peer, message)

@@ -85,7 +85,7 @@ func (c *Core) proposeEntry(uncommittedCount uint64) bool {
 	advance := p.clock.getAdvance(c.now, uncommittedCount)
 	p.buffer = wire.AppendMessage(consensus.AppendPayloadHeader(p.buffer[:0]), &wire.Entry{
 		ClockAdvanceNs: int64(advance), ExtendLeases: p.clock.extendLeases, TimeUnixUs: c.options.GetWallTime(c.now).UnixMicro(),
-		StateFormat: c.getUpgradeFormat(), DefersDueWork: !c.isSliceAllowed(),
+		StateFormat: c.getUpgradeFormat(), DiskPressure: c.getCellDiskPressure(), DefersDueWork: !c.isSliceAllowed(),
 	})
 	batchCount, batchBytes := 0, 0
 	for ; batchCount < len(p.batches) && batchBytes < maxEntryBytes; batchCount++ {

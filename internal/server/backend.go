@@ -41,6 +41,7 @@ func (s *server) getStatus() *wire.ReplicaStatus {
 	if s.retiring.Load() {
 		status.Ready, status.Problem = false, "the replica is stopping"
 	}
+	s.addDiskCondition(status)
 	status.Version = version.String()
 	return status
 }

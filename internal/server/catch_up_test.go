@@ -98,7 +98,9 @@ func TestLogRetentionYieldsWhenTheDiskIsNearlyFull(t *testing.T) {
 	requireLogShrinksTo(capacityBytes)
 	requireLogShrinksTo(fs.measureLogFiles() - 1) // The excess is smaller than any entry.
 	require.Greater(t, fs.measureLogFiles(), uint64(capacityBytes/3), "the log keeps what fits")
-	waitForLog(t, replica, "the disk is nearly full")
+	status, err := replica.GetStatus(celltest.NewContext(t))
+	require.NoError(t, err)
+	require.Contains(t, status.String(), "disk_space_low")
 	replica.Stop()
 	replica.Start()
 	cell.WaitUntilHealthy()

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"golang.org/x/time/rate"
 
 	"github.com/rookline/lockcell/internal/clock"
 	"github.com/rookline/lockcell/internal/consensus"
@@ -19,9 +18,8 @@ import (
 
 const (
 	// maintenanceInterval is the period of log truncation.
-	maintenanceInterval      = 500 * time.Millisecond
-	diskSpaceWarningInterval = time.Minute
-	stallWarningThreshold    = 30 * time.Millisecond
+	maintenanceInterval   = 500 * time.Millisecond
+	stallWarningThreshold = 30 * time.Millisecond
 )
 
 // engine is one start of the replica on an open data directory. Three goroutines form a pipeline,
@@ -37,8 +35,8 @@ type engine struct {
 	coreInbox *mailbox[func(*replica.Core)]
 	logInbox  *mailbox[*raftpb.Message]
 	// maintenance carries the core's view to the log writer.
-	maintenance      chan maintenance
-	diskSpaceWarning rate.Sometimes
+	maintenance chan maintenance
+	space       spaceMonitor
 	// machine belongs to the applier.
 	machine    *state.Machine
 	applyInbox *mailbox[*consensus.ApplyBatch]
@@ -52,7 +50,6 @@ func openEngine(ctx context.Context, s *server, directory *storage.Directory) (*
 		server: s, directory: directory, coreInbox: newMailbox[func(*replica.Core)](),
 		logInbox: newMailbox[*raftpb.Message](), maintenance: make(chan maintenance, 1),
 		applyInbox: newMailbox[*consensus.ApplyBatch](), snapshots: newSnapshotTransfers(),
-		diskSpaceWarning: rate.Sometimes{Interval: diskSpaceWarningInterval},
 	}
 	options := replica.Options{
 		Options: consensus.Options{
@@ -74,6 +71,7 @@ func (e *engine) run() error {
 	s := e.server
 	s.cellID.Store(e.core.CellID())
 	s.publishMachine(e.machine)
+	e.startSpaceMonitor()
 	s.engine.Store(e)
 	e.workers.Go(func() { e.stop(e.runLogWriter()) })
 	e.workers.Go(func() { e.stop(e.runApplier()) })

@@ -94,6 +94,8 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		}
 	}
 
+	c.server.collectDiskMetrics(sink)
+
 	load := c.server.service.Statistics()
 	sink.addGauge("connections", "Open client and HTTP connections.", float64(load.Connections))
 	sink.addGauge("max_connections", "Limit of lockcell_connections.", float64(load.MaxConnections))

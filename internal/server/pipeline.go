@@ -3,37 +3,31 @@ package server
 import (
 	"slices"
 
-	"github.com/rookline/lockcell/internal/consensus"
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/rookline/lockcell/internal/replica"
 	"github.com/rookline/lockcell/internal/router"
 )
 
 // maintenance is what the log writer needs to know from the core.
 type maintenance struct {
-	truncationLimits  consensus.TruncationLimits
 	isRecoveryDurable bool
 }
 
 func (e *engine) requestMaintenance() {
 	select {
-	case e.maintenance <- maintenance{e.core.GetTruncationLimits(), e.core.IsRecoveryDurable()}:
+	case e.maintenance <- maintenance{e.core.IsRecoveryDurable()}:
 	default:
 	}
 }
 
 func (e *engine) runLogWriter() error {
-	log := e.directory.Log()
 	for {
 		select {
 		case <-e.logInbox.ready:
-			messages := slices.Clone(e.logInbox.takeAll())
-			if len(messages) == 0 {
-				continue
-			}
-			if err := replica.Persist(log, messages, e.awaitInstallation); err != nil {
+			if err := e.persistWithinSpace(slices.Clone(e.logInbox.takeAll())); err != nil {
 				return err
 			}
-			e.coreInbox.put(func(core *replica.Core) { core.FinishPersist(messages) })
 		case request := <-e.maintenance:
 			if err := e.maintainDirectory(request); err != nil {
 				return err
@@ -44,8 +38,16 @@ func (e *engine) runLogWriter() error {
 	}
 }
 
+func (e *engine) persistMessages(messages []*raftpb.Message) error {
+	if err := replica.Persist(e.directory.Log(), messages, e.awaitInstallation); err != nil {
+		return err
+	}
+	e.coreInbox.put(func(core *replica.Core) { core.FinishPersist(messages) })
+	return nil
+}
+
 func (e *engine) maintainDirectory(request maintenance) error {
-	if err := e.truncateLog(request.truncationLimits); err != nil {
+	if err := e.manageSpace(); err != nil {
 		return err
 	}
 	if request.isRecoveryDurable {
@@ -56,21 +58,6 @@ func (e *engine) maintainDirectory(request maintenance) error {
 	}
 	// An idle replica applies nothing, and would not notice a failed read or compaction otherwise.
 	return e.directory.Err()
-}
-
-func (e *engine) truncateLog(limits consensus.TruncationLimits) error {
-	retention := replica.Retention{
-		MinBytes: e.server.config.LogRetentionBytes, StateBytes: e.server.machine.Load().Usage().StoredBytes,
-		MaxBytes: e.directory.MeasureLogCapacity(),
-	}
-	isDiskNearlyFull := e.directory.Log().SizeBytes() >= retention.MaxBytes
-	if err := replica.TruncateLog(e.directory, limits, retention); err != nil || !isDiskNearlyFull {
-		return err
-	}
-	e.diskSpaceWarning.Do(func() {
-		e.server.logger.Warn("the disk is nearly full; the replica retains less log", "retained_bytes", retention.MaxBytes)
-	})
-	return e.directory.Log().ReleaseSpace()
 }
 
 func (e *engine) runApplier() error {

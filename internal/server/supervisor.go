@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"syscall"
 	"time"
 
 	"github.com/rookline/lockcell/internal/clock"
+	"github.com/rookline/lockcell/internal/disk"
 	"github.com/rookline/lockcell/internal/replica"
 	"github.com/rookline/lockcell/internal/storage"
 )
@@ -41,12 +41,15 @@ func (s *server) superviseEngine(ctx context.Context) error {
 			err = s.setDataAside(options, err)
 		}
 		if err != nil && ctx.Err() == nil {
-			if !hasStarted && !errors.Is(err, syscall.ENOSPC) {
+			if !hasStarted && !disk.IsFull(err) {
 				return err // A mistake in the configuration, most likely.
 			}
 			s.logger.Error("storage failed; the replica starts again", "cause", err, "delay", delay)
 			s.metrics.storageFailures.Inc()
 			s.engineProblem.Store("storage failed: " + err.Error())
+			if disk.IsFull(err) {
+				s.reclaimSpace(options)
+			}
 		}
 		_ = clock.Sleep(ctx, delay)
 		delay = min(2*delay, maxRestartDelay)

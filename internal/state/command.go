@@ -40,6 +40,9 @@ func (m *Machine) execute(request *wire.Request, caller *wire.Caller) *wire.Erro
 	if err := m.pendingACL.authorize(request, caller); err != nil {
 		return err
 	}
+	if err := m.checkDiskPressure(request); err != nil {
+		return err
+	}
 	switch operation := request.GetOperation().(type) {
 	case *wire.Request_Transaction:
 		return m.executeTransaction(operation.Transaction, caller)

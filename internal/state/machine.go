@@ -80,6 +80,8 @@ type Machine struct {
 	timeUnixUs int64
 	// pendingACL becomes acl at the end of the entry.
 	pendingACL *aclTable
+	// diskPressure is that of the current entry.
+	diskPressure wire.DiskPressure
 	// secret is that of the current command.
 	secret secretDigest
 	// newEphemeralPaths lists, by session ID, the ephemeral files that are not yet in the store.
@@ -153,7 +155,7 @@ func (m *Machine) applyEntry(entry *Entry, gatewayNonce uint64, output *Output) 
 }
 
 func (m *Machine) applyBody(body *wire.Entry, gatewayNonce uint64, output *Output) {
-	m.timeUnixUs = body.TimeUnixUs
+	m.timeUnixUs, m.diskPressure = body.TimeUnixUs, body.DiskPressure
 	if body.Initialize != nil {
 		m.initialize(body.Initialize)
 	}

@@ -73,7 +73,7 @@ func (m *Machine) retainResult(id *wire.RequestId, caller *wire.Caller, result s
 	m.writeResult(m.key, m.value[:0], result, absentRecord)
 
 	now := m.header.LeaseClock
-	isOverQuota := m.header.StoredBytes > m.header.Limits.MaxStoredBytes
+	isOverQuota := m.header.StoredBytes > m.header.Limits.MaxStoredBytes || m.diskPressure != wire.DiskPressure_DISK_PRESSURE_NONE
 	switch {
 	case id.Key == "":
 		m.enqueueResult(gatewayQueue, m.key, time.Duration(id.ExpiresAtNs), 0)

@@ -8,6 +8,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -112,7 +113,8 @@ func (d *Directory) openData(path string) error {
 
 func openLog(dataPath string, options Options, create bool) (raftlog.Log, error) {
 	path := options.FS.PathJoin(dataPath, logName)
-	return raftlog.OpenSegments(path, raftlog.Options{FS: options.FS, Create: create, SegmentBytes: options.LogSegmentBytes})
+	segmentBytes := cmp.Or(options.LogSegmentBytes, MeasureFileSystem(dataPath, options).getLogSegmentBytes())
+	return raftlog.OpenSegments(path, raftlog.Options{FS: options.FS, Create: create, SegmentBytes: segmentBytes})
 }
 
 // removeObsoleteFiles removes the checkpoints and unused states of earlier processes. It starts before

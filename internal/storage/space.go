@@ -1,25 +1,106 @@
 package storage
 
-import "math"
+import (
+	"math"
 
-// The log leaves 1/reservedSpaceDivisor of the file system free for flushes and compactions, and at
-// most maxReservedSpaceBytes.
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+// The reserve is the free space that writes leave for deletions, flushes and compactions. All other
+// thresholds are multiples of it.
 const (
-	reservedSpaceDivisor  = 10
-	maxReservedSpaceBytes = 2 << 30
+	reserveDivisor  = 8
+	maxReserveBytes = 512 << 20
+	// Below lowSpaceReserveCount reserves of free space, the log gives way.
+	lowSpaceReserveCount = 3
 	// The log may always have 1/minLogShareDivisor of the space that it and the free space have together.
 	// Without any retained log, every snapshot would be out of date before its transfer ends.
 	minLogShareDivisor = 4
+	maxLogSegmentBytes = 16 << 20
+	// unknownSpaceBytes stands for the size and the free space of a file system that reports neither.
+	unknownSpaceBytes = math.MaxInt64
 )
 
-// MeasureLogCapacity returns the size that the file system's free space allows the log to have, or
-// math.MaxUint64 if the file system does not report its free space. Only the log's writer may call it.
-func (d *Directory) MeasureLogCapacity() uint64 {
-	usage, err := d.options.FS.GetDiskUsage(d.dataPath)
+// Space is one measurement of a data directory and its file system.
+type Space struct {
+	TotalBytes, FreeBytes uint64
+	LogBytes              uint64
+	// UnflushedBytes is the part of the log after the durable state. It cannot be truncated, and the state will grow by
+	// up to as much.
+	UnflushedBytes uint64
+}
+
+// MeasureFileSystem sets only TotalBytes and FreeBytes, for the file system of path.
+func MeasureFileSystem(path string, options Options) Space {
+	usage, err := options.withDefaults().FS.GetDiskUsage(path)
 	if err != nil || usage.TotalBytes == 0 {
-		return math.MaxUint64
+		return Space{TotalBytes: unknownSpaceBytes, FreeBytes: unknownSpaceBytes}
 	}
-	usableBytes := d.log.SizeBytes() + usage.AvailBytes
-	reservedBytes := min(usableBytes, usage.TotalBytes/reservedSpaceDivisor, maxReservedSpaceBytes)
-	return max(usableBytes-reservedBytes, usableBytes/minLogShareDivisor)
+	return Space{TotalBytes: usage.TotalBytes, FreeBytes: usage.AvailBytes}
+}
+
+// MeasureSpace may be called only by the log's writer.
+func (d *Directory) MeasureSpace() Space {
+	// In this order, a concurrent flush is counted twice rather than not at all.
+	unflushedBytes := d.log.SizeBytesAfter(d.Store().DurableIndex())
+	space := MeasureFileSystem(d.dataPath, d.options)
+	space.LogBytes, space.UnflushedBytes = d.log.SizeBytes(), unflushedBytes
+	return space
+}
+
+// IsKnown reports whether the file system has reported its space.
+func (s Space) IsKnown() bool { return s.TotalBytes != unknownSpaceBytes }
+
+// ReserveBytes returns the free space below which writes are refused.
+func (s Space) ReserveBytes() uint64 { return min(s.TotalBytes/reserveDivisor, maxReserveBytes) }
+
+// MaxUnmeasuredBytes returns how much the log may grow before the next measurement.
+func (s Space) MaxUnmeasuredBytes() uint64 { return s.ReserveBytes() / 16 }
+
+func (s Space) getLogSegmentBytes() uint64 { return min(s.ReserveBytes()/16, maxLogSegmentBytes) }
+
+func (s Space) getFreeBytesAfterFlush() uint64 {
+	return s.FreeBytes - min(s.FreeBytes, s.UnflushedBytes)
+}
+
+// IsLow reports whether the log should keep no files for reuse.
+func (s Space) IsLow() bool {
+	return s.getFreeBytesAfterFlush() < lowSpaceReserveCount*s.ReserveBytes()
+}
+
+// MaxLogBytes returns the size that the free space allows the log to have.
+func (s Space) MaxLogBytes() uint64 {
+	usableBytes := s.LogBytes + s.getFreeBytesAfterFlush()
+	return max(usableBytes-min(usableBytes, lowSpaceReserveCount*s.ReserveBytes()), usableBytes/minLogShareDivisor)
+}
+
+// NeedsFlush reports whether the state should be flushed early, so that the log can be truncated.
+func (s Space) NeedsFlush() bool { return s.IsLow() && s.UnflushedBytes > s.ReserveBytes()/16 }
+
+// MustWaitForFlush reports whether the log should not grow until a flush has ended.
+func (s Space) MustWaitForFlush() bool { return s.IsLow() && s.UnflushedBytes > s.ReserveBytes()/4 }
+
+// NeedsCompaction reports whether Directory.CompactState should run.
+func (s Space) NeedsCompaction() bool { return s.getFreeBytesAfterFlush() < 2*s.ReserveBytes() }
+
+// RecommendedFreeBytes returns the free space with which the replica needs no extra compaction and, once it has
+// truncated its log, can receive a snapshot of stateBytes.
+func (s Space) RecommendedFreeBytes(stateBytes uint64) uint64 {
+	return 2*s.ReserveBytes() + stateBytes - min(stateBytes, s.LogBytes)
+}
+
+// ComputePressure returns the requests for which the disk lacks space. previous is the last result, from which the
+// thresholds move away so that the result does not change with each log segment.
+func (s Space) ComputePressure(previous wire.DiskPressure) wire.DiskPressure {
+	isBelow := func(freeBytes, thresholdBytes uint64, pressure wire.DiskPressure) bool {
+		return freeBytes < thresholdBytes || previous >= pressure && freeBytes < thresholdBytes+s.ReserveBytes()/4
+	}
+	switch {
+	case isBelow(s.FreeBytes, s.ReserveBytes()/4, wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES):
+		return wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES
+	case isBelow(s.getFreeBytesAfterFlush(), s.ReserveBytes(), wire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES):
+		return wire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES
+	default:
+		return wire.DiskPressure_DISK_PRESSURE_NONE
+	}
 }

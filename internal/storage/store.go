@@ -26,6 +26,7 @@ type store struct {
 	// buffered is the store as the state machine sees it.
 	buffered    *kv.WriteBehindStore
 	maintenance sync.WaitGroup
+	blobPolicy  *blobPolicy
 
 	committedIndex atomic.Uint64
 	durableIndex   atomic.Uint64
@@ -39,11 +40,12 @@ type store struct {
 func openStore(path string, caches sharedCaches, options Options, create bool) (*store, error) {
 	pebbleOptions := newPebbleOptions(options, caches)
 	pebbleOptions.ErrorIfNotExists = !create
+	policy := installBlobPolicy(pebbleOptions, MeasureFileSystem(path, options))
 	database, err := disk.OpenDatabase(path, pebbleOptions, options.Logger)
 	if err != nil {
 		return nil, fmt.Errorf("open state: %w", err)
 	}
-	s := &store{reader: reader{database: database, source: database.Pebble}}
+	s := &store{reader: reader{database: database, source: database.Pebble}, blobPolicy: policy}
 	s.buffered = kv.NewWriteBehindStore(s, kv.NewCache(options.ValueCacheBytes), database)
 	s.maintenance.Go(func() { s.buffered.Run(options.FlushInterval, s.flush) })
 	return s, nil

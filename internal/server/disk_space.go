@@ -1,0 +1,143 @@
+package server
+
+import (
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rookline/lockcell/internal/clock"
+	"github.com/rookline/lockcell/internal/kv"
+	"github.com/rookline/lockcell/internal/replica"
+	"github.com/rookline/lockcell/internal/state"
+	"github.com/rookline/lockcell/internal/storage"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+const (
+	// maxFlushWait bounds one wait of the log writer for a flush. The unflushed entries may need its next write in order
+	// to commit, and a primary resigns when a write takes a second.
+	maxFlushWait = 500 * time.Millisecond
+	// Compactions for space are compactionInterval plus compactionPauseFactor times their duration apart.
+	compactionInterval    = 500 * time.Millisecond
+	compactionPauseFactor = 3
+)
+
+// spaceMonitor belongs to the log writer, except for latest.
+type spaceMonitor struct {
+	latest atomic.Pointer[storage.Space]
+	// unmeasuredBytes is the growth of the log since latest.
+	unmeasuredBytes uint64
+	pressure        wire.DiskPressure
+}
+
+// startSpaceMonitor must run before the core and the log writer.
+func (e *engine) startSpaceMonitor() {
+	e.directory.SetOpenedIndex(e.machine.Position().Index)
+	e.publishSpace(e.directory.MeasureSpace())
+	e.workers.Go(e.runCompactor)
+}
+
+func (e *engine) publishSpace(space storage.Space) {
+	e.space.latest.Store(&space)
+	e.space.unmeasuredBytes = 0
+	if pressure := space.ComputePressure(e.space.pressure); pressure != e.space.pressure {
+		e.space.pressure = pressure
+		e.coreInbox.put(func(core *replica.Core) { core.SetDiskPressure(pressure) })
+	}
+}
+
+// persistWithinSpace passes messages to persistMessages, in several calls if the log grows so much that manageSpace is due.
+func (e *engine) persistWithinSpace(messages []*raftpb.Message) error {
+	for len(messages) > 0 {
+		count, maxBytes := 0, e.space.latest.Load().MaxUnmeasuredBytes()
+		for ; count < len(messages) && e.space.unmeasuredBytes <= maxBytes; count++ {
+			for _, entry := range messages[count].Entries {
+				e.space.unmeasuredBytes += uint64(len(entry.Data))
+			}
+		}
+		err := e.persistMessages(messages[:count])
+		if err == nil && e.space.unmeasuredBytes > maxBytes {
+			err = e.manageSpace()
+		}
+		if err != nil || e.ctx.Err() != nil {
+			return err
+		}
+		messages = messages[count:]
+	}
+	return nil
+}
+
+// manageSpace truncates the log and publishes a measurement. While space is low, it keeps the log from outrunning the flushes.
+func (e *engine) manageSpace() error {
+	for deadline := clock.Now() + maxFlushWait; ; time.Sleep(pollInterval) {
+		if err := e.truncateLog(); err != nil {
+			return err
+		}
+		space := e.directory.MeasureSpace()
+		if space.NeedsFlush() {
+			e.directory.RequestFlush()
+		}
+		if !space.MustWaitForFlush() || clock.Now() >= deadline || e.ctx.Err() != nil {
+			e.publishSpace(space)
+			return nil
+		}
+	}
+}
+
+func (e *engine) truncateLog() error {
+	limits, isRunning := callCore(e, (*replica.Core).GetTruncationLimits)
+	if !isRunning {
+		return nil
+	}
+	space := e.directory.MeasureSpace()
+	retention := replica.Retention{
+		MinBytes: e.server.config.LogRetentionBytes, StateBytes: e.server.machine.Load().Usage().StoredBytes, MaxBytes: space.MaxLogBytes(),
+	}
+	if err := replica.TruncateLog(e.directory, limits, retention); err != nil || !space.IsLow() {
+		return err
+	}
+	return e.directory.Log().ReleaseSpace()
+}
+
+func (e *engine) runCompactor() {
+	for delay := compactionInterval; clock.Sleep(e.ctx, delay) == nil; {
+		startedAt := clock.Now()
+		e.directory.CompactState(e.ctx, *e.space.latest.Load())
+		delay = compactionInterval + compactionPauseFactor*(clock.Now()-startedAt)
+	}
+}
+
+// reclaimSpace runs between two engines, after the disk was full.
+func (s *server) reclaimSpace(options storage.Options) {
+	err := storage.ReclaimSpace(s.config.DataDirectory, options, func(reader kv.Reader) (uint64, error) {
+		position, err := state.ReadPosition(reader)
+		return position.Index, err
+	})
+	if err != nil {
+		s.logger.Warn("reclaiming disk space failed", "cause", err)
+	}
+}
+
+func (s *server) addDiskCondition(status *wire.ReplicaStatus) {
+	var space storage.Space
+	var stateBytes uint64
+	if current := s.engine.Load(); current != nil {
+		space, stateBytes = *current.space.latest.Load(), s.machine.Load().Usage().StoredBytes
+	} else {
+		space = storage.MeasureFileSystem(s.config.DataDirectory, s.config.Storage)
+	}
+	if expectedBytes := space.RecommendedFreeBytes(stateBytes); space.FreeBytes < expectedBytes {
+		status.AddCondition(wire.ConditionSeverity_WARNING, "disk_space_low",
+			"the disk has %d MiB free, and needs %d MiB for writes and %d MiB for a snapshot; delete files, or free or add space",
+			space.FreeBytes>>20, space.ReserveBytes()>>20, expectedBytes>>20)
+	}
+}
+
+func (s *server) collectDiskMetrics(sink metricSink) {
+	if space := storage.MeasureFileSystem(s.config.DataDirectory, s.config.Storage); space.IsKnown() {
+		sink.addGauge("disk_free_bytes", "Free space of the data directory's file system.", float64(space.FreeBytes))
+		sink.addGauge("disk_size_bytes", "Size of the data directory's file system.", float64(space.TotalBytes))
+		sink.addGauge("disk_reserve_bytes", "Free space that a majority must have for the cell to accept writes.", float64(space.ReserveBytes()))
+	}
+}

@@ -1,0 +1,104 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/rookline/lockcell/internal/disk"
+	"github.com/rookline/lockcell/internal/kv"
+	"github.com/rookline/lockcell/internal/raftlog"
+)
+
+const (
+	minBlobGarbageRatio = 0.01
+	// smallDiskBlobRewriteAge replaces blobRewriteMinimumAge on a file system that overwrites can fill within that time.
+	smallDiskBlobRewriteAge = time.Second
+)
+
+// ReclaimSpace deletes what the closed directory at path does not need, without writing to any file: unused states,
+// the outputs of failed compactions, and the log up to the index that readAppliedIndex finds in the state.
+func ReclaimSpace(path string, options Options, readAppliedIndex func(kv.Reader) (uint64, error)) error {
+	options = options.withDefaults()
+	lock, err := lockDirectory(options.FS, path)
+	if err == nil {
+		d := &Directory{options: options, dataPath: options.FS.PathJoin(path, dataName), lock: lock, caches: newSharedCaches(options)}
+		err = errors.Join(d.removeUnneededFiles(readAppliedIndex), d.Close())
+	}
+	if err != nil {
+		return fmt.Errorf("reclaim space in %s: %w", path, err)
+	}
+	return nil
+}
+
+func (d *Directory) removeUnneededFiles(readAppliedIndex func(kv.Reader) (uint64, error)) error {
+	stored, err := readMetadata(d.options.FS, d.dataPath)
+	if err != nil {
+		return err
+	}
+	if err := d.removeObsoleteFiles(stored.StateName); err != nil {
+		return err
+	}
+	pebbleOptions := newPebbleOptions(d.options, d.caches)
+	pebbleOptions.ErrorIfNotExists, pebbleOptions.ReadOnly = true, true
+	// Opening syncs the manifest, so the state that it reads is durable.
+	database, err := disk.OpenDatabase(d.joinPath(stored.StateName), pebbleOptions, d.options.Logger)
+	if err != nil {
+		return err
+	}
+	defer database.Close()
+	appliedIndex, err := readAppliedIndex(&reader{database: database, source: database.Pebble})
+	if err != nil {
+		return err
+	}
+	return errors.Join(database.RemoveUnusedFiles(), raftlog.DropSegments(d.joinPath(logName), raftlog.Options{FS: d.options.FS}, appliedIndex))
+}
+
+// SetOpenedIndex declares the applied index of the state that Open found, so that the log up to it can be
+// truncated before the first flush.
+func (d *Directory) SetOpenedIndex(appliedIndex uint64) {
+	d.state.Load().durableIndex.CompareAndSwap(0, appliedIndex)
+}
+
+// RequestFlush starts a flush of the state in the background.
+func (d *Directory) RequestFlush() { d.state.Load().buffered.RequestFlush() }
+
+// CompactState frees the space of deleted and overwritten records if space needs that. Blob files are then rewritten in
+// the background until the next call, down to a garbage of about a quarter of the reserve. Err reports a failure.
+func (d *Directory) CompactState(ctx context.Context, space Space) {
+	state := d.state.Load()
+	if !space.NeedsCompaction() || state.database.Acquire() != nil {
+		state.blobPolicy.garbageRatio.Store(nil)
+		return
+	}
+	defer state.database.Release()
+	ratio := float64(space.ReserveBytes()/4) / float64(1+state.database.Pebble.Metrics().DiskSpaceUsage())
+	state.blobPolicy.garbageRatio.Store(new(min(max(ratio, minBlobGarbageRatio), blobGarbageRatio)))
+	state.database.CompactAll(ctx)
+}
+
+// blobPolicy adapts the rewriting of blob files to the free space.
+type blobPolicy struct {
+	// garbageRatio, if not nil, replaces blobGarbageRatio.
+	garbageRatio atomic.Pointer[float64]
+}
+
+// installBlobPolicy returns the policy that options follow from now on. Pebble reads the minimum age only at Open.
+func installBlobPolicy(options *pebble.Options, space Space) *blobPolicy {
+	policy, initial := &blobPolicy{}, options.Experimental.ValueSeparationPolicy()
+	if space.ReserveBytes() < maxReserveBytes {
+		initial.RewriteMinimumAge = smallDiskBlobRewriteAge
+	}
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		current := initial
+		if ratio := policy.garbageRatio.Load(); ratio != nil {
+			current.TargetGarbageRatio = *ratio
+		}
+		return current
+	}
+	return policy
+}
