@@ -21,6 +21,18 @@ const (
 	ExpireEarly               Name = "expire-early"
 	RestartLeasesAtElection   Name = "restart-leases-at-election"
 	ClientDeadlineFromReceipt Name = "client-deadline-from-receipt"
+
+	ForgetEarlyCancellation Name = "forget-early-cancellation"
+	CancelLaterAcquire      Name = "cancel-later-acquire"
+	SkipEphemeralTransfer   Name = "skip-ephemeral-transfer"
+	ShareExclusiveLock      Name = "share-exclusive-lock"
+	ShortenLockDelay        Name = "shorten-lock-delay"
+	SplitWatchRevision      Name = "split-watch-revision"
+	SkipCompactedEvents     Name = "skip-compacted-events"
+	MatchRuleByPrefix       Name = "match-rule-by-prefix"
+	AcceptMissingSecret     Name = "accept-missing-secret"
+	ReleaseLocksBeforeFiles Name = "release-locks-before-files"
+	AnswerCloseEarly        Name = "answer-close-early"
 )
 
 // ListNames returns all deliberate bugs.
@@ -29,5 +41,7 @@ func ListNames() []Name {
 		AcknowledgeBeforeSync, ReadWithoutLease, ReadBeforeApply, ReadBeforeFirstCommit, VoteDuringLease,
 		VoteFromEmptyDisk, SkipAdmission, SkipDeduplication, SkipGatewayRequestID, ReuseSequencer,
 		SkipFencing, ExpireEarly, RestartLeasesAtElection, ClientDeadlineFromReceipt,
+		ForgetEarlyCancellation, CancelLaterAcquire, SkipEphemeralTransfer, ShareExclusiveLock, ShortenLockDelay,
+		SplitWatchRevision, SkipCompactedEvents, MatchRuleByPrefix, AcceptMissingSecret, ReleaseLocksBeforeFiles, AnswerCloseEarly,
 	}
 }

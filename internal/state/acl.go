@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/rookline/lockcell/internal/defect"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
@@ -41,7 +42,7 @@ func (t *aclTable) isPermitted(caller *wire.Caller, path string, mask uint32) bo
 		return true
 	}
 	for end := 1; end <= min(len(path), t.maxPathBytes); end++ {
-		if end > 1 && end < len(path) && path[end] != '/' {
+		if end > 1 && end < len(path) && path[end] != '/' && !defect.IsEnabled(defect.MatchRuleByPrefix) {
 			continue
 		}
 		prefix := path[:end]

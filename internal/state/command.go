@@ -139,6 +139,9 @@ func (m *Machine) hashReplayedResult(fingerprint uint64, encoded []byte) {
 // recordCancellation makes CANCELLED the result of the request with id, unless that request has a
 // result or can no longer be executed.
 func (m *Machine) recordCancellation(id *wire.RequestId, caller *wire.Caller) *wire.Error {
+	if defect.IsEnabled(defect.ForgetEarlyCancellation) {
+		return nil
+	}
 	response := wire.NewErrorResponse(wire.Code_CANCELLED, "the acquire was cancelled")
 	response.Revision = m.header.Revision
 	result := storedResult{anyFingerprint, wire.Code_CANCELLED, wire.AppendMessage(nil, response)}

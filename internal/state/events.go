@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/rookline/lockcell/internal/defect"
 	"github.com/rookline/lockcell/internal/kv"
 	"github.com/rookline/lockcell/internal/wire"
 )
@@ -116,7 +117,7 @@ func appendDecodedEvents(events []*wire.Event, key, value []byte) ([]*wire.Event
 // It returns ErrCompacted if an event after afterRevision is no longer retained.
 func (m *Machine) ReadEvents(afterRevision uint64, maxEvents int) (events []*wire.Event, cursor uint64, err error) {
 	err = m.readView(func(view kv.Reader, h *header) error {
-		if afterRevision < h.WatchHistory.CompactedRevision {
+		if afterRevision < h.WatchHistory.CompactedRevision && !defect.IsEnabled(defect.SkipCompactedEvents) {
 			return fmt.Errorf("%w: revision %d is older than %d", ErrCompacted, afterRevision, h.WatchHistory.CompactedRevision)
 		}
 		if cursor = max(afterRevision, h.Revision); cursor == afterRevision {
@@ -127,7 +128,8 @@ func (m *Machine) ReadEvents(afterRevision uint64, maxEvents int) (events []*wir
 		return scanRange(view, lower, upper, func(key, value []byte) (_ bool, err error) {
 			decoded, err = appendDecodedEvents(decoded[:0], key, value)
 			for _, event := range decoded {
-				if count := len(events); count >= max(maxEvents, 1) && event.Revision != events[count-1].Revision {
+				if count := len(events); count >= max(maxEvents, 1) &&
+					(event.Revision != events[count-1].Revision || defect.IsEnabled(defect.SplitWatchRevision)) {
 					cursor = events[count-1].Revision
 					return false, err
 				}

@@ -189,7 +189,7 @@ func (m *Machine) deleteFile(path string, info fileInfo, cause wire.Event_Cause)
 
 // changeEphemeralOwner moves a file between sessions. ID 0 stands for no session.
 func (m *Machine) changeEphemeralOwner(path string, oldID, newID uint64) {
-	if oldID == newID {
+	if oldID == newID || defect.IsEnabled(defect.SkipEphemeralTransfer) && oldID != 0 && newID != 0 {
 		return
 	}
 	if _, owner := m.sessions.find(oldID); owner != nil {

@@ -11,6 +11,9 @@ import (
 const lockDelayPosition = 0
 
 func (c *claimFields) getLockDelay() time.Duration {
+	if defect.IsEnabled(defect.ShortenLockDelay) {
+		return time.Duration(c.lockDelayMs/2) * time.Millisecond
+	}
 	return time.Duration(c.lockDelayMs) * time.Millisecond
 }
 
@@ -21,6 +24,9 @@ func (m *Machine) areGrantsSuspended() bool { return m.header.LeaseClock < m.hea
 func (m *Machine) isGrantable(l *lock, mode wire.LockMode) bool {
 	if l.delaySerial != 0 || m.areGrantsSuspended() {
 		return false
+	}
+	if defect.IsEnabled(defect.ShareExclusiveLock) && mode == wire.LockMode_SHARED {
+		return true
 	}
 	holder := l.getFirstHolder()
 	return holder == none || mode == wire.LockMode_SHARED && m.locks.claims.get(holder).mode == wire.LockMode_SHARED

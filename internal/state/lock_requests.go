@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 
+	"github.com/rookline/lockcell/internal/defect"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
@@ -131,7 +132,7 @@ func (m *Machine) cancelAcquire(request *wire.CancelAcquire, caller *wire.Caller
 	}
 	found, c := m.locks.findClaim(m.locks.find(request.Path), sessionReference)
 	switch {
-	case request.AcquireId != nil && (c == nil || c.requestHash != hashRequestID(request.AcquireId)):
+	case request.AcquireId != nil && (c == nil || c.requestHash != hashRequestID(request.AcquireId) && !defect.IsEnabled(defect.CancelLaterAcquire)):
 		return m.recordCancellation(request.AcquireId, caller)
 	case c == nil:
 	case c.sequencer != 0 && request.KeepGrant:

@@ -1,6 +1,9 @@
 package state
 
-import "github.com/rookline/lockcell/internal/wire"
+import (
+	"github.com/rookline/lockcell/internal/defect"
+	"github.com/rookline/lockcell/internal/wire"
+)
 
 // secretDigest is a session secret after wire.Request.HashSecrets. It is zero without a secret.
 type secretDigest [wire.SecretDigestBytes]byte
@@ -12,7 +15,7 @@ func newSecretDigest(hashed []byte) (digest secretDigest) {
 
 // acceptsSecret need not take constant time: a client that learns the digest still lacks the secret.
 func (s *session) acceptsSecret(secret secretDigest) bool {
-	return s.secret == secret || s.secret == secretDigest{}
+	return s.secret == secret || s.secret == secretDigest{} || defect.IsEnabled(defect.AcceptMissingSecret) && secret == secretDigest{}
 }
 
 // isOwner is false for an operator too: closing another client's session would free its locks

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rookline/lockcell/internal/defect"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
@@ -63,7 +64,7 @@ func (m *Machine) closeSession(id uint64, caller *wire.Caller) *wire.Error {
 // holdResult reports whether result answers a close, or a copy of one, of a session that awaits its removal.
 func (m *Machine) holdResult(request *wire.Request, result Result) bool {
 	unfinished := m.removals.byID[request.GetCloseSession().GetSessionId()]
-	if unfinished == nil || m.bounds.answersClosesAtOnce {
+	if unfinished == nil || m.bounds.answersClosesAtOnce || defect.IsEnabled(defect.AnswerCloseEarly) {
 		return false
 	}
 	unfinished.heldResults = append(unfinished.heldResults, result)
@@ -86,6 +87,9 @@ func (m *Machine) removeSession(r reference) {
 		progress = new(removal)
 	}
 	m.events.closeRevision()
+	if defect.IsEnabled(defect.ReleaseLocksBeforeFiles) {
+		m.removeClaims(s, progress)
+	}
 	m.deleteEphemeralFiles(s, progress)
 	m.removeClaims(s, progress)
 	m.deleteSessionResults(s)
