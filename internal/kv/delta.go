@@ -30,6 +30,7 @@ type valueVersion struct {
 type partition struct {
 	keys     keyIndex
 	versions []valueVersion
+	order    keyOrder
 }
 
 type deletedRange struct {
@@ -226,6 +227,7 @@ func (d *delta) reset() {
 	for index, p := range d.partitions {
 		if p != nil && maxCapacityFactor*len(p.versions) >= cap(p.versions) {
 			p.keys.reset()
+			p.order.reset()
 			p.versions = p.versions[:0]
 		} else {
 			d.partitions[index] = nil

@@ -106,13 +106,14 @@ func (v *deltaView) collectWrites(collected keyRange) (records []deltaRecord, de
 			keys = p.keys
 		}
 		mutex.RUnlock()
-		for number := range keys.getCount() {
-			if key := keys.getKey(number); collected.contains(key) {
-				if value, exists, isKnown := v.readVersion(p, number); isKnown {
-					records = append(records, deltaRecord{key, value, exists})
-				}
-			}
+		if keys.getCount() == 0 {
+			continue
 		}
+		p.order.visitRange(&keys, collected, func(number int) {
+			if value, exists, isKnown := v.readVersion(p, number); isKnown {
+				records = append(records, deltaRecord{keys.getKey(number), value, exists})
+			}
+		})
 	}
 	return records, deletedRanges
 }

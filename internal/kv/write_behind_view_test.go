@@ -104,6 +104,20 @@ func TestViewsStayUnchangedAcrossCommitsAndDrains(t *testing.T) {
 	}
 }
 
+func TestRepeatedScansSortTheKeysAndStayCorrect(t *testing.T) {
+	expected, store := NewMemoryStore(), NewWriteBehindStore(NewMemoryStore(), NewCache(0), contextLifetime{t.Context()})
+	for index := range uint64(20) {
+		if index%4 == 0 {
+			require.NoError(t, store.Drain())
+		}
+		require.NoError(t, errors.Join(commitRandomBatch(expected, 0, index), commitRandomBatch(store, 0, index)))
+		for seed := range uint64(3 * scansPerSort) {
+			require.Equal(t, readRandomly(t, expected, seed), readRandomly(t, store, seed), "index %d", index)
+		}
+		require.NotNil(t, store.active.partitions[positionKey[0]].order.sorted.Load())
+	}
+}
+
 // NewView lets drains happen before the view is used.
 func (s yieldingStore) NewView() View {
 	view := s.Store.NewView()
