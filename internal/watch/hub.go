@@ -8,6 +8,7 @@ package watch
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"time"
 
@@ -76,11 +77,13 @@ type watchSet map[*Watch]struct{}
 
 // Hub holds the watches of one replica.
 type Hub struct {
-	config     Config
-	persisted  persistedHistory
-	published  chan struct{}
-	stop       context.CancelFunc
-	goroutines sync.WaitGroup
+	config    Config
+	persisted persistedHistory
+	published chan struct{}
+	// decodeSemaphore leaves processors to the requests while thousands of subscribers catch up.
+	decodeSemaphore chan struct{}
+	stop            context.CancelFunc
+	goroutines      sync.WaitGroup
 
 	queueMutex sync.Mutex
 	queue      publication
@@ -101,13 +104,14 @@ type Hub struct {
 func NewHub(config Config) *Hub {
 	ctx, cancel := context.WithCancel(context.Background())
 	h := &Hub{
-		config:    config,
-		persisted: persistedHistory{readEvents: config.ReadEvents},
-		published: make(chan struct{}, 1),
-		stop:      cancel,
-		recent:    newRecentHistory(0),
-		watches:   map[Selector]watchSet{},
-		matches:   map[Selector][]*wire.Event{},
+		config:          config,
+		persisted:       persistedHistory{readEvents: config.ReadEvents},
+		published:       make(chan struct{}, 1),
+		decodeSemaphore: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
+		stop:            cancel,
+		recent:          newRecentHistory(0),
+		watches:         map[Selector]watchSet{},
+		matches:         map[Selector][]*wire.Event{},
 	}
 	for index := range h.progressBuckets {
 		h.progressBuckets[index] = watchSet{}

@@ -250,3 +250,21 @@ func BenchmarkResumeAfter50000UnrelatedEvents(b *testing.B) {
 		}
 	}
 }
+
+func TestNewEventsAreHandledBeforeABacklogIsDispatched(t *testing.T) {
+	r, dispatchedRevisions := &testReplica{}, make(chan uint64, 1)
+	r.Hub = NewHub(Config{ReadEvents: r.readEvents, HandleEvents: func(events []*wire.Event, _ bool) {
+		if len(events) > 1 {
+			r.Publish(r.store("/lock"))
+		} else if len(events) == 1 {
+			dispatchedRevisions <- r.getDispatchedRevisionLocked() // Only this goroutine changes it.
+		}
+	}})
+	defer r.Close()
+	for range 10 * dispatchEventCount {
+		r.store("/file")
+	}
+	r.Publish(r.events, r.revision)
+	require.EqualValues(t, dispatchEventCount, <-dispatchedRevisions)
+	require.NoError(t, r.WaitForRevision(t.Context(), 10*dispatchEventCount+1))
+}

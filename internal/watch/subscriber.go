@@ -89,6 +89,9 @@ func (w *Watch) readHistory(cursor uint64) (events []*wire.Event, nextCursor uin
 		w.scheduleLocked()
 	}
 	h.mutex.Unlock()
+
+	h.decodeSemaphore <- struct{}{}
+	defer func() { <-h.decodeSemaphore }()
 	return decodeEvents(encoded, selector, cursor), nextCursor, nil
 }
 
