@@ -251,6 +251,26 @@ paths:
         4XX: { $ref: "#/components/responses/Error" }
         5XX: { $ref: "#/components/responses/Error" }
 
+  /v1/renewals:
+    post:
+      operationId: renewSessions
+      summary: Extend the leases of several sessions that share a secret
+      parameters:
+        - $ref: "#/components/parameters/SessionSecret"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/Renewal" }
+      responses:
+        "200":
+          description: Every session that is not in ended_session_ids was renewed.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/RenewalResult" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
   /v1/locks/{path}:
     parameters:
       - $ref: "#/components/parameters/Path"
@@ -756,6 +776,28 @@ components:
         valid_for_ms:
           description: How long the locks of the session are valid, from the time at which the request was sent.
           type: integer
+
+    Renewal:
+      description: At most 16 KiB, which is enough for 500 sessions.
+      type: object
+      additionalProperties: false
+      required: [session_ids]
+      properties:
+        session_ids: { type: array, minItems: 1, items: { $ref: "#/components/schemas/Uint64" } }
+
+    RenewalResult:
+      type: object
+      additionalProperties: false
+      required: [valid_for_ms, ended_session_ids, denied_session_ids]
+      properties:
+        valid_for_ms:
+          description: As in SessionLease, for the shortest lease among the renewed sessions.
+          type: integer
+        ended_session_ids: { type: array, items: { $ref: "#/components/schemas/Uint64" } }
+        denied_session_ids:
+          description: Those of ended_session_ids that are unchanged, because they have another secret.
+          type: array
+          items: { $ref: "#/components/schemas/Uint64" }
 
     Session:
       type: object

@@ -53,6 +53,17 @@ function at each line in turn, and stops the old client at the first line under 
 - The first draft had `least_conn`. A paused replica loses its connections as clients give up, so it would attract every retry. By
   reasoning, not measurement, the configuration uses round robin.
 
+## The reference load
+
+Over HTTP/1.1 it passed with 60 workers, and collapsed with 6,000 within 5 s, before any fault. Its 26,000 waits and watches each held a connection,
+and each late reply opened another, so the replicas reached their connection limit in a storm of TLS handshakes. Four changes were made together:
+
+- Replicas serve HTTP/2, and a worker has one connection to a replica. curl offers both versions and would print lowercase header
+  names, so replicas prefer HTTP/1.1.
+- Pings detect a silent replica, so a poll lasts 20 s instead of 2 s: 1,000 requests a second instead of 10,000.
+- `/v1/renewals` renews a worker's sessions together: 1,500 requests a second instead of 10,000.
+- A worker has at most 16 calls in flight, and doubles the timeout of each further copy.
+
 ## Mistakes
 
 - The first test of the silent wait passed on the old client: a watch in the same test timed out and interrupted the wait. They are two

@@ -26,6 +26,11 @@ func (n *Uint64) UnmarshalText(text []byte) error {
 	return err
 }
 
+// NewUint64List never returns nil.
+func NewUint64List(values []uint64) []Uint64 {
+	return convertAll(values, func(value uint64) Uint64 { return Uint64(value) })
+}
+
 // Error is the body of every failure.
 type Error struct {
 	Code    string `json:"code"`

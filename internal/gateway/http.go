@@ -37,6 +37,13 @@ func WithConnection(ctx context.Context, socket net.Conn) context.Context {
 	return context.WithValue(ctx, httpConnectionKey{}, httpConnection{socket, host, new(atomic.Int64)})
 }
 
+// withOwnReservation is for a request whose connection has concurrent responses, as in HTTP/2.
+func withOwnReservation(request *http.Request) *http.Request {
+	c := getHTTPConnection(request.Context())
+	c.reservedBytes = new(atomic.Int64)
+	return request.WithContext(context.WithValue(request.Context(), httpConnectionKey{}, c))
+}
+
 // verification is the result of a TLS handshake. It is zero for a client without a certificate.
 type verification struct {
 	credentials *pki.Credentials

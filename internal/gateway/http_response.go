@@ -11,6 +11,9 @@ import (
 // only the probes among the requests beyond Config.MaxConnections. The http.Server must use WithConnection.
 func (s *Service) LimitResponses(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.ProtoMajor == 2 {
+			request = withOwnReservation(request)
+		}
 		if c := getHTTPConnection(request.Context()); !s.maybeRefuseOverflow(c.socket, writer, request) {
 			handler.ServeHTTP(&accountedResponse{ResponseWriter: writer, service: s, httpConnection: c}, request)
 		}

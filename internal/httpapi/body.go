@@ -120,6 +120,8 @@ func describeJSONType(goType reflect.Type) string {
 	switch goType.Kind() {
 	case reflect.String:
 		return "a string"
+	case reflect.Slice:
+		return "an array"
 	case reflect.Struct:
 		return "an object"
 	default:

@@ -55,6 +55,7 @@ var routes = []route{
 
 	{method: http.MethodPost, pattern: "/v1/sessions", serve: createSession, headers: mutationHeaders, hasBody: true},
 	{method: http.MethodPost, pattern: "/v1/sessions/*/renew", serve: renewSession, headers: mutationHeaders, hasBody: true},
+	{method: http.MethodPost, pattern: "/v1/renewals", serve: renewSessions, headers: mutationHeaders, hasBody: true},
 	{method: http.MethodDelete, pattern: "/v1/sessions/*", serve: closeSession, headers: mutationHeaders},
 	{method: http.MethodGet, pattern: "/v1/sessions", serve: listSessions, parameters: pageParameters},
 	{method: http.MethodGet, pattern: "/v1/sessions/*", serve: getSession},

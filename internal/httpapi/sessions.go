@@ -18,9 +18,12 @@ type sessionLease struct {
 	ValidForMs int64 `json:"valid_for_ms"`
 }
 
+func getValidForMs(leaseMs uint32) int64 {
+	return clock.SubtractDriftMargin(time.Duration(leaseMs) * time.Millisecond).Milliseconds()
+}
+
 func (c *call) writeSessionLease(sessionID uint64, leaseMs uint32) {
-	validity := clock.SubtractDriftMargin(time.Duration(leaseMs) * time.Millisecond)
-	c.writeJSON(http.StatusOK, sessionLease{SessionID: apijson.Uint64(sessionID), ValidForMs: validity.Milliseconds()})
+	c.writeJSON(http.StatusOK, sessionLease{SessionID: apijson.Uint64(sessionID), ValidForMs: getValidForMs(leaseMs)})
 }
 
 func (c *call) getSessionID() uint64 {

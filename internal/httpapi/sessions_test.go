@@ -75,3 +75,16 @@ func TestEveryUseOfASessionRequiresItsSecret(t *testing.T) {
 		api.send(test.requestLine, test.body, append(test.headers, ownerSecretHeader)...).requireSuccess()
 	}
 }
+
+func TestRenewalOfSeveralSessionsReportsEachFailure(t *testing.T) {
+	_, api := startCell(t)
+	const creation = `{"lease_ms": 60000}`
+	ownID := api.send("POST /v1/sessions", creation, ownerSecretHeader).getField("session_id")
+	otherID := api.send("POST /v1/sessions", creation, otherSecretHeader).getField("session_id")
+	response := api.send("POST /v1/renewals", fmt.Sprintf(`{"session_ids": ["1", %q, %q]}`, ownID, otherID), ownerSecretHeader)
+	require.JSONEq(t, fmt.Sprintf(`{"valid_for_ms": 58800, "ended_session_ids": ["1", %[1]q], "denied_session_ids": [%[1]q]}`, otherID),
+		string(response.requireSuccess().body))
+	for _, body := range []string{`{}`, `{"session_ids": "1"}`, `{"session_ids": [1]}`, `{"session_ids": [""]}`} {
+		api.send("POST /v1/renewals", body).requireError(http.StatusBadRequest, "invalid_argument")
+	}
+}

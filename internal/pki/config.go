@@ -25,7 +25,10 @@ func (c *Credentials) GatewayConfig() *tls.Config {
 // HTTPConfig returns the server configuration of the HTTP API. It admits a client without a
 // certificate, such as a health probe, for which GetCaller returns an empty principal.
 func (c *Credentials) HTTPConfig() *tls.Config {
-	return c.newServerConfig(tls.VerifyClientCertIfGiven, verifyClientName)
+	config := c.newServerConfig(tls.VerifyClientCertIfGiven, verifyClientName)
+	// HTTP/1.1 is preferred because curl offers both, and HTTP/2 would change the case of the headers that it prints.
+	config.NextProtos = []string{"http/1.1", "h2"}
+	return config
 }
 
 // PeerServerConfig returns the configuration for one connection accepted from the replica peerName.
@@ -78,6 +81,7 @@ func (c *Credentials) newServerConfig(clientAuth tls.ClientAuthType, verify func
 		config.ClientCAs = current.roots
 		config.ClientAuth = clientAuth
 		config.VerifyConnection = verify
+		config.NextProtos = outer.NextProtos
 		config.SessionTicketsDisabled = outer.SessionTicketsDisabled
 		return config, nil
 	}

@@ -17,6 +17,10 @@ const (
 	httpHeaderTimeout  = 10 * time.Second
 	httpIdleTimeout    = time.Minute
 	maxHTTPHeaderBytes = 32 << 10
+
+	maxHTTP2Streams         = 250
+	maxHTTP2FrameBytes      = 16 << 10
+	http2ReceiveBufferBytes = 256 << 10
 )
 
 func (s *server) serveAPI(ctx context.Context, listener net.Listener) error {
@@ -34,7 +38,14 @@ func (s *server) serveHTTP(ctx context.Context, listener net.Listener, handler h
 			return gateway.WithConnection(s.users.WithConnection(ctx, socket), socket)
 		},
 		ConnState: s.service.NewConnStateHook(s.config.Credentials),
+		Protocols: new(http.Protocols),
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: maxHTTP2Streams, MaxReadFrameSize: maxHTTP2FrameBytes, MaxReceiveBufferPerConnection: http2ReceiveBufferBytes,
+		},
 	}
+	httpServer.Protocols.SetHTTP1(true)
+	httpServer.Protocols.SetHTTP2(true)
+	httpServer.Protocols.SetUnencryptedHTTP2(true)
 	defer httpServer.Close()
 	defer context.AfterFunc(ctx, func() { _ = httpServer.Close() })()
 	if err := httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) && !errors.Is(err, net.ErrClosed) {

@@ -3,13 +3,16 @@ package lockcelldriver
 import (
 	"bytes"
 	"context"
+	cryptorand "crypto/rand"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -24,21 +27,32 @@ import (
 
 const (
 	// attemptTimeout is how long a request waits for one replica before it is sent to the next.
-	attemptTimeout = time.Second
+	attemptTimeout   = time.Second
+	maxTimeoutFactor = 4
 	// pinnedAttemptTimeout keeps a request open across a pause of its replica.
 	pinnedAttemptTimeout = 30 * time.Second
 	retryDelay           = 10 * time.Millisecond
 	maxRetryDelay        = 500 * time.Millisecond
-	maxIdleConnections   = 8
+	// A connection is closed after pingInterval of silence and an unanswered ping. The sum bounds how long a
+	// silent replica withholds a grant, so it must be less than the checker's tolerance for a takeover.
+	pingInterval          = 2 * time.Second
+	pingTimeout           = 1500 * time.Millisecond
+	handshakeTimeout      = 10 * time.Second
+	idleConnectionTimeout = 30 * time.Second
+	// maxCallsInFlight keeps a backlog in the client, where it is not resent. Renewals and polls are exempt.
+	maxCallsInFlight = 16
 )
 
 // httpClient uses the HTTP API as a client in another language would: it repeats a request on the
-// next replica, under one request ID, until it has a result.
+// next replica, under one request ID, until it has a result. It has one HTTP/2 connection to a replica.
 type httpClient struct {
 	recorder
 	config    workload.ClientConfig
 	scheme    string
 	transport *http.Transport
+	// secret is that of all sessions, so that one request renews them.
+	secret        string
+	callSemaphore chan struct{}
 	// replicaCursor modulo the replica count selects the replica in use.
 	replicaCursor atomic.Uint64
 
@@ -58,15 +72,31 @@ type httpClient struct {
 }
 
 func newHTTPClient(config workload.ClientConfig, tlsConfig *tls.Config) *httpClient {
-	c := &httpClient{recorder: newRecorder(&config), config: config, scheme: "http://", internalSessionSemaphore: make(chan struct{}, 1)}
+	c := &httpClient{
+		recorder: newRecorder(&config), config: config, scheme: "http://", secret: cryptorand.Text(),
+		callSemaphore: make(chan struct{}, maxCallsInFlight), internalSessionSemaphore: make(chan struct{}, 1),
+	}
 	if tlsConfig != nil {
 		c.scheme = "https://"
 	}
 	c.transport = &http.Transport{
-		DialContext:         func(ctx context.Context, _, address string) (net.Conn, error) { return config.Dial(ctx, address) },
-		TLSClientConfig:     tlsConfig,
-		MaxIdleConnsPerHost: maxIdleConnections,
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			// A dial outlives its request, and no other starts meanwhile.
+			ctx, cancel := context.WithTimeout(ctx, pingTimeout)
+			defer cancel()
+			return config.Dial(ctx, address)
+		},
+		TLSClientConfig:     tlsConfig.Clone(), // The transport sets NextProtos.
+		TLSHandshakeTimeout: handshakeTimeout,
+		Protocols:           new(http.Protocols),
+		MaxConnsPerHost:     1,
+		IdleConnTimeout:     idleConnectionTimeout,
 		DisableCompression:  true,
+	}
+	c.transport.Protocols.SetHTTP2(true)
+	c.transport.Protocols.SetUnencryptedHTTP2(true)
+	if !config.IsPinned {
+		c.transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout}
 	}
 	c.replicaCursor.Store(config.WorkerID)
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
@@ -103,6 +133,23 @@ func (c *httpClient) execute(ctx context.Context, call httpCall) (*wire.Response
 	if call.record == nil {
 		call.record = c.recordCall
 	}
+	if id := call.request.GetId(); id != nil {
+		call.header.Set("Lockcell-Request-Id", fmt.Sprintf("%d:%d:%d", id.SessionId, id.Number, id.LowestOutstanding))
+	}
+	call.header.Set("Lockcell-Session-Secret", c.secret)
+	if !c.config.IsPinned && call.request.GetRenewSessions() == nil && call.request.GetWaitLock() == nil {
+		select {
+		case c.callSemaphore <- struct{}{}:
+			defer func() { <-c.callSemaphore }()
+		case <-ctx.Done():
+			return nil, fmt.Errorf("%s %s: %w", call.method, call.target, context.Cause(ctx))
+		}
+	}
+	return c.sendAttempts(ctx, call)
+}
+
+func (c *httpClient) sendAttempts(ctx context.Context, call httpCall) (*wire.Response, error) {
+	timeout := c.getAttemptTimeout()
 	hasOneEffect := call.request.Class() == wire.ClassMutation && call.request.GetRenewSessions() == nil
 
 	base := history.Record{Sent: clock.Now(), Value: call.counterValue}
@@ -112,7 +159,7 @@ func (c *httpClient) execute(ctx context.Context, call httpCall) (*wire.Response
 			// Each attempt of a read or a renewal takes effect by itself.
 			base.Sent = clock.Now()
 		}
-		response, err := c.sendAttempt(ctx, replica, &call)
+		response, err := c.sendAttempt(ctx, replica, &call, timeout)
 		base.Completed, base.Replica = clock.Now(), replica.Name
 		code := response.GetError().GetCode()
 		if err == nil && !code.IsRetryable() && code != wire.Code_OUTCOME_UNKNOWN {
@@ -131,6 +178,10 @@ func (c *httpClient) execute(ctx context.Context, call httpCall) (*wire.Response
 			discarded.Flags = history.FlagDiscarded
 			c.recordCall(discarded, call.request, response)
 		}
+		if errors.Is(err, context.DeadlineExceeded) && call.request.GetRenewSessions() == nil && call.request.GetCreateSession() == nil {
+			// A slow cell gets fewer copies. A request that starts a lease cannot afford to wait.
+			timeout = min(2*timeout, maxTimeoutFactor*c.getAttemptTimeout())
+		}
 		c.leaveReplica(cursor)
 	}
 	base.Completed = clock.Now()
@@ -144,12 +195,10 @@ func (c *httpClient) getReplica() (replica *workload.Replica, cursor uint64) {
 }
 
 // leaveReplica moves from the replica at cursor to a random other one, so that the clients of a failed
-// replica do not all reach the connection limit of its neighbor.
+// replica do not all move to its neighbor.
 func (c *httpClient) leaveReplica(cursor uint64) {
 	step := 1 + rand.Uint64N(uint64(max(len(c.config.Replicas)-1, 1)))
-	if c.replicaCursor.CompareAndSwap(cursor, cursor+step) {
-		c.transport.CloseIdleConnections()
-	}
+	c.replicaCursor.CompareAndSwap(cursor, cursor+step)
 }
 
 func (c *httpClient) getAttemptTimeout() time.Duration {
@@ -159,8 +208,8 @@ func (c *httpClient) getAttemptTimeout() time.Duration {
 	return min(attemptTimeout, c.config.SessionLease/8)
 }
 
-func (c *httpClient) sendAttempt(ctx context.Context, replica *workload.Replica, call *httpCall) (*wire.Response, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.getAttemptTimeout()+call.waitTime)
+func (c *httpClient) sendAttempt(ctx context.Context, replica *workload.Replica, call *httpCall, timeout time.Duration) (*wire.Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout+call.waitTime)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, call.method, c.scheme+replica.HTTPAddress+call.target, bytes.NewReader(call.body))
 	if err != nil {
@@ -222,5 +271,5 @@ func (c *httpClient) Abort() {
 func (c *httpClient) listSessions() []*httpSession {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.sessions
+	return slices.Clone(c.sessions)
 }

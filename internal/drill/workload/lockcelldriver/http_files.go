@@ -107,9 +107,6 @@ type httpWatch struct {
 	cursor uint64
 }
 
-// heartbeatInterval is the longest silence of a watch on a running replica.
-const heartbeatInterval = 5 * time.Second
-
 var errHistoryCompacted = errors.New("the watch history was compacted")
 
 func (c *httpClient) Watch(ctx context.Context, path string) error {
@@ -142,12 +139,7 @@ func (w *httpWatch) readStream(replica *workload.Replica) error {
 	if w.id != 0 {
 		address += "?after_revision=" + strconv.FormatUint(w.cursor, 10)
 	}
-	ctx, cancel := context.WithCancel(w.client.lifetime)
-	defer cancel()
-	silenceTimeout := heartbeatInterval + w.client.getAttemptTimeout()
-	silenceTimer := time.AfterFunc(silenceTimeout, cancel)
-	defer silenceTimer.Stop()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	request, err := http.NewRequestWithContext(w.client.lifetime, http.MethodGet, address, nil)
 	if err != nil {
 		return err
 	}
@@ -164,7 +156,6 @@ func (w *httpWatch) readStream(replica *workload.Replica) error {
 	var eventID, data string
 	lines := bufio.NewScanner(reply.Body)
 	for lines.Scan() {
-		silenceTimer.Reset(silenceTimeout)
 		switch field, value, _ := strings.Cut(lines.Text(), ": "); {
 		case field == "id":
 			eventID = value

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,19 +19,15 @@ import (
 	"github.com/rookline/lockcell/internal/wire"
 )
 
-// lockPollTime is the wait_ms of one poll. Together with attemptTimeout it bounds how long a silent
-// replica can withhold a grant, which must be less than the checker's tolerance for a takeover.
-const lockPollTime = 2 * time.Second
-
-const headerSessionSecret = "Lockcell-Session-Secret"
+// lockPollTime is the wait_ms of one poll. Pings detect a silent replica sooner.
+const lockPollTime = 20 * time.Second
 
 // httpSession renews a session and follows the lease rules that the HTTP API documents.
 type httpSession struct {
-	client       *httpClient
-	id           uint64
-	secret       string
-	validity     *validityRecorder
-	stopRenewals context.CancelFunc
+	client   *httpClient
+	id       uint64
+	lease    time.Duration
+	validity *validityRecorder
 
 	mutex   sync.Mutex
 	numbers clientcore.RequestNumbers
@@ -70,8 +67,6 @@ func (c *httpClient) createSession(ctx context.Context, duration time.Duration) 
 	rand.Read(create.Nonce)
 	call := newJSONPost("/v1/sessions", fmt.Sprintf(`{"name":%q,"lease_ms":%d,"nonce":"%x"}`, create.Name, create.LeaseMs, create.Nonce),
 		&wire.Request{Operation: &wire.Request_CreateSession{CreateSession: create}})
-	secret := rand.Text()
-	call.header.Set(headerSessionSecret, secret)
 	var lease sessionLease
 	call.decodeResult = func(_ http.Header, body []byte, response *wire.Response) error {
 		err := json.Unmarshal(body, &lease)
@@ -83,46 +78,34 @@ func (c *httpClient) createSession(ctx context.Context, duration time.Duration) 
 		return nil, err
 	}
 
-	renewalContext, stopRenewals := context.WithCancel(c.lifetime)
-	s := &httpSession{client: c, id: uint64(lease.SessionID), secret: secret, stopRenewals: stopRenewals, deadline: lease.getDeadline(sendTime)}
+	s := &httpSession{client: c, id: uint64(lease.SessionID), lease: duration, deadline: lease.getDeadline(sendTime)}
 	s.validity = newValidityRecorder(&c.recorder, s.id)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if !slices.ContainsFunc(c.sessions, func(other *httpSession) bool { return other.lease == duration }) {
+		c.background.Go(func() { c.runRenewals(duration) })
+	}
 	c.sessions = append(c.sessions, s)
-	c.background.Go(func() {
-		for clock.Sleep(renewalContext, duration/3) == nil {
-			s.renewLease(renewalContext)
-		}
-	})
 	return s, nil
 }
 
-func (s *httpSession) renewLease(ctx context.Context) {
-	renew := &wire.RenewSessions{SessionIds: []uint64{s.id}}
-	call := newJSONPost(fmt.Sprintf("/v1/sessions/%d/renew", s.id), "{}",
-		&wire.Request{Operation: &wire.Request_RenewSessions{RenewSessions: renew}})
-	call.header.Set(headerSessionSecret, s.secret)
-	var lease sessionLease
-	call.decodeResult = func(_ http.Header, body []byte, _ *wire.Response) error { return json.Unmarshal(body, &lease) }
-	var sendTime time.Duration
-	call.record = func(base history.Record, request *wire.Request, response *wire.Response) {
-		sendTime = base.Sent
-		s.client.recordCall(base, request, response)
+func (s *httpSession) expire() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isStopped {
+		s.stopLocked()
+		s.client.recordEvent(history.Record{Kind: history.KindSessionExpired, Session: s.id})
 	}
-	_, err := s.client.execute(ctx, call)
+}
 
+func (s *httpSession) extendLease(deadline time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isStopped {
 		return
 	}
-	if err != nil {
-		s.stopLocked()
-		s.client.recordEvent(history.Record{Kind: history.KindSessionExpired, Session: s.id})
-		return
-	}
 	now := s.maybeRecordJeopardyLocked()
-	s.deadline = lease.getDeadline(sendTime)
+	s.deadline = deadline
 	if now < s.deadline {
 		s.validity.resumeGrants(now)
 	}
@@ -155,7 +138,6 @@ func (s *httpSession) stopLocked() {
 	if !s.isStopped {
 		s.isStopped = true
 		s.validity.suspendGrants(s.maybeRecordJeopardyLocked())
-		s.stopRenewals()
 	}
 }
 
@@ -164,7 +146,6 @@ func (s *httpSession) close(ctx context.Context) error {
 	_, err := s.client.execute(ctx, httpCall{
 		method:  http.MethodDelete,
 		target:  fmt.Sprintf("/v1/sessions/%d", s.id),
-		header:  http.Header{headerSessionSecret: {s.secret}},
 		request: &wire.Request{Operation: &wire.Request_CloseSession{CloseSession: &wire.CloseSession{SessionId: s.id}}},
 		decodeResult: func(_ http.Header, body []byte, response *wire.Response) error {
 			var closed apijson.Revision
@@ -189,12 +170,7 @@ func (s *httpSession) mutate(ctx context.Context, call httpCall) (*wire.Response
 		defer s.mutex.Unlock()
 		s.numbers.Finish(id.Number)
 	}()
-	if call.header == nil {
-		call.header = make(http.Header)
-	}
 	call.request.Id = id
-	call.header.Set("Lockcell-Request-Id", fmt.Sprintf("%d:%d:%d", id.SessionId, id.Number, id.LowestOutstanding))
-	call.header.Set(headerSessionSecret, s.secret)
 	return s.client.execute(ctx, call)
 }
 
