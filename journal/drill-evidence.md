@@ -42,3 +42,29 @@ already applied to outages. No new threshold was needed.
 
 A crash never ends, so the operations of a crashed worker were already excluded only if they overlapped it. The reference
 load has no other worker fault, and its figures are unchanged.
+
+## What the reruns found
+
+Only `random` and `paused-holder` pause or cut off workers, so only their figures changed. `random` now excludes 1-5% of its
+operations.
+
+**Slow calls after an outage.** A healthy worker's calls took about 1 s each for 10 s, while the cell had a primary. The client
+takes an outage for congestion and [paces](client-pacing.md) its requests. With 3 replicas, `spawn counter 10 rate=20`,
+`spawn read 10 rate=100` and `pausenode all 4000`, the operations due 0.5-3.5 s after the resume had these p99 latencies, in
+alternating runs on a busy machine:
+
+| Client | p99 (ms) |
+|---|---|
+| Unchanged | 2,198, 2,671, 1,820 |
+| Without the window and the pacer | 138, 93, 30 |
+
+Both were kept, because they prevent a collapse on a full link. The cost is time; no operation failed.
+
+**A transfer that never ended.** Two of seven runs of `random` were aborted because `transferprimary` had selected the backup behind
+`delay=50..150 bandwidth=512`. That backup kept suspecting the primary, 172 times in one run, and the cell refused it for 60 s as not
+reachable. By the code, a voter is unreachable after two silence timeouts without a reply, and that timeout follows the majority.
+The refusal is right, so the step changed. Selecting only unaffected backups would have dropped transfers over a slow link from the
+drill. The step therefore tries the selected backup once, and only then takes one without a degraded link.
+
+Those runs were reported as failed, for the operations that the abort itself had cancelled. An incomplete run now decides no
+expectation.

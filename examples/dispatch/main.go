@@ -5,6 +5,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"flag"
 	"log/slog"
 	"os"
@@ -25,20 +26,22 @@ const (
 )
 
 type options struct {
-	endpoints    string
-	databasePath string
-	name         string
-	regionCount  int
-	lease        time.Duration
+	endpoints         string
+	databasePath      string
+	name              string
+	regionCount       int
+	lease             time.Duration
+	ignoresSequencers bool
 }
 
 func main() {
 	var o options
 	flag.StringVar(&o.endpoints, "endpoints", cmp.Or(os.Getenv("LOCKCELL_ENDPOINTS"), developmentEndpoints), "client addresses of the cell")
 	flag.StringVar(&o.databasePath, "database", "dispatch.db", "SQLite file that all workers share")
-	flag.StringVar(&o.name, "name", "worker", "name of this worker")
+	flag.StringVar(&o.name, "name", "worker"+os.Getenv("LOCKCELL_WORKER_INDEX"), "name of this worker")
 	flag.IntVar(&o.regionCount, "regions", 4, "number of regions, the same in every worker")
 	flag.DurationVar(&o.lease, "lease", 12*time.Second, "session lease")
+	flag.BoolVar(&o.ignoresSequencers, "no-fencing", false, "accept the bookings of former owners, which double-books trucks")
 	flag.Parse()
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -50,14 +53,15 @@ func main() {
 	}
 }
 
-// runWorker serves its share of the regions until ctx ends, and then hands them over.
+// runWorker serves its share of the regions until ctx ends, hands them over and verifies all bookings.
 func runWorker(ctx context.Context, o options, planRoute func()) error {
 	bookings, err := openStore(o.databasePath)
 	if err != nil {
 		return err
 	}
 	defer bookings.Close()
-	cell, err := client.New(ctx, client.Config{Endpoints: strings.Split(o.endpoints, ","), Name: o.name, FailFast: true})
+	bookings.ignoresSequencers = o.ignoresSequencers
+	cell, err := connectToCell(ctx, o)
 	if err != nil {
 		return err
 	}
@@ -75,5 +79,16 @@ func runWorker(ctx context.Context, o options, planRoute func()) error {
 	}
 	drainContext, cancel := context.WithTimeout(context.Background(), drainTimeout)
 	defer cancel()
-	return worker.Drain(drainContext)
+	return errors.Join(worker.Drain(drainContext), bookings.verifyBookings())
+}
+
+// connectToCell uses TLS if the environment names the files, as a drill with tls=true does.
+func connectToCell(ctx context.Context, o options) (cell *client.Client, err error) {
+	config := client.Config{Endpoints: strings.Split(o.endpoints, ","), Name: o.name, FailFast: true}
+	if caFile := os.Getenv("LOCKCELL_TLS_CA"); caFile != "" {
+		if config.Credentials, err = client.LoadCredentials(caFile, os.Getenv("LOCKCELL_TLS_CERT"), os.Getenv("LOCKCELL_TLS_KEY")); err != nil {
+			return nil, err
+		}
+	}
+	return client.New(ctx, config)
 }

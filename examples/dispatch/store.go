@@ -23,7 +23,11 @@ var errFormerOwner = errors.New("the region has an owner with a larger sequencer
 
 // store is the resource that the shard locks protect. It records the largest sequencer of each region
 // and never calls the cell.
-type store struct{ *sql.DB }
+type store struct {
+	*sql.DB
+	// ignoresSequencers turns the fence off, to show the double bookings that it prevents.
+	ignoresSequencers bool
+}
 
 type booking struct {
 	truck, timeSlot int
@@ -39,7 +43,7 @@ func openStore(path string) (store, error) {
 	if _, err := database.Exec(schema); err != nil {
 		return store{}, errors.Join(fmt.Errorf("open database %q: %w", path, err), database.Close())
 	}
-	return store{database}, nil
+	return store{DB: database}, nil
 }
 
 // claimRegion excludes every former owner of region, and only then counts its bookings. In the other
@@ -59,8 +63,25 @@ func (s store) claimRegion(region shards.Shard) (bookingCount int, err error) {
 func (s store) insertBooking(region shards.Shard, b booking) error {
 	return s.executeFenced(`
 		INSERT INTO bookings (region, truck, time_slot, worker, sequencer)
-		SELECT region, ?, ?, ?, sequencer FROM regions WHERE region = ? AND sequencer = ?`,
-		b.truck, b.timeSlot, b.worker, region.Index, region.Sequencer)
+		SELECT region, ?, ?, ?, sequencer FROM regions WHERE region = ? AND (sequencer = ? OR ?)`,
+		b.truck, b.timeSlot, b.worker, region.Index, region.Sequencer, s.ignoresSequencers)
+}
+
+// verifyBookings returns an error if a truck has two bookings for one time slot, or if there is no booking to check.
+func (s store) verifyBookings() error {
+	var slotCount, doubleCount int
+	err := s.QueryRow(`
+		SELECT count(*), count(*) FILTER (WHERE booking_count > 1)
+		FROM (SELECT count(*) AS booking_count FROM bookings GROUP BY region, truck, time_slot)`).Scan(&slotCount, &doubleCount)
+	switch {
+	case err != nil:
+		return err
+	case slotCount == 0:
+		return errors.New("no truck was booked")
+	case doubleCount > 0:
+		return fmt.Errorf("%d of %d time slots are double-booked", doubleCount, slotCount)
+	}
+	return nil
 }
 
 // executeFenced returns errFormerOwner if statement changes no row.

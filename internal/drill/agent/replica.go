@@ -61,10 +61,10 @@ func (r *run) createReplica(ctx context.Context, request CreateReplicaRequest) (
 	if created.logPath, err = r.prepareResultPath(logDirectory, name+".log"); err != nil {
 		return advertised, err
 	}
-	if created.tls, err = r.saveCredentials(name, request.Replica); err != nil {
+	if created.tls, err = request.Replica.SaveFiles(r.directory, name); err != nil {
 		return advertised, err
 	}
-	operator, err := r.saveCredentials(name+"-operator", request.Operator)
+	operator, err := request.Operator.SaveFiles(r.directory, name+"-operator")
 	if err != nil {
 		return advertised, err
 	}

@@ -74,14 +74,14 @@ func (r *run) prepareResultPath(elements ...string) (string, error) {
 	return path, os.MkdirAll(filepath.Dir(path), 0o755)
 }
 
-// saveCredentials writes credentials to files whose names start with name.
-func (r *run) saveCredentials(name string, credentials Credentials) (system.TLSFiles, error) {
-	if credentials.CA == nil {
+// SaveFiles writes c to files in directory whose names start with name.
+func (c Credentials) SaveFiles(directory, name string) (system.TLSFiles, error) {
+	if c.CA == nil {
 		return system.TLSFiles{}, nil
 	}
-	base := filepath.Join(r.directory, name)
+	base := filepath.Join(directory, name)
 	files := system.TLSFiles{CA: base + "-ca.crt", Certificate: base + ".crt", Key: base + ".key"}
-	return files, errors.Join(os.WriteFile(files.CA, credentials.CA, 0o600), credentials.Save(files.Certificate, files.Key))
+	return files, errors.Join(os.WriteFile(files.CA, c.CA, 0o600), c.Save(files.Certificate, files.Key))
 }
 
 // stopProcesses kills every process and removes the network faults.

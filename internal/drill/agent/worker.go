@@ -46,7 +46,7 @@ func (r *run) startWorkerProcess(ctx context.Context, request StartWorkerRequest
 	if config.HistoryPath, err = r.prepareResultPath(FormatHistoryPath(request.Index)); err != nil {
 		return err
 	}
-	if config.TLS, err = r.saveCredentials(name, request.Credentials); err != nil {
+	if config.TLS, err = request.Credentials.SaveFiles(r.directory, name); err != nil {
 		return err
 	}
 	worker, err := r.startChild(WorkerCommand, name)

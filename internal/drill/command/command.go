@@ -12,6 +12,7 @@ import (
 
 	"github.com/rookline/lockcell/drills"
 	"github.com/rookline/lockcell/internal/drill/agent"
+	"github.com/rookline/lockcell/internal/drill/launcher"
 	"github.com/rookline/lockcell/internal/drill/report"
 	"github.com/rookline/lockcell/internal/drill/system"
 )
@@ -34,6 +35,10 @@ func New(config Config) *cobra.Command {
 		newRunCommand(config), newCheckCommand(), newCompareCommand(), newListCommand(), newShowCommand(config), newAgentCommand(config),
 		newChildCommand(config, agent.WorkerCommand, agent.RunWorkerProcess),
 		newChildCommand(config, agent.ProxyCommand, agent.RunProxyProcess),
+		&cobra.Command{
+			Use: launcher.Subcommand, Hidden: true, DisableFlagParsing: true, Args: cobra.MinimumNArgs(1),
+			RunE: func(_ *cobra.Command, arguments []string) error { return launcher.Run(arguments) },
+		},
 	)
 	return drill
 }

@@ -43,7 +43,7 @@ func startProcess(t *testing.T, directoryFlag string, arguments ...string) *dril
 	p.marker = "DRILL_TEST_MARKER=" + p.directory
 	var err error
 	p.Process, err = localcell.StartProcess(localcell.ProcessConfig{
-		Executable: celltest.GetBinary(t), Arguments: slices.Concat([]string{"drill"}, arguments, []string{directoryFlag, p.directory}),
+		Executable: celltest.GetBinary(t), Arguments: slices.Concat([]string{"drill", arguments[0], directoryFlag, p.directory}, arguments[1:]),
 		Environment: []string{p.marker}, LogPath: p.logPath,
 	})
 	require.NoError(t, err)

@@ -40,14 +40,22 @@ func newRunCommand(config Config) *cobra.Command {
 	flags := runFlags{systemName: config.Systems[0].Name()}
 	flags.LocalAgent.Systems = config.Systems
 	command := &cobra.Command{
-		Use:   "run SCRIPT",
+		Use:   "run SCRIPT [flags] [-- COMMAND...]",
 		Short: "Execute a drill script, check its history and print the verdict",
 		Long: "Execute a drill script, check its history and print the verdict.\n\n" +
 			"SCRIPT is a file or the name of a standard drill (see \"drill ls\"). The exit status is 0 only if the\n" +
-			"script completed, no promise was violated, every expectation held, and the run has the evidence for that.",
-		Example: "  lockcell drill run failover\n  lockcell drill run rookline --set workers=300 --set fault=pause",
-		Args:    cobra.ExactArgs(1),
+			"script completed, no promise was violated, every expectation held, and the run has the evidence for that.\n\n" +
+			"A step \"spawn command N\" runs N copies of COMMAND on this machine, as workers of the drill's cell.",
+		Example: "  lockcell drill run failover\n  lockcell drill run rookline --set workers=300 --set fault=pause\n" +
+			"  lockcell drill run my.drill -- ./worker --verbose",
+		Args: func(command *cobra.Command, arguments []string) error {
+			if len(arguments) != 1 && command.ArgsLenAtDash() != 1 {
+				return errors.New(`expected SCRIPT, and optionally "--" and a command`)
+			}
+			return nil
+		},
 		RunE: func(command *cobra.Command, arguments []string) error {
+			flags.Command = arguments[1:]
 			return flags.runDrill(command, config, arguments[0])
 		},
 	}

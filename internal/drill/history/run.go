@@ -20,6 +20,9 @@ type Run struct {
 	Variables     map[string]string `json:"variables,omitempty"`
 	// Steps is the text of the script with its variables and conditionals resolved.
 	Steps string `json:"steps,omitempty"`
+	// Command is the user's command line, and CommandExits lists its processes in the order of their exits.
+	Command      []string      `json:"command,omitempty"`
+	CommandExits []CommandExit `json:"command_exits,omitempty"`
 	// DrillVersion is that of the runner. CellVersion lists those that the replicas reported.
 	DrillVersion string `json:"drill_version,omitempty"`
 	CellVersion  string `json:"cell_version,omitempty"`
@@ -94,6 +97,25 @@ type WorkerFault struct {
 	WorkerCount int           `json:"worker_count"`
 	Start       time.Duration `json:"start_ns"`
 	Duration    time.Duration `json:"duration_ns"`
+}
+
+// CommandOutcome says how a process of the user's command ended.
+type CommandOutcome string
+
+// The outcomes.
+const (
+	CommandSucceeded CommandOutcome = "succeeded"
+	CommandFailed    CommandOutcome = "failed"
+	CommandKilled    CommandOutcome = "killed" // by stopworkers, or because the script was aborted
+)
+
+// CommandExit is the end of one process of the user's command. A replacement has the same Index and Log.
+type CommandExit struct {
+	Index   int            `json:"index"`
+	TimeMs  float64        `json:"time_ms"` // since the start of the run
+	Outcome CommandOutcome `json:"outcome"`
+	Status  string         `json:"status"`
+	Log     string         `json:"log"` // relative to the output directory
 }
 
 // PrimaryChange is the start of one primary's term.

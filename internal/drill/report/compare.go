@@ -36,6 +36,7 @@ var (
 	comparedRunMetrics = []string{
 		"sessions", "healthy_sessions_lost", "healthy_sessions_in_jeopardy", "elections", "failovers", "failover_ms.outage.p50",
 		"failover_ms.outage.max", "restart_ms.p50", "restart_ms.max", "takeover_ms.max", "resources.resident_bytes.peak", "duration_ms",
+		"command.succeeded", "command.failed", "command.killed",
 	}
 )
 
@@ -166,6 +167,9 @@ func listSettings(run *history.Run) map[string]string {
 		coresByMachine[file.Machine] = file.MachineCores
 	}
 	settings["worker cores"] = strconv.Itoa(coreCount)
+	if len(run.Command) > 0 {
+		settings["command"] = fmt.Sprintf("%q", run.Command)
+	}
 	for name, value := range run.Variables {
 		settings["set "+name] = value
 	}

@@ -56,6 +56,7 @@ func (t metricTable) markMissingEvidence(r *Report, run *history.Run) {
 	// The drivers of other systems record a session only when it expires.
 	hasSessions := r.HealthySessions > 0 || !r.Checked && r.Operations.Completed > 0
 	t.markVacuous(!hasSessions, "no healthy session was observed", "healthy_sessions_lost", "healthy_sessions_in_jeopardy")
+	t.markVacuous(len(r.Command.Exits) == 0, "no command ran", "command")
 	t.markUnknown(!r.Checked, "the answers were not checked", "violations", "evidence")
 
 	t.markDurations("takeover_ms", "takeovers", r.TakeoverMs.DurationSummary)
@@ -104,11 +105,13 @@ func (t metricTable) markResources(r *Report, run *history.Run) {
 // listMissingEvidence returns why a complete history does not suffice for the run to pass.
 func (r *Report) listMissingEvidence() []string {
 	switch counts := r.Operations; {
+	case r.Command.Killed > 0 && r.Command.Killed == len(r.Command.Exits):
+		return []string{"every copy of the command was killed, so none reported a result"}
 	case counts.Completed > 0:
 		return nil
 	case counts != OperationCounts{}:
 		return []string{fmt.Sprintf("no timed operation completed: %d failed, %d did not finish and %d were excluded", counts.Failed, counts.Unfinished, counts.Excluded)}
-	case r.Evidence.AcknowledgedWrites+r.Evidence.AnsweredReads+r.Evidence.LockDecisions == 0:
+	case r.Evidence.AcknowledgedWrites+r.Evidence.AnsweredReads+r.Evidence.LockDecisions == 0 && len(r.Command.Exits) == 0:
 		return []string{"the history has no answered read, write or lock operation; add a do or spawn step"}
 	default:
 		return nil

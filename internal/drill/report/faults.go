@@ -13,6 +13,8 @@ import (
 // workerFaultSpread is the time within which equal faults of several workers count as one.
 const workerFaultSpread = 100 * time.Millisecond
 
+const workerCrash = "crash"
+
 // Fault is one injected fault, of either Replicas or WorkerCount workers.
 type Fault struct {
 	StartMs float64 `json:"start_ms"`
@@ -64,7 +66,7 @@ func (m *meter) collectWorkerFault(record *history.Record) {
 	fault := history.WorkerFault{Start: record.Sent, Duration: record.Completed - record.Sent, WorkerCount: 1}
 	switch {
 	case record.Kind == history.KindWorkerCrash:
-		fault.Kind, fault.Start, fault.Duration = "crash", record.Completed, 0
+		fault.Kind, fault.Start, fault.Duration = workerCrash, record.Completed, 0
 	case record.Kind != history.KindWorkerPause:
 		return
 	default:

@@ -84,6 +84,7 @@ func newReport(run *history.Run, result *checker.Result) *Report {
 		TakeoverMs:                summarizeTakeovers(result.Takeovers),
 		RestartMs:                 summarizeRestarts(run.Restarts),
 		MajorityLossMs:            history.ConvertToMs(result.MajorityLoss),
+		Command:                   summarizeCommand(run),
 		Resources:                 summarizeResources(run),
 		GeneratorCPU:              summarizeGeneratorCPU(run.Files),
 	}

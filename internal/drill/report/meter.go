@@ -51,6 +51,11 @@ func (r *Report) measureOperations(ctx context.Context, directory string, run *h
 	}
 	total.phases[0].spans = spanList{total.load}
 	r.Phase, r.EventCounts, r.Timeline = total.phases[0].summarize(run), total.counts, total.timeline.listPoints()
+	for _, fault := range run.WorkerFaults {
+		if fault.Kind == workerCrash {
+			r.WorkerCrashes += int64(fault.WorkerCount)
+		}
+	}
 	r.Faults = listFaults(run, append(total.workerFaults, run.WorkerFaults...))
 	r.Timers, r.TimersMs = map[string]Phase{}, map[string]float64{}
 	for index, name := range timerNames {

@@ -56,6 +56,7 @@ type Report struct {
 	HealthySessionsInJeopardy int             `json:"healthy_sessions_in_jeopardy"`
 	TakeoverMs                TakeoverSummary `json:"takeover_ms"`
 	EventCounts
+	Command CommandSummary `json:"command"`
 
 	Failovers          int                    `json:"failovers"`
 	Elections          int                    `json:"elections"`

@@ -67,6 +67,8 @@ func (r *Report) writeFigures(output io.Writer) {
 	writeLine(true, "operations", "%d completed, %d failed, %d unfinished, %d excluded during faults of their workers; generator lag p99 %s ms",
 		r.Operations.Completed, r.Operations.Failed, r.Operations.Unfinished, r.Operations.Excluded, formatNumber(r.GeneratorLagMs.P99))
 	writeLine(true, "sessions", "%d; %d healthy lost, %d healthy in jeopardy", r.Sessions, r.HealthySessionsLost, r.HealthySessionsInJeopardy)
+	writeLine(len(r.Command.Exits) > 0, "command", "%d succeeded, %d failed, %d killed; their requests are not in the history",
+		r.Command.Succeeded, r.Command.Failed, r.Command.Killed)
 	writeLine(!r.ExistingCell, "elections", "%d, of which %d after an injected fault", r.Elections, r.Failovers)
 	steps := &r.FailoverMs
 	writeLine(r.Failovers > 0, "outage", "median %s ms, max %s ms (medians: detection %s, lease wait %s, election %s, first commit %s; then drain %s)",
@@ -104,6 +106,9 @@ func (r *Report) writeFailures(output io.Writer) {
 		if result.Verdict == VerdictFailed {
 			fmt.Fprintf(output, "%s: expected %s, %s\n", result.Location, result.DescribeCondition(), result.DescribeActual())
 		}
+	}
+	for _, failure := range r.Command.listFailures() {
+		fmt.Fprintln(output, failure)
 	}
 	for _, reason := range r.Inconclusive {
 		fmt.Fprintf(output, "inconclusive: %s\n", reason)
@@ -146,15 +151,21 @@ func (r *Report) explainPass() string {
 	for _, promise := range r.Promises {
 		idsByVerdict[promise.Verdict] = append(idsByVerdict[promise.Verdict], string(promise.ID))
 	}
-	explanation := strings.Join(idsByVerdict[VerdictPassed], ", ")
+	var parts []string
+	if r.Command.Succeeded > 0 {
+		parts = append(parts, fmt.Sprintf("%d copies of the command succeeded", r.Command.Succeeded))
+	}
+	held := strings.Join(idsByVerdict[VerdictPassed], ", ")
 	if len(r.Expectations) > 0 {
-		explanation += " and every expectation"
+		held = strings.TrimPrefix(held+" and every expectation", " and ")
 	}
-	explanation += " held"
+	if held != "" {
+		parts = append(parts, held+" held")
+	}
 	if untested := idsByVerdict[VerdictInconclusive]; len(untested) > 0 {
-		explanation += "; the run has no evidence for " + strings.Join(untested, ", ")
+		parts = append(parts, "the run has no evidence for "+strings.Join(untested, ", "))
 	}
-	return fmt.Sprintf("%s (%d records checked in %.1f s)", explanation, r.Check.Records, r.Check.DurationMs/1000)
+	return fmt.Sprintf("%s (%d records checked in %.1f s)", strings.Join(parts, "; "), r.Check.Records, r.Check.DurationMs/1000)
 }
 
 func (r *Report) listFailures() (failures []string) {
@@ -168,5 +179,5 @@ func (r *Report) listFailures() (failures []string) {
 			failures = append(failures, fmt.Sprintf("expected %s, %s", result.DescribeCondition(), result.DescribeActual()))
 		}
 	}
-	return failures
+	return append(failures, r.Command.listFailures()[:min(r.Command.Failed, 1)]...)
 }

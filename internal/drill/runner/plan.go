@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"os/exec"
 	"slices"
 	"strings"
 
@@ -23,6 +24,9 @@ const defaultPrefix = "/drill"
 type plan struct {
 	// open is the request for every agent, except for its Host.
 	open agent.OpenRequest
+	// taskPrefix is the directory of the emulated workers. open.Prefix, to which workers get access, contains it.
+	taskPrefix           string
+	hasTasks, hasCommand bool
 	// authority is nil for a cell without TLS.
 	authority    *pki.KeyPair
 	replicaCount int
@@ -34,7 +38,7 @@ type plan struct {
 }
 
 func newPlan(config *Config) (*plan, error) {
-	p := &plan{open: agent.OpenRequest{
+	p := &plan{taskPrefix: defaultPrefix, open: agent.OpenRequest{
 		ProtocolVersion: agent.ProtocolVersion, System: config.System.Name(), Prefix: defaultPrefix,
 		ServeOptions: config.Script.Settings.ServeOptions,
 	}}
@@ -42,6 +46,9 @@ func newPlan(config *Config) (*plan, error) {
 		if err := errors.Join(p.addCommand(config, step.Command), checkExternalCommand(config.ExternalCell, step.Command)); err != nil {
 			return nil, config.Script.WrapError(step.Line, err)
 		}
+	}
+	if err := p.checkUserCommand(config); err != nil {
+		return nil, err
 	}
 	p.countClients(config.Script.Steps, 0)
 	if err := p.addExpectations(config.Script); err != nil {
@@ -53,7 +60,7 @@ func newPlan(config *Config) (*plan, error) {
 		}
 	}
 	if config.ExternalCell != nil {
-		p.open.Prefix = defaultPrefix + "/" + strings.ToLower(rand.Text()[:12])
+		p.taskPrefix = defaultPrefix + "/" + strings.ToLower(rand.Text()[:12])
 		return p, nil
 	}
 	return p, p.configureCell(config)
@@ -63,6 +70,10 @@ func (p *plan) addCommand(config *Config, command any) error {
 	switch command := command.(type) {
 	case script.StartNodes:
 		p.replicaCount = command.Count
+	case script.RunTask:
+		p.hasTasks = true
+	case script.RunCommand:
+		p.hasCommand, p.open.Prefix = true, "/"
 	case script.StartTimer:
 		p.timerNames = append(p.timerNames, command.Name)
 	case script.ProfileNode:
@@ -100,6 +111,27 @@ func (p *plan) addNetworkFault(config *Config, includesClients bool) error {
 	return nil
 }
 
+// checkUserCommand requires config.Command to be executable if, and only if, the script runs it.
+func (p *plan) checkUserCommand(config *Config) error {
+	for step := range config.Script.AllSteps() {
+		_, isCommand := step.Command.(script.RunCommand)
+		switch fault, _ := step.Command.(script.FaultWorkers); {
+		case (isCommand || fault.SelectsOnlyCopies) && len(config.Command) == 0:
+			return config.Script.WrapError(step.Line, errors.New(`this step needs a command: add "-- COMMAND" after the script and the flags`))
+		case fault.Kind == workload.FaultDisconnect && !p.hasTasks:
+			return config.Script.WrapError(step.Line, errors.New(`disconnectworkers does not apply to a command: use "partition TARGETS clients=cut"`))
+		}
+	}
+	if len(config.Command) == 0 {
+		return nil
+	}
+	if !p.hasCommand {
+		return fmt.Errorf(`%s has no "spawn command N" or "do command N" step that would run %q`, config.Script.Name, config.Command[0])
+	}
+	_, err := exec.LookPath(config.Command[0])
+	return err
+}
+
 func checkExternalCommand(cell *ExternalCell, command any) error {
 	if cell == nil {
 		return nil
@@ -109,7 +141,7 @@ func checkExternalCommand(cell *ExternalCell, command any) error {
 		if command.Task.Protocol == workload.ProtocolHTTP && cell.Replicas[0].HTTPAddress == "" {
 			return errors.New("protocol=http on an existing cell needs --http-endpoints")
 		}
-	case script.Join, script.PreloadFiles, script.FaultWorkers, script.Repeat, script.Choose, script.Wait, script.StartTimer, script.StopTimer:
+	case script.RunCommand, script.Join, script.PreloadFiles, script.FaultWorkers, script.Repeat, script.Choose, script.Wait, script.StartTimer, script.StopTimer:
 	default:
 		return errors.New("this step acts on replicas, which a drill with --existing-cell does not control")
 	}
@@ -168,7 +200,7 @@ func (p *plan) configureCell(config *Config) error {
 	if p.replicaCount == 0 {
 		for step := range config.Script.AllSteps() {
 			switch step.Command.(type) {
-			case script.RunTask, script.PreloadFiles, script.WaitPrimary, script.WaitHealthy:
+			case script.RunTask, script.RunCommand, script.PreloadFiles, script.WaitPrimary, script.WaitHealthy:
 				return config.Script.WrapError(step.Line, errors.New("this step needs a cell: add a startnodes step, or pass --existing-cell"))
 			}
 		}

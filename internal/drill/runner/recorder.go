@@ -31,7 +31,7 @@ type recorder struct {
 func newRecorder(config *Config, p *plan) *recorder {
 	run := history.Run{
 		Script: config.Script.Name, Seed: config.Seed, Variables: config.Script.Variables, Expectations: p.expectations,
-		Steps: config.Script.Format(), DrillVersion: version.String(),
+		Command: config.Command, Steps: config.Script.Format(), DrillVersion: version.String(),
 		StartedAt: time.Now(), Start: clock.Now(), TLS: p.authority != nil, Network: cmp.Or(p.open.Network, "direct"), MachineCount: 1,
 	}
 	if config.System.Name() != system.Lockcell {
@@ -81,6 +81,11 @@ func (r *recorder) recordFault(fault history.Fault) (index int) {
 // recordWorkerFault is for a fault that no worker process writes to its history.
 func (r *recorder) recordWorkerFault(fault history.WorkerFault) {
 	r.update(func(run *history.Run) { run.WorkerFaults = append(run.WorkerFaults, fault) })
+}
+
+func (r *recorder) recordCommandExit(exit history.CommandExit) {
+	exit.TimeMs = history.ConvertToMs(clock.Now() - r.start)
+	r.update(func(run *history.Run) { run.CommandExits = append(run.CommandExits, exit) })
 }
 
 // recordCellVersion keeps every version, because each agent can have its own server binary.

@@ -1,7 +1,7 @@
 // Package runner executes a drill script and records what happens.
 //
-// The runner reaches every process through an agent. A run on one machine uses an agent inside the
-// runner's process, so both cases share one code path.
+// The runner reaches every process but the user's command through an agent. A run on one machine uses an
+// agent inside the runner's process, so both cases share one code path.
 package runner
 
 import (
@@ -29,6 +29,8 @@ type Config struct {
 	Seed            uint64
 	OutputDirectory string
 	System          system.System
+	// Command is the program and the arguments of the script's command steps.
+	Command []string
 	// ScriptTimeout, if not 0, fails a script that takes longer. Unlike an interrupt, it keeps the history.
 	ScriptTimeout time.Duration
 	// Progress receives one line for each event.
@@ -60,6 +62,7 @@ type Runner struct {
 	machines    []*machine
 	cell        *cell
 	workers     *workerPool
+	copies      *copyPool
 	timerStarts map[string]time.Duration
 }
 
@@ -93,7 +96,9 @@ func (r *Runner) Run(ctx context.Context) error {
 	if err := r.connectMachines(scriptCtx, abort); err != nil {
 		r.recorder.recordError(err)
 	} else {
+		r.copies = &copyPool{config: &r.config, recorder: r.recorder, abortScript: abort}
 		r.recorder.recordError(r.executeScript(scriptCtx))
+		r.recorder.recordError(r.copies.close())
 		r.recorder.recordError(r.collectResults(ctx))
 	}
 	r.recorder.recordError(runOnAll(r.machines, (*machine).close))
@@ -106,7 +111,7 @@ func (r *Runner) executeScript(ctx context.Context) error {
 	background, ctx := errgroup.WithContext(ctx)
 	// Targets depend on which replica is the primary, so they must not share the script's random stream.
 	r.cell = &cell{plan: r.plan, recorder: r.recorder, background: background, random: rand.New(rand.NewPCG(r.config.Seed, 1))}
-	r.workers = newWorkerPool(&r.config, r.plan, r.recorder, r.machines)
+	r.workers = newWorkerPool(&r.config, r.plan, r.recorder, r.machines, r.copies)
 	background.Go(func() error {
 		if err := r.executePhases(ctx, background); ctx.Err() != nil {
 			return context.Cause(ctx)

@@ -46,12 +46,14 @@ func (r *Runner) executeCommand(ctx context.Context, command any) error {
 		return err
 	case script.RunTask:
 		return r.executeTask(ctx, command)
+	case script.RunCommand:
+		return r.workers.runCommand(ctx, command)
 	case script.Join:
 		return r.workers.joinTasks(ctx)
 	case script.PreloadFiles:
 		return r.workers.preloadFiles(ctx, command.Count)
 	case script.FaultWorkers:
-		return r.workers.injectFault(ctx, command.Kind, command.Count, command.Duration.Draw(r.random))
+		return r.workers.injectFault(ctx, command, command.Duration.Draw(r.random))
 	}
 	return r.executeCellCommand(ctx, command)
 }

@@ -2,13 +2,7 @@ package runner
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"sync/atomic"
-	"time"
 
-	"github.com/rookline/lockcell/internal/clock"
-	"github.com/rookline/lockcell/internal/drill/history"
 	"github.com/rookline/lockcell/internal/drill/script"
 	"github.com/rookline/lockcell/internal/drill/workload"
 )
@@ -51,7 +45,21 @@ func (w *workerPool) finishTask(ctx context.Context, taskID uint32) error {
 func (w *workerPool) joinTasks(ctx context.Context) error {
 	taskIDs := w.backgroundTaskIDs
 	w.backgroundTaskIDs = nil
-	return runConcurrently(ctx, taskIDs, w.finishTask)
+	if err := runConcurrently(ctx, taskIDs, w.finishTask); err != nil {
+		return err
+	}
+	return w.copies.joinCopies(ctx)
+}
+
+func (w *workerPool) runCommand(ctx context.Context, command script.RunCommand) error {
+	credentials, err := w.issueCredentials()
+	if err == nil {
+		err = w.copies.prepareEnvironment(w.environment.Replicas, credentials)
+	}
+	if err != nil {
+		return err
+	}
+	return w.copies.runCopies(ctx, command)
 }
 
 func (w *workerPool) preloadFiles(ctx context.Context, count int) error {
@@ -70,56 +78,4 @@ func (w *workerPool) auditCell(ctx context.Context) error {
 	return w.executeOnAll(ctx, func(p *workerProcess) workload.Operation {
 		return workload.Operation{Audit: &workload.Audit{Environment: w.environment, Slice: p.slice}}
 	})
-}
-
-// injectFault selects count of the live workers uniformly, or all for workload.AllWorkers.
-func (w *workerPool) injectFault(ctx context.Context, kind workload.FaultKind, count int, duration time.Duration) error {
-	countByProcess, err := w.distributeFault(ctx, count)
-	if err != nil {
-		return err
-	}
-	start := clock.Now()
-	var affectedCount atomic.Int64
-	err = runConcurrently(ctx, w.processes, func(ctx context.Context, p *workerProcess) error {
-		if countByProcess[p] == 0 {
-			return nil
-		}
-		result, err := p.executeOperation(ctx, workload.Operation{Fault: &workload.Fault{Kind: kind, Count: countByProcess[p], Duration: duration}})
-		affectedCount.Add(int64(result.AffectedWorkerCount))
-		return err
-	})
-	w.recorder.printEvent("%s %d workers", kind, affectedCount.Load())
-	if kind == workload.FaultDisconnect && duration == 0 {
-		w.recorder.recordWorkerFault(history.WorkerFault{Kind: string(kind), WorkerCount: int(affectedCount.Load()), Start: start})
-	}
-	if err == nil && affectedCount.Load() == 0 {
-		return errors.New("the step needs a worker, but none is running")
-	}
-	return err
-}
-
-func (w *workerPool) distributeFault(ctx context.Context, count int) (map[*workerProcess]int, error) {
-	countByProcess := map[*workerProcess]int{}
-	if count == workload.AllWorkers {
-		for _, process := range w.processes {
-			countByProcess[process] = workload.AllWorkers
-		}
-		return countByProcess, nil
-	}
-	if _, err := w.queryProgress(ctx); err != nil {
-		return nil, err
-	}
-	var processByWorker []*workerProcess
-	for _, process := range w.processes {
-		for range process.getLatestResult().LiveWorkerCount {
-			processByWorker = append(processByWorker, process)
-		}
-	}
-	if count > len(processByWorker) {
-		return nil, fmt.Errorf("the step needs %d workers, but %d are running", count, len(processByWorker))
-	}
-	for _, index := range w.random.Perm(len(processByWorker))[:count] {
-		countByProcess[processByWorker[index]]++
-	}
-	return countByProcess, nil
 }

@@ -36,6 +36,7 @@ type workerPool struct {
 	recorder    *recorder
 	random      *rand.Rand
 	processes   []*workerProcess
+	copies      *copyPool
 	environment workload.Environment
 
 	lastTaskID        uint32
@@ -55,14 +56,14 @@ type workerProcess struct {
 	maxCPUCores               float64
 }
 
-func newWorkerPool(config *Config, p *plan, recorder *recorder, machines []*machine) *workerPool {
+func newWorkerPool(config *Config, p *plan, recorder *recorder, machines []*machine, copies *copyPool) *workerPool {
 	pool := &workerPool{
-		config: config, plan: p, recorder: recorder, random: rand.New(rand.NewPCG(config.Seed, 2)),
-		environment: workload.Environment{Seed: config.Seed, Prefix: p.open.Prefix},
+		config: config, plan: p, recorder: recorder, copies: copies, random: rand.New(rand.NewPCG(config.Seed, 2)),
+		environment: workload.Environment{Seed: config.Seed, Prefix: p.taskPrefix},
 	}
 	if config.ExternalCell != nil {
 		pool.environment.Replicas = config.ExternalCell.Replicas
-		recorder.printEvent("the drill uses the directory %s of the existing cell, and leaves its files there", p.open.Prefix)
+		recorder.printEvent("the drill uses the directory %s of the existing cell, and leaves its files there", p.taskPrefix)
 	}
 	machines = slices.DeleteFunc(slices.Clone(machines), func(m *machine) bool { return !m.HasWorkers || p.peakClientCount == 0 })
 	// Consecutive slices are on different machines, so that a small task is spread too.
@@ -92,16 +93,20 @@ func (w *workerPool) countProcesses(m *machine, machineCount int) int {
 	)
 }
 
+func (w *workerPool) issueCredentials() (agent.Credentials, error) {
+	if w.config.ExternalCell != nil {
+		return w.config.ExternalCell.Credentials, nil
+	}
+	return w.plan.issueCredentials(system.WorkerPrincipal, pki.RoleClient)
+}
+
 func (w *workerPool) startProcesses(ctx context.Context, background *errgroup.Group) error {
 	if len(w.processes) == 0 {
 		return nil
 	}
-	credentials, err := w.plan.issueCredentials(system.WorkerPrincipal, pki.RoleClient)
+	credentials, err := w.issueCredentials()
 	if err != nil {
 		return err
-	}
-	if w.config.ExternalCell != nil {
-		credentials = w.config.ExternalCell.Credentials
 	}
 	w.recorder.update(func(run *history.Run) { run.Files = w.describeFiles() })
 	err = runConcurrently(ctx, w.processes, func(ctx context.Context, p *workerProcess) error {

@@ -48,7 +48,7 @@ func validateOrder(script *Script) error {
 	firstUse := 0
 	for step := range script.AllSteps() {
 		switch step.Command.(type) {
-		case RunTask, PreloadFiles, WaitPrimary, WaitHealthy:
+		case RunTask, RunCommand, PreloadFiles, WaitPrimary, WaitHealthy:
 			if firstUse == 0 {
 				firstUse = step.Line
 			}
@@ -94,6 +94,8 @@ func (v *orderValidator) validateCommand(command any) error {
 		if command.Task.Pin != "" {
 			return v.validateTargets(Target(command.Task.Pin))
 		}
+	case RunCommand:
+		v.hasBackgroundTask = v.hasBackgroundTask || command.IsBackground
 	case Join, FaultWorkers:
 		if !v.hasBackgroundTask {
 			return errors.New("no task is running: a spawn step must precede this step")

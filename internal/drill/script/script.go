@@ -172,6 +172,15 @@ type (
 		Task         workload.Task
 		IsBackground bool
 	}
+	// RunCommand runs Count copies of the command that the user passed to the runner.
+	RunCommand struct {
+		Count        int
+		IsBackground bool
+		// RestartDelay, unless 0, is the time after which a crashed copy is replaced.
+		RestartDelay time.Duration
+		// Timeout bounds the wait for a copy to exit: from SIGTERM with IsBackground, otherwise from its start.
+		Timeout time.Duration
+	}
 	// Join waits for all background tasks, and ends those that have no duration or count.
 	Join struct{}
 	// PreloadFiles creates files with the sizes of the reference load.
@@ -181,6 +190,8 @@ type (
 		Kind     workload.FaultKind
 		Count    int
 		Duration DurationRange
+		// SelectsOnlyCopies limits the fault to the copies of RunCommand.
+		SelectsOnlyCopies bool
 	}
 )
 

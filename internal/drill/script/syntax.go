@@ -14,6 +14,8 @@ import (
 const maxReplicaCount = 255
 
 const (
+	commandTaskName       = "command"
+	maxCopyCount          = 1000
 	maxFileCount          = 1_000_000_000
 	maxFaultedWorkerCount = 1_000_000
 	maxKibibytesPerSecond = 100_000_000
@@ -77,11 +79,13 @@ var syntaxByKeyword = map[string]stepSyntax{
 	"preloadfiles": {"N", func(a *arguments) any {
 		return PreloadFiles{Count: a.takePositional("N").parseInteger(0, maxFileCount)}
 	}},
-	"stopworkers": {"N|all", func(a *arguments) any {
-		return FaultWorkers{Kind: workload.FaultCrash, Count: takeWorkerCount(a)}
+	"stopworkers": {"N|all [task=command]", func(a *arguments) any {
+		return FaultWorkers{Kind: workload.FaultCrash, Count: takeWorkerCount(a), SelectsOnlyCopies: takeCopyFilter(a)}
 	}},
-	"pauseworkers": {"N|all MS", func(a *arguments) any {
-		return FaultWorkers{Kind: workload.FaultPause, Count: takeWorkerCount(a), Duration: a.takePositional("MS").parseDurationRange()}
+	"pauseworkers": {"N|all MS [task=command]", func(a *arguments) any {
+		return FaultWorkers{
+			Kind: workload.FaultPause, Count: takeWorkerCount(a), Duration: a.takePositional("MS").parseDurationRange(), SelectsOnlyCopies: takeCopyFilter(a),
+		}
 	}},
 	"disconnectworkers": {"N|all [MS]", func(a *arguments) any {
 		return FaultWorkers{Kind: workload.FaultDisconnect, Count: takeWorkerCount(a), Duration: takeFaultDuration(a)}
@@ -156,7 +160,10 @@ func parseDegradeLink(a *arguments) any {
 	return command
 }
 
-func parseTask(a *arguments, isBackground bool) RunTask {
+func parseTask(a *arguments, isBackground bool) any {
+	if a.takeKeyword(commandTaskName) {
+		return parseCommandTask(a, isBackground)
+	}
 	name, workerCount := a.takePositional("TASK").text, a.takePositional("N").parseInteger(1, math.MaxInt32)
 	task, err := workload.ParseTask(name, workerCount, a.options, isBackground)
 	a.recordError(err)
@@ -165,6 +172,21 @@ func parseTask(a *arguments, isBackground bool) RunTask {
 		argument{a, "pin", task.Pin}.parseTarget()
 	}
 	return RunTask{Task: task, IsBackground: isBackground}
+}
+
+func parseCommandTask(a *arguments, isBackground bool) RunCommand {
+	command := RunCommand{
+		Count: a.takePositional("N").parseInteger(1, maxCopyCount), IsBackground: isBackground,
+		Timeout: a.takeOption("timeout", defaultWaitTimeoutMS).parseDuration(),
+	}
+	if _, isSet := a.options["restart"]; isSet && isBackground {
+		command.RestartDelay = max(a.takeOption("restart", "").parseDuration(), time.Nanosecond)
+	}
+	return command
+}
+
+func takeCopyFilter(a *arguments) bool {
+	return a.takeOption("task", "any").parseChoice("any", commandTaskName) == commandTaskName
 }
 
 func parseExpectation(a *arguments) any {

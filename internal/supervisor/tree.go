@@ -1,0 +1,69 @@
+package supervisor
+
+import (
+	"encoding/json"
+	"io"
+	"os"
+	"os/exec"
+	"os/signal"
+	"runtime"
+	"slices"
+	"syscall"
+	"time"
+)
+
+// RunTree is the main function of a process that applies signals to command and all its descendants.
+//
+// signals is a stream of JSON numbers, and its end counts as SIGKILL. RunTree returns the status of
+// command when no descendant is left. Those that outlive command are killed, unless they have had
+// SIGTERM and may be finishing their work.
+func RunTree(command *exec.Cmd, signals io.Reader) (syscall.WaitStatus, error) {
+	if err := becomeSubreaper(); err != nil {
+		return 0, err
+	}
+	childEvents := make(chan os.Signal, 1)
+	signal.Notify(childEvents, syscall.SIGCHLD)
+	// The parent-death signal is sent when the forking thread exits.
+	runtime.LockOSThread()
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	if err := command.Start(); err != nil {
+		return 0, err
+	}
+	s, received := &supervisor{commandID: command.Process.Pid}, decodeSignals(signals)
+	for isKilling := false; s.reapChildren(); {
+		if isKilling || s.exitTime != 0 && !s.hasTerminated {
+			s.killDescendants()
+		}
+		select {
+		case number := <-received:
+			isKilling, s.hasTerminated = isKilling || number == syscall.SIGKILL, s.hasTerminated || number == syscall.SIGTERM
+			signalTree(number)
+		case <-childEvents:
+		case <-time.After(pollInterval):
+		}
+	}
+	return s.result.Status, nil
+}
+
+func decodeSignals(stream io.Reader) <-chan syscall.Signal {
+	signals := make(chan syscall.Signal)
+	go func() {
+		var number syscall.Signal
+		for decoder := json.NewDecoder(stream); decoder.Decode(&number) == nil; {
+			signals <- number
+		}
+		signals <- syscall.SIGKILL
+	}()
+	return signals
+}
+
+// signalTree repeats SIGSTOP for the processes that were forked meanwhile.
+func signalTree(number syscall.Signal) {
+	for {
+		descendants := listDescendants()
+		isDenied := signalProcesses(descendants, number)
+		if number != syscall.SIGSTOP || isDenied || slices.Equal(descendants, listDescendants()) {
+			return
+		}
+	}
+}
