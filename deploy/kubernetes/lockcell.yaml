@@ -85,6 +85,7 @@ spec:
             - {name: LOCKCELL_TLS_CA, value: /etc/lockcell/ca.crt}
             - {name: LOCKCELL_TLS_CERT, value: /etc/lockcell/$(LOCKCELL_NAME).crt}
             - {name: LOCKCELL_TLS_KEY, value: /etc/lockcell/$(LOCKCELL_NAME).key}
+            - {name: LOCKCELL_RUNTIME_DIR, value: /run/lockcell}
             - {name: LOCKCELL_LOG_FORMAT, value: json}
           ports:
             - {name: client, containerPort: 7401}
@@ -108,8 +109,12 @@ spec:
             capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: data, mountPath: /var/lib/lockcell}
+            - {name: runtime, mountPath: /run/lockcell}
             - {name: tls, mountPath: /etc/lockcell, readOnly: true}
       volumes:
+        # The continuity record outlasts a restart of the container, and not the pod.
+        - name: runtime
+          emptyDir: {medium: Memory, sizeLimit: 1Mi}
         - name: tls
           secret: {secretName: lockcell-tls, defaultMode: 0440}
   volumeClaimTemplates:

@@ -7,6 +7,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/companion"
 	"github.com/rookline/lockcell/internal/consensus"
+	"github.com/rookline/lockcell/internal/continuity"
 	"github.com/rookline/lockcell/internal/gateway"
 	"github.com/rookline/lockcell/internal/pki"
 	"github.com/rookline/lockcell/internal/server"
@@ -59,7 +60,11 @@ func (f *serveFlags) register(command *cobra.Command) {
 	flags.StringVar(&config.DebugAddress, "listen-debug", "", "loopback `address` that serves Go profiles under /debug/pprof/")
 	f.tls.register(flags)
 	flags.BoolVar(&config.Insecure, "insecure", false, "without TLS, allow other local users and addresses other than loopback; anyone who connects has every permission")
-	flags.BoolVar(&config.ConfirmCopiedData, "confirm-copied-data", false, "declare that a copied data directory holds this replica's latest data")
+	flags.BoolVar(&config.Confirmations.CopiedDisk, "confirm-copied-data", false, "declare that a copied data directory holds this replica's latest data")
+	// With --always-confirm-disk any majority serves after a reboot, with no operator. It is off because one reverted
+	// volume could then lose acknowledged writes. It suits sites that never revert one; see journal/cold-start.md.
+	flags.BoolVar(&config.Confirmations.UnverifiedDisk, "always-confirm-disk", false, "declare that this replica's volume is never reverted, so that a bare majority serves after a reboot")
+	flags.StringVar(&config.RuntimeDirectory, "runtime-dir", continuity.DefaultDirectory, "`directory` on tmpfs for the record with which the replica verifies its disk after a restart")
 	flags.IntVar(&config.Gateway.MaxConnections, "max-connections", 0, "limit of client and HTTP connections (default: the descriptor limit less a reserve)")
 	flags.IntVar(&config.Gateway.MaxWatches, "max-watches", gateway.DefaultMaxWatches, "limit of open watches")
 	flags.Uint64Var(&config.LogRetentionBytes, "log-retention-bytes", server.DefaultLogRetentionBytes, "applied log to keep for backups that return after a failure")

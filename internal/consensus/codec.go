@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/wire"
@@ -10,13 +12,24 @@ import (
 const (
 	entryKindPayload   byte = 1
 	entryKindAdmission byte = 2
+	// entryKindFloor is the payload that follows the first entry of a cold start without a verified majority.
+	entryKindFloor byte = 3
 )
 
 // AppendPayloadHeader starts the data of an entry for Node.Propose.
 func AppendPayloadHeader(buffer []byte) []byte { return append(buffer, entryKindPayload) }
 
 // GetPayload returns CommittedEntry.Payload for entry.
-func GetPayload(entry *raftpb.Entry) []byte { return getEntryData(entry, entryKindPayload) }
+func GetPayload(entry *raftpb.Entry) []byte {
+	if payload := getEntryData(entry, entryKindPayload); payload != nil {
+		return payload
+	}
+	return getEntryData(entry, entryKindFloor)
+}
+
+func encodeFloorEntry(wallTime time.Time) []byte {
+	return wire.AppendMessage([]byte{entryKindFloor}, &wire.Entry{ColdStartFloor: uint64(max(wallTime.UnixMicro(), 1))})
+}
 
 func getEntryData(entry *raftpb.Entry, kind byte) []byte {
 	if entry.GetType() != raftpb.EntryNormal || len(entry.Data) == 0 || entry.Data[0] != kind {

@@ -16,12 +16,15 @@ type configuration struct {
 	membership *wire.Membership
 	raft       *raftpb.ConfState
 	voters     voterSets
+	coldStarts []*wire.LogPosition
 	// index is the entry that set it, or 0 if it came from stored state.
 	index uint64
 }
 
-func newConfiguration(membership *wire.Membership, state *raftpb.ConfState) configuration {
-	return configuration{membership: membership, raft: raftpb.EnsureConfState(state), voters: newVoterSets(state.Voters, state.VotersOutgoing)}
+func newConfiguration(membership *wire.Membership, state *raftpb.ConfState, coldStarts []*wire.LogPosition) configuration {
+	return configuration{
+		membership: membership, raft: raftpb.EnsureConfState(state), voters: newVoterSets(state.Voters, state.VotersOutgoing), coldStarts: coldStarts,
+	}
 }
 
 func (c *configuration) isJoint() bool { return len(c.voters) > 1 }
@@ -40,7 +43,7 @@ func (c *configuration) encode() []byte {
 	if err != nil {
 		panic(fmt.Sprintf("encode Raft configuration %v: %v", c.raft, err))
 	}
-	return wire.AppendMessage(nil, &wire.Configuration{Membership: c.membership, RaftConfiguration: state})
+	return wire.AppendMessage(nil, &wire.Configuration{Membership: c.membership, RaftConfiguration: state, ColdStarts: c.coldStarts})
 }
 
 func decodeConfiguration(data []byte) (configuration, error) {
@@ -53,12 +56,12 @@ func decodeConfiguration(data []byte) (configuration, error) {
 	if err != nil {
 		return configuration{}, fmt.Errorf("%w: decode the stored configuration: %w", ErrDataLoss, err)
 	}
-	return newConfiguration(stored.Membership, state), nil
+	return newConfiguration(stored.Membership, state, stored.ColdStarts), nil
 }
 
 // EncodeInitialConfiguration returns StoredState.Configuration for the first entry of a cell.
 func EncodeInitialConfiguration(genesis *wire.Genesis) []byte {
-	initial := newConfiguration(genesis.Membership, &raftpb.ConfState{Voters: listVoterIDs(genesis.Membership)})
+	initial := newConfiguration(genesis.Membership, &raftpb.ConfState{Voters: listVoterIDs(genesis.Membership)}, nil)
 	return initial.encode()
 }
 
@@ -94,7 +97,7 @@ func (n *Node) applyConfigurationChange(entry *raftpb.Entry) []byte {
 		return nil
 	}
 	membership.LogIndex, membership.LogTerm = entry.GetIndex(), entry.GetTerm()
-	n.configuration = newConfiguration(membership, n.raft.ApplyConfChange(change))
+	n.configuration = newConfiguration(membership, n.raft.ApplyConfChange(change), n.configuration.coldStarts)
 	n.configuration.index = entry.GetIndex()
 	n.learnMembership(membership)
 	if l := n.leadership; l != nil {

@@ -3,13 +3,17 @@ package consensus
 import (
 	"bytes"
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/defect"
+	"github.com/rookline/lockcell/internal/wire"
 )
+
+// coldStartTermGap separates the term of a cold start without a verified majority from the terms in its
+// log. A replica that returns with entries that the cold start has lost then loses every election.
+const coldStartTermGap = 1_000_000
 
 // ElectionTimes holds the winner's clock readings during an election; 0 if a step did not occur.
 type ElectionTimes struct {
@@ -25,18 +29,15 @@ type election struct {
 	promiseUntil time.Duration
 	// heldVotes are durable votes, for this replica or another, that wait for promiseUntil.
 	heldVotes []*raftpb.Message
-	// earlyResponses wait for the candidate's own vote. The library would otherwise let it win on
-	// remote votes before its term is durable, and win that term again after a restart.
-	earlyResponses []*raftpb.Message
-	ownVoteTerm    uint64
+	// voteTrust is the trust in the disk when the replica decided its latest vote.
+	voteTrust wire.DiskTrust
+	// votes are those for this candidate.
+	votes tally
 	// candidateNonce is from the vote request that is being stepped.
 	candidateNonce uint64
 
-	// majoritySince and coldStartSince are 0 while there is no such majority.
-	majoritySince, coldStartSince time.Duration
-	coldStartCount                int
-	// coldStartElectors is not nil once a cold start's wait is over.
-	coldStartElectors electorate
+	// majoritySince is 0 while the electors cannot elect this replica.
+	majoritySince time.Duration
 
 	notBefore, campaignAt time.Duration
 	attemptCount          int
@@ -61,8 +62,7 @@ func (n *Node) deferCampaign() {
 
 func (n *Node) endElection() {
 	e := &n.election
-	e.majoritySince, e.coldStartSince, e.coldStartElectors = 0, 0, nil
-	e.notBefore, e.campaignAt, e.attemptCount = 0, 0, 0
+	e.majoritySince, e.notBefore, e.campaignAt, e.attemptCount = 0, 0, 0, 0
 	e.times, e.hasCrashHint = ElectionTimes{}, false
 }
 
@@ -70,7 +70,7 @@ func (n *Node) enterTerm(term uint64) {
 	n.updateRole(false)
 	n.suspectPrimary("newer term")
 	n.progress.term = term
-	n.election.earlyResponses = nil
+	n.election.votes = nil
 	n.deferCampaign()
 }
 
@@ -78,11 +78,10 @@ func (n *Node) maybeCampaign() {
 	e := &n.election
 	e.campaignAt = 0
 	if !n.isElecting() {
-		e.majoritySince, e.coldStartSince, e.coldStartElectors = 0, 0, nil
+		e.majoritySince = 0
 		return
 	}
 	electors := n.collectElectorate()
-	n.updateColdStart(electors)
 	rank, hasMajority := n.getCandidateRank(electors)
 	if !hasMajority || n.declinesCandidacy() {
 		e.majoritySince = 0
@@ -104,56 +103,32 @@ func (n *Node) maybeCampaign() {
 	}
 }
 
+// getCandidateRank orders the caught-up electors first, then the other verified ones, then the rest.
 func (n *Node) getCandidateRank(electors electorate) (rank int, hasMajority bool) {
 	self := electors[0]
-	caughtUp := electors.selectCaughtUp()
-	isOrdinary := n.configuration.voters.getSurplus(caughtUp.contains) >= 0
-	switch {
-	case isOrdinary && self.caughtUp:
-		floor := caughtUp.getElectableFloor(n.configuration.voters)
-		return caughtUp.getRank(self, func(last logPosition) bool { return last.compare(floor) >= 0 }), true
-	case !n.mayVoteInColdStart(self.last):
+	for _, group := range []electorate{electors.selectCaughtUp(), electors.selectVerified()} {
+		if n.configuration.voters.getSurplus(group.contains) < 0 {
+			continue
+		}
+		if group.contains(self.raftID) {
+			floor := group.getElectableFloor(n.configuration.voters)
+			return rank + group.getRank(self, func(last logPosition) bool { return last.compare(floor) >= 0 }), true
+		}
+		rank = len(group)
+	}
+	if !n.mayVoteInColdStart(electors, self.last) {
 		return 0, false
-	case isOrdinary:
-		return len(caughtUp) + n.election.coldStartElectors.getRank(self, n.mayVoteInColdStart), true
-	default:
-		return n.election.coldStartElectors.getRank(self, n.mayVoteInColdStart), true
 	}
-}
-
-func (n *Node) updateColdStart(electors electorate) {
-	e := &n.election
-	electors, wait := n.selectColdStartElectors(electors)
-	switch {
-	case electors == nil:
-		e.coldStartSince = 0
-	case e.coldStartSince == 0 || len(electors) < e.coldStartCount:
-		e.coldStartSince = n.now
-	}
-	e.coldStartCount, e.coldStartElectors = len(electors), nil
-	if n.now-e.coldStartSince >= wait {
-		e.coldStartElectors = electors
-	}
-}
-
-// mayVoteInColdStart requires a candidate as current as every voter that has answered recently, elector
-// or not. One that still follows a primary, or replays its log, can hold the last copy of an entry.
-func (n *Node) mayVoteInColdStart(candidate logPosition) bool {
-	if n.election.coldStartElectors == nil || n.progress.last.compare(candidate) > 0 {
-		return false
-	}
-	return !slices.ContainsFunc(n.directory.peers, func(source *peer) bool {
-		report := source.reportedLog
-		return report.last.compare(candidate) > 0 && n.now-report.receivedAt < coldStartBareMajorityWait &&
-			// A learner's longer log is no obstacle: it cannot campaign, and no commit has counted it.
-			n.getElectionVoters().contains(report.raftID)
-	})
+	return rank + electors.getRank(self, n.isMostCurrentLog), true
 }
 
 func (n *Node) campaign(electors electorate) {
 	term := n.recovery.voteFloor
 	for _, member := range electors {
 		term = max(term, member.term)
+	}
+	if n.configuration.voters.getSurplus(electors.selectVerified().contains) < 0 {
+		term = max(term, n.progress.last.term+coldStartTermGap)
 	}
 	n.raiseTerm(term)
 	n.options.Logger.Info("campaigning", "term", n.progress.term+1, "attempt", n.election.attemptCount+1, "electors", len(electors))
@@ -182,12 +157,12 @@ func (n *Node) receiveVoteRequest(request *raftpb.Message, candidateNonce uint64
 		return
 	}
 	isVote := request.GetType() == raftpb.MsgVote
-	if !n.IsCaughtUp() {
-		if isTransfer || !n.isElecting() {
-			return
-		}
-		n.updateColdStart(n.collectElectorate())
-		if !n.mayVoteInColdStart(logPosition{request.GetLogTerm(), request.GetIndex()}) {
+	if !n.IsCaughtUp() && (isTransfer || !n.isElecting()) {
+		return
+	}
+	candidate := logPosition{request.GetLogTerm(), request.GetIndex()}
+	if n.getDiskTrust() != wire.DiskTrust_DISK_VERIFIED {
+		if electors := n.collectElectorate(); !electors.contains(request.GetFrom()) || !n.mayVoteInColdStart(electors, candidate) {
 			return
 		}
 		if request.GetTerm() <= n.recovery.voteFloor {
@@ -202,7 +177,7 @@ func (n *Node) receiveVoteRequest(request *raftpb.Message, candidateNonce uint64
 	_ = n.raft.ForgetLeader()
 	n.election.candidateNonce = candidateNonce
 	n.stepRaft(request)
-	if (logPosition{request.GetLogTerm(), request.GetIndex()}).compare(n.progress.last) >= 0 && n.election.notBefore == 0 {
+	if candidate.compare(n.progress.last) >= 0 && n.election.notBefore == 0 {
 		n.deferCampaign()
 	}
 }
@@ -214,24 +189,47 @@ func (n *Node) addressVotes(responses []*raftpb.Message) {
 	for _, response := range responses {
 		if response.GetType() == raftpb.MsgVoteResp {
 			response.Context = encodeNonce(n.election.candidateNonce)
+			if !response.GetReject() {
+				n.election.voteTrust = n.getDiskTrust()
+			}
 		}
 	}
 }
 
 func encodeNonce(nonce uint64) []byte { return binary.BigEndian.AppendUint64(nil, nonce) }
 
-func (n *Node) receiveVoteResponse(response *raftpb.Message) {
-	e := &n.election
-	if response.GetType() == raftpb.MsgVoteResp && !bytes.Equal(response.Context, encodeNonce(n.nonce)) {
+func (n *Node) receiveVoteResponse(response *raftpb.Message, trust wire.DiskTrust) {
+	isVote := response.GetType() == raftpb.MsgVoteResp
+	switch {
+	case isVote && !bytes.Equal(response.Context, encodeNonce(n.nonce)):
+	case isVote && !response.GetReject() && response.GetTerm() == n.progress.term:
+		n.countVote(response, trust)
+	default:
+		n.stepRaft(response)
+	}
+}
+
+// countVote passes the votes to the library once they are a trusted quorum that includes the candidate's
+// own. On remote votes alone it could win before its term is durable, and win that term again after a restart.
+func (n *Node) countVote(vote *raftpb.Message, trust wire.DiskTrust) {
+	n.election.votes.addAnswer(vote, trust)
+	votes, voters, firstIndex := n.election.votes, n.configuration.voters, n.progress.last.index+1
+	if !votes.contains(n.identity.RaftId) || !voters.hasTrustedQuorum(votes.getTrust) {
 		return
 	}
-	if response.GetType() == raftpb.MsgVoteResp && response.GetTerm() == n.progress.term && e.ownVoteTerm != n.progress.term {
-		if len(e.earlyResponses) < maxPeerCount {
-			e.earlyResponses = append(e.earlyResponses, response)
+	n.election.votes = nil
+	for _, held := range votes {
+		_ = n.raft.Step(held.message) // It fails only for a replica that is no longer a member.
+	}
+	if voters.getSurplus(votes.isVerified) < 0 {
+		// Before the drain, so that one write holds the entries of the election. It fails unless the votes have won.
+		_ = n.raft.Propose(encodeFloorEntry(n.options.GetWallTime(n.now)))
+	}
+	if n.drainRaft(); n.leadership != nil {
+		n.leadership.firstCommit = &firstCommit{
+			firstIndex: firstIndex, lastIndex: n.progress.last.index, isUnanimous: voters.countAbsent(votes.contains) == 0,
 		}
-		return
 	}
-	n.stepRaft(response)
 }
 
 // releaseVotes delivers the held votes once no master lease can depend on this replica.
@@ -243,18 +241,17 @@ func (n *Node) releaseVotes() {
 	votes := e.heldVotes
 	e.heldVotes = nil
 	for _, vote := range votes {
+		if vote.GetTerm() != n.progress.term {
+			continue
+		}
 		if !n.IsCaughtUp() {
 			n.recovery.coldStartTerm = vote.GetTerm()
 		}
 		if vote.GetTo() != n.identity.RaftId {
 			n.sendRaftMessage(vote)
-		} else if vote.GetTerm() == n.progress.term {
-			e.ownVoteTerm, e.times.LeaseEnded = vote.GetTerm(), max(e.promiseUntil, e.times.Suspected)
-			responses := e.earlyResponses
-			e.earlyResponses = nil
-			for _, response := range append(responses, vote) {
-				n.stepRaft(response)
-			}
+		} else {
+			e.times.LeaseEnded = max(e.promiseUntil, e.times.Suspected)
+			n.countVote(vote, e.voteTrust)
 		}
 	}
 }

@@ -4,18 +4,18 @@ import (
 	"cmp"
 	"slices"
 	"sort"
-	"time"
 
 	"github.com/rookline/lockcell/internal/wire"
 )
 
 // elector is a voter that has no primary and a working disk.
 type elector struct {
-	raftID                     uint64
-	term                       uint64
-	last                       logPosition
-	caughtUp, copied, declines bool
-	load                       candidateLoad
+	raftID             uint64
+	term               uint64
+	last               logPosition
+	caughtUp, declines bool
+	trust              wire.DiskTrust
+	load               candidateLoad
 }
 
 // candidateLoad says how much a replica's election would disturb the cell. Clients leave the gateway
@@ -52,8 +52,8 @@ func (n *Node) getOwnLoad() candidateLoad {
 //
 // An ordinary election needs a majority of caught-up electors. Without one, as after a power loss on
 // all replicas, no primary can commit an admission, and the cell makes a cold start: recovering electors
-// vote too, but only after the absent voters have had time to answer, and only for a log that is as
-// current as every log that they heard of. One surviving copy of an entry is then enough to keep it.
+// vote too. A verified one votes as in Raft. Any other is bound by mayVoteInColdStart, and its vote
+// counts as hasTrustedQuorum says.
 type electorate []elector
 
 func (n *Node) isElecting() bool {
@@ -64,11 +64,11 @@ func (n *Node) isElecting() bool {
 
 func (n *Node) declinesCandidacy() bool {
 	return n.election.retiring || n.now < n.election.resignedUntil || !n.configuration.isVoter(n.identity.RaftId) ||
-		n.hasUndeliveredEntriesOnDisk()
+		n.hasUndeliveredEntriesOnDisk() || n.getDiskTrust() == wire.DiskTrust_DISK_OUTDATED
 }
 
 func (n *Node) getOwnElector() elector {
-	return elector{n.identity.RaftId, n.progress.term, n.progress.last, n.IsCaughtUp(), n.isCopied(), n.declinesCandidacy(), n.getOwnLoad()}
+	return elector{n.identity.RaftId, n.progress.term, n.progress.last, n.IsCaughtUp(), n.declinesCandidacy(), n.getDiskTrust(), n.getOwnLoad()}
 }
 
 func (n *Node) collectElectorate() electorate {
@@ -77,7 +77,7 @@ func (n *Node) collectElectorate() electorate {
 		if status := n.getCurrentStatus(source); status.GetElecting() && n.mayBeVoter(source) {
 			electors = append(electors, elector{
 				source.raftID, status.Term, logPosition{status.LastTerm, status.LastIndex},
-				status.Phase == wire.Phase_PHASE_CAUGHT_UP, status.Copied, status.DeclinesCandidacy,
+				status.Phase == wire.Phase_PHASE_CAUGHT_UP, status.DeclinesCandidacy, status.DiskTrust,
 				candidateLoad{status.Lagging, status.ConnectionCount},
 			})
 		}
@@ -103,6 +103,18 @@ func (e electorate) selectCaughtUp() electorate {
 	return e.excludeElectors(func(member elector) bool { return !member.caughtUp })
 }
 
+func (e electorate) selectVerified() electorate {
+	return e.excludeElectors(func(member elector) bool { return member.trust != wire.DiskTrust_DISK_VERIFIED })
+}
+
+// getTrust is the argument of hasTrustedQuorum.
+func (e electorate) getTrust(raftID uint64) wire.DiskTrust {
+	if index := slices.IndexFunc(e, func(member elector) bool { return member.raftID == raftID }); index >= 0 {
+		return e[index].trust
+	}
+	return wire.DiskTrust_DISK_OUTDATED
+}
+
 // getRank returns the number of electors that should campaign before self.
 func (e electorate) getRank(self elector, isElectable func(logPosition) bool) int {
 	rank, isSelfElectable := 0, isElectable(self.last)
@@ -121,26 +133,25 @@ func (e electorate) getElectableFloor(voters voterSets) logPosition {
 	return sorted[sort.Search(len(sorted), func(i int) bool { return voters.getSurplus(electorate(sorted[:i+1]).contains) >= 0 })].last
 }
 
-// selectColdStartElectors returns those of electors that count toward a cold start, and how long
-// they must wait for the other voters. It returns nil if they are no majority.
-func (n *Node) selectColdStartElectors(electors electorate) (electorate, time.Duration) {
-	voters := n.getElectionVoters()
-	if voters.countAbsent(electors.contains) == 0 {
-		return electors, 0
-	}
-	if voters.getSurplus(electors.selectCaughtUp().contains) >= 0 {
-		// An ordinary election is possible, so there is no reason to trust a disk that may be rolled back.
-		return nil, 0
-	}
-	electors = electors.excludeElectors(func(member elector) bool { return member.copied })
-	switch surplus := voters.getSurplus(electors.contains); {
-	case surplus < 0:
-		return nil, 0
-	case surplus == 0:
-		return electors, coldStartBareMajorityWait
-	default:
-		return electors, coldStartWait
-	}
+// mayVoteInColdStart reports whether a replica whose disk may be old can vote for candidate's log. It must
+// have heard from a trusted quorum, so that recovery.voteFloor covers every term that has had a primary.
+func (n *Node) mayVoteInColdStart(electors electorate, candidate logPosition) bool {
+	return n.getDiskTrust() != wire.DiskTrust_DISK_OUTDATED &&
+		n.getElectionVoters().hasTrustedQuorum(electors.getTrust) && n.isMostCurrentLog(candidate)
+}
+
+// isMostCurrentLog reports whether candidate is as current as the log of every voter, elector or not,
+// except those that have been silent for absentVoterTimeout. A trusted quorum outvotes one old disk.
+// With this rule, one reachable copy of an entry outvotes any number.
+func (n *Node) isMostCurrentLog(candidate logPosition) bool {
+	return n.progress.last.compare(candidate) <= 0 && n.getElectionVoters().countAbsent(func(raftID uint64) bool {
+		for _, source := range n.directory.peers {
+			if report := source.reportedLog; report.raftID == raftID {
+				return report.last.compare(candidate) <= 0 || n.now-report.receivedAt >= absentVoterTimeout
+			}
+		}
+		return raftID == n.identity.RaftId || n.now >= n.recovery.absentVoterDeadline
+	}) == 0
 }
 
 // getElectionVoters returns the voters whose presence decides whether this replica may vote in a

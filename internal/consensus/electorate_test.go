@@ -1,10 +1,12 @@
 package consensus
 
 import (
+	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/wire"
 )
 
 func TestJointQuorumNeedsAMajorityOfEachSet(t *testing.T) {
@@ -15,24 +17,25 @@ func TestJointQuorumNeedsAMajorityOfEachSet(t *testing.T) {
 	require.Equal(t, 2, voters.countAbsent(func(raftID uint64) bool { return raftID >= 3 }))
 }
 
-func TestColdStartWaitDependsOnTheElectors(t *testing.T) {
-	const never = -1
-	// Each letter is one of five voters: u is caught up, r is recovering, and c is recovering on a copied directory.
-	for phases, expected := range map[string]time.Duration{
-		"rrrrr": 0, "ccccc": 0, "uuurr": 0,
-		"rrrr": coldStartWait, "uurr": coldStartWait, "uuur": never, "rrrc": coldStartBareMajorityWait, "uucc": never,
-		"rrr": coldStartBareMajorityWait, "uur": coldStartBareMajorityWait, "uuc": never, "rr": never,
+func TestTrustedQuorumOutvotesOneOldDisk(t *testing.T) {
+	// Each letter is a voter: verified, confirmed by an operator, unverified, copied, or outdated or absent.
+	const trustLetters = "vouc-"
+	hasQuorum := func(voters voterSets, letters string) bool {
+		return voters.hasTrustedQuorum(func(raftID uint64) wire.DiskTrust {
+			return wire.DiskTrust(strings.IndexByte(trustLetters, letters[raftID]))
+		})
+	}
+	raftIDs := []uint64{0, 1, 2, 3, 4, 5, 6}
+	for letters, expected := range map[string]bool{
+		"u": true, "c": true, "-": false, "uu": true, "v-": false,
+		"vv-": true, "vo-": true, "vu-": false, "uuu": true, "ccc": true, "uuu-": true, "uuc-": false,
+		"vvv--": true, "ooo--": true, "vvu--": false, "uuuu-": true, "vvuc-": false, "vvvc-": true, "vvucc": true, "vv---": false,
+		"vvvu---": false, "uuuuu--": true,
 	} {
-		n := &Node{configuration: configuration{voters: voterSets{{1, 2, 3, 4, 5}}}}
-		var electors electorate
-		for index, phase := range phases {
-			electors = append(electors, elector{raftID: uint64(index + 1), caughtUp: phase == 'u', copied: phase == 'c'})
-		}
-		selected, actual := n.selectColdStartElectors(electors)
-		if selected == nil {
-			actual = never
-		}
-		require.Equal(t, expected, actual, phases)
+		require.Equal(t, expected, hasQuorum(voterSets{raftIDs[:len(letters)]}, letters), letters)
+	}
+	for letters, expected := range map[string]bool{"uuuu": true, "uuu-": false, "-uuu": false, "-vv-": true, "-vuv": false, "uvuv": true} {
+		require.Equal(t, expected, hasQuorum(voterSets{{1, 2, 3}, {0, 1, 2}}, letters), "joint %s", letters)
 	}
 }
 

@@ -56,7 +56,7 @@ func (n *Node) sendStatus(receiver *peer, expectsReply bool) {
 		ExpectsReply: expectsReply, PeerAddress: n.options.Peers[n.options.Name],
 		Phase: n.recovery.phase, Term: n.progress.term, LastIndex: n.progress.last.index, LastTerm: n.progress.last.term,
 		DiskStalled: n.isDiskStalled(),
-		Electing:    n.isElecting(), Copied: n.isCopied(), DeclinesCandidacy: n.declinesCandidacy(),
+		Electing:    n.isElecting(), DiskTrust: n.getDiskTrust(), DeclinesCandidacy: n.declinesCandidacy(),
 		Lagging: n.IsLagging(), ConnectionCount: n.election.connectionCount,
 		AdmissionIndex:    n.getAdmissionIndex(receiver),
 		MembershipVersion: n.directory.membership.GetVersion(),
@@ -99,6 +99,9 @@ func (n *Node) receiveStatus(name string, message *wire.PeerMessage) {
 	sender.status, sender.statusRaftID, sender.statusAt = status, message.FromId, n.now
 	if status.EchoNonce == n.nonce && !status.DiskStalled {
 		sender.reportedLog = reportedLog{message.FromId, logPosition{status.LastTerm, status.LastIndex}, n.now}
+		if status.DiskTrust == wire.DiskTrust_DISK_OUTDATED {
+			sender.reportedLog.last = logPosition{} // It cannot campaign, so no election may wait for its log.
+		}
 	}
 	sender.expiresAt = n.now + nonMemberLifetime
 

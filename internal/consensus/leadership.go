@@ -17,6 +17,8 @@ type leadership struct {
 	admissions map[string]admission
 	// hasCommitted is set once an entry of this term is delivered, and with it all earlier entries.
 	hasCommitted bool
+	// firstCommit is nil once a trusted quorum has stored the entries of the election.
+	firstCommit *firstCommit
 	// proposedIndex is the last log index, including proposals that the library has not emitted yet.
 	proposedIndex uint64
 	// changingConfiguration is set from the proposal of a configuration change until its delivery.

@@ -96,6 +96,9 @@ func (n *Node) receiveHeartbeat(sender *peer, heartbeat *wire.Heartbeat) {
 		n.send(sender, &wire.PeerMessage{HeartbeatReply: &wire.HeartbeatReply{Term: n.progress.term}})
 		return
 	}
+	if n.detectLogConflict(heartbeat.Term, logPosition{heartbeat.MatchTerm, heartbeat.MatchIndex}) {
+		return
+	}
 	commitIndex, isIntact := n.verifyMatch(heartbeat)
 	if !isIntact {
 		n.ReportDataLoss("the log lacks acknowledged entry %d of term %d; its last index is %d",

@@ -54,10 +54,10 @@ type Options struct {
 	// Peers maps each replica's name to its peer address. Stored membership overrides it.
 	Peers  map[string]string
 	Timing Timing
-	// Copied says that the data directory was copied or restored, and no operator has confirmed it.
-	Copied bool
-	Random *rand.Rand
-	Logger *slog.Logger
+	// GetWallTime converts a clock reading, for display and for the counter floor of a cold start.
+	GetWallTime func(now time.Duration) time.Time
+	Random      *rand.Rand
+	Logger      *slog.Logger
 }
 
 // StoredState is what a replica found on its disk.
@@ -70,6 +70,7 @@ type StoredState struct {
 	Configuration []byte
 	// StateDigest identifies the state of an uninitialized replica, which may come from a backup.
 	StateDigest uint64
+	DiskTrust   wire.DiskTrust
 }
 
 // Node is the consensus state of one start of a replica. It is not safe for concurrent use.
@@ -115,6 +116,7 @@ func NewNode(options Options, stored StoredState, effects Effects, now time.Dura
 	}
 	n.election.promiseUntil = now + MaxMasterLease
 	n.election.notBefore = n.election.promiseUntil
+	n.recovery.diskTrust, n.recovery.absentVoterDeadline = stored.DiskTrust, now+absentVoterTimeout
 	if stored.Identity.GetGenesis() != nil {
 		n.recovery.phase = wire.Phase_PHASE_RECOVERING
 		if defect.IsEnabled(defect.SkipAdmission) {
@@ -171,7 +173,7 @@ func (n *Node) Step(name string, message *wire.PeerMessage) {
 	case message.Initialize != nil:
 		_ = n.Initialize(message.Initialize) // The sender reports problems from its own view.
 	case message.Raft != nil:
-		n.receiveRaftMessage(decodeRaftMessage(message), message.Raft.CandidateNonce)
+		n.receiveRaftMessage(decodeRaftMessage(message), message.Raft)
 	case message.Heartbeat != nil:
 		n.receiveHeartbeat(sender, message.Heartbeat)
 	case message.HeartbeatReply != nil:
@@ -179,7 +181,7 @@ func (n *Node) Step(name string, message *wire.PeerMessage) {
 	}
 }
 
-func (n *Node) receiveRaftMessage(message *raftpb.Message, candidateNonce uint64) {
+func (n *Node) receiveRaftMessage(message *raftpb.Message, encoded *wire.RaftMessage) {
 	if message.GetTo() != n.identity.RaftId {
 		return
 	}
@@ -195,11 +197,15 @@ func (n *Node) receiveRaftMessage(message *raftpb.Message, candidateNonce uint64
 			return
 		}
 		n.recordActivity(message.GetTerm())
-		n.stepRaft(message)
+		if message.GetType() == raftpb.MsgAppResp {
+			n.receiveAcknowledgement(message, encoded.DiskTrust)
+		} else if !n.detectAppendConflict(message) {
+			n.stepRaft(message)
+		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		n.receiveVoteRequest(message, candidateNonce)
+		n.receiveVoteRequest(message, encoded.CandidateNonce)
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
-		n.receiveVoteResponse(message)
+		n.receiveVoteResponse(message, encoded.DiskTrust)
 	case raftpb.MsgTimeoutNow:
 		n.receiveTransfer(message)
 	default: // No replica sends other types.
@@ -234,6 +240,7 @@ func (n *Node) Flush() {
 	if n.now >= n.nextTick {
 		n.nextTick = n.now + n.options.Timing.HeartbeatInterval
 		n.expireNonMembers()
+		n.maybeLogConfirmationNeed()
 		if n.leadership != nil {
 			n.tickPrimary()
 		}

@@ -130,8 +130,13 @@ func (n *Node) dispatchRaftMessage(message *raftpb.Message) {
 func (n *Node) sendRaftMessage(message *raftpb.Message) {
 	if receiver := n.directory.findPeer(message.GetTo()); receiver != nil {
 		encoded := encodeRaftMessage(message)
-		if message.GetType() == raftpb.MsgVote {
+		switch message.GetType() {
+		case raftpb.MsgVote:
 			encoded.Raft.CandidateNonce = n.nonce
+		case raftpb.MsgVoteResp:
+			encoded.Raft.DiskTrust = n.election.voteTrust
+		default:
+			encoded.Raft.DiskTrust = n.getDiskTrust()
 		}
 		n.send(receiver, encoded)
 	}
@@ -166,6 +171,8 @@ func (n *Node) FinishPersist(messages []*raftpb.Message) {
 			switch {
 			case response.GetType() == raftpb.MsgVoteResp && !response.GetReject():
 				n.election.heldVotes = append(n.election.heldVotes, response)
+			case response.GetTo() == n.identity.RaftId && response.GetType() == raftpb.MsgAppResp:
+				n.receiveAcknowledgement(response, n.getDiskTrust())
 			case response.GetTo() == n.identity.RaftId:
 				n.stepRaft(response)
 			case !n.isRepeatedAcknowledgement(response):
@@ -186,6 +193,8 @@ func (n *Node) startApply(message *raftpb.Message) {
 			committed.Configuration = n.applyConfigurationChange(entry)
 		} else if data := getEntryData(entry, entryKindAdmission); data != nil {
 			n.applyAdmission(entry.GetIndex(), data)
+		} else if getEntryData(entry, entryKindFloor) != nil {
+			committed.Configuration = n.recordColdStart(entry)
 		}
 		if n.stopReason != nil {
 			return
@@ -202,7 +211,7 @@ func (n *Node) recordDelivery(position logPosition) {
 	n.progress.deliveredIndex = position.index
 	n.maybeFinishRecovery(position)
 	if n.leadership != nil && !n.leadership.hasCommitted && position.term == n.progress.term {
-		n.leadership.hasCommitted = true
+		n.leadership.hasCommitted, n.leadership.firstCommit = true, nil
 		n.leadership.times.FirstCommit = n.now
 	}
 }

@@ -1,16 +1,23 @@
 package consensus
 
 import (
+	"time"
+
 	"github.com/rookline/lockcell/internal/wire"
 )
 
-// recovery is the state of admission. A replica cannot tell whether its disk was rolled back, so
-// after every start it may have forgotten votes and acknowledged entries. It stays out of consensus
+// recovery is the state of admission. A replica whose disk was rolled back has forgotten votes and
+// acknowledged entries, and cannot always tell. After every start it therefore stays out of consensus
 // until an entry that was proposed after its start commits without it: that entry follows everything
 // it ever acknowledged, and outdates every candidate for which it ever voted. It votes once it
 // holds that entry. The one exception is a cold start; see electorate.
 type recovery struct {
 	phase wire.Phase
+	// diskTrust applies until the replica has caught up.
+	diskTrust wire.DiskTrust
+	// absentVoterDeadline ends the wait for voters that have not answered this start.
+	absentVoterDeadline       time.Duration
+	hasLoggedConfirmationNeed bool
 	// target is what must be delivered to catch up: the admission entry's index, or any entry of the
 	// term of a cold start.
 	target logPosition
@@ -37,12 +44,17 @@ func (n *Node) IsCaughtUp() bool { return n.recovery.phase == wire.Phase_PHASE_C
 // IsAdmissionCommitted reports whether the cell has committed an admission entry for this start.
 func (n *Node) IsAdmissionCommitted() bool { return n.recovery.target.index != 0 }
 
-// IsRecoveryDurable reports whether the disk has caught up too, so that it need no longer be marked as a copy.
+// IsRecoveryDurable reports whether the disk has caught up too, so that the next start may trust it.
 func (n *Node) IsRecoveryDurable() bool {
 	return n.IsCaughtUp() && n.progress.appliedIndex >= n.recovery.caughtUpIndex
 }
 
-func (n *Node) isCopied() bool { return n.options.Copied && !n.IsCaughtUp() }
+func (n *Node) getDiskTrust() wire.DiskTrust {
+	if n.IsCaughtUp() {
+		return wire.DiskTrust_DISK_VERIFIED
+	}
+	return n.recovery.diskTrust
+}
 
 // acceptsTerm reports whether the replica may step a message of the primary of term. The first such
 // message from the winner of a cold start admits its voters.

@@ -14,6 +14,9 @@ func (n *Node) GetStatus() *wire.ReplicaStatus {
 		Name: n.options.Name, Role: n.getRole(), Primary: n.Primary(), Term: n.progress.term,
 		CommitIndex: n.progress.commitIndex, CellId: n.CellID(), Problem: n.describeProblem(),
 	}
+	if n.NeedsConfirmation() {
+		status.AddCondition(wire.ConditionSeverity_REFUSING, "disk_unconfirmed", "%s", status.Problem)
+	}
 	for _, member := range n.directory.membership.GetMembers() {
 		entry := &wire.MemberStatus{
 			Name: member.Name, PeerAddress: member.PeerAddress, Voter: member.VoterId != 0 && member.LearnerId == 0, GatewayOnly: member.GatewayOnly,
@@ -73,9 +76,10 @@ func (n *Node) describeProblem() string {
 		return "no majority answers this primary"
 	case n.progress.last.index == 0:
 		return "the replica has no data and waits for a snapshot from a primary" + n.describePeers()
-	case !n.hasPrimary() && n.isCopied():
-		return "no primary; the data directory was copied, so the replica votes only if every voter is running " +
-			"or it is started with --confirm-copied-data" + n.describePeers()
+	case n.NeedsConfirmation():
+		return n.describeConfirmationNeed()
+	case !n.hasPrimary() && n.getDiskTrust() >= wire.DiskTrust_DISK_COPIED:
+		return "no primary; " + n.describeDisk() + n.describePeers()
 	case n.recovery.phase == wire.Phase_PHASE_RECOVERING:
 		return "no primary has admitted the replica since it started" + n.describePeers()
 	case !n.hasPrimary():

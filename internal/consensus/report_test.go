@@ -18,7 +18,7 @@ func TestReplacementIsNotReadyInJointConfiguration(t *testing.T) {
 			recovery:      recovery{phase: wire.Phase_PHASE_CAUGHT_UP},
 			progress:      logProgress{last: logPosition{term: 1, index: 1}},
 			detector:      detector{primary: new(peer)},
-			configuration: newConfiguration(nil, &raftpb.ConfState{Voters: []uint64{1, 2, 4}, VotersOutgoing: outgoing}),
+			configuration: newConfiguration(nil, &raftpb.ConfState{Voters: []uint64{1, 2, 4}, VotersOutgoing: outgoing}, nil),
 		}
 		return node.describeProblem()
 	}

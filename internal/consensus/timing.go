@@ -22,9 +22,8 @@ const (
 	baseElectionTimeout = 40 * time.Millisecond
 	maxElectionBackoff  = 5
 
-	// A cold start waits this long for absent voters, with more than a bare majority or with exactly one.
-	coldStartWait             = 500 * time.Millisecond
-	coldStartBareMajorityWait = 2 * time.Second
+	// absentVoterTimeout is how long a voter must be silent before an unverified replica votes without its log.
+	absentVoterTimeout = 2 * time.Second
 
 	// A primary resigns after these times without progress. Slow disks and links extend them.
 	minQuorumTimeout   = 500 * time.Millisecond

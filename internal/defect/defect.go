@@ -14,6 +14,8 @@ const (
 	VoteDuringLease           Name = "vote-during-lease"
 	VoteFromEmptyDisk         Name = "vote-from-empty-disk"
 	SkipAdmission             Name = "skip-admission"
+	ElectUnverifiedMajority   Name = "elect-unverified-majority"
+	SkipContinuityUpdate      Name = "skip-continuity-update"
 	SkipDeduplication         Name = "skip-deduplication"
 	SkipGatewayRequestID      Name = "skip-gateway-request-id"
 	ReuseSequencer            Name = "reuse-sequencer"
@@ -39,6 +41,7 @@ const (
 func ListNames() []Name {
 	return []Name{
 		AcknowledgeBeforeSync, ReadWithoutLease, ReadBeforeApply, ReadBeforeFirstCommit, VoteDuringLease,
+		ElectUnverifiedMajority, SkipContinuityUpdate,
 		VoteFromEmptyDisk, SkipAdmission, SkipDeduplication, SkipGatewayRequestID, ReuseSequencer,
 		SkipFencing, ExpireEarly, RestartLeasesAtElection, ClientDeadlineFromReceipt,
 		ForgetEarlyCancellation, CancelLaterAcquire, SkipEphemeralTransfer, ShareExclusiveLock, ShortenLockDelay,

@@ -74,6 +74,8 @@ func (s *Service) startRequest(c *client, request *wire.Request, caller *wire.Ca
 func (s *Service) submitIfAdministrator(request *wire.Request, caller *wire.Caller, done func(*wire.Response)) {
 	if request.GetInitializeCell() != nil {
 		done(wire.NewErrorResponse(wire.Code_PERMISSION_DENIED, "initializing a cell requires an operator certificate, and %q has a client certificate", caller.Principal))
+	} else if request.GetConfirmDisk() != nil { // The access rules cannot be read without a primary.
+		done(wire.NewErrorResponse(wire.Code_PERMISSION_DENIED, "confirming a disk requires an operator certificate, and %q has a client certificate", caller.Principal))
 	} else if usage := s.readUsage(caller); usage.Error != nil {
 		done(usage)
 	} else {

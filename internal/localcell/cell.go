@@ -9,6 +9,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+
+	"github.com/rookline/lockcell/internal/continuity"
 )
 
 // Config describes a local cell.
@@ -158,11 +160,11 @@ func (c *Cell) Initialize(ctx context.Context) error {
 	return WaitUntil(ctx, "initialize the cell", func() error { return c.Replicas[0].connection.InitializeCell(ctx) })
 }
 
-// Close kills every replica and releases the ports. The data directories remain.
+// Close kills every replica, removes its continuity record and releases the ports. The data directories remain.
 func (c *Cell) Close() error {
 	var err error
 	for _, replica := range c.Replicas {
-		err = errors.Join(err, replica.Kill(), replica.connection.Close())
+		err = errors.Join(err, replica.Kill(), replica.connection.Close(), continuity.RemoveFiles(continuity.DefaultDirectory, replica.DataDirectory))
 	}
 	return errors.Join(err, c.ports.Close())
 }

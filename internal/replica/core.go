@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/consensus"
+	"github.com/rookline/lockcell/internal/continuity"
 	"github.com/rookline/lockcell/internal/router"
 	"github.com/rookline/lockcell/internal/state"
 	"github.com/rookline/lockcell/internal/wire"
@@ -24,8 +25,8 @@ type Effects interface {
 // Options are the settings of one replica.
 type Options struct {
 	consensus.Options
-	// GetWallTime converts a clock reading for display.
-	GetWallTime func(now time.Duration) time.Time
+	Continuity    continuity.Store
+	Confirmations Confirmations
 }
 
 // Core is one start of a replica. It is driven like the consensus.Node that it embeds.
@@ -40,6 +41,10 @@ type Core struct {
 	incoming     incomingSnapshot
 	view         router.View
 	diskPressure diskPressure
+
+	log              *continuity.Log
+	isRecordComplete bool
+
 	// primaryLeaseClock is from the latest heartbeat.
 	primaryLeaseClock time.Duration
 	// servedAt is when this replica last saw the cell serving; 0 if it never has.
@@ -109,6 +114,7 @@ func (c *Core) Flush() {
 		c.continueAdministration()
 	}
 	c.Node.Flush()
+	c.maybeCompleteRecord()
 	if c.updateRole(); c.isServingPrimary() {
 		c.recordCommits()
 		c.answerReads()
@@ -140,7 +146,7 @@ func (c *Core) GetStatus() *wire.ReplicaStatus {
 	if status.Problem == "" && c.view.Lagging {
 		status.Problem = "the replica's state lags behind the primary's"
 	}
-	if status.Problem == "" && !c.IsRecoveryDurable() {
+	if status.Problem == "" && !c.isRecordComplete {
 		// A replica can win an election as soon as its log has caught up, and a primary's view never lags.
 		status.Problem = "the replica is applying the log from before its start"
 	}

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/consensus"
+	"github.com/rookline/lockcell/internal/continuity"
 	"github.com/rookline/lockcell/internal/defect"
 	"github.com/rookline/lockcell/internal/kv"
 	"github.com/rookline/lockcell/internal/raftlog"
@@ -34,8 +35,13 @@ func IsDataLoss(err error) bool {
 }
 
 // Open starts a replica on disk. getTime reads the clock, after the I/O.
-func Open(disk Disk, options Options, effects Effects, getTime func() time.Duration) (*Core, *state.Machine, error) {
+func Open(disk MarkedDisk, options Options, effects Effects, getTime func() time.Duration) (*Core, *state.Machine, error) {
+	log, isNew := continuity.NewLog(disk.Log(), options.Continuity), disk.Identity() == nil
 	identity, err := loadIdentity(disk, options)
+	if err != nil {
+		return nil, nil, err
+	}
+	trust, err := verifyDisk(disk, log, identity.RaftId, isNew, options)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -47,16 +53,16 @@ func Open(disk Disk, options Options, effects Effects, getTime func() time.Durat
 		return nil, nil, fmt.Errorf("apply the first entry of the cell: %w", err)
 	}
 	position := machine.Position()
-	if err := alignLog(disk.Log(), position.Index, position.Term); err != nil {
+	if err := alignLog(log, position.Index, position.Term); err != nil {
 		return nil, nil, err
 	}
-	stored := consensus.StoredState{Identity: identity, Log: disk.Log(), AppliedIndex: position.Index, Configuration: position.Metadata}
+	stored := consensus.StoredState{Identity: identity, Log: log, AppliedIndex: position.Index, Configuration: position.Metadata, DiskTrust: trust}
 	if identity.Genesis == nil {
 		if stored.StateDigest, err = state.ComputeDigest(disk.Store()); err != nil {
 			return nil, nil, fmt.Errorf("read the restored state: %w", err)
 		}
 	}
-	core := &Core{options: options, effects: effects, now: getTime()}
+	core := &Core{options: options, effects: effects, now: getTime(), log: log}
 	core.ResetState(position)
 	if core.Node, err = consensus.NewNode(options.Options, stored, nodeEffects{effects, core}, core.now); err != nil {
 		return nil, nil, err
@@ -136,7 +142,7 @@ func alignLog(log raftlog.Log, appliedIndex, appliedTerm uint64) error {
 // Persist writes messages from Effects.Persist to log, with at most one fsync unless one of them has
 // a snapshot. installSnapshot must wait for all earlier ApplyBatches, durably replace the state with
 // the one that Core.OfferSnapshot accepted, and report it to Core.ResetState and the router.
-func Persist(log raftlog.Log, messages []*raftpb.Message, installSnapshot func() error) error {
+func Persist(log *continuity.Log, messages []*raftpb.Message, installSnapshot func() error) error {
 	needsSync := false
 	for _, message := range messages {
 		var hardState *raftpb.HardState

@@ -18,6 +18,8 @@ func (s *server) Submit(request *wire.Request, caller *wire.Caller, done func(*w
 		go func() { done(newStatusResponse(s.getStatus())) }()
 	case *wire.Request_InitializeCell:
 		go func() { done(s.initializeCell(operation.InitializeCell)) }()
+	case *wire.Request_ConfirmDisk:
+		go func() { done(s.confirmDisk(operation.ConfirmDisk)) }()
 	default:
 		s.routerInbox.put(routerEvent{call: &router.Call{Request: request, Caller: caller, Done: done}})
 	}
@@ -44,6 +46,13 @@ func (s *server) getStatus() *wire.ReplicaStatus {
 	s.addDiskCondition(status)
 	status.Version = version.String()
 	return status
+}
+
+func (s *server) confirmDisk(request *wire.ConfirmDisk) *wire.Response {
+	if failure, _ := callCore(s.engine.Load(), func(core *replica.Core) *wire.Error { return core.ConfirmDisk(request) }); failure != nil {
+		return &wire.Response{Error: failure}
+	}
+	return newStatusResponse(s.getStatus()) // Without an engine there is no disk to confirm, and the status says why.
 }
 
 // initializeCell forms a cell and waits until this replica is ready in it.

@@ -10,6 +10,7 @@ import (
 	"github.com/rookline/lockcell/internal/consensus"
 	"github.com/rookline/lockcell/internal/gateway"
 	"github.com/rookline/lockcell/internal/pki"
+	"github.com/rookline/lockcell/internal/replica"
 	"github.com/rookline/lockcell/internal/storage"
 	"github.com/rookline/lockcell/internal/transport"
 	"github.com/rookline/lockcell/internal/wire"
@@ -32,8 +33,9 @@ type Config struct {
 	// Credentials are nil without TLS, which Insecure must permit off loopback.
 	Credentials *pki.Credentials
 	Insecure    bool
-	// ConfirmCopiedData lets a copied data directory count toward a cold start.
-	ConfirmCopiedData bool
+	// RuntimeDirectory is a directory on tmpfs for the continuity record.
+	RuntimeDirectory string
+	Confirmations    replica.Confirmations
 
 	// CrashNotifier, if not nil, tells the peers of this process's exit sooner than the kernel does.
 	CrashNotifier transport.CrashNotifier

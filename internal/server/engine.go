@@ -9,6 +9,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/clock"
 	"github.com/rookline/lockcell/internal/consensus"
+	"github.com/rookline/lockcell/internal/continuity"
 	"github.com/rookline/lockcell/internal/replica"
 	"github.com/rookline/lockcell/internal/router"
 	"github.com/rookline/lockcell/internal/state"
@@ -45,7 +46,7 @@ type engine struct {
 	workers sync.WaitGroup
 }
 
-func openEngine(ctx context.Context, s *server, directory *storage.Directory) (*engine, error) {
+func openEngine(ctx context.Context, s *server, directory *storage.Directory, record continuity.Store) (*engine, error) {
 	e := &engine{
 		server: s, directory: directory, coreInbox: newMailbox[func(*replica.Core)](),
 		logInbox: newMailbox[*raftpb.Message](), maintenance: make(chan maintenance, 1),
@@ -54,9 +55,9 @@ func openEngine(ctx context.Context, s *server, directory *storage.Directory) (*
 	options := replica.Options{
 		Options: consensus.Options{
 			Name: s.config.Name, Peers: s.config.Peers, Timing: s.config.Timing, Random: newRandom(), Logger: s.logger,
-			Copied: directory.IsCopied() && !s.config.ConfirmCopiedData,
+			GetWallTime: func(reading time.Duration) time.Time { return time.Now().Add(reading - clock.Now()) },
 		},
-		GetWallTime: func(reading time.Duration) time.Time { return time.Now().Add(reading - clock.Now()) },
+		Continuity: record, Confirmations: s.config.Confirmations,
 	}
 	var err error
 	if e.core, e.machine, err = replica.Open(directory, options, e, clock.Now); err != nil {

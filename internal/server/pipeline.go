@@ -39,7 +39,7 @@ func (e *engine) runLogWriter() error {
 }
 
 func (e *engine) persistMessages(messages []*raftpb.Message) error {
-	if err := replica.Persist(e.directory.Log(), messages, e.awaitInstallation); err != nil {
+	if err := replica.Persist(e.core.Log(), messages, e.awaitInstallation); err != nil {
 		return err
 	}
 	e.coreInbox.put(func(core *replica.Core) { core.FinishPersist(messages) })

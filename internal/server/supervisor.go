@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/clock"
+	"github.com/rookline/lockcell/internal/consensus"
+	"github.com/rookline/lockcell/internal/continuity"
 	"github.com/rookline/lockcell/internal/disk"
 	"github.com/rookline/lockcell/internal/replica"
 	"github.com/rookline/lockcell/internal/storage"
@@ -61,6 +63,13 @@ func (s *server) setDataAside(options storage.Options, cause error) error {
 	s.logger.Error("setting the data aside to rejoin the cell", "cause", cause)
 	s.metrics.dataLosses.Inc()
 	s.engineProblem.Store("setting the data aside: " + cause.Error())
+	if errors.Is(cause, consensus.ErrLogConflict) {
+		destination, err := storage.SetAsidePermanently(s.config.DataDirectory, options)
+		if err == nil {
+			s.logger.Error("acknowledged writes that the cell has lost are kept for `lockcell backup extract`", "data_directory", destination)
+		}
+		return err
+	}
 	if err := storage.SetAside(s.config.DataDirectory, options); err != nil {
 		return fmt.Errorf("set the data aside: %w", err)
 	}
@@ -74,10 +83,11 @@ func (s *server) runEngine(ctx context.Context, options storage.Options, onStart
 	if err != nil {
 		return err
 	}
-	current, err := openEngine(ctx, s, directory)
+	record := continuity.NewFile(s.config.RuntimeDirectory, s.config.DataDirectory, s.logger)
+	current, err := openEngine(ctx, s, directory, record)
 	if err == nil {
 		onStart()
 		err = replica.SaveAdoption(directory, current.run())
 	}
-	return errors.Join(err, directory.Close())
+	return errors.Join(err, record.Close(), directory.Close())
 }

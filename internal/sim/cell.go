@@ -70,6 +70,7 @@ func (s *simulation) isHealthy() bool {
 // waitUntil fails the check called name unless isDone becomes true within progressTimeout.
 func (s *simulation) waitUntil(name string, isDone func() bool) {
 	for deadline := s.now + progressTimeout; !isDone(); s.runFor(pollInterval) {
+		s.confirmCurrentDisks()
 		if s.now >= deadline {
 			s.failf("timeout: "+name, "waited %v%s", progressTimeout, s.describeHosts())
 		}

@@ -2,28 +2,124 @@ package sim
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/rookline/lockcell/internal/replica"
+	"github.com/rookline/lockcell/internal/wire"
 )
 
-func TestAnyMajorityServesAfterAPowerLoss(t *testing.T) {
-	for _, c := range []struct{ replicaCount, intactCount, emptyCount int }{
-		{1, 1, 0}, {2, 2, 0}, {3, 3, 0}, {3, 2, 0}, {3, 2, 1}, {5, 5, 0}, {5, 4, 0}, {5, 4, 1}, {5, 3, 0}, {5, 3, 2},
-	} {
+// restartCases are the cells in which a majority returns with its data. needsConfirmation applies after a power loss.
+var restartCases = []struct {
+	replicaCount, intactCount, emptyCount int
+	needsConfirmation                     bool
+}{
+	{1, 1, 0, false}, {2, 2, 0, false}, {3, 3, 0, false}, {3, 2, 0, true}, {3, 2, 1, true},
+	{5, 5, 0, false}, {5, 4, 0, false}, {5, 4, 1, false}, {5, 3, 0, true}, {5, 3, 2, true},
+}
+
+// startSubset shuffles the stopped hosts, starts the first intactCount, and the next emptyCount on empty disks.
+func (s *simulation) startSubset(hosts []*host, intactCount, emptyCount int) {
+	s.random.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
+	startHosts(hosts[:intactCount]...)
+	for _, h := range hosts[intactCount:][:emptyCount] {
+		h.restartOnEmptyDisk()
+	}
+}
+
+func killHosts(hosts ...*host) {
+	for _, h := range hosts {
+		h.kill()
+	}
+}
+
+func (s *simulation) requireService(gateway *host) {
+	s.requireSuccess(s.sendOnce(gateway, newGetRequest(filePaths[0])))
+	s.writeFile(gateway)
+}
+
+// confirmDisks requires that the cell waits for a confirmation of each of hosts, and gives it.
+func (s *simulation) confirmDisks(hosts ...*host) {
+	s.runFor(5 * time.Second)
+	for _, h := range hosts {
+		s.requireTrue(strings.Contains(h.getEngine().core.GetStatus().Problem, "lockcell confirm-disks"), "the status names the command")
+		h.postToCore(func(core *replica.Core) {
+			s.requireTrue(core.ConfirmDisk(&wire.ConfirmDisk{}) == nil, "the confirmation is accepted")
+		})
+	}
+}
+
+func TestAnyMajorityServesAfterProcessCrashes(t *testing.T) {
+	for _, c := range restartCases {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			runScript(t, newSettings(c.replicaCount), func(s *simulation, hosts []*host) {
+				s.writeFile(hosts[0])
+				killHosts(hosts...)
+				s.startSubset(hosts, c.intactCount, c.emptyCount)
+				s.requireService(hosts[0])
+				s.requireTrue(s.result.Coverage[stateCountersRaised] == 0, "verified disks continue the counters")
+			})
+		})
+	}
+}
+
+func TestAnyMajorityServesAfterAPowerLossOnceItsDisksAreTrusted(t *testing.T) {
+	for _, c := range restartCases {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			runScript(t, newSettings(c.replicaCount), func(s *simulation, hosts []*host) {
 				s.writeFile(hosts[0])
 				cutPowerOfHosts(hosts...)
-				s.random.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
-				startHosts(hosts[:c.intactCount]...)
-				for _, h := range hosts[c.intactCount:][:c.emptyCount] {
-					h.restartOnEmptyDisk()
+				s.startSubset(hosts, c.intactCount, c.emptyCount)
+				if c.needsConfirmation {
+					s.confirmDisks(hosts[:c.intactCount]...)
 				}
-				s.requireSuccess(s.sendOnce(hosts[0], newGetRequest(filePaths[0])))
-				s.writeFile(hosts[0])
+				s.requireService(hosts[0])
+				s.requireTrue(s.result.Coverage[stateCountersRaised] > 0, "the counters are raised")
 			})
 		})
 	}
+}
+
+func TestDiskStaysUnverifiedUntilItHasCaughtUp(t *testing.T) {
+	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+		restartTwo := func() {
+			killHosts(hosts...)
+			startHosts(hosts[:2]...)
+		}
+		s.writeFile(hosts[0])
+		cutPowerOfHosts(hosts...)
+		for range 2 {
+			restartTwo()
+			s.runFor(5 * time.Second)
+			s.requireTrue(s.findPrimary() == nil, "two unverified disks elect no primary")
+		}
+		hosts[2].start()
+		s.waitUntilHealthy()
+		restartTwo()
+		s.requireService(hosts[0])
+	})
+}
+
+// The winner's first append holds only the empty entry of its term. If that committed, its voters would be
+// verified, and their next primary would not raise the counters.
+func TestCountersAreRaisedAlthoughTheFirstPrimaryCrashes(t *testing.T) {
+	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+		cutPowerOfHosts(hosts...)
+		deliverPayloads := s.dropMessages(func(message *wire.PeerMessage) bool {
+			return slices.ContainsFunc(message.GetRaft().GetEntries(), func(entry *wire.RaftEntry) bool { return len(entry.Data) > 0 })
+		}, nil)
+		startHosts(hosts...)
+		s.stopAtNextTransition("became primary")
+		s.runFor(time.Second)
+		first := s.findPrimary()
+		first.cutPower()
+		deliverPayloads()
+		s.confirmDisks(slices.DeleteFunc(hosts, func(h *host) bool { return h == first })...)
+		s.runFor(time.Second)
+		s.requireTrue(s.result.Coverage[stateCountersRaised] > 0, "the counters are raised")
+	})
 }
 
 func TestInitializationSurvivesAPowerLossAtEachWrite(t *testing.T) {

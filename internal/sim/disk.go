@@ -17,8 +17,8 @@ type disk struct {
 	identity []byte
 	log      *raftlog.MemoryLog
 	store    *kv.MemoryStore
-	// isCopied is what storage.Directory.IsCopied would report.
-	isCopied bool
+	// isCopied and isOutdated are the marks of storage.Directory.
+	isCopied, isOutdated bool
 	// isRolledBack is the truth, which the replica cannot read. It lasts until the replica has caught up.
 	isRolledBack bool
 	// committedAtRollback is the last committed index at the time of the rollback.
@@ -37,6 +37,13 @@ func newDisk() *disk { return &disk{log: raftlog.NewMemoryLog(), store: kv.NewMe
 func (d *disk) Identity() []byte { return d.identity }
 func (d *disk) Store() kv.Store  { return d.store }
 func (d *disk) Log() raftlog.Log { return failingLog{d.log, d} }
+
+func (d *disk) IsCopied() bool   { return d.isCopied }
+func (d *disk) IsOutdated() bool { return d.isOutdated }
+
+func (d *disk) MarkOutdated() error {
+	return d.write(func() error { d.isCopied, d.isOutdated = true, true; return nil })
+}
 
 func (d *disk) SaveIdentity(identity []byte) error {
 	return d.write(func() error { d.identity = identity; return nil })

@@ -49,7 +49,15 @@ func (in *injector) rollBackDisk(target *host, isCopied bool) bool {
 
 // restartAfterDataLoss often restarts other replicas too, since a data loss is hardest to survive in a cold start.
 func (in *injector) restartAfterDataLoss(target *host) bool {
-	return in.cutPower(in.drawGroup(target, drawElement(in.simulation.random, 0, 0, 0.5, 1)))
+	group := in.drawGroup(target, drawElement(in.simulation.random, 0, 0, 0.5, 1))
+	if in.simulation.drawBool(0.7) {
+		return in.cutPower(group)
+	}
+	for _, h := range group { // They keep their continuity records.
+		in.killProcess(h)
+	}
+	target.start()
+	return true
 }
 
 func (in *injector) divergeState(target *host) bool {
@@ -67,17 +75,28 @@ func (in *injector) loseDataInBareMajority(target *host) bool {
 	others := slices.DeleteFunc(s.listMembers(), func(h *host) bool { return h == target })
 	s.random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	in.saveDiskImage(target)
+	image := target.disk.cloneDurable()
 	heal := s.network.addRule(newPartition(others[:len(others)/2]...))
 	in.repairs = append(in.repairs, heal)
 	s.schedule(&in.tasks, s.drawSkewedDuration(time.Second, 4), func() {
 		heal()
 		holders := slices.DeleteFunc(others[len(others)/2:], func(*host) bool { return s.drawBool(0.25) })
 		in.scheduleRepairAfter(s.drawDuration(0, maxFaultDuration), s.network.addRule(newPartition(holders...)))
-		if s.drawBool(0.5) {
+		switch choice := s.random.IntN(3); {
+		case choice == 0:
 			in.eraseDisk(target)
-		} else {
+		case choice == 1:
 			in.rollBackDisk(target, s.drawBool(0.3))
+		case s.canRollBack(target, image): // A reverted machine, while the holders stay absent.
+			in.scheduleRepairAfter(maxFaultDuration, s.network.addRule(newPartition(holders...)))
+			target.restartOnImage(image, false)
 		}
 	})
 	return true
+}
+
+func (h *host) restartOnImage(image *disk, isCopied bool) {
+	h.cutPower()
+	h.rollBack(image, isCopied)
+	h.start()
 }

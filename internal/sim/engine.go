@@ -50,11 +50,12 @@ func openEngine(p *process) (*engine, error) {
 	e := &engine{simulation: s, host: h, process: p, disk: h.disk, tasks: taskGroup{parent: &p.tasks}, contacts: newContacts(h.readClock())}
 	options := replica.Options{
 		Options: consensus.Options{
-			Name: h.name, Peers: h.peers, Timing: h.timing, Copied: h.disk.isCopied,
+			Name: h.name, Peers: h.peers, Timing: h.timing,
 			Random: rand.New(rand.NewPCG(s.random.Uint64(), s.random.Uint64())), Logger: slog.New(transitionHandler{h}),
+			// Each machine has another wall clock, which steps at every boot.
+			GetWallTime: func(reading time.Duration) time.Time { return time.Unix(0, int64(reading)) },
 		},
-		// Each machine has another wall clock, which steps at every boot.
-		GetWallTime: func(reading time.Duration) time.Time { return time.Unix(0, int64(reading)) },
+		Continuity: &h.continuity,
 	}
 	h.disk.lastIndexAtStart, h.disk.cachesWholeLog = h.disk.log.LastIndex(), s.cachesWholeLog
 	var err error
@@ -141,7 +142,7 @@ func (e *engine) maintainDisk() {
 		s.requireNoError(replica.TruncateLog(e.disk, limits, retention))
 		if isRecoveryDurable && e.disk.isCopied {
 			s.checkCopiedDiskIsCurrent(e)
-			e.disk.isCopied = false
+			e.disk.isCopied, e.disk.isOutdated = false, false
 		}
 	})
 }
@@ -166,7 +167,7 @@ func (e *engine) wakeLogWriter() {
 	e.scheduleIO(&e.host.logWriter, latency, func() {
 		messages := e.logInbox
 		e.logInbox = nil
-		if err := replica.Persist(e.disk.Log(), messages, e.installSnapshot); err != nil {
+		if err := replica.Persist(e.core.Log(), messages, e.installSnapshot); err != nil {
 			e.process.stopEngine(err)
 			return
 		}

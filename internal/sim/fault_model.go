@@ -11,7 +11,7 @@ import (
 )
 
 // minUnreachableTime is how long a voter must have been silent for a cold start to proceed without it.
-const minUnreachableTime = 500 * time.Millisecond
+const minUnreachableTime = 2 * time.Second
 
 const outsideFaultModelPrefix = "ended outside the fault model: "
 
@@ -53,17 +53,19 @@ func (c *contacts) isReachable(peer *host) bool {
 }
 
 // classifyVote is called when e decides to vote. The vote of a replica that cannot detect its rollback
-// exceeds the fault model if a majority of the voters has lost data or is unreachable from it.
+// exceeds the fault model if another disk is rolled back too, and a majority of the voters has lost data or is
+// unreachable from it.
 func (s *simulation) classifyVote(e *engine) {
 	if !e.disk.isRolledBack || e.core.IsCaughtUp() {
 		return
 	}
 	s.countState("voted in a cold start on a rolled-back disk")
 	isFaulty := func(h *host) bool { return h.hasLostData || !e.contacts.isReachable(h) }
-	if !e.disk.isCopied && slices.ContainsFunc(s.log.getRecentMemberships(), func(membership *wire.Membership) bool {
+	isSecondRollback := func(h *host) bool { return h != e.host && h.disk.isRolledBack && !h.disk.isCopied }
+	if !e.disk.isCopied && slices.ContainsFunc(s.hosts, isSecondRollback) && slices.ContainsFunc(s.log.getRecentMemberships(), func(membership *wire.Membership) bool {
 		return s.isMajority(membership, isFaulty)
 	}) {
-		s.endOutsideFaultModel("undetectable rollback with a faulty majority")
+		s.endOutsideFaultModel("two undetectable rollbacks with an absent voter")
 	}
 }
 

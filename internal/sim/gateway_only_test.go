@@ -24,7 +24,7 @@ func TestGatewayOnlyMembersAreNoPartOfAQuorum(t *testing.T) {
 		gateways := s.addGatewayOnlyMembers(3)
 		s.writeFile(gateways[0])
 
-		cutPowerOfHosts(voters[1], voters[2])
+		killHosts(voters[1], voters[2])
 		s.runFor(time.Second)
 		read := s.sendOnce(gateways[0], newGetRequest(filePaths[0]))
 		s.waitForOutcome(read)
@@ -36,17 +36,19 @@ func TestGatewayOnlyMembersAreNoPartOfAQuorum(t *testing.T) {
 	})
 }
 
-// A voter that disappears during a cold start restarts the wait for absent voters.
 func TestRestartingGatewayOnlyMemberDoesNotDelayAColdStart(t *testing.T) {
-	runScript(t, newSettings(3), func(s *simulation, voters []*host) {
-		gateway := s.addGatewayOnlyMembers(1)[0]
-		cutPowerOfHosts(s.hosts...)
-		startHosts(voters[0], voters[1], gateway)
-		s.runFor(1200 * time.Millisecond)
-		gateway.cutPower()
-		s.runFor(1500 * time.Millisecond)
-		s.requireTrue(s.findPrimary() != nil, "a bare majority has a primary after one wait of 2 s")
-	})
+	for voterCount, timeout := range map[int]time.Duration{4: 2700 * time.Millisecond, 5: time.Second} {
+		runScript(t, newSettings(5), func(s *simulation, voters []*host) {
+			restarting := s.addGatewayOnlyMembers(2)[0]
+			cutPowerOfHosts(s.hosts...)
+			startHosts(voters[:voterCount]...)
+			restarting.start()
+			s.runFor(timeout / 2)
+			restarting.cutPower()
+			s.runFor(timeout / 2)
+			s.requireTrue(s.findPrimary() != nil, "the voters wait only for an absent voter, and only for 2 s")
+		})
+	}
 }
 
 func TestGatewayOnlyMemberNeverBecomesAVoter(t *testing.T) {

@@ -17,10 +17,11 @@ type host struct {
 	simulation *simulation
 	name       string
 	// peers is the replica's --peers flag.
-	peers  map[string]string
-	timing consensus.Timing
-	clock  driftingClock
-	disk   *disk
+	peers      map[string]string
+	timing     consensus.Timing
+	clock      driftingClock
+	disk       *disk
+	continuity continuityStore
 	// process is nil while the replica is not running.
 	process *process
 
@@ -88,8 +89,10 @@ func (h *host) kill() {
 	}
 }
 
-// cutPower ends the process without notice, drops every unsynced write and resets the clock.
+// cutPower ends the process without notice, drops every unsynced write and the continuity record, and
+// resets the clock.
 func (h *host) cutPower() {
+	h.continuity = continuityStore{}
 	if h.process != nil {
 		h.endProcess()
 		h.clock = h.simulation.bootClock()

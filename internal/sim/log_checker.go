@@ -16,7 +16,10 @@ import (
 // referenceNonce replaces every gateway's nonce, so that the reference machine returns all results.
 const referenceNonce = 1
 
-const stateLeasesExtended = "extended the session leases"
+const (
+	stateLeasesExtended = "extended the session leases"
+	stateCountersRaised = "raised the counters in a cold start"
+)
 
 // committedEntry is an entry as the first replica delivered it.
 type committedEntry struct {
@@ -186,7 +189,9 @@ func (c *logChecker) appendEntry(committed consensus.CommittedEntry, deliveryTer
 	if entry.Body.GetExtendLeases() {
 		s.countState(stateLeasesExtended)
 	}
-	if committed.Configuration != nil {
+	if entry.Body.GetColdStartFloor() != 0 {
+		s.countState(stateCountersRaised)
+	} else if committed.Configuration != nil {
 		c.appendMembership(committed.Configuration)
 	}
 	s.model.applyEntry(entry.Body, commands, &output)

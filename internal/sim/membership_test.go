@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,17 +13,24 @@ import (
 
 // The outgoing voters lack the primary and the replaced voter, so the election needs the replica that missed the change.
 func TestVoterThatMissedAJointChangeVotes(t *testing.T) {
-	runScript(t, newSettings(5), func(s *simulation, hosts []*host) {
-		primary, outdated, replaced := hosts[0], hosts[1], hosts[2]
-		outdated.cutPower()
-		replaced.restartOnEmptyDisk()
-		s.stopAtNextTransition("promoting a learner")
-		s.runFor(2 * pollInterval)
-		s.requireTrue(s.log.isJoint, "the configuration is joint")
-		primary.cutPower()
-		outdated.start()
-		s.writeFile(hosts[3])
-	})
+	for _, hasRebooted := range []bool{false, true} {
+		runScript(t, newSettings(5), func(s *simulation, hosts []*host) {
+			primary, outdated, replaced := hosts[0], hosts[1], hosts[2]
+			outdated.kill()
+			replaced.restartOnEmptyDisk()
+			s.stopAtNextTransition("promoting a learner")
+			s.runFor(2 * pollInterval)
+			s.requireTrue(s.log.isJoint, "the configuration is joint")
+			primary.cutPower()
+			if hasRebooted {
+				outdated.cutPower()
+				outdated.start()
+				s.confirmDisks(outdated)
+			}
+			outdated.start()
+			s.writeFile(hosts[3])
+		})
+	}
 }
 
 func TestAdmittedReplicaRejoinsAfterItsLearnerIsRemoved(t *testing.T) {
@@ -46,6 +54,7 @@ func TestIdleCellRemembersThatAChangeCommitted(t *testing.T) {
 		s.runFor(3 * time.Second)
 		cutPowerOfHosts(hosts...)
 		startHosts(hosts[1:]...)
+		s.confirmDisks(hosts[1:]...)
 		s.writeFile(hosts[1])
 	})
 }
@@ -109,7 +118,16 @@ func TestLastVoterLearnsFromTheRemovedOneThatTheChangeCommitted(t *testing.T) {
 		remaining.start()
 		s.stopWhen("the configuration is joint", func() bool { return s.log.isJoint })
 
-		lastIndex := removed.disk.log.LastIndex()
+		var lastIndex uint64 // precedes the final configuration
+		s.holdNextMessage(func(m *wire.PeerMessage) bool {
+			return slices.ContainsFunc(m.Raft.GetEntries(), func(entry *wire.RaftEntry) bool {
+				isFinal := raftpb.EntryType(entry.Type) == raftpb.EntryConfChangeV2 && entry.Index > s.log.configurationIndex
+				if isFinal {
+					lastIndex = entry.Index - 1
+				}
+				return isFinal
+			})
+		}, removed)()
 		releaseAcknowledgement := s.holdMessages(func(m *wire.PeerMessage) bool { return m.Raft.GetIndex() > lastIndex }, remaining)
 		s.stopWhen("both logs hold the final configuration", func() bool { return remaining.disk.log.LastIndex() > lastIndex })
 		s.dropMessages(isAnyMessage, removed)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/clientcore"
 	"github.com/rookline/lockcell/internal/replica"
+	"github.com/rookline/lockcell/internal/wire"
 )
 
 // c votes for e and forgets it. If a heartbeat round admitted c, then a would commit on a, b and c,
@@ -117,7 +118,7 @@ func TestRecoveringReplicaLeavesTheElectionToACaughtUpMajority(t *testing.T) {
 	})
 }
 
-// b votes for a, both forget it, and a campaigns for the same term again while b votes for d.
+// b votes for a, both forget it, and a campaigns for the same term again.
 func TestDelayedVoteDoesNotCountForALaterStart(t *testing.T) {
 	runScript(t, newSettings(5), func(s *simulation, hosts []*host) {
 		e, a, b, c, d := hosts[0], hosts[1], hosts[2], hosts[3], hosts[4]
@@ -136,16 +137,13 @@ func TestDelayedVoteDoesNotCountForALaterStart(t *testing.T) {
 		b.restartOnImage(imageOfB, false)
 		s.runFor(100 * time.Millisecond)
 		allowCandidates()
-		s.restrictCandidates(a, d)
-		releasePreVotes := s.holdMessages(selectRaftTypes(raftpb.MsgPreVoteResp), nil)
-		s.runFor(10 * time.Second)
-		s.network.addRule(newPartition(a, c))
-		releasePreVotes()
-		s.runFor(2 * pollInterval)
+		s.restrictCandidates(a)
+		s.dropMessages(selectRaftTypes(raftpb.MsgVote), a, b, e)
+		hasVoted := func(h *host) bool { return h.disk.log.HardState().GetVote() == a.disk.getRaftID() }
+		s.stopWhen("a, c and d vote for a", func() bool { return hasVoted(a) && hasVoted(c) && hasVoted(d) })
 		releaseVote()
 		s.runFor(pollInterval)
-		s.requireTrue(d.isPrimary() && d.getEngine().core.Term() == term && c.disk.log.HardState().GetVote() == a.disk.getRaftID(),
-			"d wins the term in which c votes for a")
+		s.requireTrue(!a.isPrimary() && a.getEngine().core.Term() == term, "the forgotten vote completes no quorum of its term")
 	})
 }
 
@@ -163,25 +161,29 @@ func TestColdStartRespectsTheLogOfAVoterThatHasAPrimary(t *testing.T) {
 	})
 }
 
-// c votes for a and forgets it. It hears from every voter, but b does not know the term of a.
+// c votes for a and forgets it. It hears from every voter, but no other knows the term of a.
 func TestColdStartRefusesATermThatAPeerHadBefore(t *testing.T) {
-	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
-		b, a, c := hosts[0], hosts[1], hosts[2]
-		image := c.disk.cloneDurable()
-		s.dropMessages(isAnyMessage, a, b)
-		s.dropMessages(isAnyMessage, b, a)
+	runScript(t, newSettings(5), func(s *simulation, hosts []*host) {
+		b, a, c, d, e := hosts[0], hosts[1], hosts[2], hosts[3], hosts[4]
+		image, term := c.disk.cloneDurable(), b.getEngine().core.Term()+1
+		s.dropMessages(func(m *wire.PeerMessage) bool { return !hasRaftType(m, raftpb.MsgPreVote) }, a, b, d, e)
+		s.dropMessages(func(m *wire.PeerMessage) bool { return m.Status.GetTerm() >= term }, c, b, d, e)
+		s.dropMessages(selectRaftTypes(raftpb.MsgVote), b, a, d, e)
 		s.restrictCandidates(a, b)
 		allowB := s.restrictCandidates(a)
 		b.resign()
-		releaseVote := s.holdNextMessage(selectRaftTypes(raftpb.MsgVoteResp), c)
+		s.holdNextMessage(selectRaftTypes(raftpb.MsgVoteResp), c)
+		s.restrictCandidates(b)
 		c.restartOnImage(image, false)
-		c.postToCore((*replica.Core).Retire) // Its own campaign would tell b the term.
-		s.runFor(pollInterval)
-		s.dropMessages(isAnyMessage, c, a)
+		c.postToCore((*replica.Core).Retire) // Its own campaign would raise its term.
+		s.runFor(time.Second)
+		s.requireTrue(b.getEngine().core.Term() < term && c.getEngine().core.Term() < term, "b and c are in an earlier term than a")
 		allowB()
-		s.stopWhen("b wins", b.isPrimary)
-		releaseVote()
-		s.stopWhen("a wins an earlier term", a.isPrimary)
+		s.stopWhen("c votes for b", func() bool {
+			state := c.disk.log.HardState()
+			return state.GetTerm() >= term && state.GetVote() == b.disk.getRaftID()
+		})
+		s.requireTrue(c.disk.log.HardState().GetTerm() > term, "c votes only in a later term")
 	})
 }
 

@@ -32,6 +32,7 @@ func RunSeed(seed uint64, trace io.Writer) Result {
 		s.startInjector(workloads)
 		s.runFor(s.drawSkewedDuration(16*time.Second, 3))
 		s.stopInjector()
+		s.hasOperator = true
 		s.checkRecovery()
 		if s.drawBool(0.2) {
 			s.checkSessionLiveness()

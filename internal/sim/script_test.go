@@ -129,12 +129,6 @@ func cutPowerOfHosts(hosts ...*host) {
 	}
 }
 
-func (h *host) restartOnImage(image *disk, isCopied bool) {
-	h.cutPower()
-	h.rollBack(image, isCopied)
-	h.start()
-}
-
 func (h *host) restartOnEmptyDisk() {
 	h.cutPower()
 	h.replaceDisk(newDisk())

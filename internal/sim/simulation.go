@@ -76,6 +76,8 @@ type simulation struct {
 	injector *injector
 	// removalTargets are the hosts that an operator has asked to remove.
 	removalTargets []*host
+	// hasOperator enables confirmCurrentDisks.
+	hasOperator bool
 
 	result Result
 	trace  io.Writer

@@ -185,12 +185,20 @@ func (d *Directory) SaveIdentity(identity []byte) error {
 // ClearCopied.
 func (d *Directory) IsCopied() bool { return d.metadata.Load().IsCopied }
 
-// ClearCopied durably resets IsCopied.
+// IsOutdated reports whether MarkOutdated was called since the last ClearCopied.
+func (d *Directory) IsOutdated() bool { return d.metadata.Load().IsOutdated }
+
+// MarkOutdated durably records that the data is an old copy. It sets IsCopied too.
+func (d *Directory) MarkOutdated() error {
+	return d.updateMetadata(func(next *metadata) { next.IsCopied, next.IsOutdated = true, true })
+}
+
+// ClearCopied durably resets IsCopied and IsOutdated.
 func (d *Directory) ClearCopied() error {
 	if !d.IsCopied() {
 		return nil
 	}
-	return d.updateMetadata(func(next *metadata) { next.IsCopied = false })
+	return d.updateMetadata(func(next *metadata) { next.IsCopied, next.IsOutdated = false, false })
 }
 
 // Store returns the current state. Snapshot.Install replaces it. Its DurableIndex is 0 until a batch

@@ -27,10 +27,12 @@ type metadata struct {
 	// StateName is the subdirectory that holds the current state.
 	StateName string `json:"state"`
 	Identity  []byte `json:"identity,omitempty"`
-	// File identifies the metadata file itself. Every Open writes a new file, so even an old copy
-	// that is written over the existing files disagrees with it.
+	// File identifies the metadata file itself. Every Open writes a new file, so a copy from before
+	// the latest Open disagrees with it even if it is written over the existing files.
 	File     fileIdentity `json:"file"`
 	IsCopied bool         `json:"copied,omitempty"`
+	// IsOutdated implies IsCopied.
+	IsOutdated bool `json:"outdated,omitempty"`
 }
 
 // fileIdentity is what a copy of a file cannot preserve. It omits the device number, which can change

@@ -28,7 +28,7 @@ func (r *Request) Class() Class {
 		return ClassOpenRead
 	case *Request_Ping, *Request_CancelCall, *Request_BatchBoundary, *Request_GetStatus:
 		return ClassLocal
-	case *Request_InitializeCell, *Request_Administer, *Request_SaveBackup:
+	case *Request_InitializeCell, *Request_Administer, *Request_SaveBackup, *Request_ConfirmDisk:
 		return ClassAdministration
 	default:
 		return ClassUnknown

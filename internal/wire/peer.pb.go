@@ -982,9 +982,7 @@ type PeerStatus struct {
 	LastIndex    uint64 `protobuf:"varint,8,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	LastTerm     uint64 `protobuf:"varint,9,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	// The sender has a log, a working disk and no primary.
-	Electing bool `protobuf:"varint,10,opt,name=electing,proto3" json:"electing,omitempty"`
-	// The sender's data directory was copied or restored.
-	Copied    bool      `protobuf:"varint,11,opt,name=copied,proto3" json:"copied,omitempty"`
+	Electing  bool      `protobuf:"varint,10,opt,name=electing,proto3" json:"electing,omitempty"`
 	DiskTrust DiskTrust `protobuf:"varint,30,opt,name=disk_trust,json=diskTrust,proto3,enum=lockcell.v1.DiskTrust" json:"disk_trust,omitempty"`
 	// The sender will not campaign.
 	DeclinesCandidacy bool `protobuf:"varint,12,opt,name=declines_candidacy,json=declinesCandidacy,proto3" json:"declines_candidacy,omitempty"`
@@ -1110,13 +1108,6 @@ func (x *PeerStatus) GetLastTerm() uint64 {
 func (x *PeerStatus) GetElecting() bool {
 	if x != nil {
 		return x.Electing
-	}
-	return false
-}
-
-func (x *PeerStatus) GetCopied() bool {
-	if x != nil {
-		return x.Copied
 	}
 	return false
 }
@@ -1815,7 +1806,7 @@ const file_peer_proto_rawDesc = "" +
 	"\rexpects_reply\x18\x03 \x01(\bR\fexpectsReply\"A\n" +
 	"\rStateChecksum\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xb6\x06\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\x9e\x06\n" +
 	"\n" +
 	"PeerStatus\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1a\n" +
@@ -1831,8 +1822,7 @@ const file_peer_proto_rawDesc = "" +
 	"last_index\x18\b \x01(\x04R\tlastIndex\x12\x1b\n" +
 	"\tlast_term\x18\t \x01(\x04R\blastTerm\x12\x1a\n" +
 	"\belecting\x18\n" +
-	" \x01(\bR\belecting\x12\x16\n" +
-	"\x06copied\x18\v \x01(\bR\x06copied\x125\n" +
+	" \x01(\bR\belecting\x125\n" +
 	"\n" +
 	"disk_trust\x18\x1e \x01(\x0e2\x16.lockcell.v1.DiskTrustR\tdiskTrust\x12-\n" +
 	"\x12declines_candidacy\x18\f \x01(\bR\x11declinesCandidacy\x12\x18\n" +

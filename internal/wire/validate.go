@@ -146,6 +146,9 @@ func validateControl(r *Request) *Error {
 	if o := r.GetAdminister(); o != nil {
 		return o.validate()
 	}
+	if o := r.GetConfirmDisk(); o != nil {
+		return rejectUnknownFields("confirm_disk", o.unknownFields)
+	}
 	if o := r.GetSaveBackup(); o != nil {
 		return rejectUnknownFields("save_backup", o.unknownFields)
 	}

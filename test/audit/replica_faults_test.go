@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/celltest"
+	"github.com/rookline/lockcell/internal/continuity"
 	"github.com/rookline/lockcell/internal/localcell"
 )
 
@@ -267,7 +268,7 @@ func (f *faultInjector) formStaleMajority(all replicas) {
 		f.network.resetConnections(all[2].Name)
 		f.network.setTwoWayDelay(getNames(all[2:3]), getNames(all[3:]), 0)
 	})
-	// A cold start with a bare majority waits for 2 s.
+	// A cold start waits 2 s for absent voters.
 	time.Sleep(3*time.Second + f.faultDuration/2)
 }
 
@@ -290,6 +291,7 @@ func (f *faultInjector) saveDisks(selected replicas, keepFileIdentity bool) {
 }
 
 func (f *faultInjector) restoreDisk(replica *localcell.Replica) {
+	require.NoError(f.t, continuity.RemoveFiles(continuity.DefaultDirectory, replica.DataDirectory)) // The machine has rebooted.
 	require.NoError(f.t, os.RemoveAll(replica.DataDirectory))
 	require.NoError(f.t, os.Rename(getSavedDirectory(replica), replica.DataDirectory))
 }

@@ -53,6 +53,12 @@ func startOnData(t *testing.T, create func(dataDirectory string)) *celltest.Cell
 
 func unpackDataDirectory(t *testing.T, releaseDirectory, dataDirectory string) {
 	t.Helper()
+	unpackArchive(t, releaseDirectory, dataDirectory)
+	markVerified(t, dataDirectory)
+}
+
+func unpackArchive(t *testing.T, releaseDirectory, dataDirectory string) {
+	t.Helper()
 	archive, err := zip.OpenReader(filepath.Join(releaseDirectory, directoryArchiveName))
 	require.NoError(t, err)
 	defer archive.Close()

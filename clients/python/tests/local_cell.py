@@ -7,6 +7,7 @@ import signal
 import socket
 import ssl
 import subprocess
+import tempfile
 import time
 from collections.abc import Callable, Iterator
 from http.client import HTTPConnection
@@ -61,6 +62,7 @@ class LocalCell:
 
     def __init__(self, binary: str, directory: Path, resources: contextlib.ExitStack, uses_tls: bool) -> None:
         self._binary, self._directory, self.resources = binary, directory, resources
+        runtime_directory = resources.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))
         self.replicas = [Replica(name, resources) for name in ("r1", "r2", "r3")]
         self.http_addresses = [replica.http_address for replica in self.replicas]
         self._client_flags = ["--endpoints=" + ",".join(replica.client_address for replica in self.replicas)]
@@ -74,6 +76,7 @@ class LocalCell:
                 "serve",
                 f"--name={replica.name}",
                 f"--data-dir={directory / replica.name}",
+                f"--runtime-dir={runtime_directory}",
                 f"--peers={peers}",
                 f"--listen-client={replica.client_address}",
                 f"--listen-http={replica.http_address}",

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/rookline/lockcell/internal/continuity"
 	"github.com/rookline/lockcell/internal/drill/script"
 )
 
@@ -33,7 +34,9 @@ func (r *replica) changeDisk(disk script.Disk, seed uint64) error {
 	case script.DiskOld:
 		return replaceDirectory(r.getDataDirectory(), r.getSavedDirectory())
 	case script.DiskRollback:
-		return rollBackDirectory(r.getDataDirectory(), r.getSavedDirectory())
+		// A reverted machine has rebooted.
+		return errors.Join(continuity.RemoveFiles(continuity.DefaultDirectory, r.getDataDirectory()),
+			rollBackDirectory(r.getDataDirectory(), r.getSavedDirectory()))
 	case script.DiskCorrupt:
 		return corruptDirectory(r.getDataDirectory(), rand.New(rand.NewPCG(seed, 0)))
 	}

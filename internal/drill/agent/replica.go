@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/rookline/lockcell/internal/continuity"
 	"github.com/rookline/lockcell/internal/drill/network"
 	"github.com/rookline/lockcell/internal/drill/system"
 	"github.com/rookline/lockcell/internal/localcell"
@@ -169,5 +170,5 @@ func (r *replica) close() (err error) {
 		err = errors.Join(err, r.filter.Close())
 	}
 	_ = r.admin.Close() // its connection ended with the process
-	return err
+	return errors.Join(err, continuity.RemoveFiles(continuity.DefaultDirectory, r.getDataDirectory()))
 }

@@ -3,6 +3,7 @@ package servertest
 import (
 	"context"
 	"log/slog"
+	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/celltest"
 	"github.com/rookline/lockcell/internal/consensus"
+	"github.com/rookline/lockcell/internal/continuity"
 	"github.com/rookline/lockcell/internal/disk/disktest"
 	"github.com/rookline/lockcell/internal/localcell"
 	"github.com/rookline/lockcell/internal/server"
@@ -39,8 +41,11 @@ type Replica struct {
 func newReplica(t testing.TB, name string, addresses localcell.Addresses, peers map[string]string) *Replica {
 	t.Helper()
 	replica := &Replica{Connection: localcell.NewConnection(addresses.ClientAddress, nil), Disk: disktest.NewFS(), t: t, result: make(chan error, 1)}
+	runtimeDirectory, err := os.MkdirTemp(continuity.DefaultDirectory, "lockcell-test-")
+	require.NoError(t, err)
+	t.Cleanup(func() { assert.NoError(t, os.RemoveAll(runtimeDirectory)) })
 	replica.Config = server.Config{
-		Name: name, DataDirectory: "/data", Peers: peers,
+		Name: name, DataDirectory: "/data", RuntimeDirectory: runtimeDirectory, Peers: peers,
 		PeerAddress: addresses.PeerAddress, ClientAddress: addresses.ClientAddress, HTTPAddress: addresses.HTTPAddress,
 		Timing: consensus.DefaultTiming(), LogRetentionBytes: server.DefaultLogRetentionBytes,
 		Storage: storage.Options{FS: replica.Disk}, Logger: slog.New(slog.NewTextHandler(&replica.log, nil)),

@@ -96,6 +96,7 @@ func TestReplicaThatLostAWriteCompletesNoMajority(t *testing.T) {
 			commitOnFirstThree(t, cell)
 			if eraseDisk(t, third); disk == "copied" {
 				restoreDisk()
+				removeRecords(t, third)
 			}
 
 			harness.StartReplicas(t, cell.Replicas[2:]...)

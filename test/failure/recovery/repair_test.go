@@ -113,7 +113,7 @@ func TestDamagedReplicaRepairsItself(t *testing.T) {
 func TestReplicaWithAnOldDiskCatchesUpBeforeItAnswers(t *testing.T) {
 	t.Parallel()
 	// A confirmed copy behaves like a block-level snapshot, which the replica cannot detect.
-	for name, arguments := range map[string][]string{"detected": nil, "undetected": {"--confirm-copied-data"}} {
+	for name, arguments := range map[string][]string{"outdated": nil, "detected": nil, "undetected": {"--confirm-copied-data"}} {
 		t.Run(name, func(t *testing.T) {
 			cell := harness.StartProcesses(t, celltest.Options{Arguments: arguments})
 			load := harness.StartLoad(t, cell.Endpoints(), 100)
@@ -128,6 +128,9 @@ func TestReplicaWithAnOldDiskCatchesUpBeforeItAnswers(t *testing.T) {
 
 			harness.KillReplicas(t, outdated)
 			restoreDisk()
+			if name != "outdated" {
+				removeRecords(t, outdated)
+			}
 			harness.StartReplicas(t, outdated)
 			harness.RequireContent(t, user, "/file", "new")
 			requireRepair(t, cell, load, outdated)

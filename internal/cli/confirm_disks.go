@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/rookline/lockcell/internal/apijson"
+	"github.com/rookline/lockcell/internal/clock"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+const (
+	defaultConfirmationTimeout = time.Minute
+	primaryPollInterval        = 100 * time.Millisecond
+)
+
+func newConfirmDisksCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "confirm-disks",
+		Short: "Let a bare majority start the cell after a reboot",
+		Long: "Declare that no running replica's disk was restored or reverted, and wait for a primary.\n\n" +
+			"After a reboot a replica cannot verify its disk, so the cell starts only with four of five voters, or three of three.\n" +
+			"If you cannot start that many, this command lets a majority start it. If a disk is old after all, the cell loses\n" +
+			"the writes that only the absent voters have. --endpoints must list every running replica.\n" +
+			"The command has no effect on a cell that has a primary.",
+		Args: cobra.NoArgs,
+	}
+	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "also confirm a data directory that is a copy or is known to be old")
+	timeout := command.Flags().Duration("timeout", defaultConfirmationTimeout, "how long to wait for a primary")
+	return newClientCommand(command, func(i *invocation, _ []string) error {
+		if err := i.setTimeout(*timeout); err != nil {
+			return err
+		}
+		ctx, cancel := i.newRequestContext()
+		defer cancel()
+		i.timeout = defaultStatusTimeout
+		if err := confirmDisks(ctx, i, *acceptsDataLoss); err != nil {
+			return err
+		}
+		status, err := waitForPrimary(ctx, i)
+		if err != nil {
+			return err
+		}
+		return i.printResult(status, func() { i.printLine("The cell is serving. The primary is %s.", status.Primary) })
+	})
+}
+
+// confirmDisks sends a confirmation to every endpoint that answers, unless one of them has a primary.
+func confirmDisks(ctx context.Context, i *invocation, acceptsDataLoss bool) error {
+	endpoints, err := queryEndpoints(ctx, i)
+	if err != nil {
+		return err
+	}
+	answers := getAnswers(endpoints)
+	if len(answers) == 0 {
+		return endpoints[0].err
+	}
+	if slices.ContainsFunc(answers, func(answer endpointStatus) bool { return answer.Primary != "" }) {
+		return nil
+	}
+	for _, answer := range answers {
+		request := &wire.Request{Operation: &wire.Request_ConfirmDisk{ConfirmDisk: &wire.ConfirmDisk{AcceptDataLoss: acceptsDataLoss}}}
+		if _, err := i.executeAt(ctx, answer.Endpoint, request); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// waitForPrimary returns the status of the first endpoint that is ready.
+func waitForPrimary(ctx context.Context, i *invocation) (*apijson.ReplicaStatus, error) {
+	for {
+		endpoints, err := queryEndpoints(ctx, i)
+		if err != nil {
+			return nil, err
+		}
+		for _, answer := range getAnswers(endpoints) {
+			if answer.Ready {
+				return answer.ReplicaStatus, nil
+			}
+		}
+		if clock.Sleep(ctx, primaryPollInterval) != nil {
+			return nil, addHint(convertFailure(wire.NewError(wire.Code_UNAVAILABLE, "no replica is ready yet")),
+				"Check that --endpoints lists every running replica. 'lockcell status' names each problem.")
+		}
+	}
+}

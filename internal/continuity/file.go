@@ -1,0 +1,193 @@
+package continuity
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// DefaultDirectory is a tmpfs in which every user can create files, and none can remove those of another.
+const DefaultDirectory = "/dev/shm"
+
+// filePrefix is followed by a random suffix, so that another user cannot occupy a replica's file name.
+const filePrefix = "lockcell-continuity-"
+
+// File is a Store in a mapped file on tmpfs. A running replica holds a lock on its file. If the file
+// cannot be used, File logs a warning and stores nothing.
+type File struct {
+	directory, dataDirectory string
+	logger                   *slog.Logger
+
+	file     *os.File
+	mapping  []byte
+	sequence uint64
+}
+
+// NewFile returns the store of dataDirectory in directory. It does no I/O.
+func NewFile(directory, dataDirectory string, logger *slog.Logger) *File {
+	return &File{directory: directory, dataDirectory: dataDirectory, logger: logger}
+}
+
+// Load implements Store.
+func (f *File) Load(raftID uint64) (record Record, found bool) {
+	if err := f.mapFile(raftID); err != nil {
+		// A record that this start does not update would later verify an old disk.
+		err = errors.Join(err, f.Close(), RemoveFiles(f.directory, f.dataDirectory))
+		f.logger.Warn("cannot keep a continuity record, so the disk is unverified after every restart; check --runtime-dir", "error", err)
+		return Record{}, false
+	}
+	record, f.sequence = readLatestSlot(f.mapping)
+	return record, f.sequence != 0
+}
+
+// Save implements Store.
+func (f *File) Save(record Record) {
+	if f.mapping != nil {
+		f.sequence++
+		writeSlot(f.mapping, f.sequence, record)
+	}
+}
+
+// Close unmaps and unlocks the file, which remains for the next start.
+func (f *File) Close() (err error) {
+	if f.mapping != nil {
+		err = unix.Munmap(f.mapping)
+	}
+	if f.file != nil {
+		err = errors.Join(err, f.file.Close())
+	}
+	f.file, f.mapping = nil, nil
+	return err
+}
+
+func (f *File) mapFile(raftID uint64) error {
+	var fileSystem unix.Statfs_t
+	if err := unix.Statfs(f.directory, &fileSystem); err != nil {
+		return &os.PathError{Op: "statfs", Path: f.directory, Err: err}
+	}
+	if fileSystem.Type != unix.TMPFS_MAGIC {
+		return fmt.Errorf("%s is not on tmpfs, so it could be reverted together with the data", f.directory)
+	}
+	dataDirectory, err := filepath.Abs(f.dataDirectory)
+	if err != nil {
+		return err
+	}
+	if f.file, err = openFile(f.directory, owner{raftID, dataDirectory}); err != nil {
+		return err
+	}
+	if err := unix.FcntlFlock(f.file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}); err != nil {
+		return &os.PathError{Op: "lock", Path: f.file.Name(), Err: err}
+	}
+	f.mapping, err = unix.Mmap(int(f.file.Fd()), 0, raftIDOffset, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	return os.NewSyscallError("mmap", err)
+}
+
+// openFile opens or creates the file of self. It removes the files that this start makes obsolete, and those
+// of replicas that were deleted together with their parent directory, as temporary cells are.
+func openFile(directory string, self owner) (*os.File, error) {
+	ownerByPath, err := listUnlockedFiles(directory)
+	if err != nil {
+		return nil, err
+	}
+	var ownPaths []string
+	for path, other := range ownerByPath {
+		if other == self {
+			ownPaths = append(ownPaths, path)
+		}
+	}
+	for path, other := range ownerByPath {
+		_, parentErr := os.Stat(filepath.Dir(other.dataDirectory))
+		isObsolete := other.raftID == self.raftID || other.dataDirectory == self.dataDirectory || errors.Is(parentErr, os.ErrNotExist)
+		if isObsolete && (other != self || len(ownPaths) > 1) {
+			err = errors.Join(err, os.RemoveAll(path))
+		}
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case len(ownPaths) == 1:
+		return openPrivateFile(ownPaths[0])
+	default:
+		return createFile(directory, self)
+	}
+}
+
+func createFile(directory string, self owner) (*os.File, error) {
+	file, err := os.CreateTemp(directory, filePrefix)
+	if err != nil {
+		return nil, err
+	}
+	// The write allocates the page. On a full tmpfs, a store to a sparse mapping would raise SIGBUS.
+	if _, err := file.Write(encodeEmptyFile(self)); err != nil {
+		return nil, errors.Join(err, file.Close(), os.Remove(file.Name()))
+	}
+	return file, nil
+}
+
+// RemoveFiles deletes from directory the record of the stopped replica with dataDirectory, as a reboot does.
+func RemoveFiles(directory, dataDirectory string) error {
+	dataDirectory, err := filepath.Abs(dataDirectory)
+	if err != nil {
+		return err
+	}
+	ownerByPath, err := listUnlockedFiles(directory)
+	for path, replica := range ownerByPath {
+		if replica.dataDirectory == dataDirectory {
+			err = errors.Join(err, os.RemoveAll(path))
+		}
+	}
+	return err
+}
+
+// listUnlockedFiles returns the files of this user's replicas that are not running.
+func listUnlockedFiles(directory string) (map[string]owner, error) {
+	entries, err := os.ReadDir(directory)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	ownerByPath := map[string]owner{}
+	for _, entry := range entries {
+		path := filepath.Join(directory, entry.Name())
+		if !strings.HasPrefix(entry.Name(), filePrefix) {
+			continue
+		}
+		if replica, ok := readOwnerIfUnlocked(path); ok {
+			ownerByPath[path] = replica
+		}
+	}
+	return ownerByPath, err
+}
+
+func readOwnerIfUnlocked(path string) (replica owner, ok bool) {
+	file, err := openPrivateFile(path)
+	if err != nil {
+		return owner{}, false
+	}
+	defer file.Close()
+	lock := unix.Flock_t{Type: unix.F_WRLCK}
+	if unix.FcntlFlock(file.Fd(), unix.F_GETLK, &lock) != nil || lock.Type != unix.F_UNLCK {
+		return owner{}, false
+	}
+	content, _ := io.ReadAll(io.LimitReader(file, pathOffset+unix.PathMax)) // A read of tmpfs cannot fail.
+	return decodeOwner(content)
+}
+
+// openPrivateFile refuses anything that another user may have created or written.
+func openPrivateFile(path string) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return nil, err
+	}
+	var status unix.Stat_t
+	if unix.Fstat(int(file.Fd()), &status) != nil || status.Mode&unix.S_IFMT != unix.S_IFREG ||
+		int(status.Uid) != os.Geteuid() || status.Mode&unix.S_IWOTH != 0 {
+		return nil, errors.Join(fmt.Errorf("%s is not a private file of user %d", path, os.Geteuid()), file.Close())
+	}
+	return file, nil
+}

@@ -1,0 +1,30 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/rookline/lockcell/internal/disk"
+)
+
+// conflictPrefix names a subdirectory of a data directory that lockcell never deletes.
+const conflictPrefix = "conflict-"
+
+// SetAsidePermanently moves the data of the closed directory at path into a new subdirectory, and returns
+// the path of that subdirectory, which is a data directory itself. The next Open of path finds no data.
+func SetAsidePermanently(path string, options Options) (destination string, err error) {
+	fs := options.withDefaults().FS
+	lock, err := lockDirectory(fs, path)
+	if err != nil {
+		return "", fmt.Errorf("lock data directory %s: %w", path, err)
+	}
+	defer lock.Close()
+	destination = fs.PathJoin(path, generateName(conflictPrefix))
+	if err := createDirectory(fs, destination); err != nil {
+		return "", err
+	}
+	if err := fs.Rename(fs.PathJoin(path, dataName), fs.PathJoin(destination, dataName)); err != nil {
+		return "", errors.Join(err, fs.Remove(destination))
+	}
+	return destination, errors.Join(disk.SyncDirectory(fs, destination), disk.SyncDirectory(fs, path))
+}

@@ -1,0 +1,39 @@
+package compatibility
+
+import (
+	"errors"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/continuity"
+	"github.com/rookline/lockcell/internal/storage"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+// markVerified makes an unpacked data directory look as after a process crash. Its counters then continue
+// exactly as in a transcript, whereas a cold start on an unverified disk raises them.
+func markVerified(t *testing.T, dataDirectory string) {
+	t.Helper()
+	directory, err := storage.OpenExisting(dataDirectory, storage.Options{})
+	require.NoError(t, err)
+	identity := &wire.Identity{}
+	require.NoError(t, identity.UnmarshalVT(directory.Identity()))
+	record := continuity.NewFile(continuity.DefaultDirectory, dataDirectory, slog.Default())
+	_, err = continuity.NewLog(directory.Log(), record).Verify(identity.RaftId, true, directory.MarkOutdated)
+	require.NoError(t, errors.Join(err, directory.ClearCopied(), record.Close(), directory.Close()))
+}
+
+func TestReleasedDataDirectoryServesWithoutAContinuityRecord(t *testing.T) {
+	runForEachRelease(t, func(t *testing.T, releaseDirectory string) {
+		t.Helper()
+		floor := uint64(time.Now().UnixMicro())
+		replica := startOnData(t, func(dataDirectory string) { unpackArchive(t, releaseDirectory, dataDirectory) }).WaitForPrimary()
+		response := sendRequest(t, replica, &wire.Request{Operation: &wire.Request_GetLock{GetLock: &wire.GetLock{Path: loggedRoot + "/exclusive"}}})
+		require.GreaterOrEqual(t, response.Revision, floor)
+		require.Len(t, response.GetLock().GetHolders(), 1)
+		require.Less(t, response.GetLock().Holders[0].Sequencer, floor)
+	})
+}

@@ -1,0 +1,148 @@
+package recovery_test
+
+import (
+	"errors"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/internal/celltest"
+	"github.com/rookline/lockcell/internal/continuity"
+	"github.com/rookline/lockcell/internal/localcell"
+	"github.com/rookline/lockcell/test/failure/harness"
+)
+
+// removeRecords deletes the continuity records of stopped replicas, as a reboot does.
+func removeRecords(t *testing.T, members ...*localcell.Replica) {
+	t.Helper()
+	for _, member := range members {
+		require.NoError(t, continuity.RemoveFiles(continuity.DefaultDirectory, member.DataDirectory))
+	}
+}
+
+// rolledBackCell is a stopped cell whose last write and lock grant are only on holders, a minority.
+// The replica rolledBack had acknowledged them too.
+type rolledBackCell struct {
+	*celltest.Cell
+	holders, others []*localcell.Replica
+	rolledBack      *localcell.Replica
+	sequencer       client.Sequencer
+	sessionID       client.SessionID
+}
+
+// newRolledBackCell copies the data directory of a running replica, and later copies it back in place. That
+// keeps every inode, so only the continuity record distinguishes the result from the replica's latest data.
+func newRolledBackCell(t *testing.T, replicaCount int) rolledBackCell {
+	t.Helper()
+	cell := rolledBackCell{Cell: harness.StartProcesses(t, celltest.Options{ReplicaCount: replicaCount})}
+	cell.holders, cell.others = cell.Replicas[:replicaCount/2], cell.Replicas[replicaCount/2:]
+	cell.rolledBack = cell.others[0]
+	copyInPlace := func(source, destination string) {
+		output, err := exec.CommandContext(celltest.NewContext(t), "cp", "-a", source+"/.", destination).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	}
+	copyPath := t.TempDir()
+	harness.PutFile(t, harness.NewClient(t, cell.Endpoints()...), "/file", "old")
+	harness.WaitForCurrentIndex(t, cell.Replicas)
+	require.NoError(t, cell.rolledBack.Pause())
+	copyInPlace(cell.rolledBack.DataDirectory, copyPath)
+	require.NoError(t, cell.rolledBack.Resume())
+
+	harness.KillReplicas(t, cell.others[1:]...)
+	writer := harness.NewClient(t, cell.Endpoints()...)
+	lock := harness.AcquireLock(t, writer, "/lock")
+	cell.sequencer, cell.sessionID = lock.Sequencer(), lock.Session().ID()
+	harness.PutFile(t, writer, "/file", "acknowledged")
+	writer.Abort()
+	harness.KillReplicas(t, cell.Replicas...)
+	copyInPlace(copyPath, cell.rolledBack.DataDirectory)
+	return cell
+}
+
+func TestOldDiskCompletesNoMajority(t *testing.T) {
+	t.Parallel()
+	for _, replicaCount := range []int{3, 5} {
+		for hasRebooted, expectedProblem := range map[bool]string{false: "is older than", true: "lockcell confirm-disks"} {
+			t.Run(fmt.Sprintf("%d replicas, rebooted %t", replicaCount, hasRebooted), func(t *testing.T) {
+				cell := newRolledBackCell(t, replicaCount)
+				if hasRebooted {
+					removeRecords(t, cell.rolledBack)
+				}
+				harness.StartReplicas(t, cell.others...)
+				harness.RequireUnavailable(t, cell.others...)
+				celltest.WaitForProblem(t, cell.rolledBack, expectedProblem)
+
+				harness.StartReplicas(t, cell.holders[0])
+				user := harness.NewClient(t, cell.rolledBack.ClientAddress)
+				harness.RequireContent(t, user, "/file", "acknowledged")
+				require.Greater(t, harness.AcquireLock(t, user, "/next").Sequencer(), cell.sequencer)
+				user.Abort()
+				harness.StartReplicas(t, cell.holders[1:]...)
+				harness.RequireEqualStates(t, cell.Cell, replicaCount)
+			})
+		}
+	}
+}
+
+func TestConfirmedOldDiskReissuesNoSequencerAndTheLostDataIsKept(t *testing.T) {
+	cell := newRolledBackCell(t, 3)
+	harness.StartReplicas(t, cell.rolledBack)
+	celltest.WaitForProblem(t, cell.rolledBack, "is older than")
+	_, err := harness.RunCommand(t, cell.Cell, "confirm-disks", "--accept-data-loss")
+	require.ErrorContains(t, err, "no majority")
+
+	// The finding outlasts a reboot.
+	harness.KillReplicas(t, cell.rolledBack)
+	removeRecords(t, cell.rolledBack)
+	harness.StartReplicas(t, cell.others...)
+	celltest.WaitForProblem(t, cell.rolledBack, "lockcell confirm-disks --accept-data-loss")
+	_, err = harness.RunCommand(t, cell.Cell, "confirm-disks")
+	require.ErrorContains(t, err, "--accept-data-loss")
+	harness.RequireCommand(t, cell.Cell, "confirm-disks", "--accept-data-loss")
+
+	user := harness.NewClient(t, cell.Endpoints()...)
+	lock := harness.AcquireLock(t, user, "/lock")
+	require.Greater(t, lock.Sequencer(), cell.sequencer)
+	require.Greater(t, lock.Session().ID(), cell.sessionID)
+	user.Abort()
+
+	holder := cell.holders[0]
+	harness.StartReplicas(t, holder)
+	waitForLogMessage(t, holder, "the cell has lost committed entries")
+	harness.RequireContent(t, harness.NewClient(t, holder.ClientAddress), "/file", "old")
+	harness.RequireEqualStates(t, cell.Cell, 3)
+	keptLogs, err := filepath.Glob(filepath.Join(holder.DataDirectory, "conflict-*", "replica-data", "log"))
+	require.NoError(t, err)
+	require.Len(t, keptLogs, 1)
+}
+
+func TestBareMajorityServesAfterARebootOnceConfirmed(t *testing.T) {
+	t.Parallel()
+	for name, arguments := range map[string][]string{"command": nil, "flag": {"--always-confirm-disk"}} {
+		t.Run(name, func(t *testing.T) {
+			cell := harness.StartProcesses(t, celltest.Options{Arguments: arguments})
+			load := harness.StartLoad(t, cell.Endpoints(), 100)
+			harness.KillReplicas(t, cell.Replicas...)
+			removeRecords(t, cell.Replicas...)
+			harness.StartReplicas(t, cell.Replicas[:2]...)
+			if arguments == nil {
+				waitForLogMessage(t, cell.Replicas[0], "lockcell confirm-disks")
+				celltest.WaitUntil(t, func() error {
+					if output, _ := harness.RunCommand(t, cell, "status"); !strings.Contains(output, "lockcell confirm-disks") {
+						return errors.New(output)
+					}
+					return nil
+				})
+				require.Contains(t, harness.RequireCommand(t, cell, "confirm-disks"), "The primary is")
+			}
+			load.WaitForProgress()
+			load.Stop()
+			harness.RequireEqualStates(t, cell, 2)
+		})
+	}
+}
