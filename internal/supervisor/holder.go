@@ -87,7 +87,7 @@ func (p *Process) killOrphans() {
 		continue
 	}
 	supervisor, _ := identifyProcess(p.supervisor.Pid) // It has not been reaped, so it exists.
-	for excluded := append(p.unrelated, supervisor); ; time.Sleep(pollInterval) {
+	for excluded := append([]processIdentity{supervisor}, p.unrelated...); ; time.Sleep(pollInterval) {
 		orphans := listDescendants(excluded...)
 		if len(orphans) == 0 {
 			return
