@@ -82,6 +82,19 @@ def test_reader_of_a_lock_cannot_release_it(cell: LocalCell, client: lockcell.Cl
     assert client.check_sequencer("/lock", lock.sequencer)
 
 
+def test_acquire_waits_through_an_outage_longer_than_the_client_timeout(
+    cell: LocalCell, client: lockcell.Client
+) -> None:
+    session = client.create_session()
+    client._transport.timeout = 0.1
+    with ThreadPoolExecutor() as executor, cell.pause_all():
+        waiter = executor.submit(session.acquire, "/lock", timeout=TIMEOUT_SECONDS)
+        with pytest.raises(TimeoutError):
+            waiter.result(0.5)
+        client._transport.timeout = TIMEOUT_SECONDS
+    assert client.check_sequencer("/lock", waiter.result().sequencer)
+
+
 def test_session_survives_an_outage_longer_than_its_lease(cell: LocalCell, client: lockcell.Client) -> None:
     states: queue.Queue[SessionState] = queue.Queue()
     lock = client.create_session(lease=4, on_state_change=states.put).acquire("/lock")

@@ -18,10 +18,11 @@ from ._errors import (
 from ._lease import Lease, SessionState
 from ._models import Json
 from ._request_ids import NumberedId
-from ._transport import Request, Response, Transport, build_target
+from ._transport import Copies, Request, Response, Transport, build_target
 
 # A wait is a series of polls of this length, so that a silent replica is noticed and no proxy times out.
 _POLL_SECONDS = 5.0
+_RETRY_DELAY_SECONDS = 0.2
 
 
 class Session:
@@ -110,7 +111,7 @@ class Session:
         acquire_id, has_claim = self._lease.numbers.allocate_id(), False
         try:
             with acquire_id:
-                response = self._send(Request("POST", target, body, request_id=acquire_id))
+                response = self._send_acquire(Request("POST", target, body, request_id=acquire_id), deadline)
             has_claim = True
             sequencer = (
                 _parse_sequencer(response)
@@ -131,6 +132,18 @@ class Session:
             raise
         return lock
 
+    def _send_acquire(self, request: Request, deadline: float) -> Response:
+        """Retry beyond the client's timeout until `deadline`, for as long as the session lives."""
+        copies = Copies()
+        while True:
+            try:
+                return self._send(request, copies=copies)
+            except (UnavailableError, OutcomeUnknownError):
+                if read_clock() >= deadline:
+                    raise
+            # A refusal after an unanswered copy is an unknown outcome that needed no timeout.
+            self._lease.wait_until(self._lease.has_ended, read_clock() + _RETRY_DELAY_SECONDS)
+
     def _poll_queue(self, path: str, deadline: float) -> int:
         """Return the sequencer of the grant, or 0 at `deadline`."""
         target = build_target("lock-queue", path, session_id=self.id)
@@ -150,10 +163,10 @@ class Session:
         with self._lease.numbers.allocate_id() as request_id:
             return _parse_sequencer(self._send(Request("DELETE", target, request_id=request_id)))
 
-    def _send(self, request: Request, timeout: float | None = None) -> Response:
+    def _send(self, request: Request, timeout: float | None = None, copies: Copies | None = None) -> Response:
         self._lease.check_not_ended()
         try:
-            return self._transport.send(request, timeout)
+            return self._transport.send(request, timeout, copies)
         except SessionExpiredError:
             self._lease.end(SessionState.EXPIRED)
             raise
