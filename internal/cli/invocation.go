@@ -112,9 +112,6 @@ func (i *invocation) connect() (err error) {
 	if err = i.annotateTimeout(err); errors.Is(err, client.ErrUnavailable) && usesDefaultEndpoints(i.command) {
 		return addHint(err, "Start a local cell with 'lockcell dev', or name a cell with --endpoints or LOCKCELL_ENDPOINTS.")
 	}
-	if getErrorCode(err) == wire.Code_PERMISSION_DENIED {
-		return addHint(err, "Run the command as the cell's user, or give the cell TLS with 'lockcell cert'.")
-	}
 	return err
 }
 

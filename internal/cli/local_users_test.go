@@ -1,12 +1,11 @@
 package cli
 
 import (
-	"bytes"
 	"fmt"
 	"net"
 	"os"
-	"os/exec"
 	"runtime"
+	"slices"
 	"syscall"
 	"testing"
 	"unsafe"
@@ -15,29 +14,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/rookline/lockcell/internal/celltest"
-	"github.com/rookline/lockcell/internal/transport"
-	"github.com/rookline/lockcell/internal/wire"
 )
 
-// runAsOtherUser returns the combined output and the exit code of program.
-func runAsOtherUser(t *testing.T, input []byte, program string, arguments ...string) (string, int) {
-	t.Helper()
-	const otherUserID = 54321
-	executable, err := os.Open(program) // The other user may not search its directory.
-	require.NoError(t, err)
-	defer executable.Close()
-	command := exec.CommandContext(celltest.NewContext(t), "/proc/self/fd/3", arguments...)
-	command.Dir, command.Env, command.Stdin, command.ExtraFiles = "/", []string{"PATH=/usr/bin:/bin"}, bytes.NewReader(input), []*os.File{executable}
-	command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: otherUserID, Gid: otherUserID}}
-	output, err := command.CombinedOutput()
-	require.NotNil(t, command.ProcessState, "%v", err)
-	return string(output), command.ProcessState.ExitCode()
-}
-
 func TestOtherLocalUserReachesDataOnlyWithInsecure(t *testing.T) {
-	if os.Geteuid() != 0 {
-		t.Skip("only root can start a process as another user")
-	}
+	celltest.SkipUnlessRoot(t)
 	for _, isInsecure := range []bool{false, true} {
 		t.Run(fmt.Sprint("insecure=", isInsecure), func(t *testing.T) {
 			reserved, err := net.Listen("tcp", "127.0.0.2:0")
@@ -49,28 +29,29 @@ func TestOtherLocalUserReachesDataOnlyWithInsecure(t *testing.T) {
 			replica := cell.Replicas[0]
 			runner.putFile("/secret", "content")
 			fetchStatus := func(method, url string) string {
-				status, _ := runAsOtherUser(t, nil, celltest.FindProgram(t, "curl"), "-s", "-o", os.DevNull, "-w", "%{http_code}", "-X", method, url)
+				status, _ := celltest.RunAsOtherUser(t, nil, celltest.FindProgram(t, "curl"), "-s", "-o", os.DevNull, "-w", "%{http_code}", "-X", method, url)
 				return status
 			}
 			for _, urlPath := range []string{"/livez", "/readyz", "/metrics", "/v1/status"} {
 				require.Equal(t, "200", fetchStatus("GET", cell.URL(replica)+urlPath), urlPath)
 			}
-			output, exitCode := runAsOtherUser(t, nil, celltest.GetBinary(t), runner.flags[0], "get", "/secret")
-			host, port, err := net.SplitHostPort(replica.PeerAddress)
-			require.NoError(t, err)
-			preamble := transport.Preamble{Version: wire.ProtocolVersion, Channel: transport.ChannelGateway, From: "r2", To: "r1"}
-			peerReply, _ := runAsOtherUser(t, preamble.Encode(), celltest.FindProgram(t, "bash"), "-c",
-				`exec 4<>/dev/tcp/$0/$1 2>/dev/null; cat >&4; head -c 1 <&4 | wc -c`, host, port)
+			output, exitCode := celltest.RunAsOtherUser(t, nil, celltest.GetBinary(t), runner.flags[0], "status")
+			require.Equal(t, exitSuccess, exitCode, output)
+			output, exitCode = celltest.RunAsOtherUser(t, nil, celltest.GetBinary(t), runner.flags[0], "get", "/secret")
 			actual := []any{
-				exitCode, peerReply, fetchStatus("GET", "http://"+reserved.Addr().String()+"/debug/pprof/"),
+				exitCode, celltest.IsPeerOfOtherUserAccepted(t, replica.PeerAddress), fetchStatus("GET", "http://"+reserved.Addr().String()+"/debug/pprof/"),
 				fetchStatus("GET", cell.URL(replica)+"/v1/files/secret"), fetchStatus("DELETE", cell.URL(replica)+"/v1/files/secret"),
 			}
 			if isInsecure {
-				require.Equal(t, []any{exitSuccess, "1\n", "200", "200", "200"}, actual)
+				require.Equal(t, []any{exitSuccess, true, "200", "200", "200"}, actual)
 				return
 			}
-			require.Equal(t, []any{exitAccessDenied, "0\n", "000", "403", "403"}, actual)
+			require.Equal(t, []any{exitAccessDenied, false, "000", "403", "403"}, actual)
 			require.Contains(t, output, "user ID 54321 has no access")
+			for _, arguments := range [][]string{{"rm", "/secret"}, {"watch", "/secret"}, {"lock", "/l", "--", "true"}, {"member", "remove", "r1"}} {
+				output, exitCode = celltest.RunAsOtherUser(t, nil, celltest.GetBinary(t), slices.Concat(runner.flags, arguments)...)
+				require.Equal(t, exitAccessDenied, exitCode, output)
+			}
 			require.Equal(t, "content", runner.getOutput("get", "/secret"))
 		})
 	}

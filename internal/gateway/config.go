@@ -55,7 +55,7 @@ type Config struct {
 	// Observe is called when a request ends, with an operation such as "get_file", and code 0
 	// after a success. It is not called for Ping, CancelCall and BatchBoundary. It must not block.
 	Observe func(operation string, code wire.Code, duration time.Duration)
-	// Users decides which local users may open a framed connection.
+	// Users decides which local users reach data through a framed connection.
 	Users *localuser.Checker
 
 	// MaxConnections counts framed and HTTP connections. It is lowered to what the descriptor

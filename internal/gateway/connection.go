@@ -39,6 +39,8 @@ type connection struct {
 	subscriber   *watch.Subscriber
 	caller       *wire.Caller // nil without TLS
 	verification verification
+	// userDenial, if not nil, answers every request that does not ask for the replica's health.
+	userDenial *wire.Error
 
 	mutex      sync.Mutex
 	openReads  map[uint64]*openRead // by tag
@@ -108,6 +110,9 @@ func (c *connection) handleFrame(frame []byte) *wire.Error {
 	request, err := decodeRequest(frame)
 	if request.Tag == 0 {
 		return err
+	}
+	if err == nil && request.GetGetStatus() == nil && request.GetPing() == nil {
+		err = c.userDenial
 	}
 	if err == nil {
 		switch request.Operation.(type) {

@@ -49,6 +49,9 @@ func (c *connection) startFraming(socket net.Conn) {
 // authenticate runs the TLS handshake unless config is nil, and reports whether it succeeded.
 func (c *connection) authenticate(config *tls.Config) bool {
 	if config == nil {
+		if err := c.service.config.Users.CheckPeer(c.socket); err != nil {
+			c.userDenial = wire.NewError(wire.Code_PERMISSION_DENIED, "%v", err)
+		}
 		c.startFraming(c.socket)
 		return true
 	}
@@ -81,9 +84,7 @@ func (c *connection) exchangeHellos() bool {
 		return false
 	}
 	var hello wire.ClientHello
-	switch denial := c.service.config.Users.CheckPeer(c.socket); {
-	case denial != nil:
-		c.rejectHello(wire.NewError(wire.Code_PERMISSION_DENIED, "%v", denial))
+	switch {
 	case err != nil || hello.UnmarshalVT(frame) != nil:
 		c.rejectHello(wire.NewError(wire.Code_INVALID_ARGUMENT, "the first frame is not a lockcell ClientHello"))
 	case hello.ProtocolVersion != wire.ProtocolVersion:
