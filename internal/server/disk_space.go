@@ -129,8 +129,7 @@ func (s *server) addDiskCondition(status *wire.ReplicaStatus) {
 	}
 	if expectedBytes := space.RecommendedFreeBytes(stateBytes); space.FreeBytes < expectedBytes {
 		status.AddCondition(wire.ConditionSeverity_WARNING, "disk_space_low",
-			"the disk has %d MiB free, and needs %d MiB for writes and %d MiB for a snapshot; delete files, or free or add space",
-			space.FreeBytes>>20, space.ReserveBytes()>>20, expectedBytes>>20)
+			"the disk has %d MiB free, expected at least %d MiB; delete files, or free or add space", space.FreeBytes>>20, expectedBytes>>20)
 	}
 }
 
@@ -138,6 +137,5 @@ func (s *server) collectDiskMetrics(sink metricSink) {
 	if space := storage.MeasureFileSystem(s.config.DataDirectory, s.config.Storage); space.IsKnown() {
 		sink.addGauge("disk_free_bytes", "Free space of the data directory's file system.", float64(space.FreeBytes))
 		sink.addGauge("disk_size_bytes", "Size of the data directory's file system.", float64(space.TotalBytes))
-		sink.addGauge("disk_reserve_bytes", "Free space that a majority must have for the cell to accept writes.", float64(space.ReserveBytes()))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -71,34 +72,40 @@ func (d *Directory) RequestFlush() { d.state.Load().buffered.RequestFlush() }
 // the background until the next call, down to a garbage of about a quarter of the reserve. Err reports a failure.
 func (d *Directory) CompactState(ctx context.Context, space Space) {
 	state := d.state.Load()
-	if !space.NeedsCompaction() || state.database.Acquire() != nil {
-		state.blobPolicy.garbageRatio.Store(nil)
+	if state.database.Acquire() != nil {
 		return
 	}
 	defer state.database.Release()
-	ratio := float64(space.ReserveBytes()/4) / float64(1+state.database.Pebble.Metrics().DiskSpaceUsage())
-	state.blobPolicy.garbageRatio.Store(new(min(max(ratio, minBlobGarbageRatio), blobGarbageRatio)))
-	state.database.CompactAll(ctx)
+	state.blobPolicy.adapt(space, state.database.Pebble.Metrics().DiskSpaceUsage())
+	if space.NeedsCompaction() {
+		state.database.CompactAll(ctx)
+	}
 }
 
 // blobPolicy adapts the rewriting of blob files to the free space.
 type blobPolicy struct {
-	// garbageRatio, if not nil, replaces blobGarbageRatio.
-	garbageRatio atomic.Pointer[float64]
+	initial pebble.ValueSeparationPolicy
+	current atomic.Pointer[pebble.ValueSeparationPolicy]
+}
+
+func (p *blobPolicy) adapt(space Space, stateBytes uint64) {
+	adapted := p.initial
+	if space.NeedsCompaction() {
+		adapted.TargetGarbageRatio = min(max(float64(space.ReserveBytes()/4)/float64(1+stateBytes), minBlobGarbageRatio), blobGarbageRatio)
+	}
+	if space.FreeBytes < space.ReserveBytes()+min(stateBytes, maxCompactionBytes) {
+		adapted.MaxBlobReferenceDepth = math.MaxInt32 // Beyond this depth, a compaction copies the values too.
+	}
+	p.current.Store(&adapted)
 }
 
 // installBlobPolicy returns the policy that options follow from now on. Pebble reads the minimum age only at Open.
 func installBlobPolicy(options *pebble.Options, space Space) *blobPolicy {
-	policy, initial := &blobPolicy{}, options.Experimental.ValueSeparationPolicy()
+	policy := &blobPolicy{initial: options.Experimental.ValueSeparationPolicy()}
 	if space.ReserveBytes() < maxReserveBytes {
-		initial.RewriteMinimumAge = smallDiskBlobRewriteAge
+		policy.initial.RewriteMinimumAge = smallDiskBlobRewriteAge
 	}
-	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		current := initial
-		if ratio := policy.garbageRatio.Load(); ratio != nil {
-			current.TargetGarbageRatio = *ratio
-		}
-		return current
-	}
+	policy.adapt(space, space.TotalBytes-space.FreeBytes)
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy { return *policy.current.Load() }
 	return policy
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/rookline/lockcell/internal/wire"
 )
 
-// The reserve is the free space that writes leave for deletions, flushes and compactions. All other
+// The reserve is the free space that writes leave for deletions, beyond what flushes and compactions need. All other
 // thresholds are multiples of it.
 const (
 	reserveDivisor  = 8
@@ -17,6 +17,8 @@ const (
 	// Without any retained log, every snapshot would be out of date before its transfer ends.
 	minLogShareDivisor = 4
 	maxLogSegmentBytes = 16 << 20
+	// maxCompactionBytes covers a level 0 of maxLevel0Depth flushes and a concurrent compaction of the deepest tables.
+	maxCompactionBytes = 2 << 30
 	// unknownSpaceBytes stands for the size and the free space of a file system that reports neither.
 	unknownSpaceBytes = math.MaxInt64
 )
@@ -28,6 +30,8 @@ type Space struct {
 	// UnflushedBytes is the part of the log after the durable state. It cannot be truncated, and the state will grow by
 	// up to as much.
 	UnflushedBytes uint64
+	// CompactionBytes is what compactions may write before they delete their inputs.
+	CompactionBytes uint64
 }
 
 // MeasureFileSystem sets only TotalBytes and FreeBytes, for the file system of path.
@@ -45,13 +49,27 @@ func (d *Directory) MeasureSpace() Space {
 	unflushedBytes := d.log.SizeBytesAfter(d.Store().DurableIndex())
 	space := MeasureFileSystem(d.dataPath, d.options)
 	space.LogBytes, space.UnflushedBytes = d.log.SizeBytes(), unflushedBytes
+	space.CompactionBytes = maxCompactionBytes
+	if space.IsLow() { // Otherwise the bound is good enough, and the log need not wait for Pebble's mutex.
+		space.CompactionBytes = d.state.Load().estimateCompactionBytes()
+	}
 	return space
+}
+
+// estimateCompactionBytes omits blob files, which blobPolicy keeps out of the compactions that could not hold them.
+func (s *store) estimateCompactionBytes() uint64 {
+	if s.database.Acquire() != nil {
+		return 0
+	}
+	defer s.database.Release()
+	// The size of a compaction in progress is not subtracted: it may have written nothing yet.
+	return uint64(min(s.database.Pebble.Metrics().Total().TablesSize, maxCompactionBytes))
 }
 
 // IsKnown reports whether the file system has reported its space.
 func (s Space) IsKnown() bool { return s.TotalBytes != unknownSpaceBytes }
 
-// ReserveBytes returns the free space below which writes are refused.
+// ReserveBytes returns the size of the reserve.
 func (s Space) ReserveBytes() uint64 { return min(s.TotalBytes/reserveDivisor, maxReserveBytes) }
 
 // MaxUnmeasuredBytes returns how much the log may grow before the next measurement.
@@ -59,18 +77,19 @@ func (s Space) MaxUnmeasuredBytes() uint64 { return s.ReserveBytes() / 16 }
 
 func (s Space) getLogSegmentBytes() uint64 { return min(s.ReserveBytes()/16, maxLogSegmentBytes) }
 
-func (s Space) getFreeBytesAfterFlush() uint64 {
-	return s.FreeBytes - min(s.FreeBytes, s.UnflushedBytes)
+// getSpareBytes returns the free space that no flush or compaction can need.
+func (s Space) getSpareBytes() uint64 {
+	return s.FreeBytes - min(s.FreeBytes, s.UnflushedBytes+s.CompactionBytes)
 }
 
 // IsLow reports whether the log should keep no files for reuse.
 func (s Space) IsLow() bool {
-	return s.getFreeBytesAfterFlush() < lowSpaceReserveCount*s.ReserveBytes()
+	return s.getSpareBytes() < lowSpaceReserveCount*s.ReserveBytes()
 }
 
 // MaxLogBytes returns the size that the free space allows the log to have.
 func (s Space) MaxLogBytes() uint64 {
-	usableBytes := s.LogBytes + s.getFreeBytesAfterFlush()
+	usableBytes := s.LogBytes + s.getSpareBytes()
 	return max(usableBytes-min(usableBytes, lowSpaceReserveCount*s.ReserveBytes()), usableBytes/minLogShareDivisor)
 }
 
@@ -81,12 +100,12 @@ func (s Space) NeedsFlush() bool { return s.IsLow() && s.UnflushedBytes > s.Rese
 func (s Space) MustWaitForFlush() bool { return s.IsLow() && s.UnflushedBytes > s.ReserveBytes()/4 }
 
 // NeedsCompaction reports whether Directory.CompactState should run.
-func (s Space) NeedsCompaction() bool { return s.getFreeBytesAfterFlush() < 2*s.ReserveBytes() }
+func (s Space) NeedsCompaction() bool { return s.getSpareBytes() < 2*s.ReserveBytes() }
 
 // RecommendedFreeBytes returns the free space with which the replica needs no extra compaction and, once it has
 // truncated its log, can receive a snapshot of stateBytes.
 func (s Space) RecommendedFreeBytes(stateBytes uint64) uint64 {
-	return 2*s.ReserveBytes() + stateBytes - min(stateBytes, s.LogBytes)
+	return 2*s.ReserveBytes() + max(s.CompactionBytes, stateBytes-min(stateBytes, s.LogBytes))
 }
 
 // ComputePressure returns the requests for which the disk lacks space. previous is the last result, from which the
@@ -98,7 +117,7 @@ func (s Space) ComputePressure(previous wire.DiskPressure) wire.DiskPressure {
 	switch {
 	case isBelow(s.FreeBytes, s.ReserveBytes()/4, wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES):
 		return wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES
-	case isBelow(s.getFreeBytesAfterFlush(), s.ReserveBytes(), wire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES):
+	case isBelow(s.getSpareBytes(), s.ReserveBytes(), wire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES):
 		return wire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES
 	default:
 		return wire.DiskPressure_DISK_PRESSURE_NONE

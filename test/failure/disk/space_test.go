@@ -1,6 +1,7 @@
 package disk_test
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os/exec"
@@ -169,6 +170,31 @@ func TestCellWhoseFilesFillItsDisksRecoversThroughDeletion(t *testing.T) {
 		}
 		cell.requireNotLogged("setting the data aside")
 	})
+}
+
+// Small files lie in the store's tables, of which a compaction makes a second copy.
+func TestCellThatSmallFilesHaveFilledRecoversThroughDeletion(t *testing.T) {
+	t.Parallel()
+	cell := startSmallCell(t, createMemoryDisk)
+	var writers sync.WaitGroup
+	for range 4 {
+		writers.Go(func() {
+			var err error
+			for err == nil {
+				transaction := &client.Transaction{}
+				for range wire.MaxTransactionOperations {
+					transaction.Put("/files/"+rand.Text()+strings.Repeat("/"+strings.Repeat("x", 200), 4), nil)
+				}
+				_, err = cell.user.Commit(celltest.NewContext(t), transaction)
+			}
+			assert.ErrorContains(t, err, refusalText)
+		})
+	}
+	writers.Wait()
+	cell.removeDirectory("/files")
+	cell.waitUntilWritable()
+	cell.WaitUntilHealthy()
+	cell.requireNotLogged("storage failed")
 }
 
 func (c *smallCell) removeDirectory(path string) {
