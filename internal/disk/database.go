@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 )
 
 // ErrClosed is returned by a Database after Close.
@@ -126,7 +127,8 @@ func (d *Database) handleBackgroundError(err error) {
 	} else {
 		_ = d.fs.stop(fmt.Errorf("background work in %s: %w", d.path, err))
 	}
-	time.Sleep(backgroundRetryDelay)
+	// Pebble holds its mutex. Virtual time stands still while a goroutine waits for that, so time.Sleep would not return.
+	_ = unix.Nanosleep(new(unix.NsecToTimespec(backgroundRetryDelay.Nanoseconds())), nil) // A signal only shortens the delay.
 }
 
 // Err returns the first failure, ErrClosed after Close, or nil.

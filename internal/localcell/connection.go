@@ -13,6 +13,9 @@ import (
 // Connection sends requests to one replica, one at a time and without retries. It dials when it
 // has no open connection, so it outlives restarts of the replica.
 type Connection struct {
+	// Dial, if not nil, replaces TCP and TLS. It may be set before the first call.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+
 	address   string
 	tlsConfig *tls.Config
 	// idle holds the open connection, or nil, while no call is in progress.
@@ -59,6 +62,9 @@ func (c *Connection) Call(ctx context.Context, request *wire.Request) (response 
 }
 
 func (c *Connection) dial(ctx context.Context) (net.Conn, error) {
+	if c.Dial != nil {
+		return c.Dial(ctx, c.address)
+	}
 	if c.tlsConfig != nil {
 		return (&tls.Dialer{Config: c.tlsConfig}).DialContext(ctx, "tcp", c.address)
 	}

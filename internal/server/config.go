@@ -40,6 +40,9 @@ type Config struct {
 	// CrashNotifier, if not nil, tells the peers of this process's exit sooner than the kernel does.
 	CrashNotifier transport.CrashNotifier
 
+	// Environment, if nil, is SystemEnvironment.
+	Environment Environment
+
 	// ScrubDelay is the approximate time from a start or a failed scrub of the state files to the next
 	// scrub, and ScrubInterval that from a successful one. Zero selects the default.
 	ScrubDelay, ScrubInterval time.Duration

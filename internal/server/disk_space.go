@@ -70,7 +70,7 @@ func (e *engine) persistWithinSpace(messages []*raftpb.Message) error {
 
 // manageSpace truncates the log and publishes a measurement. While space is low, it keeps the log from outrunning the flushes.
 func (e *engine) manageSpace() error {
-	for deadline := clock.Now() + maxFlushWait; ; time.Sleep(pollInterval) {
+	for deadline := time.Now().Add(maxFlushWait); ; time.Sleep(pollInterval) {
 		if err := e.truncateLog(); err != nil {
 			return err
 		}
@@ -78,7 +78,7 @@ func (e *engine) manageSpace() error {
 		if space.NeedsFlush() {
 			e.directory.RequestFlush()
 		}
-		if !space.MustWaitForFlush() || clock.Now() >= deadline || e.ctx.Err() != nil {
+		if !space.MustWaitForFlush() || !time.Now().Before(deadline) || e.ctx.Err() != nil {
 			e.publishSpace(space)
 			return nil
 		}
@@ -102,9 +102,9 @@ func (e *engine) truncateLog() error {
 
 func (e *engine) runCompactor() {
 	for delay := compactionInterval; clock.Sleep(e.ctx, delay) == nil; {
-		startedAt := clock.Now()
+		startedAt := time.Now()
 		e.directory.CompactState(e.ctx, *e.space.latest.Load())
-		delay = compactionInterval + compactionPauseFactor*(clock.Now()-startedAt)
+		delay = compactionInterval + compactionPauseFactor*time.Since(startedAt)
 	}
 }
 

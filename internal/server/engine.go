@@ -7,7 +7,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/rookline/lockcell/internal/clock"
 	"github.com/rookline/lockcell/internal/consensus"
 	"github.com/rookline/lockcell/internal/continuity"
 	"github.com/rookline/lockcell/internal/replica"
@@ -55,12 +54,14 @@ func openEngine(ctx context.Context, s *server, directory *storage.Directory, re
 	options := replica.Options{
 		Options: consensus.Options{
 			Name: s.config.Name, Peers: s.config.Peers, Timing: s.config.Timing, Random: newRandom(), Logger: s.logger,
-			GetWallTime: func(reading time.Duration) time.Time { return time.Now().Add(reading - clock.Now()) },
+			GetWallTime: func(reading time.Duration) time.Time {
+				return time.Now().Add(reading - s.config.Environment.ReadClock())
+			},
 		},
 		Continuity: record, Confirmations: s.config.Confirmations,
 	}
 	var err error
-	if e.core, e.machine, err = replica.Open(directory, options, e, clock.Now); err != nil {
+	if e.core, e.machine, err = replica.Open(directory, options, e, s.config.Environment.ReadClock); err != nil {
 		return nil, err
 	}
 	e.ctx, e.stop = context.WithCancelCause(ctx)
@@ -99,7 +100,7 @@ func (e *engine) runCore() error {
 		}
 		events := e.coreInbox.takeAll()
 		// A read index is valid only if the lease is checked at a time after the request arrived.
-		now := clock.Now()
+		now := e.server.config.Environment.ReadClock()
 		if delay := now - wakeup; wakeup != 0 && delay > stallWarningThreshold {
 			e.server.logger.Warn("consensus was stalled: the process was paused or short of CPU", "delay", delay)
 		}

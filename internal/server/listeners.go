@@ -38,7 +38,7 @@ func openListeners(ctx context.Context, config *Config) (*listeners, error) {
 			err = fmt.Errorf("not a loopback address: %s", port.advice)
 		}
 		if err == nil {
-			*port.listener, err = new(net.ListenConfig).Listen(ctx, "tcp", resolved.String())
+			*port.listener, err = config.Environment.Listen(ctx, resolved.String())
 		}
 		if err != nil {
 			opened.close()

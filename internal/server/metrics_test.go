@@ -1,8 +1,10 @@
 package server_test
 
 import (
+	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -13,14 +15,17 @@ import (
 
 	"github.com/rookline/lockcell/internal/celltest"
 	"github.com/rookline/lockcell/internal/disk/disktest"
-	"github.com/rookline/lockcell/internal/server"
 	"github.com/rookline/lockcell/internal/server/servertest"
+	"github.com/rookline/lockcell/internal/virtualtime"
 	"github.com/rookline/lockcell/internal/wire"
 	"github.com/rookline/lockcell/test/failure/harness"
 )
 
 func fetchMetrics(source *servertest.Replica) (string, error) {
-	httpClient := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: celltest.Timeout}
+	dial := func(ctx context.Context, _, address string) (net.Conn, error) {
+		return source.Environment.Dial(ctx, address)
+	}
+	httpClient := &http.Client{Transport: &http.Transport{DisableKeepAlives: true, DialContext: dial}, Timeout: celltest.Timeout}
 	response, err := httpClient.Get("http://" + source.HTTPAddress + "/metrics")
 	if err != nil {
 		return "", err
@@ -44,29 +49,31 @@ func waitForMetrics(t *testing.T, source *servertest.Replica, expectedLines ...s
 }
 
 func TestMetricsFollowTheCell(t *testing.T) {
-	cell := servertest.New(t, servertest.Options{Configure: func(config *server.Config) { config.Timing.SilenceTimeout = harness.GetSilenceTimeout() }})
-	cell.StartReplicas()
-	waitForMetrics(t, cell.Replicas[0], "lockcell_ready 0", "lockcell_has_primary 0")
-	cell.Initialize()
-	primary, backups := cell.WaitUntilHealthy()
-	user := harness.NewClient(t, primary.ClientAddress)
-	harness.AcquireLock(t, user, "/lock")
-	harness.PutFile(t, user, "/file", "content")
-	_, err := primary.Call(celltest.NewContext(t), &wire.Request{Operation: &wire.Request_GetFile{GetFile: &wire.GetFile{Path: "/absent"}}})
-	require.NoError(t, err)
-	memberHealth := fmt.Sprintf("lockcell_member_healthy{member=%q} ", backups[0].Name)
-	waitForMetrics(t, primary, "lockcell_ready 1", "lockcell_is_primary 1", memberHealth+"1",
-		`lockcell_request_duration_seconds_count{code="not_found",operation="get_file"} 1`)
-	waitForMetrics(t, backups[0], "lockcell_is_primary 0", "lockcell_has_primary 1", "lockcell_files 1", "lockcell_lock_claims 1")
+	virtualtime.RunTest(t, func(t *testing.T) {
+		cell := servertest.New(t, servertest.Options{OnVirtualTime: true})
+		cell.StartReplicas()
+		waitForMetrics(t, cell.Replicas[0], "lockcell_ready 0", "lockcell_has_primary 0")
+		cell.Initialize()
+		primary, backups := cell.WaitUntilHealthy()
+		user := cell.NewClient(primary.ClientAddress)
+		harness.AcquireLock(t, user, "/lock")
+		harness.PutFile(t, user, "/file", "content")
+		_, err := primary.Call(celltest.NewContext(t), &wire.Request{Operation: &wire.Request_GetFile{GetFile: &wire.GetFile{Path: "/absent"}}})
+		require.NoError(t, err)
+		memberHealth := fmt.Sprintf("lockcell_member_healthy{member=%q} ", backups[0].Name)
+		waitForMetrics(t, primary, "lockcell_ready 1", "lockcell_is_primary 1", memberHealth+"1",
+			`lockcell_request_duration_seconds_count{code="not_found",operation="get_file"} 1`)
+		waitForMetrics(t, backups[0], "lockcell_is_primary 0", "lockcell_has_primary 1", "lockcell_files 1", "lockcell_lock_claims 1")
 
-	var hasFailed atomic.Bool
-	backups[0].Disk.SetHook(func(operation disktest.Operation) error {
-		if operation.IsSync && !hasFailed.Swap(true) {
-			return syscall.EIO
-		}
-		return nil
+		var hasFailed atomic.Bool
+		backups[0].Disk.SetHook(func(operation disktest.Operation) error {
+			if operation.IsSync && !hasFailed.Swap(true) {
+				return syscall.EIO
+			}
+			return nil
+		})
+		waitForMetrics(t, backups[0], "lockcell_storage_failures_total 1", "lockcell_data_losses_total 0", "lockcell_ready 1")
+		backups[0].Stop()
+		waitForMetrics(t, primary, memberHealth+"0")
 	})
-	waitForMetrics(t, backups[0], "lockcell_storage_failures_total 1", "lockcell_data_losses_total 0", "lockcell_ready 1")
-	backups[0].Stop()
-	waitForMetrics(t, primary, memberHealth+"0")
 }

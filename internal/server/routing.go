@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/rookline/lockcell/internal/clock"
 	"github.com/rookline/lockcell/internal/replica"
 	"github.com/rookline/lockcell/internal/router"
 	"github.com/rookline/lockcell/internal/wire"
@@ -40,7 +39,7 @@ func (s *server) runRouter(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		now := clock.Now()
+		now := s.config.Environment.ReadClock()
 		notice.advance(view.Primary != "", now)
 		r.Advance(now)
 		for _, event := range s.routerInbox.takeAll() {

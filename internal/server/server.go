@@ -51,6 +51,9 @@ func newRandom() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Ui
 // Run serves until ctx ends, then transfers the primary role and drains. It returns early only for
 // a permanent error.
 func Run(ctx context.Context, config Config) error {
+	if config.Environment == nil {
+		config.Environment = SystemEnvironment{}
+	}
 	ports, err := openListeners(ctx, &config)
 	if err != nil {
 		return err
@@ -68,7 +71,7 @@ func Run(ctx context.Context, config Config) error {
 	s.service = gateway.NewService(s, config.Gateway)
 	s.mesh = transport.NewMesh(transport.MeshConfig{
 		Name: config.Name, Listener: ports.peer, Credentials: config.Credentials, Handler: s, Logger: s.logger,
-		CrashNotifier: config.CrashNotifier, CheckSocket: s.checkPeerUser,
+		CrashNotifier: config.CrashNotifier, Dial: config.Environment.Dial, CheckSocket: s.checkPeerUser,
 	})
 	s.logger.Info("serving", "peer_address", ports.peer.Addr().String(), "client_address", ports.client.Addr().String(),
 		"http_address", ports.http.Addr().String(), "tls", config.Credentials != nil)

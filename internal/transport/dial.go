@@ -83,12 +83,16 @@ func (l *link) startDial(ctx context.Context, results chan<- dialResult) context
 	return cancel
 }
 
+// DialPeerSocket opens a TCP connection with the socket options for traffic between replicas.
+func DialPeerSocket(ctx context.Context, address string) (net.Conn, error) {
+	return (&net.Dialer{Control: shortenRetransmissions}).DialContext(ctx, "tcp", address)
+}
+
 // dialPeer returns a connection that the peer has accepted.
 func (m *Mesh) dialPeer(ctx context.Context, p *peer, channel Channel) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, peerSetupTimeout)
 	defer cancel()
-	dialer := net.Dialer{Control: shortenRetransmissions}
-	raw, err := dialer.DialContext(ctx, "tcp", p.address)
+	raw, err := m.config.Dial(ctx, p.address)
 	if err != nil {
 		return nil, err
 	}

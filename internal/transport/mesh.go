@@ -53,6 +53,8 @@ type MeshConfig struct {
 	Name string
 	// Listener accepts peer connections. The mesh closes it.
 	Listener net.Listener
+	// Dial, if nil, is DialPeerSocket.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// Credentials are nil for plain TCP.
 	Credentials *pki.Credentials
 	Handler     Handler
@@ -93,6 +95,9 @@ type peer struct {
 
 // NewMesh starts accepting connections, so Handler can be called before it returns.
 func NewMesh(config MeshConfig) *Mesh {
+	if config.Dial == nil {
+		config.Dial = DialPeerSocket
+	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	m := &Mesh{config: config, inbound: map[*Conn]struct{}{}, keepalivePeriod: 1, warnings: rate.Sometimes{Interval: warningInterval}}
 	m.ctx, m.cancel = context.WithCancel(context.Background())

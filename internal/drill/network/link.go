@@ -5,7 +5,6 @@ import (
 	"context"
 	"io"
 	"math/rand/v2"
-	"net"
 	"sync/atomic"
 	"time"
 
@@ -111,14 +110,14 @@ type delayedChunk struct {
 // through queue from then on, which keeps the order.
 type stream struct {
 	link        *link
-	destination *net.TCPConn
+	destination socket
 	queue       chan delayedChunk
 	// writerDone is closed when the goroutine that drains queue has returned.
 	writerDone chan struct{}
 }
 
 // forwardStream copies source to destination, and then forwards the end of source as EOF.
-func forwardStream(ctx context.Context, link *link, source io.Reader, destination *net.TCPConn) {
+func forwardStream(ctx context.Context, link *link, source io.Reader, destination socket) {
 	s := &stream{link: link, destination: destination}
 	buffer := make([]byte, minBufferBytes)
 	for {

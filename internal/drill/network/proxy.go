@@ -20,9 +20,18 @@ const (
 	abandonedCheckInterval = 250 * time.Millisecond
 )
 
+// socket is a TCP connection, or one of package virtualtime.
+type socket interface {
+	net.Conn
+	CloseWrite() error
+}
+
 // Proxy forwards the TCP connections that one replica accepts. It imitates what TCP shows an
 // application when packets are dropped: data, EOF and resets are withheld until the link recovers.
 type Proxy struct {
+	// Dial connects to the backend. It may be replaced before Serve.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+
 	replica string
 
 	mutex sync.Mutex
@@ -32,7 +41,10 @@ type Proxy struct {
 
 // NewProxy returns a proxy without faults for the named replica.
 func NewProxy(replica string) *Proxy {
-	return &Proxy{replica: replica, links: map[[2]string]*link{}}
+	dial := func(ctx context.Context, address string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	}
+	return &Proxy{Dial: dial, replica: replica, links: map[[2]string]*link{}}
 }
 
 // SetRules replaces the faults. They apply to all data that arrives after it returns.
@@ -71,14 +83,14 @@ func (p *Proxy) Serve(ctx context.Context, listener net.Listener, backend string
 		} else if err != nil {
 			return fmt.Errorf("proxy of %s: %w", p.replica, err)
 		}
-		connections.Go(func() { p.forwardConnection(ctx, conn.(*net.TCPConn), backend, readSource) })
+		connections.Go(func() { p.forwardConnection(ctx, conn.(socket), backend, readSource) })
 	}
 }
 
 // ReadClientSource is the readSource of a listener that only workers use.
 func ReadClientSource(io.Reader) (string, error) { return Clients, nil }
 
-func (p *Proxy) forwardConnection(ctx context.Context, source *net.TCPConn, backendAddress string, readSource func(io.Reader) (string, error)) {
+func (p *Proxy) forwardConnection(ctx context.Context, source socket, backendAddress string, readSource func(io.Reader) (string, error)) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = source.Close() })
@@ -93,24 +105,26 @@ func (p *Proxy) forwardConnection(ctx context.Context, source *net.TCPConn, back
 	if !waitForHandshake(ctx, inbound, source) {
 		return
 	}
-	backend, err := (&net.Dialer{}).DialContext(ctx, "tcp", backendAddress)
+	backend, err := p.Dial(ctx, backendAddress)
 	if err != nil {
 		// The closest imitation of a refused connection is a reset.
 		outbound.waitUntilForwarding(ctx)
-		_ = source.SetLinger(0)
+		if tcpSource, isTCP := source.(*net.TCPConn); isTCP {
+			_ = tcpSource.SetLinger(0)
+		}
 		return
 	}
 	context.AfterFunc(ctx, func() { _ = backend.Close() })
 
 	var replies sync.WaitGroup
 	replies.Go(func() { forwardStream(ctx, outbound, backend, source) })
-	forwardStream(ctx, inbound, io.MultiReader(&preamble, source), backend.(*net.TCPConn))
+	forwardStream(ctx, inbound, io.MultiReader(&preamble, source), backend.(socket))
 	replies.Wait()
 }
 
 // waitForHandshake reports whether inbound forwards before source is closed. A real connection
 // attempt that times out during a partition never reaches the replica.
-func waitForHandshake(ctx context.Context, inbound *link, source *net.TCPConn) bool {
+func waitForHandshake(ctx context.Context, inbound *link, source socket) bool {
 	for state := inbound.state.Load(); state.IsDropping; state = inbound.state.Load() {
 		select {
 		case <-state.replaced:
@@ -125,8 +139,11 @@ func waitForHandshake(ctx context.Context, inbound *link, source *net.TCPConn) b
 	return true
 }
 
-func isClosedByPeer(conn *net.TCPConn) (isClosed bool) {
-	raw, err := conn.SyscallConn()
+func isClosedByPeer(conn socket) (isClosed bool) {
+	if virtual, isVirtual := conn.(interface{ IsClosedByPeer() bool }); isVirtual {
+		return virtual.IsClosedByPeer()
+	}
+	raw, err := conn.(*net.TCPConn).SyscallConn()
 	if err == nil {
 		err = raw.Control(func(descriptor uintptr) {
 			readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}, 0)

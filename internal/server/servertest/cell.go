@@ -7,17 +7,19 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/celltest"
+	"github.com/rookline/lockcell/internal/clientpool"
 	"github.com/rookline/lockcell/internal/drill/network"
 	"github.com/rookline/lockcell/internal/localcell"
 	"github.com/rookline/lockcell/internal/server"
 	"github.com/rookline/lockcell/internal/transport"
+	"github.com/rookline/lockcell/internal/virtualtime"
 )
 
 const defaultReplicaCount = 3
@@ -28,6 +30,8 @@ type Options struct {
 	ReplicaCount int
 	// Proxied passes peer traffic through proxies, which Cell.SetRules requires.
 	Proxied bool
+	// OnVirtualTime connects the replicas in memory, for a test that virtualtime.RunTest runs.
+	OnVirtualTime bool
 	// Configure, if set, changes the configuration of each replica.
 	Configure func(*server.Config)
 }
@@ -36,24 +40,36 @@ type Options struct {
 type Cell struct {
 	Replicas []*Replica
 
-	t       testing.TB
-	proxies []*network.Proxy
+	t           testing.TB
+	environment server.Environment
+	proxies     []*network.Proxy
 }
 
 // New returns a cell whose replicas have not started. They are stopped when the test ends.
 func New(t testing.TB, options Options) *Cell {
 	t.Helper()
-	cell, ports, peers := &Cell{t: t}, &localcell.PortReservations{}, map[string]string{}
+	cell, ports, peers := &Cell{t: t, environment: server.SystemEnvironment{}}, &localcell.PortReservations{}, map[string]string{}
 	t.Cleanup(func() { assert.NoError(t, ports.Close()) })
+	if options.OnVirtualTime {
+		cell.environment = virtualtime.NewEnvironment()
+	}
 	for index := range cmp.Or(options.ReplicaCount, defaultReplicaCount) {
 		addresses, err := ports.ReserveAddresses()
 		require.NoError(t, err)
 		name := localcell.FormatReplicaName(index)
 		peers[name] = addresses.PeerAddress
 		if options.Proxied {
-			peers[name] = cell.startProxy(name, addresses.PeerAddress)
+			proxyAddresses, err := ports.ReserveAddresses()
+			require.NoError(t, err)
+			peers[name] = proxyAddresses.PeerAddress
+			cell.startProxy(name, peers[name], addresses.PeerAddress)
 		}
 		replica := newReplica(t, name, addresses, peers)
+		replica.Environment = cell.environment
+		if options.OnVirtualTime {
+			// Insecure, because the kernel cannot identify the user of an in-memory connection.
+			replica.Dial, replica.Insecure = cell.environment.Dial, true
+		}
 		if options.Configure != nil {
 			options.Configure(&replica.Config)
 		}
@@ -100,10 +116,11 @@ func (c *Cell) Stop() {
 	}
 }
 
-func (c *Cell) startProxy(name, backendAddress string) (address string) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+func (c *Cell) startProxy(name, address, backendAddress string) {
+	listener, err := c.environment.Listen(c.t.Context(), address)
 	require.NoError(c.t, err)
 	proxy, result := network.NewProxy(name), make(chan error, 1)
+	proxy.Dial = c.environment.Dial
 	c.proxies = append(c.proxies, proxy)
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() {
@@ -116,7 +133,6 @@ func (c *Cell) startProxy(name, backendAddress string) (address string) {
 		cancel()
 		assert.NoError(c.t, <-result)
 	})
-	return listener.Addr().String()
 }
 
 // SetRules replaces the faults of the network between the replicas.
@@ -141,6 +157,16 @@ func (c *Cell) Endpoints() (endpoints []string) {
 		endpoints = append(endpoints, replica.ClientAddress)
 	}
 	return endpoints
+}
+
+// NewClient returns a client in the cell's environment, which is aborted when the test ends.
+func (c *Cell) NewClient(endpoints ...string) *client.Client {
+	c.t.Helper()
+	ctx := clientpool.WithClock(celltest.NewContext(c.t), c.environment.ReadClock)
+	connected, err := client.New(ctx, client.Config{Endpoints: endpoints, Dialer: c.environment.Dial})
+	require.NoError(c.t, err)
+	c.t.Cleanup(connected.Abort)
+	return connected
 }
 
 // WaitUntilHealthy waits until the running replicas are ready and follow one primary.

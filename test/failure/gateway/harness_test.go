@@ -119,6 +119,11 @@ func dialRaw(t *testing.T, replica *localcell.Replica) (rawConnection, error) {
 	t.Helper()
 	socket, err := net.Dial("tcp", replica.ClientAddress)
 	require.NoError(t, err)
+	return exchangeHellos(t, socket)
+}
+
+func exchangeHellos(t *testing.T, socket net.Conn) (rawConnection, error) {
+	t.Helper()
 	c := rawConnection{transport.NewConn(socket, transport.ConnOptions{}), socket}
 	t.Cleanup(func() { _ = c.Close() })
 	require.NoError(t, socket.SetDeadline(time.Now().Add(3*celltest.Timeout)))

@@ -34,9 +34,15 @@ type Load struct {
 // StartLoad starts a Load with contentBytes random bytes in each write, at up to 200 writes per second.
 func StartLoad(t testing.TB, endpoints []string, contentBytes int) *Load {
 	t.Helper()
+	return StartLoadWithClients(t, func() *client.Client { return NewClient(t, endpoints...) }, contentBytes)
+}
+
+// StartLoadWithClients is like StartLoad, but gets each client from newClient.
+func StartLoadWithClients(t testing.TB, newClient func() *client.Client, contentBytes int) *Load {
+	t.Helper()
 	load := &Load{t: t}
 	for index := range writerCount {
-		writer := NewClient(t, endpoints...)
+		writer := newClient()
 		lock := AcquireLock(t, writer, fmt.Sprint("/load/", index))
 		load.writers.Go(func() {
 			if err := load.runWriter(writer, lock, contentBytes, &load.writeCounts[index]); t.Context().Err() == nil {
