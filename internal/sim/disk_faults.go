@@ -87,16 +87,14 @@ func (in *injector) loseDataInBareMajority(target *host) bool {
 			in.eraseDisk(target)
 		case choice == 1:
 			in.rollBackDisk(target, s.drawBool(0.3))
-		case s.canRollBack(target, image): // A reverted machine, while the holders stay absent.
+		case s.canRollBack(target, image): // A reverted volume or machine, while the holders stay absent.
 			in.scheduleRepairAfter(maxFaultDuration, s.network.addRule(newPartition(holders...)))
-			target.restartOnImage(image, false)
+			if target.kill(); s.drawBool(0.5) {
+				target.cutPower()
+			}
+			target.rollBack(image, false)
+			target.start()
 		}
 	})
 	return true
-}
-
-func (h *host) restartOnImage(image *disk, isCopied bool) {
-	h.cutPower()
-	h.rollBack(image, isCopied)
-	h.start()
 }

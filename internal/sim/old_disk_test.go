@@ -10,6 +10,12 @@ import (
 	"github.com/rookline/lockcell/internal/wire"
 )
 
+func (h *host) restartOnImage(image *disk, isCopied bool) {
+	h.cutPower()
+	h.rollBack(image, isCopied)
+	h.start()
+}
+
 // rollBackLastWrite stops the cell after a write on a bare majority, and reverts the disk of others[0], so that only
 // holders have the write. Every machine keeps its continuity record.
 func (s *simulation) rollBackLastWrite(hosts []*host) (holders, others []*host) {
