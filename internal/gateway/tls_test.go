@@ -44,13 +44,15 @@ func TestAdministrationRequiresPermission(t *testing.T) {
 	initialize := &wire.Request{Operation: &wire.Request_InitializeCell{InitializeCell: &wire.InitializeCell{}}}
 	administer := &wire.Request{Operation: &wire.Request_Administer{Administer: &wire.Administer{Action: wire.Administer_TRANSFER_PRIMARY}}}
 	backup := &wire.Request{Operation: &wire.Request_SaveBackup{SaveBackup: &wire.SaveBackup{}}}
-	for _, request := range []*wire.Request{initialize, administer, backup, newPut("/file", nil)} {
+	confirm := &wire.Request{Operation: &wire.Request_ConfirmDisk{ConfirmDisk: &wire.ConfirmDisk{}}}
+	for _, request := range []*wire.Request{initialize, confirm, administer, backup, newPut("/file", nil)} {
 		requireCode(t, wire.Code_PERMISSION_DENIED, alice.call(request))
 		require.Nil(t, operator.call(request).Error)
 	}
 	require.Nil(t, operator.call(newSetACL("/", "alice", wire.PermissionAdmin)).Error)
 	require.Nil(t, alice.call(administer).Error)
 	requireCode(t, wire.Code_PERMISSION_DENIED, alice.call(initialize))
+	requireCode(t, wire.Code_PERMISSION_DENIED, alice.call(confirm))
 }
 
 func TestRemovingAnAuthorityClosesItsConnections(t *testing.T) {

@@ -14,6 +14,8 @@ import (
 	"github.com/rookline/lockcell/internal/celltest"
 	"github.com/rookline/lockcell/internal/continuity"
 	"github.com/rookline/lockcell/internal/localcell"
+	"github.com/rookline/lockcell/internal/state"
+	"github.com/rookline/lockcell/internal/storage"
 	"github.com/rookline/lockcell/test/failure/harness"
 )
 
@@ -111,6 +113,48 @@ func TestConfirmedOldDiskReissuesNoSequencerAndTheLostDataIsKept(t *testing.T) {
 	require.Greater(t, lock.Session().ID(), cell.sessionID)
 	user.Abort()
 
+	cell.requireConflictIsKept(t)
+}
+
+func TestSnapshotDoesNotReplaceTheLostData(t *testing.T) {
+	cell := newRolledBackCell(t, 3)
+	removeRecords(t, cell.rolledBack)
+	cell.rolledBack.Arguments = append(cell.rolledBack.Arguments, "--always-confirm-disk")
+	harness.StartReplicas(t, cell.others...)
+	user := harness.NewClient(t, cell.Endpoints()...)
+	for range readLastIndex(t, cell.holders[0]) {
+		harness.PutFile(t, user, "/later", "")
+	}
+	for _, member := range cell.others {
+		require.NoError(t, member.Terminate())
+		truncateAppliedLog(t, member)
+	}
+	harness.StartReplicas(t, cell.others...)
+	cell.WaitUntilHealthy()
+	cell.requireConflictIsKept(t)
+}
+
+func readLastIndex(t *testing.T, stopped *localcell.Replica) uint64 {
+	t.Helper()
+	directory, err := storage.OpenExisting(stopped.DataDirectory, storage.Options{})
+	require.NoError(t, err)
+	defer directory.Close()
+	return directory.Log().LastIndex()
+}
+
+func truncateAppliedLog(t *testing.T, stopped *localcell.Replica) {
+	t.Helper()
+	directory, err := storage.OpenExisting(stopped.DataDirectory, storage.Options{})
+	require.NoError(t, err)
+	position, err := state.ReadPosition(directory.Store())
+	require.NoError(t, errors.Join(err, directory.Log().Truncate(position.Index, 0)))
+	require.Equal(t, position.Index+1, directory.Log().FirstIndex())
+	require.NoError(t, errors.Join(directory.Log().ReleaseSpace(), directory.Log().Sync(), directory.Close()))
+}
+
+// requireConflictIsKept starts a holder of the lost write, after the cell has continued without it.
+func (cell rolledBackCell) requireConflictIsKept(t *testing.T) {
+	t.Helper()
 	holder := cell.holders[0]
 	harness.StartReplicas(t, holder)
 	waitForLogMessage(t, holder, "the cell has lost committed entries")
