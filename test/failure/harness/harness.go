@@ -17,11 +17,10 @@ import (
 
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/celltest"
-	"github.com/rookline/lockcell/internal/consensus"
 	"github.com/rookline/lockcell/internal/localcell"
 )
 
-var isFullSize = flag.Bool("full-size", false, "use production sizes and default timeouts, which requires an idle machine")
+var isFullSize = flag.Bool("full-size", false, "use production sizes and permit no election under overload, which requires an idle machine")
 
 // SelectSize returns full with the flag -full-size, and otherwise reduced.
 func SelectSize[T any](reduced, full T) T {
@@ -29,12 +28,6 @@ func SelectSize[T any](reduced, full T) T {
 		return full
 	}
 	return reduced
-}
-
-// GetSilenceTimeout returns the silence timeout for a test that fails on an election that it did not
-// cause. The reduced one is longer than the scheduling delays of a busy machine.
-func GetSilenceTimeout() time.Duration {
-	return SelectSize(1500*time.Millisecond, consensus.DefaultTiming().SilenceTimeout)
 }
 
 // StartProcesses is celltest.Start for a parallel test that -short skips, because the race detector

@@ -159,7 +159,7 @@ func applyDifferentEntry(t *testing.T, member *localcell.Replica, path, content 
 }
 
 func TestDivergedReplicaStopsAnsweringAndRejoins(t *testing.T) {
-	cell := harness.StartProcesses(t, celltest.Options{Arguments: []string{fmt.Sprint("--silence-timeout=", harness.GetSilenceTimeout())}})
+	cell := harness.StartProcesses(t, celltest.Options{})
 	load := harness.StartLoad(t, cell.Endpoints(), 100)
 	diverged := cell.WaitForBackups()[0]
 	user := harness.NewClient(t, diverged.ClientAddress)
