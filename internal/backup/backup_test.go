@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -21,23 +22,24 @@ import (
 	"github.com/rookline/lockcell/internal/wire"
 )
 
-func formatKey(number int) []byte { return fmt.Appendf(nil, "~%06d", number) }
+func formatPath(number int) string { return fmt.Sprintf("/%06d", number) }
 
 func generateValue(number int) []byte { return bytes.Repeat([]byte{byte(number)}, number) }
 
-// createBackup returns the backup of an initialized state with extraCount additional records.
-func createBackup(t testing.TB, extraCount int) []byte {
+// createBackup returns the backup of an initialized state with fileCount files.
+func createBackup(t testing.TB, fileCount int) []byte {
 	t.Helper()
 	store := kv.NewMemoryStore()
 	machine, err := state.Open(store)
 	require.NoError(t, err)
-	_, err = machine.Apply([]state.Entry{{Index: 7, Term: 1, Body: &wire.Entry{Initialize: &wire.Initialize{Floor: 1000}}}}, 0)
-	require.NoError(t, err)
-	batch := store.NewBatch()
-	for number := range extraCount {
-		batch.Set(formatKey(number), generateValue(number))
+	batch := new(wire.CommandBatch)
+	for number := range fileCount {
+		put := &wire.Transaction{Operations: []*wire.FileOperation{{Kind: wire.FileOperation_PUT, Path: formatPath(number), Content: generateValue(number)}}}
+		batch.Commands = append(batch.Commands, &wire.Command{Request: &wire.Request{Operation: &wire.Request_Transaction{Transaction: put}}})
 	}
-	require.NoError(t, batch.Commit(7))
+	body := &wire.Entry{Initialize: &wire.Initialize{Floor: 1000}, Batches: []*wire.CommandBatch{batch}}
+	_, err = machine.Apply([]state.Entry{{Index: 7, Term: 1, Body: body}}, 0)
+	require.NoError(t, err)
 	var file bytes.Buffer
 	require.NoError(t, Write(t.Context(), &file, store))
 	return file.Bytes()
@@ -54,8 +56,8 @@ func listNames(t *testing.T, path string) (names []string) {
 }
 
 func TestRestoreReproducesEveryRecord(t *testing.T) {
-	const extraCount = 2500
-	file, path := createBackup(t, extraCount), filepath.Join(t.TempDir(), "data")
+	const fileCount = 2500
+	file, path := createBackup(t, fileCount), filepath.Join(t.TempDir(), "data")
 	verified, err := Verify(iotest.HalfReader(bytes.NewReader(file)))
 	require.NoError(t, err)
 	require.EqualValues(t, 7, verified.LogIndex)
@@ -74,13 +76,37 @@ func TestRestoreReproducesEveryRecord(t *testing.T) {
 	require.NoError(t, err)
 	require.Zero(t, position.Index)
 	require.Equal(t, verified.Revision, position.Revision)
-	for number := range extraCount {
-		found, err := directory.Store().Get(formatKey(number), func(value []byte) error {
-			require.Equal(t, string(generateValue(number)), string(value))
-			return nil
-		})
-		require.NoError(t, err)
-		require.True(t, found)
+	machine, err := state.Open(directory.Store())
+	require.NoError(t, err)
+	require.NoError(t, machine.VerifyRecords(func(_, _ []byte) error { return nil }))
+	for number := range fileCount {
+		response := machine.Read(&wire.Request{Operation: &wire.Request_GetFile{GetFile: &wire.GetFile{Path: formatPath(number)}}}, nil)
+		require.Nil(t, response.Error)
+		require.Equal(t, string(generateValue(number)), string(response.GetFile().Content))
+	}
+}
+
+// An earlier version saved a damaged state with a valid SHA-256.
+func TestBackupOfADamagedStateIsRejected(t *testing.T) {
+	format2, err := os.ReadFile("testdata/version1.backup")
+	require.NoError(t, err)
+	format3 := createBackup(t, 10)
+	for damagedText, file := range map[string][]byte{
+		"c/large": format2, "f/large": format2, "0123456789": format2,
+		"c/000005": format3, "f/000005": format3, string(generateValue(9)): format3, "/000005": format3,
+	} {
+		content := bytes.Clone(file[:len(file)-sha256.Size])
+		require.Contains(t, string(content), damagedText)
+		content[bytes.Index(content, []byte(damagedText))+len(damagedText)-1] ^= 0x40
+		checksum := sha256.Sum256(content)
+		content = append(content, checksum[:]...)
+		_, err := Verify(bytes.NewReader(content))
+		require.ErrorIs(t, err, ErrInvalid, "%q", damagedText)
+		require.ErrorContains(t, err, "damaged state")
+		path := t.TempDir()
+		_, err = Restore(bytes.NewReader(content), path, SafeGrantDelay)
+		require.ErrorIs(t, err, ErrInvalid, "%q", damagedText)
+		require.Empty(t, listNames(t, path))
 	}
 }
 

@@ -3,6 +3,7 @@ package backup
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
@@ -14,7 +15,7 @@ import (
 	"github.com/rookline/lockcell/internal/state"
 )
 
-// Verify reads a backup file to its end and checks its structure and checksum.
+// Verify reads a backup file to its end and checks its structure, its checksum and the state in it.
 func Verify(r io.Reader) (Summary, error) {
 	return scanFile(r, func(_, _ []byte) error { return nil })
 }
@@ -22,9 +23,17 @@ func Verify(r io.Reader) (Summary, error) {
 // scanFile calls visit for each record. The records are verified only when it returns nil.
 func scanFile(r io.Reader, visit func(key, value []byte) error) (Summary, error) {
 	input := newFileReader(r)
+	// Damage does not end the scan: only the file's checksum tells whether the cell had it too.
+	var verifier state.Verifier
+	var damage error
 	err := input.readHeader()
 	if err == nil {
-		err = input.readRecords(visit)
+		err = input.readRecords(func(key, value []byte) error {
+			if damage == nil {
+				damage = verifier.AddRecord(key, value)
+			}
+			return visit(key, value)
+		})
 	}
 	if err == nil {
 		err = input.readTrailer()
@@ -34,6 +43,9 @@ func scanFile(r io.Reader, visit func(key, value []byte) error) (Summary, error)
 	}
 	if err != nil {
 		return Summary{}, err
+	}
+	if damage = cmp.Or(damage, verifier.Finish()); damage != nil {
+		return Summary{}, fmt.Errorf("%w: it was saved from a damaged state: %w", ErrInvalid, damage)
 	}
 	return input.summary, nil
 }

@@ -2,10 +2,10 @@ package backup
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 
@@ -13,7 +13,8 @@ import (
 	"github.com/rookline/lockcell/internal/state"
 )
 
-// Write streams a backup of view, which must not change during the call, to w.
+// Write streams a backup of view, which must not change during the call, to w. If the records are
+// damaged it returns kv.ErrCorrupt, and the output has no end.
 func Write(ctx context.Context, w io.Writer, view kv.Reader) error {
 	position, err := state.ReadPosition(view)
 	if err != nil {
@@ -24,11 +25,8 @@ func Write(ctx context.Context, w io.Writer, view kv.Reader) error {
 	output := bufio.NewWriterSize(io.MultiWriter(checksum, w), bufferBytes)
 	_, _ = output.WriteString(magic)
 	_ = binary.Write(output, binary.BigEndian, fileHeader{FormatVersion, position.Format, position.Revision, position.Index})
-	iterator, err := view.NewIterator(nil, nil)
+	err = state.VerifyRecords(view, func(key, value []byte) error { return cmp.Or(ctx.Err(), writeRecord(output, key, value)) })
 	if err != nil {
-		return err
-	}
-	if err := errors.Join(writeRecords(ctx, output, iterator), iterator.Close()); err != nil {
 		return err
 	}
 	_ = output.WriteByte(0)
@@ -39,21 +37,12 @@ func Write(ctx context.Context, w io.Writer, view kv.Reader) error {
 	return err
 }
 
-func writeRecords(ctx context.Context, output *bufio.Writer, iterator kv.Iterator) error {
-	for exists := iterator.First(); exists && ctx.Err() == nil; exists = iterator.Next() {
-		key := iterator.Key()
-		value, err := iterator.Value()
-		if err != nil {
-			return err
-		}
-		if len(key)+len(value) > maxRecordBytes {
-			return fmt.Errorf("record %q exceeds the limit of %d bytes", key, maxRecordBytes)
-		}
-		prefix := binary.AppendUvarint(output.AvailableBuffer(), uint64(len(key))+1)
-		_, _ = output.Write(append(binary.AppendUvarint(prefix, uint64(len(value))), key...))
-		if _, err := output.Write(value); err != nil {
-			return err
-		}
+func writeRecord(output *bufio.Writer, key, value []byte) error {
+	if len(key)+len(value) > maxRecordBytes {
+		return fmt.Errorf("record %q exceeds the limit of %d bytes", key, maxRecordBytes)
 	}
-	return ctx.Err()
+	prefix := binary.AppendUvarint(output.AvailableBuffer(), uint64(len(key))+1)
+	_, _ = output.Write(append(binary.AppendUvarint(prefix, uint64(len(value))), key...))
+	_, err := output.Write(value)
+	return err
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/backup"
 	"github.com/rookline/lockcell/internal/storage"
 )
@@ -19,6 +20,9 @@ func newBackupCommand() *cobra.Command {
 	return newCommandGroup("backup", "Save, verify and restore backup files",
 		newBackupSaveCommand(), newBackupExtractCommand(), newBackupVerifyCommand(), newBackupRestoreCommand())
 }
+
+// maxBackupAttempts lets every replica of a large cell interrupt one transfer, as a damaged one does.
+const maxBackupAttempts = 7
 
 func newBackupSaveCommand() *cobra.Command {
 	return newClientCommand(&cobra.Command{
@@ -29,7 +33,13 @@ func newBackupSaveCommand() *cobra.Command {
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: cobra.FixedCompletions(nil, cobra.ShellCompDirectiveDefault),
 	}, func(i *invocation, arguments []string) error {
-		return saveBackupFile(i.printer, arguments[0], i.downloadBackup)
+		for attempt := 1; ; attempt++ {
+			var receivedBytes uint64
+			err := saveBackupFile(i.printer, arguments[0], func(output io.Writer) error { return i.downloadBackup(output, &receivedBytes) })
+			if receivedBytes == 0 || !errors.Is(err, client.ErrUnavailable) || attempt == maxBackupAttempts {
+				return err
+			}
+		}
 	})
 }
 
@@ -67,7 +77,7 @@ func newBackupExtractCommand() *cobra.Command {
 	return command
 }
 
-func (i *invocation) downloadBackup(output io.Writer) error {
+func (i *invocation) downloadBackup(output io.Writer, receivedBytes *uint64) error {
 	if err := i.connect(); err != nil {
 		return err
 	}
@@ -78,6 +88,7 @@ func (i *invocation) downloadBackup(output io.Writer) error {
 	reportProgress := newBackupProgress(i.printer, "received")
 	return i.cell.SaveBackup(ctx, output, func(writtenBytes, estimatedTotalBytes uint64) {
 		idleTimer.Reset(i.timeout)
+		*receivedBytes = writtenBytes
 		reportProgress(writtenBytes, estimatedTotalBytes)
 	})
 }

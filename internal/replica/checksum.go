@@ -90,8 +90,14 @@ func (c *Core) compareChecksum(raftID uint64, report *wire.StateChecksum) {
 // proof that the fault is here. It first lets a majority copy the log, because a cold start would
 // otherwise elect this replica again.
 func (c *Core) maybeResignOverChecksum() {
-	if c.primary != nil && c.primary.isDisputed && c.position.Term == c.primary.term {
-		c.Resign("a majority has another state checksum")
+	p, f := c.primary, &c.confirmation
+	if p == nil {
+		return
+	}
+	// Two voters are no majority of five, but they can confirm each other, and so the snapshots for the rest.
+	p.isDisputed = p.isDisputed || len(f.disputedIndexByPeer) >= 2 && c.now-f.held[0].heldAt > checksumReportInterval
+	if p.isDisputed && c.position.Term == p.term {
+		c.Resign("other voters have another state checksum")
 	}
 }
 

@@ -20,6 +20,11 @@ type Effects interface {
 	consensus.Effects
 	// SetView is for the replica's router.
 	SetView(view router.View)
+	// Publish lets clients see the state up to publication.Position: its events, its results, and every read
+	// that observed no later index.
+	Publish(publication Publication)
+	// RequestScrub starts a state.Machine.Scrub, and calls Core.PassScrub(number) if it finds no damage.
+	RequestScrub(number uint64)
 }
 
 // Options are the settings of one replica.
@@ -38,6 +43,8 @@ type Core struct {
 
 	position     state.Position
 	checksums    checksumHistory
+	confirmation confirmation
+	damage       damageControl
 	incoming     incomingSnapshot
 	view         router.View
 	diskPressure diskPressure
@@ -61,7 +68,7 @@ func (c *Core) Advance(now time.Duration) {
 
 // Step processes a message that router.Accepts rejects. The sender can be this replica's own router.
 func (c *Core) Step(peer string, message *wire.PeerMessage) {
-	if message.CommandBatch == nil && message.ReadIndexRequest == nil {
+	if message.CommandBatch == nil && message.ReadIndexRequest == nil && message.ChecksumReport == nil {
 		c.Node.Step(peer, message)
 		c.recordAdmission()
 	}
@@ -70,11 +77,16 @@ func (c *Core) Step(peer string, message *wire.PeerMessage) {
 		return
 	}
 	switch {
+	case message.ChecksumReport != nil:
+		c.receiveChecksumReport(peer, message.ChecksumReport)
+	case message.Status != nil && message.Status.LastIndex == 0:
+		delete(c.confirmation.disputedIndexByPeer, peer) // The peer's state is gone.
 	case message.Heartbeat != nil && c.Primary() == peer:
 		c.diskPressure.inherited = message.Heartbeat.DiskPressure
 		c.recordPrimaryLeaseClock(time.Duration(message.Heartbeat.LeaseClockNs))
 		c.verifyChecksum(message.Heartbeat.Verified)
-		c.incoming.recordHeartbeat(message.Heartbeat, c.now)
+		c.followDamageDecision(message.Heartbeat)
+		c.incoming.recordHeartbeat(message, c.now)
 	case c.primary == nil: // The gateway resends when it learns of the next primary.
 	case message.CommandBatch != nil:
 		c.primary.enqueueBatch(message.CommandBatch)
@@ -83,6 +95,7 @@ func (c *Core) Step(peer string, message *wire.PeerMessage) {
 	case message.HeartbeatReply != nil:
 		c.diskPressure.recordReport(message.FromId, message.HeartbeatReply.DiskPressure, c.now)
 		c.compareChecksum(message.FromId, message.HeartbeatReply.Applied)
+		c.recordBackupDamage(message.FromId, message.HeartbeatReply.Damaged)
 	}
 }
 
@@ -95,7 +108,7 @@ func (c *Core) FinishApply(batches []*consensus.ApplyBatch, output *state.Output
 	c.recordService(output.Position.LeaseClock)
 	c.position = output.Position
 	c.checksums.record(output.Position.Index, output.Checksums)
-	// A replica that is catching up must compare before its view allows local reads.
+	c.holdPublication(Publication{Output: output})
 	c.verifyChecksum(nil)
 }
 
@@ -103,11 +116,14 @@ func (c *Core) FinishApply(batches []*consensus.ApplyBatch, output *state.Output
 func (c *Core) ResetState(position state.Position) {
 	c.position, c.checksums = position, checksumHistory{} // The replaced state may have diverged.
 	c.checksums.record(position.Index, []uint64{position.Checksum})
+	c.resetConfirmation()
 }
 
 // Flush runs due timers and emits all pending effects.
 func (c *Core) Flush() {
+	c.exchangeChecksums()
 	c.maybeResignOverChecksum()
+	c.maybeTransferOverDamage()
 	if c.updateRole(); c.isServingPrimary() {
 		// Proposing before the node is drained lets the next entry carry the new commit index.
 		c.proposeEntries()
@@ -117,7 +133,10 @@ func (c *Core) Flush() {
 	c.maybeCompleteRecord()
 	if c.updateRole(); c.isServingPrimary() {
 		c.recordCommits()
-		c.answerReads()
+		c.primary.isSoleSource = c.isSoleSource()
+		if !c.avoidsOwnState() {
+			c.answerReads()
+		}
 	}
 	c.updateView()
 }
@@ -143,7 +162,7 @@ func (c *Core) updateRole() {
 func (c *Core) GetStatus() *wire.ReplicaStatus {
 	status := c.Node.GetStatus()
 	status.AppliedIndex, status.Revision, status.StateChecksum = c.position.Index, c.position.Revision, c.position.Checksum
-	if status.Problem == "" && c.view.Lagging {
+	if status.Problem == "" && c.view.Lagging && (c.IsLagging() || !c.avoidsOwnState()) {
 		status.Problem = "the replica's state lags behind the primary's"
 	}
 	if status.Problem == "" && !c.isRecordComplete {
@@ -151,6 +170,8 @@ func (c *Core) GetStatus() *wire.ReplicaStatus {
 		status.Problem = "the replica is applying the log from before its start"
 	}
 	c.addDiskCondition(status)
+	c.addDamageCondition(status)
+	c.addDisputeCondition(status)
 	status.Ready = status.Problem == ""
 	if c.IsPrimary() {
 		times := c.GetElectionTimes()
@@ -180,11 +201,12 @@ func (e nodeEffects) Send(peer string, message *wire.PeerMessage) {
 		heartbeat.DiskPressure = c.getCellDiskPressure()
 		heartbeat.LeaseClockNs = int64(c.getLeaseClock())
 		if c.primary != nil {
-			heartbeat.Verified = c.primary.verified
+			heartbeat.Verified, heartbeat.ConfirmedIndex, heartbeat.SoleSource = c.primary.verified, c.confirmation.confirmedIndex, c.primary.isSoleSource
+			heartbeat.Damaged, heartbeat.PermitsDiscard = c.damage.lacksIntactPrimary, c.permitsDiscard(heartbeat.To)
 		}
 	} else if reply := message.HeartbeatReply; reply != nil {
 		reply.DiskPressure = c.diskPressure.own
-		reply.Applied = c.reportChecksum()
+		reply.Applied, reply.Damaged = c.reportChecksum(), c.damage.cause != nil
 	}
 	e.Effects.Send(peer, message)
 }

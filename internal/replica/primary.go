@@ -40,7 +40,12 @@ type primary struct {
 	agreements map[uint64]agreement
 	verified   *wire.StateChecksum
 	// isDisputed says that a majority has another checksum. The primary then serves no request.
-	isDisputed bool
+	isDisputed   bool
+	isSoleSource bool
+	// scrubByDamagedID holds, for each damaged backup, the number of the primary's scrub that its repair waits for.
+	scrubByDamagedID map[uint64]uint64
+	// discardingID is the backup that may set its data aside, or 0.
+	discardingID uint64
 }
 
 type pendingRead struct {
@@ -51,7 +56,7 @@ type pendingRead struct {
 
 func newPrimary(term uint64, now time.Duration) *primary {
 	return &primary{
-		term: term, agreements: map[uint64]agreement{},
+		term: term, agreements: map[uint64]agreement{}, scrubByDamagedID: map[uint64]uint64{},
 		clock: leaseClock{stampedAt: now, extendLeases: defect.IsEnabled(defect.RestartLeasesAtElection)},
 	}
 }

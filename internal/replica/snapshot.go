@@ -8,11 +8,9 @@ import (
 	"github.com/rookline/lockcell/internal/wire"
 )
 
-// snapshotConfirmationTimeout is how long a received snapshot waits under one primary for a majority's
-// checksum. A majority that disagrees makes that primary resign within three checksumReportIntervals.
-// After the timeout no majority exists that could tell which state is correct, as in a cell of three
-// with one member down, and the snapshot is installed unconfirmed. The same timeout limits the wait for
-// that primary to commit the snapshot's index.
+// snapshotConfirmationTimeout is how long the sender of an unconfirmed snapshot must be the sole source of the
+// state, so that a voter that only restarts or is slow can still confirm it. The same timeout limits the
+// wait for a primary to commit the snapshot's index.
 const snapshotConfirmationTimeout = time.Second
 
 // SnapshotDecision says what happens to a received snapshot.
@@ -29,31 +27,48 @@ const (
 
 // incomingSnapshot holds what the heartbeats have said since the latest transfer to this replica began.
 type incomingSnapshot struct {
-	senderTerm uint64
-	// confirmedIndex is the last index at which a majority had the sender's checksum.
-	// verifiedIndex is the last at which a majority had that of any primary.
-	confirmedIndex, verifiedIndex uint64
+	senderID, senderTerm uint64
+	// confirmedIndex is the last index at which another replica had the sender's checksum.
+	// anyConfirmedIndex is the same for any primary.
+	confirmedIndex, anyConfirmedIndex uint64
 	// The snapshot has been waiting under the primary of waitTerm since waitingSince. heartbeatAt is
-	// the time of the latest heartbeat.
-	waitTerm                  uint64
-	waitingSince, heartbeatAt time.Duration
+	// the time of the latest heartbeat, and witnessedAt that of the latest whose sender was not the sole source.
+	waitTerm, primaryID                    uint64
+	waitingSince, heartbeatAt, witnessedAt time.Duration
 }
 
-func (s *incomingSnapshot) recordHeartbeat(heartbeat *wire.Heartbeat, now time.Duration) {
-	s.heartbeatAt, s.verifiedIndex = now, max(s.verifiedIndex, heartbeat.Verified.GetIndex())
+func (s *incomingSnapshot) recordHeartbeat(message *wire.PeerMessage, now time.Duration) {
+	heartbeat := message.Heartbeat
+	s.primaryID, s.heartbeatAt, s.anyConfirmedIndex = message.FromId, now, max(s.anyConfirmedIndex, heartbeat.ConfirmedIndex)
 	if heartbeat.Term == s.senderTerm {
-		s.confirmedIndex = max(s.confirmedIndex, heartbeat.Verified.GetIndex())
+		s.confirmedIndex = max(s.confirmedIndex, heartbeat.ConfirmedIndex)
 	}
+	if !heartbeat.SoleSource {
+		s.witnessedAt = now
+	}
+}
+
+// isSoleSource reports whether the primary has the only running copy of the state that is not known to be
+// damaged, and no such copy has disagreed with it. Every other voter is then stopped or needs a snapshot, and
+// the cell can serve again only from an unconfirmed one.
+func (c *Core) isSoleSource() bool {
+	for peer := range c.confirmation.disputedIndexByPeer {
+		if voterID := consensus.FindMember(c.Membership(), peer).GetVoterId(); voterID != 0 && c.primary.scrubByDamagedID[voterID] == 0 {
+			return false
+		}
+	}
+	return c.confirmation.confirmedIndex < c.position.Index && c.findIntactBackup() == 0
 }
 
 // BeginSnapshot reports whether the replica accepts a transfer that starts with header. The caller
 // runs one transfer at a time.
 func (c *Core) BeginSnapshot(header *wire.PeerMessage) bool {
-	c.incoming = incomingSnapshot{senderTerm: header.GetRaft().GetTerm()}
+	c.incoming = incomingSnapshot{senderID: header.FromId, senderTerm: header.GetRaft().GetTerm()}
 	return c.AcceptsSnapshot(header)
 }
 
-// OfferSnapshot offers the state at position that the transfer of BeginSnapshot has delivered.
+// OfferSnapshot offers the state at position that the transfer of BeginSnapshot has delivered, and whose
+// records the caller has verified.
 func (c *Core) OfferSnapshot(position state.Position) SnapshotDecision {
 	s := &c.incoming
 	if s.waitTerm != c.Term() || c.Primary() == "" {
@@ -61,15 +76,16 @@ func (c *Core) OfferSnapshot(position state.Position) SnapshotDecision {
 	}
 	isConfirmed, isCommitted := s.confirmedIndex >= position.Index, c.IsCommittedAtPrimary(position.Index)
 	hasTimedOut := s.heartbeatAt-s.waitingSince >= snapshotConfirmationTimeout
+	lacksWitness := hasTimedOut && s.heartbeatAt-s.witnessedAt >= snapshotConfirmationTimeout
 	switch {
 	case c.IsPrimary():
 		return SnapshotRefused
-	case !isConfirmed && s.verifiedIndex >= position.Index:
+	case !isConfirmed && s.anyConfirmedIndex >= position.Index:
 		return SnapshotRefused // The sender may have been deposed over its checksum. Its successor's is confirmed.
-	case !isCommitted && hasTimedOut:
+	case !isCommitted && hasTimedOut, !isConfirmed && lacksWitness && s.primaryID != s.senderID:
 		// The primary may need this replica to commit anything, and this snapshot blocks the primary's own.
 		return SnapshotRefused
-	case !isCommitted, !isConfirmed && !hasTimedOut:
+	case !isCommitted, !isConfirmed && !lacksWitness:
 		return SnapshotDeferred
 	case c.StepSnapshot(consensus.CommittedEntry{Index: position.Index, Term: position.Term, Configuration: position.Metadata}):
 		return SnapshotAccepted

@@ -19,6 +19,9 @@ func (c *Core) updateView() {
 		LeaseClock: c.getLeaseClock().Truncate(viewClockStep),
 	}
 	view.Stale = view.Lagging && c.IsStale()
+	if c.avoidsOwnState() && c.primary == nil {
+		view.Lagging, view.Stale = true, true
+	}
 	if c.StopReason() != nil {
 		view = router.View{Lagging: true, Stale: true}
 	}

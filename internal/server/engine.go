@@ -41,6 +41,7 @@ type engine struct {
 	machine    *state.Machine
 	applyInbox *mailbox[*consensus.ApplyBatch]
 	snapshots  snapshotTransfers
+	scrubs     scrubRequests
 
 	workers sync.WaitGroup
 }
@@ -50,6 +51,7 @@ func openEngine(ctx context.Context, s *server, directory *storage.Directory, re
 		server: s, directory: directory, coreInbox: newMailbox[func(*replica.Core)](),
 		logInbox: newMailbox[*raftpb.Message](), maintenance: make(chan maintenance, 1),
 		applyInbox: newMailbox[*consensus.ApplyBatch](), snapshots: newSnapshotTransfers(),
+		scrubs: scrubRequests{wakeups: make(chan struct{}, 1)},
 	}
 	options := replica.Options{
 		Options: consensus.Options{
@@ -77,7 +79,8 @@ func (e *engine) run() error {
 	s.engine.Store(e)
 	e.workers.Go(func() { e.stop(e.runLogWriter()) })
 	e.workers.Go(func() { e.stop(e.runApplier()) })
-	e.workers.Go(func() { e.stop(e.runScrubber()) })
+	e.workers.Go(e.runPeriodicScrubs)
+	e.workers.Go(e.runRequestedScrubs)
 	e.stop(e.runCore())
 
 	s.engine.Store(nil)
@@ -105,6 +108,7 @@ func (e *engine) runCore() error {
 			e.server.logger.Warn("consensus was stalled: the process was paused or short of CPU", "delay", delay)
 		}
 		e.core.Advance(now)
+		e.core.SetDamage(e.server.machine.Load().Damage())
 		for _, event := range events {
 			event(e.core)
 		}

@@ -8,24 +8,22 @@ import (
 	"slices"
 
 	"github.com/rookline/lockcell/internal/backup"
+	"github.com/rookline/lockcell/internal/kv"
 	"github.com/rookline/lockcell/internal/replica"
 	"github.com/rookline/lockcell/internal/router"
 	"github.com/rookline/lockcell/internal/state"
+	"github.com/rookline/lockcell/internal/wakeup"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
-// readsPerGoroutine is the number of point reads that one goroutine executes sequentially.
-const readsPerGoroutine = 32
+const (
+	// readsPerGoroutine is the number of point reads that one goroutine executes sequentially.
+	readsPerGoroutine = 32
+	// maxUnconfirmedResponseBytes ends a series of responses that wait for one confirmation together.
+	maxUnconfirmedResponseBytes = 256 << 10
+)
 
 var errStateClosed = errors.New("the replica's state is being replaced")
-
-// publishMachine makes machine the one that serves reads.
-func (s *server) publishMachine(machine *state.Machine) {
-	s.machine.Store(machine)
-	position := machine.Position()
-	s.service.ResetEvents(position.Revision)
-	s.postToRouter(func(r *router.Router) { r.ResetState(position.Index) })
-}
 
 // executeReads spreads calls over goroutines. A listing gets its own, so that it delays no other read.
 func (s *server) executeReads(calls []*router.Call, minIndex uint64) {
@@ -44,26 +42,39 @@ func (s *server) executeReads(calls []*router.Call, minIndex uint64) {
 }
 
 func (s *server) executeReadsSequentially(calls []*router.Call, minIndex uint64) {
-	// A machine that was reopened since the router released the calls can be behind their index.
 	machine := s.machine.Load()
-	isCurrent := machine.Position().Index >= minIndex
-	for _, call := range calls {
-		if call.Receiver != nil {
-			if err := call.Receiver.CheckBacklog(); err != nil {
-				call.Done(&wire.Response{Error: err})
-				continue
-			}
+	for len(calls) > 0 {
+		responses := make([]*wire.Response, 0, readsPerGoroutine)
+		for sizeBytes := 0; len(responses) < len(calls) && sizeBytes < maxUnconfirmedResponseBytes; {
+			response := executeRead(machine.Machine, calls[len(responses)], minIndex)
+			responses, sizeBytes = append(responses, response), sizeBytes+response.SizeVT()
 		}
-		if isCurrent {
-			response := machine.Read(call.Request, call.Caller)
-			if usage := response.GetUsage(); usage != nil {
-				usage.ReadIndex = minIndex
+		err := machine.waitUntilConfirmed(machine.NewestIndex())
+		for index, response := range responses {
+			if err != nil {
+				response = wire.NewErrorResponse(wire.Code_UNAVAILABLE, "%v", err)
 			}
-			call.Done(response)
-		} else {
-			call.Done(wire.NewErrorResponse(wire.Code_UNAVAILABLE, "%v", errStateClosed))
+			calls[index].Done(response)
+		}
+		calls = calls[len(responses):]
+	}
+}
+
+func executeRead(machine *state.Machine, call *router.Call, minIndex uint64) *wire.Response {
+	if call.Receiver != nil {
+		if err := call.Receiver.CheckBacklog(); err != nil {
+			return &wire.Response{Error: err}
 		}
 	}
+	// A machine that was reopened since the router released the call can be behind its index.
+	if machine.Position().Index < minIndex {
+		return wire.NewErrorResponse(wire.Code_UNAVAILABLE, "%v", errStateClosed)
+	}
+	response := machine.Read(call.Request, call.Caller)
+	if usage := response.GetUsage(); usage != nil {
+		usage.ReadIndex = minIndex
+	}
+	return response
 }
 
 // ReadEvents implements gateway.Backend.
@@ -72,7 +83,11 @@ func (s *server) ReadEvents(afterRevision uint64, maxEvents int) (events []*wire
 	if machine == nil {
 		return nil, 0, errStateClosed
 	}
-	return machine.ReadEvents(afterRevision, maxEvents)
+	events, cursor, err = machine.ReadEvents(afterRevision, maxEvents)
+	if err := machine.waitUntilConfirmed(machine.NewestIndex()); err != nil {
+		return nil, 0, err
+	}
+	return events, cursor, err
 }
 
 // IsPermitted implements gateway.Backend.
@@ -101,10 +116,21 @@ func (s *server) WriteBackup(ctx context.Context, writer io.Writer, minIndex uin
 	if isCaughtUp, _ := callCore(current, (*replica.Core).IsCaughtUp); !isCaughtUp {
 		return errStateClosed
 	}
-	view := current.directory.Store().NewView()
-	// A new engine starts from the last flushed state, and counts as caught up before it has applied its log.
-	if position, err := state.ReadPosition(view); err != nil || position.Index < minIndex {
-		return errors.Join(errStateClosed, err, view.Close())
+	machine := s.machine.Load()
+	if machine.Damage() != nil {
+		// A client retries only before the first byte. The scrub finds out whether a write has repaired the record.
+		wakeup.Notify(current.scrubs.wakeups)
+		return machine.Damage()
 	}
-	return errors.Join(backup.Write(ctx, writer, view), view.Close())
+	return machine.ReadStore(func(view kv.Reader) error {
+		// A new engine starts from the last flushed state, and counts as caught up before it has applied its log.
+		position, err := state.ReadPosition(view)
+		if err != nil || position.Index < minIndex {
+			return errors.Join(errStateClosed, err)
+		}
+		if err := machine.waitUntilConfirmed(position.Index); err != nil {
+			return err
+		}
+		return backup.Write(ctx, writer, view)
+	})
 }

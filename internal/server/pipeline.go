@@ -6,7 +6,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/replica"
-	"github.com/rookline/lockcell/internal/router"
 )
 
 // maintenance is what the log writer needs to know from the core.
@@ -89,14 +88,6 @@ func (e *engine) applyQueued() error {
 	if err != nil {
 		return err
 	}
-	// Events come first: a watch that starts at a revision from a response must find it published.
-	e.server.service.PublishEvents(output.Events, output.Position.Revision)
-	e.server.postToRouter(func(r *router.Router) {
-		r.SetApplied(output.Position.Index)
-		for _, result := range output.Results {
-			r.Complete(result.Token, result.Response)
-		}
-	})
 	e.coreInbox.put(func(core *replica.Core) { core.FinishApply(batches, output) })
 	return nil
 }

@@ -2,56 +2,88 @@ package server
 
 import (
 	"cmp"
+	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/rookline/lockcell/internal/clock"
-	"github.com/rookline/lockcell/internal/kv"
+	"github.com/rookline/lockcell/internal/replica"
 	"github.com/rookline/lockcell/internal/storage"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/wakeup"
 )
 
 const (
 	defaultScrubDelay    = 15 * time.Minute
 	defaultScrubInterval = 24 * time.Hour
+	// The pass over the records sleeps for scrubPause after each scrubChunkBytes, which limits it to 128 MiB/s.
+	// A slower pass would keep obsolete files on the disk for longer.
+	scrubChunkBytes = 128 << 10
+	scrubPause      = time.Millisecond
 )
 
-// runScrubber looks for damage in the state files that no request reads, which could otherwise
-// accumulate on a majority. It returns the damage once the cell can repair this replica. The delays
-// are random, so that replicas that started together neither scrub nor set their data aside together.
-func (e *engine) runScrubber() error {
-	s := e.server
-	shortDelay := cmp.Or(s.config.ScrubDelay, defaultScrubDelay)
-	for delay := shortDelay; clock.Sleep(e.ctx, clock.AddJitter(delay)) == nil; {
-		startedAt := time.Now()
-		err := e.directory.ScrubState(e.ctx)
-		delay = shortDelay
-		switch {
-		case err == nil:
-			s.logger.Info("the scrub found no damage", "duration", time.Since(startedAt))
-			delay = cmp.Or(s.config.ScrubInterval, defaultScrubInterval)
-		case e.ctx.Err() != nil, errors.Is(err, storage.ErrClosed): // The engine stops, or a snapshot has replaced the state.
-		case errors.Is(err, kv.ErrCorrupt) && e.hasMajorityWithoutSelf():
-			return err
-		default:
-			// The undamaged blocks may be the cell's last copy, and a read of a damaged one still fails its checksum.
-			s.logger.Error("the scrub failed; damaged data is set aside only while the other voters are a healthy majority", "cause", err)
-			s.metrics.storageFailures.Inc()
-		}
-	}
-	return e.ctx.Err()
+// scrubRequests merges the requests that arrive during one scrub.
+type scrubRequests struct {
+	wakeups      chan struct{}
+	latestNumber atomic.Uint64
 }
 
-// hasMajorityWithoutSelf reports whether the primary confirms that the cell can lose this replica.
-func (e *engine) hasMajorityWithoutSelf() bool {
-	check := &wire.Administer{Action: wire.Administer_CHECK_STOP, Name: e.server.config.Name}
-	result := make(chan bool, 1)
-	e.server.Submit(&wire.Request{Operation: &wire.Request_Administer{Administer: check}}, nil,
-		func(response *wire.Response) { result <- response.Error == nil })
-	select {
-	case hasMajority := <-result:
-		return hasMajority
-	case <-e.ctx.Done():
-		return false
+// RequestScrub implements replica.Effects.
+func (e *engine) RequestScrub(number uint64) {
+	e.scrubs.latestNumber.Store(number)
+	wakeup.Notify(e.scrubs.wakeups)
+}
+
+// runRequestedScrubs serves a repair, which waits for the result.
+func (e *engine) runRequestedScrubs() {
+	for {
+		select {
+		case <-e.scrubs.wakeups:
+			e.scrubState(e.directory.VerifyState)
+		case <-e.ctx.Done():
+			return
+		}
 	}
+}
+
+// runPeriodicScrubs looks for damage that no request meets, which could otherwise accumulate on a majority.
+// The delays are random, so that replicas that started together do not scrub together.
+func (e *engine) runPeriodicScrubs() {
+	shortDelay := cmp.Or(e.server.config.ScrubDelay, defaultScrubDelay)
+	for delay := shortDelay; clock.Sleep(e.ctx, clock.AddJitter(delay)) == nil; {
+		if delay = shortDelay; e.scrubState(e.directory.ScrubState) {
+			delay = cmp.Or(e.server.config.ScrubInterval, defaultScrubInterval)
+		}
+	}
+}
+
+// scrubState verifies the blocks before the records, because a read of a damaged block stops the store.
+// The core learns of damage from the machine.
+func (e *engine) scrubState(verifyBlocks func(context.Context) error) (isIntact bool) {
+	s, startedAt := e.server, time.Now()
+	number, machine := e.scrubs.latestNumber.Load(), s.machine.Load()
+	err := machine.Scrub(func() error {
+		if err := verifyBlocks(e.ctx); err != nil {
+			return err
+		}
+		chunkBytes := 0
+		return machine.VerifyRecords(func(key, value []byte) error {
+			if chunkBytes += len(key) + len(value); chunkBytes < scrubChunkBytes {
+				return nil
+			}
+			pause := time.Duration(chunkBytes/scrubChunkBytes) * scrubPause
+			chunkBytes %= scrubChunkBytes
+			return clock.Sleep(e.ctx, pause)
+		})
+	})
+	switch {
+	case err == nil:
+		s.logger.Info("the scrub found no damage", "duration", time.Since(startedAt))
+		e.coreInbox.put(func(core *replica.Core) { core.PassScrub(number) })
+	case e.ctx.Err() != nil, errors.Is(err, storage.ErrClosed): // The engine stops, or a snapshot has replaced the state.
+	default:
+		s.logger.Error("the scrub failed", "cause", err)
+		s.metrics.storageFailures.Inc()
+	}
+	return err == nil
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/rookline/lockcell/internal/disk/disktest"
 	"github.com/rookline/lockcell/internal/server"
 	"github.com/rookline/lockcell/internal/server/servertest"
+	"github.com/rookline/lockcell/internal/storage"
 	"github.com/rookline/lockcell/test/failure/harness"
 )
 
@@ -61,4 +62,32 @@ func TestScrubRepairsUnreadDamageOnceTheCellCanLoseTheReplica(t *testing.T) {
 	waitForMetrics(t, damaged, "lockcell_data_losses_total 1", "lockcell_snapshots_installed_total 1", "lockcell_ready 1")
 	harness.RequireContent(t, harness.NewClient(t, damaged.ClientAddress), "/unread", content)
 	waitForMetrics(t, primary, "lockcell_data_losses_total 0", "lockcell_storage_failures_total 0")
+}
+
+func TestScrubRepairsALostRecordThatNoRequestReads(t *testing.T) {
+	cell := servertest.Start(t, servertest.Options{Configure: func(config *server.Config) { config.ScrubDelay = 50 * time.Millisecond }})
+	damaged := cell.Replicas[0]
+	user := harness.NewClient(t, damaged.ClientAddress)
+	harness.PutFile(t, user, "/unread", "content")
+	var directory *storage.Directory
+	celltest.WaitUntil(t, func() (err error) {
+		damaged.Stop()
+		directory, err = storage.Open(damaged.DataDirectory, damaged.Storage)
+		require.NoError(t, err)
+		if found, err := directory.Store().Get([]byte("f/unread"), func([]byte) error { return nil }); found {
+			return err
+		}
+		require.NoError(t, directory.Close())
+		damaged.Start()
+		cell.WaitUntilHealthy()
+		return errors.New("the replica had relayed the write and not applied it")
+	})
+	batch := directory.Store().NewBatch()
+	batch.Delete([]byte("c/unread"))
+	batch.Delete([]byte("f/unread"))
+	require.NoError(t, errors.Join(batch.Commit(harness.ReadPosition(t, directory).Index), directory.Close()))
+
+	damaged.Start()
+	waitForMetrics(t, damaged, "lockcell_data_losses_total 1", "lockcell_snapshots_installed_total 1", "lockcell_ready 1")
+	harness.RequireContent(t, user, "/unread", "content")
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/rookline/lockcell/internal/consensus"
 	"github.com/rookline/lockcell/internal/gateway"
 	"github.com/rookline/lockcell/internal/localuser"
-	"github.com/rookline/lockcell/internal/state"
 	"github.com/rookline/lockcell/internal/transport"
 )
 
@@ -43,7 +42,7 @@ type server struct {
 	cellID        atomic.Uint64
 
 	// machine is nil until the first engine runs. It outlives its store, whose reads then fail.
-	machine atomic.Pointer[state.Machine]
+	machine atomic.Pointer[servedState]
 }
 
 func newRandom() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) }

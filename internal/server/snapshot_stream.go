@@ -166,7 +166,8 @@ type acknowledgingReader struct {
 	connection    net.Conn
 	input         io.Reader
 	sendsProgress bool
-	receivedBytes atomic.Int64
+	// verifiedBytes counts the records that the receiver has verified after the last byte.
+	receivedBytes, verifiedBytes atomic.Int64
 	// writeMutex serializes keepalives with the other answers: connection allows one writer at a time.
 	writeMutex sync.Mutex
 }

@@ -12,9 +12,11 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/rookline/lockcell/internal/clock"
+	"github.com/rookline/lockcell/internal/kv"
 	"github.com/rookline/lockcell/internal/replica"
 	"github.com/rookline/lockcell/internal/state"
 	"github.com/rookline/lockcell/internal/storage"
+	"github.com/rookline/lockcell/internal/wakeup"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
@@ -94,7 +96,7 @@ func (e *engine) sendSnapshot(peer string, header *wire.PeerMessage) error {
 	}
 	err = streamState(e.ctx, connection, e.directory.WriteSnapshot)
 	if errors.Is(err, storage.ErrSenderCorrupt) {
-		return errors.Join(err, e.directory.VerifyState(e.ctx))
+		wakeup.Notify(e.scrubs.wakeups)
 	}
 	return err
 }
@@ -132,10 +134,10 @@ func (e *engine) receiveSnapshot(connection net.Conn) error {
 // monitorTransfer sends keepalives until ctx ends or the transfer should end, and returns the reason.
 func (e *engine) monitorTransfer(ctx context.Context, reader *acknowledgingReader) error {
 	initialCommitIndex, _ := callCore(e, (*replica.Core).CommitIndex)
-	receivedBytes, progressAt := int64(0), time.Now()
+	processedBytes, progressAt := int64(0), time.Now()
 	for clock.Sleep(ctx, snapshotKeepaliveInterval) == nil {
-		if current := reader.receivedBytes.Load(); current != receivedBytes {
-			receivedBytes, progressAt = current, time.Now()
+		if current := reader.receivedBytes.Load() + reader.verifiedBytes.Load(); current != processedBytes {
+			processedBytes, progressAt = current, time.Now()
 		} else if time.Since(progressAt) > snapshotStallTimeout {
 			return errSnapshotStalled
 		}
@@ -161,7 +163,16 @@ func (e *engine) stageSnapshot(ctx context.Context, header *wire.PeerMessage, re
 		return nil, err
 	}
 	e.server.logger.Info("received a snapshot", "bytes", reader.receivedBytes.Load(), "duration", time.Since(startedAt))
-	if err := e.offerSnapshot(ctx, snapshot); err != nil {
+	err = snapshot.Verify(func(records kv.Reader) error {
+		return state.VerifyRecords(records, func(key, value []byte) error {
+			reader.verifiedBytes.Add(int64(len(key) + len(value)))
+			return ctx.Err()
+		})
+	})
+	if err == nil {
+		err = e.offerSnapshot(ctx, snapshot)
+	}
+	if err != nil {
 		snapshot.Discard()
 		return nil, err
 	}

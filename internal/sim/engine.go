@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -39,6 +40,8 @@ type engine struct {
 	applyInbox []*consensus.ApplyBatch
 	// divergesNext makes the applier apply the next entry incorrectly.
 	divergesNext bool
+	// witnessedAt is when a correct voter first reported the checksum of an entry that e applied incorrectly.
+	witnessedAt, disputeDuration time.Duration
 
 	isReceivingSnapshot bool
 	stagedSnapshot      *disk
@@ -88,6 +91,7 @@ func (e *engine) runCore() {
 
 func (e *engine) stepCore(events []func(*replica.Core), now time.Duration) {
 	e.core.Advance(now)
+	e.core.SetDamage(e.machine.Damage())
 	e.contacts.now = now
 	for _, event := range events {
 		event(e.core)
@@ -202,21 +206,14 @@ func (e *engine) applyQueued() {
 	output, err := replica.ApplyBatches(e.machine, batches, p.gatewayNonce)
 	e.simulation.requireNoError(err)
 	e.simulation.log.checkState(e, output.Position)
-	p.postToRouter(func() {
-		p.router.SetApplied(output.Position.Index)
-		for _, result := range output.Results {
-			p.router.Complete(result.Token, result.Response)
-		}
-	})
 	e.postToCore(func(core *replica.Core) { core.FinishApply(batches, output) })
 }
 
-// corruptEntry adds a nanosecond to the lease clock. That changes the state checksum but no answer,
-// which a diverged replica may give until the next comparison.
+// corruptEntry adds a few nanoseconds, another number on each host, to the lease clock.
 func (e *engine) corruptEntry(entry *consensus.CommittedEntry) {
 	body := &wire.Entry{}
 	e.simulation.requireNoError(body.UnmarshalVT(entry.Payload))
-	body.ClockAdvanceNs++
+	body.ClockAdvanceNs += int64(1 + slices.Index(e.simulation.hosts, e.host))
 	entry.Payload = wire.AppendMessage(nil, body)
 	e.divergesNext, e.disk.divergedIndex = false, entry.Index
 	e.simulation.tracef(e.host.name, "diverged at index %d", entry.Index)

@@ -77,17 +77,6 @@ func (s *simulation) checkCopiedDiskIsCurrent(e *engine) {
 	}
 }
 
-// classifySnapshot is called after e has installed a snapshot. That of a diverged primary is one more data loss.
-func (s *simulation) classifySnapshot(e *engine) {
-	if e.disk.divergedIndex == 0 {
-		return
-	}
-	if !s.canLoseData(e.host) {
-		s.endOutsideFaultModel("a diverged snapshot reached a majority")
-	}
-	e.host.hasLostData = true
-}
-
 func (s *simulation) isMajority(membership *wire.Membership, isCounted func(*host) bool) bool {
 	balance := 0
 	for _, member := range membership.Members {
@@ -134,6 +123,13 @@ func (s *simulation) hasIntactMajority(damaged, removed *host) bool {
 
 // detectRepair ends the data loss of a replica that is a correct, caught-up voter or gateway-only member again.
 func (s *simulation) detectRepair(e *engine) {
+	s.maybeEndDispute(e)
+	if e.host.hasLostData && e.hasDamage() {
+		if s.drawBool(periodicScrubProbability) {
+			e.RequestScrub(0)
+		}
+		return
+	}
 	if !e.host.hasLostData || !e.core.IsCaughtUp() || e.stagedSnapshot != nil {
 		return
 	}

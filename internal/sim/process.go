@@ -24,10 +24,12 @@ type process struct {
 	host       *host
 	tasks      taskGroup
 	// engine is nil between two starts.
-	engine        *engine
-	machine       *state.Machine
-	cellID        uint64
-	addressByName map[string]string
+	engine         *engine
+	machine        *state.Machine
+	cellID         uint64
+	addressByName  map[string]string
+	confirmedIndex uint64
+	heldReads      []heldRead
 
 	gatewayNonce uint64
 	router       *router.Router
@@ -110,8 +112,7 @@ func (p *process) handleEngineError(err error) {
 func (p *process) publishMachine(machine *state.Machine) {
 	machine.SetSimulationBounds(p.simulation.bounds)
 	p.machine = machine
-	index := machine.Position().Index
-	p.postToRouter(func() { p.router.ResetState(index) })
+	p.abandonReads()
 }
 
 func (p *process) postToRouter(event func()) {
@@ -159,6 +160,7 @@ func (p *process) deliverMessage(sender *host, message *wire.PeerMessage) {
 	case e != nil:
 		e.postToCore(func(core *replica.Core) {
 			e.contacts.recordReceipt(sender, message)
+			e.recordWitness(sender, message)
 			core.Step(sender.name, message)
 		})
 	}
@@ -178,11 +180,12 @@ func (p *process) ExecuteReads(calls []*router.Call, minIndex uint64) {
 		s.schedule(&p.tasks, s.drawWakeupLatency(), func() {
 			index := p.machine.Position().Index
 			if index < minIndex {
-				call.Done(wire.NewErrorResponse(wire.Code_UNAVAILABLE, "the replica's state is being replaced"))
+				call.Done(newReplacedStateResponse())
 				return
 			}
 			s.model.checkReadIndex(p.host, call.Request, index)
-			call.Done(p.machine.Read(call.Request, call.Caller))
+			p.heldReads = append(p.heldReads, heldRead{call, p.machine.Read(call.Request, call.Caller), index})
+			p.releaseReads()
 		})
 	}
 }

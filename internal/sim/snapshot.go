@@ -12,6 +12,7 @@ const (
 	maxSnapshotTransferTime = 400 * time.Millisecond
 	snapshotOfferInterval   = 10 * time.Millisecond
 	snapshotRetryDelay      = 250 * time.Millisecond
+	maxHeartbeatDelay       = 500 * time.Millisecond
 	// snapshotTimeout ends a transfer whose other side has stopped.
 	snapshotTimeout = 2 * time.Second
 	// snapshotStallTimeout ends the wait of a delivered snapshot, as in the server.
@@ -84,6 +85,11 @@ func (t *snapshotTransfer) scheduleOffer(delay time.Duration, snapshot *disk) {
 func (t *snapshotTransfer) offerSnapshot(core *replica.Core, snapshot *disk) {
 	position, err := state.ReadPosition(snapshot.store)
 	t.simulation.requireNoError(err)
+	if t.offeredAt == 0 && verifyRecords(snapshot.store) != nil {
+		t.simulation.countState(stateDamagedSnapshot)
+		t.sender.RequestScrub(0)
+		t.abortReceiver()
+	}
 	t.offeredAt = t.simulation.now
 	decision := replica.SnapshotRefused
 	if !t.hasReceiverEnded {
@@ -101,8 +107,30 @@ func (t *snapshotTransfer) offerSnapshot(core *replica.Core, snapshot *disk) {
 	if core.Term() != t.header.Raft.Term {
 		t.simulation.countState("accepted a snapshot of an earlier term")
 	}
+	t.classifySnapshot(snapshot)
 	t.hasReceiverEnded, t.receiver.stagedSnapshot = true, snapshot
 	t.finish(t.isConnected())
+}
+
+// classifySnapshot is called when the receiver accepts snapshot. A diverged one exceeds the fault model if its
+// sender has heard from no correct voter with those entries: nothing then distinguishes it from a correct one.
+func (t *snapshotTransfer) classifySnapshot(snapshot *disk) {
+	s := t.simulation
+	if snapshot.divergedIndex == 0 {
+		return
+	}
+	if sender := t.sender.host.getEngine(); sender != nil && sender.witnessedAt != 0 && s.now-sender.witnessedAt > maxHeartbeatDelay {
+		s.failf("diverged snapshot installed", "%s accepts the state of %s, which a correct voter disputes", t.receiver.host, t.sender.host)
+	}
+	s.endOutsideFaultModel("the only running copy of the state has diverged")
+}
+
+// recordWitness is called with each message that the core of e receives.
+func (e *engine) recordWitness(sender *host, message *wire.PeerMessage) {
+	if e.witnessedAt == 0 && e.disk.divergedIndex != 0 && message.ChecksumReport.GetLastIndex() >= e.disk.divergedIndex &&
+		!sender.hasLostData && e.core.IsVoter(sender.disk.getRaftID()) {
+		e.witnessedAt = e.simulation.now
+	}
 }
 
 func (t *snapshotTransfer) abortReceiver() {
@@ -136,7 +164,6 @@ func (e *engine) installSnapshot() error {
 		}
 		position := e.machine.Position()
 		e.simulation.log.checkState(e, position)
-		e.simulation.classifySnapshot(e)
 		e.process.publishMachine(e.machine)
 		e.postToCore(func(core *replica.Core) { core.ResetState(position) })
 		if e.disk.writesUntilFailure == 1 {

@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/state"
+	"github.com/rookline/lockcell/internal/wire"
 )
 
 // Without faults, a dense workload reaches the rare interleavings of requests at a low cost.
@@ -17,9 +20,17 @@ func TestWorkloadReachesEveryFeatureOfTheModel(t *testing.T) {
 	result := runScenario(*firstSeed, nil, func(s *simulation) {
 		s.startCell(chosen)
 		for range 5 {
-			s.startWorkload(30 * time.Millisecond)
+			s.startWorkload(30 * time.Millisecond).lockDelayMs = 200
 		}
-		s.runFor(time.Minute)
+		for range 20 {
+			s.runFor(3 * time.Second)
+			// A lock-delay needs a holder's session to expire, which is rare without faults.
+			for _, path := range slices.Sorted(maps.Keys(s.model.locks)) {
+				if claims := s.model.locks[path].claims; len(claims) > 0 {
+					s.sendOnce(s.hosts[0], &wire.Request{Operation: &wire.Request_RevokeSession{RevokeSession: &wire.RevokeSession{SessionId: claims[0].SessionId}}})
+				}
+			}
+		}
 	})
 	require.Nil(t, result.Violation)
 	for _, name := range []string{

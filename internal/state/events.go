@@ -141,7 +141,7 @@ func (m *Machine) ReadEvents(afterRevision uint64, maxEvents int) (events []*wir
 		})
 	})
 	if err != nil {
-		m.recordCorruption(err)
+		m.RecordDamage(err)
 		return nil, 0, err
 	}
 	return events, cursor, nil

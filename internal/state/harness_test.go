@@ -96,11 +96,11 @@ func (h *harness) cycleLock(path string, sessionID uint64) uint64 {
 	return sequencer
 }
 
-func ignoreProgress(int) error { return nil }
+func ignoreRecord(_, _ []byte) error { return nil }
 
 // getDigest also requires that the records match the incremental digest.
 func (h *harness) getDigest() uint64 {
-	require.NoError(h.t, h.VerifyRecords(ignoreProgress))
+	require.NoError(h.t, h.VerifyRecords(ignoreRecord))
 	require.NoError(h.t, h.Damage())
 	digest, err := ComputeDigest(h.store)
 	require.NoError(h.t, err)

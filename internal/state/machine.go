@@ -9,7 +9,6 @@ package state
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -98,7 +97,7 @@ type committedState struct {
 
 // Apply applies entries and commits their effects to the store, in batches of whole entries. After
 // an error the machine is unusable: every further Apply returns that error and reads return
-// UNAVAILABLE. That includes corruption that a read has met.
+// UNAVAILABLE.
 func (m *Machine) Apply(entries []Entry, gatewayNonce uint64) (Output, error) {
 	output := Output{Checksums: make([]uint64, 0, len(entries))}
 	for len(entries) > 0 && m.getFailure() == nil {
@@ -219,13 +218,6 @@ func (m *Machine) publishPosition() {
 }
 
 func (m *Machine) recordFailure(err error) { m.failure.CompareAndSwap(nil, &err) }
-
-// recordCorruption makes Apply report corruption that a reader met, so that the replica repairs itself.
-func (m *Machine) recordCorruption(err error) {
-	if errors.Is(err, kv.ErrCorrupt) {
-		m.recordFailure(err)
-	}
-}
 
 func (m *Machine) getFailure() error {
 	if err := m.failure.Load(); err != nil {

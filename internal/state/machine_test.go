@@ -103,26 +103,34 @@ func TestOpenRejectsDamagedRecords(t *testing.T) {
 	}
 }
 
-func TestCorruptionStopsMachine(t *testing.T) {
+func TestDamagedFileIsReportedAndCanBeOverwritten(t *testing.T) {
 	for _, kind := range []byte{kindFileContent, kindFileInfo} {
-		h := newHarness(t, 0)
-		h.requireSuccess(newPutRequest("/f", []byte("content")))
-		damaged := fileInfo{createRevision: 1, modifyRevision: 1}.appendTo(nil)
-		if kind == kindFileInfo {
-			damaged = damaged[:1]
-			overwriteKey(t, h.store, buildPathKey(nil, kindFileContent, "/f"), damaged)
-		}
-		overwriteKey(t, h.store, buildPathKey(nil, kind, "/f"), damaged)
+		h, intact, put := newHarness(t, 0), newHarness(t, 0), newPutRequest("/f", []byte("content"))
+		get := newRequest(&wire.GetFile{Path: "/f", MetadataOnly: kind == kindFileInfo})
+		h.requireSuccess(put)
+		intact.requireSuccess(put)
+		overwriteKey(t, h.store, buildPathKey(nil, kind, "/f"), []byte{0})
 		h.reopen()
-		if kind == kindFileContent {
-			require.Equal(t, wire.Code_UNAVAILABLE, h.Read(newRequest(&wire.GetFile{Path: "/f"}), nil).Error.GetCode())
-		}
-		_, err := h.Apply([]Entry{{Index: 3, Body: newLogEntry(nil, newDeleteRequest("/f"))}}, testGatewayNonce)
-		require.ErrorIs(t, err, kv.ErrCorrupt)
-		require.Equal(t, wire.Code_UNAVAILABLE, h.Read(newRequest(&wire.GetLock{Path: "/l"}), nil).Error.GetCode())
-		h.reopen()
-		require.EqualValues(t, 2, h.Position().Index)
+		require.Equal(t, wire.Code_UNAVAILABLE, h.Read(get, nil).Error.GetCode())
+		require.ErrorIs(t, h.Damage(), kv.ErrCorrupt)
+		require.Equal(t, formatMessage(intact.requireSuccess(put)), formatMessage(h.requireSuccess(put)))
+		require.Equal(t, intact.Position(), h.Position())
+		require.Nil(t, h.Read(get, nil).Error)
 	}
+}
+
+func TestUndecodableRecordStopsApply(t *testing.T) {
+	h := newHarness(t, 0)
+	h.requireSuccess(newPutRequest("/f", []byte("content")))
+	for _, kind := range []byte{kindFileContent, kindFileInfo} {
+		overwriteKey(t, h.store, buildPathKey(nil, kind, "/f"), []byte{0})
+	}
+	h.reopen()
+	_, err := h.Apply([]Entry{{Index: 3, Body: newLogEntry(nil, newDeleteRequest("/f"))}}, testGatewayNonce)
+	require.ErrorIs(t, err, kv.ErrCorrupt)
+	require.Equal(t, wire.Code_UNAVAILABLE, h.Read(newRequest(&wire.GetLock{Path: "/l"}), nil).Error.GetCode())
+	h.reopen()
+	require.EqualValues(t, 2, h.Position().Index)
 }
 
 // TestConcurrentReadsHaveExactRevisions keeps a file present at exactly the odd revisions.

@@ -19,7 +19,7 @@ func (m *Machine) Read(r *wire.Request, caller *wire.Caller) *wire.Response {
 			return &wire.Response{Error: denial, Revision: m.Position().Revision}
 		}
 		response, err := m.dispatchRead(r, caller)
-		m.recordCorruption(err)
+		m.RecordDamage(err)
 		if err = cmp.Or(err, m.getFailure()); err != nil {
 			return wire.NewErrorResponse(wire.Code_UNAVAILABLE, "the replica cannot read its state: %v", err)
 		}

@@ -94,7 +94,7 @@ func (r *fileResponse) decodeRecord(value []byte) error {
 // with a trailing "/". The page token is the name, in that form, at which the next page starts.
 func listDirectory(view kv.Reader, _ *header, request *wire.ListDirectory) (_ *wire.Response, err error) {
 	prefix := append(buildPathKey(nil, kindFileInfo, strings.TrimSuffix(request.Path, "/")), '/')
-	iterator, err := view.NewIterator(append(bytes.Clone(prefix), request.PageToken...), getPrefixEnd(prefix))
+	iterator, err := newFileIterator(view, append(bytes.Clone(prefix), request.PageToken...), getPrefixEnd(prefix))
 	if err != nil {
 		return nil, err
 	}
@@ -128,7 +128,7 @@ func listDirectory(view kv.Reader, _ *header, request *wire.ListDirectory) (_ *w
 	return &wire.Response{Result: &wire.Response_Directory{Directory: page}}, nil
 }
 
-func readListedFileInfo(iterator kv.Iterator) (*wire.FileInfo, error) {
+func readListedFileInfo(iterator *fileIterator) (*wire.FileInfo, error) {
 	value, err := iterator.Value()
 	if err != nil {
 		return nil, err

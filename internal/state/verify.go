@@ -69,15 +69,15 @@ func (s *kindSums) checkSum(kind byte, actual recordHash) error {
 	return nil
 }
 
-// VerifyRecords passes all records of view, which must not change, to a Verifier. It calls reportProgress
-// with the size of each, and stops if that returns an error.
-func VerifyRecords(view kv.Reader, reportProgress func(sizeBytes int) error) error {
+// VerifyRecords passes all records of view, which must not change, to a Verifier. It also passes each to
+// visit, and stops if that returns an error.
+func VerifyRecords(view kv.Reader, visit func(key, value []byte) error) error {
 	var verifier Verifier
 	err := scanRange(view, nil, nil, func(key, value []byte) (bool, error) {
-		if err := reportProgress(len(key) + len(value)); err != nil {
+		if err := verifier.AddRecord(key, value); err != nil {
 			return false, err
 		}
-		return true, verifier.AddRecord(key, value)
+		return true, visit(key, value)
 	})
 	if err != nil {
 		return err
@@ -85,10 +85,18 @@ func VerifyRecords(view kv.Reader, reportProgress func(sizeBytes int) error) err
 	return verifier.Finish()
 }
 
-// VerifyRecords verifies the current state of the store. It does not block Apply.
-func (m *Machine) VerifyRecords(reportProgress func(sizeBytes int) error) error {
+// ReadStore calls read with an immutable state of the store, and records the damage that it returns, if any.
+// It does not block Apply.
+func (m *Machine) ReadStore(read func(view kv.Reader) error) error {
 	view := m.store.NewView()
-	return errors.Join(VerifyRecords(view, reportProgress), view.Close())
+	err := errors.Join(read(view), view.Close())
+	m.RecordDamage(err)
+	return err
+}
+
+// VerifyRecords verifies the current state of the store.
+func (m *Machine) VerifyRecords(visit func(key, value []byte) error) error {
+	return m.ReadStore(func(view kv.Reader) error { return VerifyRecords(view, visit) })
 }
 
 // Damage returns the latest damage that was found in the store, or nil. The machine keeps working with it.

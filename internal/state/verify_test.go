@@ -63,9 +63,9 @@ func visitDamagedStores(t *testing.T, store kv.Store, kinds string, visit func(d
 func TestVerificationFindsEveryDamagedRecord(t *testing.T) {
 	for kinds, h := range map[string]*harness{"acdefghklmqrstwx": newHarness(t, 1), "cf": newFormat2Harness(t)} {
 		createEveryKind(h)
-		require.NoError(t, h.VerifyRecords(ignoreProgress))
+		require.NoError(t, h.VerifyRecords(ignoreRecord))
 		visitDamagedStores(t, h.store, kinds, func(damaged kv.Store, description string) {
-			require.ErrorIs(t, VerifyRecords(damaged, ignoreProgress), kv.ErrCorrupt, description)
+			require.ErrorIs(t, VerifyRecords(damaged, ignoreRecord), kv.ErrCorrupt, description)
 		})
 	}
 }
@@ -93,25 +93,33 @@ func TestReadOfADamagedFileIsCorrectOrFails(t *testing.T) {
 	for _, h := range []*harness{newHarness(t, 1), newFormat2Harness(t)} {
 		createEveryKind(h)
 		for _, request := range []*wire.GetFile{{Path: "/d/f"}, {Path: "/d/f", MetadataOnly: true}, {Path: "/d/f", CachedRevision: 3}, {Path: "/d/g"}} {
-			expected := formatMessage(h.Read(newRequest(request), nil))
-			visitDamagedStores(t, h.store, "cf", func(damaged kv.Store, description string) {
-				if response := openThenDamage(h, damaged).Read(newRequest(request), nil); response.Error.GetCode() != wire.Code_UNAVAILABLE {
-					require.Equal(t, expected, formatMessage(response), description)
-				}
-			})
+			requireCorrectOrUnavailable(t, h, newRequest(request))
 		}
 	}
 }
 
-func TestListingAndWatchHistoryShowNoDamagedRecord(t *testing.T) {
+func requireCorrectOrUnavailable(t *testing.T, h *harness, request *wire.Request) {
+	expected := formatMessage(h.Read(request, nil))
+	visitDamagedStores(t, h.store, "cf", func(damaged kv.Store, description string) {
+		if response := openThenDamage(h, damaged).Read(request, nil); response.Error.GetCode() != wire.Code_UNAVAILABLE {
+			require.Equal(t, expected, formatMessage(response), description)
+		}
+	})
+}
+
+func TestListingOfADamagedFileIsCorrectOrFails(t *testing.T) {
 	h := newHarness(t, 1)
 	createEveryKind(h)
-	list := newRequest(&wire.ListDirectory{Path: "/"})
-	expectedEntries := formatMessages(h.Read(list, nil).GetDirectory().Entries)
-	visitDamagedStores(t, h.store, "fw", func(damaged kv.Store, description string) {
-		machine := openThenDamage(h, damaged)
-		require.Subset(t, expectedEntries, formatMessages(machine.Read(list, nil).GetDirectory().GetEntries()), description)
-		events, _, _ := machine.ReadEvents(1, 100)
+	for _, request := range []*wire.ListDirectory{{Path: "/"}, {Path: "/d"}, {Path: "/", Recursive: true}} {
+		requireCorrectOrUnavailable(t, h, newRequest(request))
+	}
+}
+
+func TestWatchHistoryShowsNoDamagedEvent(t *testing.T) {
+	h := newHarness(t, 1)
+	createEveryKind(h)
+	visitDamagedStores(t, h.store, "w", func(damaged kv.Store, description string) {
+		events, _, _ := openThenDamage(h, damaged).ReadEvents(1, 100)
 		require.Subset(t, formatMessages(h.events), formatMessages(events), description)
 	})
 }

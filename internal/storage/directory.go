@@ -221,7 +221,7 @@ func (d *Directory) Err() error {
 }
 
 // ScrubState slowly verifies the files of the current state on the device. Damage yields kv.ErrCorrupt
-// but, unlike in VerifyState, does not stop the store. It can return ErrClosed if the state is replaced.
+// but does not stop the store. It can return ErrClosed if the state is replaced.
 func (d *Directory) ScrubState(ctx context.Context) error {
 	return d.state.Load().database.Scrub(ctx, rate.NewLimiter(rate.Limit(d.options.ScrubBytesPerSecond), scrubBurstBytes))
 }

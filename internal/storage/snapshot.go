@@ -12,7 +12,7 @@ import (
 var (
 	// ErrInvalidSnapshot means that a snapshot stream is malformed or was altered in transit.
 	ErrInvalidSnapshot = errors.New("invalid snapshot stream")
-	// ErrSenderCorrupt means that a snapshot arrived intact but its files are damaged. The receiver's
+	// ErrSenderCorrupt means that a snapshot arrived intact but its files or records are damaged. The receiver's
 	// own data is not affected; the sender should call VerifyState.
 	ErrSenderCorrupt = errors.New("the snapshot sender's state is damaged")
 )
@@ -62,14 +62,9 @@ func attributeToSender(err error) error {
 	return err
 }
 
-// VerifyState reads the whole state. If it finds damage, the store fails with kv.ErrCorrupt.
+// VerifyState is ScrubState at the rate of a snapshot.
 func (d *Directory) VerifyState(ctx context.Context) error {
-	database := d.state.Load().database
-	err := database.Scrub(ctx, d.snapshotLimiter)
-	if errors.Is(err, kv.ErrCorrupt) {
-		return database.Check(err)
-	}
-	return err
+	return d.state.Load().database.Scrub(ctx, d.snapshotLimiter)
 }
 
 // runWhileOpen runs operation, during which the directory cannot close, unless it has failed.
@@ -101,6 +96,11 @@ func (s *Snapshot) receiveState(ctx context.Context, r io.Reader) error {
 
 // Reader reads the received state.
 func (s *Snapshot) Reader() kv.Reader { return s.state }
+
+// Verify returns the result of verify for the received state, with ErrSenderCorrupt in place of kv.ErrCorrupt.
+func (s *Snapshot) Verify(verify func(kv.Reader) error) error {
+	return attributeToSender(verify(s.state))
+}
 
 // Install atomically and durably replaces the directory's state. The previous Store returns ErrClosed
 // from then on. The log is not changed. After an error the directory must be reopened, and then holds

@@ -1,0 +1,39 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+// This file answers the questions of package replica about the other copies of the state.
+
+// Membership returns the newest known membership, or nil. It must not be modified.
+func (n *Node) Membership() *wire.Membership { return n.directory.membership }
+
+// IsVoter reports whether raftID is a voter of the current configuration.
+func (n *Node) IsVoter(raftID uint64) bool { return n.configuration.isVoter(raftID) }
+
+// IsSoleVoter reports whether this replica alone is a quorum.
+func (n *Node) IsSoleVoter() bool {
+	return n.configuration.voters.getSurplus(func(raftID uint64) bool { return raftID == n.identity.RaftId }) >= 0
+}
+
+// HasMajorityWithout reports, on the primary, whether the healthy voters other than excludedID are a quorum.
+func (n *Node) HasMajorityWithout(excludedID uint64) bool {
+	return n.configuration.voters.getSurplus(func(raftID uint64) bool { return raftID != excludedID && n.isHealthy(raftID) }) >= 0
+}
+
+// FindReplicatingBackup returns, on the primary, the Raft ID of a healthy voter that needs no snapshot
+// and satisfies isEligible, or 0.
+func (n *Node) FindReplicatingBackup(isEligible func(raftID uint64) bool) (foundID uint64) {
+	n.visitFollowers(func(raftID uint64, _ *follower, progress *tracker.Progress) {
+		if !progress.IsLearner && n.isHealthy(raftID) && progress.Match+1 >= n.log.FirstIndex() && isEligible(raftID) {
+			foundID = raftID
+		}
+	})
+	return foundID
+}
+
+// StartTransfer makes the primary transfer its role to successorID, unless that is 0 or a transfer is in progress.
+func (n *Node) StartTransfer(successorID uint64) { n.startTransfer(successorID) }

@@ -1,0 +1,141 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/rookline/lockcell/internal/kv"
+	"github.com/rookline/lockcell/internal/replica"
+	"github.com/rookline/lockcell/internal/router"
+	"github.com/rookline/lockcell/internal/state"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+const (
+	maxScrubTime = 500 * time.Millisecond
+	// periodicScrubProbability applies at each maintenance of a damaged replica.
+	periodicScrubProbability = 0.1
+	// disputeOperatorDelay is the time without faults after which an operator ends a dispute that no replica can decide.
+	disputeOperatorDelay = 10 * time.Second
+
+	stateOperatorEndedDispute = "an operator ended a dispute"
+	stateDamagedSnapshot      = "refused a damaged snapshot"
+)
+
+// heldRead is a response from the state at index, which no second replica has confirmed.
+type heldRead struct {
+	call     *router.Call
+	response *wire.Response
+	index    uint64
+}
+
+// Publish checks that no client sees anything of a diverged state.
+func (e *engine) Publish(publication replica.Publication) {
+	s, p, position := e.simulation, e.process, publication.Position
+	// The checker has no log before the first election.
+	if position.Index != 0 && s.log.getLastIndex() != 0 && position.Checksum != s.log.getEntry(position.Index).checksum {
+		s.failf("answer from a diverged state", "%s publishes index %d", e.host, position.Index)
+	}
+	p.confirmedIndex = position.Index
+	p.releaseReads()
+	p.postToRouter(func() { publication.DeliverTo(p.router) })
+}
+
+func (p *process) releaseReads() {
+	p.heldReads = slices.DeleteFunc(p.heldReads, func(read heldRead) bool {
+		if read.index <= p.confirmedIndex {
+			p.simulation.schedule(&p.tasks, 0, func() { read.call.Done(read.response) })
+		}
+		return read.index <= p.confirmedIndex
+	})
+}
+
+// abandonReads is called when the machine is replaced.
+func (p *process) abandonReads() {
+	for i, read := range p.heldReads {
+		p.heldReads[i] = heldRead{call: read.call, response: newReplacedStateResponse()}
+	}
+	p.confirmedIndex = 0
+	p.releaseReads()
+}
+
+func newReplacedStateResponse() *wire.Response {
+	return wire.NewErrorResponse(wire.Code_UNAVAILABLE, "the replica's state is being replaced")
+}
+
+func verifyRecords(store kv.Reader) error {
+	return state.VerifyRecords(store, func(_, _ []byte) error { return nil })
+}
+
+func (e *engine) RequestScrub(number uint64) {
+	e.simulation.schedule(&e.tasks, e.simulation.drawSkewedDuration(maxScrubTime, 6), func() {
+		if e.machine.Scrub(func() error { return verifyRecords(e.disk.store) }) == nil {
+			e.postToCore(func(core *replica.Core) { core.PassScrub(number) })
+		}
+	})
+}
+
+// hasDamage also covers the state that a crash would bring back.
+func (e *engine) hasDamage() bool {
+	return errors.Join(e.machine.Damage(), verifyRecords(e.disk.store), verifyRecords(e.disk.store.CloneDurable())) != nil
+}
+
+func (in *injector) damageRecord(target *host) bool {
+	return target.getEngine() != nil && !target.hasLostData && in.simulation.canLoseData(target) && target.damageFile()
+}
+
+// damageFile changes a record of one file of a running replica, and returns false if it has none. It keeps
+// the key of the metadata, without which the next write would diverge.
+func (h *host) damageFile() bool {
+	s, keys := h.simulation, [][]byte(nil)
+	s.requireNoError(state.VerifyRecords(h.disk.store, func(key, _ []byte) error {
+		if key[0] == 'c' || key[0] == 'f' {
+			keys = append(keys, bytes.Clone(key))
+		}
+		return nil
+	}))
+	if len(keys) == 0 {
+		return false
+	}
+	key, batch := drawElement(s.random, keys...), h.disk.store.NewBatch()
+	_, err := h.disk.store.Get(key, func(value []byte) error {
+		batch.Delete(key)
+		value = bytes.Clone(value)
+		switch choice := s.random.IntN(3); {
+		case key[0] == 'f' || choice == 0:
+			value[s.random.IntN(len(value))] ^= 1 << s.random.IntN(8)
+		case choice == 1:
+			key[len(key)-1] ^= 1 << s.random.IntN(8)
+		default:
+			return nil
+		}
+		batch.Set(key, value)
+		return nil
+	})
+	s.requireNoError(errors.Join(err, batch.Commit(h.getEngine().machine.Position().Index)))
+	h.hasLostData = true
+	return true
+}
+
+// maybeEndDispute empties the disk of e, if it has diverged and only one correct replica has applied that entry.
+func (s *simulation) maybeEndDispute(e *engine) {
+	witnessCount := 0
+	for _, h := range s.listMembers() {
+		if other := h.getEngine(); other != nil && other.disk.divergedIndex == 0 && other.core.IsVoter(other.disk.getRaftID()) &&
+			other.machine.Position().Index >= e.disk.divergedIndex {
+			witnessCount++
+		}
+	}
+	if s.injector != nil || e.disk.divergedIndex == 0 || witnessCount >= 2 {
+		e.disputeDuration = 0
+	} else if e.disputeDuration += maintenanceInterval; e.disputeDuration == disputeOperatorDelay {
+		s.countState(stateOperatorEndedDispute)
+		s.schedule(&e.tasks, 0, func() {
+			e.host.kill()
+			e.host.replaceDisk(newDisk())
+			e.host.start()
+		})
+	}
+}

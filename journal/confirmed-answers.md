@@ -1,0 +1,53 @@
+# Answers and snapshots from a diverged replica
+
+**Problem.** Replicas compared checksums every 100 ms. A replica that had applied an entry incorrectly answered from its state
+until then, and could grant a lock that no other replica had granted. A snapshot was installed unconfirmed after 1 s, even while
+a running voter contradicted its sender.
+
+## Answers
+
+| Option | Result |
+|---|---|
+| Compare more often | Only shortens the time |
+| A majority's checksum before every answer | A backup of five needs two reports: one more round trip through the primary, or reports between all pairs |
+| The checksum in the next append, or in the read index | No new message, but a lone write would wait for an entry that may never come, and a read can observe a later index than its read index |
+| One other replica's checksum before every answer | Chosen. Independent faults do not produce equal checksums, and a deterministic bug is equal on a majority too |
+
+The primary learns of a commit half a round trip before the backups, so its report arrives about when they have applied the
+entry. The costs are one small message to each member and one back for each applied batch, one more round trip for clients of the
+primary's own gateway, and that an answer waits for a second replica's fsync and apply. They were not measured.
+
+A slow or dead primary must not hold up answers, so after one heartbeat interval a replica asks all voters. The first design
+measured that interval from the last confirmation. A witness that lagged steadily would then never have been replaced; it now
+counts from the oldest unconfirmed output.
+
+The comparison with a majority remains for the decision to discard data. Two equal checksums are enough to answer, but they
+should not be able to make three replicas discard theirs.
+
+## Snapshots
+
+A snapshot now needs the same confirmation by one other replica, without a time limit, unless its sender is the *sole source*:
+no other undamaged voter is running with those entries, and none has contradicted it.
+
+Seed 363 of the first version stopped for ever. Of five replicas, two needed a snapshot, two were correct, and the diverged
+primary saw no majority against it. A primary now also resigns if two voters contradict it and none confirms it.
+
+**A dispute.** Two replicas disagree, and all others are stopped or need a snapshot. Both scrub themselves, which decides if a
+damaged record was the cause. Otherwise nothing in the cell can tell which is right. It used to take the primary's side; now it
+answers nothing and reports `state_disputed`. In the simulation an operator then empties the diverged replica: in 8 of 1,500 seeds.
+
+## What stays open, and why
+
+A sole source that has diverged passes its state on. In a cell of three that takes, at once: replica B is behind the retained
+log; A applies an entry incorrectly; and C stops before A has seen its checksum for that entry, or stops and A then restarts.
+
+B then sees one running replica, whose records match its digest. It would see exactly the same if A were correct and C had merely
+crashed, and P7 requires the cell to serve in that case. The entries are gone, so B cannot repeat them. No rule can tell the two apart:
+
+| Option | Why not |
+|---|---|
+| Wait for C or for an operator | One crash would stop a cell whose majority is intact, whenever the third replica has been away for long. That is an ordinary event, and the case that it guards against has lost a majority's correct state |
+| Flush only confirmed states, and send the flushed one | Closes it for a fault in memory, not for a state that was already wrong on the disk. It also makes flushes, and so the log's truncation on a full disk, wait for a peer, and no peer remembers the checksums of a long replay |
+
+No client has seen C's version of the disputed entries, since C had no confirmation either. When C returns it is outvoted, and
+its data is set aside, not deleted. The simulation ends a run in this case only, and fails if the sender had heard of a dispute.

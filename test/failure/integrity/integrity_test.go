@@ -1,0 +1,170 @@
+// Package integrity_test changes single records through the store, so that every block checksum stays valid.
+package integrity_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/celltest"
+	"github.com/rookline/lockcell/internal/localcell"
+	"github.com/rookline/lockcell/internal/storage"
+	"github.com/rookline/lockcell/test/failure/harness"
+)
+
+const damagedPath, content = "/shards/map", "the correct content"
+
+// damage changes the content record of damagedPath in place.
+type damage func(key, value []byte)
+
+func flipKeyBit(key, _ []byte)       { key[len(key)-1] ^= 1 }
+func flipContentBit(_, value []byte) { value[len(value)-1] ^= 1 }
+
+// runWithEachDamage passes a cell whose backup has more than one chunk before damagedPath.
+func runWithEachDamage(t *testing.T, test func(*testing.T, *celltest.Cell, damage)) {
+	t.Parallel()
+	for name, change := range map[string]damage{"key": flipKeyBit, "content": flipContentBit} {
+		t.Run(name, func(t *testing.T) { test(t, startCell(t), change) })
+	}
+}
+
+func startCell(t *testing.T) *celltest.Cell {
+	t.Helper()
+	cell := harness.StartProcesses(t, celltest.Options{})
+	writer := harness.NewClient(t, cell.Endpoints()...)
+	for _, path := range []string{"/a", "/b"} {
+		harness.PutFile(t, writer, path, strings.Repeat("x", 200<<10))
+	}
+	harness.PutFile(t, writer, damagedPath, content)
+	harness.WaitForCurrentIndex(t, cell.Replicas)
+	return cell
+}
+
+func stopAndDamage(t *testing.T, member *localcell.Replica, change damage) {
+	t.Helper()
+	require.NoError(t, member.Terminate())
+	directory, err := storage.OpenExisting(member.DataDirectory, storage.Options{})
+	require.NoError(t, err)
+	key, batch := []byte("c"+damagedPath), directory.Store().NewBatch()
+	var value []byte
+	found, err := directory.Store().Get(key, func(stored []byte) error {
+		value = bytes.Clone(stored)
+		return nil
+	})
+	require.NoError(t, err)
+	require.True(t, found)
+	batch.Delete(key)
+	change(key, value)
+	batch.Set(key, value)
+	require.NoError(t, batch.Commit(harness.ReadPosition(t, directory).Index))
+	require.NoError(t, directory.Close())
+}
+
+func restartDamaged(t *testing.T, cell *celltest.Cell, member *localcell.Replica, change damage) {
+	t.Helper()
+	stopAndDamage(t, member, change)
+	harness.StartReplicas(t, member)
+	cell.WaitUntilHealthy()
+}
+
+func getSetAsidePath(member *localcell.Replica) string {
+	return filepath.Join(member.DataDirectory, "replica-data.set-aside")
+}
+
+// requireRepair requires that only damaged sets its data aside, and that all replicas end with the correct state.
+func requireRepair(t *testing.T, cell *celltest.Cell, damaged *localcell.Replica) {
+	t.Helper()
+	celltest.WaitUntil(t, func() error {
+		_, err := os.Stat(getSetAsidePath(damaged))
+		return err
+	})
+	cell.WaitUntilHealthy()
+	for _, member := range cell.Replicas {
+		harness.RequireContent(t, harness.NewClient(t, member.ClientAddress), damagedPath, content)
+		if member != damaged {
+			require.NoDirExists(t, getSetAsidePath(member))
+		}
+	}
+	harness.RequireEqualStates(t, cell, len(cell.Replicas))
+}
+
+func TestReadFromADamagedReplicaIsCorrect(t *testing.T) {
+	runWithEachDamage(t, func(t *testing.T, cell *celltest.Cell, change damage) {
+		damaged := cell.Replicas[0]
+		restartDamaged(t, cell, damaged, change)
+		harness.RequireContent(t, harness.NewClient(t, damaged.ClientAddress), damagedPath, content)
+		requireRepair(t, cell, damaged)
+	})
+}
+
+func TestDiskReplacementDoesNotCopyTheDamageOfThePrimary(t *testing.T) {
+	runWithEachDamage(t, func(t *testing.T, cell *celltest.Cell, change damage) {
+		damaged, replaced := cell.Replicas[0], cell.Replicas[1]
+		restartDamaged(t, cell, damaged, change)
+		harness.KillReplicas(t, replaced)
+		require.NoError(t, os.RemoveAll(replaced.DataDirectory))
+		harness.RequireCommand(t, cell, "member", "transfer-primary", damaged.Name)
+		harness.StartReplicas(t, replaced)
+		cell.WaitUntilHealthy()
+		for _, member := range []*localcell.Replica{replaced, damaged} {
+			harness.RequireContent(t, harness.NewClient(t, member.ClientAddress), damagedPath, content)
+		}
+		requireRepair(t, cell, damaged)
+	})
+}
+
+func TestBackupCommandsCopyNoDamage(t *testing.T) {
+	runWithEachDamage(t, func(t *testing.T, cell *celltest.Cell, change damage) {
+		damaged, path := cell.Replicas[0], filepath.Join(t.TempDir(), "cell.backup")
+		stopAndDamage(t, damaged, change)
+		_, err := harness.RunCommand(t, cell, "backup", "extract", path, "--data-dir", damaged.DataDirectory)
+		require.ErrorContains(t, err, "stored data is corrupt")
+		require.NoFileExists(t, path)
+
+		harness.StartReplicas(t, damaged)
+		cell.WaitUntilHealthy()
+		harness.RequireCommand(t, cell, "backup", "save", path, "--endpoints", damaged.ClientAddress, "--timeout", celltest.Timeout.String())
+		harness.RequireCommand(t, cell, "backup", "verify", path)
+		requireRepair(t, cell, damaged)
+
+		for _, member := range cell.Replicas {
+			require.NoError(t, os.RemoveAll(member.DataDirectory))
+			harness.RequireCommand(t, cell, "backup", "restore", path, "--data-dir", member.DataDirectory)
+		}
+		harness.StartReplicas(t, cell.Replicas...)
+		require.NoError(t, cell.Initialize(celltest.NewContext(t)))
+		harness.RequireContent(t, harness.NewClient(t, cell.Endpoints()...), damagedPath, content)
+	})
+}
+
+func TestRecordThatIsDamagedOnEveryReplicaFailsOnlyItsOwnReads(t *testing.T) {
+	cell := startCell(t)
+	for _, member := range cell.Replicas {
+		restartDamaged(t, cell, member, flipContentBit)
+	}
+	celltest.WaitUntil(t, func() error {
+		_, err := harness.RunCommand(t, cell, "get", damagedPath, "--timeout=500ms")
+		require.Error(t, err)
+		status, err := cell.WaitForPrimary().GetStatus(celltest.NewContext(t))
+		if !strings.Contains(fmt.Sprint(status), "no_intact_state") {
+			return errors.Join(err, fmt.Errorf("the status does not name the damage: %v", status))
+		}
+		return nil
+	})
+	user := harness.NewClient(t, cell.Endpoints()...)
+	harness.PutFile(t, user, "/other", content)
+	harness.RequireContent(t, user, "/other", content)
+	for _, member := range cell.Replicas {
+		require.NoDirExists(t, getSetAsidePath(member))
+	}
+
+	harness.PutFile(t, user, damagedPath, content)
+	harness.RequireContent(t, user, damagedPath, content)
+	harness.RequireCommand(t, cell, "backup", "save", filepath.Join(t.TempDir(), "cell.backup"), "--timeout", celltest.Timeout.String())
+}
