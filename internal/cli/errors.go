@@ -30,7 +30,7 @@ var failureKinds = map[wire.Code]struct {
 	wire.Code_HISTORY_COMPACTED: {exitFailure, "Read the current state with 'lockcell ls --json' and watch from its revision."},
 	wire.Code_UNAUTHENTICATED:   {exitAccessDenied, "Check --tls-ca, --tls-cert and --tls-key; 'lockcell cert' issues certificates."},
 	wire.Code_PERMISSION_DENIED: {exitAccessDenied, "An operator can grant access with 'lockcell acl set'."},
-	wire.Code_QUOTA_EXCEEDED:    {exitFailure, "'lockcell quota show' reports the usage, and 'lockcell quota set' raises a limit."},
+	wire.Code_QUOTA_EXCEEDED:    {exitFailure, "'lockcell quota show' reports the usage, and 'lockcell quota set' raises a limit. 'lockcell status' names full disks."},
 	wire.Code_UNAVAILABLE:       {exitUnavailable, "'lockcell status' names the cause. Retry, or raise --timeout."},
 	wire.Code_OVERLOADED:        {exitUnavailable, "Retry later, or raise --timeout."},
 	wire.Code_OUTCOME_UNKNOWN:   {exitOutcomeUnknown, "Check whether the change took effect before you repeat it."},

@@ -57,3 +57,9 @@ func (n *Node) visitAnsweringFollowers(visit func(follower *follower, matchIndex
 		}
 	})
 }
+
+// IsLogCurrent reports whether, at the primary's latest probe, raftID had stored what was committed at the one before.
+func (n *Node) IsLogCurrent(raftID uint64) bool {
+	known := n.leadership.followers[raftID]
+	return known != nil && known.isCurrent
+}

@@ -38,8 +38,11 @@ func (d *diskPressure) startTerm(now time.Duration) {
 	d.reports, d.electedAt, d.highest = map[uint64]diskReport{}, now, d.inherited
 }
 
-func (d *diskPressure) recordReport(raftID uint64, pressure wire.DiskPressure, now time.Duration) {
-	d.reports[raftID], d.highest = diskReport{pressure, now}, max(d.highest, pressure)
+// recordReport ignores the free space of a backup whose log is not current: commits cannot use it.
+func (d *diskPressure) recordReport(raftID uint64, pressure wire.DiskPressure, isLogCurrent bool, now time.Duration) {
+	if isLogCurrent || pressure != wire.DiskPressure_DISK_PRESSURE_NONE {
+		d.reports[raftID], d.highest = diskReport{pressure, now}, max(d.highest, pressure)
+	}
 }
 
 func (c *Core) getCellDiskPressure() wire.DiskPressure {
