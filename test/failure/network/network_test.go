@@ -121,6 +121,16 @@ func TestBulkLoadPushesNoSlowBackupIntoASnapshot(t *testing.T) {
 			path, content = fmt.Sprint("/files/", index), string(harness.GenerateContent(wire.MaxFileSizeBytes))
 			harness.PutFile(t, writer, path, content)
 		}
+		// The load takes no virtual time, so the slow backup does not yet know that it lags.
+		loaded, err := primary.GetStatus(celltest.NewContext(t))
+		require.NoError(t, err)
+		celltest.WaitUntil(t, func() error {
+			status, err := slow.GetStatus(celltest.NewContext(t))
+			if err == nil && status.AppliedIndex < loaded.AppliedIndex {
+				return fmt.Errorf("the slow backup has applied index %d, expected %d", status.AppliedIndex, loaded.AppliedIndex)
+			}
+			return err
+		})
 		cell.WaitUntilHealthy()
 		harness.RequireContent(t, cell.NewClient(slow.ClientAddress), path, content)
 		require.NotContains(t, slow.ReadLog(), "snapshot")
