@@ -6,9 +6,15 @@
  * a read that arrived after the successor was elected.
  *
  * A message that was sent can be received at any later time, repeatedly or never. Time can pass
- * between any two steps, which covers pauses.
+ * between any two steps, which covers pauses. With CLOCK_STOPS, it can also pass without the primary's clock.
  */
 #include "common.h"
+
+#ifndef CLOCK_STOPS
+#define CLOCK_STOPS 0
+#endif
+/* The lease is checked with running clocks, and the default of no lease with a clock that stops. */
+#define USES_LEASE (!CLOCK_STOPS || !RULE_ROUND_FOR_EVERY_READ)
 
 #define REPLICAS 4
 #define MAX_ROUNDS 2
@@ -16,7 +22,7 @@
 /* Durations in ticks of real time, for the fastest backup clock and the slowest primary clock. */
 #define LEASE 3
 #define DRIFT 1
-#define PROMISE_TICKS (LEASE - DRIFT)
+#define PROMISE_TICKS ((LEASE - DRIFT) * USES_LEASE)
 #define LEASE_TICKS (LEASE - 2 * DRIFT * RULE_DRIFT_MARGIN + DRIFT)
 
 #define OLD 0
@@ -32,7 +38,7 @@ bool isPrimary = true, isForfeited, hasSentTransfer;
 byte latestRound, confirmedRound, voidRound;
 byte roundTicksLeft[MAX_ROUNDS + 1];
 byte deliveredStage, proposedStage;
-#define HOLDS_LEASE (!isForfeited && deliveredStage == proposedStage && deliveredStage != JOINT && \
+#define HOLDS_LEASE (USES_LEASE && !isForfeited && deliveredStage == proposedStage && deliveredStage != JOINT && \
   confirmedRound > voidRound && roundTicksLeft[confirmedRound] > 0)
 
 /* The backups. answeredBy[r] is the set that has answered round r or a later one. */
@@ -47,8 +53,8 @@ byte readTicket;
 
 byte i;
 
-inline passTime() {
-  for (i : 0 .. MAX_ROUNDS) { DECREMENT(roundTicksLeft[i]) }
+inline passTime(advancesPrimary) {
+  for (i : 0 .. MAX_ROUNDS) { WHEN(advancesPrimary, DECREMENT(roundTicksLeft[i])) }
   for (i : 0 .. REPLICAS - 1) { DECREMENT(promiseTicksLeft[i]) }
   i = 0
 }
@@ -106,7 +112,8 @@ active [REPLICAS - 1] proctype backup() {
 /* The successor counts votes in the primary's configuration, the previous one or the proposed one. */
 active proctype environment() {
   do
-  :: d_step { passTime() }
+  :: d_step { passTime(true) }
+  :: d_step { CLOCK_STOPS; passTime(false) }
   :: d_step {
        IS_QUORUM(votes, deliveredStage) || IS_QUORUM(votes, proposedStage) ||
          deliveredStage > OLD && IS_QUORUM(votes, deliveredStage - 1);

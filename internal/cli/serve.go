@@ -69,7 +69,8 @@ func (f *serveFlags) register(command *cobra.Command) {
 	flags.IntVar(&config.Gateway.MaxWatches, "max-watches", gateway.DefaultMaxWatches, "limit of open watches")
 	flags.Uint64Var(&config.LogRetentionBytes, "log-retention-bytes", server.DefaultLogRetentionBytes, "applied log to keep for backups that return after a failure")
 	flags.DurationVar(&config.Timing.HeartbeatInterval, "heartbeat-interval", timing.HeartbeatInterval, "period of the primary's heartbeats")
-	flags.DurationVar(&config.Timing.MasterLease, "master-lease", timing.MasterLease, "master lease; 0 makes every read wait for a quorum round")
+	flags.DurationVar(&config.Timing.MasterLease, "master-lease", timing.MasterLease,
+		"serve reads without a quorum round for this long after one; a machine that is paused with its clock can then serve stale reads")
 	flags.DurationVar(&config.Timing.SilenceTimeout, "silence-timeout", timing.SilenceTimeout, "shortest silence after which a backup suspects the primary")
 	flags.DurationVar(&config.Timing.MaxSilenceTimeout, "max-silence-timeout", timing.MaxSilenceTimeout, "bound to which late heartbeats raise the silence timeout; 0 keeps it fixed")
 	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "`level`: debug, info, warn or error")

@@ -47,7 +47,8 @@ func (n *Node) GetReadIndex(ticket ReadTicket) (index uint64, ok bool) {
 
 func (n *Node) holdsLease() bool {
 	l := n.leadership
-	return !l.lease.forfeited && !l.changingConfiguration && !n.configuration.isJoint() &&
+	// The name of a round can be ahead of a stopped clock, so even a lease of 0 could appear to last.
+	return n.options.Timing.MasterLease > 0 && !l.lease.forfeited && !l.changingConfiguration && !n.configuration.isJoint() &&
 		l.lease.confirmedRound > l.lease.voidRound &&
 		n.now < l.lease.confirmedRound+clock.SubtractDriftMargin(n.options.Timing.MasterLease)
 }

@@ -47,7 +47,9 @@ type Timing struct {
 	// HeartbeatInterval is the period of the primary's quorum rounds.
 	HeartbeatInterval time.Duration
 	// MasterLease is how long after the start of a completed round the primary serves read indexes
-	// alone. With 0, every read waits for a quorum round.
+	// alone, which saves each read a round trip. It is 0 by default, so that every read waits for a quorum
+	// round: a primary whose clock stopped during a pause would serve stale reads. Set it only where no
+	// hypervisor can pause a replica. See journal/stopped-clocks.md.
 	MasterLease time.Duration
 	// SilenceTimeout is the shortest time without a heartbeat or append after which a backup suspects
 	// the primary.
@@ -61,7 +63,6 @@ type Timing struct {
 func DefaultTiming() Timing {
 	return Timing{
 		HeartbeatInterval: 5 * time.Millisecond,
-		MasterLease:       12 * time.Millisecond,
 		SilenceTimeout:    60 * time.Millisecond,
 		MaxSilenceTimeout: time.Second,
 	}

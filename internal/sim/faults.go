@@ -25,6 +25,7 @@ func listFaults() []fault {
 		{"power loss on all replicas", func(in *injector, _ *host) bool { return in.cutPower(in.simulation.hosts) }},
 		{"planned stop", (*injector).retireProcess},
 		{"pause", (*injector).pauseProcess},
+		{"pause that stops the clock", (*injector).pauseMachine},
 		{"partition", (*injector).partitionNetwork},
 		{"one-way partition", (*injector).partitionOneWay},
 		{"one kind of message blocked", (*injector).blockMessageKind},

@@ -41,7 +41,7 @@ func RunSeed(seed uint64, trace io.Writer) Result {
 }
 
 func (s *simulation) drawMasterLease() time.Duration {
-	return drawElement(s.random, 0, 20*time.Millisecond, 50*time.Millisecond, consensus.MaxMasterLease)
+	return drawElement(s.random, 0, 0, 20*time.Millisecond, 50*time.Millisecond, consensus.MaxMasterLease)
 }
 
 func (s *simulation) drawSettings() settings {

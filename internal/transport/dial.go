@@ -97,7 +97,7 @@ func (m *Mesh) dialPeer(ctx context.Context, p *peer, channel Channel) (net.Conn
 		return nil, err
 	}
 	stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
-	socket, err := m.requestAcceptance(NewDirectSocket(raw), Preamble{Version: wire.ProtocolVersion, Channel: channel, From: m.config.Name, To: p.name})
+	socket, err := m.requestAcceptance(NewDirectSocket(raw), Preamble{Version: wire.PeerProtocolVersion, Channel: channel, From: m.config.Name, To: p.name})
 	if err == nil {
 		err = m.checkSocket(raw) // The other end has an owner only after it was accepted.
 	}

@@ -72,8 +72,9 @@ func ReadPreamble(r io.Reader) (Preamble, error) {
 	switch {
 	case string(magic) != preambleMagic:
 		return Preamble{}, errors.New("the connection does not use the lockcell peer protocol")
-	case preamble.Version != wire.ProtocolVersion:
-		return Preamble{}, fmt.Errorf("peer protocol version %d, expected %d", preamble.Version, wire.ProtocolVersion)
+	case preamble.Version != wire.PeerProtocolVersion:
+		return Preamble{}, fmt.Errorf("peer protocol version %d, expected %d: to upgrade, stop all replicas and then start the new version on each",
+			preamble.Version, wire.PeerProtocolVersion)
 	case preamble.Channel > ChannelStream:
 		return Preamble{}, fmt.Errorf("unknown peer %s", preamble.Channel)
 	case min(fromBytes, toBytes) == 0 || max(fromBytes, toBytes) > wire.MaxNameBytes:

@@ -3,8 +3,12 @@ package wire
 
 import "time"
 
-// ProtocolVersion is the version of the client and peer protocols.
-const ProtocolVersion = 1
+const (
+	// ProtocolVersion is the version of the client protocol, which grows only by additions.
+	ProtocolVersion = 1
+	// PeerProtocolVersion must be equal on all replicas of a cell.
+	PeerProtocolVersion = 2
+)
 
 // Limits of one request.
 const (
