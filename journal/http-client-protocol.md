@@ -64,6 +64,11 @@ and each late reply opened another, so the replicas reached their connection lim
 - `/v1/renewals` renews a worker's sessions together: 1,500 requests a second instead of 10,000.
 - A worker has at most 16 calls in flight, and doubles the timeout of each further copy.
 
+With them, one full-size run of `rookline --set protocol=http` on five 4-core replicas passed: no failed operation, and 959 MB stored early and
+958 MB late. It cost 7.9 cores with a p99 of 1,304 ms, against 5.2 cores and 31 ms for the native protocol. The gain of each change was not measured.
+
+The Python load behind nginx (16 clients, 30 primary kills, 4,962 iterations of five mutations) had 81 stored bytes before and after.
+
 ## Mistakes
 
 - The first test of the silent wait passed on the old client: a watch in the same test timed out and interrupted the wait. They are two
