@@ -81,6 +81,10 @@ func (c *cell) requestTransfer(ctx context.Context, previous, next *replica) err
 			c.linkRules.GetCondition(previous.Name, r.Name) == network.Condition{} && c.linkRules.GetCondition(r.Name, previous.Name) == network.Condition{}
 	})
 	if len(unaffected) > 0 && !slices.Contains(unaffected, next) {
+		// The only attempt must not fail on a connection to an earlier process of the primary.
+		if err := c.administerCell(ctx, wire.Administer_LIST_MEMBERS, next); err != nil {
+			return err
+		}
 		err := c.sendAdministration(ctx, wire.Administer_TRANSFER_PRIMARY, next)
 		if err == nil {
 			return nil
