@@ -35,6 +35,8 @@ type column struct {
 	TimelinePoint
 	X, Width    float64
 	HasFailures bool
+	// hasLoad is false if a throughput of 0 means only that no operation ended in the interval or waited through it.
+	hasLoad bool
 }
 
 type lane struct {
@@ -62,7 +64,9 @@ func newChart(r *Report, run *history.Run) *chart {
 			end = c.getX(r.Timeline[index+1].StartMs)
 		}
 		start := c.getX(point.StartMs)
-		c.Columns = append(c.Columns, column{point, start, roundCoordinate(end - start), point.MaxMs >= InfiniteMs})
+		hasFailures := point.MaxMs >= InfiniteMs
+		hasLoad := point.ThroughputPerSecond > 0 || hasFailures || index > 0 && r.Timeline[index-1].PendingCount > 0
+		c.Columns = append(c.Columns, column{point, start, roundCoordinate(end - start), hasFailures, hasLoad})
 	}
 	c.plotLatency()
 	c.plotThroughput()
@@ -141,7 +145,7 @@ func (c *chart) plotThroughput() {
 	for rate := 0.0; rate <= top; rate += step {
 		c.ThroughputTicks = append(c.ThroughputTicks, tick{getY(rate), formatTick(rate)})
 	}
-	c.ThroughputPath = c.tracePath(func(point *column) (float64, bool) { return getY(point.ThroughputPerSecond), point.hasLoad() })
+	c.ThroughputPath = c.tracePath(func(point *column) (float64, bool) { return getY(point.ThroughputPerSecond), point.hasLoad })
 }
 
 // addLane adds the segments of one replica. Later segments are drawn over earlier ones.

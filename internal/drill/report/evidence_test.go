@@ -130,10 +130,10 @@ func TestOnlyOperationsDuringWorkerFaultAreExcluded(t *testing.T) {
 	}
 }
 
-// Nothing is measured in the first second, and nothing completes from 3.1 s to 3.2 s.
+// The first second has one short operation that spans two intervals, and nothing completes from 3.1 s to 3.2 s.
 func TestThroughputChartShowsZeroOnlyUnderLoad(t *testing.T) {
 	run, records := newFailoverRun()
-	r, _ := generateReport(t, run, records[1000:])
+	r, _ := generateReport(t, run, append(records[1000:], newMeasurement(history.ClassRead, 499, 501)))
 	require.Equal(t, 1, strings.Count(newChart(r, run).ThroughputPath, fmt.Sprintf(" %d.0h0", plotSize)))
 	require.EqualValues(t, 200, r.Timeline[31].PendingCount)
 }

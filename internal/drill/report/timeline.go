@@ -27,11 +27,6 @@ type TimelinePoint struct {
 	ThroughputPerSecond float64 `json:"throughput_per_second"`
 }
 
-// hasLoad reports whether a throughput of 0 means that the cell answered nothing, and not that nothing was measured.
-func (p *TimelinePoint) hasLoad() bool {
-	return p.DueCount+p.PendingCount > 0 || p.ThroughputPerSecond > 0
-}
-
 // timeline divides a run into equal intervals. It is safe for concurrent use.
 type timeline struct {
 	start, width time.Duration
