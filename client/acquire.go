@@ -48,8 +48,8 @@ func OnQueued(callback func()) AcquireOption {
 // holds or awaits the lock, the error is [ErrAlreadyHeld].
 //
 // After an error the session ends up neither holder nor waiter. When ctx ends, Acquire waits up to
-// 500 ms for the cell to confirm that; otherwise the error matches [ErrOutcomeUnknown], and the client
-// completes the cancellation in the background.
+// 500 ms for the cell to confirm that, and the error matches [ErrNotExecuted]. Otherwise it matches
+// [ErrOutcomeUnknown], and the client completes the cancellation in the background.
 func (s *Session) Acquire(ctx context.Context, path string, options ...AcquireOption) (*Lock, error) {
 	return s.acquire(ctx, &wire.Acquire{Path: path, SessionId: s.id, Wait: true}, options)
 }
@@ -150,7 +150,7 @@ func (l *Lock) cancelAcquire(ctx context.Context, unanswered *wire.Request, acqu
 	l.startRemoval(ctx, unanswered)
 	waitContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), cancellationTimeout)
 	defer cancel()
-	failure := &clientpool.Failure{Outcome: clientcore.Rejected, Cause: ctx.Err()}
+	failure := &clientpool.Failure{Outcome: clientcore.NotExecuted, Cause: ctx.Err()}
 	switch removalError := l.waitForRemoval(waitContext); {
 	case l.session.Err() != nil:
 		// The cell removes the claims of an ended session.

@@ -126,10 +126,20 @@ func newPoolConfig(config Config) (clientpool.Config, error) {
 	return poolConfig, nil
 }
 
-// Close closes every session, which releases its locks at once, and then the connections. If ctx
-// ends first, the remaining sessions expire after their lease.
+// Close closes every session as [Session.Close] does, and then the connections. Shard handlers and
+// other work under [Lock.RunWhileValid] can use the client until they have returned. If ctx ends
+// first, the remaining sessions expire after their lease.
 func (c *Client) Close(ctx context.Context) error {
 	defer c.Abort()
+	sessions := c.getOpenSessions()
+	for _, session := range sessions {
+		session.endWork(ErrSessionClosed)
+	}
+	for _, session := range sessions {
+		if err := session.waitForWork(ctx); err != nil {
+			return err
+		}
+	}
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentSessionCloses)
 	for _, session := range c.refuseNewSessions() {
@@ -152,8 +162,14 @@ func (c *Client) Abort() {
 // refuseNewSessions returns the open sessions, to which no other is added afterwards.
 func (c *Client) refuseNewSessions() []*Session {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	c.isClosed = true
+	c.mutex.Unlock()
+	return c.getOpenSessions()
+}
+
+func (c *Client) getOpenSessions() []*Session {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	return slices.Collect(maps.Values(c.sessions))
 }
 

@@ -132,7 +132,7 @@ func convertFailure(failure *clientpool.Failure) error {
 		code = wire.Code_SESSION_EXPIRED
 	case errors.Is(e.cause, ErrSessionClosed), errors.Is(e.cause, ErrLockReleased), errors.Is(e.cause, ErrClosed):
 		code = wire.Code_FAILED_PRECONDITION
-	case code == wire.Code_OVERLOADED:
+	case code == wire.Code_OVERLOADED, code == wire.Code_CANCELLED:
 		e.class = ErrNotExecuted
 	default:
 		e.class, code = ErrNotExecuted, wire.Code_UNAVAILABLE

@@ -29,6 +29,7 @@ func (c *Client) createSession(ctx context.Context, options sessionOptions) (*Se
 	}
 	session := &Session{client: c, cell: cell, id: response.GetSession().GetId(), isInternal: options.isInternal}
 	session.lifetime, session.endLifetime = context.WithCancelCause(context.Background())
+	session.workLifetime, session.endWork = context.WithCancelCause(session.lifetime)
 	lease := time.Duration(response.GetSession().GetLeaseMs()) * time.Millisecond
 
 	c.mutex.Lock()

@@ -83,7 +83,7 @@ func TestTimedOutAcquireLeavesTheQueue(t *testing.T) {
 		f.acquireLock("/lock")
 		session, wasQueued := f.createSession(), false
 		_, err := session.Acquire(f.newContext(time.Second), "/lock", client.OnQueued(func() { wasQueued = true }))
-		requireClass(t, err, client.ErrRejected, client.ErrCancelled, context.DeadlineExceeded)
+		requireClass(t, err, client.ErrNotExecuted, client.ErrCancelled, context.DeadlineExceeded)
 		require.True(t, wasQueued)
 		require.Zero(t, f.readLock("/lock").WaiterCount)
 		require.Equal(t, client.SessionSafe, session.State())
@@ -120,7 +120,7 @@ func TestAcquireDelayedPastItsCancellationIsNotGranted(t *testing.T) {
 		f := newFixture(t)
 		session := f.createSession()
 		copies := f.network.Withhold(func(m message) bool { return m.IsRequest() && m.Request.GetAcquire() != nil })
-		requireClass(t, getError(session.Acquire(f.newContext(time.Second), "/lock")), client.ErrRejected, client.ErrCancelled)
+		requireClass(t, getError(session.Acquire(f.newContext(time.Second), "/lock")), client.ErrNotExecuted, client.ErrCancelled)
 		require.Len(t, copies, 2)
 		for len(copies) > 0 {
 			(<-copies).Deliver()

@@ -71,6 +71,9 @@ type Session struct {
 	// lifetime ends, with Client.mutex held, when the session reaches a final state.
 	lifetime    context.Context
 	endLifetime context.CancelCauseFunc
+	// workLifetime ends with lifetime, or earlier when Close begins. It ends the work of RunWhileValid.
+	workLifetime context.Context
+	endWork      context.CancelCauseFunc
 	// deadline is the local lease deadline on Client.readClock. It changes with mutex held.
 	deadline atomic.Int64
 
@@ -83,6 +86,8 @@ type Session struct {
 	numbers clientcore.RequestNumbers
 	// locks holds each lock by path from the start of its acquire until the cell has removed it.
 	locks map[string]*Lock
+	// workCount is the number of running calls of RunWhileValid's work.
+	workCount int
 }
 
 // NewSession creates a session.
@@ -135,11 +140,19 @@ func (s *Session) Done() <-chan struct{} { return s.lifetime.Done() }
 // Err returns nil until Done is closed, and then [ErrSessionExpired], [ErrSessionClosed] or [ErrClosed].
 func (s *Session) Err() error { return context.Cause(s.lifetime) }
 
-// Close ends the session, which releases its locks and deletes its ephemeral files at once. If it
-// returns an error, the cell does that when the lease expires. Closing an ended session succeeds.
+// Close ends the session, which releases its locks and deletes its ephemeral files. If it returns an
+// error, the cell does that when the lease expires. Closing an ended session succeeds.
+//
+// Close first ends the context of all work under [Lock.RunWhileValid], and keeps the locks until that
+// work has returned. The work itself must therefore not wait for Close.
 func (s *Session) Close(ctx context.Context) error {
+	s.endWork(ErrSessionClosed)
+	workError := s.waitForWork(ctx)
 	// The locks must be invalid here before the cell can grant them to another session.
 	s.client.endSession(s, ErrSessionClosed)
+	if workError != nil {
+		return workError
+	}
 	request := &wire.Request{SessionSecret: s.client.secret, Operation: &wire.Request_CloseSession{CloseSession: &wire.CloseSession{SessionId: s.id}}}
 	_, failure := s.client.pool.Execute(ctx, s.cell, request)
 	if err := convertFailure(failure); !errors.Is(err, ErrSessionExpired) && !errors.Is(err, ErrCellReplaced) {
@@ -183,8 +196,7 @@ func (s *Session) signalChangeLocked() {
 // waitUntilLocked waits, with the mutex released, until isSatisfied returns true. It returns an error
 // if the session or ctx ends first.
 func (s *Session) waitUntilLocked(ctx context.Context, isSatisfied func() bool) error {
-	// The methods of ctx run without the mutex, which the context of a Lock may acquire.
-	for contextError := error(nil); ; {
+	for contextError := error(nil); ; contextError = s.waitForChangeLocked(ctx) {
 		switch {
 		case s.lifetime.Err() != nil:
 			return newStopError(s.Err())
@@ -192,16 +204,23 @@ func (s *Session) waitUntilLocked(ctx context.Context, isSatisfied func() bool) 
 			return nil
 		case contextError != nil:
 			return newStopError(contextError)
-		case s.changed == nil:
-			s.changed = make(chan struct{})
 		}
-		changed := s.changed
-		s.mutex.Unlock()
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			contextError = ctx.Err()
-		}
-		s.mutex.Lock()
+	}
+}
+
+// waitForChangeLocked waits, with the mutex released, for signalChangeLocked or the end of ctx.
+func (s *Session) waitForChangeLocked(ctx context.Context) error {
+	if s.changed == nil {
+		s.changed = make(chan struct{})
+	}
+	changed := s.changed
+	// The methods of ctx run without the mutex, which the context of a Lock may acquire.
+	s.mutex.Unlock()
+	defer s.mutex.Lock()
+	select {
+	case <-changed:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 }
