@@ -20,14 +20,25 @@ check_model admission-5 recovery.pml 'ADMISSION_COMMITS ADOPT_TERM' \
 check_model admission-5-candidate recovery.pml 'VOTE_NONCE' MAX_TERM=2 PROPOSERS=$A \
   REPLICAS=5 MAX_ENTRIES=3 MAX_CAMPAIGNS=2 MAX_RESTARTS=2 CANDIDATES=$E ROLLING_BACK=$((C | E))
 
-check_model cold-start-all-present recovery.pml 'MOST_CURRENT_LOG VOTE_FLOOR CATCH_UP' HAS_COLD_START=1 \
-  REPLICAS=3 MAX_ENTRIES=2 MAX_CAMPAIGNS=2 MAX_RESTARTS=2 CANDIDATES=$((A | B)) RESTARTING=$((A | B)) ROLLING_BACK=$C
+check_model cold-start-3 recovery.pml 'UNVERIFIED_QUORUM STAY_UNVERIFIED CATCH_UP' HAS_COLD_START=1 UNREACHABLE=$A \
+  REPLICAS=3 MAX_ENTRIES=2 MAX_CAMPAIGNS=2 MAX_RESTARTS=2 CANDIDATES=$((A | B)) RESTARTING=$C REBOOTING=$((A | B)) ROLLING_BACK=$C
 
-check_model cold-start-copied recovery.pml 'EXCLUDE_COPIED' HAS_COLD_START=1 IS_DETECTED=1 UNREACHABLE=$A \
-  REPLICAS=3 MAX_ENTRIES=2 MAX_CAMPAIGNS=2 MAX_RESTARTS=2 CANDIDATES=$((A | B)) RESTARTING=$((A | B)) ROLLING_BACK=$C
+five_voters=(HAS_COLD_START=1 REPLICAS=5 MAX_ENTRIES=1)
+check_model cold-start-5 recovery.pml 'UNVERIFIED_QUORUM COUNT_VOTES' "${five_voters[@]}" UNREACHABLE=$A \
+  MAX_CAMPAIGNS=1 MAX_RESTARTS=2 CANDIDATES=$((C | D)) RESTARTING=$((B | C)) REBOOTING=$((B | D)) ROLLING_BACK=$C
 
-two_faults=(HAS_COLD_START=1 "UNREACHABLE=$A" "ROLLING_BACK=$C" REPLICAS=5 MAX_ENTRIES=1 "CANDIDATES=$((A | D))")
-check_model cold-start-two-faults recovery.pml 'DEFER_TO_CAUGHT_UP' "${two_faults[@]}" MAX_CAMPAIGNS=2 MAX_RESTARTS=1
+check_model cold-start-two-candidates recovery.pml '' "${five_voters[@]}" UNREACHABLE=$A \
+  MAX_CAMPAIGNS=2 MAX_RESTARTS=1 CANDIDATES=$((A | D)) ROLLING_BACK=$C
 
-# The limit of the fault model: a third replica restarts as well.
-start_spin cold-start-three-faults violated recovery.pml '' "${two_faults[@]}" MAX_CAMPAIGNS=1 MAX_RESTARTS=2 RESTARTING=$B
+check_model cold-start-forgotten-vote recovery.pml 'FIRST_COMMIT_QUORUM' "${five_voters[@]}" UNREACHABLE=$A \
+  MAX_CAMPAIGNS=3 MAX_TERM=3 MAX_RESTARTS=1 CANDIDATES=$((A | D)) PROPOSERS=$D ROLLING_BACK=$C
+
+check_model cold-start-copied recovery.pml 'EXCLUDE_COPIED' "${five_voters[@]}" UNREACHABLE=$A COPIED=$C \
+  MAX_CAMPAIGNS=1 MAX_RESTARTS=2 CANDIDATES=$((C | D)) ROLLING_BACK=$((B | C))
+
+two_old_disks=("${five_voters[@]}" MAX_RESTARTS=2 "ROLLING_BACK=$((B | C))")
+check_model cold-start-all-present recovery.pml 'MOST_CURRENT_LOG VOTE_FLOOR' "${two_old_disks[@]}" \
+  MAX_CAMPAIGNS=2 MAX_TERM=2 PROPOSERS=$A CANDIDATES=$((A | D))
+
+# The limit of the fault model: two disks are old, and a third voter is absent.
+start_spin cold-start-three-faults violated recovery.pml '' "${two_old_disks[@]}" UNREACHABLE=$A MAX_CAMPAIGNS=1 CANDIDATES=$D

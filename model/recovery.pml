@@ -1,6 +1,6 @@
 /*
- * Admission and cold start on an abstract Raft: internal/consensus/recovery.go, electorate.go and
- * election.go. Replica 0 starts as the primary of term 1.
+ * Admission and cold start on an abstract Raft: internal/consensus/recovery.go, electorate.go,
+ * election.go and quorum.go. Replica 0 starts as the primary of term 1.
  *
  * Properties:
  *   1. A term has at most one primary.
@@ -13,9 +13,10 @@
  *   REPLICAS, MAX_ENTRIES, MAX_CAMPAIGNS, MAX_RESTARTS, MAX_TERM
  *   PROPOSERS       the set of replicas that may append entries as primary
  *   CANDIDATES      the set that may campaign
- *   RESTARTING      the set that may restart with an intact disk
- *   ROLLING_BACK    the set that may restart with an old disk
- *   IS_DETECTED     1 if an old disk is recognized as a copied data directory
+ *   RESTARTING      the set that may restart with the same disk and continuity record
+ *   REBOOTING       the set that may restart with the same disk and no record
+ *   ROLLING_BACK    the set that may restart with an old disk and no record
+ *   COPIED          the set whose unverified disk is recognized as a copied data directory
  *   HAS_COLD_START  1 if recovering replicas may vote
  *   UNREACHABLE     the set that may be absent from a cold start
  */
@@ -30,8 +31,11 @@
 #ifndef RESTARTING
 #define RESTARTING 0
 #endif
-#ifndef IS_DETECTED
-#define IS_DETECTED 0
+#ifndef REBOOTING
+#define REBOOTING 0
+#endif
+#ifndef COPIED
+#define COPIED 0
 #endif
 #ifndef HAS_COLD_START
 #define HAS_COLD_START 0
@@ -42,6 +46,9 @@
 
 #define ALL ((1 << REPLICAS) - 1)
 #define IS_MAJORITY(set) (2 * COUNT(set) > REPLICAS)
+#define UNVERIFIED_QUORUM (RULE_UNVERIFIED_QUORUM -> REPLICAS - (REPLICAS / 2 + 1) + 2 : REPLICAS / 2 + 1)
+#define IS_TRUSTED_QUORUM(set, unverifiedSet) (IS_MAJORITY((set) & ~(unverifiedSet)) || (set) == ALL || \
+  COUNT((set) & ~((unverifiedSet) & COPIED * RULE_EXCLUDE_COPIED)) >= UNVERIFIED_QUORUM)
 #define NOBODY 7
 #define CAPACITY 3 /* bounds MAX_ENTRIES and MAX_CAMPAIGNS */
 
@@ -50,7 +57,8 @@ typedef Entry {
   unsigned term : 3 = 1;
   unsigned campaign : 2;    /* of its proposer */
   unsigned log : 5 = 1;     /* the set of entries up to this one */
-  unsigned acks : 5         /* the set of replicas that have sent an acknowledgement */
+  unsigned acks : 5;        /* the set of replicas that have sent an acknowledgement */
+  unsigned unverifiedAcks : 5
 }
 Entry entries[CAPACITY + 1];
 byte entryCount, committed = 1;
@@ -63,6 +71,8 @@ typedef Campaign {
   unsigned term : 3 = 1;
   unsigned last : 3;
   unsigned votes : 5;       /* the set of replicas that have sent a vote */
+  unsigned unverifiedVotes : 5;
+  bool commitsOnAnyMajority = true;
   bool hasWon = true;
   bool isActive = true      /* the candidate has neither restarted nor stepped down */
 }
@@ -82,7 +92,7 @@ typedef Replica {
   unsigned bestLast : 3     /* the most current log that it heard of */
 }
 Replica replicas[REPLICAS];
-byte admitted = ALL, caughtUp = ALL, copied, primaries = 1, restartCount;
+byte admitted = ALL, caughtUp = ALL, unverified, primaries = 1, restartCount;
 
 #define self replicas[_pid]
 #define own campaigns[self.campaign]
@@ -105,7 +115,7 @@ inline checkProperties() {
 /* Raft. */
 
 inline stepDown() {
-  WHEN(IS_CAMPAIGNING, own.isActive = false; WHEN(RULE_VOTE_NONCE, own.votes = 0));
+  WHEN(IS_CAMPAIGNING, own.isActive = false; WHEN(RULE_VOTE_NONCE, own.votes = 0; own.unverifiedVotes = 0));
   self.campaign = 0;
   REMOVE(primaries, _pid)
 }
@@ -119,7 +129,10 @@ inline acknowledgeLog() {
   for (e : 1 .. entryCount) {
     WHEN(HOLDS(self.last, e) && entries[e].term == self.term && campaigns[entries[e].campaign].isActive && !HAS(committed, e),
       ADD(entries[e].acks, _pid);
-      WHEN(IS_MAJORITY(entries[e].acks), ADD(committed, e); entries[e].acks = 0))
+      WHEN(HAS(unverified, _pid) && !campaigns[entries[e].campaign].commitsOnAnyMajority, ADD(entries[e].unverifiedAcks, _pid));
+      WHEN(IS_TRUSTED_QUORUM(entries[e].acks, entries[e].unverifiedAcks * !campaigns[entries[e].campaign].commitsOnAnyMajority),
+        ADD(committed, e); campaigns[entries[e].campaign].commitsOnAnyMajority = true;
+        entries[e].acks = 0; entries[e].unverifiedAcks = 0))
   }
   checkProperties()
 }
@@ -132,6 +145,7 @@ inline appendEntry(primary) {
   entries[entryCount].campaign = replicas[primary].campaign;
   entries[entryCount].log = entries[replicas[primary].last].log | 1 << entryCount;
   entries[entryCount].acks = 1 << primary;
+  entries[entryCount].unverifiedAcks = unverified & 1 << primary;
   replicas[primary].last = entryCount
 }
 
@@ -145,13 +159,14 @@ inline receiveEntry(entry) {
   acknowledgeLog()
 }
 
-#define MAY_VOTE(voteTerm, candidateLast) (HAS(caughtUp, _pid) || self.voteFloor > 0 && \
+#define MAY_VOTE(voteTerm, candidateLast) (HAS(caughtUp, _pid) || HAS_COLD_START && !HAS(unverified, _pid) || self.voteFloor > 0 && \
   (voteTerm > self.voteFloor || !RULE_VOTE_FLOOR) && (IS_AS_CURRENT(candidateLast, self.bestLast) || !RULE_MOST_CURRENT_LOG))
 
 inline castVote(index) {
   raiseTerm(campaigns[index].term);
   self.vote = campaigns[index].candidate;
-  WHEN(campaigns[index].isActive && !campaigns[index].hasWon, ADD(campaigns[index].votes, _pid));
+  WHEN(campaigns[index].isActive && !campaigns[index].hasWon,
+    ADD(campaigns[index].votes, _pid); WHEN(HAS(unverified, _pid), ADD(campaigns[index].unverifiedVotes, _pid)));
   WHEN(!HAS(admitted, _pid), self.coldStartTerm = self.term)
 }
 
@@ -181,9 +196,11 @@ inline startCampaign() {
 }
 
 inline winCampaign() {
-  IS_CAMPAIGNING && IS_MAJORITY(own.votes);
+  IS_CAMPAIGNING && IS_TRUSTED_QUORUM(own.votes, own.unverifiedVotes * RULE_COUNT_VOTES);
   own.hasWon = true;
+  own.commitsOnAnyMajority = own.votes == ALL || !HAS_COLD_START || !RULE_FIRST_COMMIT_QUORUM;
   own.votes = 0;
+  own.unverifiedVotes = 0;
   ADD(primaries, _pid);
   ADD(admitted, _pid);
   checkProperties()
@@ -191,11 +208,13 @@ inline winCampaign() {
 
 /* Restarts. */
 
-inline restartReplica(allowedSet) {
+inline restartReplica(allowedSet, keepsRecord) {
   HAS(allowedSet, _pid) && restartCount < MAX_RESTARTS;
   restartCount++;
   stepDown();
   WHEN(RULE_ADMISSION, REMOVE(admitted, _pid); REMOVE(caughtUp, _pid));
+  WHEN(!keepsRecord && HAS_COLD_START, ADD(unverified, _pid));
+  WHEN(keepsRecord && !RULE_STAY_UNVERIFIED, REMOVE(unverified, _pid));
   clearRecovery()
 }
 
@@ -208,11 +227,10 @@ inline clearRecovery() {
 
 /* The old disk ends at oldLast and has no later term or vote. */
 inline rollBack(oldLast) {
-  restartReplica(ROLLING_BACK);
+  restartReplica(ROLLING_BACK, false);
   self.last = oldLast;
   self.term = entries[self.last].term;
-  self.vote = campaigns[entries[self.last].campaign].candidate;
-  WHEN(IS_DETECTED, ADD(copied, _pid))
+  self.vote = campaigns[entries[self.last].campaign].candidate
 }
 
 /* Admission. */
@@ -242,7 +260,7 @@ inline finishRecovery() {
         (self.coldStartTerm > 0 -> entries[e].term >= self.coldStartTerm : e == self.admission),
       ADD(caughtUp, _pid))
   }
-  WHEN(HAS(caughtUp, _pid), REMOVE(copied, _pid); clearRecovery())
+  WHEN(HAS(caughtUp, _pid), REMOVE(unverified, _pid); clearRecovery())
 }
 
 /* Cold start. */
@@ -256,9 +274,8 @@ inline receiveFirstHeartbeat() {
 
 /* A primary is no elector, so it counts as absent. */
 inline collectElectorate(present) {
-  HAS_COLD_START && !HAS(caughtUp, _pid) && self.voteFloor == 0 && HAS(present, _pid) && (present & primaries) == 0 &&
-    (present == ALL || IS_MAJORITY(present & ~(copied * RULE_EXCLUDE_COPIED)) &&
-      !(RULE_DEFER_TO_CAUGHT_UP && IS_MAJORITY(present & caughtUp)));
+  HAS(unverified, _pid) && self.voteFloor == 0 && HAS(present, _pid) && (present & primaries) == 0 &&
+    IS_TRUSTED_QUORUM(present, unverified);
   for (r : 0 .. REPLICAS - 1) {
     WHEN(HAS(present, r) && replicas[r].term > self.voteFloor, self.voteFloor = replicas[r].term);
     WHEN(HAS(present, r) && IS_AS_CURRENT(replicas[r].last, self.bestLast), self.bestLast = replicas[r].last)
@@ -278,7 +295,8 @@ active [REPLICAS] proctype replica() {
   :: d_step { receiveVoteRequest(2) }
   :: d_step { receiveVoteRequest(3) }
   :: d_step { winCampaign() }
-  :: d_step { restartReplica(RESTARTING) }
+  :: d_step { restartReplica(RESTARTING, true) }
+  :: d_step { restartReplica(REBOOTING, false) }
   :: d_step { rollBack(0) }
   :: d_step { rollBack(self.last) }
   :: d_step { requestAdmission(0) }

@@ -58,6 +58,9 @@ func (s *simulation) stopInjector() {
 	s.injector, s.network.noise, in.tasks.hasEnded = nil, linkNoise{}, true
 	for _, h := range s.hosts {
 		h.disk.writesUntilFailure = 0
+		if e := h.getEngine(); e != nil {
+			e.divergesNext = false // An idle cell may never apply the entry that this fault waits for.
+		}
 	}
 	for _, repair := range in.repairs {
 		repair()
