@@ -44,6 +44,7 @@ func (s *server) getStatus() *wire.ReplicaStatus {
 		status.Ready, status.Problem = false, "the replica is stopping"
 	}
 	s.addDiskCondition(status)
+	s.addConflictCondition(status)
 	status.Version = version.String()
 	return status
 }

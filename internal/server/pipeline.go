@@ -49,6 +49,7 @@ func (e *engine) maintainDirectory(request maintenance) error {
 	if err := e.manageSpace(); err != nil {
 		return err
 	}
+	e.directory.RefreshConflictPaths()
 	if request.isRecoveryDurable {
 		e.directory.MarkSetAsideSuperseded()
 	}

@@ -3,6 +3,8 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/rookline/lockcell/internal/disk"
 )
@@ -27,4 +29,27 @@ func SetAsidePermanently(path string, options Options) (destination string, err 
 		return "", errors.Join(err, fs.Remove(destination))
 	}
 	return destination, errors.Join(disk.SyncDirectory(fs, destination), disk.SyncDirectory(fs, path))
+}
+
+// ConflictPaths returns, without I/O, the results of SetAsidePermanently that still exist.
+func (d *Directory) ConflictPaths() []string { return *d.conflictPaths.Load() }
+
+// RefreshConflictPaths drops the paths that an operator has removed. It does no I/O if there are none.
+func (d *Directory) RefreshConflictPaths() {
+	if len(d.ConflictPaths()) > 0 {
+		d.findConflicts()
+	}
+}
+
+func (d *Directory) findConflicts() {
+	fs := d.options.FS
+	root := fs.PathDir(d.dataPath)
+	names, _ := fs.List(root) // The result only feeds a warning, which must not stop the replica.
+	var paths []string
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		if strings.HasPrefix(name, conflictPrefix) {
+			paths = append(paths, fs.PathJoin(root, name))
+		}
+	}
+	d.conflictPaths.Store(&paths)
 }

@@ -46,6 +46,7 @@ type Directory struct {
 	log             raftlog.Log
 	state           atomic.Pointer[store]
 	metadata        atomic.Pointer[metadata]
+	conflictPaths   atomic.Pointer[[]string]
 	snapshotLimiter *rate.Limiter
 	removals        sync.WaitGroup
 
@@ -78,6 +79,7 @@ func Open(path string, options Options) (*Directory, error) {
 		_ = d.Close()
 		return nil, fmt.Errorf("open data directory %s: %w", path, err)
 	}
+	d.findConflicts()
 	return d, nil
 }
 

@@ -3,6 +3,7 @@ package recovery_test
 import (
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -160,9 +161,28 @@ func (cell rolledBackCell) requireConflictIsKept(t *testing.T) {
 	waitForLogMessage(t, holder, "the cell has lost committed entries")
 	harness.RequireContent(t, harness.NewClient(t, holder.ClientAddress), "/file", "old")
 	harness.RequireEqualStates(t, cell.Cell, 3)
-	keptLogs, err := filepath.Glob(filepath.Join(holder.DataDirectory, "conflict-*", "replica-data", "log"))
+	keptPaths, err := filepath.Glob(filepath.Join(holder.DataDirectory, "conflict-*"))
 	require.NoError(t, err)
-	require.Len(t, keptLogs, 1)
+	require.Len(t, keptPaths, 1)
+	backupPath := filepath.Join(t.TempDir(), "lost.backup")
+	harness.RequireCommand(t, cell.Cell, "backup", "extract", backupPath, "--data-dir", keptPaths[0])
+	extracted, err := os.ReadFile(backupPath)
+	require.NoError(t, err)
+	require.Contains(t, string(extracted), "acknowledged")
+
+	findCondition := func() error {
+		status, err := holder.GetStatus(celltest.NewContext(t))
+		for _, condition := range status.GetConditions() {
+			if condition.Name == "writes_lost" {
+				return errors.New(condition.Message)
+			}
+		}
+		return err
+	}
+	cell.WaitUntilHealthy()
+	require.ErrorContains(t, findCondition(), keptPaths[0])
+	require.NoError(t, os.RemoveAll(keptPaths[0]))
+	celltest.WaitUntil(t, findCondition)
 }
 
 func TestBareMajorityServesAfterARebootOnceConfirmed(t *testing.T) {
