@@ -12,7 +12,7 @@ and a close had none.
 |---|---|---|
 | Close, expiry | Files, claims and results of the session; closes in one entry | Steps |
 | Release, cancellation, end of a lock-delay | Shared or expired waiters, up to 1,000,000 | Steps |
-| One batch of the store | Entries of a few bytes that each hold a slice, after a restart | Ends after four slices |
+| One batch of the store | Entries of a few bytes that each hold a slice, after a restart | Ends after four slices. Beyond 64 MiB of events in one call, watches continue from the stored history |
 | Listing locks | All claims of a lock, although it shows 2,000 | Seeks past them; the count above 1,000 is from memory |
 | Setting a rule | A copy of 3,000 rules for each command | One copy for each entry |
 | Checking a permission | 512 path components | Stops at the length of the longest rule |

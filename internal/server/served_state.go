@@ -34,7 +34,7 @@ func (s *server) publishMachine(machine *state.Machine) {
 func (e *engine) Publish(publication replica.Publication) {
 	s, position := e.server, publication.Position
 	// Events come first: a watch that starts at a revision from a response must find it published.
-	if publication.IsReset {
+	if publication.IsReset || publication.OmitsEvents {
 		s.service.ResetEvents(position.Revision)
 	} else {
 		s.service.PublishEvents(publication.Events, position.Revision)

@@ -12,6 +12,9 @@ import (
 // ErrCompacted reports a cursor older than the retained watch history.
 var ErrCompacted = errors.New("watch history is compacted")
 
+// decodedEventBytes is about the size of a wire.Event.
+const decodedEventBytes = 128
+
 // watchHistory describes two segments of stored events: the revisions in (CompactedRevision,
 // SegmentStartRevision], and all later ones. When the second is full, one range deletion drops the first.
 type watchHistory struct {
@@ -55,6 +58,15 @@ func (m *Machine) emitLockEvent(eventType wire.Event_Type, c *claim, cause wire.
 	m.events.data = appendNumbers(m.events.data, c.sequencer, m.sessions.get(c.session).id, uint64(c.mode))
 	if c.sequencer != 0 {
 		m.appendLockHistory(eventType, c, cause)
+	}
+}
+
+// flushEventsTo bounds the events of output, because a replica that catches up can apply thousands of
+// slices in one call.
+func (m *Machine) flushEventsTo(output *Output) {
+	output.eventBytes += len(m.events.data) + m.events.count*decodedEventBytes
+	if output.Events = m.flushEvents(output.Events); output.eventBytes > m.bounds.maxOutputEventBytes {
+		output.Events, output.OmitsEvents = nil, true
 	}
 }
 

@@ -31,6 +31,7 @@ type bounds struct {
 	maxResultsPerSession                             uint32
 	// maxRevisionEventBytes keeps the events of one revision within one frame.
 	maxRevisionEventBytes      int
+	maxOutputEventBytes        int
 	watchSegmentBytes          uint64
 	lockHistoryGenerationBytes uint64
 	lockHistoryRingSize        uint64
@@ -43,6 +44,7 @@ var defaultBounds = bounds{
 	maxEphemeralFilesPerSession: 32768,
 	maxResultsPerSession:        wire.MaxOutstandingRequests,
 	maxRevisionEventBytes:       1 << 20,
+	maxOutputEventBytes:         64 << 20,
 	watchSegmentBytes:           32 << 20,
 	lockHistoryGenerationBytes:  256 << 20,
 	lockHistoryRingSize:         128,

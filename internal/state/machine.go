@@ -40,6 +40,9 @@ type Output struct {
 	// completes the session's removal.
 	Results []Result
 	Events  []*wire.Event
+	// OmitsEvents says that Events is empty, because the events exceed bounds.maxOutputEventBytes.
+	OmitsEvents bool
+	eventBytes  int
 	// Checksums holds Position.Checksum after each entry.
 	Checksums []uint64
 	Position  Position
@@ -145,7 +148,7 @@ func (m *Machine) applyEntry(entry *Entry, gatewayNonce uint64, output *Output) 
 	if entry.Body != nil {
 		m.applyBody(entry.Body, gatewayNonce, output)
 		m.acl.Store(m.pendingACL)
-		output.Events = m.flushEvents(output.Events)
+		m.flushEventsTo(output)
 	}
 	m.header.updateChecksum(m.writes.takeEffectHash())
 	if m.writes.err != nil {

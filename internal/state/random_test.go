@@ -81,7 +81,7 @@ func requireEqualLocks(t *rapid.T, model *referenceModel, h *harness) {
 var smallBounds = bounds{
 	maxExpiryWorkPerEntry: 3, maxWorkPerStep: 5, maxClaimsPerSession: 2, maxEphemeralFilesPerSession: 2, maxResultsPerSession: 3,
 	maxRevisionEventBytes: 300, watchSegmentBytes: 1000, lockHistoryGenerationBytes: 300, lockHistoryRingSize: 4,
-	answersClosesAtOnce: true,
+	maxOutputEventBytes: defaultBounds.maxOutputEventBytes, answersClosesAtOnce: true,
 }
 
 // TestStateDependsOnlyOnLog applies one log entry by entry, and again in random groups with reopening.

@@ -124,3 +124,17 @@ func TestRestoreCompletesARemoval(t *testing.T) {
 	require.Zero(t, h.Usage().FileCount+h.Usage().LockClaimCount+h.Usage().SessionCount)
 	h.reopen()
 }
+
+func TestLongReplayLeavesItsEventsInTheHistory(t *testing.T) {
+	const recordCount = 1000
+	h := newHarness(t, 0)
+	h.openLargeSession("/large", recordCount, 0)
+	cursor := h.Position().Revision
+	h.bounds.maxOutputEventBytes = recordCount * decodedEventBytes
+	output := h.applyLogEntries(slices.Repeat([]*wire.Entry{{ClockAdvanceNs: int64(wire.DefaultSessionLease)}}, 10)...)
+	require.True(t, output.OmitsEvents)
+	require.Empty(t, output.Events)
+	events, _, err := h.ReadEvents(cursor, 2*recordCount)
+	require.NoError(t, err)
+	require.Len(t, events, 2*recordCount)
+}
