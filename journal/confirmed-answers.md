@@ -34,7 +34,9 @@ primary saw no majority against it. A primary now also resigns if two voters con
 
 **A dispute.** Two replicas disagree, and all others are stopped or need a snapshot. Both scrub themselves, which decides if a
 damaged record was the cause. Otherwise nothing in the cell can tell which is right. It used to take the primary's side; now it
-answers nothing and reports `state_disputed`. In the simulation an operator then empties the diverged replica: in 8 of 1,500 seeds.
+answers nothing and reports `state_disputed`. In the simulation an operator then empties the diverged replica: in 11 of 3,000 seeds.
+Two more of them timed out, because that operator expected the cell to decide whenever the third replica had once applied the
+incorrect entry. It cannot, if the two have restarted since: they then remember no checksum as old as its state.
 
 ## What stays open, and why
 

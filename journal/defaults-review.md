@@ -46,7 +46,7 @@ Rejected alternatives:
 | Every pod can read all five replica keys | One replica's key already has every permission. A `subPath` mount would stop the rotation of certificates |
 | Unencrypted data and backups, no revocation lists | Absent features that need key management; no default selects them |
 | The clock-rate bound, and an undetectable rollback with absent voters | Limits of the fault model |
-| A diverged replica answers until the next checksum comparison | **Not fixed.** It takes a memory error or a bug. Closing it needs a majority's checksum before every answer |
+| A diverged replica answers until the next checksum comparison | **Not fixed.** It takes a memory error or a bug. Closing it needs a majority's checksum before every answer. [Closed later](confirmed-answers.md) |
 
 ## A stopped `lockcell lock` that exited
 

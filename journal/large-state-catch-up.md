@@ -67,3 +67,4 @@ Checksums are cumulative, and heartbeats already carry the last one that a major
 waits until one of the sender's term covers the snapshot. Without such a majority it waits 1 s under one primary, in which a
 disputed primary resigns, and then installs. Waiting for ever was rejected: a cell of three with one replica down would
 never repair the other. So in a cell of three the divergence can still spread, since two states disagree and no third can decide.
+[Confirmed answers](confirmed-answers.md#snapshots) later replaced this rule.

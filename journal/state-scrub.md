@@ -19,4 +19,6 @@ or one of a bare majority, discard all its data. The replica first asks the prim
 Two damaged replicas can both pass that check if they ask within milliseconds of each other; the random schedule makes
 that unlikely, and their data is then set aside, not deleted.
 
+The primary now [decides](record-digest.md#who-may-discard-data) instead, and a second pass verifies the records.
+
 The effect of 4 MiB/s on request latency was not measured.

@@ -27,6 +27,7 @@ func startBackend(t *testing.T) *server {
 		config: Config{Name: "a", DataDirectory: t.TempDir(), Peers: map[string]string{"a": listener.Addr().String()}, Timing: consensus.DefaultTiming()},
 		logger: slog.New(slog.DiscardHandler), gatewayNonce: 1, routerInbox: newMailbox[routerEvent](),
 	}
+	s.config.Environment = SystemEnvironment{}
 	s.metrics, s.service = newMetrics(s), gateway.NewService(s, gateway.Config{})
 	s.mesh = transport.NewMesh(transport.MeshConfig{Name: "a", Listener: listener, Handler: s})
 	ctx, stop := context.WithCancel(t.Context())

@@ -9,6 +9,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/clock"
 	"github.com/rookline/lockcell/internal/replica"
+	"github.com/rookline/lockcell/internal/state"
 	"github.com/rookline/lockcell/internal/storage"
 	"github.com/rookline/lockcell/internal/wakeup"
 )
@@ -36,6 +37,9 @@ func (e *engine) RequestScrub(number uint64) {
 
 // runRequestedScrubs serves a repair, which waits for the result.
 func (e *engine) runRequestedScrubs() {
+	if position := e.server.machine.Load().Position(); position.Index != 0 && position.Format < state.FormatVersion {
+		wakeup.Notify(e.scrubs.wakeups) // The previous version may have spread damage to a majority.
+	}
 	for {
 		select {
 		case <-e.scrubs.wakeups:

@@ -41,7 +41,10 @@ type engine struct {
 	// divergesNext makes the applier apply the next entry incorrectly.
 	divergesNext bool
 	// witnessedAt is when a correct voter first reported the checksum of an entry that e applied incorrectly.
-	witnessedAt, disputeDuration time.Duration
+	witnessedAt time.Duration
+	// For disputeDuration, fewer than two correct voters have applied disputeIndex.
+	disputeDuration time.Duration
+	disputeIndex    uint64
 
 	isReceivingSnapshot bool
 	stagedSnapshot      *disk

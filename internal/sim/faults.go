@@ -42,6 +42,7 @@ func listFaults() []fault {
 			return in.addLinkRule(newPartition(target)) && in.sendFalseCrashHints(target)
 		}},
 		{"diverged state", (*injector).divergeState},
+		{"damaged record", (*injector).damageRecord},
 		{"transfer", (*injector).transferPrimary},
 		{"membership change", (*injector).changeMembership},
 		{"client crash or pause", (*injector).interruptClient},

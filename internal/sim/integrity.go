@@ -119,16 +119,22 @@ func (h *host) damageFile() bool {
 	return true
 }
 
-// maybeEndDispute empties the disk of e, if it has diverged and only one correct replica has applied that entry.
+// maybeEndDispute empties the disk of e, if it has diverged and only one correct voter keeps up with it.
 func (s *simulation) maybeEndDispute(e *engine) {
+	if s.injector != nil || e.disk.divergedIndex == 0 {
+		return
+	}
+	if e.disputeDuration == 0 {
+		e.disputeIndex = e.machine.Position().Index
+	}
 	witnessCount := 0
 	for _, h := range s.listMembers() {
 		if other := h.getEngine(); other != nil && other.disk.divergedIndex == 0 && other.core.IsVoter(other.disk.getRaftID()) &&
-			other.machine.Position().Index >= e.disk.divergedIndex {
+			other.machine.Position().Index >= e.disputeIndex {
 			witnessCount++
 		}
 	}
-	if s.injector != nil || e.disk.divergedIndex == 0 || witnessCount >= 2 {
+	if witnessCount >= 2 {
 		e.disputeDuration = 0
 	} else if e.disputeDuration += maintenanceInterval; e.disputeDuration == disputeOperatorDelay {
 		s.countState(stateOperatorEndedDispute)

@@ -34,6 +34,7 @@ func createEveryKind(h *harness) {
 
 // visitDamagedStores calls visit with a copy of store for each flipped bit, loss and extra copy of each record of kinds.
 func visitDamagedStores(t *testing.T, store kv.Store, kinds string, visit func(damaged kv.Store, description string)) {
+	t.Helper()
 	replace := func(deletedKey, key, value []byte) {
 		damaged := store.(*kv.MemoryStore).Clone()
 		batch := damaged.NewBatch()
@@ -99,6 +100,7 @@ func TestReadOfADamagedFileIsCorrectOrFails(t *testing.T) {
 }
 
 func requireCorrectOrUnavailable(t *testing.T, h *harness, request *wire.Request) {
+	t.Helper()
 	expected := formatMessage(h.Read(request, nil))
 	visitDamagedStores(t, h.store, "cf", func(damaged kv.Store, description string) {
 		if response := openThenDamage(h, damaged).Read(request, nil); response.Error.GetCode() != wire.Code_UNAVAILABLE {

@@ -579,7 +579,7 @@ type Heartbeat struct {
 	ConfirmedIndex uint64 `protobuf:"varint,40,opt,name=confirmed_index,json=confirmedIndex,proto3" json:"confirmed_index,omitempty"`
 	// No reachable replica can confirm a later index, and none has reported another checksum.
 	SoleSource bool `protobuf:"varint,41,opt,name=sole_source,json=soleSource,proto3" json:"sole_source,omitempty"`
-	// The primary's stored state is damaged.
+	// The primary's stored state is damaged, and no healthy voter's is known to be intact.
 	Damaged bool `protobuf:"varint,42,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// The receiver, whose stored state is damaged, may set its data aside.
 	PermitsDiscard bool `protobuf:"varint,43,opt,name=permits_discard,json=permitsDiscard,proto3" json:"permits_discard,omitempty"`

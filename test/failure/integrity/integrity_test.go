@@ -28,6 +28,7 @@ func flipContentBit(_, value []byte) { value[len(value)-1] ^= 1 }
 
 // runWithEachDamage passes a cell whose backup has more than one chunk before damagedPath.
 func runWithEachDamage(t *testing.T, test func(*testing.T, *celltest.Cell, damage)) {
+	t.Helper()
 	t.Parallel()
 	for name, change := range map[string]damage{"key": flipKeyBit, "content": flipContentBit} {
 		t.Run(name, func(t *testing.T) { test(t, startCell(t), change) })
@@ -96,6 +97,7 @@ func requireRepair(t *testing.T, cell *celltest.Cell, damaged *localcell.Replica
 
 func TestReadFromADamagedReplicaIsCorrect(t *testing.T) {
 	runWithEachDamage(t, func(t *testing.T, cell *celltest.Cell, change damage) {
+		t.Helper()
 		damaged := cell.Replicas[0]
 		restartDamaged(t, cell, damaged, change)
 		harness.RequireContent(t, harness.NewClient(t, damaged.ClientAddress), damagedPath, content)
@@ -105,6 +107,7 @@ func TestReadFromADamagedReplicaIsCorrect(t *testing.T) {
 
 func TestDiskReplacementDoesNotCopyTheDamageOfThePrimary(t *testing.T) {
 	runWithEachDamage(t, func(t *testing.T, cell *celltest.Cell, change damage) {
+		t.Helper()
 		damaged, replaced := cell.Replicas[0], cell.Replicas[1]
 		restartDamaged(t, cell, damaged, change)
 		harness.KillReplicas(t, replaced)
@@ -121,6 +124,7 @@ func TestDiskReplacementDoesNotCopyTheDamageOfThePrimary(t *testing.T) {
 
 func TestBackupCommandsCopyNoDamage(t *testing.T) {
 	runWithEachDamage(t, func(t *testing.T, cell *celltest.Cell, change damage) {
+		t.Helper()
 		damaged, path := cell.Replicas[0], filepath.Join(t.TempDir(), "cell.backup")
 		stopAndDamage(t, damaged, change)
 		_, err := harness.RunCommand(t, cell, "backup", "extract", path, "--data-dir", damaged.DataDirectory)
