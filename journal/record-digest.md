@@ -60,6 +60,8 @@ A read that met damage used to stop `Apply`, which set the data aside. The scrub
 could both pass that check, and it did not show that any intact copy existed. Now damage is only reported. The primary permits
 a discard after it has scrubbed itself, for one voter at a time, and a damaged primary transfers its role. With the same record
 damaged everywhere, the role passes once through all voters, and nobody discards anything.
+The simulation found that the first version never withdrew a permission: a backup that was repaired before it had used one
+blocked all other repairs for the term.
 
 `Open` also only reports a mismatch with the digest. If it failed instead, a bug in the digest would make all replicas discard
 their data at the next restart. A replica that cannot decode its header, sessions or locks still sets its data aside at once: it

@@ -95,7 +95,7 @@ func (c *Core) Step(peer string, message *wire.PeerMessage) {
 	case message.HeartbeatReply != nil:
 		c.diskPressure.recordReport(message.FromId, message.HeartbeatReply.DiskPressure, c.IsLogCurrent(message.FromId), c.now)
 		c.compareChecksum(message.FromId, message.HeartbeatReply.Applied)
-		c.recordBackupDamage(message.FromId, message.HeartbeatReply.Damaged)
+		c.recordBackupDamage(message.FromId, message.HeartbeatReply)
 	}
 }
 

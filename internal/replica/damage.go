@@ -59,14 +59,18 @@ func (c *Core) maybeTransferOverDamage() {
 }
 
 // recordBackupDamage runs on the primary for each heartbeat reply.
-func (c *Core) recordBackupDamage(raftID uint64, isDamaged bool) {
+func (c *Core) recordBackupDamage(raftID uint64, reply *wire.HeartbeatReply) {
 	switch p := c.primary; {
-	case !isDamaged:
+	case !reply.Damaged:
 		delete(p.scrubByDamagedID, raftID)
+		// A snapshot or a write can repair the backup before it has used the permission.
+		if raftID == p.discardingID && reply.Term == p.term && reply.Round > p.discardRound {
+			p.discardingID = 0
+		}
 	case p.scrubByDamagedID[raftID] == 0:
 		p.scrubByDamagedID[raftID] = c.requestScrub()
 	case c.damage.cause == nil && c.damage.passedScrub >= p.scrubByDamagedID[raftID] && !c.IsVoter(p.discardingID) && c.HasMajorityWithout(raftID):
-		p.discardingID = raftID
+		p.discardingID, p.discardRound = raftID, int64(c.now)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rookline/lockcell/internal/kv"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
@@ -191,4 +192,21 @@ func TestScrubDecidesADisputeThatDamageCaused(t *testing.T) {
 			s.requireTrue(s.result.Coverage[stateOperatorEndedDispute] == 0, "no operator was needed")
 		})
 	}
+}
+
+func TestUnusedPermissionToDiscardBlocksNoOtherRepair(t *testing.T) {
+	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+		s.writeFile(hosts[2])
+		permitCount, repaired := 0, hosts[1].getEngine().machine
+		s.dropMessages(func(message *wire.PeerMessage) bool {
+			if message.Heartbeat.GetPermitsDiscard() {
+				permitCount++
+			}
+			return false
+		}, hosts[0], hosts[1])
+		repaired.RecordDamage(kv.ErrCorrupt)
+		s.stopWhen("the primary permits a discard", func() bool { return permitCount > 0 })
+		s.requireNoError(repaired.Scrub(func() error { return nil }))
+		s.requireTrue(hosts[2].damageFile(), "a file is damaged")
+	})
 }
