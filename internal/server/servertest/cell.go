@@ -22,7 +22,11 @@ import (
 	"github.com/rookline/lockcell/internal/virtualtime"
 )
 
-const defaultReplicaCount = 3
+const (
+	defaultReplicaCount = 3
+	// virtualLogSegmentBytes is small because each sync of an in-memory file copies the whole file.
+	virtualLogSegmentBytes = 256 << 10
+)
 
 // Options configure a Cell.
 type Options struct {
@@ -69,6 +73,7 @@ func New(t testing.TB, options Options) *Cell {
 		if options.OnVirtualTime {
 			// Insecure, because the kernel cannot identify the user of an in-memory connection.
 			replica.Dial, replica.Insecure = cell.environment.Dial, true
+			replica.Storage.LogSegmentBytes = virtualLogSegmentBytes
 		}
 		if options.Configure != nil {
 			options.Configure(&replica.Config)
