@@ -76,7 +76,9 @@ func (d *Directory) CompactState(ctx context.Context, space Space) {
 		return
 	}
 	defer state.database.Release()
-	state.blobPolicy.adapt(space, state.database.Pebble.Metrics().DiskSpaceUsage())
+	// Metrics.DiskSpaceUsage of Pebble 2.1 omits the blob files that existed at Open.
+	metrics := state.database.Pebble.Metrics()
+	state.blobPolicy.adapt(space, uint64(metrics.Total().TablesSize)+metrics.BlobFiles.LiveSize)
 	if space.NeedsCompaction() {
 		state.database.CompactAll(ctx)
 	}

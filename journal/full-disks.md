@@ -1,0 +1,49 @@
+# Full disks
+
+## Problem
+
+Sixteen writers of 256 KiB files stopped a cell on 512 MB disks for good, with over 400 MB of disposable log. The log could be
+truncated only behind a flush, the flush needed space, and so did `Open`. Space was measured every 500 ms and the state flushed
+every 2 s, while the log can grow by hundreds of megabytes in that time. Nothing refused a write, so files could fill the disk too.
+
+## Decisions
+
+**Refuse in the state machine, from a field of the entry.** Rejected options:
+
+- At the gateway, with a final error. It cannot know whether an earlier copy has taken effect, or a delayed one will.
+- At the gateway, with a retryable error. Clients would retry until their deadline without a clear message, and the outstanding
+  requests would hold back the releases of the same session.
+- Lowering `max_stored_bytes` automatically. Overwrites need space without raising the stored bytes.
+
+The cost is that refused content still passes through the log. The log writer therefore waits for the flush while space is low,
+and writes a long queue in portions.
+
+**A majority decides.** A silent backup counts for 5 s, so that a pause beside one full disk refuses nothing. The first version
+also counted backups that waited for a snapshot. They had space because they lacked the data, and could outvote the full replicas.
+
+**Two levels.** Locks are the main job, so acquires outlast file writes. They end at a quarter of the reserve, because lock histories
+and keyed results grow. Sessions can always be created: `rm` uses one.
+
+**Reclaim by a rename.** A truncation record needs a block if the segment is at its end or the file system copies on write. Accepting
+any missing old segment would hide damage. A ballast file would cost space on every disk, and free less than the log does.
+
+**Compact on demand.** Pebble compacts level 0 only as flushes accumulate, and rewrites blob files only above 30% garbage and after a
+minute. Deleting a quarter of the files of a full cell would free nothing.
+
+## What failed
+
+The first version passed its tests with large files. Runs with real processes found two faults:
+
+| Run | Result | Cause and correction |
+|---|---|---|
+| 40-byte files, three 128 MiB ext4 disks | Down for good after 585,726 files, with 38 MiB free | Small files lie in tables, and one compaction copied more than that. The tables' size now counts as used. Refusals then began at about 400,000 files, with no storage failure |
+| 256 KiB files, five 512 MiB disks, kills of the primary, then `rm` of a quarter | Restarted replicas freed nothing | `Metrics.DiskSpaceUsage` omits the blob files that existed at `Open`, so the garbage target stayed at 30% |
+
+Subtracting the compaction in progress from the tables' size looked more exact, but would admit writes at the start of every
+compaction, before it has written anything. Counting its output twice only refuses a little early.
+
+## Not solved
+
+A replica that needs a snapshot which does not fit beside its old state retries until enough files are deleted. One whose smaller disk
+the state has filled stays down until it gets space or an empty directory. Discarding its data automatically would turn a full disk into a
+data loss of that replica, and several can be full at once.
