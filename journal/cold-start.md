@@ -36,7 +36,9 @@ needs three independent faults, but operators restore copies precisely when a ce
 - *The replica with the lost entries could win.* If their term is above the new primary's, it is elected on its return, and the
   majority finds a conflict in its own logs. Such a cold start therefore skips a million terms, a month of failovers every 3 s.
 - *A snapshot hid the conflict.* When the replica returns days later, the primary has truncated the entries that would show it. The
-  configuration keeps the first positions of the last 16 such terms, and the header of a snapshot carries them.
+  configuration keeps the first positions of the last 16 such terms, and heartbeats carry them until the follower matches an entry.
+  They first went in the snapshot's header. That lost a race: the first heartbeat's state checksum could arrive before any append or
+  snapshot, and the only copy of the lost writes was set aside as ordinary damage, which is deleted later.
 - *An outdated disk is not set aside.* Restoring every replica from a copy would leave no data in use, and `lockcell dev` would
   then form an empty cell. The replica does not vote and catches up from its log, or an operator accepts the loss.
 - *A fixed file or directory name in `/dev/shm` can be occupied by another user.* The name is random, and a replica reads its own

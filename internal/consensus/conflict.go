@@ -54,12 +54,21 @@ func (n *Node) detectAppendConflict(message *raftpb.Message) bool {
 	return n.detectLogConflict(message.GetTerm(), last)
 }
 
-// detectSnapshotConflict covers a primary that has truncated the conflicting entries.
-func (n *Node) detectSnapshotConflict(header *wire.RaftMessage) bool {
-	for _, first := range header.ColdStarts {
-		if n.detectLogConflict(header.Term, logPosition{first.Term, first.Index}) {
+// getColdStartsToAnnounce returns wire.Heartbeat.ColdStarts. A follower that matches an entry needs none.
+func (n *Node) getColdStartsToAnnounce(matchTerm uint64) []*wire.LogPosition {
+	if matchTerm != 0 {
+		return nil
+	}
+	return n.configuration.coldStarts
+}
+
+// detectHeartbeatConflict runs before the replica follows the sender, and so before a snapshot can replace
+// the lost entries, or a checksum can make them appear as damage.
+func (n *Node) detectHeartbeatConflict(heartbeat *wire.Heartbeat) bool {
+	for _, first := range heartbeat.ColdStarts {
+		if n.detectLogConflict(heartbeat.Term, logPosition{first.Term, first.Index}) {
 			return true
 		}
 	}
-	return false
+	return n.detectLogConflict(heartbeat.Term, logPosition{heartbeat.MatchTerm, heartbeat.MatchIndex})
 }

@@ -18,10 +18,7 @@ func newBackup(t *testing.T) *Node {
 	log := raftlog.NewMemoryLog()
 	require.NoError(t, log.Reset(10, 2))
 	require.NoError(t, log.Append(nil, newEntries(11, 3, 3, 3)))
-	return &Node{
-		identity: &wire.Identity{}, log: log, progress: logProgress{term: 3, appliedIndex: 10, commitIndex: 12},
-		recovery: recovery{phase: wire.Phase_PHASE_ADMITTED},
-	}
+	return &Node{log: log, progress: logProgress{term: 3, appliedIndex: 10, commitIndex: 12}}
 }
 
 func newEntries(firstIndex uint64, terms ...uint64) (entries []*raftpb.Entry) {
@@ -31,17 +28,18 @@ func newEntries(firstIndex uint64, terms ...uint64) (entries []*raftpb.Entry) {
 	return entries
 }
 
-func TestSnapshotDoesNotReplaceEntriesThatAColdStartLost(t *testing.T) {
+func TestHeartbeatRevealsEntriesThatAColdStartLost(t *testing.T) {
 	for coldStart, expected := range map[logPosition]bool{
 		{9, 5}: true, {9, 10}: true, {9, 12}: true, {2, 11}: true,
 		{9, 13}: false, {9, 99}: false, {3, 11}: false, {2, 5}: false, {1, 5}: false,
 	} {
 		n := newBackup(t)
-		isAccepted := n.AcceptsSnapshot(&wire.PeerMessage{Raft: &wire.RaftMessage{
-			Type: int32(raftpb.MsgSnap), Term: 20, ColdStarts: []*wire.LogPosition{{Term: coldStart.term, Index: coldStart.index}, {Term: 20, Index: 500}},
-		}})
+		actual := n.detectHeartbeatConflict(&wire.Heartbeat{
+			Term: 20, ColdStarts: []*wire.LogPosition{{Term: coldStart.term, Index: coldStart.index}, {Term: 20, Index: 500}},
+		})
+		require.Equal(t, expected, actual, "%+v", coldStart)
+		n.ReportDataLoss("the state checksum differs too")
 		require.Equal(t, expected, errors.Is(n.StopReason(), ErrLogConflict), "%+v", coldStart)
-		require.Equal(t, !expected, isAccepted, "%+v", coldStart)
 	}
 }
 

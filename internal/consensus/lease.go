@@ -69,7 +69,7 @@ func (n *Node) startRound() {
 		n.send(receiver, &wire.PeerMessage{Heartbeat: &wire.Heartbeat{
 			To: raftID, Term: n.progress.term, Round: int64(lease.latestRound), LeaseNs: int64(n.options.Timing.MasterLease),
 			Commit: n.progress.commitIndex, MatchIndex: progress.Match, MatchTerm: matchTerm, ReplicatedIndex: n.progress.replicatedIndex,
-			RoundTripNs: int64(n.detector.roundTrip), CommonGapNs: int64(n.detector.commonGap),
+			RoundTripNs: int64(n.detector.roundTrip), CommonGapNs: int64(n.detector.commonGap), ColdStarts: n.getColdStartsToAnnounce(matchTerm),
 		}})
 	})
 	n.updateConfirmedRound()
@@ -97,7 +97,7 @@ func (n *Node) receiveHeartbeat(sender *peer, heartbeat *wire.Heartbeat) {
 		n.send(sender, &wire.PeerMessage{HeartbeatReply: &wire.HeartbeatReply{Term: n.progress.term}})
 		return
 	}
-	if n.detectLogConflict(heartbeat.Term, logPosition{heartbeat.MatchTerm, heartbeat.MatchIndex}) {
+	if n.detectHeartbeatConflict(heartbeat) {
 		return
 	}
 	commitIndex, isIntact := n.verifyMatch(heartbeat)

@@ -271,9 +271,11 @@ func (n *Node) NextWakeup() time.Duration {
 // StopReason is not nil once the node has stopped: it wraps ErrDataLoss or is an *AdoptionError.
 func (n *Node) StopReason() error { return n.stopReason }
 
-// ReportDataLoss stops the node with ErrDataLoss and the formatted cause.
+// ReportDataLoss stops the node with ErrDataLoss and the formatted cause, unless that would hide an ErrLogConflict.
 func (n *Node) ReportDataLoss(format string, arguments ...any) {
-	n.stopReason = fmt.Errorf("%w: %s", ErrDataLoss, fmt.Sprintf(format, arguments...))
+	if !errors.Is(n.stopReason, ErrLogConflict) {
+		n.stopReason = fmt.Errorf("%w: %s", ErrDataLoss, fmt.Sprintf(format, arguments...))
+	}
 }
 
 // CellID returns 0 until the replica belongs to a cell.

@@ -16,7 +16,7 @@ func (n *Node) startSnapshot(message *raftpb.Message) {
 	follower.snapshotIndex = message.GetSnapshot().GetMetadata().GetIndex()
 	follower.pinnedUntil = n.now + maxLogPinTime
 	header := encodeRaftMessage(message)
-	header.CellId, header.FromId, header.Raft.ColdStarts = n.CellID(), n.identity.RaftId, n.configuration.coldStarts
+	header.CellId, header.FromId = n.CellID(), n.identity.RaftId
 	n.options.Logger.Info("sending a snapshot", "peer", receiver.name, "index", follower.snapshotIndex)
 	n.effects.SendSnapshot(receiver.name, header)
 }
@@ -38,7 +38,7 @@ func (n *Node) AcceptsSnapshot(header *wire.PeerMessage) bool {
 	message := header.GetRaft()
 	return n.stopReason == nil && header.CellId == n.CellID() && message.GetTo() == n.identity.RaftId &&
 		raftpb.MessageType(message.GetType()) == raftpb.MsgSnap &&
-		message.GetTerm() >= n.progress.term && n.acceptsTerm(message.GetTerm()) && !n.detectSnapshotConflict(message)
+		message.GetTerm() >= n.progress.term && n.acceptsTerm(message.GetTerm())
 }
 
 // IsCommittedAtPrimary reports whether this replica follows a primary whose log holds the committed

@@ -298,9 +298,7 @@ type RaftMessage struct {
 	// In the header of a snapshot stream: the sender expects acknowledgements and keepalives.
 	ExpectsProgress bool `protobuf:"varint,12,opt,name=expects_progress,json=expectsProgress,proto3" json:"expects_progress,omitempty"`
 	// In a vote or an acknowledgement: the trust in the sender's disk when it gave that answer.
-	DiskTrust DiskTrust `protobuf:"varint,20,opt,name=disk_trust,json=diskTrust,proto3,enum=lockcell.v1.DiskTrust" json:"disk_trust,omitempty"`
-	// In the header of a snapshot stream: the sender's Configuration.cold_starts.
-	ColdStarts    []*LogPosition `protobuf:"bytes,21,rep,name=cold_starts,json=coldStarts,proto3" json:"cold_starts,omitempty"`
+	DiskTrust     DiskTrust `protobuf:"varint,20,opt,name=disk_trust,json=diskTrust,proto3,enum=lockcell.v1.DiskTrust" json:"disk_trust,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -424,13 +422,6 @@ func (x *RaftMessage) GetDiskTrust() DiskTrust {
 		return x.DiskTrust
 	}
 	return DiskTrust_DISK_VERIFIED
-}
-
-func (x *RaftMessage) GetColdStarts() []*LogPosition {
-	if x != nil {
-		return x.ColdStarts
-	}
-	return nil
 }
 
 type LogPosition struct {
@@ -564,9 +555,11 @@ type Heartbeat struct {
 	LeaseNs int64  `protobuf:"varint,4,opt,name=lease_ns,json=leaseNs,proto3" json:"lease_ns,omitempty"`
 	Commit  uint64 `protobuf:"varint,5,opt,name=commit,proto3" json:"commit,omitempty"`
 	// The last entry that the receiver acknowledged. match_term is 0 if the primary has truncated it.
-	MatchIndex  uint64 `protobuf:"varint,6,opt,name=match_index,json=matchIndex,proto3" json:"match_index,omitempty"`
-	MatchTerm   uint64 `protobuf:"varint,7,opt,name=match_term,json=matchTerm,proto3" json:"match_term,omitempty"`
-	RoundTripNs int64  `protobuf:"varint,8,opt,name=round_trip_ns,json=roundTripNs,proto3" json:"round_trip_ns,omitempty"`
+	MatchIndex uint64 `protobuf:"varint,6,opt,name=match_index,json=matchIndex,proto3" json:"match_index,omitempty"`
+	MatchTerm  uint64 `protobuf:"varint,7,opt,name=match_term,json=matchTerm,proto3" json:"match_term,omitempty"`
+	// If match_term is 0: the primary's Configuration.cold_starts.
+	ColdStarts  []*LogPosition `protobuf:"bytes,30,rep,name=cold_starts,json=coldStarts,proto3" json:"cold_starts,omitempty"`
+	RoundTripNs int64          `protobuf:"varint,8,opt,name=round_trip_ns,json=roundTripNs,proto3" json:"round_trip_ns,omitempty"`
 	// The longest recent gap between heartbeats that every reachable backup has seen.
 	CommonGapNs  int64 `protobuf:"varint,11,opt,name=common_gap_ns,json=commonGapNs,proto3" json:"common_gap_ns,omitempty"`
 	LeaseClockNs int64 `protobuf:"varint,9,opt,name=lease_clock_ns,json=leaseClockNs,proto3" json:"lease_clock_ns,omitempty"`
@@ -666,6 +659,13 @@ func (x *Heartbeat) GetMatchTerm() uint64 {
 		return x.MatchTerm
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetColdStarts() []*LogPosition {
+	if x != nil {
+		return x.ColdStarts
+	}
+	return nil
 }
 
 func (x *Heartbeat) GetRoundTripNs() int64 {
@@ -1739,7 +1739,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x10read_index_reply\x18\v \x01(\v2\x16.lockcell.v1.ReadIndexR\x0ereadIndexReply\x128\n" +
 	"\vrelay_reply\x18\f \x01(\v2\x17.lockcell.v1.RelayReplyR\n" +
 	"relayReply\x12D\n" +
-	"\x0fchecksum_report\x18( \x01(\v2\x1b.lockcell.v1.ChecksumReportR\x0echecksumReport\"\xd9\x03\n" +
+	"\x0fchecksum_report\x18( \x01(\v2\x1b.lockcell.v1.ChecksumReportR\x0echecksumReport\"\x9e\x03\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x12\n" +
@@ -1756,9 +1756,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x0fcandidate_nonce\x18\v \x01(\x06R\x0ecandidateNonce\x12)\n" +
 	"\x10expects_progress\x18\f \x01(\bR\x0fexpectsProgress\x125\n" +
 	"\n" +
-	"disk_trust\x18\x14 \x01(\x0e2\x16.lockcell.v1.DiskTrustR\tdiskTrust\x129\n" +
-	"\vcold_starts\x18\x15 \x03(\v2\x18.lockcell.v1.LogPositionR\n" +
-	"coldStarts\"7\n" +
+	"disk_trust\x18\x14 \x01(\x0e2\x16.lockcell.v1.DiskTrustR\tdiskTrust\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"]\n" +
@@ -1766,7 +1764,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xd6\x04\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\x91\x05\n" +
 	"\tHeartbeat\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1776,7 +1774,9 @@ const file_peer_proto_rawDesc = "" +
 	"\vmatch_index\x18\x06 \x01(\x04R\n" +
 	"matchIndex\x12\x1d\n" +
 	"\n" +
-	"match_term\x18\a \x01(\x04R\tmatchTerm\x12\"\n" +
+	"match_term\x18\a \x01(\x04R\tmatchTerm\x129\n" +
+	"\vcold_starts\x18\x1e \x03(\v2\x18.lockcell.v1.LogPositionR\n" +
+	"coldStarts\x12\"\n" +
 	"\rround_trip_ns\x18\b \x01(\x03R\vroundTripNs\x12\"\n" +
 	"\rcommon_gap_ns\x18\v \x01(\x03R\vcommonGapNs\x12$\n" +
 	"\x0elease_clock_ns\x18\t \x01(\x03R\fleaseClockNs\x126\n" +
@@ -1944,7 +1944,7 @@ var file_peer_proto_depIdxs = []int32{
 	8,  // 9: lockcell.v1.PeerMessage.checksum_report:type_name -> lockcell.v1.ChecksumReport
 	5,  // 10: lockcell.v1.RaftMessage.entries:type_name -> lockcell.v1.RaftEntry
 	0,  // 11: lockcell.v1.RaftMessage.disk_trust:type_name -> lockcell.v1.DiskTrust
-	4,  // 12: lockcell.v1.RaftMessage.cold_starts:type_name -> lockcell.v1.LogPosition
+	4,  // 12: lockcell.v1.Heartbeat.cold_starts:type_name -> lockcell.v1.LogPosition
 	9,  // 13: lockcell.v1.Heartbeat.verified:type_name -> lockcell.v1.StateChecksum
 	20, // 14: lockcell.v1.Heartbeat.disk_pressure:type_name -> lockcell.v1.DiskPressure
 	9,  // 15: lockcell.v1.HeartbeatReply.applied:type_name -> lockcell.v1.StateChecksum

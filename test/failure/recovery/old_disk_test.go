@@ -160,7 +160,6 @@ func (cell rolledBackCell) requireConflictIsKept(t *testing.T) {
 	harness.StartReplicas(t, holder)
 	waitForLogMessage(t, holder, "the cell has lost committed entries")
 	harness.RequireContent(t, harness.NewClient(t, holder.ClientAddress), "/file", "old")
-	harness.RequireEqualStates(t, cell.Cell, 3)
 	keptPaths, err := filepath.Glob(filepath.Join(holder.DataDirectory, "conflict-*"))
 	require.NoError(t, err)
 	require.Len(t, keptPaths, 1)
@@ -183,6 +182,7 @@ func (cell rolledBackCell) requireConflictIsKept(t *testing.T) {
 	require.ErrorContains(t, findCondition(), keptPaths[0])
 	require.NoError(t, os.RemoveAll(keptPaths[0]))
 	celltest.WaitUntil(t, findCondition)
+	harness.RequireEqualStates(t, cell.Cell, 3)
 }
 
 func TestBareMajorityServesAfterARebootOnceConfirmed(t *testing.T) {
