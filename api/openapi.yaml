@@ -914,7 +914,7 @@ components:
     ReplicaStatus:
       type: object
       additionalProperties: false
-      required: [name, role, primary, term, applied_index, commit_index, revision, state_checksum, ready, version, members]
+      required: [name, role, primary, term, applied_index, commit_index, revision, state_checksum, ready, version, members, conditions]
       properties:
         name: { type: string }
         role: { type: string, enum: [primary, backup, gateway-only, recovering, uninitialized] }
@@ -929,6 +929,17 @@ components:
         problem: { type: string } # why the replica is not ready
         version: { type: string }
         members: { type: array, items: { $ref: "#/components/schemas/Member" } }
+        conditions: { type: array, items: { $ref: "#/components/schemas/HealthCondition" } } # complete only in /v1/status
+
+    HealthCondition:
+      type: object
+      additionalProperties: false
+      required: [name, severity, message, cell_wide]
+      properties:
+        name: { type: string } # see "Conditions" in docs/operations.md
+        severity: { type: string, enum: [warning, refusing] }
+        message: { type: string } # the values and the remedy
+        cell_wide: { type: boolean } # every current replica reports it
 
     Member:
       type: object

@@ -28,6 +28,18 @@ type ReplicaStatus struct {
 	// Election is set by the primary.
 	Election ElectionTiming
 	Version  string
+	// Conditions is complete only in the result of GetStatus.
+	Conditions []HealthCondition
+}
+
+// HealthCondition is a state that needs an operator's attention, such as a quota that is nearly used up.
+type HealthCondition struct {
+	// Name is a stable identifier, such as "session_quota_reached". Message has the values and the remedy.
+	Name, Message string
+	// IsRefusing is true if some valid requests are refused or wait, and false for a warning.
+	IsRefusing bool
+	// IsCellWide is true if every current replica reports the condition.
+	IsCellWide bool
 }
 
 // MemberStatus describes one member of the cell.
@@ -140,7 +152,17 @@ func (c *Client) requestStatus(ctx context.Context, request *wire.Request) (Repl
 		Members:       convertSlice(status.GetMembers(), convertMemberStatus),
 		Election:      convertElectionTiming(status.GetElection()),
 		Version:       status.GetVersion(),
+		Conditions:    convertSlice(status.GetConditions(), convertHealthCondition),
 	}, err
+}
+
+func convertHealthCondition(condition *wire.HealthCondition) HealthCondition {
+	return HealthCondition{
+		Name:       condition.GetName(),
+		Message:    condition.GetMessage(),
+		IsRefusing: condition.GetSeverity() == wire.ConditionSeverity_REFUSING,
+		IsCellWide: condition.GetCellWide(),
+	}
 }
 
 func convertMemberStatus(member *wire.MemberStatus) MemberStatus {

@@ -42,6 +42,8 @@ func runProgram(t *testing.T, path string, arguments ...string) string {
 func TestAlertsAndManualNameRealMetrics(t *testing.T) {
 	cell := celltest.Start(t, celltest.Options{ReplicaCount: 1, TLS: true})
 	runProgram(t, celltest.GetBinary(t), append(celltest.BuildTLSArguments(cell.OperatorFiles), "put", "/file", "--endpoints", cell.Endpoints()[0])...)
+	// lockcell_condition exists only during a condition.
+	runProgram(t, celltest.GetBinary(t), append(celltest.BuildTLSArguments(cell.OperatorFiles), "quota", "set", "--max-stored-bytes=1", "--endpoints", cell.Endpoints()[0])...)
 	credentials, err := pki.Load(cell.Authority.Issue("prometheus", pki.RoleClient))
 	require.NoError(t, err)
 	scraper := &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.ClientConfig()}}

@@ -48,26 +48,16 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The p99 write latency is over 250 ms. Check the disks and the CPU.
-      - alert: LockcellStorageQuota
-        expr: max by (job) (lockcell_stored_bytes / lockcell_max_stored_bytes) > 0.8
+      # One alert for each condition, however many replicas report it.
+      - alert: LockcellRefusesRequests
+        expr: count by (job, name) (lockcell_condition{severity="refusing"})
+        for: 45s
+        labels: {severity: critical}
+        annotations:
+          summary: The cell refuses requests because of {{ $labels.name }}. "lockcell status" names the remedy.
+      - alert: LockcellCondition
+        expr: count by (job, name) (lockcell_condition{severity="warning"})
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: Over 80% of the storage quota is used. See "lockcell quota".
-      - alert: LockcellSessionQuota
-        expr: max by (job) (lockcell_sessions / lockcell_max_sessions) > 0.8
-        for: 5m
-        labels: {severity: warning}
-        annotations:
-          summary: Over 80% of the session quota is used. See "lockcell session ls".
-      - alert: LockcellConnectionLimit
-        expr: lockcell_connections / lockcell_max_connections > 0.6
-        for: 5m
-        labels: {severity: warning}
-        annotations:
-          summary: The replica could not accept its share of the connections of two failed replicas.
-      - alert: LockcellCertificateExpiry
-        expr: lockcell_certificate_expiry_timestamp_seconds - time() < 30 * 86400
-        labels: {severity: warning}
-        annotations:
-          summary: The certificate of the replica expires within 30 days.
+          summary: The cell warns of {{ $labels.name }}. "lockcell status" names the remedy.

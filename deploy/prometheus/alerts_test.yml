@@ -70,34 +70,23 @@ tests:
     promql_expr_test:
       - {expr: ALERTS, eval_time: 14m}
       - {expr: 'count(ALERTS{alertname="LockcellSlowWrites",alertstate="firing"})', eval_time: 40m, exp_samples: [{value: 1}]}
-  - name: StorageQuota
+  # One brief refusal at 5 minutes, and the 2 minutes after a restore.
+  - name: RefusesRequests
+    interval: 15s
+    input_series:
+      - {series: 'lockcell_condition{job="lockcell",instance="r1",name="overloaded",severity="refusing"}', values: _x20 1 stale}
+      - {series: 'lockcell_condition{job="lockcell",instance="r1",name="grants_suspended",severity="refusing"}', values: _x60 1x7 stale}
+      - {series: 'lockcell_condition{job="lockcell",instance="r2",name="grants_suspended",severity="refusing"}', values: _x60 1x7 stale}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 6m}
+      - {expr: 'count(ALERTS{alertname="LockcellRefusesRequests",name="grants_suspended",alertstate="firing"})', eval_time: 16m, exp_samples: [{value: 1}]}
+      - {expr: ALERTS, eval_time: 18m}
+  - name: Condition
     interval: 1m
     input_series:
-      - {series: 'lockcell_stored_bytes{job="lockcell",instance="r1"}', values: 70x15 90x24}
-      - {series: 'lockcell_max_stored_bytes{job="lockcell",instance="r1"}', values: 100x40}
+      - {series: 'lockcell_condition{job="lockcell",instance="r1",name="storage_quota_near",severity="warning"}', values: _x15 1x25}
+      - {series: 'lockcell_condition{job="lockcell",instance="r2",name="storage_quota_near",severity="warning"}', values: _x15 1x25}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 14m}
-      - {expr: 'count(ALERTS{alertname="LockcellStorageQuota",alertstate="firing"})', eval_time: 40m, exp_samples: [{value: 1}]}
-  - name: SessionQuota
-    interval: 1m
-    input_series:
-      - {series: 'lockcell_sessions{job="lockcell",instance="r1"}', values: 70x15 90x24}
-      - {series: 'lockcell_max_sessions{job="lockcell",instance="r1"}', values: 100x40}
-    promql_expr_test:
-      - {expr: ALERTS, eval_time: 14m}
-      - {expr: 'count(ALERTS{alertname="LockcellSessionQuota",alertstate="firing"})', eval_time: 40m, exp_samples: [{value: 1}]}
-  - name: ConnectionLimit
-    interval: 1m
-    input_series:
-      - {series: 'lockcell_connections{job="lockcell",instance="r1"}', values: 50x15 70x24}
-      - {series: 'lockcell_max_connections{job="lockcell",instance="r1"}', values: 100x40}
-    promql_expr_test:
-      - {expr: ALERTS, eval_time: 14m}
-      - {expr: 'count(ALERTS{alertname="LockcellConnectionLimit",alertstate="firing"})', eval_time: 40m, exp_samples: [{value: 1}]}
-  - name: CertificateExpiry
-    interval: 1m
-    input_series:
-      - {series: 'lockcell_certificate_expiry_timestamp_seconds{job="lockcell",instance="r1"}', values: 2593200x40}
-    promql_expr_test:
-      - {expr: ALERTS, eval_time: 14m}
-      - {expr: 'count(ALERTS{alertname="LockcellCertificateExpiry",alertstate="firing"})', eval_time: 40m, exp_samples: [{value: 1}]}
+      - {expr: count(ALERTS), eval_time: 40m, exp_samples: [{value: 1}]}
+      - {expr: 'count(ALERTS{alertname="LockcellCondition",name="storage_quota_near",alertstate="firing"})', eval_time: 40m, exp_samples: [{value: 1}]}

@@ -18,21 +18,34 @@ type MemberProgress struct {
 	LagEntries Uint64 `json:"lag_entries"`
 }
 
+// HealthCondition is a state in which a replica refuses valid requests, or which needs an operator.
+type HealthCondition struct {
+	Name     string `json:"name"`
+	Severity string `json:"severity"`
+	Message  string `json:"message"`
+	CellWide bool   `json:"cell_wide"`
+}
+
+func newHealthCondition(condition *wire.HealthCondition) HealthCondition {
+	return HealthCondition{Name: condition.GetName(), Severity: condition.GetSeverity().Name(), Message: condition.GetMessage(), CellWide: condition.GetCellWide()}
+}
+
 // ReplicaStatus is one replica's view of itself and its cell.
 type ReplicaStatus struct {
-	Name          string   `json:"name"`
-	Role          string   `json:"role"`
-	Primary       string   `json:"primary"`
-	Term          Uint64   `json:"term"`
-	AppliedIndex  Uint64   `json:"applied_index"`
-	CommitIndex   Uint64   `json:"commit_index"`
-	Revision      Uint64   `json:"revision"`
-	CellID        string   `json:"cell_id,omitempty"`
-	StateChecksum string   `json:"state_checksum"`
-	Ready         bool     `json:"ready"`
-	Problem       string   `json:"problem,omitempty"`
-	Version       string   `json:"version"`
-	Members       []Member `json:"members"`
+	Name          string            `json:"name"`
+	Role          string            `json:"role"`
+	Primary       string            `json:"primary"`
+	Term          Uint64            `json:"term"`
+	AppliedIndex  Uint64            `json:"applied_index"`
+	CommitIndex   Uint64            `json:"commit_index"`
+	Revision      Uint64            `json:"revision"`
+	CellID        string            `json:"cell_id,omitempty"`
+	StateChecksum string            `json:"state_checksum"`
+	Ready         bool              `json:"ready"`
+	Problem       string            `json:"problem,omitempty"`
+	Version       string            `json:"version"`
+	Members       []Member          `json:"members"`
+	Conditions    []HealthCondition `json:"conditions"`
 }
 
 // NewReplicaStatus converts the response to GetStatus, InitializeCell or Administer.
@@ -50,6 +63,7 @@ func NewReplicaStatus(response *wire.Response) ReplicaStatus {
 		Ready:         status.GetReady(),
 		Problem:       status.GetProblem(),
 		Version:       status.GetVersion(),
+		Conditions:    convertAll(status.GetConditions(), newHealthCondition),
 		Members: convertAll(status.GetMembers(), func(member *wire.MemberStatus) Member {
 			return newMember(member, status.GetRole() == wire.RolePrimary)
 		}),

@@ -11,6 +11,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/apijson"
 	"github.com/rookline/lockcell/internal/celltest"
+	"github.com/rookline/lockcell/internal/health"
 	"github.com/rookline/lockcell/internal/pki"
 	"github.com/rookline/lockcell/internal/pki/pkitest"
 )
@@ -32,8 +33,8 @@ func TestInitWaitsForAllReplicasAndRunsOnce(t *testing.T) {
 
 func TestStatusNamesTheCause(t *testing.T) {
 	cell, runner := startTestCell(t, celltest.Options{})
-	health := parseOutput[cellHealth](t, runner.waitForOutput(stateHealthy, "status", "--json").requireExit(exitSuccess, ""))
-	require.Equal(t, cell.WaitForPrimary().Name, health.Primary)
+	report := parseOutput[health.Report](t, runner.waitForOutput(health.StateHealthy, "status", "--json").requireExit(exitSuccess, ""))
+	require.Equal(t, cell.WaitForPrimary().Name, report.Primary)
 
 	otherCell := celltest.Start(t, celltest.Options{ReplicaCount: 1})
 	require.Contains(t, runner.run("status", "--endpoints", otherCell.Endpoints()[0]).requireExit(exitFailure, ""), "belongs to cell")
@@ -110,7 +111,7 @@ func TestQuotaCommands(t *testing.T) {
 
 func TestMemberCommands(t *testing.T) {
 	cell, runner := startTestCell(t, celltest.Options{})
-	runner.waitForOutput(stateHealthy, "status")
+	runner.waitForOutput(health.StateHealthy, "status")
 	backups := cell.WaitForBackups()
 	runner.getOutput("member", "check-stop", backups[0].Name)
 	runner.getOutput("member", "transfer-primary", backups[0].Name)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/apijson"
 	"github.com/rookline/lockcell/internal/clock"
+	"github.com/rookline/lockcell/internal/health"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
@@ -54,11 +55,11 @@ func confirmDisks(ctx context.Context, i *invocation, acceptsDataLoss bool) erro
 	if err != nil {
 		return err
 	}
-	answers := getAnswers(endpoints)
+	answers := health.GetAnswers(endpoints)
 	if len(answers) == 0 {
-		return endpoints[0].err
+		return endpoints[0].Cause
 	}
-	if slices.ContainsFunc(answers, func(answer endpointStatus) bool { return answer.Primary != "" }) {
+	if slices.ContainsFunc(answers, func(answer health.Endpoint) bool { return answer.Primary != "" }) {
 		return nil
 	}
 	for _, answer := range answers {
@@ -77,7 +78,7 @@ func waitForPrimary(ctx context.Context, i *invocation) (*apijson.ReplicaStatus,
 		if err != nil {
 			return nil, err
 		}
-		for _, answer := range getAnswers(endpoints) {
+		for _, answer := range health.GetAnswers(endpoints) {
 			if answer.Ready {
 				return answer.ReplicaStatus, nil
 			}

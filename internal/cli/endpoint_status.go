@@ -7,16 +7,9 @@ import (
 
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/apijson"
+	"github.com/rookline/lockcell/internal/health"
 	"github.com/rookline/lockcell/internal/wire"
 )
-
-// endpointStatus has either the answer of one endpoint or the reason why there is none.
-type endpointStatus struct {
-	Endpoint string `json:"endpoint"`
-	*apijson.ReplicaStatus
-	Error string `json:"error,omitempty"`
-	err   error
-}
 
 // executeAt sends one copy of request to one endpoint, even if that replica is not serving.
 func (i *invocation) executeAt(ctx context.Context, endpoint string, request *wire.Request) (*wire.Response, error) {
@@ -32,27 +25,27 @@ func (i *invocation) executeAt(ctx context.Context, endpoint string, request *wi
 
 // queryEndpoints asks all endpoints concurrently. It fails only if none answers and one of them
 // rejects the credentials.
-func queryEndpoints(ctx context.Context, i *invocation) ([]endpointStatus, error) {
+func queryEndpoints(ctx context.Context, i *invocation) ([]health.Endpoint, error) {
 	ctx, cancel := context.WithTimeout(ctx, i.timeout)
 	defer cancel()
-	statuses := make([]endpointStatus, len(i.config.Endpoints))
+	statuses := make([]health.Endpoint, len(i.config.Endpoints))
 	var queries sync.WaitGroup
 	for index, endpoint := range i.config.Endpoints {
 		queries.Go(func() {
 			response, err := i.executeAt(ctx, endpoint, &wire.Request{Operation: &wire.Request_GetStatus{GetStatus: &wire.GetStatus{}}})
 			if err != nil {
-				statuses[index] = endpointStatus{Endpoint: endpoint, Error: err.Error(), err: err}
+				statuses[index] = health.Endpoint{Endpoint: endpoint, Error: err.Error(), Cause: err}
 			} else {
-				statuses[index] = endpointStatus{Endpoint: endpoint, ReplicaStatus: new(apijson.NewReplicaStatus(response))}
+				statuses[index] = health.Endpoint{Endpoint: endpoint, ReplicaStatus: new(apijson.NewReplicaStatus(response))}
 			}
 		})
 	}
 	queries.Wait()
 
-	answers := getAnswers(statuses)
+	answers := health.GetAnswers(statuses)
 	for _, status := range statuses {
-		if len(answers) == 0 && errors.Is(status.err, client.ErrUnauthenticated) {
-			return nil, status.err
+		if len(answers) == 0 && errors.Is(status.Cause, client.ErrUnauthenticated) {
+			return nil, status.Cause
 		}
 	}
 	if usesDefaultEndpoints(i.command) && len(answers) > 0 && len(answers[0].Members) > 0 {

@@ -10,6 +10,7 @@ import (
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/apijson"
 	"github.com/rookline/lockcell/internal/clock"
+	"github.com/rookline/lockcell/internal/health"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
@@ -79,11 +80,11 @@ func (z *initializer) attemptInitialization(ctx context.Context) (*apijson.Repli
 	if err != nil {
 		return nil, err
 	}
-	answers := getAnswers(endpoints)
-	current := findMostCurrent(answers)
+	answers := health.GetAnswers(endpoints)
+	current := health.FindMostCurrent(answers)
 	switch {
 	case current == nil:
-		return nil, endpoints[0].err
+		return nil, endpoints[0].Cause
 	case current.CellID == "" && answers[0].Role != wire.RoleUninitialized:
 		// The replica is still opening its data directory.
 	case current.CellID == "":

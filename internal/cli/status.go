@@ -6,17 +6,24 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rookline/lockcell/internal/apijson"
+	"github.com/rookline/lockcell/internal/health"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
 const defaultStatusTimeout = 3 * time.Second
+
+// cellStatus is the result of the status command.
+type cellStatus struct {
+	health.Report
+	Replicas []health.Endpoint `json:"replicas"`
+}
 
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show each replica's role, and why the cell is unhealthy",
 		Long: "Ask every endpoint for its status and name each problem.\n\n" +
-			"The exit code is 0 if the cell is healthy, 1 if it serves with a problem, and 6 if it does not serve.",
+			"The exit code is 0 if the cell is healthy, even with warnings, 1 if it serves with a problem, and 6 if it does not serve.",
 		Args: cobra.NoArgs,
 	}
 	timeout := command.Flags().Duration("timeout", defaultStatusTimeout, "how long to wait for each replica")
@@ -28,11 +35,11 @@ func newStatusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		health := diagnoseCell(endpoints, findPrimaryStatus(i, endpoints))
-		if err := i.printResult(health, func() { printHealth(i, health) }); err != nil || health.State == stateHealthy {
+		report := cellStatus{health.DiagnoseCell(endpoints, findPrimaryStatus(i, endpoints)), endpoints}
+		if err := i.printResult(report, func() { printHealth(i, report) }); err != nil || report.State == health.StateHealthy {
 			return err
 		}
-		if health.State == stateDegraded {
+		if report.State == health.StateDegraded {
 			return &exitError{code: exitFailure}
 		}
 		return &exitError{code: exitUnavailable}
@@ -41,8 +48,8 @@ func newStatusCommand() *cobra.Command {
 
 // findPrimaryStatus returns the primary's view, which has the progress of every member. It returns nil
 // if the primary is not an endpoint and the caller may not list the members.
-func findPrimaryStatus(i *invocation, endpoints []endpointStatus) *apijson.ReplicaStatus {
-	current := findMostCurrent(getAnswers(endpoints))
+func findPrimaryStatus(i *invocation, endpoints []health.Endpoint) *apijson.ReplicaStatus {
+	current := health.FindMostCurrent(health.GetAnswers(endpoints))
 	switch {
 	case current == nil || !current.Ready:
 		return nil
@@ -56,9 +63,9 @@ func findPrimaryStatus(i *invocation, endpoints []endpointStatus) *apijson.Repli
 	return new(apijson.NewReplicaStatus(response))
 }
 
-func printHealth(i *invocation, health cellHealth) {
+func printHealth(i *invocation, report cellStatus) {
 	i.printRow("ENDPOINT", "NAME", "ROLE", "TERM", "APPLIED", "VERSION")
-	for _, replica := range health.Replicas {
+	for _, replica := range report.Replicas {
 		if replica.ReplicaStatus == nil {
 			i.printRow(replica.Endpoint, "", "unreachable", "", "", "")
 		} else {
@@ -66,12 +73,15 @@ func printHealth(i *invocation, health cellHealth) {
 		}
 	}
 	i.printLine("")
-	if health.Primary == "" {
-		i.printLine("The cell is %s.", health.State)
+	if report.Primary == "" {
+		i.printLine("The cell is %s.", report.State)
 	} else {
-		i.printLine("The cell is %s. The primary is %s.", health.State, health.Primary)
+		i.printLine("The cell is %s. The primary is %s.", report.State, report.Primary)
 	}
-	for _, problem := range health.Problems {
+	for _, problem := range report.Problems {
 		i.printLine("- %s", problem)
+	}
+	for _, warning := range report.Warnings {
+		i.printLine("- warning: %s", warning)
 	}
 }

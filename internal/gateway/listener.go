@@ -72,11 +72,11 @@ func (s *Service) acceptCounted(listener net.Listener) (*countedSocket, error) {
 
 func (s *Service) recordRefusal() {
 	s.refusedConnectionCount.Add(1)
-	s.logWarning("client connections refused at the connection limit", "limit", s.config.MaxConnections)
+	s.refusals.connection.record()
 }
 
 func (s *Service) newConnectionLimitError() *wire.Error {
-	return wire.NewError(wire.Code_OVERLOADED, "this replica is at its limit of %d connections", s.config.MaxConnections)
+	return wire.NewError(wire.Code_OVERLOADED, "%s %d connections", wire.ConnectionLimitText, s.config.MaxConnections)
 }
 
 // countedSocket is included in count until it is closed.

@@ -58,6 +58,7 @@ type Service struct {
 	refusedConnectionCount atomic.Uint64
 	evictedConnectionCount atomic.Uint64
 	failedHandshakeCount   atomic.Uint64
+	refusals               refusalTimes
 
 	mutex       sync.Mutex
 	connections map[*connection]struct{}

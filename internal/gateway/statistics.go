@@ -70,6 +70,9 @@ func startObservation(request *wire.Request) observation {
 }
 
 func (s *Service) finishObservation(o observation, err *wire.Error) {
+	if err.GetCode() == wire.Code_OVERLOADED {
+		s.refusals.recordRequest(o.operation)
+	}
 	if s.config.Observe != nil {
 		s.config.Observe(o.operation, err.GetCode(), time.Since(processStart)-o.start)
 	}

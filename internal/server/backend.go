@@ -43,7 +43,7 @@ func (s *server) getStatus() *wire.ReplicaStatus {
 	if s.retiring.Load() {
 		status.Ready, status.Problem = false, "the replica is stopping"
 	}
-	s.addDiskCondition(status)
+	s.addConditions(status)
 	s.addConflictCondition(status)
 	status.Version = version.String()
 	return status

@@ -84,6 +84,10 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	sink.addGauge("term", "Raft term, which grows with each election.", float64(status.Term))
 	sink.addGauge("commit_index", "Last committed log index.", float64(status.CommitIndex))
 	sink.addGauge("applied_index", "Last applied log index.", float64(status.AppliedIndex))
+	for _, condition := range status.Conditions {
+		labels := prometheus.Labels{"name": condition.Name, "severity": condition.Severity.Name()}
+		sink.add(prometheus.GaugeValue, "condition", "1 for each condition that this replica reports.", 1, labels)
+	}
 	if status.Role == wire.RolePrimary {
 		for _, member := range status.Members {
 			labels := prometheus.Labels{"member": member.Name}
@@ -113,6 +117,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		sink.addGauge("sessions", "Sessions in the cell.", float64(usage.SessionCount))
 		sink.addGauge("max_sessions", "Session quota.", float64(usage.GetLimits().GetMaxSessions()))
 		sink.addGauge("lock_claims", "Lock holders and waiters in the cell.", float64(usage.LockClaimCount))
+		sink.addGauge("max_lock_claims", "Quota of lock holders and waiters.", float64(usage.GetLimits().GetMaxLockClaims()))
 	}
 	if credentials := c.server.config.Credentials; credentials != nil {
 		sink.addGauge("certificate_expiry_timestamp_seconds", "When this replica's certificate expires.", float64(credentials.Certificate().NotAfter.Unix()))

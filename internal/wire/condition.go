@@ -5,6 +5,9 @@ import (
 	"strings"
 )
 
+// ConnectionLimitText starts the error of a replica that refuses a connection, and therefore cannot report its conditions.
+const ConnectionLimitText = "this replica is at its limit of"
+
 // AddCondition reports a condition of this replica. The message names the values and the remedy.
 func (s *ReplicaStatus) AddCondition(severity ConditionSeverity, name, format string, arguments ...any) {
 	s.Conditions = append(s.Conditions, &HealthCondition{Name: name, Severity: severity, Message: fmt.Sprintf(format, arguments...)})

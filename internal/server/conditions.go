@@ -1,0 +1,59 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/rookline/lockcell/internal/clock"
+	"github.com/rookline/lockcell/internal/wire"
+)
+
+const (
+	conditionLogInterval     = time.Second
+	certificateWarningPeriod = 30 * 24 * time.Hour
+)
+
+// addConditions adds the conditions that the core does not know.
+func (s *server) addConditions(status *wire.ReplicaStatus) {
+	if machine := s.machine.Load(); machine != nil {
+		machine.AddConditions(status)
+	}
+	s.service.AddConditions(status)
+	s.addDiskCondition(status)
+	if credentials := s.config.Credentials; credentials != nil {
+		addCertificateCondition(status, credentials.Certificate().NotAfter)
+	}
+}
+
+func addCertificateCondition(status *wire.ReplicaStatus, expiresAt time.Time) {
+	const remedy = "replace the files of --tls-cert and --tls-key, which needs no restart"
+	switch remaining, expiry := time.Until(expiresAt), expiresAt.UTC().Format(time.RFC3339); {
+	case remaining < 0:
+		status.AddCondition(wire.ConditionSeverity_REFUSING, "certificate_expired", "the certificate expired at %s, so new connections fail; %s", expiry, remedy)
+	case remaining < certificateWarningPeriod:
+		status.AddCondition(wire.ConditionSeverity_WARNING, "certificate_expiring", "the certificate expires at %s; %s", expiry, remedy)
+	}
+}
+
+// logConditions logs the beginning and the end of each condition until ctx ends.
+func (s *server) logConditions(ctx context.Context) {
+	var previous []*wire.HealthCondition
+	for clock.Sleep(ctx, conditionLogInterval) == nil {
+		current := s.getStatus().Conditions
+		for _, condition := range subtractConditions(previous, current) {
+			s.logger.Info("condition ended", "name", condition.Name)
+		}
+		for _, condition := range subtractConditions(current, previous) {
+			s.logger.Warn("condition began", "name", condition.Name, "severity", condition.Severity.Name(), "message", condition.Message)
+		}
+		previous = current
+	}
+}
+
+// subtractConditions returns the conditions whose names are not in excluded.
+func subtractConditions(conditions, excluded []*wire.HealthCondition) []*wire.HealthCondition {
+	return slices.DeleteFunc(slices.Clone(conditions), func(condition *wire.HealthCondition) bool {
+		return slices.ContainsFunc(excluded, func(other *wire.HealthCondition) bool { return other.Name == condition.Name })
+	})
+}
