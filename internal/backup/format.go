@@ -38,9 +38,12 @@ type fileHeader struct {
 // Summary describes a verified backup file.
 type Summary struct {
 	Revision    uint64 `json:"revision,string"`
+	LogTerm     uint64 `json:"log_term,string"`
 	LogIndex    uint64 `json:"log_index,string"`
 	RecordCount uint64 `json:"record_count"`
 	SizeBytes   uint64 `json:"size_bytes"`
 	// Checksum is the file's final SHA-256, in hexadecimal.
 	Checksum string `json:"checksum"`
+
+	voterIDs []uint64
 }

@@ -12,6 +12,7 @@ import (
 	"hash"
 	"io"
 
+	"github.com/rookline/lockcell/internal/consensus"
 	"github.com/rookline/lockcell/internal/state"
 )
 
@@ -47,6 +48,8 @@ func scanFile(r io.Reader, visit func(key, value []byte) error) (Summary, error)
 	if damage = cmp.Or(damage, verifier.Finish()); damage != nil {
 		return Summary{}, fmt.Errorf("%w: it was saved from a damaged state: %w", ErrInvalid, damage)
 	}
+	position := verifier.GetPosition()
+	input.summary.LogTerm, input.summary.voterIDs = position.Term, consensus.ListStoredVoterIDs(position.Metadata)
 	return input.summary, nil
 }
 

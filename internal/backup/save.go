@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 
@@ -14,9 +15,9 @@ import (
 
 // SaveFile stores the backup that write produces at path, readable only by its owner. It replaces an
 // existing file atomically, and only with one that is durable and has been read back and verified.
-// It replaces neither a backup with a higher revision nor a non-empty file that is not a backup.
+// It replaces neither a more current backup nor a non-empty file that is not a backup.
 func SaveFile(path string, write func(io.Writer) error) (Summary, error) {
-	previousRevision, err := readPreviousRevision(path)
+	previous, err := readPreviousSummary(path)
 	if err != nil {
 		return Summary{}, fmt.Errorf("%s is not replaced: %w", path, err)
 	}
@@ -25,8 +26,8 @@ func SaveFile(path string, write func(io.Writer) error) (Summary, error) {
 		return Summary{}, err
 	}
 	summary, err := fillFile(file, write)
-	if err == nil && summary.Revision < previousRevision {
-		err = fmt.Errorf("%s is not replaced: it has revision %d, and the new backup only %d", path, previousRevision, summary.Revision)
+	if refusal := checkReplacement(previous, summary); err == nil && refusal != nil {
+		err = fmt.Errorf("%s is not replaced: %w", path, refusal)
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
 		err = os.Rename(file.Name(), path)
@@ -37,26 +38,30 @@ func SaveFile(path string, write func(io.Writer) error) (Summary, error) {
 	return summary, disk.SyncDirectory(vfs.Default, filepath.Dir(path))
 }
 
-// readPreviousRevision returns the revision of the backup at path, or 0 if the file is absent or empty.
-func readPreviousRevision(path string) (uint64, error) {
+// readPreviousSummary returns the zero Summary if the file at path is absent or empty, and only the fields
+// of the header if it is a damaged backup.
+func readPreviousSummary(path string) (Summary, error) {
 	switch status, err := os.Lstat(path); {
 	case errors.Is(err, os.ErrNotExist):
-		return 0, nil
+		return Summary{}, nil
 	case err != nil:
-		return 0, err
+		return Summary{}, err
 	case !status.Mode().IsRegular():
-		return 0, errors.New("it is not a regular file")
+		return Summary{}, errors.New("it is not a regular file")
 	case status.Size() == 0:
-		return 0, nil
+		return Summary{}, nil
 	}
 	file, err := os.Open(path)
 	if err != nil {
-		return 0, err
+		return Summary{}, err
 	}
 	defer file.Close()
+	if summary, err := Verify(io.NewSectionReader(file, 0, math.MaxInt64)); err == nil {
+		return summary, nil
+	}
 	input := newFileReader(file)
 	err = input.readHeader()
-	return input.summary.Revision, err
+	return input.summary, err
 }
 
 func fillFile(file *os.File, write func(io.Writer) error) (Summary, error) {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -111,12 +112,13 @@ func newBackupRestoreCommand() *cobra.Command {
 	var grantDelay time.Duration
 	var dataDirectory string
 	command := &cobra.Command{
-		Use:   "restore FILE --data-dir DIR",
+		Use:   "restore FILE... --data-dir DIR",
 		Short: "Create the data directory of a new cell's replica from a backup file",
 		Long: "Create the data directory of a new cell's replica from a backup file. FILE may be - for standard input.\n\n" +
 			"Stop the old cell, restore the same file on every replica of the new one, start them with\n" +
-			"'lockcell serve' and run 'lockcell init' once. The old cell's sessions and locks end.",
-		Args: cobra.ExactArgs(1),
+			"'lockcell serve' and run 'lockcell init' once. The old cell's sessions and locks end.\n\n" +
+			"After the loss of a majority, pass the files of all survivors: the most current one is restored.",
+		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if dataDirectory == "" {
 				return newUsageError("--data-dir is required")
@@ -124,7 +126,15 @@ func newBackupRestoreCommand() *cobra.Command {
 			if grantDelay < 0 || grantDelay > backup.SafeGrantDelay {
 				return newUsageError("--grant-delay is %v, expected 0 to %v", grantDelay, backup.SafeGrantDelay)
 			}
-			err := processBackupFile(command, arguments[0], "Restored to "+dataDirectory, func(input io.Reader) (backup.Summary, error) {
+			path, heading := arguments[0], "Restored to "+dataDirectory
+			if len(arguments) > 1 {
+				var err error
+				if path, err = chooseBackupFile(command, arguments); err != nil {
+					return err
+				}
+				heading += fmt.Sprintf(" from %s, the most current of %d files", path, len(arguments))
+			}
+			err := processBackupFile(command, path, heading, func(input io.Reader) (backup.Summary, error) {
 				return backup.Restore(input, dataDirectory, grantDelay)
 			})
 			if errors.Is(err, storage.ErrNotEmpty) {
@@ -140,35 +150,60 @@ func newBackupRestoreCommand() *cobra.Command {
 	return command
 }
 
-// processBackupFile runs process on the file at path, reports its progress and prints its summary.
-func processBackupFile(command *cobra.Command, path, heading string, process func(io.Reader) (backup.Summary, error)) error {
-	output := newPrinter(command)
-	input := &progressReader{ctx: command.Context(), source: command.InOrStdin(), report: newBackupProgress(output, "read")}
+// chooseBackupFile verifies the files at paths and returns the most current one.
+func chooseBackupFile(command *cobra.Command, paths []string) (string, error) {
+	if slices.Contains(paths, "-") {
+		return "", newUsageError("FILE may be - only if it is the only one")
+	}
+	summaries := make([]backup.Summary, len(paths))
+	for index, path := range paths {
+		var err error
+		if summaries[index], err = readBackupFile(command, path, backup.Verify); err != nil {
+			return "", err
+		}
+	}
+	index, err := backup.ChooseMostCurrent(summaries)
+	return paths[index], err
+}
+
+type backupProcessor func(io.Reader) (backup.Summary, error)
+
+// processBackupFile prints the result of readBackupFile.
+func processBackupFile(command *cobra.Command, path, heading string, process backupProcessor) error {
+	summary, err := readBackupFile(command, path, process)
+	if err != nil {
+		return err
+	}
+	return printBackupSummary(newPrinter(command), heading, summary)
+}
+
+// readBackupFile runs process on the file at path and reports its progress.
+func readBackupFile(command *cobra.Command, path string, process backupProcessor) (backup.Summary, error) {
+	input := &progressReader{ctx: command.Context(), source: command.InOrStdin(), report: newBackupProgress(newPrinter(command), "read")}
 	if path != "-" {
 		file, err := os.Open(path)
 		if err != nil {
-			return err
+			return backup.Summary{}, err
 		}
 		defer file.Close()
 		status, err := file.Stat()
 		if err != nil {
-			return err
+			return backup.Summary{}, err
 		}
 		input.source, input.totalBytes = file, uint64(status.Size())
 	}
 	summary, err := process(input)
 	if errors.Is(err, backup.ErrInvalid) {
-		return fmt.Errorf("%s: %w", path, err)
-	} else if err != nil {
-		return err
+		err = fmt.Errorf("%s: %w", path, err)
 	}
-	return printBackupSummary(output, heading, summary)
+	return summary, err
 }
 
 func printBackupSummary(output *printer, heading string, summary backup.Summary) error {
 	return output.printResult(summary, func() {
 		output.printLine("%s", heading)
 		output.printRow("Revision:", summary.Revision)
+		output.printRow("Log term:", summary.LogTerm)
 		output.printRow("Log index:", summary.LogIndex)
 		output.printRow("Records:", summary.RecordCount)
 		output.printRow("Size:", fmt.Sprintf("%d bytes", summary.SizeBytes))

@@ -65,6 +65,12 @@ func EncodeInitialConfiguration(genesis *wire.Genesis) []byte {
 	return initial.encode()
 }
 
+// ListStoredVoterIDs returns the Raft IDs of the voters in StoredState.Configuration, or none if it is not valid.
+func ListStoredVoterIDs(data []byte) []uint64 {
+	stored, _ := decodeConfiguration(data)
+	return listVoterIDs(stored.membership)
+}
+
 func listVoterIDs(membership *wire.Membership) []uint64 {
 	var voterIDs []uint64
 	for _, member := range membership.GetMembers() {

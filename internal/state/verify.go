@@ -16,6 +16,7 @@ type Verifier struct {
 	fileCount                    uint64
 	previousKey                  []byte
 	encodedHeader, encodedDigest []byte
+	position                     Position
 }
 
 // AddRecord takes the records in ascending order of key.
@@ -46,6 +47,7 @@ func (v *Verifier) Finish() error {
 	if err != nil {
 		return err
 	}
+	v.position = stored.header.getPosition(stored.metadata)
 	if v.fileCount != stored.header.FileCount {
 		return fmt.Errorf("%w: the state has %d files, expected %d", kv.ErrCorrupt, v.fileCount, stored.header.FileCount)
 	}
@@ -61,6 +63,9 @@ func (v *Verifier) Finish() error {
 	}
 	return nil
 }
+
+// GetPosition returns the position of the verified state, after Finish.
+func (v *Verifier) GetPosition() Position { return v.position }
 
 func (s *kindSums) checkSum(kind byte, actual recordHash) error {
 	if expected := s[kind-firstKind]; actual != expected {

@@ -1,0 +1,91 @@
+package membership_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/internal/backup"
+	"github.com/rookline/lockcell/internal/celltest"
+	"github.com/rookline/lockcell/internal/consensus"
+	"github.com/rookline/lockcell/internal/localcell"
+	"github.com/rookline/lockcell/internal/storage"
+	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/test/failure/harness"
+)
+
+// appendUncommittedWrites extends the log of a stopped primary as writes do that reach no backup.
+func appendUncommittedWrites(t *testing.T, primary *localcell.Replica, path string, count int) {
+	t.Helper()
+	directory, err := storage.OpenExisting(primary.DataDirectory, storage.Options{})
+	require.NoError(t, err)
+	defer directory.Close()
+	log := directory.Log()
+	term, err := log.Term(log.LastIndex())
+	require.NoError(t, err)
+	var entries []*raftpb.Entry
+	for index := range uint64(count) {
+		put := &wire.Transaction{Operations: []*wire.FileOperation{{Kind: wire.FileOperation_PUT, Path: path}}}
+		request := &wire.Request{Id: &wire.RequestId{Key: fmt.Sprint(index)}, Operation: &wire.Request_Transaction{Transaction: put}}
+		batch := &wire.CommandBatch{Commands: []*wire.Command{{Request: request}}}
+		data := wire.AppendMessage(consensus.AppendPayloadHeader(nil), &wire.Entry{Batches: []*wire.CommandBatch{batch}})
+		entries = append(entries, &raftpb.Entry{Term: &term, Index: new(log.LastIndex() + 1 + index), Data: data})
+	}
+	require.NoError(t, log.Append(nil, entries))
+	require.NoError(t, log.Sync())
+}
+
+func readSummary(t *testing.T, path string) backup.Summary {
+	t.Helper()
+	file, err := os.Open(path)
+	require.NoError(t, err)
+	defer file.Close()
+	summary, err := backup.Verify(file)
+	require.NoError(t, err)
+	return summary
+}
+
+func TestRestorePrefersTheLaterTermToTheLongerLog(t *testing.T) {
+	cell := harness.StartProcesses(t, celltest.Options{ReplicaCount: 5})
+	user := harness.NewClient(t, cell.Endpoints()...)
+	harness.PutFile(t, user, "/file", "old")
+	deposed := cell.WaitForPrimary()
+	others := slices.DeleteFunc(slices.Clone(cell.Replicas), func(member *localcell.Replica) bool { return member == deposed })
+	// With two replicas down, each of the others has every acknowledged write.
+	harness.KillReplicas(t, deposed, others[0])
+	harness.PutFile(t, user, "/file", "acknowledged")
+	harness.KillReplicas(t, others[1:]...)
+	appendUncommittedWrites(t, deposed, "/unacknowledged", 5000)
+
+	directory := t.TempDir()
+	longerPath, laterPath := filepath.Join(directory, "longer.backup"), filepath.Join(directory, "later.backup")
+	harness.RequireCommand(t, cell, "backup", "extract", longerPath, "--data-dir", deposed.DataDirectory)
+	harness.RequireCommand(t, cell, "backup", "extract", laterPath, "--data-dir", others[1].DataDirectory)
+	require.Greater(t, readSummary(t, longerPath).LogIndex, readSummary(t, laterPath).LogIndex)
+	_, err := harness.RunCommand(t, cell, "backup", "extract", laterPath, "--data-dir", deposed.DataDirectory)
+	require.ErrorContains(t, err, "is not replaced: it has term")
+
+	unrelatedPath := filepath.Join(directory, "unrelated.backup")
+	harness.RequireCommand(t, celltest.Start(t, celltest.Options{ReplicaCount: 1}), "backup", "save", unrelatedPath)
+	_, err = harness.RunCommand(t, cell, "backup", "restore", laterPath, unrelatedPath, "--data-dir", t.TempDir())
+	require.ErrorContains(t, err, "not from one cell")
+
+	paths := []string{longerPath, laterPath}
+	for _, member := range cell.Replicas {
+		require.NoError(t, os.RemoveAll(member.DataDirectory))
+		slices.Reverse(paths)
+		require.Contains(t, harness.RequireCommand(t, cell, "backup", "restore", paths[0], paths[1], "--data-dir", member.DataDirectory), laterPath)
+	}
+	harness.StartReplicas(t, cell.Replicas...)
+	harness.RequireCommand(t, cell, "init")
+	auditor := harness.NewClient(t, cell.Endpoints()...)
+	harness.RequireContent(t, auditor, "/file", "acknowledged")
+	_, err = auditor.Get(celltest.NewContext(t), "/unacknowledged")
+	require.ErrorIs(t, err, client.ErrNotFound)
+}
