@@ -65,6 +65,35 @@ Removing single rules showed whether the scripts reach their schedules. Three ru
 floor, and the hold after a start, which matters only if a replica catches up through appends without any heartbeat. For
 adopting the admitting primary's term we found no schedule in the code; the Spin model has one.
 
+## A model of the whole data model
+
+**Problem.** A coverage profile of 6bbbd85 showed that the simulation never ran most features of `state`. Its model also
+copied lock events from the state machine, and accepted every rejection, so running them would have checked little.
+
+| Option | Result |
+|---|---|
+| Reuse the reference model of `state`'s own tests | Not built. It is test code of that package, so it changes together with it |
+| Predict every event, including those of expiry | Not built. It would repeat the slicing policy, which is no promise |
+| Predict what a request causes directly, and check the precondition of every other event | Chosen. When stepwise removal arrived, the model needed one new check and one new condition |
+
+Completeness is checked after each entry that reports no due work. Access rules and sessions change without a revision, so
+the model keeps its state after each entry, and no longer one version for each revision. A run is too short to fill 32 MiB
+of history or a slice of 1,024 records, hence `state.SimulationBounds`.
+
+`go test ./internal/sim -coverpkg ./internal/state -coverprofile FILE`, in percent of statements:
+
+| Feature | Function | 6bbbd85 | 4eceebc | Deliberate bug, and the first seed that catches it |
+|---|---|---|---|---|
+| Cancellation | `cancelAcquire` | 0 | 100 | `cancel-later-acquire` 1, `forget-early-cancellation` 1 |
+| Ephemeral files | `deleteEphemeralFiles` | 22 | 100 | `skip-ephemeral-transfer` 1 |
+| Shared locks | None of their own | | | `share-exclusive-lock` 1 |
+| Lock-delay | `delayLock` | 25 | 100 | `shorten-lock-delay` 1 |
+| Watch history | `ReadEvents` | 0 | 100 | `split-watch-revision` 3, `skip-compacted-events` 1 |
+| Access rules | `authorize` | 12 | 88 | `match-rule-by-prefix` 1 |
+| Secrets | `authenticateSession` | | 100 | `accept-missing-secret` 8 |
+| Stepwise removal | `removeSession` | | 95 | `release-locks-before-files` 3, `answer-close-early` 12 |
+| The package | | 72 | 89 | |
+
 ## A seed is no regression test
 
 `TestDelayedMessageKeepsTheNewLearner` first replayed the seed that had found its bug. A change to snapshots altered that

@@ -97,3 +97,46 @@ removed, `TestPacedRequestsStayInsideTheirBatch` fails 9 of 10 times there, and 
 Both are as strict as before. `TestDelayedMessageKeepsTheNewLearner` fails with its fix removed, and the Python test has its
 original assertions. `TestSnapshotTransferSurvivesASlowSyncOfTheReceiver`, whose setup moved to a helper function, fails
 without keepalives.
+
+## Three tests restored
+
+These had been cut for speed, without a review. Their profiles are flat, mostly Pebble's `Open`, reads and garbage
+collection. `GOGC=800` saved a quarter to a half of their CPU time, but would also change the benchmarks of their packages.
+
+| Test | Cut by | Restored | With `-short`, as under the race detector |
+|---|---|---|---|
+| `TestIOErrorAtEveryOperationIsReportedAndRecoverable` | 86d8152 | Every operation | Every seventh |
+| The checker's randomized tests | 05d5c59 | 300 seeds | 300 seeds |
+| `TestFaultsDuringCompactionsKeepDurablePrefix` | fbab13d | 100 restarts, and the threshold of three full rings | 33 restarts, same threshold |
+
+## Default timeouts in the failure tests
+
+Several tests raised the silence timeout from 60 ms to 1.5 or 3 s, so they missed every shorter stall of a primary. None does
+now. The changes of this section still need their independent review.
+
+| Tests | Before | Now |
+|---|---|---|
+| The three of `test/failure/network`; `TestMetricsFollowTheCell` | 1.5 s | The same assertions on virtual time, with in-memory sockets and 256 KiB log segments |
+| `TestDivergedReplicaStopsAnsweringAndRejoins` | 1.5 s | Unchanged otherwise |
+| The five of `membership_test.go` | 1.5 s; each command has its result at the first attempt | A command is repeated after an unknown outcome, an expected success also after a refusal for a member's health, and a transfer if an election undid it. The four scripts of `internal/sim/procedures_test.go` permit no repetition |
+| `TestStalledWatcherGetsAnErrorAndDelaysNobody`, `TestConcurrentListingsOfALargeDirectory`, `TestSlowReadersFloodsAndPartialFramesLeaveMemoryBounded`, `TestHandshakeStormCausesNoSecondElection`, `TestAuthorityRotationUnderLoad` | 3 s; no election | An election passes only if its logged cause is silence and no replica's consensus stalled for 3 s. `-full-size` permits none, and neither does the new `TestClientsThatStopReadingCauseNoElection` on virtual time |
+
+Computation takes no virtual time, so an election that a replica's own CPU load causes shows only with `-full-size` on an
+idle machine, as before. The log check of the last row also misses a peer link that is blocked for 3 s while consensus runs;
+the test on virtual time would see that. Scripts of the simulation alone were rejected for the network tests, because the
+simulation has no transport, bandwidth or snapshot stream.
+
+| Mutation of the product | Old tests | New tests |
+|---|---|---|
+| The primary's consensus goroutine sleeps 300 ms every 2 s | The two network tests that check the term pass | Both fail, and so does the new gateway test |
+| It sleeps 3.5 s during the flood of slow readers | Not run | Fails |
+| No log is kept for a lagging member or a snapshot's receiver | Not run | The slow snapshot test fails |
+| No log is kept for a lagging member | The bulk load test fails | It passed at first, and now fails |
+
+The first port of the bulk load test was weaker: the load took no virtual time, so the test ended before the backup knew that
+it lagged. It now waits until the backup has applied the load. Virtual time had two more obstacles:
+
+- `disk.Database` slept 2 ms while Pebble held its mutex. A goroutine that waits for a mutex stops virtual time, so a
+  replica's stop hung. That sleep is now a system call.
+- Pebble's in-memory file copies itself at each sync, and on virtual time no sync is saved by batching. The slow snapshot test took
+  122 s under the race detector, and 14 s with small log segments (one run each, on a busy machine).
