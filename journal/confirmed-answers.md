@@ -37,6 +37,9 @@ damaged record was the cause. Otherwise nothing in the cell can tell which is ri
 answers nothing and reports `state_disputed`. In the simulation an operator then empties the diverged replica: in 11 of 3,000 seeds.
 Two more of them timed out, because that operator expected the cell to decide whenever the third replica had once applied the
 incorrect entry. It cannot, if the two have restarted since: they then remember no checksum as old as its state.
+One seed in 4,000 showed the same in a cold start of five. Two correct replicas had restarted at different indexes, and could reach a
+common one only by a commit, which needed a fourth voter, which needed a snapshot. Storing the latest checksums would decide some of
+these disputes. It was not built: it adds a write to every batch, for a case that takes a divergence and three more faults.
 
 ## What stays open, and why
 

@@ -57,7 +57,7 @@ func (p *process) abandonReads() {
 	for i, read := range p.heldReads {
 		p.heldReads[i] = heldRead{call: read.call, response: newReplacedStateResponse()}
 	}
-	p.confirmedIndex = 0
+	p.openedIndex, p.confirmedIndex = p.machine.Position().Index, 0
 	p.releaseReads()
 }
 
@@ -119,7 +119,25 @@ func (h *host) damageFile() bool {
 	return true
 }
 
-// maybeEndDispute empties the disk of e, if it has diverged and only one correct voter keeps up with it.
+// canDecideDispute reports whether two correct voters remember the checksum of one entry from index on.
+func (s *simulation) canDecideDispute(index uint64) bool {
+	var witnesses []*engine
+	for _, h := range s.listMembers() {
+		e := h.getEngine()
+		if e == nil || e.disk.divergedIndex != 0 || !e.core.IsVoter(e.disk.getRaftID()) {
+			continue
+		}
+		if slices.ContainsFunc(witnesses, func(other *engine) bool {
+			return max(index, e.process.openedIndex, other.process.openedIndex) <= min(e.machine.Position().Index, other.machine.Position().Index)
+		}) {
+			return true
+		}
+		witnesses = append(witnesses, e)
+	}
+	return false
+}
+
+// maybeEndDispute empties the disk of e, if it has diverged and the cell cannot find that out.
 func (s *simulation) maybeEndDispute(e *engine) {
 	if s.injector != nil || e.disk.divergedIndex == 0 {
 		return
@@ -127,14 +145,7 @@ func (s *simulation) maybeEndDispute(e *engine) {
 	if e.disputeDuration == 0 {
 		e.disputeIndex = e.machine.Position().Index
 	}
-	witnessCount := 0
-	for _, h := range s.listMembers() {
-		if other := h.getEngine(); other != nil && other.disk.divergedIndex == 0 && other.core.IsVoter(other.disk.getRaftID()) &&
-			other.machine.Position().Index >= e.disputeIndex {
-			witnessCount++
-		}
-	}
-	if witnessCount >= 2 {
+	if s.canDecideDispute(e.disputeIndex) {
 		e.disputeDuration = 0
 	} else if e.disputeDuration += maintenanceInterval; e.disputeDuration == disputeOperatorDelay {
 		s.countState(stateOperatorEndedDispute)

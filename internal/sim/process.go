@@ -28,6 +28,7 @@ type process struct {
 	machine        *state.Machine
 	cellID         uint64
 	addressByName  map[string]string
+	openedIndex    uint64
 	confirmedIndex uint64
 	heldReads      []heldRead
 
