@@ -49,7 +49,7 @@ type Core struct {
 	view         router.View
 	diskPressure diskPressure
 
-	log              *continuity.Log
+	log              *RecordedLog
 	isRecordComplete bool
 
 	// primaryLeaseClock is from the latest heartbeat.

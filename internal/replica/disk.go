@@ -9,7 +9,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/consensus"
-	"github.com/rookline/lockcell/internal/continuity"
 	"github.com/rookline/lockcell/internal/defect"
 	"github.com/rookline/lockcell/internal/kv"
 	"github.com/rookline/lockcell/internal/raftlog"
@@ -36,7 +35,7 @@ func IsDataLoss(err error) bool {
 
 // Open starts a replica on disk. getTime reads the clock, after the I/O.
 func Open(disk MarkedDisk, options Options, effects Effects, getTime func() time.Duration) (*Core, *state.Machine, error) {
-	log, isNew := continuity.NewLog(disk.Log(), options.Continuity), disk.Identity() == nil
+	log, isNew := newRecordedLog(disk.Log(), options.Continuity), disk.Identity() == nil
 	identity, err := loadIdentity(disk, options)
 	if err != nil {
 		return nil, nil, err
@@ -142,7 +141,7 @@ func alignLog(log raftlog.Log, appliedIndex, appliedTerm uint64) error {
 // Persist writes messages from Effects.Persist to log, with at most one fsync unless one of them has
 // a snapshot. installSnapshot must wait for all earlier ApplyBatches, durably replace the state with
 // the one that Core.OfferSnapshot accepted, and report it to Core.ResetState and the router.
-func Persist(log *continuity.Log, messages []*raftpb.Message, installSnapshot func() error) error {
+func Persist(log *RecordedLog, messages []*raftpb.Message, installSnapshot func() error) error {
 	needsSync := false
 	for _, message := range messages {
 		var hardState *raftpb.HardState

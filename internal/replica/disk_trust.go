@@ -3,7 +3,6 @@ package replica
 import (
 	"fmt"
 
-	"github.com/rookline/lockcell/internal/continuity"
 	"github.com/rookline/lockcell/internal/defect"
 	"github.com/rookline/lockcell/internal/wire"
 )
@@ -22,9 +21,9 @@ type Confirmations struct{ CopiedDisk, UnverifiedDisk bool }
 
 // verifyDisk starts the continuity record of log, which wraps that of disk. isNew says that raftID was
 // generated in this start.
-func verifyDisk(disk MarkedDisk, log *continuity.Log, raftID uint64, isNew bool, options Options) (wire.DiskTrust, error) {
+func verifyDisk(disk MarkedDisk, log *RecordedLog, raftID uint64, isNew bool, options Options) (wire.DiskTrust, error) {
 	isNew = isNew || defect.IsEnabled(defect.VoteFromEmptyDisk) && log.LastIndex() == 0
-	trust, err := log.Verify(raftID, isNew, disk.MarkOutdated)
+	trust, err := log.verifyRecord(raftID, isNew, disk.MarkOutdated)
 	switch {
 	case err != nil:
 		return trust, fmt.Errorf("mark the data as outdated: %w", err)
@@ -42,12 +41,12 @@ func verifyDisk(disk MarkedDisk, log *continuity.Log, raftID uint64, isNew bool,
 
 // Log returns the log that the caller must pass to Persist, because it updates the continuity record.
 // It is safe for concurrent use.
-func (c *Core) Log() *continuity.Log { return c.log }
+func (c *Core) Log() *RecordedLog { return c.log }
 
 // maybeCompleteRecord lets the next start verify the disk, as soon as the replica can report that it is ready.
 func (c *Core) maybeCompleteRecord() {
 	if !c.isRecordComplete && c.IsRecoveryDurable() {
 		c.isRecordComplete = true
-		c.log.MarkComplete()
+		c.log.markComplete()
 	}
 }

@@ -22,8 +22,9 @@ func markVerified(t *testing.T, dataDirectory string) {
 	identity := &wire.Identity{}
 	require.NoError(t, identity.UnmarshalVT(directory.Identity()))
 	record := continuity.NewFile(continuity.DefaultDirectory, dataDirectory, slog.Default())
-	_, err = continuity.NewLog(directory.Log(), record).Verify(identity.RaftId, true, directory.MarkOutdated)
-	require.NoError(t, errors.Join(err, directory.ClearCopied(), record.Close(), directory.Close()))
+	record.Load(identity.RaftId)
+	record.Save(continuity.Record{IsComplete: true})
+	require.NoError(t, errors.Join(directory.ClearCopied(), record.Close(), directory.Close()))
 }
 
 func TestReleasedDataDirectoryServesWithoutAContinuityRecord(t *testing.T) {

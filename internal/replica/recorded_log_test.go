@@ -1,4 +1,4 @@
-package continuity
+package replica
 
 import (
 	"errors"
@@ -7,20 +7,21 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rookline/lockcell/internal/continuity"
 	"github.com/rookline/lockcell/internal/raftlog"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
-type memoryStore struct {
-	record Record
+type memoryRecordStore struct {
+	record continuity.Record
 	exists bool
 	// beforeSave runs at each instant at which the log and the record can disagree.
 	beforeSave func()
 }
 
-func (m *memoryStore) Load(uint64) (Record, bool) { return m.record, m.exists }
+func (m *memoryRecordStore) Load(uint64) (continuity.Record, bool) { return m.record, m.exists }
 
-func (m *memoryStore) Save(record Record) {
+func (m *memoryRecordStore) Save(record continuity.Record) {
 	if m.beforeSave != nil {
 		m.beforeSave()
 	}
@@ -28,17 +29,17 @@ func (m *memoryStore) Save(record Record) {
 }
 
 // verifyCopy returns the result of a restart on the durable part of disk, and changes neither argument.
-func verifyCopy(t *testing.T, disk *raftlog.MemoryLog, store *memoryStore) wire.DiskTrust {
+func verifyCopy(t *testing.T, disk *raftlog.MemoryLog, store *memoryRecordStore) wire.DiskTrust {
 	t.Helper()
-	trust, err := NewLog(disk.CloneDurable(), &memoryStore{record: store.record, exists: store.exists}).Verify(1, false, func() error { return nil })
+	trust, err := newRecordedLog(disk.CloneDurable(), &memoryRecordStore{record: store.record, exists: store.exists}).verifyRecord(1, false, func() error { return nil })
 	require.NoError(t, err)
 	return trust
 }
 
-func startLog(t *testing.T, disk *raftlog.MemoryLog, store Store, isNew bool) *Log {
+func startLog(t *testing.T, disk *raftlog.MemoryLog, store continuity.Store, isNew bool) *RecordedLog {
 	t.Helper()
-	log := NewLog(disk, store)
-	_, err := log.Verify(1, isNew, func() error { return nil })
+	log := newRecordedLog(disk, store)
+	_, err := log.verifyRecord(1, isNew, func() error { return nil })
 	require.NoError(t, err)
 	return log
 }
@@ -54,7 +55,7 @@ func writeDurably(t *testing.T, log raftlog.Log, term, vote, firstIndex uint64, 
 }
 
 func TestEveryEarlierDiskIsOutdatedAndNoCrashIs(t *testing.T) {
-	disk, store := raftlog.NewMemoryLog(), &memoryStore{}
+	disk, store := raftlog.NewMemoryLog(), &memoryRecordStore{}
 	log := startLog(t, disk, store, true)
 	store.beforeSave = func() { require.Equal(t, wire.DiskTrust_DISK_VERIFIED, verifyCopy(t, disk, store)) }
 	var images []*raftlog.MemoryLog
@@ -78,7 +79,7 @@ func TestEveryEarlierDiskIsOutdatedAndNoCrashIs(t *testing.T) {
 }
 
 func TestDiskWithMoreWritesOfAnotherHistoryIsOutdated(t *testing.T) {
-	abandoned, store := raftlog.NewMemoryLog(), &memoryStore{}
+	abandoned, store := raftlog.NewMemoryLog(), &memoryRecordStore{}
 	for term := range uint64(9) {
 		writeDurably(t, abandoned, term+1, 1, term+1, 1)
 	}
@@ -87,18 +88,18 @@ func TestDiskWithMoreWritesOfAnotherHistoryIsOutdated(t *testing.T) {
 }
 
 func TestNewRecordVerifiesNothingUntilItIsComplete(t *testing.T) {
-	disk, store := raftlog.NewMemoryLog(), &memoryStore{}
+	disk, store := raftlog.NewMemoryLog(), &memoryRecordStore{}
 	log := startLog(t, disk, store, false)
 	writeDurably(t, log, 1, 0, 1, 1)
 	require.Equal(t, wire.DiskTrust_DISK_UNVERIFIED, verifyCopy(t, disk, store))
-	log.MarkComplete()
+	log.markComplete()
 	require.Equal(t, wire.DiskTrust_DISK_VERIFIED, verifyCopy(t, disk, store))
 }
 
 func TestRecordStaysUntilTheOutdatedDiskIsMarked(t *testing.T) {
-	store, failure := &memoryStore{}, errors.New("the disk is full")
+	store, failure := &memoryRecordStore{}, errors.New("the disk is full")
 	writeDurably(t, startLog(t, raftlog.NewMemoryLog(), store, true), 1, 0, 1, 1)
-	_, err := NewLog(raftlog.NewMemoryLog(), store).Verify(1, false, func() error { return failure })
+	_, err := newRecordedLog(raftlog.NewMemoryLog(), store).verifyRecord(1, false, func() error { return failure })
 	require.ErrorIs(t, err, failure)
 	require.Equal(t, wire.DiskTrust_DISK_OUTDATED, verifyCopy(t, raftlog.NewMemoryLog(), store))
 }

@@ -1,0 +1,22 @@
+// Package continuity tells whether a replica's disk is the one that the replica last wrote.
+//
+// Nothing on a disk can reveal that the disk was reverted. A replica therefore keeps a record of its
+// log in memory that outlasts its process, but not a reboot, and compares the two when it starts.
+package continuity
+
+// Record holds the latest vote and the last entry that a replica may have acknowledged. The durable log
+// contains both at every instant, so no crash makes a current disk appear outdated.
+type Record struct {
+	Term, Vote          uint64
+	LastIndex, LastTerm uint64
+	// IsComplete is false if the replica may have acknowledged more before this record was created.
+	IsComplete bool
+}
+
+// Store holds the record of one data directory.
+type Store interface {
+	// Load is called once, before Save.
+	Load(raftID uint64) (record Record, found bool)
+	// Save replaces the record atomically, and does not block.
+	Save(record Record)
+}
