@@ -67,6 +67,12 @@ and each late reply opened another, so the replicas reached their connection lim
 With them, one full-size run of `rookline --set protocol=http` on five 4-core replicas passed: no failed operation, and 959 MB stored early and
 958 MB late. It cost 7.9 cores with a p99 of 1,304 ms, against 5.2 cores and 31 ms for the native protocol. The gain of each change was not measured.
 
+A second run failed, on other machines and with reads confirmed by a quorum round. The native protocol passed there with a p99 of 65 ms.
+After the second kill, the retries left consensus without CPU: no operation completed again, and the checker reported 39,934 violations of P6.
+With a retry budget in the driver of one a second for each client, a third run kept a primary. It completed fewer than the 20,000 operations a
+second that were due, and violated P5 25 times and P6 18,131 times. The budget was not kept. The reference load over HTTP needs both a cheaper
+request path and a replica that protects consensus from its clients.
+
 The Python load behind nginx (16 clients, 30 primary kills, 4,962 iterations of five mutations) had 81 stored bytes before and after.
 
 ## Mistakes
