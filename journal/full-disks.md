@@ -32,12 +32,13 @@ minute. Deleting a quarter of the files of a full cell would free nothing.
 
 ## What failed
 
-The first version passed its tests with large files. Runs with real processes found two faults:
+The first version passed its tests with large files. Runs with real processes found three faults:
 
 | Run | Result | Cause and correction |
 |---|---|---|
 | 40-byte files, three 128 MiB ext4 disks | Down for good after 585,726 files, with 38 MiB free | Small files lie in tables, and one compaction copied more than that. The tables' size now counts as used. Refusals then began at about 400,000 files, with no storage failure |
 | 256 KiB files, five 512 MiB disks, kills of the primary, then `rm` of a quarter | Restarted replicas freed nothing | `Metrics.DiskSpaceUsage` omits the blob files that existed at `Open`, so the garbage target stayed at 30% |
+| The same, while two backups retried snapshots | The primary's disk filled and its process panicked | Checkpoints held the files that rewrites replaced, so rewrites now pause for them. Pebble 2.1 panics when a read fails during a rewrite, so an open blob file now stays readable after the store has stopped |
 
 Subtracting the compaction in progress from the tables' size looked more exact, but would admit writes at the start of every
 compaction, before it has written anything. Counting its output twice only refuses a little early.
@@ -47,3 +48,5 @@ compaction, before it has written anything. Counting its output twice only refus
 A replica that needs a snapshot which does not fit beside its old state retries until enough files are deleted. One whose smaller disk
 the state has filled stays down until it gets space or an empty directory. Discarding its data automatically would turn a full disk into a
 data loss of that replica, and several can be full at once.
+
+A real read error or a failed checksum during a blob rewrite takes the same path in Pebble, and would still end the process.

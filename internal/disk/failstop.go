@@ -137,7 +137,7 @@ func (fs *failStopFS) openForRead(name string, options ...vfs.OpenOption) (vfs.F
 	if err != nil {
 		return nil, err
 	}
-	return &failStopFile{File: file, fs: fs}, nil
+	return &failStopFile{File: file, fs: fs, isBlobInput: strings.HasSuffix(name, blobSuffix)}, nil
 }
 
 // List is empty once fs has stopped: pebble.Open leaks a goroutine if its last listing fails.
@@ -205,6 +205,9 @@ func (f bufferedFile) SyncData() error { return errors.Join(f.buffer.Flush(), f.
 type failStopFile struct {
 	vfs.File
 	fs *failStopFS
+	// isBlobInput keeps an immutable file readable after fs has stopped. Pebble 2.1 panics if a read fails while it
+	// rewrites a blob file.
+	isBlobInput bool
 }
 
 func (f *failStopFile) Read(buffer []byte) (int, error) {
@@ -212,7 +215,11 @@ func (f *failStopFile) Read(buffer []byte) (int, error) {
 }
 
 func (f *failStopFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	return runRead(f.fs, func() (int, error) { return f.File.ReadAt(buffer, offset) })
+	count, err := runRead(f.fs, func() (int, error) { return f.File.ReadAt(buffer, offset) })
+	if f.isBlobInput && errors.Is(err, errStopped) {
+		return f.File.ReadAt(buffer, offset)
+	}
+	return count, err
 }
 
 func (f *failStopFile) Stat() (vfs.FileInfo, error) { return runRead(f.fs, f.File.Stat) }

@@ -86,8 +86,21 @@ func (d *Directory) CompactState(ctx context.Context, space Space) {
 
 // blobPolicy adapts the rewriting of blob files to the free space.
 type blobPolicy struct {
-	initial pebble.ValueSeparationPolicy
-	current atomic.Pointer[pebble.ValueSeparationPolicy]
+	initial           pebble.ValueSeparationPolicy
+	current           atomic.Pointer[pebble.ValueSeparationPolicy]
+	measureFileSystem func() Space
+	// checkpointCount is the number of snapshots that are being sent. A rewrite frees no file that one of them holds.
+	checkpointCount atomic.Int64
+}
+
+func (p *blobPolicy) getCurrent() pebble.ValueSeparationPolicy {
+	current := *p.current.Load()
+	if p.checkpointCount.Load() > 0 {
+		if space := p.measureFileSystem(); space.FreeBytes < space.ReserveBytes()/4*3 {
+			current.TargetGarbageRatio = 1 // Disables rewrites.
+		}
+	}
+	return current
 }
 
 func (p *blobPolicy) adapt(space Space, stateBytes uint64) {
@@ -102,12 +115,13 @@ func (p *blobPolicy) adapt(space Space, stateBytes uint64) {
 }
 
 // installBlobPolicy returns the policy that options follow from now on. Pebble reads the minimum age only at Open.
-func installBlobPolicy(options *pebble.Options, space Space) *blobPolicy {
-	policy := &blobPolicy{initial: options.Experimental.ValueSeparationPolicy()}
+func installBlobPolicy(options *pebble.Options, measureFileSystem func() Space) *blobPolicy {
+	policy := &blobPolicy{initial: options.Experimental.ValueSeparationPolicy(), measureFileSystem: measureFileSystem}
+	space := measureFileSystem()
 	if space.ReserveBytes() < maxReserveBytes {
 		policy.initial.RewriteMinimumAge = smallDiskBlobRewriteAge
 	}
 	policy.adapt(space, space.TotalBytes-space.FreeBytes)
-	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy { return *policy.current.Load() }
+	options.Experimental.ValueSeparationPolicy = policy.getCurrent
 	return policy
 }

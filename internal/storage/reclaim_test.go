@@ -3,7 +3,10 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"io"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -46,28 +49,66 @@ func (fullFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{TotalBytes: 8 << 20}, nil
 }
 
-func TestCompactStateFreesScatteredDeletionsAfterARestart(t *testing.T) {
-	const path, valueCount, valueBytes = "/data", 400, 16 << 10
-	fs := fullFS{disktest.NewFS()}
-	directory, err := Open(path, Options{FS: fs})
+const blobValueCount, blobValueBytes = 400, 16 << 10
+
+// openWithScatteredDeletions returns a restarted directory in which a fifth of the values of a blob file are deleted.
+func openWithScatteredDeletions(t *testing.T, fs vfs.FS) *Directory {
+	t.Helper()
+	options := Options{FS: fullFS{fs}}
+	directory, err := Open("/data", options)
 	require.NoError(t, err)
 	writes := directory.Store().NewBatch()
-	for index := range valueCount {
-		writes.Set(fmt.Append(nil, "key", index), make([]byte, valueBytes))
+	for index := range blobValueCount {
+		writes.Set(fmt.Append(nil, "key", index), make([]byte, blobValueBytes))
 	}
 	require.NoError(t, errors.Join(writes.Commit(1), directory.Close()))
 
-	directory, err = Open(path, Options{FS: fs})
+	directory, err = Open("/data", options)
 	require.NoError(t, err)
-	defer directory.Close()
+	t.Cleanup(func() { _ = directory.Close() })
 	writes = directory.Store().NewBatch()
-	for index := 0; index < valueCount; index += 5 {
+	for index := 0; index < blobValueCount; index += 5 {
 		writes.Delete(fmt.Append(nil, "key", index))
 	}
-	require.NoError(t, writes.Commit(2))
-	directory.RequestFlush()
+	require.NoError(t, errors.Join(writes.Commit(2), directory.state.Load().flush()))
+	return directory
+}
+
+func compactUntil(t *testing.T, directory *Directory, isDone func() bool) {
+	t.Helper()
 	require.Eventually(t, func() bool {
 		directory.CompactState(t.Context(), directory.MeasureSpace())
-		return directory.state.Load().database.Pebble.Metrics().BlobFiles.LiveSize < valueCount*valueBytes*85/100
+		return isDone()
 	}, 30*time.Second, 10*time.Millisecond)
+}
+
+func TestCompactStateFreesScatteredDeletionsOnceNoSnapshotHoldsThem(t *testing.T) {
+	directory := openWithScatteredDeletions(t, disktest.NewFS())
+	isRewritten := func() bool {
+		return directory.state.Load().database.Pebble.Metrics().BlobFiles.LiveSize < blobValueCount*blobValueBytes*85/100
+	}
+	receiver, sender := io.Pipe()
+	go func() { _ = directory.WriteSnapshot(t.Context(), sender) }()
+	_, err := receiver.Read(make([]byte, 1))
+	require.NoError(t, err)
+	deadline := time.Now().Add(2 * smallDiskBlobRewriteAge)
+	compactUntil(t, directory, func() bool { return time.Now().After(deadline) })
+	wasRewritten := isRewritten()
+	require.NoError(t, receiver.Close())
+	require.False(t, wasRewritten)
+	compactUntil(t, directory, isRewritten)
+}
+
+func TestFullDiskDuringABlobRewriteIsAnError(t *testing.T) {
+	fs := disktest.NewFS()
+	directory := openWithScatteredDeletions(t, fs)
+	var writeCount atomic.Int64
+	fs.SetHook(func(operation disktest.Operation) error {
+		if operation.IsWrite && strings.HasSuffix(operation.Path, ".blob") && writeCount.Add(1) > 3 {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	compactUntil(t, directory, func() bool { return directory.Err() != nil })
+	require.ErrorIs(t, directory.Err(), syscall.ENOSPC)
 }

@@ -27,6 +27,9 @@ type Snapshot struct {
 // WriteSnapshot streams a checkpoint of the state that holds at least every batch committed before
 // the call. Cancelling ctx does not interrupt a blocked write to w.
 func (d *Directory) WriteSnapshot(ctx context.Context, w io.Writer) error {
+	policy := d.state.Load().blobPolicy
+	policy.checkpointCount.Add(1)
+	defer policy.checkpointCount.Add(-1)
 	name := generateName(checkpointPrefix)
 	defer d.scheduleRemoval(name)
 	if err := d.state.Load().createCheckpoint(d.joinPath(name)); err != nil {

@@ -40,7 +40,7 @@ type store struct {
 func openStore(path string, caches sharedCaches, options Options, create bool) (*store, error) {
 	pebbleOptions := newPebbleOptions(options, caches)
 	pebbleOptions.ErrorIfNotExists = !create
-	policy := installBlobPolicy(pebbleOptions, MeasureFileSystem(path, options))
+	policy := installBlobPolicy(pebbleOptions, func() Space { return MeasureFileSystem(path, options) })
 	database, err := disk.OpenDatabase(path, pebbleOptions, options.Logger)
 	if err != nil {
 		return nil, fmt.Errorf("open state: %w", err)

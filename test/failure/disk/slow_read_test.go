@@ -20,6 +20,7 @@ import (
 // The read lasts until the test ends it, so the result does not depend on the machine's speed. Without the
 // lagging backup, a write needs the consensus goroutines of both other replicas.
 func TestCellServesWhileALogReadForALaggingBackupBlocks(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	const lagBytes = 40 << 20 // More than the log keeps in memory.
 	cell := servertest.Start(t, servertest.Options{})

@@ -34,6 +34,13 @@ func getDiskBytes() int64 { return harness.SelectSize[int64](128<<20, 512<<20) }
 // countFiles returns the number of files with largeContent that take percent of a disk.
 func countFiles(percent int64) int64 { return getDiskBytes() * percent / 100 / wire.MaxFileSizeBytes }
 
+func skipIfShort(t *testing.T) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("the test writes more data than the race detector handles in time")
+	}
+}
+
 // smallCell has three replicas, each on a smallDisk.
 type smallCell struct {
 	*servertest.Cell
@@ -119,6 +126,7 @@ func (c *smallCell) occupySpace(replica *servertest.Replica, freeBytes uint64) (
 }
 
 func TestOverwritesNeverFillTheDisks(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	runOnEachFileSystem(t, func(t *testing.T, createDisk createDiskFunc) {
 		cell := startSmallCell(t, createDisk)
@@ -132,6 +140,7 @@ func TestOverwritesNeverFillTheDisks(t *testing.T) {
 }
 
 func TestCellWhoseFilesFillItsDisksRecoversThroughDeletion(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	runOnEachFileSystem(t, func(t *testing.T, createDisk createDiskFunc) {
 		cell := startSmallCell(t, createDisk)
@@ -174,6 +183,7 @@ func TestCellWhoseFilesFillItsDisksRecoversThroughDeletion(t *testing.T) {
 
 // Small files lie in the store's tables, of which a compaction makes a second copy.
 func TestCellThatSmallFilesHaveFilledRecoversThroughDeletion(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	cell := startSmallCell(t, createMemoryDisk)
 	var writers sync.WaitGroup
@@ -207,6 +217,7 @@ func (c *smallCell) removeDirectory(path string) {
 }
 
 func TestLogIsReclaimedOnDisksThatAnotherProgramHasFilled(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	runOnEachFileSystem(t, func(t *testing.T, createDisk createDiskFunc) {
 		cell := startSmallCell(t, createDisk)
