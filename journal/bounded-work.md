@@ -34,7 +34,8 @@ and the cell must not show a file of the old one. An entry of 1 MiB of commands 
 - **The primary paces slices.** A slice in every entry is bounded too, but entries commit every 1.5 ms and a slice takes
   longer than that to apply, so the backlog would grow for as long as the removal lasts. One slice for each round trip was
   rejected as well: 40,000 sessions take 194 slices, or 16 s at a round trip of 80 ms. The primary pipelines slices and rests
-  2 ms whenever a committed one is unapplied. Other entries get due work in proportion to their commands, so an overloaded
+  2 ms whenever a committed one is unapplied, by itself or by a majority.
+  Other entries get due work in proportion to their commands, so an overloaded
   cell, whose apply lag holds back slices, still frees locks.
 - **The answer to a close is held in memory on its gateway's replica.** Dropping it and waiting for the resend needs no state,
   but adds up to 2 s. Its revision stays that of the end, so that all copies agree. The drill's checker took that revision
@@ -42,9 +43,14 @@ and the cell must not show a file of the old one. An entry of 1 MiB of commands 
 
 ## Wrong guesses
 
+- The first pacing did nothing under load. An entry without a slice had a small budget, but the last step may exceed the
+  budget, so each entry with one command still removed 512 records. No unit test showed it; the first full-size run of
+  `test/limits` did, with a steady client that waited 24 s. Such an entry now begins no large step. The pacer also watched
+  only the primary, although a slice of 1,500 uncached lookups can take a backup much longer.
 - Counting records does not bound time if a record's cost grows. A CPU profile of the expiry of 40,000 sessions with one
   ephemeral file each showed 3.6 s, of which 2.9 s were the store scanning its buffer once for each session. Sorting the
-  buffer's keys after 32 scans left 0.8 s. The same profile gave 2.5 ms for a slice of short paths and 1 ms for long ones.
+  buffer's keys after 32 scans left 0.8 s. The same profile gave 2.5 ms for a slice of short paths and 1 ms for long ones;
+  with 24 full sessions, whose records exceed the caches, it was 9 ms.
   Each is one run on a loaded machine.
 - The simulator's first check that a close is answered last failed for a session that had passed its deadline. That close
   ends nothing and is rejected, so the check now covers only sessions that a close has ended.

@@ -95,6 +95,7 @@ func (c *Core) Step(peer string, message *wire.PeerMessage) {
 	case message.HeartbeatReply != nil:
 		c.diskPressure.recordReport(message.FromId, message.HeartbeatReply.DiskPressure, c.IsLogCurrent(message.FromId), c.now)
 		c.compareChecksum(message.FromId, message.HeartbeatReply.Applied)
+		c.primary.pacer.appliedIndexByID[message.FromId] = message.HeartbeatReply.AppliedIndex
 		c.recordBackupDamage(message.FromId, message.HeartbeatReply)
 	}
 }
@@ -205,7 +206,7 @@ func (e nodeEffects) Send(peer string, message *wire.PeerMessage) {
 			heartbeat.Damaged, heartbeat.PermitsDiscard = c.damage.lacksIntactPrimary, c.permitsDiscard(heartbeat.To)
 		}
 	} else if reply := message.HeartbeatReply; reply != nil {
-		reply.DiskPressure = c.diskPressure.own
+		reply.AppliedIndex, reply.DiskPressure = c.position.Index, c.diskPressure.own
 		reply.Applied, reply.Damaged = c.reportChecksum(), c.damage.cause != nil
 	}
 	e.Effects.Send(peer, message)

@@ -17,7 +17,7 @@ func TestSlicesBuildNoBacklog(t *testing.T) {
 		for appliedIndex < commitIndex && applyTimes[appliedIndex+1] <= now {
 			appliedIndex++
 		}
-		pacer.recordProgress(now, commitIndex, appliedIndex)
+		pacer.recordProgress(now, commitIndex, appliedIndex, commitIndex)
 		appliedAt := max(now, applyTimes[commitIndex])
 		if now >= pacer.getNextSliceTime() {
 			pacer.recordSlice(now, commitIndex+1)
@@ -33,6 +33,13 @@ func TestSlicesBuildNoBacklog(t *testing.T) {
 func TestSlicesContinueWhileThePrimaryAppliesNothing(t *testing.T) {
 	var pacer slicePacer
 	pacer.recordSlice(0, 1)
-	pacer.recordProgress(idleStampInterval, 1, 0)
+	pacer.recordProgress(idleStampInterval, 1, 0, 1)
 	require.Equal(t, idleStampInterval, pacer.getNextSliceTime())
+}
+
+func TestSlicesWaitForAMajority(t *testing.T) {
+	var pacer slicePacer
+	pacer.recordSlice(0, 1)
+	pacer.recordProgress(time.Minute, 1, 1, 0)
+	require.Greater(t, pacer.getNextSliceTime(), time.Minute)
 }

@@ -58,6 +58,7 @@ type pendingRead struct {
 func newPrimary(term uint64, now time.Duration) *primary {
 	return &primary{
 		term: term, agreements: map[uint64]agreement{}, scrubByDamagedID: map[uint64]uint64{},
+		pacer: slicePacer{appliedIndexByID: map[uint64]uint64{}},
 		clock: leaseClock{stampedAt: now, extendLeases: defect.IsEnabled(defect.RestartLeasesAtElection)},
 	}
 }
@@ -73,7 +74,7 @@ func (p *primary) enqueueBatch(batch []byte) {
 // committed goes into one entry, which also announces that commit. A lone request never waits.
 func (c *Core) proposeEntries() {
 	p := c.primary
-	p.pacer.recordProgress(c.now, c.CommitIndex(), c.position.Index)
+	p.pacer.recordProgress(c.now, c.CommitIndex(), c.position.Index, c.getMajorityAppliedIndex())
 	for len(p.batches) > 0 || c.isStampDue() || c.isUpgradeDue() {
 		uncommittedCount := c.CountUncommitted()
 		if uncommittedCount > 0 && (len(p.batches) == 0 || p.queuedBytes < pipelineBytes && c.now-p.clock.stampedAt < pipelineDelay) {

@@ -138,3 +138,16 @@ func TestLongReplayLeavesItsEventsInTheHistory(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, events, 2*recordCount)
 }
+
+func TestEntryWithoutASliceTakesOnlySmallSteps(t *testing.T) {
+	h := newHarness(t, 0)
+	h.openLargeSession("/small", 1, 1)
+	h.openLargeSession("/large", 1000, 0)
+	h.advanceClock(time.Second)
+	h.queueSharedWaiters("/small/0", 1000)
+	entry := newLogEntry(nil, newPutRequest("/f", nil))
+	entry.DefersDueWork, entry.ClockAdvanceNs = true, int64(wire.DefaultSessionLease-time.Second)
+	require.Len(t, h.applyLogEntries(entry).Events, 3, "the write, and the file and the lock of the small session")
+	entry.ClockAdvanceNs = int64(time.Millisecond)
+	require.Len(t, h.applyLogEntries(entry).Events, 1)
+}

@@ -6,13 +6,15 @@ import "math"
 // release with a long queue. That work proceeds in steps, each of which stops at bounds.maxWorkPerStep and
 // stores that it is unfinished. Later entries continue it as due work.
 //
-// Work is counted in units that depend only on the log. One takes about 2 microseconds.
+// Work is counted in units that depend only on the log. One takes 1 to 5 microseconds.
 const (
 	// recordWork is the deletion of a record with a short key.
 	recordWork = 1
 	// changeWork is a change that needs a lookup, such as that of a file or a claim.
 	changeWork           = 4
 	pathBytesPerWorkUnit = 32
+	// smallStepRecordCount covers a session with a few locks and its spare results.
+	smallStepRecordCount = 2 * spareResultSlots
 	// maxBatchDueWork ends a batch of the store, because entries of a few bytes can each hold a slice.
 	maxBatchDueWork = 8192
 	unlimitedWork   = math.MaxInt / 2
@@ -48,17 +50,18 @@ func (m *Machine) performDueWork(commandCount int, hasSlice bool) {
 	if hasSlice {
 		budget = max(budget, m.bounds.maxExpiryWorkPerEntry)
 	}
-	m.performSteps(min(budget, m.bounds.maxExpiryWorkPerEntry), m.findRemovableSession, m.removeSession)
-	m.performSteps(min(budget, m.bounds.maxExpiryWorkPerEntry), m.findDueLock, m.endLockDelay)
+	m.performSteps(budget, hasSlice, m.findRemovableSession, m.removeSession, func(r reference) int { return m.sessions.get(r).countRecords() })
+	m.performSteps(budget, hasSlice, m.findDueLock, m.endLockDelay, func(r reference) int { return int(m.locks.get(r).waiterCount) })
 	// A command retains at most two results, so removal keeps up with any load.
 	maxResultCount := budget/changeWork + commandCount + 1
 	m.work.batchDueWork += changeWork * (maxResultCount - m.expireResultRuns(m.expireQueuedResults(maxResultCount)))
 }
 
-func (m *Machine) performSteps(budget int, findDue func() reference, performStep func(reference)) {
-	for m.work.done = 0; m.work.done < budget; {
+// performSteps lets its last step exceed budget, so an entry without a slice begins no large step.
+func (m *Machine) performSteps(budget int, hasSlice bool, findDue func() reference, performStep func(reference), countRecords func(reference) int) {
+	for m.work.done = 0; m.work.done < min(budget, m.bounds.maxExpiryWorkPerEntry); {
 		due := findDue()
-		if due == none {
+		if due == none || !hasSlice && countRecords(due) > max(budget/changeWork, smallStepRecordCount) {
 			break
 		}
 		m.work.done += recordWork

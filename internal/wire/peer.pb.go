@@ -749,7 +749,8 @@ type HeartbeatReply struct {
 	Lagging         bool   `protobuf:"varint,5,opt,name=lagging,proto3" json:"lagging,omitempty"`
 	ConnectionCount uint32 `protobuf:"varint,6,opt,name=connection_count,json=connectionCount,proto3" json:"connection_count,omitempty"`
 	// The longest recent gap between heartbeats that the sender has seen.
-	PeakGapNs int64 `protobuf:"varint,7,opt,name=peak_gap_ns,json=peakGapNs,proto3" json:"peak_gap_ns,omitempty"`
+	PeakGapNs    int64  `protobuf:"varint,7,opt,name=peak_gap_ns,json=peakGapNs,proto3" json:"peak_gap_ns,omitempty"`
+	AppliedIndex uint64 `protobuf:"varint,12,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// The sender's stored state is damaged.
 	Damaged       bool         `protobuf:"varint,40,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	DiskPressure  DiskPressure `protobuf:"varint,20,opt,name=disk_pressure,json=diskPressure,proto3,enum=lockcell.v1.DiskPressure" json:"disk_pressure,omitempty"`
@@ -832,6 +833,13 @@ func (x *HeartbeatReply) GetConnectionCount() uint32 {
 func (x *HeartbeatReply) GetPeakGapNs() int64 {
 	if x != nil {
 		return x.PeakGapNs
+	}
+	return 0
+}
+
+func (x *HeartbeatReply) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
 	}
 	return 0
 }
@@ -1788,7 +1796,7 @@ const file_peer_proto_rawDesc = "" +
 	"soleSource\x12\x18\n" +
 	"\adamaged\x18* \x01(\bR\adamaged\x12'\n" +
 	"\x0fpermits_discard\x18+ \x01(\bR\x0epermitsDiscard\x12>\n" +
-	"\rdisk_pressure\x18\x14 \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\"\xcc\x02\n" +
+	"\rdisk_pressure\x18\x14 \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\"\xf1\x02\n" +
 	"\x0eHeartbeatReply\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x03R\x05round\x12\x1b\n" +
@@ -1796,7 +1804,8 @@ const file_peer_proto_rawDesc = "" +
 	"\aapplied\x18\x04 \x01(\v2\x1a.lockcell.v1.StateChecksumR\aapplied\x12\x18\n" +
 	"\alagging\x18\x05 \x01(\bR\alagging\x12)\n" +
 	"\x10connection_count\x18\x06 \x01(\rR\x0fconnectionCount\x12\x1e\n" +
-	"\vpeak_gap_ns\x18\a \x01(\x03R\tpeakGapNs\x12\x18\n" +
+	"\vpeak_gap_ns\x18\a \x01(\x03R\tpeakGapNs\x12#\n" +
+	"\rapplied_index\x18\f \x01(\x04R\fappliedIndex\x12\x18\n" +
 	"\adamaged\x18( \x01(\bR\adamaged\x12>\n" +
 	"\rdisk_pressure\x18\x14 \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\"r\n" +
 	"\x0eChecksumReport\x12\x1d\n" +
