@@ -26,6 +26,9 @@ stop, so it waits for neither compactions nor readers.
 - A blob file that is missing or has a damaged footer panics with `unknown metadata type: <nil>`, also in a compaction.
   Reading `reportCorruption` had not revealed it; the bit-flip test did. Now a read-only open checks the blob files
   before any compaction starts, and the file system checks each footer.
+- The rewrite of a blob file panics at a damaged block, and at a failed read once it holds a buffer. No listener runs before
+  either panic, so the replica could not set its data aside. Each input is now verified before its rewrite, at the price
+  of reading it twice. A read that first fails between the two passes still ends the process, like a crash.
 - Pebble does not sync the directory between creating a manifest and creating the marker that names it. The power-loss
   test with half of the unsynced directory entries left a marker without its manifest. The file system adds the syncs.
 - With `DisableWAL`, each `Open` still creates a log file, and nothing advances the number below which those are deleted.

@@ -138,5 +138,5 @@ it lagged. It now waits until the backup has applied the load. Virtual time had 
 
 - `disk.Database` slept 2 ms while Pebble held its mutex. A goroutine that waits for a mutex stops virtual time, so a
   replica's stop hung. That sleep is now a system call.
-- Pebble's in-memory file copies itself at each sync, and on virtual time no sync is saved by batching. The slow snapshot test took
+- Pebble's in-memory file copies itself at each sync. The slow snapshot test took
   122 s under the race detector, and 14 s with small log segments (one run each, on a busy machine).

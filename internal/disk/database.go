@@ -60,6 +60,7 @@ func OpenDatabase(path string, options *pebble.Options, logger *slog.Logger) (*D
 	}
 	options.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) { _ = d.Check(info.Details) }
 	options.EventListener.BackgroundError = d.handleBackgroundError
+	d.verifyBlobsBeforeRewrites(options.EventListener)
 	effectiveOptions := options.Clone()
 	effectiveOptions.EnsureDefaults()
 	d.tableOptions = effectiveOptions.MakeReaderOptions()

@@ -35,6 +35,8 @@ type failStopFS struct {
 	failure atomic.Pointer[error]
 	// stopped is closed when failure is set.
 	stopped chan struct{}
+	// failsBlobReads overrides isBlobInput. It is set only before the first read of a rewrite.
+	failsBlobReads atomic.Bool
 	// mutations is held for reading during each write, so that waitForMutations can wait for them.
 	mutations sync.RWMutex
 }
@@ -216,7 +218,7 @@ func (f *failStopFile) Read(buffer []byte) (int, error) {
 
 func (f *failStopFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	count, err := runRead(f.fs, func() (int, error) { return f.File.ReadAt(buffer, offset) })
-	if f.isBlobInput && errors.Is(err, errStopped) {
+	if f.isBlobInput && errors.Is(err, errStopped) && !f.fs.failsBlobReads.Load() {
 		return f.File.ReadAt(buffer, offset)
 	}
 	return count, err
