@@ -129,6 +129,7 @@ func TestOverwritesNeverFillTheDisks(t *testing.T) {
 	skipIfShort(t)
 	t.Parallel()
 	runOnEachFileSystem(t, func(t *testing.T, createDisk createDiskFunc) {
+		t.Helper()
 		cell := startSmallCell(t, createDisk)
 		// A replica that is paused while it flushes can make the cell refuse some.
 		t.Logf("%d writes were refused", cell.writeFiles(countFiles(150), writerCount))
@@ -143,6 +144,7 @@ func TestCellWhoseFilesFillItsDisksRecoversThroughDeletion(t *testing.T) {
 	skipIfShort(t)
 	t.Parallel()
 	runOnEachFileSystem(t, func(t *testing.T, createDisk createDiskFunc) {
+		t.Helper()
 		cell := startSmallCell(t, createDisk)
 		lock := harness.AcquireLock(t, cell.user, "/lock")
 		expected, err := cell.user.Put(celltest.NewContext(t), "/keyed", nil, client.WithRequestID("early"))
@@ -220,6 +222,7 @@ func TestLogIsReclaimedOnDisksThatAnotherProgramHasFilled(t *testing.T) {
 	skipIfShort(t)
 	t.Parallel()
 	runOnEachFileSystem(t, func(t *testing.T, createDisk createDiskFunc) {
+		t.Helper()
 		cell := startSmallCell(t, createDisk)
 		cell.writeFiles(countFiles(40), writerCount)
 		cell.WaitUntilHealthy()
@@ -244,6 +247,7 @@ func TestLogIsReclaimedOnDisksThatAnotherProgramHasFilled(t *testing.T) {
 func TestRequestsAreRefusedOnlyWhileAMajorityLacksSpace(t *testing.T) {
 	t.Parallel()
 	runOnEachFileSystem(t, func(t *testing.T, createDisk createDiskFunc) {
+		t.Helper()
 		reserveBytes := uint64(getDiskBytes() / 8)
 		cell := startSmallCell(t, createDisk)
 		primary, backups := cell.WaitUntilHealthy()
