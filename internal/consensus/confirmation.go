@@ -34,14 +34,6 @@ func (n *Node) NeedsConfirmation() bool {
 		(!voters.hasTrustedQuorum(electors.getTrust) || !n.configuration.voters.hasTrustedQuorum(electors.getTrust))
 }
 
-func (n *Node) maybeLogConfirmationNeed() {
-	isNeeded := n.NeedsConfirmation()
-	if isNeeded && !n.recovery.hasLoggedConfirmationNeed {
-		n.options.Logger.Error("the cold start waits for more voters", "problem", n.describeConfirmationNeed())
-	}
-	n.recovery.hasLoggedConfirmationNeed = isNeeded
-}
-
 func (n *Node) describeConfirmationNeed() string {
 	remedy := "and no running replica's disk was restored or reverted, run `lockcell confirm-disks`"
 	if n.getDiskTrust() >= wire.DiskTrust_DISK_COPIED {

@@ -240,7 +240,6 @@ func (n *Node) Flush() {
 	if n.now >= n.nextTick {
 		n.nextTick = n.now + n.options.Timing.HeartbeatInterval
 		n.expireNonMembers()
-		n.maybeLogConfirmationNeed()
 		if n.leadership != nil {
 			n.tickPrimary()
 		}

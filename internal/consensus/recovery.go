@@ -16,8 +16,7 @@ type recovery struct {
 	// diskTrust applies until the replica has caught up.
 	diskTrust wire.DiskTrust
 	// absentVoterDeadline ends the wait for voters that have not answered this start.
-	absentVoterDeadline       time.Duration
-	hasLoggedConfirmationNeed bool
+	absentVoterDeadline time.Duration
 	// target is what must be delivered to catch up: the admission entry's index, or any entry of the
 	// term of a cold start.
 	target logPosition
