@@ -14,12 +14,11 @@ import (
 	"github.com/rookline/lockcell/internal/storage"
 )
 
-// The receiver's one-byte answers. It sends the last three only if the header has ExpectsProgress.
+// The receiver's one-byte answers.
 const (
 	answerAccepted byte = iota + 1
 	answerSenderCorrupt
-	// answerAcceptedWithProgress accepts the header, and promises the following two.
-	answerAcceptedWithProgress
+	answerHeaderAccepted
 	// answerUnitReceived acknowledges snapshotUnitBytes.
 	answerUnitReceived
 	answerKeepalive
@@ -126,17 +125,9 @@ func streamState(ctx context.Context, connection net.Conn, writeState func(conte
 	if err != nil {
 		return fmt.Errorf("%w: %w", errSnapshotRefused, err)
 	}
-	if answer == answerAcceptedWithProgress {
-		return streamStateInWindow(ctx, connection, writeState)
+	if answer != answerHeaderAccepted {
+		return fmt.Errorf("unexpected answer %d to the snapshot header", answer)
 	}
-	// The receiver runs v0.1.0.
-	if err := writeState(ctx, idleTimeoutWriter{connection}); err != nil {
-		return err
-	}
-	return readResult(connection, nil)
-}
-
-func streamStateInWindow(ctx context.Context, connection net.Conn, writeState func(context.Context, io.Writer) error) error {
 	_ = connection.SetWriteDeadline(time.Time{}) // The transfer lasts as long as the receiver answers.
 	ctx, cancel := context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
@@ -163,9 +154,8 @@ func (w idleTimeoutWriter) Write(data []byte) (int, error) {
 
 // acknowledgingReader reads the state from input, which buffers connection.
 type acknowledgingReader struct {
-	connection    net.Conn
-	input         io.Reader
-	sendsProgress bool
+	connection net.Conn
+	input      io.Reader
 	// verifiedBytes counts the records that the receiver has verified after the last byte.
 	receivedBytes, verifiedBytes atomic.Int64
 	// writeMutex serializes keepalives with the other answers: connection allows one writer at a time.
@@ -179,19 +169,10 @@ func (r *acknowledgingReader) writeAnswer(answer byte) error {
 	return err
 }
 
-func (r *acknowledgingReader) acceptHeader() error {
-	if r.sendsProgress {
-		return r.writeAnswer(answerAcceptedWithProgress)
-	}
-	return r.writeAnswer(answerAccepted)
-}
+func (r *acknowledgingReader) acceptHeader() error { return r.writeAnswer(answerHeaderAccepted) }
 
 // reportProgress ignores errors: the next read reveals them, and a complete snapshot needs no sender.
-func (r *acknowledgingReader) reportProgress(answer byte) {
-	if r.sendsProgress {
-		_ = r.writeAnswer(answer)
-	}
-}
+func (r *acknowledgingReader) reportProgress(answer byte) { _ = r.writeAnswer(answer) }
 
 func (r *acknowledgingReader) Read(buffer []byte) (int, error) {
 	previousBytes, timeout := r.receivedBytes.Load(), snapshotIdleTimeout

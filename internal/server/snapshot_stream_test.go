@@ -18,7 +18,7 @@ import (
 var streamedState = bytes.Repeat([]byte("state"), 1<<20)
 
 // runTransfer accepts the header, calls receive and returns the sender's result, in virtual time.
-func runTransfer(t *testing.T, sendsProgress bool, receive func(*testing.T, *acknowledgingReader)) (err error) {
+func runTransfer(t *testing.T, receive func(*testing.T, *acknowledgingReader)) (err error) {
 	t.Helper()
 	virtualtime.RunTest(t, func(t *testing.T) {
 		sender, receiver := net.Pipe()
@@ -31,7 +31,7 @@ func runTransfer(t *testing.T, sendsProgress bool, receive func(*testing.T, *ack
 				return err
 			})
 		}()
-		reader := &acknowledgingReader{connection: receiver, input: receiver, sendsProgress: sendsProgress}
+		reader := &acknowledgingReader{connection: receiver, input: receiver}
 		require.NoError(t, reader.acceptHeader())
 		receive(t, reader)
 		err = <-result
@@ -48,7 +48,7 @@ func requireBytes(t *testing.T, reader io.Reader, expected []byte) {
 }
 
 func TestTransferOutlastsTheIdleTimeoutWhileTheReceiverSendsKeepalives(t *testing.T) {
-	require.NoError(t, runTransfer(t, true, func(t *testing.T, reader *acknowledgingReader) {
+	require.NoError(t, runTransfer(t, func(t *testing.T, reader *acknowledgingReader) {
 		t.Helper()
 		for _, part := range [][]byte{streamedState[:100_000], streamedState[100_000:]} {
 			requireBytes(t, reader, part)
@@ -62,25 +62,21 @@ func TestTransferOutlastsTheIdleTimeoutWhileTheReceiverSendsKeepalives(t *testin
 }
 
 func TestTransferToASilentReceiverTimesOut(t *testing.T) {
-	for _, sendsProgress := range []bool{false, true} {
-		for _, receivedBytes := range []int{0, 100_000, len(streamedState)} {
-			require.ErrorIs(t, runTransfer(t, sendsProgress, func(t *testing.T, reader *acknowledgingReader) {
-				t.Helper()
-				requireBytes(t, reader, streamedState[:receivedBytes])
-			}), os.ErrDeadlineExceeded)
-		}
+	for _, receivedBytes := range []int{0, 100_000, len(streamedState)} {
+		require.ErrorIs(t, runTransfer(t, func(t *testing.T, reader *acknowledgingReader) {
+			t.Helper()
+			requireBytes(t, reader, streamedState[:receivedBytes])
+		}), os.ErrDeadlineExceeded)
 	}
 }
 
-func TestSenderGetsTheResultWithAndWithoutProgressReports(t *testing.T) {
-	for _, sendsProgress := range []bool{false, true} {
-		for answer, expected := range map[byte]error{answerAccepted: nil, answerSenderCorrupt: storage.ErrSenderCorrupt} {
-			require.ErrorIs(t, runTransfer(t, sendsProgress, func(t *testing.T, reader *acknowledgingReader) {
-				t.Helper()
-				requireBytes(t, reader, streamedState)
-				require.NoError(t, reader.writeAnswer(answer))
-			}), expected)
-		}
+func TestSenderGetsTheResult(t *testing.T) {
+	for answer, expected := range map[byte]error{answerAccepted: nil, answerSenderCorrupt: storage.ErrSenderCorrupt} {
+		require.ErrorIs(t, runTransfer(t, func(t *testing.T, reader *acknowledgingReader) {
+			t.Helper()
+			requireBytes(t, reader, streamedState)
+			require.NoError(t, reader.writeAnswer(answer))
+		}), expected)
 	}
 }
 

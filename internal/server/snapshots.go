@@ -90,7 +90,6 @@ func (e *engine) sendSnapshot(peer string, header *wire.PeerMessage) error {
 	}
 	defer connection.Close()
 	defer context.AfterFunc(e.ctx, func() { _ = connection.Close() })()
-	header.Raft.ExpectsProgress = true
 	if _, err := protodelim.MarshalTo(idleTimeoutWriter{connection}, header); err != nil {
 		return err
 	}
@@ -117,7 +116,7 @@ func (e *engine) receiveSnapshot(connection net.Conn) error {
 	default:
 		return errSnapshotRefused
 	}
-	reader := &acknowledgingReader{connection: connection, input: input, sendsProgress: header.GetRaft().GetExpectsProgress()}
+	reader := &acknowledgingReader{connection: connection, input: input}
 	monitor.Go(func() { cancel(e.monitorTransfer(ctx, reader)) })
 	snapshot, err := e.stageSnapshot(ctx, header, reader)
 	if err == nil {

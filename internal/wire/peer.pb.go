@@ -295,8 +295,6 @@ type RaftMessage struct {
 	Context    []byte                 `protobuf:"bytes,10,opt,name=context,proto3" json:"context,omitempty"`
 	// In a vote request, the candidate's nonce. The response carries it back as its context.
 	CandidateNonce uint64 `protobuf:"fixed64,11,opt,name=candidate_nonce,json=candidateNonce,proto3" json:"candidate_nonce,omitempty"`
-	// In the header of a snapshot stream: the sender expects acknowledgements and keepalives.
-	ExpectsProgress bool `protobuf:"varint,12,opt,name=expects_progress,json=expectsProgress,proto3" json:"expects_progress,omitempty"`
 	// In a vote or an acknowledgement: the trust in the sender's disk when it gave that answer.
 	DiskTrust     DiskTrust `protobuf:"varint,20,opt,name=disk_trust,json=diskTrust,proto3,enum=lockcell.v1.DiskTrust" json:"disk_trust,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -408,13 +406,6 @@ func (x *RaftMessage) GetCandidateNonce() uint64 {
 		return x.CandidateNonce
 	}
 	return 0
-}
-
-func (x *RaftMessage) GetExpectsProgress() bool {
-	if x != nil {
-		return x.ExpectsProgress
-	}
-	return false
 }
 
 func (x *RaftMessage) GetDiskTrust() DiskTrust {
@@ -1747,7 +1738,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x10read_index_reply\x18\v \x01(\v2\x16.lockcell.v1.ReadIndexR\x0ereadIndexReply\x128\n" +
 	"\vrelay_reply\x18\f \x01(\v2\x17.lockcell.v1.RelayReplyR\n" +
 	"relayReply\x12D\n" +
-	"\x0fchecksum_report\x18( \x01(\v2\x1b.lockcell.v1.ChecksumReportR\x0echecksumReport\"\x9e\x03\n" +
+	"\x0fchecksum_report\x18( \x01(\v2\x1b.lockcell.v1.ChecksumReportR\x0echecksumReport\"\xf3\x02\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x12\n" +
@@ -1761,8 +1752,7 @@ const file_peer_proto_rawDesc = "" +
 	"rejectHint\x12\x18\n" +
 	"\acontext\x18\n" +
 	" \x01(\fR\acontext\x12'\n" +
-	"\x0fcandidate_nonce\x18\v \x01(\x06R\x0ecandidateNonce\x12)\n" +
-	"\x10expects_progress\x18\f \x01(\bR\x0fexpectsProgress\x125\n" +
+	"\x0fcandidate_nonce\x18\v \x01(\x06R\x0ecandidateNonce\x125\n" +
 	"\n" +
 	"disk_trust\x18\x14 \x01(\x0e2\x16.lockcell.v1.DiskTrustR\tdiskTrust\"7\n" +
 	"\vLogPosition\x12\x12\n" +
