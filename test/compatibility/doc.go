@@ -4,5 +4,5 @@
 // wrote, and transcripts of the responses that the same release gave when it opened them. These
 // files never change. Add those of a new release with:
 //
-//	go test ./test/compatibility -run WriteFixtures -release VERSION
+//	go test ./test/compatibility -run WriteFixtures -release COMMIT
 package compatibility

@@ -134,7 +134,7 @@ func TestReleasedBackupRestores(t *testing.T) {
 
 func TestReleasedDrillHistoryPassesItsCheck(t *testing.T) {
 	outputDirectory := t.TempDir()
-	require.NoError(t, os.CopyFS(outputDirectory, os.DirFS("testdata/v0.1.0/drill")))
+	require.NoError(t, os.CopyFS(outputDirectory, os.DirFS("testdata/d790048/drill")))
 	output, err := exec.CommandContext(celltest.NewContext(t), celltest.GetBinary(t), "drill", "check", outputDirectory).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	require.Contains(t, string(output), "146 records checked")
