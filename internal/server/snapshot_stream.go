@@ -137,7 +137,7 @@ func streamState(ctx context.Context, connection net.Conn, writeState func(conte
 		cancel()
 		result <- err
 	}()
-	err := writeState(ctx, &windowedWriter{ctx: ctx, output: connection, acknowledgements: acknowledgements, window: newSendWindow()})
+	err = writeState(ctx, &windowedWriter{ctx: ctx, output: connection, acknowledgements: acknowledgements, window: newSendWindow()})
 	if err != nil {
 		cancel()
 	}
