@@ -447,6 +447,19 @@ paths:
         4XX: { $ref: "#/components/responses/Error" }
         5XX: { $ref: "#/components/responses/Error" }
 
+  /v1/health:
+    get:
+      operationId: getHealth
+      summary: Diagnose the cell from the status of this replica and of the primary
+      responses:
+        "200":
+          description: The diagnosis, also if the cell is unavailable.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Health" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
   /v1/members:
     get:
       operationId: listMembers
@@ -929,7 +942,20 @@ components:
         problem: { type: string } # why the replica is not ready
         version: { type: string }
         members: { type: array, items: { $ref: "#/components/schemas/Member" } }
-        conditions: { type: array, items: { $ref: "#/components/schemas/HealthCondition" } } # complete only in /v1/status
+        conditions: { type: array, items: { $ref: "#/components/schemas/HealthCondition" } }
+
+    Health:
+      type: object
+      additionalProperties: false
+      required: [state, primary, problems, warnings, conditions, replica, members]
+      properties:
+        state: { type: string, enum: [healthy, degraded, unavailable] }
+        primary: { type: string } # empty if there is none
+        problems: { type: array, items: { type: string } }
+        warnings: { type: array, items: { type: string } }
+        conditions: { type: array, items: { $ref: "#/components/schemas/HealthCondition" } }
+        replica: { $ref: "#/components/schemas/ReplicaStatus" }
+        members: { type: array, items: { $ref: "#/components/schemas/Member" } }
 
     HealthCondition:
       type: object
@@ -940,6 +966,7 @@ components:
         severity: { type: string, enum: [warning, refusing] }
         message: { type: string } # the values and the remedy
         cell_wide: { type: boolean } # every current replica reports it
+        replica: { type: string } # in Health.conditions, unless cell_wide
 
     Member:
       type: object
@@ -950,6 +977,8 @@ components:
         peer_address: { type: string }
         voter: { type: boolean }
         gateway_only: { type: boolean } # serves clients and never votes
+        state: { type: string, enum: [caught_up, catching_up, running, unreachable, unknown] } # in Health.members
+        answers: { type: boolean } # it answers the reporting replica, which has no primary
         # Only the primary reports the following.
         reachable: { type: boolean }
         caught_up: { type: boolean }

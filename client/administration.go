@@ -26,9 +26,8 @@ type ReplicaStatus struct {
 	Problem string
 	Members []MemberStatus
 	// Election is set by the primary.
-	Election ElectionTiming
-	Version  string
-	// Conditions is complete only in the result of GetStatus.
+	Election   ElectionTiming
+	Version    string
 	Conditions []HealthCondition
 }
 

@@ -8,6 +8,8 @@ type Member struct {
 	PeerAddress string `json:"peer_address"`
 	Voter       bool   `json:"voter"`
 	GatewayOnly bool   `json:"gateway_only"`
+	// Answers is set only by a replica without a primary.
+	Answers bool `json:"answers,omitempty"`
 	*MemberProgress
 }
 
@@ -76,6 +78,7 @@ func NewReplicaStatus(response *wire.Response) ReplicaStatus {
 
 func newMember(member *wire.MemberStatus, hasProgress bool) Member {
 	converted := Member{Name: member.GetName(), PeerAddress: member.GetPeerAddress(), Voter: member.GetVoter(), GatewayOnly: member.GetGatewayOnly()}
+	converted.Answers = member.GetAnswers()
 	if hasProgress {
 		converted.MemberProgress = &MemberProgress{
 			Reachable:  member.GetReachable(),

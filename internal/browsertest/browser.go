@@ -37,11 +37,16 @@ type Browser struct {
 // Start starts a browser that is stopped when the test ends.
 func Start(t testing.TB) *Browser {
 	t.Helper()
+	return startWithOptions(t)
+}
+
+func startWithOptions(t testing.TB, extraOptions ...chromedp.ExecAllocatorOption) *Browser {
+	t.Helper()
 	options := append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.ExecPath(celltest.FindProgram(t, "chromium")), chromedp.DisableGPU, chromedp.WindowSize(1280, 800),
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("no-proxy-server", true),
 		chromedp.Flag("host-resolver-rules", "MAP "+LoopbackAlias+" 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE localhost"))
-	ctx, stopProcess := chromedp.NewExecAllocator(t.Context(), options...)
+	ctx, stopProcess := chromedp.NewExecAllocator(t.Context(), append(options, extraOptions...)...)
 	t.Cleanup(stopProcess)
 	ctx, closeTab := chromedp.NewContext(ctx)
 	t.Cleanup(closeTab)
@@ -75,6 +80,12 @@ func (b *Browser) Evaluate(expression string) string {
 func (b *Browser) SendKeys(selector, keys string) {
 	b.t.Helper()
 	runAction(b, chromedp.SendKeys(chromedp.CSS(selector), keys))
+}
+
+// DoubleClick double-clicks the element that the CSS selector matches.
+func (b *Browser) DoubleClick(selector string) {
+	b.t.Helper()
+	runAction(b, chromedp.DoubleClick(chromedp.CSS(selector)))
 }
 
 // SaveScreenshot saves the whole page as TEST-name.png, if ScreenshotDirectoryVariable is set.

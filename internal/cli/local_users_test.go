@@ -32,7 +32,7 @@ func TestOtherLocalUserReachesDataOnlyWithInsecure(t *testing.T) {
 				status, _ := celltest.RunAsOtherUser(t, nil, celltest.FindProgram(t, "curl"), "-s", "-o", os.DevNull, "-w", "%{http_code}", "-X", method, url)
 				return status
 			}
-			for _, urlPath := range []string{"/livez", "/readyz", "/metrics", "/v1/status"} {
+			for _, urlPath := range []string{"/livez", "/readyz", "/metrics", "/v1/status", "/v1/health"} {
 				require.Equal(t, "200", fetchStatus("GET", cell.URL(replica)+urlPath), urlPath)
 			}
 			output, exitCode := celltest.RunAsOtherUser(t, nil, celltest.GetBinary(t), runner.flags[0], "status")

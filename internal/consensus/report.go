@@ -22,6 +22,9 @@ func (n *Node) GetStatus() *wire.ReplicaStatus {
 			Name: member.Name, PeerAddress: member.PeerAddress, Voter: member.VoterId != 0 && member.LearnerId == 0, GatewayOnly: member.GatewayOnly,
 		}
 		status.Members = append(status.Members, entry)
+		if peerStatus := n.getCurrentStatus(n.directory.peerByName[member.Name]); peerStatus != nil && status.Primary == "" {
+			entry.Answers = peerStatus.Phase != wire.Phase_PHASE_UNINITIALIZED
+		}
 		if n.leadership == nil {
 			continue
 		}

@@ -51,8 +51,11 @@ func (r *Report) addProblem(format string, arguments ...any) {
 	r.Problems = append(r.Problems, fmt.Sprintf(format, arguments...))
 }
 
-// DiagnoseCell derives the health of a cell from the answers of its endpoints. primary may be nil.
+// DiagnoseCell derives the health of a cell from the answers of its endpoints. primary may be nil, and need not be among them.
 func DiagnoseCell(endpoints []Endpoint, primary *apijson.ReplicaStatus) Report {
+	if primary != nil && !slices.ContainsFunc(GetAnswers(endpoints), func(answer Endpoint) bool { return answer.Name == primary.Name }) {
+		endpoints = append(slices.Clip(endpoints), Endpoint{Endpoint: primary.Name, ReplicaStatus: primary})
+	}
 	report := Report{State: StateHealthy, Problems: []string{}, Warnings: []string{}, Conditions: []Condition{}}
 	answers := GetAnswers(endpoints)
 	current := FindMostCurrent(answers)
@@ -117,12 +120,11 @@ func (r *Report) addCondition(condition Condition) {
 
 func (r *Report) addMemberProblems(members []apijson.Member) {
 	for _, member := range members {
-		switch {
-		case member.MemberProgress == nil:
-		case !member.Reachable:
+		switch getProgressState(member) {
+		case memberUnreachable:
 			r.addProblem("the primary cannot reach replica %s at %s; start it, or use 'lockcell member replace' if it has moved",
 				member.Name, member.PeerAddress)
-		case !member.CaughtUp || !member.Voter && !member.GatewayOnly:
+		case memberCatchingUp:
 			r.addProblem("replica %s is catching up, %d entries behind the primary", member.Name, member.LagEntries)
 		}
 	}
@@ -149,7 +151,7 @@ func explainOutage(current *apijson.ReplicaStatus, endpoints []Endpoint) string 
 		}
 		voterCount++
 		hasAnswered := func(answer Endpoint) bool { return answer.Name == member.Name && answer.CellID == current.CellID }
-		if !slices.ContainsFunc(answers, hasAnswered) {
+		if !isAnswering(member) && !slices.ContainsFunc(answers, hasAnswered) {
 			missingNames = append(missingNames, member.Name)
 		}
 	}

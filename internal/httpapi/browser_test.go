@@ -87,8 +87,6 @@ func TestStatusPageShowsMarkupAsText(t *testing.T) {
 		page.waitForText(step.expectedTexts...)
 		page.SaveScreenshot(step.screenshot)
 	}
-	page.SendKeys("input", "/free\r")
-	page.waitForText("Locks / free", "Waiters (0)")
 
 	page.clickLink("Members")
 	require.NoError(t, backups[1].Kill())

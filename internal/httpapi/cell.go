@@ -6,11 +6,19 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/apijson"
+	"github.com/rookline/lockcell/internal/health"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
 // readinessTimeout is below the default timeout of a Kubernetes probe, so the probe logs the cause.
 const readinessTimeout = 900 * time.Millisecond
+
+// primaryStatusTimeout is below the request timeout of the status page.
+const primaryStatusTimeout = 2 * time.Second
+
+func newMembersRequest() *wire.Request {
+	return &wire.Request{Operation: &wire.Request_Administer{Administer: &wire.Administer{Action: wire.Administer_LIST_MEMBERS}}}
+}
 
 func newStatusRequest() *wire.Request {
 	return &wire.Request{Operation: &wire.Request_GetStatus{GetStatus: &wire.GetStatus{}}}
@@ -25,8 +33,26 @@ func getStatus(c *call) *wire.Error {
 }
 
 func listMembers(c *call) *wire.Error {
-	operation := &wire.Request_Administer{Administer: &wire.Administer{Action: wire.Administer_LIST_MEMBERS}}
-	return respond(c, &wire.Request{Operation: operation}, apijson.NewReplicaStatus)
+	return respond(c, newMembersRequest(), apijson.NewReplicaStatus)
+}
+
+// getHealth asks the primary with the replica's own authority, since the primary tells any client its status.
+func getHealth(c *call) *wire.Error {
+	own, failure := c.execute(newStatusRequest())
+	var primary *apijson.ReplicaStatus
+	if own.GetStatus().GetPrimary() != "" {
+		ctx, cancel := context.WithTimeout(c.request.Context(), primaryStatusTimeout)
+		defer cancel()
+		if response := c.handler.Service.Execute(ctx, newMembersRequest(), nil); response.Error == nil {
+			primary = new(apijson.NewReplicaStatus(response))
+		} else {
+			own, failure = c.execute(newStatusRequest()) // The replica may have lost its primary meanwhile.
+		}
+	}
+	if failure == nil {
+		c.writeJSON(http.StatusOK, health.DiagnoseFromReplica(apijson.NewReplicaStatus(own), primary))
+	}
+	return failure
 }
 
 func getUsage(c *call) *wire.Error {

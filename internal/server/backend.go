@@ -44,7 +44,6 @@ func (s *server) getStatus() *wire.ReplicaStatus {
 		status.Ready, status.Problem = false, "the replica is stopping"
 	}
 	s.addConditions(status)
-	s.addConflictCondition(status)
 	status.Version = version.String()
 	return status
 }

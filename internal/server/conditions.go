@@ -21,9 +21,22 @@ func (s *server) addConditions(status *wire.ReplicaStatus) {
 	}
 	s.service.AddConditions(status)
 	s.addDiskCondition(status)
+	s.addConflictCondition(status)
 	if credentials := s.config.Credentials; credentials != nil {
 		addCertificateCondition(status, credentials.Certificate().NotAfter)
 	}
+}
+
+// respondWithConditions completes the status in a response of the core. That can read files, which must not block the core.
+func (s *server) respondWithConditions(response *wire.Response, done func(*wire.Response)) {
+	if response.GetStatus() == nil {
+		done(response)
+		return
+	}
+	go func() {
+		s.addConditions(response.GetStatus())
+		done(response)
+	}()
 }
 
 func addCertificateCondition(status *wire.ReplicaStatus, expiresAt time.Time) {

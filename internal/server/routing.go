@@ -83,5 +83,7 @@ func (e routerEffects) ExecuteReads(calls []*router.Call, minIndex uint64) {
 
 func (e routerEffects) Administer(request *wire.Administer, done func(*wire.Response)) {
 	// If the engine stops first, the originating router resends the request.
-	e.server.postToCore(func(core *replica.Core) { core.Administer(request, done) })
+	e.server.postToCore(func(core *replica.Core) {
+		core.Administer(request, func(response *wire.Response) { e.server.respondWithConditions(response, done) })
+	})
 }

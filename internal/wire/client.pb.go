@@ -5067,6 +5067,8 @@ type MemberStatus struct {
 	PeerAddress string                 `protobuf:"bytes,2,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
 	Voter       bool                   `protobuf:"varint,3,opt,name=voter,proto3" json:"voter,omitempty"`
 	GatewayOnly bool                   `protobuf:"varint,7,opt,name=gateway_only,json=gatewayOnly,proto3" json:"gateway_only,omitempty"`
+	// Set by a replica without a primary: this other member answers it and belongs to the cell.
+	Answers bool `protobuf:"varint,8,opt,name=answers,proto3" json:"answers,omitempty"`
 	// The remaining fields are set by the primary only.
 	Reachable     bool   `protobuf:"varint,4,opt,name=reachable,proto3" json:"reachable,omitempty"`
 	CaughtUp      bool   `protobuf:"varint,5,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
@@ -5129,6 +5131,13 @@ func (x *MemberStatus) GetVoter() bool {
 func (x *MemberStatus) GetGatewayOnly() bool {
 	if x != nil {
 		return x.GatewayOnly
+	}
+	return false
+}
+
+func (x *MemberStatus) GetAnswers() bool {
+	if x != nil {
+		return x.Answers
 	}
 	return false
 }
@@ -5617,12 +5626,13 @@ const file_client_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12:\n" +
 	"\bseverity\x18\x02 \x01(\x0e2\x1e.lockcell.v1.ConditionSeverityR\bseverity\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x1b\n" +
-	"\tcell_wide\x18\x04 \x01(\bR\bcellWide\"\xda\x01\n" +
+	"\tcell_wide\x18\x04 \x01(\bR\bcellWide\"\xf4\x01\n" +
 	"\fMemberStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x14\n" +
 	"\x05voter\x18\x03 \x01(\bR\x05voter\x12!\n" +
-	"\fgateway_only\x18\a \x01(\bR\vgatewayOnly\x12\x1c\n" +
+	"\fgateway_only\x18\a \x01(\bR\vgatewayOnly\x12\x18\n" +
+	"\aanswers\x18\b \x01(\bR\aanswers\x12\x1c\n" +
 	"\treachable\x18\x04 \x01(\bR\treachable\x12\x1b\n" +
 	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\x12\x1f\n" +
 	"\vlag_entries\x18\x06 \x01(\x04R\n" +

@@ -3,7 +3,11 @@
 
 const refreshIntervalMs = 2000;
 const requestTimeoutMs = 3000;
+// Data of this age was not refreshed, as in a hidden tab or on a suspended machine.
+const maxDataAgeMs = 10_000;
 const pageSize = 200;
+const maxDumpBytes = 4096;
+const dumpLineBytes = 16;
 
 // Requests
 
@@ -12,7 +16,8 @@ async function fetchResponse(route, path = "", parameters = {}) {
   const url = `v1/${route}${encodePath(path)}?${query}`;
   const response = await fetch(url, { signal: AbortSignal.timeout(requestTimeoutMs) });
   if (!response.ok) {
-    throw new Error((await response.json()).message);
+    const { code, message } = await response.json().catch(() => ({ message: `HTTP status ${response.status}` }));
+    throw Object.assign(new Error(message), { code });
   }
   return response;
 }
@@ -24,6 +29,11 @@ function encodePath(path) {
     throw new Error(`${JSON.stringify(path)} is not a valid path`);
   }
   return components.map(encodeURIComponent).join("/");
+}
+
+// normalizePath removes the spaces and slashes that typing or pasting adds. A listing leads to a name that really has them.
+function normalizePath(path) {
+  return `/${path.split("/").map((component) => component.trim()).filter(Boolean).join("/")}`;
 }
 
 async function fetchJSON(route, path, parameters) {
@@ -73,6 +83,9 @@ function createTable(items, columns) {
   const createRow = (tag, cells) => createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell ?? "")));
   const head = createElement("thead", {}, createRow("th", Object.keys(columns)));
   const rows = items.map((item) => createRow("td", Object.values(columns).map((getCell) => getCell(item))));
+  for (const row of rows) {
+    row.dataset.key = [row.firstChild.textContent, ...[...row.querySelectorAll("a")].map((link) => link.hash)].join();
+  }
   return createElement("div", { className: "table" }, createElement("table", {}, head, createElement("tbody", {}, ...rows)));
 }
 
@@ -80,10 +93,27 @@ function createSection(title, ...children) {
   return createElement("section", {}, createElement("h3", {}, title), ...children);
 }
 
-function createNextPageLink(page, target) {
-  return page.next_page_token
-    ? createElement("p", {}, createLink("Next page", { ...target, page_token: page.next_page_token }))
-    : "";
+// previousPageTokens maps a page that this tab has linked to the token of the page before it.
+const previousPageTokens = new Map();
+
+// addPagers returns table between two rows of links to the other pages.
+function addPagers(table, page, target) {
+  const { page_token: token = "", ...firstPage } = target;
+  const getPageKey = (pageToken) => JSON.stringify([target.view, target.path, pageToken]);
+  if (page.next_page_token) {
+    previousPageTokens.set(getPageKey(page.next_page_token), token);
+  } else if (!token) {
+    return ["", table, ""];
+  }
+  const previousToken = previousPageTokens.get(getPageKey(token));
+  const createPager = () => createElement(
+    "p",
+    { className: "pager" },
+    token ? createLink("First page", firstPage) : "",
+    previousToken === undefined ? "" : createLink("Previous page", { ...firstPage, page_token: previousToken }),
+    page.next_page_token ? createLink("Next page", { ...firstPage, page_token: page.next_page_token }) : "",
+  );
+  return [createPager(), table, createPager()];
 }
 
 function createSessionLink(sessionID) {
@@ -95,9 +125,33 @@ function createPathHeading(title, view, path) {
   const components = path.split("/").filter(Boolean);
   const children = components.flatMap((component, index) => {
     const directory = `/${components.slice(0, index + 1).join("/")}`;
-    return [" / ", index + 1 < components.length ? createLink(component, { view, path: directory }) : component];
+    const name = formatName(component);
+    return [" / ", index + 1 < components.length ? createLink(name, { view, path: directory }) : name];
   });
   return createHeading(components.length > 0 ? createLink(title, { view }) : title, ...children);
+}
+
+// formatName quotes a name that would otherwise look like a different one.
+function formatName(name) {
+  const escaped = name.replace(/\p{Cf}|[^\S ]|(?<= ) /gu, (character) => `\\u{${character.codePointAt(0).toString(16)}}`);
+  return escaped !== name || /(^|\/) | (\/|$)/.test(name) ? `"${escaped}"` : name;
+}
+
+// decodeText returns undefined for binary data. That can be valid UTF-8, as a small integer is.
+function decodeText(bytes) {
+  const text = new TextDecoder().decode(bytes);
+  return /\uFFFD|(?![\t\n\r])\p{Cc}/u.test(text) ? undefined : text;
+}
+
+function formatHexadecimal(bytes) {
+  return Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join(" ");
+}
+
+function formatLockValue(holder) {
+  const bytes = holder.value_base64
+    ? Uint8Array.from(atob(holder.value_base64), (character) => character.charCodeAt(0))
+    : new TextEncoder().encode(holder.value);
+  return decodeText(bytes) ?? `binary: ${formatHexadecimal(bytes)}`;
 }
 
 function formatTime(time) {
@@ -116,17 +170,14 @@ function formatBytes(byteCount) {
 
 // Views
 
-async function renderMembers(_, status) {
-  // Both requests need a primary and a permission. The replica's own status needs neither.
-  const [primary, usage] = await Promise.allSettled(
-    status.ready ? [status.role === "primary" ? status : fetchJSON("members"), fetchJSON("usage")] : [status, undefined],
-  );
-  const membership = primary.value ?? status;
+async function renderMembers(_, health) {
+  const status = health.replica;
+  const usage = status.ready ? await fetchJSON("usage").then(createUsage, (error) => createNote(`Usage is not shown: ${error.message}`)) : "";
   return [
     createHeading("Cell"),
     createFields({
-      "Primary": membership.primary || "none",
-      "Term": membership.term,
+      "Primary": health.primary || "none",
+      "Term": status.term,
       "Applied index": status.applied_index,
       "Revision": status.revision,
       "Cell ID": status.cell_id,
@@ -134,37 +185,49 @@ async function renderMembers(_, status) {
     }),
     createSection(
       "Members",
-      createTable(membership.members, {
+      createTable(health.members, {
         "Name": (member) => member.name,
-        "Role": (member) => getMemberRole(member, membership.primary),
-        "State": createMemberState,
-        "Lag (entries)": (member) => member.lag_entries,
+        "Role": (member) => getMemberRole(member, health.primary),
+        "State": (member) => createBadge(severityByState[member.state], member.state.replace("_", " ")),
+        "Lag (entries)": (member) => (member.reachable ? member.lag_entries : ""),
         "Peer address": (member) => member.peer_address,
       }),
-      primary.reason ? createNote(`State and lag are not shown: ${primary.reason.message}`) : "",
+      createNote("This page has the conditions of the cell, the primary and this replica. 'lockcell status' also has those of the other replicas."),
     ),
-    usage.value ? createUsage(usage.value) : "",
+    usage,
   ];
 }
+
+const severityByState = {
+  healthy: "good",
+  degraded: "warning",
+  unavailable: "bad",
+  caught_up: "good",
+  catching_up: "warning",
+  running: "good",
+  unreachable: "bad",
+  unknown: "note",
+};
 
 function getMemberRole(member, primaryName) {
   if (member.name === primaryName) {
     return "primary";
   }
-  if (member.gateway_only) {
-    return "gateway-only";
+  if (!member.voter) {
+    return member.gateway_only ? "gateway-only" : "learner";
   }
-  return member.voter ? "backup" : "learner";
+  return primaryName ? "backup" : "voter";
 }
 
-function createMemberState(member) {
-  if (member.reachable === undefined) {
-    return "unknown";
-  }
-  if (!member.reachable) {
-    return createBadge("bad", "unreachable");
-  }
-  return member.caught_up ? createBadge("good", "caught up") : createBadge("warning", "catching up");
+function createNotice(severity, headline, details = []) {
+  const list = createElement("ul", {}, ...details.map((detail) => createElement("li", {}, detail)));
+  return createElement("div", { className: `notice ${severity}` }, createElement("p", {}, headline), list);
+}
+
+function createHealthNotice(health) {
+  const details = [...health.problems, ...health.warnings.map((warning) => `warning: ${warning}`)];
+  const headline = `The cell is ${health.state}, as seen by replica ${health.replica.name}.`;
+  return details.length > 0 ? createNotice(severityByState[health.state], headline, details) : "";
 }
 
 function createUsage(usage) {
@@ -194,36 +257,48 @@ async function renderLocks(target) {
   const rows = page.locks.flatMap((lock) => (lock.holders.length > 0 ? lock.holders : [{}]).map((holder) => ({ ...holder, lock })));
   return [
     createPathHeading("Locks", "locks", target.path),
-    createTable(rows, {
-      "Path": ({ lock }) => createLink(lock.path, { view: "lock", path: lock.path }),
+    ...addPagers(createTable(rows, {
+      "Path": ({ lock }) => createLink(formatName(lock.path), { view: "lock", path: lock.path }),
       ...holderColumns,
       "Waiters": ({ lock }) => lock.waiter_count,
-    }),
-    createNextPageLink(page, target),
+    }), page, target),
   ];
 }
 
+// renderLock does not show an unknown path as a free lock, because it is more often a directory or a typing error.
 async function renderLock(target) {
-  const [lock, history] = await Promise.all([
+  const listTarget = { view: "locks", path: target.path };
+  if (target.path === "/") {
+    return renderLocks(listTarget);
+  }
+  const [lock, history, listing] = await Promise.all([
     fetchJSON("locks", target.path),
     fetchPage("lock-history", target.path, target.page_token),
+    fetchJSON("lock-list", target.path, { page_size: 2 }),
   ]);
+  const hasLocksBelow = listing.locks.some(({ path }) => path !== target.path);
+  if (lock.holders.length + lock.waiter_count + history.events.length === 0 && !target.page_token) {
+    return hasLocksBelow ? renderLocks(listTarget) : [
+      createPathHeading("Locks", "locks", target.path),
+      createNotice("warning", `No lock is held or awaited at or below ${formatName(target.path)}, and that path has no history. Check its spelling.`),
+    ];
+  }
   return [
     createPathHeading("Locks", "locks", target.path),
-    lock.delay_remaining_ms > 0 ? createNote(`Not granted for another ${formatSeconds(lock.delay_remaining_ms)} (lock-delay).`) : "",
-    createSection("Holders", createTable(lock.holders, { ...holderColumns, "Value": (holder) => holder.value })),
+    hasLocksBelow ? createElement("p", {}, createLink("Locks below this path", listTarget)) : "",
+    lock.delay_remaining_ms > 0 ? createNote(`Not granted for another ${formatSeconds(lock.delay_remaining_ms)} (lock-delay or restore).`) : "",
+    createSection("Holders", createTable(lock.holders, { ...holderColumns, "Value": formatLockValue })),
     createSection(`Waiters (${lock.waiter_count})`, createTable(lock.waiters, {
       ...claimColumns,
       "Waiting since": (waiter) => formatTime(waiter.waiting_since),
     })),
-    createSection("History", createTable(history.events, {
+    createSection("History", ...addPagers(createTable(history.events, {
       "Time": (event) => formatTime(event.time),
       "Event": (event) => event.type.replaceAll("_", " "),
       "Cause": (event) => event.cause.replaceAll("_", " "),
       ...claimColumns,
       "Sequencer": (event) => event.sequencer,
-    })),
-    createNextPageLink(history, target),
+    }), history, target)),
   ];
 }
 
@@ -231,15 +306,14 @@ async function renderSessions(target) {
   const page = await fetchPage("sessions", "", target.page_token);
   return [
     createHeading("Sessions"),
-    createTable(page.sessions, {
+    ...addPagers(createTable(page.sessions, {
       "Session": (session) => createSessionLink(session.session_id),
       "Name": (session) => session.name,
       "Principal": (session) => session.principal,
       "Held locks": (session) => session.held_lock_count,
       "Remaining lease": formatRemainingLease,
       "Created": (session) => formatTime(session.created_at),
-    }),
-    createNextPageLink(page, target),
+    }), page, target),
   ];
 }
 
@@ -249,7 +323,7 @@ function formatRemainingLease(session) {
 
 async function renderSession(target) {
   const session = await fetchJSON("sessions", `/${target.id}`);
-  const createPathTable = (paths, view) => createTable(paths, { "Path": (path) => createLink(path, { view, path }) });
+  const createPathTable = (paths, view) => createTable(paths, { "Path": (path) => createLink(formatName(path), { view, path }) });
   return [
     createHeading(createLink("Sessions", { view: "sessions" }), " / ", session.session_id),
     createFields({
@@ -268,23 +342,23 @@ async function renderFiles(target) {
   const page = await fetchPage("directories", target.path, target.page_token);
   const createEntryLink = (entry) => {
     const path = `${target.path === "/" ? "" : target.path}/${entry.name}`;
-    return entry.is_directory ? createLink(`${entry.name}/`, { view: "files", path }) : createLink(entry.name, { view: "file", path });
+    const name = formatName(entry.name);
+    return entry.is_directory ? createLink(`${name}/`, { view: "files", path }) : createLink(name, { view: "file", path });
   };
   return [
     createPathHeading("Files", "files", target.path),
-    createTable(page.entries, {
+    ...addPagers(createTable(page.entries, {
       "Name": createEntryLink,
       "Size": (entry) => (entry.is_directory ? "" : formatBytes(entry.size)),
       "Modify revision": (entry) => entry.modify_revision,
       "Ephemeral session": (entry) => createSessionLink(entry.ephemeral_session_id),
-    }),
-    createNextPageLink(page, target),
+    }), page, target),
   ];
 }
 
 async function renderFile(target) {
   const response = await fetchResponse("files", target.path);
-  const content = await response.arrayBuffer();
+  const content = new Uint8Array(await response.arrayBuffer());
   return [
     createPathHeading("Files", "files", target.path),
     createFields({
@@ -297,11 +371,31 @@ async function renderFile(target) {
 }
 
 function createPreview(content) {
-  try {
-    return createElement("pre", {}, new TextDecoder("utf-8", { fatal: true }).decode(content));
-  } catch {
-    return createNote("The content is not UTF-8 text.");
+  const text = decodeText(content);
+  if (text !== undefined) {
+    return createElement("pre", {}, text);
   }
+  const lines = [];
+  for (let offset = 0; offset < Math.min(content.length, maxDumpBytes); offset += dumpLineBytes) {
+    lines.push(`${offset.toString(16).padStart(4, "0")}:  ${formatHexadecimal(content.subarray(offset, offset + dumpLineBytes))}`);
+  }
+  const extent = content.length > maxDumpBytes ? `The first ${formatBytes(maxDumpBytes)}` : "The bytes";
+  const dump = createElement("pre", { className: "hexadecimal" }, lines.join("\n"));
+  return createElement("div", {}, createNote(`The content is binary, not UTF-8 text. ${extent} in hexadecimal:`), dump);
+}
+
+// renderFileSearch shows the file at target.path, or else the directory.
+async function renderFileSearch(target) {
+  try {
+    if (target.path !== "/") {
+      return await renderFile(target);
+    }
+  } catch (error) {
+    if (error.code !== "not_found") {
+      throw error;
+    }
+  }
+  return renderFiles({ ...target, view: "files" });
 }
 
 // Navigation and refresh
@@ -314,62 +408,122 @@ const views = new Map([
   ["session", { render: renderSession, section: "sessions" }],
   ["files", { render: renderFiles, section: "files" }],
   ["file", { render: renderFile, section: "files" }],
+  ["file-search", { render: renderFileSearch, section: "files" }],
 ]);
 
-// loadView returns no content after a failure, so that old data is never shown as current.
-async function loadView(view, target) {
-  let status;
-  try {
-    status = await fetchJSON("status");
-    return { status, content: await view.render(target, status), problem: status.problem };
-  } catch (error) {
-    return { status, content: [], problem: status ? status.problem ?? error.message : `The replica does not answer: ${error.message}` };
+// updateChildren changes only the nodes of element that differ from children. The others keep their focus, scroll
+// position and selection.
+function updateChildren(element, children) {
+  const expectedNodes = children.map((child) => (child instanceof Node ? child : new Text(child)));
+  const getIdentity = (node) => `${node.nodeName} ${node.dataset?.key}`;
+  const expectedIdentities = new Set(expectedNodes.map(getIdentity));
+  [...element.children].filter((node) => node.dataset.key && !expectedIdentities.has(getIdentity(node))).forEach((node) => node.remove());
+  expectedNodes.forEach((expected, index) => {
+    const actual = element.childNodes[index];
+    if (actual && getIdentity(actual) === getIdentity(expected)) {
+      updateNode(actual, expected);
+    } else if (actual && !actual.dataset?.key) {
+      actual.replaceWith(expected);
+    } else {
+      element.insertBefore(expected, actual ?? null);
+    }
+  });
+  [...element.childNodes].slice(expectedNodes.length).forEach((node) => node.remove());
+}
+
+function updateNode(actual, expected) {
+  if (actual.cloneNode().isEqualNode(expected.cloneNode())) {
+    if (actual instanceof Element) {
+      updateChildren(actual, [...expected.childNodes]);
+    }
+  } else {
+    actual.replaceWith(expected);
   }
 }
 
-// replaceChildren leaves an unchanged element alone, which keeps its focus and scroll position.
-function replaceChildren(selector, children) {
-  const element = document.querySelector(selector);
-  const replacement = element.cloneNode();
-  replacement.append(...children);
-  if (!replacement.isEqualNode(element)) {
-    element.replaceWith(replacement);
-  }
-}
-
+const main = document.querySelector("main");
+const searchForm = document.querySelector("form");
 let refreshCount = 0;
+let displayedHash = location.hash;
+// latestHealth is undefined after a failure. answeredAt is the time of the last success.
+let latestHealth;
+let answeredAt;
 
+function getTarget() {
+  const target = { path: "/", ...Object.fromEntries(new URLSearchParams(location.hash.slice(1))) };
+  return { target, view: views.get(target.view) ?? views.get("members") };
+}
+
+function updateHeader() {
+  const { section } = getTarget().view;
+  for (const link of document.querySelectorAll("nav a")) {
+    link.setAttribute("aria-current", link.hash === `#view=${section}`);
+  }
+  searchForm.elements.path.placeholder = section === "files" ? "Find a file: /config/app" : "Find a lock: /shards/7";
+  const isOutdated = Boolean(latestHealth) && Date.now() - answeredAt > maxDataAgeMs;
+  const state = isOutdated ? undefined : latestHealth?.state;
+  const label = state ?? (isOutdated ? "out of date" : "no answer");
+  const replica = latestHealth?.replica;
+  document.body.classList.toggle("outdated", isOutdated);
+  document.title = [label, replica?.name, "lockcell"].filter(Boolean).join(" - ");
+  updateChildren(document.querySelector("#replica"), [
+    createBadge(severityByState[state] ?? "bad", label),
+    replica ? ` Replica ${replica.name} (${replica.role})` : "",
+    createElement("span", { className: "note" }, answeredAt ? ` Updated ${answeredAt.toISOString().slice(11, 19)} UTC` : ""),
+  ]);
+}
+
+function createFailureNotice(error) {
+  const hints = error.code === "permission_denied" ? ["Enter a path that your access rules cover in the search field."] : [];
+  return createNotice("bad", `This view is not available: ${error.message}`, hints);
+}
+
+// refreshPage removes the content after a failure, so that old data is never shown as current.
 async function refreshPage() {
   const refreshNumber = ++refreshCount;
-  const target = { path: "/", ...Object.fromEntries(new URLSearchParams(location.hash.slice(1))) };
-  const view = views.get(target.view) ?? views.get("members");
-  const { status, content, problem } = await loadView(view, target);
+  const { target, view } = getTarget();
+  const [{ value: health, reason: error }] = await Promise.allSettled([fetchJSON("health")]);
   if (refreshNumber !== refreshCount) {
     return;
   }
-  for (const link of document.querySelectorAll("nav a")) {
-    link.setAttribute("aria-current", link.hash === `#view=${view.section}`);
+  latestHealth = health;
+  answeredAt = health ? new Date() : answeredAt;
+  updateHeader();
+  updateChildren(document.querySelector("#health"), [
+    health ? createHealthNotice(health) : createNotice("bad", `The replica does not answer, so the cell's health is unknown: ${error.message}`),
+  ]);
+  const content = health ? await view.render(target, health).catch((failure) => [createFailureNotice(failure)]) : [];
+  if (refreshNumber !== refreshCount) {
+    return;
   }
-  document.title = status ? `${status.name} - lockcell` : "lockcell";
-  document.querySelector("#problem").hidden = !problem;
-  replaceChildren("#problem", [problem ?? ""]);
-  replaceChildren("#replica", status
-    ? [`Replica ${status.name} `, createBadge(status.ready ? "good" : "bad", status.role)]
-    : [createBadge("bad", "unreachable")]);
-  replaceChildren("main", content);
+  if (displayedHash === location.hash) {
+    updateChildren(main, content);
+  } else {
+    displayedHash = location.hash;
+    main.replaceChildren(...content);
+    if (!searchForm.contains(document.activeElement)) {
+      main.focus();
+    }
+    scrollTo(0, 0);
+  }
 }
 
-document.querySelector("#lock-search").addEventListener("submit", (event) => {
+searchForm.addEventListener("submit", (event) => {
   event.preventDefault();
-  location.hash = new URLSearchParams({ view: "lock", path: event.target.elements.path.value });
+  const view = getTarget().view.section === "files" ? "file-search" : "lock";
+  location.hash = new URLSearchParams({ view, path: normalizePath(searchForm.elements.path.value) });
 });
 addEventListener("hashchange", refreshPage);
+document.addEventListener("visibilitychange", () => {
+  updateHeader();
+  refreshPage();
+});
 
 await refreshPage();
 for (;;) {
   await new Promise((resolve) => setTimeout(resolve, refreshIntervalMs));
-  // A refresh would clear the text that the visitor has selected to copy.
-  if (!document.hidden && getSelection().isCollapsed) {
+  updateHeader();
+  if (!document.hidden) {
     await refreshPage();
   }
 }
