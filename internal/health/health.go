@@ -142,6 +142,8 @@ func explainOutage(current *apijson.ReplicaStatus, endpoints []Endpoint) string 
 		return fmt.Sprintf("replica %s is not ready: %s", current.Name, current.Problem)
 	case current.CellID == "":
 		return "the replicas that answer belong to no cell; if the cell is new, run 'lockcell init'"
+	case current.Primary != "":
+		return fmt.Sprintf("no replica that answers is ready, although replica %s reports %s as the primary", current.Name, current.Primary)
 	}
 	var missingNames []string
 	voterCount := 0
@@ -162,6 +164,7 @@ func explainOutage(current *apijson.ReplicaStatus, endpoints []Endpoint) string 
 	return "a majority of the voters answers but has no primary; if this persists, check their disks and the network between their peer addresses"
 }
 
+// GetAnswers returns the endpoints that have a status.
 func GetAnswers(endpoints []Endpoint) []Endpoint {
 	return slices.DeleteFunc(slices.Clone(endpoints), func(endpoint Endpoint) bool { return endpoint.ReplicaStatus == nil })
 }

@@ -14,7 +14,9 @@ const dumpLineBytes = 16;
 async function fetchResponse(route, path = "", parameters = {}) {
   const query = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value));
   const url = `v1/${route}${encodePath(path)}?${query}`;
-  const response = await fetch(url, { signal: AbortSignal.timeout(requestTimeoutMs) });
+  const response = await fetch(url, { signal: AbortSignal.timeout(requestTimeoutMs) }).catch((error) => {
+    throw new Error(error.name === "TimeoutError" ? `no response within ${formatSeconds(requestTimeoutMs)}` : "the connection failed");
+  });
   if (!response.ok) {
     const { code, message } = await response.json().catch(() => ({ message: `HTTP status ${response.status}` }));
     throw Object.assign(new Error(message), { code });
@@ -432,12 +434,13 @@ function updateChildren(element, children) {
 }
 
 function updateNode(actual, expected) {
-  if (actual.cloneNode().isEqualNode(expected.cloneNode())) {
-    if (actual instanceof Element) {
-      updateChildren(actual, [...expected.childNodes]);
-    }
-  } else {
+  if (expected.href) {
+    actual.setAttribute("href", expected.getAttribute("href")); // The target of "Next page" changes with the rows.
+  }
+  if (!actual.cloneNode().isEqualNode(expected.cloneNode())) {
     actual.replaceWith(expected);
+  } else if (actual instanceof Element) {
+    updateChildren(actual, [...expected.childNodes]);
   }
 }
 
