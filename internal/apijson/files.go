@@ -58,6 +58,11 @@ type TransactionResult struct {
 	Files    []File `json:"files"`
 }
 
+// ListOperationPaths returns the paths for NewTransactionResult.
+func ListOperationPaths(transaction *wire.Transaction) []string {
+	return convertAll(transaction.GetOperations(), (*wire.FileOperation).GetPath)
+}
+
 // NewTransactionResult converts the response to a transaction whose operations have the given paths.
 func NewTransactionResult(paths []string, response *wire.Response) TransactionResult {
 	result := TransactionResult{Revision: Uint64(response.GetRevision()), Files: []File{}}

@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/rookline/lockcell/internal/apijson"
-	"github.com/rookline/lockcell/internal/filetree"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
@@ -49,7 +49,11 @@ type changeFlags struct {
 func (f *changeFlags) register(flags *pflag.FlagSet) {
 	f.fence.register(flags)
 	flags.Var(&f.ifRevision, "if-revision", "fail unless the file has this modify revision")
-	flags.Var(&f.requestID, "request-id", "a unique `ID`; repeating the command with it returns the first result (default: random)")
+	registerRequestIDFlag(flags, &f.requestID)
+}
+
+func registerRequestIDFlag(flags *pflag.FlagSet, requestID *nonEmptyFlag) {
+	flags.Var(requestID, "request-id", "a unique `ID`; repeating the command with it returns the first result (default: random)")
 }
 
 func (f *changeFlags) buildTransaction(operation *wire.FileOperation) (*wire.Transaction, error) {
@@ -99,7 +103,7 @@ func newPutCommand() *cobra.Command {
 		if err := convertFailure(wire.ValidatePath(arguments[0])); err != nil {
 			return err
 		}
-		content, err := readContent(i.ctx, command.InOrStdin(), arguments[1:])
+		content, err := i.readInput(arguments[1:], wire.MaxFileSizeBytes)
 		if err != nil {
 			return err
 		}
@@ -107,12 +111,14 @@ func newPutCommand() *cobra.Command {
 	})
 }
 
-// readContent reads the file named by fileArguments, or source if there is none or it is "-".
-func readContent(ctx context.Context, source io.Reader, fileArguments []string) ([]byte, error) {
+// readInput reads the file named by fileArguments, or standard input if there is none or it is "-".
+func (i *invocation) readInput(fileArguments []string, limitBytes int) ([]byte, error) {
+	source := i.command.InOrStdin()
 	if len(fileArguments) > 0 && fileArguments[0] != "-" {
 		file, err := os.Open(fileArguments[0])
 		if err != nil {
-			return nil, addHint(newUsageError("%w", err), "FILE names a local file. To write a literal value: printf VALUE | lockcell put PATH")
+			usage := strings.TrimSuffix(i.command.Use, " [FILE]")
+			return nil, addHint(newUsageError("%w", err), "FILE names a local file. To write a literal value: printf VALUE | lockcell "+usage)
 		}
 		defer file.Close()
 		source = file
@@ -123,18 +129,18 @@ func readContent(ctx context.Context, source io.Reader, fileArguments []string) 
 	finished := make(chan struct{})
 	go func() {
 		defer close(finished)
-		content, err = io.ReadAll(io.LimitReader(source, wire.MaxFileSizeBytes+1))
+		content, err = io.ReadAll(io.LimitReader(source, int64(limitBytes)+1))
 	}()
 	select {
 	case <-finished:
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
+	case <-i.ctx.Done():
+		return nil, context.Cause(i.ctx)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read the content: %w", err)
 	}
-	if len(content) > wire.MaxFileSizeBytes {
-		return nil, convertFailure(wire.NewError(wire.Code_TOO_LARGE, "the content is too large: the limit is %d bytes", wire.MaxFileSizeBytes))
+	if len(content) > limitBytes {
+		return nil, convertFailure(wire.NewError(wire.Code_TOO_LARGE, "the content is too large: the limit is %d bytes", limitBytes))
 	}
 	return content, nil
 }
@@ -160,7 +166,11 @@ func newRemoveCommand() *cobra.Command {
 		if arguments[0] == "/" {
 			return newUsageError("refusing to delete every file of the cell; name a directory below /")
 		}
-		return runTreeJob(i, "deleted", arguments[0], flags.fence, func(tree *filetree.Tree) error {
+		tree, err := connectTree(i, arguments[0], flags.fence)
+		if err != nil {
+			return err
+		}
+		return runTreeJob(i, "deleted", tree, func() error {
 			if *isBelowOnly {
 				return tree.DeleteBelow(i.ctx)
 			}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,58 +16,145 @@ import (
 
 func newImportCommand() *cobra.Command {
 	var fence fenceFlags
+	var options filetree.ImportOptions
 	command := &cobra.Command{
 		Use:   "import DIRECTORY PATH",
 		Short: "Copy a local directory tree into the cell",
 		Long: "Copy every file below the local DIRECTORY to the same relative path below PATH.\n\n" +
 			"The whole tree is validated before the first write. Files that the cell already has with the\n" +
-			"same content are skipped, so an interrupted import can be run again. Nothing is deleted.",
+			"same content are skipped, so an interrupted import can be run again. Only --prune deletes files.",
 		Args: cobra.ExactArgs(2),
 	}
-	fence.register(command.Flags())
+	flags := command.Flags()
+	fence.register(flags)
+	flags.BoolVar(&options.IsAtomic, "atomic", false, fmt.Sprintf("make all changes at one revision; at most %d changed files and %d MiB",
+		wire.MaxTransactionOperations, wire.MaxTransactionBytes>>20))
+	flags.BoolVar(&options.Prunes, "prune", false, "delete the files below PATH that DIRECTORY lacks, except ephemeral ones")
+	command.Flag("prune").Annotations = map[string][]string{commandLineOnlyAnnotation: nil}
+	flags.BoolVar(&options.IsDryRun, "dry-run", false, "list the changes and make none")
 	return newClientCommand(command, func(i *invocation, arguments []string) error {
 		if _, err := os.Stat(arguments[0]); err != nil {
 			return newUsageError("the local DIRECTORY is not accessible: %w", err)
 		}
-		return runTreeJob(i, "imported", getDirectoryArgument(arguments[1:]), fence, func(tree *filetree.Tree) error {
-			return tree.Import(i.ctx, arguments[0])
-		})
+		// "/config/$NAME" ends with a slash if NAME is unset.
+		if options.Prunes && (arguments[1] == "" || strings.HasSuffix(arguments[1], "/")) {
+			return newUsageError("refusing to prune %q; name a directory below /, without a trailing slash", arguments[1])
+		}
+		tree, err := connectTree(i, getDirectoryArgument(arguments[1:]), fence)
+		if err != nil {
+			return err
+		}
+		return describeImportError(importTree(i, tree, arguments[0], options))
 	})
+}
+
+// dryRunResult is the JSON form of "import --dry-run".
+type dryRunResult struct {
+	filetree.Progress
+	Changes []filetree.Change `json:"changes"`
+}
+
+func importTree(i *invocation, tree *filetree.Tree, directory string, options filetree.ImportOptions) error {
+	var changes []filetree.Change
+	job := func() (err error) {
+		changes, err = tree.Import(i.ctx, directory, options)
+		return err
+	}
+	if !options.IsDryRun {
+		return runTreeJob(i, "imported", tree, job)
+	}
+	const verb = "would import"
+	if err := waitForTreeJob(i, verb, tree, job); err != nil {
+		return err
+	}
+	return i.printResult(dryRunResult{Progress: tree.GetProgress(), Changes: changes}, func() {
+		for _, change := range changes {
+			i.printLine("%s %s", change.Action, change.Path)
+		}
+		i.printRow(formatTreeProgress(verb, tree.GetProgress()))
+	})
+}
+
+func describeImportError(err error) error {
+	switch {
+	case errors.Is(err, filetree.ErrTooLarge):
+		return addHint(convertFailure(wire.NewError(wire.Code_TOO_LARGE, "%v", err)),
+			"Import into a new directory without --atomic, and then change one file that names that directory.")
+	case getErrorCode(err) == wire.Code_REVISION_MISMATCH:
+		return addHint(err, "Another client changed that file during the import. Run the import again.")
+	default:
+		return err
+	}
 }
 
 func newExportCommand() *cobra.Command {
+	var backupFile nonEmptyFlag
 	command := &cobra.Command{
 		Use:   "export PATH DIRECTORY",
-		Short: "Copy a directory tree out of the cell",
+		Short: "Copy a directory tree out of the cell or a backup",
 		Long: "Copy every file below PATH to the same relative path below the local DIRECTORY. If PATH is\n" +
 			"a file, copy it into DIRECTORY. Ephemeral files are skipped and counted.\n\n" +
 			"Local files with the same content are skipped, so an interrupted export can be run again.\n" +
-			"Each file is read at its own revision; 'lockcell backup save' makes a consistent copy.",
+			"Each file of a cell is read at its own revision; the files of a backup have one revision.",
 		Args: cobra.ExactArgs(2),
 	}
-	return newClientCommand(command, func(i *invocation, arguments []string) error {
-		return runTreeJob(i, "exported", getDirectoryArgument(arguments), fenceFlags{}, func(tree *filetree.Tree) error {
-			err := tree.Export(i.ctx, arguments[1])
-			if errors.Is(err, filetree.ErrNoFiles) {
-				return convertFailure(wire.NewError(wire.Code_NOT_FOUND, "there is no file at or below %q", tree.Path))
-			}
-			return err
-		})
+	command.Flags().Var(&backupFile, "from-backup", "read this `file` of 'lockcell backup save' instead of a cell")
+	return newClientCommand(command, func(i *invocation, arguments []string) (err error) {
+		path := getDirectoryArgument(arguments)
+		if backupFile == "" {
+			err = exportFromCell(i, path, arguments[1])
+		} else {
+			err = exportFromBackup(i, string(backupFile), path, arguments[1])
+		}
+		if errors.Is(err, filetree.ErrNoFiles) {
+			return convertFailure(wire.NewError(wire.Code_NOT_FOUND, "there is no file at or below %q", path))
+		}
+		return err
 	})
 }
 
-// runTreeJob runs job on the files below path and reports its progress. verb is in the past tense.
-func runTreeJob(i *invocation, verb, path string, fence fenceFlags, job func(*filetree.Tree) error) error {
+func exportFromCell(i *invocation, path, directory string) error {
+	tree, err := connectTree(i, path, fenceFlags{})
+	if err != nil {
+		return err
+	}
+	return runTreeJob(i, "exported", tree, func() error { return tree.Export(i.ctx, directory) })
+}
+
+func exportFromBackup(i *invocation, backupFile, path, directory string) error {
+	if err := convertFailure(wire.ValidatePath(path)); err != nil {
+		return err
+	}
+	source, err := os.Open(backupFile)
+	if err != nil {
+		return newUsageError("--from-backup: %w", err)
+	}
+	defer source.Close()
+	tree := &filetree.Tree{Path: path}
+	return runTreeJob(i, "exported", tree, func() error { return tree.ExportBackup(i.ctx, source, directory) })
+}
+
+func connectTree(i *invocation, path string, fence fenceFlags) (*filetree.Tree, error) {
 	conditions, err := fence.buildConditions()
 	if err = cmp.Or(err, convertFailure(wire.ValidatePath(path))); err != nil {
+		return nil, err
+	}
+	return &filetree.Tree{Path: path, Conditions: conditions, Execute: i.execute}, i.connect()
+}
+
+// runTreeJob runs job, which uses tree, and reports its progress and its result. verb starts each report.
+func runTreeJob(i *invocation, verb string, tree *filetree.Tree, job func() error) error {
+	if err := waitForTreeJob(i, verb, tree, job); err != nil {
 		return err
 	}
-	if err := i.connect(); err != nil {
-		return err
-	}
-	tree := &filetree.Tree{Path: path, Conditions: conditions, Execute: i.execute}
+	progress := tree.GetProgress()
+	return i.printResult(progress, func() { i.printRow(formatTreeProgress(verb, progress)) })
+}
+
+// waitForTreeJob is runTreeJob without the report of a success.
+func waitForTreeJob(i *invocation, verb string, tree *filetree.Tree, job func() error) error {
 	finished := make(chan error, 1)
-	go func() { finished <- job(tree) }()
+	go func() { finished <- job() }()
 	for ticks := time.Tick(progressInterval); ; {
 		select {
 		case <-ticks:
@@ -74,15 +162,13 @@ func runTreeJob(i *invocation, verb, path string, fence fenceFlags, job func(*fi
 				i.printNote("%s", formatTreeProgress(verb, tree.GetProgress()))
 			}
 		case err := <-finished:
-			progress := tree.GetProgress()
-			if err == nil && progress.ChangedFiles == 0 && conditions != nil { // No transaction has checked the fence.
-				check := &wire.CheckSequencer{Path: string(fence.lockPath), Sequencer: uint64(fence.sequencer)}
-				_, err = i.execute(&wire.Request{Operation: &wire.Request_CheckSequencer{CheckSequencer: check}})
+			if err == nil {
+				err = tree.MaybeCheckSequencers()
 			}
 			if err != nil {
-				return fmt.Errorf("%w\n%s", err, formatTreeProgress(verb, progress))
+				return fmt.Errorf("%w\n%s", err, formatTreeProgress(verb, tree.GetProgress()))
 			}
-			return i.printResult(progress, func() { i.printRow(formatTreeProgress(verb, progress)) })
+			return nil
 		}
 	}
 }
@@ -90,8 +176,14 @@ func runTreeJob(i *invocation, verb, path string, fence fenceFlags, job func(*fi
 func formatTreeProgress(verb string, progress filetree.Progress) string {
 	text := fmt.Sprintf("%s %d of %d files (%d bytes), %d unchanged",
 		verb, progress.ChangedFiles, progress.FoundFiles, progress.ChangedBytes, progress.UnchangedFiles)
+	if progress.PrunedFiles > 0 {
+		text += fmt.Sprintf(", %d pruned", progress.PrunedFiles)
+	}
 	if progress.EphemeralFiles > 0 {
 		text += fmt.Sprintf(", %d skipped as ephemeral", progress.EphemeralFiles)
+	}
+	if progress.Revision > 0 {
+		text += fmt.Sprintf(", at revision %d", progress.Revision)
 	}
 	return text
 }

@@ -34,10 +34,7 @@ func (t *Tree) Export(ctx context.Context, directory string) error {
 	if !isDirectory && ownFile == nil {
 		return ErrNoFiles
 	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return err
-	}
-	root, err := os.OpenRoot(directory)
+	root, err := createRoot(directory)
 	if err != nil {
 		return err
 	}
@@ -54,14 +51,29 @@ func (t *Tree) Export(ctx context.Context, directory string) error {
 	return errors.Join(err, t.getFailures())
 }
 
+func createRoot(directory string) (*os.Root, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	return os.OpenRoot(directory)
+}
+
+// maybeSkipFile counts a file that is ephemeral or already has a local copy, and reports whether it did.
+func (t *Tree) maybeSkipFile(root *os.Root, name string, info *wire.FileInfo) bool {
+	if info.GetEphemeralSessionId() != 0 {
+		t.addProgress(Progress{EphemeralFiles: 1})
+		return true
+	}
+	if content, err := readLocalFile(root, name); err == nil && xxhash.Sum64(content) == info.GetChecksum() {
+		t.addProgress(Progress{UnchangedFiles: 1})
+		return true
+	}
+	return false
+}
+
 func (t *Tree) exportFile(root *os.Root, parentPath string, entry *wire.DirectoryEntry) error {
 	name := entry.GetName()
-	if entry.GetInfo().GetEphemeralSessionId() != 0 {
-		t.addProgress(Progress{EphemeralFiles: 1})
-		return nil
-	}
-	if content, err := readLocalFile(root, name); err == nil && xxhash.Sum64(content) == entry.GetInfo().GetChecksum() {
-		t.addProgress(Progress{UnchangedFiles: 1})
+	if t.maybeSkipFile(root, name, entry.GetInfo()) {
 		return nil
 	}
 	response, err := t.Execute(&wire.Request{Operation: &wire.Request_GetFile{GetFile: &wire.GetFile{Path: path.Join(parentPath, name)}}})
@@ -76,13 +88,16 @@ func (t *Tree) exportFile(root *os.Root, parentPath string, entry *wire.Director
 		t.addProgress(Progress{EphemeralFiles: 1})
 		return nil
 	}
-	content := response.GetFile().GetContent()
+	t.saveFile(root, name, response.GetFile().GetContent())
+	return nil
+}
+
+func (t *Tree) saveFile(root *os.Root, name string, content []byte) {
 	if err := replaceLocalFile(root, name, content); err != nil {
 		t.recordFailure(name, err)
-		return nil
+		return
 	}
 	t.addProgress(Progress{ChangedFiles: 1, ChangedBytes: uint64(len(content))})
-	return nil
 }
 
 // replaceLocalFile renames a complete file into place, so readers never see a part of content and a

@@ -1,5 +1,5 @@
-// Package filetree imports, exports and deletes all files below one path of a cell. No job is atomic,
-// and each one can be run again after an interruption.
+// Package filetree imports, exports and deletes all files below one path of a cell. Only an import can be
+// atomic, and each job can be run again after an interruption.
 package filetree
 
 import (
@@ -9,7 +9,9 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,10 +28,12 @@ var ErrNoFiles = errors.New("no file")
 // Tree is a directory of a cell. It runs one job.
 type Tree struct {
 	Path string
-	// Conditions are added to every transaction.
+	// Conditions, which are of kind SEQUENCER, are added to every transaction.
 	Conditions []*wire.Condition
 	// Execute sends a request with retries. It must be safe for concurrent use.
 	Execute func(*wire.Request) (*wire.Response, error)
+
+	hasCommitted atomic.Bool
 
 	mutex        sync.Mutex
 	progress     Progress
@@ -43,8 +47,12 @@ type Progress struct {
 	ChangedFiles   int    `json:"changed_files"`
 	ChangedBytes   uint64 `json:"changed_bytes"`
 	UnchangedFiles int    `json:"unchanged_files"`
-	// EphemeralFiles counts the files that Export skipped.
+	// EphemeralFiles counts the files that were not exported or not pruned.
 	EphemeralFiles int `json:"ephemeral_files"`
+	// PrunedFiles counts the deletions of Import, which are not part of ChangedFiles.
+	PrunedFiles int `json:"pruned_files"`
+	// Revision is that of an atomic import that changed a file, or of an exported backup.
+	Revision uint64 `json:"revision,string,omitempty"`
 }
 
 // GetProgress may be called while the job runs.
@@ -62,6 +70,8 @@ func (t *Tree) addProgress(increment Progress) {
 	t.progress.ChangedBytes += increment.ChangedBytes
 	t.progress.UnchangedFiles += increment.UnchangedFiles
 	t.progress.EphemeralFiles += increment.EphemeralFiles
+	t.progress.PrunedFiles += increment.PrunedFiles
+	t.progress.Revision = max(t.progress.Revision, increment.Revision)
 }
 
 // recordFailure notes a file that cannot be copied. The job continues, to report all such files.
@@ -136,9 +146,40 @@ func startChunks[Item any](ctx context.Context, group *errgroup.Group, items []I
 
 func (t *Tree) commit(operations []*wire.FileOperation, changedBytes uint64) error {
 	transaction := &wire.Transaction{Conditions: t.Conditions, Operations: operations}
-	if _, err := t.Execute(&wire.Request{Operation: &wire.Request_Transaction{Transaction: transaction}}); err != nil {
+	if _, err := t.executeTransaction(transaction); err != nil {
 		return err
 	}
 	t.addProgress(Progress{ChangedFiles: len(operations), ChangedBytes: changedBytes})
 	return nil
+}
+
+func (t *Tree) executeTransaction(transaction *wire.Transaction) (*wire.Response, error) {
+	response, err := t.Execute(newTransactionRequest(transaction))
+	if err == nil {
+		t.hasCommitted.Store(true)
+	}
+	return response, err
+}
+
+// MaybeCheckSequencers checks t.Conditions, unless a transaction of the job has done so.
+func (t *Tree) MaybeCheckSequencers() error {
+	if t.hasCommitted.Load() {
+		return nil
+	}
+	for _, condition := range t.Conditions {
+		check := &wire.CheckSequencer{Path: condition.GetPath(), Sequencer: condition.GetValue()}
+		if _, err := t.Execute(&wire.Request{Operation: &wire.Request_CheckSequencer{CheckSequencer: check}}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func newTransactionRequest(transaction *wire.Transaction) *wire.Request {
+	return &wire.Request{Operation: &wire.Request_Transaction{Transaction: transaction}}
+}
+
+// getRelativePath requires that filePath is below t.Path.
+func (t *Tree) getRelativePath(filePath string) string {
+	return strings.TrimPrefix(filePath[len(t.Path):], "/")
 }

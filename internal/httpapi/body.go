@@ -1,20 +1,13 @@
 package httpapi
 
 import (
-	"bytes"
-	"cmp"
-	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
 	"os"
-	"reflect"
-	"strings"
 	"time"
-	"unicode/utf8"
 
-	strictjson "sigs.k8s.io/json"
-
+	"github.com/rookline/lockcell/internal/apijson"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
@@ -92,39 +85,8 @@ func (c *call) rejectBody() *wire.Error {
 // equals {}. Content-Type is ignored, because "curl -d" declares a form.
 func (c *call) decodeBody(target any, limitBytes int64) *wire.Error {
 	body, failure := c.readBody(limitBytes)
-	if failure != nil || len(body) == 0 {
+	if failure != nil {
 		return failure
 	}
-	if !utf8.Valid(body) {
-		return newInvalidError("request body is not valid UTF-8")
-	}
-	return decodeJSON(bytes.TrimPrefix(body, []byte("\ufeff")), target)
-}
-
-func decodeJSON(encoded []byte, target any) *wire.Error {
-	violations, err := strictjson.UnmarshalStrict(encoded, target)
-	if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
-		field := mismatch.Field[strings.LastIndex(mismatch.Field, ".")+1:] // The prefix names an embedded Go type.
-		return newInvalidError("%s is a JSON %.100s, expected %s", cmp.Or(field, "the value"), mismatch.Value, describeJSONType(mismatch.Type))
-	}
-	if err == nil && len(violations) > 0 {
-		err = violations[0]
-	}
-	if err != nil {
-		return newInvalidError("invalid JSON: %.200s", err)
-	}
-	return nil
-}
-
-func describeJSONType(goType reflect.Type) string {
-	switch goType.Kind() {
-	case reflect.String:
-		return "a string"
-	case reflect.Slice:
-		return "an array"
-	case reflect.Struct:
-		return "an object"
-	default:
-		return "an unsigned 32-bit integer"
-	}
+	return apijson.DecodeDocument(body, target)
 }

@@ -24,7 +24,7 @@ func (c *call) getEntityTag(headerName string) (uint64, *wire.Error) {
 	if value == "" || value == anyEntityTag {
 		return 0, nil
 	}
-	return parseIdentifier("the entity tag in header "+headerName, strings.Trim(value, `"`))
+	return apijson.ParseIdentifier("the entity tag in header "+headerName, strings.Trim(value, `"`))
 }
 
 func getFile(c *call) *wire.Error {

@@ -37,7 +37,7 @@ func (b *claimBody) buildMessage(path string, waits bool) (acquire *wire.Acquire
 	default:
 		return nil, newInvalidError(`field mode is %.100q, expected "exclusive" or "shared"`, *b.Mode)
 	}
-	acquire.SessionId, failure = parseIdentifier("field session_id", b.SessionID)
+	acquire.SessionId, failure = apijson.ParseIdentifier("field session_id", b.SessionID)
 	return acquire, failure
 }
 

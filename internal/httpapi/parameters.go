@@ -67,9 +67,9 @@ func parseRequestID(header http.Header) (*wire.RequestId, *wire.Error) {
 		return nil, newInvalidError("header %s is %.100q, expected SESSION_ID:NUMBER:LOWEST_OUTSTANDING", headerRequestID, numbered)
 	}
 	fields := strings.Split(numbered, ":")
-	sessionID, sessionFailure := parseIdentifier("SESSION_ID in header "+headerRequestID, fields[0])
-	number, numberFailure := parseIdentifier("NUMBER in header "+headerRequestID, fields[1])
-	lowest, lowestFailure := parseInteger("LOWEST_OUTSTANDING in header "+headerRequestID, fields[2], 1, number)
+	sessionID, sessionFailure := apijson.ParseIdentifier("SESSION_ID in header "+headerRequestID, fields[0])
+	number, numberFailure := apijson.ParseIdentifier("NUMBER in header "+headerRequestID, fields[1])
+	lowest, lowestFailure := apijson.ParseInteger("LOWEST_OUTSTANDING in header "+headerRequestID, fields[2], 1, number)
 	return &wire.RequestId{SessionId: sessionID, Number: number, LowestOutstanding: lowest}, cmp.Or(sessionFailure, numberFailure, lowestFailure)
 }
 
@@ -133,7 +133,7 @@ func (p *parameters) getInteger(name string, minimum, maximum uint64) uint64 {
 	if !p.values.Has(name) {
 		return 0
 	}
-	value, failure := parseInteger("parameter "+name, p.values.Get(name), minimum, maximum)
+	value, failure := apijson.ParseInteger("parameter "+name, p.values.Get(name), minimum, maximum)
 	p.recordFailure(failure)
 	return value
 }
@@ -151,18 +151,4 @@ func (p *parameters) getPageToken() string {
 
 func (p *parameters) getPageSize() uint32 {
 	return uint32(p.getInteger("page_size", 1, wire.MaxPageSize))
-}
-
-func parseInteger(description, text string, minimum, maximum uint64) (uint64, *wire.Error) {
-	value, err := strconv.ParseUint(text, 10, 64)
-	if err != nil || value < minimum || value > maximum {
-		return 0, newInvalidError("%s is %.100q, expected a decimal integer from %d to %d", description, text, minimum, maximum)
-	}
-	return value, nil
-}
-
-// parseIdentifier parses a session ID, sequencer or modify revision. It rejects 0, which means
-// "unset" in a wire.Request.
-func parseIdentifier(description, text string) (uint64, *wire.Error) {
-	return parseInteger(description, text, 1, math.MaxUint64)
 }

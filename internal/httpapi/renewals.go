@@ -25,7 +25,7 @@ func renewSessions(c *call) *wire.Error {
 	}
 	renew := &wire.RenewSessions{}
 	for index, text := range body.SessionIDs {
-		sessionID, failure := parseIdentifier(fmt.Sprintf("session_ids[%d]", index), text)
+		sessionID, failure := apijson.ParseIdentifier(fmt.Sprintf("session_ids[%d]", index), text)
 		if failure != nil {
 			return failure
 		}

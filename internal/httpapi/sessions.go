@@ -27,7 +27,7 @@ func (c *call) writeSessionLease(sessionID uint64, leaseMs uint32) {
 }
 
 func (c *call) getSessionID() uint64 {
-	sessionID, failure := parseIdentifier("the session ID in the URL", c.resource)
+	sessionID, failure := apijson.ParseIdentifier("the session ID in the URL", c.resource)
 	c.parameters.recordFailure(failure)
 	return sessionID
 }

@@ -47,7 +47,7 @@ func watchPath(c *call) *wire.Error {
 	}
 	// An EventSource reconnects with its original URL, so the header overrides the parameter.
 	if lastEventID := c.request.Header.Get(headerLastEventID); lastEventID != "" {
-		cursor, failure := parseIdentifier("header Last-Event-ID", lastEventID)
+		cursor, failure := apijson.ParseIdentifier("header Last-Event-ID", lastEventID)
 		c.parameters.recordFailure(failure)
 		watch.AfterRevision = cursor
 	}
