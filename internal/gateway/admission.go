@@ -127,6 +127,13 @@ func (s *Service) computeCharge(c *client, request *wire.Request) (quotaKind, in
 		return quotaRenewals, sizeBytes
 	case *wire.Request_GetFile:
 		return quotaRequests, sizeBytes + c.fileSizeEstimateBytes.Load()
+	case *wire.Request_GetFiles:
+		return quotaRequests, sizeBytes + min(int64(len(request.GetGetFiles().Paths))*c.fileSizeEstimateBytes.Load(), wire.MaxGetFilesBytes)
+	case *wire.Request_ReadTree:
+		if !request.GetReadTree().Cursor.IsComplete() {
+			return quotaListings, 1
+		}
+		return quotaRequests, sizeBytes + c.fileSizeEstimateBytes.Load()
 	}
 	if request.HasPriority() {
 		return quotaReleases, sizeBytes

@@ -81,11 +81,13 @@ func (e *engine) run() error {
 	e.workers.Go(func() { e.stop(e.runApplier()) })
 	e.workers.Go(e.runPeriodicScrubs)
 	e.workers.Go(e.runRequestedScrubs)
+	e.workers.Go(e.runViewExpiry)
 	e.stop(e.runCore())
 
 	s.engine.Store(nil)
 	e.SetView(router.View{Lagging: true, Stale: true})
 	e.workers.Wait()
+	s.machine.Load().ClosePinnedViews()
 	e.snapshots.close()
 	return context.Cause(e.ctx)
 }

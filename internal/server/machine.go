@@ -26,17 +26,25 @@ const (
 var errStateClosed = errors.New("the replica's state is being replaced")
 
 // executeReads spreads calls over goroutines. A listing gets its own, so that it delays no other read.
+// Reads of several files share goroutines only with each other, which bounds the responses that exist at once.
 func (s *server) executeReads(calls []*router.Call, minIndex uint64) {
+	var multiFileCalls []*router.Call
 	calls = slices.DeleteFunc(calls, func(call *router.Call) bool {
 		switch call.Request.Operation.(type) {
 		case *wire.Request_GetFile, *wire.Request_CheckSequencer, *wire.Request_GetLock, *wire.Request_WaitLock, *wire.Request_GetUsage:
 			return false
+		case *wire.Request_GetFiles, *wire.Request_ReadTree:
+			multiFileCalls = append(multiFileCalls, call)
+			return true
 		default:
 			go s.executeReadsSequentially([]*router.Call{call}, minIndex)
 			return true
 		}
 	})
 	for chunk := range slices.Chunk(calls, readsPerGoroutine) {
+		go s.executeReadsSequentially(chunk, minIndex)
+	}
+	for chunk := range slices.Chunk(multiFileCalls, readsPerGoroutine) {
 		go s.executeReadsSequentially(chunk, minIndex)
 	}
 }

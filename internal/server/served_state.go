@@ -27,6 +27,7 @@ type servedState struct {
 func (s *server) publishMachine(machine *state.Machine) {
 	if previous := s.machine.Swap(&servedState{Machine: machine, replaced: make(chan struct{})}); previous != nil {
 		close(previous.replaced)
+		previous.ClosePinnedViews()
 	}
 }
 

@@ -67,6 +67,15 @@ func (t *aclTable) require(caller *wire.Caller, path string, mask uint32) *wire.
 		caller.Principal, strings.Join(names, " or "), path)
 }
 
+func (t *aclTable) requireAll(caller *wire.Caller, paths []string, mask uint32) *wire.Error {
+	for _, path := range paths {
+		if err := t.require(caller, path, mask); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // authorize checks the paths of a mutation or a read. The ownership of a session is checked where
 // the session is looked up. Giving up a claim needs no permission, so that removing a rule blocks no queue.
 func (t *aclTable) authorize(request *wire.Request, caller *wire.Caller) *wire.Error {
@@ -84,6 +93,10 @@ func (t *aclTable) authorize(request *wire.Request, caller *wire.Caller) *wire.E
 		return t.require(caller, operation.SetAcl.Rule.Path, wire.PermissionAdmin)
 	case *wire.Request_GetFile:
 		return t.require(caller, operation.GetFile.Path, wire.PermissionRead)
+	case *wire.Request_GetFiles:
+		return t.requireAll(caller, operation.GetFiles.Paths, wire.PermissionRead)
+	case *wire.Request_ReadTree:
+		return t.require(caller, operation.ReadTree.Path, wire.PermissionRead)
 	case *wire.Request_ListDirectory:
 		return t.require(caller, operation.ListDirectory.Path, wire.PermissionRead)
 	case *wire.Request_GetLock:

@@ -62,6 +62,10 @@ type Machine struct {
 	failure, damage atomic.Pointer[error]
 	newestIndex     atomic.Uint64
 
+	// Only ReadTree uses these.
+	changes     changeIndex
+	pinnedViews pinnedViews
+
 	// mutex guards header, sessions and locks. Apply holds it for one entry at a time.
 	mutex    sync.RWMutex
 	header   header

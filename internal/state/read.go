@@ -34,6 +34,10 @@ func (m *Machine) dispatchRead(r *wire.Request, caller *wire.Caller) (*wire.Resp
 	switch operation := r.GetOperation().(type) {
 	case *wire.Request_GetFile:
 		return m.getFile(operation.GetFile)
+	case *wire.Request_GetFiles:
+		return answerFromView(m, operation.GetFiles, readFiles)
+	case *wire.Request_ReadTree:
+		return m.readTree(operation.ReadTree)
 	case *wire.Request_ListDirectory:
 		return answerFromView(m, operation.ListDirectory, listDirectory)
 	case *wire.Request_ListLocks:

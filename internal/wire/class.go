@@ -22,7 +22,7 @@ func (r *Request) Class() Class {
 		return ClassMutation
 	case *Request_GetFile, *Request_ListDirectory, *Request_GetLock, *Request_CheckSequencer,
 		*Request_ListLocks, *Request_GetLockHistory, *Request_ListSessions, *Request_GetSession,
-		*Request_ListAcls, *Request_GetUsage:
+		*Request_ListAcls, *Request_GetUsage, *Request_GetFiles, *Request_ReadTree:
 		return ClassRead
 	case *Request_WaitLock, *Request_Watch:
 		return ClassOpenRead
@@ -53,3 +53,6 @@ func (a *Administer) IsReadOnly() bool {
 
 // IsLockEvent reports whether the event concerns a lock, as opposed to a file.
 func (e *Event) IsLockEvent() bool { return e.Type >= Event_LOCK_ACQUIRED }
+
+// IsComplete reports whether c is set and belongs to a copy that is a state of the cell.
+func (c *TreeCursor) IsComplete() bool { return c != nil && c.TargetRevision == 0 }

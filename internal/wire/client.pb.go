@@ -382,7 +382,7 @@ func (x Event_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Type.Descriptor instead.
 func (Event_Type) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{41, 0}
+	return file_client_proto_rawDescGZIP(), []int{47, 0}
 }
 
 type Event_Cause int32
@@ -443,7 +443,7 @@ func (x Event_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Cause.Descriptor instead.
 func (Event_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{41, 1}
+	return file_client_proto_rawDescGZIP(), []int{47, 1}
 }
 
 type Administer_Action int32
@@ -501,7 +501,7 @@ func (x Administer_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Administer_Action.Descriptor instead.
 func (Administer_Action) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{56, 0}
+	return file_client_proto_rawDescGZIP(), []int{62, 0}
 }
 
 type ClientHello struct {
@@ -740,6 +740,8 @@ type Request struct {
 	//	*Request_GetSession
 	//	*Request_ListAcls
 	//	*Request_GetUsage
+	//	*Request_GetFiles
+	//	*Request_ReadTree
 	//	*Request_WaitLock
 	//	*Request_Watch
 	//	*Request_Ping
@@ -993,6 +995,24 @@ func (x *Request) GetGetUsage() *GetUsage {
 	return nil
 }
 
+func (x *Request) GetGetFiles() *GetFiles {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_GetFiles); ok {
+			return x.GetFiles
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetReadTree() *ReadTree {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_ReadTree); ok {
+			return x.ReadTree
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetWaitLock() *WaitLock {
 	if x != nil {
 		if x, ok := x.Operation.(*Request_WaitLock); ok {
@@ -1169,6 +1189,14 @@ type Request_GetUsage struct {
 	GetUsage *GetUsage `protobuf:"bytes,35,opt,name=get_usage,json=getUsage,proto3,oneof"`
 }
 
+type Request_GetFiles struct {
+	GetFiles *GetFiles `protobuf:"bytes,36,opt,name=get_files,json=getFiles,proto3,oneof"`
+}
+
+type Request_ReadTree struct {
+	ReadTree *ReadTree `protobuf:"bytes,37,opt,name=read_tree,json=readTree,proto3,oneof"`
+}
+
 type Request_WaitLock struct {
 	// Reads that stay open.
 	WaitLock *WaitLock `protobuf:"bytes,14,opt,name=wait_lock,json=waitLock,proto3,oneof"`
@@ -1251,6 +1279,10 @@ func (*Request_GetSession) isRequest_Operation() {}
 func (*Request_ListAcls) isRequest_Operation() {}
 
 func (*Request_GetUsage) isRequest_Operation() {}
+
+func (*Request_GetFiles) isRequest_Operation() {}
+
+func (*Request_ReadTree) isRequest_Operation() {}
 
 func (*Request_WaitLock) isRequest_Operation() {}
 
@@ -1393,6 +1425,8 @@ type Response struct {
 	//	*Response_Usage
 	//	*Response_Status
 	//	*Response_Backup
+	//	*Response_Files
+	//	*Response_Tree
 	Result        isResponse_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1614,6 +1648,24 @@ func (x *Response) GetBackup() *BackupChunk {
 	return nil
 }
 
+func (x *Response) GetFiles() *FileList {
+	if x != nil {
+		if x, ok := x.Result.(*Response_Files); ok {
+			return x.Files
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetTree() *TreeUpdate {
+	if x != nil {
+		if x, ok := x.Result.(*Response_Tree); ok {
+			return x.Tree
+		}
+	}
+	return nil
+}
+
 type isResponse_Result interface {
 	isResponse_Result()
 }
@@ -1682,6 +1734,14 @@ type Response_Backup struct {
 	Backup *BackupChunk `protobuf:"bytes,26,opt,name=backup,proto3,oneof"`
 }
 
+type Response_Files struct {
+	Files *FileList `protobuf:"bytes,30,opt,name=files,proto3,oneof"`
+}
+
+type Response_Tree struct {
+	Tree *TreeUpdate `protobuf:"bytes,31,opt,name=tree,proto3,oneof"`
+}
+
 func (*Response_Transaction) isResponse_Result() {}
 
 func (*Response_Acquire) isResponse_Result() {}
@@ -1713,6 +1773,10 @@ func (*Response_Usage) isResponse_Result() {}
 func (*Response_Status) isResponse_Result() {}
 
 func (*Response_Backup) isResponse_Result() {}
+
+func (*Response_Files) isResponse_Result() {}
+
+func (*Response_Tree) isResponse_Result() {}
 
 type Error struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2210,6 +2274,336 @@ func (x *File) GetNotModified() bool {
 	return false
 }
 
+// GetFiles reads 1 to 128 files at one revision. It fails with TOO_LARGE if they have over 2 MiB of content.
+type GetFiles struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Paths         []string               `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetFiles) Reset() {
+	*x = GetFiles{}
+	mi := &file_client_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetFiles) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetFiles) ProtoMessage() {}
+
+func (x *GetFiles) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetFiles.ProtoReflect.Descriptor instead.
+func (*GetFiles) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *GetFiles) GetPaths() []string {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+type FileList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each path, in order.
+	Files         []*FileEntry `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FileList) Reset() {
+	*x = FileList{}
+	mi := &file_client_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileList) ProtoMessage() {}
+
+func (x *FileList) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileList.ProtoReflect.Descriptor instead.
+func (*FileList) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *FileList) GetFiles() []*FileEntry {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+type FileEntry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Info          *FileInfo              `protobuf:"bytes,2,opt,name=info,proto3" json:"info,omitempty"` // unset if the file is absent
+	Content       []byte                 `protobuf:"bytes,3,opt,name=content,proto3" json:"content,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FileEntry) Reset() {
+	*x = FileEntry{}
+	mi := &file_client_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileEntry) ProtoMessage() {}
+
+func (x *FileEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileEntry.ProtoReflect.Descriptor instead.
+func (*FileEntry) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *FileEntry) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *FileEntry) GetInfo() *FileInfo {
+	if x != nil {
+		return x.Info
+	}
+	return nil
+}
+
+func (x *FileEntry) GetContent() []byte {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
+// ReadTree returns the next update of a client's copy of the file at path and of all files below it.
+type ReadTree struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// From the previous TreeUpdate for path. Unset if the client has no copy.
+	Cursor        *TreeCursor `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadTree) Reset() {
+	*x = ReadTree{}
+	mi := &file_client_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadTree) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadTree) ProtoMessage() {}
+
+func (x *ReadTree) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadTree.ProtoReflect.Descriptor instead.
+func (*ReadTree) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ReadTree) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *ReadTree) GetCursor() *TreeCursor {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+type TreeUpdate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The client discards its copy before it applies files.
+	ClearsCopy bool `protobuf:"varint,1,opt,name=clears_copy,json=clearsCopy,proto3" json:"clears_copy,omitempty"`
+	// To be applied in order. An absent file is to be deleted, if the copy has it.
+	Files         []*FileEntry `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
+	Cursor        *TreeCursor  `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TreeUpdate) Reset() {
+	*x = TreeUpdate{}
+	mi := &file_client_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TreeUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TreeUpdate) ProtoMessage() {}
+
+func (x *TreeUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TreeUpdate.ProtoReflect.Descriptor instead.
+func (*TreeUpdate) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *TreeUpdate) GetClearsCopy() bool {
+	if x != nil {
+		return x.ClearsCopy
+	}
+	return false
+}
+
+func (x *TreeUpdate) GetFiles() []*FileEntry {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *TreeUpdate) GetCursor() *TreeCursor {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+type TreeCursor struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The updates have covered the changes up to this revision.
+	Revision uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// If 0, the copy is complete: it is the subtree at revision, and reflects every write acknowledged
+	// before the first request since it was last complete. Otherwise the revision that is being read.
+	TargetRevision uint64 `protobuf:"varint,2,opt,name=target_revision,json=targetRevision,proto3" json:"target_revision,omitempty"`
+	// If not empty, the files from this path on have not been sent yet.
+	NextPath      string `protobuf:"bytes,3,opt,name=next_path,json=nextPath,proto3" json:"next_path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TreeCursor) Reset() {
+	*x = TreeCursor{}
+	mi := &file_client_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TreeCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TreeCursor) ProtoMessage() {}
+
+func (x *TreeCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TreeCursor.ProtoReflect.Descriptor instead.
+func (*TreeCursor) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *TreeCursor) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *TreeCursor) GetTargetRevision() uint64 {
+	if x != nil {
+		return x.TargetRevision
+	}
+	return 0
+}
+
+func (x *TreeCursor) GetNextPath() string {
+	if x != nil {
+		return x.NextPath
+	}
+	return ""
+}
+
 type ListDirectory struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Path      string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
@@ -2223,7 +2617,7 @@ type ListDirectory struct {
 
 func (x *ListDirectory) Reset() {
 	*x = ListDirectory{}
-	mi := &file_client_proto_msgTypes[14]
+	mi := &file_client_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +2629,7 @@ func (x *ListDirectory) String() string {
 func (*ListDirectory) ProtoMessage() {}
 
 func (x *ListDirectory) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[14]
+	mi := &file_client_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +2642,7 @@ func (x *ListDirectory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDirectory.ProtoReflect.Descriptor instead.
 func (*ListDirectory) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{14}
+	return file_client_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListDirectory) GetPath() string {
@@ -2289,7 +2683,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_client_proto_msgTypes[15]
+	mi := &file_client_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2301,7 +2695,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[15]
+	mi := &file_client_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2314,7 +2708,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{15}
+	return file_client_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Directory) GetEntries() []*DirectoryEntry {
@@ -2342,7 +2736,7 @@ type DirectoryEntry struct {
 
 func (x *DirectoryEntry) Reset() {
 	*x = DirectoryEntry{}
-	mi := &file_client_proto_msgTypes[16]
+	mi := &file_client_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2354,7 +2748,7 @@ func (x *DirectoryEntry) String() string {
 func (*DirectoryEntry) ProtoMessage() {}
 
 func (x *DirectoryEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[16]
+	mi := &file_client_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2367,7 +2761,7 @@ func (x *DirectoryEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryEntry.ProtoReflect.Descriptor instead.
 func (*DirectoryEntry) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{16}
+	return file_client_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DirectoryEntry) GetName() string {
@@ -2403,7 +2797,7 @@ type CreateSession struct {
 
 func (x *CreateSession) Reset() {
 	*x = CreateSession{}
-	mi := &file_client_proto_msgTypes[17]
+	mi := &file_client_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2415,7 +2809,7 @@ func (x *CreateSession) String() string {
 func (*CreateSession) ProtoMessage() {}
 
 func (x *CreateSession) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[17]
+	mi := &file_client_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2428,7 +2822,7 @@ func (x *CreateSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSession.ProtoReflect.Descriptor instead.
 func (*CreateSession) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{17}
+	return file_client_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CreateSession) GetNonce() []byte {
@@ -2465,7 +2859,7 @@ type RenewSessions struct {
 
 func (x *RenewSessions) Reset() {
 	*x = RenewSessions{}
-	mi := &file_client_proto_msgTypes[18]
+	mi := &file_client_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2477,7 +2871,7 @@ func (x *RenewSessions) String() string {
 func (*RenewSessions) ProtoMessage() {}
 
 func (x *RenewSessions) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[18]
+	mi := &file_client_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2490,7 +2884,7 @@ func (x *RenewSessions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewSessions.ProtoReflect.Descriptor instead.
 func (*RenewSessions) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{18}
+	return file_client_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RenewSessions) GetSessionIds() []uint64 {
@@ -2521,7 +2915,7 @@ type RenewResult struct {
 
 func (x *RenewResult) Reset() {
 	*x = RenewResult{}
-	mi := &file_client_proto_msgTypes[19]
+	mi := &file_client_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2533,7 +2927,7 @@ func (x *RenewResult) String() string {
 func (*RenewResult) ProtoMessage() {}
 
 func (x *RenewResult) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[19]
+	mi := &file_client_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2546,7 +2940,7 @@ func (x *RenewResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewResult.ProtoReflect.Descriptor instead.
 func (*RenewResult) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{19}
+	return file_client_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RenewResult) GetEndedSessionIds() []uint64 {
@@ -2579,7 +2973,7 @@ type CloseSession struct {
 
 func (x *CloseSession) Reset() {
 	*x = CloseSession{}
-	mi := &file_client_proto_msgTypes[20]
+	mi := &file_client_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2591,7 +2985,7 @@ func (x *CloseSession) String() string {
 func (*CloseSession) ProtoMessage() {}
 
 func (x *CloseSession) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[20]
+	mi := &file_client_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2604,7 +2998,7 @@ func (x *CloseSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSession.ProtoReflect.Descriptor instead.
 func (*CloseSession) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{20}
+	return file_client_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CloseSession) GetSessionId() uint64 {
@@ -2623,7 +3017,7 @@ type RevokeSession struct {
 
 func (x *RevokeSession) Reset() {
 	*x = RevokeSession{}
-	mi := &file_client_proto_msgTypes[21]
+	mi := &file_client_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2635,7 +3029,7 @@ func (x *RevokeSession) String() string {
 func (*RevokeSession) ProtoMessage() {}
 
 func (x *RevokeSession) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[21]
+	mi := &file_client_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2648,7 +3042,7 @@ func (x *RevokeSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeSession.ProtoReflect.Descriptor instead.
 func (*RevokeSession) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{21}
+	return file_client_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RevokeSession) GetSessionId() uint64 {
@@ -2667,7 +3061,7 @@ type GetSession struct {
 
 func (x *GetSession) Reset() {
 	*x = GetSession{}
-	mi := &file_client_proto_msgTypes[22]
+	mi := &file_client_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2679,7 +3073,7 @@ func (x *GetSession) String() string {
 func (*GetSession) ProtoMessage() {}
 
 func (x *GetSession) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[22]
+	mi := &file_client_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2692,7 +3086,7 @@ func (x *GetSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSession.ProtoReflect.Descriptor instead.
 func (*GetSession) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{22}
+	return file_client_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetSession) GetSessionId() uint64 {
@@ -2712,7 +3106,7 @@ type ListSessions struct {
 
 func (x *ListSessions) Reset() {
 	*x = ListSessions{}
-	mi := &file_client_proto_msgTypes[23]
+	mi := &file_client_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2724,7 +3118,7 @@ func (x *ListSessions) String() string {
 func (*ListSessions) ProtoMessage() {}
 
 func (x *ListSessions) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[23]
+	mi := &file_client_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2737,7 +3131,7 @@ func (x *ListSessions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSessions.ProtoReflect.Descriptor instead.
 func (*ListSessions) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{23}
+	return file_client_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListSessions) GetPageToken() string {
@@ -2774,7 +3168,7 @@ type SessionInfo struct {
 
 func (x *SessionInfo) Reset() {
 	*x = SessionInfo{}
-	mi := &file_client_proto_msgTypes[24]
+	mi := &file_client_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2786,7 +3180,7 @@ func (x *SessionInfo) String() string {
 func (*SessionInfo) ProtoMessage() {}
 
 func (x *SessionInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[24]
+	mi := &file_client_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2799,7 +3193,7 @@ func (x *SessionInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionInfo.ProtoReflect.Descriptor instead.
 func (*SessionInfo) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{24}
+	return file_client_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SessionInfo) GetId() uint64 {
@@ -2889,7 +3283,7 @@ type SessionList struct {
 
 func (x *SessionList) Reset() {
 	*x = SessionList{}
-	mi := &file_client_proto_msgTypes[25]
+	mi := &file_client_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2901,7 +3295,7 @@ func (x *SessionList) String() string {
 func (*SessionList) ProtoMessage() {}
 
 func (x *SessionList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[25]
+	mi := &file_client_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2914,7 +3308,7 @@ func (x *SessionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionList.ProtoReflect.Descriptor instead.
 func (*SessionList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{25}
+	return file_client_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SessionList) GetSessions() []*SessionInfo {
@@ -2947,7 +3341,7 @@ type Acquire struct {
 
 func (x *Acquire) Reset() {
 	*x = Acquire{}
-	mi := &file_client_proto_msgTypes[26]
+	mi := &file_client_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2959,7 +3353,7 @@ func (x *Acquire) String() string {
 func (*Acquire) ProtoMessage() {}
 
 func (x *Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[26]
+	mi := &file_client_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2972,7 +3366,7 @@ func (x *Acquire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acquire.ProtoReflect.Descriptor instead.
 func (*Acquire) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{26}
+	return file_client_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Acquire) GetPath() string {
@@ -3027,7 +3421,7 @@ type AcquireResult struct {
 
 func (x *AcquireResult) Reset() {
 	*x = AcquireResult{}
-	mi := &file_client_proto_msgTypes[27]
+	mi := &file_client_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3039,7 +3433,7 @@ func (x *AcquireResult) String() string {
 func (*AcquireResult) ProtoMessage() {}
 
 func (x *AcquireResult) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[27]
+	mi := &file_client_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3052,7 +3446,7 @@ func (x *AcquireResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireResult.ProtoReflect.Descriptor instead.
 func (*AcquireResult) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{27}
+	return file_client_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AcquireResult) GetSequencer() uint64 {
@@ -3074,7 +3468,7 @@ type WaitLock struct {
 
 func (x *WaitLock) Reset() {
 	*x = WaitLock{}
-	mi := &file_client_proto_msgTypes[28]
+	mi := &file_client_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3086,7 +3480,7 @@ func (x *WaitLock) String() string {
 func (*WaitLock) ProtoMessage() {}
 
 func (x *WaitLock) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[28]
+	mi := &file_client_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3099,7 +3493,7 @@ func (x *WaitLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitLock.ProtoReflect.Descriptor instead.
 func (*WaitLock) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{28}
+	return file_client_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WaitLock) GetPath() string {
@@ -3127,7 +3521,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_client_proto_msgTypes[29]
+	mi := &file_client_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3139,7 +3533,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[29]
+	mi := &file_client_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3152,7 +3546,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{29}
+	return file_client_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Release) GetPath() string {
@@ -3192,7 +3586,7 @@ type CancelAcquire struct {
 
 func (x *CancelAcquire) Reset() {
 	*x = CancelAcquire{}
-	mi := &file_client_proto_msgTypes[30]
+	mi := &file_client_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3204,7 +3598,7 @@ func (x *CancelAcquire) String() string {
 func (*CancelAcquire) ProtoMessage() {}
 
 func (x *CancelAcquire) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[30]
+	mi := &file_client_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3217,7 +3611,7 @@ func (x *CancelAcquire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelAcquire.ProtoReflect.Descriptor instead.
 func (*CancelAcquire) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{30}
+	return file_client_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CancelAcquire) GetPath() string {
@@ -3257,7 +3651,7 @@ type GetLock struct {
 
 func (x *GetLock) Reset() {
 	*x = GetLock{}
-	mi := &file_client_proto_msgTypes[31]
+	mi := &file_client_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3269,7 +3663,7 @@ func (x *GetLock) String() string {
 func (*GetLock) ProtoMessage() {}
 
 func (x *GetLock) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[31]
+	mi := &file_client_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3282,7 +3676,7 @@ func (x *GetLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLock.ProtoReflect.Descriptor instead.
 func (*GetLock) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{31}
+	return file_client_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetLock) GetPath() string {
@@ -3303,7 +3697,7 @@ type CheckSequencer struct {
 
 func (x *CheckSequencer) Reset() {
 	*x = CheckSequencer{}
-	mi := &file_client_proto_msgTypes[32]
+	mi := &file_client_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3315,7 +3709,7 @@ func (x *CheckSequencer) String() string {
 func (*CheckSequencer) ProtoMessage() {}
 
 func (x *CheckSequencer) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[32]
+	mi := &file_client_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3328,7 +3722,7 @@ func (x *CheckSequencer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckSequencer.ProtoReflect.Descriptor instead.
 func (*CheckSequencer) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{32}
+	return file_client_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CheckSequencer) GetPath() string {
@@ -3359,7 +3753,7 @@ type LockInfo struct {
 
 func (x *LockInfo) Reset() {
 	*x = LockInfo{}
-	mi := &file_client_proto_msgTypes[33]
+	mi := &file_client_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3371,7 +3765,7 @@ func (x *LockInfo) String() string {
 func (*LockInfo) ProtoMessage() {}
 
 func (x *LockInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[33]
+	mi := &file_client_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3384,7 +3778,7 @@ func (x *LockInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockInfo.ProtoReflect.Descriptor instead.
 func (*LockInfo) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{33}
+	return file_client_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *LockInfo) GetPath() string {
@@ -3437,7 +3831,7 @@ type LockClaim struct {
 
 func (x *LockClaim) Reset() {
 	*x = LockClaim{}
-	mi := &file_client_proto_msgTypes[34]
+	mi := &file_client_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3449,7 +3843,7 @@ func (x *LockClaim) String() string {
 func (*LockClaim) ProtoMessage() {}
 
 func (x *LockClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[34]
+	mi := &file_client_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3462,7 +3856,7 @@ func (x *LockClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockClaim.ProtoReflect.Descriptor instead.
 func (*LockClaim) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{34}
+	return file_client_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *LockClaim) GetSessionId() uint64 {
@@ -3518,7 +3912,7 @@ type ListLocks struct {
 
 func (x *ListLocks) Reset() {
 	*x = ListLocks{}
-	mi := &file_client_proto_msgTypes[35]
+	mi := &file_client_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3530,7 +3924,7 @@ func (x *ListLocks) String() string {
 func (*ListLocks) ProtoMessage() {}
 
 func (x *ListLocks) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[35]
+	mi := &file_client_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3543,7 +3937,7 @@ func (x *ListLocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocks.ProtoReflect.Descriptor instead.
 func (*ListLocks) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{35}
+	return file_client_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListLocks) GetPath() string {
@@ -3577,7 +3971,7 @@ type LockList struct {
 
 func (x *LockList) Reset() {
 	*x = LockList{}
-	mi := &file_client_proto_msgTypes[36]
+	mi := &file_client_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3589,7 +3983,7 @@ func (x *LockList) String() string {
 func (*LockList) ProtoMessage() {}
 
 func (x *LockList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[36]
+	mi := &file_client_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3602,7 +3996,7 @@ func (x *LockList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockList.ProtoReflect.Descriptor instead.
 func (*LockList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{36}
+	return file_client_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *LockList) GetLocks() []*LockInfo {
@@ -3630,7 +4024,7 @@ type GetLockHistory struct {
 
 func (x *GetLockHistory) Reset() {
 	*x = GetLockHistory{}
-	mi := &file_client_proto_msgTypes[37]
+	mi := &file_client_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3642,7 +4036,7 @@ func (x *GetLockHistory) String() string {
 func (*GetLockHistory) ProtoMessage() {}
 
 func (x *GetLockHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[37]
+	mi := &file_client_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3655,7 +4049,7 @@ func (x *GetLockHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLockHistory.ProtoReflect.Descriptor instead.
 func (*GetLockHistory) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{37}
+	return file_client_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetLockHistory) GetPath() string {
@@ -3689,7 +4083,7 @@ type LockHistory struct {
 
 func (x *LockHistory) Reset() {
 	*x = LockHistory{}
-	mi := &file_client_proto_msgTypes[38]
+	mi := &file_client_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3701,7 +4095,7 @@ func (x *LockHistory) String() string {
 func (*LockHistory) ProtoMessage() {}
 
 func (x *LockHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[38]
+	mi := &file_client_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3714,7 +4108,7 @@ func (x *LockHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockHistory.ProtoReflect.Descriptor instead.
 func (*LockHistory) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{38}
+	return file_client_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *LockHistory) GetEvents() []*Event {
@@ -3747,7 +4141,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_client_proto_msgTypes[39]
+	mi := &file_client_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3759,7 +4153,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[39]
+	mi := &file_client_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3772,7 +4166,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{39}
+	return file_client_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Watch) GetPath() string {
@@ -3815,7 +4209,7 @@ type WatchBatch struct {
 
 func (x *WatchBatch) Reset() {
 	*x = WatchBatch{}
-	mi := &file_client_proto_msgTypes[40]
+	mi := &file_client_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3827,7 +4221,7 @@ func (x *WatchBatch) String() string {
 func (*WatchBatch) ProtoMessage() {}
 
 func (x *WatchBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[40]
+	mi := &file_client_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3840,7 +4234,7 @@ func (x *WatchBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBatch.ProtoReflect.Descriptor instead.
 func (*WatchBatch) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{40}
+	return file_client_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *WatchBatch) GetEvents() []*Event {
@@ -3876,7 +4270,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_client_proto_msgTypes[41]
+	mi := &file_client_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3888,7 +4282,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[41]
+	mi := &file_client_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3901,7 +4295,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{41}
+	return file_client_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Event) GetType() Event_Type {
@@ -3975,7 +4369,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_client_proto_msgTypes[42]
+	mi := &file_client_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3987,7 +4381,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[42]
+	mi := &file_client_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4000,7 +4394,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{42}
+	return file_client_proto_rawDescGZIP(), []int{48}
 }
 
 // CancelCall ends an open WaitLock, Watch or SaveBackup. It has no reply.
@@ -4013,7 +4407,7 @@ type CancelCall struct {
 
 func (x *CancelCall) Reset() {
 	*x = CancelCall{}
-	mi := &file_client_proto_msgTypes[43]
+	mi := &file_client_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4025,7 +4419,7 @@ func (x *CancelCall) String() string {
 func (*CancelCall) ProtoMessage() {}
 
 func (x *CancelCall) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[43]
+	mi := &file_client_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4038,7 +4432,7 @@ func (x *CancelCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelCall.ProtoReflect.Descriptor instead.
 func (*CancelCall) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{43}
+	return file_client_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *CancelCall) GetTag() uint64 {
@@ -4061,7 +4455,7 @@ type BatchBoundary struct {
 
 func (x *BatchBoundary) Reset() {
 	*x = BatchBoundary{}
-	mi := &file_client_proto_msgTypes[44]
+	mi := &file_client_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4073,7 +4467,7 @@ func (x *BatchBoundary) String() string {
 func (*BatchBoundary) ProtoMessage() {}
 
 func (x *BatchBoundary) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[44]
+	mi := &file_client_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4086,7 +4480,7 @@ func (x *BatchBoundary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchBoundary.ProtoReflect.Descriptor instead.
 func (*BatchBoundary) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{44}
+	return file_client_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *BatchBoundary) GetMaxHoldMs() uint32 {
@@ -4107,7 +4501,7 @@ type AclRule struct {
 
 func (x *AclRule) Reset() {
 	*x = AclRule{}
-	mi := &file_client_proto_msgTypes[45]
+	mi := &file_client_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4119,7 +4513,7 @@ func (x *AclRule) String() string {
 func (*AclRule) ProtoMessage() {}
 
 func (x *AclRule) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[45]
+	mi := &file_client_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4132,7 +4526,7 @@ func (x *AclRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AclRule.ProtoReflect.Descriptor instead.
 func (*AclRule) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{45}
+	return file_client_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *AclRule) GetPath() string {
@@ -4166,7 +4560,7 @@ type SetAcl struct {
 
 func (x *SetAcl) Reset() {
 	*x = SetAcl{}
-	mi := &file_client_proto_msgTypes[46]
+	mi := &file_client_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4178,7 +4572,7 @@ func (x *SetAcl) String() string {
 func (*SetAcl) ProtoMessage() {}
 
 func (x *SetAcl) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[46]
+	mi := &file_client_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4191,7 +4585,7 @@ func (x *SetAcl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAcl.ProtoReflect.Descriptor instead.
 func (*SetAcl) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{46}
+	return file_client_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *SetAcl) GetRule() *AclRule {
@@ -4209,7 +4603,7 @@ type ListAcls struct {
 
 func (x *ListAcls) Reset() {
 	*x = ListAcls{}
-	mi := &file_client_proto_msgTypes[47]
+	mi := &file_client_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4221,7 +4615,7 @@ func (x *ListAcls) String() string {
 func (*ListAcls) ProtoMessage() {}
 
 func (x *ListAcls) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[47]
+	mi := &file_client_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4234,7 +4628,7 @@ func (x *ListAcls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAcls.ProtoReflect.Descriptor instead.
 func (*ListAcls) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{47}
+	return file_client_proto_rawDescGZIP(), []int{53}
 }
 
 type AclList struct {
@@ -4246,7 +4640,7 @@ type AclList struct {
 
 func (x *AclList) Reset() {
 	*x = AclList{}
-	mi := &file_client_proto_msgTypes[48]
+	mi := &file_client_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4258,7 +4652,7 @@ func (x *AclList) String() string {
 func (*AclList) ProtoMessage() {}
 
 func (x *AclList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[48]
+	mi := &file_client_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4271,7 +4665,7 @@ func (x *AclList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AclList.ProtoReflect.Descriptor instead.
 func (*AclList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{48}
+	return file_client_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *AclList) GetRules() []*AclRule {
@@ -4293,7 +4687,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_client_proto_msgTypes[49]
+	mi := &file_client_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4305,7 +4699,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[49]
+	mi := &file_client_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4318,7 +4712,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{49}
+	return file_client_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Limits) GetMaxStoredBytes() uint64 {
@@ -4359,7 +4753,7 @@ type SetLimits struct {
 
 func (x *SetLimits) Reset() {
 	*x = SetLimits{}
-	mi := &file_client_proto_msgTypes[50]
+	mi := &file_client_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4371,7 +4765,7 @@ func (x *SetLimits) String() string {
 func (*SetLimits) ProtoMessage() {}
 
 func (x *SetLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[50]
+	mi := &file_client_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4384,7 +4778,7 @@ func (x *SetLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimits.ProtoReflect.Descriptor instead.
 func (*SetLimits) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{50}
+	return file_client_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *SetLimits) GetLimits() *Limits {
@@ -4404,7 +4798,7 @@ type GetUsage struct {
 
 func (x *GetUsage) Reset() {
 	*x = GetUsage{}
-	mi := &file_client_proto_msgTypes[51]
+	mi := &file_client_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4416,7 +4810,7 @@ func (x *GetUsage) String() string {
 func (*GetUsage) ProtoMessage() {}
 
 func (x *GetUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[51]
+	mi := &file_client_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4429,7 +4823,7 @@ func (x *GetUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsage.ProtoReflect.Descriptor instead.
 func (*GetUsage) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{51}
+	return file_client_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *GetUsage) GetRequireAdmin() bool {
@@ -4455,7 +4849,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_client_proto_msgTypes[52]
+	mi := &file_client_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4467,7 +4861,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[52]
+	mi := &file_client_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4480,7 +4874,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{52}
+	return file_client_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Usage) GetLimits() *Limits {
@@ -4533,7 +4927,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_client_proto_msgTypes[53]
+	mi := &file_client_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4545,7 +4939,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[53]
+	mi := &file_client_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4558,7 +4952,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{53}
+	return file_client_proto_rawDescGZIP(), []int{59}
 }
 
 type InitializeCell struct {
@@ -4572,7 +4966,7 @@ type InitializeCell struct {
 
 func (x *InitializeCell) Reset() {
 	*x = InitializeCell{}
-	mi := &file_client_proto_msgTypes[54]
+	mi := &file_client_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4584,7 +4978,7 @@ func (x *InitializeCell) String() string {
 func (*InitializeCell) ProtoMessage() {}
 
 func (x *InitializeCell) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[54]
+	mi := &file_client_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4597,7 +4991,7 @@ func (x *InitializeCell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitializeCell.ProtoReflect.Descriptor instead.
 func (*InitializeCell) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{54}
+	return file_client_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *InitializeCell) GetFloor() uint64 {
@@ -4619,7 +5013,7 @@ type ConfirmDisk struct {
 
 func (x *ConfirmDisk) Reset() {
 	*x = ConfirmDisk{}
-	mi := &file_client_proto_msgTypes[55]
+	mi := &file_client_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4631,7 +5025,7 @@ func (x *ConfirmDisk) String() string {
 func (*ConfirmDisk) ProtoMessage() {}
 
 func (x *ConfirmDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[55]
+	mi := &file_client_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4644,7 +5038,7 @@ func (x *ConfirmDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDisk.ProtoReflect.Descriptor instead.
 func (*ConfirmDisk) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{55}
+	return file_client_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ConfirmDisk) GetAcceptDataLoss() bool {
@@ -4670,7 +5064,7 @@ type Administer struct {
 
 func (x *Administer) Reset() {
 	*x = Administer{}
-	mi := &file_client_proto_msgTypes[56]
+	mi := &file_client_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4682,7 +5076,7 @@ func (x *Administer) String() string {
 func (*Administer) ProtoMessage() {}
 
 func (x *Administer) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[56]
+	mi := &file_client_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4695,7 +5089,7 @@ func (x *Administer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Administer.ProtoReflect.Descriptor instead.
 func (*Administer) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{56}
+	return file_client_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Administer) GetAction() Administer_Action {
@@ -4742,7 +5136,7 @@ type SaveBackup struct {
 
 func (x *SaveBackup) Reset() {
 	*x = SaveBackup{}
-	mi := &file_client_proto_msgTypes[57]
+	mi := &file_client_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4754,7 +5148,7 @@ func (x *SaveBackup) String() string {
 func (*SaveBackup) ProtoMessage() {}
 
 func (x *SaveBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[57]
+	mi := &file_client_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4767,7 +5161,7 @@ func (x *SaveBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveBackup.ProtoReflect.Descriptor instead.
 func (*SaveBackup) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{57}
+	return file_client_proto_rawDescGZIP(), []int{63}
 }
 
 type BackupChunk struct {
@@ -4781,7 +5175,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_client_proto_msgTypes[58]
+	mi := &file_client_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4793,7 +5187,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[58]
+	mi := &file_client_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4806,7 +5200,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{58}
+	return file_client_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *BackupChunk) GetData() []byte {
@@ -4857,7 +5251,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_client_proto_msgTypes[59]
+	mi := &file_client_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4869,7 +5263,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[59]
+	mi := &file_client_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4882,7 +5276,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{59}
+	return file_client_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ReplicaStatus) GetName() string {
@@ -5005,7 +5399,7 @@ type HealthCondition struct {
 
 func (x *HealthCondition) Reset() {
 	*x = HealthCondition{}
-	mi := &file_client_proto_msgTypes[60]
+	mi := &file_client_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5017,7 +5411,7 @@ func (x *HealthCondition) String() string {
 func (*HealthCondition) ProtoMessage() {}
 
 func (x *HealthCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[60]
+	mi := &file_client_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5030,7 +5424,7 @@ func (x *HealthCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthCondition.ProtoReflect.Descriptor instead.
 func (*HealthCondition) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{60}
+	return file_client_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *HealthCondition) GetName() string {
@@ -5079,7 +5473,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_client_proto_msgTypes[61]
+	mi := &file_client_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5091,7 +5485,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[61]
+	mi := &file_client_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5104,7 +5498,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{61}
+	return file_client_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *MemberStatus) GetName() string {
@@ -5177,7 +5571,7 @@ type ElectionTiming struct {
 
 func (x *ElectionTiming) Reset() {
 	*x = ElectionTiming{}
-	mi := &file_client_proto_msgTypes[62]
+	mi := &file_client_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5189,7 +5583,7 @@ func (x *ElectionTiming) String() string {
 func (*ElectionTiming) ProtoMessage() {}
 
 func (x *ElectionTiming) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[62]
+	mi := &file_client_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5202,7 +5596,7 @@ func (x *ElectionTiming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ElectionTiming.ProtoReflect.Descriptor instead.
 func (*ElectionTiming) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{62}
+	return file_client_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ElectionTiming) GetLastHeartbeatUnixNs() int64 {
@@ -5259,7 +5653,7 @@ const file_client_proto_rawDesc = "" +
 	"is_primary\x18\x04 \x01(\bR\tisPrimary\x12\x1a\n" +
 	"\brelaying\x18\x05 \x01(\bR\brelaying\x12\x1a\n" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x12\x14\n" +
-	"\x05stale\x18\a \x01(\bR\x05stale\"\xfa\x0e\n" +
+	"\x05stale\x18\a \x01(\bR\x05stale\"\xe6\x0f\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12&\n" +
 	"\x02id\x18\x02 \x01(\v2\x16.lockcell.v1.RequestIdR\x02id\x12%\n" +
@@ -5288,6 +5682,8 @@ const file_client_proto_rawDesc = "" +
 	"getSession\x124\n" +
 	"\tlist_acls\x18\" \x01(\v2\x15.lockcell.v1.ListAclsH\x00R\blistAcls\x124\n" +
 	"\tget_usage\x18# \x01(\v2\x15.lockcell.v1.GetUsageH\x00R\bgetUsage\x124\n" +
+	"\tget_files\x18$ \x01(\v2\x15.lockcell.v1.GetFilesH\x00R\bgetFiles\x124\n" +
+	"\tread_tree\x18% \x01(\v2\x15.lockcell.v1.ReadTreeH\x00R\breadTree\x124\n" +
 	"\twait_lock\x18\x0e \x01(\v2\x15.lockcell.v1.WaitLockH\x00R\bwaitLock\x12*\n" +
 	"\x05watch\x18\x0f \x01(\v2\x12.lockcell.v1.WatchH\x00R\x05watch\x12'\n" +
 	"\x04ping\x18( \x01(\v2\x11.lockcell.v1.PingH\x00R\x04ping\x12:\n" +
@@ -5311,7 +5707,7 @@ const file_client_proto_rawDesc = "" +
 	"\x12lowest_outstanding\x18\x03 \x01(\x04R\x11lowestOutstanding\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12#\n" +
 	"\rgateway_nonce\x18\x05 \x01(\x06R\fgatewayNonce\x12\"\n" +
-	"\rexpires_at_ns\x18\x06 \x01(\x03R\vexpiresAtNs\"\x8b\b\n" +
+	"\rexpires_at_ns\x18\x06 \x01(\x03R\vexpiresAtNs\"\xe9\b\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.lockcell.v1.ErrorR\x05error\x12\x1a\n" +
@@ -5334,7 +5730,9 @@ const file_client_proto_rawDesc = "" +
 	"\x04acls\x18\x17 \x01(\v2\x14.lockcell.v1.AclListH\x00R\x04acls\x12*\n" +
 	"\x05usage\x18\x18 \x01(\v2\x12.lockcell.v1.UsageH\x00R\x05usage\x124\n" +
 	"\x06status\x18\x19 \x01(\v2\x1a.lockcell.v1.ReplicaStatusH\x00R\x06status\x122\n" +
-	"\x06backup\x18\x1a \x01(\v2\x18.lockcell.v1.BackupChunkH\x00R\x06backupB\b\n" +
+	"\x06backup\x18\x1a \x01(\v2\x18.lockcell.v1.BackupChunkH\x00R\x06backup\x12-\n" +
+	"\x05files\x18\x1e \x01(\v2\x15.lockcell.v1.FileListH\x00R\x05files\x12-\n" +
+	"\x04tree\x18\x1f \x01(\v2\x17.lockcell.v1.TreeUpdateH\x00R\x04treeB\b\n" +
 	"\x06result\"f\n" +
 	"\x05Error\x12%\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x11.lockcell.v1.CodeR\x04code\x12\x18\n" +
@@ -5385,7 +5783,29 @@ const file_client_proto_rawDesc = "" +
 	"\x04File\x12)\n" +
 	"\x04info\x18\x01 \x01(\v2\x15.lockcell.v1.FileInfoR\x04info\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\fR\acontent\x12!\n" +
-	"\fnot_modified\x18\x03 \x01(\bR\vnotModified\"}\n" +
+	"\fnot_modified\x18\x03 \x01(\bR\vnotModified\" \n" +
+	"\bGetFiles\x12\x14\n" +
+	"\x05paths\x18\x01 \x03(\tR\x05paths\"8\n" +
+	"\bFileList\x12,\n" +
+	"\x05files\x18\x01 \x03(\v2\x16.lockcell.v1.FileEntryR\x05files\"d\n" +
+	"\tFileEntry\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12)\n" +
+	"\x04info\x18\x02 \x01(\v2\x15.lockcell.v1.FileInfoR\x04info\x12\x18\n" +
+	"\acontent\x18\x03 \x01(\fR\acontent\"O\n" +
+	"\bReadTree\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12/\n" +
+	"\x06cursor\x18\x02 \x01(\v2\x17.lockcell.v1.TreeCursorR\x06cursor\"\x8c\x01\n" +
+	"\n" +
+	"TreeUpdate\x12\x1f\n" +
+	"\vclears_copy\x18\x01 \x01(\bR\n" +
+	"clearsCopy\x12,\n" +
+	"\x05files\x18\x02 \x03(\v2\x16.lockcell.v1.FileEntryR\x05files\x12/\n" +
+	"\x06cursor\x18\x03 \x01(\v2\x17.lockcell.v1.TreeCursorR\x06cursor\"n\n" +
+	"\n" +
+	"TreeCursor\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12'\n" +
+	"\x0ftarget_revision\x18\x02 \x01(\x04R\x0etargetRevision\x12\x1b\n" +
+	"\tnext_path\x18\x03 \x01(\tR\bnextPath\"}\n" +
 	"\rListDirectory\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1d\n" +
 	"\n" +
@@ -5686,7 +6106,7 @@ func file_client_proto_rawDescGZIP() []byte {
 }
 
 var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
 var file_client_proto_goTypes = []any{
 	(Code)(0),                 // 0: lockcell.v1.Code
 	(LockMode)(0),             // 1: lockcell.v1.LockMode
@@ -5710,142 +6130,157 @@ var file_client_proto_goTypes = []any{
 	(*FileInfo)(nil),          // 19: lockcell.v1.FileInfo
 	(*GetFile)(nil),           // 20: lockcell.v1.GetFile
 	(*File)(nil),              // 21: lockcell.v1.File
-	(*ListDirectory)(nil),     // 22: lockcell.v1.ListDirectory
-	(*Directory)(nil),         // 23: lockcell.v1.Directory
-	(*DirectoryEntry)(nil),    // 24: lockcell.v1.DirectoryEntry
-	(*CreateSession)(nil),     // 25: lockcell.v1.CreateSession
-	(*RenewSessions)(nil),     // 26: lockcell.v1.RenewSessions
-	(*RenewResult)(nil),       // 27: lockcell.v1.RenewResult
-	(*CloseSession)(nil),      // 28: lockcell.v1.CloseSession
-	(*RevokeSession)(nil),     // 29: lockcell.v1.RevokeSession
-	(*GetSession)(nil),        // 30: lockcell.v1.GetSession
-	(*ListSessions)(nil),      // 31: lockcell.v1.ListSessions
-	(*SessionInfo)(nil),       // 32: lockcell.v1.SessionInfo
-	(*SessionList)(nil),       // 33: lockcell.v1.SessionList
-	(*Acquire)(nil),           // 34: lockcell.v1.Acquire
-	(*AcquireResult)(nil),     // 35: lockcell.v1.AcquireResult
-	(*WaitLock)(nil),          // 36: lockcell.v1.WaitLock
-	(*Release)(nil),           // 37: lockcell.v1.Release
-	(*CancelAcquire)(nil),     // 38: lockcell.v1.CancelAcquire
-	(*GetLock)(nil),           // 39: lockcell.v1.GetLock
-	(*CheckSequencer)(nil),    // 40: lockcell.v1.CheckSequencer
-	(*LockInfo)(nil),          // 41: lockcell.v1.LockInfo
-	(*LockClaim)(nil),         // 42: lockcell.v1.LockClaim
-	(*ListLocks)(nil),         // 43: lockcell.v1.ListLocks
-	(*LockList)(nil),          // 44: lockcell.v1.LockList
-	(*GetLockHistory)(nil),    // 45: lockcell.v1.GetLockHistory
-	(*LockHistory)(nil),       // 46: lockcell.v1.LockHistory
-	(*Watch)(nil),             // 47: lockcell.v1.Watch
-	(*WatchBatch)(nil),        // 48: lockcell.v1.WatchBatch
-	(*Event)(nil),             // 49: lockcell.v1.Event
-	(*Ping)(nil),              // 50: lockcell.v1.Ping
-	(*CancelCall)(nil),        // 51: lockcell.v1.CancelCall
-	(*BatchBoundary)(nil),     // 52: lockcell.v1.BatchBoundary
-	(*AclRule)(nil),           // 53: lockcell.v1.AclRule
-	(*SetAcl)(nil),            // 54: lockcell.v1.SetAcl
-	(*ListAcls)(nil),          // 55: lockcell.v1.ListAcls
-	(*AclList)(nil),           // 56: lockcell.v1.AclList
-	(*Limits)(nil),            // 57: lockcell.v1.Limits
-	(*SetLimits)(nil),         // 58: lockcell.v1.SetLimits
-	(*GetUsage)(nil),          // 59: lockcell.v1.GetUsage
-	(*Usage)(nil),             // 60: lockcell.v1.Usage
-	(*GetStatus)(nil),         // 61: lockcell.v1.GetStatus
-	(*InitializeCell)(nil),    // 62: lockcell.v1.InitializeCell
-	(*ConfirmDisk)(nil),       // 63: lockcell.v1.ConfirmDisk
-	(*Administer)(nil),        // 64: lockcell.v1.Administer
-	(*SaveBackup)(nil),        // 65: lockcell.v1.SaveBackup
-	(*BackupChunk)(nil),       // 66: lockcell.v1.BackupChunk
-	(*ReplicaStatus)(nil),     // 67: lockcell.v1.ReplicaStatus
-	(*HealthCondition)(nil),   // 68: lockcell.v1.HealthCondition
-	(*MemberStatus)(nil),      // 69: lockcell.v1.MemberStatus
-	(*ElectionTiming)(nil),    // 70: lockcell.v1.ElectionTiming
+	(*GetFiles)(nil),          // 22: lockcell.v1.GetFiles
+	(*FileList)(nil),          // 23: lockcell.v1.FileList
+	(*FileEntry)(nil),         // 24: lockcell.v1.FileEntry
+	(*ReadTree)(nil),          // 25: lockcell.v1.ReadTree
+	(*TreeUpdate)(nil),        // 26: lockcell.v1.TreeUpdate
+	(*TreeCursor)(nil),        // 27: lockcell.v1.TreeCursor
+	(*ListDirectory)(nil),     // 28: lockcell.v1.ListDirectory
+	(*Directory)(nil),         // 29: lockcell.v1.Directory
+	(*DirectoryEntry)(nil),    // 30: lockcell.v1.DirectoryEntry
+	(*CreateSession)(nil),     // 31: lockcell.v1.CreateSession
+	(*RenewSessions)(nil),     // 32: lockcell.v1.RenewSessions
+	(*RenewResult)(nil),       // 33: lockcell.v1.RenewResult
+	(*CloseSession)(nil),      // 34: lockcell.v1.CloseSession
+	(*RevokeSession)(nil),     // 35: lockcell.v1.RevokeSession
+	(*GetSession)(nil),        // 36: lockcell.v1.GetSession
+	(*ListSessions)(nil),      // 37: lockcell.v1.ListSessions
+	(*SessionInfo)(nil),       // 38: lockcell.v1.SessionInfo
+	(*SessionList)(nil),       // 39: lockcell.v1.SessionList
+	(*Acquire)(nil),           // 40: lockcell.v1.Acquire
+	(*AcquireResult)(nil),     // 41: lockcell.v1.AcquireResult
+	(*WaitLock)(nil),          // 42: lockcell.v1.WaitLock
+	(*Release)(nil),           // 43: lockcell.v1.Release
+	(*CancelAcquire)(nil),     // 44: lockcell.v1.CancelAcquire
+	(*GetLock)(nil),           // 45: lockcell.v1.GetLock
+	(*CheckSequencer)(nil),    // 46: lockcell.v1.CheckSequencer
+	(*LockInfo)(nil),          // 47: lockcell.v1.LockInfo
+	(*LockClaim)(nil),         // 48: lockcell.v1.LockClaim
+	(*ListLocks)(nil),         // 49: lockcell.v1.ListLocks
+	(*LockList)(nil),          // 50: lockcell.v1.LockList
+	(*GetLockHistory)(nil),    // 51: lockcell.v1.GetLockHistory
+	(*LockHistory)(nil),       // 52: lockcell.v1.LockHistory
+	(*Watch)(nil),             // 53: lockcell.v1.Watch
+	(*WatchBatch)(nil),        // 54: lockcell.v1.WatchBatch
+	(*Event)(nil),             // 55: lockcell.v1.Event
+	(*Ping)(nil),              // 56: lockcell.v1.Ping
+	(*CancelCall)(nil),        // 57: lockcell.v1.CancelCall
+	(*BatchBoundary)(nil),     // 58: lockcell.v1.BatchBoundary
+	(*AclRule)(nil),           // 59: lockcell.v1.AclRule
+	(*SetAcl)(nil),            // 60: lockcell.v1.SetAcl
+	(*ListAcls)(nil),          // 61: lockcell.v1.ListAcls
+	(*AclList)(nil),           // 62: lockcell.v1.AclList
+	(*Limits)(nil),            // 63: lockcell.v1.Limits
+	(*SetLimits)(nil),         // 64: lockcell.v1.SetLimits
+	(*GetUsage)(nil),          // 65: lockcell.v1.GetUsage
+	(*Usage)(nil),             // 66: lockcell.v1.Usage
+	(*GetStatus)(nil),         // 67: lockcell.v1.GetStatus
+	(*InitializeCell)(nil),    // 68: lockcell.v1.InitializeCell
+	(*ConfirmDisk)(nil),       // 69: lockcell.v1.ConfirmDisk
+	(*Administer)(nil),        // 70: lockcell.v1.Administer
+	(*SaveBackup)(nil),        // 71: lockcell.v1.SaveBackup
+	(*BackupChunk)(nil),       // 72: lockcell.v1.BackupChunk
+	(*ReplicaStatus)(nil),     // 73: lockcell.v1.ReplicaStatus
+	(*HealthCondition)(nil),   // 74: lockcell.v1.HealthCondition
+	(*MemberStatus)(nil),      // 75: lockcell.v1.MemberStatus
+	(*ElectionTiming)(nil),    // 76: lockcell.v1.ElectionTiming
 }
 var file_client_proto_depIdxs = []int32{
 	10, // 0: lockcell.v1.ServerHello.status:type_name -> lockcell.v1.GatewayStatus
 	14, // 1: lockcell.v1.ServerHello.error:type_name -> lockcell.v1.Error
 	12, // 2: lockcell.v1.Request.id:type_name -> lockcell.v1.RequestId
 	15, // 3: lockcell.v1.Request.transaction:type_name -> lockcell.v1.Transaction
-	34, // 4: lockcell.v1.Request.acquire:type_name -> lockcell.v1.Acquire
-	37, // 5: lockcell.v1.Request.release:type_name -> lockcell.v1.Release
-	26, // 6: lockcell.v1.Request.renew_sessions:type_name -> lockcell.v1.RenewSessions
-	38, // 7: lockcell.v1.Request.cancel_acquire:type_name -> lockcell.v1.CancelAcquire
-	25, // 8: lockcell.v1.Request.create_session:type_name -> lockcell.v1.CreateSession
-	28, // 9: lockcell.v1.Request.close_session:type_name -> lockcell.v1.CloseSession
-	29, // 10: lockcell.v1.Request.revoke_session:type_name -> lockcell.v1.RevokeSession
-	54, // 11: lockcell.v1.Request.set_acl:type_name -> lockcell.v1.SetAcl
-	58, // 12: lockcell.v1.Request.set_limits:type_name -> lockcell.v1.SetLimits
+	40, // 4: lockcell.v1.Request.acquire:type_name -> lockcell.v1.Acquire
+	43, // 5: lockcell.v1.Request.release:type_name -> lockcell.v1.Release
+	32, // 6: lockcell.v1.Request.renew_sessions:type_name -> lockcell.v1.RenewSessions
+	44, // 7: lockcell.v1.Request.cancel_acquire:type_name -> lockcell.v1.CancelAcquire
+	31, // 8: lockcell.v1.Request.create_session:type_name -> lockcell.v1.CreateSession
+	34, // 9: lockcell.v1.Request.close_session:type_name -> lockcell.v1.CloseSession
+	35, // 10: lockcell.v1.Request.revoke_session:type_name -> lockcell.v1.RevokeSession
+	60, // 11: lockcell.v1.Request.set_acl:type_name -> lockcell.v1.SetAcl
+	64, // 12: lockcell.v1.Request.set_limits:type_name -> lockcell.v1.SetLimits
 	20, // 13: lockcell.v1.Request.get_file:type_name -> lockcell.v1.GetFile
-	22, // 14: lockcell.v1.Request.list_directory:type_name -> lockcell.v1.ListDirectory
-	39, // 15: lockcell.v1.Request.get_lock:type_name -> lockcell.v1.GetLock
-	40, // 16: lockcell.v1.Request.check_sequencer:type_name -> lockcell.v1.CheckSequencer
-	43, // 17: lockcell.v1.Request.list_locks:type_name -> lockcell.v1.ListLocks
-	45, // 18: lockcell.v1.Request.get_lock_history:type_name -> lockcell.v1.GetLockHistory
-	31, // 19: lockcell.v1.Request.list_sessions:type_name -> lockcell.v1.ListSessions
-	30, // 20: lockcell.v1.Request.get_session:type_name -> lockcell.v1.GetSession
-	55, // 21: lockcell.v1.Request.list_acls:type_name -> lockcell.v1.ListAcls
-	59, // 22: lockcell.v1.Request.get_usage:type_name -> lockcell.v1.GetUsage
-	36, // 23: lockcell.v1.Request.wait_lock:type_name -> lockcell.v1.WaitLock
-	47, // 24: lockcell.v1.Request.watch:type_name -> lockcell.v1.Watch
-	50, // 25: lockcell.v1.Request.ping:type_name -> lockcell.v1.Ping
-	51, // 26: lockcell.v1.Request.cancel_call:type_name -> lockcell.v1.CancelCall
-	61, // 27: lockcell.v1.Request.get_status:type_name -> lockcell.v1.GetStatus
-	52, // 28: lockcell.v1.Request.batch_boundary:type_name -> lockcell.v1.BatchBoundary
-	62, // 29: lockcell.v1.Request.initialize_cell:type_name -> lockcell.v1.InitializeCell
-	64, // 30: lockcell.v1.Request.administer:type_name -> lockcell.v1.Administer
-	65, // 31: lockcell.v1.Request.save_backup:type_name -> lockcell.v1.SaveBackup
-	63, // 32: lockcell.v1.Request.confirm_disk:type_name -> lockcell.v1.ConfirmDisk
-	14, // 33: lockcell.v1.Response.error:type_name -> lockcell.v1.Error
-	18, // 34: lockcell.v1.Response.transaction:type_name -> lockcell.v1.TransactionResult
-	35, // 35: lockcell.v1.Response.acquire:type_name -> lockcell.v1.AcquireResult
-	27, // 36: lockcell.v1.Response.renew:type_name -> lockcell.v1.RenewResult
-	32, // 37: lockcell.v1.Response.session:type_name -> lockcell.v1.SessionInfo
-	21, // 38: lockcell.v1.Response.file:type_name -> lockcell.v1.File
-	23, // 39: lockcell.v1.Response.directory:type_name -> lockcell.v1.Directory
-	41, // 40: lockcell.v1.Response.lock:type_name -> lockcell.v1.LockInfo
-	48, // 41: lockcell.v1.Response.watch:type_name -> lockcell.v1.WatchBatch
-	10, // 42: lockcell.v1.Response.gateway_status:type_name -> lockcell.v1.GatewayStatus
-	44, // 43: lockcell.v1.Response.locks:type_name -> lockcell.v1.LockList
-	46, // 44: lockcell.v1.Response.lock_history:type_name -> lockcell.v1.LockHistory
-	33, // 45: lockcell.v1.Response.sessions:type_name -> lockcell.v1.SessionList
-	56, // 46: lockcell.v1.Response.acls:type_name -> lockcell.v1.AclList
-	60, // 47: lockcell.v1.Response.usage:type_name -> lockcell.v1.Usage
-	67, // 48: lockcell.v1.Response.status:type_name -> lockcell.v1.ReplicaStatus
-	66, // 49: lockcell.v1.Response.backup:type_name -> lockcell.v1.BackupChunk
-	0,  // 50: lockcell.v1.Error.code:type_name -> lockcell.v1.Code
-	16, // 51: lockcell.v1.Transaction.conditions:type_name -> lockcell.v1.Condition
-	17, // 52: lockcell.v1.Transaction.operations:type_name -> lockcell.v1.FileOperation
-	3,  // 53: lockcell.v1.Condition.kind:type_name -> lockcell.v1.Condition.Kind
-	4,  // 54: lockcell.v1.FileOperation.kind:type_name -> lockcell.v1.FileOperation.Kind
-	19, // 55: lockcell.v1.TransactionResult.files:type_name -> lockcell.v1.FileInfo
-	19, // 56: lockcell.v1.File.info:type_name -> lockcell.v1.FileInfo
-	24, // 57: lockcell.v1.Directory.entries:type_name -> lockcell.v1.DirectoryEntry
-	19, // 58: lockcell.v1.DirectoryEntry.info:type_name -> lockcell.v1.FileInfo
-	32, // 59: lockcell.v1.SessionList.sessions:type_name -> lockcell.v1.SessionInfo
-	1,  // 60: lockcell.v1.Acquire.mode:type_name -> lockcell.v1.LockMode
-	12, // 61: lockcell.v1.CancelAcquire.acquire_id:type_name -> lockcell.v1.RequestId
-	42, // 62: lockcell.v1.LockInfo.holders:type_name -> lockcell.v1.LockClaim
-	42, // 63: lockcell.v1.LockInfo.waiters:type_name -> lockcell.v1.LockClaim
-	1,  // 64: lockcell.v1.LockClaim.mode:type_name -> lockcell.v1.LockMode
-	41, // 65: lockcell.v1.LockList.locks:type_name -> lockcell.v1.LockInfo
-	49, // 66: lockcell.v1.LockHistory.events:type_name -> lockcell.v1.Event
-	49, // 67: lockcell.v1.WatchBatch.events:type_name -> lockcell.v1.Event
-	5,  // 68: lockcell.v1.Event.type:type_name -> lockcell.v1.Event.Type
-	6,  // 69: lockcell.v1.Event.cause:type_name -> lockcell.v1.Event.Cause
-	1,  // 70: lockcell.v1.Event.mode:type_name -> lockcell.v1.LockMode
-	53, // 71: lockcell.v1.SetAcl.rule:type_name -> lockcell.v1.AclRule
-	53, // 72: lockcell.v1.AclList.rules:type_name -> lockcell.v1.AclRule
-	57, // 73: lockcell.v1.SetLimits.limits:type_name -> lockcell.v1.Limits
-	57, // 74: lockcell.v1.Usage.limits:type_name -> lockcell.v1.Limits
-	7,  // 75: lockcell.v1.Administer.action:type_name -> lockcell.v1.Administer.Action
-	69, // 76: lockcell.v1.ReplicaStatus.members:type_name -> lockcell.v1.MemberStatus
-	70, // 77: lockcell.v1.ReplicaStatus.election:type_name -> lockcell.v1.ElectionTiming
-	68, // 78: lockcell.v1.ReplicaStatus.conditions:type_name -> lockcell.v1.HealthCondition
-	2,  // 79: lockcell.v1.HealthCondition.severity:type_name -> lockcell.v1.ConditionSeverity
-	80, // [80:80] is the sub-list for method output_type
-	80, // [80:80] is the sub-list for method input_type
-	80, // [80:80] is the sub-list for extension type_name
-	80, // [80:80] is the sub-list for extension extendee
-	0,  // [0:80] is the sub-list for field type_name
+	28, // 14: lockcell.v1.Request.list_directory:type_name -> lockcell.v1.ListDirectory
+	45, // 15: lockcell.v1.Request.get_lock:type_name -> lockcell.v1.GetLock
+	46, // 16: lockcell.v1.Request.check_sequencer:type_name -> lockcell.v1.CheckSequencer
+	49, // 17: lockcell.v1.Request.list_locks:type_name -> lockcell.v1.ListLocks
+	51, // 18: lockcell.v1.Request.get_lock_history:type_name -> lockcell.v1.GetLockHistory
+	37, // 19: lockcell.v1.Request.list_sessions:type_name -> lockcell.v1.ListSessions
+	36, // 20: lockcell.v1.Request.get_session:type_name -> lockcell.v1.GetSession
+	61, // 21: lockcell.v1.Request.list_acls:type_name -> lockcell.v1.ListAcls
+	65, // 22: lockcell.v1.Request.get_usage:type_name -> lockcell.v1.GetUsage
+	22, // 23: lockcell.v1.Request.get_files:type_name -> lockcell.v1.GetFiles
+	25, // 24: lockcell.v1.Request.read_tree:type_name -> lockcell.v1.ReadTree
+	42, // 25: lockcell.v1.Request.wait_lock:type_name -> lockcell.v1.WaitLock
+	53, // 26: lockcell.v1.Request.watch:type_name -> lockcell.v1.Watch
+	56, // 27: lockcell.v1.Request.ping:type_name -> lockcell.v1.Ping
+	57, // 28: lockcell.v1.Request.cancel_call:type_name -> lockcell.v1.CancelCall
+	67, // 29: lockcell.v1.Request.get_status:type_name -> lockcell.v1.GetStatus
+	58, // 30: lockcell.v1.Request.batch_boundary:type_name -> lockcell.v1.BatchBoundary
+	68, // 31: lockcell.v1.Request.initialize_cell:type_name -> lockcell.v1.InitializeCell
+	70, // 32: lockcell.v1.Request.administer:type_name -> lockcell.v1.Administer
+	71, // 33: lockcell.v1.Request.save_backup:type_name -> lockcell.v1.SaveBackup
+	69, // 34: lockcell.v1.Request.confirm_disk:type_name -> lockcell.v1.ConfirmDisk
+	14, // 35: lockcell.v1.Response.error:type_name -> lockcell.v1.Error
+	18, // 36: lockcell.v1.Response.transaction:type_name -> lockcell.v1.TransactionResult
+	41, // 37: lockcell.v1.Response.acquire:type_name -> lockcell.v1.AcquireResult
+	33, // 38: lockcell.v1.Response.renew:type_name -> lockcell.v1.RenewResult
+	38, // 39: lockcell.v1.Response.session:type_name -> lockcell.v1.SessionInfo
+	21, // 40: lockcell.v1.Response.file:type_name -> lockcell.v1.File
+	29, // 41: lockcell.v1.Response.directory:type_name -> lockcell.v1.Directory
+	47, // 42: lockcell.v1.Response.lock:type_name -> lockcell.v1.LockInfo
+	54, // 43: lockcell.v1.Response.watch:type_name -> lockcell.v1.WatchBatch
+	10, // 44: lockcell.v1.Response.gateway_status:type_name -> lockcell.v1.GatewayStatus
+	50, // 45: lockcell.v1.Response.locks:type_name -> lockcell.v1.LockList
+	52, // 46: lockcell.v1.Response.lock_history:type_name -> lockcell.v1.LockHistory
+	39, // 47: lockcell.v1.Response.sessions:type_name -> lockcell.v1.SessionList
+	62, // 48: lockcell.v1.Response.acls:type_name -> lockcell.v1.AclList
+	66, // 49: lockcell.v1.Response.usage:type_name -> lockcell.v1.Usage
+	73, // 50: lockcell.v1.Response.status:type_name -> lockcell.v1.ReplicaStatus
+	72, // 51: lockcell.v1.Response.backup:type_name -> lockcell.v1.BackupChunk
+	23, // 52: lockcell.v1.Response.files:type_name -> lockcell.v1.FileList
+	26, // 53: lockcell.v1.Response.tree:type_name -> lockcell.v1.TreeUpdate
+	0,  // 54: lockcell.v1.Error.code:type_name -> lockcell.v1.Code
+	16, // 55: lockcell.v1.Transaction.conditions:type_name -> lockcell.v1.Condition
+	17, // 56: lockcell.v1.Transaction.operations:type_name -> lockcell.v1.FileOperation
+	3,  // 57: lockcell.v1.Condition.kind:type_name -> lockcell.v1.Condition.Kind
+	4,  // 58: lockcell.v1.FileOperation.kind:type_name -> lockcell.v1.FileOperation.Kind
+	19, // 59: lockcell.v1.TransactionResult.files:type_name -> lockcell.v1.FileInfo
+	19, // 60: lockcell.v1.File.info:type_name -> lockcell.v1.FileInfo
+	24, // 61: lockcell.v1.FileList.files:type_name -> lockcell.v1.FileEntry
+	19, // 62: lockcell.v1.FileEntry.info:type_name -> lockcell.v1.FileInfo
+	27, // 63: lockcell.v1.ReadTree.cursor:type_name -> lockcell.v1.TreeCursor
+	24, // 64: lockcell.v1.TreeUpdate.files:type_name -> lockcell.v1.FileEntry
+	27, // 65: lockcell.v1.TreeUpdate.cursor:type_name -> lockcell.v1.TreeCursor
+	30, // 66: lockcell.v1.Directory.entries:type_name -> lockcell.v1.DirectoryEntry
+	19, // 67: lockcell.v1.DirectoryEntry.info:type_name -> lockcell.v1.FileInfo
+	38, // 68: lockcell.v1.SessionList.sessions:type_name -> lockcell.v1.SessionInfo
+	1,  // 69: lockcell.v1.Acquire.mode:type_name -> lockcell.v1.LockMode
+	12, // 70: lockcell.v1.CancelAcquire.acquire_id:type_name -> lockcell.v1.RequestId
+	48, // 71: lockcell.v1.LockInfo.holders:type_name -> lockcell.v1.LockClaim
+	48, // 72: lockcell.v1.LockInfo.waiters:type_name -> lockcell.v1.LockClaim
+	1,  // 73: lockcell.v1.LockClaim.mode:type_name -> lockcell.v1.LockMode
+	47, // 74: lockcell.v1.LockList.locks:type_name -> lockcell.v1.LockInfo
+	55, // 75: lockcell.v1.LockHistory.events:type_name -> lockcell.v1.Event
+	55, // 76: lockcell.v1.WatchBatch.events:type_name -> lockcell.v1.Event
+	5,  // 77: lockcell.v1.Event.type:type_name -> lockcell.v1.Event.Type
+	6,  // 78: lockcell.v1.Event.cause:type_name -> lockcell.v1.Event.Cause
+	1,  // 79: lockcell.v1.Event.mode:type_name -> lockcell.v1.LockMode
+	59, // 80: lockcell.v1.SetAcl.rule:type_name -> lockcell.v1.AclRule
+	59, // 81: lockcell.v1.AclList.rules:type_name -> lockcell.v1.AclRule
+	63, // 82: lockcell.v1.SetLimits.limits:type_name -> lockcell.v1.Limits
+	63, // 83: lockcell.v1.Usage.limits:type_name -> lockcell.v1.Limits
+	7,  // 84: lockcell.v1.Administer.action:type_name -> lockcell.v1.Administer.Action
+	75, // 85: lockcell.v1.ReplicaStatus.members:type_name -> lockcell.v1.MemberStatus
+	76, // 86: lockcell.v1.ReplicaStatus.election:type_name -> lockcell.v1.ElectionTiming
+	74, // 87: lockcell.v1.ReplicaStatus.conditions:type_name -> lockcell.v1.HealthCondition
+	2,  // 88: lockcell.v1.HealthCondition.severity:type_name -> lockcell.v1.ConditionSeverity
+	89, // [89:89] is the sub-list for method output_type
+	89, // [89:89] is the sub-list for method input_type
+	89, // [89:89] is the sub-list for extension type_name
+	89, // [89:89] is the sub-list for extension extendee
+	0,  // [0:89] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -5874,6 +6309,8 @@ func file_client_proto_init() {
 		(*Request_GetSession)(nil),
 		(*Request_ListAcls)(nil),
 		(*Request_GetUsage)(nil),
+		(*Request_GetFiles)(nil),
+		(*Request_ReadTree)(nil),
 		(*Request_WaitLock)(nil),
 		(*Request_Watch)(nil),
 		(*Request_Ping)(nil),
@@ -5902,6 +6339,8 @@ func file_client_proto_init() {
 		(*Response_Usage)(nil),
 		(*Response_Status)(nil),
 		(*Response_Backup)(nil),
+		(*Response_Files)(nil),
+		(*Response_Tree)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -5909,7 +6348,7 @@ func file_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   63,
+			NumMessages:   69,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

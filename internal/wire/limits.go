@@ -22,6 +22,9 @@ const (
 	MaxRenewedSessions       = 16384
 	DefaultPageSize          = 1000
 	MaxPageSize              = 1000
+	// MaxGetFilesPaths and MaxGetFilesBytes bound the paths of GetFiles and the content of its response.
+	MaxGetFilesPaths = 128
+	MaxGetFilesBytes = 2 << 20
 	// MaxClientFrameBytes bounds a frame of the client protocol in either direction.
 	MaxClientFrameBytes = 4 << 20
 	// SessionNonceBytes is the length of CreateSession.Nonce.

@@ -93,6 +93,12 @@ func validateRead(r *Request) *Error {
 	if o := r.GetGetUsage(); o != nil {
 		return rejectUnknownFields("get_usage", o.unknownFields)
 	}
+	if o := r.GetGetFiles(); o != nil {
+		return o.validate()
+	}
+	if o := r.GetReadTree(); o != nil {
+		return cmp.Or(rejectUnknownFields("read_tree", o.unknownFields), ValidatePath(o.Path), o.Cursor.validate(o.Path))
+	}
 	return validateListing(r)
 }
 

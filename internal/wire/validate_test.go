@@ -23,6 +23,7 @@ var validRequests = []string{
 	`get_file{path:"/é/a b/..."}`, `list_directory{path:"/" page_size:1000}`, `get_lock{path:"/l"}`,
 	`check_sequencer{path:"/l" sequencer:1}`, `list_locks{path:"/"}`, `get_lock_history{path:"/l"}`, `list_sessions{}`,
 	`get_session{session_id:1}`, `list_acls{}`, `get_usage{}`, `wait_lock{path:"/l" session_id:1}`, `watch{path:"/"}`,
+	`get_files{paths:"/a" paths:"/b"}`, `read_tree{path:"/" cursor{revision:1 target_revision:2 next_path:"/a"}}`,
 	`ping{}`, `batch_boundary{max_hold_ms:10}`, `cancel_call{tag:1}`, `get_status{}`, `initialize_cell{}`, `save_backup{}`, `confirm_disk{}`,
 	`administer{action:ADD_MEMBER name:"f" peer_address:"host:1"}`,
 }
