@@ -13,7 +13,7 @@ import (
 // An application that imports the client must not link the server, Raft or Pebble.
 func TestClientImportsNoServerPackage(t *testing.T) {
 	const module = "github.com/rookline/lockcell/"
-	allowed := regexp.MustCompile(`^(golang\.org/x/|google\.golang\.org/protobuf/|github\.com/planetscale/vtprotobuf/|` +
+	allowed := regexp.MustCompile(`^(golang\.org/x/|google\.golang\.org/protobuf/|github\.com/planetscale/vtprotobuf/|github\.com/google/btree$|` +
 		module + `(client(/|$)|internal/(clientcore|clientpool|clock|defect|pki|transport|wakeup|wire)$))`)
 	output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}", "./...").Output()
 	require.NoError(t, err)
