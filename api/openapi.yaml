@@ -113,6 +113,49 @@ paths:
         4XX: { $ref: "#/components/responses/Error" }
         5XX: { $ref: "#/components/responses/Error" }
 
+  /v1/reads:
+    post:
+      operationId: getFiles
+      summary: Read several files at one revision
+      description: Fails with too_large if the files have more than 2 MiB of content.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [paths]
+              properties:
+                paths: { type: array, minItems: 1, maxItems: 128, items: { type: string } }
+      responses:
+        "200":
+          description: One entry for each path, in order.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/FileList" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
+  /v1/trees/{path}:
+    get:
+      operationId: readTree
+      summary: Read the next update of a copy of the file at the path and of all files below it
+      parameters:
+        - $ref: "#/components/parameters/Path"
+        - name: cursor
+          in: query
+          description: The cursor of the previous update for this path. Absent if the client has no copy.
+          schema: { type: string }
+      responses:
+        "200":
+          description: One update. It has no files if nothing has changed.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/TreeUpdate" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
   /v1/watch/{path}:
     get:
       operationId: watchPath
@@ -681,6 +724,46 @@ components:
         create_revision: { $ref: "#/components/schemas/Uint64" }
         modify_revision: { $ref: "#/components/schemas/Uint64" }
         ephemeral_session_id: { $ref: "#/components/schemas/Uint64" }
+
+    FileEntry:
+      type: object
+      additionalProperties: false
+      required: [path]
+      properties:
+        path: { type: string }
+        # An absent file has none of the following.
+        content_base64: { type: string, format: byte }
+        size: { type: integer }
+        checksum: { $ref: "#/components/schemas/Hex64" } # XXH64 of the content
+        create_revision: { $ref: "#/components/schemas/Uint64" }
+        modify_revision: { $ref: "#/components/schemas/Uint64" }
+        ephemeral_session_id: { $ref: "#/components/schemas/Uint64" }
+
+    FileList:
+      type: object
+      additionalProperties: false
+      required: [revision, files]
+      properties:
+        revision: { $ref: "#/components/schemas/Uint64" }
+        files: { type: array, items: { $ref: "#/components/schemas/FileEntry" } }
+
+    TreeUpdate:
+      type: object
+      additionalProperties: false
+      required: [revision, clears_copy, files, is_complete, cursor]
+      properties:
+        revision: { $ref: "#/components/schemas/Uint64" }
+        clears_copy:
+          description: Discard the copy before applying `files`.
+          type: boolean
+        files:
+          description: Apply in order. Delete an absent file, if the copy has it.
+          type: array
+          items: { $ref: "#/components/schemas/FileEntry" }
+        is_complete:
+          description: The copy is now the subtree at `revision`. Otherwise do not use it before the next update.
+          type: boolean
+        cursor: { type: string, pattern: "^[A-Za-z0-9_-]+$" }
 
     Directory:
       type: object

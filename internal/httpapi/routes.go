@@ -38,6 +38,8 @@ var routes = []route{
 		parameters: []string{"lock", "sequencer"}},
 	{method: http.MethodGet, pattern: "/v1/directories/*", serve: listDirectory,
 		parameters: []string{"page_token", "page_size", "recursive"}},
+	{method: http.MethodPost, pattern: "/v1/reads", serve: getFiles, hasBody: true},
+	{method: http.MethodGet, pattern: "/v1/trees/*", serve: readTree, parameters: []string{"cursor"}},
 	{method: http.MethodGet, pattern: "/v1/watch/*", serve: watchPath, headers: []string{headerLastEventID},
 		parameters: []string{"after_revision", "recursive", "locks"}},
 	{method: http.MethodPost, pattern: "/v1/transactions", serve: commitTransaction, headers: mutationHeaders, hasBody: true},
