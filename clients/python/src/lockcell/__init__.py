@@ -21,8 +21,10 @@ from ._errors import (
     UnavailableError,
 )
 from ._lease import SessionState
+from ._mirror import Mirror
 from ._models import DirectoryEntry, Event, Fence, File, FileInfo, Grant, Listing, LockClaim, LockState
 from ._session import Lock, Session
+from ._snapshot import Snapshot
 from ._transaction import Transaction
 from ._watch import Watch
 
@@ -43,6 +45,7 @@ __all__ = [
     "LockHeldError",
     "LockState",
     "LockcellError",
+    "Mirror",
     "NotFoundError",
     "OutcomeUnknownError",
     "PermissionDeniedError",
@@ -53,6 +56,7 @@ __all__ = [
     "Session",
     "SessionExpiredError",
     "SessionState",
+    "Snapshot",
     "StaleSequencerError",
     "TooLargeError",
     "Transaction",

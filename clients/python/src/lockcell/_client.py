@@ -3,14 +3,17 @@
 import enum
 import os
 import ssl
+import time
 import weakref
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Self
 
 from ._errors import StaleSequencerError
 from ._lease import Lease, SessionState
+from ._mirror import Mirror
 from ._models import Fence, File, Listing, LockState, parse_directory_entry, parse_lock_claim
 from ._session import Session
+from ._snapshot import Snapshot, apply_entries
 from ._transaction import Transaction, encode_content
 from ._transport import Request, Transport, build_target
 from ._watch import Watch
@@ -55,6 +58,20 @@ class Client:
         """Return the file, or raise NotFoundError."""
         response = self._transport.send(Request("GET", build_target("files", path)))
         return File(response.body, int(response.headers["ETag"].strip('"')))
+
+    def get_files(self, paths: Iterable[str]) -> Snapshot:
+        """Return those of up to 128 files that exist, at one revision, or raise TooLargeError above 2 MiB."""
+        if isinstance(paths, str):
+            raise TypeError(f"paths is the string {paths!r}, expected a list of paths")
+        start_time = time.time()
+        body = self._transport.send(Request("POST", "/v1/reads", {"paths": list(paths)})).parse_json()
+        files: dict[str, File] = {}
+        apply_entries(files, body["files"])
+        return Snapshot(files, int(body["revision"]), start_time)
+
+    def mirror(self, path: str) -> Mirror:
+        """Return a mirror of the file at `path` and all files below it, once it has a snapshot."""
+        return Mirror(self._transport, path)
 
     def put(
         self,
@@ -149,7 +166,7 @@ class Client:
         return session
 
     def close(self) -> None:
-        """Close all sessions, watches and connections.
+        """Close all sessions, watches, mirrors and connections.
 
         A signal handler may call this. In a forked process it does nothing.
         """
