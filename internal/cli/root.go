@@ -27,7 +27,7 @@ func newRootCommand() *cobra.Command {
 		},
 	}
 	addCommandGroup(root, "Files:",
-		newPutCommand(), newGetCommand(), newStatCommand(), newListCommand(), newRemoveCommand(), newTransactionCommand(), newWatchCommand(), newImportCommand(), newExportCommand())
+		newPutCommand(), newGetCommand(), newGetFilesCommand(), newStatCommand(), newListCommand(), newRemoveCommand(), newTransactionCommand(), newWatchCommand(), newImportCommand(), newExportCommand(), newMirrorCommand())
 	addCommandGroup(root, "Locks and sessions:", newLockCommand(), newLocksCommand(), newSessionCommand())
 	addCommandGroup(root, "Running a cell:", newDevCommand(), newServeCommand(), newInitCommand(), newStatusCommand(), newConfirmDisksCommand())
 	addCommandGroup(root, "Administration:", newMemberCommand(), newBackupCommand(), newACLCommand(), newQuotaCommand(), newCertCommand())

@@ -1,0 +1,11 @@
+//go:build !linux
+
+package mirrordirectory
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+func syncFileSystem(*os.File) error { return unix.Sync() }
