@@ -76,6 +76,12 @@ const (
 	// as a KindGet with FlagAudit: Sent, Completed, Revision (of the last page).
 	KindAudit
 
+	// KindPublication says that publication number Value of the directory Path was due at Completed.
+	KindPublication
+	// KindMirrorUpdate says that a mirror of Path first reflected publication Value at Completed or, with
+	// OutcomeFailed, that it exposed a mixed or an earlier state.
+	KindMirrorUpdate
+
 	kindLimit
 )
 
@@ -83,7 +89,7 @@ var kindNames = [kindLimit]string{
 	"", "measurement", "put", "delete", "get", "acquire", "wait_lock", "release", "cancel_acquire",
 	"check_sequencer", "get_lock", "create_session", "renew_session", "close_session", "lock_valid",
 	"session_jeopardy", "session_expired", "watch_start", "watch_event", "watch_end", "worker_crash",
-	"worker_pause", "reconnect", "audit",
+	"worker_pause", "reconnect", "audit", "publication", "mirror_update",
 }
 
 func (k Kind) String() string {

@@ -57,6 +57,8 @@ func (t metricTable) markMissingEvidence(r *Report, run *history.Run) {
 	hasSessions := r.HealthySessions > 0 || !r.Checked && r.Operations.Completed > 0
 	t.markVacuous(!hasSessions, "no healthy session was observed", "healthy_sessions_lost", "healthy_sessions_in_jeopardy")
 	t.markVacuous(len(r.Command.Exits) == 0, "no command ran", "command")
+	t.markVacuous(r.Mirror.UpdateMs.Count == 0, "no mirror was updated", "mirror.mixed_states")
+	t.markUnknown(r.Mirror.UpdateMs.Count == 0, "no mirror was updated", "mirror.update_ms")
 	t.markUnknown(!r.Checked, "the answers were not checked", "violations", "evidence")
 
 	t.markDurations("takeover_ms", "takeovers", r.TakeoverMs.DurationSummary)

@@ -27,6 +27,7 @@ type meter struct {
 	load         span
 	counts       EventCounts
 	workerFaults []history.WorkerFault
+	mirrors      mirrorMeter
 	// drainEnds has, for each election, the last completion of an operation that waited for it.
 	drainEnds []time.Duration
 }
@@ -56,6 +57,7 @@ func (r *Report) measureOperations(ctx context.Context, directory string, run *h
 			r.WorkerCrashes += int64(fault.WorkerCount)
 		}
 	}
+	r.Mirror = total.mirrors.summarize(health)
 	r.Faults = listFaults(run, append(total.workerFaults, run.WorkerFaults...))
 	r.Timers, r.TimersMs = map[string]Phase{}, map[string]float64{}
 	for index, name := range timerNames {
@@ -72,6 +74,7 @@ func (r *Report) measureOperations(ctx context.Context, directory string, run *h
 func (m *meter) Visit(_, _ int, record *history.Record) {
 	m.countEvents(record)
 	m.collectWorkerFault(record)
+	m.mirrors.add(record)
 	if record.Class == history.ClassNone {
 		return
 	}
@@ -137,6 +140,7 @@ func (m *meter) merge(other *meter) {
 	}
 	m.load = span{min(m.load.start, other.load.start), max(m.load.end, other.load.end)}
 	m.workerFaults = append(m.workerFaults, other.workerFaults...)
+	m.mirrors.merge(&other.mirrors)
 	m.counts.Reconnects += other.counts.Reconnects
 	m.counts.ZombieRequests += other.counts.ZombieRequests
 	m.counts.DeduplicatedRetries += other.counts.DeduplicatedRetries

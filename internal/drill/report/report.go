@@ -57,6 +57,7 @@ type Report struct {
 	TakeoverMs                TakeoverSummary `json:"takeover_ms"`
 	EventCounts
 	Command CommandSummary `json:"command"`
+	Mirror  MirrorSummary  `json:"mirror"`
 
 	Failovers          int                    `json:"failovers"`
 	Elections          int                    `json:"elections"`

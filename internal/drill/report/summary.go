@@ -78,6 +78,9 @@ func (r *Report) writeFigures(output io.Writer) {
 		r.RestartMs.Count, formatNumber(r.RestartMs.P50), formatNumber(r.RestartMs.Max))
 	writeLine(r.TakeoverMs.Count > 0, "takeovers", "%d, from %s to %s ms after the crash",
 		r.TakeoverMs.Count, formatNumber(r.TakeoverMs.Min), formatNumber(r.TakeoverMs.Max))
+	updates := r.Mirror.UpdateMs
+	writeLine(r.Mirror.Publications > 0, "mirrors", "%d publications, %d updates after median %s ms, p99 %s ms, max %s ms; %d mixed states",
+		r.Mirror.Publications, updates.Count, formatNumber(updates.P50), formatNumber(updates.P99), formatNumber(updates.Max), r.Mirror.MixedStates)
 	writeLine(r.Resources.ResidentBytes.Peak > 0, "cell", "%s cores; peak replica memory %s MB",
 		formatNumber(r.CellCPUCores), formatNumber(r.Resources.ResidentBytes.Peak/1e6))
 	writeLine(r.Resources.StoredBytes.Early > 0, "stored", "%s MB early, %s MB late",

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/drill/textfile"
+	"github.com/rookline/lockcell/internal/wire"
 )
 
 // Task names.
@@ -27,6 +28,7 @@ const (
 	TaskCounter    = "counter"
 	TaskDispatch   = "dispatch"
 	TaskShards     = "shards"
+	TaskMirror     = "mirror"
 )
 
 // Values of Task.Protocol.
@@ -96,6 +98,7 @@ var optionsByTask = map[string][]string{
 	TaskCounter:    {"count", "rate", "keys", "hold"},
 	TaskDispatch:   {"sessions", "load", "crash_interval", "client_per_session"},
 	TaskShards:     {"shards", "rate", "crash_interval", "handover_interval"},
+	TaskMirror:     {"rate", "size", "keys"},
 }
 
 // ParseTask validates the arguments of a do step or, with isBackground, a spawn step.
@@ -136,6 +139,8 @@ func newDefaultTask(name string, workerCount int) Task {
 		task.RateScale = 1
 		task.SessionCount = workerCount * fullSessionCount / fullWorkerCount
 		task.CrashInterval = crashInterval
+	case TaskMirror:
+		task.Rate, task.FileBytes, task.KeyCount = 1, defaultFileBytes, 4
 	case TaskShards:
 		task.ShardCount = workerCount * fullSessionCount / 2 / fullWorkerCount
 		task.Rate = float64(workerCount) * fullWriteRate / fullWorkerCount
@@ -209,8 +214,12 @@ func (t *Task) resolveBounds(isBackground bool) error {
 	if minimum := (t.WorkerCount + 1) &^ 1; t.Name == TaskDispatch && t.SessionCount < minimum {
 		return fmt.Errorf("sessions=%d is too small: %d workers need at least %d", t.SessionCount, t.WorkerCount, minimum)
 	}
-	if t.Name == TaskShards && t.Protocol != ProtocolNative {
-		return errors.New("task shards requires protocol=native")
+	if (t.Name == TaskShards || t.Name == TaskMirror) && t.Protocol != ProtocolNative {
+		return fmt.Errorf("task %s requires protocol=native", t.Name)
+	}
+	if t.Name == TaskMirror && (t.KeyCount > wire.MaxTransactionOperations || t.KeyCount*t.FileBytes > wire.MaxTransactionBytes) {
+		return fmt.Errorf("keys=%d with size=%d exceeds a transaction's %d files or %d bytes",
+			t.KeyCount, t.FileBytes, wire.MaxTransactionOperations, wire.MaxTransactionBytes)
 	}
 	if t.Duration > 0 && t.Warmup >= t.Duration {
 		return fmt.Errorf("warmup %v is not shorter than duration %v", t.Warmup, t.Duration)

@@ -40,6 +40,8 @@ type worker struct {
 	// shards belongs to the task dispatch, and member to the task shards.
 	shards []*shardSession
 	member *groupMember
+	// mirroredNumber is the newest publication that the worker of a mirror task has.
+	mirroredNumber atomic.Uint64
 
 	// iterationMutex serializes the iterations that use session to acquire a lock.
 	iterationMutex sync.Mutex
