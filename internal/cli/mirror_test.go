@@ -14,6 +14,7 @@ import (
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/apijson"
 	"github.com/rookline/lockcell/internal/celltest"
+	"github.com/rookline/lockcell/internal/doctest"
 	"github.com/rookline/lockcell/internal/mirrordirectory"
 )
 
@@ -112,4 +113,10 @@ func TestMirrorResumesAndSkipsStatesThatNoFileSystemHolds(t *testing.T) {
 	foreignDirectory := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(foreignDirectory, "current"), nil, 0o600))
 	r.run("mirror", "/a", foreignDirectory).requireExit(exitFailure, "no mirror created")
+}
+
+func TestDocumentedMirrorCommands(t *testing.T) {
+	celltest.FindProgram(t, "curl")
+	celltest.FindProgram(t, "jq")
+	doctest.RunTranscripts(t, "../../docs/mirrors.md", celltest.Start(t, celltest.Options{}))
 }

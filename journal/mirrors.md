@@ -1,0 +1,50 @@
+# Mirrors
+
+## Problem
+
+A copy built from a listing, a watch and single reads held a mismatched pair after 89 of 200 transactions on two files. A
+read returns the newest content, which can be newer than the event that caused it, and the cell keeps no old contents.
+
+## Options
+
+Only the last was built. The others were rejected by reasoning, not by measurement.
+
+| Option | Why not |
+|---|---|
+| Each client reads the changed paths with `GetFiles` until its watch has passed that read's revision | It never finishes if over 128 files change in a round trip. A watch confirms a quiet subtree only every 5 s, so a linearizable read needs another request. Go and Python would each have the algorithm |
+| Contents in watch events | The history would store every content again, and every write would pay for it |
+| A replicated revision for each directory | One more record for each ancestor in every write, and a new state format. It does not say what changed |
+| A stream of the subtree from one view | It starts again at each failover, so a large copy never completes while replicas fail every 3 s |
+| **`ReadTree`: bounded updates with a cursor** | Chosen. The algorithm is in `state`, once. A client only applies updates, and uses its watch only as a wakeup |
+
+## Decisions
+
+- **Finding the changes.** Scanning the stored history for each request multiplies the cell's event rate by the number of
+  mirrors. An index that `Apply` maintains would slow every write, and a map by ancestor grows with the depth of a path. The
+  index is a cache of history segments that reads fill, each sorted by path, so a subtree is one binary search.
+- **Progress.** The cursor alone converges only if the client reads faster than the subtree changes, which Python need not.
+  The replica therefore pins the view of an incomplete copy. Correctness never depends on the pin.
+- **A wrong first bound.** The first version limited only the number of pins, to 64. A view also retains the store's write
+  buffers, so that could have held 2 GB. Pins are now limited to two flush intervals.
+- **Superseded changes are skipped.** Sending the current content for each event could make one revision 32 MiB. Sending it
+  only with the file's last event keeps a revision as small as its transaction.
+- **Lost entries.** After a cold start that accepted data loss, a cursor can name a revision that the cell no longer has,
+  although the history is not compacted. Every revision has an event, so a gap shows this, and the copy starts again.
+- **Admission.** Eight listings run at a time, and each waits for a quorum round, which is too slow for 1,200 mirrors on a
+  replica. The update of a complete copy is smaller and is admitted as a point read.
+- **Local versions** are trees of hard links. Reusing an old directory would make an update independent of the number of
+  files, but a slow reader would then see a mixed state instead of an error.
+
+## First runs
+
+These are single runs on 8 cores that other jobs held at a load average of 30 to 70, so they show only magnitudes.
+
+| Run | Result |
+|---|---|
+| Start on 100,000 files of 128 bytes | Go 0.34 s, Python 1.2 s, command line 10 s |
+| Linearizable read in Go, of 2 and of 100,000 files | 0.5 and 1.2 ms |
+| Next local version of 100,000 files | 3.6 s |
+| `mirror` drill: 500 mirrors, 50 workers, three primaries killed | Updates after 110 ms at p99 |
+| The same with 300 mirrors, no fault and publications of 1 MiB | 3.8 s at p99, and 1.8 s for the other load, with 0.5 s of generator lag; replicas peaked at 242 MB. Each mirror receives its own copy |
+
+`TestSnapshotsAreNeverMixedDuringFailovers` fails if the client exposes an incomplete copy.
