@@ -140,10 +140,11 @@ type ACLList struct {
 
 // NewACLList converts the response to ListAcls.
 func NewACLList(response *wire.Response) ACLList {
-	return ACLList{Rules: convertAll(response.GetAcls().GetRules(), newACLRule)}
+	return ACLList{Rules: convertAll(response.GetAcls().GetRules(), NewACLRule)}
 }
 
-func newACLRule(rule *wire.AclRule) ACLRule {
+// NewACLRule converts one rule.
+func NewACLRule(rule *wire.AclRule) ACLRule {
 	converted := ACLRule{Path: rule.GetPath(), Principal: rule.GetPrincipal(), Permissions: []string{}}
 	for bitIndex, name := range PermissionNames {
 		if rule.GetPermissions()&(1<<bitIndex) != 0 {

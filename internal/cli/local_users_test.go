@@ -48,6 +48,7 @@ func TestOtherLocalUserReachesDataOnlyWithInsecure(t *testing.T) {
 			}
 			require.Equal(t, []any{exitAccessDenied, false, "000", "403", "403"}, actual)
 			require.Contains(t, output, "user ID 54321 has no access")
+			waitForAuditRecords(t, cell, "operation=get_file reason=", `operation="DELETE /v1/files/secret" reason=`, "user ID 54321")
 			for _, arguments := range [][]string{{"rm", "/secret"}, {"watch", "/secret"}, {"lock", "/l", "--", "true"}, {"member", "remove", "r1"}} {
 				output, exitCode = celltest.RunAsOtherUser(t, nil, celltest.GetBinary(t), slices.Concat(runner.flags, arguments)...)
 				require.Equal(t, exitAccessDenied, exitCode, output)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"io"
 	"log/slog"
 
 	"github.com/spf13/cobra"
@@ -9,6 +10,7 @@ import (
 	"github.com/rookline/lockcell/internal/consensus"
 	"github.com/rookline/lockcell/internal/continuity"
 	"github.com/rookline/lockcell/internal/gateway"
+	"github.com/rookline/lockcell/internal/logqueue"
 	"github.com/rookline/lockcell/internal/pki"
 	"github.com/rookline/lockcell/internal/server"
 )
@@ -34,8 +36,7 @@ func newServeCommand() *cobra.Command {
 			"    --peers a=127.0.0.1:7601,b=127.0.0.1:7602,c=127.0.0.1:7603",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			settings.config.CountDroppedLogLines = queueStandardError(command).DroppedCount
-			if err := settings.completeConfig(command); err != nil {
+			if err := settings.completeConfig(queueStandardError(command)); err != nil {
 				return err
 			}
 			slog.SetDefault(settings.config.Logger) // For libraries that use package log.
@@ -77,17 +78,22 @@ func (f *serveFlags) register(command *cobra.Command) {
 	flags.StringVar(&f.logFormat, "log-format", "text", "`format` of the log on standard error: text or json")
 }
 
-func (f *serveFlags) completeConfig(command *cobra.Command) error {
-	config, logOptions := &f.config, &slog.HandlerOptions{Level: f.logLevel}
-	switch f.logFormat {
-	case "text":
-		config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), logOptions))
-	case "json":
-		config.Logger = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), logOptions))
-	default:
+func (f *serveFlags) newLogger(destination io.Writer) *slog.Logger {
+	options := &slog.HandlerOptions{Level: f.logLevel}
+	var handler slog.Handler = slog.NewTextHandler(destination, options)
+	if f.logFormat == "json" {
+		handler = slog.NewJSONHandler(destination, options)
+	}
+	return slog.New(handler).With("replica", f.config.Name)
+}
+
+func (f *serveFlags) completeConfig(logQueue *logqueue.Writer) error {
+	if f.logFormat != "text" && f.logFormat != "json" {
 		return newUsageError("--log-format is %q, expected text or json", f.logFormat)
 	}
-	config.Logger = config.Logger.With("replica", config.Name)
+	config := &f.config
+	config.Logger, config.ChangeLogger = f.newLogger(logQueue), f.newLogger(logQueue.PriorityWriter())
+	config.CountDroppedLogLines = logQueue.DroppedCount
 	if config.Name == "" || config.DataDirectory == "" || f.peers == "" {
 		return newUsageError("--name, --data-dir and --peers are required")
 	}

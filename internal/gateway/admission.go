@@ -3,6 +3,7 @@ package gateway
 import (
 	"sync/atomic"
 
+	"github.com/rookline/lockcell/internal/audit"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
@@ -46,6 +47,7 @@ type client struct {
 	used                  [quotaCount]atomic.Int64
 	fileSizeEstimateBytes atomic.Int64
 	rejectionCount        atomic.Int64 // since the last pause
+	identity              audit.Client
 }
 
 func (c *client) initialize() { c.fileSizeEstimateBytes.Store(initialFileSizeEstimateBytes) }

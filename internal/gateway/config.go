@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/rookline/lockcell/internal/audit"
 	"github.com/rookline/lockcell/internal/descriptors"
 	"github.com/rookline/lockcell/internal/localuser"
 	"github.com/rookline/lockcell/internal/wire"
@@ -55,6 +56,8 @@ type Config struct {
 	// Observe is called when a request ends, with an operation such as "get_file", and code 0
 	// after a success. It is not called for Ping, CancelCall and BatchBoundary. It must not block.
 	Observe func(operation string, code wire.Code, duration time.Duration)
+	// Audit records administrative changes and denied requests.
+	Audit *audit.Log
 	// Users decides which local users reach data through a framed connection.
 	Users *localuser.Checker
 

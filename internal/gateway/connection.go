@@ -111,8 +111,9 @@ func (c *connection) handleFrame(frame []byte) *wire.Error {
 	if request.Tag == 0 {
 		return err
 	}
-	if err == nil && request.GetGetStatus() == nil && request.GetPing() == nil {
+	if err == nil && c.userDenial != nil && request.GetGetStatus() == nil && request.GetPing() == nil {
 		err = c.userDenial
+		c.service.config.Audit.RecordDenial(c.client.identity, getOperationName(request), err.Message)
 	}
 	if err == nil {
 		switch request.Operation.(type) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 
+	"github.com/rookline/lockcell/internal/audit"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
@@ -33,6 +34,7 @@ func (s *Service) newBlockingCall(ctx context.Context, caller *wire.Caller) *blo
 	if c == nil {
 		c = &httpClient{key: key}
 		c.initialize()
+		c.identity = audit.Client{Principal: caller.GetPrincipal(), RemoteHost: getHTTPConnection(ctx).remoteHost}
 		s.httpClients[key] = c
 	}
 	c.callCount++

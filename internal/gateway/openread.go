@@ -61,7 +61,7 @@ func (s *Service) startOpenRead(c *client, call *openRead) {
 		}
 		s.release(call.held)
 	}
-	s.finishObservation(call.timing, err)
+	s.finishObservation(c, call.timing, err)
 	call.sink.sendLast(call, &wire.Response{Error: err})
 }
 
@@ -120,7 +120,7 @@ func (s *Service) endOpenRead(call *openRead, response *wire.Response) {
 		call.cancel()
 	}
 	table.mutex.Unlock()
-	s.finishObservation(call.timing, response.Error)
+	s.finishObservation(call.held.client, call.timing, response.Error)
 	call.sink.sendLast(call, response)
 }
 

@@ -3,6 +3,7 @@ package gateway
 import (
 	"time"
 
+	"github.com/rookline/lockcell/internal/audit"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
@@ -30,7 +31,7 @@ func (s *Service) startRequest(c *client, request *wire.Request, caller *wire.Ca
 	tag, timing := request.Tag, startObservation(request)
 	held, err := s.admit(c, request, caller)
 	if err != nil {
-		s.finishObservation(timing, err)
+		s.finishObservation(c, timing, err)
 		destination.respond(&wire.Response{Tag: tag, Error: err})
 		return
 	}
@@ -46,7 +47,10 @@ func (s *Service) startRequest(c *client, request *wire.Request, caller *wire.Ca
 			s.largeReads.recordResponse(key, response)
 			response, reservedBytes = s.admitResponse(response, destination)
 		}
-		s.finishObservation(timing, response.Error)
+		s.finishObservation(c, timing, response.Error)
+		if deniedIDs := response.GetRenew().GetDeniedSessionIds(); len(deniedIDs) > 0 {
+			s.recordDeniedRenewals(c, deniedIDs)
+		}
 		response.Tag = tag
 		if reservedBytes > 0 {
 			destination.respondReserved(response, reservedBytes)
@@ -55,19 +59,26 @@ func (s *Service) startRequest(c *client, request *wire.Request, caller *wire.Ca
 		}
 		s.release(held)
 	}
+	if change := audit.DescribeChange(request); change != nil {
+		done = s.addChangeRecord(c, change, done)
+	}
 	switch {
 	case held.kind == quotaListings:
 		s.enqueueListing(listing{request: request, caller: caller, destination: destination, key: key, done: done})
 	case request.Class() == wire.ClassAdministration && caller != nil && !caller.Operator:
-		if !s.startTask(func() { s.submitIfAdministrator(request, caller, done) }) {
-			done(&wire.Response{Error: newShutdownError()})
-		}
+		s.startAdministration(request, caller, done)
 	case key != 0:
 		s.submitWhileSmall(listing{request: request, caller: caller, destination: destination, key: key, done: done})
 	case isRead:
 		s.backend.SubmitRead(request, caller, destination, done)
 	default:
 		s.backend.Submit(request, caller, done)
+	}
+}
+
+func (s *Service) startAdministration(request *wire.Request, caller *wire.Caller, done func(*wire.Response)) {
+	if !s.startTask(func() { s.submitIfAdministrator(request, caller, done) }) {
+		done(&wire.Response{Error: newShutdownError()})
 	}
 }
 

@@ -27,6 +27,7 @@ func (s *Service) setUpConnection(socket *countedSocket, credentials *pki.Creden
 	stop := context.AfterFunc(s.ctx, func() { _ = socket.Close() })
 	c := &connection{service: s, socket: socket, verification: verification{credentials: credentials}, subscriber: s.hub.NewSubscriber()}
 	c.client.initialize()
+	c.client.identity.RemoteHost, _, _ = net.SplitHostPort(socket.RemoteAddr().String())
 	finish := func() {
 		c.closeGracefully()
 		stop()
@@ -63,6 +64,7 @@ func (c *connection) authenticate(config *tls.Config) bool {
 	if err == nil {
 		state := secured.ConnectionState()
 		c.caller, c.verification.chains = pki.GetCaller(state), state.VerifiedChains
+		c.client.identity.Principal = c.caller.GetPrincipal()
 		c.startFraming(secured)
 		return true
 	}

@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"time"
 
+	"github.com/rookline/lockcell/internal/audit"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
@@ -66,10 +67,17 @@ type observation struct {
 }
 
 func startObservation(request *wire.Request) observation {
-	return observation{cmp.Or(operationNames[reflect.TypeOf(request.Operation)], "unknown"), time.Since(processStart)}
+	return observation{getOperationName(request), time.Since(processStart)}
 }
 
-func (s *Service) finishObservation(o observation, err *wire.Error) {
+func getOperationName(request *wire.Request) string {
+	return cmp.Or(operationNames[reflect.TypeOf(request.Operation)], "unknown")
+}
+
+func (s *Service) finishObservation(c *client, o observation, err *wire.Error) {
+	if audit.IsDenial(err) {
+		s.config.Audit.RecordDenial(c.identity, o.operation, err.Message)
+	}
 	if err.GetCode() == wire.Code_OVERLOADED {
 		s.refusals.recordRequest(o.operation)
 	}

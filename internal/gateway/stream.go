@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/rookline/lockcell/internal/audit"
 	"github.com/rookline/lockcell/internal/state"
 	"github.com/rookline/lockcell/internal/watch"
 	"github.com/rookline/lockcell/internal/wire"
@@ -106,6 +107,8 @@ func (s *Service) sendBackup(ctx context.Context, call *openRead) error {
 	if err != nil {
 		return err
 	}
+	// The record precedes the transfer, because a client can cancel that after it has most of the data.
+	s.config.Audit.RecordChange(call.held.client.identity, audit.DescribeChange(call.request), 0, nil)
 	chunks := &backupWriter{ctx: ctx, call: call, usage: usage}
 	buffered := bufio.NewWriterSize(chunks, backupChunkBytes)
 	if err := s.backend.WriteBackup(ctx, buffered, usage.GetUsage().GetReadIndex()); err != nil {

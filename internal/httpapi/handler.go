@@ -5,10 +5,14 @@ package httpapi
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"sync/atomic"
 
+	"github.com/rookline/lockcell/internal/audit"
+	"github.com/rookline/lockcell/internal/pki"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
@@ -27,6 +31,8 @@ type Config struct {
 	Metrics http.Handler
 	// Logger may be nil.
 	Logger *slog.Logger
+	// Audit records the requests that are denied before they reach Service. It may be nil.
+	Audit *audit.Log
 	// Loopback says that the listener is on a loopback address. Requests without TLS must then name
 	// a loopback host, which defeats DNS rebinding.
 	Loopback bool
@@ -84,6 +90,7 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 // response has been written.
 func (c *call) dispatch() *wire.Error {
 	if failure := checkOrigin(c.request, c.handler.Loopback); failure != nil {
+		c.recordDenial(failure)
 		return failure
 	}
 	matched, resource := findRoute(c.request.Method, c.request.URL.Path)
@@ -95,6 +102,7 @@ func (c *call) dispatch() *wire.Error {
 	var failure *wire.Error
 	if !matched.isProbe {
 		if c.caller, failure = authenticate(c.request); failure != nil {
+			c.recordDenial(failure)
 			return failure
 		}
 	}
@@ -115,6 +123,15 @@ func (c *call) dispatch() *wire.Error {
 	c.sessionSecret = []byte(c.request.Header.Get(headerSessionSecret))
 	c.isIdempotent = c.id != nil || matched.method == http.MethodGet
 	return matched.serve(c)
+}
+
+func (c *call) recordDenial(failure *wire.Error) {
+	var client audit.Client
+	client.RemoteHost, _, _ = net.SplitHostPort(c.request.RemoteAddr)
+	if c.request.TLS != nil {
+		client.Principal = pki.GetCaller(*c.request.TLS).GetPrincipal()
+	}
+	c.handler.Audit.RecordDenial(client, fmt.Sprintf("%.20s %.200s", c.request.Method, c.request.URL.Path), failure.GetMessage())
 }
 
 // getPath returns the file or lock path in the URL.

@@ -17,9 +17,8 @@ type Writer struct {
 	destination  io.Writer
 	droppedCount atomic.Uint64
 
-	mutex       sync.Mutex
-	lines       [][]byte
-	queuedBytes int
+	mutex              sync.Mutex
+	ordinary, priority lineQueue
 	// drained is nil unless the goroutine runs, and is closed when it ends.
 	drained chan struct{}
 }
@@ -29,33 +28,60 @@ func New(destination io.Writer) *Writer { return &Writer{destination: destinatio
 
 // Write never blocks and never fails.
 func (w *Writer) Write(line []byte) (int, error) {
+	w.enqueueLine(&w.ordinary, line)
+	return len(line), nil
+}
+
+// PriorityWriter returns a writer with a queue of its own. Its lines reach the destination before those
+// that w has queued, and are never dropped for them.
+func (w *Writer) PriorityWriter() io.Writer { return priorityWriter{w} }
+
+type priorityWriter struct{ parent *Writer }
+
+func (p priorityWriter) Write(line []byte) (int, error) {
+	p.parent.enqueueLine(&p.parent.priority, line)
+	return len(line), nil
+}
+
+func (w *Writer) enqueueLine(queue *lineQueue, line []byte) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for len(w.lines) > 0 && w.queuedBytes+len(line) > maxQueuedBytes {
-		w.takeLineLocked()
+	for len(queue.lines) > 0 && queue.sizeBytes+len(line) > maxQueuedBytes {
+		queue.takeLine()
 		w.droppedCount.Add(1)
 	}
-	w.lines = append(w.lines, bytes.Clone(line))
-	w.queuedBytes += len(line)
+	queue.lines = append(queue.lines, bytes.Clone(line))
+	queue.sizeBytes += len(line)
 	if w.drained == nil {
 		w.drained = make(chan struct{})
 		go w.writeLines()
 	}
-	return len(line), nil
+}
+
+type lineQueue struct {
+	lines     [][]byte
+	sizeBytes int
+}
+
+func (q *lineQueue) takeLine() []byte {
+	line := q.lines[0]
+	q.lines[0] = nil
+	q.lines = q.lines[1:]
+	q.sizeBytes -= len(line)
+	return line
 }
 
 func (w *Writer) takeLineLocked() []byte {
-	line := w.lines[0]
-	w.lines[0] = nil
-	w.lines = w.lines[1:]
-	w.queuedBytes -= len(line)
-	return line
+	if len(w.priority.lines) > 0 {
+		return w.priority.takeLine()
+	}
+	return w.ordinary.takeLine()
 }
 
 func (w *Writer) writeLines() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for len(w.lines) > 0 {
+	for len(w.priority.lines) > 0 || len(w.ordinary.lines) > 0 {
 		line := w.takeLineLocked()
 		w.mutex.Unlock()
 		if _, err := w.destination.Write(line); err != nil {

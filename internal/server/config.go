@@ -53,6 +53,8 @@ type Config struct {
 	Gateway           gateway.Config
 	// Logger must not block, because consensus uses it.
 	Logger *slog.Logger
+	// ChangeLogger, if not nil, replaces Logger for the audit records of administrative changes.
+	ChangeLogger *slog.Logger
 	// CountDroppedLogLines, if not nil, returns the number of lines that Logger has discarded.
 	CountDroppedLogLines func() uint64
 }

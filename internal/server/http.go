@@ -25,7 +25,7 @@ const (
 
 func (s *server) serveAPI(ctx context.Context, listener net.Listener) error {
 	handler := httpapi.NewHandler(httpapi.Config{
-		Service: s.service, Metrics: s.metrics.handler, Logger: s.logger, Loopback: isLoopback(listener.Addr()),
+		Service: s.service, Metrics: s.metrics.handler, Logger: s.logger, Audit: s.audit, Loopback: isLoopback(listener.Addr()),
 	})
 	return s.serveHTTP(ctx, s.service.LimitListener(listener, s.config.Credentials), s.service.LimitResponses(handler))
 }

@@ -108,6 +108,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	sink.add(prometheus.CounterValue, "refused_connections_total", "Connections refused at the limit.", float64(load.RefusedConnections), nil)
 	sink.add(prometheus.CounterValue, "evicted_connections_total", "Connections closed as idle, as no longer trusted, or to bound buffer memory.", float64(load.EvictedConnections), nil)
 	sink.add(prometheus.CounterValue, "failed_handshakes_total", "Failed client handshakes.", float64(load.FailedHandshakes), nil)
+	sink.add(prometheus.CounterValue, "omitted_audit_records_total", "Audit records that exceeded a rate limit.", float64(c.server.audit.OmittedCount()), nil)
 
 	if machine := c.server.machine.Load(); machine != nil {
 		usage := machine.Usage()

@@ -3,6 +3,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -12,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rookline/lockcell/internal/audit"
 	"github.com/rookline/lockcell/internal/consensus"
 	"github.com/rookline/lockcell/internal/gateway"
 	"github.com/rookline/lockcell/internal/localuser"
@@ -25,6 +27,7 @@ const pollInterval = 5 * time.Millisecond
 type server struct {
 	config  Config
 	logger  *slog.Logger
+	audit   *audit.Log
 	mesh    *transport.Mesh
 	service *gateway.Service
 	metrics *metrics
@@ -64,9 +67,11 @@ func Run(ctx context.Context, config Config) error {
 		gatewayNonce: consensus.NewRandomID(newRandom()), routerInbox: newMailbox[routerEvent](),
 	}
 	s.engineProblem.Store("the replica is starting")
+	s.audit = audit.NewLog(cmp.Or(config.ChangeLogger, s.logger).Handler(), s.logger.Handler())
 	s.metrics = newMetrics(s)
 	defer s.restrictLocalUsers(ports)()
 	config.Gateway.Logger, config.Gateway.Observe, config.Gateway.Users = s.logger, s.metrics.observeRequest, s.users
+	config.Gateway.Audit = s.audit
 	s.service = gateway.NewService(s, config.Gateway)
 	s.mesh = transport.NewMesh(transport.MeshConfig{
 		Name: config.Name, Listener: ports.peer, Credentials: config.Credentials, Handler: s, Logger: s.logger,

@@ -1,0 +1,19 @@
+# Audit log
+
+Nothing recorded who had changed a rule, a quota or the membership, and denials were only a counter without a principal.
+
+| Where | Decision |
+|---|---|
+| In the replicated state | Rejected: durable and exactly once, but a denied read would become a write that any client can cause, and `init`, `confirm-disks`, transfers and backups are not entries of the state machine |
+| In the applier of every replica | Rejected: it repeats records at each replay, and knows no client address |
+| In the gateway, to the replica's log | Chosen: it sees every request with its principal, host and outcome, and operators already collect that log. A crash can lose the latest records |
+
+Denials could displace changes in two places. With one rate limit they would take its tokens, so each class has its own. Unknown outcomes are a
+third class, since during an outage a client without permission can cause them. The log queue drops its oldest lines while standard error is
+blocked, so changes also have their own queue. One limit for all denials would let a misconfigured fleet hide every other principal. A
+limiter for each principal needs eviction; 32 limiters selected by a seeded hash need none.
+
+The principal and host are stored once for each client, which the completion callback already references, so an ordinary request adds a type
+switch and two comparisons. That callback is wrapped only for a change. A variable that is reassigned and captured by a closure moves to the
+heap for every request, which is why `startAdministration` is a function of its own.
+The gateway's `BenchmarkRequests` makes 8, 8 and 6 allocations per request both before and after.
