@@ -21,10 +21,11 @@ const (
 
 // Each kind of request has a lane with its own queue and window, so that none can starve another:
 // renewals pass a mass shutdown's releases, the relayed reads that start lock waits and watches pass an
-// overload, and small requests pass a bulk import.
+// overload, small requests pass a bulk import, and releases pass the closes that await their session's removal.
 const (
 	laneRenewals = iota
 	laneReleases
+	laneCloses
 	laneOpenReads
 	laneSmall
 	laneLarge
@@ -33,7 +34,7 @@ const (
 
 // windowBytes bounds the unanswered requests of each lane, and so the primary's single queue.
 var windowBytes = [laneCount]int{
-	laneRenewals: 2 << 20, laneReleases: 256 << 10, laneOpenReads: 256 << 10, laneSmall: 1 << 20, laneLarge: 1 << 20,
+	laneRenewals: 2 << 20, laneReleases: 256 << 10, laneCloses: 256 << 10, laneOpenReads: 256 << 10, laneSmall: 1 << 20, laneLarge: 1 << 20,
 }
 
 type lane struct {
@@ -74,6 +75,8 @@ func chooseLane(call *Call) int {
 	switch {
 	case call.Request.GetRenewSessions() != nil:
 		return laneRenewals
+	case call.Request.GetCloseSession() != nil:
+		return laneCloses
 	case call.Request.HasPriority():
 		return laneReleases
 	case call.Request.GetWaitLock() != nil || call.Request.GetGetUsage() != nil:

@@ -211,6 +211,18 @@ func TestRenewalOvertakesWritesThatExceedTheWindow(t *testing.T) {
 	require.Equal(t, []uint64{3}, f.takeSentTokens())
 }
 
+// A close is answered only when its session is removed, which can take many entries.
+func TestReleaseOvertakesClosesThatExceedTheWindow(t *testing.T) {
+	f := newFixture(t, View{Primary: "primary"})
+	const closeCount = 2000
+	for range closeCount {
+		f.submit(&wire.Request{Operation: &wire.Request_CloseSession{CloseSession: &wire.CloseSession{}}})
+	}
+	require.Less(t, len(f.takeSentTokens()), closeCount)
+	release := f.submit(&wire.Request{Operation: &wire.Request_Release{Release: &wire.Release{}}})
+	require.Equal(t, []uint64{release.token}, f.takeSentTokens())
+}
+
 func TestRelayedLockWaitOvertakesRequestsThatExceedTheWindow(t *testing.T) {
 	f := newFixture(t, View{Primary: "primary", Lagging: true})
 	writeCount := 4 * windowBytes[laneSmall] / largeRequestBytes
