@@ -53,6 +53,8 @@ func (m *Machine) getFileInfo(path string) fileInfo {
 		if value, found = m.writes.get(m.key); found {
 			record, err = decodeFileRecord(m.key, value)
 			m.writes.recordError(err)
+			m.key[0] = kindFileInfo
+			m.writes.restoreRecord(m.key, record.metadata)
 		}
 	}
 	return record.info

@@ -116,6 +116,7 @@ func TestDamagedFileIsReportedAndCanBeOverwritten(t *testing.T) {
 		require.Equal(t, formatMessage(intact.requireSuccess(put)), formatMessage(h.requireSuccess(put)))
 		require.Equal(t, intact.Position(), h.Position())
 		require.Nil(t, h.Read(get, nil).Error)
+		require.NoError(t, h.VerifyRecords(func(_, _ []byte) error { return nil }), "kind %c", kind)
 	}
 }
 

@@ -73,6 +73,10 @@ func (b *writeBuffer) setWithPayload(key, summary, payload []byte) {
 
 func (b *writeBuffer) delete(key []byte) { b.remove(key, b.findHash(key)) }
 
+// restoreRecord gives a damaged record the value that the checksum and the digest already cover. A later write
+// would otherwise subtract the damaged value's hash, and the digest would never match again.
+func (b *writeBuffer) restoreRecord(key, value []byte) { b.pending.SetJoined(key, value, nil) }
+
 // findHash returns what the record of key contributes to the digest.
 func (b *writeBuffer) findHash(key []byte) recordHash {
 	if key[0] == kindFileContent {
