@@ -24,15 +24,12 @@ func (n *Node) HasMajorityWithout(excludedID uint64) bool {
 	return n.configuration.voters.getSurplus(func(raftID uint64) bool { return raftID != excludedID && n.isHealthy(raftID) }) >= 0
 }
 
-// FindReplicatingBackup returns, on the primary, the Raft ID of a healthy voter that needs no snapshot
-// and satisfies isEligible, or 0.
-func (n *Node) FindReplicatingBackup(isEligible func(raftID uint64) bool) (foundID uint64) {
-	n.visitFollowers(func(raftID uint64, _ *follower, progress *tracker.Progress) {
-		if !progress.IsLearner && n.isHealthy(raftID) && progress.Match+1 >= n.log.FirstIndex() && isEligible(raftID) {
-			foundID = raftID
-		}
+// FindReplicatingBackup returns, on the primary, the Raft ID of the least loaded healthy voter that needs no
+// snapshot and satisfies isEligible, or 0.
+func (n *Node) FindReplicatingBackup(isEligible func(raftID uint64) bool) uint64 {
+	return n.chooseEligibleSuccessor(func(raftID uint64, progress *tracker.Progress) bool {
+		return progress.Match+1 >= n.log.FirstIndex() && isEligible(raftID)
 	})
-	return foundID
 }
 
 // StartTransfer makes the primary transfer its role to successorID, unless that is 0 or a transfer is in progress.

@@ -21,10 +21,14 @@ func (n *Node) CanTransfer() bool { return n.leadership != nil && n.chooseSucces
 
 // chooseSuccessor returns the least loaded healthy voter, or 0.
 func (n *Node) chooseSuccessor() uint64 {
+	return n.chooseEligibleSuccessor(func(uint64, *tracker.Progress) bool { return true })
+}
+
+func (n *Node) chooseEligibleSuccessor(isEligible func(raftID uint64, progress *tracker.Progress) bool) uint64 {
 	var successor uint64
 	var leastLoad candidateLoad
 	n.visitFollowers(func(raftID uint64, follower *follower, progress *tracker.Progress) {
-		if !progress.IsLearner && n.isHealthy(raftID) && (successor == 0 || follower.load.compare(leastLoad) < 0) {
+		if !progress.IsLearner && n.isHealthy(raftID) && isEligible(raftID, progress) && (successor == 0 || follower.load.compare(leastLoad) < 0) {
 			successor, leastLoad = raftID, follower.load
 		}
 	})

@@ -158,6 +158,23 @@ func TestDamagedPrimaryRepairsNoReplicaFromItsState(t *testing.T) {
 	})
 }
 
+// The damaged replica relays its requests to its successor, which can answer only what it has applied.
+func TestDamagedPrimaryTransfersToABackupThatKeepsUp(t *testing.T) {
+	for _, stalledIndex := range []int{1, 2} {
+		runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+			damaged, successor := hosts[0], hosts[3-stalledIndex]
+			resumeApplier := s.pause(&hosts[stalledIndex].applier)
+			s.writeFilesFor(time.Second, damaged)
+			s.requireTrue(damaged.damageFile(), "a file is damaged")
+			damaged.getEngine().RequestScrub(0)
+			s.stopAtNextTransition("became primary")
+			s.requireTrue(successor.isPrimary(), "the backup that keeps up is the primary")
+			s.requireService(damaged)
+			resumeApplier()
+		})
+	}
+}
+
 // Nothing reveals the damage of the other replicas before the first one asks for its repair.
 func TestDamagedMajorityIsRepairedOneByOneFromTheIntactReplica(t *testing.T) {
 	runScript(t, newSettings(5), func(s *simulation, hosts []*host) {
