@@ -189,7 +189,7 @@ func (m *fileModel) applyGet(e *entry) {
 	case e.argument != 0 && v.createRevision != 0 && e.argument != v.createRevision:
 		m.findings.add(getStalenessPromise(e), e.completed, listSources(e.source, v.source),
 			"a read returned create revision %d, expected %d", e.argument, v.createRevision)
-	case v.owner != 0 && m.sessions.get(v.owner).isClosedBefore(e.revision+1):
+	case v.owner != 0 && m.sessions.get(v.owner).isRemovedFor(e, e.revision):
 		m.findings.add(getStalenessPromise(e), e.completed, listSources(e.source, v.source, m.sessions.get(v.owner).closeSent.source),
 			"an ephemeral file was read at revision %d, after its session %d was closed", e.revision, v.owner)
 	}

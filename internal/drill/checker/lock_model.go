@@ -222,7 +222,8 @@ func (m *lockModel) observeHolder(e *entry, revision uint64) *claim {
 	case holder == nil || e.session != 0 && e.session != holder.sessionID:
 		m.findings.add(MutualExclusion, e.completed, listSources(e.source, m.lastGrant.created.source, m.lastRelease.source),
 			"%v succeeded at revision %d with sequencer %d, which was not a current grant to its session", e.kind, e.revision, e.identity)
-	case holder.session.isClosedBefore(revision + 1):
+	// Only GetLock shows a holder between the end of its session and its removal.
+	case holder.session.isRemovedFor(e, revision), e.kind != history.KindGetLock && holder.session.isClosedBefore(revision):
 		m.findings.add(MutualExclusion, e.completed, listSources(e.source, holder.created.source, holder.session.closeSent.source),
 			"%v succeeded at revision %d with sequencer %d, whose session was closed", e.kind, e.revision, e.identity)
 	default:
@@ -292,7 +293,7 @@ func (m *lockModel) checkContention(e *entry) {
 	var overdue *claim
 	for _, claims := range [...][]*claim{m.holders, m.waiters} {
 		for _, c := range claims {
-			if c.isShared && e.isShared() || c.session.isClosedBefore(e.revision+1) {
+			if c.isShared && e.isShared() || c.session.isRemovedFor(e, e.revision) {
 				continue
 			}
 			if crash, isCrashed := m.health.findCrash(c.session.worker); !isCrashed || !m.isOverdue(crash, c.session.lease, e.sent) {

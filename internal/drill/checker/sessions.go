@@ -75,8 +75,10 @@ type session struct {
 	lastRenewal occurrence
 	leaseEnd    time.Duration
 	closeSent   occurrence
-	// closeRevision is 0 unless an acknowledged close removed everything at one revision.
+	// closeRevision is 0 unless the close was acknowledged.
 	closeRevision uint64
+	// deferredRemoval is the first answer to a close whose removal continued after closeRevision.
+	deferredRemoval occurrence
 	// expiry is when a client first learned that the session had ended.
 	expiry     occurrence
 	jeopardies []occurrence
@@ -98,6 +100,11 @@ func (s *session) getConfirmedLifetime() interval {
 // isClosedBefore reports whether the session was certainly closed when the cell reached revision.
 func (s *session) isClosedBefore(revision uint64) bool {
 	return s.closeRevision != 0 && s.closeRevision < revision
+}
+
+// isRemovedFor reports whether a close had certainly removed the session's files and claims when e observed revision.
+func (s *session) isRemovedFor(e *entry, revision uint64) bool {
+	return s.isClosedBefore(revision+1) && (!s.deferredRemoval.exists() || e.kind.IsCall() && s.deferredRemoval.time < e.sent)
 }
 
 type sessionTable map[uint64]*session
@@ -138,8 +145,11 @@ func (t sessionTable) observeRecord(record *history.Record, e *entry) {
 	case kind == history.KindCloseSession:
 		s := t.getOrAdd(record.Session, record.Worker)
 		s.closeSent.keepEarliest(sent)
-		if record.Code == 0 && !record.Flags.Has(history.FlagRemovalDeferred) {
+		if record.Code == 0 {
 			s.closeRevision = record.Revision
+		}
+		if record.Flags.Has(history.FlagRemovalDeferred) {
+			s.deferredRemoval.keepEarliest(completed)
 		}
 	case kind == history.KindSessionJeopardy:
 		s := t.getOrAdd(record.Session, record.Worker)
@@ -156,6 +166,7 @@ func (t sessionTable) merge(other sessionTable) {
 		s.created = max(s.created, part.created)
 		s.lastRenewal.keepLatest(part.lastRenewal)
 		s.closeSent.keepEarliest(part.closeSent)
+		s.deferredRemoval.keepEarliest(part.deferredRemoval)
 		s.expiry.keepEarliest(part.expiry)
 		s.jeopardies = append(s.jeopardies, part.jeopardies...)
 	}
