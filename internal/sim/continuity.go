@@ -25,13 +25,14 @@ func (c *continuityStore) Load(raftID uint64) (continuity.Record, bool) {
 func (c *continuityStore) Save(record continuity.Record) { c.record, c.exists = record, true }
 
 // confirmCurrentDisks is an operator who runs `confirm-disks` when the status asks for it, and knows
-// which disks are current. A cell whose voters all have their data must recover without that operator.
+// which disks are current. A cell whose voters all have their data, or four of five, must recover without that operator.
 func (s *simulation) confirmCurrentDisks() {
-	if !s.hasOperator || !s.hasLostVoter() {
+	if !s.hasOperator || !s.mayLackUnverifiedQuorum() {
 		return
 	}
 	for _, h := range s.hosts {
 		if e := h.getEngine(); e != nil && !h.disk.isRolledBack && e.core.NeedsConfirmation() {
+			s.countState("an operator confirmed a disk")
 			e.postToCore(func(core *replica.Core) {
 				_ = core.ConfirmDisk(&wire.ConfirmDisk{AcceptDataLoss: true}) // The next poll repeats it.
 			})
@@ -39,7 +40,13 @@ func (s *simulation) confirmCurrentDisks() {
 	}
 }
 
-// hasLostVoter reports whether a replica may be waiting for a Raft ID that cannot vote.
-func (s *simulation) hasLostVoter() bool {
-	return s.log.getSettledMembership() != s.log.getMembership() || slices.ContainsFunc(s.hosts, func(h *host) bool { return h.hasLostData })
+// mayLackUnverifiedQuorum reports whether a cold start may need the vote of a Raft ID that has lost its data.
+func (s *simulation) mayLackUnverifiedQuorum() bool {
+	if s.log.getSettledMembership() != s.log.getMembership() {
+		return true
+	}
+	voters := slices.DeleteFunc(slices.Clone(s.hosts), func(h *host) bool { return s.log.getSettledVoterID(h) == 0 })
+	voterCount := len(voters)
+	intactCount := len(slices.DeleteFunc(voters, func(h *host) bool { return h.hasLostData }))
+	return intactCount < min(voterCount, voterCount-(voterCount/2+1)+2)
 }

@@ -143,6 +143,7 @@ func TestDisputedSnapshotIsNotInstalled(t *testing.T) {
 		correct.kill()
 		s.runFor(3 * time.Second)
 		s.requireTrue(receiver.disk.divergedIndex == 0, "the receiver has no diverged state")
+		s.hasOperator = true
 	})
 }
 

@@ -137,15 +137,25 @@ func (s *simulation) canDecideDispute(index uint64) bool {
 	return false
 }
 
+// mayNeedSnapshot reports whether one member has truncated entries that another has not applied. Otherwise
+// the log alone can bring every voter to a disputed entry.
+func (s *simulation) mayNeedSnapshot() bool {
+	members := s.listMembers()
+	return slices.ContainsFunc(members, func(receiver *host) bool {
+		e := receiver.getEngine()
+		return e != nil && slices.ContainsFunc(members, func(sender *host) bool { return e.machine.Position().Index+1 < sender.disk.log.FirstIndex() })
+	})
+}
+
 // maybeEndDispute empties the disk of e, if it has diverged and the cell cannot find that out.
 func (s *simulation) maybeEndDispute(e *engine) {
-	if s.injector != nil || e.disk.divergedIndex == 0 {
+	if !s.hasOperator || e.disk.divergedIndex == 0 {
 		return
 	}
 	if e.disputeDuration == 0 {
 		e.disputeIndex = e.machine.Position().Index
 	}
-	if s.canDecideDispute(e.disputeIndex) {
+	if s.canDecideDispute(e.disputeIndex) || !s.mayNeedSnapshot() {
 		e.disputeDuration = 0
 	} else if e.disputeDuration += maintenanceInterval; e.disputeDuration == disputeOperatorDelay {
 		s.countState(stateOperatorEndedDispute)

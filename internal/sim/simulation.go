@@ -76,7 +76,7 @@ type simulation struct {
 	injector *injector
 	// removalTargets are the hosts that an operator has asked to remove.
 	removalTargets []*host
-	// hasOperator enables confirmCurrentDisks.
+	// hasOperator enables confirmCurrentDisks and maybeEndDispute.
 	hasOperator bool
 
 	result Result

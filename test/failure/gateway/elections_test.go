@@ -52,6 +52,7 @@ func monitorElections(t *testing.T, cell *celltest.Cell) (check func()) {
 		}
 		require.True(t, harness.SelectSize(true, false), "the term is %d, expected %d", actualTerm, expectedTerm)
 		t.Logf("the term rose from %d to %d", expectedTerm, actualTerm)
+		cell.WaitUntilHealthy() // A replica or a peer link that is still blocked has logged no stall yet.
 		for index, log := range readLogs(t, cell) {
 			log = log[len(earlierLogs[index]):]
 			for _, line := range failoverPattern.FindAllString(log, -1) {
