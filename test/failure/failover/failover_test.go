@@ -52,7 +52,15 @@ func TestCrashedHoldersLockMovesWhileFailoversContinue(t *testing.T) {
 }
 
 func TestResumedPrimaryServesNoStaleReadAndGrantsNoLock(t *testing.T) {
-	cell := harness.StartProcesses(t, celltest.Options{ReplicaCount: 5})
+	for name, arguments := range map[string][]string{"quorum reads": nil, "master lease": {"--master-lease=12ms"}} {
+		t.Run(name, func(t *testing.T) {
+			checkResumedPrimary(t, harness.StartProcesses(t, celltest.Options{ReplicaCount: 5, Arguments: arguments}))
+		})
+	}
+}
+
+func checkResumedPrimary(t *testing.T, cell *celltest.Cell) {
+	t.Helper()
 	load := harness.StartLoad(t, cell.Endpoints(), 100)
 	zombie := cell.WaitForPrimary()
 	pinned, err := client.New(celltest.NewContext(t), client.Config{PinnedEndpoint: zombie.ClientAddress, DisableHedging: true})
