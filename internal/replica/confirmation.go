@@ -127,6 +127,14 @@ func (c *Core) compareReport(received peerReport) (isComplete bool) {
 	return laterCount == 0
 }
 
+// maybeEndDispute forgets the dispute with a peer that has restarted on a disk without the disputed entry.
+func (c *Core) maybeEndDispute(peer string, status *wire.PeerStatus) {
+	f := &c.confirmation
+	if status.LastIndex == 0 || status.Phase == wire.Phase_PHASE_RECOVERING && status.LastIndex < f.disputedIndexByPeer[peer] {
+		delete(f.disputedIndexByPeer, peer)
+	}
+}
+
 func (c *Core) confirmState(index uint64) {
 	f := &c.confirmation
 	f.confirmedIndex = index

@@ -79,8 +79,8 @@ func (c *Core) Step(peer string, message *wire.PeerMessage) {
 	switch {
 	case message.ChecksumReport != nil:
 		c.receiveChecksumReport(peer, message.ChecksumReport)
-	case message.Status != nil && message.Status.LastIndex == 0:
-		delete(c.confirmation.disputedIndexByPeer, peer) // The peer's state is gone.
+	case message.Status != nil:
+		c.maybeEndDispute(peer, message.Status)
 	case message.Heartbeat != nil && c.Primary() == peer:
 		c.diskPressure.inherited = message.Heartbeat.DiskPressure
 		c.recordPrimaryLeaseClock(time.Duration(message.Heartbeat.LeaseClockNs))

@@ -147,6 +147,21 @@ func TestDisputedSnapshotIsNotInstalled(t *testing.T) {
 	})
 }
 
+// The rollback leaves one copy of the disputed entry, so there is nothing for an operator to decide.
+func TestDisputeEndsWhenThePeerHasLostTheEntry(t *testing.T) {
+	runScript(t, newSettingsWithoutRetention(3), func(s *simulation, hosts []*host) {
+		correct, receiver, diverged := hosts[0], hosts[1], hosts[2]
+		allowSnapshots := s.requireSnapshot(correct, receiver)
+		image := diverged.disk.cloneDurable()
+		diverged.divergeAtNextEntry()
+		s.sendOnce(correct, s.newPutRequest(filePaths[0]))
+		s.runFor(100 * time.Millisecond)
+		s.requireTrue(correct.hasCondition("state_disputed"), "the correct replica reports the dispute")
+		diverged.restartOnImage(image, false)
+		allowSnapshots()
+	})
+}
+
 func TestDamagedPrimaryRepairsNoReplicaFromItsState(t *testing.T) {
 	runScript(t, newSettingsWithoutRetention(3), func(s *simulation, hosts []*host) {
 		damaged := hosts[0]
