@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"flag"
@@ -28,7 +29,7 @@ const (
 )
 
 var (
-	durationFlag = flag.Duration("audit.duration", 20*time.Second, "how long to inject faults, at most about 20m: the run must fit the watch history")
+	durationFlag = flag.Duration("audit.duration", 20*time.Second, "how long to inject faults, at most about 10m: the run must fit the watch history")
 	seedFlag     = flag.Uint64("audit.seed", 1, "seed of the faults and requests; an even seed also forces snapshot transfers")
 	recheckFlag  = flag.String("audit.recheck", "", "check the history in this directory instead of recording one")
 )
@@ -73,9 +74,18 @@ func countRecords(history []*record) map[string]int {
 		if r.Code != "" {
 			counts[r.Code]++
 		}
+		if r.NumberingSession != 0 {
+			counts["numbered/"+r.Outcome]++
+		}
+		if r.usesLockQueue() {
+			counts["lock_queue/"+r.Outcome]++
+		}
 		if r.Kind == kindEventLog {
-			for _, e := range r.Events {
+			for index, e := range r.Events {
 				counts[e.Type+"/"+e.Cause]++
+				if first := index - maxAtomicRemovals; first > 0 && r.Events[first].Revision == e.Revision && r.Events[first-1].Revision != e.Revision {
+					counts["large_removal_step"]++
+				}
 			}
 		}
 	}
@@ -113,7 +123,7 @@ func startFixture(t *testing.T, directory string, seed uint64) *fixture {
 	t.Cleanup(func() { require.NoError(t, ports.Close()) })
 	arguments := map[string][]string{}
 	config := localcell.Config{
-		Executable: celltest.GetBinary(t), Directory: directory, ReplicaCount: replicaCount,
+		Executable: cmp.Or(*previousBinaryFlag, celltest.GetBinary(t)), Directory: directory, ReplicaCount: replicaCount,
 		GetArguments: func(name string) []string { return arguments[name] },
 	}
 	for index := range replicaCount {
@@ -151,7 +161,11 @@ func (f *fixture) recordHistory(seed uint64, duration time.Duration) {
 		workers.Go(func() error { return slot.runWorkers(ctx) })
 	}
 	time.Sleep(time.Second)
-	(&faultInjector{fixture: f, random: rand.New(rand.NewPCG(seed, 0))}).injectFaults(duration)
+	injector := &faultInjector{fixture: f, random: rand.New(rand.NewPCG(seed, 0))}
+	if isUpgradeRun() {
+		injector.upgradeCell()
+	}
+	injector.injectFaults(duration)
 	f.waitUntilHealthy()
 	stopWorkers()
 	require.NoError(f.t, workers.Wait())

@@ -193,7 +193,7 @@ func (c *checker) checkWrite(r *record) {
 	}
 	switch expected := c.evaluateWrite(r, revision); {
 	case expected == r.Code, r.Code == "session_expired" && r.Session != 0:
-	case r.Code == "stale_sequencer" && slices.ContainsFunc(r.Conditions, func(fence condition) bool { return c.hasExpired(fence.Sequencer, r.End) }):
+	case r.Code == "stale_sequencer" && slices.ContainsFunc(r.Conditions, func(fence condition) bool { return c.mayHaveEnded(fence.Sequencer, r.End) }):
 	case expected == "stale_sequencer":
 		c.reportViolation(ruleFencing, "%s", r)
 	default:

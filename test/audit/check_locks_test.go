@@ -37,15 +37,25 @@ func (c *checker) findLock(path string, revision uint64) lockVersion {
 // isCurrentGrant reports whether sequencer held the lock at some revision in [first, last].
 func (c *checker) isCurrentGrant(path string, sequencer, first, last uint64) bool {
 	g := c.grants[sequencer]
-	return g != nil && g.acquired.Path == path && g.acquired.Revision <= last && (g.released.Revision == 0 || g.released.Revision > first)
+	if g == nil || g.acquired.Path != path || g.acquired.Revision > last {
+		return false
+	}
+	// A sequencer is stale during the whole removal of its session.
+	removal := c.getSession(g.acquired.Session).firstRemovalRevision
+	return (g.released.Revision == 0 || g.released.Revision > first) && (removal == 0 || removal > first)
 }
 
-// hasExpired reports whether the session of a grant may have expired by a time. Its sequencer is stale
-// from the deadline on, which can precede the revision of its removal within one log entry.
-func (c *checker) hasExpired(sequencer uint64, at time.Duration) bool {
+// mayHaveEnded reports whether the session of a grant may have ended by a time. Its sequencer is stale
+// from the deadline or close on, which can precede the first revision of its removal.
+func (c *checker) mayHaveEnded(sequencer uint64, at time.Duration) bool {
 	g := c.grants[sequencer]
-	return g != nil && g.released.Cause == "session_expired" && g.released.Revision <= c.getMaxRevision(at) &&
-		c.getSession(g.released.Session).validUntil <= at
+	if g == nil {
+		return false
+	}
+	facts := c.getSession(g.acquired.Session)
+	hasExpired := g.released.Cause == "session_expired" && facts.validUntil <= at
+	wasClosed := g.released.Cause == "session_closed" && len(facts.closes) > 0 && facts.closes[0].Start <= at
+	return (hasExpired || wasClosed) && c.isRemovalTimely(facts.firstRemovalRevision, at)
 }
 
 func (c *checker) replayLocks() {
@@ -206,7 +216,7 @@ func (c *checker) checkAcquire(r *record) {
 func (c *checker) checkSequencerUse(r *record) {
 	switch g := c.grants[r.Sequencer]; {
 	case r.Outcome == outcomeRejected:
-		if r.Code != "stale_sequencer" || c.isCurrentGrant(r.Path, r.Sequencer, r.Revision, c.finalRevision) && !c.hasExpired(r.Sequencer, r.End) {
+		if r.Code != "stale_sequencer" || c.isCurrentGrant(r.Path, r.Sequencer, r.Revision, c.finalRevision) && !c.mayHaveEnded(r.Sequencer, r.End) {
 			c.reportViolation(ruleReplies, "the grant is %v: %s", g, r)
 		}
 	case !c.isCurrentGrant(r.Path, r.Sequencer, c.getMinRevision(r.Start), c.getMaxRevision(r.End)):
@@ -227,6 +237,8 @@ func (c *checker) checkFailedAcquires() {
 			c.reportViolation(ruleNoClaim, "%s", r)
 		case r.Kind == kindAcquire && r.Outcome == outcomeUnknown:
 			hasUnknownAcquire[key] = true
+		case r.Kind == kindUndoAcquire && r.Outcome == outcomeOK:
+			hasUnknownAcquire[key] = false
 		case r.Outcome == outcomeOK && (r.Kind == kindAcquire || r.Kind == kindRelease):
 			mayHold[key] = r.Kind == kindAcquire
 		}

@@ -11,6 +11,10 @@ const (
 	maxServingGap = 50 * time.Millisecond
 	// maxRenewalDelay bounds the time of service for which a fault holds the last renewal of a crashed worker.
 	maxRenewalDelay = 10 * time.Second
+	// One revision removes at most maxRemovalsPerStep files and claims of a session, and all of them if
+	// there are at most maxAtomicRemovals.
+	maxRemovalsPerStep = 512
+	maxAtomicRemovals  = 250
 )
 
 // sessionFacts is what the history says about one session.
@@ -20,8 +24,9 @@ type sessionFacts struct {
 	validUntil time.Duration
 	// ended is the first event that the end of the session caused, or zero.
 	ended event
-	// removalRevision is the revision that removed its grants and ephemeral files.
-	removalRevision uint64
+	// removals are the events that removed its ephemeral files and claims.
+	removals                                  []event
+	firstRemovalRevision, lastRemovalRevision uint64
 }
 
 func (c *checker) getSession(id uint64) *sessionFacts {
@@ -54,7 +59,6 @@ func (c *checker) collectSessions() {
 }
 
 func (c *checker) checkSessions() {
-	c.collectSessionEnds()
 	c.checkFinalState()
 	crashTimes := map[string]time.Duration{}
 	for _, r := range c.requests {
@@ -66,13 +70,14 @@ func (c *checker) checkSessions() {
 		case r.Kind == kindSessionLost, r.Code == "session_expired" && r.Session != 0:
 			// No fault lasts for the grace period, so only the cell can have ended the session.
 			facts, at := c.getSession(r.Session), max(r.Start, r.End)
-			if facts.ended.Revision > c.getMaxRevision(at) || facts.validUntil > at {
+			if !c.isRemovalTimely(facts.ended.Revision, at) || facts.validUntil > at {
 				c.reportViolation(ruleReplies, "the session was valid until %d and ended with %v: %s", facts.validUntil, facts.ended, r)
 			}
 		}
 	}
 	for id, facts := range c.sessions {
 		c.checkSessionEnd(id, facts)
+		c.checkRemovalSteps(id, facts)
 		if crashedAt, hasCrashed := crashTimes[facts.opened.Worker]; hasCrashed {
 			c.checkCrashedSession(id, facts, crashedAt)
 		}
@@ -97,11 +102,56 @@ func (c *checker) collectSessionEnds() {
 			facts.ended = e
 		}
 		// A queue that advances drops an expired waiter before that waiter's session is removed.
-		if e.Type != "waiter_removed" && facts.removalRevision == 0 {
-			facts.removalRevision = e.Revision
+		if e.Type != "waiter_removed" || len(facts.removals) > 0 {
+			facts.removals = append(facts.removals, e)
+			facts.firstRemovalRevision, facts.lastRemovalRevision = facts.removals[0].Revision, e.Revision
 		}
-		if facts.removalRevision != 0 && facts.removalRevision != e.Revision || facts.ended.Cause != e.Cause {
-			c.reportViolation(ruleSessionEnd, "%v follows the end of session %d at revision %d", e, id, facts.removalRevision)
+		if facts.ended.Cause != e.Cause {
+			c.reportViolation(ruleSessionEnd, "%v follows the end of session %d with %v", e, id, facts.ended)
+		}
+	}
+}
+
+// isRemovalTimely reports whether the removal of a session that had ended by a time may begin at revision.
+// It precedes every later write, unless it waits behind a removal in several steps.
+func (c *checker) isRemovalTimely(revision uint64, endedBy time.Duration) bool {
+	maximum := c.getMaxRevision(endedBy)
+	if revision <= maximum {
+		return true
+	}
+	for _, other := range c.sessions {
+		if other.firstRemovalRevision <= maximum && maximum < other.lastRemovalRevision {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *checker) checkRemovalSteps(id uint64, facts *sessionFacts) {
+	countsByRevision := map[uint64]int{}
+	for index, e := range facts.removals {
+		if countsByRevision[e.Revision]++; countsByRevision[e.Revision] == maxRemovalsPerStep+1 {
+			c.reportViolation(ruleSessionEnd, "revision %d removes over %d files and claims of session %d", e.Revision, maxRemovalsPerStep, id)
+		}
+		if index > 0 && e.Session == 0 && facts.removals[index-1].Type == "lock_released" && facts.removals[index-1].Revision < e.Revision {
+			c.reportViolation(ruleSessionEnd, "%v follows %v", e, facts.removals[index-1])
+		}
+	}
+	if len(countsByRevision) > 1 && len(facts.removals) <= maxAtomicRemovals {
+		c.reportViolation(ruleSessionEnd, "small session %d is removed at several revisions: %v", id, countsByRevision)
+	}
+	for _, r := range facts.closes {
+		if r.Outcome == outcomeOK && facts.ended.Cause == "session_closed" && facts.lastRemovalRevision > c.getMaxRevision(r.End) {
+			c.reportViolation(ruleSessionEnd, "the removal continued until revision %d after %s", facts.lastRemovalRevision, r)
+		}
+	}
+}
+
+// checkSecrets leaves it to checkSessions to verify that a session which is reported as expired has ended.
+func (c *checker) checkSecrets() {
+	for _, r := range c.requests {
+		if r.isDefinite() && r.Code != "session_expired" && (r.Kind == kindWithoutSecret) != (r.Code == "permission_denied") {
+			c.reportViolation(ruleSecret, "%s", r)
 		}
 	}
 }

@@ -24,15 +24,17 @@ const (
 	ruleValidity    = "a session or lock that is reported as valid has not ended"
 	ruleLockDelay   = "nobody gets a lock during its lock-delay"
 	ruleExpiry      = "the session of a crashed client expires"
-	ruleSessionEnd  = "the end of a session removes exactly its claims and ephemeral files, together"
+	ruleSessionEnd  = "the end of a session removes exactly its ephemeral files and then its claims, in bounded steps"
 	ruleSurvival    = "a healthy client keeps its session"
 	ruleMajority    = "nothing is answered without a majority"
 	ruleWatches     = "a watch delivers each event once and in order"
+	ruleSecret      = "a session accepts no mutation without its secret"
+	ruleFloor       = "a cold start on unverified disks raises revisions, sequencers and session IDs"
 	ruleErrorFormat = "an error has one class and the documented form"
 )
 
-// masterLeaseBound exceeds the time for which a primary may serve reads after it lost its majority.
-const masterLeaseBound = 250 * time.Millisecond
+// minFloorIncrease separates a raised floor from missing events. Two cold starts are further apart, in microseconds.
+const minFloorIncrease = 10_000
 
 // checker takes the cell's event log as a claimed serial order, and verifies the claim: requests explain
 // every event, the log explains every reply, and the order agrees with real time.
@@ -66,9 +68,9 @@ func checkHistory(history []*record) map[string][]string {
 		locks: map[string][]lockVersion{}, grants: map[uint64]*grant{}, sessions: map[uint64]*sessionFacts{},
 	}
 	for _, step := range []func(){
-		c.loadEventLog, c.mergeCopies, c.collectSessions, c.replayLocks, c.indexTimes, c.replayFiles,
+		c.loadEventLog, c.mergeCopies, c.collectSessions, c.replayLocks, c.indexTimes, c.replayFiles, c.collectSessionEnds,
 		c.checkRealTime, c.checkFileReplies, c.checkLockReplies, c.checkLockEvents, c.checkFailedAcquires,
-		c.checkSessions, c.checkWatches, c.checkOutages,
+		c.checkSessions, c.checkWatches, c.checkOutages, c.checkSecrets, c.checkFloors,
 	} {
 		step()
 	}
@@ -80,7 +82,11 @@ func (c *checker) reportViolation(rule, format string, arguments ...any) {
 }
 
 func (c *checker) loadEventLog() {
+	var floors []uint64
 	for _, r := range c.history {
+		if r.Kind == kindReboot {
+			floors = append(floors, r.Floor)
+		}
 		if r.Kind == kindEventLog {
 			c.events, c.initialRevision, c.finalRevision = append(c.events, r.Events...), r.AfterRevision, r.Revision
 		}
@@ -88,7 +94,8 @@ func (c *checker) loadEventLog() {
 	slices.SortStableFunc(c.events, func(a, b event) int { return cmp.Compare(a.Revision, b.Revision) })
 	previous := c.initialRevision
 	for _, e := range c.events {
-		if e.Revision > previous+1 {
+		isRaised := e.Revision > previous+minFloorIncrease && len(floors) > 0 && e.Revision > floors[0]
+		if e.Revision > previous+1 && !isRaised {
 			c.reportViolation(ruleWatches, "the event log has no event between revisions %d and %d", previous, e.Revision)
 		}
 		previous = e.Revision
@@ -204,6 +211,24 @@ func (c *checker) checkWatches() {
 	}
 }
 
+func (c *checker) checkFloors() {
+	for index, start := range c.requests {
+		if start.Kind != kindColdStart {
+			continue
+		}
+		for _, r := range c.requests[index+1:] {
+			if r.Outcome == outcomeOK && (r.Kind == kindWrite && r.Revision <= start.Floor || r.Kind == kindOpenSession && r.Session <= start.Floor) {
+				c.reportViolation(ruleFloor, "%s follows %s", r, start)
+			}
+		}
+		for sequencer, g := range c.grants {
+			if g.acquired.Revision > start.Floor && sequencer <= start.Floor {
+				c.reportViolation(ruleFloor, "%v follows %s", g.acquired, start)
+			}
+		}
+	}
+}
+
 func (c *checker) checkOutages() {
 	for index, outage := range c.history {
 		if outage.Kind != kindOutage {
@@ -215,7 +240,7 @@ func (c *checker) checkOutages() {
 			}
 			isFromCell := r.Revision != 0 && r.Kind != kindWatchBatch || r.Outcome == outcomeOK &&
 				slices.Contains([]string{kindAcquire, kindOpenSession, kindCheckSequencer}, r.Kind)
-			if isFromCell && r.isDefinite() && r.End < outage.End && (r.Kind == kindWrite || r.Start > outage.Start+masterLeaseBound) {
+			if isFromCell && r.isDefinite() && r.End < outage.End {
 				c.reportViolation(ruleMajority, "%s during %s", r, outage)
 			}
 		}

@@ -9,4 +9,8 @@
 // The seed selects the faults and the requests, but not their interleaving. A failed run keeps its
 // directory, and -audit.recheck DIRECTORY checks that history again. With -tags defects, and
 // LOCKCELL_DEFECT=NAME in the environment, replicas and workers contain that deliberate bug.
+//
+// To check an upgrade under load, run "go build ./cmd/lockcell" and "go test -c ./test/audit" in a checkout of
+// the earlier release, and pass the absolute paths of the results as -audit.previous-binary and
+// -audit.previous-worker. No worker fails in that run, so each must keep its 12 s sessions and their locks.
 package audit

@@ -67,6 +67,9 @@ func classifyGoError(r *record, err error) {
 			outcomes = append(outcomes, outcome)
 		}
 	}
+	if errors.Is(err, context.DeadlineExceeded) && errors.Is(err, client.ErrRejected) {
+		return // A call that timed out is worth repeating.
+	}
 	if failure, isTyped := errors.AsType[*client.Error](err); isTyped && len(outcomes) == 1 {
 		r.Outcome, r.Code, r.Revision = outcomes[0], failure.Code, uint64(failure.Revision)
 	}

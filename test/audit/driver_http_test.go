@@ -23,7 +23,7 @@ var httpClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 16
 // statusByCode has the documented status of each error that the workload can cause.
 var statusByCode = map[string]int{
 	"not_found": 404, "lock_held": 409, "already_held": 409, "session_expired": 410, "revision_mismatch": 412,
-	"stale_sequencer": 412, "overloaded": 429, "unavailable": 503, "outcome_unknown": 503,
+	"stale_sequencer": 412, "overloaded": 429, "unavailable": 503, "outcome_unknown": 503, "permission_denied": 403, "cancelled": 409,
 }
 
 // httpDriver sends each request to a random address, so it reaches deposed and recovering replicas.
@@ -33,6 +33,7 @@ type httpRequest struct {
 	method, target string
 	header         http.Header
 	body           []byte
+	omitsRequestID bool
 }
 
 // httpBody has the fields of all JSON responses.
@@ -83,13 +84,29 @@ func buildHTTPRequest(r *record) httpRequest {
 	case kindCloseSession:
 		return httpRequest{method: http.MethodDelete, target: fmt.Sprintf("sessions/%d", r.Session)}
 	case kindAcquire:
-		return newPost("locks"+r.Path, map[string]any{
-			"session_id": fmt.Sprint(r.Session), "mode": formatMode(r.IsShared),
-			"wait_ms": r.Wait.Milliseconds(), "lock_delay_ms": r.LockDelay.Milliseconds(),
-		})
+		body := map[string]any{"session_id": fmt.Sprint(r.Session), "mode": formatMode(r.IsShared), "lock_delay_ms": r.LockDelay.Milliseconds()}
+		if r.usesLockQueue() {
+			return newPost("lock-queue"+r.Path, body)
+		}
+		body["wait_ms"] = r.Wait.Milliseconds()
+		return newPost("locks"+r.Path, body)
+	case kindRenew:
+		return httpRequest{method: http.MethodPost, target: fmt.Sprintf("sessions/%d/renew", r.Session)}
+	case kindLeaveQueue:
+		return httpRequest{method: http.MethodDelete, target: formatQueueTarget(r)}
+	case kindUndoAcquire:
+		return httpRequest{method: http.MethodDelete, target: fmt.Sprintf("%s&acquire_number=%d&release=true", formatQueueTarget(r), r.Number)}
+	case kindWithoutSecret:
+		return buildHTTPRequest(&record{Kind: r.Operation, request: r.request})
 	default:
 		return httpRequest{method: http.MethodDelete, target: fmt.Sprintf("locks%s?session_id=%d&sequencer=%d", r.Path, r.Session, r.Sequencer)}
 	}
+}
+
+func (r *record) usesLockQueue() bool { return r.Kind == kindAcquire && r.Wait > 0 && r.Number != 0 }
+
+func formatQueueTarget(r *record) string {
+	return fmt.Sprintf("lock-queue%s?session_id=%d", r.Path, r.Session)
 }
 
 func buildFileRequest(only change, conditions []condition) httpRequest {
@@ -135,8 +152,15 @@ func (d httpDriver) sendRequest(ctx context.Context, built httpRequest, r *recor
 	if built.header != nil {
 		outgoing.Header = built.header
 	}
-	if r.Key != "" {
+	switch {
+	case built.omitsRequestID:
+	case r.NumberingSession != 0:
+		outgoing.Header.Set("Lockcell-Request-Id", fmt.Sprintf("%d:%d:%[2]d", r.NumberingSession, r.Number))
+	case r.Key != "":
 		outgoing.Header.Set("Idempotency-Key", r.Key)
+	}
+	if r.Secret != "" {
+		outgoing.Header.Set("Lockcell-Session-Secret", r.Secret)
 	}
 	return httpClient.Do(outgoing)
 }
@@ -146,6 +170,23 @@ func (d httpDriver) execute(ctx context.Context, r *record, _ *session) {
 	built := buildHTTPRequest(r)
 	for token := d.exchange(ctx, built, r); token != "" && r.PageSize == 0; {
 		token = d.exchange(ctx, httpRequest{target: built.target + "&page_token=" + token}, r)
+	}
+	if r.usesLockQueue() {
+		d.waitInQueue(ctx, r)
+	}
+}
+
+// waitInQueue polls random replicas for r.Wait if the session was queued, and then leaves the queue.
+func (d httpDriver) waitInQueue(ctx context.Context, r *record) {
+	isQueued := func() bool { return r.Outcome == outcomeOK && r.Sequencer == 0 }
+	for isQueued() && readClock() < r.Start+r.Wait {
+		d.exchange(ctx, httpRequest{target: fmt.Sprintf("%s&wait_ms=%d", formatQueueTarget(r), r.Wait.Milliseconds()/4), omitsRequestID: true}, r)
+	}
+	if isQueued() {
+		d.exchange(ctx, httpRequest{method: http.MethodDelete, target: formatQueueTarget(r), omitsRequestID: true}, r)
+	}
+	if isQueued() {
+		r.Outcome, r.Code = outcomeRejected, "cancelled"
 	}
 }
 
@@ -165,6 +206,7 @@ func (d httpDriver) exchange(ctx context.Context, built httpRequest, r *record) 
 	switch {
 	case response.StatusCode == http.StatusNotModified:
 		r.IsNotModified = true
+	case response.StatusCode == http.StatusNoContent && strings.HasPrefix(built.target, "lock-queue"):
 	case response.StatusCode == http.StatusOK && r.Kind == kindGet:
 		r.Files = []file{{Path: r.Path, ModifyRevision: parseNumber(strings.Trim(response.Header.Get("ETag"), `"`), 10)}}
 		r.Files[0].setContent(content)
@@ -194,6 +236,9 @@ func classifyHTTPError(r *record, status int, body httpBody) string {
 		return outcomeUnknown
 	case body.Retryable != isNotExecuted:
 		return outcomeMalformed
+	case body.Code == "session_expired" && r.NumberingSession != 0:
+		// The results of the session are gone, so this says nothing about earlier copies.
+		return outcomeUnknown
 	case isNotExecuted && r.Key != "":
 		// The error describes one copy, and net/http resends a request that has an Idempotency-Key.
 		return outcomeUnknown
@@ -212,9 +257,9 @@ func parseNumber(text string, base int) uint64 {
 
 func (d httpDriver) maintainSession(ctx context.Context, owner *session) {
 	for ctx.Err() == nil {
-		renewal := &record{Start: readClock()}
+		renewal := &record{Kind: kindRenew, Start: readClock(), request: request{Session: owner.Session, Secret: owner.Secret}}
 		renewalCtx, cancel := context.WithTimeout(ctx, renewalTimeout)
-		d.exchange(renewalCtx, httpRequest{method: http.MethodPost, target: fmt.Sprintf("sessions/%d/renew", owner.Session)}, renewal)
+		d.exchange(renewalCtx, buildHTTPRequest(renewal), renewal)
 		cancel()
 		switch {
 		case renewal.Outcome == outcomeOK:

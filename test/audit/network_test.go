@@ -1,7 +1,9 @@
 package audit
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"net"
 	"sync"
 	"testing"
@@ -10,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/transport"
+	"github.com/rookline/lockcell/internal/wire"
 )
 
 const (
@@ -74,7 +77,7 @@ func (n *network) serveConnection(ctx context.Context, incoming net.Conn, l link
 	defer incoming.Close()
 	var prefix []byte
 	if l.from == sourceFromPreamble {
-		preamble, err := transport.ReadPreamble(incoming)
+		preamble, err := readPreamble(incoming)
 		if err != nil {
 			return
 		}
@@ -98,6 +101,20 @@ func (n *network) serveConnection(ctx context.Context, incoming net.Conn, l link
 	go n.forwardData(ctx, cancel, incoming, outgoing, l)
 	go n.forwardData(ctx, cancel, outgoing, incoming, link{l.to, l.from})
 	<-ctx.Done()
+}
+
+// readPreamble accepts every peer protocol version, which is the byte after the magic.
+func readPreamble(source io.Reader) (transport.Preamble, error) {
+	const versionIndex = 4
+	start := make([]byte, versionIndex+1)
+	if _, err := io.ReadFull(source, start); err != nil {
+		return transport.Preamble{}, err
+	}
+	version := start[versionIndex]
+	start[versionIndex] = wire.PeerProtocolVersion
+	preamble, err := transport.ReadPreamble(io.MultiReader(bytes.NewReader(start), source))
+	preamble.Version = version
+	return preamble, err
 }
 
 // forwardData delays the end of the stream like its data, and then calls done.

@@ -28,6 +28,10 @@ const (
 	kindGetLock        = "get_lock"
 	kindCheckSequencer = "check_sequencer"
 	kindStartWatch     = "start_watch"
+	kindUndoAcquire    = "undo_acquire"   // Cancels the acquire with Number, and releases its grant.
+	kindWithoutSecret  = "without_secret" // Sends Operation for Session without that session's secret.
+	kindRenew          = "renew"
+	kindLeaveQueue     = "leave_queue"
 )
 
 // The other kinds of records.
@@ -38,7 +42,9 @@ const (
 	kindHold        = "hold"         // The grant Sequencer was reported as valid at Start or later.
 	kindSessionLost = "session_lost" // Session was reported as expired.
 	kindCrash       = "crash"        // The worker named by Message was dead at Start.
-	kindOutage      = "outage"       // No majority could communicate from Start to End.
+	kindOutage      = "outage"       // No quorum could communicate from Start to End.
+	kindReboot      = "reboot"       // A replica lost its continuity record at the Unix time Floor.
+	kindColdStart   = "cold_start"   // At Start and the Unix time Floor, all replicas were stopped and had no continuity record.
 )
 
 // The outcomes of a request.
@@ -67,8 +73,15 @@ type request struct {
 	PageSize                          int           `json:",omitzero"`
 	Lease, LockDelay, Wait            time.Duration `json:",omitzero"`
 	IsShared, WatchesLocks            bool          `json:",omitzero"`
+	Operation                         string        `json:",omitzero"`
+	// Floor is in microseconds.
+	Floor uint64 `json:",omitzero"`
+	// NumberingSession and Number are a numbered request ID. Key then only identifies the copies, and is not sent.
+	NumberingSession, Number uint64 `json:",omitzero"`
 	// MustSurvive marks a session whose worker suffers no fault until the run ends.
 	MustSurvive bool `json:",omitzero"`
+	// Secret is the session secret of an HTTP request.
+	Secret string `json:",omitzero"`
 }
 
 type reply struct {

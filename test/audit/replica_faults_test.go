@@ -37,21 +37,23 @@ type faultInjector struct {
 
 // replicaFaults get the replicas in random order, usually with the primary first. Each undoes its fault.
 var replicaFaults = map[string]func(*faultInjector, replicas){
-	"kill minority":  func(f *faultInjector, all replicas) { f.restartReplicas(f.pickMinority(all), f.waitForFault) },
-	"kill majority":  func(f *faultInjector, all replicas) { f.restartReplicas(all[:3+f.random.IntN(3)], f.recordOutage) },
-	"pause minority": func(f *faultInjector, all replicas) { f.pauseReplicas(f.pickMinority(all), f.waitForFault) },
-	"pause majority": func(f *faultInjector, all replicas) { f.pauseReplicas(all[f.random.IntN(3):], f.recordOutage) },
-	"terminate":      (*faultInjector).terminateReplica,
-	"partition":      (*faultInjector).partitionMinority,
-	"one-way":        (*faultInjector).blockOneWay,
-	"three sides":    (*faultInjector).partitionThreeWays,
-	"random links":   (*faultInjector).degradeRandomLinks,
-	"failovers":      (*faultInjector).repeatFailovers,
-	"empty disk":     func(f *faultInjector, all replicas) { f.damageMinority(all, f.eraseDisk) },
-	"old disk":       func(f *faultInjector, all replicas) { f.rollBackMinority(all) },
-	"corrupt disk":   (*faultInjector).corruptMinority,
-	"zombie primary": (*faultInjector).resumeDeposedPrimary,
-	"stale majority": (*faultInjector).formStaleMajority,
+	"kill minority":           func(f *faultInjector, all replicas) { f.restartReplicas(f.pickMinority(all), f.waitForFault) },
+	"kill majority":           func(f *faultInjector, all replicas) { f.restartReplicas(all[:3+f.random.IntN(3)], f.recordOutage) },
+	"pause minority":          func(f *faultInjector, all replicas) { f.pauseReplicas(f.pickMinority(all), f.waitForFault) },
+	"pause majority":          func(f *faultInjector, all replicas) { f.pauseReplicas(all[f.random.IntN(3):], f.recordOutage) },
+	"terminate":               (*faultInjector).terminateReplica,
+	"partition":               (*faultInjector).partitionMinority,
+	"one-way":                 (*faultInjector).blockOneWay,
+	"three sides":             (*faultInjector).partitionThreeWays,
+	"random links":            (*faultInjector).degradeRandomLinks,
+	"failovers":               (*faultInjector).repeatFailovers,
+	"empty disk":              func(f *faultInjector, all replicas) { f.damageMinority(all, f.eraseDisk) },
+	"old disk":                func(f *faultInjector, all replicas) { f.rollBackMinority(all) },
+	"corrupt disk":            (*faultInjector).corruptMinority,
+	"zombie primary":          (*faultInjector).resumeDeposedPrimary,
+	"stale majority":          (*faultInjector).formStaleMajority,
+	"old disk after a crash":  func(f *faultInjector, all replicas) { f.startColdWithOldDisk(all, all[2:2+f.random.IntN(2)]) },
+	"old disk after a reboot": func(f *faultInjector, all replicas) { f.startColdWithOldDisk(all, all) },
 }
 
 // injectFaults cycles through random permutations of replicaFaults.
@@ -116,11 +118,19 @@ func (f *faultInjector) recordOutage() {
 }
 
 func (f *faultInjector) restartReplicas(selected replicas, whileStopped func()) {
+	f.killReplicas(selected)
+	whileStopped()
+	f.startReplicas(selected)
+}
+
+func (f *faultInjector) killReplicas(selected replicas) {
 	for _, replica := range selected {
 		require.True(f.t, replica.IsRunning(), "replica %s exited: %s", replica.Name, localcell.ReadLogTail(replica.LogPath))
 		require.NoError(f.t, replica.Kill())
 	}
-	whileStopped()
+}
+
+func (f *faultInjector) startReplicas(selected replicas) {
 	for _, replica := range shuffleElements(f.random, slices.Clone(selected)) {
 		require.NoError(f.t, replica.Start())
 		time.Sleep(drawDuration(f.random, 200*time.Millisecond))
@@ -272,6 +282,44 @@ func (f *faultInjector) formStaleMajority(all replicas) {
 	time.Sleep(3*time.Second + f.faultDuration/2)
 }
 
+// startColdWithOldDisk commits writes on three replicas only, stops the cell, and reverts one of the three
+// disks with its file identity. That replica and the two that missed the writes must answer nothing. With a
+// fourth replica the cell must serve. The replicas in rebooted lose their continuity records.
+func (f *faultInjector) startColdWithOldDisk(all, rebooted replicas) {
+	if f.corrupted != nil {
+		f.replaceDisk(f.corrupted)
+	}
+	f.saveDisks(all[2:3], true)
+	f.killReplicas(all[3:])
+	f.sendToReplica(all[0], kindWrite, request{Key: f.recorder.newID(), Changes: []change{{Path: "/markers/" + f.recorder.newID(), Text: "x", RepeatCount: 1}}})
+	f.killReplicas(all[:3])
+	f.revertDisk(all[2])
+	for _, replica := range rebooted {
+		f.removeContinuityRecord(replica)
+	}
+	if len(rebooted) == len(all) {
+		f.recordFloor(kindColdStart)
+	}
+	start := readClock()
+	f.startReplicas(all[2:])
+	time.Sleep(3*time.Second + f.faultDuration/2) // A cold start waits 2 s for absent voters.
+	f.recorder.appendRecord(&record{Kind: kindOutage, Start: start, End: readClock()})
+	f.startReplicas(all[1:2])
+	f.sendToReplica(all[2], kindList, request{Path: hotDirectory, PageSize: 100})
+	f.startReplicas(all[:1])
+	f.waitUntilHealthy()
+}
+
+func (f *fixture) recordFloor(kind string) {
+	f.recorder.appendRecord(&record{Kind: kind, Start: readClock(), request: request{Floor: uint64(time.Now().UnixMicro())}})
+}
+
+// removeContinuityRecord has the effect of a reboot.
+func (f *faultInjector) removeContinuityRecord(replica *localcell.Replica) {
+	require.NoError(f.t, continuity.RemoveFiles(continuity.DefaultDirectory, replica.DataDirectory))
+	f.recordFloor(kindReboot)
+}
+
 func getSavedDirectory(replica *localcell.Replica) string { return replica.DataDirectory + ".saved" }
 
 func (f *faultInjector) saveDisks(selected replicas, keepFileIdentity bool) {
@@ -291,7 +339,11 @@ func (f *faultInjector) saveDisks(selected replicas, keepFileIdentity bool) {
 }
 
 func (f *faultInjector) restoreDisk(replica *localcell.Replica) {
-	require.NoError(f.t, continuity.RemoveFiles(continuity.DefaultDirectory, replica.DataDirectory)) // The machine has rebooted.
+	f.removeContinuityRecord(replica)
+	f.revertDisk(replica)
+}
+
+func (f *faultInjector) revertDisk(replica *localcell.Replica) {
 	require.NoError(f.t, os.RemoveAll(replica.DataDirectory))
 	require.NoError(f.t, os.Rename(getSavedDirectory(replica), replica.DataDirectory))
 }

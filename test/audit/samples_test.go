@@ -2,6 +2,7 @@ package audit
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -117,12 +118,83 @@ func TestCheckerRejectsWrongHistories(t *testing.T) {
 		{"deleted permanent file", ruleSessionEnd, func(s sample) { s["fenced put"].Changes[0].IsEphemeral = false }},
 		{"expired healthy session", ruleSurvival, func(s sample) { s["open"].MustSurvive = true }},
 		{"read without a majority", ruleMajority, func(s sample) { s["outage"] = &record{Kind: kindOutage, Start: 2 * time.Second, End: 4 * time.Second} }},
+		{"read at the start of an outage", ruleMajority, func(s sample) {
+			s["outage"] = &record{Kind: kindOutage, Start: s["get"].Start - 1, End: 4 * time.Second}
+		}},
+		{"close without the secret", ruleSecret, func(s sample) {
+			s.addRecord("other", kindWithoutSecret, 11, request{Operation: kindCloseSession, Session: 1}, reply{Outcome: outcomeOK})
+		}},
+		{"denial despite the secret", ruleSecret, func(s sample) { s["try"].Code = "permission_denied" }},
+		{"claim after an undone acquire", ruleNoClaim, func(s sample) {
+			s["wait"].reply = reply{Outcome: outcomeUnknown}
+			s.addRecord("undo", kindUndoAcquire, 13, request{Path: "/l", Session: 2}, reply{Outcome: outcomeOK})
+		}},
+		{"revision below the floor", ruleFloor, func(s sample) {
+			s.addRecord("start", kindColdStart, 0, request{Floor: 100}, reply{})
+			delete(s, "open")
+		}},
+		{"session ID below the floor", ruleFloor, func(s sample) { s.addRecord("start", kindColdStart, 0, request{Floor: 5}, reply{}) }},
+		{"sequencer below the floor", ruleFloor, func(s sample) { s.addRecord("start", kindColdStart, 11, request{Floor: 14}, reply{}) }},
+		{"raised revision without a reboot", ruleWatches, func(s sample) { s.getEvent(8).Revision, s["log"].Revision = 1e6, 1e6 }},
+		{"missing revision after a reboot", ruleWatches, func(s sample) {
+			s.addRecord("reboot", kindReboot, 0, request{Floor: 5}, reply{})
+			s.getEvent(8).Revision, s["log"].Revision = 18, 18
+		}},
 		{"skipped event", ruleWatches, func(s sample) { s["watch"].Events = s["watch"].Events[1:] }},
 		{"reordered events", ruleWatches, func(s sample) { slices.Reverse(s["watch"].Events) }},
 		{"error without a class", ruleErrorFormat, func(s sample) { s["try"].Outcome = outcomeMalformed }},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			s := newSample()
+			testCase.modify(s)
+			require.Contains(t, s.checkRecords(), testCase.expectedRule)
+		})
+	}
+}
+
+// newLargeSessionSample returns a correct history, in which a close removes 600 files and a lock at revisions 13 and 15.
+func newLargeSessionSample() sample {
+	s, holder := sample{}, claim{1, 7, "exclusive"}
+	var changes []change
+	created, deleted := []event{{"lock_acquired", "/l", "requested", 11, holder}}, []event{}
+	for index := range uint64(600) {
+		path := fmt.Sprint("/large/", index)
+		changes = append(changes, change{path, "x", 1, true})
+		created = append(created, event{"file_created", path, "requested", 12, claim{}})
+		deleted = append(deleted, event{"file_deleted", path, "session_closed", 13 + 2*(index/maxRemovalsPerStep), claim{}})
+	}
+	deleted = slices.Insert(deleted, maxRemovalsPerStep, event{"file_created", "/f", "requested", 14, claim{}})
+	events := slices.Concat(created, deleted, []event{{"lock_released", "/l", "session_closed", 15, holder}})
+	s.addRecord("acquire", kindAcquire, 1, request{Path: "/l", Session: 1, Sequencer: 7}, reply{Outcome: outcomeOK, Revision: 11})
+	s.addRecord("fill", kindWrite, 2, request{Session: 1, Changes: changes}, reply{Outcome: outcomeOK, Revision: 12})
+	s.addRecord("close", kindCloseSession, 3, request{Session: 1}, reply{Outcome: outcomeOK, Revision: 13})
+	s["close"].End = 6 * time.Second
+	s.addRecord("put", kindWrite, 4, request{Changes: []change{{"/f", "x", 1, false}}}, reply{Outcome: outcomeOK, Revision: 14})
+	s.addRecord("check", kindCheckSequencer, 5, request{Path: "/l", Sequencer: 7}, reply{Outcome: outcomeRejected, Code: "stale_sequencer", Revision: 14})
+	s.addRecord("log", kindEventLog, 7, request{Path: "/", AfterRevision: 10}, reply{Outcome: outcomeOK, Revision: 15, Events: events})
+	return s
+}
+
+func TestCheckerVerifiesRemovalInSteps(t *testing.T) {
+	require.Empty(t, newLargeSessionSample().checkRecords())
+	for _, testCase := range []struct {
+		name, expectedRule string
+		modify             func(sample)
+	}{
+		{"early answer to the close", ruleSessionEnd, func(s sample) { s["close"].End = s["put"].Start - 1 }},
+		{"lock removed before a file", ruleSessionEnd, func(s sample) { s.getEvent(len(s["log"].Events) - 1).Revision = 13 }},
+		{"step above the limit", ruleSessionEnd, func(s sample) { s.getEvent(len(s["log"].Events) - 2).Revision = 13 }},
+		{"small session at two revisions", ruleSessionEnd, func(s sample) {
+			s["fill"].Changes = []change{s["fill"].Changes[0], s["fill"].Changes[599]}
+			s["log"].Events = slices.DeleteFunc(s["log"].Events, func(e event) bool {
+				return !slices.Contains([]string{"/l", "/f", "/large/0", "/large/599"}, e.Path)
+			})
+		}},
+		{"current sequencer between steps", ruleFencing, func(s sample) { s["check"].reply = reply{Outcome: outcomeOK} }},
+		{"fenced write between steps", ruleFencing, func(s sample) { s["put"].Conditions = []condition{{Type: "sequencer", Path: "/l", Sequencer: 7}} }},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			s := newLargeSessionSample()
 			testCase.modify(s)
 			require.Contains(t, s.checkRecords(), testCase.expectedRule)
 		})

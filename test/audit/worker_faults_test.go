@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -29,7 +30,7 @@ type workerSlot struct {
 
 func (f *fixture) newWorkerSlot(index int, seed uint64) *workerSlot {
 	slot := &workerSlot{fixture: f, name: fmt.Sprintf("w%d", index), random: rand.New(rand.NewPCG(seed, uint64(1+index)))}
-	slot.config = workerConfig{Directory: f.directory, IsStable: index == 0}
+	slot.config = workerConfig{Directory: f.directory, IsStable: index == 0 || isUpgradeRun()}
 	for _, replica := range f.cell.Replicas {
 		l := link{slot.name, replica.Name}
 		slot.config.ClientAddresses = append(slot.config.ClientAddresses, f.network.startProxy(f.t, l, replica.ClientAddress))
@@ -49,7 +50,7 @@ func (s *workerSlot) startWorker() error {
 		return err
 	}
 	s.process, err = localcell.StartProcess(localcell.ProcessConfig{
-		Executable: executable, Environment: []string{workerVariable + "=" + string(encoded)}, LogPath: s.getLogPath(),
+		Executable: cmp.Or(*previousWorkerFlag, executable), Environment: []string{workerVariable + "=" + string(encoded)}, LogPath: s.getLogPath(),
 	})
 	return err
 }

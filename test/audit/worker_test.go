@@ -38,16 +38,21 @@ type actor struct {
 	*recorder
 	driver
 	random *rand.Rand
+	// otherClient knows no session secret.
+	otherClient httpDriver
+	// numbering is the HTTP session that numbers all mutations of the actor, or nil.
+	numbering *session
 }
 
 // session has the arguments with which it was opened.
 type session struct {
 	request
-	recorder  *recorder
-	deadline  atomic.Int64
-	isLost    atomic.Bool
-	goSession *client.Session
-	goLock    *client.Lock
+	recorder   *recorder
+	deadline   atomic.Int64
+	isLost     atomic.Bool
+	goSession  *client.Session
+	goLock     *client.Lock
+	lastNumber uint64
 }
 
 func (s *session) reportDeadline(deadline time.Duration) {
@@ -79,7 +84,7 @@ func runWorker(config workerConfig) {
 	for _, protocol := range []driver{goDriver{cell}, httpDriver{config.HTTPAddresses}} {
 		startActors := func(count int, step func(*actor)) {
 			for range count {
-				a := &actor{output, protocol, rand.New(rand.NewPCG(seeds.Uint64(), 0))}
+				a := &actor{recorder: output, driver: protocol, random: rand.New(rand.NewPCG(seeds.Uint64(), 0)), otherClient: httpDriver{config.HTTPAddresses}}
 				go func() {
 					for ; ; time.Sleep(drawDuration(a.random, 60*time.Millisecond)) {
 						step(a)
@@ -91,6 +96,7 @@ func runWorker(config workerConfig) {
 		startActors(3, (*actor).readRandomState)
 		startActors(3, (*actor).contendForLocks)
 		startActors(1, (*actor).followWatch)
+		startActors(1, (*actor).runLargeSession)
 		startActors(1, (*actor).startConcurrentRequests)
 		startActors(1, func(a *actor) { a.holdPrivateLock(config.IsStable) })
 	}
@@ -107,10 +113,16 @@ func (a *actor) sendWithTimeout(kind string, arguments request, owner *session, 
 	return a.recordCall(kind, arguments, func(r *record) { a.execute(ctx, r, owner) })
 }
 
-// sendMutation gives half of the mutations a key if the protocol allows it. It repeats those after a
-// failure, and sometimes after a result.
+// sendMutation numbers a mutation if a.numbering is set, and gives half of the others a key if the protocol
+// allows it. It repeats those after a failure, and sometimes after a result.
 func (a *actor) sendMutation(kind string, arguments request, owner *session) *record {
-	if _, isGo := a.driver.(goDriver); isGo && owner != nil || a.random.IntN(2) == 0 {
+	if owner != nil {
+		arguments.Secret = owner.Secret
+	}
+	if a.numbering != nil {
+		a.numbering.lastNumber++
+		arguments.NumberingSession, arguments.Number, arguments.Secret = a.numbering.Session, a.numbering.lastNumber, a.numbering.Secret
+	} else if _, isGo := a.driver.(goDriver); isGo && owner != nil || a.random.IntN(2) == 0 {
 		return a.sendOnce(kind, arguments, owner)
 	}
 	arguments.Key = a.newID()
@@ -210,9 +222,13 @@ func (a *actor) useSequencer(lockPath string, sequencer uint64) {
 }
 
 // runInSession opens a session, calls work and closes the session. An ephemeral marker puts the end of
-// the session into the event log.
+// the session into the event log. Most HTTP sessions have a secret, and half number their mutations.
 func (a *actor) runInSession(arguments request, work func(*session)) {
 	owner := &session{recorder: a.recorder}
+	_, isHTTP := a.driver.(httpDriver)
+	if isHTTP && a.random.IntN(4) != 0 {
+		owner.Secret = fmt.Sprintf("%016x", a.random.Uint64())
+	}
 	opened := a.sendMutation(kindOpenSession, arguments, owner)
 	if opened.Outcome != outcomeOK {
 		return
@@ -220,8 +236,12 @@ func (a *actor) runInSession(arguments request, work func(*session)) {
 	owner.request = opened.request
 	ctx, cancel := context.WithCancel(context.Background())
 	go a.maintainSession(ctx, owner)
+	if isHTTP && a.random.IntN(2) == 0 {
+		a.numbering = owner
+	}
 	a.writeEphemeralFile(owner, a.newMarker())
 	work(owner)
+	a.numbering = nil
 	cancel()
 	a.sendMutation(kindCloseSession, request{Session: owner.Session}, owner)
 }
@@ -234,7 +254,56 @@ func (a *actor) writeEphemeralFile(owner *session, put change) {
 // acquireLock returns 0 without a grant.
 func (a *actor) acquireLock(owner *session, path string, wait time.Duration) (sequencer uint64) {
 	arguments := request{Path: path, Session: owner.Session, IsShared: owner.IsShared, LockDelay: owner.LockDelay, Wait: wait}
-	return a.sendMutation(kindAcquire, arguments, owner).Sequencer
+	result := a.sendMutation(kindAcquire, arguments, owner)
+	undo := request{Path: path, Session: owner.Session, Secret: owner.Secret, Number: result.Number}
+	for last := result; undo.Number != 0 && !last.isDefinite(); time.Sleep(20 * time.Millisecond) {
+		last = a.sendOnce(kindUndoAcquire, undo, owner)
+	}
+	return result.Sequencer
+}
+
+// sendWithoutSecret uses what a read of the lock shows, with no secret or an incorrect one.
+func (a *actor) sendWithoutSecret(owner *session, path string, sequencer uint64) {
+	if owner.goSession == nil && owner.Secret == "" {
+		return
+	}
+	arguments := request{
+		Operation: pickElement(a.random, kindRelease, kindRelease, kindCloseSession, kindRenew, kindAcquire, kindLeaveQueue, kindUndoAcquire, kindWrite),
+		Secret:    pickElement(a.random, "", "an-incorrect-session-secret"),
+		Path:      path, Session: owner.Session, Sequencer: sequencer, Number: 1 + owner.lastNumber,
+		Changes: []change{{Path: "/without-secret", Text: "x", RepeatCount: 1, IsEphemeral: true}},
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	a.recordCall(kindWithoutSecret, arguments, func(r *record) { a.otherClient.execute(ctx, r, nil) })
+}
+
+// runLargeSession ends a session whose removal takes several steps, and uses its sequencer meanwhile.
+func (a *actor) runLargeSession() {
+	const filesPerTransaction, probeCount = 128, 15
+	timeout := slices.Max(requestTimeouts)
+	a.runInSession(request{Lease: 2 * time.Second}, func(owner *session) {
+		for range 2 + maxRemovalsPerStep/filesPerTransaction + a.random.IntN(5) {
+			write, prefix := request{Session: owner.Session, Secret: owner.Secret}, a.newID()
+			for index := range filesPerTransaction {
+				write.Changes = append(write.Changes, change{fmt.Sprintf("/large/%s/%d", prefix, index), "x", 1, true})
+			}
+			a.sendWithTimeout(kindWrite, write, owner, timeout)
+		}
+		path := a.pickHotLock()
+		sequencer := a.acquireLock(owner, path, time.Second)
+		if sequencer == 0 {
+			return
+		}
+		for index := range probeCount {
+			fenced := request{Conditions: []condition{{Type: "sequencer", Path: path, Sequencer: sequencer}}, Changes: []change{a.newMarker()}}
+			time.AfterFunc(time.Duration(index)*2*time.Millisecond, func() {
+				go a.sendWithTimeout(kindCheckSequencer, request{Path: path, Sequencer: sequencer}, nil, timeout)
+				a.sendWithTimeout(kindWrite, fenced, nil, timeout)
+			})
+		}
+	})
+	time.Sleep(drawDuration(a.random, 30*time.Second))
 }
 
 func (a *actor) recordValidity(owner *session, path string, sequencer uint64) {
@@ -279,6 +348,7 @@ func (a *actor) holdPrivateLock(mustSurvive bool) {
 			} else {
 				a.recordValidity(owner, path, sequencer)
 				a.useSequencer(path, sequencer)
+				a.sendWithoutSecret(owner, path, sequencer)
 			}
 		}
 	})
