@@ -10,7 +10,6 @@
 // directory, and -audit.recheck DIRECTORY checks that history again. With -tags defects, and
 // LOCKCELL_DEFECT=NAME in the environment, replicas and workers contain that deliberate bug.
 //
-// To check an upgrade under load, run "go build ./cmd/lockcell" and "go test -c ./test/audit" in a checkout of
-// the earlier release, and pass the absolute paths of the results as -audit.previous-binary and
-// -audit.previous-worker. No worker fails in that run, so each must keep its 12 s sessions and their locks.
+// "test/audit/run.sh RELEASE SEED" takes about 3 minutes, and also checks an upgrade under load from the commit
+// RELEASE, with workers built from it. None of those workers fails, so each must keep its 12 s sessions and their locks.
 package audit
