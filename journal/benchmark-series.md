@@ -4,7 +4,7 @@
 most quantities had two figures.
 
 **Decision.** The [manual](../docs/performance.md) keeps the later figure, even where it is worse. It uses the earlier series
-where only that has a stable peer on the same machines. The other figures are below, by the same method: the p99 of the worst
+where only that ran a stable peer. The other figures are below, by the same method: the p99 of the worst
 class in milliseconds, with the median of three runs in bold. `bench/results` has the runs of the comparison.
 
 ## 750 workers
@@ -32,6 +32,8 @@ class in milliseconds, with the median of three runs in bold. `bench/results` ha
 | lockcell | Paused | 145, **225**, 573 |
 | lockcell with 10,000,000 files, as in [Sizing](../docs/sizing.md) | Killed | 61, **78**, 124 |
 
+Without faults the cell used 5.3-5.8 cores and the echo server 1.7-1.9. Replicas peaked at 665-744 MB.
+
 In one run of the sizing series at 10 times the rates, two takeovers took up to 17 s, which violates the checker's bound for P5.
 
 ## Peak writes
@@ -42,3 +44,5 @@ In one run of the sizing series at 10 times the rates, two takeovers took up to 
 | B | `d790048` | 33,607, **39,826**, 47,594 | 4.0 |
 
 `2a418a5` reached a ratio of 1.0 on A and 4.0 on B, so the result follows the machines and not the commit.
+
+Its peak reads, with no peer in that series, were 201,227, **239,827** and 261,682 a second.
