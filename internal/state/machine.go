@@ -61,6 +61,8 @@ type Machine struct {
 	acl             atomic.Pointer[aclTable]
 	failure, damage atomic.Pointer[error]
 	newestIndex     atomic.Uint64
+	// loadedDamage is damage in a record from which Open has built the in-memory state.
+	loadedDamage atomic.Pointer[error]
 
 	// Only ReadTree uses these.
 	changes     changeIndex

@@ -79,7 +79,10 @@ func (l *loader) scanKind(kind byte, visit func(key, value []byte, hash recordHa
 		sum += hash
 		return visit(key, value, hash)
 	})
-	l.RecordDamage(l.writes.digest.sums.checkSum(kind, sum))
+	if damage := l.writes.digest.sums.checkSum(kind, sum); damage != nil {
+		l.RecordDamage(damage)
+		l.loadedDamage.Store(&damage)
+	}
 	return err
 }
 

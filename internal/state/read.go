@@ -30,7 +30,21 @@ func (m *Machine) Read(r *wire.Request, caller *wire.Caller) *wire.Response {
 	}
 }
 
+// readsLoadedRecords reports whether r shows locks, sessions or rules, whose records have no checksum of their own.
+func readsLoadedRecords(r *wire.Request) bool {
+	switch r.GetOperation().(type) {
+	case *wire.Request_CheckSequencer, *wire.Request_GetLock, *wire.Request_WaitLock, *wire.Request_ListLocks,
+		*wire.Request_GetSession, *wire.Request_ListSessions, *wire.Request_ListAcls:
+		return true
+	default:
+		return false
+	}
+}
+
 func (m *Machine) dispatchRead(r *wire.Request, caller *wire.Caller) (*wire.Response, error) {
+	if damage := m.loadedDamage.Load(); damage != nil && readsLoadedRecords(r) {
+		return nil, *damage
+	}
 	switch operation := r.GetOperation().(type) {
 	case *wire.Request_GetFile:
 		return m.getFile(operation.GetFile)

@@ -83,6 +83,32 @@ func TestOpenFindsDamageInEveryRecordThatItLoads(t *testing.T) {
 	})
 }
 
+// A replica serves from such a state if no voter has an intact one.
+func TestReadOfADamagedLockSessionOrRuleIsCorrectOrFails(t *testing.T) {
+	h := newHarness(t, 1)
+	createEveryKind(h)
+	listLocks := newRequest(&wire.ListLocks{Path: "/"})
+	lock := h.Read(listLocks, nil).GetLocks().Locks[0]
+	holder := lock.Holders[0]
+	requests := []*wire.Request{
+		listLocks, newRequest(&wire.GetLock{Path: lock.Path}), newRequest(&wire.CheckSequencer{Path: lock.Path, Sequencer: holder.Sequencer}),
+		newRequest(&wire.WaitLock{Path: lock.Path, SessionId: holder.SessionId}),
+		newRequest(&wire.GetSession{SessionId: holder.SessionId}), newRequest(&wire.ListSessions{}), newRequest(&wire.ListAcls{}),
+	}
+	visitDamagedStores(t, h.store, "alstx", func(damaged kv.Store, description string) {
+		machine, err := Open(damaged)
+		if err != nil {
+			return
+		}
+		for _, request := range requests {
+			if response := machine.Read(request, nil); response.Error.GetCode() != wire.Code_UNAVAILABLE {
+				require.Equal(t, formatMessage(h.Read(request, nil)), formatMessage(response), description)
+			}
+		}
+		require.Nil(t, machine.Read(newRequest(&wire.GetFile{Path: "/d/f"}), nil).Error, description)
+	})
+}
+
 // openThenDamage returns a machine with the state of intact, whose store was replaced by damaged while it ran.
 func openThenDamage(intact *harness, damaged kv.Store) *harness {
 	h := openHarness(intact.t, intact.store, intact.bounds)
