@@ -1,0 +1,61 @@
+# Review of the tests changed since 6bbbd85
+
+This review was independent of the changes, and includes the last section of [test-corrections.md](test-corrections.md).
+A verdict comes from reading unless it names a mutation of the product. The corrections in the last column had no second review.
+
+## Weaker, and restored
+
+| Test or check | What it no longer found | Correction |
+|---|---|---|
+| `maybeEndDispute` | It acted in every script, and in a seed whenever voters had not applied the disputed entry, whatever the cause. After 10 s of a 30 s timeout it repaired a cell that could elect no primary | It needs `hasOperator`, which one script sets, and a member that may need a snapshot |
+| `confirmCurrentDisks` | After any data loss it also helped four intact voters of five | It acts only below that quorum, or during a membership change |
+| Drill checker: a close with `removal_deferred` | The session's files, sequencers and new grants were accepted for ever | The session ends at the close's revision, and owns nothing for calls sent after the answer. `deferred_close_test.go` |
+| `TestResumedPrimaryServesNoStaleReadAndGrantsNoLock` | The test was unchanged, but the default was. No test of real processes used the master lease | It runs with and without it |
+
+## Weaker, and not fully restored
+
+| Test | Loss | What covers it |
+|---|---|---|
+| The five gateway tests with `monitorElections` | A stall is logged only at its end, so a primary that stayed blocked passed. Every replica must now be ready. A peer link that is blocked for 3 s and recovers still passes | `TestClientsThatStopReadingCauseNoElection`, `-full-size` |
+| The five of `membership_test.go` | A real process may need a second attempt | The scripts of `procedures_test.go` may not |
+| `TestSeeds`, and scripts with the default timing | 51% of the seeds start with a master lease, formerly 79% | The five lease scripts set their own, and the simulation still finds every deliberate bug |
+
+## As strict or stricter
+
+| Test or check | Reason |
+|---|---|
+| `TestAnyMajorityServesAfterAPowerLoss` | Its promise was the fault: a bare majority can hold an old disk. All ten cases still need no operator after process crashes. After a power loss, four must ask for one and six must not |
+| `TestVoterThatMissedAJointChangeVotes`, `TestIdleCellRemembersThatAChangeCommitted`, the two gateway-only scripts, `TestColdStartWaitDependsOnTheElectors` | The same cause. A confirmation is given only after the status has asked for it |
+| `TestDelayedVoteDoesNotCountForALaterStart` | Fails without the comparison of nonces |
+| `TestColdStartRefusesATermThatAPeerHadBefore` | Fails without the vote floor |
+| `TestRestartedPrimaryIsNotReadyBeforeItHasAppliedItsAdmission` | Fails without its check |
+| `TestDivergedPrimaryIsNotElectedAgain` | Fails without the resignation period |
+| `TestDivergedWinnerOfAColdStartReplicatesItsLog` | Fails if the primary resigns before its first commit |
+| `TestDivergedPrimaryDoesNotSpreadItsStateBySnapshot` | Fails if every snapshot counts as confirmed |
+| `TestLastVoterLearnsFromTheRemovedOneThatTheChangeCommitted` | Only the way to find an index changed |
+| `classifyVote` | Ends a run only with a second rollback and 2 s of silence, formerly 0.5 s |
+| `classifySnapshot` | A disputed snapshot now fails the run. An undisputed one ends it even in a minority, because two equal states confirm each other |
+| The simulation's model | Predicts every result and each expiry exactly. Its one new exemption is a grant that its own session cancelled |
+| Spin | The checks of three voters now permit an absent one. Two old disks are new. Every remaining rule still has a check that requires it |
+| `TestCorruptionStopsMachine` | One damaged record must now give the intact result; two still stop `Apply` |
+| `TestPassedDeadlineKillsTheGroupOnlyWhileTheSupervisorExists` | The holder signals no group now. `TestNoDescendantOutlivesTheLock` has a stopped supervisor, and `TestProcessWithAReusedIDGetsNoSignal` the reused ID |
+| `test_unknown_outcomes_leave_no_claim` | The cancellation can now precede the acquire, which then has no events. The second acquire only waits for the cancellation, and fails if a claim remains |
+| The network tests and `TestMetricsFollowTheCell` on virtual time; `TestDivergedReplicaStopsAnsweringAndRejoins` | The same sizes and assertions with a silence timeout of 60 ms instead of 1.5 s |
+| Drill checker: worker faults in P5, P6 and watches | Short faults no longer excuse a violation |
+| Old disks in the audit and in `repair_test.go` | They remove the continuity record, so the rollback stays undetectable |
+| The snapshot stream's tests | Only the cases of a removed protocol are gone |
+| The storage fault tests and the checker's seeds | More operations, restarts and seeds |
+
+## Faults in the new code
+
+Each has a test that failed before its fix.
+
+| Fault | Fix |
+|---|---|
+| A dispute outlived the rollback of the diverged peer. With a third replica that needed a snapshot, the cell stopped for ever (seed 130) | A peer that restarts without the disputed entry ends the dispute, as an empty one did |
+| Overwriting a file with damaged metadata subtracted the wrong hash from the digest. After the documented repair, every scrub, backup and snapshot still failed | The record is first restored from the file's other one. Decoding in every `findHash` would have slowed all writes |
+| Without an intact voter, locks, sessions and rules were read from records that `Open` had found damaged | Those reads fail. Failing `Open` would discard the last copy of the files |
+| A damaged primary chose its successor by Raft ID, even one that applied nothing | It takes the least loaded, like every other transfer |
+| About 900 closes that awaited their removal blocked a gateway's releases | Closes have their own lane. They can still delay each other |
+
+A sole voter still decides mutations from a damaged lock, session or rule.
