@@ -112,7 +112,7 @@ collection. `GOGC=800` saved a quarter to a half of their CPU time, but would al
 ## Default timeouts in the failure tests
 
 Several tests raised the silence timeout from 60 ms to 1.5 or 3 s, so they missed every shorter stall of a primary. None does
-now. The changes of this section still need their independent review.
+now. [test-review.md](test-review.md) has the verdicts.
 
 | Tests | Before | Now |
 |---|---|---|
