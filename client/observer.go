@@ -10,7 +10,7 @@ import (
 // protocol messages, so it is not a stable interface for applications.
 //
 // The methods run concurrently and with the client's mutexes held: they must not block or call the
-// client. Every time is a reading of CLOCK_BOOTTIME.
+// client. Every time is a reading of the clock of session leases, which is CLOCK_BOOTTIME on Linux.
 type Observer interface {
 	// ObserveSend runs before each copy of a request is written, renewals and open reads included.
 	ObserveSend(SendEvent)

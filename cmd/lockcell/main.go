@@ -6,10 +6,9 @@ import (
 	"os"
 
 	"github.com/rookline/lockcell/internal/cli"
-	"github.com/rookline/lockcell/internal/companion"
 )
 
 func main() {
-	companion.MaybeRun()
+	maybeRunCompanion()
 	os.Exit(cli.Main())
 }

@@ -1,3 +1,5 @@
+//go:build linux
+
 package cli
 
 import (
@@ -18,21 +20,21 @@ import (
 )
 
 const (
-	defaultDevReplicaCount = 5
-	maxDevReplicaCount     = 9
-	// Replica N listens for clients on the base port + N, and on the same port plus an offset for
-	// HTTP and for peers.
-	defaultDevBasePort = 7400
-	devHTTPPortOffset  = 100
-	devPeerPortOffset  = 200
-	devStartTimeout    = time.Minute
+	maxDevReplicaCount = 9
+	// Replica N listens for HTTP and for peers on its client port plus these offsets.
+	devHTTPPortOffset = 100
+	devPeerPortOffset = 200
+	devStartTimeout   = time.Minute
 )
 
 func getDevAddresses(basePort, replicaCount int) []localcell.Addresses {
 	addresses := make([]localcell.Addresses, replicaCount)
 	for index := range addresses {
-		format := func(offset int) string { return fmt.Sprintf("127.0.0.1:%d", basePort+offset+index+1) }
-		addresses[index] = localcell.Addresses{ClientAddress: format(0), HTTPAddress: format(devHTTPPortOffset), PeerAddress: format(devPeerPortOffset)}
+		addresses[index] = localcell.Addresses{
+			ClientAddress: formatDevAddress(basePort, index),
+			HTTPAddress:   formatDevAddress(basePort+devHTTPPortOffset, index),
+			PeerAddress:   formatDevAddress(basePort+devPeerPortOffset, index),
+		}
 	}
 	return addresses
 }

@@ -68,8 +68,8 @@ func (i *invocation) resolveFlags() error {
 		return err
 	}
 	if usesDefaultEndpoints(i.command) {
-		for _, addresses := range getDevAddresses(defaultDevBasePort, defaultDevReplicaCount) {
-			i.config.Endpoints = append(i.config.Endpoints, addresses.ClientAddress)
+		for index := range defaultDevReplicaCount {
+			i.config.Endpoints = append(i.config.Endpoints, formatDevAddress(defaultDevBasePort, index))
 		}
 	}
 	if len(i.config.Endpoints) == 0 {

@@ -1,3 +1,5 @@
+//go:build linux
+
 package cli
 
 import (
@@ -19,8 +21,8 @@ import (
 
 const lockHelp = `Acquire the lock at PATH, run COMMAND, release the lock and return the exit status of COMMAND.
 
-COMMAND gets LOCKCELL_SEQUENCER and LOCKCELL_LOCK, which also fence every 'lockcell put', 'rm' and
-'import' that it runs, and the --endpoints and TLS flags as environment variables.
+COMMAND gets LOCKCELL_SEQUENCER and LOCKCELL_LOCK, which also fence every 'lockcell put', 'rm', 'txn'
+and 'import' that it runs, and the --endpoints and TLS flags as environment variables.
 
 Neither COMMAND nor any process that it starts outlives the lock. If the session cannot be renewed, they
 get SIGTERM when a sixth of the lease is left and SIGKILL at the end of the lease, even if lockcell is

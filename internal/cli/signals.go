@@ -5,7 +5,6 @@ import (
 	"errors"
 	"os"
 	"os/signal"
-	"runtime"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -53,8 +52,6 @@ func maybeRaiseInterrupt(ctx context.Context, exitCode int) {
 	interruption, ok := errors.AsType[*signalError](context.Cause(ctx))
 	if ok && interruption.signal == syscall.SIGINT && exitCode == exitSignalBase+int(syscall.SIGINT) {
 		signal.Reset(syscall.SIGINT)
-		// A signal to the calling thread is handled before the call returns.
-		runtime.LockOSThread()
-		_ = unix.Tgkill(os.Getpid(), unix.Gettid(), syscall.SIGINT) // Otherwise the caller exits with exitCode.
+		_ = raiseSignal(syscall.SIGINT) // Otherwise the caller exits with exitCode.
 	}
 }

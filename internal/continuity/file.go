@@ -71,7 +71,7 @@ func (f *File) mapFile(raftID uint64) error {
 	if err := unix.Statfs(f.directory, &fileSystem); err != nil {
 		return &os.PathError{Op: "statfs", Path: f.directory, Err: err}
 	}
-	if fileSystem.Type != unix.TMPFS_MAGIC {
+	if !isTmpfs(&fileSystem) {
 		return fmt.Errorf("%s is not on tmpfs, so it could be reverted together with the data", f.directory)
 	}
 	dataDirectory, err := filepath.Abs(f.dataDirectory)

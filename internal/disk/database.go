@@ -129,7 +129,7 @@ func (d *Database) handleBackgroundError(err error) {
 		_ = d.fs.stop(fmt.Errorf("background work in %s: %w", d.path, err))
 	}
 	// Pebble holds its mutex. Virtual time stands still while a goroutine waits for that, so time.Sleep would not return.
-	_ = unix.Nanosleep(new(unix.NsecToTimespec(backgroundRetryDelay.Nanoseconds())), nil) // A signal only shortens the delay.
+	_, _ = unix.Select(0, nil, nil, nil, new(unix.NsecToTimeval(backgroundRetryDelay.Nanoseconds()))) // A signal only shortens the delay.
 }
 
 // Err returns the first failure, ErrClosed after Close, or nil.

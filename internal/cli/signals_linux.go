@@ -1,0 +1,15 @@
+package cli
+
+import (
+	"os"
+	"runtime"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// raiseSignal sends signal to the calling thread, which handles it before the call returns.
+func raiseSignal(signal syscall.Signal) error {
+	runtime.LockOSThread()
+	return unix.Tgkill(os.Getpid(), unix.Gettid(), signal)
+}

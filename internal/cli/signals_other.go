@@ -1,0 +1,20 @@
+//go:build !linux
+
+package cli
+
+import (
+	"os"
+	"syscall"
+	"time"
+)
+
+const signalDeliveryTimeout = time.Second
+
+// raiseSignal sends a fatal signal to this process and waits, because another thread may handle it.
+func raiseSignal(signal syscall.Signal) error {
+	if err := syscall.Kill(os.Getpid(), signal); err != nil {
+		return err
+	}
+	time.Sleep(signalDeliveryTimeout)
+	return nil
+}
