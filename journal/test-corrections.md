@@ -140,3 +140,9 @@ it lagged. It now waits until the backup has applied the load. Virtual time had 
   replica's stop hung. That sleep is now a system call.
 - Pebble's in-memory file copies itself at each sync. The slow snapshot test took
   122 s under the race detector, and 14 s with small log segments (one run each, on a busy machine).
+
+## The log's disk limit
+
+`TestLogRetentionYieldsWhenTheDiskIsNearlyFull` failed twice by one byte. It still assumed the reserve of a tenth of the disk, so
+under the new thresholds its second step reached the rule that a log keeps a quarter of the space. That frees 300 KB, which releases
+a 512 KiB segment only with a lucky alignment. The test now derives the reserve from `storage.Space`, with the same assertions.

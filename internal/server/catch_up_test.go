@@ -15,6 +15,7 @@ import (
 	"github.com/rookline/lockcell/internal/disk/disktest"
 	"github.com/rookline/lockcell/internal/server"
 	"github.com/rookline/lockcell/internal/server/servertest"
+	"github.com/rookline/lockcell/internal/storage"
 	"github.com/rookline/lockcell/internal/wire"
 	"github.com/rookline/lockcell/test/failure/harness"
 )
@@ -71,9 +72,10 @@ func (fs boundedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func TestLogRetentionYieldsWhenTheDiskIsNearlyFull(t *testing.T) {
-	const totalBytes, reservedBytes, writtenBytes, capacityBytes, segmentBytes = 100 << 20, 10 << 20, 12 << 20, 6 << 20, 512 << 10
+	const totalBytes, writtenBytes, capacityBytes, segmentBytes = 16 << 20, 12 << 20, 6 << 20, 512 << 10
+	reservedBytes := 3 * storage.Space{TotalBytes: totalBytes}.ReserveBytes()
 	var usableBytes atomic.Uint64
-	usableBytes.Store(totalBytes)
+	usableBytes.Store(reservedBytes + 3*writtenBytes)
 	var fs boundedFS
 	cell := servertest.Start(t, servertest.Options{ReplicaCount: 1, Configure: func(config *server.Config) {
 		fs = boundedFS{config.Storage.FS, config.DataDirectory + "/replica-data/log", totalBytes, &usableBytes}
@@ -98,9 +100,8 @@ func TestLogRetentionYieldsWhenTheDiskIsNearlyFull(t *testing.T) {
 	requireLogShrinksTo(capacityBytes)
 	requireLogShrinksTo(fs.measureLogFiles() - 1) // The excess is smaller than any entry.
 	require.Greater(t, fs.measureLogFiles(), uint64(capacityBytes/3), "the log keeps what fits")
-	status, err := replica.GetStatus(celltest.NewContext(t))
-	require.NoError(t, err)
-	require.Contains(t, status.String(), "disk_space_low")
+	usableBytes.Store(reservedBytes / 2)
+	waitForMetrics(t, replica, `lockcell_condition{name="disk_space_low",severity="warning"} 1`)
 	replica.Stop()
 	replica.Start()
 	cell.WaitUntilHealthy()
