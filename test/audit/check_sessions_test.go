@@ -141,7 +141,8 @@ func (c *checker) checkRemovalSteps(id uint64, facts *sessionFacts) {
 		c.reportViolation(ruleSessionEnd, "small session %d is removed at several revisions: %v", id, countsByRevision)
 	}
 	for _, r := range facts.closes {
-		if r.Outcome == outcomeOK && facts.ended.Cause == "session_closed" && facts.lastRemovalRevision > c.getMaxRevision(r.End) {
+		lacksFlag := r.Protocol == "http" && len(countsByRevision) > 1 && !r.IsRemovalDeferred
+		if r.Outcome == outcomeOK && facts.ended.Cause == "session_closed" && (lacksFlag || facts.lastRemovalRevision > c.getMaxRevision(r.End)) {
 			c.reportViolation(ruleSessionEnd, "the removal continued until revision %d after %s", facts.lastRemovalRevision, r)
 		}
 	}

@@ -38,14 +38,15 @@ type httpRequest struct {
 
 // httpBody has the fields of all JSON responses.
 type httpBody struct {
-	Code, Message    string
-	Retryable        bool
-	Session          uint64 `json:"session_id,string"`
-	Sequencer        uint64 `json:",string"`
-	ValidForMs       int64  `json:"valid_for_ms"`
-	NextPageToken    string `json:"next_page_token"`
-	Holders, Waiters []claim
-	Entries, Files   []struct {
+	Code, Message     string
+	Retryable         bool
+	Session           uint64 `json:"session_id,string"`
+	Sequencer         uint64 `json:",string"`
+	ValidForMs        int64  `json:"valid_for_ms"`
+	NextPageToken     string `json:"next_page_token"`
+	IsRemovalDeferred bool   `json:"removal_deferred"`
+	Holders, Waiters  []claim
+	Entries, Files    []struct {
 		Name, Path, Checksum string
 		Size                 uint64
 		CreateRevision       uint64 `json:"create_revision,string"`
@@ -217,6 +218,7 @@ func (d httpDriver) exchange(ctx context.Context, built httpRequest, r *record) 
 	}
 	r.Session, r.Sequencer = cmp.Or(body.Session, r.Session), cmp.Or(body.Sequencer, r.Sequencer)
 	r.Holders, r.Waiters, r.HasNextPage = body.Holders, body.Waiters, body.NextPageToken != ""
+	r.IsRemovalDeferred = body.IsRemovalDeferred
 	if body.ValidForMs > 0 {
 		r.ValidUntil = r.Start + time.Duration(body.ValidForMs)*time.Millisecond
 	}

@@ -91,6 +91,7 @@ type reply struct {
 	Holders, Waiters                []claim       `json:",omitzero"`
 	Events                          []event       `json:",omitzero"`
 	ValidUntil                      time.Duration `json:",omitzero"`
+	IsRemovalDeferred               bool          `json:",omitzero"`
 	HasNextPage, IsNotModified      bool          `json:",omitzero"`
 }
 

@@ -182,6 +182,7 @@ func TestCheckerVerifiesRemovalInSteps(t *testing.T) {
 		modify             func(sample)
 	}{
 		{"early answer to the close", ruleSessionEnd, func(s sample) { s["close"].End = s["put"].Start - 1 }},
+		{"close without removal_deferred", ruleSessionEnd, func(s sample) { s["close"].Protocol = "http" }},
 		{"lock removed before a file", ruleSessionEnd, func(s sample) { s.getEvent(len(s["log"].Events) - 1).Revision = 13 }},
 		{"step above the limit", ruleSessionEnd, func(s sample) { s.getEvent(len(s["log"].Events) - 2).Revision = 13 }},
 		{"small session at two revisions", ruleSessionEnd, func(s sample) {
