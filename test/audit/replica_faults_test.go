@@ -1,12 +1,14 @@
 package audit
 
 import (
+	"context"
 	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -52,6 +54,7 @@ var replicaFaults = map[string]func(*faultInjector, replicas){
 	"corrupt disk":            (*faultInjector).corruptMinority,
 	"zombie primary":          (*faultInjector).resumeDeposedPrimary,
 	"stale majority":          (*faultInjector).formStaleMajority,
+	"three sides when idle":   (*faultInjector).partitionIdleCell,
 	"old disk after a crash":  func(f *faultInjector, all replicas) { f.startColdWithOldDisk(all, all[2:2+f.random.IntN(2)]) },
 	"old disk after a reboot": func(f *faultInjector, all replicas) { f.startColdWithOldDisk(all, all) },
 }
@@ -181,6 +184,32 @@ func (f *faultInjector) partitionThreeWays(all replicas) {
 	f.blockLinks(all[:2], all[2:])
 	f.blockLinks(all[2:4], all[4:])
 	f.recordOutage()
+}
+
+// partitionIdleCell reads from every replica as soon as the majority is lost. It first delays all requests,
+// because with writes in flight a read also waits for a second replica's checksum, which hides a missing quorum round.
+func (f *faultInjector) partitionIdleCell(all replicas) {
+	var workers []string
+	for index := range workerSlotCount {
+		workers = append(workers, formatSlotName(index))
+	}
+	f.waitUntilHealthy()
+	f.network.setDelay(workers, getNames(all), blockedDelay)
+	time.Sleep(500 * time.Millisecond)
+	f.blockLinks(all[:2], all[2:])
+	f.blockLinks(all[2:4], all[4:])
+	start := readClock()
+	ctx, cancel := context.WithTimeout(f.t.Context(), 500*time.Millisecond)
+	defer cancel()
+	var reads sync.WaitGroup
+	for _, replica := range all {
+		reads.Go(func() {
+			f.recorder.recordCall(kindGet, request{Path: hotDirectory + "/0"}, func(r *record) { httpDriver{[]string{replica.HTTPAddress}}.execute(ctx, r, nil) })
+		})
+	}
+	reads.Wait()
+	f.recorder.appendRecord(&record{Kind: kindOutage, Start: start, End: readClock()})
+	f.network.setDelay(workers, getNames(all), 0)
 }
 
 func (f *faultInjector) degradeRandomLinks(all replicas) {

@@ -23,7 +23,7 @@ run_upgrade_audit() {
 
 run_upgrade_audit >"$release_directory/upgrade.log" 2>&1 &
 exit_code=0
-run_audit -audit.seed "$seed" -audit.duration 130s || exit_code=1
+run_audit -audit.seed "$seed" -audit.duration 120s || exit_code=1
 wait $! || exit_code=1
 cat "$release_directory/upgrade.log"
 exit "$exit_code"

@@ -28,8 +28,10 @@ type workerSlot struct {
 	startCount int
 }
 
+func formatSlotName(index int) string { return fmt.Sprintf("w%d", index) }
+
 func (f *fixture) newWorkerSlot(index int, seed uint64) *workerSlot {
-	slot := &workerSlot{fixture: f, name: fmt.Sprintf("w%d", index), random: rand.New(rand.NewPCG(seed, uint64(1+index)))}
+	slot := &workerSlot{fixture: f, name: formatSlotName(index), random: rand.New(rand.NewPCG(seed, uint64(1+index)))}
 	slot.config = workerConfig{Directory: f.directory, IsStable: index == 0 || isUpgradeRun()}
 	for _, replica := range f.cell.Replicas {
 		l := link{slot.name, replica.Name}
