@@ -35,7 +35,7 @@ revisions by bipartite matching. A search such as Porcupine's was not tried: a r
 | P7 | No answer without a majority | No request starts and gets a result inside an outage |
 | Data model | Atomic transactions, conditions, metadata, `not_modified` | Replay of the files |
 | Data model | FIFO order, shared locks, a grant in the revision of the release, lock-delay | Replay of the lock events |
-| Data model | A session's end removes its claims and ephemeral files together, and nothing else | Owners come from the requests |
+| Data model | A session's end removes its ephemeral files and then its claims, and nothing else | Owners come from the requests |
 | Client docs | A failed acquire leaves neither holder nor waiter | The session's next read and acquire |
 | Client docs | A watch delivers each event once, in order, and resumes on any replica | Each batch equals that range of the log |
 | Client docs | An error has one class; *rejected* and *not executed* have no effect; HTTP statuses | Such a write explains no revision |
@@ -76,7 +76,7 @@ The machine had 8 cores, and up to seed 9 a load average of 50 to 115. The later
 | 505, 606, at 0416903, at the same time | 4 each | 159 | 627,963 | No violation |
 | 707, at 2a418a5 | 4 | 78 | 357,871 | No violation |
 
-The checker's own tests give it 38 wrong histories, at least one for each rule. It also caught each of the ten deliberate
+The checker's own tests give it at least one wrong history for each rule. It also caught each of the ten deliberate
 bugs that were tried: `skip-gateway-request-id`, `client-deadline-from-receipt`, `skip-deduplication`, `read-before-apply`,
 `expire-early`, `skip-fencing` and `reuse-sequencer` in a 20 s run, and three that such a run missed at first:
 
@@ -108,3 +108,53 @@ No run of the real product gave a wrong answer or lost an acknowledged write.
   passed. The audit now builds that binary itself.
 - Sequential workers block early in a fault and then send nothing to a deposed primary, so some requests are now open-loop.
 - A release by the Go client need not come from `Release`: it also undoes a grant that overtook a cancellation.
+
+## The promises that changed after 6bbbd85
+
+| Promise | Input | Check |
+|---|---|---|
+| No read depends on a master lease | Also reads at an idle primary as its links fail | No reply inside an outage; the 250 ms exemption for reads is gone |
+| One old disk completes no majority, and four of five serve | Writes on three replicas, a stop, one of those disks reverted with its file identity, and no, one or all continuity records removed | Three replicas answer nothing for over 3 s; four answer, and nothing is lost |
+| Such a start raises all counters | The same, without any record | Later revisions, sequencers and session IDs exceed the wall clock. Revisions have no gap before a reboot |
+| A session needs its secret | Release, close, renew, acquire, cancel and ephemeral put, with no secret or another | Each is denied and has no effect; the owner is never denied |
+| Numbered HTTP requests, and the lock queue | Half of the HTTP sessions; copies and polls go to random replicas | The rules for keyed requests and waits. An undone acquire leaves no claim |
+| Removal in steps | Sessions with 768 to 1,280 files, whose sequencer is used during the close | At most 512 for each revision, and one revision up to 250; files before locks; the sequencer is stale from the first step; the close is answered last |
+| A timeout is retryable | Go calls with short timeouts | No such error matches `ErrRejected` |
+| The upgrade loses no session, lock or write | SIGTERM to five replicas of 6bbbd85 under workers of 6bbbd85, then this version, three failovers and the usual faults | All rules, and every worker keeps its 12 s sessions |
+
+Three rules were relaxed to the new documents: a large session takes several revisions, another removal may wait behind it,
+and revisions may jump after a reboot.
+
+The load average was 30 to 120 on 8 cores, so a run has fewer records than those above. No run had a violation.
+
+| Seed | Seconds | Replica faults | Records |
+|---|---|---|---|
+| 1201 | 80 | 17 | 73,787 |
+| 1203, 1204 | 150 each | 55 | 207,606 |
+| 1205 | 130 | 15 | 70,692 |
+| 1208 | 100 | 19 | 61,688 |
+| 1211, the first with the idle partition, which changes the order of every seed | 100 | 21 | 71,857 |
+| 1202, 1206, upgrades | 30 each | 18 | 104,918 |
+
+The first upgrade run formed no cell: the audit's proxy parsed the peer preamble with a function that refuses version 1.
+
+| Deliberate bug | Result |
+|---|---|
+| `elect-unverified-majority`, `accept-missing-secret`, `release-locks-before-files` | Caught in 20 s |
+| `read-without-lease` | Missed by two runs. The probable cause is that a read under load also waits for a checksum confirmation. The idle partition was added for that, and caught it at once |
+| `answer-close-early` | Missed by two runs. The remaining one or two steps probably end before the reply arrives. The simulation has a rule for it |
+
+### By hand, on five replicas
+
+| Procedure | Result |
+|---|---|
+| Old files copied in place, with and without a reboot | Three replicas refuse, and `status` says why. A fourth brings the write back |
+| `confirm-disks` on that disk | Refused while the record exists. Accepted after a reboot: the write is lost, and both returning replicas report `writes_lost`. operations.md said that every copy is refused, and was corrected |
+| Restore from survivors at term 2, index 127 and term 3, index 30 | Chooses the second |
+| `lock` with `timeout` as a descendant, and SIGTERM, SIGHUP or SIGKILL | The jobs do not overlap |
+| Release, close and cancel with what a read of the lock shows | Denied |
+| `export` of ephemeral files, a file and an absent path; `rm -r` of a file | As documented |
+| The upgrade and six kills, under `lock`, a waiter, `watch` and `put` of 6bbbd85 | Same holder and waiter; 197 of 197 writes and events. Stopping all five at once took 3.1 s, and the start 0.7 s |
+| `backup save` of 6bbbd85 against the upgraded cell | Fails, because it refuses state version 3. The changelog now names the step |
+
+Still unchecked here: a stopped clock, damaged records, full disks, proxies, the Python client, mirrors, and the drill's verdict.
