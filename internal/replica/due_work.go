@@ -5,30 +5,40 @@ import (
 	"time"
 )
 
-// sliceInterval is the rest before each slice. It lets a backup that is slower than the primary keep up.
-const sliceInterval = 2 * time.Millisecond
+const (
+	// sliceInterval is the idle time before each slice.
+	sliceInterval = 2 * time.Millisecond
+	// maxBackupWait bounds how long a slice waits for a backup outside the fastest majority, whose clients
+	// would otherwise wait behind a growing backlog.
+	maxBackupWait = 10 * time.Millisecond
+)
 
 // slicePacer decides which entries perform a slice of the state machine's due work. Entries can commit
 // faster than slices are applied, so a slice in each would build a backlog in front of every request.
 type slicePacer struct {
 	// unappliedIndexes are those of the entries with a slice, in order.
 	unappliedIndexes []uint64
+	// lastCommittedIndex is that of the last committed entry with a slice.
+	lastCommittedIndex uint64
 	// busyAt is the latest time at which a slice was proposed, or a committed one awaited its application
-	// by the primary or by a majority. majorityBusyAt disregards the primary.
-	busyAt, majorityBusyAt time.Duration
+	// by the primary or by a majority. majorityBusyAt disregards the primary. backupBusyAt is for the slowest backup.
+	busyAt, majorityBusyAt, backupBusyAt time.Duration
 	// appliedIndexByID is from the heartbeat replies.
 	appliedIndexByID map[uint64]uint64
 }
 
-func (p *slicePacer) recordProgress(now time.Duration, commitIndex, ownIndex, majorityIndex uint64) {
+func (p *slicePacer) recordProgress(now time.Duration, commitIndex, ownIndex, majorityIndex, slowestIndex uint64) {
 	p.unappliedIndexes = slices.DeleteFunc(p.unappliedIndexes, func(index uint64) bool {
 		if index <= commitIndex {
-			if p.busyAt = now; index > majorityIndex {
+			if p.busyAt, p.lastCommittedIndex = now, index; index > majorityIndex {
 				p.majorityBusyAt = now
 			}
 		}
 		return index <= min(ownIndex, majorityIndex)
 	})
+	if slowestIndex < p.lastCommittedIndex {
+		p.backupBusyAt = now
+	}
 }
 
 func (p *slicePacer) recordSlice(now time.Duration, index uint64) {
@@ -38,7 +48,8 @@ func (p *slicePacer) recordSlice(now time.Duration, index uint64) {
 // getNextSliceTime waits for the primary only for a bounded time, because
 // the backups serve even while the primary's disk keeps it from applying.
 func (p *slicePacer) getNextSliceTime() time.Duration {
-	return min(p.busyAt+sliceInterval, p.majorityBusyAt+idleStampInterval)
+	busyAt := max(p.busyAt, min(p.backupBusyAt, p.majorityBusyAt+maxBackupWait))
+	return min(busyAt+sliceInterval, p.majorityBusyAt+idleStampInterval)
 }
 
 func (c *Core) getMajorityAppliedIndex() uint64 {
@@ -48,6 +59,19 @@ func (c *Core) getMajorityAppliedIndex() uint64 {
 		}
 		return c.primary.pacer.appliedIndexByID[raftID]
 	})
+}
+
+// getSlowestAppliedIndex disregards a backup that is down or is catching up on the log.
+func (c *Core) getSlowestAppliedIndex() uint64 {
+	slowestIndex := c.CommitIndex()
+	if c.position.HasDueWork {
+		for raftID, index := range c.primary.pacer.appliedIndexByID {
+			if c.IsLogCurrent(raftID) {
+				slowestIndex = min(slowestIndex, index)
+			}
+		}
+	}
+	return slowestIndex
 }
 
 func (c *Core) isSliceAllowed() bool { return c.now >= c.primary.pacer.getNextSliceTime() }

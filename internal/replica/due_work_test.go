@@ -7,8 +7,21 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// TestSlicesBuildNoBacklog proposes and commits an entry each millisecond, while a slice takes ten to apply.
-func TestSlicesBuildNoBacklog(t *testing.T) {
+func TestSlicesBuildNoBacklogOnThePrimary(t *testing.T) {
+	requireNoBacklog(t, func(pacer *slicePacer, now time.Duration, commitIndex, appliedIndex uint64) {
+		pacer.recordProgress(now, commitIndex, appliedIndex, commitIndex, commitIndex)
+	})
+}
+
+func TestSlicesBuildNoBacklogOnTheSlowestBackup(t *testing.T) {
+	requireNoBacklog(t, func(pacer *slicePacer, now time.Duration, commitIndex, appliedIndex uint64) {
+		pacer.recordProgress(now, commitIndex, commitIndex, commitIndex, appliedIndex)
+	})
+}
+
+// requireNoBacklog proposes and commits an entry each millisecond, while a slice takes ten to apply.
+func requireNoBacklog(t *testing.T, recordProgress func(pacer *slicePacer, now time.Duration, commitIndex, appliedIndex uint64)) {
+	t.Helper()
 	const sliceDuration = 10 * time.Millisecond
 	var pacer slicePacer
 	applyTimes, appliedIndex, sliceCount := []time.Duration{0}, uint64(0), 0
@@ -17,7 +30,7 @@ func TestSlicesBuildNoBacklog(t *testing.T) {
 		for appliedIndex < commitIndex && applyTimes[appliedIndex+1] <= now {
 			appliedIndex++
 		}
-		pacer.recordProgress(now, commitIndex, appliedIndex, commitIndex)
+		recordProgress(&pacer, now, commitIndex, appliedIndex)
 		appliedAt := max(now, applyTimes[commitIndex])
 		if now >= pacer.getNextSliceTime() {
 			pacer.recordSlice(now, commitIndex+1)
@@ -33,13 +46,21 @@ func TestSlicesBuildNoBacklog(t *testing.T) {
 func TestSlicesContinueWhileThePrimaryAppliesNothing(t *testing.T) {
 	var pacer slicePacer
 	pacer.recordSlice(0, 1)
-	pacer.recordProgress(idleStampInterval, 1, 0, 1)
+	pacer.recordProgress(idleStampInterval, 1, 0, 1, 1)
 	require.Equal(t, idleStampInterval, pacer.getNextSliceTime())
+}
+
+func TestSlicesContinueWhileABackupAppliesNothing(t *testing.T) {
+	var pacer slicePacer
+	pacer.recordSlice(0, 1)
+	pacer.recordProgress(0, 1, 1, 1, 0)
+	pacer.recordProgress(time.Minute, 1, 1, 1, 0)
+	require.Equal(t, maxBackupWait+sliceInterval, pacer.getNextSliceTime())
 }
 
 func TestSlicesWaitForAMajority(t *testing.T) {
 	var pacer slicePacer
 	pacer.recordSlice(0, 1)
-	pacer.recordProgress(time.Minute, 1, 1, 0)
+	pacer.recordProgress(time.Minute, 1, 1, 0, 0)
 	require.Greater(t, pacer.getNextSliceTime(), time.Minute)
 }

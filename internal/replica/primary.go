@@ -74,7 +74,7 @@ func (p *primary) enqueueBatch(batch []byte) {
 // committed goes into one entry, which also announces that commit. A lone request never waits.
 func (c *Core) proposeEntries() {
 	p := c.primary
-	p.pacer.recordProgress(c.now, c.CommitIndex(), c.position.Index, c.getMajorityAppliedIndex())
+	p.pacer.recordProgress(c.now, c.CommitIndex(), c.position.Index, c.getMajorityAppliedIndex(), c.getSlowestAppliedIndex())
 	for len(p.batches) > 0 || c.isStampDue() || c.isUpgradeDue() {
 		uncommittedCount := c.CountUncommitted()
 		if uncommittedCount > 0 && (len(p.batches) == 0 || p.queuedBytes < pipelineBytes && c.now-p.clock.stampedAt < pipelineDelay) {

@@ -96,17 +96,26 @@ func (m *Machine) delayLock(r reference, until time.Duration) {
 }
 
 func (m *Machine) writeLockDelay(r reference, until time.Duration) {
-	l := m.locks.get(r)
-	if l.delaySerial == 0 {
+	l, previous := m.locks.get(r), absentRecord
+	if l.delaySerial != 0 {
+		previous = hashRecord(m.encodeLockDelay(r))
+	} else {
 		m.header.LockSerial++
 		m.header.DelayCount++
 		l.delaySerial = m.header.LockSerial
 		m.locks.delayTimers.add(timer{deadline: until, id: l.delaySerial, target: r})
 	}
 	l.delayedUntil = until
+	key, value := m.encodeLockDelay(r)
+	m.writes.replace(key, value, previous)
+}
+
+// encodeLockDelay returns m.key and m.value. Encoding a stored record again is far cheaper than its lookup.
+func (m *Machine) encodeLockDelay(r reference) (key, value []byte) {
+	l := m.locks.get(r)
 	m.key = buildLockKey(m.key, m.locks.getPath(r), lockDelayPosition)
-	m.value = appendNumbers(m.value[:0], l.delaySerial, uint64(until))
-	m.writes.set(m.key, m.value)
+	m.value = appendNumbers(m.value[:0], l.delaySerial, uint64(l.delayedUntil))
+	return m.key, m.value
 }
 
 func decodeLockDelay(value []byte) (serial uint64, until time.Duration, err error) {
@@ -123,10 +132,10 @@ func (m *Machine) findDueLock() reference {
 }
 
 func (m *Machine) endLockDelay(due reference) {
+	key, value := m.encodeLockDelay(due)
+	m.writes.remove(key, hashRecord(key, value))
 	m.locks.get(due).delaySerial = 0
 	m.header.DelayCount--
-	m.key = buildLockKey(m.key, m.locks.getPath(due), lockDelayPosition)
-	m.writes.delete(m.key)
 	defer m.work.addChange(len(m.locks.getPath(due)))
 	m.events.closeRevision()
 	m.advanceQueue(due)

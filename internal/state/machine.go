@@ -175,7 +175,7 @@ func (m *Machine) applyBody(body *wire.Entry, gatewayNonce uint64, output *Outpu
 		m.extendLeases()
 	}
 	m.header.LeaseClock += time.Duration(max(body.ClockAdvanceNs, 0))
-	m.work.done = 0
+	m.work.done, m.work.defersLargeSteps = 0, body.DefersDueWork && m.header.Format != oldestFormatVersion
 	commandCount := 0
 	for _, batch := range body.Batches {
 		commandCount += len(batch.Commands)

@@ -65,6 +65,24 @@ func (m *Machine) prefetchKeys() {
 	}
 }
 
+func (m *Machine) prefetchFileInfos(paths []string) {
+	for _, path := range paths {
+		m.addPrefetchKey(buildPathKey(m.key, kindFileInfo, path))
+	}
+	m.prefetchKeys()
+}
+
+// prefetchHistoryHeads covers the claims of owner that fit the rest of the current step.
+func (m *Machine) prefetchHistoryHeads(owner *session) {
+	planned := m.work
+	for owned := owner.claims.first; owned != none && !planned.isStepOver(); owned = m.locks.getSessionLinks(owned).next {
+		path := m.locks.getPath(m.locks.claims.get(owned).lock)
+		m.addPrefetchKey(buildHistoryHeadKey(m.key, m.header.LockHistory.Generation, path))
+		planned.addChange(len(path))
+	}
+	m.prefetchKeys()
+}
+
 // prefetchSessions loads the sessions of commands, and their last results, into the CPU's cache. It
 // returns for how many commands it has: at least one.
 func (m *Machine) prefetchSessions(commands []*wire.Command) (commandCount int) {

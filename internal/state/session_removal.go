@@ -52,7 +52,7 @@ func (m *Machine) closeSession(id uint64, caller *wire.Caller) *wire.Error {
 	if err != nil {
 		return err
 	}
-	if s.endCause = uint8(wire.Event_SESSION_CLOSED); m.hasCommandBudget() {
+	if s.endCause = uint8(wire.Event_SESSION_CLOSED); m.hasCloseBudget(s) {
 		m.removeSession(found)
 	} else {
 		m.deferRemoval(found, removal{})
@@ -159,22 +159,33 @@ type ephemeralFile struct {
 
 // listEphemeralFiles returns the files of owner from firstPath on, in order, at least until they fill the step.
 func (m *Machine) listEphemeralFiles(owner *session, firstPath string) (files []ephemeralFile) {
-	planned := m.work
-	addFile := func(path string) {
-		// The current batch may have deleted the file, or given it to another session.
-		if info := m.getFileInfo(path); info.ephemeralSessionID == owner.id {
-			files = append(files, ephemeralFile{path, info})
-			planned.addChange(len(path))
+	// planned counts files. scanned also counts scannedPaths, which are looked up together.
+	planned, scanned := m.work, m.work
+	var scannedPaths []string
+	addFiles := func(paths []string) {
+		m.prefetchFileInfos(paths)
+		for _, path := range paths {
+			// The current batch may have deleted the file, or given it to another session.
+			if info := m.getFileInfo(path); info.ephemeralSessionID == owner.id {
+				files = append(files, ephemeralFile{path, info})
+				planned.addChange(len(path))
+			}
 		}
 	}
-	prefix := buildEphemeralFileKey(nil, owner.id, "")
-	m.writes.recordError(scanRange(m.store, buildEphemeralFileKey(nil, owner.id, firstPath), getPrefixEnd(prefix), func(key, _ []byte) (bool, error) {
-		addFile(string(key[len(prefix):]))
-		return len(files) < int(owner.ephemeralFileCount) && !planned.isStepOver(), nil
-	}))
-	for _, path := range m.newEphemeralPaths[owner.id] {
-		addFile(path)
+	isScanComplete := func() bool {
+		return len(files)+len(scannedPaths) >= int(owner.ephemeralFileCount) || scanned.isStepOver()
 	}
+	prefix := buildEphemeralFileKey(nil, owner.id, "")
+	m.writes.recordError(scanRange(m.store, buildEphemeralFileKey(nil, owner.id, firstPath), getPrefixEnd(prefix), func(key, value []byte) (bool, error) {
+		m.writes.prefetched.Set(key, value) // The deletion of key needs its hash.
+		scannedPaths = append(scannedPaths, string(key[len(prefix):]))
+		if scanned.addChange(len(key) - len(prefix)); isScanComplete() {
+			addFiles(scannedPaths)
+			scanned, scannedPaths = planned, scannedPaths[:0]
+		}
+		return !isScanComplete(), nil
+	}))
+	addFiles(append(scannedPaths, m.newEphemeralPaths[owner.id]...))
 	slices.SortFunc(files, func(a, b ephemeralFile) int { return cmp.Compare(a.path, b.path) })
 	return slices.Compact(files)
 }
@@ -187,6 +198,7 @@ func (m *Machine) removeClaims(owner *session, progress *removal) {
 		}
 		progress.areClaimsSorted = true
 	}
+	m.prefetchHistoryHeads(owner)
 	for owner.claims.first != none && !m.work.isStepOver() {
 		pathBytes := len(m.locks.getPath(m.locks.claims.get(owner.claims.first).lock))
 		m.removeClaim(owner.claims.first, owner.getEndCause())

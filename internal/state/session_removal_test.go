@@ -151,3 +151,16 @@ func TestEntryWithoutASliceTakesOnlySmallSteps(t *testing.T) {
 	entry.ClockAdvanceNs = int64(time.Millisecond)
 	require.Len(t, h.applyLogEntries(entry).Events, 1)
 }
+
+func TestCloseInAnEntryWithoutASliceRemovesOnlyASmallSession(t *testing.T) {
+	h := newHarness(t, 0)
+	entry := newLogEntry(nil, newRequest(&wire.CloseSession{SessionId: h.openLargeSession("/large", 200, 0)}),
+		newRequest(&wire.CloseSession{SessionId: h.openLargeSession("/small", 1, 0)}))
+	entry.DefersDueWork = true
+	output := h.applyLogEntries(entry)
+	require.Len(t, output.Results, 1)
+	require.Len(t, output.Events, 2, "the file and the lock of the small session")
+	output = h.applyLogEntries(new(wire.Entry))
+	require.Len(t, output.Events, 400)
+	require.True(t, output.Results[0].Response.RemovalDeferred)
+}

@@ -25,6 +25,8 @@ type workCounter struct {
 	done, stepEnd int
 	// batchDueWork is the due work in the current batch of the store.
 	batchDueWork int
+	// defersLargeSteps is set in an entry without a slice.
+	defersLargeSteps bool
 }
 
 func (c *workCounter) beginStep(maxWork int)   { c.stepEnd = c.done + maxWork }
@@ -33,6 +35,11 @@ func (c *workCounter) addChange(pathBytes int) { c.done += changeWork + pathByte
 
 // hasCommandBudget is true until the commands of the current entry have caused one full step of work.
 func (m *Machine) hasCommandBudget() bool { return m.work.done < m.getMaxWorkPerStep() }
+
+// hasCloseBudget leaves a large session to an entry with a slice, because the primary paces only those.
+func (m *Machine) hasCloseBudget(closed *session) bool {
+	return m.hasCommandBudget() && (!m.work.defersLargeSteps || closed.claimCount+uint32(closed.ephemeralFileCount) <= smallStepRecordCount)
+}
 
 // beginCommandStep always allows one change, so that a release hands its lock to the next waiter.
 func (m *Machine) beginCommandStep() {
