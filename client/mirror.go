@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,9 @@ import (
 
 // watchRetryDelay is the mean delay before a mirror repeats a watch that the cell rejected.
 const watchRetryDelay = 2 * time.Second
+
+// maxConfirmationInterval applies when changes displace a progress notification, which is due every 5 s.
+const maxConfirmationInterval = 6 * time.Second
 
 var errMirrorClosed = fmt.Errorf("mirror or %w", ErrClosed)
 
@@ -30,6 +34,7 @@ type Mirror struct {
 
 	// One goroutine runs the refreshes in sequence. It increments startedCount before each.
 	refreshRequests chan struct{}
+	pushedUpdates   chan pushedUpdate
 	startedCount    atomic.Uint64
 	lastResult      atomic.Pointer[refreshResult]
 
@@ -41,9 +46,16 @@ type Mirror struct {
 	publishedFiles *fileTree
 }
 
+// pushedUpdate applies to a complete copy from cell that has reached afterRevision.
+type pushedUpdate struct {
+	cell          context.Context
+	afterRevision uint64
+	update        *wire.TreeUpdate
+}
+
 type refreshResult struct {
 	number uint64
-	// snapshot is from the last refresh that succeeded.
+	// snapshot is from the last refresh that succeeded, or from a later pushed update.
 	snapshot *Snapshot
 	err      error
 	// replaced is closed when the next refresh has ended.
@@ -56,7 +68,7 @@ func (c *Client) Mirror(ctx context.Context, path string) (*Mirror, error) {
 	if invalid := wire.ValidatePath(path); invalid != nil {
 		return nil, newRejection(invalid)
 	}
-	m := &Mirror{client: c, path: path, refreshRequests: make(chan struct{}, 1), files: newFileTree()}
+	m := &Mirror{client: c, path: path, refreshRequests: make(chan struct{}, 1), pushedUpdates: make(chan pushedUpdate), files: newFileTree()}
 	m.lifetime, m.stop = context.WithCancelCause(context.Background())
 	m.lastResult.Store(&refreshResult{replaced: make(chan struct{})})
 	m.goroutines.Go(m.runRefreshes)
@@ -118,28 +130,44 @@ func (m *Mirror) waitForResult(ctx context.Context, check func(*refreshResult) (
 	return nil, newStopError(context.Cause(m.lifetime))
 }
 
-// runWatches requests a refresh for each batch of events, and for each progress notification, which keeps the
-// cursor within the retained history. The events themselves are not used, so a lost one does no harm.
+// runWatches passes on the updates that the gateway pushes. Any other batch requests a refresh, which confirms the
+// snapshot and keeps the cursor within the retained history.
 func (m *Mirror) runWatches() {
 	for m.lifetime.Err() == nil {
-		watcher, err := m.client.Watch(m.lifetime, m.path, WatchOptions{Recursive: true})
+		cell := m.client.pool.CellContext()
+		watcher, err := m.client.startWatcher(m.lifetime, cell, m.path, WatchOptions{Recursive: true}, true)
 		wakeup.Notify(m.refreshRequests)
 		if err != nil {
 			_ = clock.Sleep(m.lifetime, clock.AddJitter(watchRetryDelay)) // The loop checks m.lifetime.
 			continue
 		}
 		for err == nil {
-			_, err = watcher.receiveBatch(m.lifetime)
-			wakeup.Notify(m.refreshRequests)
+			var batch *wire.WatchBatch
+			if batch, err = watcher.receiveBatch(m.lifetime); batch.GetUpdate() == nil {
+				wakeup.Notify(m.refreshRequests)
+				continue
+			}
+			select {
+			case m.pushedUpdates <- pushedUpdate{cell, batch.GetUpdateAfterRevision(), batch.GetUpdate()}:
+			case <-m.lifetime.Done():
+			}
 		}
 		watcher.Close()
 	}
 }
 
 func (m *Mirror) runRefreshes() {
+	confirmationTimer := time.NewTimer(maxConfirmationInterval)
+	defer confirmationTimer.Stop()
 	for {
 		select {
+		case pushed := <-m.pushedUpdates:
+			if !m.applyPushedUpdate(pushed) {
+				wakeup.Notify(m.refreshRequests)
+			}
+			continue
 		case <-m.refreshRequests:
+		case <-confirmationTimer.C:
 		case <-m.lifetime.Done():
 			return
 		}
@@ -148,13 +176,41 @@ func (m *Mirror) runRefreshes() {
 		if result.err = m.completeCopy(); errors.Is(result.err, ErrClosed) {
 			m.stop(errMirrorClosed)
 		} else if result.err == nil {
-			if m.publishedFiles == nil {
-				m.publishedFiles = m.files.Clone()
-			}
-			result.snapshot = &Snapshot{files: m.publishedFiles, revision: Revision(m.cursor.GetRevision()), confirmedAt: startTime}
+			result.snapshot = m.createSnapshot(startTime)
 		}
 		close(m.lastResult.Swap(result).replaced)
+		confirmationTimer.Reset(maxConfirmationInterval)
 	}
+}
+
+// createSnapshot requires a complete working copy.
+func (m *Mirror) createSnapshot(confirmedAt time.Time) *Snapshot {
+	if m.publishedFiles == nil {
+		m.publishedFiles = m.files.Clone()
+	}
+	return &Snapshot{files: m.publishedFiles, revision: Revision(m.cursor.GetRevision()), confirmedAt: confirmedAt}
+}
+
+// applyPushedUpdate reports whether the snapshot reflects pushed afterwards. The gateway may have read it at any
+// earlier time, so it neither confirms the snapshot nor ends a Read.
+func (m *Mirror) applyPushedUpdate(pushed pushedUpdate) bool {
+	last, revision := m.lastResult.Load(), m.cursor.GetRevision()
+	if last.err != nil || pushed.cell != m.cell || !m.cursor.IsComplete() || revision < pushed.afterRevision {
+		return false
+	}
+	if pushed.update.GetCursor().GetRevision() <= revision {
+		return true
+	}
+	isApplied := func(entry *wire.FileEntry) bool {
+		return entry.GetInfo() != nil && entry.GetInfo().GetModifyRevision() <= revision
+	}
+	if applyEntries(m.files, slices.DeleteFunc(slices.Clone(pushed.update.GetFiles()), isApplied)) {
+		m.publishedFiles = nil
+	}
+	m.cursor = pushed.update.GetCursor()
+	m.lastResult.Store(&refreshResult{number: last.number, snapshot: m.createSnapshot(last.snapshot.confirmedAt), replaced: make(chan struct{})})
+	close(last.replaced)
+	return true
 }
 
 // completeCopy applies updates until the working copy is a state that the cell had during the call.

@@ -169,6 +169,23 @@ func waitForContent(t *testing.T, mirror *client.Mirror, path, expected string) 
 	})
 }
 
+// Only a request confirms a snapshot, so a change with the previous time of confirmation needed none.
+func TestMirrorReceivesAChangeWithoutARequest(t *testing.T) {
+	cell, ctx := celltest.Start(t, celltest.Options{ReplicaCount: 1}), celltest.NewContext(t)
+	c := celltest.NewClient(t, client.Config{Endpoints: cell.Endpoints()})
+	mirror := startMirror(t, c, "/a")
+	for isPushed := false; !isPushed; {
+		previous := mirror.ReadCached()
+		expected := fmt.Append(nil, previous.Revision())
+		require.NoError(t, getError(c.Put(ctx, "/a/b", expected)))
+		next, err := mirror.WaitForChange(ctx, previous)
+		require.NoError(t, err)
+		actual, _ := next.Get("/a/b")
+		require.Equal(t, expected, actual.Content)
+		isPushed = next.ConfirmedAt().Equal(previous.ConfirmedAt())
+	}
+}
+
 func TestMirrorFollowsARestoredCell(t *testing.T) {
 	cell, ctx := celltest.Start(t, celltest.Options{ReplicaCount: 1}), celltest.NewContext(t)
 	c := celltest.NewClient(t, client.Config{Endpoints: cell.Endpoints()})

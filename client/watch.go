@@ -83,16 +83,21 @@ var errWatcherClosed = fmt.Errorf("watcher or %w", ErrClosed)
 // Watch starts a watch on path and returns once every later change will be reported. ctx limits only
 // that wait. The caller must call Close.
 func (c *Client) Watch(ctx context.Context, path string, options WatchOptions) (*Watcher, error) {
+	return c.startWatcher(ctx, c.pool.CellContext(), path, options, false)
+}
+
+// startWatcher starts a watch that ends with cell, a result of CellContext.
+func (c *Client) startWatcher(ctx, cell context.Context, path string, options WatchOptions, hasTreeUpdates bool) (*Watcher, error) {
 	w := &Watcher{cursor: options.AfterRevision}
 	newRequest := func() *wire.Request {
 		return &wire.Request{Operation: &wire.Request_Watch{Watch: &wire.Watch{
-			Path: path, Recursive: options.Recursive, Locks: options.Locks, AfterRevision: uint64(w.cursor),
+			Path: path, Recursive: options.Recursive, Locks: options.Locks, AfterRevision: uint64(w.cursor), TreeUpdates: hasTreeUpdates,
 		}}}
 	}
 	if invalid := wire.ValidateRequest(newRequest()); invalid != nil {
 		return nil, newRejection(invalid)
 	}
-	scope, cancel := context.WithCancelCause(c.pool.CellContext())
+	scope, cancel := context.WithCancelCause(cell)
 	w.stream, w.cancel = c.pool.NewStream(scope, newRequest), cancel
 	// The first batch has no events.
 	if _, err := w.receiveBatch(ctx); err != nil {
@@ -109,11 +114,11 @@ func (c *Client) Watch(ctx context.Context, path string, options WatchOptions) (
 // history or the cell was restored. Read the current state and start a new watch from its revision.
 func (w *Watcher) Next(ctx context.Context) ([]Event, error) {
 	for {
-		events, err := w.receiveBatch(ctx)
+		batch, err := w.receiveBatch(ctx)
 		if err != nil {
 			return nil, err
 		}
-		if len(events) > 0 {
+		if events := batch.GetEvents(); len(events) > 0 {
 			return convertSlice(events, convertEvent), nil
 		}
 	}
@@ -128,14 +133,14 @@ func (w *Watcher) Close() {
 	w.stream.Close()
 }
 
-func (w *Watcher) receiveBatch(ctx context.Context) ([]*wire.Event, error) {
+func (w *Watcher) receiveBatch(ctx context.Context) (*wire.WatchBatch, error) {
 	response, failure := w.stream.Receive(ctx)
 	if failure != nil && errors.Is(failure.Cause, ErrCellReplaced) {
 		failure.Outcome = clientcore.Rejected
 		failure.Reply = wire.NewError(wire.Code_HISTORY_COMPACTED, "cursor %d belongs to the earlier cell", w.cursor)
 	}
 	w.cursor = max(w.cursor, Revision(response.GetWatch().GetCursor()))
-	return response.GetWatch().GetEvents(), convertFailure(failure)
+	return response.GetWatch(), convertFailure(failure)
 }
 
 func convertEvent(event *wire.Event) Event {

@@ -44,6 +44,7 @@ type openReadTable struct {
 	lockWaits map[claim]*openRead
 	// isSuspended is set during an outage longer than openReadOutageTimeout.
 	isSuspended bool
+	mirrors     mirrorTable
 }
 
 // startOpenRead never blocks. The call ends by itself or through endOpenRead.

@@ -65,6 +65,10 @@ func (s *Service) startWatch(ctx context.Context, call *openRead) error {
 	if err := send(&wire.WatchBatch{Cursor: cursor}); err != nil {
 		return err
 	}
+	if c, isFramed := call.sink.(*connection); isFramed && request.TreeUpdates {
+		mirror := &mirrorWatch{ctx: ctx, connection: c, call: call, sendProgress: send, revision: usage.Revision}
+		send = mirror.handleBatch
+	}
 	started := call.subscriber.Watch(watch.Options{
 		Selector:      watch.Selector{Path: request.Path, Recursive: request.Recursive, Locks: request.Locks},
 		AfterRevision: cursor,

@@ -4135,6 +4135,9 @@ type Watch struct {
 	Locks bool `protobuf:"varint,3,opt,name=locks,proto3" json:"locks,omitempty"`
 	// 0 starts at the current revision.
 	AfterRevision uint64 `protobuf:"varint,4,opt,name=after_revision,json=afterRevision,proto3" json:"after_revision,omitempty"`
+	// Replaces events by updates of a copy of the subtree. Requires recursive, without locks.
+	// The client answers each batch that has no update, or one that it cannot apply, with ReadTree.
+	TreeUpdates   bool `protobuf:"varint,5,opt,name=tree_updates,json=treeUpdates,proto3" json:"tree_updates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4197,14 +4200,25 @@ func (x *Watch) GetAfterRevision() uint64 {
 	return 0
 }
 
+func (x *Watch) GetTreeUpdates() bool {
+	if x != nil {
+		return x.TreeUpdates
+	}
+	return false
+}
+
 type WatchBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Whole revisions, in order. Empty in a progress notification.
 	Events []*Event `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
 	// Every matching event up to this revision has been sent.
-	Cursor        uint64 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Cursor uint64 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Only with Watch.tree_updates. It applies to a complete copy at any revision from
+	// update_after_revision to that of its cursor, and leaves the copy complete.
+	Update              *TreeUpdate `protobuf:"bytes,3,opt,name=update,proto3" json:"update,omitempty"`
+	UpdateAfterRevision uint64      `protobuf:"varint,4,opt,name=update_after_revision,json=updateAfterRevision,proto3" json:"update_after_revision,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *WatchBatch) Reset() {
@@ -4247,6 +4261,20 @@ func (x *WatchBatch) GetEvents() []*Event {
 func (x *WatchBatch) GetCursor() uint64 {
 	if x != nil {
 		return x.Cursor
+	}
+	return 0
+}
+
+func (x *WatchBatch) GetUpdate() *TreeUpdate {
+	if x != nil {
+		return x.Update
+	}
+	return nil
+}
+
+func (x *WatchBatch) GetUpdateAfterRevision() uint64 {
+	if x != nil {
+		return x.UpdateAfterRevision
 	}
 	return 0
 }
@@ -5923,16 +5951,19 @@ const file_client_proto_rawDesc = "" +
 	"\tpage_size\x18\x03 \x01(\rR\bpageSize\"a\n" +
 	"\vLockHistory\x12*\n" +
 	"\x06events\x18\x01 \x03(\v2\x12.lockcell.v1.EventR\x06events\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"v\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x99\x01\n" +
 	"\x05Watch\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1c\n" +
 	"\trecursive\x18\x02 \x01(\bR\trecursive\x12\x14\n" +
 	"\x05locks\x18\x03 \x01(\bR\x05locks\x12%\n" +
-	"\x0eafter_revision\x18\x04 \x01(\x04R\rafterRevision\"P\n" +
+	"\x0eafter_revision\x18\x04 \x01(\x04R\rafterRevision\x12!\n" +
+	"\ftree_updates\x18\x05 \x01(\bR\vtreeUpdates\"\xb5\x01\n" +
 	"\n" +
 	"WatchBatch\x12*\n" +
 	"\x06events\x18\x01 \x03(\v2\x12.lockcell.v1.EventR\x06events\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"\xf8\x04\n" +
+	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12/\n" +
+	"\x06update\x18\x03 \x01(\v2\x17.lockcell.v1.TreeUpdateR\x06update\x122\n" +
+	"\x15update_after_revision\x18\x04 \x01(\x04R\x13updateAfterRevision\"\xf8\x04\n" +
 	"\x05Event\x12+\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x17.lockcell.v1.Event.TypeR\x04type\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x1a\n" +
@@ -6264,23 +6295,24 @@ var file_client_proto_depIdxs = []int32{
 	47, // 74: lockcell.v1.LockList.locks:type_name -> lockcell.v1.LockInfo
 	55, // 75: lockcell.v1.LockHistory.events:type_name -> lockcell.v1.Event
 	55, // 76: lockcell.v1.WatchBatch.events:type_name -> lockcell.v1.Event
-	5,  // 77: lockcell.v1.Event.type:type_name -> lockcell.v1.Event.Type
-	6,  // 78: lockcell.v1.Event.cause:type_name -> lockcell.v1.Event.Cause
-	1,  // 79: lockcell.v1.Event.mode:type_name -> lockcell.v1.LockMode
-	59, // 80: lockcell.v1.SetAcl.rule:type_name -> lockcell.v1.AclRule
-	59, // 81: lockcell.v1.AclList.rules:type_name -> lockcell.v1.AclRule
-	63, // 82: lockcell.v1.SetLimits.limits:type_name -> lockcell.v1.Limits
-	63, // 83: lockcell.v1.Usage.limits:type_name -> lockcell.v1.Limits
-	7,  // 84: lockcell.v1.Administer.action:type_name -> lockcell.v1.Administer.Action
-	75, // 85: lockcell.v1.ReplicaStatus.members:type_name -> lockcell.v1.MemberStatus
-	76, // 86: lockcell.v1.ReplicaStatus.election:type_name -> lockcell.v1.ElectionTiming
-	74, // 87: lockcell.v1.ReplicaStatus.conditions:type_name -> lockcell.v1.HealthCondition
-	2,  // 88: lockcell.v1.HealthCondition.severity:type_name -> lockcell.v1.ConditionSeverity
-	89, // [89:89] is the sub-list for method output_type
-	89, // [89:89] is the sub-list for method input_type
-	89, // [89:89] is the sub-list for extension type_name
-	89, // [89:89] is the sub-list for extension extendee
-	0,  // [0:89] is the sub-list for field type_name
+	26, // 77: lockcell.v1.WatchBatch.update:type_name -> lockcell.v1.TreeUpdate
+	5,  // 78: lockcell.v1.Event.type:type_name -> lockcell.v1.Event.Type
+	6,  // 79: lockcell.v1.Event.cause:type_name -> lockcell.v1.Event.Cause
+	1,  // 80: lockcell.v1.Event.mode:type_name -> lockcell.v1.LockMode
+	59, // 81: lockcell.v1.SetAcl.rule:type_name -> lockcell.v1.AclRule
+	59, // 82: lockcell.v1.AclList.rules:type_name -> lockcell.v1.AclRule
+	63, // 83: lockcell.v1.SetLimits.limits:type_name -> lockcell.v1.Limits
+	63, // 84: lockcell.v1.Usage.limits:type_name -> lockcell.v1.Limits
+	7,  // 85: lockcell.v1.Administer.action:type_name -> lockcell.v1.Administer.Action
+	75, // 86: lockcell.v1.ReplicaStatus.members:type_name -> lockcell.v1.MemberStatus
+	76, // 87: lockcell.v1.ReplicaStatus.election:type_name -> lockcell.v1.ElectionTiming
+	74, // 88: lockcell.v1.ReplicaStatus.conditions:type_name -> lockcell.v1.HealthCondition
+	2,  // 89: lockcell.v1.HealthCondition.severity:type_name -> lockcell.v1.ConditionSeverity
+	90, // [90:90] is the sub-list for method output_type
+	90, // [90:90] is the sub-list for method input_type
+	90, // [90:90] is the sub-list for extension type_name
+	90, // [90:90] is the sub-list for extension extendee
+	0,  // [0:90] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }

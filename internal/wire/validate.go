@@ -85,7 +85,7 @@ func validateRead(r *Request) *Error {
 		return cmp.Or(rejectUnknownFields("wait_lock", o.unknownFields), validateClaim(o.Path, o.SessionId))
 	}
 	if o := r.GetWatch(); o != nil {
-		return cmp.Or(rejectUnknownFields("watch", o.unknownFields), ValidatePath(o.Path))
+		return o.validate()
 	}
 	if o := r.GetGetSession(); o != nil {
 		return cmp.Or(rejectUnknownFields("get_session", o.unknownFields), requireNonzero("session_id", o.SessionId))

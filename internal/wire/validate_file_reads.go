@@ -33,3 +33,10 @@ func (c *TreeCursor) validate(path string) *Error {
 	}
 	return cmp.Or(rejectUnknownFields("cursor", c.unknownFields), validateText("next_path", c.NextPath, MaxPathBytes))
 }
+
+func (w *Watch) validate() *Error {
+	if w.TreeUpdates && (!w.Recursive || w.Locks) {
+		return newInvalidError("tree_updates is set with recursive %t and locks %t, expected true and false", w.Recursive, w.Locks)
+	}
+	return cmp.Or(rejectUnknownFields("watch", w.unknownFields), ValidatePath(w.Path))
+}
