@@ -15,7 +15,7 @@ Only the last was built. The others were rejected by reasoning, not by measureme
 | Contents in watch events | The history would store every content again, and every write would pay for it |
 | A replicated revision for each directory | One more record for each ancestor in every write, and a new state format. It does not say what changed |
 | A stream of the subtree from one view | It starts again at each failover, so a large copy never completes while replicas fail every 3 s |
-| **`ReadTree`: bounded updates with a cursor** | Chosen. The algorithm is in `state`, once. A client only applies updates, and uses its watch only as a wakeup |
+| **`ReadTree`: bounded updates with a cursor** | Chosen. The algorithm is in `state`, once. A client only applies updates |
 
 ## Decisions
 
@@ -48,3 +48,34 @@ These are single runs on 8 cores that other jobs held at a load average of 30 to
 | The same with 300 mirrors, no fault and publications of 1 MiB | 3.8 s at p99, and 1.8 s for the other load, with 0.5 s of generator lag; replicas peaked at 242 MB. Each mirror receives its own copy |
 
 `TestSnapshotsAreNeverMixedDuringFailovers` fails if the client exposes an incomplete copy.
+
+## Fan-out to 6,000 mirrors
+
+The first two full-size `mirror` drills (`e6283d9`, five 4-core VMs) failed. Updates took 479 and 466 ms at p99, against a
+target of 250 ms, and the reference load's p99 rose from 50 to 119 ms and from 31 to 132 ms. A replica's link there carries
+15,000 to 19,000 packets a second, of which the reference load uses about 10,000. Each mirror received an event and then
+sent its own `ReadTree`.
+
+The gateway now runs that read for many mirrors at once and sends the result in the watch batch. The table is for 600
+mirrors with their own TLS connections to three local replicas, and 20 publications of 4 x 1 KiB in 10 s, less an idle
+10 s. Packets are the TCP segments of both directions from `ss`. The versions ran alternately at a load average of over 60,
+so the CPU times, which include the commit, show only magnitudes. With an MTU of 1,500, both need 2 or 3 more data packets.
+
+| For one mirror | Event and read | Push |
+|---|---|---|
+| Packets for an update | 5.7, 5.2, 6.1 | 2.0, 2.0, 2.0 |
+| Replica CPU for an update | 171, 77, 168 µs | 91, 48, 44 µs |
+| Packets in an idle second: confirmations and probes | 1.4, 1.3, 1.4 | 1.3, 1.4, 1.3 |
+
+These decisions come from reasoning; none was measured by itself or at full size.
+
+- **The shared read is an ordinary one, with the caller's identity.** Access rules, checksum confirmation and the detection
+  of lost entries therefore need no second implementation. Mirrors with different principals share no read.
+- **An update names the revisions to which it applies.** Starting at the first event would let more mirrors share it, but
+  would miss a revision gap before that event. A mirror outside the range reads for itself.
+- **Rounds of 384 mirrors, without a timer.** One burst to 1,500 mirrors would occupy such a link for 90 to 180 ms, ahead
+  of every response. The next round's read waits behind the packets of the previous one, so the link sets the rate, and
+  a response waits for a quarter of that. Each round reads the newest state, so overlapping publications merge. Pacing one
+  shared result instead would make the second of two publications wait for two whole fan-outs.
+- **A push confirms nothing.** The client cannot know when the gateway read it, so `ConfirmedAt` advances only with requests.
+- **The read does not run in the watch's `Send`,** where it would delay the other watches of the connection.
