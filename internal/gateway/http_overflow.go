@@ -51,7 +51,7 @@ func (l *httpListener) Accept() (net.Conn, error) {
 	}
 	s := l.service
 	if s.socketCount.Add(1) <= int64(s.config.MaxConnections) {
-		return &countedSocket{Conn: transport.NewDirectSocket(accepted), count: &s.socketCount}, nil
+		return s.newHTTPSocket(accepted), nil
 	}
 	s.socketCount.Add(-1)
 	socket := &overflowSocket{countedSocket: countedSocket{Conn: accepted, count: new(atomic.Int64)}}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"net/http"
+	"slices"
 	"sync/atomic"
 
 	"github.com/rookline/lockcell/internal/transport"
@@ -15,7 +16,7 @@ func (s *Service) LimitResponses(handler http.Handler) http.Handler {
 			request = withOwnReservation(request)
 		}
 		if c := getHTTPConnection(request.Context()); !s.maybeRefuseOverflow(c.socket, writer, request) {
-			handler.ServeHTTP(&accountedResponse{ResponseWriter: writer, service: s, httpConnection: c}, request)
+			handler.ServeHTTP(&accountedResponse{ResponseWriter: writer, service: s, request: request, httpConnection: c}, request)
 		}
 	})
 }
@@ -26,12 +27,33 @@ type accountedResponse struct {
 	http.ResponseWriter
 	httpConnection
 	service     *Service
+	request     *http.Request
+	hasBody     bool
 	unsentBytes atomic.Int64
 	// bufferedSweepCount is the number of sweeps during the current Write.
 	bufferedSweepCount atomic.Int64
 }
 
+func (r *accountedResponse) WriteHeader(statusCode int) {
+	isRefusal := statusCode == http.StatusTooManyRequests || statusCode == http.StatusServiceUnavailable
+	if isRefusal && !slices.Contains(probePaths, r.request.URL.Path) {
+		r.service.httpRefusals.maybeDelay(r.request.Context())
+	}
+	r.ResponseWriter.WriteHeader(statusCode)
+}
+
+// coalesceHeader sends the header of an HTTP/2 response in one packet with the start of its body.
+func (r *accountedResponse) coalesceHeader() {
+	if socket, ok := r.socket.(*httpSocket); ok && r.request.ProtoMajor == 2 && r.request.Method != http.MethodHead {
+		socket.DeferNextWrite()
+	}
+}
+
 func (r *accountedResponse) Write(data []byte) (int, error) {
+	if !r.hasBody && len(data) > 0 {
+		r.hasBody = true
+		r.coalesceHeader()
+	}
 	if sizeBytes := int64(len(data)); sizeBytes >= transport.MinAccountedBytes {
 		r.unsentBytes.Store(sizeBytes)
 		r.bufferedSweepCount.Store(0)

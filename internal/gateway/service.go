@@ -40,6 +40,8 @@ type Service struct {
 	httpVerifications sync.Map
 	// httpHandshakes is separate from handshakes, so that a reconnect storm delays no health check.
 	httpHandshakes handshakeLimiter
+	httpReads      *readPacer
+	httpRefusals   refusalPacer
 	// unsentResponses has a key for each accountedResponse that is charged to memory.
 	unsentResponses sync.Map
 	// reservationMutex makes a check of memory and the following reservation atomic.
@@ -76,6 +78,8 @@ func NewService(backend Backend, config Config) *Service {
 		largeReads:     largeReadCache{seed: maphash.MakeSeed()},
 		handshakes:     newHandshakeLimiter(),
 		httpHandshakes: newHandshakeLimiter(),
+		httpReads:      newReadPacer(),
+		httpRefusals:   newRefusalPacer(),
 		listings:       make(chan listing, maxQueuedListings),
 		openReads:      openReadTable{streams: map[*openRead]struct{}{}, lockWaits: map[claim]*openRead{}},
 		warnings:       rate.Sometimes{Interval: warningInterval},

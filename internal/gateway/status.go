@@ -33,6 +33,7 @@ func (s *Service) SetStatus(status *wire.GatewayStatus) {
 	}
 	s.status.Store(status)
 	s.handshakes.setStatus(status)
+	s.httpHandshakes.setStatus(status)
 	s.trackOutageLocked(!status.Serving || status.Stale)
 	wakeup.Notify(s.statusChanged)
 }

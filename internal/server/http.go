@@ -21,6 +21,9 @@ const (
 	maxHTTP2Streams         = 250
 	maxHTTP2FrameBytes      = 16 << 10
 	http2ReceiveBufferBytes = 256 << 10
+	// http2HeaderTableBytes holds no header; 0 would select the default. With thousands of connections,
+	// the cache misses of a table lookup cost more than the encoding that it saves.
+	http2HeaderTableBytes = 1
 )
 
 func (s *server) serveAPI(ctx context.Context, listener net.Listener) error {
@@ -41,6 +44,7 @@ func (s *server) serveHTTP(ctx context.Context, listener net.Listener, handler h
 		Protocols: new(http.Protocols),
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: maxHTTP2Streams, MaxReadFrameSize: maxHTTP2FrameBytes, MaxReceiveBufferPerConnection: http2ReceiveBufferBytes,
+			MaxEncoderHeaderTableSize: http2HeaderTableBytes,
 		},
 	}
 	httpServer.Protocols.SetHTTP1(true)

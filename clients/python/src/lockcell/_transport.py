@@ -18,10 +18,12 @@ from http.client import HTTPException, HTTPMessage
 from typing import TypeVar
 from urllib.parse import quote, urlencode
 
+from ._backoff import MAX_BACKOFF_SECONDS, MIN_BACKOFF_SECONDS, SharedBackoff
 from ._clock import read_clock
 from ._endpoint import Endpoint
 from ._errors import (
     InvalidArgumentError,
+    LockcellError,
     OutcomeUnknownError,
     PermissionDeniedError,
     QuotaExceededError,
@@ -35,9 +37,9 @@ from ._errors import (
 from ._models import Json
 from ._request_ids import KeyedId, NumberedId
 
-_MIN_BACKOFF_SECONDS = 0.02
-_MAX_BACKOFF_SECONDS = 1.0
 _MIN_ATTEMPT_TIMEOUT_SECONDS = 0.05
+# A client returns to a stopped replica, or each restart would leave the fleet on fewer replicas.
+_RETURN_DELAY_RANGE_SECONDS = (1.0, 3.0)
 
 RETRYABLE_ERRORS = (OSError, HTTPException, UnavailableError, OutcomeUnknownError)
 # These can precede deduplication, so another copy of the request may have had a different result.
@@ -120,7 +122,10 @@ class Transport:
         self.attempt_timeout = attempt_timeout
         self._endpoints = [Endpoint(address.strip(), ssl_context) for address in addresses]
         random.shuffle(self._endpoints)
+        # A replica that closed or refused a connection, and the time from which it is used again.
+        self._pending_return: tuple[Endpoint, float] | None = None
         self._mutex = threading.RLock()
+        self._shared_backoff = SharedBackoff()
         self.is_closed = False
         self._process_id = os.getpid()
 
@@ -135,6 +140,7 @@ class Transport:
 
     def close(self) -> None:
         self.is_closed = True
+        self._shared_backoff.reset()
         for endpoint in self._endpoints:
             endpoint.close()
 
@@ -152,9 +158,12 @@ class Transport:
             raise OutcomeUnknownError(f"the request may have taken effect: {error}") from error
 
     def retry(self, attempt: Callable[[Endpoint, float], _Result], deadline: float) -> _Result:
-        """Call `attempt` with one endpoint after another, with a backoff after each full round."""
+        """Call `attempt` with one endpoint after another, with a backoff after each full round.
+
+        Each retry also waits for the shared backoff, unless the connection was refused.
+        """
         self.check_not_inherited()
-        backoff = _MIN_BACKOFF_SECONDS
+        backoff = MIN_BACKOFF_SECONDS
         description = "no attempt was made"
         while True:
             certificate_failures = 0
@@ -167,18 +176,32 @@ class Transport:
                 endpoint = self.get_current_endpoint()
                 timeout = min(self.attempt_timeout, max(remaining, _MIN_ATTEMPT_TIMEOUT_SECONDS))
                 try:
-                    return attempt(endpoint, timeout)
+                    result = attempt(endpoint, timeout)
                 except RETRYABLE_ERRORS as error:
                     description = f"{endpoint.address}: {error}"
                     certificate_failures += _is_certificate_failure(error)
                     self.report_failure(endpoint, error)
+                    if not (self.is_closed or _is_connection_refused(error)):
+                        self._shared_backoff.wait_for_retry(deadline)
+                except LockcellError:
+                    self._shared_backoff.reset()
+                    raise
+                else:
+                    self._shared_backoff.reset()
+                    return result
             if certificate_failures == len(self._endpoints):
                 raise UnauthenticatedError(description)
             time.sleep(max(0, min(random.uniform(backoff / 2, backoff), deadline - read_clock())))
-            backoff = min(2 * backoff, _MAX_BACKOFF_SECONDS)
+            backoff = min(2 * backoff, MAX_BACKOFF_SECONDS)
 
     def get_current_endpoint(self) -> Endpoint:
-        return self._endpoints[0]
+        with self._mutex:
+            if pending_return := self._pending_return:
+                endpoint, return_at = pending_return
+                if read_clock() >= return_at:
+                    self._pending_return = None
+                    self._endpoints = sorted(self._endpoints, key=lambda other: other is not endpoint)
+            return self._endpoints[0]
 
     def demote_endpoint(self, endpoint: Endpoint) -> None:
         """Make `endpoint` the last choice."""
@@ -186,7 +209,11 @@ class Transport:
             self._endpoints = [*(other for other in self._endpoints if other is not endpoint), endpoint]
 
     def report_failure(self, endpoint: Endpoint, error: Exception) -> None:
-        self.demote_endpoint(endpoint)
+        with self._mutex:
+            is_stopped = isinstance(error, ConnectionError | ssl.SSLEOFError)
+            if is_stopped and endpoint is self._endpoints[0] and not self._pending_return:
+                self._pending_return = (endpoint, read_clock() + random.uniform(*_RETURN_DELAY_RANGE_SECONDS))
+            self.demote_endpoint(endpoint)
         if isinstance(error, OSError | HTTPException):
             endpoint.close_idle_connections()
         if isinstance(error, TimeoutError):
@@ -232,6 +259,10 @@ def _encode_request(request: Request) -> tuple[dict[str, bytes], bytes | None]:
         headers["Content-Type"] = "application/json"
         body = json.dumps(body, ensure_ascii=False).encode()
     return {name: value.encode() for name, value in headers.items()}, body
+
+
+def _is_connection_refused(error: Exception) -> bool:
+    return isinstance(error, ConnectionRefusedError) or _is_certificate_failure(error)
 
 
 def _is_certificate_failure(error: Exception) -> bool:

@@ -9,9 +9,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"strconv"
 	"sync"
@@ -22,13 +22,14 @@ import (
 	"github.com/rookline/lockcell/internal/clock"
 	"github.com/rookline/lockcell/internal/drill/history"
 	"github.com/rookline/lockcell/internal/drill/workload"
+	"github.com/rookline/lockcell/internal/transport"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
 const (
 	// attemptTimeout is how long a request waits for one replica before it is sent to the next.
-	attemptTimeout   = time.Second
-	maxTimeoutFactor = 4
+	attemptTimeout   = 2 * time.Second
+	maxTimeoutFactor = 2
 	// pinnedAttemptTimeout keeps a request open across a pause of its replica.
 	pinnedAttemptTimeout = 30 * time.Second
 	retryDelay           = 10 * time.Millisecond
@@ -39,8 +40,6 @@ const (
 	pingTimeout           = 1500 * time.Millisecond
 	handshakeTimeout      = 10 * time.Second
 	idleConnectionTimeout = 30 * time.Second
-	// maxCallsInFlight keeps a backlog in the client, where it is not resent. Renewals and polls are exempt.
-	maxCallsInFlight = 16
 )
 
 // httpClient uses the HTTP API as a client in another language would: it repeats a request on the
@@ -51,10 +50,12 @@ type httpClient struct {
 	scheme    string
 	transport *http.Transport
 	// secret is that of all sessions, so that one request renews them.
-	secret        string
-	callSemaphore chan struct{}
-	// replicaCursor modulo the replica count selects the replica in use.
-	replicaCursor atomic.Uint64
+	secret string
+	// Renewals and polls are exempt from window.
+	window *callWindow
+	// Renewals have their own backoff, so that they never wait for another call.
+	callBackoff, renewalBackoff sharedBackoff
+	replicas                    *replicaOrder
 
 	// lifetime ends the renewals and watches, which background holds.
 	lifetime    context.Context
@@ -74,7 +75,7 @@ type httpClient struct {
 func newHTTPClient(config workload.ClientConfig, tlsConfig *tls.Config) *httpClient {
 	c := &httpClient{
 		recorder: newRecorder(&config), config: config, scheme: "http://", secret: cryptorand.Text(),
-		callSemaphore: make(chan struct{}, maxCallsInFlight), internalSessionSemaphore: make(chan struct{}, 1),
+		window: newCallWindow(), internalSessionSemaphore: make(chan struct{}, 1),
 	}
 	if tlsConfig != nil {
 		c.scheme = "https://"
@@ -84,7 +85,11 @@ func newHTTPClient(config workload.ClientConfig, tlsConfig *tls.Config) *httpCli
 			// A dial outlives its request, and no other starts meanwhile.
 			ctx, cancel := context.WithTimeout(ctx, pingTimeout)
 			defer cancel()
-			return config.Dial(ctx, address)
+			socket, err := config.Dial(ctx, address)
+			if err != nil {
+				return nil, err
+			}
+			return &transport.CoalescingSocket{Conn: socket}, nil
 		},
 		TLSClientConfig:     tlsConfig.Clone(), // The transport sets NextProtos.
 		TLSHandshakeTimeout: handshakeTimeout,
@@ -98,7 +103,7 @@ func newHTTPClient(config workload.ClientConfig, tlsConfig *tls.Config) *httpCli
 	if !config.IsPinned {
 		c.transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout}
 	}
-	c.replicaCursor.Store(config.WorkerID)
+	c.replicas = newReplicaOrder(config.Replicas, config.WorkerID)
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	return c
 }
@@ -138,12 +143,11 @@ func (c *httpClient) execute(ctx context.Context, call httpCall) (*wire.Response
 	}
 	call.header.Set("Lockcell-Session-Secret", c.secret)
 	if !c.config.IsPinned && call.request.GetRenewSessions() == nil && call.request.GetWaitLock() == nil {
-		select {
-		case c.callSemaphore <- struct{}{}:
-			defer func() { <-c.callSemaphore }()
-		case <-ctx.Done():
+		finishCall, err := c.window.startCall(ctx)
+		if err != nil {
 			return nil, fmt.Errorf("%s %s: %w", call.method, call.target, context.Cause(ctx))
 		}
+		defer finishCall()
 	}
 	return c.sendAttempts(ctx, call)
 }
@@ -151,10 +155,14 @@ func (c *httpClient) execute(ctx context.Context, call httpCall) (*wire.Response
 func (c *httpClient) sendAttempts(ctx context.Context, call httpCall) (*wire.Response, error) {
 	timeout := c.getAttemptTimeout()
 	hasOneEffect := call.request.Class() == wire.ClassMutation && call.request.GetRenewSessions() == nil
+	backoff := &c.callBackoff
+	if call.request.GetRenewSessions() != nil {
+		backoff = &c.renewalBackoff
+	}
 
 	base := history.Record{Sent: clock.Now(), Value: call.counterValue}
 	for attempt := 0; clock.Sleep(ctx, min(time.Duration(attempt/2)*retryDelay, maxRetryDelay)) == nil; attempt++ {
-		replica, cursor := c.getReplica()
+		replica := c.replicas.getCurrent()
 		if !hasOneEffect {
 			// Each attempt of a read or a renewal takes effect by itself.
 			base.Sent = clock.Now()
@@ -163,6 +171,8 @@ func (c *httpClient) sendAttempts(ctx context.Context, call httpCall) (*wire.Res
 		base.Completed, base.Replica = clock.Now(), replica.Name
 		code := response.GetError().GetCode()
 		if err == nil && !code.IsRetryable() && code != wire.Code_OUTCOME_UNKNOWN {
+			c.callBackoff.reset()
+			c.renewalBackoff.reset()
 			if hasOneEffect && attempt > 0 && mayDifferBetweenCopies(response) {
 				call.record(base, call.request, nil)
 				base.Flags = history.FlagDiscarded
@@ -182,35 +192,42 @@ func (c *httpClient) sendAttempts(ctx context.Context, call httpCall) (*wire.Res
 			// A slow cell gets fewer copies. A request that starts a lease cannot afford to wait.
 			timeout = min(2*timeout, maxTimeoutFactor*c.getAttemptTimeout())
 		}
-		c.leaveReplica(cursor)
+		c.replicas.reportFailure(replica, err)
+		backoff.waitForRetry(ctx, c.getMaxBackoff())
 	}
 	base.Completed = clock.Now()
 	call.record(base, call.request, nil)
 	return nil, fmt.Errorf("%s %s: %w", call.method, call.target, context.Cause(ctx))
 }
 
-func (c *httpClient) getReplica() (replica *workload.Replica, cursor uint64) {
-	cursor = c.replicaCursor.Load()
-	return &c.config.Replicas[cursor%uint64(len(c.config.Replicas))], cursor
-}
-
-// leaveReplica moves from the replica at cursor to a random other one, so that the clients of a failed
-// replica do not all move to its neighbor.
-func (c *httpClient) leaveReplica(cursor uint64) {
-	step := 1 + rand.Uint64N(uint64(max(len(c.config.Replicas)-1, 1)))
-	c.replicaCursor.CompareAndSwap(cursor, cursor+step)
-}
-
 func (c *httpClient) getAttemptTimeout() time.Duration {
 	if c.config.IsPinned {
 		return pinnedAttemptTimeout
 	}
-	return min(attemptTimeout, c.config.SessionLease/8)
+	return min(attemptTimeout, c.config.SessionLease/6)
 }
+
+func (c *httpClient) getMaxBackoff() time.Duration {
+	return min(maxSharedBackoff, c.getAttemptTimeout()/2)
+}
+
+// coalescingTrace sends the header of a request in one packet with the start of its body.
+var coalescingTrace = &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+	socket := info.Conn
+	if secured, usesTLS := socket.(*tls.Conn); usesTLS {
+		socket = secured.NetConn()
+	}
+	if coalescing, ok := socket.(*transport.CoalescingSocket); ok {
+		coalescing.DeferNextWrite()
+	}
+}}
 
 func (c *httpClient) sendAttempt(ctx context.Context, replica *workload.Replica, call *httpCall, timeout time.Duration) (*wire.Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout+call.waitTime)
 	defer cancel()
+	if len(call.body) > 0 {
+		ctx = httptrace.WithClientTrace(ctx, coalescingTrace)
+	}
 	request, err := http.NewRequestWithContext(ctx, call.method, c.scheme+replica.HTTPAddress+call.target, bytes.NewReader(call.body))
 	if err != nil {
 		return nil, err

@@ -123,11 +123,13 @@ func (c *httpClient) Watch(ctx context.Context, path string) error {
 func (w *httpWatch) run() {
 	var code wire.Code
 	for delay := time.Duration(0); code == 0 && clock.Sleep(w.client.lifetime, delay) == nil; delay = maxRetryDelay {
-		replica, cursor := w.client.getReplica()
-		if errors.Is(w.readStream(replica), errHistoryCompacted) {
+		replica := w.client.replicas.getCurrent()
+		err := w.readStream(replica)
+		if errors.Is(err, errHistoryCompacted) {
 			code = wire.Code_HISTORY_COMPACTED
 		}
-		w.client.leaveReplica(cursor)
+		w.client.replicas.reportFailure(replica, err)
+		w.client.callBackoff.waitForRetry(w.client.lifetime, w.client.getMaxBackoff())
 	}
 	if w.id != 0 {
 		w.client.recordWatchEnd(w.id, w.cursor, code)

@@ -1,0 +1,27 @@
+package lockcelldriver
+
+import (
+	"context"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/drill/workload"
+	"github.com/rookline/lockcell/internal/virtualtime"
+)
+
+func TestHTTPClientReturnsOnlyToAStoppedReplica(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		for err, isRestored := range map[error]bool{syscall.ECONNRESET: true, context.DeadlineExceeded: false, nil: false} {
+			replicas := make([]workload.Replica, 3)
+			order := newReplicaOrder(replicas, 1)
+			require.Same(t, &replicas[1], order.getCurrent())
+			order.reportFailure(&replicas[1], err)
+			require.NotSame(t, &replicas[1], order.getCurrent())
+			time.Sleep(2 * meanReturnDelay)
+			require.Equal(t, isRestored, order.getCurrent() == &replicas[1], "after %v", err)
+		}
+	})
+}
