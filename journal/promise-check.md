@@ -158,3 +158,9 @@ The first upgrade run formed no cell: the audit's proxy parsed the peer preamble
 | `backup save` of 6bbbd85 against the upgraded cell | Fails, because it refuses state version 3. The changelog now names the step |
 
 Still unchecked here: a stopped clock, damaged records, full disks, proxies, the Python client, mirrors, and the drill's verdict.
+
+## Review of the relaxed rules
+
+A reviewer who had not written them compared the three relaxed rules with the manual. A session of up to 250 files and claims must
+still be removed at one revision, and its sequencers must be stale from the first step. A late removal is excused only while another
+is in progress, and a gap in revisions only above the wall-clock time of a recorded reboot. Each is as strict as the new behavior allows.
