@@ -2,9 +2,7 @@ package limits
 
 import (
 	"context"
-	"errors"
 	"flag"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -13,17 +11,15 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/celltest"
-	"github.com/rookline/lockcell/internal/localcell"
+	"github.com/rookline/lockcell/test/steadyclient"
 )
 
-const (
-	steadyCallInterval   = time.Millisecond
-	memorySampleInterval = 10 * time.Millisecond
-)
+const memorySampleInterval = 10 * time.Millisecond
 
 var countDivisor = flag.Int("limits.divisor", 1, "divide every count by this")
+
+func TestMain(m *testing.M) { steadyclient.RunMain(m) }
 
 func BenchmarkLimits(b *testing.B) {
 	for _, op := range operations {
@@ -67,12 +63,10 @@ func TestOperationsCompleteBesideSteadyClients(t *testing.T) {
 	}
 }
 
-// observer is the steady client of one replica, and samples that replica's memory.
+// observer holds the latency of one replica's steady client, and samples that replica's memory.
 type observer struct {
-	client        *client.Client
 	process       procfs.Proc
-	lock          *client.Lock
-	standby       *client.Session
+	stopClient    func() steadyclient.Result
 	worstLatency  time.Duration
 	residentBytes []int
 }
@@ -80,76 +74,34 @@ type observer struct {
 // observeCell runs an observer for each replica during run.
 func observeCell(tb testing.TB, cell *celltest.Cell, run func()) (observers []*observer) {
 	tb.Helper()
-	for _, replica := range cell.Replicas {
-		observers = append(observers, newObserver(tb, replica))
-	}
 	running, stop := context.WithCancel(tb.Context())
 	defer stop()
 	var group errgroup.Group
-	for _, o := range observers {
+	for _, replica := range cell.Replicas {
+		process, err := procfs.NewProc(replica.Process().ID())
+		require.NoError(tb, err)
+		o := &observer{process: process, stopClient: steadyclient.Start(tb, replica.ClientAddress)}
 		require.NoError(tb, o.sampleMemory())
-		group.Go(func() error { return repeatCall(running, memorySampleInterval, o.sampleMemory) })
-		group.Go(func() error {
-			return repeatCall(running, steadyCallInterval, func() error { return o.measureCalls(tb.Context()) })
+		group.Go(func() (err error) {
+			for err == nil && running.Err() == nil {
+				time.Sleep(memorySampleInterval)
+				err = o.sampleMemory()
+			}
+			return err
 		})
+		observers = append(observers, o)
 	}
 	run()
 	stop()
+	for _, o := range observers {
+		o.worstLatency = o.stopClient().WorstCall
+	}
 	require.NoError(tb, group.Wait())
 	return observers
-}
-
-func repeatCall(running context.Context, interval time.Duration, call func() error) error {
-	for ; ; time.Sleep(interval) {
-		if err := call(); err != nil {
-			return err
-		}
-		select {
-		case <-running.Done():
-			return nil
-		default:
-		}
-	}
-}
-
-func newObserver(tb testing.TB, replica *localcell.Replica) *observer {
-	tb.Helper()
-	o, ctx := &observer{client: celltest.NewClient(tb, client.Config{PinnedEndpoint: replica.ClientAddress})}, celltest.NewContext(tb)
-	holder, err := o.client.NewSession(ctx)
-	require.NoError(tb, err)
-	o.lock, err = holder.Acquire(ctx, fmt.Sprint("/steady/", holder.ID()))
-	require.NoError(tb, err)
-	o.standby, err = o.client.NewSession(ctx)
-	require.NoError(tb, err)
-	o.process, err = procfs.NewProc(replica.Process().ID())
-	require.NoError(tb, err)
-	return o
 }
 
 func (o *observer) sampleMemory() error {
 	stat, err := o.process.Stat()
 	o.residentBytes = append(o.residentBytes, stat.ResidentMemory())
 	return err
-}
-
-// measureCalls times a write, a read, the queueing of a waiter, and a release until that waiter's grant.
-func (o *observer) measureCalls(ctx context.Context) (err error) {
-	startTime, held := time.Now(), o.lock
-	finishCall := func() { o.worstLatency, startTime = max(o.worstLatency, time.Since(startTime)), time.Now() }
-	if _, err = o.client.Put(ctx, held.Path(), nil, client.FencedBy(held)); err != nil {
-		return err
-	}
-	finishCall()
-	if _, err = o.client.Get(ctx, held.Path()); err != nil {
-		return err
-	}
-	finishCall()
-	var releaseErr error
-	o.lock, err = o.standby.Acquire(ctx, held.Path(), client.OnQueued(func() {
-		finishCall()
-		releaseErr = held.Release(ctx)
-	}))
-	finishCall()
-	o.standby = held.Session()
-	return errors.Join(releaseErr, err)
 }

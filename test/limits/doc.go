@@ -3,7 +3,8 @@
 //	go test ./test/limits -run NONE -bench . -benchtime 1x -timeout 30m
 //
 // Each operation runs on a new cell of three replica processes, beside one steady client for each replica.
-// That client writes, reads and hands a lock from one session to another. The benchmark reports:
+// That client has its own process. It writes, reads and hands a lock from one session to another.
+// The benchmark reports:
 //
 //	worst-ms     the longest call of a steady client
 //	peak-MiB     the largest resident memory of a replica

@@ -10,7 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
@@ -21,6 +20,7 @@ import (
 	"github.com/rookline/lockcell/internal/localcell"
 	"github.com/rookline/lockcell/internal/transport"
 	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/test/steadyclient"
 )
 
 const (
@@ -29,6 +29,8 @@ const (
 	readsPerReader = 3
 	lockPath       = "/large"
 )
+
+func TestMain(m *testing.M) { steadyclient.RunMain(m) }
 
 // lockReader reads lockPath on a new connection.
 type lockReader func(*localcell.Replica) (isRefused bool, err error)
@@ -76,7 +78,7 @@ func createHolders(ctx context.Context, holders *client.Client) error {
 	return group.Wait()
 }
 
-// BenchmarkReadersOfALargeLock reports the replica's peak memory and the worst latency of another client's writes.
+// BenchmarkReadersOfALargeLock reports the replica's peak memory and the worst latency of another client.
 func BenchmarkReadersOfALargeLock(b *testing.B) {
 	b.Run("http", func(b *testing.B) { measureReaders(b, readOverHTTP) })
 	b.Run("frames", func(b *testing.B) { measureReaders(b, readOverFrames) })
@@ -85,8 +87,9 @@ func BenchmarkReadersOfALargeLock(b *testing.B) {
 func measureReaders(b *testing.B, readLock lockReader) {
 	b.Helper()
 	cell := celltest.Start(b, celltest.Options{ReplicaCount: 1})
-	steady := celltest.NewClient(b, client.Config{Endpoints: cell.Endpoints()})
-	require.NoError(b, createHolders(b.Context(), steady))
+	holders := celltest.NewClient(b, client.Config{Endpoints: cell.Endpoints()})
+	require.NoError(b, createHolders(b.Context(), holders))
+	stopSteadyClient := steadyclient.Start(b, cell.Replicas[0].ClientAddress)
 	var answeredCount, refusedCount, failedCount, activeCount atomic.Int64
 	var readers sync.WaitGroup
 	activeCount.Store(readerCount)
@@ -105,20 +108,15 @@ func measureReaders(b *testing.B, readLock lockReader) {
 			}
 		})
 	}
-	var worstLatency time.Duration
-	for ; activeCount.Load() > 0; time.Sleep(10 * time.Millisecond) {
-		start := time.Now()
-		_, err := steady.Put(b.Context(), "/steady", nil)
-		require.NoError(b, err)
-		worstLatency = max(worstLatency, time.Since(start))
-	}
 	readers.Wait()
+	steady := stopSteadyClient()
 	process, err := procfs.NewProc(cell.Replicas[0].Process().ID())
 	require.NoError(b, err)
 	status, err := process.NewStatus()
 	require.NoError(b, err)
 	b.ReportMetric(float64(status.VmHWM>>20), "peak-MiB")
-	b.ReportMetric(float64(worstLatency.Milliseconds()), "worst-write-ms")
+	b.ReportMetric(float64(steady.WorstWrite.Milliseconds()), "worst-write-ms")
+	b.ReportMetric(float64(steady.WorstCall.Milliseconds()), "worst-ms")
 	b.ReportMetric(float64(answeredCount.Load()), "answered")
 	b.ReportMetric(float64(refusedCount.Load()), "refused")
 	b.ReportMetric(float64(failedCount.Load()), "disconnected")
