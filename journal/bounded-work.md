@@ -54,3 +54,30 @@ and the cell must not show a file of the old one. An entry of 1 MiB of commands 
   Each is one run on a loaded machine.
 - The simulator's first check that a close is answered last failed for a session that had passed its deadline. That close
   ends nothing and is rejected, so the check now covers only sessions that a close has ended.
+
+## Stalls on a quiet machine
+
+With 8 cores for a cell, the worst call beside the close of 24 full sessions still took 419, 279 and 440 ms, and beside
+their expiry 177, 544 and 268 ms. A temporary build logged every phase above 12 ms (log write, entry, commit, flush, wait for
+a drain, scheduler delay) and each collection in all processes, and we listed what overlapped the worst calls.
+
+We suspected flushes, the collector and the disk. A flush takes up to 380 ms, but no commit waited for one; no log write
+exceeded 19 ms; and on tmpfs the stall was the same (565, 484 and 563 ms against 619, 542 and 585 ms). The causes were these:
+
+| Evidence | Cause | Change |
+|---|---|---|
+| The worst call of a close began in the first 40 ms, and overlapped about 23 slow entries on every replica | Each close had its own entry, and a full step in it. The primary paces only slices | In an entry without a slice, a close removes only a session of at most 16 files and claims |
+| During the expiry, 2,600-3,300 applications of an entry took more than 12 ms | A step made 512 or 1,024 uncached lookups in sequence | The prefetcher loads file metadata and history heads in parallel. The hash of a lock-delay comes from memory, and that of an ephemeral key from the scan. About 140 remain |
+| One replica's call took 132-238 ms, while calls on the others took at most 48 ms | We infer a backlog outside the fastest majority, which the pacer disregarded | A slice waits up to 10 ms for the slowest backup whose log is current |
+
+Together they gave 56, 60 and 46 ms for the close, and 58, 57 and 46 ms for the expiry, in that build. The close took 28-30 s
+instead of 39-41 s. We did not time each change by itself. We rejected an unbounded wait for the slowest backup, because one
+slow disk would then delay every takeover. We did not try smaller steps, which would need more slices for a mass expiry.
+
+Two stalls were the benchmarks' own. With 1,000 watches the worst call took 757, 586 and 2,391 ms, while the replicas had no
+slow phase and the benchmark's process delayed a sleeping goroutine by up to 1.1 s. The steady clients now have their own
+processes, which gave 54, 71 and 72 ms. `test/overload` had the same flaw. Its worst write was 206-336 ms over HTTP and
+400-1,362 ms over frames at an earlier commit, and is 25-37 ms and 21-31 ms with such a process.
+
+Open: with 1 KiB paths, a commit to the write-behind buffer took 45-65 ms in two of six runs. The doubling of its key
+buffer is a guess that we have not tested.
