@@ -71,7 +71,7 @@ A second run failed, on other machines and with reads confirmed by a quorum roun
 After the second kill, the retries left consensus without CPU: no operation completed again, and the checker reported 39,934 violations of P6.
 With a retry budget in the driver of one a second for each client, a third run kept a primary. It completed fewer than the 20,000 operations a
 second that were due, and violated P5 25 times and P6 18,131 times. The budget was not kept. The reference load over HTTP needs both a cheaper
-request path and a replica that protects consensus from its clients.
+request path and a replica that protects consensus from its clients. [http-overload.md](http-overload.md) continues from here.
 
 The Python load behind nginx (16 clients, 30 primary kills, 4,962 iterations of five mutations) had 81 stored bytes before and after.
 

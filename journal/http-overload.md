@@ -38,6 +38,15 @@ replica: they share a connection with other calls, and most of a request's cost 
 | 5 | The same | 2, 6 kills | 7,045, 24,150 | 9.8 | 2,170 | 5 | Failed: 2,399 sessions in jeopardy; the script timed out |
 | 6 | Final | 2, 6 kills | 3,666, 12,124 | 9.3 | 1,147 | 2 | Passed, completing 30,000 of 41,000 operations a second during the kills |
 | 7 | Final | 1, 20 kills | 61, 1,605 | 7.6 | 1,108 | 4 | Passed |
+| 8 | Final | 1, 20 kills | 47, 1,486 | 7.6 | 1,127 | 2 | Passed |
+| 9 | Final | 1, 20 kills | 46, 2,820 | 7.7 | 1,038 | 1 | Passed |
+| 10 | Final | 1, 8 silent stops | 137, 2,828 | 7.8 | 989 | 3 | Passed |
+| 11 | Final replica, unchanged driver | 1, 20 kills | 32, 1,511 | 7.2 | 1,283 | 0 | Passed |
+| 12 | Final, at 3e23ae2 | 1, 20 kills | 112, 2,437 | 7.9 | 1,045 | 3 | Passed |
+
+The elections include those during the preload. Run 11 shows that the old driver can pass on these machines too, and with less latency: its shorter
+timeout leaves a slow replica sooner. The slowest operation took 5 s there, and 5 to 15 s in runs 7 to 9 and 12. The new rules were kept for
+runs 3, 5 and 6. A fleet that ignores them can still put its sessions in jeopardy, and those of other HTTP clients, as in run 5.
 
 Only runs 5 and 6 isolate a single change. The cost of a request hardly fell: writing frames went from 17% of the profile to 12% (runs 1 and 3).
 
