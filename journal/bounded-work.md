@@ -76,8 +76,13 @@ slow disk would then delay every takeover. We did not try smaller steps, which w
 
 Two stalls were the benchmarks' own. With 1,000 watches the worst call took 757, 586 and 2,391 ms, while the replicas had no
 slow phase and the benchmark's process delayed a sleeping goroutine by up to 1.1 s. The steady clients now have their own
-processes, which gave 54, 71 and 72 ms. `test/overload` had the same flaw. Its worst write was 206-336 ms over HTTP and
-400-1,362 ms over frames at an earlier commit, and is 25-37 ms and 21-31 ms with such a process.
+processes, which gave 54, 71 and 72 ms. `test/overload` had the same flaw. In alternating runs its worst write took 444, 295
+and 215 ms over HTTP and 3,613, 1,189 and 237 ms over frames at `f1142ec`, and 25, 31 and 28 ms and 20, 21 and 36 ms at
+`16cf7a5`, which has that process. In the same runs the removal of 40,000 sessions took 2,168, 2,065 and 1,919 ms before
+and 2,304, 2,122 and 1,884 ms after, so the wait for the slowest backup has no visible cost while all are healthy.
+
+The two series in `docs/performance.md` are worse than the figures above: 55-95 ms for the close, which took 35-39 s. Their
+hosts were contended and their steady clients were separate processes; we have not separated the two effects.
 
 Open: with 1 KiB paths, a commit to the write-behind buffer took 45-65 ms in two of six runs. The doubling of its key
 buffer is a guess that we have not tested.
