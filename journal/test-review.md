@@ -59,3 +59,13 @@ Each has a test that failed before its fix.
 | About 900 closes that awaited their removal blocked a gateway's releases | Closes have their own lane. They can still delay each other |
 
 A sole voter still decides mutations from a damaged lock, session or rule.
+
+## Later changes, reviewed by reading
+
+| Change | Verdict |
+|---|---|
+| The tests of the slice pacer | As strict |
+| The audit | Stricter on outages, secrets and floors. `isRemovalTimely` sets no upper bound while another removal is in progress |
+| `TestLogRetentionYieldsWhenTheDiskIsNearlyFull` | The assertions on the log are unchanged. The warning is required only at its new, lower threshold |
+
+The steady clients of `test/limits` and `test/overload` were not reviewed.
