@@ -164,3 +164,10 @@ Still unchecked here: a stopped clock, damaged records, full disks, proxies, the
 A reviewer who had not written them compared the three relaxed rules with the manual. A session of up to 250 files and claims must
 still be removed at one revision, and its sequencers must be stale from the first step. A late removal is excused only while another
 is in progress, and a gap in revisions only above the wall-clock time of a recorded reboot. Each is as strict as the new behavior allows.
+
+## A removal that begins later
+
+Seeds 1 and 1301 failed after `e4d6a50`: a fenced write got `stale_sequencer` while its session was being closed, and later writes
+preceded the first step of the removal. That commit lets a session with over 16 files and claims wait for a paced entry, as the manual
+now says, and the audit still required the first step in the entry of the close. The rule now excuses such a session, and bounds every
+delay by 2 s of service, which it did not do before. We checked the two recorded histories again instead of repeating the runs.

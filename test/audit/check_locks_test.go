@@ -55,7 +55,7 @@ func (c *checker) mayHaveEnded(sequencer uint64, at time.Duration) bool {
 	facts := c.getSession(g.acquired.Session)
 	hasExpired := g.released.Cause == "session_expired" && facts.validUntil <= at
 	wasClosed := g.released.Cause == "session_closed" && len(facts.closes) > 0 && facts.closes[0].Start <= at
-	return (hasExpired || wasClosed) && c.isRemovalTimely(facts.firstRemovalRevision, at)
+	return (hasExpired || wasClosed) && c.isRemovalTimely(facts, facts.firstRemovalRevision, at)
 }
 
 func (c *checker) replayLocks() {

@@ -15,6 +15,9 @@ const (
 	// there are at most maxAtomicRemovals.
 	maxRemovalsPerStep = 512
 	maxAtomicRemovals  = 250
+	// The removal of more than maxImmediateRemovals may begin in a later entry, within maxRemovalDelay of service.
+	maxImmediateRemovals = 16
+	maxRemovalDelay      = 2 * time.Second
 )
 
 // sessionFacts is what the history says about one session.
@@ -70,7 +73,7 @@ func (c *checker) checkSessions() {
 		case r.Kind == kindSessionLost, r.Code == "session_expired" && r.Session != 0:
 			// No fault lasts for the grace period, so only the cell can have ended the session.
 			facts, at := c.getSession(r.Session), max(r.Start, r.End)
-			if !c.isRemovalTimely(facts.ended.Revision, at) || facts.validUntil > at {
+			if !c.isRemovalTimely(facts, facts.ended.Revision, at) || facts.validUntil > at {
 				c.reportViolation(ruleReplies, "the session was valid until %d and ended with %v: %s", facts.validUntil, facts.ended, r)
 			}
 		}
@@ -113,10 +116,15 @@ func (c *checker) collectSessionEnds() {
 }
 
 // isRemovalTimely reports whether the removal of a session that had ended by a time may begin at revision.
-// It precedes every later write, unless it waits behind a removal in several steps.
-func (c *checker) isRemovalTimely(revision uint64, endedBy time.Duration) bool {
+// It precedes every later write, unless the session is large or waits behind a removal in several steps.
+func (c *checker) isRemovalTimely(facts *sessionFacts, revision uint64, endedBy time.Duration) bool {
 	maximum := c.getMaxRevision(endedBy)
-	if revision <= maximum {
+	switch {
+	case revision <= maximum:
+		return true
+	case c.measureService(endedBy, revision) > maxRemovalDelay:
+		return false
+	case len(facts.removals) > maxImmediateRemovals:
 		return true
 	}
 	for _, other := range c.sessions {
@@ -193,14 +201,19 @@ func (c *checker) checkCrashedSession(id uint64, facts *sessionFacts, crashedAt 
 		c.reportViolation(ruleSurvival, "session %d ended with %v while its worker was healthy", id, facts.ended)
 	}
 	// An outage may restart the lease once.
-	remaining := 2*facts.opened.Lease + maxRenewalDelay
-	first := sort.Search(len(c.observations), func(index int) bool { return c.observations[index].at > crashedAt })
-	for index := first + 1; index < len(c.observations) && c.observations[index].revision < facts.ended.Revision; index++ {
-		if gap := c.observations[index].at - c.observations[index-1].at; gap <= maxServingGap {
-			remaining -= gap
-		}
-	}
+	remaining := 2*facts.opened.Lease + maxRenewalDelay - c.measureService(crashedAt, facts.ended.Revision)
 	if remaining < 0 {
 		c.reportViolation(ruleExpiry, "session %d of a worker that crashed at %d ended %v too late, with %v", id, crashedAt, -remaining, facts.ended)
 	}
+}
+
+// measureService returns for how long the cell served between start and revision.
+func (c *checker) measureService(start time.Duration, revision uint64) (duration time.Duration) {
+	first := sort.Search(len(c.observations), func(index int) bool { return c.observations[index].at > start })
+	for index := first + 1; index < len(c.observations) && c.observations[index].revision < revision; index++ {
+		if gap := c.observations[index].at - c.observations[index-1].at; gap <= maxServingGap {
+			duration += gap
+		}
+	}
+	return duration
 }

@@ -213,6 +213,18 @@ func TestCheckerCountsOnlyServiceTowardExpiry(t *testing.T) {
 	}
 }
 
+func TestCheckerBoundsTheDelayOfARemoval(t *testing.T) {
+	c := &checker{}
+	for revision := range uint64(1000) {
+		c.observations = append(c.observations, observation{time.Duration(revision) * maxServingGap, revision})
+	}
+	c.writes = c.observations
+	small, large := &sessionFacts{removals: make([]event, maxImmediateRemovals)}, &sessionFacts{removals: make([]event, maxImmediateRemovals+1)}
+	require.False(t, c.isRemovalTimely(small, 10, 0))
+	require.True(t, c.isRemovalTimely(large, 10, 0))
+	require.False(t, c.isRemovalTimely(large, 100, 0))
+}
+
 // In the sample, the holder's deadline is second 12, and its session is removed in revision 16.
 func TestCheckerAcceptsAStaleSequencerBeforeItsReleaseOnlyAtExpiry(t *testing.T) {
 	for name, testCase := range map[string]struct {
