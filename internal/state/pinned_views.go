@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/kv"
+	"github.com/rookline/lockcell/internal/wire"
 )
 
 // A view keeps overwritten records on the disk, so the number and the age of pinned views are bounded. It also keeps
@@ -25,6 +26,8 @@ type sharedView struct {
 	referenceCount atomic.Int64
 	// durableIndex identifies the flush that preceded the view.
 	durableIndex uint64
+	// acl has the rules at the creation of the view. A later rule must not expose files that were deleted before it.
+	acl *aclTable
 
 	// pinnedViews.mutex guards these. copyCount estimates the incomplete copies that are read from the view.
 	copyCount     int
@@ -45,10 +48,11 @@ type pinnedViews struct {
 	isClosed   bool
 }
 
-// acquireView returns the pinned view at revision, or else a view of the current state. The caller releases it.
-func (p *pinnedViews) acquireView(store kv.Store, revision uint64) (view *sharedView, isPinned bool, err error) {
+// acquireView returns the pinned view of request.Cursor, or else a view of the current state. The view must be released.
+func (p *pinnedViews) acquireView(store kv.Store, acl *aclTable, request *wire.ReadTree, caller *wire.Caller) (view *sharedView, isPinned bool, err error) {
 	p.mutex.Lock()
-	if view, isPinned = p.byRevision[revision]; isPinned {
+	view = p.byRevision[request.Cursor.GetTargetRevision()]
+	if isPinned = view != nil && view.acl.isPermitted(caller, request.Path, wire.PermissionRead); isPinned {
 		view.idleTime = 0
 		view.referenceCount.Add(1)
 	}
@@ -56,7 +60,7 @@ func (p *pinnedViews) acquireView(store kv.Store, revision uint64) (view *shared
 	if isPinned {
 		return view, true, nil
 	}
-	view = &sharedView{View: store.NewView(), durableIndex: store.DurableIndex()}
+	view = &sharedView{View: store.NewView(), durableIndex: store.DurableIndex(), acl: acl}
 	view.referenceCount.Add(1)
 	if view.header, _, err = readHeader(view); err != nil {
 		return nil, false, errors.Join(err, view.release())

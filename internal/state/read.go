@@ -51,7 +51,7 @@ func (m *Machine) dispatchRead(r *wire.Request, caller *wire.Caller) (*wire.Resp
 	case *wire.Request_GetFiles:
 		return answerFromView(m, operation.GetFiles, readFiles)
 	case *wire.Request_ReadTree:
-		return m.readTree(operation.ReadTree)
+		return m.readTree(operation.ReadTree, caller)
 	case *wire.Request_ListDirectory:
 		return answerFromView(m, operation.ListDirectory, listDirectory)
 	case *wire.Request_ListLocks:

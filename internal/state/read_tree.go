@@ -63,8 +63,8 @@ type treeReader struct {
 	modifyRevisions map[string]uint64
 }
 
-func (m *Machine) readTree(request *wire.ReadTree) (_ *wire.Response, err error) {
-	view, isContinued, err := m.pinnedViews.acquireView(m.store, request.Cursor.GetTargetRevision())
+func (m *Machine) readTree(request *wire.ReadTree, caller *wire.Caller) (_ *wire.Response, err error) {
+	view, isContinued, err := m.pinnedViews.acquireView(m.store, m.acl.Load(), request, caller)
 	if err != nil {
 		return nil, err
 	}

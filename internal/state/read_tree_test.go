@@ -176,3 +176,23 @@ func TestReadsOfSeveralFilesNeedPermissionOnEveryPath(t *testing.T) {
 	foreignCursor := &wire.TreeCursor{Revision: 1000, TargetRevision: 1000, NextPath: "/0/x"}
 	require.Equal(t, wire.Code_INVALID_ARGUMENT, wire.ValidateRequest(newRequest(&wire.ReadTree{Path: "/a", Cursor: foreignCursor})).GetCode())
 }
+
+func TestPinnedViewServesOnlyCallersThatHadPermissionAtItsRevision(t *testing.T) {
+	h := newHarness(t, 1000)
+	grantRead := func(principal string) {
+		h.requireSuccess(newRequest(&wire.SetAcl{Rule: &wire.AclRule{Path: "/b", Principal: principal, Permissions: wire.PermissionRead}}))
+	}
+	grantRead("earlier")
+	h.requireSuccess(newPutRequest("/b/secret", []byte("secret")))
+	revision := putNumberedFiles(h, "/a", 6, make([]byte, wire.MaxFileSizeBytes))
+	(&treeCopy{path: "/a"}).applyUpdate(h)
+	h.requireSuccess(newDeleteRequest("/b/secret"))
+	grantRead("later")
+
+	request := newRequest(&wire.ReadTree{Path: "/b", Cursor: &wire.TreeCursor{Revision: revision, TargetRevision: revision, NextPath: "/b/"}})
+	require.Nil(t, wire.ValidateRequest(request))
+	response := h.Read(request, &wire.Caller{Principal: "later"})
+	require.Nil(t, response.Error)
+	require.Empty(t, response.GetTree().Files)
+	require.Len(t, h.Read(request, &wire.Caller{Principal: "earlier"}).GetTree().Files, 1)
+}
