@@ -69,3 +69,17 @@ A sole voter still decides mutations from a damaged lock, session or rule.
 | `TestLogRetentionYieldsWhenTheDiskIsNearlyFull` | The assertions on the log are unchanged. The warning is required only at its new, lower threshold |
 
 The steady clients of `test/limits` and `test/overload` were not reviewed.
+
+## The audit's rule for a delayed removal (`7ff5101`)
+
+The test was wrong, and `e4d6a50` was not. A sequencer is stale from the close of its session on, so the rejections were correct. The
+manual allowed the later first step before the runs failed. The old rule reports 7 and 11 violations in the two histories, and the new
+one none. Its bound of 16 is that of the manual, and its bound of 2 s is stricter than the manual.
+
+It was not as strict as the manual allows. The audit required a stale sequencer only from the first step of the removal, which had
+coincided with the close. It would have accepted a fenced write between the two, as
+`TestCheckerRejectsAFencedWriteBeforeADelayedRemoval` showed. `checkEndedGrants` now rejects any use of a sequencer after the revision of
+the close or of an earlier `stale_sequencer`. An HTTP close also needs `removal_deferred` if its only step came later. Both histories pass.
+
+One rule is stricter than the product: an expired session also waits if its stored results bring it above 16 records, or if a large
+session expired just before it. The audit sees neither, and could report a violation there.

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"slices"
 	"sort"
 	"strings"
 	"time"
@@ -63,6 +64,7 @@ func (c *checker) collectSessions() {
 
 func (c *checker) checkSessions() {
 	c.checkFinalState()
+	c.checkEndedGrants()
 	crashTimes := map[string]time.Duration{}
 	for _, r := range c.requests {
 		switch {
@@ -135,6 +137,34 @@ func (c *checker) isRemovalTimely(facts *sessionFacts, revision uint64, endedBy 
 	return false
 }
 
+// checkEndedGrants covers the revisions between the end of a session and its removal, where no event shows
+// that a sequencer is stale: none is accepted after the revision of its session's close or of its own rejection.
+func (c *checker) checkEndedGrants() {
+	usesBySequencer := map[uint64][]*record{}
+	for _, r := range c.requests {
+		if r.Kind == kindCheckSequencer {
+			usesBySequencer[r.Sequencer] = append(usesBySequencer[r.Sequencer], r)
+		}
+		for _, fence := range r.Conditions { // No write has two sequencer conditions.
+			usesBySequencer[fence.Sequencer] = append(usesBySequencer[fence.Sequencer], r)
+		}
+	}
+	for sequencer, g := range c.grants {
+		lastAccepted := new(record)
+		for _, r := range usesBySequencer[sequencer] {
+			if r.Outcome == outcomeOK && r.Revision > lastAccepted.Revision {
+				lastAccepted = r
+			}
+		}
+		for _, r := range slices.Concat(usesBySequencer[sequencer], c.getSession(g.acquired.Session).closes) {
+			isEnd := r.Code == "stale_sequencer" || r.Kind == kindCloseSession && r.Outcome == outcomeOK
+			if isEnd && g.acquired.Revision <= r.Revision && r.Revision < lastAccepted.Revision {
+				c.reportViolation(ruleFencing, "%s follows %s", lastAccepted, r)
+			}
+		}
+	}
+}
+
 func (c *checker) checkRemovalSteps(id uint64, facts *sessionFacts) {
 	countsByRevision := map[uint64]int{}
 	for index, e := range facts.removals {
@@ -149,7 +179,7 @@ func (c *checker) checkRemovalSteps(id uint64, facts *sessionFacts) {
 		c.reportViolation(ruleSessionEnd, "small session %d is removed at several revisions: %v", id, countsByRevision)
 	}
 	for _, r := range facts.closes {
-		lacksFlag := r.Protocol == "http" && len(countsByRevision) > 1 && !r.IsRemovalDeferred
+		lacksFlag := r.Protocol == "http" && (len(countsByRevision) > 1 || facts.lastRemovalRevision > r.Revision) && !r.IsRemovalDeferred
 		if r.Outcome == outcomeOK && facts.ended.Cause == "session_closed" && (lacksFlag || facts.lastRemovalRevision > c.getMaxRevision(r.End)) {
 			c.reportViolation(ruleSessionEnd, "the removal continued until revision %d after %s", facts.lastRemovalRevision, r)
 		}

@@ -272,3 +272,27 @@ func TestDamagedDisksStayAMinority(t *testing.T) {
 		require.Equal(t, map[int]bool{1: true, 2: true}, pickedCounts)
 	}
 }
+
+func TestCheckerRejectsAFencedWriteBeforeADelayedRemoval(t *testing.T) {
+	// The close is at revision 12, the put at 13, and the removal at 14 and 15.
+	newDelayedSample := func() sample {
+		s := newLargeSessionSample()
+		for index, e := range s["log"].Events {
+			s.getEvent(index).Revision = cmp.Or(map[uint64]uint64{13: 14, 14: 13}[e.Revision], e.Revision)
+		}
+		slices.SortStableFunc(s["log"].Events, func(a, b event) int { return cmp.Compare(a.Revision, b.Revision) })
+		s["close"].Revision, s["check"].Revision, s["put"].Revision = 12, 12, 13
+		s["check"].Start, s["check"].End = s["close"].Start+1, s["close"].Start+2
+		return s
+	}
+	require.Empty(t, newDelayedSample().checkRecords())
+	for name, modify := range map[string]func(sample){
+		"after the close":       func(s sample) { delete(s, "check") },
+		"after stale_sequencer": func(s sample) { s["close"].Revision = 0 },
+	} {
+		s := newDelayedSample()
+		s["put"].Conditions = []condition{{Type: "sequencer", Path: "/l", Sequencer: 7}}
+		modify(s)
+		require.Contains(t, s.checkRecords(), ruleFencing, name)
+	}
+}
