@@ -46,6 +46,7 @@ type engine struct {
 	disputeDuration time.Duration
 	disputeIndex    uint64
 
+	latestScrubNumber   uint64
 	isReceivingSnapshot bool
 	stagedSnapshot      *disk
 	contacts            contacts

@@ -69,7 +69,11 @@ func verifyRecords(store kv.Reader) error {
 	return state.VerifyRecords(store, func(_, _ []byte) error { return nil })
 }
 
+// RequestScrub takes number 0 for a scrub that the core has not requested. As in the server, every scrub
+// also answers the requests that precede it.
 func (e *engine) RequestScrub(number uint64) {
+	number = max(number, e.latestScrubNumber)
+	e.latestScrubNumber = number
 	e.simulation.schedule(&e.tasks, e.simulation.drawSkewedDuration(maxScrubTime, 6), func() {
 		if e.machine.Scrub(func() error { return verifyRecords(e.disk.store) }) == nil {
 			e.postToCore(func(core *replica.Core) { core.PassScrub(number) })
