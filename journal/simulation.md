@@ -99,6 +99,30 @@ of history or a slice of 1,024 records, hence `state.SimulationBounds`.
 `TestDelayedMessageKeepsTheNewLearner` first replayed the seed that had found its bug. A change to snapshots altered that
 schedule, and the test then passed with the fix removed. It is now a script, which fails without the fix.
 
+## Three seeds of 30,000 at 1b26fd4
+
+**73306218: no primary after a power loss during a removal.** G had missed both the promotion of D's new Raft ID and the
+joint change that removed D. It took the voters from the newer membership, but accepted as electors only its own voters and that
+membership's members, and D was neither. G thus counted four of the five outgoing voters that it needed, and withheld its vote.
+The others counted five, so they asked for no confirmation. The outgoing voters are now electors too. The quorum rule is unchanged.
+`TestColdStartCountsAVoterThatIsBeingRemoved`.
+
+**73405953: a failover of 0.45 s extended the leases.** The two backups campaigned at once, and the restarted primary won the next
+term before any admission. It had never seen the cell serve, and an outage of unknown length counts as long. A status now carries
+the time since its sender saw service. `TestRestartedPrimaryExtendsLeasesOnlyAfterALongOutage` covers both sides of the 2 s.
+
+| Option | Result |
+|---|---|
+| Keep a restarted replica from campaigning | Its log can be the only electable one |
+| No extension if a caught-up replica voted | That replica may have waited for a minute, so healthy sessions would expire |
+| Count the reported time from the status's arrival | A delayed status would hide a long outage |
+| **Count it from the receiver's start, which the echoed nonce proves to be earlier** | Chosen. The error is toward an extension. Only a sender without a primary and without a more current log counts, because a primary records service when it proposes an extension |
+
+**73409945: a damaged backup was never repaired.** The simulator differed from the server. The scrub that the repair waited for
+found damage on the primary too. That damage was later gone, and a periodic scrub passed. The server reports every
+scrub with the number of the latest request (`scrubState`), which resumes the repair; the simulator reported 0. It now does as the
+server does, and no check has changed. `TestPeriodicScrubOfThePrimaryResumesARepair`.
+
 ## Not changed
 
 - **The rollback limit** could be narrowed by making a cold-start candidate wait for the vote of every elector instead of a

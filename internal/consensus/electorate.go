@@ -85,10 +85,17 @@ func (n *Node) collectElectorate() electorate {
 	return electors
 }
 
-// mayBeVoter reports whether source is a voter, or a learner whose promotion may have committed.
+// mayBeVoter reports whether source is a voter, an outgoing voter of the newest membership, or a learner
+// whose promotion may have committed.
 func (n *Node) mayBeVoter(source *peer) bool {
-	return n.configuration.isVoter(source.raftID) ||
+	return n.configuration.isVoter(source.raftID) || slices.Contains(n.directory.membership.GetOutgoingVoterIds(), source.raftID) ||
 		!source.isGatewayOnly && hasRaftID(FindMember(n.directory.membership, source.name), source.raftID)
+}
+
+// IsPossibleSupporter reports whether status was sent after this start, by a replica that has no primary and
+// whose log is no more current than this replica's.
+func (n *Node) IsPossibleSupporter(status *wire.PeerStatus) bool {
+	return status.EchoNonce == n.nonce && status.Electing && n.progress.last.compare(logPosition{status.LastTerm, status.LastIndex}) >= 0
 }
 
 func (e electorate) contains(raftID uint64) bool {

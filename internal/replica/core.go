@@ -56,6 +56,9 @@ type Core struct {
 	primaryLeaseClock time.Duration
 	// servedAt is when this replica last saw the cell serving; 0 if it never has.
 	servedAt time.Duration
+	// reportedServedAt is a lower bound from the peers' statuses, which applies while servedAt is 0.
+	reportedServedAt time.Duration
+	startedAt        time.Duration
 	// primary is nil unless this replica is the primary.
 	primary *primary
 }
@@ -81,6 +84,7 @@ func (c *Core) Step(peer string, message *wire.PeerMessage) {
 		c.receiveChecksumReport(peer, message.ChecksumReport)
 	case message.Status != nil:
 		c.maybeEndDispute(peer, message.Status)
+		c.recordReportedOutage(message.Status)
 	case message.Heartbeat != nil && c.Primary() == peer:
 		c.diskPressure.inherited = message.Heartbeat.DiskPressure
 		c.recordPrimaryLeaseClock(time.Duration(message.Heartbeat.LeaseClockNs))
@@ -190,7 +194,7 @@ func (c *Core) GetStatus() *wire.ReplicaStatus {
 	return status
 }
 
-// nodeEffects adds the state machine's fields to the node's heartbeats and their replies.
+// nodeEffects adds the state machine's fields to the node's statuses, heartbeats and heartbeat replies.
 type nodeEffects struct {
 	Effects
 	core *Core
@@ -208,6 +212,8 @@ func (e nodeEffects) Send(peer string, message *wire.PeerMessage) {
 	} else if reply := message.HeartbeatReply; reply != nil {
 		reply.AppliedIndex, reply.DiskPressure = c.position.Index, c.diskPressure.own
 		reply.Applied, reply.Damaged = c.reportChecksum(), c.damage.cause != nil
+	} else if message.Status != nil && c.servedAt != 0 {
+		message.Status.OutageNs = int64(c.now - c.servedAt)
 	}
 	e.Effects.Send(peer, message)
 }

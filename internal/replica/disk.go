@@ -62,6 +62,7 @@ func Open(disk MarkedDisk, options Options, effects Effects, getTime func() time
 		}
 	}
 	core := &Core{options: options, effects: effects, now: getTime(), log: log}
+	core.startedAt = core.now
 	core.ResetState(position)
 	if core.Node, err = consensus.NewNode(options.Options, stored, nodeEffects{effects, core}, core.now); err != nil {
 		return nil, nil, err

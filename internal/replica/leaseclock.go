@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/rookline/lockcell/internal/clock"
+	"github.com/rookline/lockcell/internal/wire"
 )
 
 const (
@@ -55,8 +57,18 @@ func (c *Core) isStampDue() bool {
 // detectOutage makes the primary's next entry extend the leases if the cell has not served for
 // longOutage, or for an unknown time.
 func (c *Core) detectOutage() {
-	if c.primary != nil && (c.servedAt == 0 || c.now-c.servedAt > longOutage) {
+	servedAt := cmp.Or(c.servedAt, c.reportedServedAt)
+	if c.primary != nil && (servedAt == 0 || c.now-servedAt > longOutage) {
 		c.primary.clock.extendLeases = true
+	}
+}
+
+// recordReportedOutage lets a replica that wins an election before its admission tell a failover from an outage.
+// The status counts as sent at this replica's start, so that its delay cannot shorten the outage. A sender with
+// a more current log is ignored: it may count an extension that the election will drop.
+func (c *Core) recordReportedOutage(status *wire.PeerStatus) {
+	if status.OutageNs > 0 && c.IsPossibleSupporter(status) {
+		c.reportedServedAt = max(c.reportedServedAt, c.startedAt-time.Duration(status.OutageNs))
 	}
 }
 

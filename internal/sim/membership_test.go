@@ -188,3 +188,23 @@ func TestDelayedMessageKeepsTheNewLearner(t *testing.T) {
 		s.requireTrue(s.result.Coverage[addition] == 2, "the primary has added one learner for each erasure")
 	})
 }
+
+// The outdated replica knows the Raft ID of the removed one only from the outgoing voters that its peers report.
+func TestColdStartCountsAVoterThatIsBeingRemoved(t *testing.T) {
+	runScript(t, newSettings(5), func(s *simulation, hosts []*host) {
+		primary, outdated, removed := hosts[0], hosts[1], hosts[2]
+		outdated.kill()
+		removed.restartOnEmptyDisk()
+		s.runFor(3 * time.Second)
+		resumeApplier := s.pause(&primary.applier)
+		s.sendOnce(primary, newAdministerRequest(wire.Administer_REMOVE_MEMBER, removed.name, ""))
+		s.stopWhen("the configuration is joint", func() bool { return s.log.isJoint })
+		s.writeFile(hosts[3]) // The entry makes the commit index durable.
+		s.runFor(pollInterval)
+		cutPowerOfHosts(hosts...)
+		resumeApplier()
+		s.requireTrue(s.log.isJoint && len(s.listMembers()) == 4, "the removal is incomplete")
+		startHosts(hosts[1:]...)
+		s.requireService(hosts[3])
+	})
+}

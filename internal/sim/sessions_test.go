@@ -5,15 +5,17 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/rookline/lockcell/internal/consensus"
 	"github.com/rookline/lockcell/internal/replica"
 	"github.com/rookline/lockcell/internal/wire"
 )
 
-// With two replicas stopped, each restart of the primary is a cold start, which extends the leases.
+// With two replicas stopped, each restart of the primary is a cold start, which must not extend the leases either.
 func TestCrashedSessionExpiresWhileFailoversContinue(t *testing.T) {
-	const restartInterval = 5 * time.Second
-	for stoppedCount, maxRestartCount := range map[int]int{0: 3, 2: 6} {
+	const restartInterval, maxRestartCount = 5 * time.Second, 3
+	for _, stoppedCount := range []int{0, 2} {
 		t.Run(fmt.Sprint(stoppedCount, " stopped"), func(t *testing.T) {
 			runScript(t, newSettings(5), func(s *simulation, hosts []*host) {
 				cutPowerOfHosts(hosts[len(hosts)-stoppedCount:]...)
@@ -120,5 +122,37 @@ func TestSessionSurvivesAnOutageWithinTheGracePeriod(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// The restarted primary wins, as it can after a split vote. Only its voters know when the cell last served.
+func TestRestartedPrimaryExtendsLeasesOnlyAfterALongOutage(t *testing.T) {
+	for _, c := range []struct {
+		downtime, electionTime time.Duration
+		expectsExtension       bool
+	}{
+		{0, 0, false}, {500 * time.Millisecond, 0, false},
+		{2100 * time.Millisecond, 0, true}, {0, 2100 * time.Millisecond, true}, {time.Second, 1100 * time.Millisecond, true},
+	} {
+		t.Run(fmt.Sprint(c.downtime, " down, ", c.electionTime, " electing"), func(t *testing.T) {
+			runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+				primary := hosts[0]
+				s.addClientWithSession(wire.DefaultSessionLease)
+				s.runFor(time.Second)
+				extensionCount := s.result.Coverage[stateLeasesExtended]
+				s.restrictCandidates(primary)
+				for _, backup := range hosts[1:] {
+					s.dropMessages(selectRaftTypes(raftpb.MsgVote), backup)
+				}
+				s.schedule(nil, c.downtime+c.electionTime, s.restrictCandidates())
+				primary.kill()
+				s.runFor(c.downtime)
+				primary.start()
+				s.writeFile(primary)
+				s.requireTrue(primary.isPrimary(), "the restarted replica is the primary")
+				s.requireTrue((s.result.Coverage[stateLeasesExtended] > extensionCount) == c.expectsExtension,
+					"the leases are extended if and only if the outage exceeds 2 s")
+			})
+		})
 	}
 }

@@ -991,6 +991,8 @@ type PeerStatus struct {
 	DiskStalled bool `protobuf:"varint,19,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
 	// Among the rest, the one with the fewest client connections campaigns first.
 	ConnectionCount uint32 `protobuf:"varint,20,opt,name=connection_count,json=connectionCount,proto3" json:"connection_count,omitempty"`
+	// The time since the sender last saw the cell serve; 0 if it has not since its start.
+	OutageNs int64 `protobuf:"varint,31,opt,name=outage_ns,json=outageNs,proto3" json:"outage_ns,omitempty"`
 	// From the primary: the committed entry that admits the start named by echo_nonce.
 	AdmissionIndex    uint64 `protobuf:"varint,13,opt,name=admission_index,json=admissionIndex,proto3" json:"admission_index,omitempty"`
 	MembershipVersion uint64 `protobuf:"varint,14,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
@@ -1142,6 +1144,13 @@ func (x *PeerStatus) GetDiskStalled() bool {
 func (x *PeerStatus) GetConnectionCount() uint32 {
 	if x != nil {
 		return x.ConnectionCount
+	}
+	return 0
+}
+
+func (x *PeerStatus) GetOutageNs() int64 {
+	if x != nil {
+		return x.OutageNs
 	}
 	return 0
 }
@@ -1805,7 +1814,7 @@ const file_peer_proto_rawDesc = "" +
 	"\rexpects_reply\x18\x03 \x01(\bR\fexpectsReply\"A\n" +
 	"\rStateChecksum\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\x9e\x06\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xbb\x06\n" +
 	"\n" +
 	"PeerStatus\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1a\n" +
@@ -1827,7 +1836,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x12declines_candidacy\x18\f \x01(\bR\x11declinesCandidacy\x12\x18\n" +
 	"\alagging\x18\x12 \x01(\bR\alagging\x12!\n" +
 	"\fdisk_stalled\x18\x13 \x01(\bR\vdiskStalled\x12)\n" +
-	"\x10connection_count\x18\x14 \x01(\rR\x0fconnectionCount\x12'\n" +
+	"\x10connection_count\x18\x14 \x01(\rR\x0fconnectionCount\x12\x1b\n" +
+	"\toutage_ns\x18\x1f \x01(\x03R\boutageNs\x12'\n" +
 	"\x0fadmission_index\x18\r \x01(\x04R\x0eadmissionIndex\x12-\n" +
 	"\x12membership_version\x18\x0e \x01(\x04R\x11membershipVersion\x127\n" +
 	"\n" +

@@ -784,6 +784,13 @@ func (m *PeerStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OutageNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutageNs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.DiskTrust != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskTrust))
 		i--
@@ -1779,6 +1786,9 @@ func (m *PeerStatus) SizeVT() (n int) {
 	}
 	if m.DiskTrust != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskTrust))
+	}
+	if m.OutageNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OutageNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4305,6 +4315,25 @@ func (m *PeerStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DiskTrust |= DiskTrust(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutageNs", wireType)
+			}
+			m.OutageNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutageNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7760,6 +7789,25 @@ func (m *PeerStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DiskTrust |= DiskTrust(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutageNs", wireType)
+			}
+			m.OutageNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutageNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
