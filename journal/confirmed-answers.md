@@ -41,6 +41,30 @@ One seed in 4,000 showed the same in a cold start of five. Two correct replicas 
 common one only by a commit, which needed a fourth voter, which needed a snapshot. Storing the latest checksums would decide some of
 these disputes. It was not built: it adds a write to every batch, for a case that takes a divergence and three more faults.
 
+## Snapshots that the next commit depends on
+
+Five of 30,000 new seeds failed, for three reasons. In each, nothing could commit before a snapshot was installed, and a rule
+assumed that something would. The first guess, a missing confirmation, was right for only one seed. The scripts are in
+`internal/sim/state_source_test.go`.
+
+**An unadmitted voter counted as stopped** (seed 73413631). A correct voter restarted one entry behind the diverged primary, so
+they had no checksum to compare. Its admission needed a commit. The primary called itself the sole source and passed its state on.
+It now waits for a restarted voter whose log it can continue. It resigns after about 4 s without a commit, and the election admits
+that voter. A correct primary in the same position also waits those 4 s instead of 1 s. It waits only once for each start of
+a peer, or a voter that can join no election would stop an intact majority.
+
+**A dispute outlived the proof that the peer was wrong** (seed 73401093). The diverged replica was rolled back to index 35, but its
+log kept the disputed entry 38. The two others agreed at 35 and it differed, yet only a confirmation at 38 ended the dispute. A
+different checksum at a confirmed index now ends it too. Ending it for every outdated disk was rejected: of five replicas, that
+peer can be the correct one.
+
+**A damaged replica won every cold start** (seeds 73302408, 73310954, 73407259). Its snapshots were refused, and it transfers its
+role only after a commit. It resigned every 4 s, but kept the longest log: acknowledgements are held until the first commit, so a
+backup receives only one append of the term's entries. The first script passed, because all of its writes fitted into one. A damaged
+primary now proposes no client entry before its first commit, so an intact backup gets the whole log and wins. It also ranks last until
+it has caught up, since two damaged replicas could win in turn. Withholding the entries on every new primary would add a commit to
+each failover, and a damaged replica that declined to campaign would block a cold start that needs its log.
+
 ## What stays open, and why
 
 A sole source that has diverged passes its state on. In a cell of three that takes, at once: replica B is behind the retained

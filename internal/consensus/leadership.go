@@ -128,6 +128,7 @@ func (n *Node) tickPrimary() {
 	case n.isDiskStalled():
 		n.Resign("the disk is stalled")
 	case n.awake-l.commitProgressAt > commitStallTimeout+n.getDiskStallTimeout():
+		n.recordAwaitedPeers()
 		n.Resign("entries do not commit")
 	}
 	if n.leadership == nil {

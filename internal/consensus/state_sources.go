@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/rookline/lockcell/internal/wire"
@@ -30,6 +32,24 @@ func (n *Node) FindReplicatingBackup(isEligible func(raftID uint64) bool) uint64
 	return n.chooseEligibleSuccessor(func(raftID uint64, progress *tracker.Progress) bool {
 		return progress.Match+1 >= n.log.FirstIndex() && isEligible(raftID)
 	})
+}
+
+// AwaitsUnadmittedVoter reports, on the primary, whether a restarted voter could catch up from the log once it is
+// admitted. If nothing commits, the next election admits it. A start that has missed such an election does not count.
+func (n *Node) AwaitsUnadmittedVoter() bool {
+	return slices.ContainsFunc(n.directory.peers, func(source *peer) bool {
+		status := n.getCurrentStatus(source)
+		return status.GetPhase() == wire.Phase_PHASE_RECOVERING && status.Nonce != source.awaitedNonce && n.IsVoter(source.raftID) &&
+			status.DiskTrust != wire.DiskTrust_DISK_OUTDATED && status.LastIndex+1 >= n.log.FirstIndex()
+	})
+}
+
+func (n *Node) recordAwaitedPeers() {
+	for _, source := range n.directory.peers {
+		if status := n.getCurrentStatus(source); status != nil {
+			source.awaitedNonce = status.Nonce
+		}
+	}
 }
 
 // StartTransfer makes the primary transfer its role to successorID, unless that is 0 or a transfer is in progress.

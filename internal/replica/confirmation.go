@@ -114,9 +114,15 @@ func (c *Core) compareReport(received peerReport) (isComplete bool) {
 	index := min(report.LastIndex, c.position.Index)
 	laterCount := report.LastIndex - index
 	own, found := c.checksums.find(index)
-	switch {
-	case !found || laterCount >= uint64(len(report.Checksums)) || index <= f.confirmedIndex:
-	case own == report.Checksums[len(report.Checksums)-1-int(laterCount)]:
+	if !found || laterCount >= uint64(len(report.Checksums)) {
+		return laterCount == 0
+	}
+	switch isEqual := own == report.Checksums[len(report.Checksums)-1-int(laterCount)]; {
+	case index <= f.confirmedIndex:
+		if !isEqual { // Two replicas contradict the peer, so its later checksums say nothing about this state.
+			delete(f.disputedIndexByPeer, received.peer)
+		}
+	case isEqual:
 		f.witness = received.peer
 		c.confirmState(index)
 	case f.disputedIndexByPeer[received.peer] == 0 && consensus.FindMember(c.Membership(), received.peer).GetVoterId() != 0:

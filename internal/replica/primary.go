@@ -75,6 +75,9 @@ func (p *primary) enqueueBatch(batch []byte) {
 func (c *Core) proposeEntries() {
 	p := c.primary
 	p.pacer.recordProgress(c.now, c.CommitIndex(), c.position.Index, c.getMajorityAppliedIndex(), c.getSlowestAppliedIndex())
+	if c.withholdsProposals() {
+		return
+	}
 	for len(p.batches) > 0 || c.isStampDue() || c.isUpgradeDue() {
 		uncommittedCount := c.CountUncommitted()
 		if uncommittedCount > 0 && (len(p.batches) == 0 || p.queuedBytes < pipelineBytes && c.now-p.clock.stampedAt < pipelineDelay) {

@@ -57,7 +57,7 @@ func (c *Core) isSoleSource() bool {
 			return false
 		}
 	}
-	return c.confirmation.confirmedIndex < c.position.Index && c.findIntactBackup() == 0
+	return c.confirmation.confirmedIndex < c.position.Index && c.findIntactBackup() == 0 && !c.AwaitsUnadmittedVoter()
 }
 
 // BeginSnapshot reports whether the replica accepts a transfer that starts with header. The caller
