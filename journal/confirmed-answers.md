@@ -43,15 +43,20 @@ these disputes. It was not built: it adds a write to every batch, for a case tha
 
 ## Snapshots that the next commit depends on
 
-Five of 30,000 new seeds failed, for three reasons. In each, nothing could commit before a snapshot was installed, and a rule
+Five of 30,000 new seeds failed, and one of the next 4,000, for four reasons. In each, nothing could commit before a snapshot was installed, and a rule
 assumed that something would. The first guess, a missing confirmation, was right for only one seed. The scripts are in
 `internal/sim/state_source_test.go`.
 
 **An unadmitted voter counted as stopped** (seed 73413631). A correct voter restarted one entry behind the diverged primary, so
 they had no checksum to compare. Its admission needed a commit. The primary called itself the sole source and passed its state on.
 It now waits for a restarted voter whose log it can continue. It resigns after about 4 s without a commit, and the election admits
-that voter. A correct primary in the same position also waits those 4 s instead of 1 s. It waits only once for each start of
-a peer, or a voter that can join no election would stop an intact majority.
+that voter. A correct primary in the same position also waits those 4 s instead of 1 s. It waits only once for each phase of a
+peer's start, or a voter that can join no election would stop an intact majority.
+
+**So did an admitted voter with a later state** (seed 82000663). It had restarted at index 68 and remembered no checksum for the
+diverged primary's 67. The primary now waits for it too, and proposes no client entry, so that this voter has an equal log and can win
+the next election. Its commit index then brings both to 68. The library has no call that gives a leader a follower's commit index. If
+the same primary wins again, it is the sole source as before.
 
 **A dispute outlived the proof that the peer was wrong** (seed 73401093). The diverged replica was rolled back to index 35, but its
 log kept the disputed entry 38. The two others agreed at 35 and it differed, yet only a confirmation at 38 ended the dispute. A

@@ -33,8 +33,8 @@ type peer struct {
 	// startSequence is this replica's status sequence when the peer's nonce last changed. Only a start
 	// that is still running can echo a later one.
 	startSequence uint64
-	// awaitedNonce is the latest start of the peer that was running when this replica resigned without a commit.
-	awaitedNonce uint64
+	// awaitedStatus is the value of status when this replica last resigned for lack of commits.
+	awaitedStatus *wire.PeerStatus
 	// foreignCellID is not 0 if the peer's latest status came from another cell.
 	foreignCellID uint64
 	// downUntil is the end of the time in which heartbeats count as sent before a crash hint.

@@ -34,21 +34,22 @@ func (n *Node) FindReplicatingBackup(isEligible func(raftID uint64) bool) uint64
 	})
 }
 
-// AwaitsUnadmittedVoter reports, on the primary, whether a restarted voter could catch up from the log once it is
-// admitted. If nothing commits, the next election admits it. A start that has missed such an election does not count.
-func (n *Node) AwaitsUnadmittedVoter() bool {
+// AwaitsRecoveringVoter reports, on the primary, whether a restarted voter needs only a commit, and no snapshot, to
+// catch up. If nothing commits, the next election admits or elects it. Each phase of its start counts for one election.
+func (n *Node) AwaitsRecoveringVoter() bool {
 	return slices.ContainsFunc(n.directory.peers, func(source *peer) bool {
 		status := n.getCurrentStatus(source)
-		return status.GetPhase() == wire.Phase_PHASE_RECOVERING && status.Nonce != source.awaitedNonce && n.IsVoter(source.raftID) &&
+		if status == nil || status.Nonce == source.awaitedStatus.GetNonce() && status.Phase == source.awaitedStatus.GetPhase() {
+			return false
+		}
+		return (status.Phase == wire.Phase_PHASE_RECOVERING || status.Phase == wire.Phase_PHASE_ADMITTED) && n.IsVoter(source.raftID) &&
 			status.DiskTrust != wire.DiskTrust_DISK_OUTDATED && status.LastIndex+1 >= n.log.FirstIndex()
 	})
 }
 
 func (n *Node) recordAwaitedPeers() {
 	for _, source := range n.directory.peers {
-		if status := n.getCurrentStatus(source); status != nil {
-			source.awaitedNonce = status.Nonce
-		}
+		source.awaitedStatus = source.status
 	}
 }
 

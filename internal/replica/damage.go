@@ -47,12 +47,6 @@ func (c *Core) findIntactBackup() uint64 {
 	return c.FindReplicatingBackup(func(raftID uint64) bool { return c.primary.scrubByDamagedID[raftID] == 0 })
 }
 
-// withholdsProposals reports whether the primary is damaged and has applied no entry of its term. Its first commit may
-// need a snapshot, which it cannot send. It then resigns, and an intact backup can win only with an equally long log.
-func (c *Core) withholdsProposals() bool {
-	return c.damage.cause != nil && c.position.Term != c.primary.term
-}
-
 // SetConnectionCount reports the number of client connections, by which candidates are ranked. A damaged replica
 // ranks last until it has caught up: it cannot transfer the role before that, so two of them could win in turn.
 func (c *Core) SetConnectionCount(connectionCount uint32) {

@@ -57,7 +57,22 @@ func (c *Core) isSoleSource() bool {
 			return false
 		}
 	}
-	return c.confirmation.confirmedIndex < c.position.Index && c.findIntactBackup() == 0 && !c.AwaitsUnadmittedVoter()
+	return c.confirmation.confirmedIndex < c.position.Index && c.findIntactBackup() == 0 && !c.AwaitsRecoveringVoter()
+}
+
+// withholdsProposals reports whether the primary has applied no entry of its term, and a backup would be a better
+// source of the state. If the first commit needs a snapshot, the primary resigns, and that backup can win only with
+// an equally long log.
+func (c *Core) withholdsProposals() bool {
+	if c.position.Term == c.primary.term {
+		return false
+	}
+	for _, appliedIndex := range c.primary.pacer.appliedIndexByID {
+		if appliedIndex > c.CommitIndex() && c.confirmation.confirmedIndex < c.position.Index && !c.IsCaughtUp() {
+			return true // As the primary, that backup would bring both to an index at which they can compare checksums.
+		}
+	}
+	return c.damage.cause != nil
 }
 
 // BeginSnapshot reports whether the replica accepts a transfer that starts with header. The caller

@@ -41,16 +41,56 @@ func TestVoterThatJoinsNoElectionDoesNotBlockASnapshot(t *testing.T) {
 
 // restartBeforeApply restarts backup with a write in its log that only primary has applied.
 func (s *simulation) restartBeforeApply(primary, backup *host) {
+	stopDropping := s.writeWithoutCommitNotice(primary, backup)
+	backup.kill()
+	backup.start()
+	stopDropping()
+}
+
+// writeWithoutCommitNotice applies a write on primary, and drops the messages that tell backup of its commit.
+func (s *simulation) writeWithoutCommitNotice(primary, backup *host) (stopDropping func()) {
 	machine := primary.getEngine().machine
 	previousIndex := machine.Position().Index
-	stopDropping := s.dropMessages(func(message *wire.PeerMessage) bool {
+	stopDropping = s.dropMessages(func(message *wire.PeerMessage) bool {
 		return max(message.Heartbeat.GetCommit(), message.Raft.GetCommit()) > previousIndex
 	}, primary, backup)
 	s.sendOnce(primary, s.newPutRequest(filePaths[0]))
 	s.stopWhen("the primary applies the write", func() bool { return machine.Position().Index > previousIndex })
-	backup.kill()
-	backup.start()
-	stopDropping()
+	return stopDropping
+}
+
+// The correct voters restart one entry ahead of the winner, so they remember no checksum at its index.
+func TestVoterWithALaterStatePreventsAnUnconfirmedSnapshot(t *testing.T) {
+	runScript(t, newSettingsWithoutRetention(5), func(s *simulation, hosts []*host) {
+		diverged := hosts[1]
+		cutPowerOfHosts(hosts[3:]...)
+		s.writeFilesFor(time.Second, hosts[0])
+		diverged.divergeAtNextEntry()
+		s.writeFile(hosts[0])
+		s.writeWithoutCommitNotice(hosts[0], diverged)
+		s.runFor(10 * time.Millisecond)
+		for _, h := range hosts[:3] {
+			h.disk.store.Flush()
+			h.cutPower()
+		}
+		s.network.rules = nil
+		s.dropMessages(selectRaftTypes(raftpb.MsgPreVote), hosts[0])
+		s.dropMessages(selectRaftTypes(raftpb.MsgPreVote), hosts[2])
+		startHosts(hosts...)
+		s.stopWhen("the diverged replica wins", diverged.isPrimary)
+		s.network.rules = nil
+		s.writeUntilSnapshotIsInstalled(hosts[2])
+	})
+}
+
+// writeUntilSnapshotIsInstalled writes more in each term than the one append that a backup gets before the first commit.
+func (s *simulation) writeUntilSnapshotIsInstalled(gateway *host) {
+	s.waitUntil("a snapshot is installed", func() bool {
+		operation := s.newPutOperation("/uncommitted")
+		operation.Content = make([]byte, 2<<10)
+		s.sendOnce(gateway, newTransactionRequest(operation))
+		return s.result.Coverage["installing a snapshot"] > 0
+	})
 }
 
 // The diverged replica keeps the disputed entry in its log, but returns to a state that the two others contradict.
@@ -96,13 +136,7 @@ func TestDamagedWinnerOfAColdStartIsReplacedWithoutACommit(t *testing.T) {
 				cutPowerOfHosts(hosts...)
 				s.network.rules = nil
 				startHosts(hosts...)
-				s.waitUntil("a snapshot is installed", func() bool {
-					// A backup receives one append until the first commit. The writes of each term exceed its size.
-					operation := s.newPutOperation("/uncommitted")
-					operation.Content = make([]byte, 2<<10)
-					s.sendOnce(hosts[2], newTransactionRequest(operation))
-					return s.result.Coverage["installing a snapshot"] > 0
-				})
+				s.writeUntilSnapshotIsInstalled(hosts[2])
 				s.requireTrue(s.result.Coverage["stepping down, cause=entries do not commit"] <= damagedCount, "no damaged replica wins twice")
 			})
 		})
