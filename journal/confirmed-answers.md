@@ -85,3 +85,7 @@ crashed, and P7 requires the cell to serve in that case. The entries are gone, s
 
 No client has seen C's version of the disputed entries, since C had no confirmation either. When C returns it is outvoted, and
 its data is set aside, not deleted. The simulation ends a run in this case only, and fails if the sender had heard of a dispute.
+
+Seed 82003731 is this case, but fails. The correct peer is dead, and the diverged primary has restarted at index 114. The simulation
+counts the receiver's checksum for index 102 as a dispute, although the primary has none to compare it with. Storing disputes or
+the latest checksums would close it.
