@@ -15,7 +15,7 @@ import (
 
 // maxMirrorsPerRound bounds the packets that one queue puts ahead of ordinary responses: the read of the next round
 // needs a message to another replica, which waits behind them. See journal/mirrors.md.
-const maxMirrorsPerRound = 384
+const maxMirrorsPerRound = 768
 
 type mirrorQueueKey struct {
 	path, principal string
