@@ -86,3 +86,9 @@ hosts were contended and their steady clients were separate processes; we have n
 
 Open: with 1 KiB paths, a commit to the write-behind buffer took 45-65 ms in two of six runs. The doubling of its key
 buffer is a guess that we have not tested.
+
+## A free lock that was reported as held
+
+Seed 93301429, one of 60,000, got `lock_held` for a lock without claims. A release had left the rest of its queue to a later step,
+which is stored as a lock-delay that is already over, and the waiter then cancelled. An acquire now ends such a delay first if nobody
+waits. That also covers a real lock-delay between its end and its turn in the due work.

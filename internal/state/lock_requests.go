@@ -12,7 +12,7 @@ func (m *Machine) acquireLock(request *wire.Acquire, id *wire.RequestId, caller 
 	if err != nil {
 		return err
 	}
-	lockReference := m.locks.find(request.Path)
+	lockReference := m.findLockForAcquire(request.Path)
 	if _, existing := m.locks.findClaim(lockReference, sessionReference); existing != nil {
 		return m.repeatAcquire(existing, request, id)
 	}
@@ -47,6 +47,20 @@ func (m *Machine) acquireLock(request *wire.Acquire, id *wire.RequestId, caller 
 	}
 	m.reply.setSequencer(c.sequencer)
 	return nil
+}
+
+// findLockForAcquire first ends a lock-delay that is over and has no waiter, so that it refuses no acquire
+// while it awaits its turn in the due work.
+func (m *Machine) findLockForAcquire(path string) reference {
+	r := m.locks.find(path)
+	if r == none || m.header.Format == oldestFormatVersion {
+		return r
+	}
+	if l := m.locks.get(r); l.delaySerial == 0 || l.delayedUntil > m.header.LeaseClock || l.firstWaiter != none {
+		return r
+	}
+	m.endLockDelay(r)
+	return m.locks.find(path)
 }
 
 // repeatAcquire handles an acquire by a session that already has a claim on the lock.

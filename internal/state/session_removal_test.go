@@ -104,6 +104,22 @@ func TestLongQueueIsGrantedInStepsAndInOrder(t *testing.T) {
 	}
 }
 
+func TestLockIsFreeOnceTheWaitersOfItsNextStepHaveLeft(t *testing.T) {
+	h := newHarness(t, 0)
+	h.bounds.maxWorkPerStep = 1
+	holderID, firstID, secondID := h.openSession(""), h.openSession("first"), h.openSession("second")
+	newSharedAcquire := func(sessionID uint64, waits bool) *wire.Request {
+		return newRequest(&wire.Acquire{Path: "/l", SessionId: sessionID, Mode: wire.LockMode_SHARED, Wait: waits})
+	}
+	h.requireSuccess(newRequest(&wire.Acquire{Path: "/l", SessionId: holderID}), newSharedAcquire(firstID, true), newSharedAcquire(secondID, true))
+	responses := h.applyLogEntry(newLogEntry(nil, newRequest(&wire.Release{Path: "/l", SessionId: holderID, Sequencer: 1}),
+		newRequest(&wire.CancelAcquire{Path: "/l", SessionId: secondID, KeepGrant: true}), newSharedAcquire(holderID, false)))
+	require.Zero(t, responses[1].GetAcquire().GetSequencer(), "the second waiter was granted in the first step")
+	require.Nil(t, responses[2].Error)
+	require.EqualValues(t, 3, responses[2].GetAcquire().GetSequencer())
+	require.NoError(t, h.VerifyRecords(ignoreRecord))
+}
+
 func TestMassExpiryTakesFewEntries(t *testing.T) {
 	const sessionCount, minSessionsPerEntry = 4000, 200
 	h := newHarness(t, 0)
