@@ -79,3 +79,14 @@ These decisions come from reasoning; none was measured by itself or at full size
   shared result instead would make the second of two publications wait for two whole fan-outs.
 - **A push confirms nothing.** The client cannot know when the gateway read it, so `ConfirmedAt` advances only with requests.
 - **The read does not run in the watch's `Send`,** where it would delay the other watches of the connection.
+
+## Full-size runs with pushes
+
+| Mirrors in a round | Machines | Update p99 (ms) | Reference p99 alone, then mirrored (ms) |
+|---|---|---|---|
+| 384 | Those of the first two runs | 325, 236 | 106 to 104, 47 to 58 |
+| 384 | A second group | 265, 237, 237 | 66 to 81, 44 to 77, 40 to 68 |
+| 768 | The second group, directly afterwards | 241, 140, 158 | 55 to 86, 36 to 50, 39 to 66 |
+
+We kept 768. The two sizes did not alternate, and the reference load's median fell from 24 to 14 ms over these six runs, so part of
+the gain may be the machines'. No run exposed a mixed state.

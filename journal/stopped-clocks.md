@@ -18,3 +18,8 @@ use the lease. Random seeds inject the pause whenever no replica has a lease.
 
 **What remains.** A client whose clock stops believes in its session lease for too long. No protocol can tell it otherwise before it
 sends a message, which is what sequencers are for.
+
+**Cost.** Alternating with `6bbbd85` at the reference load, the median read rose by 4-6 ms without faults and by 8-13 ms under kills, and
+the p99 under kills from 43, 60 and 60 ms to 125, 126 and 64 ms. That includes the confirmation of answers by a second replica, which
+was not timed by itself. A read waits for the round in flight and then for its own. Asking backups in parallel with the primary would
+add no round trip, and is not built.
