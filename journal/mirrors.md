@@ -90,3 +90,4 @@ These decisions come from reasoning; none was measured by itself or at full size
 
 We kept 768. The two sizes did not alternate, and the reference load's median fell from 24 to 14 ms over these six runs, so part of
 the gain may be the machines'. No run exposed a mixed state.
+Two more runs with 768, on a third group, gave 142 and 135 ms, with a reference p99 of 26 to 40 ms and 28 to 48 ms.

@@ -83,3 +83,5 @@ the close or of an earlier `stale_sequencer`. An HTTP close also needs `removal_
 
 One rule is stricter than the product: an expired session also waits if its stored results bring it above 16 records, or if a large
 session expired just before it. The audit sees neither, and could report a violation there.
+
+The numbering of scrubs in the simulation (`7834708`) was compared with the server's `scrubState` by a second reader. They agree, and no check changed.
