@@ -70,6 +70,25 @@ primary now proposes no client entry before its first commit, so an intact backu
 it has caught up, since two damaged replicas could win in turn. Withholding the entries on every new primary would add a commit to
 each failover, and a damaged replica that declined to campaign would block a cold start that needs its log.
 
+## Disputes with a state that no longer exists
+
+Three of 60,000 further seeds timed out. In each, a correct primary kept a dispute with a diverged peer that had been rolled back
+since. It was therefore never the sole source, and the snapshot that the next commit needed was never installed.
+
+**A delayed report started the dispute** (seeds 93317846, 93317961). The report of the diverged process arrived 1.5 s and 2.4 s after
+the rollback. Only a status of a recovering peer without the entry ended a dispute, and a cold start had admitted the peer by then.
+A status in any phase now ends it, if it echoes a status that the primary sent after the dispute began. Accepting every status of
+an admitted peer was rejected: a delayed one, from before a correct peer caught up, would end a valid dispute.
+
+**The dispute was recorded at the last differing index** (seed 93417996; indexes without the leading 4294967). The report differed
+from 299 to 303. The peer was rolled back to a log that ended at 303, applied up to 302 correctly, and confirmed the primary there. That
+refuted the report, but the dispute waited for a confirmation at 303. A confirmation at the first unconfirmed differing index now
+ends it. The comparison with the peer's log still uses the last index, since the first would end fewer disputes.
+With the fix this seed requests one more scrub and takes another schedule, so only its script shows that the case is fixed.
+
+By the code, one variant remains, which no seed has shown: an outdated peer whose log keeps the disputed entries, and whose commit
+index is below all of them. An operator then has to empty its data directory.
+
 ## What stays open, and why
 
 A sole source that has diverged passes its state on. In a cell of three that takes, at once: replica B is behind the retained

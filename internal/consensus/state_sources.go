@@ -53,5 +53,13 @@ func (n *Node) recordAwaitedPeers() {
 	}
 }
 
+// GetStatusSequence returns the sequence of the last status that this replica has sent.
+func (n *Node) GetStatusSequence() uint64 { return n.exchange.sequence }
+
+// IsSentAfter reports whether a peer sent status after it had received a status of this start that follows ownSequence.
+func (n *Node) IsSentAfter(status *wire.PeerStatus, ownSequence uint64) bool {
+	return status.EchoNonce == n.nonce && status.EchoSequence > ownSequence
+}
+
 // StartTransfer makes the primary transfer its role to successorID, unless that is 0 or a transfer is in progress.
 func (n *Node) StartTransfer(successorID uint64) { n.startTransfer(successorID) }

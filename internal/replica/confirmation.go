@@ -60,11 +60,17 @@ type confirmation struct {
 	pendingReports []peerReport
 	// requestedIndexByPeer holds the index up to which each peer expects reports.
 	requestedIndexByPeer map[string]uint64
-	// disputedIndexByPeer holds the unconfirmed index at which a voter reported another checksum.
-	disputedIndexByPeer map[string]uint64
+	disputeByPeer        map[string]dispute
 
 	held          []Publication
 	heldItemCount int
+}
+
+// dispute records that a voter reported other checksums for the unconfirmed entries in [firstIndex, lastIndex].
+type dispute struct {
+	firstIndex, lastIndex uint64
+	// statusSequence is the sequence of this replica's last status before the dispute.
+	statusSequence uint64
 }
 
 type peerReport struct {
@@ -74,7 +80,7 @@ type peerReport struct {
 
 // resetConfirmation drops the output of a replaced state, which may have diverged.
 func (c *Core) resetConfirmation() {
-	c.confirmation = confirmation{requestedIndexByPeer: map[string]uint64{}, disputedIndexByPeer: map[string]uint64{}}
+	c.confirmation = confirmation{requestedIndexByPeer: map[string]uint64{}, disputeByPeer: map[string]dispute{}}
 	c.holdPublication(Publication{Output: &state.Output{Position: c.position}, IsReset: true})
 }
 
@@ -120,31 +126,46 @@ func (c *Core) compareReport(received peerReport) (isComplete bool) {
 	switch isEqual := own == report.Checksums[len(report.Checksums)-1-int(laterCount)]; {
 	case index <= f.confirmedIndex:
 		if !isEqual { // Two replicas contradict the peer, so its later checksums say nothing about this state.
-			delete(f.disputedIndexByPeer, received.peer)
+			delete(f.disputeByPeer, received.peer)
 		}
 	case isEqual:
 		f.witness = received.peer
 		c.confirmState(index)
-	case f.disputedIndexByPeer[received.peer] == 0 && consensus.FindMember(c.Membership(), received.peer).GetVoterId() != 0:
-		f.disputedIndexByPeer[received.peer] = index
+	case f.disputeByPeer[received.peer].lastIndex == 0 && consensus.FindMember(c.Membership(), received.peer).GetVoterId() != 0:
+		f.disputeByPeer[received.peer] = dispute{c.findFirstDifference(report, index), index, c.GetStatusSequence()}
 		c.options.Logger.Error("a peer has another state checksum", "peer", received.peer, "index", index)
 		c.requestScrub() // If a damaged record is the cause, it shows which of the two states is wrong.
 	}
 	return laterCount == 0
 }
 
-// maybeEndDispute forgets the dispute with a peer that has restarted on a disk without the disputed entry.
+// findFirstDifference returns the first unconfirmed index from which report has other checksums up to differingIndex.
+func (c *Core) findFirstDifference(report *wire.ChecksumReport, differingIndex uint64) uint64 {
+	earlierCount := len(report.Checksums) - 1 - int(report.LastIndex-differingIndex)
+	for _, reported := range slices.Backward(report.Checksums[:earlierCount]) {
+		if own, found := c.checksums.find(differingIndex - 1); !found || own == reported || differingIndex-1 <= c.confirmation.confirmedIndex {
+			break
+		}
+		differingIndex--
+	}
+	return differingIndex
+}
+
+// maybeEndDispute forgets the dispute with a peer that has restarted on a disk without the disputed entry. A delayed
+// report can arrive after that peer's admission, so a status that postdates the dispute counts in any phase.
 func (c *Core) maybeEndDispute(peer string, status *wire.PeerStatus) {
 	f := &c.confirmation
-	if status.LastIndex == 0 || status.Phase == wire.Phase_PHASE_RECOVERING && status.LastIndex < f.disputedIndexByPeer[peer] {
-		delete(f.disputedIndexByPeer, peer)
+	disputed := f.disputeByPeer[peer]
+	postdatesReport := status.Phase == wire.Phase_PHASE_RECOVERING || c.IsSentAfter(status, disputed.statusSequence)
+	if status.LastIndex == 0 || postdatesReport && status.LastIndex < disputed.lastIndex {
+		delete(f.disputeByPeer, peer)
 	}
 }
 
 func (c *Core) confirmState(index uint64) {
 	f := &c.confirmation
 	f.confirmedIndex = index
-	maps.DeleteFunc(f.disputedIndexByPeer, func(_ string, disputedIndex uint64) bool { return disputedIndex <= index })
+	maps.DeleteFunc(f.disputeByPeer, func(_ string, disputed dispute) bool { return disputed.firstIndex <= index })
 	publishedCount := 0
 	for ; publishedCount < len(f.held) && f.held[publishedCount].Position.Index <= index; publishedCount++ {
 		f.heldItemCount -= f.held[publishedCount].countItems()
@@ -210,7 +231,7 @@ func (c *Core) sendChecksumReport(peer string, report *wire.ChecksumReport, expe
 }
 
 func (c *Core) addDisputeCondition(status *wire.ReplicaStatus) {
-	if peers := slices.Sorted(maps.Keys(c.confirmation.disputedIndexByPeer)); len(peers) > 0 {
+	if peers := slices.Sorted(maps.Keys(c.confirmation.disputeByPeer)); len(peers) > 0 {
 		status.AddCondition(wire.ConditionSeverity_REFUSING, "state_disputed", "the state checksum differs from that of %s, and no replica "+
 			"confirms it: start the stopped voters, or else empty the data directory of the faulty replica", strings.Join(peers, ", "))
 	}

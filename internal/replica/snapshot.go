@@ -52,7 +52,7 @@ func (s *incomingSnapshot) recordHeartbeat(message *wire.PeerMessage, now time.D
 // damaged, and no such copy has disagreed with it. Every other voter is then stopped or needs a snapshot, and
 // the cell can serve again only from an unconfirmed one.
 func (c *Core) isSoleSource() bool {
-	for peer := range c.confirmation.disputedIndexByPeer {
+	for peer := range c.confirmation.disputeByPeer {
 		if voterID := consensus.FindMember(c.Membership(), peer).GetVoterId(); voterID != 0 && c.primary.scrubByDamagedID[voterID] == 0 {
 			return false
 		}

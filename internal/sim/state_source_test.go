@@ -119,6 +119,58 @@ func TestDisputeEndsWhenThePeerContradictsAConfirmedState(t *testing.T) {
 	})
 }
 
+func isChecksumReport(message *wire.PeerMessage) bool { return message.ChecksumReport != nil }
+
+// The report of the diverged state arrives after its sender has been rolled back and admitted again.
+func TestDelayedChecksumReportDoesNotBlockASnapshot(t *testing.T) {
+	runScript(t, newSettingsWithoutRetention(3), func(s *simulation, hosts []*host) {
+		correct, diverged := hosts[0], hosts[2]
+		image := diverged.disk.cloneDurable()
+		allowSnapshots := s.requireSnapshot(correct, hosts[1])
+		s.dropMessages(selectRaftTypes(raftpb.MsgSnap), nil, diverged)
+		releaseReports := s.holdMessages(isChecksumReport, diverged, correct)
+		diverged.divergeAtNextEntry()
+		s.sendOnce(correct, s.newPutRequest(filePaths[0]))
+		s.runFor(20 * time.Millisecond)
+		diverged.kill()
+		diverged.rollBack(image, false)
+		cutPowerOfHosts(diverged, hosts[1])
+		startHosts(diverged, hosts[1])
+		s.stopAtNextTransition("admitted, cold_start=true")
+		s.runFor(100 * time.Millisecond)
+		releaseReports()
+		s.stopWhen("the correct replica reports the dispute", func() bool { return correct.hasCondition("state_disputed") })
+		allowSnapshots()
+	})
+}
+
+// One report differs at two entries. Its sender is rolled back to a log with both, and applies only the first again.
+func TestDisputeEndsWhenItsFirstIndexIsConfirmed(t *testing.T) {
+	runScript(t, newSettingsWithoutRetention(3), func(s *simulation, hosts []*host) {
+		correct, diverged := hosts[0], hosts[2]
+		s.requireSnapshot(correct, hosts[1])
+		allowReports := s.dropMessages(isChecksumReport, diverged)
+		resumeApplier := s.pause(&diverged.applier)
+		for range 2 {
+			s.sendOnce(correct, s.newPutRequest(filePaths[0]))
+			s.runFor(20 * time.Millisecond)
+		}
+		image := diverged.disk.cloneDurable()
+		diverged.divergeAtNextEntry()
+		resumeApplier()
+		s.runFor(20 * time.Millisecond)
+		allowReports()
+		s.stopWhen("the correct replica reports the dispute", func() bool { return correct.hasCondition("state_disputed") })
+		for range 10 {
+			s.sendOnce(correct, s.newPutRequest(filePaths[0]))
+			s.runFor(maintenanceInterval)
+		}
+		diverged.kill()
+		diverged.rollBack(image, true)
+		diverged.start()
+	})
+}
+
 // Four of five must store the first entry after a power loss, so nothing commits until one replica has a snapshot.
 func TestDamagedWinnerOfAColdStartIsReplacedWithoutACommit(t *testing.T) {
 	for _, damagedCount := range []int{1, 2} {
