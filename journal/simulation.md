@@ -133,3 +133,12 @@ server does, and no check has changed. `TestPeriodicScrubOfThePrimaryResumesARep
   `large-state-catch-up.md` later closed this where a majority exists.
 - **Duplicated gateway messages** are not simulated. The router counts its own copies to classify an error, and the
   transport never duplicates. `peer.proto` claimed that any message may be duplicated, and was corrected.
+
+## 100,000 seeds on `67e7908`
+
+The seeds from 100000000 had no violation of safety. 153 ended early after two undetectable rollbacks with an absent voter, and 2 because
+the only running copy had diverged. In 404 the simulated operator ended a dispute.
+
+Seed 100003909 timed out, because of the simulation. A damaged record of A had been replaced, so its current state verified, but its
+durable state still had the record: the simulated flush, which has a probability of 2% at each maintenance in that run, did not occur
+for 30 s. A server flushes every 2 s. We have not changed the simulation, so this seed still fails.
