@@ -5,9 +5,9 @@ import (
 	"errors"
 	"time"
 
-	"github.com/rookline/lockcell/internal/clientcore"
 	"github.com/rookline/lockcell/internal/clientpool"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/core/clientcore"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // cancellationTimeout is how long a cancelled acquire waits for the cell to confirm the cancellation

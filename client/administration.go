@@ -5,7 +5,7 @@ import (
 	"io"
 	"time"
 
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // ReplicaStatus is one replica's view of itself and of the cell.

@@ -13,7 +13,7 @@ import (
 
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/client/cache"
-	"github.com/rookline/lockcell/internal/celltest"
+	"github.com/rookline/lockcell/internal/testing/celltest"
 )
 
 func getProcessCPUTime(b *testing.B) time.Duration {

@@ -18,9 +18,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/rookline/lockcell/internal/clientcore"
 	"github.com/rookline/lockcell/internal/clientpool"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/core/clientcore"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 const maxConcurrentSessionCloses = 256

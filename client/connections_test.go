@@ -11,9 +11,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rookline/lockcell/client"
-	"github.com/rookline/lockcell/internal/clienttest"
-	"github.com/rookline/lockcell/internal/virtualtime"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/testing/clienttest"
+	"github.com/rookline/lockcell/internal/testing/virtualtime"
 )
 
 func silenceEndpoints(f *fixture, endpoints ...string) {

@@ -3,7 +3,7 @@ package client
 import (
 	"crypto/tls"
 
-	"github.com/rookline/lockcell/internal/pki"
+	"github.com/rookline/lockcell/internal/network/pki"
 )
 
 // Credentials are the TLS files of a client. Any number of clients may share them.

@@ -18,7 +18,7 @@ func TestClientImportsNoServerPackage(t *testing.T) {
 	output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}", "./...").Output()
 	require.NoError(t, err)
 	importPaths := strings.Fields(string(output))
-	require.Contains(t, importPaths, module+"internal/wire")
+	require.Contains(t, importPaths, module+"internal/protocol/wire")
 	for _, importPath := range importPaths {
 		assert.Regexp(t, allowed, importPath)
 	}

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // LockInfo is the state of a lock.

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"strings"
 
-	"github.com/rookline/lockcell/internal/clientcore"
 	"github.com/rookline/lockcell/internal/clientpool"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/core/clientcore"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // The error classes. Every [Error] matches exactly one of them with errors.Is.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"iter"
 
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // MaxFileSizeBytes is the size limit of a file.

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/client"
-	"github.com/rookline/lockcell/internal/clienttest"
+	"github.com/rookline/lockcell/internal/testing/clienttest"
 )
 
 // standbyDialTime is long enough for a client to open its standby connection.

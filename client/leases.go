@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/rookline/lockcell/internal/clientcore"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/core/clientcore"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/rookline/lockcell/internal/clientcore"
 	"github.com/rookline/lockcell/internal/clientpool"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/core/clientcore"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // Lock is one grant of a lock. It is valid while its session is safe and until it is released. It is

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 func TestPushedUpdateAppliesOnlyToACopyInItsRange(t *testing.T) {

@@ -18,8 +18,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/client"
-	"github.com/rookline/lockcell/internal/celltest"
-	"github.com/rookline/lockcell/internal/pki"
+	"github.com/rookline/lockcell/internal/network/pki"
+	"github.com/rookline/lockcell/internal/testing/celltest"
 )
 
 // treeState has the checksum of each content at revision.

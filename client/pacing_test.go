@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/client"
-	"github.com/rookline/lockcell/internal/clienttest"
-	"github.com/rookline/lockcell/internal/virtualtime"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/testing/clienttest"
+	"github.com/rookline/lockcell/internal/testing/virtualtime"
 )
 
 // countingConn counts writes, each of which would be a packet.

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/rookline/lockcell/internal/clientpool"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // maxRequestWindow bounds the results that the cell retains for one session. It is half of the cell's

@@ -7,7 +7,7 @@ import (
 
 	"github.com/google/btree"
 
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // The limits of [Client.GetFiles].

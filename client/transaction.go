@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // Transaction is a list of conditions and file operations for Commit. The zero value is empty, and

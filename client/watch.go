@@ -7,9 +7,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/rookline/lockcell/internal/clientcore"
 	"github.com/rookline/lockcell/internal/clientpool"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/core/clientcore"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // EventType says what changed.

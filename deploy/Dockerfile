@@ -8,7 +8,7 @@ COPY cmd cmd
 COPY drills drills
 COPY internal internal
 ARG VERSION=
-RUN CGO_ENABLED=0 go build -trimpath -ldflags "-X github.com/rookline/lockcell/internal/version.release=${VERSION}" \
+RUN CGO_ENABLED=0 go build -trimpath -ldflags "-X github.com/rookline/lockcell/internal/base/version.release=${VERSION}" \
       -o /output/lockcell ./cmd/lockcell \
     && mkdir /output/volume
 

@@ -3,7 +3,7 @@
 **Problem.** One goroutine applies every mutation, and the aim was 200,000 a second, or 5 µs each. The first version took
 18 µs for a Zipf overwrite. In its profile, Pebble lookups were 44% of `Apply` and memtable insertions 25%.
 
-**Method.** `go test ./internal/state -run '^$' -bench Requests -benchtime 200000x`: 1,000,000 files of 256 bytes, 46,000
+**Method.** `go test ./internal/core/state -run '^$' -bench Requests -benchtime 200000x`: 1,000,000 files of 256 bytes, 46,000
 sessions, 200 commands an entry. The table gives the CPU time of the apply thread in µs for one request. Each column is
 **one run on an overloaded 8-core machine** (load average 16 for the first, about 95 for the others), so only large
 differences mean anything. Wall time in the last two runs was 2 to 5 times the CPU time.

@@ -9,7 +9,7 @@ requests a second sees too few failovers to learn from useless hedges.
 
 ## Options
 
-Measured once each on virtual time (`internal/clienttest`: real gateways and state machine, no network latency): 200 clients at
+Measured once each on virtual time (`internal/testing/clienttest`: real gateways and state machine, no network latency): 200 clients at
 3.4 reads a second for 30 s, about 20,600 reads, one fault every 3 s. The alternatives were one-line edits of `clientpool`.
 
 | Policy | Hedges / delayed reads, 50 ms failover | 100 ms failover | p99, one gateway silent for 1 s |

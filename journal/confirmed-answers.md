@@ -45,7 +45,7 @@ these disputes. It was not built: it adds a write to every batch, for a case tha
 
 Five of 30,000 new seeds failed, and one of the next 4,000, for four reasons. In each, nothing could commit before a snapshot was installed, and a rule
 assumed that something would. The first guess, a missing confirmation, was right for only one seed. The scripts are in
-`internal/sim/state_source_test.go`.
+`internal/testing/sim/state_source_test.go`.
 
 **An unadmitted voter counted as stopped** (seed 73413631). A correct voter restarted one entry behind the diverged primary, so
 they had no checksum to compare. Its admission needed a commit. The primary called itself the sole source and passed its state on.

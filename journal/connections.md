@@ -6,7 +6,7 @@ A replica holds up to 18,000 mostly idle connections. A permanent writer doubles
 scans, and writing inside `Send` would put a system call per response into the serial router. A `Conn` therefore starts a
 writer for each burst and holds pooled buffers only while they have data.
 
-`BenchmarkRequests` in `internal/gateway`, TLS on loopback, CPU time of client and gateway together, two runs on a shared
+`BenchmarkRequests` in `internal/core/gateway`, TLS on loopback, CPU time of client and gateway together, two runs on a shared
 machine: 2.5 and 3.7 us per request with 16 connections 64 deep; 54 and 56 us with 256 connections 1 deep. System calls
 were 40% of the profile and decoding requests 4%.
 

@@ -17,7 +17,7 @@ a 500 MB replica. The aim for the whole failover is 30 ms.
    it has dropped its reference to the memory. The last thread to drop it frees the memory, so a single child should
    sometimes get its signal no sooner than the sockets close.
 
-`go test ./internal/companion -run '^$' -bench . -benchtime 40x`: SIGKILL to EOF on loopback, a parent with 500 MB in 4 KiB
+`go test ./internal/server/companion -run '^$' -bench . -benchtime 40x`: SIGKILL to EOF on loopback, a parent with 500 MB in 4 KiB
 pages, 40 kills per row in alternation, 8 cores shared with other jobs (load average 12-15).
 
 | Companions | p50 | p90 | Maximum |

@@ -13,7 +13,7 @@ rejoin. Pebble v2.1.7 is written for a program that exits instead. From its sour
 **Options.** Recovering from panics does not reach Pebble's own goroutines. Blocking forever in `Fatalf` leaks the
 memtables and descriptors at each retry. Exiting drops the replica's clients and needs a supervisor. None was built.
 
-**Choice.** Pebble runs on a fail-stop file system (`internal/disk`). The first I/O error is recorded; after it, writes
+**Choice.** Pebble runs on a fail-stop file system (`internal/storage/disk`). The first I/O error is recorded; after it, writes
 are discarded and reads fail. To the files this is a process crash, from which Pebble recovers. Pebble itself sees
 successful writes and closes normally. Every result is checked against the recorded failure. This also classifies errors:
 the file system sees each I/O error first, so an error that it has not seen is about the content. `Close` uses the same

@@ -55,9 +55,9 @@ The changes after v0.1.0 add these promises. The audit has no rule for them, so 
 | Set-aside data stays until the replica has caught up | `TestSetAsideDataStaysUntilTheReplicaHasCaughtUp` |
 | A backup replaces neither a newer one nor another file | `TestSaveReplacesOnlyAnEmptyFileOrABackupThatIsNotNewer` |
 | An empty variable removes no condition or request ID | `TestEmptyVariableRemovesNoGuard` |
-| `lock` loses no signal, and signals no reused process group | `internal/supervisor/holder_test.go` |
+| `lock` loses no signal, and signals no reused process group | `internal/cli/supervisor/holder_test.go` |
 | A drill deletes only its own files, and sends only a client's key | `TestOutputDirectoryLosesOnlyEarlierResults`, `TestOnlyAClientKeyIsSentToAgents` |
-| More log is retained for a lagging backup, and less on a full disk; a long snapshot completes | `catch_up_test.go` in `internal/sim` and `internal/server` |
+| More log is retained for a lagging backup, and less on a full disk; a long snapshot completes | `catch_up_test.go` in `internal/testing/sim` and `internal/server` |
 | A snapshot waits for a majority's checksum | `TestDivergedPrimaryDoesNotSpreadItsStateBySnapshot` |
 | A restarted primary is ready only after it has applied its log | `TestRestartedPrimaryIsNotReadyBeforeItHasAppliedItsAdmission` |
 

@@ -69,4 +69,4 @@ cannot run. For a majority, that takes the same number of independent faults.
 
 ## Not measured
 
-The cost in `Apply`, reads and listings. `BenchmarkRequests` and `BenchmarkSteadyState` in `internal/state` measure it.
+The cost in `Apply`, reads and listings. `BenchmarkRequests` and `BenchmarkSteadyState` in `internal/core/state` measure it.

@@ -80,7 +80,7 @@ Completeness is checked after each entry that reports no due work. Access rules 
 the model keeps its state after each entry, and no longer one version for each revision. A run is too short to fill 32 MiB
 of history or a slice of 1,024 records, hence `state.SimulationBounds`.
 
-`go test ./internal/sim -coverpkg ./internal/state -coverprofile FILE`, in percent of statements:
+`go test ./internal/testing/sim -coverpkg ./internal/core/state -coverprofile FILE`, in percent of statements:
 
 | Feature | Function | 6bbbd85 | 4eceebc | Deliberate bug, and the first seed that catches it |
 |---|---|---|---|---|

@@ -118,7 +118,7 @@ now. [test-review.md](test-review.md) has the verdicts.
 |---|---|---|
 | The three of `test/failure/network`; `TestMetricsFollowTheCell` | 1.5 s | The same assertions on virtual time, with in-memory sockets and 256 KiB log segments |
 | `TestDivergedReplicaStopsAnsweringAndRejoins` | 1.5 s | Unchanged otherwise |
-| The five of `membership_test.go` | 1.5 s; each command has its result at the first attempt | A command is repeated after an unknown outcome, an expected success also after a refusal for a member's health, and a transfer if an election undid it. The four scripts of `internal/sim/procedures_test.go` permit no repetition |
+| The five of `membership_test.go` | 1.5 s; each command has its result at the first attempt | A command is repeated after an unknown outcome, an expected success also after a refusal for a member's health, and a transfer if an election undid it. The four scripts of `internal/testing/sim/procedures_test.go` permit no repetition |
 | `TestStalledWatcherGetsAnErrorAndDelaysNobody`, `TestConcurrentListingsOfALargeDirectory`, `TestSlowReadersFloodsAndPartialFramesLeaveMemoryBounded`, `TestHandshakeStormCausesNoSecondElection`, `TestAuthorityRotationUnderLoad` | 3 s; no election | An election passes only if its logged cause is silence and no replica's consensus stalled for 3 s. `-full-size` permits none, and neither does the new `TestClientsThatStopReadingCauseNoElection` on virtual time |
 
 Computation takes no virtual time, so an election that a replica's own CPU load causes shows only with `-full-size` on an

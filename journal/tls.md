@@ -3,7 +3,7 @@
 ## Key exchange
 
 A reconnect storm is thousands of mutual handshakes on replicas that must keep their heartbeats on time.
-`BenchmarkHandshake` in `internal/pki`, user CPU time of both sides together, three alternating runs of 1,000 handshakes.
+`BenchmarkHandshake` in `internal/network/pki`, user CPU time of both sides together, three alternating runs of 1,000 handshakes.
 The machine was heavily shared, hence the spread.
 
 | Group | Full, ms | Resumed, ms |

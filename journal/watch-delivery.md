@@ -16,7 +16,7 @@ These were estimates; only the last was built.
   that cannot match. Segments read from the store are cached, because a replica that restarted seconds ago has no older
   history in memory and every watch would read the same range.
 
-`go test ./internal/watch -run '^$' -bench .`, one run on a shared machine: resuming across 50,000 unrelated events takes
+`go test ./internal/core/watch -run '^$' -bench .`, one run on a shared machine: resuming across 50,000 unrelated events takes
 71 us. Dispatching an event takes 0.56 us with 10 unrelated watches and 0.79 us with 100,000.
 
 ## Slow readers

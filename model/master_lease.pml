@@ -1,5 +1,5 @@
 /*
- * The master lease: internal/consensus/lease.go, transfer.go and the held votes of election.go.
+ * The master lease: internal/core/consensus/lease.go, transfer.go and the held votes of election.go.
  *
  * Replica 0 is the primary. The other replicas may at any time vote for its successor, and replica 3
  * may replace replica 1 through a joint configuration. Property: the primary gives no read index to

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Regenerates internal/wire from api/*.proto. Requires protoc (Debian: protobuf-compiler).
+# Regenerates internal/protocol/wire from api/*.proto. Requires protoc (Debian: protobuf-compiler).
 set -euo pipefail
 cd "$(dirname "$0")/.."
 module=$(go list -m)

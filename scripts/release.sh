@@ -28,7 +28,7 @@ trap 'rm -rf "$work_directory"' EXIT
 git -C "$repository" archive --prefix "$release_name/" HEAD | tar --extract --directory "$work_directory"
 
 cd "$work_directory/$release_name"
-go build -trimpath -buildvcs=false -ldflags "-X $(go list ./internal/version).release=$version" -o bin/lockcell ./cmd/lockcell
+go build -trimpath -buildvcs=false -ldflags "-X $(go list ./internal/base/version).release=$version" -o bin/lockcell ./cmd/lockcell
 copy_licenses go "$(go env GOROOT)"
 go list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' ./cmd/lockcell | sort -u |
   while read -r module directory; do copy_licenses "$module" "$directory"; done

@@ -8,8 +8,8 @@ import (
 
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/client/cache"
-	"github.com/rookline/lockcell/internal/clienttest"
-	"github.com/rookline/lockcell/internal/virtualtime"
+	"github.com/rookline/lockcell/internal/testing/clienttest"
+	"github.com/rookline/lockcell/internal/testing/virtualtime"
 )
 
 func TestCacheValidatesEveryReadAndEvictsTheLeastRecent(t *testing.T) {

@@ -11,8 +11,8 @@ import (
 
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/client/election"
-	"github.com/rookline/lockcell/internal/clienttest"
-	"github.com/rookline/lockcell/internal/virtualtime"
+	"github.com/rookline/lockcell/internal/testing/clienttest"
+	"github.com/rookline/lockcell/internal/testing/virtualtime"
 )
 
 const path = "/leader"

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/client"
-	"github.com/rookline/lockcell/internal/clock"
+	"github.com/rookline/lockcell/internal/base/clock"
 )
 
 const (

@@ -1,5 +1,5 @@
 package main
 
-import "github.com/rookline/lockcell/internal/companion"
+import "github.com/rookline/lockcell/internal/server/companion"
 
 func maybeRunCompanion() { companion.MaybeRun() }

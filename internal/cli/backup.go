@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rookline/lockcell/client"
-	"github.com/rookline/lockcell/internal/backup"
 	"github.com/rookline/lockcell/internal/storage"
+	"github.com/rookline/lockcell/internal/storage/backup"
 )
 
 func newBackupCommand() *cobra.Command {

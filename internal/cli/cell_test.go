@@ -9,11 +9,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rookline/lockcell/internal/apijson"
-	"github.com/rookline/lockcell/internal/celltest"
-	"github.com/rookline/lockcell/internal/health"
-	"github.com/rookline/lockcell/internal/pki"
-	"github.com/rookline/lockcell/internal/pki/pkitest"
+	"github.com/rookline/lockcell/internal/network/pki"
+	"github.com/rookline/lockcell/internal/protocol/apijson"
+	"github.com/rookline/lockcell/internal/protocol/health"
+	"github.com/rookline/lockcell/internal/testing/celltest"
+	"github.com/rookline/lockcell/internal/testing/pkitest"
 )
 
 func TestInitWaitsForAllReplicasAndRunsOnce(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rookline/lockcell/internal/celltest"
+	"github.com/rookline/lockcell/internal/testing/celltest"
 )
 
 func TestProbesAreAnsweredBeyondTheConnectionLimit(t *testing.T) {

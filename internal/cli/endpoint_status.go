@@ -6,9 +6,9 @@ import (
 	"sync"
 
 	"github.com/rookline/lockcell/client"
-	"github.com/rookline/lockcell/internal/apijson"
-	"github.com/rookline/lockcell/internal/health"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/protocol/apijson"
+	"github.com/rookline/lockcell/internal/protocol/health"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // executeAt sends one copy of request to one endpoint, even if that replica is not serving.

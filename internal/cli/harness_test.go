@@ -16,8 +16,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rookline/lockcell/internal/apijson"
-	"github.com/rookline/lockcell/internal/celltest"
+	"github.com/rookline/lockcell/internal/protocol/apijson"
+	"github.com/rookline/lockcell/internal/testing/celltest"
 )
 
 // A script that runs the tests in the background starts them with an ignored SIGINT, which "lock" would

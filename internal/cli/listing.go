@@ -3,7 +3,7 @@ package cli
 import (
 	"fmt"
 
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // listing describes a paged read. Its pages are printed as they arrive, so memory does not grow with

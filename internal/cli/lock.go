@@ -15,8 +15,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rookline/lockcell/client"
-	"github.com/rookline/lockcell/internal/supervisor"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/cli/supervisor"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 const lockHelp = `Acquire the lock at PATH, run COMMAND, release the lock and return the exit status of COMMAND.

@@ -11,7 +11,7 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/rookline/lockcell/internal/celltest"
+	"github.com/rookline/lockcell/internal/testing/celltest"
 )
 
 // detachedProcessesScript prints the process ID of its supervisor, and those of three descendants that ignore

@@ -16,9 +16,9 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/client"
-	"github.com/rookline/lockcell/internal/clock"
-	"github.com/rookline/lockcell/internal/supervisor"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/base/clock"
+	"github.com/rookline/lockcell/internal/cli/supervisor"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 const (

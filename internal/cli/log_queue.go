@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/rookline/lockcell/internal/logqueue"
+	"github.com/rookline/lockcell/internal/base/logqueue"
 )
 
 // logFlushTimeout bounds the wait for standard error at exit.

@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rookline/lockcell/client"
-	"github.com/rookline/lockcell/internal/clock"
-	"github.com/rookline/lockcell/internal/mirrordirectory"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/base/clock"
+	"github.com/rookline/lockcell/internal/cli/mirrordirectory"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 const (

@@ -12,10 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/client"
-	"github.com/rookline/lockcell/internal/apijson"
-	"github.com/rookline/lockcell/internal/celltest"
-	"github.com/rookline/lockcell/internal/doctest"
-	"github.com/rookline/lockcell/internal/mirrordirectory"
+	"github.com/rookline/lockcell/internal/cli/mirrordirectory"
+	"github.com/rookline/lockcell/internal/protocol/apijson"
+	"github.com/rookline/lockcell/internal/testing/celltest"
+	"github.com/rookline/lockcell/internal/testing/doctest"
 )
 
 func readMirroredFile(t *testing.T, directory, name string) string {

@@ -10,11 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/client"
-	"github.com/rookline/lockcell/internal/apijson"
-	"github.com/rookline/lockcell/internal/celltest"
-	"github.com/rookline/lockcell/internal/doctest"
-	"github.com/rookline/lockcell/internal/filetree"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/cli/filetree"
+	"github.com/rookline/lockcell/internal/protocol/apijson"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/testing/celltest"
+	"github.com/rookline/lockcell/internal/testing/doctest"
 )
 
 func (r commandRunner) exportTree(path string, flags ...string) map[string]string {

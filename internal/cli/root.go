@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/rookline/lockcell/internal/version"
+	"github.com/rookline/lockcell/internal/base/version"
 )
 
 // newRootCommand lists every command under its heading in the help text.

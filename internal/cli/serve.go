@@ -8,13 +8,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/rookline/lockcell/internal/companion"
-	"github.com/rookline/lockcell/internal/consensus"
-	"github.com/rookline/lockcell/internal/continuity"
-	"github.com/rookline/lockcell/internal/gateway"
-	"github.com/rookline/lockcell/internal/logqueue"
-	"github.com/rookline/lockcell/internal/pki"
+	"github.com/rookline/lockcell/internal/base/logqueue"
+	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/core/gateway"
+	"github.com/rookline/lockcell/internal/network/pki"
 	"github.com/rookline/lockcell/internal/server"
+	"github.com/rookline/lockcell/internal/server/companion"
+	"github.com/rookline/lockcell/internal/storage/continuity"
 )
 
 // serveFlags holds the settings of a replica before those that are text have been parsed.

@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/rookline/lockcell/internal/apijson"
-	"github.com/rookline/lockcell/internal/health"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/protocol/apijson"
+	"github.com/rookline/lockcell/internal/protocol/health"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 const defaultStatusTimeout = 3 * time.Second

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/rookline/lockcell/internal/filetree"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/cli/filetree"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 func newImportCommand() *cobra.Command {

@@ -12,10 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/client"
-	"github.com/rookline/lockcell/internal/apijson"
-	"github.com/rookline/lockcell/internal/celltest"
-	"github.com/rookline/lockcell/internal/filetree"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/cli/filetree"
+	"github.com/rookline/lockcell/internal/protocol/apijson"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/testing/celltest"
 )
 
 func createLocalTree(t *testing.T, contentByName map[string]string) string {

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"time"
 
-	"github.com/rookline/lockcell/internal/clientcore"
-	"github.com/rookline/lockcell/internal/clock"
-	"github.com/rookline/lockcell/internal/transport"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/base/clock"
+	"github.com/rookline/lockcell/internal/core/clientcore"
+	"github.com/rookline/lockcell/internal/network/transport"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 const (

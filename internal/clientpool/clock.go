@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/rookline/lockcell/internal/clock"
+	"github.com/rookline/lockcell/internal/base/clock"
 )
 
 type clockKey struct{}

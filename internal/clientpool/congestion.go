@@ -3,7 +3,7 @@ package clientpool
 import (
 	"time"
 
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // A reply that takes congestionDelay longer than congestionFactor times the fastest one indicates overload.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rookline/lockcell/internal/transport"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/network/transport"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // rank orders connections from the most to the least preferred.

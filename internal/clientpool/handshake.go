@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/rookline/lockcell/internal/pki"
-	"github.com/rookline/lockcell/internal/transport"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/network/pki"
+	"github.com/rookline/lockcell/internal/network/transport"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // dialTimeout restarts the exponential backoff of TCP's connection attempts, which could otherwise delay

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // Observer sees every request copy, reply and connection of a Pool, except control frames. Its

@@ -3,8 +3,8 @@ package clientpool
 import (
 	"time"
 
-	"github.com/rookline/lockcell/internal/clientcore"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/core/clientcore"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // journal/client-pacing.md explains these values.

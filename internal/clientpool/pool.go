@@ -16,9 +16,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/rookline/lockcell/internal/clientcore"
-	"github.com/rookline/lockcell/internal/clock"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/base/clock"
+	"github.com/rookline/lockcell/internal/core/clientcore"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 var (

@@ -5,8 +5,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/rookline/lockcell/internal/wakeup"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/base/wakeup"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // callWindow halves the number of calls in progress when the

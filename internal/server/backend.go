@@ -4,11 +4,11 @@ import (
 	"context"
 	"time"
 
-	"github.com/rookline/lockcell/internal/gateway"
-	"github.com/rookline/lockcell/internal/replica"
-	"github.com/rookline/lockcell/internal/router"
-	"github.com/rookline/lockcell/internal/version"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/base/version"
+	"github.com/rookline/lockcell/internal/core/gateway"
+	"github.com/rookline/lockcell/internal/core/replica"
+	"github.com/rookline/lockcell/internal/core/router"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // Submit implements gateway.Backend.

@@ -12,10 +12,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/rookline/lockcell/internal/consensus"
-	"github.com/rookline/lockcell/internal/gateway"
-	"github.com/rookline/lockcell/internal/transport"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/core/gateway"
+	"github.com/rookline/lockcell/internal/network/transport"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // startBackend runs an uninitialized replica that has no peers and no client ports.

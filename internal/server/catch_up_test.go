@@ -11,12 +11,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/rookline/lockcell/internal/celltest"
-	"github.com/rookline/lockcell/internal/disk/disktest"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/server"
-	"github.com/rookline/lockcell/internal/server/servertest"
 	"github.com/rookline/lockcell/internal/storage"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/testing/celltest"
+	"github.com/rookline/lockcell/internal/testing/disktest"
+	"github.com/rookline/lockcell/internal/testing/servertest"
 	"github.com/rookline/lockcell/test/failure/harness"
 )
 

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rookline/lockcell/internal/clock"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/base/clock"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 const (

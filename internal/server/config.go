@@ -7,13 +7,13 @@ import (
 	"strings"
 	"time"
 
-	"github.com/rookline/lockcell/internal/consensus"
-	"github.com/rookline/lockcell/internal/gateway"
-	"github.com/rookline/lockcell/internal/pki"
-	"github.com/rookline/lockcell/internal/replica"
+	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/core/gateway"
+	"github.com/rookline/lockcell/internal/core/replica"
+	"github.com/rookline/lockcell/internal/network/pki"
+	"github.com/rookline/lockcell/internal/network/transport"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage"
-	"github.com/rookline/lockcell/internal/transport"
-	"github.com/rookline/lockcell/internal/wire"
 )
 
 // DefaultLogRetentionBytes is how much applied log a replica keeps, so that a backup that was down

@@ -9,12 +9,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/rookline/lockcell/internal/celltest"
-	"github.com/rookline/lockcell/internal/consensus"
-	"github.com/rookline/lockcell/internal/replica"
+	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/server"
-	"github.com/rookline/lockcell/internal/server/servertest"
 	"github.com/rookline/lockcell/internal/storage"
+	"github.com/rookline/lockcell/internal/testing/celltest"
+	"github.com/rookline/lockcell/internal/testing/servertest"
 	"github.com/rookline/lockcell/test/failure/harness"
 )
 

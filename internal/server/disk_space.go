@@ -6,12 +6,12 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/rookline/lockcell/internal/clock"
-	"github.com/rookline/lockcell/internal/kv"
-	"github.com/rookline/lockcell/internal/replica"
-	"github.com/rookline/lockcell/internal/state"
+	"github.com/rookline/lockcell/internal/base/clock"
+	"github.com/rookline/lockcell/internal/core/replica"
+	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
 const (

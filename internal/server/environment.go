@@ -5,8 +5,8 @@ import (
 	"net"
 	"time"
 
-	"github.com/rookline/lockcell/internal/clock"
-	"github.com/rookline/lockcell/internal/transport"
+	"github.com/rookline/lockcell/internal/base/clock"
+	"github.com/rookline/lockcell/internal/network/transport"
 )
 
 // Environment is the clock and the network of a replica.

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/dns/dnsmessage"
 
-	"github.com/rookline/lockcell/internal/server/servertest"
+	"github.com/rookline/lockcell/internal/testing/servertest"
 	"github.com/rookline/lockcell/test/failure/harness"
 )
 

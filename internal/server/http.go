@@ -9,8 +9,8 @@ import (
 	"net/http/pprof"
 	"time"
 
-	"github.com/rookline/lockcell/internal/gateway"
-	"github.com/rookline/lockcell/internal/httpapi"
+	"github.com/rookline/lockcell/internal/core/gateway"
+	"github.com/rookline/lockcell/internal/server/httpapi"
 )
 
 const (

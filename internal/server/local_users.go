@@ -3,7 +3,7 @@ package server
 import (
 	"net"
 
-	"github.com/rookline/lockcell/internal/localuser"
+	"github.com/rookline/lockcell/internal/network/localuser"
 )
 
 // restrictLocalUsers keeps other users of this machine from every port that has no TLS.

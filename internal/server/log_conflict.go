@@ -3,7 +3,7 @@ package server
 import (
 	"strings"
 
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 func (s *server) addConflictCondition(status *wire.ReplicaStatus) {

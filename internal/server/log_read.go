@@ -1,8 +1,8 @@
 package server
 
 import (
-	"github.com/rookline/lockcell/internal/consensus"
-	"github.com/rookline/lockcell/internal/replica"
+	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/core/replica"
 )
 
 // ReadLog implements replica.Effects. The core bounds the number of concurrent reads.

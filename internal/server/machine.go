@@ -7,13 +7,13 @@ import (
 	"io"
 	"slices"
 
-	"github.com/rookline/lockcell/internal/backup"
-	"github.com/rookline/lockcell/internal/kv"
-	"github.com/rookline/lockcell/internal/replica"
-	"github.com/rookline/lockcell/internal/router"
-	"github.com/rookline/lockcell/internal/state"
-	"github.com/rookline/lockcell/internal/wakeup"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/base/wakeup"
+	"github.com/rookline/lockcell/internal/core/replica"
+	"github.com/rookline/lockcell/internal/core/router"
+	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/storage/backup"
+	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
 const (

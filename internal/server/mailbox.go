@@ -3,7 +3,7 @@ package server
 import (
 	"sync"
 
-	"github.com/rookline/lockcell/internal/wakeup"
+	"github.com/rookline/lockcell/internal/base/wakeup"
 )
 
 // mailbox is a queue with many producers, which never block, and one consumer, which takes all

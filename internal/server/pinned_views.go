@@ -3,7 +3,7 @@ package server
 import (
 	"time"
 
-	"github.com/rookline/lockcell/internal/clock"
+	"github.com/rookline/lockcell/internal/base/clock"
 )
 
 const viewExpiryInterval = time.Second

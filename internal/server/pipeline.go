@@ -5,7 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/rookline/lockcell/internal/replica"
+	"github.com/rookline/lockcell/internal/core/replica"
 )
 
 // maintenance is what the log writer needs to know from the core.

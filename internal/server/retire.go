@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/rookline/lockcell/internal/replica"
-	"github.com/rookline/lockcell/internal/router"
+	"github.com/rookline/lockcell/internal/core/replica"
+	"github.com/rookline/lockcell/internal/core/router"
 )
 
 const (

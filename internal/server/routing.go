@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/rookline/lockcell/internal/replica"
-	"github.com/rookline/lockcell/internal/router"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/core/replica"
+	"github.com/rookline/lockcell/internal/core/router"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // routerEvent has exactly one field set.

@@ -7,11 +7,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/rookline/lockcell/internal/clock"
-	"github.com/rookline/lockcell/internal/replica"
-	"github.com/rookline/lockcell/internal/state"
+	"github.com/rookline/lockcell/internal/base/clock"
+	"github.com/rookline/lockcell/internal/base/wakeup"
+	"github.com/rookline/lockcell/internal/core/replica"
+	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/storage"
-	"github.com/rookline/lockcell/internal/wakeup"
 )
 
 const (

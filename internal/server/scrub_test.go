@@ -10,11 +10,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rookline/lockcell/internal/celltest"
-	"github.com/rookline/lockcell/internal/disk/disktest"
 	"github.com/rookline/lockcell/internal/server"
-	"github.com/rookline/lockcell/internal/server/servertest"
 	"github.com/rookline/lockcell/internal/storage"
+	"github.com/rookline/lockcell/internal/testing/celltest"
+	"github.com/rookline/lockcell/internal/testing/disktest"
+	"github.com/rookline/lockcell/internal/testing/servertest"
 	"github.com/rookline/lockcell/test/failure/harness"
 )
 

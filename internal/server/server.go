@@ -13,11 +13,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/rookline/lockcell/internal/audit"
-	"github.com/rookline/lockcell/internal/consensus"
-	"github.com/rookline/lockcell/internal/gateway"
-	"github.com/rookline/lockcell/internal/localuser"
-	"github.com/rookline/lockcell/internal/transport"
+	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/core/gateway"
+	"github.com/rookline/lockcell/internal/network/localuser"
+	"github.com/rookline/lockcell/internal/network/transport"
+	"github.com/rookline/lockcell/internal/server/audit"
 )
 
 const pollInterval = 5 * time.Millisecond

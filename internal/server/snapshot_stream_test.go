@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/storage"
-	"github.com/rookline/lockcell/internal/virtualtime"
+	"github.com/rookline/lockcell/internal/testing/virtualtime"
 )
 
 var streamedState = bytes.Repeat([]byte("state"), 1<<20)

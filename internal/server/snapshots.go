@@ -11,13 +11,13 @@ import (
 
 	"google.golang.org/protobuf/encoding/protodelim"
 
-	"github.com/rookline/lockcell/internal/clock"
-	"github.com/rookline/lockcell/internal/kv"
-	"github.com/rookline/lockcell/internal/replica"
-	"github.com/rookline/lockcell/internal/state"
+	"github.com/rookline/lockcell/internal/base/clock"
+	"github.com/rookline/lockcell/internal/base/wakeup"
+	"github.com/rookline/lockcell/internal/core/replica"
+	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage"
-	"github.com/rookline/lockcell/internal/wakeup"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
 // A transfer as a whole has no time limit.

@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/rookline/lockcell/internal/clock"
-	"github.com/rookline/lockcell/internal/consensus"
-	"github.com/rookline/lockcell/internal/continuity"
-	"github.com/rookline/lockcell/internal/disk"
-	"github.com/rookline/lockcell/internal/replica"
+	"github.com/rookline/lockcell/internal/base/clock"
+	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/storage"
+	"github.com/rookline/lockcell/internal/storage/continuity"
+	"github.com/rookline/lockcell/internal/storage/disk"
 )
 
 // The wait before the engine starts again after a storage error doubles between these bounds.

@@ -18,8 +18,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"github.com/rookline/lockcell/internal/disk"
-	"github.com/rookline/lockcell/internal/kv"
+	"github.com/rookline/lockcell/internal/storage/disk"
+	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
 // A snapshot stream is snapshotHeader, a tar archive of a checkpoint's files, and the CRC-32C of both.

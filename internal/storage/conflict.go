@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/rookline/lockcell/internal/disk"
+	"github.com/rookline/lockcell/internal/storage/disk"
 )
 
 // conflictPrefix names a subdirectory of a data directory that lockcell never deletes.

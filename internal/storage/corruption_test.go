@@ -13,8 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rookline/lockcell/internal/disk/disktest"
-	"github.com/rookline/lockcell/internal/kv"
+	"github.com/rookline/lockcell/internal/storage/kv"
+	"github.com/rookline/lockcell/internal/testing/disktest"
 )
 
 func findStateFile(t *testing.T, fs *disktest.FS, suffix string) string {

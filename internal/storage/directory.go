@@ -21,9 +21,9 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/rookline/lockcell/internal/disk"
-	"github.com/rookline/lockcell/internal/kv"
-	"github.com/rookline/lockcell/internal/raftlog"
+	"github.com/rookline/lockcell/internal/storage/disk"
+	"github.com/rookline/lockcell/internal/storage/kv"
+	"github.com/rookline/lockcell/internal/storage/raftlog"
 )
 
 var (

@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/rookline/lockcell/internal/kv"
+	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
 // populateDirectory leaves a closed directory with an identity, and a log and state at index 10.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/rookline/lockcell/internal/disk"
+	"github.com/rookline/lockcell/internal/storage/disk"
 )
 
 // FormatVersion covers the layout of a data directory, the log's format and Pebble's.

@@ -5,8 +5,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/rookline/lockcell/internal/disk"
-	"github.com/rookline/lockcell/internal/kv"
+	"github.com/rookline/lockcell/internal/storage/disk"
+	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
 // reader implements kv.Reader on a database or on one of its Pebble snapshots.

@@ -13,8 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/rookline/lockcell/internal/disk/disktest"
-	"github.com/rookline/lockcell/internal/kv"
+	"github.com/rookline/lockcell/internal/storage/kv"
+	"github.com/rookline/lockcell/internal/testing/disktest"
 )
 
 func TestReclaimSpaceRemovesOnlyTheOutputsOfFailedCompactions(t *testing.T) {

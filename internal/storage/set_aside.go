@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/rookline/lockcell/internal/disk"
+	"github.com/rookline/lockcell/internal/storage/disk"
 )
 
 // supersededName is an empty file that marks set-aside data as replaceable.

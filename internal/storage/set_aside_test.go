@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rookline/lockcell/internal/disk/disktest"
+	"github.com/rookline/lockcell/internal/testing/disktest"
 )
 
 func setAsideWithIdentity(t *testing.T, fs *disktest.FS, identity string) {

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/rookline/lockcell/internal/kv"
+	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
 var (

@@ -3,7 +3,7 @@ package storage
 import (
 	"math"
 
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // The reserve is the free space that writes leave for deletions, beyond what flushes and compactions need. All other

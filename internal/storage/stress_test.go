@@ -16,8 +16,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/rookline/lockcell/internal/disk/disktest"
-	"github.com/rookline/lockcell/internal/kv"
+	"github.com/rookline/lockcell/internal/storage/kv"
+	"github.com/rookline/lockcell/internal/testing/disktest"
 )
 
 var restartCount = flag.Int("restart-count", 100, "number of restarts in TestFaultsDuringCompactionsKeepDurablePrefix; a third of it with -short")

@@ -7,7 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
-	"github.com/rookline/lockcell/internal/descriptors"
+	"github.com/rookline/lockcell/internal/base/descriptors"
 )
 
 // Pebble's settings for the state. journal/state-store-tuning.md and journal/state-store-speed.md have

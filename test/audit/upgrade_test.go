@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/rookline/lockcell/internal/celltest"
+	"github.com/rookline/lockcell/internal/testing/celltest"
 )
 
 const loadDurationBeforeUpgrade = 8 * time.Second

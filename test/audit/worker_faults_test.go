@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/rookline/lockcell/internal/localcell"
+	"github.com/rookline/lockcell/internal/server/localcell"
 )
 
 // workerVariable holds the workerConfig that turns the test binary into a worker.

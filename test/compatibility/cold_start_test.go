@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rookline/lockcell/internal/continuity"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/storage/continuity"
 )
 
 // markVerified makes an unpacked data directory look as after a process crash. Its counters then continue

@@ -11,10 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/client"
-	"github.com/rookline/lockcell/internal/backup"
-	"github.com/rookline/lockcell/internal/celltest"
-	"github.com/rookline/lockcell/internal/localcell"
+	"github.com/rookline/lockcell/internal/server/localcell"
 	"github.com/rookline/lockcell/internal/storage"
+	"github.com/rookline/lockcell/internal/storage/backup"
+	"github.com/rookline/lockcell/internal/testing/celltest"
 )
 
 // The files of one release.

@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"github.com/rookline/lockcell/client"
-	"github.com/rookline/lockcell/internal/celltest"
-	"github.com/rookline/lockcell/internal/state"
+	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/testing/celltest"
 )
 
 func TestReleasedStateIsUpgradedWithoutAMutation(t *testing.T) {

@@ -13,9 +13,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rookline/lockcell/internal/celltest"
-	"github.com/rookline/lockcell/internal/state"
+	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/storage"
+	"github.com/rookline/lockcell/internal/testing/celltest"
 )
 
 // In the data directory, the state holds the content below flushedRoot, and only the log holds that

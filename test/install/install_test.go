@@ -14,7 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rookline/lockcell/internal/doctest"
+	"github.com/rookline/lockcell/internal/testing/doctest"
 )
 
 const installedDrillCommand = `"$GOBIN/lockcell" drill run failover`

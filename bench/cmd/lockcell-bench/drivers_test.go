@@ -13,11 +13,11 @@ import (
 
 	"github.com/rookline/lockcell/bench/internal/etcd"
 	"github.com/rookline/lockcell/bench/internal/zookeeper"
-	"github.com/rookline/lockcell/internal/celltest"
 	"github.com/rookline/lockcell/internal/drill/system"
 	"github.com/rookline/lockcell/internal/drill/workload"
 	"github.com/rookline/lockcell/internal/drill/workload/drivertest"
-	"github.com/rookline/lockcell/internal/localcell"
+	"github.com/rookline/lockcell/internal/server/localcell"
+	"github.com/rookline/lockcell/internal/testing/celltest"
 )
 
 const memberCount = 3

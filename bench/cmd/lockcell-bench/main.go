@@ -21,7 +21,7 @@ import (
 	"github.com/rookline/lockcell/internal/drill/command"
 	"github.com/rookline/lockcell/internal/drill/lockcellsystem"
 	"github.com/rookline/lockcell/internal/drill/system"
-	"github.com/rookline/lockcell/internal/localcell"
+	"github.com/rookline/lockcell/internal/server/localcell"
 )
 
 func main() {

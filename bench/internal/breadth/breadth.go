@@ -14,8 +14,8 @@ import (
 
 	"github.com/rookline/lockcell/bench/internal/timing"
 	"github.com/rookline/lockcell/internal/drill/history"
-	"github.com/rookline/lockcell/internal/localcell"
-	"github.com/rookline/lockcell/internal/pki"
+	"github.com/rookline/lockcell/internal/network/pki"
+	"github.com/rookline/lockcell/internal/server/localcell"
 )
 
 const localReplicaCount = 5

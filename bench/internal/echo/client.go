@@ -9,9 +9,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/rookline/lockcell/internal/clock"
+	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/drill/workload"
-	"github.com/rookline/lockcell/internal/transport"
+	"github.com/rookline/lockcell/internal/network/transport"
 )
 
 // meanFileBytes is the mean size of the reference load's files.

@@ -7,7 +7,7 @@ import (
 	"encoding/binary"
 	"net"
 
-	"github.com/rookline/lockcell/internal/transport"
+	"github.com/rookline/lockcell/internal/network/transport"
 )
 
 // ServerCommand is the subcommand of the benchmark program that calls Serve.

@@ -8,7 +8,7 @@ import (
 	"github.com/rookline/lockcell/bench/internal/options"
 	"github.com/rookline/lockcell/internal/drill/system"
 	"github.com/rookline/lockcell/internal/drill/workload"
-	"github.com/rookline/lockcell/internal/localcell"
+	"github.com/rookline/lockcell/internal/server/localcell"
 )
 
 // System implements system.System. Its clients do not fail over, so it runs without replica faults.

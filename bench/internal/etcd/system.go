@@ -15,7 +15,7 @@ import (
 	"github.com/rookline/lockcell/bench/internal/options"
 	"github.com/rookline/lockcell/internal/drill/system"
 	"github.com/rookline/lockcell/internal/drill/workload"
-	"github.com/rookline/lockcell/internal/localcell"
+	"github.com/rookline/lockcell/internal/server/localcell"
 )
 
 // ServerCommand is the subcommand of the benchmark program that calls RunServer.

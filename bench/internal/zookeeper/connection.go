@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/bench/internal/monitor"
-	"github.com/rookline/lockcell/internal/clock"
+	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/drill/history"
 	"github.com/rookline/lockcell/internal/drill/workload"
-	"github.com/rookline/lockcell/internal/transport"
+	"github.com/rookline/lockcell/internal/network/transport"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/rookline/lockcell/internal/transport"
+	"github.com/rookline/lockcell/internal/network/transport"
 )
 
 // session is one ZooKeeper session, which needs a connection of its own. This file has its calls;

@@ -20,7 +20,7 @@ import (
 	"github.com/rookline/lockcell/bench/internal/options"
 	"github.com/rookline/lockcell/internal/drill/system"
 	"github.com/rookline/lockcell/internal/drill/workload"
-	"github.com/rookline/lockcell/internal/localcell"
+	"github.com/rookline/lockcell/internal/server/localcell"
 )
 
 // JarDirectoryName is the directory, beside the benchmark program, that holds ZooKeeper's jars.

@@ -10,8 +10,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/rookline/lockcell/internal/continuity"
 	"github.com/rookline/lockcell/internal/drill/script"
+	"github.com/rookline/lockcell/internal/storage/continuity"
 )
 
 const corruptedByteCount = 8

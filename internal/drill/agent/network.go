@@ -11,7 +11,7 @@ import (
 	"github.com/rookline/lockcell/internal/drill/network"
 	"github.com/rookline/lockcell/internal/drill/script"
 	"github.com/rookline/lockcell/internal/drill/system"
-	"github.com/rookline/lockcell/internal/localcell"
+	"github.com/rookline/lockcell/internal/server/localcell"
 )
 
 func (r *replica) setMembers(ctx context.Context, members []system.Member) (err error) {

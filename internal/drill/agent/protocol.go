@@ -13,8 +13,8 @@ import (
 	"github.com/rookline/lockcell/internal/drill/script"
 	"github.com/rookline/lockcell/internal/drill/system"
 	"github.com/rookline/lockcell/internal/drill/workload"
-	"github.com/rookline/lockcell/internal/pki"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/network/pki"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // ProtocolVersion changes with every incompatible change of the methods below.

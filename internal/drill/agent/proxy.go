@@ -10,7 +10,7 @@ import (
 	"github.com/rookline/lockcell/internal/drill/control"
 	"github.com/rookline/lockcell/internal/drill/network"
 	"github.com/rookline/lockcell/internal/drill/system"
-	"github.com/rookline/lockcell/internal/localuser"
+	"github.com/rookline/lockcell/internal/network/localuser"
 )
 
 // The methods of a proxy process. openProxy returns before any other call is made.

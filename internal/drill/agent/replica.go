@@ -12,10 +12,10 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/rookline/lockcell/internal/continuity"
 	"github.com/rookline/lockcell/internal/drill/network"
 	"github.com/rookline/lockcell/internal/drill/system"
-	"github.com/rookline/lockcell/internal/localcell"
+	"github.com/rookline/lockcell/internal/server/localcell"
+	"github.com/rookline/lockcell/internal/storage/continuity"
 )
 
 const (

@@ -2,7 +2,7 @@ package checker
 
 import (
 	"github.com/rookline/lockcell/internal/drill/history"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // Evidence counts, for each promise, the observations that could have shown a violation of it.

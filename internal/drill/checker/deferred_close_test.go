@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/rookline/lockcell/internal/drill/history"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // newDeferredClose ends session 1 at revision, and is answered between 20 ms and 100 ms.

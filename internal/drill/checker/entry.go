@@ -8,7 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/rookline/lockcell/internal/drill/history"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // reference locates a record: its file's index plus 1, then its index in the file. 0 is no record.

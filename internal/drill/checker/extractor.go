@@ -5,7 +5,7 @@ import (
 	"errors"
 
 	"github.com/rookline/lockcell/internal/drill/history"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // extractor is the second pass over some of the files. It turns records into entries.

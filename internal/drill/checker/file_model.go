@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/rookline/lockcell/internal/drill/history"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // fileModel is the reference model of one file, which is absent at the start of a run.

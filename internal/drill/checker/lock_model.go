@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/drill/history"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // lockModel is the reference model of one lock. Expiries and grants from the queue have no reply of

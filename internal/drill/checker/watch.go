@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/drill/history"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // watch is one recorded watch. It must deliver every matching event in (startRevision, dueRevision].

@@ -11,11 +11,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rookline/lockcell/internal/celltest"
 	"github.com/rookline/lockcell/internal/drill/agent"
 	"github.com/rookline/lockcell/internal/drill/control"
 	"github.com/rookline/lockcell/internal/drill/report"
 	"github.com/rookline/lockcell/internal/drill/system"
+	"github.com/rookline/lockcell/internal/testing/celltest"
 )
 
 func createTokenFile(t *testing.T) string {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rookline/lockcell/internal/defect"
+	"github.com/rookline/lockcell/internal/base/defect"
 	"github.com/rookline/lockcell/internal/drill/checker"
 	"github.com/rookline/lockcell/internal/drill/report"
 )

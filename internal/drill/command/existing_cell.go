@@ -10,7 +10,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/drill/runner"
 	"github.com/rookline/lockcell/internal/drill/workload"
-	"github.com/rookline/lockcell/internal/pki"
+	"github.com/rookline/lockcell/internal/network/pki"
 )
 
 // existingCellFlags select a cell that the drill does not start. The flag is not named --endpoints,

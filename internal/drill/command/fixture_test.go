@@ -13,9 +13,9 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/rookline/lockcell/internal/celltest"
 	"github.com/rookline/lockcell/internal/drill/report"
-	"github.com/rookline/lockcell/internal/localcell"
+	"github.com/rookline/lockcell/internal/server/localcell"
+	"github.com/rookline/lockcell/internal/testing/celltest"
 )
 
 // drillProcess is a `lockcell drill` command.

@@ -10,10 +10,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rookline/lockcell/internal/celltest"
 	"github.com/rookline/lockcell/internal/drill/agent"
 	"github.com/rookline/lockcell/internal/drill/report"
-	"github.com/rookline/lockcell/internal/pki"
+	"github.com/rookline/lockcell/internal/network/pki"
+	"github.com/rookline/lockcell/internal/testing/celltest"
 )
 
 // blockedScript prints "> wait" and then keeps a paused replica, proxies and workers alive.

@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rookline/lockcell/internal/celltest"
 	"github.com/rookline/lockcell/internal/drill/report"
+	"github.com/rookline/lockcell/internal/testing/celltest"
 )
 
 // startShellDrill runs shellText as the command. Its $0 is the lockcell binary, and $1 an empty directory.

@@ -6,7 +6,7 @@ import (
 	"math/bits"
 	"time"
 
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // FormatVersion is the version of history files and of run.json.

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // Kind says what a Record describes. The values are part of the file format.

@@ -15,7 +15,7 @@ import (
 	"os/exec"
 	"syscall"
 
-	"github.com/rookline/lockcell/internal/supervisor"
+	"github.com/rookline/lockcell/internal/cli/supervisor"
 )
 
 // Subcommand is the hidden subcommand of "drill" that must call Run.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/rookline/lockcell/internal/localcell"
+	"github.com/rookline/lockcell/internal/server/localcell"
 )
 
 // optionType is the set of values that a serve option accepts.

@@ -10,9 +10,9 @@ import (
 	"github.com/rookline/lockcell/internal/drill/system"
 	"github.com/rookline/lockcell/internal/drill/workload"
 	"github.com/rookline/lockcell/internal/drill/workload/lockcelldriver"
-	"github.com/rookline/lockcell/internal/localcell"
-	"github.com/rookline/lockcell/internal/pki"
-	"github.com/rookline/lockcell/internal/transport"
+	"github.com/rookline/lockcell/internal/network/pki"
+	"github.com/rookline/lockcell/internal/network/transport"
+	"github.com/rookline/lockcell/internal/server/localcell"
 )
 
 // System implements system.System and system.PeerIdentifier.

@@ -10,9 +10,9 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/rookline/lockcell/internal/base/version"
 	"github.com/rookline/lockcell/internal/drill/checker"
 	"github.com/rookline/lockcell/internal/drill/history"
-	"github.com/rookline/lockcell/internal/version"
 )
 
 // The names of the reports in an output directory.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/drill/checker"
 	"github.com/rookline/lockcell/internal/drill/history"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // meter is a pass over some history files that counts and times their operations.

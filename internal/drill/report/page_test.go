@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rookline/lockcell/internal/browsertest"
 	"github.com/rookline/lockcell/internal/drill/history"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/testing/browsertest"
 )
 
 // loadSections returns the text and tooltips of each section of a run's report.html, by ID. It requires the page

@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/rookline/lockcell/internal/clock"
+	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/drill/history"
 	"github.com/rookline/lockcell/internal/drill/launcher"
 	"github.com/rookline/lockcell/internal/drill/script"

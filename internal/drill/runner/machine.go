@@ -13,10 +13,10 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/rookline/lockcell/internal/clock"
+	"github.com/rookline/lockcell/internal/base/clock"
+	"github.com/rookline/lockcell/internal/base/version"
 	"github.com/rookline/lockcell/internal/drill/agent"
 	"github.com/rookline/lockcell/internal/drill/control"
-	"github.com/rookline/lockcell/internal/version"
 )
 
 const (

@@ -15,7 +15,7 @@ import (
 	"github.com/rookline/lockcell/internal/drill/script"
 	"github.com/rookline/lockcell/internal/drill/system"
 	"github.com/rookline/lockcell/internal/drill/workload"
-	"github.com/rookline/lockcell/internal/pki"
+	"github.com/rookline/lockcell/internal/network/pki"
 )
 
 const defaultPrefix = "/drill"

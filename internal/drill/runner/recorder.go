@@ -9,10 +9,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/rookline/lockcell/internal/clock"
+	"github.com/rookline/lockcell/internal/base/clock"
+	"github.com/rookline/lockcell/internal/base/version"
 	"github.com/rookline/lockcell/internal/drill/history"
 	"github.com/rookline/lockcell/internal/drill/system"
-	"github.com/rookline/lockcell/internal/version"
 )
 
 // recorder holds the runner's observations and prints its progress. It is safe for concurrent use.

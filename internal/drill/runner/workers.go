@@ -14,7 +14,7 @@ import (
 	"github.com/rookline/lockcell/internal/drill/history"
 	"github.com/rookline/lockcell/internal/drill/system"
 	"github.com/rookline/lockcell/internal/drill/workload"
-	"github.com/rookline/lockcell/internal/pki"
+	"github.com/rookline/lockcell/internal/network/pki"
 )
 
 const (

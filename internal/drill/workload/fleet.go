@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/rookline/lockcell/internal/clock"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/base/clock"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // The methods in this file add, select, replace and close the workers of a taskRun.

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/rookline/lockcell/internal/clock"
+	"github.com/rookline/lockcell/internal/base/clock"
 )
 
 // maxSchedulerSleep bounds how long the scheduler takes to notice an earlier end time.

@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/drill/textfile"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // Task names.

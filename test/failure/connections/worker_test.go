@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rookline/lockcell/client"
-	"github.com/rookline/lockcell/internal/localcell"
-	"github.com/rookline/lockcell/internal/pki"
+	"github.com/rookline/lockcell/internal/network/pki"
+	"github.com/rookline/lockcell/internal/server/localcell"
 )
 
 const (

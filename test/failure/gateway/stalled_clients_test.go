@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/client"
-	"github.com/rookline/lockcell/internal/server/servertest"
-	"github.com/rookline/lockcell/internal/virtualtime"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/testing/servertest"
+	"github.com/rookline/lockcell/internal/testing/virtualtime"
 	"github.com/rookline/lockcell/test/failure/harness"
 )
 

@@ -8,11 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rookline/lockcell/internal/celltest"
-	"github.com/rookline/lockcell/internal/localcell"
-	"github.com/rookline/lockcell/internal/replica"
-	"github.com/rookline/lockcell/internal/state"
+	"github.com/rookline/lockcell/internal/core/replica"
+	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/server/localcell"
 	"github.com/rookline/lockcell/internal/storage"
+	"github.com/rookline/lockcell/internal/testing/celltest"
 )
 
 // RequireEqualStates stops the replicaCount running replicas and requires that every record is the

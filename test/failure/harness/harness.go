@@ -16,8 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/client"
-	"github.com/rookline/lockcell/internal/celltest"
-	"github.com/rookline/lockcell/internal/localcell"
+	"github.com/rookline/lockcell/internal/server/localcell"
+	"github.com/rookline/lockcell/internal/testing/celltest"
 )
 
 var isFullSize = flag.Bool("full-size", false, "use production sizes and permit no election under overload, which requires an idle machine")

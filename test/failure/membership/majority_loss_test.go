@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/client"
-	"github.com/rookline/lockcell/internal/celltest"
-	"github.com/rookline/lockcell/internal/localcell"
-	"github.com/rookline/lockcell/internal/state"
+	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/server/localcell"
 	"github.com/rookline/lockcell/internal/storage"
+	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/test/failure/harness"
 )
 

@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rookline/lockcell/internal/celltest"
-	"github.com/rookline/lockcell/internal/localcell"
+	"github.com/rookline/lockcell/internal/server/localcell"
+	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/test/failure/harness"
 )
 
@@ -23,7 +23,7 @@ var (
 
 // operator runs "lockcell member" commands on a cell under load. On a busy machine an election can interrupt
 // a command, and a running member can seem unhealthy, so it repeats those commands. The scripts in
-// internal/sim/procedures_test.go require each result at the first attempt.
+// internal/testing/sim/procedures_test.go require each result at the first attempt.
 type operator struct {
 	*celltest.Cell
 	t    *testing.T

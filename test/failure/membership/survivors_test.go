@@ -11,12 +11,12 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/client"
-	"github.com/rookline/lockcell/internal/backup"
-	"github.com/rookline/lockcell/internal/celltest"
-	"github.com/rookline/lockcell/internal/consensus"
-	"github.com/rookline/lockcell/internal/localcell"
+	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/server/localcell"
 	"github.com/rookline/lockcell/internal/storage"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/storage/backup"
+	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/test/failure/harness"
 )
 

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/rookline/lockcell/internal/drill/workload"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // convertError makes err, which has the given code, match the corresponding error of package workload.

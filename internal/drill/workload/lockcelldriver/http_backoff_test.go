@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rookline/lockcell/internal/virtualtime"
+	"github.com/rookline/lockcell/internal/testing/virtualtime"
 )
 
 func TestSharedBackoffSpacesRetriesUntilReset(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/rookline/lockcell/internal/clock"
+	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/drill/workload"
 )
 

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/drill/workload"
-	"github.com/rookline/lockcell/internal/virtualtime"
+	"github.com/rookline/lockcell/internal/testing/virtualtime"
 )
 
 func TestHTTPClientReturnsOnlyToAStoppedReplica(t *testing.T) {

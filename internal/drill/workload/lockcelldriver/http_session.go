@@ -11,12 +11,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/rookline/lockcell/internal/apijson"
-	"github.com/rookline/lockcell/internal/clientcore"
-	"github.com/rookline/lockcell/internal/clock"
+	"github.com/rookline/lockcell/internal/base/clock"
+	"github.com/rookline/lockcell/internal/core/clientcore"
 	"github.com/rookline/lockcell/internal/drill/history"
 	"github.com/rookline/lockcell/internal/drill/workload"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/protocol/apijson"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // lockPollTime is the wait_ms of one poll. Pings detect a silent replica sooner.

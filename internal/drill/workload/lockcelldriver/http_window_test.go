@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rookline/lockcell/internal/virtualtime"
+	"github.com/rookline/lockcell/internal/testing/virtualtime"
 )
 
 func TestCallWindowShrinksWhileCallsAreSlow(t *testing.T) {

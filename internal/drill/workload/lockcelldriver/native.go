@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/client"
-	"github.com/rookline/lockcell/internal/clock"
+	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/drill/workload"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // nativeClient adapts the Go client.

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/client"
-	"github.com/rookline/lockcell/internal/clock"
+	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/drill/history"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // counterValueKey is the context key of workload.Write.CounterValue.

@@ -5,10 +5,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/rookline/lockcell/internal/clock"
+	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/drill/history"
 	"github.com/rookline/lockcell/internal/drill/workload"
-	"github.com/rookline/lockcell/internal/wire"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // lastWatchID makes watch IDs unique in the process, and so in its history file.

@@ -1,0 +1,187 @@
+package supervisor
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"slices"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/rookline/lockcell/internal/base/clock"
+)
+
+const (
+	// pollInterval bounds the age of the list of descendants, and the delay after a system suspend, during
+	// which Go's timers do not run.
+	pollInterval = 100 * time.Millisecond
+	// These delays count from the exit of the command. A remaining process, such as the tee(1) of a process
+	// substitution or a nested holder, can finish in that time.
+	orphanTerminateDelay = time.Second
+	orphanKillDelay      = 3 * time.Second
+)
+
+// supervisor is the state of the supervisor process.
+type supervisor struct {
+	// instructions is closed when the holder has died.
+	instructions   <-chan instruction
+	reports        *json.Encoder
+	leaseDeadlines Deadlines
+	holderGroupID  int
+	commandID      int
+	// exitTime is 0 until the command has been reaped.
+	exitTime          time.Duration
+	exitKiller        exitKiller
+	hasTerminated     bool
+	hasReportedDenial bool
+	result            Result
+}
+
+// Run is the main function of a supervisor process.
+func Run(arguments []string) error {
+	if len(arguments) < 3 {
+		return errors.New("expected a descriptor, a path and a command line")
+	}
+	descriptor, err := strconv.Atoi(arguments[0])
+	if err != nil {
+		return fmt.Errorf("parse the descriptor: %w", err)
+	}
+	syscall.CloseOnExec(descriptor)
+	socket := os.NewFile(uintptr(descriptor), "holder")
+	if err := becomeSubreaper(); err != nil {
+		return err
+	}
+	// A service manager or an outer supervisor signals every process, and this one must outlast the command.
+	CatchSignals()
+	s := &supervisor{instructions: receiveInstructions(socket), reports: json.NewEncoder(socket), exitKiller: make(exitKiller)}
+	s.runCommand(arguments[1], arguments[2:])
+	s.sendReport(report{Result: &s.result})
+	return nil
+}
+
+func receiveInstructions(socket *os.File) <-chan instruction {
+	instructions := make(chan instruction)
+	go func() {
+		defer close(instructions)
+		var received instruction
+		for decoder := json.NewDecoder(socket); decoder.Decode(&received) == nil; {
+			instructions <- received
+		}
+	}()
+	return instructions
+}
+
+// sendReport ignores errors: if the holder has died, s.instructions is closed too.
+func (s *supervisor) sendReport(message report) { _ = s.reports.Encode(message) }
+
+// runCommand returns when no descendant is left, since the holder releases its lock next.
+func (s *supervisor) runCommand(path string, commandLine []string) {
+	if s.leaseDeadlines = (<-s.instructions).Deadlines; clock.Now() >= s.leaseDeadlines.TerminateAt {
+		s.result.MissedDeadline = true
+		return
+	}
+	childEvents := make(chan os.Signal, 1)
+	signal.Notify(childEvents, syscall.SIGCHLD)
+	if err := s.startCommand(path, commandLine); err != nil {
+		s.result.StartError = err.Error()
+		return
+	}
+	s.sendReport(report{HasStarted: true})
+	for polls := time.Tick(pollInterval); ; {
+		nextDeadline := s.enforceDeadlines()
+		if !s.reapChildren() {
+			return
+		}
+		select {
+		case received, isOpen := <-s.instructions:
+			s.leaseDeadlines = received.Deadlines // The deadlines of a closed channel have passed.
+			s.forwardSignal(received.Signal)
+			if !isOpen {
+				s.instructions = nil
+			}
+		case <-polls:
+			s.refreshDescendants()
+		case <-childEvents:
+		case <-nextDeadline:
+		}
+	}
+}
+
+func (s *supervisor) refreshDescendants() []processIdentity {
+	descendants := listDescendants()
+	s.exitKiller.setProcesses(descendants)
+	return descendants
+}
+
+// enforceDeadlines sends the signals that are due, and returns the timer of the next deadline or nil.
+func (s *supervisor) enforceDeadlines() <-chan time.Time {
+	now, deadlines := clock.Now(), s.leaseDeadlines
+	if s.exitTime != 0 {
+		deadlines.TerminateAt = min(deadlines.TerminateAt, s.exitTime+orphanTerminateDelay)
+		deadlines.KillAt = min(deadlines.KillAt, s.exitTime+orphanKillDelay)
+	} else if now >= min(deadlines.TerminateAt, deadlines.KillAt) {
+		s.result.MissedDeadline = true
+	}
+	switch {
+	case now >= deadlines.KillAt:
+		s.killDescendants()
+		return nil
+	case s.hasTerminated:
+	case now < deadlines.TerminateAt:
+		return time.After(deadlines.TerminateAt - now)
+	default:
+		descendants := s.refreshDescendants()
+		signalAndResume(descendants, syscall.SIGTERM)
+		if s.hasTerminated = true; s.exitTime != 0 {
+			s.result.OrphanCount = len(descendants)
+		}
+	}
+	return time.After(deadlines.KillAt - clock.Now())
+}
+
+func (s *supervisor) killDescendants() {
+	if signalProcesses(listDescendants(), syscall.SIGKILL) && !s.hasReportedDenial {
+		s.hasReportedDenial = true
+		signal.Ignore(syscall.SIGPIPE)
+		go fmt.Fprintln(os.Stderr, "lockcell: waiting for a process of the command that belongs to another user and cannot be killed")
+	}
+}
+
+// forwardSignal sends signal to the descendants in the command's process group, unless they have it already.
+func (s *supervisor) forwardSignal(received receivedSignal) {
+	if received.Number == 0 || s.exitTime != 0 {
+		return
+	}
+	commandGroupID, _ := syscall.Getpgid(s.commandID) // The command has not been reaped, so it exists.
+	if received.IsSentToGroup && commandGroupID == s.holderGroupID {
+		return
+	}
+	signalAndResume(slices.DeleteFunc(s.refreshDescendants(), func(process processIdentity) bool {
+		groupID, err := syscall.Getpgid(process.id)
+		return err != nil || groupID != commandGroupID
+	}), received.Number)
+}
+
+// signalAndResume also sends SIGCONT, because a stopped process cannot handle signal.
+func signalAndResume(processes []processIdentity, signal syscall.Signal) {
+	signalProcesses(processes, signal)
+	signalProcesses(processes, syscall.SIGCONT)
+}
+
+// reapChildren reaps the children that have exited and reports whether any child is left. Unlike a
+// listing, that answer is exact: a subreaper without children has no descendants.
+func (s *supervisor) reapChildren() bool {
+	for {
+		var status syscall.WaitStatus
+		processID, err := syscall.Wait4(-1, &status, syscall.WNOHANG|syscall.WALL, nil)
+		if processID <= 0 {
+			return !errors.Is(err, syscall.ECHILD)
+		}
+		if processID == s.commandID && s.exitTime == 0 {
+			s.result.Status, s.exitTime = status, clock.Now()
+		}
+	}
+}

@@ -1,0 +1,171 @@
+package consensus
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// Administration is an operator's request in progress on the primary.
+type Administration struct {
+	Request *wire.Administer
+	// sawMember distinguishes a finished removal from a misspelled name.
+	sawMember bool
+	// arrivalRound is the latest quorum round that began before the request arrived.
+	arrivalRound time.Duration
+	// isConfirmed says that this replica was the primary after the request arrived.
+	isConfirmed bool
+	// hasStarted is set once a change or a transfer may complete.
+	hasStarted bool
+}
+
+// Administer takes the next step of operation on the primary. The caller repeats it until it is done.
+func (n *Node) Administer(operation *Administration) (done bool, failure *wire.Error) {
+	l := n.leadership
+	operation.arrivalRound = cmp.Or(operation.arrivalRound, l.lease.latestRound)
+	// A deposed primary would answer from the membership and health that it last saw.
+	if !operation.isConfirmed {
+		if _, operation.isConfirmed = n.GetReadIndex(ReadTicket{operation.arrivalRound}); !operation.isConfirmed {
+			return false, nil
+		}
+	}
+	previousIndex := l.proposedIndex
+	done, failure = n.continueOperation(operation)
+	if failure != nil && operation.hasStarted && !operation.Request.IsReadOnly() {
+		failure = wire.NewError(wire.Code_OUTCOME_UNKNOWN, "the change has started and may still complete, but: %s", failure.Message)
+	}
+	operation.hasStarted = operation.hasStarted || l.proposedIndex != previousIndex || l.transferDeadline != 0
+	return done, failure
+}
+
+func (n *Node) continueOperation(operation *Administration) (done bool, failure *wire.Error) {
+	l := n.leadership
+	if !l.hasCommitted || !n.knowsHealthAfter(operation.arrivalRound) {
+		return false, nil
+	}
+	request := operation.Request
+	member := FindMember(n.configuration.membership, request.Name)
+	switch {
+	case request.Action == wire.Administer_LIST_MEMBERS:
+		return true, nil
+	case request.Action == wire.Administer_ADD_MEMBER:
+		return n.addMember(request, member)
+	case request.Action == wire.Administer_TRANSFER_PRIMARY && request.Name == "":
+		if n.progress.term > request.Term {
+			return true, nil
+		}
+		return n.transferTo(n.chooseSuccessor())
+	case member == nil && request.Action == wire.Administer_REMOVE_MEMBER && operation.sawMember:
+		return !n.configuration.isJoint(), nil
+	case member == nil:
+		return true, wire.NewError(wire.Code_NOT_FOUND, "the cell has no member %q", request.Name)
+	}
+	operation.sawMember = true
+	return n.administerMember(request, member)
+}
+
+// knowsHealthAfter reports whether each voter has answered a later round than round or has timed out.
+// A voter that stopped just before an operator's request would otherwise count as healthy.
+func (n *Node) knowsHealthAfter(round time.Duration) bool {
+	l := n.leadership
+	return n.configuration.voters.countAbsent(func(raftID uint64) bool {
+		if !n.isReachable(raftID) {
+			return n.now-l.times.Elected > n.SilenceTimeout()
+		}
+		return raftID == n.identity.RaftId || l.followers[raftID].answeredRound > round
+	}) == 0
+}
+
+func (n *Node) administerMember(request *wire.Administer, member *wire.Member) (bool, *wire.Error) {
+	switch request.Action {
+	case wire.Administer_REMOVE_MEMBER:
+		return n.removeMember(member)
+	case wire.Administer_REPLACE_MEMBER:
+		if member.PeerAddress == request.PeerAddress {
+			return true, nil
+		}
+		if failure := n.checkStop(member); failure != nil {
+			return true, failure
+		}
+		if member.Name == n.options.Name {
+			return n.transferTo(n.chooseSuccessor())
+		}
+		return n.setMemberAddress(member, request.PeerAddress)
+	case wire.Administer_TRANSFER_PRIMARY:
+		if member.Name == n.options.Name {
+			return true, nil
+		}
+		return n.transferTo(member.VoterId)
+	default:
+		return true, n.checkStop(member)
+	}
+}
+
+func (n *Node) addMember(request *wire.Administer, existing *wire.Member) (bool, *wire.Error) {
+	switch {
+	case existing == nil && len(n.configuration.membership.Members) >= maxPeerCount:
+		return true, wire.NewError(wire.Code_FAILED_PRECONDITION, "the cell has the maximum of %d members", maxPeerCount)
+	case existing == nil:
+		return n.setMemberAddress(&wire.Member{Name: request.Name, GatewayOnly: request.GatewayOnly}, request.PeerAddress)
+	case existing.GatewayOnly != request.GatewayOnly:
+		return true, wire.NewError(wire.Code_FAILED_PRECONDITION,
+			"member %q exists with gateway-only=%t; remove it and add it again to change that", existing.Name, existing.GatewayOnly)
+	case existing.PeerAddress != request.PeerAddress:
+		return true, wire.NewError(wire.Code_FAILED_PRECONDITION,
+			"member %q exists with peer address %s; replace it to change the address", existing.Name, existing.PeerAddress)
+	default:
+		return true, nil
+	}
+}
+
+func (n *Node) setMemberAddress(member *wire.Member, address string) (bool, *wire.Error) {
+	for _, other := range n.configuration.membership.Members {
+		if other.PeerAddress == address {
+			return true, wire.NewError(wire.Code_FAILED_PRECONDITION, "member %q already has peer address %s", other.Name, address)
+		}
+	}
+	if n.canChangeConfiguration() && !n.configuration.isJoint() {
+		n.proposeMember(&wire.Member{
+			Name: member.Name, PeerAddress: address, VoterId: member.VoterId, LearnerId: member.LearnerId, GatewayOnly: member.GatewayOnly,
+		}, newChange(raftpb.ConfChangeUpdateNode, 0))
+	}
+	return false, nil
+}
+
+func (n *Node) removeMember(member *wire.Member) (bool, *wire.Error) {
+	remaining := slices.DeleteFunc(listVoterIDs(n.configuration.membership), func(raftID uint64) bool { return raftID == member.VoterId })
+	if healthyCount := countPresent(remaining, n.isHealthy); healthyCount <= len(remaining)/2 {
+		return true, wire.NewError(wire.Code_FAILED_PRECONDITION,
+			"removing %q would lose the majority: %d of the remaining %d voters are healthy", member.Name, healthyCount, len(remaining))
+	}
+	if member.Name == n.options.Name {
+		// The gateway resends the request to the successor.
+		return n.transferTo(n.chooseSuccessor())
+	}
+	if n.canChangeConfiguration() && !n.configuration.isJoint() {
+		n.proposeConfiguration(n.listMembersExcept(member.Name),
+			newChange(raftpb.ConfChangeRemoveNode, member.VoterId), newChange(raftpb.ConfChangeRemoveNode, member.LearnerId))
+	}
+	return false, nil
+}
+
+func (n *Node) checkStop(member *wire.Member) *wire.Error {
+	remains := func(raftID uint64) bool { return raftID != member.VoterId && n.isHealthy(raftID) }
+	if voters := n.configuration.voters; voters.getSurplus(remains) < 0 {
+		return wire.NewError(wire.Code_FAILED_PRECONDITION, "without %q the cell would lose its majority: %d of %d voters would be healthy",
+			member.Name, countPresent(voters[0], remains), len(voters[0]))
+	}
+	return nil
+}
+
+func (n *Node) transferTo(successor uint64) (bool, *wire.Error) {
+	if !n.isHealthy(successor) {
+		return true, wire.NewError(wire.Code_FAILED_PRECONDITION, "the next primary must be a reachable, caught-up voter")
+	}
+	n.startTransfer(successor)
+	return false, nil
+}

@@ -1,0 +1,148 @@
+package consensus
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/storage/raftlog"
+)
+
+// lockstepCell runs three nodes whose every message and write takes one millisecond.
+type lockstepCell struct {
+	t        *testing.T
+	now      time.Duration
+	replicas []*lockstepReplica
+	primary  *lockstepReplica
+}
+
+type lockstepReplica struct {
+	*Node
+	cell      *lockstepCell
+	storedLog *raftlog.MemoryLog
+	inbox     []func()
+	// A paused replica also loses its incoming messages.
+	isPaused bool
+}
+
+func (r *lockstepReplica) Send(peer string, message *wire.PeerMessage) {
+	for _, receiver := range r.cell.replicas {
+		if receiver.options.Name == peer && !receiver.isPaused {
+			receiver.inbox = append(receiver.inbox, func() { receiver.Step(r.options.Name, message) })
+		}
+	}
+}
+
+func (r *lockstepReplica) Persist(message *raftpb.Message) {
+	require.NoError(r.cell.t, r.storedLog.Append(nil, message.Entries))
+	r.inbox = append(r.inbox, func() { r.FinishPersist([]*raftpb.Message{message}) })
+}
+
+func (r *lockstepReplica) Apply(batch *ApplyBatch) {
+	r.inbox = append(r.inbox, func() { r.FinishApply(batch) })
+}
+
+func (*lockstepReplica) SetPeers(map[string]string)             {}
+func (*lockstepReplica) ReadLog(LogRead)                        {}
+func (*lockstepReplica) SendSnapshot(string, *wire.PeerMessage) {}
+
+func startLockstepCell(t *testing.T) *lockstepCell {
+	t.Helper()
+	c := &lockstepCell{t: t, now: time.Second}
+	members := []*wire.Member{{Name: "a", VoterId: 1}, {Name: "b", VoterId: 2}, {Name: "c", VoterId: 3}}
+	genesis := &wire.Genesis{CellId: 1, Membership: &wire.Membership{Version: 1, Members: members}}
+	for _, member := range members {
+		log := raftlog.NewMemoryLog()
+		r := &lockstepReplica{cell: c, storedLog: log}
+		require.NoError(t, log.Reset(1, 1))
+		var err error
+		r.Node, err = NewNode(
+			Options{Name: member.Name, Timing: DefaultTiming(), Random: rand.New(rand.NewPCG(member.VoterId, 0)), Logger: slog.New(slog.DiscardHandler)},
+			StoredState{
+				Identity: &wire.Identity{Name: member.Name, RaftId: member.VoterId, Genesis: genesis},
+				Log:      log, AppliedIndex: 1, Configuration: EncodeInitialConfiguration(genesis),
+			}, r, c.now)
+		require.NoError(t, err)
+		c.replicas = append(c.replicas, r)
+	}
+	c.advanceTime(2 * time.Second)
+	return c
+}
+
+func (c *lockstepCell) advanceTime(duration time.Duration) {
+	for range duration.Milliseconds() {
+		c.now += time.Millisecond
+		for _, r := range c.replicas {
+			if r.isPaused {
+				continue
+			}
+			events := r.inbox
+			r.inbox = nil
+			r.Advance(c.now)
+			for _, event := range events {
+				event()
+			}
+			if r.Flush(); r.IsPrimary() {
+				c.primary = r
+			}
+		}
+	}
+}
+
+func (c *lockstepCell) pauseAllExcept(running *lockstepReplica) {
+	for _, r := range c.replicas {
+		r.isPaused = r != running
+	}
+}
+
+func TestDeposedPrimaryDoesNotConfirmATransferToItself(t *testing.T) {
+	c := startLockstepCell(t)
+	deposed := c.primary
+	deposed.isPaused = true
+	c.advanceTime(2 * time.Second)
+	require.NotSame(t, deposed, c.primary)
+
+	c.pauseAllExcept(deposed)
+	operation := &Administration{Request: &wire.Administer{Action: wire.Administer_TRANSFER_PRIMARY, Name: deposed.options.Name}}
+	c.advanceTime(time.Millisecond)
+	require.True(t, deposed.IsPrimary())
+	for ; deposed.IsPrimary(); c.advanceTime(time.Millisecond) {
+		isDone, _ := deposed.Administer(operation)
+		require.False(t, isDone)
+	}
+}
+
+func TestProposedRemovalIsNotReportedAsRejected(t *testing.T) {
+	c := startLockstepCell(t)
+	operation := &Administration{Request: &wire.Administer{Action: wire.Administer_REMOVE_MEMBER, Name: c.primary.directory.peers[0].name}}
+	var failure *wire.Error
+	for isDone := false; !isDone; c.advanceTime(time.Millisecond) {
+		if isDone, failure = c.primary.Administer(operation); c.primary.CountUncommitted() > 0 {
+			c.pauseAllExcept(c.primary)
+		}
+	}
+	for _, r := range c.replicas {
+		r.isPaused = false
+	}
+	c.advanceTime(2 * time.Second)
+	require.Len(t, c.primary.GetStatus().Members, 2, "the removal took effect")
+	require.Equal(t, wire.Code_OUTCOME_UNKNOWN, failure.GetCode())
+}
+
+// The primary reuses its buffer. The Raft library copies a proposal, but does not document that.
+func TestProposeCopiesItsData(t *testing.T) {
+	c := startLockstepCell(t)
+	data := append(AppendPayloadHeader(nil), "original"...)
+	require.True(t, c.primary.Propose(data))
+	clear(data)
+	c.advanceTime(10 * time.Millisecond)
+	lastIndex := c.primary.log.LastIndex()
+	entries, err := c.primary.storedLog.Entries(lastIndex, lastIndex+1, 0)
+	require.NoError(t, err)
+	require.Equal(t, "original", string(getEntryData(entries[0], entryKindPayload)))
+}

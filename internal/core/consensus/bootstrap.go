@@ -1,0 +1,92 @@
+package consensus
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/rookline/lockcell/internal/base/defect"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// AdoptionError stops an uninitialized node that has found its cell. The caller must save Identity
+// durably and start the replica again.
+type AdoptionError struct{ Identity *wire.Identity }
+
+func (e *AdoptionError) Error() string {
+	return fmt.Sprintf("the replica now belongs to cell %016x", e.Identity.Genesis.CellId)
+}
+
+func computeBootstrapChecksum(peers map[string]string, stateDigest uint64) uint64 {
+	return xxhash.Sum64String(fmt.Sprintf("%q %d", slices.Sorted(maps.Keys(peers)), stateDigest))
+}
+
+// Initialize takes one step toward forming a cell with the floor and first log index of proposal.
+// The caller repeats it until the replica belongs to a cell. An UNAVAILABLE error is temporary.
+//
+// Only the replica with the lowest name creates the genesis, so that concurrent requests to several
+// replicas form one cell.
+func (n *Node) Initialize(proposal *wire.Genesis) *wire.Error {
+	if n.recovery.phase != wire.Phase_PHASE_UNINITIALIZED || n.stopReason != nil {
+		return nil
+	}
+	membership, failure := n.collectFoundingMembers()
+	if failure != nil {
+		return failure
+	}
+	if coordinator := membership.Members[0].Name; coordinator != n.options.Name {
+		n.send(n.directory.peerByName[coordinator], &wire.PeerMessage{Initialize: proposal})
+		return nil
+	}
+	n.adoptGenesis(&wire.Genesis{
+		CellId: NewRandomID(n.options.Random), Membership: membership,
+		Floor: proposal.Floor, FirstLogIndex: max(proposal.FirstLogIndex, 1), StateFormat: wire.StateFormatVersion,
+	})
+	return nil
+}
+
+func (n *Node) collectFoundingMembers() (*wire.Membership, *wire.Error) {
+	membership := &wire.Membership{Version: 1}
+	var silent []string
+	for _, name := range slices.Sorted(maps.Keys(n.options.Peers)) {
+		member := &wire.Member{Name: name, PeerAddress: n.options.Peers[name], VoterId: n.identity.RaftId}
+		membership.Members = append(membership.Members, member)
+		if name == n.options.Name {
+			continue
+		}
+		source := n.directory.peerByName[name]
+		switch status := n.getCurrentStatus(source); {
+		case status == nil:
+			silent = append(silent, fmt.Sprintf("%s (%s)", name, member.PeerAddress))
+		case status.Phase != wire.Phase_PHASE_UNINITIALIZED:
+			return nil, wire.NewError(wire.Code_FAILED_PRECONDITION, "peer %q already belongs to a cell", name)
+		case status.BootstrapChecksum != n.bootstrapChecksum:
+			return nil, wire.NewError(wire.Code_FAILED_PRECONDITION,
+				"peers %q and %q differ in the names in --peers, or were not restored from the same backup", name, n.options.Name)
+		default:
+			member.VoterId = source.raftID
+		}
+	}
+	if len(silent) > 0 {
+		return nil, wire.NewError(wire.Code_UNAVAILABLE, "no answer from peers %s", strings.Join(silent, ", "))
+	}
+	return membership, nil
+}
+
+// maybeAdoptGenesis joins the cell of a peer whose membership has this replica's name.
+func (n *Node) maybeAdoptGenesis(status *wire.PeerStatus) {
+	if status.Genesis != nil && status.EchoNonce == n.nonce && FindMember(status.Membership, n.options.Name) != nil {
+		n.adoptGenesis(status.Genesis)
+	}
+}
+
+func (n *Node) adoptGenesis(genesis *wire.Genesis) {
+	identity := &wire.Identity{Name: n.identity.Name, RaftId: n.identity.RaftId, Genesis: genesis}
+	if founder := FindMember(genesis.Membership, identity.Name); founder != nil && defect.IsEnabled(defect.VoteFromEmptyDisk) {
+		identity.RaftId = founder.VoterId
+	}
+	n.stopReason = &AdoptionError{identity}
+}

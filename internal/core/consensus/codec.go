@@ -1,0 +1,71 @@
+package consensus
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// The first byte of a normal entry's data gives its kind. A new primary's first entry has no data.
+const (
+	entryKindPayload   byte = 1
+	entryKindAdmission byte = 2
+	// entryKindFloor is the payload that follows the first entry of a cold start without a verified majority.
+	entryKindFloor byte = 3
+)
+
+// AppendPayloadHeader starts the data of an entry for Node.Propose.
+func AppendPayloadHeader(buffer []byte) []byte { return append(buffer, entryKindPayload) }
+
+// GetPayload returns CommittedEntry.Payload for entry.
+func GetPayload(entry *raftpb.Entry) []byte {
+	if payload := getEntryData(entry, entryKindPayload); payload != nil {
+		return payload
+	}
+	return getEntryData(entry, entryKindFloor)
+}
+
+func encodeFloorEntry(wallTime time.Time) []byte {
+	return wire.AppendMessage([]byte{entryKindFloor}, &wire.Entry{ColdStartFloor: uint64(max(wallTime.UnixMicro(), 1))})
+}
+
+func getEntryData(entry *raftpb.Entry, kind byte) []byte {
+	if entry.GetType() != raftpb.EntryNormal || len(entry.Data) == 0 || entry.Data[0] != kind {
+		return nil
+	}
+	return entry.Data[1:]
+}
+
+func encodeRaftMessage(message *raftpb.Message) *wire.PeerMessage {
+	encoded := &wire.RaftMessage{
+		Type: int32(message.GetType()), To: message.GetTo(), Term: message.GetTerm(),
+		LogTerm: message.GetLogTerm(), Index: message.GetIndex(), Commit: message.GetCommit(),
+		Reject: message.GetReject(), RejectHint: message.GetRejectHint(), Context: message.Context,
+		Entries: make([]*wire.RaftEntry, len(message.Entries)),
+	}
+	for i, entry := range message.Entries {
+		encoded.Entries[i] = &wire.RaftEntry{
+			Type: int32(entry.GetType()), Term: entry.GetTerm(), Index: entry.GetIndex(), Data: entry.Data,
+		}
+	}
+	return &wire.PeerMessage{Raft: encoded}
+}
+
+// decodeRaftMessage returns a message that shares memory with envelope.
+func decodeRaftMessage(envelope *wire.PeerMessage) *raftpb.Message {
+	encoded := envelope.Raft
+	message := &raftpb.Message{
+		Type: (*raftpb.MessageType)(&encoded.Type), From: &envelope.FromId, To: &encoded.To, Term: &encoded.Term,
+		LogTerm: &encoded.LogTerm, Index: &encoded.Index, Commit: &encoded.Commit,
+		Reject: &encoded.Reject, RejectHint: &encoded.RejectHint, Context: encoded.Context,
+		Entries: make([]*raftpb.Entry, len(encoded.Entries)),
+	}
+	for i, entry := range encoded.Entries {
+		message.Entries[i] = &raftpb.Entry{
+			Type: (*raftpb.EntryType)(&entry.Type), Term: &entry.Term, Index: &entry.Index, Data: entry.Data,
+		}
+	}
+	return message
+}

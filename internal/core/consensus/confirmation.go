@@ -1,0 +1,56 @@
+package consensus
+
+import (
+	"fmt"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// ConfirmDisk takes an operator's word that the disk holds everything that the replica acknowledged.
+// It lasts for this start, and has no effect while the disk is verified or the replica has a primary.
+func (n *Node) ConfirmDisk(request *wire.ConfirmDisk) *wire.Error {
+	switch trust := n.getDiskTrust(); {
+	case trust <= wire.DiskTrust_DISK_CONFIRMED || n.hasPrimary() || n.progress.last.index == 0:
+		return nil
+	case !n.isElecting() || n.getElectionVoters().getSurplus(n.collectElectorate().contains) < 0:
+		return wire.NewError(wire.Code_FAILED_PRECONDITION, "replica %q reaches no majority of voters that have data and no primary%s",
+			n.options.Name, n.describePeers())
+	case trust >= wire.DiskTrust_DISK_COPIED && !request.GetAcceptDataLoss():
+		return wire.NewError(wire.Code_FAILED_PRECONDITION, "replica %q needs --accept-data-loss: %s", n.options.Name, n.describeDisk())
+	}
+	n.options.Logger.Warn("an operator has confirmed the disk", "finding", n.describeDisk())
+	n.recovery.diskTrust = wire.DiskTrust_DISK_CONFIRMED
+	return nil
+}
+
+// NeedsConfirmation reports whether a majority is running but cannot elect a primary, and this replica's
+// disk is one of those that are in doubt.
+func (n *Node) NeedsConfirmation() bool {
+	if n.getDiskTrust() <= wire.DiskTrust_DISK_CONFIRMED || !n.isElecting() || n.now < n.recovery.absentVoterDeadline {
+		return false
+	}
+	voters, electors := n.getElectionVoters(), n.collectElectorate()
+	return voters.contains(n.identity.RaftId) && voters.getSurplus(electors.contains) >= 0 &&
+		(!voters.hasTrustedQuorum(electors.getTrust) || !n.configuration.voters.hasTrustedQuorum(electors.getTrust))
+}
+
+func (n *Node) describeConfirmationNeed() string {
+	remedy := "and no running replica's disk was restored or reverted, run `lockcell confirm-disks`"
+	if n.getDiskTrust() >= wire.DiskTrust_DISK_COPIED {
+		remedy = "`lockcell confirm-disks --accept-data-loss` starts the cell without the writes that only they have"
+	}
+	return fmt.Sprintf("no primary: %s, and a bare majority could lose writes%s. Start the other voters. If you cannot, %s",
+		n.describeDisk(), n.describePeers(), remedy)
+}
+
+// describeDisk says why a disk that is neither verified nor confirmed is in doubt.
+func (n *Node) describeDisk() string {
+	switch n.getDiskTrust() {
+	case wire.DiskTrust_DISK_OUTDATED:
+		return "the data directory is older than what the replica has acknowledged"
+	case wire.DiskTrust_DISK_COPIED:
+		return "the data directory was copied (--confirm-copied-data declares that it is the latest)"
+	default:
+		return "the disk is unverified, as after a reboot"
+	}
+}

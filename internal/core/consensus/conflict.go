@@ -1,0 +1,74 @@
+package consensus
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// maxStoredColdStarts bounds wire.Configuration.ColdStarts.
+const maxStoredColdStarts = 16
+
+// ErrLogConflict is the ErrDataLoss of a replica whose committed log differs from the primary's, which
+// means that a cold start relied on old disks. The replica's data may be the only copy of the lost entries.
+var ErrLogConflict = fmt.Errorf("%w: the cell has lost committed entries of this replica", ErrDataLoss)
+
+// recordColdStart is called when the floor entry of a cold start is delivered. It returns the new configuration.
+func (n *Node) recordColdStart(floorEntry *raftpb.Entry) []byte {
+	c := &n.configuration
+	c.coldStarts = append(c.coldStarts[max(0, len(c.coldStarts)+1-maxStoredColdStarts):],
+		&wire.LogPosition{Term: floorEntry.GetTerm(), Index: floorEntry.GetIndex() - 1})
+	return c.encode()
+}
+
+// detectLogConflict stops the node, and returns true, if the committed log contradicts an entry in the log
+// of the primary of primaryTerm. The library would acknowledge that entry unseen, or reject it forever.
+func (n *Node) detectLogConflict(primaryTerm uint64, entry logPosition) bool {
+	lastIndex := n.progress.commitIndex
+	if n.IsWriting() {
+		lastIndex = n.progress.appliedIndex // The stored log can still hold entries that the write replaces.
+	}
+	if entry.index > lastIndex || entry.term == 0 || primaryTerm < n.progress.term {
+		return false
+	}
+	// Terms never decrease along a log, so the oldest known term bounds that of a truncated entry.
+	index := max(entry.index, n.log.FirstIndex()-1)
+	term, err := n.log.Term(index)
+	if err != nil || term == entry.term || index > entry.index && term > entry.term {
+		return false
+	}
+	n.stopReason = fmt.Errorf("%w: entry %d has term %d here, and entry %d has term %d on the primary",
+		ErrLogConflict, index, term, entry.index, entry.term)
+	return true
+}
+
+func (n *Node) detectAppendConflict(message *raftpb.Message) bool {
+	last := logPosition{message.GetLogTerm(), message.GetIndex()}
+	for _, entry := range message.Entries {
+		if entry.GetIndex() <= n.progress.commitIndex {
+			last = logPosition{entry.GetTerm(), entry.GetIndex()}
+		}
+	}
+	return n.detectLogConflict(message.GetTerm(), last)
+}
+
+// getColdStartsToAnnounce returns wire.Heartbeat.ColdStarts. A follower that matches an entry needs none.
+func (n *Node) getColdStartsToAnnounce(matchTerm uint64) []*wire.LogPosition {
+	if matchTerm != 0 {
+		return nil
+	}
+	return n.configuration.coldStarts
+}
+
+// detectHeartbeatConflict runs before the replica follows the sender, and so before a snapshot can replace
+// the lost entries, or a checksum can make them appear as damage.
+func (n *Node) detectHeartbeatConflict(heartbeat *wire.Heartbeat) bool {
+	for _, first := range heartbeat.ColdStarts {
+		if n.detectLogConflict(heartbeat.Term, logPosition{first.Term, first.Index}) {
+			return true
+		}
+	}
+	return n.detectLogConflict(heartbeat.Term, logPosition{heartbeat.MatchTerm, heartbeat.MatchIndex})
+}

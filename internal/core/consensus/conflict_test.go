@@ -1,0 +1,62 @@
+package consensus
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/storage/raftlog"
+)
+
+// newBackup returns a node in term 3 whose log is truncated at index 10 of term 2. Its entries 11 and 12
+// of term 3 have committed, and entry 13 has not.
+func newBackup(t *testing.T) *Node {
+	t.Helper()
+	log := raftlog.NewMemoryLog()
+	require.NoError(t, log.Reset(10, 2))
+	require.NoError(t, log.Append(nil, newEntries(11, 3, 3, 3)))
+	return &Node{log: log, progress: logProgress{term: 3, appliedIndex: 10, commitIndex: 12}}
+}
+
+func newEntries(firstIndex uint64, terms ...uint64) (entries []*raftpb.Entry) {
+	for offset, term := range terms {
+		entries = append(entries, &raftpb.Entry{Index: new(firstIndex + uint64(offset)), Term: &term})
+	}
+	return entries
+}
+
+func TestHeartbeatRevealsEntriesThatAColdStartLost(t *testing.T) {
+	for coldStart, expected := range map[logPosition]bool{
+		{9, 5}: true, {9, 10}: true, {9, 12}: true, {2, 11}: true,
+		{9, 13}: false, {9, 99}: false, {3, 11}: false, {2, 5}: false, {1, 5}: false,
+	} {
+		n := newBackup(t)
+		actual := n.detectHeartbeatConflict(&wire.Heartbeat{
+			Term: 20, ColdStarts: []*wire.LogPosition{{Term: coldStart.term, Index: coldStart.index}, {Term: 20, Index: 500}},
+		})
+		require.Equal(t, expected, actual, "%+v", coldStart)
+		n.ReportDataLoss("the state checksum differs too")
+		require.Equal(t, expected, errors.Is(n.StopReason(), ErrLogConflict), "%+v", coldStart)
+	}
+}
+
+func TestAppendConflictsOnlyWithCommittedEntries(t *testing.T) {
+	for name, c := range map[string]struct {
+		primaryTerm uint64
+		previous    logPosition
+		entryTerms  []uint64
+		expected    bool
+	}{
+		"previous entry":    {9, logPosition{9, 12}, nil, true},
+		"appended entry":    {9, logPosition{2, 10}, []uint64{3, 9, 9}, true},
+		"uncommitted entry": {9, logPosition{2, 10}, []uint64{3, 3, 9}, false},
+		"deposed primary":   {2, logPosition{2, 10}, []uint64{2, 2}, false},
+	} {
+		require.Equal(t, c.expected, newBackup(t).detectAppendConflict(&raftpb.Message{
+			Term: &c.primaryTerm, LogTerm: &c.previous.term, Index: &c.previous.index, Entries: newEntries(c.previous.index+1, c.entryTerms...),
+		}), name)
+	}
+}

@@ -1,0 +1,257 @@
+package consensus
+
+import (
+	"bytes"
+	"encoding/binary"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rookline/lockcell/internal/base/defect"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// coldStartTermGap separates the term of a cold start without a verified majority from the terms in its
+// log. A replica that returns with entries that the cold start has lost then loses every election.
+const coldStartTermGap = 1_000_000
+
+// ElectionTimes holds the winner's clock readings during an election; 0 if a step did not occur.
+type ElectionTimes struct {
+	LastHeartbeat, Suspected, LeaseEnded, Elected, FirstCommit time.Duration
+}
+
+// election decides when to campaign and when to release votes.
+//
+// Replicas without a primary exchange log positions first, and the least loaded of those whose log
+// can win campaigns. The others follow in rank order, one election timeout apart, in case it cannot reach a majority.
+type election struct {
+	// promiseUntil is the end of the latest master lease that this replica may have supported.
+	promiseUntil time.Duration
+	// heldVotes are durable votes, for this replica or another, that wait for promiseUntil.
+	heldVotes []*raftpb.Message
+	// voteTrust is the trust in the disk when the replica decided its latest vote.
+	voteTrust wire.DiskTrust
+	// votes are those for this candidate.
+	votes tally
+	// candidateNonce is from the vote request that is being stepped.
+	candidateNonce uint64
+
+	// majoritySince is 0 while the electors cannot elect this replica.
+	majoritySince time.Duration
+
+	notBefore, campaignAt time.Duration
+	attemptCount          int
+	resignedUntil         time.Duration
+	connectionCount       uint32
+	hasCrashHint          bool
+	retiring              bool
+	times                 ElectionTimes
+}
+
+func (n *Node) getElectionTimeout() time.Duration {
+	base := baseElectionTimeout + n.getStatusInterval() - statusInterval
+	return base<<min(n.election.attemptCount, maxElectionBackoff) + 3*n.detector.roundTrip + 4*n.progress.writeLatency
+}
+
+// deferCampaign gives the current candidate, this replica or another, time to win.
+func (n *Node) deferCampaign() {
+	timeout := n.getElectionTimeout()
+	jitter := time.Duration(n.options.Random.Int64N(int64(timeout / 2)))
+	n.election.notBefore = max(n.now, n.election.promiseUntil) + timeout + jitter
+}
+
+func (n *Node) endElection() {
+	e := &n.election
+	e.majoritySince, e.notBefore, e.campaignAt, e.attemptCount = 0, 0, 0, 0
+	e.times, e.hasCrashHint = ElectionTimes{}, false
+}
+
+func (n *Node) enterTerm(term uint64) {
+	n.updateRole(false)
+	n.suspectPrimary("newer term")
+	n.progress.term = term
+	n.election.votes = nil
+	n.deferCampaign()
+}
+
+func (n *Node) maybeCampaign() {
+	e := &n.election
+	e.campaignAt = 0
+	if !n.isElecting() {
+		e.majoritySince = 0
+		return
+	}
+	electors := n.collectElectorate()
+	rank, hasMajority := n.getCandidateRank(electors)
+	if !hasMajority || n.declinesCandidacy() {
+		e.majoritySince = 0
+		return
+	}
+	if e.majoritySince == 0 {
+		e.majoritySince = n.now
+	}
+	start := e.majoritySince
+	lastPrimary := n.detector.lastPrimary
+	if n.configuration.voters.countAbsent(func(raftID uint64) bool {
+		return electors.contains(raftID) || lastPrimary != nil && lastPrimary.raftID == raftID
+	}) > 0 {
+		start += candidateGrace + n.detector.roundTrip/2
+	}
+	e.campaignAt = max(start, e.notBefore) + time.Duration(rank)*n.getElectionTimeout()
+	if n.now >= e.campaignAt && (e.attemptCount == 0 || !n.IsWriting()) {
+		n.campaign(electors)
+	}
+}
+
+// getCandidateRank orders the caught-up electors first, then the other verified ones, then the rest.
+func (n *Node) getCandidateRank(electors electorate) (rank int, hasMajority bool) {
+	self := electors[0]
+	for _, group := range []electorate{electors.selectCaughtUp(), electors.selectVerified()} {
+		if n.configuration.voters.getSurplus(group.contains) < 0 {
+			continue
+		}
+		if group.contains(self.raftID) {
+			floor := group.getElectableFloor(n.configuration.voters)
+			return rank + group.getRank(self, func(last logPosition) bool { return last.compare(floor) >= 0 }), true
+		}
+		rank = len(group)
+	}
+	if !n.mayVoteInColdStart(electors, self.last) {
+		return 0, false
+	}
+	return rank + electors.getRank(self, n.isMostCurrentLog), true
+}
+
+func (n *Node) campaign(electors electorate) {
+	term := n.recovery.voteFloor
+	for _, member := range electors {
+		term = max(term, member.term)
+	}
+	if n.configuration.voters.getSurplus(electors.selectVerified().contains) < 0 {
+		term = max(term, n.progress.last.term+coldStartTermGap)
+	}
+	n.raiseTerm(term)
+	n.options.Logger.Info("campaigning", "term", n.progress.term+1, "attempt", n.election.attemptCount+1, "electors", len(electors))
+	n.deferCampaign()
+	n.election.attemptCount++
+	n.runCampaignStep(n.raft.Campaign)
+	if n.election.attemptCount == 1 && n.election.hasCrashHint && n.IsCaughtUp() {
+		n.skipPreVote(electors)
+	}
+}
+
+// skipPreVote takes the electors' statuses as their pre-votes, which saves a round trip. After a mere
+// silence the statuses may be outdated, since the primary can have resumed, but not after a crash.
+func (n *Node) skipPreVote(electors electorate) {
+	term := n.progress.term + 1
+	for _, member := range electors.selectCaughtUp() {
+		if member.term == n.detector.heardTerm && member.term+1 == term && member.last.compare(n.progress.last) <= 0 {
+			n.stepRaft(&raftpb.Message{Type: raftpb.MsgPreVoteResp.Enum(), From: &member.raftID, Term: &term})
+		}
+	}
+}
+
+func (n *Node) receiveVoteRequest(request *raftpb.Message, candidateNonce uint64) {
+	isTransfer := string(request.Context) == transferVoteContext
+	if n.hasPrimary() && !isTransfer {
+		return
+	}
+	isVote := request.GetType() == raftpb.MsgVote
+	if !n.IsCaughtUp() && (isTransfer || !n.isElecting()) {
+		return
+	}
+	candidate := logPosition{request.GetLogTerm(), request.GetIndex()}
+	if n.getDiskTrust() != wire.DiskTrust_DISK_VERIFIED {
+		if electors := n.collectElectorate(); !electors.contains(request.GetFrom()) || !n.mayVoteInColdStart(electors, candidate) {
+			return
+		}
+		if request.GetTerm() <= n.recovery.voteFloor {
+			n.raiseTerm(n.recovery.voteFloor) // The candidate learns the term from the next status.
+			return
+		}
+	}
+	if isTransfer && isVote && request.GetTerm() > n.progress.term {
+		n.election.promiseUntil = n.now
+	}
+	// An append that was in flight when the suspicion began has made the library trust its leader again.
+	_ = n.raft.ForgetLeader()
+	n.election.candidateNonce = candidateNonce
+	n.stepRaft(request)
+	if candidate.compare(n.progress.last) >= 0 && n.election.notBefore == 0 {
+		n.deferCampaign()
+	}
+}
+
+// addressVotes binds the votes among responses to the start of the candidate that asked for them.
+// After a rollback the candidate can campaign for the same term again, and a delayed vote, which its
+// voter may have forgotten too, must not count then.
+func (n *Node) addressVotes(responses []*raftpb.Message) {
+	for _, response := range responses {
+		if response.GetType() == raftpb.MsgVoteResp {
+			response.Context = encodeNonce(n.election.candidateNonce)
+			if !response.GetReject() {
+				n.election.voteTrust = n.getDiskTrust()
+			}
+		}
+	}
+}
+
+func encodeNonce(nonce uint64) []byte { return binary.BigEndian.AppendUint64(nil, nonce) }
+
+func (n *Node) receiveVoteResponse(response *raftpb.Message, trust wire.DiskTrust) {
+	isVote := response.GetType() == raftpb.MsgVoteResp
+	switch {
+	case isVote && !bytes.Equal(response.Context, encodeNonce(n.nonce)):
+	case isVote && !response.GetReject() && response.GetTerm() == n.progress.term:
+		n.countVote(response, trust)
+	default:
+		n.stepRaft(response)
+	}
+}
+
+// countVote passes the votes to the library once they are a trusted quorum that includes the candidate's
+// own. On remote votes alone it could win before its term is durable, and win that term again after a restart.
+func (n *Node) countVote(vote *raftpb.Message, trust wire.DiskTrust) {
+	n.election.votes.addAnswer(vote, trust)
+	votes, voters, firstIndex := n.election.votes, n.configuration.voters, n.progress.last.index+1
+	if !votes.contains(n.identity.RaftId) || !voters.hasTrustedQuorum(votes.getTrust) {
+		return
+	}
+	n.election.votes = nil
+	for _, held := range votes {
+		_ = n.raft.Step(held.message) // It fails only for a replica that is no longer a member.
+	}
+	if voters.getSurplus(votes.isVerified) < 0 {
+		// Before the drain, so that one write holds the entries of the election. It fails unless the votes have won.
+		_ = n.raft.Propose(encodeFloorEntry(n.options.GetWallTime(n.now)))
+	}
+	if n.drainRaft(); n.leadership != nil {
+		n.leadership.firstCommit = &firstCommit{
+			firstIndex: firstIndex, lastIndex: n.progress.last.index, isUnanimous: voters.countAbsent(votes.contains) == 0,
+		}
+	}
+}
+
+// releaseVotes delivers the held votes once no master lease can depend on this replica.
+func (n *Node) releaseVotes() {
+	e := &n.election
+	if len(e.heldVotes) == 0 || n.now < e.promiseUntil && !defect.IsEnabled(defect.VoteDuringLease) {
+		return
+	}
+	votes := e.heldVotes
+	e.heldVotes = nil
+	for _, vote := range votes {
+		if vote.GetTerm() != n.progress.term {
+			continue
+		}
+		if !n.IsCaughtUp() {
+			n.recovery.coldStartTerm = vote.GetTerm()
+		}
+		if vote.GetTo() != n.identity.RaftId {
+			n.sendRaftMessage(vote)
+		} else {
+			e.times.LeaseEnded = max(e.promiseUntil, e.times.Suspected)
+			n.countVote(vote, e.voteTrust)
+		}
+	}
+}

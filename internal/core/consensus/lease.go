@@ -1,0 +1,156 @@
+package consensus
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/rookline/lockcell/internal/base/clock"
+	"github.com/rookline/lockcell/internal/base/defect"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// masterLease tracks the primary's quorum rounds. A round is named by the clock reading before it
+// was sent. When a majority has answered it, no other primary existed at that time, and none can be
+// elected for one lease after it, because each of them holds its votes that long.
+type masterLease struct {
+	latestRound, confirmedRound time.Duration
+	// Rounds up to voidRound grant no lease: they began under another configuration.
+	voidRound time.Duration
+	// forfeited is set by a leadership transfer, whose votes are not held. It lasts for the term,
+	// because the message that starts the transfer can be delayed without bound.
+	forfeited bool
+}
+
+// ReadTicket marks the arrival of a read at the primary.
+type ReadTicket struct{ round time.Duration }
+
+// BeginRead returns the ticket of a read that has arrived. It is valid within the current term.
+func (n *Node) BeginRead() ReadTicket { return ReadTicket{n.leadership.lease.latestRound} }
+
+// GetReadIndex returns an index that covers every write acknowledged before the ticket's read
+// arrived. If it cannot yet, it starts a quorum round if necessary, and the caller asks again later.
+func (n *Node) GetReadIndex(ticket ReadTicket) (index uint64, ok bool) {
+	l := n.leadership
+	if !l.hasCommitted && !defect.IsEnabled(defect.ReadBeforeFirstCommit) {
+		return 0, false
+	}
+	if n.holdsLease() || l.lease.confirmedRound > ticket.round || defect.IsEnabled(defect.ReadWithoutLease) {
+		return n.progress.commitIndex, true
+	}
+	if l.lease.confirmedRound == l.lease.latestRound {
+		n.startRound()
+	}
+	return n.progress.commitIndex, l.lease.confirmedRound > ticket.round
+}
+
+func (n *Node) holdsLease() bool {
+	l := n.leadership
+	// The name of a round can be ahead of a stopped clock, so even a lease of 0 could appear to last.
+	return n.options.Timing.MasterLease > 0 && !l.lease.forfeited && !l.changingConfiguration && !n.configuration.isJoint() &&
+		l.lease.confirmedRound > l.lease.voidRound &&
+		n.now < l.lease.confirmedRound+clock.SubtractDriftMargin(n.options.Timing.MasterLease)
+}
+
+func (n *Node) startRound() {
+	lease := &n.leadership.lease
+	lease.latestRound = max(n.now, lease.latestRound+1)
+	n.visitFollowers(func(raftID uint64, follower *follower, progress *tracker.Progress) {
+		follower.isStalled = progress.State != tracker.StateReplicate ||
+			progress.Match == follower.match && progress.Match < n.progress.last.index
+		follower.match = progress.Match
+		receiver := n.directory.findPeer(raftID)
+		if receiver == nil {
+			return
+		}
+		// The term stays 0 for an entry that is truncated, or not yet written, here.
+		matchTerm, _ := n.log.Term(progress.Match)
+		n.send(receiver, &wire.PeerMessage{Heartbeat: &wire.Heartbeat{
+			To: raftID, Term: n.progress.term, Round: int64(lease.latestRound), LeaseNs: int64(n.options.Timing.MasterLease),
+			Commit: n.progress.commitIndex, MatchIndex: progress.Match, MatchTerm: matchTerm, ReplicatedIndex: n.progress.replicatedIndex,
+			RoundTripNs: int64(n.detector.roundTrip), CommonGapNs: int64(n.detector.commonGap), ColdStarts: n.getColdStartsToAnnounce(matchTerm),
+		}})
+	})
+	n.updateConfirmedRound()
+}
+
+func (n *Node) updateConfirmedRound() {
+	l := n.leadership
+	confirmed := time.Duration(n.configuration.voters.getMajorityValue(func(raftID uint64) uint64 {
+		if raftID == n.identity.RaftId {
+			return uint64(l.lease.latestRound)
+		}
+		return uint64(l.getFollower(raftID).answeredRound)
+	}))
+	if confirmed > l.lease.confirmedRound {
+		l.lease.confirmedRound, l.confirmedAt = confirmed, n.awake
+		n.detector.roundTrip = smoothEstimate(n.detector.roundTrip, min(n.now-confirmed, n.SilenceTimeout()))
+	}
+}
+
+func (n *Node) receiveHeartbeat(sender *peer, heartbeat *wire.Heartbeat) {
+	if heartbeat.To != n.identity.RaftId || n.now < sender.downUntil || !n.acceptsTerm(heartbeat.Term) {
+		return
+	}
+	if heartbeat.Term < n.progress.term {
+		n.send(sender, &wire.PeerMessage{HeartbeatReply: &wire.HeartbeatReply{Term: n.progress.term}})
+		return
+	}
+	if n.detectHeartbeatConflict(heartbeat) {
+		return
+	}
+	commitIndex, isIntact := n.verifyMatch(heartbeat)
+	if !isIntact {
+		n.ReportDataLoss("the log lacks acknowledged entry %d of term %d; its last index is %d",
+			heartbeat.MatchIndex, heartbeat.MatchTerm, n.progress.last.index)
+		return
+	}
+	n.stepRaft(&raftpb.Message{
+		Type: raftpb.MsgHeartbeat.Enum(), From: new(sender.raftID), To: &heartbeat.To, Term: &heartbeat.Term, Commit: &commitIndex,
+	})
+	// A vote that is still held is for this term or an earlier one, and can no longer matter.
+	n.election.heldVotes = nil
+	n.election.promiseUntil = max(n.election.promiseUntil, n.now+time.Duration(heartbeat.LeaseNs))
+	n.detector.roundTrip, n.detector.primaryCommit = time.Duration(heartbeat.RoundTripNs), heartbeat.Commit
+	n.detector.commonGap = time.Duration(heartbeat.CommonGapNs)
+	n.progress.replicatedIndex = heartbeat.ReplicatedIndex
+	n.trustPrimary(sender)
+	n.send(sender, &wire.PeerMessage{HeartbeatReply: &wire.HeartbeatReply{
+		Term: heartbeat.Term, Round: heartbeat.Round, CaughtUp: n.IsCaughtUp() && !n.isDiskStalled() && !n.election.retiring,
+		Lagging: n.IsLagging(), ConnectionCount: n.election.connectionCount, PeakGapNs: int64(n.detector.peakGap),
+	}})
+}
+
+// verifyMatch checks that the log still holds the last entry that this Raft ID acknowledged to the
+// primary, which the library takes on trust. It returns the index that the heartbeat may commit.
+func (n *Node) verifyMatch(heartbeat *wire.Heartbeat) (commitIndex uint64, isIntact bool) {
+	if heartbeat.MatchIndex > n.progress.last.index {
+		return 0, false
+	}
+	if heartbeat.MatchIndex <= n.progress.commitIndex || heartbeat.MatchTerm == 0 {
+		return 0, true
+	}
+	term, err := n.log.Term(heartbeat.MatchIndex)
+	return min(heartbeat.Commit, heartbeat.MatchIndex), err == nil && term == heartbeat.MatchTerm
+}
+
+func (n *Node) receiveHeartbeatReply(sender *peer, reply *wire.HeartbeatReply) {
+	n.raiseTerm(reply.Term)
+	if n.leadership == nil || reply.Term != n.progress.term || reply.Round == 0 {
+		return
+	}
+	follower := n.leadership.followers[sender.raftID]
+	if follower == nil || time.Duration(reply.Round) <= follower.answeredRound {
+		return
+	}
+	follower.answeredRound, follower.repliedAt, follower.caughtUp = time.Duration(reply.Round), n.awake, reply.CaughtUp
+	follower.load, follower.peakGap = candidateLoad{reply.Lagging, reply.ConnectionCount}, time.Duration(reply.PeakGapNs)
+	n.updateConfirmedRound()
+	if follower.isStalled && n.now >= follower.nextRetry {
+		// The library answers each heartbeat response with an append of up to maxAppendBytes. A moving
+		// follower needs none, and one that returns from a pause answers hundreds of heartbeats at once.
+		follower.nextRetry = n.now + appendRetryInterval
+		n.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(sender.raftID), Term: &reply.Term})
+	}
+}

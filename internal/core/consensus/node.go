@@ -1,0 +1,286 @@
+// Package consensus drives the Raft library and adds what it lacks: failure detection, elections
+// without split votes, the master lease, admission after every start, cold start, bootstrap and
+// self-repair. It performs no I/O and reads no clock: time and randomness are inputs.
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rookline/lockcell/internal/base/defect"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/storage/raftlog"
+)
+
+// Flow control of the Raft library.
+const (
+	maxAppendBytes      = 256 << 10
+	maxInflightMessages = 512
+	// maxInflightBytes bounds the queue that a backup's catch-up builds on the primary's network link.
+	maxInflightBytes  = 1 << 20
+	maxApplyingBytes  = 8 << 20
+	maxUnappliedBytes = 64 << 20
+)
+
+// ErrDataLoss reports that the replica's data is not what it acknowledged. The caller must set the
+// data aside and start again with an empty directory.
+var ErrDataLoss = errors.New("known data loss")
+
+// Effects receives the I/O that a Node requests. No method may block or call back into the Node.
+type Effects interface {
+	// Send transmits message at most once.
+	Send(peer string, message *wire.PeerMessage)
+	// SetPeers replaces the addresses of the other replicas.
+	SetPeers(addressByName map[string]string)
+	// Persist queues a MsgStorageAppend. The caller completes them in order, with Node.FinishPersist.
+	Persist(message *raftpb.Message)
+	// Apply queues committed entries. The caller completes them in order, with Node.FinishApply.
+	Apply(batch *ApplyBatch)
+	// ReadLog reads entries from the disk, then calls Node.FinishLogRead.
+	ReadLog(request LogRead)
+	// SendSnapshot streams header and the current state to peer, then calls Node.FinishSnapshot.
+	SendSnapshot(peer string, header *wire.PeerMessage)
+}
+
+// Options are the operator's settings for one replica.
+type Options struct {
+	Name string
+	// Peers maps each replica's name to its peer address. Stored membership overrides it.
+	Peers  map[string]string
+	Timing Timing
+	// GetWallTime converts a clock reading, for display and for the counter floor of a cold start.
+	GetWallTime func(now time.Duration) time.Time
+	Random      *rand.Rand
+	Logger      *slog.Logger
+}
+
+// StoredState is what a replica found on its disk.
+type StoredState struct {
+	Identity *wire.Identity
+	// Log holds the entry at AppliedIndex, or starts right after it.
+	Log          raftlog.MemoryView
+	AppliedIndex uint64
+	// Configuration is the encoded wire.Configuration at AppliedIndex.
+	Configuration []byte
+	// StateDigest identifies the state of an uninitialized replica, which may come from a backup.
+	StateDigest uint64
+	DiskTrust   wire.DiskTrust
+}
+
+// Node is the consensus state of one start of a replica. It is not safe for concurrent use.
+//
+// The caller repeats: Advance with a clock reading taken after the inputs arrived, any number of
+// inputs, Flush. It does so again by NextWakeup at the latest.
+type Node struct {
+	options  Options
+	effects  Effects
+	identity *wire.Identity
+	nonce    uint64
+	log      raftlog.MemoryView
+	logReads logReads
+	raft     *raft.RawNode
+
+	// now is the clock of leases. awake excludes this process's own stalls and drives failure
+	// detection, so that a replica that resumes from a pause suspects no peer because of it.
+	now, awake time.Duration
+	nextTick   time.Duration
+
+	progress      logProgress
+	lag           lagMonitor
+	configuration configuration
+	directory     directory
+	exchange      exchange
+	recovery      recovery
+	detector      detector
+	election      election
+	// leadership is nil unless this replica is the primary.
+	leadership *leadership
+
+	bootstrapChecksum uint64
+	stopReason        error
+}
+
+// NewNode starts a replica's consensus at the clock reading now.
+func NewNode(options Options, stored StoredState, effects Effects, now time.Duration) (*Node, error) {
+	options.Timing = options.Timing.scaleForCell(len(options.Peers))
+	n := &Node{
+		options: options, effects: effects, identity: stored.Identity, log: stored.Log,
+		nonce: NewRandomID(options.Random), now: now, nextTick: now,
+		bootstrapChecksum: computeBootstrapChecksum(options.Peers, stored.StateDigest),
+	}
+	n.election.promiseUntil = now + MaxMasterLease
+	n.election.notBefore = n.election.promiseUntil
+	n.recovery.diskTrust, n.recovery.absentVoterDeadline = stored.DiskTrust, now+absentVoterTimeout
+	if stored.Identity.GetGenesis() != nil {
+		n.recovery.phase = wire.Phase_PHASE_RECOVERING
+		if defect.IsEnabled(defect.SkipAdmission) {
+			n.recovery.phase = wire.Phase_PHASE_CAUGHT_UP
+		}
+	}
+	n.initializeDirectory()
+	if err := n.restoreConfiguration(stored.Configuration); err != nil {
+		return nil, err
+	}
+	if err := n.restoreProgress(stored.AppliedIndex); err != nil {
+		return nil, err
+	}
+	var err error
+	n.raft, err = raft.NewRawNode(&raft.Config{
+		ID: n.identity.GetRaftId(), Storage: raftStorage{n}, Applied: stored.AppliedIndex,
+		Logger: raftLogger{},
+		// The library is ticked only to make it step down; see Node.stepDown.
+		ElectionTick: electionTicks, HeartbeatTick: 1, CheckQuorum: true,
+		PreVote: true, AsyncStorageWrites: true, StepDownOnRemoval: true, DisableProposalForwarding: true,
+		MaxSizePerMsg: maxAppendBytes, MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
+		MaxCommittedSizePerReady: maxApplyingBytes, MaxUncommittedEntriesSize: maxUnappliedBytes,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("start Raft: %w", err)
+	}
+	return n, nil
+}
+
+// NewRandomID returns a value that is neither 0 nor reserved by the Raft library.
+func NewRandomID(random *rand.Rand) uint64 { return random.Uint64()>>1 | 1 }
+
+// Advance sets the time.
+func (n *Node) Advance(now time.Duration) {
+	n.awake += min(now-n.now, 3*n.options.Timing.HeartbeatInterval)
+	n.now = now
+}
+
+// Step processes a consensus message from the replica called name.
+func (n *Node) Step(name string, message *wire.PeerMessage) {
+	if n.stopReason != nil || name == n.options.Name {
+		return
+	}
+	if message.Status != nil {
+		n.receiveStatus(name, message)
+		return
+	}
+	sender := n.directory.peerByName[name]
+	if sender == nil || message.CellId != n.CellID() {
+		return
+	}
+	sender.raftID, sender.expiresAt = message.FromId, n.now+nonMemberLifetime
+	switch {
+	case message.Initialize != nil:
+		_ = n.Initialize(message.Initialize) // The sender reports problems from its own view.
+	case message.Raft != nil:
+		n.receiveRaftMessage(decodeRaftMessage(message), message.Raft)
+	case message.Heartbeat != nil:
+		n.receiveHeartbeat(sender, message.Heartbeat)
+	case message.HeartbeatReply != nil:
+		n.receiveHeartbeatReply(sender, message.HeartbeatReply)
+	}
+}
+
+func (n *Node) receiveRaftMessage(message *raftpb.Message, encoded *wire.RaftMessage) {
+	if message.GetTo() != n.identity.RaftId {
+		return
+	}
+	switch message.GetType() {
+	case raftpb.MsgApp, raftpb.MsgAppResp:
+		if !n.acceptsTerm(message.GetTerm()) {
+			return
+		}
+		if message.GetType() == raftpb.MsgAppResp && message.GetIndex() == 0 && !message.GetReject() {
+			// This answers an append of an older term. If the receiver leads the newer term too, the
+			// library would take it for the acknowledgement of an empty log, and send a snapshot.
+			n.raiseTerm(message.GetTerm())
+			return
+		}
+		n.recordActivity(message.GetTerm())
+		if message.GetType() == raftpb.MsgAppResp {
+			n.receiveAcknowledgement(message, encoded.DiskTrust)
+		} else if !n.detectAppendConflict(message) {
+			n.stepRaft(message)
+		}
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		n.receiveVoteRequest(message, encoded.CandidateNonce)
+	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+		n.receiveVoteResponse(message, encoded.DiskTrust)
+	case raftpb.MsgTimeoutNow:
+		n.receiveTransfer(message)
+	default: // No replica sends other types.
+	}
+}
+
+// stepRaft passes message to the library. Unless it is routine replication within the current term,
+// it drains the library at once, so that the node's copy of term and role is never outdated.
+func (n *Node) stepRaft(message *raftpb.Message) {
+	// Step fails only for a response from a replica that is no longer a member.
+	_ = n.raft.Step(message)
+	isReplication := message.GetType() == raftpb.MsgApp || message.GetType() == raftpb.MsgAppResp
+	if !raft.IsLocalMsgTarget(message.GetFrom()) && (!isReplication || message.GetTerm() != n.progress.term) {
+		n.drainRaft()
+	}
+}
+
+// raiseTerm makes the library adopt term, if it is newer, as a follower without a leader.
+func (n *Node) raiseTerm(term uint64) {
+	if term > n.progress.term {
+		// ForgetLeader is the one message that RawNode accepts from any sender and that has no other effect.
+		n.stepRaft(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: &term})
+	}
+}
+
+// Flush runs due timers and emits all pending effects.
+func (n *Node) Flush() {
+	if n.stopReason != nil {
+		return
+	}
+	n.drainRaft()
+	if n.now >= n.nextTick {
+		n.nextTick = n.now + n.options.Timing.HeartbeatInterval
+		n.expireNonMembers()
+		if n.leadership != nil {
+			n.tickPrimary()
+		}
+	}
+	n.measureLag()
+	n.checkSilence()
+	n.releaseVotes()
+	n.maybeCampaign()
+	n.drainRaft()
+	n.maybeBroadcastStatus()
+}
+
+// NextWakeup returns the time at which Flush is due without further input.
+func (n *Node) NextWakeup() time.Duration {
+	wakeup := n.nextTick
+	if len(n.election.heldVotes) > 0 {
+		wakeup = min(wakeup, n.election.promiseUntil)
+	}
+	if n.election.campaignAt > n.now {
+		wakeup = min(wakeup, n.election.campaignAt)
+	}
+	if n.detector.primary != nil {
+		wakeup = min(wakeup, n.now+n.detector.silentSince+n.SilenceTimeout()-n.awake)
+	}
+	return wakeup
+}
+
+// StopReason is not nil once the node has stopped: it wraps ErrDataLoss or is an *AdoptionError.
+func (n *Node) StopReason() error { return n.stopReason }
+
+// ReportDataLoss stops the node with ErrDataLoss and the formatted cause, unless that would hide an ErrLogConflict.
+func (n *Node) ReportDataLoss(format string, arguments ...any) {
+	if !errors.Is(n.stopReason, ErrLogConflict) {
+		n.stopReason = fmt.Errorf("%w: %s", ErrDataLoss, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// CellID returns 0 until the replica belongs to a cell.
+func (n *Node) CellID() uint64 { return n.identity.GetGenesis().GetCellId() }
+
+func (n *Node) send(receiver *peer, message *wire.PeerMessage) {
+	message.CellId, message.FromId = n.CellID(), n.identity.RaftId
+	n.effects.Send(receiver.name, message)
+}

@@ -1,0 +1,105 @@
+package consensus
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rookline/lockcell/internal/base/defect"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// hasTrustedQuorum reports whether the answers of some voters can elect a primary although a disk is
+// old. getTrust returns DISK_OUTDATED for a voter that has not answered. Each set of n voters needs one of:
+//
+//   - a majority of verified or confirmed disks, as in Raft;
+//   - n - majority + 2 disks that are no detected copies. These share two voters with every majority,
+//     so one of them remembers each vote and each committed entry;
+//   - all n.
+func (v voterSets) hasTrustedQuorum(getTrust func(raftID uint64) wire.DiskTrust) bool {
+	return !slices.ContainsFunc(v, func(set []uint64) bool {
+		countUpTo := func(limit wire.DiskTrust) int {
+			return countPresent(set, func(raftID uint64) bool { return getTrust(raftID) <= limit })
+		}
+		majority := len(set)/2 + 1
+		unverifiedQuorum := len(set) - majority + 2
+		if defect.IsEnabled(defect.ElectUnverifiedMajority) {
+			unverifiedQuorum = majority
+		}
+		return countUpTo(wire.DiskTrust_DISK_CONFIRMED) < majority &&
+			countUpTo(wire.DiskTrust_DISK_UNVERIFIED) < unverifiedQuorum &&
+			countUpTo(wire.DiskTrust_DISK_COPIED) < len(set)
+	})
+}
+
+// answer is a granted vote or an acknowledgement, with the trust in its sender's disk at that time.
+type answer struct {
+	message *raftpb.Message
+	trust   wire.DiskTrust
+}
+
+// tally holds the latest answer of each replica in one term, until they are a trusted quorum. The
+// library would act on any majority.
+type tally []answer
+
+func (t tally) findSender(raftID uint64) int {
+	return slices.IndexFunc(t, func(held answer) bool { return held.message.GetFrom() == raftID })
+}
+
+func (t tally) contains(raftID uint64) bool { return t.findSender(raftID) >= 0 }
+
+func (t tally) getTrust(raftID uint64) wire.DiskTrust {
+	if index := t.findSender(raftID); index >= 0 {
+		return t[index].trust
+	}
+	return wire.DiskTrust_DISK_OUTDATED
+}
+
+func (t tally) isVerified(raftID uint64) bool {
+	return t.getTrust(raftID) == wire.DiskTrust_DISK_VERIFIED
+}
+
+func (t *tally) addAnswer(message *raftpb.Message, trust wire.DiskTrust) {
+	if index := t.findSender(message.GetFrom()); index >= 0 {
+		(*t)[index] = answer{message, trust}
+	} else if len(*t) <= maxPeerCount {
+		*t = append(*t, answer{message, trust})
+	}
+}
+
+// firstCommit makes the first entries of a term commit together, and only on a trusted quorum.
+//
+// A voter with an old disk may have forgotten its vote for an absent candidate of a later term. If its
+// acknowledgement completed a bare majority, that candidate could still win without the entries.
+type firstCommit struct {
+	// The entries from firstIndex to lastIndex were appended at the election.
+	firstIndex, lastIndex uint64
+	// isUnanimous says that no voter was absent from the election, so that any majority suffices.
+	isUnanimous      bool
+	acknowledgements tally
+}
+
+// receiveAcknowledgement processes a MsgAppResp, which can be the primary's own.
+func (n *Node) receiveAcknowledgement(message *raftpb.Message, trust wire.DiskTrust) {
+	l := n.leadership
+	if l == nil || l.firstCommit == nil || message.GetTerm() != n.progress.term ||
+		message.GetReject() || message.GetIndex() < l.firstCommit.firstIndex {
+		n.stepRaft(message)
+		return
+	}
+	first := l.firstCommit
+	if message.GetIndex() < first.lastIndex {
+		message.Index = new(first.firstIndex - 1)
+		n.stepRaft(message)
+		return
+	}
+	first.acknowledgements.addAnswer(message, trust)
+	if n.configuration.voters.hasTrustedQuorum(first.acknowledgements.getTrust) {
+		l.firstCommit = nil
+		for _, held := range first.acknowledgements {
+			n.stepRaft(held.message)
+		}
+	} else if first.isUnanimous || trust == wire.DiskTrust_DISK_VERIFIED {
+		n.stepRaft(message)
+	}
+}

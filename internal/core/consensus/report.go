@@ -1,0 +1,113 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// GetStatus returns the consensus fields of the replica's status.
+func (n *Node) GetStatus() *wire.ReplicaStatus {
+	status := &wire.ReplicaStatus{
+		Name: n.options.Name, Role: n.getRole(), Primary: n.Primary(), Term: n.progress.term,
+		CommitIndex: n.progress.commitIndex, CellId: n.CellID(), Problem: n.describeProblem(),
+	}
+	if n.NeedsConfirmation() {
+		status.AddCondition(wire.ConditionSeverity_REFUSING, "disk_unconfirmed", "%s", status.Problem)
+	}
+	for _, member := range n.directory.membership.GetMembers() {
+		entry := &wire.MemberStatus{
+			Name: member.Name, PeerAddress: member.PeerAddress, Voter: member.VoterId != 0 && member.LearnerId == 0, GatewayOnly: member.GatewayOnly,
+		}
+		status.Members = append(status.Members, entry)
+		if peerStatus := n.getCurrentStatus(n.directory.peerByName[member.Name]); peerStatus != nil && status.Primary == "" {
+			entry.Answers = peerStatus.Phase != wire.Phase_PHASE_UNINITIALIZED
+		}
+		if n.leadership == nil {
+			continue
+		}
+		raftID := member.VoterId
+		if !entry.Voter {
+			raftID = member.LearnerId
+		}
+		entry.Reachable = n.isReachable(raftID) || n.getCurrentStatus(n.directory.peerByName[member.Name]).GetExpectsReply()
+		entry.CaughtUp = n.isHealthy(raftID)
+		if known := n.leadership.followers[raftID]; known != nil && known.match != 0 {
+			entry.LagEntries = n.progress.commitIndex - min(known.match, n.progress.commitIndex)
+		}
+	}
+	return status
+}
+
+// GetElectionTimes returns the timing of the election that made this replica the primary.
+func (n *Node) GetElectionTimes() ElectionTimes { return n.leadership.times }
+
+// GetMajorityValue returns the highest value that a quorum of voters has reached.
+func (n *Node) GetMajorityValue(getValue func(raftID uint64, isSelf bool) uint64) uint64 {
+	return n.configuration.voters.getMajorityValue(func(raftID uint64) uint64 {
+		return getValue(raftID, raftID == n.identity.RaftId)
+	})
+}
+
+func (n *Node) getRole() string {
+	switch {
+	case n.recovery.phase == wire.Phase_PHASE_UNINITIALIZED:
+		return wire.RoleUninitialized
+	case n.leadership != nil && n.leadership.hasCommitted:
+		return wire.RolePrimary
+	case n.IsCaughtUp() && n.configuration.isVoter(n.identity.RaftId):
+		return wire.RoleBackup
+	case n.IsCaughtUp() && n.configuration.isGatewayOnly(n.identity.RaftId):
+		return wire.RoleGatewayOnly
+	default:
+		return wire.RoleRecovering
+	}
+}
+
+// describeProblem returns why the replica is not a caught-up voter or gateway-only member with a primary, or "".
+func (n *Node) describeProblem() string {
+	switch {
+	case n.recovery.phase == wire.Phase_PHASE_UNINITIALIZED:
+		return "the replica belongs to no cell: run `lockcell init` to form one, or `lockcell member add` to join one" + n.describePeers()
+	case n.directory.membership != nil && FindMember(n.directory.membership, n.options.Name) == nil:
+		return "the replica was removed from the cell: stop it, or run `lockcell member add`"
+	case n.isDiskStalled():
+		return "the disk is stalled"
+	case n.leadership != nil && n.Primary() == "":
+		return "no majority answers this primary"
+	case n.progress.last.index == 0:
+		return "the replica has no data and waits for a snapshot from a primary" + n.describePeers()
+	case n.NeedsConfirmation():
+		return n.describeConfirmationNeed()
+	case !n.hasPrimary() && n.getDiskTrust() >= wire.DiskTrust_DISK_COPIED:
+		return "no primary; " + n.describeDisk() + n.describePeers()
+	case n.recovery.phase == wire.Phase_PHASE_RECOVERING:
+		return "no primary has admitted the replica since it started" + n.describePeers()
+	case !n.hasPrimary():
+		return "no primary" + n.describePeers()
+	case n.getRole() == wire.RoleGatewayOnly:
+		return ""
+	case !n.IsCaughtUp() || !n.configuration.isVoter(n.identity.RaftId):
+		return "the replica is catching up"
+	case n.configuration.isJoint() && !slices.Contains(n.configuration.raft.VotersOutgoing, n.identity.RaftId):
+		// The cell still needs a majority of the outgoing voters, so it cannot yet lose the next disk.
+		return "the replica is replacing its previous voter"
+	default:
+		return ""
+	}
+}
+
+// describePeers names the peers that do not answer this replica's status, except gateway-only members.
+func (n *Node) describePeers() string {
+	var description strings.Builder
+	for _, known := range n.directory.peers {
+		if known.foreignCellID != 0 {
+			fmt.Fprintf(&description, "; %s (%s) belongs to another cell", known.name, known.address)
+		} else if n.getCurrentStatus(known) == nil && !known.isGatewayOnly {
+			fmt.Fprintf(&description, "; %s (%s) does not answer", known.name, known.address)
+		}
+	}
+	return description.String()
+}

@@ -1,0 +1,65 @@
+package consensus
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// This file answers the questions of package replica about the other copies of the state.
+
+// Membership returns the newest known membership, or nil. It must not be modified.
+func (n *Node) Membership() *wire.Membership { return n.directory.membership }
+
+// IsVoter reports whether raftID is a voter of the current configuration.
+func (n *Node) IsVoter(raftID uint64) bool { return n.configuration.isVoter(raftID) }
+
+// IsSoleVoter reports whether this replica alone is a quorum.
+func (n *Node) IsSoleVoter() bool {
+	return n.configuration.voters.getSurplus(func(raftID uint64) bool { return raftID == n.identity.RaftId }) >= 0
+}
+
+// HasMajorityWithout reports, on the primary, whether the healthy voters other than excludedID are a quorum.
+func (n *Node) HasMajorityWithout(excludedID uint64) bool {
+	return n.configuration.voters.getSurplus(func(raftID uint64) bool { return raftID != excludedID && n.isHealthy(raftID) }) >= 0
+}
+
+// FindReplicatingBackup returns, on the primary, the Raft ID of the least loaded healthy voter that needs no
+// snapshot and satisfies isEligible, or 0.
+func (n *Node) FindReplicatingBackup(isEligible func(raftID uint64) bool) uint64 {
+	return n.chooseEligibleSuccessor(func(raftID uint64, progress *tracker.Progress) bool {
+		return progress.Match+1 >= n.log.FirstIndex() && isEligible(raftID)
+	})
+}
+
+// AwaitsRecoveringVoter reports, on the primary, whether a restarted voter needs only a commit, and no snapshot, to
+// catch up. If nothing commits, the next election admits or elects it. Each phase of its start counts for one election.
+func (n *Node) AwaitsRecoveringVoter() bool {
+	return slices.ContainsFunc(n.directory.peers, func(source *peer) bool {
+		status := n.getCurrentStatus(source)
+		if status == nil || status.Nonce == source.awaitedStatus.GetNonce() && status.Phase == source.awaitedStatus.GetPhase() {
+			return false
+		}
+		return (status.Phase == wire.Phase_PHASE_RECOVERING || status.Phase == wire.Phase_PHASE_ADMITTED) && n.IsVoter(source.raftID) &&
+			status.DiskTrust != wire.DiskTrust_DISK_OUTDATED && status.LastIndex+1 >= n.log.FirstIndex()
+	})
+}
+
+func (n *Node) recordAwaitedPeers() {
+	for _, source := range n.directory.peers {
+		source.awaitedStatus = source.status
+	}
+}
+
+// GetStatusSequence returns the sequence of the last status that this replica has sent.
+func (n *Node) GetStatusSequence() uint64 { return n.exchange.sequence }
+
+// IsSentAfter reports whether a peer sent status after it had received a status of this start that follows ownSequence.
+func (n *Node) IsSentAfter(status *wire.PeerStatus, ownSequence uint64) bool {
+	return status.EchoNonce == n.nonce && status.EchoSequence > ownSequence
+}
+
+// StartTransfer makes the primary transfer its role to successorID, unless that is 0 or a transfer is in progress.
+func (n *Node) StartTransfer(successorID uint64) { n.startTransfer(successorID) }

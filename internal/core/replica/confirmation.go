@@ -1,0 +1,238 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/core/router"
+	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+const (
+	maxReportedChecksums = 64
+	maxPendingReports    = 1024
+	// maxHeldItems bounds the unconfirmed publications, their events and their results together.
+	maxHeldItems = 1 << 18
+)
+
+// Publication is the confirmed output of ApplyBatches, or a confirmed state that was opened or installed.
+type Publication struct {
+	*state.Output
+	// IsReset says that the state has reached Position without the events and results up to it.
+	IsReset bool
+	heldAt  time.Duration
+}
+
+// DeliverTo passes the position and the results to r.
+func (p Publication) DeliverTo(r *router.Router) {
+	if p.IsReset {
+		r.ResetState(p.Position.Index)
+		return
+	}
+	r.SetApplied(p.Position.Index)
+	for _, result := range p.Results {
+		r.Complete(result.Token, result.Response)
+	}
+}
+
+func (p Publication) countItems() int { return 1 + len(p.Events) + len(p.Results) }
+
+// confirmation withholds everything that a client could learn from the state, until a second replica has
+// reported the same checksum at that index or a later one. A replica that applies an entry incorrectly
+// therefore gives no answer from that entry on.
+//
+// The primary reports its checksums to every member as it applies. It learns of a commit first, so its
+// report arrives about when a backup has applied the same entry. The primary itself asks its witness,
+// the replica that confirmed it last. A replica that stays unconfirmed for a heartbeat interval asks all
+// voters, and keeps asking the first that answers until the primary is faster again.
+type confirmation struct {
+	// Invariant: confirmedIndex and reportedIndex are at most the applied index.
+	confirmedIndex, reportedIndex uint64
+	witness                       string
+	// askedAt is the time of the last request to all voters.
+	askedAt time.Duration
+
+	// pendingReports end above the applied index.
+	pendingReports []peerReport
+	// requestedIndexByPeer holds the index up to which each peer expects reports.
+	requestedIndexByPeer map[string]uint64
+	disputeByPeer        map[string]dispute
+
+	held          []Publication
+	heldItemCount int
+}
+
+// dispute records that a voter reported other checksums for the unconfirmed entries in [firstIndex, lastIndex].
+type dispute struct {
+	firstIndex, lastIndex uint64
+	// statusSequence is the sequence of this replica's last status before the dispute.
+	statusSequence uint64
+}
+
+type peerReport struct {
+	peer   string
+	report *wire.ChecksumReport
+}
+
+// resetConfirmation drops the output of a replaced state, which may have diverged.
+func (c *Core) resetConfirmation() {
+	c.confirmation = confirmation{requestedIndexByPeer: map[string]uint64{}, disputeByPeer: map[string]dispute{}}
+	c.holdPublication(Publication{Output: &state.Output{Position: c.position}, IsReset: true})
+}
+
+func (c *Core) holdPublication(publication Publication) {
+	f := &c.confirmation
+	if publication.heldAt = c.now; f.heldItemCount > maxHeldItems {
+		// No peer remembers the checksums of a long replay. Its clients recover as after a snapshot.
+		reset := Publication{Output: &state.Output{Position: f.held[len(f.held)-1].Position}, IsReset: true, heldAt: f.held[0].heldAt}
+		f.held, f.heldItemCount = []Publication{reset}, reset.countItems()
+	}
+	f.held = append(f.held, publication)
+	f.heldItemCount += publication.countItems()
+	f.pendingReports = slices.DeleteFunc(f.pendingReports, c.compareReport)
+}
+
+func (c *Core) receiveChecksumReport(peer string, report *wire.ChecksumReport) {
+	f, received := &c.confirmation, peerReport{peer, report}
+	if !c.compareReport(received) && len(f.pendingReports) < maxPendingReports {
+		f.pendingReports = append(f.pendingReports, received)
+	}
+	if !report.ExpectsReply || consensus.FindMember(c.Membership(), peer) == nil {
+		return
+	}
+	f.requestedIndexByPeer[peer] = report.LastIndex
+	if firstIndex := report.LastIndex + 1 - uint64(len(report.Checksums)); firstIndex <= f.reportedIndex {
+		reply := c.newChecksumReport(firstIndex, min(report.LastIndex, f.reportedIndex))
+		if len(reply.Checksums) == 0 {
+			reply = c.newChecksumReport(f.reportedIndex, f.reportedIndex)
+		}
+		c.sendChecksumReport(peer, reply, false)
+	}
+}
+
+// compareReport compares the last applied index of received, and reports whether it has no later one.
+func (c *Core) compareReport(received peerReport) (isComplete bool) {
+	f, report := &c.confirmation, received.report
+	index := min(report.LastIndex, c.position.Index)
+	laterCount := report.LastIndex - index
+	own, found := c.checksums.find(index)
+	if !found || laterCount >= uint64(len(report.Checksums)) {
+		return laterCount == 0
+	}
+	switch isEqual := own == report.Checksums[len(report.Checksums)-1-int(laterCount)]; {
+	case index <= f.confirmedIndex:
+		if !isEqual { // Two replicas contradict the peer, so its later checksums say nothing about this state.
+			delete(f.disputeByPeer, received.peer)
+		}
+	case isEqual:
+		f.witness = received.peer
+		c.confirmState(index)
+	case f.disputeByPeer[received.peer].lastIndex == 0 && consensus.FindMember(c.Membership(), received.peer).GetVoterId() != 0:
+		f.disputeByPeer[received.peer] = dispute{c.findFirstDifference(report, index), index, c.GetStatusSequence()}
+		c.options.Logger.Error("a peer has another state checksum", "peer", received.peer, "index", index)
+		c.requestScrub() // If a damaged record is the cause, it shows which of the two states is wrong.
+	}
+	return laterCount == 0
+}
+
+// findFirstDifference returns the first unconfirmed index from which report has other checksums up to differingIndex.
+func (c *Core) findFirstDifference(report *wire.ChecksumReport, differingIndex uint64) uint64 {
+	earlierCount := len(report.Checksums) - 1 - int(report.LastIndex-differingIndex)
+	for _, reported := range slices.Backward(report.Checksums[:earlierCount]) {
+		if own, found := c.checksums.find(differingIndex - 1); !found || own == reported || differingIndex-1 <= c.confirmation.confirmedIndex {
+			break
+		}
+		differingIndex--
+	}
+	return differingIndex
+}
+
+// maybeEndDispute forgets the dispute with a peer that has restarted on a disk without the disputed entry. A delayed
+// report can arrive after that peer's admission, so a status that postdates the dispute counts in any phase.
+func (c *Core) maybeEndDispute(peer string, status *wire.PeerStatus) {
+	f := &c.confirmation
+	disputed := f.disputeByPeer[peer]
+	postdatesReport := status.Phase == wire.Phase_PHASE_RECOVERING || c.IsSentAfter(status, disputed.statusSequence)
+	if status.LastIndex == 0 || postdatesReport && status.LastIndex < disputed.lastIndex {
+		delete(f.disputeByPeer, peer)
+	}
+}
+
+func (c *Core) confirmState(index uint64) {
+	f := &c.confirmation
+	f.confirmedIndex = index
+	maps.DeleteFunc(f.disputeByPeer, func(_ string, disputed dispute) bool { return disputed.firstIndex <= index })
+	publishedCount := 0
+	for ; publishedCount < len(f.held) && f.held[publishedCount].Position.Index <= index; publishedCount++ {
+		f.heldItemCount -= f.held[publishedCount].countItems()
+		c.effects.Publish(f.held[publishedCount])
+	}
+	f.held = slices.Delete(f.held, 0, publishedCount)
+}
+
+// exchangeChecksums reports the newly applied entries, and asks all voters if a confirmation is overdue.
+func (c *Core) exchangeChecksums() {
+	f := &c.confirmation
+	if c.StopReason() != nil {
+		return
+	}
+	if len(f.held) > 0 && c.IsSoleVoter() {
+		c.confirmState(c.position.Index)
+	}
+	isUnconfirmed := f.confirmedIndex < c.position.Index
+	isOverdue := isUnconfirmed && c.now >= c.getNextRequestTime()
+	if !isOverdue && f.reportedIndex == c.position.Index {
+		return
+	}
+	previousIndex, firstIndex := f.reportedIndex, f.reportedIndex+1
+	if f.reportedIndex = c.position.Index; isOverdue {
+		f.askedAt, firstIndex = c.now, min(firstIndex, f.confirmedIndex+1)
+	}
+	report := c.newChecksumReport(firstIndex, f.reportedIndex)
+	asksAllVoters := isOverdue || f.witness == ""
+	for _, member := range c.Membership().GetMembers() {
+		isWitness := member.Name == f.witness && member.Name != c.Primary() // The primary reports without a request.
+		isAsked := isUnconfirmed && (isWitness || asksAllVoters && member.VoterId != 0)
+		expectsReport := previousIndex < f.reportedIndex && (c.primary != nil || f.requestedIndexByPeer[member.Name] > previousIndex)
+		if member.Name != c.options.Name && (isAsked || expectsReport) {
+			c.sendChecksumReport(member.Name, report, isAsked)
+		}
+	}
+}
+
+// getNextRequestTime doubles the time between two requests to all voters, up to checksumReportInterval.
+func (c *Core) getNextRequestTime() time.Duration {
+	heldAt, askedAt := c.confirmation.held[0].heldAt, c.confirmation.askedAt
+	return max(heldAt, askedAt) + max(c.options.Timing.HeartbeatInterval, min(askedAt-heldAt, checksumReportInterval))
+}
+
+// newChecksumReport returns the last checksums in [firstIndex, lastIndex] that the history still has.
+func (c *Core) newChecksumReport(firstIndex, lastIndex uint64) *wire.ChecksumReport {
+	report := &wire.ChecksumReport{LastIndex: lastIndex}
+	for index := lastIndex; index >= firstIndex && len(report.Checksums) < maxReportedChecksums; index-- {
+		checksum, found := c.checksums.find(index)
+		if !found {
+			break
+		}
+		report.Checksums = append(report.Checksums, checksum)
+	}
+	slices.Reverse(report.Checksums)
+	return report
+}
+
+func (c *Core) sendChecksumReport(peer string, report *wire.ChecksumReport, expectsReply bool) {
+	c.effects.Send(peer, &wire.PeerMessage{CellId: c.CellID(), ChecksumReport: &wire.ChecksumReport{
+		LastIndex: report.LastIndex, Checksums: report.Checksums, ExpectsReply: expectsReply,
+	}})
+}
+
+func (c *Core) addDisputeCondition(status *wire.ReplicaStatus) {
+	if peers := slices.Sorted(maps.Keys(c.confirmation.disputeByPeer)); len(peers) > 0 {
+		status.AddCondition(wire.ConditionSeverity_REFUSING, "state_disputed", "the state checksum differs from that of %s, and no replica "+
+			"confirms it: start the stopped voters, or else empty the data directory of the faulty replica", strings.Join(peers, ", "))
+	}
+}

@@ -1,0 +1,219 @@
+// Package replica joins consensus and the state machine into one replica: group commit, the lease
+// clock, read indexes, checksum comparison, and recovery from what the disk holds. Core performs no
+// I/O and reads no clock; the functions in disk.go and replay.go do blocking I/O through interfaces.
+// The server and the simulator drive the same code.
+package replica
+
+import (
+	"time"
+
+	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/core/router"
+	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/storage/continuity"
+)
+
+// Effects receives the I/O that a Core requests. No method may block or call back into the Core.
+// Persist is served by the function Persist, and Apply by ApplyBatches.
+type Effects interface {
+	consensus.Effects
+	// SetView is for the replica's router.
+	SetView(view router.View)
+	// Publish lets clients see the state up to publication.Position: its events, its results, and every read
+	// that observed no later index.
+	Publish(publication Publication)
+	// RequestScrub starts a state.Machine.Scrub, and calls Core.PassScrub(number) if it finds no damage.
+	RequestScrub(number uint64)
+}
+
+// Options are the settings of one replica.
+type Options struct {
+	consensus.Options
+	Continuity    continuity.Store
+	Confirmations Confirmations
+}
+
+// Core is one start of a replica. It is driven like the consensus.Node that it embeds.
+type Core struct {
+	*consensus.Node
+	options Options
+	effects Effects
+	now     time.Duration
+
+	position     state.Position
+	checksums    checksumHistory
+	confirmation confirmation
+	damage       damageControl
+	incoming     incomingSnapshot
+	view         router.View
+	diskPressure diskPressure
+
+	log              *RecordedLog
+	isRecordComplete bool
+
+	// primaryLeaseClock is from the latest heartbeat.
+	primaryLeaseClock time.Duration
+	// servedAt is when this replica last saw the cell serving; 0 if it never has.
+	servedAt time.Duration
+	// reportedServedAt is a lower bound from the peers' statuses, which applies while servedAt is 0.
+	reportedServedAt time.Duration
+	startedAt        time.Duration
+	// primary is nil unless this replica is the primary.
+	primary *primary
+}
+
+// Advance sets the time.
+func (c *Core) Advance(now time.Duration) {
+	c.now = now
+	c.Node.Advance(now)
+}
+
+// Step processes a message that router.Accepts rejects. The sender can be this replica's own router.
+func (c *Core) Step(peer string, message *wire.PeerMessage) {
+	if message.CommandBatch == nil && message.ReadIndexRequest == nil && message.ChecksumReport == nil {
+		c.Node.Step(peer, message)
+		c.recordAdmission()
+	}
+	c.updateRole()
+	if message.CellId != c.CellID() {
+		return
+	}
+	switch {
+	case message.ChecksumReport != nil:
+		c.receiveChecksumReport(peer, message.ChecksumReport)
+	case message.Status != nil:
+		c.maybeEndDispute(peer, message.Status)
+		c.recordReportedOutage(message.Status)
+	case message.Heartbeat != nil && c.Primary() == peer:
+		c.diskPressure.inherited = message.Heartbeat.DiskPressure
+		c.recordPrimaryLeaseClock(time.Duration(message.Heartbeat.LeaseClockNs))
+		c.verifyChecksum(message.Heartbeat.Verified)
+		c.followDamageDecision(message.Heartbeat)
+		c.incoming.recordHeartbeat(message, c.now)
+	case c.primary == nil: // The gateway resends when it learns of the next primary.
+	case message.CommandBatch != nil:
+		c.primary.enqueueBatch(message.CommandBatch)
+	case message.ReadIndexRequest != nil:
+		c.enqueueRead(peer, message.ReadIndexRequest)
+	case message.HeartbeatReply != nil:
+		c.diskPressure.recordReport(message.FromId, message.HeartbeatReply.DiskPressure, c.IsLogCurrent(message.FromId), c.now)
+		c.compareChecksum(message.FromId, message.HeartbeatReply.Applied)
+		c.primary.pacer.appliedIndexByID[message.FromId] = message.HeartbeatReply.AppliedIndex
+		c.recordBackupDamage(message.FromId, message.HeartbeatReply)
+	}
+}
+
+// FinishApply reports the result of ApplyBatches.
+func (c *Core) FinishApply(batches []*consensus.ApplyBatch, output *state.Output) {
+	for _, batch := range batches {
+		c.Node.FinishApply(batch)
+	}
+	c.updateRole()
+	c.recordService(output.Position.LeaseClock)
+	c.position = output.Position
+	c.checksums.record(output.Position.Index, output.Checksums)
+	c.holdPublication(Publication{Output: output})
+	c.verifyChecksum(nil)
+}
+
+// ResetState reports that a snapshot has replaced the state.
+func (c *Core) ResetState(position state.Position) {
+	c.position, c.checksums = position, checksumHistory{} // The replaced state may have diverged.
+	c.checksums.record(position.Index, []uint64{position.Checksum})
+	c.resetConfirmation()
+}
+
+// Flush runs due timers and emits all pending effects.
+func (c *Core) Flush() {
+	c.exchangeChecksums()
+	c.maybeResignOverChecksum()
+	c.maybeTransferOverDamage()
+	if c.updateRole(); c.isServingPrimary() {
+		// Proposing before the node is drained lets the next entry carry the new commit index.
+		c.proposeEntries()
+		c.continueAdministration()
+	}
+	c.Node.Flush()
+	c.maybeCompleteRecord()
+	if c.updateRole(); c.isServingPrimary() {
+		c.recordCommits()
+		c.primary.isSoleSource = c.isSoleSource()
+		if !c.avoidsOwnState() {
+			c.answerReads()
+		}
+	}
+	c.updateView()
+}
+
+func (c *Core) isServingPrimary() bool { return c.primary != nil && !c.primary.isDisputed }
+
+// updateRole keeps c.primary in step with the node's role and term.
+func (c *Core) updateRole() {
+	isPrimary := c.IsPrimary() && c.StopReason() == nil
+	if c.primary != nil && (!isPrimary || c.primary.term != c.Term()) {
+		c.abandonAdministration()
+		c.diskPressure.inherited = c.getCellDiskPressure()
+		c.primary = nil
+	}
+	if isPrimary && c.primary == nil {
+		c.primary = newPrimary(c.Term(), c.now)
+		c.diskPressure.startTerm(c.now)
+		c.detectOutage()
+	}
+}
+
+// GetStatus returns the replica's status.
+func (c *Core) GetStatus() *wire.ReplicaStatus {
+	status := c.Node.GetStatus()
+	status.AppliedIndex, status.Revision, status.StateChecksum = c.position.Index, c.position.Revision, c.position.Checksum
+	if status.Problem == "" && c.view.Lagging && (c.IsLagging() || !c.avoidsOwnState()) {
+		status.Problem = "the replica's state lags behind the primary's"
+	}
+	if status.Problem == "" && !c.isRecordComplete {
+		// A replica can win an election as soon as its log has caught up, and a primary's view never lags.
+		status.Problem = "the replica is applying the log from before its start"
+	}
+	c.addDiskCondition(status)
+	c.addDamageCondition(status)
+	c.addDisputeCondition(status)
+	status.Ready = status.Problem == ""
+	if c.IsPrimary() {
+		times := c.GetElectionTimes()
+		convert := func(reading time.Duration) int64 {
+			if reading == 0 {
+				return 0
+			}
+			return c.options.GetWallTime(reading).UnixNano()
+		}
+		status.Election = &wire.ElectionTiming{
+			LastHeartbeatUnixNs: convert(times.LastHeartbeat), SuspectedUnixNs: convert(times.Suspected),
+			LeaseEndedUnixNs: convert(times.LeaseEnded), ElectedUnixNs: convert(times.Elected), FirstCommitUnixNs: convert(times.FirstCommit),
+		}
+	}
+	return status
+}
+
+// nodeEffects adds the state machine's fields to the node's statuses, heartbeats and heartbeat replies.
+type nodeEffects struct {
+	Effects
+	core *Core
+}
+
+func (e nodeEffects) Send(peer string, message *wire.PeerMessage) {
+	c := e.core
+	if heartbeat := message.Heartbeat; heartbeat != nil {
+		heartbeat.DiskPressure = c.getCellDiskPressure()
+		heartbeat.LeaseClockNs = int64(c.getLeaseClock())
+		if c.primary != nil {
+			heartbeat.Verified, heartbeat.ConfirmedIndex, heartbeat.SoleSource = c.primary.verified, c.confirmation.confirmedIndex, c.primary.isSoleSource
+			heartbeat.Damaged, heartbeat.PermitsDiscard = c.damage.lacksIntactPrimary, c.permitsDiscard(heartbeat.To)
+		}
+	} else if reply := message.HeartbeatReply; reply != nil {
+		reply.AppliedIndex, reply.DiskPressure = c.position.Index, c.diskPressure.own
+		reply.Applied, reply.Damaged = c.reportChecksum(), c.damage.cause != nil
+	} else if message.Status != nil && c.servedAt != 0 {
+		message.Status.OutageNs = int64(c.now - c.servedAt)
+	}
+	e.Effects.Send(peer, message)
+}

@@ -1,0 +1,111 @@
+package replica
+
+import (
+	"math"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// damageControl decides what a replica does whose stored state has a damaged record.
+//
+// Its log is intact and its other records may be the last copy, so it keeps applying and voting. A
+// damaged backup relays its requests, and a damaged primary transfers its role. A backup sets its data
+// aside only when the primary permits it: after a scrub of the primary's own state, for one voter at a time,
+// and while the others are a healthy majority. If no undamaged replica can be the primary, all keep their
+// data and serve from it, and only the reads that meet the damage fail.
+type damageControl struct {
+	// cause is nil unless the local state is known to be damaged.
+	cause error
+	// lacksIntactPrimary says that the primary is damaged and has no undamaged successor.
+	lacksIntactPrimary bool
+	// requestedScrub numbers the calls of Effects.RequestScrub. passedScrub is the last that found no damage.
+	requestedScrub, passedScrub uint64
+}
+
+// SetDamage reports the current result of state.Machine.Damage.
+func (c *Core) SetDamage(cause error) {
+	if cause != nil && c.damage.cause == nil {
+		c.options.Logger.Error("the stored state is damaged", "error", cause)
+	}
+	c.damage.cause = cause
+}
+
+// PassScrub reports that a scrub, begun after Effects.RequestScrub(number), has found no damage.
+func (c *Core) PassScrub(number uint64) { c.damage.passedScrub = max(c.damage.passedScrub, number) }
+
+func (c *Core) requestScrub() (number uint64) {
+	c.damage.requestedScrub++
+	c.effects.RequestScrub(c.damage.requestedScrub)
+	return c.damage.requestedScrub
+}
+
+// avoidsOwnState reports whether reads must go to another replica's state.
+func (c *Core) avoidsOwnState() bool { return c.damage.cause != nil && !c.damage.lacksIntactPrimary }
+
+// findIntactBackup returns the Raft ID of a replicating voter that has reported no damage, or 0.
+func (c *Core) findIntactBackup() uint64 {
+	return c.FindReplicatingBackup(func(raftID uint64) bool { return c.primary.scrubByDamagedID[raftID] == 0 })
+}
+
+// SetConnectionCount reports the number of client connections, by which candidates are ranked. A damaged replica
+// ranks last until it has caught up: it cannot transfer the role before that, so two of them could win in turn.
+func (c *Core) SetConnectionCount(connectionCount uint32) {
+	if c.damage.cause != nil && !c.IsCaughtUp() {
+		connectionCount = math.MaxUint32
+	}
+	c.Node.SetConnectionCount(connectionCount)
+}
+
+func (c *Core) maybeTransferOverDamage() {
+	if c.updateRole(); c.primary == nil {
+		return
+	}
+	c.damage.lacksIntactPrimary = false
+	if c.damage.cause != nil && c.position.Term == c.primary.term {
+		successorID := c.findIntactBackup()
+		// A backup reports its health only in a reply to a heartbeat that follows the first commit.
+		c.damage.lacksIntactPrimary = successorID == 0 && c.now-c.GetElectionTimes().FirstCommit > c.SilenceTimeout()
+		c.StartTransfer(successorID)
+	}
+}
+
+// recordBackupDamage runs on the primary for each heartbeat reply.
+func (c *Core) recordBackupDamage(raftID uint64, reply *wire.HeartbeatReply) {
+	switch p := c.primary; {
+	case !reply.Damaged:
+		delete(p.scrubByDamagedID, raftID)
+		// A snapshot or a write can repair the backup before it has used the permission.
+		if raftID == p.discardingID && reply.Term == p.term && reply.Round > p.discardRound {
+			p.discardingID = 0
+		}
+	case p.scrubByDamagedID[raftID] == 0:
+		p.scrubByDamagedID[raftID] = c.requestScrub()
+	case c.damage.cause == nil && c.damage.passedScrub >= p.scrubByDamagedID[raftID] && !c.IsVoter(p.discardingID) && c.HasMajorityWithout(raftID):
+		p.discardingID, p.discardRound = raftID, int64(c.now)
+	}
+}
+
+// permitsDiscard runs on the primary for each heartbeat.
+func (c *Core) permitsDiscard(raftID uint64) bool {
+	return raftID == c.primary.discardingID && c.damage.cause == nil && c.HasMajorityWithout(raftID)
+}
+
+func (c *Core) followDamageDecision(heartbeat *wire.Heartbeat) {
+	c.damage.lacksIntactPrimary = heartbeat.Damaged
+	if heartbeat.PermitsDiscard && heartbeat.Term == c.Term() && c.damage.cause != nil {
+		c.ReportDataLoss("the stored state is damaged, and the primary's is intact: %v", c.damage.cause)
+	}
+}
+
+// addDamageCondition omits the cause, which can name a path: the status needs no permission.
+func (c *Core) addDamageCondition(status *wire.ReplicaStatus) {
+	switch {
+	case c.damage.cause == nil:
+	case c.damage.lacksIntactPrimary:
+		status.AddCondition(wire.ConditionSeverity_REFUSING, "no_intact_state", "the stored state is damaged, and no healthy voter has an "+
+			"intact one, so backups and reads of the damaged record fail: start the stopped voters, or overwrite the file that the log names")
+	default:
+		status.AddCondition(wire.ConditionSeverity_WARNING, "state_damaged", "the stored state is damaged: the replica relays its "+
+			"requests, and repairs itself once the other voters are a healthy majority")
+	}
+}

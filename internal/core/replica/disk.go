@@ -1,0 +1,209 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rookline/lockcell/internal/base/defect"
+	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/storage/kv"
+	"github.com/rookline/lockcell/internal/storage/raftlog"
+)
+
+// ErrWrongName reports a data directory that belongs to another replica.
+var ErrWrongName = errors.New("the data directory belongs to another replica")
+
+// Disk is an open data directory.
+type Disk interface {
+	Identity() []byte
+	SaveIdentity(identity []byte) error
+	Store() kv.Store
+	Log() raftlog.Log
+}
+
+// IsDataLoss reports whether err, from any function of this package or Core.StopReason, means that
+// the caller must set the data directory aside and open an empty one.
+func IsDataLoss(err error) bool {
+	return errors.Is(err, consensus.ErrDataLoss) || errors.Is(err, kv.ErrCorrupt)
+}
+
+// Open starts a replica on disk. getTime reads the clock, after the I/O.
+func Open(disk MarkedDisk, options Options, effects Effects, getTime func() time.Duration) (*Core, *state.Machine, error) {
+	log, isNew := newRecordedLog(disk.Log(), options.Continuity), disk.Identity() == nil
+	identity, err := loadIdentity(disk, options)
+	if err != nil {
+		return nil, nil, err
+	}
+	trust, err := verifyDisk(disk, log, identity.RaftId, isNew, options)
+	if err != nil {
+		return nil, nil, err
+	}
+	machine, err := state.Open(disk.Store())
+	if err != nil {
+		return nil, nil, fmt.Errorf("open the state: %w", err)
+	}
+	if err := applyGenesis(machine, identity); err != nil {
+		return nil, nil, fmt.Errorf("apply the first entry of the cell: %w", err)
+	}
+	position := machine.Position()
+	if err := alignLog(log, position.Index, position.Term); err != nil {
+		return nil, nil, err
+	}
+	stored := consensus.StoredState{Identity: identity, Log: log, AppliedIndex: position.Index, Configuration: position.Metadata, DiskTrust: trust}
+	if identity.Genesis == nil {
+		if stored.StateDigest, err = state.ComputeDigest(disk.Store()); err != nil {
+			return nil, nil, fmt.Errorf("read the restored state: %w", err)
+		}
+	}
+	core := &Core{options: options, effects: effects, now: getTime(), log: log}
+	core.startedAt = core.now
+	core.ResetState(position)
+	if core.Node, err = consensus.NewNode(options.Options, stored, nodeEffects{effects, core}, core.now); err != nil {
+		return nil, nil, err
+	}
+	return core, machine, nil
+}
+
+// SaveAdoption stores the identity with which a core stopped, if it did because it found its cell.
+// It returns nil in that case, after which the caller opens the replica again, and otherwise stopReason.
+func SaveAdoption(disk Disk, stopReason error) error {
+	if adoption, ok := errors.AsType[*consensus.AdoptionError](stopReason); ok {
+		return saveIdentity(disk, adoption.Identity)
+	}
+	return stopReason
+}
+
+func saveIdentity(disk Disk, identity *wire.Identity) error {
+	if err := disk.SaveIdentity(wire.AppendMessage(nil, identity)); err != nil {
+		return fmt.Errorf("save the identity: %w", err)
+	}
+	return nil
+}
+
+func loadIdentity(disk Disk, options Options) (*wire.Identity, error) {
+	stored := disk.Identity()
+	if stored == nil {
+		identity := &wire.Identity{Name: options.Name, RaftId: consensus.NewRandomID(options.Random)}
+		return identity, saveIdentity(disk, identity)
+	}
+	identity, err := decodeIdentity(stored)
+	if err != nil {
+		return nil, err
+	}
+	if identity.Name != options.Name {
+		return nil, fmt.Errorf("%w: it was created by %q, and --name is %q", ErrWrongName, identity.Name, options.Name)
+	}
+	return identity, nil
+}
+
+func decodeIdentity(stored []byte) (*wire.Identity, error) {
+	identity := &wire.Identity{}
+	if err := identity.UnmarshalVT(stored); err != nil {
+		return nil, fmt.Errorf("decode the identity: %w: %w", kv.ErrCorrupt, err)
+	}
+	return identity, nil
+}
+
+// applyGenesis gives a founding member the first entry of the cell. Later members get it in a snapshot.
+func applyGenesis(machine *state.Machine, identity *wire.Identity) error {
+	genesis := identity.Genesis
+	if machine.Position().Index != 0 || consensus.FindMember(genesis.GetMembership(), identity.Name).GetVoterId() != identity.RaftId {
+		return nil
+	}
+	_, err := machine.Apply([]state.Entry{{
+		Index: genesis.FirstLogIndex, Term: 1, Metadata: consensus.EncodeInitialConfiguration(genesis),
+		Body: &wire.Entry{Initialize: &wire.Initialize{Floor: genesis.Floor, KeepsFormat2: genesis.StateFormat == 0}},
+	}}, 0)
+	return err
+}
+
+// alignLog makes the log continue from the state. They differ after the first entry of a cell, and
+// after a crash between the installation of a snapshot and the reset of the log.
+func alignLog(log raftlog.Log, appliedIndex, appliedTerm uint64) error {
+	term, err := log.Term(appliedIndex)
+	switch {
+	case errors.Is(err, raft.ErrCompacted):
+		return fmt.Errorf("%w: the state ends at index %d and the log starts at %d", consensus.ErrDataLoss, appliedIndex, log.FirstIndex())
+	case err == nil && term == appliedTerm:
+		return nil
+	}
+	if err := log.Reset(appliedIndex, appliedTerm); err != nil {
+		return fmt.Errorf("reset the log to index %d: %w", appliedIndex, err)
+	}
+	return nil
+}
+
+// Persist writes messages from Effects.Persist to log, with at most one fsync unless one of them has
+// a snapshot. installSnapshot must wait for all earlier ApplyBatches, durably replace the state with
+// the one that Core.OfferSnapshot accepted, and report it to Core.ResetState and the router.
+func Persist(log *RecordedLog, messages []*raftpb.Message, installSnapshot func() error) error {
+	needsSync := false
+	for _, message := range messages {
+		var hardState *raftpb.HardState
+		if message.Term != nil {
+			hardState = &raftpb.HardState{Term: message.Term, Vote: message.Vote, Commit: message.Commit}
+			needsSync = needsSync || raft.MustSync(hardState, log.HardState(), 0)
+		}
+		if message.Snapshot != nil {
+			if err := persistSnapshot(log, message, installSnapshot); err != nil {
+				return fmt.Errorf("install the snapshot at index %d: %w", message.Snapshot.GetMetadata().GetIndex(), err)
+			}
+		}
+		if hardState == nil && len(message.Entries) == 0 {
+			continue
+		}
+		needsSync = needsSync || len(message.Entries) > 0
+		if err := log.Append(hardState, message.Entries); err != nil {
+			return fmt.Errorf("append to the log: %w", err)
+		}
+	}
+	if needsSync && !defect.IsEnabled(defect.AcknowledgeBeforeSync) {
+		if err := log.Sync(); err != nil {
+			return fmt.Errorf("sync the log: %w", err)
+		}
+	}
+	return nil
+}
+
+func persistSnapshot(log raftlog.Log, message *raftpb.Message, installSnapshot func() error) error {
+	// The new commit index must wait: until the reset, the log may hold other entries below it.
+	if err := log.Append(&raftpb.HardState{Term: message.Term, Vote: message.Vote, Commit: new(log.HardState().GetCommit())}, nil); err != nil {
+		return err
+	}
+	if err := log.Sync(); err != nil {
+		return err
+	}
+	if err := installSnapshot(); err != nil {
+		return err
+	}
+	metadata := message.Snapshot.GetMetadata()
+	return log.Reset(metadata.GetIndex(), metadata.GetTerm())
+}
+
+// ApplyBatches applies batches from Effects.Apply. The output has the results for the router with gatewayNonce.
+func ApplyBatches(machine *state.Machine, batches []*consensus.ApplyBatch, gatewayNonce uint64) (*state.Output, error) {
+	var entries []state.Entry
+	for _, batch := range batches {
+		for _, committed := range batch.Entries {
+			entry := state.Entry{Index: committed.Index, Term: committed.Term, Metadata: committed.Configuration}
+			if committed.Payload != nil {
+				entry.Body = &wire.Entry{}
+				if err := entry.Body.UnmarshalVTUnsafe(committed.Payload); err != nil {
+					return nil, fmt.Errorf("decode the entry at index %d: %w", committed.Index, err)
+				}
+			}
+			entries = append(entries, entry)
+		}
+	}
+	output, err := machine.Apply(entries, gatewayNonce)
+	if err != nil {
+		return nil, fmt.Errorf("apply the entries from index %d: %w", entries[0].Index, err)
+	}
+	return &output, nil
+}

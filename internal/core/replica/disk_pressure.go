@@ -1,0 +1,88 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// diskReportLifetime is the silence after which a voter's free space no longer counts. A shorter one would
+// refuse writes whenever a voter pauses while a minority is full.
+const diskReportLifetime = 5 * time.Second
+
+const maxDiskPressure = wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES
+
+// diskPressure decides when the cell refuses requests for lack of space. Backups report their own pressure in
+// heartbeat replies. The primary puts the lowest that a majority can bear into each entry, so that every replica refuses
+// the same commands, and a retry of an executed command still gets its stored result.
+type diskPressure struct {
+	own wire.DiskPressure
+	// inherited is the cell's pressure when this replica last heard from another primary.
+	inherited wire.DiskPressure
+	// reports holds the replies, by Raft ID, to this replica since it became the primary at electedAt.
+	reports   map[uint64]diskReport
+	electedAt time.Duration
+	// highest is at least every pressure in reports.
+	highest wire.DiskPressure
+}
+
+type diskReport struct {
+	pressure   wire.DiskPressure
+	receivedAt time.Duration
+}
+
+// SetDiskPressure reports the pressure of this replica's own disk.
+func (c *Core) SetDiskPressure(pressure wire.DiskPressure) { c.diskPressure.own = pressure }
+
+func (d *diskPressure) startTerm(now time.Duration) {
+	d.reports, d.electedAt, d.highest = map[uint64]diskReport{}, now, d.inherited
+}
+
+// recordReport ignores the free space of a backup whose log is not current: commits cannot use it.
+func (d *diskPressure) recordReport(raftID uint64, pressure wire.DiskPressure, isLogCurrent bool, now time.Duration) {
+	if isLogCurrent || pressure != wire.DiskPressure_DISK_PRESSURE_NONE {
+		d.reports[raftID], d.highest = diskReport{pressure, now}, max(d.highest, pressure)
+	}
+}
+
+func (c *Core) getCellDiskPressure() wire.DiskPressure {
+	if c.primary == nil {
+		return c.diskPressure.inherited
+	}
+	return c.diskPressure.computeForMajority(c.now, c.GetMajorityValue)
+}
+
+func (d *diskPressure) computeForMajority(now time.Duration, getMajorityValue func(func(raftID uint64, isSelf bool) uint64) uint64) wire.DiskPressure {
+	if max(d.own, d.highest) == wire.DiskPressure_DISK_PRESSURE_NONE {
+		return wire.DiskPressure_DISK_PRESSURE_NONE
+	}
+	var highestAnswering wire.DiskPressure
+	margin := getMajorityValue(func(raftID uint64, isSelf bool) uint64 {
+		report, hasReported := d.reports[raftID]
+		if isSelf {
+			report = diskReport{d.own, now}
+		} else if !hasReported {
+			report = diskReport{d.inherited, d.electedAt}
+		}
+		if now-report.receivedAt > diskReportLifetime {
+			return 0
+		}
+		highestAnswering = max(highestAnswering, report.pressure)
+		return uint64(maxDiskPressure - min(report.pressure, maxDiskPressure))
+	})
+	// Silence alone refuses nothing.
+	return min(maxDiskPressure-wire.DiskPressure(margin), highestAnswering)
+}
+
+func (c *Core) addDiskCondition(status *wire.ReplicaStatus) {
+	refused := "file writes"
+	switch c.getCellDiskPressure() {
+	case wire.DiskPressure_DISK_PRESSURE_NONE:
+		return
+	case wire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES:
+	case wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES:
+		refused = "file writes and acquires"
+	}
+	status.AddCellCondition(wire.ConditionSeverity_REFUSING, "disks_full",
+		"%s are refused, because no majority of the replicas has disk space; delete files, or free or add space", refused)
+}

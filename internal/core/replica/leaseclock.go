@@ -1,0 +1,110 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/rookline/lockcell/internal/base/clock"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+const (
+	// idleStampInterval is the period of entries that only advance the lease clock.
+	idleStampInterval = 100 * time.Millisecond
+	// maxClockLead bounds the advance in uncommitted entries, so the clock stops when commits do.
+	maxClockLead = 500 * time.Millisecond
+	// longOutage is the time without service after which clients may have backed off.
+	longOutage = 2 * time.Second
+)
+
+// leaseClock decides how far each entry advances the replicated clock of the session leases.
+//
+// An entry carries the time since this primary's previous entry, and the clock is the sum over the
+// log. A new primary therefore needs nothing from its predecessor, the time between the two is not
+// counted, and the clock is never ahead of real time.
+type leaseClock struct {
+	stampedAt time.Duration
+	// stampedAtIndex is the applied index at the latest stamp.
+	stampedAtIndex      uint64
+	recordedCommitIndex uint64
+	// advances belong to the latest entries, which may be uncommitted.
+	advances     []time.Duration
+	extendLeases bool
+}
+
+func (l *leaseClock) getAdvance(now time.Duration, uncommittedCount uint64) time.Duration {
+	l.advances = slices.Delete(l.advances, 0, max(0, len(l.advances)-int(uncommittedCount)))
+	allowance := maxClockLead
+	for _, advance := range l.advances {
+		allowance -= advance
+	}
+	elapsed := min(now-l.stampedAt, allowance)
+	return elapsed - elapsed*clock.MaxDriftPercent/100
+}
+
+func (l *leaseClock) recordStamp(now, advance time.Duration, appliedIndex uint64) {
+	l.stampedAt, l.stampedAtIndex, l.extendLeases = now, appliedIndex, false
+	l.advances = append(l.advances, advance)
+}
+
+func (c *Core) isStampDue() bool {
+	l := &c.primary.clock
+	return c.position.NeedsClock && (l.extendLeases || c.now-l.stampedAt >= idleStampInterval) ||
+		c.position.HasDueWork && c.position.Index > l.stampedAtIndex && c.isSliceAllowed()
+}
+
+// detectOutage makes the primary's next entry extend the leases if the cell has not served for
+// longOutage, or for an unknown time.
+func (c *Core) detectOutage() {
+	servedAt := cmp.Or(c.servedAt, c.reportedServedAt)
+	if c.primary != nil && (servedAt == 0 || c.now-servedAt > longOutage) {
+		c.primary.clock.extendLeases = true
+	}
+}
+
+// recordReportedOutage lets a replica that wins an election before its admission tell a failover from an outage.
+// The status counts as sent at this replica's start, so that its delay cannot shorten the outage. A sender with
+// a more current log is ignored: it may count an extension that the election will drop.
+func (c *Core) recordReportedOutage(status *wire.PeerStatus) {
+	if status.OutageNs > 0 && c.IsPossibleSupporter(status) {
+		c.reportedServedAt = max(c.reportedServedAt, c.startedAt-time.Duration(status.OutageNs))
+	}
+}
+
+// recordService is called when entries are applied, which happens at least every idleStampInterval
+// while the cell serves and has sessions.
+func (c *Core) recordService(leaseClock time.Duration) {
+	c.detectOutage()
+	if c.IsCaughtUp() && c.Primary() != "" && leaseClock > c.position.LeaseClock {
+		c.servedAt = c.now
+	}
+}
+
+// recordCommits counts the commit of this primary's stamps as service. The backups serve from those
+// entries even while a slow disk keeps the primary from applying them.
+func (c *Core) recordCommits() {
+	l := &c.primary.clock
+	if c.CommitIndex() > l.recordedCommitIndex && l.recordedCommitIndex != 0 && len(l.advances) > 0 {
+		c.detectOutage()
+		c.servedAt = c.now
+	}
+	l.recordedCommitIndex = c.CommitIndex()
+}
+
+// recordAdmission counts the commit of this start's admission entry as service. The replica can become
+// the primary before it applies another entry, and must not take its own restart for an outage.
+func (c *Core) recordAdmission() {
+	if c.servedAt == 0 && c.IsAdmissionCommitted() {
+		c.servedAt = c.now
+	}
+}
+
+// recordPrimaryLeaseClock takes leaseClock from a heartbeat. That clock runs only while the cell serves,
+// so its advance is no part of an outage, even if this replica was paused or cut off meanwhile.
+func (c *Core) recordPrimaryLeaseClock(leaseClock time.Duration) {
+	if advance := leaseClock - c.getLeaseClock(); advance > 0 && c.servedAt != 0 {
+		c.servedAt = min(c.now, c.servedAt+advance)
+	}
+	c.primaryLeaseClock = max(c.primaryLeaseClock, leaseClock)
+}

@@ -1,0 +1,141 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/rookline/lockcell/internal/base/defect"
+	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+const (
+	maxEntryBytes = 1 << 20
+	// An entry need not wait for the previous one's commit if it has pipelineBytes, or after pipelineDelay.
+	pipelineBytes = 256 << 10
+	pipelineDelay = 1500 * time.Microsecond
+	// Beyond maxQueuedBytes and maxQueuedReads the primary drops messages, which the routers resend.
+	// The windows of 15 routers fit in maxQueuedBytes.
+	maxQueuedBytes = 64 << 20
+	maxQueuedReads = 1 << 14
+	// entryBatchesField is the field number of wire.Entry.Batches.
+	entryBatchesField = 4
+)
+
+// primary is the state of this replica as the primary of one term.
+type primary struct {
+	term uint64
+	// batches are encoded command batches that wait for the next entry.
+	batches     [][]byte
+	queuedBytes int
+	buffer      []byte
+	reads       []pendingRead
+
+	clock      leaseClock
+	pacer      slicePacer
+	operations []*operation
+	// agreements and verified belong to the checksum comparison.
+	agreements map[uint64]agreement
+	verified   *wire.StateChecksum
+	// isDisputed says that a majority has another checksum. The primary then serves no request.
+	isDisputed   bool
+	isSoleSource bool
+	// scrubByDamagedID holds, for each damaged backup, the number of the primary's scrub that its repair waits for.
+	scrubByDamagedID map[uint64]uint64
+	// discardingID is the backup that may set its data aside from discardRound on, or 0.
+	discardingID uint64
+	discardRound int64
+}
+
+type pendingRead struct {
+	peer    string
+	request *wire.ReadIndex
+	ticket  consensus.ReadTicket
+}
+
+func newPrimary(term uint64, now time.Duration) *primary {
+	return &primary{
+		term: term, agreements: map[uint64]agreement{}, scrubByDamagedID: map[uint64]uint64{},
+		pacer: slicePacer{appliedIndexByID: map[uint64]uint64{}},
+		clock: leaseClock{stampedAt: now, extendLeases: defect.IsEnabled(defect.RestartLeasesAtElection)},
+	}
+}
+
+func (p *primary) enqueueBatch(batch []byte) {
+	if p.queuedBytes < maxQueuedBytes {
+		p.batches = append(p.batches, batch)
+		p.queuedBytes += len(batch)
+	}
+}
+
+// proposeEntries is the group commit: everything that arrived while the previous entry was being
+// committed goes into one entry, which also announces that commit. A lone request never waits.
+func (c *Core) proposeEntries() {
+	p := c.primary
+	p.pacer.recordProgress(c.now, c.CommitIndex(), c.position.Index, c.getMajorityAppliedIndex(), c.getSlowestAppliedIndex())
+	if c.withholdsProposals() {
+		return
+	}
+	for len(p.batches) > 0 || c.isStampDue() || c.isUpgradeDue() {
+		uncommittedCount := c.CountUncommitted()
+		if uncommittedCount > 0 && (len(p.batches) == 0 || p.queuedBytes < pipelineBytes && c.now-p.clock.stampedAt < pipelineDelay) {
+			return
+		}
+		if !c.proposeEntry(uncommittedCount) {
+			return
+		}
+	}
+}
+
+func (c *Core) proposeEntry(uncommittedCount uint64) bool {
+	p := c.primary
+	c.detectOutage()
+	advance := p.clock.getAdvance(c.now, uncommittedCount)
+	p.buffer = wire.AppendMessage(consensus.AppendPayloadHeader(p.buffer[:0]), &wire.Entry{
+		ClockAdvanceNs: int64(advance), ExtendLeases: p.clock.extendLeases, TimeUnixUs: c.options.GetWallTime(c.now).UnixMicro(),
+		StateFormat: c.getUpgradeFormat(), DiskPressure: c.getCellDiskPressure(), DefersDueWork: !c.isSliceAllowed(),
+	})
+	batchCount, batchBytes := 0, 0
+	for ; batchCount < len(p.batches) && batchBytes < maxEntryBytes; batchCount++ {
+		batch := p.batches[batchCount]
+		p.buffer = protowire.AppendBytes(protowire.AppendTag(p.buffer, entryBatchesField, protowire.BytesType), batch)
+		batchBytes += len(batch)
+	}
+	if !c.Propose(p.buffer) {
+		return false
+	}
+	p.batches = slices.Delete(p.batches, 0, batchCount)
+	p.queuedBytes -= batchBytes
+	if c.isSliceAllowed() {
+		p.pacer.recordSlice(c.now, c.CommitIndex()+c.CountUncommitted())
+	}
+	if p.clock.extendLeases {
+		// The next entry must not extend too: it would use up the extension of a session created in this one.
+		c.servedAt = c.now
+	}
+	p.clock.recordStamp(c.now, advance, c.position.Index)
+	return true
+}
+
+func (c *Core) enqueueRead(peer string, request *wire.ReadIndex) {
+	if len(c.primary.reads) < maxQueuedReads {
+		c.primary.reads = append(c.primary.reads, pendingRead{peer, request, c.BeginRead()})
+	}
+}
+
+func (c *Core) answerReads() {
+	answeredCount := 0
+	for _, read := range c.primary.reads {
+		index, ok := c.GetReadIndex(read.ticket)
+		if !ok {
+			break
+		}
+		answeredCount++
+		c.effects.Send(read.peer, &wire.PeerMessage{CellId: c.CellID(), ReadIndexReply: &wire.ReadIndex{
+			GatewayNonce: read.request.GatewayNonce, Sequence: read.request.Sequence, Index: index,
+		}})
+	}
+	c.primary.reads = slices.Delete(c.primary.reads, 0, answeredCount)
+}

@@ -1,0 +1,32 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/rookline/lockcell/internal/core/router"
+)
+
+// viewClockStep limits how often the lease clock alone changes the view.
+const viewClockStep = time.Second
+
+func (c *Core) getLeaseClock() time.Duration {
+	return max(c.position.LeaseClock, c.primaryLeaseClock)
+}
+
+func (c *Core) updateView() {
+	view := router.View{
+		Primary: c.Primary(), Term: c.Term(), Lagging: c.IsLagging() && c.primary == nil,
+		LeaseClock: c.getLeaseClock().Truncate(viewClockStep),
+	}
+	view.Stale = view.Lagging && c.IsStale()
+	if c.avoidsOwnState() && c.primary == nil {
+		view.Lagging, view.Stale = true, true
+	}
+	if c.StopReason() != nil {
+		view = router.View{Lagging: true, Stale: true}
+	}
+	if view != c.view {
+		c.view = view
+		c.effects.SetView(view)
+	}
+}

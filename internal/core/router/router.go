@@ -1,0 +1,166 @@
+// Package router is the deterministic core of a gateway. It keeps each request until it has the
+// result, sends it to the current primary, and resends it after a failover, so that clients
+// need not notice one. It performs no I/O and reads no clock.
+//
+// A mutation's result comes from the gateway's own replica when that applies the entry, so it
+// arrives even if the primary crashes after the commit. A read is served from the local state once that
+// has reached a read index from the primary. A gateway whose replica lags relays whole requests instead.
+package router
+
+import (
+	"time"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+const (
+	// CallTimeout is how long a request may wait for a primary and its result.
+	CallTimeout = 10 * time.Second
+	// TickInterval is the longest permitted time between two calls of Router.Flush.
+	TickInterval = 25 * time.Millisecond
+	// minResendTimeout is the first wait before an unanswered message counts as lost.
+	minResendTimeout = 250 * time.Millisecond
+)
+
+// Call is a validated request and the function that receives its response, exactly once.
+type Call struct {
+	Request *wire.Request
+	Caller  *wire.Caller
+	Done    func(*wire.Response)
+	// Receiver, if set, lets Effects.ExecuteReads skip a read whose result would be discarded.
+	Receiver interface{ CheckBacklog() *wire.Error }
+
+	deadline time.Duration
+	// fromPeer marks a call that another gateway relayed, which is never relayed again.
+	fromPeer bool
+	forwarding
+}
+
+// View is what the local replica knows about the cell.
+type View struct {
+	// Primary is empty while there is none.
+	Primary string
+	Term    uint64
+	// Lagging says that the local state is too far behind to wait for.
+	Lagging bool
+	// Stale says that a lagging state is also too far behind for open reads.
+	Stale bool
+	// LeaseClock is a recent lower bound of the primary's lease clock.
+	LeaseClock time.Duration
+}
+
+// Effects receives the I/O that a Router requests. No method may block or call back into the Router.
+type Effects interface {
+	// Send transmits message at most once; peer can be the local replica. It must be safe to call
+	// from wherever Call.Done is called.
+	Send(peer string, message *wire.PeerMessage)
+	// ExecuteReads answers calls from local state that has applied minIndex, or with UNAVAILABLE.
+	ExecuteReads(calls []*Call, minIndex uint64)
+	// Administer executes request on the local replica. done gets UNAVAILABLE if that is not the primary.
+	Administer(request *wire.Administer, done func(*wire.Response))
+}
+
+// Router is not safe for concurrent use. The caller repeats: Advance, any number of inputs, Flush.
+type Router struct {
+	name    string
+	nonce   uint64
+	effects Effects
+
+	now, nextTick time.Duration
+	view          View
+	// target is the last view with a primary, to which the pending requests were sent.
+	target    View
+	forwarder forwarder
+	reader    reader
+}
+
+// New returns the router of the replica called name. nonce is random, and not 0.
+func New(name string, nonce uint64, effects Effects) *Router {
+	return &Router{name: name, nonce: nonce, effects: effects, forwarder: forwarder{callByToken: map[uint64]*Call{}}}
+}
+
+// Advance sets the time.
+func (r *Router) Advance(now time.Duration) { r.now = now }
+
+// Submit accepts a mutation, a linearizable read or an Administer request.
+func (r *Router) Submit(call *Call) {
+	call.deadline = r.now + CallTimeout
+	if isRead(call) {
+		r.reader.fresh = append(r.reader.fresh, call)
+	} else {
+		r.enqueue(call)
+	}
+}
+
+func isRead(call *Call) bool {
+	class := call.Request.Class()
+	return class == wire.ClassRead || class == wire.ClassOpenRead
+}
+
+// SetView reports a change in the local replica's view.
+func (r *Router) SetView(view View) {
+	r.view = view
+	if view.Primary == "" {
+		return
+	}
+	if view.Primary != r.target.Primary || view.Term != r.target.Term || view.Lagging != r.target.Lagging {
+		r.resendAll()
+	}
+	r.target = view
+}
+
+// ReportReconnect reports that messages to peer may have been lost.
+func (r *Router) ReportReconnect(peer string) {
+	if peer == r.target.Primary {
+		r.resendAll()
+	}
+}
+
+// ResetState reports that the local state was replaced by one at appliedIndex, skipping results.
+func (r *Router) ResetState(appliedIndex uint64) {
+	r.forwarder.resetCount++
+	r.resendAll()
+	r.SetApplied(appliedIndex)
+}
+
+func (r *Router) resendAll() {
+	r.requeueSent(func(*Call) bool { return true })
+	r.restartReads()
+}
+
+// Accepts reports whether message is for the Router rather than for the replica's core.
+func Accepts(message *wire.PeerMessage) bool {
+	return message.ReadIndexReply != nil || message.RelayRequest != nil || message.RelayReply != nil
+}
+
+// Step processes a message from a replica of this cell.
+func (r *Router) Step(peer string, message *wire.PeerMessage) {
+	switch {
+	case message.ReadIndexReply.GetGatewayNonce() == r.nonce:
+		r.receiveReadIndex(message.ReadIndexReply)
+	case message.RelayReply.GetGatewayNonce() == r.nonce:
+		r.receiveRelayReply(message.RelayReply)
+	case message.RelayRequest != nil:
+		r.receiveRelayRequest(peer, message.RelayRequest)
+	}
+}
+
+// Flush runs due timers and sends what is pending.
+func (r *Router) Flush() {
+	if r.now >= r.nextTick {
+		r.nextTick = r.now + TickInterval/2
+		r.expireForwarded()
+		r.expireReads()
+		if r.view.Primary != "" {
+			r.resendLost()
+		}
+	}
+	if r.view.Primary != "" {
+		r.requestReadIndex()
+		r.sendQueued()
+	}
+}
+
+func (r *Router) newUnavailableResponse() *wire.Response {
+	return wire.NewErrorResponse(wire.Code_UNAVAILABLE, "replica %q received no answer from a primary within %v", r.name, CallTimeout)
+}

@@ -1,0 +1,254 @@
+package router
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+const testNonce = 7
+
+// fixture records the effects of the router of the replica "gateway".
+type fixture struct {
+	Effects
+	t      *testing.T
+	router *Router
+	now    time.Duration
+
+	commands      []*wire.Command
+	readSequences []uint64
+	executedReads []*Call
+	responses     map[*Call]*wire.Response
+}
+
+func newFixture(t *testing.T, view View) *fixture {
+	t.Helper()
+	f := &fixture{t: t, responses: map[*Call]*wire.Response{}}
+	f.router = New("gateway", testNonce, f)
+	f.router.SetView(view)
+	return f
+}
+
+func (f *fixture) Send(_ string, message *wire.PeerMessage) {
+	batch := &wire.CommandBatch{}
+	require.NoError(f.t, batch.UnmarshalVT(message.CommandBatch))
+	f.commands = append(append(f.commands, batch.Commands...), message.RelayRequest.GetCommands()...)
+	if message.ReadIndexRequest != nil {
+		f.readSequences = append(f.readSequences, message.ReadIndexRequest.Sequence)
+	}
+}
+
+func (f *fixture) ExecuteReads(calls []*Call, _ uint64) {
+	f.executedReads = append(f.executedReads, calls...)
+}
+
+func (f *fixture) submit(request *wire.Request) *Call {
+	call := &Call{Request: request}
+	call.Done = func(response *wire.Response) {
+		require.Nil(f.t, f.responses[call], "a call was answered twice")
+		f.responses[call] = response
+	}
+	f.router.Submit(call)
+	f.router.Flush()
+	return call
+}
+
+func (f *fixture) advanceTime(duration time.Duration) {
+	for deadline := f.now + duration; f.now < deadline; f.router.Flush() {
+		f.now = min(f.now+TickInterval, deadline)
+		f.router.Advance(f.now)
+	}
+}
+
+// takeSentTokens returns the tokens of the commands since its previous call.
+func (f *fixture) takeSentTokens() (tokens []uint64) {
+	for _, command := range f.commands {
+		tokens = append(tokens, command.Token)
+	}
+	f.commands = nil
+	return tokens
+}
+
+func (f *fixture) answerReadIndex(nonce, sequence, index uint64) {
+	f.router.Step("primary", &wire.PeerMessage{ReadIndexReply: &wire.ReadIndex{GatewayNonce: nonce, Sequence: sequence, Index: index}})
+}
+
+func newWrite(sizeBytes int) *wire.Request {
+	operations := []*wire.FileOperation{{Content: make([]byte, sizeBytes)}}
+	return &wire.Request{Operation: &wire.Request_Transaction{Transaction: &wire.Transaction{Operations: operations}}}
+}
+
+func newRead() *wire.Request {
+	return &wire.Request{Operation: &wire.Request_GetFile{GetFile: &wire.GetFile{}}}
+}
+
+func TestSlowPrimaryGetsNoResend(t *testing.T) {
+	f := newFixture(t, View{Primary: "primary"})
+	for range 10 {
+		f.submit(newWrite(0))
+	}
+	for _, token := range f.takeSentTokens() {
+		f.advanceTime(minResendTimeout - TickInterval)
+		f.router.Complete(token, &wire.Response{})
+	}
+	require.Len(t, f.responses, 10)
+	require.Empty(t, f.takeSentTokens())
+}
+
+func TestOnlyAnOvertakenRequestIsResent(t *testing.T) {
+	f := newFixture(t, View{Primary: "primary"})
+	for range 3 {
+		f.submit(newWrite(0))
+	}
+	tokens := f.takeSentTokens()
+	f.advanceTime(minResendTimeout)
+	f.router.Complete(tokens[1], &wire.Response{})
+	f.advanceTime(TickInterval)
+	require.Equal(t, tokens[:1], f.takeSentTokens())
+}
+
+func TestResendsBackOffAndKeepTheRequestID(t *testing.T) {
+	f := newFixture(t, View{Primary: "primary", LeaseClock: time.Hour})
+	f.submit(newWrite(0))
+	f.router.SetView(View{Primary: "primary", LeaseClock: 2 * time.Hour})
+	for resendCount, factor := range []int{1, 2, 4, 8, 8} {
+		f.advanceTime(time.Duration(factor) * minResendTimeout)
+		require.Len(t, f.commands, 1+resendCount)
+		f.advanceTime(TickInterval)
+		require.Len(t, f.commands, 2+resendCount)
+	}
+	for _, command := range f.commands {
+		expected := &wire.RequestId{GatewayNonce: testNonce, Number: 1, ExpiresAtNs: int64(time.Hour + gatewayIDLifetime)}
+		require.EqualExportedValues(t, expected, command.Request.Id)
+	}
+}
+
+func TestEventsThatMayLoseAResultResendAtOnce(t *testing.T) {
+	for name, report := range map[string]func(*Router){
+		"new primary": func(r *Router) { r.SetView(View{Primary: "other"}) },
+		"new term":    func(r *Router) { r.SetView(View{Primary: "primary", Term: 1}) },
+		"reconnect":   func(r *Router) { r.ReportReconnect("primary") },
+		"snapshot":    func(r *Router) { r.ResetState(1) },
+	} {
+		f := newFixture(t, View{Primary: "primary"})
+		f.submit(newWrite(0))
+		f.submit(newRead())
+		f.router.SetView(View{})
+		f.router.SetView(View{Primary: "primary"})
+		f.router.ReportReconnect("backup")
+		f.router.Flush()
+		require.Len(t, f.commands, 1, "a false suspicion or another peer's connection caused a resend")
+
+		report(f.router)
+		f.router.Flush()
+		require.Len(t, f.commands, 2, name)
+		require.Len(t, f.readSequences, 2, name)
+	}
+}
+
+func TestTimeoutIsRetryableOnlyIfNoMutationWasSent(t *testing.T) {
+	for _, test := range []struct {
+		view     View
+		request  *wire.Request
+		expected wire.Code
+	}{
+		{View{}, newWrite(0), wire.Code_UNAVAILABLE},
+		{View{}, newRead(), wire.Code_UNAVAILABLE},
+		{View{Primary: "primary"}, newWrite(0), wire.Code_OUTCOME_UNKNOWN},
+		{View{Primary: "primary"}, newRead(), wire.Code_UNAVAILABLE},
+		{View{Primary: "primary", Lagging: true}, newWrite(0), wire.Code_OUTCOME_UNKNOWN},
+		{View{Primary: "primary", Lagging: true}, newRead(), wire.Code_UNAVAILABLE},
+	} {
+		f := newFixture(t, test.view)
+		call := f.submit(test.request)
+		f.advanceTime(CallTimeout - TickInterval)
+		require.Empty(t, f.responses, "%+v", test)
+		f.advanceTime(TickInterval)
+		f.router.Complete(1, &wire.Response{})
+		require.Equal(t, test.expected, f.responses[call].GetError().GetCode(), "%+v", test)
+		require.Zero(t, f.router.forwarder.lanes[laneSmall].sentBytes)
+	}
+}
+
+func TestErrorOfALaterCopyIsUnknownIfAnEarlierOneMayHaveSucceeded(t *testing.T) {
+	reconnect := func(r *Router) { r.ReportReconnect("primary") }
+	installSnapshot := func(r *Router) { r.ResetState(1) }
+	relay := func(r *Router) { r.SetView(View{Primary: "primary", Lagging: true}) }
+	for index, test := range []struct {
+		resend             func(*Router)
+		returned, expected wire.Code
+	}{
+		{func(*Router) {}, wire.Code_OVERLOADED, wire.Code_OVERLOADED},
+		{reconnect, wire.Code_OVERLOADED, wire.Code_OUTCOME_UNKNOWN},
+		{reconnect, wire.Code_PERMISSION_DENIED, wire.Code_OUTCOME_UNKNOWN},
+		{reconnect, wire.Code_SESSION_EXPIRED, wire.Code_SESSION_EXPIRED},
+		{installSnapshot, wire.Code_SESSION_EXPIRED, wire.Code_OUTCOME_UNKNOWN},
+		{relay, wire.Code_SESSION_EXPIRED, wire.Code_OUTCOME_UNKNOWN},
+		{relay, wire.Code_NOT_FOUND, wire.Code_NOT_FOUND},
+	} {
+		f, request := newFixture(t, View{Primary: "primary"}), newWrite(0)
+		request.Id = &wire.RequestId{SessionId: 1, Number: 1}
+		call := f.submit(request)
+		test.resend(f.router)
+		f.router.Flush()
+		f.router.Complete(1, wire.NewErrorResponse(test.returned, "failed"))
+		require.Equal(t, test.expected, f.responses[call].GetError().GetCode(), "case %d", index)
+	}
+}
+
+func TestRenewalOvertakesWritesThatExceedTheWindow(t *testing.T) {
+	f := newFixture(t, View{Primary: "primary"})
+	for range 4 {
+		f.submit(newWrite(windowBytes[laneLarge] / 2))
+	}
+	f.submit(&wire.Request{Operation: &wire.Request_RenewSessions{RenewSessions: &wire.RenewSessions{}}})
+	require.Equal(t, []uint64{1, 2, 5}, f.takeSentTokens())
+	f.router.Complete(1, &wire.Response{})
+	f.router.Flush()
+	require.Equal(t, []uint64{3}, f.takeSentTokens())
+}
+
+// A close is answered only when its session is removed, which can take many entries.
+func TestReleaseOvertakesClosesThatExceedTheWindow(t *testing.T) {
+	f := newFixture(t, View{Primary: "primary"})
+	const closeCount = 2000
+	for range closeCount {
+		f.submit(&wire.Request{Operation: &wire.Request_CloseSession{CloseSession: &wire.CloseSession{}}})
+	}
+	require.Less(t, len(f.takeSentTokens()), closeCount)
+	release := f.submit(&wire.Request{Operation: &wire.Request_Release{Release: &wire.Release{}}})
+	require.Equal(t, []uint64{release.token}, f.takeSentTokens())
+}
+
+func TestRelayedLockWaitOvertakesRequestsThatExceedTheWindow(t *testing.T) {
+	f := newFixture(t, View{Primary: "primary", Lagging: true})
+	writeCount := 4 * windowBytes[laneSmall] / largeRequestBytes
+	for range writeCount {
+		f.submit(newWrite(largeRequestBytes / 2))
+	}
+	require.Less(t, len(f.takeSentTokens()), writeCount)
+	wait := f.submit(&wire.Request{Operation: &wire.Request_WaitLock{WaitLock: &wire.WaitLock{}}})
+	require.Equal(t, []uint64{wait.token}, f.takeSentTokens())
+}
+
+func TestReadNeedsAnIndexThatWasRequestedAfterItArrived(t *testing.T) {
+	f := newFixture(t, View{Primary: "primary"})
+	first, second := f.submit(newRead()), f.submit(newRead())
+	f.advanceTime(readPipelineDelay)
+	require.Equal(t, []uint64{1, 2}, f.readSequences)
+
+	f.router.SetApplied(9)
+	f.answerReadIndex(testNonce+1, 2, 9) // A reply to an earlier process.
+	f.answerReadIndex(testNonce, 1, 10)
+	require.Empty(t, f.executedReads)
+	f.router.SetApplied(10)
+	require.Equal(t, []*Call{first}, f.executedReads)
+
+	f.advanceTime(minResendTimeout + TickInterval)
+	require.Equal(t, []uint64{1, 2, 3}, f.readSequences)
+	f.answerReadIndex(testNonce, 3, 10)
+	require.Equal(t, []*Call{first, second}, f.executedReads)
+}

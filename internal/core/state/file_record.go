@@ -1,0 +1,55 @@
+package state
+
+import (
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/rookline/lockcell/internal/storage/kv"
+)
+
+// fileRecord is a verified record of kindFileInfo or kindFileContent. Its slices point into the stored value,
+// which is the fileInfo, a checksum of it and the path unless format 2 wrote the file, and any content.
+type fileRecord struct {
+	info fileInfo
+	// metadata precedes the content, and is equal in both records of a file.
+	metadata, content   []byte
+	hasMetadataChecksum bool
+}
+
+func decodeFileRecord(key, value []byte) (fileRecord, error) {
+	info, rest, err := decodeFileInfo(value)
+	encodedInfo, contentSize := value[:len(value)-len(rest)], uint64(0)
+	if key[0] == kindFileContent {
+		contentSize = info.size
+	}
+	if err != nil || contentSize > uint64(len(rest)) {
+		return fileRecord{}, newDamagedFileError(key, "a record is truncated")
+	}
+	contentStart := len(value) - int(contentSize)
+	checksum, content := value[len(encodedInfo):contentStart], value[contentStart:]
+	if !matchesRecordChecksum(key, encodedInfo, checksum) {
+		return fileRecord{}, newDamagedFileError(key, "the path or the metadata fails its checksum")
+	}
+	if key[0] == kindFileContent && xxhash.Sum64(content) != info.checksum {
+		return fileRecord{}, newDamagedFileError(key, "the content fails its checksum")
+	}
+	return fileRecord{info: info, metadata: value[:contentStart], content: content, hasMetadataChecksum: len(checksum) > 0}, nil
+}
+
+func newDamagedFileError(key []byte, problem string) error {
+	return fmt.Errorf("%w: file %q: %s", kv.ErrCorrupt, string(key[1:]), problem)
+}
+
+// getOtherFileKind returns the kind of a file's second record.
+func getOtherFileKind(kind byte) byte { return kindFileInfo + kindFileContent - kind }
+
+// readFileInfo returns the zero fileInfo if key is absent.
+func readFileInfo(reader kv.Reader, key []byte) (info fileInfo, err error) {
+	_, err = reader.Get(key, func(value []byte) error {
+		record, err := decodeFileRecord(key, value)
+		info = record.info
+		return err
+	})
+	return info, err
+}

@@ -1,0 +1,137 @@
+package state
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"sort"
+	"strings"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/storage/kv"
+)
+
+const (
+	// maxLockPageBytes ends a page of locks early. One more lock adds at most 2.7 MiB, so the page fits a frame.
+	maxLockPageBytes = 1 << 20
+	// maxLockPageClaims does the same, because each claim takes a lookup of its session.
+	maxLockPageClaims = 4 * wire.MaxPageSize
+)
+
+// lockPageBuilder turns records of kindLock, in key order, into a page.
+type lockPageBuilder struct {
+	view                  kv.Reader
+	header                *header
+	pageSize              int
+	pageBytes, claimCount int
+	page                  *wire.LockList
+	current               *wire.LockInfo
+}
+
+// listLocks reads the store, which has the locks in path order. The page token is the next lock's path.
+func (m *Machine) listLocks(view kv.Reader, h *header, request *wire.ListLocks) (*wire.Response, error) {
+	builder := lockPageBuilder{view: view, header: h, pageSize: getPageSize(request.PageSize), page: new(wire.LockList)}
+	start := buildPathKey(nil, kindLock, request.PageToken)
+	for _, separator := range [...]byte{0, '/'} { // The lock at the path, then those below it.
+		lower := append(buildPathKey(nil, kindLock, strings.TrimSuffix(request.Path, "/")), separator)
+		upper := getPrefixEnd(lower)
+		if bytes.Compare(start, lower) > 0 {
+			lower = start
+		}
+		if builder.page.NextPageToken == "" && bytes.Compare(lower, upper) < 0 {
+			if err := builder.addRange(lower, upper); err != nil {
+				return nil, err
+			}
+		}
+	}
+	for _, listed := range builder.page.Locks {
+		if listed.WaiterCount > wire.MaxPageSize {
+			listed.WaiterCount = max(listed.WaiterCount, m.countWaiters(listed.Path))
+		}
+	}
+	return &wire.Response{Result: &wire.Response_Locks{Locks: builder.page}}, nil
+}
+
+// countWaiters reads the memory, which can be of a later revision than a view.
+func (m *Machine) countWaiters(path string) uint32 {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	if found := m.locks.find(path); found != none {
+		return m.locks.get(found).waiterCount
+	}
+	return 0
+}
+
+func (b *lockPageBuilder) addRange(lower, upper []byte) error {
+	iterator, err := b.view.NewIterator(lower, upper)
+	if err != nil {
+		return err
+	}
+	for isValid := iterator.First(); isValid && err == nil; {
+		isValid, err = b.addRecord(iterator)
+	}
+	return errors.Join(err, iterator.Close())
+}
+
+// addRecord adds the record at iterator, and moves iterator to the next one that the page can show.
+func (b *lockPageBuilder) addRecord(iterator kv.Iterator) (isValid bool, err error) {
+	path, position, keyErr := parseLockKey(iterator.Key())
+	value, valueErr := iterator.Value()
+	if err := errors.Join(keyErr, valueErr); err != nil {
+		return false, err
+	}
+	if b.current == nil || b.current.Path != string(path) {
+		b.pageBytes += b.current.SizeVT()
+		if len(b.page.Locks) == b.pageSize || b.pageBytes >= maxLockPageBytes || b.claimCount >= maxLockPageClaims {
+			b.page.NextPageToken = string(path)
+			return false, nil
+		}
+		b.current = &wire.LockInfo{Path: string(path)}
+		b.page.Locks = append(b.page.Locks, b.current)
+	}
+	if position != lockDelayPosition {
+		return b.addClaim(iterator, position, value)
+	}
+	_, until, err := decodeLockDelay(value)
+	b.current.DelayRemainingMs = b.header.getRemainingDelayMs(until)
+	return iterator.Next(), err
+}
+
+func (b *lockPageBuilder) addClaim(iterator kv.Iterator, position uint64, value []byte) (isValid bool, err error) {
+	record, err := decodeClaim(value)
+	if err != nil {
+		return false, err
+	}
+	claims := &b.current.Holders
+	if record.sequencer == 0 {
+		claims = &b.current.Waiters
+		if b.current.WaiterCount++; len(*claims) == wire.MaxPageSize {
+			return iterator.SeekGE(buildLockKey(nil, []byte(b.current.Path), math.MaxUint64)), nil
+		}
+	} else if len(*claims) == wire.MaxPageSize {
+		return skipHolders(iterator, []byte(b.current.Path), position)
+	}
+	b.claimCount++
+	_, err = b.view.Get(buildNumberKey(nil, kindSession, record.sessionID), func(value []byte) error {
+		owner, err := decodeSession(value)
+		*claims = append(*claims, newLockClaim(record.claimFields, record.sessionID, owner.name, record.value))
+		return err
+	})
+	return iterator.Next(), err
+}
+
+// skipHolders moves iterator past the holders of the lock at path, one of which is at position.
+func skipHolders(iterator kv.Iterator, path []byte, position uint64) (isValid bool, err error) {
+	seek := func(offset int) bool { return iterator.SeekGE(buildLockKey(nil, path, position+uint64(offset))) }
+	prefix := append(buildPathKey(nil, kindLock, path), 0)
+	endOffset := sort.Search(math.MaxInt, func(offset int) bool {
+		if !seek(offset) || !bytes.HasPrefix(iterator.Key(), prefix) {
+			return true
+		}
+		value, valueErr := iterator.Value()
+		record, decodeErr := decodeClaim(value)
+		err = errors.Join(err, valueErr, decodeErr)
+		return record.sequencer == 0
+	})
+	return seek(endOffset), err
+}

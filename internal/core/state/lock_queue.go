@@ -1,0 +1,167 @@
+package state
+
+import (
+	"time"
+
+	"github.com/rookline/lockcell/internal/base/defect"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// lockDelayPosition is the position in the key of a lock-delay record.
+const lockDelayPosition = 0
+
+func (c *claimFields) getLockDelay() time.Duration {
+	if defect.IsEnabled(defect.ShortenLockDelay) {
+		return time.Duration(c.lockDelayMs/2) * time.Millisecond
+	}
+	return time.Duration(c.lockDelayMs) * time.Millisecond
+}
+
+// areGrantsSuspended is true after a restore, while holders of the old cell may rely on their locks.
+func (m *Machine) areGrantsSuspended() bool { return m.header.LeaseClock < m.header.GrantsResumeAt }
+
+// isGrantable reports whether a claim with mode, if it is first in the queue, may hold l.
+func (m *Machine) isGrantable(l *lock, mode wire.LockMode) bool {
+	if l.delaySerial != 0 || m.areGrantsSuspended() {
+		return false
+	}
+	if defect.IsEnabled(defect.ShareExclusiveLock) && mode == wire.LockMode_SHARED {
+		return true
+	}
+	holder := l.getFirstHolder()
+	return holder == none || mode == wire.LockMode_SHARED && m.locks.claims.get(holder).mode == wire.LockMode_SHARED
+}
+
+func (m *Machine) grantFirstWaiter(l *lock, cause wire.Event_Cause) {
+	if !defect.IsEnabled(defect.ReuseSequencer) || cause != wire.Event_QUEUE_ADVANCED {
+		m.header.Sequencer++
+	}
+	c := m.locks.claims.get(l.firstWaiter)
+	c.sinceUnixUs = m.timeUnixUs
+	m.locks.promoteFirstWaiter(l, m.sessions.get(c.session), m.header.Sequencer)
+	m.writeClaim(c)
+	m.emitLockEvent(wire.Event_LOCK_ACQUIRED, c, cause)
+}
+
+// advanceQueue grants a lock to every waiter that may now hold it. If the step ends first, a lock-delay
+// that is already over makes later due work continue.
+func (m *Machine) advanceQueue(r reference) {
+	for l := m.locks.get(r); l.firstWaiter != none; {
+		waiter := m.locks.claims.get(l.firstWaiter)
+		switch owner := m.sessions.get(waiter.session); {
+		case m.isAlive(owner) && !m.isGrantable(l, waiter.mode):
+			return
+		case m.work.isStepOver():
+			m.writeLockDelay(r, max(m.header.LeaseClock, l.delayedUntil))
+			return
+		case m.isAlive(owner):
+			m.grantFirstWaiter(l, wire.Event_QUEUE_ADVANCED)
+		default:
+			m.deleteClaim(l.firstWaiter, owner.getEndCause())
+		}
+		m.work.addChange(int(l.path.length))
+	}
+	m.locks.removeIfUnused(r)
+}
+
+// removeClaim removes a holder or a waiter and advances the queue.
+func (m *Machine) removeClaim(r reference, cause wire.Event_Cause) {
+	c := m.locks.claims.get(r)
+	lockReference := c.lock
+	if c.sequencer != 0 && (cause == wire.Event_SESSION_EXPIRED || cause == wire.Event_SESSION_REVOKED) {
+		m.delayLock(lockReference, m.header.LeaseClock+c.getLockDelay())
+	}
+	m.deleteClaim(r, cause)
+	m.advanceQueue(lockReference)
+}
+
+func (m *Machine) deleteClaim(r reference, cause wire.Event_Cause) {
+	c := m.locks.claims.get(r)
+	if c.sequencer == 0 {
+		m.emitLockEvent(wire.Event_WAITER_REMOVED, c, cause)
+	} else {
+		m.emitLockEvent(wire.Event_LOCK_RELEASED, c, cause)
+	}
+	m.key = buildLockKey(m.key, m.locks.getPath(c.lock), c.position)
+	m.writes.remove(m.key, c.hash)
+	m.locks.removeClaim(r, m.sessions.get(c.session))
+	m.header.ClaimCount--
+}
+
+// delayLock blocks grants of a lock until the lease clock reaches until, unless it already has.
+func (m *Machine) delayLock(r reference, until time.Duration) {
+	if until > max(m.header.LeaseClock, m.locks.get(r).delayedUntil) {
+		m.writeLockDelay(r, until)
+	}
+}
+
+func (m *Machine) writeLockDelay(r reference, until time.Duration) {
+	l, previous := m.locks.get(r), absentRecord
+	if l.delaySerial != 0 {
+		previous = hashRecord(m.encodeLockDelay(r))
+	} else {
+		m.header.LockSerial++
+		m.header.DelayCount++
+		l.delaySerial = m.header.LockSerial
+		m.locks.delayTimers.add(timer{deadline: until, id: l.delaySerial, target: r})
+	}
+	l.delayedUntil = until
+	key, value := m.encodeLockDelay(r)
+	m.writes.replace(key, value, previous)
+}
+
+// encodeLockDelay returns m.key and m.value. Encoding a stored record again is far cheaper than its lookup.
+func (m *Machine) encodeLockDelay(r reference) (key, value []byte) {
+	l := m.locks.get(r)
+	m.key = buildLockKey(m.key, m.locks.getPath(r), lockDelayPosition)
+	m.value = appendNumbers(m.value[:0], l.delaySerial, uint64(l.delayedUntil))
+	return m.key, m.value
+}
+
+func decodeLockDelay(value []byte) (serial uint64, until time.Duration, err error) {
+	record := decoder{data: value}
+	serial, until = record.readNumber(), time.Duration(record.readNumber())
+	return serial, until, record.getError("lock-delay")
+}
+
+func (m *Machine) findDueLock() reference {
+	return m.locks.delayTimers.findDue(m.header.LeaseClock, func(t timer) (timer, bool) {
+		l := m.locks.get(t.target)
+		return timer{deadline: l.delayedUntil, id: t.id, target: t.target}, l.delaySerial == t.id
+	})
+}
+
+func (m *Machine) endLockDelay(due reference) {
+	key, value := m.encodeLockDelay(due)
+	m.writes.remove(key, hashRecord(key, value))
+	m.locks.get(due).delaySerial = 0
+	m.header.DelayCount--
+	defer m.work.addChange(len(m.locks.getPath(due)))
+	m.events.closeRevision()
+	m.advanceQueue(due)
+}
+
+// claimRecord is a decoded claim. value points into the stored value.
+type claimRecord struct {
+	claimFields
+	sessionID, serial uint64
+	value             []byte
+}
+
+func (m *Machine) writeClaim(c *claim) {
+	m.key = buildLockKey(m.key, m.locks.getPath(c.lock), c.position)
+	m.value = appendNumbers(m.value[:0], c.sequencer, c.requestHash, uint64(c.sinceUnixUs), uint64(c.lockDelayMs),
+		uint64(c.mode), m.sessions.get(c.session).id, c.serial)
+	m.value = append(m.value, m.locks.text.get(c.value)...)
+	c.hash = m.writes.replace(m.key, m.value, c.hash)
+}
+
+func decodeClaim(value []byte) (claimRecord, error) {
+	record := decoder{data: value}
+	var c claimRecord
+	c.sequencer, c.requestHash, c.sinceUnixUs = record.readNumber(), record.readNumber(), int64(record.readNumber())
+	c.lockDelayMs, c.mode, c.sessionID = uint32(record.readNumber()), wire.LockMode(record.readNumber()), record.readNumber()
+	c.serial = record.readNumber()
+	c.value = record.data
+	return c, record.getError("lock claim")
+}

@@ -1,0 +1,158 @@
+package state
+
+import (
+	"cmp"
+
+	"github.com/rookline/lockcell/internal/base/defect"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+func (m *Machine) acquireLock(request *wire.Acquire, id *wire.RequestId, caller *wire.Caller) *wire.Error {
+	sessionReference, owner, err := m.authenticateSession(request.SessionId, caller, m.secret)
+	if err != nil {
+		return err
+	}
+	lockReference := m.findLockForAcquire(request.Path)
+	if _, existing := m.locks.findClaim(lockReference, sessionReference); existing != nil {
+		return m.repeatAcquire(existing, request, id)
+	}
+	isFree := m.isFreeFor(lockReference, request.Mode)
+	if !isFree && !request.Wait {
+		return m.newLockHeldError(lockReference, request.Path)
+	}
+	h := &m.header
+	if err := cmp.Or(checkQuota("max_lock_claims", h.ClaimCount+1, h.Limits.MaxLockClaims),
+		checkQuota("the limit of locks per session", uint64(owner.claimCount)+1, uint64(m.bounds.maxClaimsPerSession))); err != nil {
+		return err
+	}
+	if lockReference == none {
+		lockReference = m.locks.insert(request.Path)
+	}
+	h.LockSerial++
+	h.ClaimCount++
+	c := m.locks.appendWaiter(claim{
+		claimFields: claimFields{
+			requestHash: hashRequestID(id), sinceUnixUs: m.timeUnixUs, lockDelayMs: request.LockDelayMs, mode: request.Mode,
+		},
+		serial: h.LockSerial, position: m.locks.getNextPosition(lockReference),
+		value: storeInArena(&m.locks.text, request.Value), lock: lockReference, session: sessionReference,
+	}, owner)
+	h.LongestLockDelay = max(h.LongestLockDelay, c.getLockDelay())
+	if isFree {
+		m.grantFirstWaiter(m.locks.get(lockReference), wire.Event_REQUESTED)
+	} else {
+		m.writeClaim(c)
+		m.emitLockEvent(wire.Event_WAITER_ADDED, c, wire.Event_REQUESTED)
+		m.delayLock(lockReference, h.GrantsResumeAt)
+	}
+	m.reply.setSequencer(c.sequencer)
+	return nil
+}
+
+// findLockForAcquire first ends a lock-delay that is over and has no waiter, so that it refuses no acquire
+// while it awaits its turn in the due work.
+func (m *Machine) findLockForAcquire(path string) reference {
+	r := m.locks.find(path)
+	if r == none || m.header.Format == oldestFormatVersion {
+		return r
+	}
+	if l := m.locks.get(r); l.delaySerial == 0 || l.delayedUntil > m.header.LeaseClock || l.firstWaiter != none {
+		return r
+	}
+	m.endLockDelay(r)
+	return m.locks.find(path)
+}
+
+// repeatAcquire handles an acquire by a session that already has a claim on the lock.
+func (m *Machine) repeatAcquire(existing *claim, request *wire.Acquire, id *wire.RequestId) *wire.Error {
+	switch {
+	case existing.sequencer != 0:
+		err := wire.NewError(wire.Code_ALREADY_HELD, "session %d already holds lock %q, with sequencer %d",
+			request.SessionId, request.Path, existing.sequencer)
+		err.Sequencer = existing.sequencer
+		return err
+	case !request.Wait:
+		return m.newLockHeldError(existing.lock, request.Path)
+	case id.GetSessionId() != 0 || existing.mode != request.Mode || existing.lockDelayMs != request.LockDelayMs ||
+		string(m.locks.text.get(existing.value)) != string(request.Value):
+		// Two calls of the client library must not share a claim: cancelling one would release the
+		// grant that the other returned.
+		return wire.NewError(wire.Code_FAILED_PRECONDITION, "session %d already waits for lock %q", request.SessionId, request.Path)
+	}
+	// A polling client resumes its wait. A late cancellation of its earlier acquire no longer applies.
+	existing.requestHash = hashRequestID(id)
+	m.writeClaim(existing)
+	m.reply.setSequencer(0)
+	return nil
+}
+
+// isFreeFor reports whether a new claim is granted at once. It accepts none as r.
+func (m *Machine) isFreeFor(r reference, mode wire.LockMode) bool {
+	if r == none {
+		return !m.areGrantsSuspended()
+	}
+	l := m.locks.get(r)
+	return l.firstWaiter == none && m.isGrantable(l, mode)
+}
+
+func (m *Machine) newLockHeldError(r reference, path string) *wire.Error {
+	switch {
+	case m.areGrantsSuspended():
+		return wire.NewError(wire.Code_LOCK_HELD, "lock %q is not granted until the leases from before the restore have ended", path)
+	case m.locks.get(r).delayedUntil > m.header.LeaseClock:
+		return wire.NewError(wire.Code_LOCK_HELD, "lock %q is in the lock-delay of an expired holder", path)
+	default:
+		return wire.NewError(wire.Code_LOCK_HELD, "lock %q is held by another session", path)
+	}
+}
+
+// findGrant returns the holder of the lock at path that has sequencer, if its session is alive.
+func (m *Machine) findGrant(path string, sequencer uint64) (reference, *wire.Error) {
+	if lockReference := m.locks.find(path); lockReference != none {
+		holder := m.locks.get(lockReference).getFirstHolder()
+		if holder != none && m.locks.claims.get(holder).sequencer != sequencer {
+			holder = m.locks.sharedHolders[sequencer]
+		}
+		if holder != none {
+			if c := m.locks.claims.get(holder); c.lock == lockReference && m.isAlive(m.sessions.get(c.session)) {
+				return holder, nil
+			}
+		}
+	}
+	return none, wire.NewError(wire.Code_STALE_SEQUENCER, "sequencer %d is not a current grant of lock %q", sequencer, path)
+}
+
+func (m *Machine) releaseLock(request *wire.Release, caller *wire.Caller) *wire.Error {
+	sessionReference, _, err := m.authenticateSession(request.SessionId, caller, m.secret)
+	if err != nil {
+		return err
+	}
+	holder, err := m.findGrant(request.Path, request.Sequencer)
+	if err != nil {
+		return err
+	}
+	if m.locks.claims.get(holder).session != sessionReference {
+		return wire.NewError(wire.Code_STALE_SEQUENCER, "sequencer %d of lock %q was not granted to session %d",
+			request.Sequencer, request.Path, request.SessionId)
+	}
+	m.removeClaim(holder, wire.Event_REQUESTED)
+	return nil
+}
+
+func (m *Machine) cancelAcquire(request *wire.CancelAcquire, caller *wire.Caller) *wire.Error {
+	sessionReference, _, err := m.authenticateSession(request.SessionId, caller, m.secret)
+	if err != nil {
+		return err
+	}
+	found, c := m.locks.findClaim(m.locks.find(request.Path), sessionReference)
+	switch {
+	case request.AcquireId != nil && (c == nil || c.requestHash != hashRequestID(request.AcquireId) && !defect.IsEnabled(defect.CancelLaterAcquire)):
+		return m.recordCancellation(request.AcquireId, caller)
+	case c == nil:
+	case c.sequencer != 0 && request.KeepGrant:
+		m.reply.setSequencer(c.sequencer)
+	default:
+		m.removeClaim(found, wire.Event_ACQUIRE_CANCELLED)
+	}
+	return nil
+}

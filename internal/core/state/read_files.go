@@ -1,0 +1,138 @@
+package state
+
+import (
+	"bytes"
+	"errors"
+	"strings"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/storage/kv"
+)
+
+// maxLookupsWithoutView bounds the attempts of getFile before it pays for a view.
+const maxLookupsWithoutView = 4
+
+// getFile usually takes one lookup. That lookup sees some revision from the committed one on, and a
+// file that it finds has been unchanged since its modify revision. Only absence during a concurrent
+// commit leaves the revision in doubt.
+func (m *Machine) getFile(request *wire.GetFile) (*wire.Response, error) {
+	revision := m.committed.Load().header.Revision
+	for range maxLookupsWithoutView {
+		response, err := readFile(m.store, nil, request)
+		if err != nil {
+			break // A commit between two lookups looks like damage too.
+		}
+		if response.Error == nil || m.newestRevision.Load() == revision {
+			response.Revision = max(revision, response.GetFile().GetInfo().GetModifyRevision())
+			return response, nil
+		}
+		m.commitMutex.RLock()
+		revision = m.committed.Load().header.Revision
+		m.commitMutex.RUnlock()
+	}
+	return answerFromView(m, request, readFile)
+}
+
+// fileResponse holds the messages of a response to GetFile in one allocation.
+type fileResponse struct {
+	response wire.Response
+	result   wire.Response_File
+	file     wire.File
+	info     wire.FileInfo
+
+	// stored is from the record at key, or zero if that is absent.
+	key                 []byte
+	stored              fileInfo
+	hasMetadataChecksum bool
+}
+
+func readFile(reader kv.Reader, _ *header, request *wire.GetFile) (*wire.Response, error) {
+	r := &fileResponse{key: buildPathKey(make([]byte, 0, 1+len(request.Path)), kindFileInfo, request.Path)}
+	r.response.Result, r.result.File, r.file.Info = &r.result, &r.file, &r.info
+	needsContent := true
+	var err error
+	if request.MetadataOnly || request.CachedRevision != 0 {
+		err = r.readRecord(reader, kindFileInfo)
+		r.file.NotModified = r.stored.modifyRevision == request.CachedRevision
+		needsContent = r.stored.exists() && !request.MetadataOnly && !r.file.NotModified
+	}
+	if needsContent && err == nil {
+		err = r.readRecord(reader, kindFileContent)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if r.stored.copyTo(&r.info); !r.stored.exists() {
+		r.response.Result, r.response.Error = nil, newFileNotFoundError(request.Path)
+	}
+	return &r.response, nil
+}
+
+// readRecord compares the record of kind with the file's other one, if it is absent or has no metadata checksum.
+func (r *fileResponse) readRecord(reader kv.Reader, kind byte) error {
+	r.key[0], r.stored, r.hasMetadataChecksum = kind, fileInfo{}, false
+	if _, err := reader.Get(r.key, r.decodeRecord); err != nil || r.hasMetadataChecksum {
+		return err
+	}
+	r.key[0] = getOtherFileKind(kind)
+	other, err := readFileInfo(reader, r.key)
+	if err == nil && other != r.stored {
+		return newDamagedFileError(r.key, "its two records differ, or one is absent")
+	}
+	return err
+}
+
+func (r *fileResponse) decodeRecord(value []byte) error {
+	record, err := decodeFileRecord(r.key, value)
+	if r.stored, r.hasMetadataChecksum = record.info, record.hasMetadataChecksum; r.key[0] == kindFileContent {
+		r.file.Content = bytes.Clone(record.content)
+	}
+	return err
+}
+
+// listDirectory returns entries in the byte order of their names, in which a directory's name counts
+// with a trailing "/". The page token is the name, in that form, at which the next page starts.
+func listDirectory(view kv.Reader, _ *header, request *wire.ListDirectory) (_ *wire.Response, err error) {
+	prefix := append(buildPathKey(nil, kindFileInfo, strings.TrimSuffix(request.Path, "/")), '/')
+	iterator, err := newFileIterator(view, append(bytes.Clone(prefix), request.PageToken...), getPrefixEnd(prefix))
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+
+	page := new(wire.Directory)
+	for isValid := iterator.First(); isValid; {
+		name := iterator.Key()[len(prefix):]
+		slash := bytes.IndexByte(name, '/')
+		isDirectory := slash >= 0 && !request.Recursive
+		if isDirectory {
+			name = name[:slash+1]
+		}
+		if len(page.Entries) == getPageSize(request.PageSize) {
+			page.NextPageToken = string(name)
+			break
+		}
+		// The first file of a directory is verified too, since its key supplies the directory's name.
+		info, err := readListedFileInfo(iterator)
+		if err != nil {
+			return nil, err
+		}
+		if isDirectory {
+			page.Entries = append(page.Entries, &wire.DirectoryEntry{Name: string(name[:slash]), IsDirectory: true})
+			isValid = iterator.SeekGE(getPrefixEnd(iterator.Key()[:len(prefix)+len(name)]))
+			continue
+		}
+		page.Entries = append(page.Entries, &wire.DirectoryEntry{Name: string(name), Info: info})
+		isValid = iterator.Next()
+	}
+	return &wire.Response{Result: &wire.Response_Directory{Directory: page}}, nil
+}
+
+func readListedFileInfo(iterator *fileIterator) (*wire.FileInfo, error) {
+	value, err := iterator.Value()
+	if err != nil {
+		return nil, err
+	}
+	record, err := decodeFileRecord(iterator.Key(), value)
+	return record.info.copyTo(new(wire.FileInfo)), err
+}

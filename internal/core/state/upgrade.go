@@ -1,0 +1,41 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+const (
+	// FormatVersion is the version of the keys and records in the store, and of the rules that change them.
+	FormatVersion       = wire.StateFormatVersion
+	oldestFormatVersion = 2
+)
+
+// ErrUnsupportedFormat reports a store or an entry that another version of the program wrote.
+var ErrUnsupportedFormat = errors.New("unsupported state format")
+
+// IsSupportedFormat reports whether Open accepts a state of format version.
+func IsSupportedFormat(version uint64) bool {
+	return version >= oldestFormatVersion && version <= FormatVersion
+}
+
+func newUnsupportedFormatError(version uint64) error {
+	return fmt.Errorf("%w: version %d, expected %d to %d", ErrUnsupportedFormat, version, oldestFormatVersion, FormatVersion)
+}
+
+// upgradeFormat converts the state to format version, unless it already has that format or a later one.
+//
+// Replicas stop at different applied indexes, so Open cannot do this: an entry that one replica applied
+// with the previous program must have the same effects on a replica that applies it with this one.
+func (m *Machine) upgradeFormat(version uint32) {
+	switch {
+	case version <= m.header.Format:
+	case version > FormatVersion:
+		m.writes.recordError(newUnsupportedFormatError(uint64(version)))
+	default:
+		m.header.Format = version
+		m.writes.hashEffect(digestKey, m.writes.digest.hashComparableKinds())
+	}
+}

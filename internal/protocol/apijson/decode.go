@@ -1,0 +1,76 @@
+package apijson
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"math"
+	"reflect"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	strictjson "sigs.k8s.io/json"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// DecodeDocument decodes a JSON object into target, rejecting unknown and repeated fields. An empty
+// document equals {}.
+func DecodeDocument(document []byte, target any) *wire.Error {
+	if len(document) == 0 {
+		return nil
+	}
+	if !utf8.Valid(document) {
+		return newInvalidError("the JSON text is not valid UTF-8")
+	}
+	return decodeJSON(bytes.TrimPrefix(document, []byte("\ufeff")), target)
+}
+
+func decodeJSON(encoded []byte, target any) *wire.Error {
+	violations, err := strictjson.UnmarshalStrict(encoded, target)
+	if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		field := mismatch.Field[strings.LastIndex(mismatch.Field, ".")+1:] // The prefix names an embedded Go type.
+		return newInvalidError("%s is a JSON %.100s, expected %s", cmp.Or(field, "the value"), mismatch.Value, describeJSONType(mismatch.Type))
+	}
+	if err == nil && len(violations) > 0 {
+		err = violations[0]
+	}
+	if err != nil {
+		return newInvalidError("invalid JSON: %.200s", err)
+	}
+	return nil
+}
+
+func describeJSONType(goType reflect.Type) string {
+	switch goType.Kind() {
+	case reflect.String:
+		return "a string"
+	case reflect.Slice:
+		return "an array"
+	case reflect.Struct:
+		return "an object"
+	default:
+		return "an unsigned 32-bit integer"
+	}
+}
+
+// ParseInteger parses a decimal number within a range. description names text in the error.
+func ParseInteger(description, text string, minimum, maximum uint64) (uint64, *wire.Error) {
+	value, err := strconv.ParseUint(text, 10, 64)
+	if err != nil || value < minimum || value > maximum {
+		return 0, newInvalidError("%s is %.100q, expected a decimal integer from %d to %d", description, text, minimum, maximum)
+	}
+	return value, nil
+}
+
+// ParseIdentifier parses a session ID, sequencer or modify revision. It rejects 0, which means
+// "unset" in a wire.Request.
+func ParseIdentifier(description, text string) (uint64, *wire.Error) {
+	return ParseInteger(description, text, 1, math.MaxUint64)
+}
+
+func newInvalidError(format string, arguments ...any) *wire.Error {
+	return wire.NewError(wire.Code_INVALID_ARGUMENT, format, arguments...)
+}

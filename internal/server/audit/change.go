@@ -1,0 +1,61 @@
+package audit
+
+import (
+	"strconv"
+	"strings"
+
+	"github.com/rookline/lockcell/internal/protocol/apijson"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// Change describes an administrative request. It holds no secret and no reference to the request.
+type Change struct {
+	operation string
+	// arguments alternates between keys and values.
+	arguments []any
+}
+
+// DescribeChange returns nil, without an allocation, unless request is an administrative change. A backup
+// counts as one, because it copies every file whatever the access rules say.
+func DescribeChange(request *wire.Request) *Change {
+	switch operation := request.Operation.(type) {
+	case *wire.Request_SetAcl:
+		rule := apijson.NewACLRule(operation.SetAcl.GetRule())
+		return newChange("set_acl", "path", rule.Path, "rule_principal", rule.Principal, "permissions", strings.Join(rule.Permissions, ","))
+	case *wire.Request_SetLimits:
+		return describeLimits(operation.SetLimits.GetLimits())
+	case *wire.Request_RevokeSession:
+		return newChange("revoke_session", "session_id", formatNumber(operation.RevokeSession.GetSessionId()))
+	case *wire.Request_InitializeCell:
+		return newChange("initialize_cell", "floor", formatNumber(operation.InitializeCell.GetFloor()))
+	case *wire.Request_ConfirmDisk:
+		return newChange("confirm_disk", "accept_data_loss", operation.ConfirmDisk.GetAcceptDataLoss())
+	case *wire.Request_SaveBackup:
+		return newChange("save_backup")
+	case *wire.Request_Administer:
+		if member := operation.Administer; !member.IsReadOnly() {
+			return newChange(strings.ToLower(member.GetAction().String()),
+				"member", member.GetName(), "peer_address", member.GetPeerAddress(), "gateway_only", member.GetGatewayOnly())
+		}
+	}
+	return nil
+}
+
+// describeLimits omits the fields of limits that are 0, which the request leaves unchanged.
+func describeLimits(limits *wire.Limits) *Change {
+	change, message := newChange("set_limits"), limits.ProtoReflect()
+	fields := message.Descriptor().Fields()
+	for index := range fields.Len() {
+		if field := fields.Get(index); message.Has(field) {
+			change.arguments = append(change.arguments, string(field.Name()), message.Get(field).Interface())
+		}
+	}
+	return change
+}
+
+func newChange(operation string, arguments ...any) *Change {
+	return &Change{operation: operation, arguments: arguments}
+}
+
+// formatNumber returns a string, because many JSON parsers round numbers above 2^53.
+func formatNumber(number uint64) string { return strconv.FormatUint(number, 10) }

@@ -1,0 +1,40 @@
+package httpapi
+
+import (
+	"crypto/tls"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/network/pki"
+	"github.com/rookline/lockcell/internal/testing/celltest"
+)
+
+func TestHTTP2IsOptionalAndAuthenticated(t *testing.T) {
+	cell := celltest.Start(t, celltest.Options{ReplicaCount: 1, TLS: true})
+	address := cell.Replicas[0].HTTPAddress
+	credentials, err := pki.Load(cell.Authority.Issue("worker", pki.RoleClient))
+	require.NoError(t, err)
+	newDialer := func(protocols ...string) *tls.Dialer {
+		config := credentials.ClientConfig()
+		config.NextProtos = protocols
+		return &tls.Dialer{Config: config}
+	}
+
+	connection, err := newDialer("h2", "http/1.1").DialContext(t.Context(), "tcp", address)
+	require.NoError(t, err)
+	defer connection.Close()
+	require.Equal(t, "http/1.1", connection.(*tls.Conn).ConnectionState().NegotiatedProtocol)
+
+	// The scheme is http if a TLS tunnel carries the requests of a client without TLS.
+	for _, scheme := range []string{"https://", "http://"} {
+		api := newAPIClient(t, scheme+address, nil)
+		transport := api.client.Transport.(*http.Transport)
+		transport.DialContext, transport.DialTLSContext = newDialer("h2").DialContext, newDialer("h2").DialContext
+		transport.Protocols = new(http.Protocols)
+		transport.Protocols.SetHTTP2(true)
+		transport.Protocols.SetUnencryptedHTTP2(true)
+		require.Contains(t, api.send("PUT /v1/files/a", "").requireError(http.StatusForbidden, "permission_denied").Message, `"worker"`)
+	}
+}

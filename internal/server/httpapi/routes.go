@@ -1,0 +1,133 @@
+package httpapi
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// route is one operation of the API.
+type route struct {
+	method string
+	// pattern is a URL path with at most one "*", which matches any text.
+	pattern string
+	serve   func(*call) *wire.Error
+	// parameters and headers list the query parameters and the checkedHeaders that are accepted.
+	parameters []string
+	headers    []string
+	hasBody    bool
+	// isProbe marks the health checks, which need no client certificate.
+	isProbe bool
+}
+
+var (
+	pageParameters    = []string{"page_token", "page_size"}
+	mutationHeaders   = []string{headerIdempotencyKey, headerRequestID, headerSessionSecret}
+	fileReadHeaders   = []string{headerIfMatch, headerIfNoneMatch}
+	fileChangeHeaders = slices.Concat(mutationHeaders, fileReadHeaders)
+	fileWriteHeaders  = slices.Concat(fileChangeHeaders, []string{headerEphemeralSessionSecret})
+)
+
+var routes = []route{
+	{method: http.MethodGet, pattern: "/v1/files/*", serve: getFile, headers: fileReadHeaders},
+	{method: http.MethodPut, pattern: "/v1/files/*", serve: putFile, headers: fileWriteHeaders, hasBody: true,
+		parameters: []string{"lock", "sequencer", "ephemeral_session_id"}},
+	{method: http.MethodDelete, pattern: "/v1/files/*", serve: deleteFile, headers: fileChangeHeaders,
+		parameters: []string{"lock", "sequencer"}},
+	{method: http.MethodGet, pattern: "/v1/directories/*", serve: listDirectory,
+		parameters: []string{"page_token", "page_size", "recursive"}},
+	{method: http.MethodPost, pattern: "/v1/reads", serve: getFiles, hasBody: true},
+	{method: http.MethodGet, pattern: "/v1/trees/*", serve: readTree, parameters: []string{"cursor"}},
+	{method: http.MethodGet, pattern: "/v1/watch/*", serve: watchPath, headers: []string{headerLastEventID},
+		parameters: []string{"after_revision", "recursive", "locks"}},
+	{method: http.MethodPost, pattern: "/v1/transactions", serve: commitTransaction, headers: mutationHeaders, hasBody: true},
+
+	{method: http.MethodGet, pattern: "/v1/locks/*", serve: getLock, parameters: []string{"sequencer"}},
+	{method: http.MethodPost, pattern: "/v1/locks/*", serve: acquireLock, headers: mutationHeaders, hasBody: true},
+	{method: http.MethodDelete, pattern: "/v1/locks/*", serve: releaseLock, headers: mutationHeaders,
+		parameters: []string{"session_id", "sequencer"}},
+	{method: http.MethodPost, pattern: "/v1/lock-queue/*", serve: joinLockQueue, headers: mutationHeaders, hasBody: true},
+	{method: http.MethodGet, pattern: "/v1/lock-queue/*", serve: pollLockQueue, parameters: []string{"session_id", "wait_ms"}},
+	{method: http.MethodDelete, pattern: "/v1/lock-queue/*", serve: leaveLockQueue, headers: mutationHeaders,
+		parameters: []string{"session_id", "acquire_number", "release"}},
+	{method: http.MethodGet, pattern: "/v1/lock-list/*", serve: listLocks, parameters: pageParameters},
+	{method: http.MethodGet, pattern: "/v1/lock-history/*", serve: getLockHistory, parameters: pageParameters},
+
+	{method: http.MethodPost, pattern: "/v1/sessions", serve: createSession, headers: mutationHeaders, hasBody: true},
+	{method: http.MethodPost, pattern: "/v1/sessions/*/renew", serve: renewSession, headers: mutationHeaders, hasBody: true},
+	{method: http.MethodPost, pattern: "/v1/renewals", serve: renewSessions, headers: mutationHeaders, hasBody: true},
+	{method: http.MethodDelete, pattern: "/v1/sessions/*", serve: closeSession, headers: mutationHeaders},
+	{method: http.MethodGet, pattern: "/v1/sessions", serve: listSessions, parameters: pageParameters},
+	{method: http.MethodGet, pattern: "/v1/sessions/*", serve: getSession},
+
+	{method: http.MethodGet, pattern: "/v1/status", serve: getStatus},
+	{method: http.MethodGet, pattern: "/v1/health", serve: getHealth},
+	{method: http.MethodGet, pattern: "/v1/members", serve: listMembers},
+	{method: http.MethodGet, pattern: "/v1/usage", serve: getUsage},
+	{method: http.MethodGet, pattern: "/v1/acls", serve: listACLs},
+	{method: http.MethodGet, pattern: "/metrics", serve: getMetrics},
+	{method: http.MethodGet, pattern: "/readyz", serve: checkReadiness, isProbe: true},
+	{method: http.MethodGet, pattern: "/livez", serve: checkLiveness, isProbe: true},
+
+	{method: http.MethodGet, pattern: "/", serve: serveAsset("text/html", statusPageHTML)},
+	{method: http.MethodGet, pattern: "/page.js", serve: serveAsset("text/javascript", statusPageScript)},
+	{method: http.MethodGet, pattern: "/page.css", serve: serveAsset("text/css", statusPageStyle)},
+}
+
+// match returns the part of urlPath that corresponds to the "*" of the pattern.
+func (r *route) match(urlPath string) (resource string, isMatch bool) {
+	prefix, suffix, hasWildcard := strings.Cut(r.pattern, "*")
+	if !hasWildcard {
+		return "", urlPath == r.pattern
+	}
+	if resource, isMatch = strings.CutPrefix(urlPath, prefix); !isMatch {
+		return "", false
+	}
+	return strings.CutSuffix(resource, suffix)
+}
+
+// trimEncodedSlash removes the leading slash of resource if rawPath has it percent-encoded, which is how
+// a generated client sends the path of a response. A literal one stays, and makes the path invalid: it
+// is what an unset variable leaves in /v1/files/$directory/name.
+func (r *route) trimEncodedSlash(resource, rawPath string) string {
+	prefix, _, _ := strings.Cut(r.pattern, "*")
+	if encoded := strings.TrimPrefix(rawPath, prefix); strings.HasPrefix(encoded, "%2F") || strings.HasPrefix(encoded, "%2f") {
+		return strings.TrimPrefix(resource, "/")
+	}
+	return resource
+}
+
+// findRoute returns nil if no route matches. urlPath is matched as it is, never cleaned.
+func findRoute(method, urlPath string) (matched *route, resource string) {
+	if method == http.MethodHead {
+		method = http.MethodGet
+	}
+	for index := range routes {
+		if routes[index].method != method {
+			continue
+		}
+		if resource, isMatch := routes[index].match(urlPath); isMatch {
+			return &routes[index], resource
+		}
+	}
+	return nil, ""
+}
+
+// rejectUnknownRoute uses the code invalid_argument, so that not_found always means an absent file.
+func (c *call) rejectUnknownRoute() {
+	var methods []string
+	for index := range routes {
+		if _, isMatch := routes[index].match(c.request.URL.Path); isMatch {
+			methods = append(methods, routes[index].method)
+		}
+	}
+	if len(methods) == 0 {
+		c.writeError(http.StatusNotFound, newInvalidError("no route matches the URL path %.200q", c.request.URL.Path))
+		return
+	}
+	allowed := strings.Join(methods, ", ")
+	c.writer.Header().Set("Allow", allowed)
+	c.writeError(http.StatusMethodNotAllowed, newInvalidError("method %.20q is not allowed, expected one of: %s", c.request.Method, allowed))
+}

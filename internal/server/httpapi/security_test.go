@@ -1,0 +1,75 @@
+package httpapi
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/network/pki"
+	"github.com/rookline/lockcell/internal/protocol/apijson"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/testing/celltest"
+)
+
+func TestOtherOriginsAreRefused(t *testing.T) {
+	_, api := startCell(t)
+	api.send("PUT /v1/files/a", "secret").requireSuccess()
+	for _, headers := range [][]string{
+		{"Origin: http://other.example"},
+		{"Origin: http://127.0.0.1:1"},
+		{"Origin: null"},
+		{"Sec-Fetch-Site: cross-site"},
+		{"Sec-Fetch-Site: same-site"},
+		// After DNS rebinding the browser considers the request same-origin.
+		{"Host: other.example:7501"},
+		{"Host: localhost.other.example", "Origin: http://localhost.other.example", "Sec-Fetch-Site: same-origin"},
+	} {
+		for _, requestLine := range []string{"GET /v1/files/a", "PUT /v1/files/a", "POST /v1/sessions", "GET /v1/watch/a", "GET /metrics", "OPTIONS /v1/files/a"} {
+			response := api.send(requestLine, "", headers...)
+			response.requireError(http.StatusForbidden, "permission_denied")
+			require.Empty(t, response.header.Get("Access-Control-Allow-Origin"))
+		}
+	}
+	for _, header := range []string{"Host: LOCALHOST:1", "Host: [::1]:1", "Origin: " + api.baseURL, "Sec-Fetch-Site: none"} {
+		require.Equal(t, "secret", string(api.send("GET /v1/files/a", "", header).requireSuccess().body))
+	}
+}
+
+func TestCertificatesAndAccessRules(t *testing.T) {
+	cell := celltest.Start(t, celltest.Options{TLS: true})
+	replica := cell.WaitForBackups()[0]
+	connectAs := func(name string, role pki.Role) *apiClient {
+		return newAPIClient(t, cell.URL(replica), cell.Authority.Load(name, role).ClientConfig())
+	}
+	operator, alice, bob := connectAs("operator", pki.RoleOperator), connectAs("alice", pki.RoleClient), connectAs("bob", pki.RoleClient)
+	roots := x509.NewCertPool()
+	require.True(t, roots.AppendCertsFromPEM(cell.Authority.CertificatePEM))
+	anonymous := newAPIClient(t, cell.URL(replica), &tls.Config{RootCAs: roots})
+	for _, served := range routes {
+		if response := anonymous.send(served.method+" "+served.pattern, ""); served.isProbe {
+			response.requireSuccess()
+		} else {
+			response.requireError(http.StatusUnauthorized, "unauthenticated")
+		}
+	}
+
+	rule := &wire.AclRule{Path: "/alice", Principal: "alice", Permissions: wire.PermissionRead | wire.PermissionWrite | wire.PermissionLock}
+	_, err := replica.Call(celltest.NewContext(t), &wire.Request{Operation: &wire.Request_SetAcl{SetAcl: &wire.SetAcl{Rule: rule}}})
+	require.NoError(t, err)
+	require.Equal(t, []string{"read", "write", "lock"}, decodeResponse[apijson.ACLList](operator.send("GET /v1/acls", "")).Rules[0].Permissions)
+
+	alice.send("PUT /v1/files/alice/a", "secret", keyHeader).requireSuccess()
+	sessionID := alice.createSession("")
+	for _, requestLine := range []string{
+		"GET /v1/files/alice/a", "GET /v1/directories/alice", "GET /v1/watch/alice/a", "GET /v1/locks/alice/l", "GET /v1/lock-list/",
+		"GET /v1/lock-history/alice/l", "GET /v1/members", "GET /v1/usage", "DELETE /v1/sessions/" + sessionID,
+	} {
+		bob.send(requestLine, "").requireError(http.StatusForbidden, "permission_denied")
+	}
+	bob.send("PUT /v1/files/alice/a", "secret", keyHeader).requireError(http.StatusForbidden, "permission_denied")
+	bob.send("POST /v1/locks/alice/l", formatAcquire(sessionID, 1000)).requireError(http.StatusForbidden, "permission_denied")
+	require.Empty(t, decodeResponse[apijson.SessionList](bob.send("GET /v1/sessions", "")).Sessions)
+}

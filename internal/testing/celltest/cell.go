@@ -1,0 +1,225 @@
+// Package celltest starts cells of real replica processes for tests, on free loopback ports.
+package celltest
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/network/pki"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/server/localcell"
+	"github.com/rookline/lockcell/internal/testing/pkitest"
+)
+
+const (
+	defaultReplicaCount = 3
+	// Timeout bounds every wait in a test. It is long enough for an overloaded machine.
+	Timeout = 60 * time.Second
+)
+
+// Options configure Start. The zero value is an initialized cell of three replicas without TLS.
+type Options struct {
+	ReplicaCount int
+	// TLS gives every replica a certificate of Cell.Authority.
+	TLS bool
+	// SkipInitialization leaves the replicas running but uninitialized.
+	SkipInitialization bool
+	// Floor is InitializeCell.Floor.
+	Floor uint64
+	// Arguments and Environment are added to those of every replica.
+	Arguments   []string
+	Environment []string
+}
+
+// Cell is a running cell. Its methods fail the test on any error. Faults are methods of the elements
+// of Replicas: Kill, Terminate, Start, Pause and Resume.
+type Cell struct {
+	*localcell.Cell
+	// Authority is nil without Options.TLS.
+	Authority *pkitest.Authority
+	// OperatorFiles are the credentials with which the methods of Cell reach the replicas under TLS.
+	OperatorFiles pki.Files
+
+	t testing.TB
+}
+
+// Start starts a cell that is stopped when the test ends. If the test fails, the end of each
+// replica's log is added to its output.
+func Start(t testing.TB, options Options) *Cell {
+	t.Helper()
+	cell := &Cell{t: t}
+	config := localcell.Config{
+		Executable:   GetBinary(t),
+		Directory:    t.TempDir(),
+		ReplicaCount: cmp.Or(options.ReplicaCount, defaultReplicaCount),
+		Environment:  options.Environment,
+		GetArguments: func(string) []string { return options.Arguments },
+	}
+	if options.TLS {
+		cell.Authority = pkitest.NewAuthority(t)
+		cell.OperatorFiles = cell.Authority.Issue("operator", pki.RoleOperator)
+		credentials, err := pki.Load(cell.OperatorFiles)
+		require.NoError(t, err)
+		config.TLS = credentials.ClientConfig()
+		config.GetArguments = func(name string) []string {
+			return append(BuildTLSArguments(cell.Authority.Issue(name, pki.RoleReplica)), options.Arguments...)
+		}
+	}
+	var err error
+	cell.Cell, err = localcell.StartUninitialized(NewContext(t), config)
+	require.NoError(t, err)
+	t.Cleanup(cell.stop)
+	if options.SkipInitialization {
+		cell.waitUntilStorageIsOpen()
+	} else {
+		cell.InitializeAbove(options.Floor)
+		cell.WaitUntilHealthy()
+	}
+	return cell
+}
+
+// BuildTLSArguments returns the flags that make a command use files.
+func BuildTLSArguments(files pki.Files) []string {
+	return []string{"--tls-ca=" + files.CA, "--tls-cert=" + files.Certificate, "--tls-key=" + files.Key}
+}
+
+// NewContext returns a context that ends after Timeout or with the test.
+func NewContext(t testing.TB) context.Context {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// WaitUntil calls check until it returns nil, and fails the test with its last error after Timeout.
+func WaitUntil(t testing.TB, check func() error) {
+	t.Helper()
+	require.NoError(t, localcell.WaitUntil(NewContext(t), "wait for a condition", check))
+}
+
+// StatusSource is a replica that can be asked for its status.
+type StatusSource interface {
+	GetStatus(ctx context.Context) (*wire.ReplicaStatus, error)
+}
+
+// WaitForProblem waits until the status of replica has a problem that contains text.
+func WaitForProblem(t testing.TB, replica StatusSource, text string) {
+	t.Helper()
+	ctx := NewContext(t)
+	WaitUntil(t, func() error {
+		status, err := replica.GetStatus(ctx)
+		if err == nil && !strings.Contains(status.Problem, text) {
+			return fmt.Errorf("the problem of replica %s is %q, expected %q", status.Name, status.Problem, text)
+		}
+		return err
+	})
+}
+
+func (c *Cell) waitUntilStorageIsOpen() {
+	c.t.Helper()
+	ctx := NewContext(c.t)
+	for _, replica := range c.Replicas {
+		WaitUntil(c.t, func() error {
+			status, err := replica.GetStatus(ctx)
+			if err == nil && status.GetRole() != wire.RoleUninitialized {
+				return fmt.Errorf("replica %s is %s: %s", replica.Name, status.GetRole(), status.GetProblem())
+			}
+			return err
+		})
+	}
+}
+
+// InitializeAbove forms the cell with floor as InitializeCell.Floor.
+func (c *Cell) InitializeAbove(floor uint64) {
+	c.t.Helper()
+	ctx := NewContext(c.t)
+	WaitUntil(c.t, func() error {
+		operation := &wire.Request_InitializeCell{InitializeCell: &wire.InitializeCell{Floor: floor}}
+		response, err := c.Replicas[0].Call(ctx, &wire.Request{Operation: operation})
+		if err != nil || response.GetError().GetCode() == wire.Code_FAILED_PRECONDITION {
+			return err
+		}
+		return localcell.ConvertError(response.GetError())
+	})
+}
+
+func (c *Cell) stop() {
+	if c.t.Failed() {
+		for _, replica := range c.Replicas {
+			c.t.Logf("end of the log of replica %s:\n%s", replica.Name, localcell.ReadLogTail(replica.LogPath))
+		}
+	}
+	require.NoError(c.t, c.Close())
+}
+
+// URL returns the base URL of the HTTP API of replica.
+func (c *Cell) URL(replica *localcell.Replica) string {
+	if c.Authority != nil {
+		return "https://" + replica.HTTPAddress
+	}
+	return "http://" + replica.HTTPAddress
+}
+
+// FetchPage returns the body of a successful GET of urlPath from replica, as an operator.
+func (c *Cell) FetchPage(replica *localcell.Replica, urlPath string) string {
+	c.t.Helper()
+	transport := &http.Transport{DisableKeepAlives: true}
+	if c.Authority != nil {
+		credentials, err := pki.Load(c.OperatorFiles)
+		require.NoError(c.t, err)
+		transport.TLSClientConfig = credentials.ClientConfig()
+	}
+	response, err := (&http.Client{Transport: transport, Timeout: Timeout}).Get(c.URL(replica) + urlPath)
+	require.NoError(c.t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(c.t, err)
+	require.Equal(c.t, http.StatusOK, response.StatusCode, "%s", body)
+	return string(body)
+}
+
+// WaitForPrimary returns the replica that is a ready primary in the highest reported term.
+func (c *Cell) WaitForPrimary() *localcell.Replica {
+	c.t.Helper()
+	primary, err := c.Cell.WaitForPrimary(NewContext(c.t))
+	require.NoError(c.t, err)
+	return primary
+}
+
+// WaitForBackups waits for a primary and returns the other running replicas.
+func (c *Cell) WaitForBackups() []*localcell.Replica {
+	c.t.Helper()
+	primary := c.WaitForPrimary()
+	var backups []*localcell.Replica
+	for _, replica := range c.Replicas {
+		if replica != primary && replica.IsRunning() {
+			backups = append(backups, replica)
+		}
+	}
+	return backups
+}
+
+// WaitUntilHealthy waits until every running replica is ready and one of them is the primary.
+func (c *Cell) WaitUntilHealthy() {
+	c.t.Helper()
+	require.NoError(c.t, c.Cell.WaitUntilHealthy(NewContext(c.t)))
+}
+
+// RestartPrimary kills the primary, waits for the next one, restarts the killed replica and waits
+// until the cell is healthy.
+func (c *Cell) RestartPrimary() {
+	c.t.Helper()
+	primary := c.WaitForPrimary()
+	require.NoError(c.t, primary.Kill())
+	c.WaitForPrimary()
+	require.NoError(c.t, primary.Start())
+	c.WaitUntilHealthy()
+}

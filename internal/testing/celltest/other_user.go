@@ -1,0 +1,50 @@
+package celltest
+
+import (
+	"bytes"
+	"net"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/network/transport"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// SkipUnlessRoot skips a test that calls RunAsOtherUser.
+func SkipUnlessRoot(t *testing.T) {
+	t.Helper()
+	if os.Geteuid() != 0 {
+		t.Skip("only root can start a process as another user")
+	}
+}
+
+// RunAsOtherUser returns the combined output and the exit code of program.
+func RunAsOtherUser(t *testing.T, input []byte, program string, arguments ...string) (string, int) {
+	t.Helper()
+	const otherUserID = 54321
+	executable, err := os.Open(program) // The other user may not search its directory.
+	require.NoError(t, err)
+	defer executable.Close()
+	command := exec.CommandContext(NewContext(t), "/proc/self/fd/3", arguments...)
+	command.Dir, command.Env, command.Stdin, command.ExtraFiles = "/", []string{"PATH=/usr/bin:/bin"}, bytes.NewReader(input), []*os.File{executable}
+	command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: otherUserID, Gid: otherUserID}}
+	output, err := command.CombinedOutput()
+	require.NotNil(t, command.ProcessState, "%v", err)
+	return string(output), command.ProcessState.ExitCode()
+}
+
+// IsPeerOfOtherUserAccepted reports whether replica r1, at its peer address, answers the preamble of another user.
+func IsPeerOfOtherUserAccepted(t *testing.T, address string) bool {
+	t.Helper()
+	host, port, err := net.SplitHostPort(address)
+	require.NoError(t, err)
+	preamble := transport.Preamble{Version: wire.PeerProtocolVersion, Channel: transport.ChannelGateway, From: "r2", To: "r1"}
+	peerReply, _ := RunAsOtherUser(t, preamble.Encode(), FindProgram(t, "bash"), "-c",
+		`exec 4<>/dev/tcp/$0/$1 2>/dev/null; cat >&4; head -c 1 <&4 | wc -c`, host, port)
+	return strings.HasSuffix(peerReply, "1\n")
+}

@@ -1,0 +1,102 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/rookline/lockcell/internal/core/clientcore"
+	"github.com/rookline/lockcell/internal/core/replica"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+const (
+	initializeInterval = 50 * time.Millisecond
+	// progressTimeout bounds each wait for something that a cell without faults must do.
+	progressTimeout = 30 * time.Second
+	pollInterval    = 10 * time.Millisecond
+)
+
+// startCell starts the replicas on empty disks, and an operator who repeats `init` on random replicas
+// until a primary exists.
+func (s *simulation) startCell(chosen settings) {
+	s.settings = chosen
+	s.tracef("settings", "%+v", chosen)
+	s.addHosts(s.replicaCount)
+	for _, h := range s.hosts {
+		h.start()
+	}
+	var initialize func()
+	initialize = func() {
+		if s.log.cellID != 0 {
+			return
+		}
+		drawElement(s.random, s.hosts...).postToCore(func(core *replica.Core) {
+			_ = core.Initialize(&wire.Genesis{Floor: s.floor, FirstLogIndex: s.floor}) // The next attempt follows.
+		})
+		s.schedule(nil, s.drawDuration(0, initializeInterval), initialize)
+	}
+	initialize()
+}
+
+// findPrimary returns the running primary with the highest term, or nil.
+func (s *simulation) findPrimary() (primary *host) {
+	for _, h := range s.hosts {
+		if e := h.getEngine(); e != nil && e.core.IsPrimary() && (primary == nil || e.core.Term() > primary.getEngine().core.Term()) {
+			primary = h
+		}
+	}
+	return primary
+}
+
+// listMembers returns the hosts in the committed membership.
+func (s *simulation) listMembers() (members []*host) {
+	for _, member := range s.log.getMembership().GetMembers() {
+		members = append(members, s.findHost(member.Name))
+	}
+	return members
+}
+
+func (h *host) isReady() bool { return h.getEngine() != nil && h.getEngine().core.GetStatus().Ready }
+
+// isHealthy reports whether every member is a correct, caught-up replica with a primary.
+func (s *simulation) isHealthy() bool {
+	members := s.listMembers()
+	return len(members) > 0 && !s.log.isJoint && s.findPrimary() != nil &&
+		!slices.ContainsFunc(members, func(h *host) bool { return h.hasLostData || !h.isReady() })
+}
+
+// waitUntil fails the check called name unless isDone becomes true within progressTimeout.
+func (s *simulation) waitUntil(name string, isDone func() bool) {
+	for deadline := s.now + progressTimeout; !isDone(); s.runFor(pollInterval) {
+		s.confirmCurrentDisks()
+		if s.now >= deadline {
+			s.failf("timeout: "+name, "waited %v%s", progressTimeout, s.describeHosts())
+		}
+	}
+}
+
+func (s *simulation) waitUntilHealthy() { s.waitUntil("all members are ready", s.isHealthy) }
+
+func (s *simulation) waitForOutcome(op *operation) {
+	s.waitUntil("the request completes", func() bool { return op.outcome != clientcore.Pending })
+}
+
+func (s *simulation) requireSuccess(op *operation) {
+	if s.waitForOutcome(op); op.outcome != clientcore.Succeeded {
+		s.failf("request failed", "%v returned %v%s", op.request, op.response, s.describeHosts())
+	}
+}
+
+func (s *simulation) describeHosts() string {
+	var description strings.Builder
+	for _, h := range s.hosts {
+		if e := h.getEngine(); e != nil {
+			status := e.core.GetStatus()
+			fmt.Fprintf(&description, "\n%s: %s, term %d, applied %d of %d, lost data %t: %s",
+				h, status.Role, status.Term, status.AppliedIndex, e.disk.log.LastIndex(), h.hasLostData, status.Problem)
+		}
+	}
+	return description.String()
+}

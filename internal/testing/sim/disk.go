@@ -1,0 +1,96 @@
+package sim
+
+import (
+	"errors"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/storage/kv"
+	"github.com/rookline/lockcell/internal/storage/raftlog"
+)
+
+var errInjected = errors.New("injected write failure")
+
+// disk is a data directory. It implements replica.Disk.
+type disk struct {
+	identity []byte
+	log      *raftlog.MemoryLog
+	store    *kv.MemoryStore
+	// isCopied and isOutdated are the marks of storage.Directory.
+	isCopied, isOutdated bool
+	// isRolledBack is the truth, which the replica cannot read. It lasts until the replica has caught up.
+	isRolledBack bool
+	// committedAtRollback is the last committed index at the time of the rollback.
+	committedAtRollback uint64
+	// divergedIndex is the first entry that may have been applied incorrectly, or 0.
+	divergedIndex uint64
+	// lastIndexAtStart is the last index of log when the current engine was opened.
+	lastIndexAtStart uint64
+	cachesWholeLog   bool
+	// writesUntilFailure is 1 if the next write fails, and 0 if none will.
+	writesUntilFailure int
+}
+
+func newDisk() *disk { return &disk{log: raftlog.NewMemoryLog(), store: kv.NewMemoryStore()} }
+
+func (d *disk) Identity() []byte { return d.identity }
+func (d *disk) Store() kv.Store  { return d.store }
+func (d *disk) Log() raftlog.Log { return failingLog{d.log, d} }
+
+func (d *disk) IsCopied() bool   { return d.isCopied }
+func (d *disk) IsOutdated() bool { return d.isOutdated }
+
+func (d *disk) MarkOutdated() error {
+	return d.write(func() error { d.isCopied, d.isOutdated = true, true; return nil })
+}
+
+func (d *disk) SaveIdentity(identity []byte) error {
+	return d.write(func() error { d.identity = identity; return nil })
+}
+
+func (d *disk) write(perform func() error) error {
+	if d.writesUntilFailure > 0 {
+		if d.writesUntilFailure--; d.writesUntilFailure == 0 {
+			return errInjected
+		}
+	}
+	return perform()
+}
+
+// cloneDurable returns what a power loss would leave.
+func (d *disk) cloneDurable() *disk {
+	clone := *d
+	clone.log, clone.store, clone.writesUntilFailure = d.log.CloneDurable(), d.store.CloneDurable(), 0
+	return &clone
+}
+
+func (d *disk) getRaftID() uint64 {
+	var identity wire.Identity
+	if err := identity.UnmarshalVT(d.identity); err != nil {
+		panic(err)
+	}
+	return identity.RaftId
+}
+
+// containsEntry reports whether log holds the entry, or has dropped it behind the durable state.
+func containsEntry(log raftlog.Log, index, term uint64) bool {
+	actual, err := log.Term(index)
+	return index+1 < log.FirstIndex() || err == nil && actual == term
+}
+
+// failingLog makes each write of a log a point at which its disk can fail.
+type failingLog struct {
+	*raftlog.MemoryLog
+	disk *disk
+}
+
+func (l failingLog) Append(state *raftpb.HardState, entries []*raftpb.Entry) error {
+	return l.disk.write(func() error { return l.MemoryLog.Append(state, entries) })
+}
+
+func (l failingLog) Sync() error { return l.disk.write(l.MemoryLog.Sync) }
+
+func (l failingLog) Reset(index, term uint64) error {
+	return l.disk.write(func() error { return l.MemoryLog.Reset(index, term) })
+}

@@ -1,0 +1,156 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/core/replica"
+)
+
+const (
+	retireTimeout      = 2 * time.Second
+	retirePollInterval = 10 * time.Millisecond
+)
+
+// host is the machine of one replica.
+type host struct {
+	simulation *simulation
+	name       string
+	// peers is the replica's --peers flag.
+	peers      map[string]string
+	timing     consensus.Timing
+	clock      driftingClock
+	disk       *disk
+	continuity continuityStore
+	// process is nil while the replica is not running.
+	process *process
+
+	// The log writer and the applier start no work while their groups are paused.
+	logWriter, applier taskGroup
+	extraWriteLatency  time.Duration
+
+	// hasLostData lasts from a loss, rollback or divergence until the replica is a correct, caught-up member again.
+	hasLostData bool
+	// lostDisks were replaced by an empty or an older one.
+	lostDisks []*disk
+}
+
+// addHosts adds count hosts, named A, B and so on, whose --peers flags list all hosts so far.
+func (s *simulation) addHosts(count int) {
+	peers := map[string]string{}
+	for range count {
+		s.hosts = append(s.hosts, &host{
+			simulation: s, name: string(rune('A' + len(s.hosts))), peers: peers, timing: s.timing, clock: s.bootClock(), disk: newDisk(),
+		})
+	}
+	for _, h := range s.hosts {
+		peers[h.name] = h.name + ":7601"
+	}
+}
+
+func (h *host) String() string { return h.name }
+
+func (h *host) readClock() time.Duration { return h.clock.read(h.simulation.now) }
+
+// getEngine returns nil while no engine runs.
+func (h *host) getEngine() *engine {
+	if h.process == nil {
+		return nil
+	}
+	return h.process.engine
+}
+
+// postToCore queues event, unless no engine runs.
+func (h *host) postToCore(event func(*replica.Core)) {
+	if e := h.getEngine(); e != nil {
+		e.postToCore(event)
+	}
+}
+
+// start has no effect on a running replica.
+func (h *host) start() {
+	if h.process == nil {
+		h.simulation.tracef(h.name, "process started")
+		h.process = newProcess(h)
+		h.process.startEngine()
+	}
+}
+
+// kill ends the process. The kernel may still write what the replica had not synced, and tells its peers.
+func (h *host) kill() {
+	if h.process == nil {
+		return
+	}
+	s := h.simulation
+	h.syncAtRandom()
+	h.endProcess()
+	for _, peer := range s.hosts {
+		s.schedule(nil, s.network.drawDelay(), func() { peer.reportPeerDown(h) })
+	}
+}
+
+// cutPower ends the process without notice, drops every unsynced write and the continuity record, and
+// resets the clock.
+func (h *host) cutPower() {
+	h.continuity = continuityStore{}
+	if h.process != nil {
+		h.endProcess()
+		h.clock = h.simulation.bootClock()
+	}
+}
+
+func (h *host) syncAtRandom() {
+	if h.simulation.drawBool(0.5) {
+		h.simulation.requireNoError(h.disk.log.Sync())
+	}
+	if h.simulation.drawBool(0.3) {
+		h.disk.store.Flush()
+	}
+}
+
+func (h *host) endProcess() {
+	h.simulation.tracef(h.name, "process ended")
+	h.process.tasks.hasEnded = true
+	h.process, h.disk = nil, h.disk.cloneDurable()
+}
+
+func (h *host) reportPeerDown(peer *host) {
+	h.postToCore(func(core *replica.Core) { core.ReportPeerDown(peer.name) })
+}
+
+// retire is a planned stop: it transfers the primary role, ends the process and calls onExit.
+func (h *host) retire(onExit func()) {
+	s, p := h.simulation, h.process
+	deadline, canTransfer := s.now+retireTimeout, true
+	var poll func()
+	poll = func() {
+		if !canTransfer || s.now >= deadline {
+			h.kill()
+			onExit()
+			return
+		}
+		h.postToCore(func(core *replica.Core) {
+			core.Retire()
+			canTransfer = core.CanTransfer()
+		})
+		s.schedule(&p.tasks, retirePollInterval, poll)
+	}
+	poll()
+}
+
+// replaceDisk gives a replica that has no running engine another data directory.
+func (h *host) replaceDisk(replacement *disk) {
+	h.lostDisks = append(h.lostDisks, h.disk)
+	h.disk, h.hasLostData = replacement, true
+}
+
+// rollBack replaces the disk of a stopped replica with image, an earlier result of cloneDurable.
+func (h *host) rollBack(image *disk, isCopied bool) {
+	h.replaceDisk(image.cloneDurable())
+	h.disk.isRolledBack, h.disk.isCopied = true, isCopied || image.isCopied
+	h.disk.committedAtRollback = h.simulation.log.getLastIndex()
+	h.simulation.tracef(h.name, "rolled back to last index %d, %v, copied=%t", image.log.LastIndex(), image.log.HardState(), h.disk.isCopied)
+}
+
+// divergeAtNextEntry makes the running engine apply one entry incorrectly.
+func (h *host) divergeAtNextEntry() { h.getEngine().divergesNext, h.hasLostData = true, true }
