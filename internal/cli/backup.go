@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rookline/lockcell/client"
-	"github.com/rookline/lockcell/internal/storage"
 	"github.com/rookline/lockcell/internal/storage/backup"
+	"github.com/rookline/lockcell/internal/storage/datadir"
 )
 
 func newBackupCommand() *cobra.Command {
@@ -137,7 +137,7 @@ func newBackupRestoreCommand() *cobra.Command {
 			err := processBackupFile(command, path, heading, func(input io.Reader) (backup.Summary, error) {
 				return backup.Restore(input, dataDirectory, grantDelay)
 			})
-			if errors.Is(err, storage.ErrNotEmpty) {
+			if errors.Is(err, datadir.ErrNotEmpty) {
 				return addHint(err, "Choose another --data-dir, or stop its replica and move the directory away.")
 			}
 			return err

@@ -13,7 +13,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/server"
-	"github.com/rookline/lockcell/internal/storage"
+	"github.com/rookline/lockcell/internal/storage/datadir"
 	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/internal/testing/disktest"
 	"github.com/rookline/lockcell/internal/testing/servertest"
@@ -73,7 +73,7 @@ func (fs boundedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 func TestLogRetentionYieldsWhenTheDiskIsNearlyFull(t *testing.T) {
 	const totalBytes, writtenBytes, capacityBytes, segmentBytes = 16 << 20, 12 << 20, 6 << 20, 512 << 10
-	reservedBytes := 3 * storage.Space{TotalBytes: totalBytes}.ReserveBytes()
+	reservedBytes := 3 * datadir.Space{TotalBytes: totalBytes}.ReserveBytes()
 	var usableBytes atomic.Uint64
 	usableBytes.Store(reservedBytes + 3*writtenBytes)
 	var fs boundedFS

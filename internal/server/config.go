@@ -13,7 +13,7 @@ import (
 	"github.com/rookline/lockcell/internal/network/pki"
 	"github.com/rookline/lockcell/internal/network/transport"
 	"github.com/rookline/lockcell/internal/protocol/wire"
-	"github.com/rookline/lockcell/internal/storage"
+	"github.com/rookline/lockcell/internal/storage/datadir"
 )
 
 // DefaultLogRetentionBytes is how much applied log a replica keeps, so that a backup that was down
@@ -49,7 +49,7 @@ type Config struct {
 
 	Timing            consensus.Timing
 	LogRetentionBytes uint64
-	Storage           storage.Options
+	Storage           datadir.Options
 	Gateway           gateway.Config
 	// Logger must not block, because consensus uses it.
 	Logger *slog.Logger

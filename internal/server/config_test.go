@@ -12,7 +12,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/server"
-	"github.com/rookline/lockcell/internal/storage"
+	"github.com/rookline/lockcell/internal/storage/datadir"
 	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/internal/testing/servertest"
 	"github.com/rookline/lockcell/test/failure/harness"
@@ -86,7 +86,7 @@ func TestDirectoryOfAnotherReplicaIsRefusedAndUnchanged(t *testing.T) {
 
 	second := newConfig(t)
 	second.Storage = owner.Storage
-	require.ErrorIs(t, server.Run(celltest.NewContext(t), second), storage.ErrLocked)
+	require.ErrorIs(t, server.Run(celltest.NewContext(t), second), datadir.ErrLocked)
 	require.ErrorIs(t, server.Run(celltest.NewContext(t), owner.Config), syscall.EADDRINUSE)
 	owner.Stop()
 	second.Name, second.Peers = "other", map[string]string{"other": second.PeerAddress}

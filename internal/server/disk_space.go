@@ -10,7 +10,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/wire"
-	"github.com/rookline/lockcell/internal/storage"
+	"github.com/rookline/lockcell/internal/storage/datadir"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
@@ -25,7 +25,7 @@ const (
 
 // spaceMonitor belongs to the log writer, except for latest.
 type spaceMonitor struct {
-	latest atomic.Pointer[storage.Space]
+	latest atomic.Pointer[datadir.Space]
 	// unmeasuredBytes is the growth of the log since latest.
 	unmeasuredBytes uint64
 	pressure        wire.DiskPressure
@@ -38,7 +38,7 @@ func (e *engine) startSpaceMonitor() {
 	e.workers.Go(e.runCompactor)
 }
 
-func (e *engine) publishSpace(space storage.Space) {
+func (e *engine) publishSpace(space datadir.Space) {
 	e.space.latest.Store(&space)
 	e.space.unmeasuredBytes = 0
 	if pressure := space.ComputePressure(e.space.pressure); pressure != e.space.pressure {
@@ -109,8 +109,8 @@ func (e *engine) runCompactor() {
 }
 
 // reclaimSpace runs between two engines, after the disk was full.
-func (s *server) reclaimSpace(options storage.Options) {
-	err := storage.ReclaimSpace(s.config.DataDirectory, options, func(reader kv.Reader) (uint64, error) {
+func (s *server) reclaimSpace(options datadir.Options) {
+	err := datadir.ReclaimSpace(s.config.DataDirectory, options, func(reader kv.Reader) (uint64, error) {
 		position, err := state.ReadPosition(reader)
 		return position.Index, err
 	})
@@ -120,12 +120,12 @@ func (s *server) reclaimSpace(options storage.Options) {
 }
 
 func (s *server) addDiskCondition(status *wire.ReplicaStatus) {
-	var space storage.Space
+	var space datadir.Space
 	var stateBytes uint64
 	if current := s.engine.Load(); current != nil {
 		space, stateBytes = *current.space.latest.Load(), s.machine.Load().Usage().StoredBytes
 	} else {
-		space = storage.MeasureFileSystem(s.config.DataDirectory, s.config.Storage)
+		space = datadir.MeasureFileSystem(s.config.DataDirectory, s.config.Storage)
 	}
 	if expectedBytes := space.RecommendedFreeBytes(stateBytes); space.FreeBytes < expectedBytes {
 		status.AddCondition(wire.ConditionSeverity_WARNING, "disk_space_low",
@@ -134,7 +134,7 @@ func (s *server) addDiskCondition(status *wire.ReplicaStatus) {
 }
 
 func (s *server) collectDiskMetrics(sink metricSink) {
-	if space := storage.MeasureFileSystem(s.config.DataDirectory, s.config.Storage); space.IsKnown() {
+	if space := datadir.MeasureFileSystem(s.config.DataDirectory, s.config.Storage); space.IsKnown() {
 		sink.addGauge("disk_free_bytes", "Free space of the data directory's file system.", float64(space.FreeBytes))
 		sink.addGauge("disk_size_bytes", "Size of the data directory's file system.", float64(space.TotalBytes))
 	}

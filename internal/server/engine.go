@@ -12,8 +12,8 @@ import (
 	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/wire"
-	"github.com/rookline/lockcell/internal/storage"
 	"github.com/rookline/lockcell/internal/storage/continuity"
+	"github.com/rookline/lockcell/internal/storage/datadir"
 )
 
 const (
@@ -26,7 +26,7 @@ const (
 // so that heartbeats never wait for the disk: the core, the log writer and the applier.
 type engine struct {
 	server    *server
-	directory *storage.Directory
+	directory *datadir.Directory
 	// ctx ends when the engine stops; its cause says why.
 	ctx  context.Context
 	stop context.CancelCauseFunc
@@ -46,7 +46,7 @@ type engine struct {
 	workers sync.WaitGroup
 }
 
-func openEngine(ctx context.Context, s *server, directory *storage.Directory, record continuity.Store) (*engine, error) {
+func openEngine(ctx context.Context, s *server, directory *datadir.Directory, record continuity.Store) (*engine, error) {
 	e := &engine{
 		server: s, directory: directory, coreInbox: newMailbox[func(*replica.Core)](),
 		logInbox: newMailbox[*raftpb.Message](), maintenance: make(chan maintenance, 1),

@@ -11,7 +11,7 @@ import (
 	"github.com/rookline/lockcell/internal/base/wakeup"
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/state"
-	"github.com/rookline/lockcell/internal/storage"
+	"github.com/rookline/lockcell/internal/storage/datadir"
 )
 
 const (
@@ -84,7 +84,7 @@ func (e *engine) scrubState(verifyBlocks func(context.Context) error) (isIntact 
 	case err == nil:
 		s.logger.Info("the scrub found no damage", "duration", time.Since(startedAt))
 		e.coreInbox.put(func(core *replica.Core) { core.PassScrub(number) })
-	case e.ctx.Err() != nil, errors.Is(err, storage.ErrClosed): // The engine stops, or a snapshot has replaced the state.
+	case e.ctx.Err() != nil, errors.Is(err, datadir.ErrClosed): // The engine stops, or a snapshot has replaced the state.
 	default:
 		s.logger.Error("the scrub failed", "cause", err)
 		s.metrics.storageFailures.Inc()

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/server"
-	"github.com/rookline/lockcell/internal/storage"
+	"github.com/rookline/lockcell/internal/storage/datadir"
 	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/internal/testing/disktest"
 	"github.com/rookline/lockcell/internal/testing/servertest"
@@ -69,10 +69,10 @@ func TestScrubRepairsALostRecordThatNoRequestReads(t *testing.T) {
 	damaged := cell.Replicas[0]
 	user := harness.NewClient(t, damaged.ClientAddress)
 	harness.PutFile(t, user, "/unread", "content")
-	var directory *storage.Directory
+	var directory *datadir.Directory
 	celltest.WaitUntil(t, func() (err error) {
 		damaged.Stop()
-		directory, err = storage.Open(damaged.DataDirectory, damaged.Storage)
+		directory, err = datadir.Open(damaged.DataDirectory, damaged.Storage)
 		require.NoError(t, err)
 		if found, err := directory.Store().Get([]byte("f/unread"), func([]byte) error { return nil }); found {
 			return err

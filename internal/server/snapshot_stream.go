@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/rookline/lockcell/internal/storage"
+	"github.com/rookline/lockcell/internal/storage/datadir"
 )
 
 // The receiver's one-byte answers.
@@ -107,7 +107,7 @@ func readResult(connection net.Conn, acknowledgements chan<- struct{}) error {
 		case err != nil, answer == answerAccepted:
 			return err
 		case answer == answerSenderCorrupt:
-			return storage.ErrSenderCorrupt
+			return datadir.ErrSenderCorrupt
 		case answer == answerUnitReceived && len(acknowledgements) < cap(acknowledgements):
 			acknowledgements <- struct{}{}
 		case answer != answerKeepalive:

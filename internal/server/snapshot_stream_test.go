@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rookline/lockcell/internal/storage"
+	"github.com/rookline/lockcell/internal/storage/datadir"
 	"github.com/rookline/lockcell/internal/testing/virtualtime"
 )
 
@@ -71,7 +71,7 @@ func TestTransferToASilentReceiverTimesOut(t *testing.T) {
 }
 
 func TestSenderGetsTheResult(t *testing.T) {
-	for answer, expected := range map[byte]error{answerAccepted: nil, answerSenderCorrupt: storage.ErrSenderCorrupt} {
+	for answer, expected := range map[byte]error{answerAccepted: nil, answerSenderCorrupt: datadir.ErrSenderCorrupt} {
 		require.ErrorIs(t, runTransfer(t, func(t *testing.T, reader *acknowledgingReader) {
 			t.Helper()
 			requireBytes(t, reader, streamedState)

@@ -16,7 +16,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/wire"
-	"github.com/rookline/lockcell/internal/storage"
+	"github.com/rookline/lockcell/internal/storage/datadir"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
@@ -49,13 +49,13 @@ type snapshotTransfers struct {
 	// slot is full from the start of a transfer until its snapshot is installed or discarded.
 	slot chan struct{}
 	// staged holds the snapshot that the core has accepted.
-	staged chan *storage.Snapshot
+	staged chan *datadir.Snapshot
 	// installations carries the log writer's request to install it, and takes the result.
 	installations chan chan error
 }
 
 func newSnapshotTransfers() snapshotTransfers {
-	return snapshotTransfers{make(chan struct{}, 1), make(chan *storage.Snapshot, 1), make(chan chan error)}
+	return snapshotTransfers{make(chan struct{}, 1), make(chan *datadir.Snapshot, 1), make(chan chan error)}
 }
 
 // close waits for a transfer in progress and refuses further ones.
@@ -94,7 +94,7 @@ func (e *engine) sendSnapshot(peer string, header *wire.PeerMessage) error {
 		return err
 	}
 	err = streamState(e.ctx, connection, e.directory.WriteSnapshot)
-	if errors.Is(err, storage.ErrSenderCorrupt) {
+	if errors.Is(err, datadir.ErrSenderCorrupt) {
 		wakeup.Notify(e.scrubs.wakeups)
 	}
 	return err
@@ -124,7 +124,7 @@ func (e *engine) receiveSnapshot(connection net.Conn) error {
 		return reader.writeAnswer(answerAccepted)
 	}
 	<-e.snapshots.slot
-	if errors.Is(err, storage.ErrSenderCorrupt) {
+	if errors.Is(err, datadir.ErrSenderCorrupt) {
 		_ = reader.writeAnswer(answerSenderCorrupt) // The next transfer reports it again.
 	}
 	return errors.Join(context.Cause(ctx), err)
@@ -149,7 +149,7 @@ func (e *engine) monitorTransfer(ctx context.Context, reader *acknowledgingReade
 }
 
 // stageSnapshot receives the state and returns it once the core has accepted it.
-func (e *engine) stageSnapshot(ctx context.Context, header *wire.PeerMessage, reader *acknowledgingReader) (*storage.Snapshot, error) {
+func (e *engine) stageSnapshot(ctx context.Context, header *wire.PeerMessage, reader *acknowledgingReader) (*datadir.Snapshot, error) {
 	if accepts, _ := callCore(e, func(core *replica.Core) bool { return core.BeginSnapshot(header) }); !accepts {
 		return nil, errSnapshotRefused
 	}
@@ -179,7 +179,7 @@ func (e *engine) stageSnapshot(ctx context.Context, header *wire.PeerMessage, re
 }
 
 // offerSnapshot returns nil if the core accepts snapshot.
-func (e *engine) offerSnapshot(ctx context.Context, snapshot *storage.Snapshot) error {
+func (e *engine) offerSnapshot(ctx context.Context, snapshot *datadir.Snapshot) error {
 	position, err := state.ReadPosition(snapshot.Reader())
 	for err == nil {
 		switch decision, _ := callCore(e, func(core *replica.Core) replica.SnapshotDecision { return core.OfferSnapshot(position) }); decision {
@@ -206,7 +206,7 @@ func (e *engine) awaitInstallation() error {
 }
 
 func (e *engine) installSnapshot() error {
-	var snapshot *storage.Snapshot
+	var snapshot *datadir.Snapshot
 	select {
 	case snapshot = <-e.snapshots.staged:
 	case <-e.ctx.Done():

@@ -9,8 +9,8 @@ import (
 	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/replica"
-	"github.com/rookline/lockcell/internal/storage"
 	"github.com/rookline/lockcell/internal/storage/continuity"
+	"github.com/rookline/lockcell/internal/storage/datadir"
 	"github.com/rookline/lockcell/internal/storage/disk"
 )
 
@@ -59,18 +59,18 @@ func (s *server) superviseEngine(ctx context.Context) error {
 	return nil
 }
 
-func (s *server) setDataAside(options storage.Options, cause error) error {
+func (s *server) setDataAside(options datadir.Options, cause error) error {
 	s.logger.Error("setting the data aside to rejoin the cell", "cause", cause)
 	s.metrics.dataLosses.Inc()
 	s.engineProblem.Store("setting the data aside: " + cause.Error())
 	if errors.Is(cause, consensus.ErrLogConflict) {
-		destination, err := storage.SetAsidePermanently(s.config.DataDirectory, options)
+		destination, err := datadir.SetAsidePermanently(s.config.DataDirectory, options)
 		if err == nil {
 			s.logger.Error("acknowledged writes that the cell has lost are kept for `lockcell backup extract`", "data_directory", destination)
 		}
 		return err
 	}
-	if err := storage.SetAside(s.config.DataDirectory, options); err != nil {
+	if err := datadir.SetAside(s.config.DataDirectory, options); err != nil {
 		return fmt.Errorf("set the data aside: %w", err)
 	}
 	return nil
@@ -78,8 +78,8 @@ func (s *server) setDataAside(options storage.Options, cause error) error {
 
 // runEngine opens the data directory and runs one engine on it. It returns nil if the engine only
 // needs to start again.
-func (s *server) runEngine(ctx context.Context, options storage.Options, onStart func()) error {
-	directory, err := storage.Open(s.config.DataDirectory, options)
+func (s *server) runEngine(ctx context.Context, options datadir.Options, onStart func()) error {
+	directory, err := datadir.Open(s.config.DataDirectory, options)
 	if err != nil {
 		return err
 	}

@@ -9,15 +9,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
-	"github.com/rookline/lockcell/internal/storage"
 	"github.com/rookline/lockcell/internal/storage/continuity"
+	"github.com/rookline/lockcell/internal/storage/datadir"
 )
 
 // markVerified makes an unpacked data directory look as after a process crash. Its counters then continue
 // exactly as in a transcript, whereas a cold start on an unverified disk raises them.
 func markVerified(t *testing.T, dataDirectory string) {
 	t.Helper()
-	directory, err := storage.OpenExisting(dataDirectory, storage.Options{})
+	directory, err := datadir.OpenExisting(dataDirectory, datadir.Options{})
 	require.NoError(t, err)
 	identity := &wire.Identity{}
 	require.NoError(t, identity.UnmarshalVT(directory.Identity()))

@@ -12,8 +12,8 @@ import (
 
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/server/localcell"
-	"github.com/rookline/lockcell/internal/storage"
 	"github.com/rookline/lockcell/internal/storage/backup"
+	"github.com/rookline/lockcell/internal/storage/datadir"
 	"github.com/rookline/lockcell/internal/testing/celltest"
 )
 
@@ -112,7 +112,7 @@ func TestReleasedSnapshotInstalls(t *testing.T) {
 		t.Helper()
 		cell := startOnData(t, func(dataDirectory string) {
 			unpackDataDirectory(t, releaseDirectory, dataDirectory)
-			directory, err := storage.Open(dataDirectory, storage.Options{})
+			directory, err := datadir.Open(dataDirectory, datadir.Options{})
 			require.NoError(t, err)
 			stream, err := os.Open(filepath.Join(releaseDirectory, snapshotName))
 			require.NoError(t, err)

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/core/state"
-	"github.com/rookline/lockcell/internal/storage"
+	"github.com/rookline/lockcell/internal/storage/datadir"
 	"github.com/rookline/lockcell/internal/testing/celltest"
 )
 
@@ -51,7 +51,7 @@ func TestWriteFixtures(t *testing.T) {
 	require.NoError(t, errors.Join(archiver.AddFS(os.DirFS(replica.DataDirectory)), archiver.Close()))
 	require.NoError(t, os.WriteFile(filepath.Join(releaseDirectory, directoryArchiveName), archive.Bytes(), 0o600))
 
-	directory, err := storage.Open(replica.DataDirectory, storage.Options{})
+	directory, err := datadir.Open(replica.DataDirectory, datadir.Options{})
 	require.NoError(t, err)
 	defer directory.Close()
 	position, err := state.ReadPosition(directory.Store())

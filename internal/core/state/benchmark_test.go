@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
-	"github.com/rookline/lockcell/internal/storage"
+	"github.com/rookline/lockcell/internal/storage/datadir"
 )
 
 const (
@@ -34,7 +34,7 @@ type benchmarkLoad struct {
 
 func newBenchmarkLoad(b *testing.B, sessionCount, fileCount int) *benchmarkLoad {
 	b.Helper()
-	directory, err := storage.Open(b.TempDir(), storage.Options{})
+	directory, err := datadir.Open(b.TempDir(), datadir.Options{})
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, directory.Close()) })
 	l := &benchmarkLoad{harness: openHarness(b, directory.Store(), defaultBounds), source: rand.NewChaCha8([32]byte{})}

@@ -18,7 +18,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/wire"
-	"github.com/rookline/lockcell/internal/storage"
+	"github.com/rookline/lockcell/internal/storage/datadir"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
@@ -67,7 +67,7 @@ func TestRestoreReproducesEveryRecord(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, verified, restored)
 
-	directory, err := storage.Open(path, storage.Options{})
+	directory, err := datadir.Open(path, datadir.Options{})
 	require.NoError(t, err)
 	defer directory.Close()
 	require.Nil(t, directory.Identity())
@@ -149,7 +149,7 @@ func TestRestoreRefusesDirectoryWithContent(t *testing.T) {
 	for _, path := range []string{foreign, restored} {
 		expected := listNames(t, path)
 		_, err = Restore(bytes.NewReader(file), path, SafeGrantDelay)
-		require.ErrorIs(t, err, storage.ErrNotEmpty)
+		require.ErrorIs(t, err, datadir.ErrNotEmpty)
 		require.Equal(t, expected, listNames(t, path))
 	}
 }

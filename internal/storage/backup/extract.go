@@ -12,7 +12,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/state"
-	"github.com/rookline/lockcell/internal/storage"
+	"github.com/rookline/lockcell/internal/storage/datadir"
 )
 
 // Extract writes a backup from the data directory of a stopped replica.
@@ -21,7 +21,7 @@ import (
 // does so on a copy of the state under temporaryDirectory: if the other replicas return after all,
 // their primary may overwrite the uncommitted entries.
 func Extract(ctx context.Context, w io.Writer, dataDirectory, temporaryDirectory string) error {
-	source, err := storage.OpenExisting(dataDirectory, storage.Options{})
+	source, err := datadir.OpenExisting(dataDirectory, datadir.Options{})
 	if err != nil {
 		return err
 	}
@@ -33,8 +33,8 @@ func Extract(ctx context.Context, w io.Writer, dataDirectory, temporaryDirectory
 	return errors.Join(extractThroughCopy(ctx, w, source, copyPath), os.RemoveAll(copyPath))
 }
 
-func extractThroughCopy(ctx context.Context, w io.Writer, source *storage.Directory, copyPath string) error {
-	destination, err := storage.Open(copyPath, storage.Options{})
+func extractThroughCopy(ctx context.Context, w io.Writer, source *datadir.Directory, copyPath string) error {
+	destination, err := datadir.Open(copyPath, datadir.Options{})
 	if err != nil {
 		return err
 	}
@@ -52,7 +52,7 @@ func extractThroughCopy(ctx context.Context, w io.Writer, source *storage.Direct
 	return errors.Join(Write(ctx, w, view), view.Close())
 }
 
-func copyState(ctx context.Context, source, destination *storage.Directory) error {
+func copyState(ctx context.Context, source, destination *datadir.Directory) error {
 	reader, writer := io.Pipe()
 	var sender errgroup.Group
 	sender.Go(func() error { return writer.CloseWithError(source.WriteSnapshot(ctx, writer)) })

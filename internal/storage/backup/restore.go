@@ -7,7 +7,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/wire"
-	"github.com/rookline/lockcell/internal/storage"
+	"github.com/rookline/lockcell/internal/storage/datadir"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
@@ -17,11 +17,11 @@ const restoreBatchBytes = 1 << 20
 const SafeGrantDelay = wire.MaxSessionLease + wire.MaxLockDelay
 
 // Restore creates the data directory of one replica of a new cell from a backup file. It returns
-// storage.ErrNotEmpty unless dataDirectory is absent or empty, and on failure leaves it so.
+// datadir.ErrNotEmpty unless dataDirectory is absent or empty, and on failure leaves it so.
 // The new cell grants no lock for at least grantDelay.
 func Restore(r io.Reader, dataDirectory string, grantDelay time.Duration) (Summary, error) {
 	var summary Summary
-	err := storage.CreateWithState(dataDirectory, storage.Options{}, func(store kv.Store) (err error) {
+	err := datadir.CreateWithState(dataDirectory, datadir.Options{}, func(store kv.Store) (err error) {
 		if summary, err = copyRecords(r, store); err != nil {
 			return err
 		}

@@ -15,8 +15,8 @@ import (
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/server"
 	"github.com/rookline/lockcell/internal/server/localcell"
-	"github.com/rookline/lockcell/internal/storage"
 	"github.com/rookline/lockcell/internal/storage/continuity"
+	"github.com/rookline/lockcell/internal/storage/datadir"
 	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/internal/testing/disktest"
 )
@@ -48,7 +48,7 @@ func newReplica(t testing.TB, name string, addresses localcell.Addresses, peers 
 		Name: name, DataDirectory: "/data", RuntimeDirectory: runtimeDirectory, Peers: peers,
 		PeerAddress: addresses.PeerAddress, ClientAddress: addresses.ClientAddress, HTTPAddress: addresses.HTTPAddress,
 		Timing: consensus.DefaultTiming(), LogRetentionBytes: server.DefaultLogRetentionBytes,
-		Storage: storage.Options{FS: replica.Disk}, Logger: slog.New(slog.NewTextHandler(&replica.log, nil)),
+		Storage: datadir.Options{FS: replica.Disk}, Logger: slog.New(slog.NewTextHandler(&replica.log, nil)),
 	}
 	return replica
 }

@@ -17,7 +17,7 @@ type disk struct {
 	identity []byte
 	log      *raftlog.MemoryLog
 	store    *kv.MemoryStore
-	// isCopied and isOutdated are the marks of storage.Directory.
+	// isCopied and isOutdated are the marks of datadir.Directory.
 	isCopied, isOutdated bool
 	// isRolledBack is the truth, which the replica cannot read. It lasts until the replica has caught up.
 	isRolledBack bool

@@ -11,7 +11,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/server/localcell"
-	"github.com/rookline/lockcell/internal/storage"
+	"github.com/rookline/lockcell/internal/storage/datadir"
 	"github.com/rookline/lockcell/internal/testing/celltest"
 )
 
@@ -28,11 +28,11 @@ func RequireEqualStates(t testing.TB, cell *celltest.Cell, replicaCount int) {
 	}
 
 	// The lease clock keeps the log growing, so the replicas stop at different indexes.
-	directoryByName := map[string]*storage.Directory{}
-	var newest *storage.Directory
+	directoryByName := map[string]*datadir.Directory{}
+	var newest *datadir.Directory
 	var newestIndex uint64
 	for _, member := range running {
-		directory, err := storage.OpenExisting(member.DataDirectory, storage.Options{})
+		directory, err := datadir.OpenExisting(member.DataDirectory, datadir.Options{})
 		require.NoError(t, err)
 		defer directory.Close()
 		directoryByName[member.Name] = directory
@@ -54,7 +54,7 @@ func RequireEqualStates(t testing.TB, cell *celltest.Cell, replicaCount int) {
 }
 
 // ReadPosition returns the position of the state in directory.
-func ReadPosition(t testing.TB, directory *storage.Directory) state.Position {
+func ReadPosition(t testing.TB, directory *datadir.Directory) state.Position {
 	t.Helper()
 	position, err := state.ReadPosition(directory.Store())
 	require.NoError(t, err)

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/server/localcell"
-	"github.com/rookline/lockcell/internal/storage"
+	"github.com/rookline/lockcell/internal/storage/datadir"
 	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/test/failure/harness"
 )
@@ -50,7 +50,7 @@ func startCell(t *testing.T) *celltest.Cell {
 func stopAndDamage(t *testing.T, member *localcell.Replica, change damage) {
 	t.Helper()
 	require.NoError(t, member.Terminate())
-	directory, err := storage.OpenExisting(member.DataDirectory, storage.Options{})
+	directory, err := datadir.OpenExisting(member.DataDirectory, datadir.Options{})
 	require.NoError(t, err)
 	key, batch := []byte("c"+damagedPath), directory.Store().NewBatch()
 	var value []byte

@@ -11,7 +11,7 @@ import (
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/server/localcell"
-	"github.com/rookline/lockcell/internal/storage"
+	"github.com/rookline/lockcell/internal/storage/datadir"
 	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/test/failure/harness"
 )
@@ -69,7 +69,7 @@ func TestCellIsRebuiltFromOneSurvivor(t *testing.T) {
 
 func computeDigest(t *testing.T, member *localcell.Replica) uint64 {
 	t.Helper()
-	directory, err := storage.OpenExisting(member.DataDirectory, storage.Options{})
+	directory, err := datadir.OpenExisting(member.DataDirectory, datadir.Options{})
 	require.NoError(t, err)
 	defer directory.Close()
 	digest, err := state.ComputeDigest(directory.Store())

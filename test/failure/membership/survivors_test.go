@@ -14,8 +14,8 @@ import (
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/server/localcell"
-	"github.com/rookline/lockcell/internal/storage"
 	"github.com/rookline/lockcell/internal/storage/backup"
+	"github.com/rookline/lockcell/internal/storage/datadir"
 	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/test/failure/harness"
 )
@@ -23,7 +23,7 @@ import (
 // appendUncommittedWrites extends the log of a stopped primary as writes do that reach no backup.
 func appendUncommittedWrites(t *testing.T, primary *localcell.Replica, path string, count int) {
 	t.Helper()
-	directory, err := storage.OpenExisting(primary.DataDirectory, storage.Options{})
+	directory, err := datadir.OpenExisting(primary.DataDirectory, datadir.Options{})
 	require.NoError(t, err)
 	defer directory.Close()
 	log := directory.Log()

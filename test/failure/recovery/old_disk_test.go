@@ -14,8 +14,8 @@ import (
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/server/localcell"
-	"github.com/rookline/lockcell/internal/storage"
 	"github.com/rookline/lockcell/internal/storage/continuity"
+	"github.com/rookline/lockcell/internal/storage/datadir"
 	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/test/failure/harness"
 )
@@ -137,7 +137,7 @@ func TestSnapshotDoesNotReplaceTheLostData(t *testing.T) {
 
 func readLastIndex(t *testing.T, stopped *localcell.Replica) uint64 {
 	t.Helper()
-	directory, err := storage.OpenExisting(stopped.DataDirectory, storage.Options{})
+	directory, err := datadir.OpenExisting(stopped.DataDirectory, datadir.Options{})
 	require.NoError(t, err)
 	defer directory.Close()
 	return directory.Log().LastIndex()
@@ -145,7 +145,7 @@ func readLastIndex(t *testing.T, stopped *localcell.Replica) uint64 {
 
 func truncateAppliedLog(t *testing.T, stopped *localcell.Replica) {
 	t.Helper()
-	directory, err := storage.OpenExisting(stopped.DataDirectory, storage.Options{})
+	directory, err := datadir.OpenExisting(stopped.DataDirectory, datadir.Options{})
 	require.NoError(t, err)
 	position, err := state.ReadPosition(directory.Store())
 	require.NoError(t, errors.Join(err, directory.Log().Truncate(position.Index, 0)))

@@ -14,7 +14,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/server/localcell"
-	"github.com/rookline/lockcell/internal/storage"
+	"github.com/rookline/lockcell/internal/storage/datadir"
 	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/test/failure/harness"
 )
@@ -142,7 +142,7 @@ func TestReplicaWithAnOldDiskCatchesUpBeforeItAnswers(t *testing.T) {
 // entry, as a nondeterministic state machine would. Every checksum of its storage stays valid.
 func applyDifferentEntry(t *testing.T, member *localcell.Replica, path, content string) {
 	t.Helper()
-	directory, err := storage.OpenExisting(member.DataDirectory, storage.Options{})
+	directory, err := datadir.OpenExisting(member.DataDirectory, datadir.Options{})
 	require.NoError(t, err)
 	machine, err := state.Open(directory.Store())
 	require.NoError(t, err)

@@ -1,10 +1,10 @@
-// Package storage manages a replica's data directory: its identity, its Raft log, the Pebble store
+// Package datadir manages a replica's data directory: its identity, its Raft log, the Pebble store
 // under its state machine, and snapshots of that store.
 //
 // No storage failure ends the process. The log and the store each stop at their first failure and
 // return it from then on; the owner closes the Directory and opens it again. Only an error that
 // wraps kv.ErrCorrupt justifies SetAside.
-package storage
+package datadir
 
 import (
 	"bytes"
