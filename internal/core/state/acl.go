@@ -15,8 +15,7 @@ const (
 	maxACLRules  = 3000
 	anyPrincipal = "*"
 	rootPath     = "/"
-	// observeLock is the mask for reading a lock: a client that may take it may see who holds it.
-	observeLock = wire.PermissionRead | wire.PermissionLock
+	observeLock  = wire.PermissionObserveLock
 )
 
 var permissionNames = []string{"read", "write", "lock", "admin"}
@@ -77,7 +76,7 @@ func (t *aclTable) requireAll(caller *wire.Caller, paths []string, mask uint32) 
 }
 
 // authorize checks the paths of a mutation or a read. The ownership of a session is checked where
-// the session is looked up. Giving up a claim needs no permission, so that removing a rule blocks no queue.
+// the session is looked up.
 func (t *aclTable) authorize(request *wire.Request, caller *wire.Caller) *wire.Error {
 	if caller == nil || caller.Operator {
 		return nil
@@ -85,37 +84,15 @@ func (t *aclTable) authorize(request *wire.Request, caller *wire.Caller) *wire.E
 	switch operation := request.GetOperation().(type) {
 	case *wire.Request_Transaction:
 		return t.authorizeTransaction(operation.Transaction, caller)
-	case *wire.Request_Acquire:
-		return t.require(caller, operation.Acquire.Path, wire.PermissionLock)
 	case *wire.Request_CreateSession:
 		return t.requireAnyRule(caller)
-	case *wire.Request_SetAcl:
-		return t.require(caller, operation.SetAcl.Rule.Path, wire.PermissionAdmin)
-	case *wire.Request_GetFile:
-		return t.require(caller, operation.GetFile.Path, wire.PermissionRead)
 	case *wire.Request_GetFiles:
 		return t.requireAll(caller, operation.GetFiles.Paths, wire.PermissionRead)
-	case *wire.Request_ReadTree:
-		return t.require(caller, operation.ReadTree.Path, wire.PermissionRead)
-	case *wire.Request_ListDirectory:
-		return t.require(caller, operation.ListDirectory.Path, wire.PermissionRead)
-	case *wire.Request_GetLock:
-		return t.require(caller, operation.GetLock.Path, observeLock)
-	case *wire.Request_CheckSequencer:
-		return t.require(caller, operation.CheckSequencer.Path, observeLock)
-	case *wire.Request_ListLocks:
-		return t.require(caller, operation.ListLocks.Path, observeLock)
-	case *wire.Request_GetLockHistory:
-		return t.require(caller, operation.GetLockHistory.Path, observeLock)
-	case *wire.Request_GetUsage:
-		if !operation.GetUsage.RequireAdmin {
-			return t.require(caller, rootPath, wire.PermissionRead|wire.PermissionAdmin)
-		}
-	case *wire.Request_Release, *wire.Request_CancelAcquire, *wire.Request_RenewSessions, *wire.Request_CloseSession,
-		*wire.Request_WaitLock, *wire.Request_GetSession, *wire.Request_ListSessions, *wire.Request_ListAcls:
-		return nil
 	}
-	return t.require(caller, rootPath, wire.PermissionAdmin)
+	if operation := request.Describe(); operation.Permission != 0 {
+		return t.require(caller, operation.Path, operation.Permission)
+	}
+	return nil
 }
 
 func (t *aclTable) authorizeTransaction(transaction *wire.Transaction, caller *wire.Caller) *wire.Error {

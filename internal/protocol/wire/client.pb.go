@@ -269,7 +269,7 @@ func (x Condition_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Condition_Kind.Descriptor instead.
 func (Condition_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{8, 0}
+	return file_client_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type FileOperation_Kind int32
@@ -318,7 +318,7 @@ func (x FileOperation_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FileOperation_Kind.Descriptor instead.
 func (FileOperation_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{9, 0}
+	return file_client_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type Event_Type int32
@@ -382,7 +382,7 @@ func (x Event_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Type.Descriptor instead.
 func (Event_Type) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{47, 0}
+	return file_client_proto_rawDescGZIP(), []int{48, 0}
 }
 
 type Event_Cause int32
@@ -443,7 +443,7 @@ func (x Event_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Cause.Descriptor instead.
 func (Event_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{47, 1}
+	return file_client_proto_rawDescGZIP(), []int{48, 1}
 }
 
 type Administer_Action int32
@@ -501,7 +501,7 @@ func (x Administer_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Administer_Action.Descriptor instead.
 func (Administer_Action) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{62, 0}
+	return file_client_proto_rawDescGZIP(), []int{63, 0}
 }
 
 type ClientHello struct {
@@ -553,7 +553,8 @@ type ServerHello struct {
 	ProtocolVersion uint32                 `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	Status          *GatewayStatus         `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
 	// If set, the gateway closes the connection.
-	Error         *Error `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	Error         *Error  `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	Credit        *Credit `protobuf:"bytes,4,opt,name=credit,proto3" json:"credit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -609,6 +610,88 @@ func (x *ServerHello) GetError() *Error {
 	return nil
 }
 
+func (x *ServerHello) GetCredit() *Credit {
+	if x != nil {
+		return x.Credit
+	}
+	return nil
+}
+
+// Credit limits the unanswered requests of a connection. It is sent in ServerHello, and on any Response
+// when it has changed. A request costs its encoded size plus 2,048 bytes, and a linearizable read also
+// read_cost_bytes. One request in each lane is always allowed. The excess can get OVERLOADED. WaitLock,
+// Watch, SaveBackup, Ping, CancelCall and BatchBoundary need no credit.
+type Credit struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	WindowBytes uint32                 `protobuf:"varint,1,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
+	// The separate window of RenewSessions, and that of Release, CancelAcquire and CloseSession.
+	ReservedWindowBytes uint32 `protobuf:"varint,2,opt,name=reserved_window_bytes,json=reservedWindowBytes,proto3" json:"reserved_window_bytes,omitempty"`
+	// The recent size of the responses to the connection's reads.
+	ReadCostBytes uint32 `protobuf:"varint,3,opt,name=read_cost_bytes,json=readCostBytes,proto3" json:"read_cost_bytes,omitempty"`
+	// If not 0, the gateway's link is full, and each side sends at most one packet in this interval.
+	SendIntervalMs uint32 `protobuf:"varint,4,opt,name=send_interval_ms,json=sendIntervalMs,proto3" json:"send_interval_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Credit) Reset() {
+	*x = Credit{}
+	mi := &file_client_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Credit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Credit) ProtoMessage() {}
+
+func (x *Credit) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Credit.ProtoReflect.Descriptor instead.
+func (*Credit) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Credit) GetWindowBytes() uint32 {
+	if x != nil {
+		return x.WindowBytes
+	}
+	return 0
+}
+
+func (x *Credit) GetReservedWindowBytes() uint32 {
+	if x != nil {
+		return x.ReservedWindowBytes
+	}
+	return 0
+}
+
+func (x *Credit) GetReadCostBytes() uint32 {
+	if x != nil {
+		return x.ReadCostBytes
+	}
+	return 0
+}
+
+func (x *Credit) GetSendIntervalMs() uint32 {
+	if x != nil {
+		return x.SendIntervalMs
+	}
+	return 0
+}
+
 // GatewayStatus is sent in ServerHello, with tag 0 when it changes, and in reply to Ping.
 type GatewayStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -631,7 +714,7 @@ type GatewayStatus struct {
 
 func (x *GatewayStatus) Reset() {
 	*x = GatewayStatus{}
-	mi := &file_client_proto_msgTypes[2]
+	mi := &file_client_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +726,7 @@ func (x *GatewayStatus) String() string {
 func (*GatewayStatus) ProtoMessage() {}
 
 func (x *GatewayStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[2]
+	mi := &file_client_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +739,7 @@ func (x *GatewayStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayStatus.ProtoReflect.Descriptor instead.
 func (*GatewayStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{2}
+	return file_client_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GatewayStatus) GetName() string {
@@ -759,7 +842,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_client_proto_msgTypes[3]
+	mi := &file_client_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +854,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[3]
+	mi := &file_client_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +867,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{3}
+	return file_client_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Request) GetTag() uint64 {
@@ -1323,7 +1406,7 @@ type RequestId struct {
 
 func (x *RequestId) Reset() {
 	*x = RequestId{}
-	mi := &file_client_proto_msgTypes[4]
+	mi := &file_client_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1418,7 @@ func (x *RequestId) String() string {
 func (*RequestId) ProtoMessage() {}
 
 func (x *RequestId) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[4]
+	mi := &file_client_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1431,7 @@ func (x *RequestId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestId.ProtoReflect.Descriptor instead.
 func (*RequestId) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{4}
+	return file_client_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RequestId) GetSessionId() uint64 {
@@ -1405,6 +1488,8 @@ type Response struct {
 	// CloseSession: the session ended at revision, and files or claims of it were removed at later
 	// revisions, all before this response.
 	RemovalDeferred bool `protobuf:"varint,16,opt,name=removal_deferred,json=removalDeferred,proto3" json:"removal_deferred,omitempty"`
+	// Replaces the connection's credit. A response with tag 0 that carries it also has a GatewayStatus.
+	Credit *Credit `protobuf:"bytes,17,opt,name=credit,proto3" json:"credit,omitempty"`
 	// Unset for operations that return nothing.
 	//
 	// Types that are valid to be assigned to Result:
@@ -1434,7 +1519,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_client_proto_msgTypes[5]
+	mi := &file_client_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1531,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[5]
+	mi := &file_client_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1544,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{5}
+	return file_client_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -1495,6 +1580,13 @@ func (x *Response) GetRemovalDeferred() bool {
 		return x.RemovalDeferred
 	}
 	return false
+}
+
+func (x *Response) GetCredit() *Credit {
+	if x != nil {
+		return x.Credit
+	}
+	return nil
 }
 
 func (x *Response) GetResult() isResponse_Result {
@@ -1790,7 +1882,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_client_proto_msgTypes[6]
+	mi := &file_client_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +1894,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[6]
+	mi := &file_client_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +1907,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{6}
+	return file_client_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Error) GetCode() Code {
@@ -1851,7 +1943,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_client_proto_msgTypes[7]
+	mi := &file_client_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +1955,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[7]
+	mi := &file_client_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +1968,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{7}
+	return file_client_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Transaction) GetConditions() []*Condition {
@@ -1904,7 +1996,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_client_proto_msgTypes[8]
+	mi := &file_client_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +2008,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[8]
+	mi := &file_client_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1929,7 +2021,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{8}
+	return file_client_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Condition) GetKind() Condition_Kind {
@@ -1968,7 +2060,7 @@ type FileOperation struct {
 
 func (x *FileOperation) Reset() {
 	*x = FileOperation{}
-	mi := &file_client_proto_msgTypes[9]
+	mi := &file_client_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1980,7 +2072,7 @@ func (x *FileOperation) String() string {
 func (*FileOperation) ProtoMessage() {}
 
 func (x *FileOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[9]
+	mi := &file_client_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1993,7 +2085,7 @@ func (x *FileOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileOperation.ProtoReflect.Descriptor instead.
 func (*FileOperation) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{9}
+	return file_client_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FileOperation) GetKind() FileOperation_Kind {
@@ -2041,7 +2133,7 @@ type TransactionResult struct {
 
 func (x *TransactionResult) Reset() {
 	*x = TransactionResult{}
-	mi := &file_client_proto_msgTypes[10]
+	mi := &file_client_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2053,7 +2145,7 @@ func (x *TransactionResult) String() string {
 func (*TransactionResult) ProtoMessage() {}
 
 func (x *TransactionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[10]
+	mi := &file_client_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2066,7 +2158,7 @@ func (x *TransactionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionResult.ProtoReflect.Descriptor instead.
 func (*TransactionResult) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{10}
+	return file_client_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TransactionResult) GetFiles() []*FileInfo {
@@ -2090,7 +2182,7 @@ type FileInfo struct {
 
 func (x *FileInfo) Reset() {
 	*x = FileInfo{}
-	mi := &file_client_proto_msgTypes[11]
+	mi := &file_client_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2102,7 +2194,7 @@ func (x *FileInfo) String() string {
 func (*FileInfo) ProtoMessage() {}
 
 func (x *FileInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[11]
+	mi := &file_client_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2115,7 +2207,7 @@ func (x *FileInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileInfo.ProtoReflect.Descriptor instead.
 func (*FileInfo) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{11}
+	return file_client_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FileInfo) GetSize() uint64 {
@@ -2165,7 +2257,7 @@ type GetFile struct {
 
 func (x *GetFile) Reset() {
 	*x = GetFile{}
-	mi := &file_client_proto_msgTypes[12]
+	mi := &file_client_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2177,7 +2269,7 @@ func (x *GetFile) String() string {
 func (*GetFile) ProtoMessage() {}
 
 func (x *GetFile) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[12]
+	mi := &file_client_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2190,7 +2282,7 @@ func (x *GetFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFile.ProtoReflect.Descriptor instead.
 func (*GetFile) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{12}
+	return file_client_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetFile) GetPath() string {
@@ -2225,7 +2317,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_client_proto_msgTypes[13]
+	mi := &file_client_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2237,7 +2329,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[13]
+	mi := &file_client_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2250,7 +2342,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{13}
+	return file_client_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *File) GetInfo() *FileInfo {
@@ -2284,7 +2376,7 @@ type GetFiles struct {
 
 func (x *GetFiles) Reset() {
 	*x = GetFiles{}
-	mi := &file_client_proto_msgTypes[14]
+	mi := &file_client_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2296,7 +2388,7 @@ func (x *GetFiles) String() string {
 func (*GetFiles) ProtoMessage() {}
 
 func (x *GetFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[14]
+	mi := &file_client_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2309,7 +2401,7 @@ func (x *GetFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFiles.ProtoReflect.Descriptor instead.
 func (*GetFiles) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{14}
+	return file_client_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetFiles) GetPaths() []string {
@@ -2329,7 +2421,7 @@ type FileList struct {
 
 func (x *FileList) Reset() {
 	*x = FileList{}
-	mi := &file_client_proto_msgTypes[15]
+	mi := &file_client_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2341,7 +2433,7 @@ func (x *FileList) String() string {
 func (*FileList) ProtoMessage() {}
 
 func (x *FileList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[15]
+	mi := &file_client_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2354,7 +2446,7 @@ func (x *FileList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileList.ProtoReflect.Descriptor instead.
 func (*FileList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{15}
+	return file_client_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FileList) GetFiles() []*FileEntry {
@@ -2375,7 +2467,7 @@ type FileEntry struct {
 
 func (x *FileEntry) Reset() {
 	*x = FileEntry{}
-	mi := &file_client_proto_msgTypes[16]
+	mi := &file_client_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2479,7 @@ func (x *FileEntry) String() string {
 func (*FileEntry) ProtoMessage() {}
 
 func (x *FileEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[16]
+	mi := &file_client_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2492,7 @@ func (x *FileEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileEntry.ProtoReflect.Descriptor instead.
 func (*FileEntry) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{16}
+	return file_client_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FileEntry) GetPath() string {
@@ -2436,7 +2528,7 @@ type ReadTree struct {
 
 func (x *ReadTree) Reset() {
 	*x = ReadTree{}
-	mi := &file_client_proto_msgTypes[17]
+	mi := &file_client_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2448,7 +2540,7 @@ func (x *ReadTree) String() string {
 func (*ReadTree) ProtoMessage() {}
 
 func (x *ReadTree) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[17]
+	mi := &file_client_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2461,7 +2553,7 @@ func (x *ReadTree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadTree.ProtoReflect.Descriptor instead.
 func (*ReadTree) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{17}
+	return file_client_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadTree) GetPath() string {
@@ -2491,7 +2583,7 @@ type TreeUpdate struct {
 
 func (x *TreeUpdate) Reset() {
 	*x = TreeUpdate{}
-	mi := &file_client_proto_msgTypes[18]
+	mi := &file_client_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2503,7 +2595,7 @@ func (x *TreeUpdate) String() string {
 func (*TreeUpdate) ProtoMessage() {}
 
 func (x *TreeUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[18]
+	mi := &file_client_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2516,7 +2608,7 @@ func (x *TreeUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeUpdate.ProtoReflect.Descriptor instead.
 func (*TreeUpdate) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{18}
+	return file_client_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TreeUpdate) GetClearsCopy() bool {
@@ -2555,7 +2647,7 @@ type TreeCursor struct {
 
 func (x *TreeCursor) Reset() {
 	*x = TreeCursor{}
-	mi := &file_client_proto_msgTypes[19]
+	mi := &file_client_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2567,7 +2659,7 @@ func (x *TreeCursor) String() string {
 func (*TreeCursor) ProtoMessage() {}
 
 func (x *TreeCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[19]
+	mi := &file_client_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2580,7 +2672,7 @@ func (x *TreeCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeCursor.ProtoReflect.Descriptor instead.
 func (*TreeCursor) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{19}
+	return file_client_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TreeCursor) GetRevision() uint64 {
@@ -2617,7 +2709,7 @@ type ListDirectory struct {
 
 func (x *ListDirectory) Reset() {
 	*x = ListDirectory{}
-	mi := &file_client_proto_msgTypes[20]
+	mi := &file_client_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2629,7 +2721,7 @@ func (x *ListDirectory) String() string {
 func (*ListDirectory) ProtoMessage() {}
 
 func (x *ListDirectory) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[20]
+	mi := &file_client_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2642,7 +2734,7 @@ func (x *ListDirectory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDirectory.ProtoReflect.Descriptor instead.
 func (*ListDirectory) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{20}
+	return file_client_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListDirectory) GetPath() string {
@@ -2683,7 +2775,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_client_proto_msgTypes[21]
+	mi := &file_client_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2695,7 +2787,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[21]
+	mi := &file_client_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2708,7 +2800,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{21}
+	return file_client_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Directory) GetEntries() []*DirectoryEntry {
@@ -2736,7 +2828,7 @@ type DirectoryEntry struct {
 
 func (x *DirectoryEntry) Reset() {
 	*x = DirectoryEntry{}
-	mi := &file_client_proto_msgTypes[22]
+	mi := &file_client_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2748,7 +2840,7 @@ func (x *DirectoryEntry) String() string {
 func (*DirectoryEntry) ProtoMessage() {}
 
 func (x *DirectoryEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[22]
+	mi := &file_client_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2761,7 +2853,7 @@ func (x *DirectoryEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryEntry.ProtoReflect.Descriptor instead.
 func (*DirectoryEntry) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{22}
+	return file_client_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DirectoryEntry) GetName() string {
@@ -2797,7 +2889,7 @@ type CreateSession struct {
 
 func (x *CreateSession) Reset() {
 	*x = CreateSession{}
-	mi := &file_client_proto_msgTypes[23]
+	mi := &file_client_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2809,7 +2901,7 @@ func (x *CreateSession) String() string {
 func (*CreateSession) ProtoMessage() {}
 
 func (x *CreateSession) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[23]
+	mi := &file_client_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2822,7 +2914,7 @@ func (x *CreateSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSession.ProtoReflect.Descriptor instead.
 func (*CreateSession) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{23}
+	return file_client_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CreateSession) GetNonce() []byte {
@@ -2859,7 +2951,7 @@ type RenewSessions struct {
 
 func (x *RenewSessions) Reset() {
 	*x = RenewSessions{}
-	mi := &file_client_proto_msgTypes[24]
+	mi := &file_client_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2871,7 +2963,7 @@ func (x *RenewSessions) String() string {
 func (*RenewSessions) ProtoMessage() {}
 
 func (x *RenewSessions) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[24]
+	mi := &file_client_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2884,7 +2976,7 @@ func (x *RenewSessions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewSessions.ProtoReflect.Descriptor instead.
 func (*RenewSessions) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{24}
+	return file_client_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RenewSessions) GetSessionIds() []uint64 {
@@ -2915,7 +3007,7 @@ type RenewResult struct {
 
 func (x *RenewResult) Reset() {
 	*x = RenewResult{}
-	mi := &file_client_proto_msgTypes[25]
+	mi := &file_client_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2927,7 +3019,7 @@ func (x *RenewResult) String() string {
 func (*RenewResult) ProtoMessage() {}
 
 func (x *RenewResult) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[25]
+	mi := &file_client_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2940,7 +3032,7 @@ func (x *RenewResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewResult.ProtoReflect.Descriptor instead.
 func (*RenewResult) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{25}
+	return file_client_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RenewResult) GetEndedSessionIds() []uint64 {
@@ -2973,7 +3065,7 @@ type CloseSession struct {
 
 func (x *CloseSession) Reset() {
 	*x = CloseSession{}
-	mi := &file_client_proto_msgTypes[26]
+	mi := &file_client_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2985,7 +3077,7 @@ func (x *CloseSession) String() string {
 func (*CloseSession) ProtoMessage() {}
 
 func (x *CloseSession) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[26]
+	mi := &file_client_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2998,7 +3090,7 @@ func (x *CloseSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSession.ProtoReflect.Descriptor instead.
 func (*CloseSession) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{26}
+	return file_client_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CloseSession) GetSessionId() uint64 {
@@ -3017,7 +3109,7 @@ type RevokeSession struct {
 
 func (x *RevokeSession) Reset() {
 	*x = RevokeSession{}
-	mi := &file_client_proto_msgTypes[27]
+	mi := &file_client_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3029,7 +3121,7 @@ func (x *RevokeSession) String() string {
 func (*RevokeSession) ProtoMessage() {}
 
 func (x *RevokeSession) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[27]
+	mi := &file_client_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3042,7 +3134,7 @@ func (x *RevokeSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeSession.ProtoReflect.Descriptor instead.
 func (*RevokeSession) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{27}
+	return file_client_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RevokeSession) GetSessionId() uint64 {
@@ -3061,7 +3153,7 @@ type GetSession struct {
 
 func (x *GetSession) Reset() {
 	*x = GetSession{}
-	mi := &file_client_proto_msgTypes[28]
+	mi := &file_client_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3073,7 +3165,7 @@ func (x *GetSession) String() string {
 func (*GetSession) ProtoMessage() {}
 
 func (x *GetSession) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[28]
+	mi := &file_client_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3086,7 +3178,7 @@ func (x *GetSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSession.ProtoReflect.Descriptor instead.
 func (*GetSession) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{28}
+	return file_client_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetSession) GetSessionId() uint64 {
@@ -3106,7 +3198,7 @@ type ListSessions struct {
 
 func (x *ListSessions) Reset() {
 	*x = ListSessions{}
-	mi := &file_client_proto_msgTypes[29]
+	mi := &file_client_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3118,7 +3210,7 @@ func (x *ListSessions) String() string {
 func (*ListSessions) ProtoMessage() {}
 
 func (x *ListSessions) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[29]
+	mi := &file_client_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3131,7 +3223,7 @@ func (x *ListSessions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSessions.ProtoReflect.Descriptor instead.
 func (*ListSessions) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{29}
+	return file_client_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListSessions) GetPageToken() string {
@@ -3168,7 +3260,7 @@ type SessionInfo struct {
 
 func (x *SessionInfo) Reset() {
 	*x = SessionInfo{}
-	mi := &file_client_proto_msgTypes[30]
+	mi := &file_client_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3180,7 +3272,7 @@ func (x *SessionInfo) String() string {
 func (*SessionInfo) ProtoMessage() {}
 
 func (x *SessionInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[30]
+	mi := &file_client_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3193,7 +3285,7 @@ func (x *SessionInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionInfo.ProtoReflect.Descriptor instead.
 func (*SessionInfo) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{30}
+	return file_client_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SessionInfo) GetId() uint64 {
@@ -3283,7 +3375,7 @@ type SessionList struct {
 
 func (x *SessionList) Reset() {
 	*x = SessionList{}
-	mi := &file_client_proto_msgTypes[31]
+	mi := &file_client_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3295,7 +3387,7 @@ func (x *SessionList) String() string {
 func (*SessionList) ProtoMessage() {}
 
 func (x *SessionList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[31]
+	mi := &file_client_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3308,7 +3400,7 @@ func (x *SessionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionList.ProtoReflect.Descriptor instead.
 func (*SessionList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{31}
+	return file_client_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SessionList) GetSessions() []*SessionInfo {
@@ -3341,7 +3433,7 @@ type Acquire struct {
 
 func (x *Acquire) Reset() {
 	*x = Acquire{}
-	mi := &file_client_proto_msgTypes[32]
+	mi := &file_client_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3353,7 +3445,7 @@ func (x *Acquire) String() string {
 func (*Acquire) ProtoMessage() {}
 
 func (x *Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[32]
+	mi := &file_client_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3366,7 +3458,7 @@ func (x *Acquire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acquire.ProtoReflect.Descriptor instead.
 func (*Acquire) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{32}
+	return file_client_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Acquire) GetPath() string {
@@ -3421,7 +3513,7 @@ type AcquireResult struct {
 
 func (x *AcquireResult) Reset() {
 	*x = AcquireResult{}
-	mi := &file_client_proto_msgTypes[33]
+	mi := &file_client_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3433,7 +3525,7 @@ func (x *AcquireResult) String() string {
 func (*AcquireResult) ProtoMessage() {}
 
 func (x *AcquireResult) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[33]
+	mi := &file_client_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3446,7 +3538,7 @@ func (x *AcquireResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireResult.ProtoReflect.Descriptor instead.
 func (*AcquireResult) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{33}
+	return file_client_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AcquireResult) GetSequencer() uint64 {
@@ -3468,7 +3560,7 @@ type WaitLock struct {
 
 func (x *WaitLock) Reset() {
 	*x = WaitLock{}
-	mi := &file_client_proto_msgTypes[34]
+	mi := &file_client_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3480,7 +3572,7 @@ func (x *WaitLock) String() string {
 func (*WaitLock) ProtoMessage() {}
 
 func (x *WaitLock) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[34]
+	mi := &file_client_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3493,7 +3585,7 @@ func (x *WaitLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitLock.ProtoReflect.Descriptor instead.
 func (*WaitLock) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{34}
+	return file_client_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WaitLock) GetPath() string {
@@ -3521,7 +3613,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_client_proto_msgTypes[35]
+	mi := &file_client_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3533,7 +3625,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[35]
+	mi := &file_client_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3546,7 +3638,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{35}
+	return file_client_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Release) GetPath() string {
@@ -3586,7 +3678,7 @@ type CancelAcquire struct {
 
 func (x *CancelAcquire) Reset() {
 	*x = CancelAcquire{}
-	mi := &file_client_proto_msgTypes[36]
+	mi := &file_client_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3598,7 +3690,7 @@ func (x *CancelAcquire) String() string {
 func (*CancelAcquire) ProtoMessage() {}
 
 func (x *CancelAcquire) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[36]
+	mi := &file_client_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3611,7 +3703,7 @@ func (x *CancelAcquire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelAcquire.ProtoReflect.Descriptor instead.
 func (*CancelAcquire) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{36}
+	return file_client_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CancelAcquire) GetPath() string {
@@ -3651,7 +3743,7 @@ type GetLock struct {
 
 func (x *GetLock) Reset() {
 	*x = GetLock{}
-	mi := &file_client_proto_msgTypes[37]
+	mi := &file_client_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3663,7 +3755,7 @@ func (x *GetLock) String() string {
 func (*GetLock) ProtoMessage() {}
 
 func (x *GetLock) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[37]
+	mi := &file_client_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3676,7 +3768,7 @@ func (x *GetLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLock.ProtoReflect.Descriptor instead.
 func (*GetLock) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{37}
+	return file_client_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetLock) GetPath() string {
@@ -3697,7 +3789,7 @@ type CheckSequencer struct {
 
 func (x *CheckSequencer) Reset() {
 	*x = CheckSequencer{}
-	mi := &file_client_proto_msgTypes[38]
+	mi := &file_client_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3709,7 +3801,7 @@ func (x *CheckSequencer) String() string {
 func (*CheckSequencer) ProtoMessage() {}
 
 func (x *CheckSequencer) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[38]
+	mi := &file_client_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3722,7 +3814,7 @@ func (x *CheckSequencer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckSequencer.ProtoReflect.Descriptor instead.
 func (*CheckSequencer) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{38}
+	return file_client_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CheckSequencer) GetPath() string {
@@ -3753,7 +3845,7 @@ type LockInfo struct {
 
 func (x *LockInfo) Reset() {
 	*x = LockInfo{}
-	mi := &file_client_proto_msgTypes[39]
+	mi := &file_client_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3765,7 +3857,7 @@ func (x *LockInfo) String() string {
 func (*LockInfo) ProtoMessage() {}
 
 func (x *LockInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[39]
+	mi := &file_client_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3778,7 +3870,7 @@ func (x *LockInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockInfo.ProtoReflect.Descriptor instead.
 func (*LockInfo) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{39}
+	return file_client_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *LockInfo) GetPath() string {
@@ -3831,7 +3923,7 @@ type LockClaim struct {
 
 func (x *LockClaim) Reset() {
 	*x = LockClaim{}
-	mi := &file_client_proto_msgTypes[40]
+	mi := &file_client_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3843,7 +3935,7 @@ func (x *LockClaim) String() string {
 func (*LockClaim) ProtoMessage() {}
 
 func (x *LockClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[40]
+	mi := &file_client_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3856,7 +3948,7 @@ func (x *LockClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockClaim.ProtoReflect.Descriptor instead.
 func (*LockClaim) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{40}
+	return file_client_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *LockClaim) GetSessionId() uint64 {
@@ -3912,7 +4004,7 @@ type ListLocks struct {
 
 func (x *ListLocks) Reset() {
 	*x = ListLocks{}
-	mi := &file_client_proto_msgTypes[41]
+	mi := &file_client_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3924,7 +4016,7 @@ func (x *ListLocks) String() string {
 func (*ListLocks) ProtoMessage() {}
 
 func (x *ListLocks) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[41]
+	mi := &file_client_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3937,7 +4029,7 @@ func (x *ListLocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocks.ProtoReflect.Descriptor instead.
 func (*ListLocks) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{41}
+	return file_client_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListLocks) GetPath() string {
@@ -3971,7 +4063,7 @@ type LockList struct {
 
 func (x *LockList) Reset() {
 	*x = LockList{}
-	mi := &file_client_proto_msgTypes[42]
+	mi := &file_client_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3983,7 +4075,7 @@ func (x *LockList) String() string {
 func (*LockList) ProtoMessage() {}
 
 func (x *LockList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[42]
+	mi := &file_client_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3996,7 +4088,7 @@ func (x *LockList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockList.ProtoReflect.Descriptor instead.
 func (*LockList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{42}
+	return file_client_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *LockList) GetLocks() []*LockInfo {
@@ -4024,7 +4116,7 @@ type GetLockHistory struct {
 
 func (x *GetLockHistory) Reset() {
 	*x = GetLockHistory{}
-	mi := &file_client_proto_msgTypes[43]
+	mi := &file_client_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4036,7 +4128,7 @@ func (x *GetLockHistory) String() string {
 func (*GetLockHistory) ProtoMessage() {}
 
 func (x *GetLockHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[43]
+	mi := &file_client_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4049,7 +4141,7 @@ func (x *GetLockHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLockHistory.ProtoReflect.Descriptor instead.
 func (*GetLockHistory) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{43}
+	return file_client_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetLockHistory) GetPath() string {
@@ -4083,7 +4175,7 @@ type LockHistory struct {
 
 func (x *LockHistory) Reset() {
 	*x = LockHistory{}
-	mi := &file_client_proto_msgTypes[44]
+	mi := &file_client_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4095,7 +4187,7 @@ func (x *LockHistory) String() string {
 func (*LockHistory) ProtoMessage() {}
 
 func (x *LockHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[44]
+	mi := &file_client_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4108,7 +4200,7 @@ func (x *LockHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockHistory.ProtoReflect.Descriptor instead.
 func (*LockHistory) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{44}
+	return file_client_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *LockHistory) GetEvents() []*Event {
@@ -4144,7 +4236,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_client_proto_msgTypes[45]
+	mi := &file_client_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4156,7 +4248,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[45]
+	mi := &file_client_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4169,7 +4261,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{45}
+	return file_client_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Watch) GetPath() string {
@@ -4223,7 +4315,7 @@ type WatchBatch struct {
 
 func (x *WatchBatch) Reset() {
 	*x = WatchBatch{}
-	mi := &file_client_proto_msgTypes[46]
+	mi := &file_client_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4235,7 +4327,7 @@ func (x *WatchBatch) String() string {
 func (*WatchBatch) ProtoMessage() {}
 
 func (x *WatchBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[46]
+	mi := &file_client_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4248,7 +4340,7 @@ func (x *WatchBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBatch.ProtoReflect.Descriptor instead.
 func (*WatchBatch) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{46}
+	return file_client_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *WatchBatch) GetEvents() []*Event {
@@ -4298,7 +4390,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_client_proto_msgTypes[47]
+	mi := &file_client_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4310,7 +4402,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[47]
+	mi := &file_client_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4323,7 +4415,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{47}
+	return file_client_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Event) GetType() Event_Type {
@@ -4397,7 +4489,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_client_proto_msgTypes[48]
+	mi := &file_client_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4409,7 +4501,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[48]
+	mi := &file_client_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4422,7 +4514,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{48}
+	return file_client_proto_rawDescGZIP(), []int{49}
 }
 
 // CancelCall ends an open WaitLock, Watch or SaveBackup. It has no reply.
@@ -4435,7 +4527,7 @@ type CancelCall struct {
 
 func (x *CancelCall) Reset() {
 	*x = CancelCall{}
-	mi := &file_client_proto_msgTypes[49]
+	mi := &file_client_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4447,7 +4539,7 @@ func (x *CancelCall) String() string {
 func (*CancelCall) ProtoMessage() {}
 
 func (x *CancelCall) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[49]
+	mi := &file_client_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4460,7 +4552,7 @@ func (x *CancelCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelCall.ProtoReflect.Descriptor instead.
 func (*CancelCall) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{49}
+	return file_client_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *CancelCall) GetTag() uint64 {
@@ -4483,7 +4575,7 @@ type BatchBoundary struct {
 
 func (x *BatchBoundary) Reset() {
 	*x = BatchBoundary{}
-	mi := &file_client_proto_msgTypes[50]
+	mi := &file_client_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4495,7 +4587,7 @@ func (x *BatchBoundary) String() string {
 func (*BatchBoundary) ProtoMessage() {}
 
 func (x *BatchBoundary) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[50]
+	mi := &file_client_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4508,7 +4600,7 @@ func (x *BatchBoundary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchBoundary.ProtoReflect.Descriptor instead.
 func (*BatchBoundary) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{50}
+	return file_client_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *BatchBoundary) GetMaxHoldMs() uint32 {
@@ -4529,7 +4621,7 @@ type AclRule struct {
 
 func (x *AclRule) Reset() {
 	*x = AclRule{}
-	mi := &file_client_proto_msgTypes[51]
+	mi := &file_client_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4541,7 +4633,7 @@ func (x *AclRule) String() string {
 func (*AclRule) ProtoMessage() {}
 
 func (x *AclRule) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[51]
+	mi := &file_client_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4554,7 +4646,7 @@ func (x *AclRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AclRule.ProtoReflect.Descriptor instead.
 func (*AclRule) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{51}
+	return file_client_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *AclRule) GetPath() string {
@@ -4588,7 +4680,7 @@ type SetAcl struct {
 
 func (x *SetAcl) Reset() {
 	*x = SetAcl{}
-	mi := &file_client_proto_msgTypes[52]
+	mi := &file_client_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4600,7 +4692,7 @@ func (x *SetAcl) String() string {
 func (*SetAcl) ProtoMessage() {}
 
 func (x *SetAcl) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[52]
+	mi := &file_client_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4613,7 +4705,7 @@ func (x *SetAcl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAcl.ProtoReflect.Descriptor instead.
 func (*SetAcl) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{52}
+	return file_client_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *SetAcl) GetRule() *AclRule {
@@ -4631,7 +4723,7 @@ type ListAcls struct {
 
 func (x *ListAcls) Reset() {
 	*x = ListAcls{}
-	mi := &file_client_proto_msgTypes[53]
+	mi := &file_client_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4643,7 +4735,7 @@ func (x *ListAcls) String() string {
 func (*ListAcls) ProtoMessage() {}
 
 func (x *ListAcls) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[53]
+	mi := &file_client_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4656,7 +4748,7 @@ func (x *ListAcls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAcls.ProtoReflect.Descriptor instead.
 func (*ListAcls) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{53}
+	return file_client_proto_rawDescGZIP(), []int{54}
 }
 
 type AclList struct {
@@ -4668,7 +4760,7 @@ type AclList struct {
 
 func (x *AclList) Reset() {
 	*x = AclList{}
-	mi := &file_client_proto_msgTypes[54]
+	mi := &file_client_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4680,7 +4772,7 @@ func (x *AclList) String() string {
 func (*AclList) ProtoMessage() {}
 
 func (x *AclList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[54]
+	mi := &file_client_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4693,7 +4785,7 @@ func (x *AclList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AclList.ProtoReflect.Descriptor instead.
 func (*AclList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{54}
+	return file_client_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *AclList) GetRules() []*AclRule {
@@ -4715,7 +4807,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_client_proto_msgTypes[55]
+	mi := &file_client_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4727,7 +4819,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[55]
+	mi := &file_client_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4740,7 +4832,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{55}
+	return file_client_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Limits) GetMaxStoredBytes() uint64 {
@@ -4781,7 +4873,7 @@ type SetLimits struct {
 
 func (x *SetLimits) Reset() {
 	*x = SetLimits{}
-	mi := &file_client_proto_msgTypes[56]
+	mi := &file_client_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4793,7 +4885,7 @@ func (x *SetLimits) String() string {
 func (*SetLimits) ProtoMessage() {}
 
 func (x *SetLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[56]
+	mi := &file_client_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4806,7 +4898,7 @@ func (x *SetLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimits.ProtoReflect.Descriptor instead.
 func (*SetLimits) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{56}
+	return file_client_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *SetLimits) GetLimits() *Limits {
@@ -4826,7 +4918,7 @@ type GetUsage struct {
 
 func (x *GetUsage) Reset() {
 	*x = GetUsage{}
-	mi := &file_client_proto_msgTypes[57]
+	mi := &file_client_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4838,7 +4930,7 @@ func (x *GetUsage) String() string {
 func (*GetUsage) ProtoMessage() {}
 
 func (x *GetUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[57]
+	mi := &file_client_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4851,7 +4943,7 @@ func (x *GetUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsage.ProtoReflect.Descriptor instead.
 func (*GetUsage) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{57}
+	return file_client_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *GetUsage) GetRequireAdmin() bool {
@@ -4877,7 +4969,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_client_proto_msgTypes[58]
+	mi := &file_client_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4889,7 +4981,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[58]
+	mi := &file_client_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4902,7 +4994,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{58}
+	return file_client_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Usage) GetLimits() *Limits {
@@ -4955,7 +5047,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_client_proto_msgTypes[59]
+	mi := &file_client_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4967,7 +5059,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[59]
+	mi := &file_client_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4980,7 +5072,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{59}
+	return file_client_proto_rawDescGZIP(), []int{60}
 }
 
 type InitializeCell struct {
@@ -4994,7 +5086,7 @@ type InitializeCell struct {
 
 func (x *InitializeCell) Reset() {
 	*x = InitializeCell{}
-	mi := &file_client_proto_msgTypes[60]
+	mi := &file_client_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5006,7 +5098,7 @@ func (x *InitializeCell) String() string {
 func (*InitializeCell) ProtoMessage() {}
 
 func (x *InitializeCell) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[60]
+	mi := &file_client_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5019,7 +5111,7 @@ func (x *InitializeCell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitializeCell.ProtoReflect.Descriptor instead.
 func (*InitializeCell) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{60}
+	return file_client_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *InitializeCell) GetFloor() uint64 {
@@ -5041,7 +5133,7 @@ type ConfirmDisk struct {
 
 func (x *ConfirmDisk) Reset() {
 	*x = ConfirmDisk{}
-	mi := &file_client_proto_msgTypes[61]
+	mi := &file_client_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5053,7 +5145,7 @@ func (x *ConfirmDisk) String() string {
 func (*ConfirmDisk) ProtoMessage() {}
 
 func (x *ConfirmDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[61]
+	mi := &file_client_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5066,7 +5158,7 @@ func (x *ConfirmDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDisk.ProtoReflect.Descriptor instead.
 func (*ConfirmDisk) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{61}
+	return file_client_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ConfirmDisk) GetAcceptDataLoss() bool {
@@ -5092,7 +5184,7 @@ type Administer struct {
 
 func (x *Administer) Reset() {
 	*x = Administer{}
-	mi := &file_client_proto_msgTypes[62]
+	mi := &file_client_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5104,7 +5196,7 @@ func (x *Administer) String() string {
 func (*Administer) ProtoMessage() {}
 
 func (x *Administer) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[62]
+	mi := &file_client_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5117,7 +5209,7 @@ func (x *Administer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Administer.ProtoReflect.Descriptor instead.
 func (*Administer) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{62}
+	return file_client_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Administer) GetAction() Administer_Action {
@@ -5164,7 +5256,7 @@ type SaveBackup struct {
 
 func (x *SaveBackup) Reset() {
 	*x = SaveBackup{}
-	mi := &file_client_proto_msgTypes[63]
+	mi := &file_client_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5176,7 +5268,7 @@ func (x *SaveBackup) String() string {
 func (*SaveBackup) ProtoMessage() {}
 
 func (x *SaveBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[63]
+	mi := &file_client_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5189,7 +5281,7 @@ func (x *SaveBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveBackup.ProtoReflect.Descriptor instead.
 func (*SaveBackup) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{63}
+	return file_client_proto_rawDescGZIP(), []int{64}
 }
 
 type BackupChunk struct {
@@ -5203,7 +5295,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_client_proto_msgTypes[64]
+	mi := &file_client_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5215,7 +5307,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[64]
+	mi := &file_client_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5228,7 +5320,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{64}
+	return file_client_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *BackupChunk) GetData() []byte {
@@ -5279,7 +5371,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_client_proto_msgTypes[65]
+	mi := &file_client_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5291,7 +5383,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[65]
+	mi := &file_client_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5304,7 +5396,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{65}
+	return file_client_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ReplicaStatus) GetName() string {
@@ -5427,7 +5519,7 @@ type HealthCondition struct {
 
 func (x *HealthCondition) Reset() {
 	*x = HealthCondition{}
-	mi := &file_client_proto_msgTypes[66]
+	mi := &file_client_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5439,7 +5531,7 @@ func (x *HealthCondition) String() string {
 func (*HealthCondition) ProtoMessage() {}
 
 func (x *HealthCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[66]
+	mi := &file_client_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5452,7 +5544,7 @@ func (x *HealthCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthCondition.ProtoReflect.Descriptor instead.
 func (*HealthCondition) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{66}
+	return file_client_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *HealthCondition) GetName() string {
@@ -5501,7 +5593,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_client_proto_msgTypes[67]
+	mi := &file_client_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5513,7 +5605,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[67]
+	mi := &file_client_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5526,7 +5618,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{67}
+	return file_client_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *MemberStatus) GetName() string {
@@ -5599,7 +5691,7 @@ type ElectionTiming struct {
 
 func (x *ElectionTiming) Reset() {
 	*x = ElectionTiming{}
-	mi := &file_client_proto_msgTypes[68]
+	mi := &file_client_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5611,7 +5703,7 @@ func (x *ElectionTiming) String() string {
 func (*ElectionTiming) ProtoMessage() {}
 
 func (x *ElectionTiming) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[68]
+	mi := &file_client_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5624,7 +5716,7 @@ func (x *ElectionTiming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ElectionTiming.ProtoReflect.Descriptor instead.
 func (*ElectionTiming) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{68}
+	return file_client_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ElectionTiming) GetLastHeartbeatUnixNs() int64 {
@@ -5668,11 +5760,17 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\vlockcell.v1\"8\n" +
 	"\vClientHello\x12)\n" +
-	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\"\x96\x01\n" +
+	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\"\xc3\x01\n" +
 	"\vServerHello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x122\n" +
 	"\x06status\x18\x02 \x01(\v2\x1a.lockcell.v1.GatewayStatusR\x06status\x12(\n" +
-	"\x05error\x18\x03 \x01(\v2\x12.lockcell.v1.ErrorR\x05error\"\xc3\x01\n" +
+	"\x05error\x18\x03 \x01(\v2\x12.lockcell.v1.ErrorR\x05error\x12+\n" +
+	"\x06credit\x18\x04 \x01(\v2\x13.lockcell.v1.CreditR\x06credit\"\xb1\x01\n" +
+	"\x06Credit\x12!\n" +
+	"\fwindow_bytes\x18\x01 \x01(\rR\vwindowBytes\x122\n" +
+	"\x15reserved_window_bytes\x18\x02 \x01(\rR\x13reservedWindowBytes\x12&\n" +
+	"\x0fread_cost_bytes\x18\x03 \x01(\rR\rreadCostBytes\x12(\n" +
+	"\x10send_interval_ms\x18\x04 \x01(\rR\x0esendIntervalMs\"\xc3\x01\n" +
 	"\rGatewayStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\x06R\x06cellId\x12\x18\n" +
@@ -5735,13 +5833,14 @@ const file_client_proto_rawDesc = "" +
 	"\x12lowest_outstanding\x18\x03 \x01(\x04R\x11lowestOutstanding\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12#\n" +
 	"\rgateway_nonce\x18\x05 \x01(\x06R\fgatewayNonce\x12\"\n" +
-	"\rexpires_at_ns\x18\x06 \x01(\x03R\vexpiresAtNs\"\xe9\b\n" +
+	"\rexpires_at_ns\x18\x06 \x01(\x03R\vexpiresAtNs\"\x96\t\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.lockcell.v1.ErrorR\x05error\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12\"\n" +
 	"\fdeduplicated\x18\x04 \x01(\bR\fdeduplicated\x12)\n" +
-	"\x10removal_deferred\x18\x10 \x01(\bR\x0fremovalDeferred\x12B\n" +
+	"\x10removal_deferred\x18\x10 \x01(\bR\x0fremovalDeferred\x12+\n" +
+	"\x06credit\x18\x11 \x01(\v2\x13.lockcell.v1.CreditR\x06credit\x12B\n" +
 	"\vtransaction\x18\x05 \x01(\v2\x1e.lockcell.v1.TransactionResultH\x00R\vtransaction\x126\n" +
 	"\aacquire\x18\x06 \x01(\v2\x1a.lockcell.v1.AcquireResultH\x00R\aacquire\x120\n" +
 	"\x05renew\x18\a \x01(\v2\x18.lockcell.v1.RenewResultH\x00R\x05renew\x124\n" +
@@ -6137,7 +6236,7 @@ func file_client_proto_rawDescGZIP() []byte {
 }
 
 var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
 var file_client_proto_goTypes = []any{
 	(Code)(0),                 // 0: lockcell.v1.Code
 	(LockMode)(0),             // 1: lockcell.v1.LockMode
@@ -6149,170 +6248,173 @@ var file_client_proto_goTypes = []any{
 	(Administer_Action)(0),    // 7: lockcell.v1.Administer.Action
 	(*ClientHello)(nil),       // 8: lockcell.v1.ClientHello
 	(*ServerHello)(nil),       // 9: lockcell.v1.ServerHello
-	(*GatewayStatus)(nil),     // 10: lockcell.v1.GatewayStatus
-	(*Request)(nil),           // 11: lockcell.v1.Request
-	(*RequestId)(nil),         // 12: lockcell.v1.RequestId
-	(*Response)(nil),          // 13: lockcell.v1.Response
-	(*Error)(nil),             // 14: lockcell.v1.Error
-	(*Transaction)(nil),       // 15: lockcell.v1.Transaction
-	(*Condition)(nil),         // 16: lockcell.v1.Condition
-	(*FileOperation)(nil),     // 17: lockcell.v1.FileOperation
-	(*TransactionResult)(nil), // 18: lockcell.v1.TransactionResult
-	(*FileInfo)(nil),          // 19: lockcell.v1.FileInfo
-	(*GetFile)(nil),           // 20: lockcell.v1.GetFile
-	(*File)(nil),              // 21: lockcell.v1.File
-	(*GetFiles)(nil),          // 22: lockcell.v1.GetFiles
-	(*FileList)(nil),          // 23: lockcell.v1.FileList
-	(*FileEntry)(nil),         // 24: lockcell.v1.FileEntry
-	(*ReadTree)(nil),          // 25: lockcell.v1.ReadTree
-	(*TreeUpdate)(nil),        // 26: lockcell.v1.TreeUpdate
-	(*TreeCursor)(nil),        // 27: lockcell.v1.TreeCursor
-	(*ListDirectory)(nil),     // 28: lockcell.v1.ListDirectory
-	(*Directory)(nil),         // 29: lockcell.v1.Directory
-	(*DirectoryEntry)(nil),    // 30: lockcell.v1.DirectoryEntry
-	(*CreateSession)(nil),     // 31: lockcell.v1.CreateSession
-	(*RenewSessions)(nil),     // 32: lockcell.v1.RenewSessions
-	(*RenewResult)(nil),       // 33: lockcell.v1.RenewResult
-	(*CloseSession)(nil),      // 34: lockcell.v1.CloseSession
-	(*RevokeSession)(nil),     // 35: lockcell.v1.RevokeSession
-	(*GetSession)(nil),        // 36: lockcell.v1.GetSession
-	(*ListSessions)(nil),      // 37: lockcell.v1.ListSessions
-	(*SessionInfo)(nil),       // 38: lockcell.v1.SessionInfo
-	(*SessionList)(nil),       // 39: lockcell.v1.SessionList
-	(*Acquire)(nil),           // 40: lockcell.v1.Acquire
-	(*AcquireResult)(nil),     // 41: lockcell.v1.AcquireResult
-	(*WaitLock)(nil),          // 42: lockcell.v1.WaitLock
-	(*Release)(nil),           // 43: lockcell.v1.Release
-	(*CancelAcquire)(nil),     // 44: lockcell.v1.CancelAcquire
-	(*GetLock)(nil),           // 45: lockcell.v1.GetLock
-	(*CheckSequencer)(nil),    // 46: lockcell.v1.CheckSequencer
-	(*LockInfo)(nil),          // 47: lockcell.v1.LockInfo
-	(*LockClaim)(nil),         // 48: lockcell.v1.LockClaim
-	(*ListLocks)(nil),         // 49: lockcell.v1.ListLocks
-	(*LockList)(nil),          // 50: lockcell.v1.LockList
-	(*GetLockHistory)(nil),    // 51: lockcell.v1.GetLockHistory
-	(*LockHistory)(nil),       // 52: lockcell.v1.LockHistory
-	(*Watch)(nil),             // 53: lockcell.v1.Watch
-	(*WatchBatch)(nil),        // 54: lockcell.v1.WatchBatch
-	(*Event)(nil),             // 55: lockcell.v1.Event
-	(*Ping)(nil),              // 56: lockcell.v1.Ping
-	(*CancelCall)(nil),        // 57: lockcell.v1.CancelCall
-	(*BatchBoundary)(nil),     // 58: lockcell.v1.BatchBoundary
-	(*AclRule)(nil),           // 59: lockcell.v1.AclRule
-	(*SetAcl)(nil),            // 60: lockcell.v1.SetAcl
-	(*ListAcls)(nil),          // 61: lockcell.v1.ListAcls
-	(*AclList)(nil),           // 62: lockcell.v1.AclList
-	(*Limits)(nil),            // 63: lockcell.v1.Limits
-	(*SetLimits)(nil),         // 64: lockcell.v1.SetLimits
-	(*GetUsage)(nil),          // 65: lockcell.v1.GetUsage
-	(*Usage)(nil),             // 66: lockcell.v1.Usage
-	(*GetStatus)(nil),         // 67: lockcell.v1.GetStatus
-	(*InitializeCell)(nil),    // 68: lockcell.v1.InitializeCell
-	(*ConfirmDisk)(nil),       // 69: lockcell.v1.ConfirmDisk
-	(*Administer)(nil),        // 70: lockcell.v1.Administer
-	(*SaveBackup)(nil),        // 71: lockcell.v1.SaveBackup
-	(*BackupChunk)(nil),       // 72: lockcell.v1.BackupChunk
-	(*ReplicaStatus)(nil),     // 73: lockcell.v1.ReplicaStatus
-	(*HealthCondition)(nil),   // 74: lockcell.v1.HealthCondition
-	(*MemberStatus)(nil),      // 75: lockcell.v1.MemberStatus
-	(*ElectionTiming)(nil),    // 76: lockcell.v1.ElectionTiming
+	(*Credit)(nil),            // 10: lockcell.v1.Credit
+	(*GatewayStatus)(nil),     // 11: lockcell.v1.GatewayStatus
+	(*Request)(nil),           // 12: lockcell.v1.Request
+	(*RequestId)(nil),         // 13: lockcell.v1.RequestId
+	(*Response)(nil),          // 14: lockcell.v1.Response
+	(*Error)(nil),             // 15: lockcell.v1.Error
+	(*Transaction)(nil),       // 16: lockcell.v1.Transaction
+	(*Condition)(nil),         // 17: lockcell.v1.Condition
+	(*FileOperation)(nil),     // 18: lockcell.v1.FileOperation
+	(*TransactionResult)(nil), // 19: lockcell.v1.TransactionResult
+	(*FileInfo)(nil),          // 20: lockcell.v1.FileInfo
+	(*GetFile)(nil),           // 21: lockcell.v1.GetFile
+	(*File)(nil),              // 22: lockcell.v1.File
+	(*GetFiles)(nil),          // 23: lockcell.v1.GetFiles
+	(*FileList)(nil),          // 24: lockcell.v1.FileList
+	(*FileEntry)(nil),         // 25: lockcell.v1.FileEntry
+	(*ReadTree)(nil),          // 26: lockcell.v1.ReadTree
+	(*TreeUpdate)(nil),        // 27: lockcell.v1.TreeUpdate
+	(*TreeCursor)(nil),        // 28: lockcell.v1.TreeCursor
+	(*ListDirectory)(nil),     // 29: lockcell.v1.ListDirectory
+	(*Directory)(nil),         // 30: lockcell.v1.Directory
+	(*DirectoryEntry)(nil),    // 31: lockcell.v1.DirectoryEntry
+	(*CreateSession)(nil),     // 32: lockcell.v1.CreateSession
+	(*RenewSessions)(nil),     // 33: lockcell.v1.RenewSessions
+	(*RenewResult)(nil),       // 34: lockcell.v1.RenewResult
+	(*CloseSession)(nil),      // 35: lockcell.v1.CloseSession
+	(*RevokeSession)(nil),     // 36: lockcell.v1.RevokeSession
+	(*GetSession)(nil),        // 37: lockcell.v1.GetSession
+	(*ListSessions)(nil),      // 38: lockcell.v1.ListSessions
+	(*SessionInfo)(nil),       // 39: lockcell.v1.SessionInfo
+	(*SessionList)(nil),       // 40: lockcell.v1.SessionList
+	(*Acquire)(nil),           // 41: lockcell.v1.Acquire
+	(*AcquireResult)(nil),     // 42: lockcell.v1.AcquireResult
+	(*WaitLock)(nil),          // 43: lockcell.v1.WaitLock
+	(*Release)(nil),           // 44: lockcell.v1.Release
+	(*CancelAcquire)(nil),     // 45: lockcell.v1.CancelAcquire
+	(*GetLock)(nil),           // 46: lockcell.v1.GetLock
+	(*CheckSequencer)(nil),    // 47: lockcell.v1.CheckSequencer
+	(*LockInfo)(nil),          // 48: lockcell.v1.LockInfo
+	(*LockClaim)(nil),         // 49: lockcell.v1.LockClaim
+	(*ListLocks)(nil),         // 50: lockcell.v1.ListLocks
+	(*LockList)(nil),          // 51: lockcell.v1.LockList
+	(*GetLockHistory)(nil),    // 52: lockcell.v1.GetLockHistory
+	(*LockHistory)(nil),       // 53: lockcell.v1.LockHistory
+	(*Watch)(nil),             // 54: lockcell.v1.Watch
+	(*WatchBatch)(nil),        // 55: lockcell.v1.WatchBatch
+	(*Event)(nil),             // 56: lockcell.v1.Event
+	(*Ping)(nil),              // 57: lockcell.v1.Ping
+	(*CancelCall)(nil),        // 58: lockcell.v1.CancelCall
+	(*BatchBoundary)(nil),     // 59: lockcell.v1.BatchBoundary
+	(*AclRule)(nil),           // 60: lockcell.v1.AclRule
+	(*SetAcl)(nil),            // 61: lockcell.v1.SetAcl
+	(*ListAcls)(nil),          // 62: lockcell.v1.ListAcls
+	(*AclList)(nil),           // 63: lockcell.v1.AclList
+	(*Limits)(nil),            // 64: lockcell.v1.Limits
+	(*SetLimits)(nil),         // 65: lockcell.v1.SetLimits
+	(*GetUsage)(nil),          // 66: lockcell.v1.GetUsage
+	(*Usage)(nil),             // 67: lockcell.v1.Usage
+	(*GetStatus)(nil),         // 68: lockcell.v1.GetStatus
+	(*InitializeCell)(nil),    // 69: lockcell.v1.InitializeCell
+	(*ConfirmDisk)(nil),       // 70: lockcell.v1.ConfirmDisk
+	(*Administer)(nil),        // 71: lockcell.v1.Administer
+	(*SaveBackup)(nil),        // 72: lockcell.v1.SaveBackup
+	(*BackupChunk)(nil),       // 73: lockcell.v1.BackupChunk
+	(*ReplicaStatus)(nil),     // 74: lockcell.v1.ReplicaStatus
+	(*HealthCondition)(nil),   // 75: lockcell.v1.HealthCondition
+	(*MemberStatus)(nil),      // 76: lockcell.v1.MemberStatus
+	(*ElectionTiming)(nil),    // 77: lockcell.v1.ElectionTiming
 }
 var file_client_proto_depIdxs = []int32{
-	10, // 0: lockcell.v1.ServerHello.status:type_name -> lockcell.v1.GatewayStatus
-	14, // 1: lockcell.v1.ServerHello.error:type_name -> lockcell.v1.Error
-	12, // 2: lockcell.v1.Request.id:type_name -> lockcell.v1.RequestId
-	15, // 3: lockcell.v1.Request.transaction:type_name -> lockcell.v1.Transaction
-	40, // 4: lockcell.v1.Request.acquire:type_name -> lockcell.v1.Acquire
-	43, // 5: lockcell.v1.Request.release:type_name -> lockcell.v1.Release
-	32, // 6: lockcell.v1.Request.renew_sessions:type_name -> lockcell.v1.RenewSessions
-	44, // 7: lockcell.v1.Request.cancel_acquire:type_name -> lockcell.v1.CancelAcquire
-	31, // 8: lockcell.v1.Request.create_session:type_name -> lockcell.v1.CreateSession
-	34, // 9: lockcell.v1.Request.close_session:type_name -> lockcell.v1.CloseSession
-	35, // 10: lockcell.v1.Request.revoke_session:type_name -> lockcell.v1.RevokeSession
-	60, // 11: lockcell.v1.Request.set_acl:type_name -> lockcell.v1.SetAcl
-	64, // 12: lockcell.v1.Request.set_limits:type_name -> lockcell.v1.SetLimits
-	20, // 13: lockcell.v1.Request.get_file:type_name -> lockcell.v1.GetFile
-	28, // 14: lockcell.v1.Request.list_directory:type_name -> lockcell.v1.ListDirectory
-	45, // 15: lockcell.v1.Request.get_lock:type_name -> lockcell.v1.GetLock
-	46, // 16: lockcell.v1.Request.check_sequencer:type_name -> lockcell.v1.CheckSequencer
-	49, // 17: lockcell.v1.Request.list_locks:type_name -> lockcell.v1.ListLocks
-	51, // 18: lockcell.v1.Request.get_lock_history:type_name -> lockcell.v1.GetLockHistory
-	37, // 19: lockcell.v1.Request.list_sessions:type_name -> lockcell.v1.ListSessions
-	36, // 20: lockcell.v1.Request.get_session:type_name -> lockcell.v1.GetSession
-	61, // 21: lockcell.v1.Request.list_acls:type_name -> lockcell.v1.ListAcls
-	65, // 22: lockcell.v1.Request.get_usage:type_name -> lockcell.v1.GetUsage
-	22, // 23: lockcell.v1.Request.get_files:type_name -> lockcell.v1.GetFiles
-	25, // 24: lockcell.v1.Request.read_tree:type_name -> lockcell.v1.ReadTree
-	42, // 25: lockcell.v1.Request.wait_lock:type_name -> lockcell.v1.WaitLock
-	53, // 26: lockcell.v1.Request.watch:type_name -> lockcell.v1.Watch
-	56, // 27: lockcell.v1.Request.ping:type_name -> lockcell.v1.Ping
-	57, // 28: lockcell.v1.Request.cancel_call:type_name -> lockcell.v1.CancelCall
-	67, // 29: lockcell.v1.Request.get_status:type_name -> lockcell.v1.GetStatus
-	58, // 30: lockcell.v1.Request.batch_boundary:type_name -> lockcell.v1.BatchBoundary
-	68, // 31: lockcell.v1.Request.initialize_cell:type_name -> lockcell.v1.InitializeCell
-	70, // 32: lockcell.v1.Request.administer:type_name -> lockcell.v1.Administer
-	71, // 33: lockcell.v1.Request.save_backup:type_name -> lockcell.v1.SaveBackup
-	69, // 34: lockcell.v1.Request.confirm_disk:type_name -> lockcell.v1.ConfirmDisk
-	14, // 35: lockcell.v1.Response.error:type_name -> lockcell.v1.Error
-	18, // 36: lockcell.v1.Response.transaction:type_name -> lockcell.v1.TransactionResult
-	41, // 37: lockcell.v1.Response.acquire:type_name -> lockcell.v1.AcquireResult
-	33, // 38: lockcell.v1.Response.renew:type_name -> lockcell.v1.RenewResult
-	38, // 39: lockcell.v1.Response.session:type_name -> lockcell.v1.SessionInfo
-	21, // 40: lockcell.v1.Response.file:type_name -> lockcell.v1.File
-	29, // 41: lockcell.v1.Response.directory:type_name -> lockcell.v1.Directory
-	47, // 42: lockcell.v1.Response.lock:type_name -> lockcell.v1.LockInfo
-	54, // 43: lockcell.v1.Response.watch:type_name -> lockcell.v1.WatchBatch
-	10, // 44: lockcell.v1.Response.gateway_status:type_name -> lockcell.v1.GatewayStatus
-	50, // 45: lockcell.v1.Response.locks:type_name -> lockcell.v1.LockList
-	52, // 46: lockcell.v1.Response.lock_history:type_name -> lockcell.v1.LockHistory
-	39, // 47: lockcell.v1.Response.sessions:type_name -> lockcell.v1.SessionList
-	62, // 48: lockcell.v1.Response.acls:type_name -> lockcell.v1.AclList
-	66, // 49: lockcell.v1.Response.usage:type_name -> lockcell.v1.Usage
-	73, // 50: lockcell.v1.Response.status:type_name -> lockcell.v1.ReplicaStatus
-	72, // 51: lockcell.v1.Response.backup:type_name -> lockcell.v1.BackupChunk
-	23, // 52: lockcell.v1.Response.files:type_name -> lockcell.v1.FileList
-	26, // 53: lockcell.v1.Response.tree:type_name -> lockcell.v1.TreeUpdate
-	0,  // 54: lockcell.v1.Error.code:type_name -> lockcell.v1.Code
-	16, // 55: lockcell.v1.Transaction.conditions:type_name -> lockcell.v1.Condition
-	17, // 56: lockcell.v1.Transaction.operations:type_name -> lockcell.v1.FileOperation
-	3,  // 57: lockcell.v1.Condition.kind:type_name -> lockcell.v1.Condition.Kind
-	4,  // 58: lockcell.v1.FileOperation.kind:type_name -> lockcell.v1.FileOperation.Kind
-	19, // 59: lockcell.v1.TransactionResult.files:type_name -> lockcell.v1.FileInfo
-	19, // 60: lockcell.v1.File.info:type_name -> lockcell.v1.FileInfo
-	24, // 61: lockcell.v1.FileList.files:type_name -> lockcell.v1.FileEntry
-	19, // 62: lockcell.v1.FileEntry.info:type_name -> lockcell.v1.FileInfo
-	27, // 63: lockcell.v1.ReadTree.cursor:type_name -> lockcell.v1.TreeCursor
-	24, // 64: lockcell.v1.TreeUpdate.files:type_name -> lockcell.v1.FileEntry
-	27, // 65: lockcell.v1.TreeUpdate.cursor:type_name -> lockcell.v1.TreeCursor
-	30, // 66: lockcell.v1.Directory.entries:type_name -> lockcell.v1.DirectoryEntry
-	19, // 67: lockcell.v1.DirectoryEntry.info:type_name -> lockcell.v1.FileInfo
-	38, // 68: lockcell.v1.SessionList.sessions:type_name -> lockcell.v1.SessionInfo
-	1,  // 69: lockcell.v1.Acquire.mode:type_name -> lockcell.v1.LockMode
-	12, // 70: lockcell.v1.CancelAcquire.acquire_id:type_name -> lockcell.v1.RequestId
-	48, // 71: lockcell.v1.LockInfo.holders:type_name -> lockcell.v1.LockClaim
-	48, // 72: lockcell.v1.LockInfo.waiters:type_name -> lockcell.v1.LockClaim
-	1,  // 73: lockcell.v1.LockClaim.mode:type_name -> lockcell.v1.LockMode
-	47, // 74: lockcell.v1.LockList.locks:type_name -> lockcell.v1.LockInfo
-	55, // 75: lockcell.v1.LockHistory.events:type_name -> lockcell.v1.Event
-	55, // 76: lockcell.v1.WatchBatch.events:type_name -> lockcell.v1.Event
-	26, // 77: lockcell.v1.WatchBatch.update:type_name -> lockcell.v1.TreeUpdate
-	5,  // 78: lockcell.v1.Event.type:type_name -> lockcell.v1.Event.Type
-	6,  // 79: lockcell.v1.Event.cause:type_name -> lockcell.v1.Event.Cause
-	1,  // 80: lockcell.v1.Event.mode:type_name -> lockcell.v1.LockMode
-	59, // 81: lockcell.v1.SetAcl.rule:type_name -> lockcell.v1.AclRule
-	59, // 82: lockcell.v1.AclList.rules:type_name -> lockcell.v1.AclRule
-	63, // 83: lockcell.v1.SetLimits.limits:type_name -> lockcell.v1.Limits
-	63, // 84: lockcell.v1.Usage.limits:type_name -> lockcell.v1.Limits
-	7,  // 85: lockcell.v1.Administer.action:type_name -> lockcell.v1.Administer.Action
-	75, // 86: lockcell.v1.ReplicaStatus.members:type_name -> lockcell.v1.MemberStatus
-	76, // 87: lockcell.v1.ReplicaStatus.election:type_name -> lockcell.v1.ElectionTiming
-	74, // 88: lockcell.v1.ReplicaStatus.conditions:type_name -> lockcell.v1.HealthCondition
-	2,  // 89: lockcell.v1.HealthCondition.severity:type_name -> lockcell.v1.ConditionSeverity
-	90, // [90:90] is the sub-list for method output_type
-	90, // [90:90] is the sub-list for method input_type
-	90, // [90:90] is the sub-list for extension type_name
-	90, // [90:90] is the sub-list for extension extendee
-	0,  // [0:90] is the sub-list for field type_name
+	11, // 0: lockcell.v1.ServerHello.status:type_name -> lockcell.v1.GatewayStatus
+	15, // 1: lockcell.v1.ServerHello.error:type_name -> lockcell.v1.Error
+	10, // 2: lockcell.v1.ServerHello.credit:type_name -> lockcell.v1.Credit
+	13, // 3: lockcell.v1.Request.id:type_name -> lockcell.v1.RequestId
+	16, // 4: lockcell.v1.Request.transaction:type_name -> lockcell.v1.Transaction
+	41, // 5: lockcell.v1.Request.acquire:type_name -> lockcell.v1.Acquire
+	44, // 6: lockcell.v1.Request.release:type_name -> lockcell.v1.Release
+	33, // 7: lockcell.v1.Request.renew_sessions:type_name -> lockcell.v1.RenewSessions
+	45, // 8: lockcell.v1.Request.cancel_acquire:type_name -> lockcell.v1.CancelAcquire
+	32, // 9: lockcell.v1.Request.create_session:type_name -> lockcell.v1.CreateSession
+	35, // 10: lockcell.v1.Request.close_session:type_name -> lockcell.v1.CloseSession
+	36, // 11: lockcell.v1.Request.revoke_session:type_name -> lockcell.v1.RevokeSession
+	61, // 12: lockcell.v1.Request.set_acl:type_name -> lockcell.v1.SetAcl
+	65, // 13: lockcell.v1.Request.set_limits:type_name -> lockcell.v1.SetLimits
+	21, // 14: lockcell.v1.Request.get_file:type_name -> lockcell.v1.GetFile
+	29, // 15: lockcell.v1.Request.list_directory:type_name -> lockcell.v1.ListDirectory
+	46, // 16: lockcell.v1.Request.get_lock:type_name -> lockcell.v1.GetLock
+	47, // 17: lockcell.v1.Request.check_sequencer:type_name -> lockcell.v1.CheckSequencer
+	50, // 18: lockcell.v1.Request.list_locks:type_name -> lockcell.v1.ListLocks
+	52, // 19: lockcell.v1.Request.get_lock_history:type_name -> lockcell.v1.GetLockHistory
+	38, // 20: lockcell.v1.Request.list_sessions:type_name -> lockcell.v1.ListSessions
+	37, // 21: lockcell.v1.Request.get_session:type_name -> lockcell.v1.GetSession
+	62, // 22: lockcell.v1.Request.list_acls:type_name -> lockcell.v1.ListAcls
+	66, // 23: lockcell.v1.Request.get_usage:type_name -> lockcell.v1.GetUsage
+	23, // 24: lockcell.v1.Request.get_files:type_name -> lockcell.v1.GetFiles
+	26, // 25: lockcell.v1.Request.read_tree:type_name -> lockcell.v1.ReadTree
+	43, // 26: lockcell.v1.Request.wait_lock:type_name -> lockcell.v1.WaitLock
+	54, // 27: lockcell.v1.Request.watch:type_name -> lockcell.v1.Watch
+	57, // 28: lockcell.v1.Request.ping:type_name -> lockcell.v1.Ping
+	58, // 29: lockcell.v1.Request.cancel_call:type_name -> lockcell.v1.CancelCall
+	68, // 30: lockcell.v1.Request.get_status:type_name -> lockcell.v1.GetStatus
+	59, // 31: lockcell.v1.Request.batch_boundary:type_name -> lockcell.v1.BatchBoundary
+	69, // 32: lockcell.v1.Request.initialize_cell:type_name -> lockcell.v1.InitializeCell
+	71, // 33: lockcell.v1.Request.administer:type_name -> lockcell.v1.Administer
+	72, // 34: lockcell.v1.Request.save_backup:type_name -> lockcell.v1.SaveBackup
+	70, // 35: lockcell.v1.Request.confirm_disk:type_name -> lockcell.v1.ConfirmDisk
+	15, // 36: lockcell.v1.Response.error:type_name -> lockcell.v1.Error
+	10, // 37: lockcell.v1.Response.credit:type_name -> lockcell.v1.Credit
+	19, // 38: lockcell.v1.Response.transaction:type_name -> lockcell.v1.TransactionResult
+	42, // 39: lockcell.v1.Response.acquire:type_name -> lockcell.v1.AcquireResult
+	34, // 40: lockcell.v1.Response.renew:type_name -> lockcell.v1.RenewResult
+	39, // 41: lockcell.v1.Response.session:type_name -> lockcell.v1.SessionInfo
+	22, // 42: lockcell.v1.Response.file:type_name -> lockcell.v1.File
+	30, // 43: lockcell.v1.Response.directory:type_name -> lockcell.v1.Directory
+	48, // 44: lockcell.v1.Response.lock:type_name -> lockcell.v1.LockInfo
+	55, // 45: lockcell.v1.Response.watch:type_name -> lockcell.v1.WatchBatch
+	11, // 46: lockcell.v1.Response.gateway_status:type_name -> lockcell.v1.GatewayStatus
+	51, // 47: lockcell.v1.Response.locks:type_name -> lockcell.v1.LockList
+	53, // 48: lockcell.v1.Response.lock_history:type_name -> lockcell.v1.LockHistory
+	40, // 49: lockcell.v1.Response.sessions:type_name -> lockcell.v1.SessionList
+	63, // 50: lockcell.v1.Response.acls:type_name -> lockcell.v1.AclList
+	67, // 51: lockcell.v1.Response.usage:type_name -> lockcell.v1.Usage
+	74, // 52: lockcell.v1.Response.status:type_name -> lockcell.v1.ReplicaStatus
+	73, // 53: lockcell.v1.Response.backup:type_name -> lockcell.v1.BackupChunk
+	24, // 54: lockcell.v1.Response.files:type_name -> lockcell.v1.FileList
+	27, // 55: lockcell.v1.Response.tree:type_name -> lockcell.v1.TreeUpdate
+	0,  // 56: lockcell.v1.Error.code:type_name -> lockcell.v1.Code
+	17, // 57: lockcell.v1.Transaction.conditions:type_name -> lockcell.v1.Condition
+	18, // 58: lockcell.v1.Transaction.operations:type_name -> lockcell.v1.FileOperation
+	3,  // 59: lockcell.v1.Condition.kind:type_name -> lockcell.v1.Condition.Kind
+	4,  // 60: lockcell.v1.FileOperation.kind:type_name -> lockcell.v1.FileOperation.Kind
+	20, // 61: lockcell.v1.TransactionResult.files:type_name -> lockcell.v1.FileInfo
+	20, // 62: lockcell.v1.File.info:type_name -> lockcell.v1.FileInfo
+	25, // 63: lockcell.v1.FileList.files:type_name -> lockcell.v1.FileEntry
+	20, // 64: lockcell.v1.FileEntry.info:type_name -> lockcell.v1.FileInfo
+	28, // 65: lockcell.v1.ReadTree.cursor:type_name -> lockcell.v1.TreeCursor
+	25, // 66: lockcell.v1.TreeUpdate.files:type_name -> lockcell.v1.FileEntry
+	28, // 67: lockcell.v1.TreeUpdate.cursor:type_name -> lockcell.v1.TreeCursor
+	31, // 68: lockcell.v1.Directory.entries:type_name -> lockcell.v1.DirectoryEntry
+	20, // 69: lockcell.v1.DirectoryEntry.info:type_name -> lockcell.v1.FileInfo
+	39, // 70: lockcell.v1.SessionList.sessions:type_name -> lockcell.v1.SessionInfo
+	1,  // 71: lockcell.v1.Acquire.mode:type_name -> lockcell.v1.LockMode
+	13, // 72: lockcell.v1.CancelAcquire.acquire_id:type_name -> lockcell.v1.RequestId
+	49, // 73: lockcell.v1.LockInfo.holders:type_name -> lockcell.v1.LockClaim
+	49, // 74: lockcell.v1.LockInfo.waiters:type_name -> lockcell.v1.LockClaim
+	1,  // 75: lockcell.v1.LockClaim.mode:type_name -> lockcell.v1.LockMode
+	48, // 76: lockcell.v1.LockList.locks:type_name -> lockcell.v1.LockInfo
+	56, // 77: lockcell.v1.LockHistory.events:type_name -> lockcell.v1.Event
+	56, // 78: lockcell.v1.WatchBatch.events:type_name -> lockcell.v1.Event
+	27, // 79: lockcell.v1.WatchBatch.update:type_name -> lockcell.v1.TreeUpdate
+	5,  // 80: lockcell.v1.Event.type:type_name -> lockcell.v1.Event.Type
+	6,  // 81: lockcell.v1.Event.cause:type_name -> lockcell.v1.Event.Cause
+	1,  // 82: lockcell.v1.Event.mode:type_name -> lockcell.v1.LockMode
+	60, // 83: lockcell.v1.SetAcl.rule:type_name -> lockcell.v1.AclRule
+	60, // 84: lockcell.v1.AclList.rules:type_name -> lockcell.v1.AclRule
+	64, // 85: lockcell.v1.SetLimits.limits:type_name -> lockcell.v1.Limits
+	64, // 86: lockcell.v1.Usage.limits:type_name -> lockcell.v1.Limits
+	7,  // 87: lockcell.v1.Administer.action:type_name -> lockcell.v1.Administer.Action
+	76, // 88: lockcell.v1.ReplicaStatus.members:type_name -> lockcell.v1.MemberStatus
+	77, // 89: lockcell.v1.ReplicaStatus.election:type_name -> lockcell.v1.ElectionTiming
+	75, // 90: lockcell.v1.ReplicaStatus.conditions:type_name -> lockcell.v1.HealthCondition
+	2,  // 91: lockcell.v1.HealthCondition.severity:type_name -> lockcell.v1.ConditionSeverity
+	92, // [92:92] is the sub-list for method output_type
+	92, // [92:92] is the sub-list for method input_type
+	92, // [92:92] is the sub-list for extension type_name
+	92, // [92:92] is the sub-list for extension extendee
+	0,  // [0:92] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -6320,7 +6422,7 @@ func file_client_proto_init() {
 	if File_client_proto != nil {
 		return
 	}
-	file_client_proto_msgTypes[3].OneofWrappers = []any{
+	file_client_proto_msgTypes[4].OneofWrappers = []any{
 		(*Request_Transaction)(nil),
 		(*Request_Acquire)(nil),
 		(*Request_Release)(nil),
@@ -6354,7 +6456,7 @@ func file_client_proto_init() {
 		(*Request_SaveBackup)(nil),
 		(*Request_ConfirmDisk)(nil),
 	}
-	file_client_proto_msgTypes[5].OneofWrappers = []any{
+	file_client_proto_msgTypes[6].OneofWrappers = []any{
 		(*Response_Transaction)(nil),
 		(*Response_Acquire)(nil),
 		(*Response_Renew)(nil),
@@ -6380,7 +6482,7 @@ func file_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   69,
+			NumMessages:   70,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

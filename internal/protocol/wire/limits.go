@@ -57,3 +57,6 @@ const (
 	PermissionLock
 	PermissionAdmin
 )
+
+// PermissionObserveLock is the mask for reading a lock: a client that may take it may see who holds it.
+const PermissionObserveLock = PermissionRead | PermissionLock
