@@ -172,7 +172,7 @@ func (m *membership) serveShard(ctx context.Context, index int) error {
 	}
 	// The release continues in the background although ctx has ended.
 	defer func() { _ = lock.Release(ctx) }()
-	shard := Shard{Index: index, Path: lock.Path(), Sequencer: lock.Sequencer()}
+	shard := Shard{Index: index, Path: lock.Path(), Sequencer: lock.Sequencer(), Session: m.session}
 	return lock.RunWhileValid(ctx, func(ctx context.Context) error {
 		for ctx.Err() == nil {
 			m.handler(ctx, shard)

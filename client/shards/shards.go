@@ -63,6 +63,8 @@ type Shard struct {
 	Path string
 	// Sequencer exceeds that of every earlier owner. Pass it to the resource that the shard protects.
 	Sequencer client.Sequencer
+	// Session holds the lock. Its ValidFor method says how long the ownership lasts without another renewal.
+	Session *client.Session
 }
 
 // Fence returns the option that makes a write conditional on this ownership.
