@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/clientpool"
 	"github.com/rookline/lockcell/internal/core/clientcore"
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -79,7 +80,7 @@ func New(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	poolConfig.ReadClock = clientpool.GetClock(ctx)
+	poolConfig.ReadClock = clock.GetReader(ctx)
 	c := &Client{
 		name:                     config.Name,
 		observer:                 config.Observer,

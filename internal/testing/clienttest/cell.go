@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/client"
-	"github.com/rookline/lockcell/internal/clientpool"
+	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/core/gateway"
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -97,7 +97,7 @@ func (c *Cell) Dial(ctx context.Context, endpoint string) (net.Conn, error) {
 func (c *Cell) Connect(config client.Config) (*client.Client, *Network) {
 	network := NewNetwork(c.Dial)
 	config.Endpoints, config.Dialer = c.Endpoints, network.Dial
-	connected, err := client.New(clientpool.WithClock(c.t.Context(), c.readClientClock), config)
+	connected, err := client.New(clock.WithReader(c.t.Context(), c.readClientClock), config)
 	require.NoError(c.t, err)
 	c.t.Cleanup(connected.Abort)
 	return connected, network

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/client"
-	"github.com/rookline/lockcell/internal/clientpool"
+	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/drill/network"
 	"github.com/rookline/lockcell/internal/network/transport"
 	"github.com/rookline/lockcell/internal/server"
@@ -167,7 +167,7 @@ func (c *Cell) Endpoints() (endpoints []string) {
 // NewClient returns a client in the cell's environment, which is aborted when the test ends.
 func (c *Cell) NewClient(endpoints ...string) *client.Client {
 	c.t.Helper()
-	ctx := clientpool.WithClock(celltest.NewContext(c.t), c.environment.ReadClock)
+	ctx := clock.WithReader(celltest.NewContext(c.t), c.environment.ReadClock)
 	connected, err := client.New(ctx, client.Config{Endpoints: endpoints, Dialer: c.environment.Dial})
 	require.NoError(c.t, err)
 	c.t.Cleanup(connected.Abort)
