@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/dns/dnsmessage"
@@ -46,6 +47,7 @@ func answerQuery(connection net.Conn) error {
 			Header: dnsmessage.ResourceHeader{Name: question.Name, Class: question.Class}, Body: &dnsmessage.AResource{A: *address},
 		}}
 	}
+	time.Sleep(20 * time.Millisecond) // A lookup is then in progress when the address changes.
 	answer, err := message.Pack()
 	if err == nil {
 		_, err = connection.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(answer))), answer...))
@@ -53,17 +55,29 @@ func answerQuery(connection net.Conn) error {
 	return err
 }
 
+// setResolvedAddress returns once lookups of moved.test yield address. The replicas share one resolver, which
+// joins a new lookup to one in progress, and that one can have read the previous address.
+func setResolvedAddress(t *testing.T, address [4]byte) {
+	t.Helper()
+	resolvedAddress.Store(&address)
+	for isResolved := false; !isResolved; {
+		actual, err := net.ResolveTCPAddr("tcp", "moved.test:1")
+		require.NoError(t, err)
+		isResolved = actual.IP.Equal(address[:])
+	}
+}
+
 func TestPeersFollowAHostNameToItsNewAddress(t *testing.T) {
 	cell := servertest.New(t, servertest.Options{})
 	moved := cell.Replicas[2]
 	moved.Peers[moved.Name], moved.PeerAddress = strings.Replace(moved.PeerAddress, "127.0.0.1", "moved.test", 1), ""
-	resolvedAddress.Store(&[4]byte{127, 0, 0, 2})
+	setResolvedAddress(t, [4]byte{127, 0, 0, 2})
 	cell.StartReplicas()
 	cell.Initialize()
 	load := harness.StartLoad(t, cell.Endpoints(), 100)
 
 	moved.Stop()
-	resolvedAddress.Store(&[4]byte{127, 0, 0, 3})
+	setResolvedAddress(t, [4]byte{127, 0, 0, 3})
 	moved.Start()
 	cell.WaitUntilHealthy()
 	require.Contains(t, moved.ReadLog(), "peer_address=127.0.0.3:")
