@@ -332,19 +332,31 @@ const (
 	Event_LOCK_RELEASED    Event_Type = 5
 	Event_WAITER_ADDED     Event_Type = 6
 	Event_WAITER_REMOVED   Event_Type = 7 // left the queue without a grant
+	// The events of shard groups are lock events, and have Event.group. These four have the path
+	// GROUP/workers/SESSION_ID and that session_id, and the two of a shard also its sequencer.
+	Event_WORKER_JOINED Event_Type = 8
+	Event_SHARD_GRANTED Event_Type = 9  // in the revision of the shard's LOCK_ACQUIRED
+	Event_SHARD_REVOKED Event_Type = 10 // the worker is asked to release the shard; at most once for a grant
+	Event_WORKER_LEFT   Event_Type = 11 // the last event of a membership
+	Event_GROUP_CHANGED Event_Type = 12 // has the path GROUP/shards: the group was created, changed or deleted
 )
 
 // Enum value maps for Event_Type.
 var (
 	Event_Type_name = map[int32]string{
-		0: "TYPE_UNSPECIFIED",
-		1: "FILE_CREATED",
-		2: "FILE_MODIFIED",
-		3: "FILE_DELETED",
-		4: "LOCK_ACQUIRED",
-		5: "LOCK_RELEASED",
-		6: "WAITER_ADDED",
-		7: "WAITER_REMOVED",
+		0:  "TYPE_UNSPECIFIED",
+		1:  "FILE_CREATED",
+		2:  "FILE_MODIFIED",
+		3:  "FILE_DELETED",
+		4:  "LOCK_ACQUIRED",
+		5:  "LOCK_RELEASED",
+		6:  "WAITER_ADDED",
+		7:  "WAITER_REMOVED",
+		8:  "WORKER_JOINED",
+		9:  "SHARD_GRANTED",
+		10: "SHARD_REVOKED",
+		11: "WORKER_LEFT",
+		12: "GROUP_CHANGED",
 	}
 	Event_Type_value = map[string]int32{
 		"TYPE_UNSPECIFIED": 0,
@@ -355,6 +367,11 @@ var (
 		"LOCK_RELEASED":    5,
 		"WAITER_ADDED":     6,
 		"WAITER_REMOVED":   7,
+		"WORKER_JOINED":    8,
+		"SHARD_GRANTED":    9,
+		"SHARD_REVOKED":    10,
+		"WORKER_LEFT":      11,
+		"GROUP_CHANGED":    12,
 	}
 )
 
@@ -446,6 +463,73 @@ func (Event_Cause) EnumDescriptor() ([]byte, []int) {
 	return file_client_proto_rawDescGZIP(), []int{48, 1}
 }
 
+type ChangeGroup_Action int32
+
+const (
+	ChangeGroup_ACTION_UNSPECIFIED ChangeGroup_Action = 0
+	ChangeGroup_CREATE             ChangeGroup_Action = 1 // takes settings; FAILED_PRECONDITION if the group exists
+	ChangeGroup_CONFIGURE          ChangeGroup_Action = 2 // takes settings; a resize sets only shard_count
+	ChangeGroup_DELETE             ChangeGroup_Action = 3 // FAILED_PRECONDITION while the group has a worker
+	// These two take worker_name. Workers with a cordoned name, present or future, give up all their shards.
+	ChangeGroup_CORDON   ChangeGroup_Action = 4
+	ChangeGroup_UNCORDON ChangeGroup_Action = 5
+	// Takes index and worker_name. The shard belongs to the newest worker with that name, whenever one is
+	// present and is neither cordoned nor leaving. Otherwise it is assigned like any other.
+	ChangeGroup_PIN   ChangeGroup_Action = 6
+	ChangeGroup_UNPIN ChangeGroup_Action = 7 // takes index
+)
+
+// Enum value maps for ChangeGroup_Action.
+var (
+	ChangeGroup_Action_name = map[int32]string{
+		0: "ACTION_UNSPECIFIED",
+		1: "CREATE",
+		2: "CONFIGURE",
+		3: "DELETE",
+		4: "CORDON",
+		5: "UNCORDON",
+		6: "PIN",
+		7: "UNPIN",
+	}
+	ChangeGroup_Action_value = map[string]int32{
+		"ACTION_UNSPECIFIED": 0,
+		"CREATE":             1,
+		"CONFIGURE":          2,
+		"DELETE":             3,
+		"CORDON":             4,
+		"UNCORDON":           5,
+		"PIN":                6,
+		"UNPIN":              7,
+	}
+)
+
+func (x ChangeGroup_Action) Enum() *ChangeGroup_Action {
+	p := new(ChangeGroup_Action)
+	*p = x
+	return p
+}
+
+func (x ChangeGroup_Action) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ChangeGroup_Action) Descriptor() protoreflect.EnumDescriptor {
+	return file_client_proto_enumTypes[7].Descriptor()
+}
+
+func (ChangeGroup_Action) Type() protoreflect.EnumType {
+	return &file_client_proto_enumTypes[7]
+}
+
+func (x ChangeGroup_Action) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ChangeGroup_Action.Descriptor instead.
+func (ChangeGroup_Action) EnumDescriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{50, 0}
+}
+
 type Administer_Action int32
 
 const (
@@ -488,11 +572,11 @@ func (x Administer_Action) String() string {
 }
 
 func (Administer_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_client_proto_enumTypes[7].Descriptor()
+	return file_client_proto_enumTypes[8].Descriptor()
 }
 
 func (Administer_Action) Type() protoreflect.EnumType {
-	return &file_client_proto_enumTypes[7]
+	return &file_client_proto_enumTypes[8]
 }
 
 func (x Administer_Action) Number() protoreflect.EnumNumber {
@@ -501,7 +585,7 @@ func (x Administer_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Administer_Action.Descriptor instead.
 func (Administer_Action) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{63, 0}
+	return file_client_proto_rawDescGZIP(), []int{85, 0}
 }
 
 type ClientHello struct {
@@ -813,6 +897,12 @@ type Request struct {
 	//	*Request_RevokeSession
 	//	*Request_SetAcl
 	//	*Request_SetLimits
+	//	*Request_ChangeGroup
+	//	*Request_JoinGroup
+	//	*Request_LeaveGroup
+	//	*Request_ReleaseShards
+	//	*Request_ReportShardFailure
+	//	*Request_AssignShards
 	//	*Request_GetFile
 	//	*Request_ListDirectory
 	//	*Request_GetLock
@@ -825,6 +915,10 @@ type Request struct {
 	//	*Request_GetUsage
 	//	*Request_GetFiles
 	//	*Request_ReadTree
+	//	*Request_ListGroups
+	//	*Request_GetGroup
+	//	*Request_ListShards
+	//	*Request_GetWorkerShards
 	//	*Request_WaitLock
 	//	*Request_Watch
 	//	*Request_Ping
@@ -988,6 +1082,60 @@ func (x *Request) GetSetLimits() *SetLimits {
 	return nil
 }
 
+func (x *Request) GetChangeGroup() *ChangeGroup {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_ChangeGroup); ok {
+			return x.ChangeGroup
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetJoinGroup() *JoinGroup {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_JoinGroup); ok {
+			return x.JoinGroup
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetLeaveGroup() *LeaveGroup {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_LeaveGroup); ok {
+			return x.LeaveGroup
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetReleaseShards() *ReleaseShards {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_ReleaseShards); ok {
+			return x.ReleaseShards
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetReportShardFailure() *ReportShardFailure {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_ReportShardFailure); ok {
+			return x.ReportShardFailure
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetAssignShards() *AssignShards {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_AssignShards); ok {
+			return x.AssignShards
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetGetFile() *GetFile {
 	if x != nil {
 		if x, ok := x.Operation.(*Request_GetFile); ok {
@@ -1091,6 +1239,42 @@ func (x *Request) GetReadTree() *ReadTree {
 	if x != nil {
 		if x, ok := x.Operation.(*Request_ReadTree); ok {
 			return x.ReadTree
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetListGroups() *ListGroups {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_ListGroups); ok {
+			return x.ListGroups
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetGetGroup() *GetGroup {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_GetGroup); ok {
+			return x.GetGroup
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetListShards() *ListShards {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_ListShards); ok {
+			return x.ListShards
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetGetWorkerShards() *GetWorkerShards {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_GetWorkerShards); ok {
+			return x.GetWorkerShards
 		}
 	}
 	return nil
@@ -1231,6 +1415,30 @@ type Request_SetLimits struct {
 	SetLimits *SetLimits `protobuf:"bytes,22,opt,name=set_limits,json=setLimits,proto3,oneof"`
 }
 
+type Request_ChangeGroup struct {
+	ChangeGroup *ChangeGroup `protobuf:"bytes,60,opt,name=change_group,json=changeGroup,proto3,oneof"`
+}
+
+type Request_JoinGroup struct {
+	JoinGroup *JoinGroup `protobuf:"bytes,61,opt,name=join_group,json=joinGroup,proto3,oneof"`
+}
+
+type Request_LeaveGroup struct {
+	LeaveGroup *LeaveGroup `protobuf:"bytes,62,opt,name=leave_group,json=leaveGroup,proto3,oneof"`
+}
+
+type Request_ReleaseShards struct {
+	ReleaseShards *ReleaseShards `protobuf:"bytes,63,opt,name=release_shards,json=releaseShards,proto3,oneof"`
+}
+
+type Request_ReportShardFailure struct {
+	ReportShardFailure *ReportShardFailure `protobuf:"bytes,64,opt,name=report_shard_failure,json=reportShardFailure,proto3,oneof"`
+}
+
+type Request_AssignShards struct {
+	AssignShards *AssignShards `protobuf:"bytes,65,opt,name=assign_shards,json=assignShards,proto3,oneof"`
+}
+
 type Request_GetFile struct {
 	// Linearizable reads.
 	GetFile *GetFile `protobuf:"bytes,10,opt,name=get_file,json=getFile,proto3,oneof"`
@@ -1278,6 +1486,22 @@ type Request_GetFiles struct {
 
 type Request_ReadTree struct {
 	ReadTree *ReadTree `protobuf:"bytes,37,opt,name=read_tree,json=readTree,proto3,oneof"`
+}
+
+type Request_ListGroups struct {
+	ListGroups *ListGroups `protobuf:"bytes,70,opt,name=list_groups,json=listGroups,proto3,oneof"`
+}
+
+type Request_GetGroup struct {
+	GetGroup *GetGroup `protobuf:"bytes,71,opt,name=get_group,json=getGroup,proto3,oneof"`
+}
+
+type Request_ListShards struct {
+	ListShards *ListShards `protobuf:"bytes,72,opt,name=list_shards,json=listShards,proto3,oneof"`
+}
+
+type Request_GetWorkerShards struct {
+	GetWorkerShards *GetWorkerShards `protobuf:"bytes,73,opt,name=get_worker_shards,json=getWorkerShards,proto3,oneof"`
 }
 
 type Request_WaitLock struct {
@@ -1343,6 +1567,18 @@ func (*Request_SetAcl) isRequest_Operation() {}
 
 func (*Request_SetLimits) isRequest_Operation() {}
 
+func (*Request_ChangeGroup) isRequest_Operation() {}
+
+func (*Request_JoinGroup) isRequest_Operation() {}
+
+func (*Request_LeaveGroup) isRequest_Operation() {}
+
+func (*Request_ReleaseShards) isRequest_Operation() {}
+
+func (*Request_ReportShardFailure) isRequest_Operation() {}
+
+func (*Request_AssignShards) isRequest_Operation() {}
+
 func (*Request_GetFile) isRequest_Operation() {}
 
 func (*Request_ListDirectory) isRequest_Operation() {}
@@ -1366,6 +1602,14 @@ func (*Request_GetUsage) isRequest_Operation() {}
 func (*Request_GetFiles) isRequest_Operation() {}
 
 func (*Request_ReadTree) isRequest_Operation() {}
+
+func (*Request_ListGroups) isRequest_Operation() {}
+
+func (*Request_GetGroup) isRequest_Operation() {}
+
+func (*Request_ListShards) isRequest_Operation() {}
+
+func (*Request_GetWorkerShards) isRequest_Operation() {}
 
 func (*Request_WaitLock) isRequest_Operation() {}
 
@@ -1512,6 +1756,10 @@ type Response struct {
 	//	*Response_Backup
 	//	*Response_Files
 	//	*Response_Tree
+	//	*Response_Groups
+	//	*Response_Group
+	//	*Response_Shards
+	//	*Response_WorkerShards
 	Result        isResponse_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1758,6 +2006,42 @@ func (x *Response) GetTree() *TreeUpdate {
 	return nil
 }
 
+func (x *Response) GetGroups() *GroupList {
+	if x != nil {
+		if x, ok := x.Result.(*Response_Groups); ok {
+			return x.Groups
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetGroup() *GroupDetail {
+	if x != nil {
+		if x, ok := x.Result.(*Response_Group); ok {
+			return x.Group
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetShards() *ShardList {
+	if x != nil {
+		if x, ok := x.Result.(*Response_Shards); ok {
+			return x.Shards
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetWorkerShards() *WorkerShards {
+	if x != nil {
+		if x, ok := x.Result.(*Response_WorkerShards); ok {
+			return x.WorkerShards
+		}
+	}
+	return nil
+}
+
 type isResponse_Result interface {
 	isResponse_Result()
 }
@@ -1834,6 +2118,22 @@ type Response_Tree struct {
 	Tree *TreeUpdate `protobuf:"bytes,31,opt,name=tree,proto3,oneof"`
 }
 
+type Response_Groups struct {
+	Groups *GroupList `protobuf:"bytes,40,opt,name=groups,proto3,oneof"`
+}
+
+type Response_Group struct {
+	Group *GroupDetail `protobuf:"bytes,41,opt,name=group,proto3,oneof"`
+}
+
+type Response_Shards struct {
+	Shards *ShardList `protobuf:"bytes,42,opt,name=shards,proto3,oneof"`
+}
+
+type Response_WorkerShards struct {
+	WorkerShards *WorkerShards `protobuf:"bytes,43,opt,name=worker_shards,json=workerShards,proto3,oneof"`
+}
+
 func (*Response_Transaction) isResponse_Result() {}
 
 func (*Response_Acquire) isResponse_Result() {}
@@ -1869,6 +2169,14 @@ func (*Response_Backup) isResponse_Result() {}
 func (*Response_Files) isResponse_Result() {}
 
 func (*Response_Tree) isResponse_Result() {}
+
+func (*Response_Groups) isResponse_Result() {}
+
+func (*Response_Group) isResponse_Result() {}
+
+func (*Response_Shards) isResponse_Result() {}
+
+func (*Response_WorkerShards) isResponse_Result() {}
 
 type Error struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -4382,8 +4690,10 @@ type Event struct {
 	SessionId uint64   `protobuf:"varint,6,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
 	Mode      LockMode `protobuf:"varint,7,opt,name=mode,proto3,enum=lockcell.v1.LockMode" json:"mode,omitempty"`
 	// Lock history only.
-	SessionName   string `protobuf:"bytes,8,opt,name=session_name,json=sessionName,proto3" json:"session_name,omitempty"`
-	TimeUnixUs    int64  `protobuf:"varint,9,opt,name=time_unix_us,json=timeUnixUs,proto3" json:"time_unix_us,omitempty"`
+	SessionName string `protobuf:"bytes,8,opt,name=session_name,json=sessionName,proto3" json:"session_name,omitempty"`
+	TimeUnixUs  int64  `protobuf:"varint,9,opt,name=time_unix_us,json=timeUnixUs,proto3" json:"time_unix_us,omitempty"`
+	// Watch only: on the events of shard groups, and on LOCK_ACQUIRED and LOCK_RELEASED of a shard's lock.
+	Group         *GroupEvent `protobuf:"bytes,10,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4481,6 +4791,1619 @@ func (x *Event) GetTimeUnixUs() int64 {
 	return 0
 }
 
+func (x *Event) GetGroup() *GroupEvent {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
+// GroupSettings has every field set in a response. In a request, an unset field keeps its value or default.
+type GroupSettings struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 to 1,000,000; required at creation. The shards of all groups together count against max_lock_claims.
+	// Lowering it revokes the shards from that index on, and removes their pins.
+	ShardCount *uint32 `protobuf:"varint,1,opt,name=shard_count,json=shardCount,proto3,oneof" json:"shard_count,omitempty"`
+	// Shards stay unowned rather than exceed this; only pins do. 0, the default, selects 32,768.
+	MaxShardsPerWorker *uint32 `protobuf:"varint,2,opt,name=max_shards_per_worker,json=maxShardsPerWorker,proto3,oneof" json:"max_shards_per_worker,omitempty"`
+	// No move for balance, a pin, a cordon or a failure starts while this many are in progress and not stuck.
+	// LeaveGroup and a lower shard_count do not wait. At least 1; default 256.
+	MaxConcurrentMoves *uint32 `protobuf:"varint,3,opt,name=max_concurrent_moves,json=maxConcurrentMoves,proto3,oneof" json:"max_concurrent_moves,omitempty"`
+	// After the first worker joins an empty group, no shard is granted until none has joined for this long, or
+	// for at most 5 such periods. Within those 5 periods a worker gets at most 32 shards for each unit of weight,
+	// times 4 for each period that has passed. Default 3,000; at most an hour, like the next two.
+	StartDelayMs *uint32 `protobuf:"varint,4,opt,name=start_delay_ms,json=startDelayMs,proto3,oneof" json:"start_delay_ms,omitempty"`
+	// Shards move for balance once no worker has joined or left for this long, or to a worker that joined 12 such
+	// periods ago. A worker that leaves within it therefore hands its shards to the one that joined. Default 5,000.
+	RebalanceDelayMs *uint32 `protobuf:"varint,5,opt,name=rebalance_delay_ms,json=rebalanceDelayMs,proto3,oneof" json:"rebalance_delay_ms,omitempty"`
+	// A move counts as stuck this long after its SHARD_REVOKED. At least 1; default 30,000.
+	ReleaseTimeoutMs *uint32 `protobuf:"varint,6,opt,name=release_timeout_ms,json=releaseTimeoutMs,proto3,oneof" json:"release_timeout_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *GroupSettings) Reset() {
+	*x = GroupSettings{}
+	mi := &file_client_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupSettings) ProtoMessage() {}
+
+func (x *GroupSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupSettings.ProtoReflect.Descriptor instead.
+func (*GroupSettings) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *GroupSettings) GetShardCount() uint32 {
+	if x != nil && x.ShardCount != nil {
+		return *x.ShardCount
+	}
+	return 0
+}
+
+func (x *GroupSettings) GetMaxShardsPerWorker() uint32 {
+	if x != nil && x.MaxShardsPerWorker != nil {
+		return *x.MaxShardsPerWorker
+	}
+	return 0
+}
+
+func (x *GroupSettings) GetMaxConcurrentMoves() uint32 {
+	if x != nil && x.MaxConcurrentMoves != nil {
+		return *x.MaxConcurrentMoves
+	}
+	return 0
+}
+
+func (x *GroupSettings) GetStartDelayMs() uint32 {
+	if x != nil && x.StartDelayMs != nil {
+		return *x.StartDelayMs
+	}
+	return 0
+}
+
+func (x *GroupSettings) GetRebalanceDelayMs() uint32 {
+	if x != nil && x.RebalanceDelayMs != nil {
+		return *x.RebalanceDelayMs
+	}
+	return 0
+}
+
+func (x *GroupSettings) GetReleaseTimeoutMs() uint32 {
+	if x != nil && x.ReleaseTimeoutMs != nil {
+		return *x.ReleaseTimeoutMs
+	}
+	return 0
+}
+
+type ChangeGroup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last four actions succeed if there is nothing to change.
+	Action        ChangeGroup_Action `protobuf:"varint,1,opt,name=action,proto3,enum=lockcell.v1.ChangeGroup_Action" json:"action,omitempty"`
+	Path          string             `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"` // at most 992 bytes
+	Settings      *GroupSettings     `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
+	WorkerName    string             `protobuf:"bytes,4,opt,name=worker_name,json=workerName,proto3" json:"worker_name,omitempty"`
+	Index         uint32             `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeGroup) Reset() {
+	*x = ChangeGroup{}
+	mi := &file_client_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeGroup) ProtoMessage() {}
+
+func (x *ChangeGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeGroup.ProtoReflect.Descriptor instead.
+func (*ChangeGroup) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *ChangeGroup) GetAction() ChangeGroup_Action {
+	if x != nil {
+		return x.Action
+	}
+	return ChangeGroup_ACTION_UNSPECIFIED
+}
+
+func (x *ChangeGroup) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *ChangeGroup) GetSettings() *GroupSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *ChangeGroup) GetWorkerName() string {
+	if x != nil {
+		return x.WorkerName
+	}
+	return ""
+}
+
+func (x *ChangeGroup) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+// JoinGroup makes the session a worker. Repeating it changes the weight, and fails with FAILED_PRECONDITION if
+// the name or the value differs or the worker is leaving.
+type JoinGroup struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Path      string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	SessionId uint64                 `protobuf:"varint,2,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	// For cordons and pins; need not be unique. Empty selects the session's name, or else its ID.
+	Name   string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Weight uint32 `protobuf:"varint,4,opt,name=weight,proto3" json:"weight,omitempty"` // at most 10,000; 0 selects 1
+	Value  []byte `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`    // the value of the worker's shard locks, such as its address
+	// With shard_count, an absent group is created. For an existing group, shard_count and max_shards_per_worker
+	// must each be unset, the current value or one of the last 16 before it, else INVALID_ARGUMENT. The other
+	// fields are then ignored.
+	Settings      *GroupSettings `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JoinGroup) Reset() {
+	*x = JoinGroup{}
+	mi := &file_client_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JoinGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JoinGroup) ProtoMessage() {}
+
+func (x *JoinGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JoinGroup.ProtoReflect.Descriptor instead.
+func (*JoinGroup) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *JoinGroup) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *JoinGroup) GetSessionId() uint64 {
+	if x != nil {
+		return x.SessionId
+	}
+	return 0
+}
+
+func (x *JoinGroup) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *JoinGroup) GetWeight() uint32 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
+func (x *JoinGroup) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *JoinGroup) GetSettings() *GroupSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+// LeaveGroup makes the cell queue the next owner of each of the worker's shards, and then revoke it. The
+// membership ends when the worker has none left. It also ends with the session, without this request.
+type LeaveGroup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	SessionId     uint64                 `protobuf:"varint,2,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaveGroup) Reset() {
+	*x = LeaveGroup{}
+	mi := &file_client_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaveGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaveGroup) ProtoMessage() {}
+
+func (x *LeaveGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaveGroup.ProtoReflect.Descriptor instead.
+func (*LeaveGroup) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *LeaveGroup) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *LeaveGroup) GetSessionId() uint64 {
+	if x != nil {
+		return x.SessionId
+	}
+	return 0
+}
+
+// ReleaseShards is Release for 1 to 256 shards. It skips a grant that the session does not hold, also if the
+// group or the membership has ended. A shard that was not revoked is assigned again, possibly to the same worker.
+type ReleaseShards struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	SessionId     uint64                 `protobuf:"varint,2,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	Grants        []*ShardGrant          `protobuf:"bytes,3,rep,name=grants,proto3" json:"grants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseShards) Reset() {
+	*x = ReleaseShards{}
+	mi := &file_client_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseShards) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseShards) ProtoMessage() {}
+
+func (x *ReleaseShards) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseShards.ProtoReflect.Descriptor instead.
+func (*ReleaseShards) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *ReleaseShards) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *ReleaseShards) GetSessionId() uint64 {
+	if x != nil {
+		return x.SessionId
+	}
+	return 0
+}
+
+func (x *ReleaseShards) GetGrants() []*ShardGrant {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+type ShardGrant struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Sequencer     uint64                 `protobuf:"varint,2,opt,name=sequencer,proto3" json:"sequencer,omitempty"`
+	Revoked       bool                   `protobuf:"varint,3,opt,name=revoked,proto3" json:"revoked,omitempty"` // ignored in a request
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardGrant) Reset() {
+	*x = ShardGrant{}
+	mi := &file_client_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardGrant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardGrant) ProtoMessage() {}
+
+func (x *ShardGrant) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardGrant.ProtoReflect.Descriptor instead.
+func (*ShardGrant) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *ShardGrant) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ShardGrant) GetSequencer() uint64 {
+	if x != nil {
+		return x.Sequencer
+	}
+	return 0
+}
+
+func (x *ShardGrant) GetRevoked() bool {
+	if x != nil {
+		return x.Revoked
+	}
+	return false
+}
+
+// ReportShardFailure says that the worker cannot serve a shard that it holds, else STALE_SEQUENCER. The worker
+// counts as failing for a minute, and for twice as long, up to an hour, each time it fails again soon after.
+// Meanwhile it gets only shards that no other worker can take, and the reported shard is revoked if a worker
+// that is not failing can take it. Until then the worker keeps the shard, and repeats the report about twice a minute.
+type ReportShardFailure struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	SessionId     uint64                 `protobuf:"varint,2,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	Index         uint32                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Sequencer     uint64                 `protobuf:"varint,4,opt,name=sequencer,proto3" json:"sequencer,omitempty"`
+	Message       string                 `protobuf:"bytes,5,opt,name=message,proto3" json:"message,omitempty"` // at most 256 bytes, without control characters
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportShardFailure) Reset() {
+	*x = ReportShardFailure{}
+	mi := &file_client_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportShardFailure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportShardFailure) ProtoMessage() {}
+
+func (x *ReportShardFailure) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportShardFailure.ProtoReflect.Descriptor instead.
+func (*ReportShardFailure) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *ReportShardFailure) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *ReportShardFailure) GetSessionId() uint64 {
+	if x != nil {
+		return x.SessionId
+	}
+	return 0
+}
+
+func (x *ReportShardFailure) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ReportShardFailure) GetSequencer() uint64 {
+	if x != nil {
+		return x.Sequencer
+	}
+	return 0
+}
+
+func (x *ReportShardFailure) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+// AssignShards is the command of the primary's planner. It needs the admin permission on "/".
+type AssignShards struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// FAILED_PRECONDITION if the group has had a ChangeGroup or another AssignShards since the plan was made.
+	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// 1 to 256. One that is no longer valid is skipped; FAILED_PRECONDITION if all are.
+	Assignments   []*ShardAssignment `protobuf:"bytes,3,rep,name=assignments,proto3" json:"assignments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AssignShards) Reset() {
+	*x = AssignShards{}
+	mi := &file_client_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AssignShards) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AssignShards) ProtoMessage() {}
+
+func (x *AssignShards) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AssignShards.ProtoReflect.Descriptor instead.
+func (*AssignShards) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{56}
+}
+
+func (x *AssignShards) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *AssignShards) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *AssignShards) GetAssignments() []*ShardAssignment {
+	if x != nil {
+		return x.Assignments
+	}
+	return nil
+}
+
+// ShardAssignment queues a worker on a shard's lock in place of any other, and revokes another worker's grant.
+type ShardAssignment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	SessionId     uint64                 `protobuf:"varint,2,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"` // 0 assigns the shard to nobody
+	Sequencer     uint64                 `protobuf:"varint,3,opt,name=sequencer,proto3" json:"sequencer,omitempty"`                  // of the lock's current holder, or 0 if it has none
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardAssignment) Reset() {
+	*x = ShardAssignment{}
+	mi := &file_client_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardAssignment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardAssignment) ProtoMessage() {}
+
+func (x *ShardAssignment) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardAssignment.ProtoReflect.Descriptor instead.
+func (*ShardAssignment) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{57}
+}
+
+func (x *ShardAssignment) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ShardAssignment) GetSessionId() uint64 {
+	if x != nil {
+		return x.SessionId
+	}
+	return 0
+}
+
+func (x *ShardAssignment) GetSequencer() uint64 {
+	if x != nil {
+		return x.Sequencer
+	}
+	return 0
+}
+
+type GroupEvent struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Index      uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`                             // the events of one shard
+	ShardCount uint32                 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"` // of the group after the event; 0 once it is deleted
+	// LOCK_ACQUIRED and WORKER_JOINED. For a holder that is not a worker, the name is that of its session.
+	WorkerName    string `protobuf:"bytes,3,opt,name=worker_name,json=workerName,proto3" json:"worker_name,omitempty"`
+	Value         []byte `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupEvent) Reset() {
+	*x = GroupEvent{}
+	mi := &file_client_proto_msgTypes[58]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupEvent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupEvent) ProtoMessage() {}
+
+func (x *GroupEvent) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[58]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupEvent.ProtoReflect.Descriptor instead.
+func (*GroupEvent) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{58}
+}
+
+func (x *GroupEvent) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *GroupEvent) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *GroupEvent) GetWorkerName() string {
+	if x != nil {
+		return x.WorkerName
+	}
+	return ""
+}
+
+func (x *GroupEvent) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+type ListGroups struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"` // the group at path and all below it, as far as the caller may read them
+	PageToken     string                 `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PageSize      uint32                 `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListGroups) Reset() {
+	*x = ListGroups{}
+	mi := &file_client_proto_msgTypes[59]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListGroups) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListGroups) ProtoMessage() {}
+
+func (x *ListGroups) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[59]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListGroups.ProtoReflect.Descriptor instead.
+func (*ListGroups) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{59}
+}
+
+func (x *ListGroups) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *ListGroups) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+func (x *ListGroups) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+type GroupList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Groups        []*GroupInfo           `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"` // in order of path
+	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupList) Reset() {
+	*x = GroupList{}
+	mi := &file_client_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupList) ProtoMessage() {}
+
+func (x *GroupList) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupList.ProtoReflect.Descriptor instead.
+func (*GroupList) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{60}
+}
+
+func (x *GroupList) GetGroups() []*GroupInfo {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *GroupList) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+type GroupInfo struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Path               string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Settings           *GroupSettings         `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	WorkerCount        uint32                 `protobuf:"varint,3,opt,name=worker_count,json=workerCount,proto3" json:"worker_count,omitempty"`
+	UnownedCount       uint32                 `protobuf:"varint,4,opt,name=unowned_count,json=unownedCount,proto3" json:"unowned_count,omitempty"` // shards below shard_count whose lock has no holder
+	MovingCount        uint32                 `protobuf:"varint,5,opt,name=moving_count,json=movingCount,proto3" json:"moving_count,omitempty"`    // revoked and not yet released
+	StuckCount         uint32                 `protobuf:"varint,6,opt,name=stuck_count,json=stuckCount,proto3" json:"stuck_count,omitempty"`       // those of moving_count that are past release_timeout_ms
+	FailingWorkerCount uint32                 `protobuf:"varint,7,opt,name=failing_worker_count,json=failingWorkerCount,proto3" json:"failing_worker_count,omitempty"`
+	// Shards that a session which is not a worker holds or waits for. A worker queues for each that it holds, and
+	// they move only when their owner leaves.
+	ExternalCount uint32 `protobuf:"varint,8,opt,name=external_count,json=externalCount,proto3" json:"external_count,omitempty"`
+	Starting      bool   `protobuf:"varint,9,opt,name=starting,proto3" json:"starting,omitempty"`                              // start_delay_ms may be withholding shards
+	MoveCount     uint64 `protobuf:"varint,10,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`          // SHARD_REVOKED events since the group was created
+	FailureCount  uint64 `protobuf:"varint,11,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"` // ReportShardFailure requests since then
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupInfo) Reset() {
+	*x = GroupInfo{}
+	mi := &file_client_proto_msgTypes[61]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupInfo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupInfo) ProtoMessage() {}
+
+func (x *GroupInfo) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[61]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupInfo.ProtoReflect.Descriptor instead.
+func (*GroupInfo) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{61}
+}
+
+func (x *GroupInfo) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *GroupInfo) GetSettings() *GroupSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *GroupInfo) GetWorkerCount() uint32 {
+	if x != nil {
+		return x.WorkerCount
+	}
+	return 0
+}
+
+func (x *GroupInfo) GetUnownedCount() uint32 {
+	if x != nil {
+		return x.UnownedCount
+	}
+	return 0
+}
+
+func (x *GroupInfo) GetMovingCount() uint32 {
+	if x != nil {
+		return x.MovingCount
+	}
+	return 0
+}
+
+func (x *GroupInfo) GetStuckCount() uint32 {
+	if x != nil {
+		return x.StuckCount
+	}
+	return 0
+}
+
+func (x *GroupInfo) GetFailingWorkerCount() uint32 {
+	if x != nil {
+		return x.FailingWorkerCount
+	}
+	return 0
+}
+
+func (x *GroupInfo) GetExternalCount() uint32 {
+	if x != nil {
+		return x.ExternalCount
+	}
+	return 0
+}
+
+func (x *GroupInfo) GetStarting() bool {
+	if x != nil {
+		return x.Starting
+	}
+	return false
+}
+
+func (x *GroupInfo) GetMoveCount() uint64 {
+	if x != nil {
+		return x.MoveCount
+	}
+	return 0
+}
+
+func (x *GroupInfo) GetFailureCount() uint64 {
+	if x != nil {
+		return x.FailureCount
+	}
+	return 0
+}
+
+// GetGroup returns a group with one page of its workers.
+type GetGroup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	PageToken     string                 `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PageSize      uint32                 `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetGroup) Reset() {
+	*x = GetGroup{}
+	mi := &file_client_proto_msgTypes[62]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetGroup) ProtoMessage() {}
+
+func (x *GetGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[62]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetGroup.ProtoReflect.Descriptor instead.
+func (*GetGroup) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{62}
+}
+
+func (x *GetGroup) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *GetGroup) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+func (x *GetGroup) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+type GroupDetail struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Info          *GroupInfo             `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
+	Workers       []*WorkerInfo          `protobuf:"bytes,2,rep,name=workers,proto3" json:"workers,omitempty"` // in order of session ID
+	NextPageToken string                 `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// On the first page only, in order. A group has at most 4,096 cordons and 1,024 pins.
+	CordonedNames []string    `protobuf:"bytes,4,rep,name=cordoned_names,json=cordonedNames,proto3" json:"cordoned_names,omitempty"`
+	Pins          []*ShardPin `protobuf:"bytes,5,rep,name=pins,proto3" json:"pins,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupDetail) Reset() {
+	*x = GroupDetail{}
+	mi := &file_client_proto_msgTypes[63]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupDetail) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupDetail) ProtoMessage() {}
+
+func (x *GroupDetail) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[63]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupDetail.ProtoReflect.Descriptor instead.
+func (*GroupDetail) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{63}
+}
+
+func (x *GroupDetail) GetInfo() *GroupInfo {
+	if x != nil {
+		return x.Info
+	}
+	return nil
+}
+
+func (x *GroupDetail) GetWorkers() []*WorkerInfo {
+	if x != nil {
+		return x.Workers
+	}
+	return nil
+}
+
+func (x *GroupDetail) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+func (x *GroupDetail) GetCordonedNames() []string {
+	if x != nil {
+		return x.CordonedNames
+	}
+	return nil
+}
+
+func (x *GroupDetail) GetPins() []*ShardPin {
+	if x != nil {
+		return x.Pins
+	}
+	return nil
+}
+
+type ShardPin struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	WorkerName    string                 `protobuf:"bytes,2,opt,name=worker_name,json=workerName,proto3" json:"worker_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardPin) Reset() {
+	*x = ShardPin{}
+	mi := &file_client_proto_msgTypes[64]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardPin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardPin) ProtoMessage() {}
+
+func (x *ShardPin) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[64]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardPin.ProtoReflect.Descriptor instead.
+func (*ShardPin) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{64}
+}
+
+func (x *ShardPin) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ShardPin) GetWorkerName() string {
+	if x != nil {
+		return x.WorkerName
+	}
+	return ""
+}
+
+type WorkerInfo struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	SessionId      uint64                 `protobuf:"varint,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	Name           string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Weight         uint32                 `protobuf:"varint,3,opt,name=weight,proto3" json:"weight,omitempty"`
+	Value          []byte                 `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
+	ShardCount     uint32                 `protobuf:"varint,5,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"` // held, including the revoked ones
+	MovingCount    uint32                 `protobuf:"varint,6,opt,name=moving_count,json=movingCount,proto3" json:"moving_count,omitempty"`
+	StuckCount     uint32                 `protobuf:"varint,7,opt,name=stuck_count,json=stuckCount,proto3" json:"stuck_count,omitempty"`
+	Cordoned       bool                   `protobuf:"varint,8,opt,name=cordoned,proto3" json:"cordoned,omitempty"` // also if its principal has lost the lock permission
+	Leaving        bool                   `protobuf:"varint,9,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Failing        bool                   `protobuf:"varint,10,opt,name=failing,proto3" json:"failing,omitempty"`
+	FailureCount   uint64                 `protobuf:"varint,11,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
+	LastFailure    string                 `protobuf:"bytes,12,opt,name=last_failure,json=lastFailure,proto3" json:"last_failure,omitempty"` // "shard INDEX: MESSAGE"
+	JoinedAtUnixUs int64                  `protobuf:"varint,13,opt,name=joined_at_unix_us,json=joinedAtUnixUs,proto3" json:"joined_at_unix_us,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *WorkerInfo) Reset() {
+	*x = WorkerInfo{}
+	mi := &file_client_proto_msgTypes[65]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WorkerInfo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WorkerInfo) ProtoMessage() {}
+
+func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[65]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WorkerInfo.ProtoReflect.Descriptor instead.
+func (*WorkerInfo) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{65}
+}
+
+func (x *WorkerInfo) GetSessionId() uint64 {
+	if x != nil {
+		return x.SessionId
+	}
+	return 0
+}
+
+func (x *WorkerInfo) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *WorkerInfo) GetWeight() uint32 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
+func (x *WorkerInfo) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *WorkerInfo) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *WorkerInfo) GetMovingCount() uint32 {
+	if x != nil {
+		return x.MovingCount
+	}
+	return 0
+}
+
+func (x *WorkerInfo) GetStuckCount() uint32 {
+	if x != nil {
+		return x.StuckCount
+	}
+	return 0
+}
+
+func (x *WorkerInfo) GetCordoned() bool {
+	if x != nil {
+		return x.Cordoned
+	}
+	return false
+}
+
+func (x *WorkerInfo) GetLeaving() bool {
+	if x != nil {
+		return x.Leaving
+	}
+	return false
+}
+
+func (x *WorkerInfo) GetFailing() bool {
+	if x != nil {
+		return x.Failing
+	}
+	return false
+}
+
+func (x *WorkerInfo) GetFailureCount() uint64 {
+	if x != nil {
+		return x.FailureCount
+	}
+	return 0
+}
+
+func (x *WorkerInfo) GetLastFailure() string {
+	if x != nil {
+		return x.LastFailure
+	}
+	return ""
+}
+
+func (x *WorkerInfo) GetJoinedAtUnixUs() int64 {
+	if x != nil {
+		return x.JoinedAtUnixUs
+	}
+	return 0
+}
+
+// ListShards returns one page of a group's shards, in order of index. It omits those without a holder.
+type ListShards struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	PageToken     string                 `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PageSize      uint32                 `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListShards) Reset() {
+	*x = ListShards{}
+	mi := &file_client_proto_msgTypes[66]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListShards) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListShards) ProtoMessage() {}
+
+func (x *ListShards) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[66]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListShards.ProtoReflect.Descriptor instead.
+func (*ListShards) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{66}
+}
+
+func (x *ListShards) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *ListShards) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+func (x *ListShards) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+type ShardList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ShardCount    uint32                 `protobuf:"varint,1,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	Owners        []*ShardOwner          `protobuf:"bytes,2,rep,name=owners,proto3" json:"owners,omitempty"`                                      // includes shards from shard_count on that are still held
+	NextPageToken string                 `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"` // the decimal index at which the next page starts
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardList) Reset() {
+	*x = ShardList{}
+	mi := &file_client_proto_msgTypes[67]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardList) ProtoMessage() {}
+
+func (x *ShardList) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[67]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardList.ProtoReflect.Descriptor instead.
+func (*ShardList) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{67}
+}
+
+func (x *ShardList) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *ShardList) GetOwners() []*ShardOwner {
+	if x != nil {
+		return x.Owners
+	}
+	return nil
+}
+
+func (x *ShardList) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+type ShardOwner struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	SessionId     uint64                 `protobuf:"varint,2,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	WorkerName    string                 `protobuf:"bytes,3,opt,name=worker_name,json=workerName,proto3" json:"worker_name,omitempty"` // as in GroupEvent
+	Value         []byte                 `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
+	Sequencer     uint64                 `protobuf:"varint,5,opt,name=sequencer,proto3" json:"sequencer,omitempty"`
+	Revoked       bool                   `protobuf:"varint,6,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	Stuck         bool                   `protobuf:"varint,7,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardOwner) Reset() {
+	*x = ShardOwner{}
+	mi := &file_client_proto_msgTypes[68]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardOwner) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardOwner) ProtoMessage() {}
+
+func (x *ShardOwner) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[68]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardOwner.ProtoReflect.Descriptor instead.
+func (*ShardOwner) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{68}
+}
+
+func (x *ShardOwner) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ShardOwner) GetSessionId() uint64 {
+	if x != nil {
+		return x.SessionId
+	}
+	return 0
+}
+
+func (x *ShardOwner) GetWorkerName() string {
+	if x != nil {
+		return x.WorkerName
+	}
+	return ""
+}
+
+func (x *ShardOwner) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *ShardOwner) GetSequencer() uint64 {
+	if x != nil {
+		return x.Sequencer
+	}
+	return 0
+}
+
+func (x *ShardOwner) GetRevoked() bool {
+	if x != nil {
+		return x.Revoked
+	}
+	return false
+}
+
+func (x *ShardOwner) GetStuck() bool {
+	if x != nil {
+		return x.Stuck
+	}
+	return false
+}
+
+// GetWorkerShards returns all shards that a worker holds, at one revision.
+type GetWorkerShards struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	SessionId     uint64                 `protobuf:"varint,2,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetWorkerShards) Reset() {
+	*x = GetWorkerShards{}
+	mi := &file_client_proto_msgTypes[69]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetWorkerShards) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetWorkerShards) ProtoMessage() {}
+
+func (x *GetWorkerShards) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[69]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetWorkerShards.ProtoReflect.Descriptor instead.
+func (*GetWorkerShards) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{69}
+}
+
+func (x *GetWorkerShards) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *GetWorkerShards) GetSessionId() uint64 {
+	if x != nil {
+		return x.SessionId
+	}
+	return 0
+}
+
+type WorkerShards struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ShardCount    uint32                 `protobuf:"varint,1,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	Grants        []*ShardGrant          `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"` // in order of index
+	Leaving       bool                   `protobuf:"varint,3,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WorkerShards) Reset() {
+	*x = WorkerShards{}
+	mi := &file_client_proto_msgTypes[70]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WorkerShards) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WorkerShards) ProtoMessage() {}
+
+func (x *WorkerShards) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[70]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WorkerShards.ProtoReflect.Descriptor instead.
+func (*WorkerShards) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{70}
+}
+
+func (x *WorkerShards) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *WorkerShards) GetGrants() []*ShardGrant {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+func (x *WorkerShards) GetLeaving() bool {
+	if x != nil {
+		return x.Leaving
+	}
+	return false
+}
+
 type Ping struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -4489,7 +6412,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_client_proto_msgTypes[49]
+	mi := &file_client_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4501,7 +6424,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[49]
+	mi := &file_client_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4514,7 +6437,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{49}
+	return file_client_proto_rawDescGZIP(), []int{71}
 }
 
 // CancelCall ends an open WaitLock, Watch or SaveBackup. It has no reply.
@@ -4527,7 +6450,7 @@ type CancelCall struct {
 
 func (x *CancelCall) Reset() {
 	*x = CancelCall{}
-	mi := &file_client_proto_msgTypes[50]
+	mi := &file_client_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4539,7 +6462,7 @@ func (x *CancelCall) String() string {
 func (*CancelCall) ProtoMessage() {}
 
 func (x *CancelCall) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[50]
+	mi := &file_client_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4552,7 +6475,7 @@ func (x *CancelCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelCall.ProtoReflect.Descriptor instead.
 func (*CancelCall) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{50}
+	return file_client_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *CancelCall) GetTag() uint64 {
@@ -4575,7 +6498,7 @@ type BatchBoundary struct {
 
 func (x *BatchBoundary) Reset() {
 	*x = BatchBoundary{}
-	mi := &file_client_proto_msgTypes[51]
+	mi := &file_client_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4587,7 +6510,7 @@ func (x *BatchBoundary) String() string {
 func (*BatchBoundary) ProtoMessage() {}
 
 func (x *BatchBoundary) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[51]
+	mi := &file_client_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4600,7 +6523,7 @@ func (x *BatchBoundary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchBoundary.ProtoReflect.Descriptor instead.
 func (*BatchBoundary) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{51}
+	return file_client_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *BatchBoundary) GetMaxHoldMs() uint32 {
@@ -4621,7 +6544,7 @@ type AclRule struct {
 
 func (x *AclRule) Reset() {
 	*x = AclRule{}
-	mi := &file_client_proto_msgTypes[52]
+	mi := &file_client_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4633,7 +6556,7 @@ func (x *AclRule) String() string {
 func (*AclRule) ProtoMessage() {}
 
 func (x *AclRule) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[52]
+	mi := &file_client_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4646,7 +6569,7 @@ func (x *AclRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AclRule.ProtoReflect.Descriptor instead.
 func (*AclRule) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{52}
+	return file_client_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *AclRule) GetPath() string {
@@ -4680,7 +6603,7 @@ type SetAcl struct {
 
 func (x *SetAcl) Reset() {
 	*x = SetAcl{}
-	mi := &file_client_proto_msgTypes[53]
+	mi := &file_client_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4692,7 +6615,7 @@ func (x *SetAcl) String() string {
 func (*SetAcl) ProtoMessage() {}
 
 func (x *SetAcl) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[53]
+	mi := &file_client_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4705,7 +6628,7 @@ func (x *SetAcl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAcl.ProtoReflect.Descriptor instead.
 func (*SetAcl) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{53}
+	return file_client_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *SetAcl) GetRule() *AclRule {
@@ -4723,7 +6646,7 @@ type ListAcls struct {
 
 func (x *ListAcls) Reset() {
 	*x = ListAcls{}
-	mi := &file_client_proto_msgTypes[54]
+	mi := &file_client_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4735,7 +6658,7 @@ func (x *ListAcls) String() string {
 func (*ListAcls) ProtoMessage() {}
 
 func (x *ListAcls) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[54]
+	mi := &file_client_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4748,7 +6671,7 @@ func (x *ListAcls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAcls.ProtoReflect.Descriptor instead.
 func (*ListAcls) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{54}
+	return file_client_proto_rawDescGZIP(), []int{76}
 }
 
 type AclList struct {
@@ -4760,7 +6683,7 @@ type AclList struct {
 
 func (x *AclList) Reset() {
 	*x = AclList{}
-	mi := &file_client_proto_msgTypes[55]
+	mi := &file_client_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4772,7 +6695,7 @@ func (x *AclList) String() string {
 func (*AclList) ProtoMessage() {}
 
 func (x *AclList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[55]
+	mi := &file_client_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4785,7 +6708,7 @@ func (x *AclList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AclList.ProtoReflect.Descriptor instead.
 func (*AclList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{55}
+	return file_client_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *AclList) GetRules() []*AclRule {
@@ -4807,7 +6730,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_client_proto_msgTypes[56]
+	mi := &file_client_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4819,7 +6742,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[56]
+	mi := &file_client_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4832,7 +6755,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{56}
+	return file_client_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Limits) GetMaxStoredBytes() uint64 {
@@ -4873,7 +6796,7 @@ type SetLimits struct {
 
 func (x *SetLimits) Reset() {
 	*x = SetLimits{}
-	mi := &file_client_proto_msgTypes[57]
+	mi := &file_client_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4885,7 +6808,7 @@ func (x *SetLimits) String() string {
 func (*SetLimits) ProtoMessage() {}
 
 func (x *SetLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[57]
+	mi := &file_client_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4898,7 +6821,7 @@ func (x *SetLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimits.ProtoReflect.Descriptor instead.
 func (*SetLimits) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{57}
+	return file_client_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *SetLimits) GetLimits() *Limits {
@@ -4918,7 +6841,7 @@ type GetUsage struct {
 
 func (x *GetUsage) Reset() {
 	*x = GetUsage{}
-	mi := &file_client_proto_msgTypes[58]
+	mi := &file_client_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4930,7 +6853,7 @@ func (x *GetUsage) String() string {
 func (*GetUsage) ProtoMessage() {}
 
 func (x *GetUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[58]
+	mi := &file_client_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4943,7 +6866,7 @@ func (x *GetUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsage.ProtoReflect.Descriptor instead.
 func (*GetUsage) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{58}
+	return file_client_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *GetUsage) GetRequireAdmin() bool {
@@ -4969,7 +6892,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_client_proto_msgTypes[59]
+	mi := &file_client_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4981,7 +6904,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[59]
+	mi := &file_client_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4994,7 +6917,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{59}
+	return file_client_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Usage) GetLimits() *Limits {
@@ -5047,7 +6970,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_client_proto_msgTypes[60]
+	mi := &file_client_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5059,7 +6982,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[60]
+	mi := &file_client_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5072,7 +6995,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{60}
+	return file_client_proto_rawDescGZIP(), []int{82}
 }
 
 type InitializeCell struct {
@@ -5086,7 +7009,7 @@ type InitializeCell struct {
 
 func (x *InitializeCell) Reset() {
 	*x = InitializeCell{}
-	mi := &file_client_proto_msgTypes[61]
+	mi := &file_client_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5098,7 +7021,7 @@ func (x *InitializeCell) String() string {
 func (*InitializeCell) ProtoMessage() {}
 
 func (x *InitializeCell) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[61]
+	mi := &file_client_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5111,7 +7034,7 @@ func (x *InitializeCell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitializeCell.ProtoReflect.Descriptor instead.
 func (*InitializeCell) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{61}
+	return file_client_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *InitializeCell) GetFloor() uint64 {
@@ -5133,7 +7056,7 @@ type ConfirmDisk struct {
 
 func (x *ConfirmDisk) Reset() {
 	*x = ConfirmDisk{}
-	mi := &file_client_proto_msgTypes[62]
+	mi := &file_client_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5145,7 +7068,7 @@ func (x *ConfirmDisk) String() string {
 func (*ConfirmDisk) ProtoMessage() {}
 
 func (x *ConfirmDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[62]
+	mi := &file_client_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5158,7 +7081,7 @@ func (x *ConfirmDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDisk.ProtoReflect.Descriptor instead.
 func (*ConfirmDisk) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{62}
+	return file_client_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *ConfirmDisk) GetAcceptDataLoss() bool {
@@ -5184,7 +7107,7 @@ type Administer struct {
 
 func (x *Administer) Reset() {
 	*x = Administer{}
-	mi := &file_client_proto_msgTypes[63]
+	mi := &file_client_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5196,7 +7119,7 @@ func (x *Administer) String() string {
 func (*Administer) ProtoMessage() {}
 
 func (x *Administer) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[63]
+	mi := &file_client_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5209,7 +7132,7 @@ func (x *Administer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Administer.ProtoReflect.Descriptor instead.
 func (*Administer) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{63}
+	return file_client_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Administer) GetAction() Administer_Action {
@@ -5256,7 +7179,7 @@ type SaveBackup struct {
 
 func (x *SaveBackup) Reset() {
 	*x = SaveBackup{}
-	mi := &file_client_proto_msgTypes[64]
+	mi := &file_client_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5268,7 +7191,7 @@ func (x *SaveBackup) String() string {
 func (*SaveBackup) ProtoMessage() {}
 
 func (x *SaveBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[64]
+	mi := &file_client_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5281,7 +7204,7 @@ func (x *SaveBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveBackup.ProtoReflect.Descriptor instead.
 func (*SaveBackup) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{64}
+	return file_client_proto_rawDescGZIP(), []int{86}
 }
 
 type BackupChunk struct {
@@ -5295,7 +7218,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_client_proto_msgTypes[65]
+	mi := &file_client_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5307,7 +7230,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[65]
+	mi := &file_client_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5320,7 +7243,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{65}
+	return file_client_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *BackupChunk) GetData() []byte {
@@ -5371,7 +7294,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_client_proto_msgTypes[66]
+	mi := &file_client_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5383,7 +7306,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[66]
+	mi := &file_client_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5396,7 +7319,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{66}
+	return file_client_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ReplicaStatus) GetName() string {
@@ -5519,7 +7442,7 @@ type HealthCondition struct {
 
 func (x *HealthCondition) Reset() {
 	*x = HealthCondition{}
-	mi := &file_client_proto_msgTypes[67]
+	mi := &file_client_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5531,7 +7454,7 @@ func (x *HealthCondition) String() string {
 func (*HealthCondition) ProtoMessage() {}
 
 func (x *HealthCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[67]
+	mi := &file_client_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5544,7 +7467,7 @@ func (x *HealthCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthCondition.ProtoReflect.Descriptor instead.
 func (*HealthCondition) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{67}
+	return file_client_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *HealthCondition) GetName() string {
@@ -5593,7 +7516,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_client_proto_msgTypes[68]
+	mi := &file_client_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5605,7 +7528,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[68]
+	mi := &file_client_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5618,7 +7541,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{68}
+	return file_client_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *MemberStatus) GetName() string {
@@ -5691,7 +7614,7 @@ type ElectionTiming struct {
 
 func (x *ElectionTiming) Reset() {
 	*x = ElectionTiming{}
-	mi := &file_client_proto_msgTypes[69]
+	mi := &file_client_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5703,7 +7626,7 @@ func (x *ElectionTiming) String() string {
 func (*ElectionTiming) ProtoMessage() {}
 
 func (x *ElectionTiming) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[69]
+	mi := &file_client_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5716,7 +7639,7 @@ func (x *ElectionTiming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ElectionTiming.ProtoReflect.Descriptor instead.
 func (*ElectionTiming) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{69}
+	return file_client_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *ElectionTiming) GetLastHeartbeatUnixNs() int64 {
@@ -5779,7 +7702,7 @@ const file_client_proto_rawDesc = "" +
 	"is_primary\x18\x04 \x01(\bR\tisPrimary\x12\x1a\n" +
 	"\brelaying\x18\x05 \x01(\bR\brelaying\x12\x1a\n" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x12\x14\n" +
-	"\x05stale\x18\a \x01(\bR\x05stale\"\xe6\x0f\n" +
+	"\x05stale\x18\a \x01(\bR\x05stale\"\xf0\x14\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12&\n" +
 	"\x02id\x18\x02 \x01(\v2\x16.lockcell.v1.RequestIdR\x02id\x12%\n" +
@@ -5794,7 +7717,15 @@ const file_client_proto_rawDesc = "" +
 	"\x0erevoke_session\x18\x14 \x01(\v2\x1a.lockcell.v1.RevokeSessionH\x00R\rrevokeSession\x12.\n" +
 	"\aset_acl\x18\x15 \x01(\v2\x13.lockcell.v1.SetAclH\x00R\x06setAcl\x127\n" +
 	"\n" +
-	"set_limits\x18\x16 \x01(\v2\x16.lockcell.v1.SetLimitsH\x00R\tsetLimits\x121\n" +
+	"set_limits\x18\x16 \x01(\v2\x16.lockcell.v1.SetLimitsH\x00R\tsetLimits\x12=\n" +
+	"\fchange_group\x18< \x01(\v2\x18.lockcell.v1.ChangeGroupH\x00R\vchangeGroup\x127\n" +
+	"\n" +
+	"join_group\x18= \x01(\v2\x16.lockcell.v1.JoinGroupH\x00R\tjoinGroup\x12:\n" +
+	"\vleave_group\x18> \x01(\v2\x17.lockcell.v1.LeaveGroupH\x00R\n" +
+	"leaveGroup\x12C\n" +
+	"\x0erelease_shards\x18? \x01(\v2\x1a.lockcell.v1.ReleaseShardsH\x00R\rreleaseShards\x12S\n" +
+	"\x14report_shard_failure\x18@ \x01(\v2\x1f.lockcell.v1.ReportShardFailureH\x00R\x12reportShardFailure\x12@\n" +
+	"\rassign_shards\x18A \x01(\v2\x19.lockcell.v1.AssignShardsH\x00R\fassignShards\x121\n" +
 	"\bget_file\x18\n" +
 	" \x01(\v2\x14.lockcell.v1.GetFileH\x00R\agetFile\x12C\n" +
 	"\x0elist_directory\x18\v \x01(\v2\x1a.lockcell.v1.ListDirectoryH\x00R\rlistDirectory\x121\n" +
@@ -5809,7 +7740,13 @@ const file_client_proto_rawDesc = "" +
 	"\tlist_acls\x18\" \x01(\v2\x15.lockcell.v1.ListAclsH\x00R\blistAcls\x124\n" +
 	"\tget_usage\x18# \x01(\v2\x15.lockcell.v1.GetUsageH\x00R\bgetUsage\x124\n" +
 	"\tget_files\x18$ \x01(\v2\x15.lockcell.v1.GetFilesH\x00R\bgetFiles\x124\n" +
-	"\tread_tree\x18% \x01(\v2\x15.lockcell.v1.ReadTreeH\x00R\breadTree\x124\n" +
+	"\tread_tree\x18% \x01(\v2\x15.lockcell.v1.ReadTreeH\x00R\breadTree\x12:\n" +
+	"\vlist_groups\x18F \x01(\v2\x17.lockcell.v1.ListGroupsH\x00R\n" +
+	"listGroups\x124\n" +
+	"\tget_group\x18G \x01(\v2\x15.lockcell.v1.GetGroupH\x00R\bgetGroup\x12:\n" +
+	"\vlist_shards\x18H \x01(\v2\x17.lockcell.v1.ListShardsH\x00R\n" +
+	"listShards\x12J\n" +
+	"\x11get_worker_shards\x18I \x01(\v2\x1c.lockcell.v1.GetWorkerShardsH\x00R\x0fgetWorkerShards\x124\n" +
 	"\twait_lock\x18\x0e \x01(\v2\x15.lockcell.v1.WaitLockH\x00R\bwaitLock\x12*\n" +
 	"\x05watch\x18\x0f \x01(\v2\x12.lockcell.v1.WatchH\x00R\x05watch\x12'\n" +
 	"\x04ping\x18( \x01(\v2\x11.lockcell.v1.PingH\x00R\x04ping\x12:\n" +
@@ -5833,7 +7770,8 @@ const file_client_proto_rawDesc = "" +
 	"\x12lowest_outstanding\x18\x03 \x01(\x04R\x11lowestOutstanding\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12#\n" +
 	"\rgateway_nonce\x18\x05 \x01(\x06R\fgatewayNonce\x12\"\n" +
-	"\rexpires_at_ns\x18\x06 \x01(\x03R\vexpiresAtNs\"\x96\t\n" +
+	"\rexpires_at_ns\x18\x06 \x01(\x03R\vexpiresAtNs\"\xee\n" +
+	"\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.lockcell.v1.ErrorR\x05error\x12\x1a\n" +
@@ -5859,7 +7797,11 @@ const file_client_proto_rawDesc = "" +
 	"\x06status\x18\x19 \x01(\v2\x1a.lockcell.v1.ReplicaStatusH\x00R\x06status\x122\n" +
 	"\x06backup\x18\x1a \x01(\v2\x18.lockcell.v1.BackupChunkH\x00R\x06backup\x12-\n" +
 	"\x05files\x18\x1e \x01(\v2\x15.lockcell.v1.FileListH\x00R\x05files\x12-\n" +
-	"\x04tree\x18\x1f \x01(\v2\x17.lockcell.v1.TreeUpdateH\x00R\x04treeB\b\n" +
+	"\x04tree\x18\x1f \x01(\v2\x17.lockcell.v1.TreeUpdateH\x00R\x04tree\x120\n" +
+	"\x06groups\x18( \x01(\v2\x16.lockcell.v1.GroupListH\x00R\x06groups\x120\n" +
+	"\x05group\x18) \x01(\v2\x18.lockcell.v1.GroupDetailH\x00R\x05group\x120\n" +
+	"\x06shards\x18* \x01(\v2\x16.lockcell.v1.ShardListH\x00R\x06shards\x12@\n" +
+	"\rworker_shards\x18+ \x01(\v2\x19.lockcell.v1.WorkerShardsH\x00R\fworkerShardsB\b\n" +
 	"\x06result\"f\n" +
 	"\x05Error\x12%\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x11.lockcell.v1.CodeR\x04code\x12\x18\n" +
@@ -6062,7 +8004,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x12.lockcell.v1.EventR\x06events\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12/\n" +
 	"\x06update\x18\x03 \x01(\v2\x17.lockcell.v1.TreeUpdateR\x06update\x122\n" +
-	"\x15update_after_revision\x18\x04 \x01(\x04R\x13updateAfterRevision\"\xf8\x04\n" +
+	"\x15update_after_revision\x18\x04 \x01(\x04R\x13updateAfterRevision\"\x84\x06\n" +
 	"\x05Event\x12+\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x17.lockcell.v1.Event.TypeR\x04type\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x1a\n" +
@@ -6074,7 +8016,9 @@ const file_client_proto_rawDesc = "" +
 	"\x04mode\x18\a \x01(\x0e2\x15.lockcell.v1.LockModeR\x04mode\x12!\n" +
 	"\fsession_name\x18\b \x01(\tR\vsessionName\x12 \n" +
 	"\ftime_unix_us\x18\t \x01(\x03R\n" +
-	"timeUnixUs\"\x9f\x01\n" +
+	"timeUnixUs\x12-\n" +
+	"\x05group\x18\n" +
+	" \x01(\v2\x17.lockcell.v1.GroupEventR\x05group\"\xfc\x01\n" +
 	"\x04Type\x12\x14\n" +
 	"\x10TYPE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fFILE_CREATED\x10\x01\x12\x11\n" +
@@ -6083,7 +8027,13 @@ const file_client_proto_rawDesc = "" +
 	"\rLOCK_ACQUIRED\x10\x04\x12\x11\n" +
 	"\rLOCK_RELEASED\x10\x05\x12\x10\n" +
 	"\fWAITER_ADDED\x10\x06\x12\x12\n" +
-	"\x0eWAITER_REMOVED\x10\a\"\x92\x01\n" +
+	"\x0eWAITER_REMOVED\x10\a\x12\x11\n" +
+	"\rWORKER_JOINED\x10\b\x12\x11\n" +
+	"\rSHARD_GRANTED\x10\t\x12\x11\n" +
+	"\rSHARD_REVOKED\x10\n" +
+	"\x12\x0f\n" +
+	"\vWORKER_LEFT\x10\v\x12\x11\n" +
+	"\rGROUP_CHANGED\x10\f\"\x92\x01\n" +
 	"\x05Cause\x12\r\n" +
 	"\tREQUESTED\x10\x00\x12\x12\n" +
 	"\x0eQUEUE_ADVANCED\x10\x01\x12\x12\n" +
@@ -6091,7 +8041,176 @@ const file_client_proto_rawDesc = "" +
 	"\x0fSESSION_EXPIRED\x10\x03\x12\x13\n" +
 	"\x0fSESSION_REVOKED\x10\x04\x12\x15\n" +
 	"\x11ACQUIRE_CANCELLED\x10\x05\x12\x11\n" +
-	"\rCELL_RESTORED\x10\x06\"\x06\n" +
+	"\rCELL_RESTORED\x10\x06\"\xb9\x03\n" +
+	"\rGroupSettings\x12$\n" +
+	"\vshard_count\x18\x01 \x01(\rH\x00R\n" +
+	"shardCount\x88\x01\x01\x126\n" +
+	"\x15max_shards_per_worker\x18\x02 \x01(\rH\x01R\x12maxShardsPerWorker\x88\x01\x01\x125\n" +
+	"\x14max_concurrent_moves\x18\x03 \x01(\rH\x02R\x12maxConcurrentMoves\x88\x01\x01\x12)\n" +
+	"\x0estart_delay_ms\x18\x04 \x01(\rH\x03R\fstartDelayMs\x88\x01\x01\x121\n" +
+	"\x12rebalance_delay_ms\x18\x05 \x01(\rH\x04R\x10rebalanceDelayMs\x88\x01\x01\x121\n" +
+	"\x12release_timeout_ms\x18\x06 \x01(\rH\x05R\x10releaseTimeoutMs\x88\x01\x01B\x0e\n" +
+	"\f_shard_countB\x18\n" +
+	"\x16_max_shards_per_workerB\x17\n" +
+	"\x15_max_concurrent_movesB\x11\n" +
+	"\x0f_start_delay_msB\x15\n" +
+	"\x13_rebalance_delay_msB\x15\n" +
+	"\x13_release_timeout_ms\"\xc0\x02\n" +
+	"\vChangeGroup\x127\n" +
+	"\x06action\x18\x01 \x01(\x0e2\x1f.lockcell.v1.ChangeGroup.ActionR\x06action\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\tR\x04path\x126\n" +
+	"\bsettings\x18\x03 \x01(\v2\x1a.lockcell.v1.GroupSettingsR\bsettings\x12\x1f\n" +
+	"\vworker_name\x18\x04 \x01(\tR\n" +
+	"workerName\x12\x14\n" +
+	"\x05index\x18\x05 \x01(\rR\x05index\"u\n" +
+	"\x06Action\x12\x16\n" +
+	"\x12ACTION_UNSPECIFIED\x10\x00\x12\n" +
+	"\n" +
+	"\x06CREATE\x10\x01\x12\r\n" +
+	"\tCONFIGURE\x10\x02\x12\n" +
+	"\n" +
+	"\x06DELETE\x10\x03\x12\n" +
+	"\n" +
+	"\x06CORDON\x10\x04\x12\f\n" +
+	"\bUNCORDON\x10\x05\x12\a\n" +
+	"\x03PIN\x10\x06\x12\t\n" +
+	"\x05UNPIN\x10\a\"\xb8\x01\n" +
+	"\tJoinGroup\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\x02 \x01(\x04R\tsessionId\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12\x16\n" +
+	"\x06weight\x18\x04 \x01(\rR\x06weight\x12\x14\n" +
+	"\x05value\x18\x05 \x01(\fR\x05value\x126\n" +
+	"\bsettings\x18\x06 \x01(\v2\x1a.lockcell.v1.GroupSettingsR\bsettings\"?\n" +
+	"\n" +
+	"LeaveGroup\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\x02 \x01(\x04R\tsessionId\"s\n" +
+	"\rReleaseShards\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\x02 \x01(\x04R\tsessionId\x12/\n" +
+	"\x06grants\x18\x03 \x03(\v2\x17.lockcell.v1.ShardGrantR\x06grants\"Z\n" +
+	"\n" +
+	"ShardGrant\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1c\n" +
+	"\tsequencer\x18\x02 \x01(\x04R\tsequencer\x12\x18\n" +
+	"\arevoked\x18\x03 \x01(\bR\arevoked\"\x95\x01\n" +
+	"\x12ReportShardFailure\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\x02 \x01(\x04R\tsessionId\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\rR\x05index\x12\x1c\n" +
+	"\tsequencer\x18\x04 \x01(\x04R\tsequencer\x12\x18\n" +
+	"\amessage\x18\x05 \x01(\tR\amessage\"x\n" +
+	"\fAssignShards\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12>\n" +
+	"\vassignments\x18\x03 \x03(\v2\x1c.lockcell.v1.ShardAssignmentR\vassignments\"d\n" +
+	"\x0fShardAssignment\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\x02 \x01(\x04R\tsessionId\x12\x1c\n" +
+	"\tsequencer\x18\x03 \x01(\x04R\tsequencer\"z\n" +
+	"\n" +
+	"GroupEvent\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1f\n" +
+	"\vshard_count\x18\x02 \x01(\rR\n" +
+	"shardCount\x12\x1f\n" +
+	"\vworker_name\x18\x03 \x01(\tR\n" +
+	"workerName\x12\x14\n" +
+	"\x05value\x18\x04 \x01(\fR\x05value\"\\\n" +
+	"\n" +
+	"ListGroups\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\x12\x1b\n" +
+	"\tpage_size\x18\x03 \x01(\rR\bpageSize\"c\n" +
+	"\tGroupList\x12.\n" +
+	"\x06groups\x18\x01 \x03(\v2\x16.lockcell.v1.GroupInfoR\x06groups\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x9c\x03\n" +
+	"\tGroupInfo\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x126\n" +
+	"\bsettings\x18\x02 \x01(\v2\x1a.lockcell.v1.GroupSettingsR\bsettings\x12!\n" +
+	"\fworker_count\x18\x03 \x01(\rR\vworkerCount\x12#\n" +
+	"\runowned_count\x18\x04 \x01(\rR\funownedCount\x12!\n" +
+	"\fmoving_count\x18\x05 \x01(\rR\vmovingCount\x12\x1f\n" +
+	"\vstuck_count\x18\x06 \x01(\rR\n" +
+	"stuckCount\x120\n" +
+	"\x14failing_worker_count\x18\a \x01(\rR\x12failingWorkerCount\x12%\n" +
+	"\x0eexternal_count\x18\b \x01(\rR\rexternalCount\x12\x1a\n" +
+	"\bstarting\x18\t \x01(\bR\bstarting\x12\x1d\n" +
+	"\n" +
+	"move_count\x18\n" +
+	" \x01(\x04R\tmoveCount\x12#\n" +
+	"\rfailure_count\x18\v \x01(\x04R\ffailureCount\"Z\n" +
+	"\bGetGroup\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\x12\x1b\n" +
+	"\tpage_size\x18\x03 \x01(\rR\bpageSize\"\xe6\x01\n" +
+	"\vGroupDetail\x12*\n" +
+	"\x04info\x18\x01 \x01(\v2\x16.lockcell.v1.GroupInfoR\x04info\x121\n" +
+	"\aworkers\x18\x02 \x03(\v2\x17.lockcell.v1.WorkerInfoR\aworkers\x12&\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\x12%\n" +
+	"\x0ecordoned_names\x18\x04 \x03(\tR\rcordonedNames\x12)\n" +
+	"\x04pins\x18\x05 \x03(\v2\x15.lockcell.v1.ShardPinR\x04pins\"A\n" +
+	"\bShardPin\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1f\n" +
+	"\vworker_name\x18\x02 \x01(\tR\n" +
+	"workerName\"\x95\x03\n" +
+	"\n" +
+	"WorkerInfo\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
+	"\x06weight\x18\x03 \x01(\rR\x06weight\x12\x14\n" +
+	"\x05value\x18\x04 \x01(\fR\x05value\x12\x1f\n" +
+	"\vshard_count\x18\x05 \x01(\rR\n" +
+	"shardCount\x12!\n" +
+	"\fmoving_count\x18\x06 \x01(\rR\vmovingCount\x12\x1f\n" +
+	"\vstuck_count\x18\a \x01(\rR\n" +
+	"stuckCount\x12\x1a\n" +
+	"\bcordoned\x18\b \x01(\bR\bcordoned\x12\x18\n" +
+	"\aleaving\x18\t \x01(\bR\aleaving\x12\x18\n" +
+	"\afailing\x18\n" +
+	" \x01(\bR\afailing\x12#\n" +
+	"\rfailure_count\x18\v \x01(\x04R\ffailureCount\x12!\n" +
+	"\flast_failure\x18\f \x01(\tR\vlastFailure\x12)\n" +
+	"\x11joined_at_unix_us\x18\r \x01(\x03R\x0ejoinedAtUnixUs\"\\\n" +
+	"\n" +
+	"ListShards\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\x12\x1b\n" +
+	"\tpage_size\x18\x03 \x01(\rR\bpageSize\"\x85\x01\n" +
+	"\tShardList\x12\x1f\n" +
+	"\vshard_count\x18\x01 \x01(\rR\n" +
+	"shardCount\x12/\n" +
+	"\x06owners\x18\x02 \x03(\v2\x17.lockcell.v1.ShardOwnerR\x06owners\x12&\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xc6\x01\n" +
+	"\n" +
+	"ShardOwner\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\x02 \x01(\x04R\tsessionId\x12\x1f\n" +
+	"\vworker_name\x18\x03 \x01(\tR\n" +
+	"workerName\x12\x14\n" +
+	"\x05value\x18\x04 \x01(\fR\x05value\x12\x1c\n" +
+	"\tsequencer\x18\x05 \x01(\x04R\tsequencer\x12\x18\n" +
+	"\arevoked\x18\x06 \x01(\bR\arevoked\x12\x14\n" +
+	"\x05stuck\x18\a \x01(\bR\x05stuck\"D\n" +
+	"\x0fGetWorkerShards\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\x02 \x01(\x04R\tsessionId\"z\n" +
+	"\fWorkerShards\x12\x1f\n" +
+	"\vshard_count\x18\x01 \x01(\rR\n" +
+	"shardCount\x12/\n" +
+	"\x06grants\x18\x02 \x03(\v2\x17.lockcell.v1.ShardGrantR\x06grants\x12\x18\n" +
+	"\aleaving\x18\x03 \x01(\bR\aleaving\"\x06\n" +
 	"\x04Ping\"\x1e\n" +
 	"\n" +
 	"CancelCall\x12\x10\n" +
@@ -6235,186 +8354,236 @@ func file_client_proto_rawDescGZIP() []byte {
 	return file_client_proto_rawDescData
 }
 
-var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
+var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 92)
 var file_client_proto_goTypes = []any{
-	(Code)(0),                 // 0: lockcell.v1.Code
-	(LockMode)(0),             // 1: lockcell.v1.LockMode
-	(ConditionSeverity)(0),    // 2: lockcell.v1.ConditionSeverity
-	(Condition_Kind)(0),       // 3: lockcell.v1.Condition.Kind
-	(FileOperation_Kind)(0),   // 4: lockcell.v1.FileOperation.Kind
-	(Event_Type)(0),           // 5: lockcell.v1.Event.Type
-	(Event_Cause)(0),          // 6: lockcell.v1.Event.Cause
-	(Administer_Action)(0),    // 7: lockcell.v1.Administer.Action
-	(*ClientHello)(nil),       // 8: lockcell.v1.ClientHello
-	(*ServerHello)(nil),       // 9: lockcell.v1.ServerHello
-	(*Credit)(nil),            // 10: lockcell.v1.Credit
-	(*GatewayStatus)(nil),     // 11: lockcell.v1.GatewayStatus
-	(*Request)(nil),           // 12: lockcell.v1.Request
-	(*RequestId)(nil),         // 13: lockcell.v1.RequestId
-	(*Response)(nil),          // 14: lockcell.v1.Response
-	(*Error)(nil),             // 15: lockcell.v1.Error
-	(*Transaction)(nil),       // 16: lockcell.v1.Transaction
-	(*Condition)(nil),         // 17: lockcell.v1.Condition
-	(*FileOperation)(nil),     // 18: lockcell.v1.FileOperation
-	(*TransactionResult)(nil), // 19: lockcell.v1.TransactionResult
-	(*FileInfo)(nil),          // 20: lockcell.v1.FileInfo
-	(*GetFile)(nil),           // 21: lockcell.v1.GetFile
-	(*File)(nil),              // 22: lockcell.v1.File
-	(*GetFiles)(nil),          // 23: lockcell.v1.GetFiles
-	(*FileList)(nil),          // 24: lockcell.v1.FileList
-	(*FileEntry)(nil),         // 25: lockcell.v1.FileEntry
-	(*ReadTree)(nil),          // 26: lockcell.v1.ReadTree
-	(*TreeUpdate)(nil),        // 27: lockcell.v1.TreeUpdate
-	(*TreeCursor)(nil),        // 28: lockcell.v1.TreeCursor
-	(*ListDirectory)(nil),     // 29: lockcell.v1.ListDirectory
-	(*Directory)(nil),         // 30: lockcell.v1.Directory
-	(*DirectoryEntry)(nil),    // 31: lockcell.v1.DirectoryEntry
-	(*CreateSession)(nil),     // 32: lockcell.v1.CreateSession
-	(*RenewSessions)(nil),     // 33: lockcell.v1.RenewSessions
-	(*RenewResult)(nil),       // 34: lockcell.v1.RenewResult
-	(*CloseSession)(nil),      // 35: lockcell.v1.CloseSession
-	(*RevokeSession)(nil),     // 36: lockcell.v1.RevokeSession
-	(*GetSession)(nil),        // 37: lockcell.v1.GetSession
-	(*ListSessions)(nil),      // 38: lockcell.v1.ListSessions
-	(*SessionInfo)(nil),       // 39: lockcell.v1.SessionInfo
-	(*SessionList)(nil),       // 40: lockcell.v1.SessionList
-	(*Acquire)(nil),           // 41: lockcell.v1.Acquire
-	(*AcquireResult)(nil),     // 42: lockcell.v1.AcquireResult
-	(*WaitLock)(nil),          // 43: lockcell.v1.WaitLock
-	(*Release)(nil),           // 44: lockcell.v1.Release
-	(*CancelAcquire)(nil),     // 45: lockcell.v1.CancelAcquire
-	(*GetLock)(nil),           // 46: lockcell.v1.GetLock
-	(*CheckSequencer)(nil),    // 47: lockcell.v1.CheckSequencer
-	(*LockInfo)(nil),          // 48: lockcell.v1.LockInfo
-	(*LockClaim)(nil),         // 49: lockcell.v1.LockClaim
-	(*ListLocks)(nil),         // 50: lockcell.v1.ListLocks
-	(*LockList)(nil),          // 51: lockcell.v1.LockList
-	(*GetLockHistory)(nil),    // 52: lockcell.v1.GetLockHistory
-	(*LockHistory)(nil),       // 53: lockcell.v1.LockHistory
-	(*Watch)(nil),             // 54: lockcell.v1.Watch
-	(*WatchBatch)(nil),        // 55: lockcell.v1.WatchBatch
-	(*Event)(nil),             // 56: lockcell.v1.Event
-	(*Ping)(nil),              // 57: lockcell.v1.Ping
-	(*CancelCall)(nil),        // 58: lockcell.v1.CancelCall
-	(*BatchBoundary)(nil),     // 59: lockcell.v1.BatchBoundary
-	(*AclRule)(nil),           // 60: lockcell.v1.AclRule
-	(*SetAcl)(nil),            // 61: lockcell.v1.SetAcl
-	(*ListAcls)(nil),          // 62: lockcell.v1.ListAcls
-	(*AclList)(nil),           // 63: lockcell.v1.AclList
-	(*Limits)(nil),            // 64: lockcell.v1.Limits
-	(*SetLimits)(nil),         // 65: lockcell.v1.SetLimits
-	(*GetUsage)(nil),          // 66: lockcell.v1.GetUsage
-	(*Usage)(nil),             // 67: lockcell.v1.Usage
-	(*GetStatus)(nil),         // 68: lockcell.v1.GetStatus
-	(*InitializeCell)(nil),    // 69: lockcell.v1.InitializeCell
-	(*ConfirmDisk)(nil),       // 70: lockcell.v1.ConfirmDisk
-	(*Administer)(nil),        // 71: lockcell.v1.Administer
-	(*SaveBackup)(nil),        // 72: lockcell.v1.SaveBackup
-	(*BackupChunk)(nil),       // 73: lockcell.v1.BackupChunk
-	(*ReplicaStatus)(nil),     // 74: lockcell.v1.ReplicaStatus
-	(*HealthCondition)(nil),   // 75: lockcell.v1.HealthCondition
-	(*MemberStatus)(nil),      // 76: lockcell.v1.MemberStatus
-	(*ElectionTiming)(nil),    // 77: lockcell.v1.ElectionTiming
+	(Code)(0),                  // 0: lockcell.v1.Code
+	(LockMode)(0),              // 1: lockcell.v1.LockMode
+	(ConditionSeverity)(0),     // 2: lockcell.v1.ConditionSeverity
+	(Condition_Kind)(0),        // 3: lockcell.v1.Condition.Kind
+	(FileOperation_Kind)(0),    // 4: lockcell.v1.FileOperation.Kind
+	(Event_Type)(0),            // 5: lockcell.v1.Event.Type
+	(Event_Cause)(0),           // 6: lockcell.v1.Event.Cause
+	(ChangeGroup_Action)(0),    // 7: lockcell.v1.ChangeGroup.Action
+	(Administer_Action)(0),     // 8: lockcell.v1.Administer.Action
+	(*ClientHello)(nil),        // 9: lockcell.v1.ClientHello
+	(*ServerHello)(nil),        // 10: lockcell.v1.ServerHello
+	(*Credit)(nil),             // 11: lockcell.v1.Credit
+	(*GatewayStatus)(nil),      // 12: lockcell.v1.GatewayStatus
+	(*Request)(nil),            // 13: lockcell.v1.Request
+	(*RequestId)(nil),          // 14: lockcell.v1.RequestId
+	(*Response)(nil),           // 15: lockcell.v1.Response
+	(*Error)(nil),              // 16: lockcell.v1.Error
+	(*Transaction)(nil),        // 17: lockcell.v1.Transaction
+	(*Condition)(nil),          // 18: lockcell.v1.Condition
+	(*FileOperation)(nil),      // 19: lockcell.v1.FileOperation
+	(*TransactionResult)(nil),  // 20: lockcell.v1.TransactionResult
+	(*FileInfo)(nil),           // 21: lockcell.v1.FileInfo
+	(*GetFile)(nil),            // 22: lockcell.v1.GetFile
+	(*File)(nil),               // 23: lockcell.v1.File
+	(*GetFiles)(nil),           // 24: lockcell.v1.GetFiles
+	(*FileList)(nil),           // 25: lockcell.v1.FileList
+	(*FileEntry)(nil),          // 26: lockcell.v1.FileEntry
+	(*ReadTree)(nil),           // 27: lockcell.v1.ReadTree
+	(*TreeUpdate)(nil),         // 28: lockcell.v1.TreeUpdate
+	(*TreeCursor)(nil),         // 29: lockcell.v1.TreeCursor
+	(*ListDirectory)(nil),      // 30: lockcell.v1.ListDirectory
+	(*Directory)(nil),          // 31: lockcell.v1.Directory
+	(*DirectoryEntry)(nil),     // 32: lockcell.v1.DirectoryEntry
+	(*CreateSession)(nil),      // 33: lockcell.v1.CreateSession
+	(*RenewSessions)(nil),      // 34: lockcell.v1.RenewSessions
+	(*RenewResult)(nil),        // 35: lockcell.v1.RenewResult
+	(*CloseSession)(nil),       // 36: lockcell.v1.CloseSession
+	(*RevokeSession)(nil),      // 37: lockcell.v1.RevokeSession
+	(*GetSession)(nil),         // 38: lockcell.v1.GetSession
+	(*ListSessions)(nil),       // 39: lockcell.v1.ListSessions
+	(*SessionInfo)(nil),        // 40: lockcell.v1.SessionInfo
+	(*SessionList)(nil),        // 41: lockcell.v1.SessionList
+	(*Acquire)(nil),            // 42: lockcell.v1.Acquire
+	(*AcquireResult)(nil),      // 43: lockcell.v1.AcquireResult
+	(*WaitLock)(nil),           // 44: lockcell.v1.WaitLock
+	(*Release)(nil),            // 45: lockcell.v1.Release
+	(*CancelAcquire)(nil),      // 46: lockcell.v1.CancelAcquire
+	(*GetLock)(nil),            // 47: lockcell.v1.GetLock
+	(*CheckSequencer)(nil),     // 48: lockcell.v1.CheckSequencer
+	(*LockInfo)(nil),           // 49: lockcell.v1.LockInfo
+	(*LockClaim)(nil),          // 50: lockcell.v1.LockClaim
+	(*ListLocks)(nil),          // 51: lockcell.v1.ListLocks
+	(*LockList)(nil),           // 52: lockcell.v1.LockList
+	(*GetLockHistory)(nil),     // 53: lockcell.v1.GetLockHistory
+	(*LockHistory)(nil),        // 54: lockcell.v1.LockHistory
+	(*Watch)(nil),              // 55: lockcell.v1.Watch
+	(*WatchBatch)(nil),         // 56: lockcell.v1.WatchBatch
+	(*Event)(nil),              // 57: lockcell.v1.Event
+	(*GroupSettings)(nil),      // 58: lockcell.v1.GroupSettings
+	(*ChangeGroup)(nil),        // 59: lockcell.v1.ChangeGroup
+	(*JoinGroup)(nil),          // 60: lockcell.v1.JoinGroup
+	(*LeaveGroup)(nil),         // 61: lockcell.v1.LeaveGroup
+	(*ReleaseShards)(nil),      // 62: lockcell.v1.ReleaseShards
+	(*ShardGrant)(nil),         // 63: lockcell.v1.ShardGrant
+	(*ReportShardFailure)(nil), // 64: lockcell.v1.ReportShardFailure
+	(*AssignShards)(nil),       // 65: lockcell.v1.AssignShards
+	(*ShardAssignment)(nil),    // 66: lockcell.v1.ShardAssignment
+	(*GroupEvent)(nil),         // 67: lockcell.v1.GroupEvent
+	(*ListGroups)(nil),         // 68: lockcell.v1.ListGroups
+	(*GroupList)(nil),          // 69: lockcell.v1.GroupList
+	(*GroupInfo)(nil),          // 70: lockcell.v1.GroupInfo
+	(*GetGroup)(nil),           // 71: lockcell.v1.GetGroup
+	(*GroupDetail)(nil),        // 72: lockcell.v1.GroupDetail
+	(*ShardPin)(nil),           // 73: lockcell.v1.ShardPin
+	(*WorkerInfo)(nil),         // 74: lockcell.v1.WorkerInfo
+	(*ListShards)(nil),         // 75: lockcell.v1.ListShards
+	(*ShardList)(nil),          // 76: lockcell.v1.ShardList
+	(*ShardOwner)(nil),         // 77: lockcell.v1.ShardOwner
+	(*GetWorkerShards)(nil),    // 78: lockcell.v1.GetWorkerShards
+	(*WorkerShards)(nil),       // 79: lockcell.v1.WorkerShards
+	(*Ping)(nil),               // 80: lockcell.v1.Ping
+	(*CancelCall)(nil),         // 81: lockcell.v1.CancelCall
+	(*BatchBoundary)(nil),      // 82: lockcell.v1.BatchBoundary
+	(*AclRule)(nil),            // 83: lockcell.v1.AclRule
+	(*SetAcl)(nil),             // 84: lockcell.v1.SetAcl
+	(*ListAcls)(nil),           // 85: lockcell.v1.ListAcls
+	(*AclList)(nil),            // 86: lockcell.v1.AclList
+	(*Limits)(nil),             // 87: lockcell.v1.Limits
+	(*SetLimits)(nil),          // 88: lockcell.v1.SetLimits
+	(*GetUsage)(nil),           // 89: lockcell.v1.GetUsage
+	(*Usage)(nil),              // 90: lockcell.v1.Usage
+	(*GetStatus)(nil),          // 91: lockcell.v1.GetStatus
+	(*InitializeCell)(nil),     // 92: lockcell.v1.InitializeCell
+	(*ConfirmDisk)(nil),        // 93: lockcell.v1.ConfirmDisk
+	(*Administer)(nil),         // 94: lockcell.v1.Administer
+	(*SaveBackup)(nil),         // 95: lockcell.v1.SaveBackup
+	(*BackupChunk)(nil),        // 96: lockcell.v1.BackupChunk
+	(*ReplicaStatus)(nil),      // 97: lockcell.v1.ReplicaStatus
+	(*HealthCondition)(nil),    // 98: lockcell.v1.HealthCondition
+	(*MemberStatus)(nil),       // 99: lockcell.v1.MemberStatus
+	(*ElectionTiming)(nil),     // 100: lockcell.v1.ElectionTiming
 }
 var file_client_proto_depIdxs = []int32{
-	11, // 0: lockcell.v1.ServerHello.status:type_name -> lockcell.v1.GatewayStatus
-	15, // 1: lockcell.v1.ServerHello.error:type_name -> lockcell.v1.Error
-	10, // 2: lockcell.v1.ServerHello.credit:type_name -> lockcell.v1.Credit
-	13, // 3: lockcell.v1.Request.id:type_name -> lockcell.v1.RequestId
-	16, // 4: lockcell.v1.Request.transaction:type_name -> lockcell.v1.Transaction
-	41, // 5: lockcell.v1.Request.acquire:type_name -> lockcell.v1.Acquire
-	44, // 6: lockcell.v1.Request.release:type_name -> lockcell.v1.Release
-	33, // 7: lockcell.v1.Request.renew_sessions:type_name -> lockcell.v1.RenewSessions
-	45, // 8: lockcell.v1.Request.cancel_acquire:type_name -> lockcell.v1.CancelAcquire
-	32, // 9: lockcell.v1.Request.create_session:type_name -> lockcell.v1.CreateSession
-	35, // 10: lockcell.v1.Request.close_session:type_name -> lockcell.v1.CloseSession
-	36, // 11: lockcell.v1.Request.revoke_session:type_name -> lockcell.v1.RevokeSession
-	61, // 12: lockcell.v1.Request.set_acl:type_name -> lockcell.v1.SetAcl
-	65, // 13: lockcell.v1.Request.set_limits:type_name -> lockcell.v1.SetLimits
-	21, // 14: lockcell.v1.Request.get_file:type_name -> lockcell.v1.GetFile
-	29, // 15: lockcell.v1.Request.list_directory:type_name -> lockcell.v1.ListDirectory
-	46, // 16: lockcell.v1.Request.get_lock:type_name -> lockcell.v1.GetLock
-	47, // 17: lockcell.v1.Request.check_sequencer:type_name -> lockcell.v1.CheckSequencer
-	50, // 18: lockcell.v1.Request.list_locks:type_name -> lockcell.v1.ListLocks
-	52, // 19: lockcell.v1.Request.get_lock_history:type_name -> lockcell.v1.GetLockHistory
-	38, // 20: lockcell.v1.Request.list_sessions:type_name -> lockcell.v1.ListSessions
-	37, // 21: lockcell.v1.Request.get_session:type_name -> lockcell.v1.GetSession
-	62, // 22: lockcell.v1.Request.list_acls:type_name -> lockcell.v1.ListAcls
-	66, // 23: lockcell.v1.Request.get_usage:type_name -> lockcell.v1.GetUsage
-	23, // 24: lockcell.v1.Request.get_files:type_name -> lockcell.v1.GetFiles
-	26, // 25: lockcell.v1.Request.read_tree:type_name -> lockcell.v1.ReadTree
-	43, // 26: lockcell.v1.Request.wait_lock:type_name -> lockcell.v1.WaitLock
-	54, // 27: lockcell.v1.Request.watch:type_name -> lockcell.v1.Watch
-	57, // 28: lockcell.v1.Request.ping:type_name -> lockcell.v1.Ping
-	58, // 29: lockcell.v1.Request.cancel_call:type_name -> lockcell.v1.CancelCall
-	68, // 30: lockcell.v1.Request.get_status:type_name -> lockcell.v1.GetStatus
-	59, // 31: lockcell.v1.Request.batch_boundary:type_name -> lockcell.v1.BatchBoundary
-	69, // 32: lockcell.v1.Request.initialize_cell:type_name -> lockcell.v1.InitializeCell
-	71, // 33: lockcell.v1.Request.administer:type_name -> lockcell.v1.Administer
-	72, // 34: lockcell.v1.Request.save_backup:type_name -> lockcell.v1.SaveBackup
-	70, // 35: lockcell.v1.Request.confirm_disk:type_name -> lockcell.v1.ConfirmDisk
-	15, // 36: lockcell.v1.Response.error:type_name -> lockcell.v1.Error
-	10, // 37: lockcell.v1.Response.credit:type_name -> lockcell.v1.Credit
-	19, // 38: lockcell.v1.Response.transaction:type_name -> lockcell.v1.TransactionResult
-	42, // 39: lockcell.v1.Response.acquire:type_name -> lockcell.v1.AcquireResult
-	34, // 40: lockcell.v1.Response.renew:type_name -> lockcell.v1.RenewResult
-	39, // 41: lockcell.v1.Response.session:type_name -> lockcell.v1.SessionInfo
-	22, // 42: lockcell.v1.Response.file:type_name -> lockcell.v1.File
-	30, // 43: lockcell.v1.Response.directory:type_name -> lockcell.v1.Directory
-	48, // 44: lockcell.v1.Response.lock:type_name -> lockcell.v1.LockInfo
-	55, // 45: lockcell.v1.Response.watch:type_name -> lockcell.v1.WatchBatch
-	11, // 46: lockcell.v1.Response.gateway_status:type_name -> lockcell.v1.GatewayStatus
-	51, // 47: lockcell.v1.Response.locks:type_name -> lockcell.v1.LockList
-	53, // 48: lockcell.v1.Response.lock_history:type_name -> lockcell.v1.LockHistory
-	40, // 49: lockcell.v1.Response.sessions:type_name -> lockcell.v1.SessionList
-	63, // 50: lockcell.v1.Response.acls:type_name -> lockcell.v1.AclList
-	67, // 51: lockcell.v1.Response.usage:type_name -> lockcell.v1.Usage
-	74, // 52: lockcell.v1.Response.status:type_name -> lockcell.v1.ReplicaStatus
-	73, // 53: lockcell.v1.Response.backup:type_name -> lockcell.v1.BackupChunk
-	24, // 54: lockcell.v1.Response.files:type_name -> lockcell.v1.FileList
-	27, // 55: lockcell.v1.Response.tree:type_name -> lockcell.v1.TreeUpdate
-	0,  // 56: lockcell.v1.Error.code:type_name -> lockcell.v1.Code
-	17, // 57: lockcell.v1.Transaction.conditions:type_name -> lockcell.v1.Condition
-	18, // 58: lockcell.v1.Transaction.operations:type_name -> lockcell.v1.FileOperation
-	3,  // 59: lockcell.v1.Condition.kind:type_name -> lockcell.v1.Condition.Kind
-	4,  // 60: lockcell.v1.FileOperation.kind:type_name -> lockcell.v1.FileOperation.Kind
-	20, // 61: lockcell.v1.TransactionResult.files:type_name -> lockcell.v1.FileInfo
-	20, // 62: lockcell.v1.File.info:type_name -> lockcell.v1.FileInfo
-	25, // 63: lockcell.v1.FileList.files:type_name -> lockcell.v1.FileEntry
-	20, // 64: lockcell.v1.FileEntry.info:type_name -> lockcell.v1.FileInfo
-	28, // 65: lockcell.v1.ReadTree.cursor:type_name -> lockcell.v1.TreeCursor
-	25, // 66: lockcell.v1.TreeUpdate.files:type_name -> lockcell.v1.FileEntry
-	28, // 67: lockcell.v1.TreeUpdate.cursor:type_name -> lockcell.v1.TreeCursor
-	31, // 68: lockcell.v1.Directory.entries:type_name -> lockcell.v1.DirectoryEntry
-	20, // 69: lockcell.v1.DirectoryEntry.info:type_name -> lockcell.v1.FileInfo
-	39, // 70: lockcell.v1.SessionList.sessions:type_name -> lockcell.v1.SessionInfo
-	1,  // 71: lockcell.v1.Acquire.mode:type_name -> lockcell.v1.LockMode
-	13, // 72: lockcell.v1.CancelAcquire.acquire_id:type_name -> lockcell.v1.RequestId
-	49, // 73: lockcell.v1.LockInfo.holders:type_name -> lockcell.v1.LockClaim
-	49, // 74: lockcell.v1.LockInfo.waiters:type_name -> lockcell.v1.LockClaim
-	1,  // 75: lockcell.v1.LockClaim.mode:type_name -> lockcell.v1.LockMode
-	48, // 76: lockcell.v1.LockList.locks:type_name -> lockcell.v1.LockInfo
-	56, // 77: lockcell.v1.LockHistory.events:type_name -> lockcell.v1.Event
-	56, // 78: lockcell.v1.WatchBatch.events:type_name -> lockcell.v1.Event
-	27, // 79: lockcell.v1.WatchBatch.update:type_name -> lockcell.v1.TreeUpdate
-	5,  // 80: lockcell.v1.Event.type:type_name -> lockcell.v1.Event.Type
-	6,  // 81: lockcell.v1.Event.cause:type_name -> lockcell.v1.Event.Cause
-	1,  // 82: lockcell.v1.Event.mode:type_name -> lockcell.v1.LockMode
-	60, // 83: lockcell.v1.SetAcl.rule:type_name -> lockcell.v1.AclRule
-	60, // 84: lockcell.v1.AclList.rules:type_name -> lockcell.v1.AclRule
-	64, // 85: lockcell.v1.SetLimits.limits:type_name -> lockcell.v1.Limits
-	64, // 86: lockcell.v1.Usage.limits:type_name -> lockcell.v1.Limits
-	7,  // 87: lockcell.v1.Administer.action:type_name -> lockcell.v1.Administer.Action
-	76, // 88: lockcell.v1.ReplicaStatus.members:type_name -> lockcell.v1.MemberStatus
-	77, // 89: lockcell.v1.ReplicaStatus.election:type_name -> lockcell.v1.ElectionTiming
-	75, // 90: lockcell.v1.ReplicaStatus.conditions:type_name -> lockcell.v1.HealthCondition
-	2,  // 91: lockcell.v1.HealthCondition.severity:type_name -> lockcell.v1.ConditionSeverity
-	92, // [92:92] is the sub-list for method output_type
-	92, // [92:92] is the sub-list for method input_type
-	92, // [92:92] is the sub-list for extension type_name
-	92, // [92:92] is the sub-list for extension extendee
-	0,  // [0:92] is the sub-list for field type_name
+	12,  // 0: lockcell.v1.ServerHello.status:type_name -> lockcell.v1.GatewayStatus
+	16,  // 1: lockcell.v1.ServerHello.error:type_name -> lockcell.v1.Error
+	11,  // 2: lockcell.v1.ServerHello.credit:type_name -> lockcell.v1.Credit
+	14,  // 3: lockcell.v1.Request.id:type_name -> lockcell.v1.RequestId
+	17,  // 4: lockcell.v1.Request.transaction:type_name -> lockcell.v1.Transaction
+	42,  // 5: lockcell.v1.Request.acquire:type_name -> lockcell.v1.Acquire
+	45,  // 6: lockcell.v1.Request.release:type_name -> lockcell.v1.Release
+	34,  // 7: lockcell.v1.Request.renew_sessions:type_name -> lockcell.v1.RenewSessions
+	46,  // 8: lockcell.v1.Request.cancel_acquire:type_name -> lockcell.v1.CancelAcquire
+	33,  // 9: lockcell.v1.Request.create_session:type_name -> lockcell.v1.CreateSession
+	36,  // 10: lockcell.v1.Request.close_session:type_name -> lockcell.v1.CloseSession
+	37,  // 11: lockcell.v1.Request.revoke_session:type_name -> lockcell.v1.RevokeSession
+	84,  // 12: lockcell.v1.Request.set_acl:type_name -> lockcell.v1.SetAcl
+	88,  // 13: lockcell.v1.Request.set_limits:type_name -> lockcell.v1.SetLimits
+	59,  // 14: lockcell.v1.Request.change_group:type_name -> lockcell.v1.ChangeGroup
+	60,  // 15: lockcell.v1.Request.join_group:type_name -> lockcell.v1.JoinGroup
+	61,  // 16: lockcell.v1.Request.leave_group:type_name -> lockcell.v1.LeaveGroup
+	62,  // 17: lockcell.v1.Request.release_shards:type_name -> lockcell.v1.ReleaseShards
+	64,  // 18: lockcell.v1.Request.report_shard_failure:type_name -> lockcell.v1.ReportShardFailure
+	65,  // 19: lockcell.v1.Request.assign_shards:type_name -> lockcell.v1.AssignShards
+	22,  // 20: lockcell.v1.Request.get_file:type_name -> lockcell.v1.GetFile
+	30,  // 21: lockcell.v1.Request.list_directory:type_name -> lockcell.v1.ListDirectory
+	47,  // 22: lockcell.v1.Request.get_lock:type_name -> lockcell.v1.GetLock
+	48,  // 23: lockcell.v1.Request.check_sequencer:type_name -> lockcell.v1.CheckSequencer
+	51,  // 24: lockcell.v1.Request.list_locks:type_name -> lockcell.v1.ListLocks
+	53,  // 25: lockcell.v1.Request.get_lock_history:type_name -> lockcell.v1.GetLockHistory
+	39,  // 26: lockcell.v1.Request.list_sessions:type_name -> lockcell.v1.ListSessions
+	38,  // 27: lockcell.v1.Request.get_session:type_name -> lockcell.v1.GetSession
+	85,  // 28: lockcell.v1.Request.list_acls:type_name -> lockcell.v1.ListAcls
+	89,  // 29: lockcell.v1.Request.get_usage:type_name -> lockcell.v1.GetUsage
+	24,  // 30: lockcell.v1.Request.get_files:type_name -> lockcell.v1.GetFiles
+	27,  // 31: lockcell.v1.Request.read_tree:type_name -> lockcell.v1.ReadTree
+	68,  // 32: lockcell.v1.Request.list_groups:type_name -> lockcell.v1.ListGroups
+	71,  // 33: lockcell.v1.Request.get_group:type_name -> lockcell.v1.GetGroup
+	75,  // 34: lockcell.v1.Request.list_shards:type_name -> lockcell.v1.ListShards
+	78,  // 35: lockcell.v1.Request.get_worker_shards:type_name -> lockcell.v1.GetWorkerShards
+	44,  // 36: lockcell.v1.Request.wait_lock:type_name -> lockcell.v1.WaitLock
+	55,  // 37: lockcell.v1.Request.watch:type_name -> lockcell.v1.Watch
+	80,  // 38: lockcell.v1.Request.ping:type_name -> lockcell.v1.Ping
+	81,  // 39: lockcell.v1.Request.cancel_call:type_name -> lockcell.v1.CancelCall
+	91,  // 40: lockcell.v1.Request.get_status:type_name -> lockcell.v1.GetStatus
+	82,  // 41: lockcell.v1.Request.batch_boundary:type_name -> lockcell.v1.BatchBoundary
+	92,  // 42: lockcell.v1.Request.initialize_cell:type_name -> lockcell.v1.InitializeCell
+	94,  // 43: lockcell.v1.Request.administer:type_name -> lockcell.v1.Administer
+	95,  // 44: lockcell.v1.Request.save_backup:type_name -> lockcell.v1.SaveBackup
+	93,  // 45: lockcell.v1.Request.confirm_disk:type_name -> lockcell.v1.ConfirmDisk
+	16,  // 46: lockcell.v1.Response.error:type_name -> lockcell.v1.Error
+	11,  // 47: lockcell.v1.Response.credit:type_name -> lockcell.v1.Credit
+	20,  // 48: lockcell.v1.Response.transaction:type_name -> lockcell.v1.TransactionResult
+	43,  // 49: lockcell.v1.Response.acquire:type_name -> lockcell.v1.AcquireResult
+	35,  // 50: lockcell.v1.Response.renew:type_name -> lockcell.v1.RenewResult
+	40,  // 51: lockcell.v1.Response.session:type_name -> lockcell.v1.SessionInfo
+	23,  // 52: lockcell.v1.Response.file:type_name -> lockcell.v1.File
+	31,  // 53: lockcell.v1.Response.directory:type_name -> lockcell.v1.Directory
+	49,  // 54: lockcell.v1.Response.lock:type_name -> lockcell.v1.LockInfo
+	56,  // 55: lockcell.v1.Response.watch:type_name -> lockcell.v1.WatchBatch
+	12,  // 56: lockcell.v1.Response.gateway_status:type_name -> lockcell.v1.GatewayStatus
+	52,  // 57: lockcell.v1.Response.locks:type_name -> lockcell.v1.LockList
+	54,  // 58: lockcell.v1.Response.lock_history:type_name -> lockcell.v1.LockHistory
+	41,  // 59: lockcell.v1.Response.sessions:type_name -> lockcell.v1.SessionList
+	86,  // 60: lockcell.v1.Response.acls:type_name -> lockcell.v1.AclList
+	90,  // 61: lockcell.v1.Response.usage:type_name -> lockcell.v1.Usage
+	97,  // 62: lockcell.v1.Response.status:type_name -> lockcell.v1.ReplicaStatus
+	96,  // 63: lockcell.v1.Response.backup:type_name -> lockcell.v1.BackupChunk
+	25,  // 64: lockcell.v1.Response.files:type_name -> lockcell.v1.FileList
+	28,  // 65: lockcell.v1.Response.tree:type_name -> lockcell.v1.TreeUpdate
+	69,  // 66: lockcell.v1.Response.groups:type_name -> lockcell.v1.GroupList
+	72,  // 67: lockcell.v1.Response.group:type_name -> lockcell.v1.GroupDetail
+	76,  // 68: lockcell.v1.Response.shards:type_name -> lockcell.v1.ShardList
+	79,  // 69: lockcell.v1.Response.worker_shards:type_name -> lockcell.v1.WorkerShards
+	0,   // 70: lockcell.v1.Error.code:type_name -> lockcell.v1.Code
+	18,  // 71: lockcell.v1.Transaction.conditions:type_name -> lockcell.v1.Condition
+	19,  // 72: lockcell.v1.Transaction.operations:type_name -> lockcell.v1.FileOperation
+	3,   // 73: lockcell.v1.Condition.kind:type_name -> lockcell.v1.Condition.Kind
+	4,   // 74: lockcell.v1.FileOperation.kind:type_name -> lockcell.v1.FileOperation.Kind
+	21,  // 75: lockcell.v1.TransactionResult.files:type_name -> lockcell.v1.FileInfo
+	21,  // 76: lockcell.v1.File.info:type_name -> lockcell.v1.FileInfo
+	26,  // 77: lockcell.v1.FileList.files:type_name -> lockcell.v1.FileEntry
+	21,  // 78: lockcell.v1.FileEntry.info:type_name -> lockcell.v1.FileInfo
+	29,  // 79: lockcell.v1.ReadTree.cursor:type_name -> lockcell.v1.TreeCursor
+	26,  // 80: lockcell.v1.TreeUpdate.files:type_name -> lockcell.v1.FileEntry
+	29,  // 81: lockcell.v1.TreeUpdate.cursor:type_name -> lockcell.v1.TreeCursor
+	32,  // 82: lockcell.v1.Directory.entries:type_name -> lockcell.v1.DirectoryEntry
+	21,  // 83: lockcell.v1.DirectoryEntry.info:type_name -> lockcell.v1.FileInfo
+	40,  // 84: lockcell.v1.SessionList.sessions:type_name -> lockcell.v1.SessionInfo
+	1,   // 85: lockcell.v1.Acquire.mode:type_name -> lockcell.v1.LockMode
+	14,  // 86: lockcell.v1.CancelAcquire.acquire_id:type_name -> lockcell.v1.RequestId
+	50,  // 87: lockcell.v1.LockInfo.holders:type_name -> lockcell.v1.LockClaim
+	50,  // 88: lockcell.v1.LockInfo.waiters:type_name -> lockcell.v1.LockClaim
+	1,   // 89: lockcell.v1.LockClaim.mode:type_name -> lockcell.v1.LockMode
+	49,  // 90: lockcell.v1.LockList.locks:type_name -> lockcell.v1.LockInfo
+	57,  // 91: lockcell.v1.LockHistory.events:type_name -> lockcell.v1.Event
+	57,  // 92: lockcell.v1.WatchBatch.events:type_name -> lockcell.v1.Event
+	28,  // 93: lockcell.v1.WatchBatch.update:type_name -> lockcell.v1.TreeUpdate
+	5,   // 94: lockcell.v1.Event.type:type_name -> lockcell.v1.Event.Type
+	6,   // 95: lockcell.v1.Event.cause:type_name -> lockcell.v1.Event.Cause
+	1,   // 96: lockcell.v1.Event.mode:type_name -> lockcell.v1.LockMode
+	67,  // 97: lockcell.v1.Event.group:type_name -> lockcell.v1.GroupEvent
+	7,   // 98: lockcell.v1.ChangeGroup.action:type_name -> lockcell.v1.ChangeGroup.Action
+	58,  // 99: lockcell.v1.ChangeGroup.settings:type_name -> lockcell.v1.GroupSettings
+	58,  // 100: lockcell.v1.JoinGroup.settings:type_name -> lockcell.v1.GroupSettings
+	63,  // 101: lockcell.v1.ReleaseShards.grants:type_name -> lockcell.v1.ShardGrant
+	66,  // 102: lockcell.v1.AssignShards.assignments:type_name -> lockcell.v1.ShardAssignment
+	70,  // 103: lockcell.v1.GroupList.groups:type_name -> lockcell.v1.GroupInfo
+	58,  // 104: lockcell.v1.GroupInfo.settings:type_name -> lockcell.v1.GroupSettings
+	70,  // 105: lockcell.v1.GroupDetail.info:type_name -> lockcell.v1.GroupInfo
+	74,  // 106: lockcell.v1.GroupDetail.workers:type_name -> lockcell.v1.WorkerInfo
+	73,  // 107: lockcell.v1.GroupDetail.pins:type_name -> lockcell.v1.ShardPin
+	77,  // 108: lockcell.v1.ShardList.owners:type_name -> lockcell.v1.ShardOwner
+	63,  // 109: lockcell.v1.WorkerShards.grants:type_name -> lockcell.v1.ShardGrant
+	83,  // 110: lockcell.v1.SetAcl.rule:type_name -> lockcell.v1.AclRule
+	83,  // 111: lockcell.v1.AclList.rules:type_name -> lockcell.v1.AclRule
+	87,  // 112: lockcell.v1.SetLimits.limits:type_name -> lockcell.v1.Limits
+	87,  // 113: lockcell.v1.Usage.limits:type_name -> lockcell.v1.Limits
+	8,   // 114: lockcell.v1.Administer.action:type_name -> lockcell.v1.Administer.Action
+	99,  // 115: lockcell.v1.ReplicaStatus.members:type_name -> lockcell.v1.MemberStatus
+	100, // 116: lockcell.v1.ReplicaStatus.election:type_name -> lockcell.v1.ElectionTiming
+	98,  // 117: lockcell.v1.ReplicaStatus.conditions:type_name -> lockcell.v1.HealthCondition
+	2,   // 118: lockcell.v1.HealthCondition.severity:type_name -> lockcell.v1.ConditionSeverity
+	119, // [119:119] is the sub-list for method output_type
+	119, // [119:119] is the sub-list for method input_type
+	119, // [119:119] is the sub-list for extension type_name
+	119, // [119:119] is the sub-list for extension extendee
+	0,   // [0:119] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -6433,6 +8602,12 @@ func file_client_proto_init() {
 		(*Request_RevokeSession)(nil),
 		(*Request_SetAcl)(nil),
 		(*Request_SetLimits)(nil),
+		(*Request_ChangeGroup)(nil),
+		(*Request_JoinGroup)(nil),
+		(*Request_LeaveGroup)(nil),
+		(*Request_ReleaseShards)(nil),
+		(*Request_ReportShardFailure)(nil),
+		(*Request_AssignShards)(nil),
 		(*Request_GetFile)(nil),
 		(*Request_ListDirectory)(nil),
 		(*Request_GetLock)(nil),
@@ -6445,6 +8620,10 @@ func file_client_proto_init() {
 		(*Request_GetUsage)(nil),
 		(*Request_GetFiles)(nil),
 		(*Request_ReadTree)(nil),
+		(*Request_ListGroups)(nil),
+		(*Request_GetGroup)(nil),
+		(*Request_ListShards)(nil),
+		(*Request_GetWorkerShards)(nil),
 		(*Request_WaitLock)(nil),
 		(*Request_Watch)(nil),
 		(*Request_Ping)(nil),
@@ -6475,14 +8654,19 @@ func file_client_proto_init() {
 		(*Response_Backup)(nil),
 		(*Response_Files)(nil),
 		(*Response_Tree)(nil),
+		(*Response_Groups)(nil),
+		(*Response_Group)(nil),
+		(*Response_Shards)(nil),
+		(*Response_WorkerShards)(nil),
 	}
+	file_client_proto_msgTypes[49].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
-			NumEnums:      8,
-			NumMessages:   70,
+			NumEnums:      9,
+			NumMessages:   92,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

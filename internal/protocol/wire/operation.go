@@ -61,6 +61,18 @@ func (r *Request) Describe() Operation {
 		return Operation{"set_acl", ClassMutation, LaneGeneral, CostPoint, PermissionAdmin, o.SetAcl.GetRule().GetPath()}
 	case *Request_SetLimits:
 		return Operation{"set_limits", ClassMutation, LaneGeneral, CostPoint, PermissionAdmin, "/"}
+	case *Request_ChangeGroup:
+		return Operation{"change_group", ClassMutation, LaneGeneral, CostPoint, PermissionWrite, o.ChangeGroup.GetPath()}
+	case *Request_JoinGroup:
+		return Operation{"join_group", ClassMutation, LaneGeneral, CostPoint, PermissionLock, o.JoinGroup.GetPath()}
+	case *Request_LeaveGroup:
+		return Operation{"leave_group", ClassMutation, LaneReleases, CostPoint, 0, ""}
+	case *Request_ReleaseShards:
+		return Operation{"release_shards", ClassMutation, LaneReleases, CostPoint, 0, ""}
+	case *Request_ReportShardFailure:
+		return Operation{"report_shard_failure", ClassMutation, LaneGeneral, CostPoint, 0, ""}
+	case *Request_AssignShards:
+		return Operation{"assign_shards", ClassMutation, LaneReleases, CostPoint, PermissionAdmin, "/"}
 	case *Request_GetFile:
 		return Operation{"get_file", ClassRead, LaneGeneral, CostPoint, PermissionRead, o.GetFile.GetPath()}
 	case *Request_GetFiles:
@@ -85,6 +97,14 @@ func (r *Request) Describe() Operation {
 		return Operation{"list_acls", ClassRead, LaneGeneral, CostScan, 0, ""}
 	case *Request_GetUsage:
 		return Operation{"get_usage", ClassRead, LaneGeneral, CostPoint, o.GetUsage.getPermission(), "/"}
+	case *Request_ListGroups:
+		return Operation{"list_groups", ClassRead, LaneGeneral, CostScan, 0, ""}
+	case *Request_GetGroup:
+		return Operation{"get_group", ClassRead, LaneGeneral, CostScan, PermissionObserveLock, o.GetGroup.GetPath()}
+	case *Request_ListShards:
+		return Operation{"list_shards", ClassRead, LaneGeneral, CostScan, PermissionObserveLock, o.ListShards.GetPath()}
+	case *Request_GetWorkerShards:
+		return Operation{"get_worker_shards", ClassRead, LaneGeneral, CostScan, PermissionObserveLock, o.GetWorkerShards.GetPath()}
 	case *Request_WaitLock:
 		return Operation{"wait_lock", ClassOpenRead, LaneNone, CostPoint, 0, ""}
 	case *Request_Watch:

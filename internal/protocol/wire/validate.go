@@ -67,7 +67,7 @@ func validateMutation(r *Request) *Error {
 			rejectUnknownFields("limits", o.Limits.unknownFields),
 			validateResultRetention(o.Limits.ResultRetentionSeconds))
 	}
-	return newMissingArgumentsError()
+	return validateGroupMutation(r)
 }
 
 func validateRead(r *Request) *Error {
@@ -121,7 +121,7 @@ func validateListing(r *Request) *Error {
 	if o := r.GetListAcls(); o != nil {
 		return rejectUnknownFields("list_acls", o.unknownFields)
 	}
-	return newMissingArgumentsError()
+	return validateGroupRead(r)
 }
 
 // The bounds of BatchBoundary.MaxHoldMs at the start of a batch.

@@ -26,6 +26,10 @@ var validRequests = []string{
 	`get_files{paths:"/a" paths:"/b"}`, `read_tree{path:"/" cursor{revision:1 target_revision:2 next_path:"/a"}}`,
 	`ping{}`, `batch_boundary{max_hold_ms:10}`, `cancel_call{tag:1}`, `get_status{}`, `initialize_cell{}`, `save_backup{}`, `confirm_disk{}`,
 	`administer{action:ADD_MEMBER name:"f" peer_address:"host:1"}`,
+	`change_group{action:CREATE path:"/g" settings{shard_count:1}}`, `join_group{path:"/g" session_id:1 settings{}}`,
+	`leave_group{path:"/g" session_id:1}`, `release_shards{path:"/g" session_id:1 grants{sequencer:1}}`,
+	`report_shard_failure{path:"/g" session_id:1 sequencer:1}`, `assign_shards{path:"/g" assignments{}}`,
+	`list_groups{path:"/"}`, `get_group{path:"/g"}`, `list_shards{path:"/g"}`, `get_worker_shards{path:"/g" session_id:1}`,
 }
 
 func parseRequest(tb testing.TB, text string) *Request {

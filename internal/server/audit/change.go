@@ -4,6 +4,8 @@ import (
 	"strconv"
 	"strings"
 
+	"google.golang.org/protobuf/reflect/protoreflect"
+
 	"github.com/rookline/lockcell/internal/protocol/apijson"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -23,7 +25,9 @@ func DescribeChange(request *wire.Request) *Change {
 		rule := apijson.NewACLRule(operation.SetAcl.GetRule())
 		return newChange("set_acl", "path", rule.Path, "rule_principal", rule.Principal, "permissions", strings.Join(rule.Permissions, ","))
 	case *wire.Request_SetLimits:
-		return describeLimits(operation.SetLimits.GetLimits())
+		return newChange("set_limits").addSetFields(operation.SetLimits.GetLimits().ProtoReflect())
+	case *wire.Request_ChangeGroup:
+		return describeGroupChange(operation.ChangeGroup)
 	case *wire.Request_RevokeSession:
 		return newChange("revoke_session", "session_id", formatNumber(operation.RevokeSession.GetSessionId()))
 	case *wire.Request_InitializeCell:
@@ -41,16 +45,26 @@ func DescribeChange(request *wire.Request) *Change {
 	return nil
 }
 
-// describeLimits omits the fields of limits that are 0, which the request leaves unchanged.
-func describeLimits(limits *wire.Limits) *Change {
-	change, message := newChange("set_limits"), limits.ProtoReflect()
+func describeGroupChange(request *wire.ChangeGroup) *Change {
+	change := newChange("change_group", "action", strings.ToLower(request.GetAction().String()), "path", request.GetPath())
+	if request.GetWorkerName() != "" {
+		change.arguments = append(change.arguments, "worker_name", request.GetWorkerName())
+	}
+	if request.GetAction() == wire.ChangeGroup_PIN || request.GetAction() == wire.ChangeGroup_UNPIN {
+		change.arguments = append(change.arguments, "index", request.GetIndex())
+	}
+	return change.addSetFields(request.GetSettings().ProtoReflect())
+}
+
+// addSetFields omits the unset fields of message, which the request leaves unchanged.
+func (c *Change) addSetFields(message protoreflect.Message) *Change {
 	fields := message.Descriptor().Fields()
 	for index := range fields.Len() {
 		if field := fields.Get(index); message.Has(field) {
-			change.arguments = append(change.arguments, string(field.Name()), message.Get(field).Interface())
+			c.arguments = append(c.arguments, string(field.Name()), message.Get(field).Interface())
 		}
 	}
-	return change
+	return c
 }
 
 func newChange(operation string, arguments ...any) *Change {
