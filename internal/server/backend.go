@@ -6,6 +6,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/base/version"
 	"github.com/rookline/lockcell/internal/core/gateway"
+	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -21,13 +22,13 @@ func (s *server) Submit(request *wire.Request, caller *wire.Caller, done func(*w
 	case *wire.Request_ConfirmDisk:
 		go func() { done(s.confirmDisk(operation.ConfirmDisk)) }()
 	default:
-		s.routerInbox.put(routerEvent{call: &router.Call{Request: request, Caller: caller, Done: done}})
+		s.inbox.put(node.Request{Call: &router.Call{Request: request, Caller: caller, Done: done}})
 	}
 }
 
 // SubmitRead implements gateway.Backend.
 func (s *server) SubmitRead(request *wire.Request, caller *wire.Caller, receiver gateway.Receiver, done func(*wire.Response)) {
-	s.routerInbox.put(routerEvent{call: &router.Call{Request: request, Caller: caller, Receiver: receiver, Done: done}})
+	s.inbox.put(node.Request{Call: &router.Call{Request: request, Caller: caller, Receiver: receiver, Done: done}})
 }
 
 func newStatusResponse(status *wire.ReplicaStatus) *wire.Response {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/gateway"
+	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/network/transport"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -25,7 +26,7 @@ func startBackend(t *testing.T) *server {
 	require.NoError(t, err)
 	s := &server{
 		config: Config{Name: "a", DataDirectory: t.TempDir(), Peers: map[string]string{"a": listener.Addr().String()}, Timing: consensus.DefaultTiming()},
-		logger: slog.New(slog.DiscardHandler), gatewayNonce: 1, routerInbox: newMailbox[routerEvent](),
+		logger: slog.New(slog.DiscardHandler), gatewayNonce: 1, inbox: newMailbox[node.Input](), loopEnded: make(chan struct{}),
 	}
 	s.config.Environment = SystemEnvironment{}
 	s.metrics, s.service = newMetrics(s), gateway.NewService(s, gateway.Config{})
@@ -33,10 +34,11 @@ func startBackend(t *testing.T) *server {
 	ctx, stop := context.WithCancel(t.Context())
 	var tasks sync.WaitGroup
 	tasks.Go(func() { assert.NoError(t, s.superviseEngine(ctx)) })
-	tasks.Go(func() { s.runRouter(ctx) })
+	stopLoop := s.startLoop()
 	t.Cleanup(func() {
 		stop()
 		tasks.Wait()
+		stopLoop()
 		require.NoError(t, s.service.Close())
 		require.NoError(t, s.mesh.Close())
 	})

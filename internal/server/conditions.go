@@ -27,18 +27,6 @@ func (s *server) addConditions(status *wire.ReplicaStatus) {
 	}
 }
 
-// respondWithConditions completes the status in a response of the core. That can read files, which must not block the core.
-func (s *server) respondWithConditions(response *wire.Response, done func(*wire.Response)) {
-	if response.GetStatus() == nil {
-		done(response)
-		return
-	}
-	go func() {
-		s.addConditions(response.GetStatus())
-		done(response)
-	}()
-}
-
 func addCertificateCondition(status *wire.ReplicaStatus, expiresAt time.Time) {
 	const remedy = "replace the files of --tls-cert and --tls-key, which needs no restart"
 	switch remaining, expiry := time.Until(expiresAt), expiresAt.UTC().Format(time.RFC3339); {

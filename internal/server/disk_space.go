@@ -31,7 +31,7 @@ type spaceMonitor struct {
 	pressure        wire.DiskPressure
 }
 
-// startSpaceMonitor must run before the core and the log writer.
+// startSpaceMonitor must run before the log writer.
 func (e *engine) startSpaceMonitor() {
 	e.directory.SetOpenedIndex(e.machine.Position().Index)
 	e.publishSpace(e.directory.MeasureSpace())
@@ -43,7 +43,7 @@ func (e *engine) publishSpace(space datadir.Space) {
 	e.space.unmeasuredBytes = 0
 	if pressure := space.ComputePressure(e.space.pressure); pressure != e.space.pressure {
 		e.space.pressure = pressure
-		e.coreInbox.put(func(core *replica.Core) { core.SetDiskPressure(pressure) })
+		e.postToCore(func(core *replica.Core) { core.SetDiskPressure(pressure) })
 	}
 }
 

@@ -8,22 +8,18 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/core/replica"
-	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/core/state"
-	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/continuity"
 	"github.com/rookline/lockcell/internal/storage/datadir"
 )
 
-const (
-	// maintenanceInterval is the period of log truncation.
-	maintenanceInterval   = 500 * time.Millisecond
-	stallWarningThreshold = 30 * time.Millisecond
-)
+// maintenanceInterval is the period of log truncation.
+const maintenanceInterval = 500 * time.Millisecond
 
-// engine is one start of the replica on an open data directory. Three goroutines form a pipeline,
-// so that heartbeats never wait for the disk: the core, the log writer and the applier.
+// engine is one start of the replica on an open data directory. It implements node.Workers: the log writer and the
+// applier run beside the loop, so that heartbeats never wait for the disk.
 type engine struct {
 	server    *server
 	directory *datadir.Directory
@@ -31,12 +27,9 @@ type engine struct {
 	ctx  context.Context
 	stop context.CancelCauseFunc
 
-	core      *replica.Core
-	coreInbox *mailbox[func(*replica.Core)]
-	logInbox  *mailbox[*raftpb.Message]
-	// maintenance carries the core's view to the log writer.
-	maintenance chan maintenance
-	space       spaceMonitor
+	replica  *node.Replica
+	logInbox *mailbox[*raftpb.Message]
+	space    spaceMonitor
 	// machine belongs to the applier.
 	machine    *state.Machine
 	applyInbox *mailbox[*consensus.ApplyBatch]
@@ -48,8 +41,8 @@ type engine struct {
 
 func openEngine(ctx context.Context, s *server, directory *datadir.Directory, record continuity.Store) (*engine, error) {
 	e := &engine{
-		server: s, directory: directory, coreInbox: newMailbox[func(*replica.Core)](),
-		logInbox: newMailbox[*raftpb.Message](), maintenance: make(chan maintenance, 1),
+		server: s, directory: directory,
+		logInbox:   newMailbox[*raftpb.Message](),
 		applyInbox: newMailbox[*consensus.ApplyBatch](), snapshots: newSnapshotTransfers(),
 		scrubs: scrubRequests{wakeups: make(chan struct{}, 1)},
 	}
@@ -62,10 +55,11 @@ func openEngine(ctx context.Context, s *server, directory *datadir.Directory, re
 		},
 		Continuity: record, Confirmations: s.config.Confirmations,
 	}
-	var err error
-	if e.core, e.machine, err = replica.Open(directory, options, e, s.config.Environment.ReadClock); err != nil {
+	opened, err := node.Open(directory, options, e, s.config.Environment.ReadClock)
+	if err != nil {
 		return nil, err
 	}
+	e.replica, e.machine = opened.Replica, opened.Machine
 	e.ctx, e.stop = context.WithCancelCause(ctx)
 	return e, nil
 }
@@ -73,8 +67,7 @@ func openEngine(ctx context.Context, s *server, directory *datadir.Directory, re
 // run returns why the engine stopped, after its last use of the data directory.
 func (e *engine) run() error {
 	s := e.server
-	s.cellID.Store(e.core.CellID())
-	s.publishMachine(e.machine)
+	e.stepNode(node.Attach{Replica: e.replica, Machine: e.machine})
 	e.startSpaceMonitor()
 	s.engine.Store(e)
 	e.workers.Go(func() { e.stop(e.runLogWriter()) })
@@ -82,48 +75,23 @@ func (e *engine) run() error {
 	e.workers.Go(e.runPeriodicScrubs)
 	e.workers.Go(e.runRequestedScrubs)
 	e.workers.Go(e.runViewExpiry)
-	e.stop(e.runCore())
+	<-e.ctx.Done()
 
 	s.engine.Store(nil)
-	e.SetView(router.View{Lagging: true, Stale: true})
+	e.stepNode(node.Detach{Replica: e.replica})
 	e.workers.Wait()
-	s.machine.Load().ClosePinnedViews()
+	e.machine.ClosePinnedViews()
 	e.snapshots.close()
 	return context.Cause(e.ctx)
 }
 
-func (e *engine) runCore() error {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	var wakeup, nextMaintenance time.Duration
-	for e.core.StopReason() == nil {
-		select {
-		case <-e.coreInbox.ready:
-		case <-timer.C:
-		case <-e.ctx.Done():
-			return nil
-		}
-		events := e.coreInbox.takeAll()
-		// A read index is valid only if the lease is checked at a time after the request arrived.
-		now := e.server.config.Environment.ReadClock()
-		if delay := now - wakeup; wakeup != 0 && delay > stallWarningThreshold {
-			e.server.logger.Warn("consensus was stalled: the process was paused or short of CPU", "delay", delay)
-		}
-		e.core.Advance(now)
-		e.core.SetDamage(e.server.machine.Load().Damage())
-		for _, event := range events {
-			event(e.core)
-		}
-		e.core.Flush()
-		if now >= nextMaintenance {
-			nextMaintenance = now + maintenanceInterval
-			e.requestMaintenance()
-			e.core.SetConnectionCount(uint32(e.server.service.Statistics().Connections))
-		}
-		wakeup = e.core.NextWakeup()
-		timer.Reset(wakeup - now)
-	}
-	return e.core.StopReason()
+// stepNode returns once the node has processed input.
+func (e *engine) stepNode(input node.Input) {
+	callNode(e.server, func(n *node.Node) bool { n.Step(input); return true })
+}
+
+func (e *engine) postToCore(run func(*replica.Core)) {
+	e.server.inbox.put(node.CoreFunc{Replica: e.replica, Run: run})
 }
 
 // callCore runs query on the core of e and waits for its result. It returns false if e is nil or stops first.
@@ -132,7 +100,7 @@ func callCore[T any](e *engine, query func(*replica.Core) T) (result T, ok bool)
 		return result, false
 	}
 	reply := make(chan T, 1)
-	e.coreInbox.put(func(core *replica.Core) { reply <- query(core) })
+	e.postToCore(func(core *replica.Core) { reply <- query(core) })
 	select {
 	case result = <-reply:
 		return result, true
@@ -141,17 +109,22 @@ func callCore[T any](e *engine, query func(*replica.Core) T) (result T, ok bool)
 	}
 }
 
-// Send implements replica.Effects.
-func (e *engine) Send(peer string, message *wire.PeerMessage) { e.server.sendToPeer(peer, message) }
+// Persist implements node.Workers.
+func (e *engine) Persist(messages []*raftpb.Message) { e.logInbox.put(messages...) }
 
-// SetPeers implements replica.Effects.
-func (e *engine) SetPeers(addressByName map[string]string) { e.server.mesh.SetPeers(addressByName) }
+// Apply implements node.Workers.
+func (e *engine) Apply(batches []*consensus.ApplyBatch) { e.applyInbox.put(batches...) }
 
-// Persist implements replica.Effects.
-func (e *engine) Persist(message *raftpb.Message) { e.logInbox.put(message) }
+// Stop implements node.Workers.
+func (e *engine) Stop(cause error) { e.stop(cause) }
 
-// Apply implements replica.Effects.
-func (e *engine) Apply(batch *consensus.ApplyBatch) { e.applyInbox.put(batch) }
-
-// SetView implements replica.Effects.
-func (e *engine) SetView(view router.View) { e.server.routerInbox.put(routerEvent{view: &view}) }
+// ReadLog implements node.Workers. The core bounds the number of concurrent reads.
+func (e *engine) ReadLog(request consensus.LogRead) {
+	e.workers.Go(func() {
+		if entries, err := replica.ReadLog(e.directory.Log(), request); err != nil {
+			e.stop(err)
+		} else {
+			e.postToCore(func(core *replica.Core) { core.FinishLogRead(request, entries) })
+		}
+	})
+}

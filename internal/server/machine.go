@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/rookline/lockcell/internal/base/wakeup"
+	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/core/state"
@@ -16,74 +16,7 @@ import (
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
-const (
-	// readsPerGoroutine is the number of point reads that one goroutine executes sequentially.
-	readsPerGoroutine = 32
-	// maxUnconfirmedResponseBytes ends a series of responses that wait for one confirmation together.
-	maxUnconfirmedResponseBytes = 256 << 10
-)
-
-var errStateClosed = errors.New("the replica's state is being replaced")
-
-// executeReads spreads calls over goroutines. A listing gets its own, so that it delays no other read.
-// Reads of several files share goroutines only with each other, which bounds the responses that exist at once.
-func (s *server) executeReads(calls []*router.Call, minIndex uint64) {
-	var multiFileCalls []*router.Call
-	calls = slices.DeleteFunc(calls, func(call *router.Call) bool {
-		switch call.Request.Operation.(type) {
-		case *wire.Request_GetFile, *wire.Request_CheckSequencer, *wire.Request_GetLock, *wire.Request_WaitLock, *wire.Request_GetUsage:
-			return false
-		case *wire.Request_GetFiles, *wire.Request_ReadTree:
-			multiFileCalls = append(multiFileCalls, call)
-			return true
-		default:
-			go s.executeReadsSequentially([]*router.Call{call}, minIndex)
-			return true
-		}
-	})
-	for chunk := range slices.Chunk(calls, readsPerGoroutine) {
-		go s.executeReadsSequentially(chunk, minIndex)
-	}
-	for chunk := range slices.Chunk(multiFileCalls, readsPerGoroutine) {
-		go s.executeReadsSequentially(chunk, minIndex)
-	}
-}
-
-func (s *server) executeReadsSequentially(calls []*router.Call, minIndex uint64) {
-	machine := s.machine.Load()
-	for len(calls) > 0 {
-		responses := make([]*wire.Response, 0, readsPerGoroutine)
-		for sizeBytes := 0; len(responses) < len(calls) && sizeBytes < maxUnconfirmedResponseBytes; {
-			response := executeRead(machine.Machine, calls[len(responses)], minIndex)
-			responses, sizeBytes = append(responses, response), sizeBytes+response.SizeVT()
-		}
-		err := machine.waitUntilConfirmed(machine.NewestIndex())
-		for index, response := range responses {
-			if err != nil {
-				response = wire.NewErrorResponse(wire.Code_UNAVAILABLE, "%v", err)
-			}
-			calls[index].Done(response)
-		}
-		calls = calls[len(responses):]
-	}
-}
-
-func executeRead(machine *state.Machine, call *router.Call, minIndex uint64) *wire.Response {
-	if call.Receiver != nil {
-		if err := call.Receiver.CheckBacklog(); err != nil {
-			return &wire.Response{Error: err}
-		}
-	}
-	// A machine that was reopened since the router released the call can be behind its index.
-	if machine.Position().Index < minIndex {
-		return wire.NewErrorResponse(wire.Code_UNAVAILABLE, "%v", errStateClosed)
-	}
-	response := machine.Read(call.Request, call.Caller)
-	if usage := response.GetUsage(); usage != nil {
-		usage.ReadIndex = minIndex
-	}
-	return response
-}
+var errStateClosed = node.ErrStateReplaced
 
 // ReadEvents implements gateway.Backend.
 func (s *server) ReadEvents(afterRevision uint64, maxEvents int) (events []*wire.Event, cursor uint64, err error) {
@@ -92,7 +25,7 @@ func (s *server) ReadEvents(afterRevision uint64, maxEvents int) (events []*wire
 		return nil, 0, errStateClosed
 	}
 	events, cursor, err = machine.ReadEvents(afterRevision, maxEvents)
-	if err := machine.waitUntilConfirmed(machine.NewestIndex()); err != nil {
+	if err := s.waitUntilConfirmed(machine, machine.NewestIndex()); err != nil {
 		return nil, 0, err
 	}
 	return events, cursor, err
@@ -106,11 +39,9 @@ func (s *server) IsPermitted(caller *wire.Caller, path string, permission uint32
 
 // WaitForIndex implements gateway.Backend.
 func (s *server) WaitForIndex(ctx context.Context, index uint64) error {
-	isApplied := false
-	pollUntil(ctx, router.CallTimeout, func() bool {
+	isApplied := s.waitUntil(ctx, router.CallTimeout, func(*node.Node) bool {
 		machine := s.machine.Load()
-		isApplied = machine != nil && machine.Position().Index >= index
-		return isApplied
+		return machine != nil && machine.Position().Index >= index
 	})
 	if !isApplied {
 		return fmt.Errorf("the replica has not applied log index %d", index)
@@ -136,7 +67,7 @@ func (s *server) WriteBackup(ctx context.Context, writer io.Writer, minIndex uin
 		if err != nil || position.Index < minIndex {
 			return errors.Join(errStateClosed, err)
 		}
-		if err := machine.waitUntilConfirmed(position.Index); err != nil {
+		if err := s.waitUntilConfirmed(machine, position.Index); err != nil {
 			return err
 		}
 		return backup.Write(ctx, writer, view)

@@ -18,10 +18,10 @@ type mailbox[T any] struct {
 
 func newMailbox[T any]() *mailbox[T] { return &mailbox[T]{ready: make(chan struct{}, 1)} }
 
-func (m *mailbox[T]) put(item T) {
+func (m *mailbox[T]) put(items ...T) {
 	m.mutex.Lock()
-	m.items = append(m.items, item)
-	isFirst := len(m.items) == 1
+	isFirst := len(m.items) == 0
+	m.items = append(m.items, items...)
 	m.mutex.Unlock()
 	if isFirst {
 		wakeup.Notify(m.ready)

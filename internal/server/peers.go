@@ -7,8 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/rookline/lockcell/internal/core/replica"
-	"github.com/rookline/lockcell/internal/core/router"
+	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/network/transport"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -25,28 +24,11 @@ func chooseChannel(message *wire.PeerMessage) transport.Channel {
 	}
 }
 
-func (s *server) sendToPeer(peer string, message *wire.PeerMessage) {
-	if peer == s.config.Name {
-		s.deliverMessage(peer, message)
-	} else {
-		s.mesh.Send(peer, chooseChannel(message), message)
-	}
+func (s nodeEffects) Send(peer string, message *wire.PeerMessage) {
+	s.mesh.Send(peer, chooseChannel(message), message)
 }
 
-func (s *server) deliverMessage(peer string, message *wire.PeerMessage) {
-	if !router.Accepts(message) {
-		s.postToCore(func(core *replica.Core) { core.Step(peer, message) })
-	} else if message.CellId == s.cellID.Load() {
-		s.postToRouter(func(r *router.Router) { r.Step(peer, message) })
-	}
-}
-
-// postToCore queues event, unless no engine is running.
-func (s *server) postToCore(event func(*replica.Core)) {
-	if current := s.engine.Load(); current != nil {
-		current.coreInbox.put(event)
-	}
-}
+func (s nodeEffects) SetPeers(addressByName map[string]string) { s.mesh.SetPeers(addressByName) }
 
 // HandleFrame implements transport.Handler.
 func (s *server) HandleFrame(peer string, _ transport.Channel, frame []byte) error {
@@ -54,7 +36,7 @@ func (s *server) HandleFrame(peer string, _ transport.Channel, frame []byte) err
 	if err := message.UnmarshalVTUnsafe(bytes.Clone(frame)); err != nil {
 		return fmt.Errorf("decode a message of %d bytes: %w", len(frame), err)
 	}
-	s.deliverMessage(peer, message)
+	s.inbox.put(node.Message{Peer: peer, Body: message})
 	return nil
 }
 
@@ -69,12 +51,12 @@ func (s *server) HandleStream(peer string, stream net.Conn) {
 
 // HandlePeerDown implements transport.Handler.
 func (s *server) HandlePeerDown(peer string) {
-	s.postToCore(func(core *replica.Core) { core.ReportPeerDown(peer) })
+	s.inbox.put(node.PeerDown{Peer: peer})
 }
 
 // HandleReconnect implements transport.Handler.
 func (s *server) HandleReconnect(peer string, channel transport.Channel) {
 	if channel == transport.ChannelGateway {
-		s.postToRouter(func(r *router.Router) { r.ReportReconnect(peer) })
+		s.inbox.put(node.Reconnect{Peer: peer})
 	}
 }

@@ -2,33 +2,28 @@ package server
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/core/replica"
 )
 
-// maintenance is what the log writer needs to know from the core.
-type maintenance struct {
-	isRecoveryDurable bool
-}
-
-func (e *engine) requestMaintenance() {
-	select {
-	case e.maintenance <- maintenance{e.core.IsRecoveryDurable()}:
-	default:
-	}
-}
-
 func (e *engine) runLogWriter() error {
+	ticker := time.NewTicker(maintenanceInterval)
+	defer ticker.Stop()
+	if err := e.maintainDirectory(); err != nil {
+		return err
+	}
 	for {
 		select {
 		case <-e.logInbox.ready:
 			if err := e.persistWithinSpace(slices.Clone(e.logInbox.takeAll())); err != nil {
 				return err
 			}
-		case request := <-e.maintenance:
-			if err := e.maintainDirectory(request); err != nil {
+		case <-ticker.C:
+			if err := e.maintainDirectory(); err != nil {
 				return err
 			}
 		case <-e.ctx.Done():
@@ -38,22 +33,27 @@ func (e *engine) runLogWriter() error {
 }
 
 func (e *engine) persistMessages(messages []*raftpb.Message) error {
-	if err := replica.Persist(e.core.Log(), messages, e.awaitInstallation); err != nil {
+	if err := replica.Persist(e.replica.Core.Log(), messages, e.awaitInstallation); err != nil {
 		return err
 	}
-	e.coreInbox.put(func(core *replica.Core) { core.FinishPersist(messages) })
+	e.server.inbox.put(node.Persisted{Replica: e.replica, Messages: messages})
 	return nil
 }
 
-func (e *engine) maintainDirectory(request maintenance) error {
+func (e *engine) maintainDirectory() error {
+	connectionCount := uint32(e.server.service.Statistics().Connections)
+	isRecoveryDurable, _ := callCore(e, func(core *replica.Core) bool {
+		core.SetConnectionCount(connectionCount)
+		return core.IsRecoveryDurable()
+	})
 	if err := e.manageSpace(); err != nil {
 		return err
 	}
 	e.directory.RefreshConflictPaths()
-	if request.isRecoveryDurable {
+	if isRecoveryDurable {
 		e.directory.MarkSetAsideSuperseded()
 	}
-	if request.isRecoveryDurable && e.directory.IsCopied() {
+	if isRecoveryDurable && e.directory.IsCopied() {
 		return e.directory.ClearCopied()
 	}
 	// An idle replica applies nothing, and would not notice a failed read or compaction otherwise.
@@ -89,6 +89,6 @@ func (e *engine) applyQueued() error {
 	if err != nil {
 		return err
 	}
-	e.coreInbox.put(func(core *replica.Core) { core.FinishApply(batches, output) })
+	e.server.inbox.put(node.Applied{Replica: e.replica, Batches: batches, Output: output})
 	return nil
 }

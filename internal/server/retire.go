@@ -4,8 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/rookline/lockcell/internal/core/replica"
-	"github.com/rookline/lockcell/internal/core/router"
+	"github.com/rookline/lockcell/internal/core/node"
 )
 
 const (
@@ -21,14 +20,8 @@ const (
 func (s *server) retire(ctx context.Context) {
 	s.logger.Info("stopping")
 	s.retiring.Store(true)
-	s.postToRouter(func(*router.Router) {})
-	pollUntil(ctx, retireTimeout, func() bool {
-		canTransfer, _ := callCore(s.engine.Load(), func(core *replica.Core) bool {
-			core.Retire()
-			return core.CanTransfer()
-		})
-		return !canTransfer
-	})
+	s.inbox.put(node.Func((*node.Node).Retire))
+	s.waitUntil(ctx, retireTimeout, (*node.Node).IsRetired)
 	quietSince := time.Now()
 	pollUntil(ctx, drainTimeout, func() bool {
 		if load := s.service.Statistics(); load.BytesInFlight+load.LockWaits+load.Watches > 0 {

@@ -29,7 +29,7 @@ type scrubRequests struct {
 	latestNumber atomic.Uint64
 }
 
-// RequestScrub implements replica.Effects.
+// RequestScrub implements node.Workers.
 func (e *engine) RequestScrub(number uint64) {
 	e.scrubs.latestNumber.Store(number)
 	wakeup.Notify(e.scrubs.wakeups)
@@ -83,7 +83,7 @@ func (e *engine) scrubState(verifyBlocks func(context.Context) error) (isIntact 
 	switch {
 	case err == nil:
 		s.logger.Info("the scrub found no damage", "duration", time.Since(startedAt))
-		e.coreInbox.put(func(core *replica.Core) { core.PassScrub(number) })
+		e.postToCore(func(core *replica.Core) { core.PassScrub(number) })
 	case e.ctx.Err() != nil, errors.Is(err, datadir.ErrClosed): // The engine stops, or a snapshot has replaced the state.
 	default:
 		s.logger.Error("the scrub failed", "cause", err)

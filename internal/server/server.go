@@ -1,5 +1,4 @@
-// Package server runs one replica: it connects the deterministic cores of packages replica and
-// router to the disk, the network and the clock, and owns their goroutines.
+// Package server runs one replica: it connects a node.Node to the disk, the network and the clock.
 package server
 
 import (
@@ -15,6 +14,8 @@ import (
 
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/gateway"
+	"github.com/rookline/lockcell/internal/core/node"
+	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/network/localuser"
 	"github.com/rookline/lockcell/internal/network/transport"
 	"github.com/rookline/lockcell/internal/server/audit"
@@ -35,7 +36,9 @@ type server struct {
 	users *localuser.Checker
 
 	gatewayNonce uint64
-	routerInbox  *mailbox[routerEvent]
+	// inbox holds the inputs of the next round.
+	inbox     *mailbox[node.Input]
+	loopEnded chan struct{}
 	// retiring is set at the start of a planned stop.
 	retiring atomic.Bool
 
@@ -45,7 +48,7 @@ type server struct {
 	cellID        atomic.Uint64
 
 	// machine is nil until the first engine runs. It outlives its store, whose reads then fail.
-	machine atomic.Pointer[servedState]
+	machine atomic.Pointer[state.Machine]
 }
 
 func newRandom() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) }
@@ -64,7 +67,7 @@ func Run(ctx context.Context, config Config) error {
 
 	s := &server{
 		config: config, logger: config.Logger,
-		gatewayNonce: consensus.NewRandomID(newRandom()), routerInbox: newMailbox[routerEvent](),
+		gatewayNonce: consensus.NewRandomID(newRandom()), inbox: newMailbox[node.Input](), loopEnded: make(chan struct{}),
 	}
 	s.engineProblem.Store("the replica is starting")
 	s.audit = audit.NewLog(cmp.Or(config.ChangeLogger, s.logger).Handler(), s.logger.Handler())
@@ -80,11 +83,11 @@ func Run(ctx context.Context, config Config) error {
 	s.logger.Info("serving", "peer_address", ports.peer.Addr().String(), "client_address", ports.client.Addr().String(),
 		"http_address", ports.http.Addr().String(), "tls", config.Credentials != nil)
 
+	stopLoop := s.startLoop()
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	group, running := errgroup.WithContext(running)
 	group.Go(func() error { return s.superviseEngine(running) })
-	group.Go(func() error { s.runRouter(running); return nil })
 	group.Go(func() error { s.logConditions(running); return nil })
 	group.Go(func() error { return s.service.Serve(ports.client, config.Credentials) })
 	group.Go(func() error { return s.serveAPI(running, ports.http) })
@@ -98,7 +101,9 @@ func Run(ctx context.Context, config Config) error {
 	}
 	closeErr := s.service.Close()
 	stop()
-	return errors.Join(group.Wait(), closeErr, s.mesh.Close())
+	err = group.Wait()
+	stopLoop()
+	return errors.Join(err, closeErr, s.mesh.Close())
 }
 
 func pollUntil(ctx context.Context, timeout time.Duration, isDone func() bool) {

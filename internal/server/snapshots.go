@@ -13,6 +13,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/base/wakeup"
+	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -67,7 +68,7 @@ func (t *snapshotTransfers) close() {
 	}
 }
 
-// SendSnapshot implements replica.Effects.
+// SendSnapshot implements node.Workers.
 func (e *engine) SendSnapshot(peer string, header *wire.PeerMessage) {
 	e.workers.Go(func() {
 		err := e.sendSnapshot(peer, header)
@@ -77,7 +78,7 @@ func (e *engine) SendSnapshot(peer string, header *wire.PeerMessage) {
 			e.server.logger.Warn("sending a snapshot failed", "peer", peer, "cause", err)
 			_ = clock.Sleep(e.ctx, snapshotRetryDelay)
 		}
-		e.coreInbox.put(func(core *replica.Core) { core.FinishSnapshot(header, err == nil) })
+		e.postToCore(func(core *replica.Core) { core.FinishSnapshot(header, err == nil) })
 	})
 }
 
@@ -220,10 +221,9 @@ func (e *engine) installSnapshot() error {
 	if err != nil {
 		return err
 	}
+	e.machine.ClosePinnedViews()
 	e.machine = machine
-	e.server.publishMachine(machine)
 	e.server.metrics.snapshotsInstalled.Inc()
-	position := machine.Position()
-	e.coreInbox.put(func(core *replica.Core) { core.ResetState(position) })
+	e.stepNode(node.Installed{Replica: e.replica, Machine: machine})
 	return nil
 }

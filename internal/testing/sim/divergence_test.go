@@ -164,6 +164,7 @@ func TestDisputeEndsWhenThePeerHasLostTheEntry(t *testing.T) {
 
 func TestDamagedPrimaryRepairsNoReplicaFromItsState(t *testing.T) {
 	runScript(t, newSettingsWithoutRetention(3), func(s *simulation, hosts []*host) {
+		s.omitsPeriodicScrubs = true // The refused snapshot must reveal the damage.
 		damaged := hosts[0]
 		allowSnapshots := s.requireSnapshot(damaged, hosts[1])
 		s.requireTrue(damaged.damageFile(), "a file is damaged")

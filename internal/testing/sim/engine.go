@@ -10,8 +10,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/core/replica"
-	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -19,8 +19,8 @@ import (
 // maintenanceInterval is shorter than the server's, so that short faults need snapshots too.
 const maintenanceInterval = 100 * time.Millisecond
 
-// engine is one start of a replica. Its core, log writer and applier run as separate tasks, as the
-// server's goroutines do. It implements replica.Effects.
+// engine is one start of a replica. Its log writer and applier run as separate tasks, as the server's
+// goroutines do. It implements node.Workers.
 type engine struct {
 	simulation *simulation
 	host       *host
@@ -28,10 +28,9 @@ type engine struct {
 	disk       *disk
 	tasks      taskGroup
 
-	core                    *replica.Core
-	coreInbox               []func(*replica.Core)
-	isCoreRunnable          bool
-	wakeup, nextMaintenance time.Duration
+	replica         *node.Replica
+	core            *replica.Core
+	nextMaintenance time.Duration
 
 	logInbox  []*raftpb.Message
 	isWriting bool
@@ -65,46 +64,16 @@ func openEngine(p *process) (*engine, error) {
 		Continuity: &h.continuity,
 	}
 	h.disk.lastIndexAtStart, h.disk.cachesWholeLog = h.disk.log.LastIndex(), s.cachesWholeLog
-	var err error
-	e.core, e.machine, err = replica.Open(h.disk, options, e, h.readClock)
+	opened, err := node.Open(h.disk, options, e, h.readClock)
+	e.replica, e.core, e.machine = opened.Replica, opened.Replica.Core, opened.Machine
 	return e, err
 }
 
-func (e *engine) postToCore(event func(*replica.Core)) {
-	e.coreInbox = append(e.coreInbox, event)
-	e.wakeCore()
+func (e *engine) postToCore(run func(*replica.Core)) {
+	e.process.post(node.CoreFunc{Replica: e.replica, Run: run})
 }
 
-func (e *engine) wakeCore() {
-	if !e.isCoreRunnable {
-		e.isCoreRunnable = true
-		e.simulation.schedule(&e.tasks, e.simulation.drawWakeupLatency(), e.runCore)
-	}
-}
-
-func (e *engine) runCore() {
-	events, now := e.coreInbox, e.host.readClock()
-	e.coreInbox, e.isCoreRunnable = nil, true
-	if stall := e.simulation.drawGoroutineStall(); stall > 0 {
-		e.simulation.countState("core stalled after reading the clock")
-		e.simulation.schedule(&e.tasks, stall, func() { e.stepCore(events, now) })
-	} else {
-		e.stepCore(events, now)
-	}
-}
-
-func (e *engine) stepCore(events []func(*replica.Core), now time.Duration) {
-	e.core.Advance(now)
-	e.core.SetDamage(e.machine.Damage())
-	e.contacts.now = now
-	for _, event := range events {
-		event(e.core)
-	}
-	e.core.Flush()
-	if cause := e.core.StopReason(); cause != nil {
-		e.process.stopEngine(cause)
-		return
-	}
+func (e *engine) finishRound(now time.Duration) {
 	e.simulation.log.checkPrimary(e)
 	if now >= e.nextMaintenance {
 		e.nextMaintenance = now + maintenanceInterval
@@ -112,26 +81,9 @@ func (e *engine) stepCore(events []func(*replica.Core), now time.Duration) {
 		e.core.SetConnectionCount(e.simulation.random.Uint32N(3))
 		e.simulation.detectRepair(e)
 	}
-	if e.isCoreRunnable = false; len(e.coreInbox) > 0 {
-		e.wakeCore()
-	}
-	e.resetTimer(e.core.NextWakeup())
 }
 
-func (e *engine) resetTimer(wakeup time.Duration) {
-	if wakeup == e.wakeup {
-		return
-	}
-	e.wakeup = wakeup
-	e.simulation.schedule(&e.tasks, e.host.clock.getDelayUntil(e.simulation.now, wakeup), func() {
-		if e.wakeup != wakeup {
-			return
-		}
-		if e.wakeup = 0; !e.isCoreRunnable {
-			e.runCore()
-		}
-	})
-}
+func (e *engine) Stop(cause error) { e.process.stopCause = cause }
 
 // scheduleIO calls run after latency, once neither device nor the engine is paused.
 func (e *engine) scheduleIO(device *taskGroup, latency time.Duration, run func()) {
@@ -155,13 +107,15 @@ func (e *engine) maintainDisk() {
 	})
 }
 
-func (e *engine) Persist(message *raftpb.Message) {
-	for _, response := range message.Responses {
-		if response.GetType() == raftpb.MsgVoteResp && !response.GetReject() {
-			e.simulation.classifyVote(e)
+func (e *engine) Persist(messages []*raftpb.Message) {
+	for _, message := range messages {
+		for _, response := range message.Responses {
+			if response.GetType() == raftpb.MsgVoteResp && !response.GetReject() {
+				e.simulation.classifyVote(e)
+			}
 		}
 	}
-	e.logInbox = append(e.logInbox, message)
+	e.logInbox = append(e.logInbox, messages...)
 	e.wakeLogWriter()
 }
 
@@ -180,16 +134,18 @@ func (e *engine) wakeLogWriter() {
 			return
 		}
 		e.scheduleIO(&e.host.logWriter, latency, func() {
-			e.postToCore(func(core *replica.Core) { core.FinishPersist(messages) })
+			e.process.post(node.Persisted{Replica: e.replica, Messages: messages})
 			e.isWriting = false
 			e.wakeLogWriter()
 		})
 	})
 }
 
-func (e *engine) Apply(batch *consensus.ApplyBatch) {
-	e.simulation.log.checkDelivery(e, batch.Entries)
-	if e.applyInbox = append(e.applyInbox, batch); len(e.applyInbox) == 1 {
+func (e *engine) Apply(batches []*consensus.ApplyBatch) {
+	for _, batch := range batches {
+		e.simulation.log.checkDelivery(e, batch.Entries)
+	}
+	if e.applyInbox = append(e.applyInbox, batches...); len(e.applyInbox) == len(batches) {
 		e.scheduleIO(&e.host.applier, e.simulation.applyLatency, e.applyQueued)
 	}
 }
@@ -210,7 +166,7 @@ func (e *engine) applyQueued() {
 	output, err := replica.ApplyBatches(e.machine, batches, p.gatewayNonce)
 	e.simulation.requireNoError(err)
 	e.simulation.log.checkState(e, output.Position)
-	e.postToCore(func(core *replica.Core) { core.FinishApply(batches, output) })
+	p.post(node.Applied{Replica: e.replica, Batches: batches, Output: output})
 }
 
 // corruptEntry adds a few nanoseconds, another number on each host, to the lease clock.
@@ -221,15 +177,4 @@ func (e *engine) corruptEntry(entry *consensus.CommittedEntry) {
 	entry.Payload = wire.AppendMessage(nil, body)
 	e.divergesNext, e.disk.divergedIndex = false, entry.Index
 	e.simulation.tracef(e.host.name, "diverged at index %d", entry.Index)
-}
-
-func (e *engine) Send(peer string, message *wire.PeerMessage) {
-	e.contacts.recordSend(message)
-	e.process.sendToPeer(peer, message)
-}
-
-func (e *engine) SetPeers(addressByName map[string]string) { e.process.addressByName = addressByName }
-
-func (e *engine) SetView(view router.View) {
-	e.process.postToRouter(func() { e.process.router.SetView(view) })
 }

@@ -125,7 +125,7 @@ func (s *simulation) hasIntactMajority(damaged, removed *host) bool {
 func (s *simulation) detectRepair(e *engine) {
 	s.maybeEndDispute(e)
 	if e.host.hasLostData && e.hasDamage() {
-		if s.drawBool(periodicScrubProbability) {
+		if !s.omitsPeriodicScrubs && s.drawBool(periodicScrubProbability) {
 			e.RequestScrub(0)
 		}
 		return

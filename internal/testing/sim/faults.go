@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -137,7 +138,7 @@ func (in *injector) sendFalseCrashHints(target *host) bool {
 	for _, peer := range in.drawGroup(target, 0.9) {
 		peer.reportPeerDown(target)
 		if p := peer.process; p != nil {
-			p.postToRouter(func() { p.router.ReportReconnect(target.name) })
+			p.post(node.Reconnect{Peer: target.name})
 		}
 	}
 	return true

@@ -4,13 +4,11 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/core/replica"
 )
 
-const (
-	retireTimeout      = 2 * time.Second
-	retirePollInterval = 10 * time.Millisecond
-)
+const retireTimeout = 2 * time.Second
 
 // host is the machine of one replica.
 type host struct {
@@ -115,27 +113,26 @@ func (h *host) endProcess() {
 }
 
 func (h *host) reportPeerDown(peer *host) {
-	h.postToCore(func(core *replica.Core) { core.ReportPeerDown(peer.name) })
+	if h.process != nil {
+		h.process.post(node.PeerDown{Peer: peer.name})
+	}
 }
 
 // retire is a planned stop: it transfers the primary role, ends the process and calls onExit.
 func (h *host) retire(onExit func()) {
 	s, p := h.simulation, h.process
-	deadline, canTransfer := s.now+retireTimeout, true
-	var poll func()
-	poll = func() {
-		if !canTransfer || s.now >= deadline {
-			h.kill()
-			onExit()
-			return
-		}
-		h.postToCore(func(core *replica.Core) {
-			core.Retire()
-			canTransfer = core.CanTransfer()
-		})
-		s.schedule(&p.tasks, retirePollInterval, poll)
+	exit := func() {
+		h.kill()
+		onExit()
 	}
-	poll()
+	s.schedule(&p.tasks, retireTimeout, exit)
+	p.post(node.Func((*node.Node).Retire))
+	p.post(node.Wait(func(n *node.Node) bool {
+		if n.IsRetired() {
+			s.schedule(&p.tasks, s.drawWakeupLatency(), exit)
+		}
+		return n.IsRetired()
+	}))
 }
 
 // replaceDisk gives a replica that has no running engine another data directory.

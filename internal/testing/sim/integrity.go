@@ -7,9 +7,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/core/replica"
-	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/core/state"
-	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
@@ -24,45 +22,13 @@ const (
 	stateDamagedSnapshot      = "refused a damaged snapshot"
 )
 
-// heldRead is a response from the state at index, which no second replica has confirmed.
-type heldRead struct {
-	call     *router.Call
-	response *wire.Response
-	index    uint64
-}
-
 // Publish checks that no client sees anything of a diverged state.
-func (e *engine) Publish(publication replica.Publication) {
-	s, p, position := e.simulation, e.process, publication.Position
+func (p *process) Publish(publication replica.Publication) {
+	s, position := p.simulation, publication.Position
 	// The checker has no log before the first election.
 	if position.Index != 0 && s.log.getLastIndex() != 0 && position.Checksum != s.log.getEntry(position.Index).checksum {
-		s.failf("answer from a diverged state", "%s publishes index %d", e.host, position.Index)
+		s.failf("answer from a diverged state", "%s publishes index %d", p.host, position.Index)
 	}
-	p.confirmedIndex = position.Index
-	p.releaseReads()
-	p.postToRouter(func() { publication.DeliverTo(p.router) })
-}
-
-func (p *process) releaseReads() {
-	p.heldReads = slices.DeleteFunc(p.heldReads, func(read heldRead) bool {
-		if read.index <= p.confirmedIndex {
-			p.simulation.schedule(&p.tasks, 0, func() { read.call.Done(read.response) })
-		}
-		return read.index <= p.confirmedIndex
-	})
-}
-
-// abandonReads is called when the machine is replaced.
-func (p *process) abandonReads() {
-	for i, read := range p.heldReads {
-		p.heldReads[i] = heldRead{call: read.call, response: newReplacedStateResponse()}
-	}
-	p.openedIndex, p.confirmedIndex = p.machine.Position().Index, 0
-	p.releaseReads()
-}
-
-func newReplacedStateResponse() *wire.Response {
-	return wire.NewErrorResponse(wire.Code_UNAVAILABLE, "the replica's state is being replaced")
 }
 
 func verifyRecords(store kv.Reader) error {

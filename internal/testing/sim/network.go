@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -84,7 +85,7 @@ func (n *network) send(from, to *host, message *wire.PeerMessage) {
 		if s.trace != nil {
 			s.tracef("message", "%s>%s %v", from.name, to.name, decoded)
 		}
-		to.process.deliverMessage(from, decoded)
+		to.process.post(node.Message{Peer: from.name, Body: decoded})
 	}
 	switch rule := n.findRule(from, to, message); {
 	case rule != nil && rule.holdsMessages:

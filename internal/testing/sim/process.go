@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/core/state"
@@ -18,37 +19,102 @@ const (
 	maxEngineRestartDelay = 100 * time.Millisecond
 )
 
-// process is one run of `lockcell serve`: a router, and a series of engines. It implements router.Effects.
+// process is one run of `lockcell serve`: a node, its loop and a series of engines. It implements node.Effects.
 type process struct {
 	simulation *simulation
 	host       *host
 	tasks      taskGroup
 	// engine is nil between two starts.
-	engine         *engine
-	machine        *state.Machine
-	cellID         uint64
-	addressByName  map[string]string
-	openedIndex    uint64
-	confirmedIndex uint64
-	heldReads      []heldRead
+	engine        *engine
+	addressByName map[string]string
+	machine       *state.Machine
+	openedIndex   uint64
 
 	gatewayNonce uint64
-	router       *router.Router
-	routerInbox  []func()
+	node         *node.Node
+	inbox        []node.Input
+	isRunnable   bool
+	wakeup       time.Duration
+	// stopCause is set if the current round has stopped engine.
+	stopCause error
 }
 
 func newProcess(h *host) *process {
 	p := &process{simulation: h.simulation, host: h, gatewayNonce: consensus.NewRandomID(h.simulation.random)}
-	p.router = router.New(h.name, p.gatewayNonce, p)
-	var tick func()
-	tick = func() {
-		if len(p.routerInbox) == 0 {
-			p.runRouter()
-		}
-		p.simulation.schedule(&p.tasks, router.TickInterval, tick)
-	}
-	tick()
+	p.node = node.New(h.name, p.gatewayNonce, p)
 	return p
+}
+
+func (p *process) post(input node.Input) {
+	p.inbox = append(p.inbox, input)
+	p.wakeLoop()
+}
+
+func (p *process) wakeLoop() {
+	if !p.isRunnable {
+		p.isRunnable = true
+		p.simulation.schedule(&p.tasks, p.simulation.drawWakeupLatency(), p.beginRound)
+	}
+}
+
+func (p *process) beginRound() {
+	inputs, now := p.inbox, p.host.readClock()
+	p.inbox, p.isRunnable = nil, true
+	if stall := p.simulation.drawGoroutineStall(); stall > 0 {
+		p.simulation.countState("loop stalled after reading the clock")
+		p.simulation.schedule(&p.tasks, stall, func() { p.runRound(inputs, now) })
+	} else {
+		p.runRound(inputs, now)
+	}
+}
+
+// getAttachedEngine returns nil unless the node runs the core of p.engine.
+func (p *process) getAttachedEngine() *engine {
+	if p.engine == nil || p.engine.core != p.node.Core() {
+		return nil
+	}
+	return p.engine
+}
+
+func (p *process) runRound(inputs []node.Input, now time.Duration) {
+	p.node.Advance(now)
+	if e := p.engine; e != nil {
+		e.contacts.now = max(e.contacts.now, now)
+	}
+	for _, input := range inputs {
+		if message, ok := input.(node.Message); ok && p.getAttachedEngine() != nil {
+			sender := p.simulation.findHost(message.Peer)
+			p.engine.contacts.recordReceipt(sender, message.Body)
+			p.engine.recordWitness(sender, message.Body)
+		}
+		p.node.Step(input)
+	}
+	p.node.Flush()
+	if cause := p.stopCause; cause != nil {
+		p.stopCause = nil
+		p.stopEngine(cause)
+	} else if e := p.getAttachedEngine(); e != nil {
+		e.finishRound(now)
+	}
+	if p.isRunnable = false; len(p.inbox) > 0 {
+		p.wakeLoop()
+	}
+	p.resetTimer(p.node.NextWakeup())
+}
+
+func (p *process) resetTimer(wakeup time.Duration) {
+	if wakeup == p.wakeup {
+		return
+	}
+	p.wakeup = wakeup
+	p.simulation.schedule(&p.tasks, p.host.clock.getDelayUntil(p.simulation.now, wakeup), func() {
+		if p.wakeup != wakeup {
+			return
+		}
+		if p.wakeup = 0; !p.isRunnable {
+			p.beginRound()
+		}
+	})
 }
 
 // drawWakeupLatency returns the time until a runnable goroutine runs.
@@ -69,14 +135,14 @@ func (p *process) startEngine() {
 		p.handleEngineError(err)
 		return
 	}
-	p.engine, p.cellID = e, e.core.CellID()
-	p.publishMachine(e.machine)
-	e.wakeCore()
+	p.engine = e
+	p.prepareMachine(e.machine)
+	p.post(node.Attach{Replica: e.replica, Machine: e.machine})
 }
 
 func (p *process) stopEngine(cause error) {
 	p.engine.tasks.hasEnded = true
-	p.engine.SetView(router.View{Lagging: true})
+	p.node.Step(node.Detach{Replica: p.engine.replica})
 	p.engine = nil
 	p.handleEngineError(replica.SaveAdoption(p.host.disk, cause))
 }
@@ -110,26 +176,9 @@ func (p *process) handleEngineError(err error) {
 	s.schedule(&p.tasks, s.drawSkewedDuration(maxEngineRestartDelay, 6), p.startEngine)
 }
 
-func (p *process) publishMachine(machine *state.Machine) {
+func (p *process) prepareMachine(machine *state.Machine) {
 	machine.SetSimulationBounds(p.simulation.bounds)
-	p.machine = machine
-	p.abandonReads()
-}
-
-func (p *process) postToRouter(event func()) {
-	if p.routerInbox = append(p.routerInbox, event); len(p.routerInbox) == 1 {
-		p.simulation.schedule(&p.tasks, p.simulation.drawWakeupLatency(), p.runRouter)
-	}
-}
-
-func (p *process) runRouter() {
-	events := p.routerInbox
-	p.routerInbox = nil
-	p.router.Advance(p.host.readClock())
-	for _, event := range events {
-		event()
-	}
-	p.router.Flush()
+	p.machine, p.openedIndex = machine, machine.Position().Index
 }
 
 // submit passes a copy of request to the router, as the gateway does.
@@ -141,56 +190,35 @@ func (p *process) submit(request *wire.Request, done func(*wire.Response)) {
 	}
 	decoded.HashSecrets()
 	caller := p.simulation.model.findOperation(request).caller
-	p.postToRouter(func() { p.router.Submit(&router.Call{Request: decoded, Caller: caller, Done: done}) })
-}
-
-func (p *process) sendToPeer(peer string, message *wire.PeerMessage) {
-	if peer == p.host.name {
-		p.deliverMessage(p.host, message)
-	} else if p.addressByName[peer] != "" {
-		p.simulation.network.send(p.host, p.simulation.findHost(peer), message)
-	}
-}
-
-func (p *process) deliverMessage(sender *host, message *wire.PeerMessage) {
-	switch e := p.engine; {
-	case router.Accepts(message):
-		if message.CellId == p.cellID {
-			p.postToRouter(func() { p.router.Step(sender.name, message) })
-		}
-	case e != nil:
-		e.postToCore(func(core *replica.Core) {
-			e.contacts.recordReceipt(sender, message)
-			e.recordWitness(sender, message)
-			core.Step(sender.name, message)
-		})
-	}
+	p.post(node.Request{Call: &router.Call{Request: decoded, Caller: caller, Done: done}})
 }
 
 func (p *process) Send(peer string, message *wire.PeerMessage) {
 	if message.RelayRequest != nil {
 		p.simulation.countState("relayed a request")
 	}
-	message.CellId = p.cellID
-	p.sendToPeer(peer, message)
-}
-
-func (p *process) ExecuteReads(calls []*router.Call, minIndex uint64) {
-	s := p.simulation
-	for _, call := range calls {
-		s.schedule(&p.tasks, s.drawWakeupLatency(), func() {
-			index := p.machine.Position().Index
-			if index < minIndex {
-				call.Done(newReplacedStateResponse())
-				return
-			}
-			s.model.checkReadIndex(p.host, call.Request, index)
-			p.heldReads = append(p.heldReads, heldRead{call, p.machine.Read(call.Request, call.Caller), index})
-			p.releaseReads()
-		})
+	if e := p.getAttachedEngine(); e != nil {
+		e.contacts.recordSend(message)
+	}
+	if p.addressByName[peer] != "" {
+		p.simulation.network.send(p.host, p.simulation.findHost(peer), message)
 	}
 }
 
-func (p *process) Administer(request *wire.Administer, done func(*wire.Response)) {
-	p.host.postToCore(func(core *replica.Core) { core.Administer(request, done) })
+func (p *process) SetPeers(addressByName map[string]string)             { p.addressByName = addressByName }
+func (p *process) SetStatus(*wire.GatewayStatus)                        {}
+func (p *process) SetMachine(*state.Machine)                            {}
+func (p *process) AddConditions(_ *wire.ReplicaStatus, done node.Input) { p.post(done) }
+
+func (p *process) ExecuteReads(batch *node.ReadBatch) {
+	s := p.simulation
+	s.schedule(&p.tasks, s.drawWakeupLatency(), func() {
+		if index := batch.Machine.Position().Index; index >= batch.MinIndex {
+			for _, call := range batch.Calls {
+				s.model.checkReadIndex(p.host, call.Request, index)
+			}
+		}
+		batch.Execute()
+		p.post(batch)
+	})
 }

@@ -1,7 +1,7 @@
 // Package sim runs the production cores of a cell and its clients in one goroutine, on simulated
 // time, disks and links. A seed decides every delay and fault, so a run replays exactly.
 //
-// process and engine mirror the driver in internal/server. logChecker and model observe every step,
+// process and engine drive the same node.Node as internal/server. logChecker and model observe every step,
 // and end the run with a Violation. docs/guarantees.md describes the checks and the flags.
 package sim
 
@@ -61,6 +61,8 @@ type settings struct {
 	sharedLockProbability float64
 	// cachesWholeLog disables reads of the log from the disk.
 	cachesWholeLog bool
+	// omitsPeriodicScrubs leaves damage undetected until a read or a snapshot meets it.
+	omitsPeriodicScrubs bool
 }
 
 type simulation struct {

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -164,8 +165,8 @@ func (e *engine) installSnapshot() error {
 		}
 		position := e.machine.Position()
 		e.simulation.log.checkState(e, position)
-		e.process.publishMachine(e.machine)
-		e.postToCore(func(core *replica.Core) { core.ResetState(position) })
+		e.process.prepareMachine(e.machine)
+		e.process.post(node.Installed{Replica: e.replica, Machine: e.machine})
 		if e.disk.writesUntilFailure == 1 {
 			e.simulation.countState("failed between snapshot installation and log reset")
 		}

@@ -1,0 +1,175 @@
+// Package node is the deterministic state machine of one replica process: the replica, the router and the
+// gateway's status. It starts no goroutine, performs no I/O and reads no clock. The server's loop and the
+// simulator drive it in rounds.
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rookline/lockcell/internal/core/replica"
+	"github.com/rookline/lockcell/internal/core/router"
+	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// Effects receives the outputs of a Node, during a round. No method may block or call back into the Node.
+type Effects interface {
+	// Send transmits message to another replica, at most once. The driver may hold it until the round ends.
+	Send(peer string, message *wire.PeerMessage)
+	// SetPeers replaces the addresses of the other replicas.
+	SetPeers(addressByName map[string]string)
+	// SetStatus reports a change of the status that clients see.
+	SetStatus(status *wire.GatewayStatus)
+	// SetMachine reports that machine serves the reads from now on.
+	SetMachine(machine *state.Machine)
+	// Publish reports confirmed events, before any response at their revisions.
+	Publish(publication replica.Publication)
+	// ExecuteReads calls batch.Execute outside the round, and then passes batch to Node.Step.
+	ExecuteReads(batch *ReadBatch)
+	// AddConditions completes status outside the round, and then passes done to Node.Step.
+	AddConditions(status *wire.ReplicaStatus, done Input)
+}
+
+// Node lives as long as its process, and is not safe for concurrent use. A round is Advance with a clock reading taken
+// after the inputs arrived, Step for each input, and Flush. The next round is due by NextWakeup.
+type Node struct {
+	name    string
+	effects Effects
+	now     time.Duration
+
+	// replica is nil while the data directory is being opened or replaced. cellID and machine outlive it.
+	replica *Replica
+	cellID  uint64
+	machine *state.Machine
+	// confirmedIndex is the last index of machine whose checksum a second replica has confirmed.
+	confirmedIndex uint64
+	held           []heldResult
+
+	router *router.Router
+	view   router.View
+	// internal holds the inputs that the parts of the node pass to each other, so that none is reentered.
+	internal []Input
+	waits    []Wait
+
+	notice     outageNotice
+	status     gatewayStatus
+	isRetiring bool
+}
+
+// New returns the node of the replica called name. gatewayNonce is random, and not 0.
+func New(name string, gatewayNonce uint64, effects Effects) *Node {
+	n := &Node{name: name, effects: effects}
+	n.router = router.New(name, gatewayNonce, routerEffects{n})
+	return n
+}
+
+// Core returns nil while no replica is attached.
+func (n *Node) Core() *replica.Core {
+	if n.replica == nil {
+		return nil
+	}
+	return n.replica.Core
+}
+
+// Advance begins a round.
+func (n *Node) Advance(now time.Duration) {
+	n.now = now
+	n.notice.advance(n.view.Primary != "", now)
+	n.router.Advance(now)
+	if core := n.Core(); core != nil {
+		core.Advance(now)
+		core.SetDamage(n.machine.Damage())
+	}
+}
+
+// Step processes one input.
+func (n *Node) Step(input Input) { input.applyTo(n) }
+
+// Submit passes call to the router before the round ends. Unlike Step, it may be called from a Call.Done.
+func (n *Node) Submit(call *router.Call) { n.internal = append(n.internal, Request{call}) }
+
+// Flush ends a round: it runs due timers and emits all pending effects.
+func (n *Node) Flush() {
+	n.flushRouter()
+	for isPending := true; isPending; isPending = n.flushRouter() {
+		n.flushCore()
+	}
+	if n.replica != nil {
+		n.replica.dispatchBatches()
+	}
+	n.expireHeldResults()
+	n.updateStatus()
+	n.waits = slices.DeleteFunc(n.waits, func(isDone Wait) bool { return isDone(n) })
+}
+
+// flushRouter reports whether the core may have received an input.
+func (n *Node) flushRouter() (hasStepped bool) {
+	for n.router.Flush(); len(n.internal) > 0; n.router.Flush() {
+		for index := 0; index < len(n.internal); index++ { //nolint:intrange // An input can append further ones.
+			n.Step(n.internal[index])
+		}
+		clear(n.internal)
+		n.internal, hasStepped = n.internal[:0], true
+	}
+	return hasStepped
+}
+
+func (n *Node) flushCore() {
+	current := n.replica
+	if current == nil {
+		return
+	}
+	if n.isRetiring {
+		current.Core.Retire()
+	}
+	current.Core.Flush()
+	if cause := current.Core.StopReason(); cause != nil {
+		n.Step(Detach{current})
+		current.workers.Stop(cause)
+	}
+}
+
+// NextWakeup returns the time at which a round is due without further input.
+func (n *Node) NextWakeup() time.Duration {
+	wakeup := n.now.Truncate(router.TickInterval) + router.TickInterval
+	if core := n.Core(); core != nil {
+		wakeup = min(wakeup, core.NextWakeup())
+	}
+	return wakeup
+}
+
+// Retire begins a planned stop: clients are sent elsewhere, and the primary role is transferred.
+func (n *Node) Retire() { n.isRetiring = true }
+
+// IsRetired reports whether a planned stop has no role transfer left to wait for.
+func (n *Node) IsRetired() bool { return n.isRetiring && (n.replica == nil || !n.Core().CanTransfer()) }
+
+func (n *Node) send(peer string, message *wire.PeerMessage) {
+	if peer == n.name {
+		n.internal = append(n.internal, Message{peer, message})
+	} else {
+		n.effects.Send(peer, message)
+	}
+}
+
+// routerEffects implements router.Effects.
+type routerEffects struct{ *Node }
+
+func (n routerEffects) Send(peer string, message *wire.PeerMessage) {
+	message.CellId = n.cellID
+	n.send(peer, message)
+}
+
+// Administer drops request if the replica stops first. The originating router then resends it.
+func (n routerEffects) Administer(request *wire.Administer, done func(*wire.Response)) {
+	n.internal = append(n.internal, CoreFunc{Run: func(core *replica.Core) {
+		core.Administer(request, func(response *wire.Response) {
+			if status := response.GetStatus(); status != nil {
+				n.effects.AddConditions(status, Func(func(*Node) { done(response) }))
+			} else {
+				done(response)
+			}
+		})
+	}})
+}

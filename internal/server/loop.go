@@ -1,0 +1,127 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"github.com/rookline/lockcell/internal/core/node"
+	"github.com/rookline/lockcell/internal/core/replica"
+	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+const stallWarningThreshold = 30 * time.Millisecond
+
+// startLoop starts the goroutine that owns the node. It must outlive every caller of callNode.
+func (s *server) startLoop() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	go func() {
+		defer close(s.loopEnded)
+		s.runLoop(ctx)
+	}()
+	return func() {
+		cancel()
+		<-s.loopEnded
+	}
+}
+
+// runLoop blocks only between two rounds.
+func (s *server) runLoop(ctx context.Context) {
+	n, readClock := node.New(s.config.Name, s.gatewayNonce, nodeEffects{s}), s.config.Environment.ReadClock
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for wakeup := readClock(); ctx.Err() == nil; wakeup = n.NextWakeup() {
+		timer.Reset(wakeup - readClock())
+		select {
+		case <-s.inbox.ready:
+		case <-timer.C:
+		case <-ctx.Done():
+		}
+		inputs := s.inbox.takeAll()
+		// A read index is valid only if the lease is checked at a time after the request arrived.
+		now := readClock()
+		if delay := now - wakeup; delay > stallWarningThreshold {
+			s.logger.Warn("consensus was stalled: the process was paused or short of CPU", "delay", delay)
+		}
+		n.Advance(now)
+		for _, input := range inputs {
+			n.Step(input)
+		}
+		n.Flush()
+	}
+}
+
+// callNode runs query in the next round. It returns the zero value if the loop has ended.
+func callNode[T any](s *server, query func(*node.Node) T) (result T) {
+	reply := make(chan T, 1)
+	s.inbox.put(node.Func(func(n *node.Node) { reply <- query(n) }))
+	select {
+	case result = <-reply:
+	case <-s.loopEnded:
+	}
+	return result
+}
+
+// waitUntil evaluates isDone on the loop after every round, and returns false if ctx ends or timeout passes first.
+func (s *server) waitUntil(ctx context.Context, timeout time.Duration, isDone func(*node.Node) bool) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	done := make(chan struct{})
+	s.inbox.put(node.Wait(func(n *node.Node) bool {
+		if !isDone(n) {
+			return ctx.Err() != nil
+		}
+		close(done)
+		return true
+	}))
+	select {
+	case <-done:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// waitUntilConfirmed returns nil once clients may see the state of machine at index.
+func (s *server) waitUntilConfirmed(machine *state.Machine, index uint64) error {
+	result := make(chan error, 1)
+	s.inbox.put(node.Confirm{Machine: machine, Index: index, Done: func(err error) { result <- err }})
+	select {
+	case err := <-result:
+		return err
+	case <-s.loopEnded:
+		return node.ErrStateReplaced
+	}
+}
+
+// nodeEffects implements node.Effects.
+type nodeEffects struct{ *server }
+
+func (s nodeEffects) SetStatus(status *wire.GatewayStatus) {
+	s.cellID.Store(status.CellId)
+	s.service.SetStatus(status)
+}
+
+func (s nodeEffects) SetMachine(machine *state.Machine) { s.machine.Store(machine) }
+
+func (s nodeEffects) Publish(publication replica.Publication) {
+	if revision := publication.Position.Revision; publication.IsReset || publication.OmitsEvents {
+		s.service.ResetEvents(revision)
+	} else {
+		s.service.PublishEvents(publication.Events, revision)
+	}
+}
+
+func (s nodeEffects) ExecuteReads(batch *node.ReadBatch) {
+	go func() {
+		batch.Execute()
+		s.inbox.put(batch)
+	}()
+}
+
+func (s nodeEffects) AddConditions(status *wire.ReplicaStatus, done node.Input) {
+	go func() {
+		s.addConditions(status)
+		s.inbox.put(done)
+	}()
+}
