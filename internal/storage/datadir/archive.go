@@ -150,7 +150,7 @@ func extractFile(content io.Reader, fs vfs.FS, path string, buffer []byte) (vfs.
 	if err != nil {
 		return nil, err
 	}
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: disk.BytesPerSync})
 	if _, err := io.CopyBuffer(file, content, buffer); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}

@@ -16,13 +16,15 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rookline/lockcell/internal/storage/pebblestore"
 )
 
 var benchmarkFileCount = flag.Uint64("file-count", 1_000_000, "number of files in BenchmarkState")
 
 // fileWriter writes files with the sizes of the reference load and the keys of the state machine.
 type fileWriter struct {
-	state        *store
+	state        *pebblestore.Store
 	random       *rand.Rand
 	content      []byte
 	index        uint64
@@ -106,9 +108,9 @@ func BenchmarkState(b *testing.B) {
 			for number < fileCount {
 				require.NoError(b, writer.commitFiles(200, 0, func() uint64 { number++; return number - 1 }))
 			}
-			require.NoError(b, writer.state.flush())
+			require.NoError(b, writer.state.Flush())
 			b.ReportMetric(float64(fileCount)/b.Elapsed().Seconds(), "files/s")
-			for writer.state.database.Pebble.Metrics().Compact.NumInProgress > 0 {
+			for writer.state.Pebble.Metrics().Compact.NumInProgress > 0 {
 				time.Sleep(100 * time.Millisecond)
 			}
 		})
@@ -120,8 +122,8 @@ func BenchmarkState(b *testing.B) {
 		var maxDepth int32
 		for range 15 {
 			writer.runReferenceLoad(phase, 2*time.Second, zipf)
-			maxDepth = max(maxDepth, writer.state.database.Pebble.Metrics().Levels[0].Sublevels)
-			writer.state.close() // Like SIGKILL, this abandons the memtables and the running compactions.
+			maxDepth = max(maxDepth, writer.state.Pebble.Metrics().Levels[0].Sublevels)
+			writer.state.Close() // Like SIGKILL, this abandons the memtables and the running compactions.
 			require.NoError(phase, directory.Close())
 			directory = openDirectory(b, path, Options{})
 			writer.state = directory.state.Load()

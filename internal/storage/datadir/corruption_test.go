@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/storage/kv"
+	"github.com/rookline/lockcell/internal/storage/pebblestore"
 	"github.com/rookline/lockcell/internal/testing/disktest"
 )
 
@@ -62,11 +63,11 @@ func TestDamageFoundByCompactionIsCorruption(t *testing.T) {
 			damage(fs, findStateFile(t, fs, suffix))
 			directory, err := Open(testPath, Options{FS: fs})
 			// Enough overlapping flushes make a compaction rewrite the values. Nothing else reads them.
-			for round := uint64(0); err == nil && round < 100*maxBlobReferenceDepth; round++ {
+			for round := uint64(0); err == nil && round < 100*pebblestore.MaxBlobReferenceDepth; round++ {
 				batch := directory.Store().NewBatch()
 				batch.Set(append(formatKey(1), formatKey(round)...), generateValue(2))
 				batch.Set([]byte(indexKey), nil)
-				err = errors.Join(batch.Commit(round), directory.state.Load().flush())
+				err = errors.Join(batch.Commit(round), directory.state.Load().Flush())
 			}
 			require.ErrorIs(t, err, kv.ErrCorrupt, "%s %s", suffix, name)
 			if directory != nil {

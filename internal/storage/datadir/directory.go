@@ -23,6 +23,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/storage/disk"
 	"github.com/rookline/lockcell/internal/storage/kv"
+	"github.com/rookline/lockcell/internal/storage/pebblestore"
 	"github.com/rookline/lockcell/internal/storage/raftlog"
 )
 
@@ -34,7 +35,7 @@ var (
 	// ErrNotEmpty is returned by CreateWithState.
 	ErrNotEmpty = errors.New("data directory is not empty")
 	// ErrClosed is returned by a closed Directory, and by a store that was closed or replaced.
-	ErrClosed = disk.ErrClosed
+	ErrClosed = pebblestore.ErrClosed
 )
 
 // Directory is an open, locked data directory. Its methods are safe for concurrent use.
@@ -42,9 +43,9 @@ type Directory struct {
 	options         Options
 	dataPath        string
 	lock            io.Closer
-	caches          sharedCaches
+	caches          pebblestore.Caches
 	log             raftlog.Log
-	state           atomic.Pointer[store]
+	state           atomic.Pointer[pebblestore.Store]
 	metadata        atomic.Pointer[metadata]
 	conflictPaths   atomic.Pointer[[]string]
 	snapshotLimiter *rate.Limiter
@@ -71,7 +72,7 @@ func Open(path string, options Options) (*Directory, error) {
 		options:         options,
 		dataPath:        options.FS.PathJoin(path, dataName),
 		lock:            lock,
-		caches:          newSharedCaches(options),
+		caches:          pebblestore.NewCaches(options.CacheBytes),
 		snapshotLimiter: rate.NewLimiter(rate.Limit(options.SnapshotBytesPerSecond), snapshotChunkBytes),
 		staged:          map[*Snapshot]struct{}{},
 	}
@@ -105,7 +106,7 @@ func (d *Directory) openData(path string) error {
 	if d.log, err = openLog(d.dataPath, d.options, false); err != nil {
 		return err
 	}
-	state, err := openStore(d.joinPath(stored.StateName), d.caches, d.options, false)
+	state, err := pebblestore.Open(d.joinPath(stored.StateName), d.options.getStoreOptions(d.caches), false)
 	if err != nil {
 		return err
 	}
@@ -115,7 +116,7 @@ func (d *Directory) openData(path string) error {
 
 func openLog(dataPath string, options Options, create bool) (raftlog.Log, error) {
 	path := options.FS.PathJoin(dataPath, logName)
-	segmentBytes := cmp.Or(options.LogSegmentBytes, MeasureFileSystem(dataPath, options).getLogSegmentBytes())
+	segmentBytes := cmp.Or(options.LogSegmentBytes, MeasureFileSystem(dataPath, options).LogSegmentBytes())
 	return raftlog.OpenSegments(path, raftlog.Options{FS: options.FS, Create: create, SegmentBytes: segmentBytes})
 }
 
@@ -205,7 +206,7 @@ func (d *Directory) ClearCopied() error {
 
 // Store returns the current state. Snapshot.Install replaces it. Its DurableIndex is 0 until a batch
 // that was committed through it has been flushed.
-func (d *Directory) Store() kv.Store { return d.state.Load().buffered }
+func (d *Directory) Store() kv.Store { return d.state.Load().Buffered() }
 
 // Log returns the Raft log. Close closes it.
 func (d *Directory) Log() raftlog.Log { return d.log }
@@ -216,7 +217,7 @@ func (d *Directory) Err() error {
 	for {
 		state := d.state.Load()
 		// Install closes a state only after it has replaced it.
-		if err := state.database.Err(); state == d.state.Load() {
+		if err := state.Err(); state == d.state.Load() {
 			return err
 		}
 	}
@@ -225,7 +226,7 @@ func (d *Directory) Err() error {
 // ScrubState slowly verifies the files of the current state on the device. Damage yields kv.ErrCorrupt
 // but does not stop the store. It can return ErrClosed if the state is replaced.
 func (d *Directory) ScrubState(ctx context.Context) error {
-	return d.state.Load().database.Scrub(ctx, rate.NewLimiter(rate.Limit(d.options.ScrubBytesPerSecond), scrubBurstBytes))
+	return d.state.Load().Scrub(ctx, rate.NewLimiter(rate.Limit(d.options.ScrubBytesPerSecond), scrubBurstBytes))
 }
 
 // Close flushes the state, unless it has failed, and releases the directory even if it returns an
@@ -238,18 +239,18 @@ func (d *Directory) Close() (err error) {
 	}
 	d.isClosed, d.failure = true, ErrClosed
 	for snapshot := range d.staged {
-		snapshot.state.close()
+		snapshot.state.Close()
 	}
 	if state := d.state.Load(); state != nil {
-		if state.database.Err() == nil {
-			err = state.flush()
+		if state.Err() == nil {
+			err = state.Flush()
 		}
-		state.close()
+		state.Close()
 	}
 	if d.log != nil {
 		err = errors.Join(err, d.log.Close())
 	}
 	d.removals.Wait()
-	d.caches.release()
+	d.caches.Release()
 	return errors.Join(err, d.lock.Close())
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/storage/disk"
 	"github.com/rookline/lockcell/internal/storage/kv"
+	"github.com/rookline/lockcell/internal/storage/pebblestore"
 )
 
 // Names in a data directory. The subdirectory dataName appears and disappears only by a rename, so
@@ -115,18 +116,18 @@ func stageData(stagingPath string, options Options, fill func(kv.Store) error) e
 	if err := log.Close(); err != nil {
 		return err
 	}
-	caches := newSharedCaches(options)
-	defer caches.release()
-	state, err := openStore(options.FS.PathJoin(stagingPath, initialStateName), caches, options, true)
+	caches := pebblestore.NewCaches(options.CacheBytes)
+	defer caches.Release()
+	state, err := pebblestore.Open(options.FS.PathJoin(stagingPath, initialStateName), options.getStoreOptions(caches), true)
 	if err != nil {
 		return err
 	}
 	if fill != nil {
-		if err = fill(state.buffered); err == nil {
-			err = state.flush()
+		if err = fill(state.Buffered()); err == nil {
+			err = state.Flush()
 		}
 	}
-	state.close()
+	state.Close()
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rookline/lockcell/internal/storage/pebblestore"
 )
 
 const (
@@ -47,4 +49,8 @@ func (o Options) withDefaults() Options {
 	o.SnapshotBytesPerSecond = cmp.Or(o.SnapshotBytesPerSecond, defaultSnapshotBytesPerSecond)
 	o.ScrubBytesPerSecond = cmp.Or(o.ScrubBytesPerSecond, defaultScrubBytesPerSecond)
 	return o
+}
+
+func (o Options) getStoreOptions(caches pebblestore.Caches) pebblestore.Options {
+	return pebblestore.Options{FS: o.FS, Logger: o.Logger, Caches: caches, ValueCacheBytes: o.ValueCacheBytes, FlushInterval: o.FlushInterval}
 }

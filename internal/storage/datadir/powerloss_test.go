@@ -113,7 +113,7 @@ func (l *lifecycle) runSteps() error {
 	}
 	closeDirectory := func() error { return l.directory.Close() }
 	syncLog := func() error { return l.directory.Log().Sync() }
-	flushState := func() error { return l.directory.state.Load().flush() }
+	flushState := func() error { return l.directory.state.Load().Flush() }
 	addEntry := func(identity string, truncatedIndex, index uint64) {
 		l.runStep(content{identity, truncatedIndex, index, index - 1}, func() error { return l.directory.Log().Append(nil, newEntries(index)) }, syncLog)
 		l.runStep(content{identity, truncatedIndex, index, index}, func() error { return commitRange(l.directory.Store(), index, index) }, flushState)

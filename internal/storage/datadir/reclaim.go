@@ -4,21 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
-	"sync/atomic"
-	"time"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/rookline/lockcell/internal/storage/disk"
 	"github.com/rookline/lockcell/internal/storage/kv"
+	"github.com/rookline/lockcell/internal/storage/pebblestore"
 	"github.com/rookline/lockcell/internal/storage/raftlog"
-)
-
-const (
-	minBlobGarbageRatio = 0.01
-	// smallDiskBlobRewriteAge replaces blobRewriteMinimumAge on a file system that overwrites can fill within that time.
-	smallDiskBlobRewriteAge = time.Second
 )
 
 // ReclaimSpace deletes what the closed directory at path does not need, without writing to any file: unused states,
@@ -27,7 +17,7 @@ func ReclaimSpace(path string, options Options, readAppliedIndex func(kv.Reader)
 	options = options.withDefaults()
 	lock, err := lockDirectory(options.FS, path)
 	if err == nil {
-		d := &Directory{options: options, dataPath: options.FS.PathJoin(path, dataName), lock: lock, caches: newSharedCaches(options)}
+		d := &Directory{options: options, dataPath: options.FS.PathJoin(path, dataName), lock: lock, caches: pebblestore.NewCaches(options.CacheBytes)}
 		err = errors.Join(d.removeUnneededFiles(readAppliedIndex), d.Close())
 	}
 	if err != nil {
@@ -44,84 +34,44 @@ func (d *Directory) removeUnneededFiles(readAppliedIndex func(kv.Reader) (uint64
 	if err := d.removeObsoleteFiles(stored.StateName); err != nil {
 		return err
 	}
-	pebbleOptions := newPebbleOptions(d.options, d.caches)
-	pebbleOptions.ErrorIfNotExists, pebbleOptions.ReadOnly = true, true
-	// Opening syncs the manifest, so the state that it reads is durable.
-	database, err := disk.OpenDatabase(d.joinPath(stored.StateName), pebbleOptions, d.options.Logger)
+	appliedIndex, err := pebblestore.RemoveUnusedFiles(d.joinPath(stored.StateName), d.options.getStoreOptions(d.caches), readAppliedIndex)
 	if err != nil {
 		return err
 	}
-	defer database.Close()
-	appliedIndex, err := readAppliedIndex(&reader{database: database, source: database.Pebble})
-	if err != nil {
-		return err
-	}
-	return errors.Join(database.RemoveUnusedFiles(), raftlog.DropSegments(d.joinPath(logName), raftlog.Options{FS: d.options.FS}, appliedIndex))
+	return raftlog.DropSegments(d.joinPath(logName), raftlog.Options{FS: d.options.FS}, appliedIndex)
 }
 
 // SetOpenedIndex declares the applied index of the state that Open found, so that the log up to it can be
 // truncated before the first flush.
 func (d *Directory) SetOpenedIndex(appliedIndex uint64) {
-	d.state.Load().durableIndex.CompareAndSwap(0, appliedIndex)
+	d.state.Load().SetOpenedIndex(appliedIndex)
 }
 
 // RequestFlush starts a flush of the state in the background.
-func (d *Directory) RequestFlush() { d.state.Load().buffered.RequestFlush() }
+func (d *Directory) RequestFlush() { d.state.Load().Buffered().RequestFlush() }
 
-// CompactState frees the space of deleted and overwritten records if space needs that. Blob files are then rewritten in
-// the background until the next call, down to a garbage of about a quarter of the reserve. Err reports a failure.
+// CompactState frees the space of deleted and overwritten records if space needs that. Err reports a failure.
 func (d *Directory) CompactState(ctx context.Context, space Space) {
-	state := d.state.Load()
-	if state.database.Acquire() != nil {
-		return
-	}
-	defer state.database.Release()
-	// Metrics.DiskSpaceUsage of Pebble 2.1 omits the blob files that existed at Open.
-	metrics := state.database.Pebble.Metrics()
-	state.blobPolicy.adapt(space, uint64(metrics.Total().TablesSize)+metrics.BlobFiles.LiveSize)
-	if space.NeedsCompaction() {
-		state.database.CompactAll(ctx)
-	}
+	d.state.Load().Compact(ctx, space)
 }
 
-// blobPolicy adapts the rewriting of blob files to the free space.
-type blobPolicy struct {
-	initial           pebble.ValueSeparationPolicy
-	current           atomic.Pointer[pebble.ValueSeparationPolicy]
-	measureFileSystem func() Space
-	// checkpointCount is the number of snapshots that are being sent. A rewrite frees no file that one of them holds.
-	checkpointCount atomic.Int64
+// Space is one measurement of a data directory and its file system.
+type Space = disk.Space
+
+// MeasureFileSystem sets only TotalBytes and FreeBytes, for the file system of path.
+func MeasureFileSystem(path string, options Options) Space {
+	return disk.MeasureFileSystem(options.withDefaults().FS, path)
 }
 
-func (p *blobPolicy) getCurrent() pebble.ValueSeparationPolicy {
-	current := *p.current.Load()
-	if p.checkpointCount.Load() > 0 {
-		if space := p.measureFileSystem(); space.FreeBytes < space.ReserveBytes()/4*3 {
-			current.TargetGarbageRatio = 1 // Disables rewrites.
-		}
+// MeasureSpace may be called only by the log's writer.
+func (d *Directory) MeasureSpace() Space {
+	// In this order, a concurrent flush is counted twice rather than not at all.
+	unflushedBytes := d.log.SizeBytesAfter(d.Store().DurableIndex())
+	space := MeasureFileSystem(d.dataPath, d.options)
+	space.LogBytes, space.UnflushedBytes = d.log.SizeBytes(), unflushedBytes
+	space.CompactionBytes = disk.MaxCompactionBytes
+	if space.IsLow() { // Otherwise the bound is good enough, and the log need not wait for Pebble's mutex.
+		space.CompactionBytes = d.state.Load().EstimateCompactionBytes()
 	}
-	return current
-}
-
-func (p *blobPolicy) adapt(space Space, stateBytes uint64) {
-	adapted := p.initial
-	if space.NeedsCompaction() {
-		adapted.TargetGarbageRatio = min(max(float64(space.ReserveBytes()/4)/float64(1+stateBytes), minBlobGarbageRatio), blobGarbageRatio)
-	}
-	if space.FreeBytes < space.ReserveBytes()+min(stateBytes, maxCompactionBytes) {
-		adapted.MaxBlobReferenceDepth = math.MaxInt32 // Beyond this depth, a compaction copies the values too.
-	}
-	p.current.Store(&adapted)
-}
-
-// installBlobPolicy returns the policy that options follow from now on. Pebble reads the minimum age only at Open.
-func installBlobPolicy(options *pebble.Options, measureFileSystem func() Space) *blobPolicy {
-	policy := &blobPolicy{initial: options.Experimental.ValueSeparationPolicy(), measureFileSystem: measureFileSystem}
-	space := measureFileSystem()
-	if space.ReserveBytes() < maxReserveBytes {
-		policy.initial.RewriteMinimumAge = smallDiskBlobRewriteAge
-	}
-	policy.adapt(space, space.TotalBytes-space.FreeBytes)
-	options.Experimental.ValueSeparationPolicy = policy.getCurrent
-	return policy
+	return space
 }

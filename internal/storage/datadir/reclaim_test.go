@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/storage/kv"
+	"github.com/rookline/lockcell/internal/storage/pebblestore"
 	"github.com/rookline/lockcell/internal/testing/disktest"
 )
 
@@ -70,7 +71,7 @@ func openWithScatteredDeletions(t *testing.T, fs vfs.FS) *Directory {
 	for index := 0; index < blobValueCount; index += 5 {
 		writes.Delete(fmt.Append(nil, "key", index))
 	}
-	require.NoError(t, errors.Join(writes.Commit(2), directory.state.Load().flush()))
+	require.NoError(t, errors.Join(writes.Commit(2), directory.state.Load().Flush()))
 	return directory
 }
 
@@ -85,13 +86,13 @@ func compactUntil(t *testing.T, directory *Directory, isDone func() bool) {
 func TestCompactStateFreesScatteredDeletionsOnceNoSnapshotHoldsThem(t *testing.T) {
 	directory := openWithScatteredDeletions(t, disktest.NewFS())
 	isRewritten := func() bool {
-		return directory.state.Load().database.Pebble.Metrics().BlobFiles.LiveSize < blobValueCount*blobValueBytes*85/100
+		return directory.state.Load().Pebble.Metrics().BlobFiles.LiveSize < blobValueCount*blobValueBytes*85/100
 	}
 	receiver, sender := io.Pipe()
 	go func() { _ = directory.WriteSnapshot(t.Context(), sender) }()
 	_, err := receiver.Read(make([]byte, 1))
 	require.NoError(t, err)
-	deadline := time.Now().Add(2 * smallDiskBlobRewriteAge)
+	deadline := time.Now().Add(2 * pebblestore.SmallDiskBlobRewriteAge)
 	compactUntil(t, directory, func() bool { return time.Now().After(deadline) })
 	wasRewritten := isRewritten()
 	require.NoError(t, receiver.Close())

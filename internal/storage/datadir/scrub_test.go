@@ -22,7 +22,7 @@ func TestScrubFindsDamageInCachedBlocksWithoutStoppingTheStore(t *testing.T) {
 		requireState(t, directory.Store(), 10)
 		// After Open, Pebble reads each file's properties in the background. Damage there would stop the store.
 		require.Eventually(t, func() bool {
-			return directory.state.Load().database.Pebble.Metrics().Table.InitialStatsCollectionComplete
+			return directory.state.Load().Pebble.Metrics().Table.InitialStatsCollectionComplete
 		}, time.Minute, time.Millisecond)
 		path := findStateFile(t, fs, suffix)
 		size := len(disktest.ReadFile(t, fs, path))
@@ -50,7 +50,7 @@ func TestScrubIgnoresFilesThatCompactionsDelete(t *testing.T) {
 		defer cancel()
 		for flushCount := uint64(0); flushCount < 60 && err == nil; flushCount++ {
 			if err = commitRange(directory.Store(), 1+flushCount, 300); err == nil {
-				err = directory.state.Load().flush()
+				err = directory.state.Load().Flush()
 			}
 		}
 		return err
@@ -65,7 +65,7 @@ func TestScrubIsRateLimited(t *testing.T) {
 	const bytesPerSecond, minStateBytes = 2 << 20, 1_500_000
 	directory := openDirectory(t, testPath, Options{FS: disktest.NewFS(), ScrubBytesPerSecond: bytesPerSecond})
 	require.NoError(t, commitRange(directory.Store(), 1, 1000))
-	require.NoError(t, directory.state.Load().flush())
+	require.NoError(t, directory.state.Load().Flush())
 	startedAt := time.Now()
 	require.NoError(t, directory.ScrubState(t.Context()))
 	require.GreaterOrEqual(t, time.Since(startedAt), (minStateBytes-scrubBurstBytes)*time.Second/bytesPerSecond)

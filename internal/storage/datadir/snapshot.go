@@ -7,6 +7,7 @@ import (
 	"io"
 
 	"github.com/rookline/lockcell/internal/storage/kv"
+	"github.com/rookline/lockcell/internal/storage/pebblestore"
 )
 
 var (
@@ -21,18 +22,16 @@ var (
 type Snapshot struct {
 	directory *Directory
 	name      string
-	state     *store
+	state     *pebblestore.Store
 }
 
 // WriteSnapshot streams a checkpoint of the state that holds at least every batch committed before
 // the call. Cancelling ctx does not interrupt a blocked write to w.
 func (d *Directory) WriteSnapshot(ctx context.Context, w io.Writer) error {
-	policy := d.state.Load().blobPolicy
-	policy.checkpointCount.Add(1)
-	defer policy.checkpointCount.Add(-1)
+	defer d.state.Load().RetainCheckpoint()()
 	name := generateName(checkpointPrefix)
 	defer d.scheduleRemoval(name)
-	if err := d.state.Load().createCheckpoint(d.joinPath(name)); err != nil {
+	if err := d.state.Load().CreateCheckpoint(d.joinPath(name)); err != nil {
 		return fmt.Errorf("create checkpoint: %w", err)
 	}
 	if err := writeArchive(&limitedWriter{ctx, d.snapshotLimiter, w}, d.options.FS, d.joinPath(name)); err != nil {
@@ -67,7 +66,7 @@ func attributeToSender(err error) error {
 
 // VerifyState is ScrubState at the rate of a snapshot.
 func (d *Directory) VerifyState(ctx context.Context) error {
-	return d.state.Load().database.Scrub(ctx, d.snapshotLimiter)
+	return d.state.Load().Scrub(ctx, d.snapshotLimiter)
 }
 
 // runWhileOpen runs operation, during which the directory cannot close, unless it has failed.
@@ -85,12 +84,12 @@ func (s *Snapshot) receiveState(ctx context.Context, r io.Reader) error {
 	if err := d.runWhileOpen(func() error { return createDirectory(d.options.FS, path) }); err != nil {
 		return err
 	}
-	verifyFile := func(filePath string) error { return d.state.Load().database.VerifyFile(ctx, filePath) }
+	verifyFile := func(filePath string) error { return d.state.Load().VerifyFile(ctx, filePath) }
 	if err := extractArchive(ctx, r, d.options.FS, path, verifyFile); err != nil {
 		return err
 	}
 	return d.runWhileOpen(func() (err error) {
-		if s.state, err = openStore(path, d.caches, d.options, false); err == nil {
+		if s.state, err = pebblestore.Open(path, d.options.getStoreOptions(d.caches), false); err == nil {
 			d.staged[s] = struct{}{}
 		}
 		return err
@@ -115,7 +114,7 @@ func (s *Snapshot) Install() error {
 		if _, isStaged := d.staged[s]; !isStaged {
 			return errors.New("snapshot was already installed or discarded")
 		}
-		if err := s.state.database.Err(); err != nil {
+		if err := s.state.Err(); err != nil {
 			return attributeToSender(err)
 		}
 		previousName = d.metadata.Load().StateName
@@ -123,7 +122,7 @@ func (s *Snapshot) Install() error {
 			return err
 		}
 		delete(d.staged, s)
-		d.state.Swap(s.state).close()
+		d.state.Swap(s.state).Close()
 		return nil
 	})
 	if err != nil {
@@ -140,7 +139,7 @@ func (s *Snapshot) Discard() {
 	_, isStaged := d.staged[s]
 	if isStaged {
 		delete(d.staged, s)
-		s.state.close()
+		s.state.Close()
 	}
 	d.mutex.Unlock()
 	if isStaged {

@@ -104,7 +104,7 @@ func TestFaultsDuringCompactionsKeepDurablePrefix(t *testing.T) {
 		})
 		for lastIndex := index + 500; err == nil && index < lastIndex; index++ {
 			if err = commitRingValue(state, index+1); err == nil && index%16 == 0 {
-				err = state.flush()
+				err = state.Flush()
 			}
 		}
 		require.True(t, err == nil || errors.Is(err, syscall.EIO), "%v", err)

@@ -1,10 +1,12 @@
-// Package disk holds what the Raft log and the state store share: durable file operations, and a
-// Pebble database whose failures are returned as errors.
+// Package disk holds what the Raft log and the state store share: durable file operations and the
+// thresholds of free space.
 package disk
 
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -13,6 +15,9 @@ import (
 
 // DirectoryMode restricts a data directory to its owner.
 const DirectoryMode = 0o700
+
+// BytesPerSync bounds the dirty data of a file, behind which a sync of the log could queue.
+const BytesPerSync = 256 << 10
 
 // NewCorruptionError formats an error that wraps kv.ErrCorrupt.
 func NewCorruptionError(format string, arguments ...any) error {
@@ -27,3 +32,9 @@ func SyncDirectory(fs vfs.FS, path string) error {
 	}
 	return errors.Join(directory.Sync(), directory.Close())
 }
+
+// CastagnoliTable selects CRC-32C.
+var CastagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// IsFull reports whether err was caused by a full file system or an exhausted disk quota.
+func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }

@@ -1,69 +1,105 @@
 package disk
 
 import (
-	"context"
-	"errors"
-	"slices"
-	"strings"
-	"syscall"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
-// IsFull reports whether err was caused by a full file system or an exhausted disk quota.
-func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+// The reserve is the free space that writes leave for deletions, beyond what flushes and compactions need. All other
+// thresholds are multiples of it.
+const (
+	reserveDivisor  = 8
+	MaxReserveBytes = 512 << 20
+	// Below lowSpaceReserveCount reserves of free space, the log gives way.
+	lowSpaceReserveCount = 3
+	// The log may always have 1/minLogShareDivisor of the space that it and the free space have together.
+	// Without any retained log, every snapshot would be out of date before its transfer ends.
+	minLogShareDivisor = 4
+	maxLogSegmentBytes = 16 << 20
+	// MaxCompactionBytes covers the deepest permitted level 0 and a concurrent compaction of the deepest tables.
+	MaxCompactionBytes = 2 << 30
+	// unknownSpaceBytes stands for the size and the free space of a file system that reports neither.
+	unknownSpaceBytes = math.MaxInt64
+)
 
-// RemoveUnusedFiles deletes the outputs of failed flushes and compactions from a database that was opened read-only.
-// pebble.Open does so only after its first writes, which fail if those outputs fill the disk.
-func (d *Database) RemoveUnusedFiles() error {
-	if err := d.Acquire(); err != nil {
-		return err
-	}
-	defer d.Release()
-	levels, err := d.Pebble.SSTables()
-	if err != nil {
-		return err
-	}
-	isUsed := map[string]bool{}
-	for _, table := range slices.Concat(levels...) {
-		isUsed[table.BackingSSTNum.String()+tableSuffix] = true
-	}
-	for blob := range d.Pebble.DebugCurrentVersion().BlobFiles.All() {
-		isUsed[blob.Physical.FileNum.String()+blobSuffix] = true
-	}
-	names, err := d.fs.List(d.path)
-	for _, name := range names {
-		if (strings.HasSuffix(name, tableSuffix) || strings.HasSuffix(name, blobSuffix)) && !isUsed[name] {
-			err = errors.Join(err, d.fs.Remove(d.fs.PathJoin(d.path, name)))
-		}
-	}
-	return errors.Join(err, d.Err())
+// Space is one measurement of a data directory and its file system.
+type Space struct {
+	TotalBytes, FreeBytes uint64
+	LogBytes              uint64
+	// UnflushedBytes is the part of the log after the durable state. It cannot be truncated, and the state will grow by
+	// up to as much.
+	UnflushedBytes uint64
+	// CompactionBytes is what compactions may write before they delete their inputs.
+	CompactionBytes uint64
 }
 
-// CompactAll moves all keys to the last level, which frees the space of deleted and overwritten values. Pebble
-// does that by itself only as new writes arrive. Each step covers one table of the last level, so that it needs
-// little free space. Err reports a failure.
-func (d *Database) CompactAll(ctx context.Context) {
-	if d.Acquire() != nil {
-		return
+// MeasureFileSystem sets only TotalBytes and FreeBytes, for the file system of path.
+func MeasureFileSystem(fs vfs.FS, path string) Space {
+	usage, err := fs.GetDiskUsage(path)
+	if err != nil || usage.TotalBytes == 0 {
+		return Space{TotalBytes: unknownSpaceBytes, FreeBytes: unknownSpaceBytes}
 	}
-	defer d.Release()
-	// Even an empty flush makes Pebble look for blob files that have become old enough to rewrite.
-	if d.Pebble.Flush() != nil {
-		return
+	return Space{TotalBytes: usage.TotalBytes, FreeBytes: usage.AvailBytes}
+}
+
+// IsKnown reports whether the file system has reported its space.
+func (s Space) IsKnown() bool { return s.TotalBytes != unknownSpaceBytes }
+
+// ReserveBytes returns the size of the reserve.
+func (s Space) ReserveBytes() uint64 { return min(s.TotalBytes/reserveDivisor, MaxReserveBytes) }
+
+// MaxUnmeasuredBytes returns how much the log may grow before the next measurement.
+func (s Space) MaxUnmeasuredBytes() uint64 { return s.ReserveBytes() / 16 }
+
+// LogSegmentBytes returns the size to which log segments should grow.
+func (s Space) LogSegmentBytes() uint64 { return min(s.ReserveBytes()/16, maxLogSegmentBytes) }
+
+// getSpareBytes returns the free space that no flush or compaction can need.
+func (s Space) getSpareBytes() uint64 {
+	return s.FreeBytes - min(s.FreeBytes, s.UnflushedBytes+s.CompactionBytes)
+}
+
+// IsLow reports whether the log should keep no files for reuse.
+func (s Space) IsLow() bool {
+	return s.getSpareBytes() < lowSpaceReserveCount*s.ReserveBytes()
+}
+
+// MaxLogBytes returns the size that the free space allows the log to have.
+func (s Space) MaxLogBytes() uint64 {
+	usableBytes := s.LogBytes + s.getSpareBytes()
+	return max(usableBytes-min(usableBytes, lowSpaceReserveCount*s.ReserveBytes()), usableBytes/minLogShareDivisor)
+}
+
+// NeedsFlush reports whether the state should be flushed early, so that the log can be truncated.
+func (s Space) NeedsFlush() bool { return s.IsLow() && s.UnflushedBytes > s.ReserveBytes()/16 }
+
+// MustWaitForFlush reports whether the log should not grow until a flush has ended.
+func (s Space) MustWaitForFlush() bool { return s.IsLow() && s.UnflushedBytes > s.ReserveBytes()/4 }
+
+// NeedsCompaction reports whether Directory.CompactState should run.
+func (s Space) NeedsCompaction() bool { return s.getSpareBytes() < 2*s.ReserveBytes() }
+
+// RecommendedFreeBytes returns the free space with which the replica needs no extra compaction and, once it has
+// truncated its log, can receive a snapshot of stateBytes.
+func (s Space) RecommendedFreeBytes(stateBytes uint64) uint64 {
+	return 2*s.ReserveBytes() + max(s.CompactionBytes, stateBytes-min(stateBytes, s.LogBytes))
+}
+
+// ComputePressure returns the requests for which the disk lacks space. previous is the last result, from which the
+// thresholds move away so that the result does not change with each log segment.
+func (s Space) ComputePressure(previous wire.DiskPressure) wire.DiskPressure {
+	isBelow := func(freeBytes, thresholdBytes uint64, pressure wire.DiskPressure) bool {
+		return freeBytes < thresholdBytes || previous >= pressure && freeBytes < thresholdBytes+s.ReserveBytes()/4
 	}
-	levels, err := d.Pebble.SSTables()
-	if err != nil {
-		return
-	}
-	bounds := [][]byte{{}}
-	for _, table := range levels[len(levels)-1] {
-		bounds = append(bounds, table.Largest.UserKey)
-	}
-	bounds = append(bounds, []byte{0xff})
-	for index, start := range bounds[:len(bounds)-1] {
-		if ctx.Err() != nil || d.Err() != nil {
-			return
-		}
-		// Both bounds are inclusive. An empty range and a conflict with another compaction are harmless errors.
-		_ = d.Pebble.Compact(ctx, append(slices.Clip(start), 0), bounds[index+1], false)
+	switch {
+	case isBelow(s.FreeBytes, s.ReserveBytes()/4, wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES):
+		return wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES
+	case isBelow(s.getSpareBytes(), s.ReserveBytes(), wire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES):
+		return wire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES
+	default:
+		return wire.DiskPressure_DISK_PRESSURE_NONE
 	}
 }

@@ -1,4 +1,4 @@
-package disk
+package pebblestore
 
 import (
 	"encoding/binary"
@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rookline/lockcell/internal/storage/disk"
 )
 
 // Pebble v2.1 panics, also on a compaction's goroutine, when it needs a blob file that is missing or
@@ -22,9 +24,6 @@ const (
 	checksumMaskRotation = -15
 	checksumMaskDelta    = 0xa282ead8
 )
-
-// CastagnoliTable selects CRC-32C.
-var CastagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // checkBlobFiles verifies that every blob file in the manifest exists with its size, which pebble.Open
 // does only for tables. It opens the database read-only, so that no compaction starts.
@@ -58,7 +57,7 @@ func checkBlobFooter(file vfs.File) error {
 	if _, err := file.ReadAt(footer[:], max(0, status.Size()-blobFooterBytes)); err != nil {
 		return err
 	}
-	checksum := crc32.Checksum(footer[crc32.Size:], CastagnoliTable)
+	checksum := crc32.Checksum(footer[crc32.Size:], disk.CastagnoliTable)
 	if binary.LittleEndian.Uint32(footer[:]) != bits.RotateLeft32(checksum, checksumMaskRotation)+checksumMaskDelta {
 		return errors.New("footer checksum mismatch")
 	}
@@ -74,6 +73,6 @@ func (fs *failStopFS) openBlobFile(name string, options ...vfs.OpenOption) (vfs.
 		_ = file.Close()
 	}
 	// An I/O error has already stopped fs, and takes precedence.
-	_ = fs.stop(NewCorruptionError("%s: %w", name, err))
+	_ = fs.stop(disk.NewCorruptionError("%s: %w", name, err))
 	return nil, errStopped
 }

@@ -1,4 +1,4 @@
-package datadir
+package pebblestore
 
 import (
 	"time"
@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/rookline/lockcell/internal/base/descriptors"
+	"github.com/rookline/lockcell/internal/storage/disk"
 )
 
 // Pebble's settings for the state. journal/state-store-tuning.md and journal/state-store-speed.md have
@@ -27,16 +28,14 @@ const (
 	baseLevelBytes = 16 << 20
 	// maxCompactionCount is reached only with a backlog; otherwise one compaction runs at a time.
 	maxCompactionCount = 2
-	// bytesPerSync bounds the dirty data of a file, behind which a sync of the log could queue.
-	bytesPerSync    = 256 << 10
-	bloomBitsPerKey = 10
+	bloomBitsPerKey    = 10
 	// indexBlockBytes gives most tables an index of one level.
 	indexBlockBytes = 256 << 10
 
 	// minSeparatedValueBytes is the size from which a value is stored in a blob file, where most
 	// compactions do not rewrite it.
 	minSeparatedValueBytes = 96
-	maxBlobReferenceDepth  = 128
+	MaxBlobReferenceDepth  = 128
 	blobRewriteMinimumAge  = time.Minute
 	blobGarbageRatio       = 0.3
 )
@@ -49,31 +48,32 @@ var tableBytes = [...]int64{8 << 20, 16 << 20, 16 << 20, 16 << 20, 64 << 20, 64 
 // that is full closes files even if the others have room.
 const fileCacheShardCount = 4
 
-// sharedCaches serve all states of a directory, so that a received snapshot needs no memory or
+// Caches serve all states of a directory, so that a received snapshot needs no memory or
 // descriptors of its own.
-type sharedCaches struct {
+type Caches struct {
 	blocks *pebble.Cache
 	files  *pebble.FileCache
 }
 
-// newSharedCaches adds room for the memtables, which Pebble charges to the block cache.
-func newSharedCaches(options Options) sharedCaches {
-	return sharedCaches{
-		blocks: pebble.NewCache(options.CacheBytes + 2*memtableBytes),
+// NewCaches adds room for the memtables, which Pebble charges to the block cache.
+func NewCaches(blockCacheBytes int64) Caches {
+	return Caches{
+		blocks: pebble.NewCache(blockCacheBytes + 2*memtableBytes),
 		files:  pebble.NewFileCache(fileCacheShardCount, descriptors.GetBudget().StateFileCount),
 	}
 }
 
-func (c sharedCaches) release() {
+// Release frees the caches once no store uses them.
+func (c Caches) Release() {
 	c.files.Unref()
 	c.blocks.Unref()
 }
 
-func newPebbleOptions(options Options, caches sharedCaches) *pebble.Options {
+func newPebbleOptions(options Options) *pebble.Options {
 	result := &pebble.Options{
 		FS:                          options.FS,
-		Cache:                       caches.blocks,
-		FileCache:                   caches.files,
+		Cache:                       options.Caches.blocks,
+		FileCache:                   options.Caches.files,
 		DisableWAL:                  true,
 		MemTableSize:                memtableBytes,
 		MemTableStopWritesThreshold: maxMemtableCount,
@@ -81,7 +81,7 @@ func newPebbleOptions(options Options, caches sharedCaches) *pebble.Options {
 		TargetFileSizes:             tableBytes,
 		LBaseMaxBytes:               baseLevelBytes,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, maxCompactionCount },
-		BytesPerSync:                bytesPerSync,
+		BytesPerSync:                disk.BytesPerSync,
 	}
 	for level := range result.Levels {
 		result.Levels[level].IndexBlockSize = indexBlockBytes
@@ -93,7 +93,7 @@ func newPebbleOptions(options Options, caches sharedCaches) *pebble.Options {
 		return pebble.ValueSeparationPolicy{
 			Enabled:               true,
 			MinimumSize:           minSeparatedValueBytes,
-			MaxBlobReferenceDepth: maxBlobReferenceDepth,
+			MaxBlobReferenceDepth: MaxBlobReferenceDepth,
 			RewriteMinimumAge:     blobRewriteMinimumAge,
 			TargetGarbageRatio:    blobGarbageRatio,
 		}

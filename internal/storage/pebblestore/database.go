@@ -1,4 +1,4 @@
-package disk
+package pebblestore
 
 import (
 	"errors"
@@ -14,6 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/rookline/lockcell/internal/storage/disk"
 )
 
 // ErrClosed is returned by a Database after Close.
@@ -145,7 +147,7 @@ func (d *Database) Check(err error) error {
 	if err == nil {
 		return d.Err()
 	}
-	return d.fs.stop(NewCorruptionError("%s: %w", d.path, err))
+	return d.fs.stop(disk.NewCorruptionError("%s: %w", d.path, err))
 }
 
 // Acquire keeps Pebble open until Release. It fails once the database has stopped.

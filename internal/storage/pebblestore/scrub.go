@@ -1,4 +1,4 @@
-package disk
+package pebblestore
 
 import (
 	"context"
@@ -17,6 +17,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
+
+	"github.com/rookline/lockcell/internal/storage/disk"
 )
 
 // The layout of a blob file's index block, whose decoder Pebble does not export (sstable/blob/blocks.go).
@@ -70,7 +72,7 @@ func (d *Database) verifyPath(ctx context.Context, path string, wrapFile func(vf
 		err = d.verifyBlocks(ctx, path, borrowedFile{wrapFile(file)})
 	}
 	if errors.Is(err, os.ErrNotExist) || errors.Is(err, io.EOF) || pebble.IsCorruptionError(err) {
-		return NewCorruptionError("verify %s: %w", path, err)
+		return disk.NewCorruptionError("verify %s: %w", path, err)
 	} else if err != nil {
 		return fmt.Errorf("verify %s: %w", path, err)
 	}

@@ -1,4 +1,4 @@
-package disk
+package pebblestore
 
 import (
 	"bufio"
@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rookline/lockcell/internal/storage/disk"
 )
 
 // tableBufferBytes merges the writes to a table or blob file, which Pebble issues in units of 4 KiB.
@@ -102,7 +104,7 @@ func (fs *failStopFS) openForWrite(open func() (vfs.File, error)) (vfs.File, err
 // marker that names it, then removes the previous marker, and syncs the directory only at the end.
 func (fs *failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if strings.HasPrefix(fs.PathBase(name), "marker.manifest.") {
-		syncDirectory := func() { _ = SyncDirectory(fs, fs.PathDir(name)) }
+		syncDirectory := func() { _ = disk.SyncDirectory(fs, fs.PathDir(name)) }
 		syncDirectory()
 		defer syncDirectory()
 	}
@@ -182,7 +184,7 @@ func (fs *failStopFS) Rename(oldName, newName string) error {
 }
 
 func (fs *failStopFS) MkdirAll(name string, _ os.FileMode) error {
-	return fs.mutate(func() error { return fs.FS.MkdirAll(name, DirectoryMode) })
+	return fs.mutate(func() error { return fs.FS.MkdirAll(name, disk.DirectoryMode) })
 }
 
 // Lock takes no lock: the owner locks the whole data directory, and a stopped database that still

@@ -1,13 +1,16 @@
-package datadir
+// Package pebblestore implements kv.Store on a Pebble database whose failures are returned as errors.
+package pebblestore
 
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rookline/lockcell/internal/storage/disk"
 	"github.com/rookline/lockcell/internal/storage/kv"
@@ -19,9 +22,10 @@ const backlogPollInterval = 5 * time.Millisecond
 // unusedKey is reserved: no state has it.
 const unusedKey = "\x00unused"
 
-// store implements kv.Store on Pebble without a write-ahead log. Pebble flushes memtables in order
+// Store implements kv.Store on Pebble without a write-ahead log. Pebble flushes memtables in order
 // and never splits a batch between two, so a crash keeps a prefix of the batches.
-type store struct {
+type Store struct {
+	*Database
 	reader
 	// buffered is the store as the state machine sees it.
 	buffered    *kv.WriteBehindStore
@@ -37,22 +41,34 @@ type store struct {
 	previousBatchBytes int
 }
 
-func openStore(path string, caches sharedCaches, options Options, create bool) (*store, error) {
-	pebbleOptions := newPebbleOptions(options, caches)
+// Options configures a Store. All fields are required.
+type Options struct {
+	FS     vfs.FS
+	Logger *slog.Logger
+	Caches Caches
+	// ValueCacheBytes bounds the cache of single values.
+	ValueCacheBytes int
+	// FlushInterval bounds the age of committed batches that are not durable.
+	FlushInterval time.Duration
+}
+
+// Open opens the store at path, which the caller has locked. Without create, a missing store is corrupt.
+func Open(path string, options Options, create bool) (*Store, error) {
+	pebbleOptions := newPebbleOptions(options)
 	pebbleOptions.ErrorIfNotExists = !create
-	policy := installBlobPolicy(pebbleOptions, func() Space { return MeasureFileSystem(path, options) })
-	database, err := disk.OpenDatabase(path, pebbleOptions, options.Logger)
+	policy := installBlobPolicy(pebbleOptions, func() disk.Space { return disk.MeasureFileSystem(options.FS, path) })
+	database, err := OpenDatabase(path, pebbleOptions, options.Logger)
 	if err != nil {
 		return nil, fmt.Errorf("open state: %w", err)
 	}
-	s := &store{reader: reader{database: database, source: database.Pebble}, blobPolicy: policy}
+	s := &Store{Database: database, reader: reader{database: database, source: database.Pebble}, blobPolicy: policy}
 	s.buffered = kv.NewWriteBehindStore(s, kv.NewCache(options.ValueCacheBytes), database)
-	s.maintenance.Go(func() { s.buffered.Run(options.FlushInterval, s.flush) })
+	s.maintenance.Go(func() { s.buffered.Run(options.FlushInterval, s.Flush) })
 	return s, nil
 }
 
 // hasBacklog reports whether level 0 is deeper than maxLevel0Depth in a database that has not stopped.
-func (s *store) hasBacklog() bool {
+func (s *Store) hasBacklog() bool {
 	if s.database.Acquire() != nil {
 		return false
 	}
@@ -60,8 +76,8 @@ func (s *store) hasBacklog() bool {
 	return s.database.Pebble.Metrics().Levels[0].Sublevels > maxLevel0Depth
 }
 
-// flush makes every batch durable whose Commit returned before the call.
-func (s *store) flush() error {
+// Flush makes every batch durable whose Commit returned before the call.
+func (s *Store) Flush() error {
 	if err := s.buffered.Drain(); err != nil {
 		return err
 	}
@@ -82,9 +98,9 @@ func (s *store) flush() error {
 	return nil
 }
 
-// createCheckpoint links the files of the state into path. It flushes first, because a checkpoint
+// CreateCheckpoint links the files of the state into path. It flushes first, because a checkpoint
 // without a write-ahead log omits the memtables.
-func (s *store) createCheckpoint(path string) error {
+func (s *Store) CreateCheckpoint(path string) error {
 	if err := s.database.Acquire(); err != nil {
 		return err
 	}
@@ -95,21 +111,35 @@ func (s *store) createCheckpoint(path string) error {
 		return err
 	}
 	s.isDirty.Store(true)
-	if err := s.flush(); err != nil {
+	if err := s.Flush(); err != nil {
 		return err
 	}
 	return errors.Join(s.database.Pebble.Checkpoint(path), s.database.Err())
 }
 
-// close discards the unflushed batches.
-func (s *store) close() {
+// Close discards the unflushed batches.
+func (s *Store) Close() {
 	s.database.Close()
 	s.maintenance.Wait()
 }
 
-func (s *store) DurableIndex() uint64 { return s.durableIndex.Load() }
+// Buffered returns the store as the state machine sees it.
+func (s *Store) Buffered() *kv.WriteBehindStore { return s.buffered }
 
-func (s *store) NewView() kv.View {
+// RetainCheckpoint declares that a checkpoint holds files of the store until release is called.
+func (s *Store) RetainCheckpoint() (release func()) {
+	s.blobPolicy.checkpointCount.Add(1)
+	return func() { s.blobPolicy.checkpointCount.Add(-1) }
+}
+
+// SetOpenedIndex sets DurableIndex to the applied index of the state that Open found, unless a flush has set it.
+func (s *Store) SetOpenedIndex(appliedIndex uint64) { s.durableIndex.CompareAndSwap(0, appliedIndex) }
+
+// DurableIndex implements kv.Store.
+func (s *Store) DurableIndex() uint64 { return s.durableIndex.Load() }
+
+// NewView implements kv.Store.
+func (s *Store) NewView() kv.View {
 	if s.database.Acquire() != nil {
 		return &view{reader: s.reader} // Its reads return the same error.
 	}
@@ -118,14 +148,14 @@ func (s *store) NewView() kv.View {
 }
 
 // NewBatch needs no Acquire: a Pebble batch does not use its database before the commit.
-func (s *store) NewBatch() kv.Batch {
+func (s *Store) NewBatch() kv.Batch {
 	expectedBytes := s.previousBatchBytes + s.previousBatchBytes/8
 	return &batch{store: s, writes: s.database.Pebble.NewBatch(pebble.WithInitialSizeBytes(expectedBytes))}
 }
 
 // batch implements kv.Batch. Writes to a Pebble batch without an index cannot fail.
 type batch struct {
-	store  *store
+	store  *Store
 	writes *pebble.Batch
 }
 

@@ -1,4 +1,4 @@
-package disk_test
+package pebblestore
 
 import (
 	"errors"
@@ -15,7 +15,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/stretchr/testify/require"
 
-	"github.com/rookline/lockcell/internal/storage/disk"
 	"github.com/rookline/lockcell/internal/storage/kv"
 	"github.com/rookline/lockcell/internal/testing/disktest"
 )
@@ -36,7 +35,7 @@ func rewriteBlobFile(t *testing.T, damage func(fs *disktest.FS, path string)) er
 		}
 		return policy
 	}
-	database, err := disk.OpenDatabase("/state", options, slog.New(slog.DiscardHandler))
+	database, err := OpenDatabase("/state", options, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	defer database.Close()
 	store := database.Pebble

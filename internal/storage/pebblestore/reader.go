@@ -1,17 +1,16 @@
-package datadir
+package pebblestore
 
 import (
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/rookline/lockcell/internal/storage/disk"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
 // reader implements kv.Reader on a database or on one of its Pebble snapshots.
 type reader struct {
-	database *disk.Database
+	database *Database
 	source   pebble.Reader
 }
 
@@ -69,7 +68,7 @@ func (v *view) Close() error {
 
 // iterator implements kv.Iterator. It holds a reference to the database while source is set.
 type iterator struct {
-	database *disk.Database
+	database *Database
 	source   *pebble.Iterator
 }
 
