@@ -8,7 +8,9 @@ import (
 
 // BenchmarkDigest measures, with a million files, what an upgrade adds to Open and a verification to a snapshot.
 func BenchmarkDigest(b *testing.B) {
-	l := newBenchmarkLoad(b, benchmarkSessionCount, benchmarkFileCount)
+	path, _ := prepareDirectory(b, newDispatchLoad(*steadyFileCount, *steadySessionCount))
+	l := openSteadyReplica(b, path)
+	defer l.directory.Close()
 	b.Run("upgrade", func(b *testing.B) {
 		for b.Loop() {
 			digest, err := computeRecordDigest(l.store, &l.header)

@@ -8,6 +8,8 @@ import (
 
 const populateBatchSize = 1000
 
+func formatShardPath(index int) string { return fmt.Sprint("/dispatch/shards/", index) }
+
 // populateFleet creates sessionCount sessions, of which every two hold and wait for one lock. It
 // returns the first session ID. sessionCount is a multiple of populateBatchSize.
 func populateFleet(h *harness, sessionCount int) uint64 {
@@ -16,7 +18,7 @@ func populateFleet(h *harness, sessionCount int) uint64 {
 		var requests []*wire.Request
 		for index := start; index < start+populateBatchSize; index++ {
 			id := firstID + uint64(index)
-			acquire := newRequest(&wire.Acquire{Path: fmt.Sprint("/dispatch/shards/", index/2), SessionId: id, Wait: true, Value: []byte("worker.example:9000")})
+			acquire := newRequest(&wire.Acquire{Path: formatShardPath(index / 2), SessionId: id, Wait: true, Value: []byte("worker.example:9000")})
 			acquire.Id = &wire.RequestId{SessionId: id, Number: 1}
 			requests = append(requests, newRequest(&wire.CreateSession{Name: fmt.Sprint("worker-", index), Nonce: fmt.Appendf(nil, "%016d", index)}), acquire)
 		}

@@ -1,270 +1,215 @@
 package state
 
 import (
+	"bufio"
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"flag"
 	"fmt"
-	"math"
-	"math/rand/v2"
+	"io"
 	"os"
+	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"runtime/pprof"
 	"slices"
-	"strconv"
-	"sync"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/storage/datadir"
 )
 
+// The flags of BenchmarkSteadyState.
 var (
-	steadyFileCount    = flag.Int("file-count", 1_000_000, "files in BenchmarkSteadyState, a multiple of 200")
-	steadySessionCount = flag.Int("session-count", benchmarkSessionCount, "sessions in BenchmarkSteadyState, a multiple of 1000")
-	steadyRateFactor   = flag.Float64("rate-factor", 10, "multiple of the reference rates in BenchmarkSteadyState")
-	steadyDuration     = flag.Duration("load-duration", 30*time.Second, "duration of the load in BenchmarkSteadyState")
-	steadyIsUniform    = flag.Bool("uniform", false, "draw files uniformly instead of with Zipf popularity")
-	steadyProfilePath  = flag.String("load-profile", "", "file for a CPU profile of BenchmarkSteadyState without its preload")
+	steadyFileCount    = flag.Int("file-count", 1_000_000, "number of files, a multiple of 1000")
+	steadySessionCount = flag.Int("session-count", 46_000, "number of sessions, a multiple of 1000")
+	steadyRateFactor   = flag.Float64("rate-factor", 5, "multiple of the reference rates")
+	steadyWriteRate    = flag.Float64("write-rate", 0, "additional overwrites of 256 bytes per second, of uniformly drawn files")
+	steadyDuration     = flag.Duration("load-duration", 30*time.Second, "duration of the load")
+	roundInterval      = flag.Duration("round-interval", 2*time.Millisecond, "time between two entries")
+	steadyProfilePath  = flag.String("load-profile", "", "file for a CPU profile of the load")
+	preloadPath        = flag.String("preload-directory", "", "data directory that keeps the preloaded files for later runs")
 )
 
-// The reference load, as one of four gateways sees it.
-const (
-	writesPerSecond         = 1500
-	lockOperationsPerSecond = 4000
-	readsPerSecond          = 3750
-	renewalInterval         = 4 * time.Second
-	renewalsPerRequest      = 8
-	jobHoldTime             = 100 * time.Millisecond
-	entryInterval           = time.Millisecond
-)
-
-// steadyLoad applies and reads at fixed rates. A file's content starts with its index and version.
-type steadyLoad struct {
-	*benchmarkLoad
-	// versions holds each file's newest version whose Apply has returned.
-	versions     []atomic.Uint32
-	writtenFiles []uint64
-	applyTimes   []time.Duration
-	// jobs are visited in turn, alternately for an acquire and for a release.
-	jobs                                []wire.Release
-	writeCount, lockCount, renewalCount int
+// crashingFS creates no file once isCrashed is set, so that Close cannot flush.
+type crashingFS struct {
+	vfs.FS
+	isCrashed atomic.Bool
 }
 
-func drawFileSize(random *rand.Rand) int {
-	low, high := 64.0, 1024.0
-	if quantile := random.Float64(); quantile >= 0.998 {
-		low, high = 10<<10, 256<<10
-	} else if quantile >= 0.9 {
-		low, high = 1<<10, 10<<10
+func (fs *crashingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if fs.isCrashed.Load() {
+		return nil, unix.EIO
 	}
-	return int(low * math.Pow(high/low, random.Float64()))
+	return fs.FS.Create(name, category)
 }
 
-func formatSteadyPath(index uint64) string {
-	return "/drill/files/" + strconv.FormatUint(index/1000, 10) + "/" + strconv.FormatUint(index%1000, 10)
+// steadyReplica is a machine on a data directory.
+type steadyReplica struct {
+	*harness
+	fs        *crashingFS
+	directory *datadir.Directory
 }
 
-func newFileSampler(random *rand.Rand) func() uint64 {
-	fileCount := uint64(*steadyFileCount)
-	if *steadyIsUniform {
-		return func() uint64 { return random.Uint64N(fileCount) }
-	}
-	ranks := rand.NewZipf(random, 1.01, 1, fileCount-1)
-	return func() uint64 { return ranks.Uint64() * math.MaxInt32 % fileCount }
-}
-
-// newFileRequest avoids newRequest, whose reflection takes longer than Apply.
-func (l *steadyLoad) newFileRequest(kind wire.FileOperation_Kind, path string, content []byte) *wire.Request {
-	return l.addSessionID(&wire.Request{Operation: &wire.Request_Transaction{
-		Transaction: &wire.Transaction{Operations: []*wire.FileOperation{{Kind: kind, Path: path, Content: content}}},
-	}})
-}
-
-// newVersionedWrite uses the index of the next entry as the version.
-func (l *steadyLoad) newVersionedWrite(path string, fileIndex uint64) *wire.Request {
-	content := make([]byte, drawFileSize(l.random))
-	_, _ = l.source.Read(content)
-	binary.LittleEndian.PutUint64(content, fileIndex<<32|(l.Position().Index+1))
-	return l.newFileRequest(wire.FileOperation_PUT, path, content)
-}
-
-// newMixedWrite returns 60% overwrites, 20% writes of shard states, 10% creates and 10% deletes.
-func (l *steadyLoad) newMixedWrite(drawFile func() uint64) *wire.Request {
-	const cycleLength, orderLifetime = 10, 1000
-	l.writeCount++
-	switch cycle, step := l.writeCount/cycleLength, l.writeCount%cycleLength; {
-	case step == 0:
-		return l.newVersionedWrite("/drill/orders/"+strconv.Itoa(cycle), 0)
-	case step == 1 && cycle > orderLifetime:
-		return l.newFileRequest(wire.FileOperation_DELETE, "/drill/orders/"+strconv.Itoa(cycle-orderLifetime), nil)
-	case step < 4:
-		return l.newVersionedWrite("/drill/state/"+strconv.Itoa(l.random.IntN(*steadySessionCount/2)), 0)
-	}
-	index := drawFile()
-	l.writtenFiles = append(l.writtenFiles, index)
-	return l.newVersionedWrite(formatSteadyPath(index), index)
-}
-
-// newJobRequest advances sequencer, the newest one granted, if it returns an acquire.
-func (l *steadyLoad) newJobRequest(sequencer *uint64) (request *wire.Request) {
-	l.lockCount++
-	jobIndex := l.lockCount % len(l.jobs)
-	job, path := &l.jobs[jobIndex], "/drill/jobs/"+strconv.Itoa(jobIndex)
-	if job.Sequencer == 0 {
-		*sequencer++
-		job.SessionId, job.Sequencer = l.firstSessionID+l.random.Uint64N(uint64(*steadySessionCount)), *sequencer
-		request = &wire.Request{Operation: &wire.Request_Acquire{
-			Acquire: &wire.Acquire{Path: path, SessionId: job.SessionId},
-		}}
-	} else {
-		request = &wire.Request{Operation: &wire.Request_Release{
-			Release: &wire.Release{Path: path, SessionId: job.SessionId, Sequencer: job.Sequencer},
-		}}
-		job.Sequencer = 0
-	}
-	l.addSessionID(request).Id.SessionId = job.SessionId
-	return request
-}
-
-func (l *steadyLoad) newRenewal() *wire.Request {
-	sessionIDs := make([]uint64, renewalsPerRequest)
-	for index := range sessionIDs {
-		l.renewalCount++
-		sessionIDs[index] = l.firstSessionID + uint64(l.renewalCount*7919%*steadySessionCount)
-	}
-	return &wire.Request{Operation: &wire.Request_RenewSessions{
-		RenewSessions: &wire.RenewSessions{SessionIds: sessionIDs},
-	}}
-}
-
-func countDue(elapsed time.Duration, referenceRate float64) int {
-	return int(elapsed.Seconds() * referenceRate * *steadyRateFactor)
-}
-
-func (l *steadyLoad) generateRequests(elapsed time.Duration, drawFile func() uint64) (requests []*wire.Request) {
-	for ; l.writeCount < countDue(elapsed, writesPerSecond); l.requestCount++ {
-		requests = append(requests, l.newMixedWrite(drawFile))
-	}
-	for sequencer := l.header.Sequencer; l.lockCount < countDue(elapsed, lockOperationsPerSecond); l.requestCount++ {
-		requests = append(requests, l.newJobRequest(&sequencer))
-	}
-	for l.renewalCount < int(elapsed*time.Duration(*steadySessionCount)/renewalInterval) {
-		requests = append(requests, l.newRenewal())
-	}
-	return requests
-}
-
-// pacedCost is the cost of the measured calls of one thread. overhead is its other CPU time.
-type pacedCost struct {
-	serialCost
-	overhead time.Duration
-}
-
-// runPaced calls step once for each entryInterval of the load, never early.
-func (c *pacedCost) runPaced(step func(elapsed time.Duration)) {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	start, cpuStart := time.Now(), readThreadCPUTime()
-	for elapsed := entryInterval; elapsed <= *steadyDuration; elapsed += entryInterval {
-		time.Sleep(elapsed - time.Since(start))
-		step(elapsed)
-	}
-	c.overhead = readThreadCPUTime() - cpuStart - c.cpuTime
-}
-
-func (l *steadyLoad) runMutations(b *testing.B, cost *pacedCost) {
+func openSteadyReplica(b *testing.B, path string) *steadyReplica {
 	b.Helper()
-	drawFile := newFileSampler(l.random)
-	cost.runPaced(func(elapsed time.Duration) {
-		entry := Entry{Index: l.Position().Index + 1, Body: newLogEntry(nil, l.generateRequests(elapsed, drawFile)...)}
-		entry.Body.ClockAdvanceNs, entry.Body.TimeUnixUs = int64(entryInterval), time.Now().UnixMicro()
-		var output Output
-		var err error
-		start := time.Now()
-		cost.measureCall(func() { output, err = l.Apply([]Entry{entry}, testGatewayNonce) })
-		l.applyTimes = append(l.applyTimes, time.Since(start))
-		require.NoError(b, err)
-		for _, result := range output.Results {
-			if result.Response.Error != nil {
-				b.Fatal(result.Response.Error)
-			}
-		}
-		for _, index := range l.writtenFiles {
-			l.versions[index].Store(uint32(entry.Index))
-		}
-		l.writtenFiles = l.writtenFiles[:0]
-	})
+	fs := &crashingFS{FS: vfs.Default}
+	directory, err := datadir.Open(path, datadir.Options{FS: fs})
+	require.NoError(b, err)
+	return &steadyReplica{openHarness(b, directory.Store(), defaultBounds), fs, directory}
 }
 
-// runReads asks for an absent file in every tenth read.
-func (l *steadyLoad) runReads(b *testing.B, cost *pacedCost) {
-	b.Helper()
-	const absentIndex = math.MaxUint64
-	type read struct {
-		fileIndex  uint64
-		minVersion uint32
-		request    *wire.Request
-		response   *wire.Response
+func (r *steadyReplica) createFiles(load *dispatchLoad, fileCount int, formatPath func(int) string) {
+	const filesPerTransaction = 125
+	for start := 0; start < fileCount; start += filesPerTransaction {
+		transaction := new(wire.Transaction)
+		for index := range filesPerTransaction {
+			transaction.Operations = append(transaction.Operations, load.newPut(formatPath(start+index), load.drawFileSize(), 0))
+		}
+		r.requireSuccess(&wire.Request{Operation: &wire.Request_Transaction{Transaction: transaction}})
+		r.events = nil
 	}
-	var reads []read
-	drawFile, readCount := newFileSampler(rand.New(rand.NewPCG(rand.Uint64(), 0))), 0
-	cost.runPaced(func(elapsed time.Duration) {
-		for reads = reads[:0]; readCount < countDue(elapsed, readsPerSecond); readCount++ {
-			index := drawFile()
-			path, minVersion := formatSteadyPath(index), l.versions[index].Load()
-			if readCount%10 == 0 {
-				path, index = path+".absent", absentIndex
-			}
-			reads = append(reads, read{fileIndex: index, minVersion: minVersion, request: &wire.Request{Operation: &wire.Request_GetFile{
-				GetFile: &wire.GetFile{Path: path},
-			}}})
-		}
-		cost.measureCall(func() {
-			for index := range reads {
-				reads[index].response = l.Read(reads[index].request, nil)
-			}
-		})
-		for _, r := range reads {
-			isCorrect := r.fileIndex == absentIndex && r.response.Error.GetCode() == wire.Code_NOT_FOUND
-			if r.response.Error == nil {
-				prefix := binary.LittleEndian.Uint64(r.response.GetFile().Content)
-				isCorrect = prefix>>32 == r.fileIndex && uint32(prefix) >= r.minVersion
-			}
-			if !isCorrect && !b.Failed() {
-				b.Errorf("%v returned %v, expected at least version %d", r.request, r.response, r.minVersion)
-			}
-		}
-	})
 }
 
-// processUsage has the units of Linux.
-type processUsage struct{ cpuSeconds, writtenMB, peakResidentMB float64 }
+// prepareDirectory returns a data directory with the files, sessions and shard locks of load, and its applied index.
+func prepareDirectory(b *testing.B, load *dispatchLoad) (path string, appliedIndex uint64) {
+	b.Helper()
+	path = filepath.Join(b.TempDir(), "replica")
+	preloaded := cmp.Or(*preloadPath, path)
+	if _, err := os.Stat(preloaded); err != nil {
+		r := openSteadyReplica(b, preloaded)
+		r.applyLogEntry(&wire.Entry{Initialize: &wire.Initialize{Floor: 1 << 50}})
+		r.createFiles(load, load.fileCount, formatDatasetPath)
+		require.NoError(b, r.directory.Close())
+	}
+	if preloaded != path {
+		require.NoError(b, os.CopyFS(path, os.DirFS(preloaded)))
+	}
+	r := openSteadyReplica(b, path)
+	r.createFiles(load, load.sessionCount/2, func(index int) string { return formatTaskPath("state", index) })
+	load.firstSequencer = r.header.Sequencer + 1
+	load.firstSessionID = populateFleet(r.harness, load.sessionCount)
+	load.sequencer = r.header.Sequencer
+	require.NoError(b, r.directory.Close())
+	return path, r.Position().Index
+}
 
-func readProcessUsage() processUsage {
+// roundFile holds the encoded rounds of a load, so that their generation costs the measurement no CPU time or memory.
+type roundFile struct {
+	file       *os.File
+	reader     *bufio.Reader
+	roundCount int
+	// firstIndex is the log index of the first round.
+	firstIndex uint64
+}
+
+func writeRounds(b *testing.B, load *dispatchLoad, firstIndex uint64) *roundFile {
+	b.Helper()
+	file, err := os.Create(filepath.Join(b.TempDir(), "rounds"))
+	require.NoError(b, err)
+	b.Cleanup(func() { require.NoError(b, file.Close()) })
+	rounds := &roundFile{file: file, roundCount: int(*steadyDuration / *roundInterval), firstIndex: firstIndex}
+	for range rounds.roundCount {
+		entry, reads := load.generateRound(*steadyRateFactor, *steadyWriteRate)
+		for _, message := range []wire.Message{entry, reads} {
+			_, err := file.Write(wire.AppendMessage(binary.AppendUvarint(nil, uint64(message.SizeVT())), message))
+			require.NoError(b, err)
+		}
+	}
+	return rounds
+}
+
+func (f *roundFile) rewind() {
+	f.reader = bufio.NewReaderSize(io.NewSectionReader(f.file, 0, 1<<62), 256<<10)
+}
+
+func (f *roundFile) readMessage(b *testing.B) []byte { //nolint:thelper // Helper would dominate the profile.
+	length, lengthErr := binary.ReadUvarint(f.reader)
+	encoded := make([]byte, length)
+	if _, err := io.ReadFull(f.reader, encoded); err != nil || lengthErr != nil {
+		b.Fatal(errors.Join(lengthErr, err))
+	}
+	return encoded
+}
+
+// applyRound decodes and applies an entry, and checks the results of one gateway.
+func (r *steadyReplica) applyRound(index uint64, encoded []byte) (commandCount int, err error) {
+	body := new(wire.Entry)
+	if err := body.UnmarshalVTUnsafe(encoded); err != nil {
+		return 0, err
+	}
+	output, err := r.Apply([]Entry{{Index: index, Term: 1, Body: body}}, testGatewayNonce)
+	for _, result := range output.Results {
+		if getOutcome(result.Response) != result.Token {
+			return 0, fmt.Errorf("entry %d has result %v, expected outcome %d", index, result.Response, result.Token)
+		}
+	}
+	for _, batch := range body.Batches {
+		commandCount += len(batch.Commands)
+	}
+	return commandCount, err
+}
+
+func (r *steadyReplica) runLoad(b *testing.B, rounds *roundFile) {
+	b.Helper()
+	applyTimes := make([]time.Duration, 0, rounds.roundCount)
+	var applyTime, readTime time.Duration
+	var commandCount, readCount int
+	rounds.rewind()
+	loadStart := time.Now()
+	for roundIndex := range rounds.roundCount {
+		entry, reads := rounds.readMessage(b), new(wire.CommandBatch)
+		decodeErr := reads.UnmarshalVTUnsafe(rounds.readMessage(b))
+		time.Sleep(time.Duration(roundIndex)**roundInterval - time.Since(loadStart))
+		applyStart := time.Now()
+		appliedCount, err := r.applyRound(rounds.firstIndex+uint64(roundIndex), entry)
+		readStart := time.Now()
+		for _, read := range reads.Commands {
+			if response := r.Read(read.Request, nil); getOutcome(response) != read.Token {
+				err = fmt.Errorf("%v returned %v, expected outcome %d", read.Request, response, read.Token)
+			}
+		}
+		if err != nil || decodeErr != nil {
+			b.Fatal(errors.Join(decodeErr, err))
+		}
+		readTime, applyTime = readTime+time.Since(readStart), applyTime+readStart.Sub(applyStart)
+		readCount, commandCount = readCount+len(reads.Commands), commandCount+appliedCount
+		applyTimes = append(applyTimes, readStart.Sub(applyStart))
+	}
+	slices.Sort(applyTimes)
+	b.ReportMetric(time.Since(loadStart).Seconds(), "load-s")
+	b.ReportMetric(applyTime.Seconds()*1e6/float64(commandCount), "us/command")
+	b.ReportMetric(readTime.Seconds()*1e6/float64(max(readCount, rounds.roundCount)), "us/read")
+	b.ReportMetric(applyTimes[len(applyTimes)-1].Seconds()*1e3, "max-apply-ms")
+}
+
+// readProcessUsage returns cumulative figures by the unit of their rate. It uses the units of Linux.
+func readProcessUsage() map[string]float64 {
 	const blockBytes = 512
 	var usage unix.Rusage
+	var memory runtime.MemStats
 	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage)
-	return processUsage{
-		cpuSeconds: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds(),
-		writtenMB:  float64(usage.Oublock) * blockBytes / 1e6, peakResidentMB: float64(usage.Maxrss<<10) / 1e6,
+	runtime.ReadMemStats(&memory)
+	return map[string]float64{
+		"cores":     time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds(),
+		"disk-MB/s": float64(usage.Oublock) * blockBytes / 1e6, "heap-MB/s": float64(memory.TotalAlloc) / 1e6,
 	}
 }
 
-// BenchmarkSteadyState runs a multiple of the reference load in real time on a data directory, with
-// new data, and checks every response. Run it alone, with -benchtime 1x.
-func BenchmarkSteadyState(b *testing.B) {
-	l := &steadyLoad{
-		benchmarkLoad: newBenchmarkLoad(b, *steadySessionCount, 0),
-		versions:      make([]atomic.Uint32, *steadyFileCount),
-		jobs:          make([]wire.Release, countDue(jobHoldTime, lockOperationsPerSecond)),
-	}
-	l.source.Seed([32]byte(fmt.Appendf(nil, "%032d", rand.Uint64())))
-	l.applyRequests(*steadyFileCount, func() *wire.Request { return l.newVersionedWrite(formatSteadyPath(l.requestCount), l.requestCount) })
-	l.waitUntilFlushed()
+// reportUsage reports the resources that the process uses during run.
+func reportUsage(b *testing.B, run func()) {
+	b.Helper()
+	const resetPeakResident = "5"
+	debug.FreeOSMemory()
+	require.NoError(b, os.WriteFile("/proc/self/clear_refs", []byte(resetPeakResident), 0))
 	if *steadyProfilePath != "" {
 		profile, err := os.Create(*steadyProfilePath)
 		require.NoError(b, err)
@@ -272,28 +217,48 @@ func BenchmarkSteadyState(b *testing.B) {
 		require.NoError(b, pprof.StartCPUProfile(profile))
 		defer pprof.StopCPUProfile()
 	}
+	before := readProcessUsage()
+	run()
+	for unit, after := range readProcessUsage() {
+		b.ReportMetric((after-before[unit])/steadyDuration.Seconds(), unit)
+	}
+	status, err := os.ReadFile("/proc/self/status")
+	require.NoError(b, err)
+	var peakKiB float64
+	_, err = fmt.Sscanf(string(status[strings.Index(string(status), "VmHWM:"):]), "VmHWM: %f", &peakKiB)
+	require.NoError(b, err)
+	b.ReportMetric(peakKiB*1024/1e6, "resident-MB")
+}
 
-	var applyCost, readCost pacedCost
-	var reader sync.WaitGroup
-	start, before := time.Now(), readProcessUsage()
-	reader.Go(func() { l.runReads(b, &readCost) })
-	l.runMutations(b, &applyCost)
-	reader.Wait()
-	after, seconds := readProcessUsage(), steadyDuration.Seconds()
-	totalSeconds := after.cpuSeconds - before.cpuSeconds - (applyCost.overhead + readCost.overhead).Seconds()
+// BenchmarkSteadyState runs a multiple of the reference load in real time on a data directory, from empty caches,
+// and checks every response. It then restarts as after a crash. Run it alone, with -benchtime 1x.
+func BenchmarkSteadyState(b *testing.B) {
+	load := newDispatchLoad(*steadyFileCount, *steadySessionCount)
+	path, appliedIndex := prepareDirectory(b, load)
+	rounds := writeRounds(b, load, appliedIndex+1)
+	r := openSteadyReplica(b, path)
+	reportUsage(b, func() { r.runLoad(b, rounds) })
 	b.ReportMetric(0, "ns/op")
-	b.ReportMetric(time.Since(start).Seconds(), "load-s")
-	b.ReportMetric(before.cpuSeconds, "preload-cpu-s")
-	b.ReportMetric(before.writtenMB, "preload-MB")
-	b.ReportMetric(float64(applyCost.cpuTime.Microseconds())/float64(l.writeCount+l.lockCount), "us/mutation")
-	b.ReportMetric(float64(readCost.cpuTime.Microseconds())/float64(countDue(*steadyDuration, readsPerSecond)), "us/read")
-	b.ReportMetric((totalSeconds-(applyCost.cpuTime+readCost.cpuTime).Seconds())/seconds, "background-cores")
-	b.ReportMetric(totalSeconds/seconds, "total-cores")
-	b.ReportMetric((after.writtenMB-before.writtenMB)/seconds, "written-MB/s")
-	b.ReportMetric(after.peakResidentMB, "resident-MB")
-	slices.Sort(l.applyTimes)
-	b.ReportMetric(l.applyTimes[len(l.applyTimes)*999/1000].Seconds()*1e3, "apply-p99.9-ms")
-	start = time.Now()
-	openHarness(b, l.store, defaultBounds)
-	b.ReportMetric(float64(time.Since(start).Milliseconds()), "open-ms")
+
+	expected := r.Position()
+	r.fs.isCrashed.Store(true)
+	_ = r.directory.Close()
+	debug.FreeOSMemory()
+	start := time.Now()
+	r = openSteadyReplica(b, path)
+	b.ReportMetric(time.Since(start).Seconds()*1e3, "open-ms")
+	b.ReportMetric(float64(expected.Index-r.Position().Index)*roundInterval.Seconds(), "unflushed-s")
+	var replayTime time.Duration
+	rounds.rewind()
+	for index := rounds.firstIndex; index <= expected.Index; index++ {
+		if entry, _ := rounds.readMessage(b), rounds.readMessage(b); index > r.Position().Index {
+			start = time.Now()
+			_, err := r.applyRound(index, entry)
+			replayTime += time.Since(start)
+			require.NoError(b, err)
+		}
+	}
+	require.Equal(b, expected, r.Position())
+	b.ReportMetric(replayTime.Seconds()*1e3, "replay-ms")
+	require.NoError(b, r.directory.Close())
 }
