@@ -1,0 +1,171 @@
+package poller
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxEventCount bounds the sockets of one Wait. The kernel returns the others first in the next.
+const maxEventCount = 1024
+
+// epoll makes blocking system calls through the Go scheduler, which can then collect garbage and reuse the
+// processor. Calls that cannot block bypass the scheduler, which would wake its monitor thread for them.
+type epoll struct {
+	descriptor, wakeDescriptor int
+	socketByDescriptor         map[int32]*Socket
+	// lacksPwait2 is true before Linux 5.11, and under a seccomp filter that refuses epoll_pwait2.
+	lacksPwait2 bool
+	events      [maxEventCount]unix.EpollEvent
+}
+
+// newEpoll returns nil if the process is out of descriptors or memory.
+func newEpoll() *epoll {
+	descriptor, createError := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	wakeDescriptor, eventError := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	e := &epoll{descriptor: descriptor, wakeDescriptor: wakeDescriptor, socketByDescriptor: map[int32]*Socket{}}
+	// Each write to an eventfd is an edge, so its counter is never read.
+	if errors.Join(createError, eventError, e.control(unix.EPOLL_CTL_ADD, wakeDescriptor, unix.EPOLLIN|unix.EPOLLET)) != nil {
+		e.close()
+		return nil
+	}
+	return e
+}
+
+func (e *epoll) control(operation, descriptor int, events uint32) error {
+	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(e.descriptor, operation, descriptor, &unix.EpollEvent{Events: events, Fd: int32(descriptor)}))
+}
+
+func (e *epoll) wait(timeout time.Duration, markReady func(*Socket)) {
+	for _, event := range e.events[:e.readEvents(timeout)] {
+		if socket := e.socketByDescriptor[event.Fd]; socket != nil {
+			markReady(socket)
+		}
+	}
+}
+
+func (e *epoll) readEvents(timeout time.Duration) (eventCount int) {
+	timespec := unix.NsecToTimespec(int64(timeout))
+	// epoll_pwait2 takes a 64-bit timespec on every architecture.
+	if timeout > 0 && !e.lacksPwait2 && unsafe.Sizeof(timespec.Sec) == 8 {
+		count, _, errno := unix.Syscall6(unix.SYS_EPOLL_PWAIT2, uintptr(e.descriptor), uintptr(unsafe.Pointer(&e.events)), maxEventCount,
+			uintptr(unsafe.Pointer(&timespec)), 0, 0)
+		if errno == 0 || errno == unix.EINTR {
+			return max(int(count), 0)
+		}
+		e.lacksPwait2 = true
+	}
+	if timeout > 0 {
+		_, _ = unix.Ppoll([]unix.PollFd{{Fd: int32(e.descriptor), Events: unix.POLLIN}}, &timespec, nil) // Wait may return early.
+	}
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(e.descriptor), uintptr(unsafe.Pointer(&e.events)), maxEventCount, 0, 0, 0)
+	if errno != 0 && errno != unix.EINTR {
+		panic(fmt.Sprintf("epoll_pwait on descriptor %d: %v", e.descriptor, errno))
+	}
+	return max(int(count), 0)
+}
+
+func (e *epoll) wake() {
+	var increment [8]byte
+	binary.NativeEndian.PutUint64(increment[:], 1)
+	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(e.wakeDescriptor), uintptr(unsafe.Pointer(&increment)), uintptr(len(increment)))
+}
+
+func (*epoll) sleep(duration time.Duration) {
+	remaining := unix.NsecToTimespec(int64(duration))
+	for errors.Is(unix.Nanosleep(&remaining, &remaining), unix.EINTR) {
+		continue
+	}
+}
+
+func (e *epoll) close() {
+	_, _ = unix.Close(e.descriptor), unix.Close(e.wakeDescriptor)
+	e.descriptor, e.wakeDescriptor = -1, -1
+}
+
+type epollDriver struct {
+	epoll      *epoll
+	descriptor int
+}
+
+// newEpollDriver replaces the descriptor of a TCP connection by a duplicate that the Go runtime does not poll.
+// It returns nil, and leaves the connection usable, if that is another kind or a resource is exhausted.
+func (p *Poller) newEpollDriver(socket *Socket) driver {
+	conn, ok := socket.raw.Conn.(*net.TCPConn)
+	if !ok {
+		return nil
+	}
+	if p.epoll == nil {
+		p.mutex.Lock()
+		p.epoll = newEpoll()
+		p.mutex.Unlock()
+	}
+	raw, err := conn.SyscallConn()
+	if err != nil || p.epoll == nil {
+		return nil
+	}
+	d := &epollDriver{epoll: p.epoll}
+	if raw.Control(func(original uintptr) { d.descriptor, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) }) != nil || err != nil {
+		return nil
+	}
+	if p.epoll.control(unix.EPOLL_CTL_ADD, d.descriptor, unix.EPOLLIN) != nil {
+		d.close()
+		return nil
+	}
+	_ = conn.Close()
+	p.epoll.socketByDescriptor[int32(d.descriptor)] = socket
+	return d
+}
+
+// transfer calls recvfrom or sendto, which skip the file layer of read and write.
+func (d *epollDriver) transfer(name string, trap uintptr, data []byte, flags uintptr) (int, error) {
+	count, _, errno := unix.RawSyscall6(trap, uintptr(d.descriptor), uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), flags|unix.MSG_DONTWAIT, 0, 0)
+	switch {
+	case errno == unix.EAGAIN || errno == unix.EINTR:
+		return 0, nil
+	case errno != 0:
+		return 0, os.NewSyscallError(name, errno)
+	case count == 0:
+		return 0, io.EOF
+	default:
+		return int(count), nil
+	}
+}
+
+func (d *epollDriver) read(destination []byte) (int, error) {
+	return d.transfer("recvfrom", unix.SYS_RECVFROM, destination, 0)
+}
+
+func (d *epollDriver) write(data []byte) (int, error) {
+	return d.transfer("sendto", unix.SYS_SENDTO, data, unix.MSG_NOSIGNAL)
+}
+
+func (d *epollDriver) setInterest(isReading, isWriting bool) error {
+	var events uint32
+	if isReading {
+		events |= unix.EPOLLIN
+	}
+	if isWriting {
+		events |= unix.EPOLLOUT
+	}
+	return d.epoll.control(unix.EPOLL_CTL_MOD, d.descriptor, events)
+}
+
+func (d *epollDriver) getUnacknowledgedBytes() int {
+	count, _ := unix.IoctlGetUint32(d.descriptor, unix.SIOCOUTQ) // It fails only for a listener.
+	return int(count)
+}
+
+// close deregisters explicitly, because epoll keeps reporting a socket of which another process has a descriptor.
+func (d *epollDriver) close() {
+	delete(d.epoll.socketByDescriptor, int32(d.descriptor))
+	_ = d.epoll.control(unix.EPOLL_CTL_DEL, d.descriptor, 0)
+	_ = unix.Close(d.descriptor)
+}

@@ -1,0 +1,54 @@
+package poller
+
+import (
+	"net"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestBlockedWaitLeavesTheRuntimeRunningAndLosesNoWake(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	for _, lacksPwait2 := range []bool{false, true} {
+		local, remote := dialLoopback(t)
+		c := newConnectionPair(t, local, remote)
+		c.addSocket()
+		c.poller.epoll.lacksPwait2 = lacksPwait2
+		require.Empty(t, c.poller.Wait(100*time.Microsecond))
+		for range 10 {
+			collected := make(chan struct{}, 1)
+			go func() {
+				runtime.GC()
+				collected <- struct{}{}
+				c.poller.Wake()
+			}()
+			for start := time.Now(); len(collected) == 0; {
+				c.poller.Wait(testTimeout)
+				require.Less(t, time.Since(start), testTimeout)
+			}
+		}
+		c.writeRemotely(encodeFrames([]byte("request")))
+		c.runUntilReceived(1)
+	}
+}
+
+func TestEpollIgnoresPausedAndClosedSockets(t *testing.T) {
+	local, remote := dialLoopback(t)
+	duplicate, err := local.(*net.TCPConn).File()
+	require.NoError(t, err)
+	defer duplicate.Close()
+	c := newConnectionPair(t, local, remote)
+	c.addSocket()
+	c.writeRemotely(encodeFrames([]byte("never read")))
+	for len(c.poller.Wait(testTimeout)) == 0 {
+		continue
+	}
+	c.socket.SetPaused(true)
+	require.Zero(t, c.poller.epoll.readEvents(0))
+	c.socket.SetPaused(false)
+	require.Equal(t, 1, c.poller.epoll.readEvents(0))
+	c.socket.Close()
+	require.Zero(t, c.poller.epoll.readEvents(0))
+}

@@ -1,0 +1,110 @@
+package poller
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+)
+
+// maxKeyUpdateCount bounds the TLS replies that are queued for a sender that does not read them.
+const maxKeyUpdateCount = 16
+
+// ErrFrameTooLarge means that a length prefix exceeds MaxFrameBytes.
+var ErrFrameTooLarge = errors.New("frame is too large")
+
+var errUnreadKeyUpdates = errors.New("the other side requests TLS key updates and does not read the replies")
+
+// ReadFrames reads once, and passes each complete message to handle. The message is valid during that call.
+// handle may call any method of any socket except ReadFrames. Memory grows with the bytes received, never with
+// a length prefix.
+//
+// An error is final, and the caller must call Close. It is io.EOF only between frames.
+func (s *Socket) ReadFrames(handle func(message []byte)) error {
+	if s.readError != nil {
+		return s.readError
+	}
+	p, prefixBytes := s.poller, len(s.raw.unread)
+	p.received = slices.Grow(append(p.received[:0], s.raw.unread...), s.BudgetBytes)
+	count, err := s.driver.read(p.received[prefixBytes : prefixBytes+s.BudgetBytes])
+	if s.raw.unread = p.received[:prefixBytes+count]; s.secured != nil {
+		s.decryptFrames(handle)
+	} else {
+		s.splitFrames(s.raw.unread, handle)
+	}
+	s.raw.unread = nil
+	if s.readError = cmp.Or(s.readError, err); len(s.partialFrame) > 0 && errors.Is(s.readError, io.EOF) {
+		s.readError = io.ErrUnexpectedEOF
+	}
+	return s.readError
+}
+
+// decryptFrames leaves no complete record inside crypto/tls, where epoll would not report it.
+func (s *Socket) decryptFrames(handle func([]byte)) {
+	p := s.poller
+	p.decrypted = slices.Grow(p.decrypted[:0], s.BudgetBytes)[:s.BudgetBytes]
+	for s.readError == nil {
+		var err error
+		var count, totalBytes int
+		for err == nil && totalBytes < len(p.decrypted) {
+			count, err = s.secured.Read(p.decrypted[totalBytes:])
+			totalBytes += count
+		}
+		if len(p.encrypted) > 0 { // Read has written an alert or answered a KeyUpdate.
+			s.sendEncrypted()
+			if s.keyUpdateCount++; s.keyUpdateCount > maxKeyUpdateCount {
+				err = errUnreadKeyUpdates
+			}
+		}
+		s.splitFrames(p.decrypted[:totalBytes], handle)
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			return
+		}
+		s.readError = cmp.Or(s.readError, err)
+	}
+}
+
+// splitFrames copies only a frame that data does not contain completely.
+func (s *Socket) splitFrames(data []byte, handle func([]byte)) {
+	for len(data) > 0 && s.readError == nil {
+		if len(s.partialFrame) == 0 {
+			frameBytes := s.checkFrameBytes(data)
+			if s.readError != nil {
+				return
+			}
+			if frameBytes <= len(data) {
+				handle(data[FrameHeaderBytes:frameBytes:frameBytes])
+				data = data[frameBytes:]
+				continue
+			}
+		}
+		frame := s.partialFrame
+		frameBytes := s.checkFrameBytes(frame)
+		count := min(len(data), frameBytes-len(frame))
+		if required := len(frame) + count; required > cap(frame) {
+			frame = append(make([]byte, 0, min(frameBytes, 4*required)), frame...)
+		}
+		frame, data = append(frame, data[:count]...), data[count:]
+		if s.partialFrame = frame; len(frame) == s.checkFrameBytes(frame) && s.readError == nil {
+			s.partialFrame = nil
+			handle(frame[FrameHeaderBytes:])
+		}
+	}
+}
+
+// checkFrameBytes returns the size of the frame that begins with start, or FrameHeaderBytes if that is unknown.
+// It sets readError if the size exceeds the limit.
+func (s *Socket) checkFrameBytes(start []byte) int {
+	if len(start) < FrameHeaderBytes {
+		return FrameHeaderBytes
+	}
+	size := binary.BigEndian.Uint32(start)
+	if int64(size) > int64(s.MaxFrameBytes) {
+		s.readError = fmt.Errorf("%w: %d bytes, limit %d", ErrFrameTooLarge, size, s.MaxFrameBytes)
+		return len(start)
+	}
+	return FrameHeaderBytes + int(size)
+}
