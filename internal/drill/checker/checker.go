@@ -55,6 +55,9 @@ type Result struct {
 	HealthySessionsLost       int
 	HealthySessionsInJeopardy int
 	Takeovers                 []Takeover
+	// ShardCount is the sum of the initial shard counts of all groups.
+	ShardCount     int
+	UnownedPeriods []UnownedPeriod
 	// MajorityLoss is how long the script certainly left the cell without a majority.
 	MajorityLoss    time.Duration
 	possibleOutages intervalSet
@@ -149,6 +152,7 @@ func (a *analysis) checkOperations(ctx context.Context, options Options, result 
 		// A renewal need not produce a revision, so a stall alone does not show that no client was served.
 		a.observedOutages = a.stalls.subtract(mutations.answered)
 	}
+	a.checkGroups(result)
 	a.watches.setDueRevisions(a)
 	return a.replayEntries(ctx, entries, result)
 }

@@ -74,7 +74,10 @@ func (x *extractor) Visit(fileIndex, recordIndex int, record *history.Record) {
 	switch {
 	case record.Kind.IsCall():
 		x.extractCall(record, &e)
-	case record.Kind == history.KindLockValid:
+	case isValidity(record.Kind):
+		if record.Kind == history.KindShardOwned {
+			x.emitEntry(e, buildPathKey(domainLock, record.Path), 0, rankMutation)
+		}
 		// Unlike a call, a validity interval is a claim about every instant, so uncertainty narrows it.
 		e.sent, e.completed = record.Sent+uncertainty, record.Completed-uncertainty
 		if record.Sent <= record.Completed {

@@ -29,6 +29,9 @@ type lockModel struct {
 	// unknownCalls are the calls without an answer, by session. unknownAcquires is a subset.
 	unknownCalls    map[uint64][]entry
 	unknownAcquires []entry
+	// ownerships has, by sequencer, the last handler call of each grant of a shard lock. The cell makes
+	// such a grant without a request.
+	ownerships map[uint64]entry
 }
 
 // claim is a holder or, with sequencer 0, a waiter.
@@ -50,6 +53,11 @@ func (m *lockModel) apply(e *entry) {
 		m.claimBySession, m.unknownCalls = map[uint64]*claim{}, map[uint64][]entry{}
 	}
 	switch {
+	case e.kind == history.KindShardOwned:
+		if m.ownerships == nil {
+			m.ownerships = map[uint64]entry{}
+		}
+		m.ownerships[e.identity] = *e
 	case e.isUnknown():
 		m.unknownCalls[e.session] = append(m.unknownCalls[e.session], *e)
 		if e.kind == history.KindAcquire {
@@ -214,6 +222,10 @@ func (m *lockModel) observeHolder(e *entry, revision uint64) *claim {
 		if holder != nil {
 			m.applyGrant(holder, e, revision)
 		}
+	}
+	if ownership, isOwned := m.ownerships[e.identity]; isOwned && holder == nil && e.identity > m.lastExclusiveGrant.sequencer {
+		holder = m.newClaim(&ownership)
+		m.applyGrant(holder, e, revision)
 	}
 	switch {
 	case holder == nil && e.getCode() == wire.Code_ALREADY_HELD:

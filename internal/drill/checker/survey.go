@@ -10,13 +10,14 @@ import (
 	"github.com/rookline/lockcell/internal/drill/history"
 )
 
-// survey holds the facts that span paths. Its size follows the number of sessions and watches,
-// not the number of operations.
+// survey holds the facts that span paths. Its size follows the number of sessions, watches and
+// shard moves, not the number of operations.
 type survey struct {
 	recordCount   int64
 	sessions      sessionTable
 	health        Health
 	watchList     []*watch
+	groups        groupTable
 	hasFileWrites bool
 	audit         *entry
 	// unknownFences holds the fences of puts of unknown outcome, by hashContent. If a read returns
@@ -49,7 +50,7 @@ func (a *analysis) surveyHistory(ctx context.Context) bool {
 	parts, failures := history.Scan(ctx, a.directory, a.run, func() *surveyor {
 		return &surveyor{
 			analysis: a, openWatches: map[uint64]*watch{},
-			survey: survey{sessions: sessionTable{}, health: Health{}, unknownFences: map[uint64]entry{}},
+			survey: survey{sessions: sessionTable{}, health: Health{}, groups: groupTable{}, unknownFences: map[uint64]entry{}},
 		}
 	})
 	for _, err := range failures {
@@ -71,6 +72,7 @@ func (s *survey) merge(other *survey) {
 	s.watchList = append(s.watchList, other.watchList...)
 	s.hasFileWrites = s.hasFileWrites || other.hasFileWrites
 	s.sessions.merge(other.sessions)
+	s.groups.merge(other.groups)
 	maps.Copy(s.unknownFences, other.unknownFences)
 	for worker, faults := range other.health {
 		s.health[worker] = append(s.health[worker], faults...)
@@ -109,6 +111,8 @@ func (s *surveyor) Visit(fileIndex, recordIndex int, record *history.Record) {
 		s.health[record.Worker] = append(s.health[record.Worker], workerFault{interval{e.sent, e.completed}, e.source})
 	case history.KindWatchStart, history.KindWatchEvent, history.KindWatchEnd:
 		s.observeWatch(fileIndex, record, &e)
+	case history.KindGroupJoin, history.KindShardCount, history.KindShardOwned:
+		s.groups.observeRecord(record, &e)
 	case history.KindAudit:
 		s.addAudit(e)
 	default:

@@ -29,7 +29,7 @@ func (m *validityModel) apply(e *entry) {
 		return
 	}
 	grantedBy, conflicting := e.completed, &m.earlier
-	if e.kind == history.KindLockValid {
+	if isValidity(e.kind) {
 		grantedBy = e.sent
 		keepLaterEnd(&m.current, e)
 	}
@@ -42,6 +42,10 @@ func (m *validityModel) apply(e *entry) {
 			conflicting.identity, roundDuration(conflicting.completed-grantedBy), e.identity)
 		*conflicting = entry{}
 	}
+}
+
+func isValidity(kind history.Kind) bool {
+	return kind == history.KindLockValid || kind == history.KindShardOwned
 }
 
 func keepLaterEnd(kept, other *entry) {

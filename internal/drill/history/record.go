@@ -82,6 +82,15 @@ const (
 	// OutcomeFailed, that it exposed a mixed or an earlier state.
 	KindMirrorUpdate
 
+	// KindGroupJoin says that Worker began to join the shard group Path at Completed.
+	KindGroupJoin
+	// KindShardCount says that the group Path changed to Value shards between Sent and Completed. The
+	// first record of a group follows its set-up, and one with Value 0 precedes the exit of its workers.
+	KindShardCount
+	// KindShardOwned is one call of a shard handler, and has the fields and the meaning of KindLockValid.
+	// LockPath is the group, and Value the shard's index.
+	KindShardOwned
+
 	kindLimit
 )
 
@@ -89,7 +98,8 @@ var kindNames = [kindLimit]string{
 	"", "measurement", "put", "delete", "get", "acquire", "wait_lock", "release", "cancel_acquire",
 	"check_sequencer", "get_lock", "create_session", "renew_session", "close_session", "lock_valid",
 	"session_jeopardy", "session_expired", "watch_start", "watch_event", "watch_end", "worker_crash",
-	"worker_pause", "reconnect", "audit", "publication", "mirror_update",
+	"worker_pause", "reconnect", "audit", "publication", "mirror_update", "group_join", "shard_count",
+	"shard_owned",
 }
 
 func (k Kind) String() string {

@@ -35,7 +35,8 @@ var (
 	}
 	comparedRunMetrics = []string{
 		"sessions", "healthy_sessions_lost", "healthy_sessions_in_jeopardy", "elections", "failovers", "failover_ms.outage.p50",
-		"failover_ms.outage.max", "restart_ms.p50", "restart_ms.max", "takeover_ms.max", "resources.resident_bytes.peak", "duration_ms",
+		"failover_ms.outage.max", "restart_ms.p50", "restart_ms.max", "takeover_ms.max",
+		"shards.planned_move_ms.p99", "shards.crash_move_ms.max", "shards.moves_per_shard", "resources.resident_bytes.peak", "duration_ms",
 		"command.succeeded", "command.failed", "command.killed",
 	}
 )

@@ -52,6 +52,7 @@ func analyzeRun(ctx context.Context, directory string, run *history.Run, options
 	if err := r.measureOperations(ctx, directory, run, result.Health, elections); err != nil {
 		return nil, err
 	}
+	r.setShardSummaries(run, result)
 	r.setElections(run, elections)
 	r.Check = CheckSummary{version.String(), len(run.Files), result.RecordCount, result.CrossCheckedCount, history.ConvertToMs(time.Since(checkStart))}
 	if len(r.Inconclusive) == 0 {

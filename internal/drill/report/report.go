@@ -85,6 +85,7 @@ type Phase struct {
 	ThroughputPerSecondByClass map[string]float64   `json:"throughput_per_second_by_class"`
 	GeneratorLagMs             Quantiles            `json:"generator_lag_ms"`
 	CellCPUCores               float64              `json:"cell_cpu_cores"`
+	Shards                     ShardSummary         `json:"shards"`
 }
 
 // OperationCounts counts timed operations. Those that overlap a fault of their own worker are only in Excluded.

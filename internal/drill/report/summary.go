@@ -78,6 +78,10 @@ func (r *Report) writeFigures(output io.Writer) {
 		r.RestartMs.Count, formatNumber(r.RestartMs.P50), formatNumber(r.RestartMs.Max))
 	writeLine(r.TakeoverMs.Count > 0, "takeovers", "%d, from %s to %s ms after the crash",
 		r.TakeoverMs.Count, formatNumber(r.TakeoverMs.Min), formatNumber(r.TakeoverMs.Max))
+	shards := &r.Shards
+	writeLine(shards.Count > 0, "shards", "%d, with %s moves each; unowned for p99 %s ms in %d planned moves, and up to %s ms in %d moves after crashes",
+		shards.Count, formatNumber(shards.MovesPerShard), formatNumber(shards.PlannedMoveMs.P99), shards.PlannedMoveMs.Count,
+		formatNumber(shards.CrashMoveMs.Max), shards.CrashMoveMs.Count)
 	updates := r.Mirror.UpdateMs
 	writeLine(r.Mirror.Publications > 0, "mirrors", "%d publications, %d updates after median %s ms, p99 %s ms, max %s ms; %d mixed states",
 		r.Mirror.Publications, updates.Count, formatNumber(updates.P50), formatNumber(updates.P99), formatNumber(updates.Max), r.Mirror.MixedStates)

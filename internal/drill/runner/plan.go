@@ -141,7 +141,8 @@ func checkExternalCommand(cell *ExternalCell, command any) error {
 		if command.Task.Protocol == workload.ProtocolHTTP && cell.Replicas[0].HTTPAddress == "" {
 			return errors.New("protocol=http on an existing cell needs --http-endpoints")
 		}
-	case script.RunCommand, script.Join, script.PreloadFiles, script.FaultWorkers, script.Repeat, script.Choose, script.Wait, script.StartTimer, script.StopTimer:
+	case script.RunCommand, script.Join, script.PreloadFiles, script.FaultWorkers, script.ChangeGroups,
+		script.Repeat, script.Choose, script.Wait, script.StartTimer, script.StopTimer:
 	default:
 		return errors.New("this step acts on replicas, which a drill with --existing-cell does not control")
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/drill/history"
 	"github.com/rookline/lockcell/internal/drill/script"
+	"github.com/rookline/lockcell/internal/drill/workload"
 )
 
 // executeSteps prints only the steps at the top level. Faults print their resolved targets themselves.
@@ -52,6 +53,8 @@ func (r *Runner) executeCommand(ctx context.Context, command any) error {
 		return r.workers.joinTasks(ctx)
 	case script.PreloadFiles:
 		return r.workers.preloadFiles(ctx, command.Count)
+	case script.ChangeGroups:
+		return r.workers.executeOnAll(ctx, func(*workerProcess) workload.Operation { return workload.Operation{GroupChange: &command.GroupChange} })
 	case script.FaultWorkers:
 		return r.workers.injectFault(ctx, command, command.Duration.Draw(r.random))
 	}

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"github.com/rookline/lockcell/internal/drill/workload"
 )
 
 // maxValidatedStepCount bounds the work of validateOrder, which unrolls loops until their state repeats.
@@ -13,7 +15,7 @@ const maxValidatedStepCount = 5_000_000
 // cellCounts is the part of the state of a run that the script alone determines.
 type cellCounts struct {
 	replicaCount, stoppedCount, removedCount int
-	hasBackgroundTask                        bool
+	hasBackgroundTask, hasShardGroup         bool
 }
 
 // faultTargets holds the targets of all earlier steps that inject one kind of fault. TargetAny stands
@@ -91,6 +93,7 @@ func (v *orderValidator) validateCommand(command any) error {
 		delete(v.runningTimers, command.Name)
 	case RunTask:
 		v.hasBackgroundTask = v.hasBackgroundTask || command.IsBackground
+		v.hasShardGroup = v.hasShardGroup || command.IsBackground && command.Task.Name == workload.TaskShards
 		if command.Task.Pin != "" {
 			return v.validateTargets(Target(command.Task.Pin))
 		}
@@ -101,6 +104,11 @@ func (v *orderValidator) validateCommand(command any) error {
 			return errors.New("no task is running: a spawn step must precede this step")
 		}
 		v.hasBackgroundTask = command != Join{}
+		v.hasShardGroup = v.hasShardGroup && v.hasBackgroundTask
+	case ChangeGroups:
+		if !v.hasShardGroup {
+			return errors.New(`no group exists: a "spawn shards" step must precede this step`)
+		}
 	default:
 		return v.validateReplicaCommand(command)
 	}

@@ -57,11 +57,16 @@ func TestParseCommand(t *testing.T) {
 		"degradelink primary bandwidth=2":     DegradeLink{Links: Links{primary, true, true, false}, BytesPerSecond: 2048},
 		"waithealthy timeout=5":               WaitHealthy{5 * time.Millisecond},
 		"spawn read 1; disconnectworkers all": FaultWorkers{Kind: workload.FaultDisconnect, Count: workload.AllWorkers},
-		"spawn read 1; pauseworkers 1 7":      FaultWorkers{workload.FaultPause, 1, newRange(7, 7), false},
-		"spawn Command 2 restart=1s":          RunCommand{2, true, time.Second, time.Minute},
-		"wait 5 # comment":                    Wait{newRange(5, 5)},
-		"set n 10; wait ${2+n*7/2-1}":         Wait{newRange(36, 36)},
-		"set n 10; wait ${ N * 2 }":           Wait{newRange(20, 20)},
+		"spawn shards 2; resizeshards 8":      ChangeGroups{workload.GroupChange{ShardCount: 8}},
+		"spawn shards 2; stopshardworkers 1":  ChangeGroups{workload.GroupChange{CrashCount: 1}},
+
+		"spawn shards 2; replaceshardworkers 2s first=stop": ChangeGroups{workload.GroupChange{ReplacementDuration: 2 * time.Second, StopsFirst: true}},
+
+		"spawn read 1; pauseworkers 1 7": FaultWorkers{workload.FaultPause, 1, newRange(7, 7), false},
+		"spawn Command 2 restart=1s":     RunCommand{2, true, time.Second, time.Minute},
+		"wait 5 # comment":               Wait{newRange(5, 5)},
+		"set n 10; wait ${2+n*7/2-1}":    Wait{newRange(36, 36)},
+		"set n 10; wait ${ N * 2 }":      Wait{newRange(20, 20)},
 	} {
 		commands := parseCommands(t, "startnodes 5; "+text, nil)
 		require.Equal(t, expected, commands[len(commands)-1], text)

@@ -193,6 +193,8 @@ type (
 		// SelectsOnlyCopies limits the fault to the copies of RunCommand.
 		SelectsOnlyCopies bool
 	}
+	// ChangeGroups applies to the group of every running shards task.
+	ChangeGroups struct{ workload.GroupChange }
 )
 
 // Control commands.

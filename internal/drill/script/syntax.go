@@ -90,6 +90,18 @@ var syntaxByKeyword = map[string]stepSyntax{
 	"disconnectworkers": {"N|all [MS]", func(a *arguments) any {
 		return FaultWorkers{Kind: workload.FaultDisconnect, Count: takeWorkerCount(a), Duration: takeFaultDuration(a)}
 	}},
+	"replaceshardworkers": {"MS [first=start|stop]", func(a *arguments) any {
+		return ChangeGroups{workload.GroupChange{
+			ReplacementDuration: max(a.takePositional("MS").parseDuration(), time.Nanosecond),
+			StopsFirst:          a.takeOption("first", "start").parseChoice("start", "stop") == "stop",
+		}}
+	}},
+	"stopshardworkers": {"N", func(a *arguments) any {
+		return ChangeGroups{workload.GroupChange{CrashCount: a.takePositional("N").parseInteger(1, maxFaultedWorkerCount)}}
+	}},
+	"resizeshards": {"N", func(a *arguments) any {
+		return ChangeGroups{workload.GroupChange{ShardCount: a.takePositional("N").parseInteger(1, workload.MaxShardCount)}}
+	}},
 
 	"repeat":     {"N [interval=MS]", parseRepeat},
 	"choose":     {"", func(*arguments) any { return Choose{} }},

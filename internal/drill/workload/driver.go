@@ -74,6 +74,7 @@ type GroupClient interface {
 	// JoinGroup returns the function that hands the member's shards over and leaves the group.
 	JoinGroup(ctx context.Context, group Group, serve ShardHandler) (drain func(context.Context) error, err error)
 	CountOwnedShards(ctx context.Context, group Group) (int, error)
+	ResizeGroup(ctx context.Context, group Group) error
 }
 
 // Group holds the fields of shards.Config that a task sets.

@@ -69,6 +69,9 @@ func (r *taskRun) replaceWorker(w *worker) {
 			r.host.logFailure(w, err)
 		}
 		if !w.hasEnded.Load() {
+			if w.member != nil {
+				_ = w.member.drain(r.backgroundContext) // Closing the worker also hands its shards over.
+			}
 			_ = clock.Sleep(r.backgroundContext, retirementDelay) // The end of the task only shortens the delay.
 			r.closeWorkers(context.Background(), []*worker{w})
 		}

@@ -74,6 +74,12 @@ func (h *Host) Execute(ctx context.Context, operation Operation) (Result, error)
 		})
 	case operation.Fault != nil:
 		result.AffectedWorkerCount, err = h.injectFault(operation.Fault)
+	case operation.GroupChange != nil:
+		for _, r := range h.listTasks() {
+			if task, hasGroup := r.behavior.(*shardsTask); hasGroup {
+				err = errors.Join(err, task.changeGroup(ctx, operation.GroupChange))
+			}
+		}
 	case operation.Preload != nil:
 		err = h.preloadFiles(ctx, operation.Preload)
 	case operation.Audit != nil:

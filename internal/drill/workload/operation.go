@@ -18,6 +18,8 @@ type Operation struct {
 	Preload  *Preload       `json:"preload,omitempty"`
 	Audit    *Audit         `json:"audit,omitempty"`
 	Progress *ProgressQuery `json:"progress,omitempty"`
+
+	GroupChange *GroupChange `json:"group_change,omitempty"`
 }
 
 // Replica holds the addresses at which workers reach one replica.
@@ -110,6 +112,17 @@ type Fault struct {
 	Kind     FaultKind     `json:"kind"`
 	Count    int           `json:"count"`
 	Duration time.Duration `json:"duration,omitempty"`
+}
+
+// GroupChange changes the group of every shards task. A field that is 0 changes nothing.
+type GroupChange struct {
+	ShardCount int `json:"shard_count,omitempty"`
+	// CrashCount is the number of workers, of all slices together, that crash and are not replaced.
+	CrashCount int `json:"crash_count,omitempty"`
+	// ReplacementDuration is the time over which all workers are replaced in the background. Unless
+	// StopsFirst is set, a worker drains after its replacement has joined.
+	ReplacementDuration time.Duration `json:"replacement_duration,omitempty"`
+	StopsFirst          bool          `json:"stops_first,omitempty"`
 }
 
 // Preload creates the slice's share of the files from FirstIndex to Environment.PreloadedFileCount.

@@ -98,7 +98,7 @@ func newTaskRun(host *Host, prepare *Prepare) (*taskRun, error) {
 	case TaskMirror:
 		r.behavior = &mirrorTask{taskRun: r}
 	case TaskShards:
-		r.behavior = &shardsTask{r}
+		r.behavior = newShardsTask(r)
 	default:
 		return nil, fmt.Errorf("unknown task %q", r.Task.Name)
 	}

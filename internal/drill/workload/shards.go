@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rookline/lockcell/internal/base/clock"
@@ -16,7 +17,20 @@ const convergencePollInterval = 100 * time.Millisecond
 
 // shardsTask runs its workers in one group of package client/shards. Each iteration increments the
 // fenced counter of an owned shard. Workers crash, drain and join on a schedule.
-type shardsTask struct{ *taskRun }
+type shardsTask struct {
+	*taskRun
+	shardCount atomic.Int64
+	// crashCount is the number of workers that GroupChange.CrashCount has selected in all slices.
+	crashCount atomic.Int64
+	// replacementEnd is when the last worker of a GroupChange.ReplacementDuration is due.
+	replacementEnd atomic.Int64
+}
+
+func newShardsTask(r *taskRun) *shardsTask {
+	t := &shardsTask{taskRun: r}
+	t.shardCount.Store(int64(r.Task.ShardCount))
+	return t
+}
 
 // groupMember is a worker's membership in the group.
 type groupMember struct {
@@ -36,7 +50,7 @@ type ownedShard struct {
 
 func (t *shardsTask) getGroup() Group {
 	share := (t.Task.ShardCount + t.Task.WorkerCount - 1) / t.Task.WorkerCount
-	return Group{Path: t.directory + "/group", ShardCount: t.Task.ShardCount, MaxShardsPerWorker: 2 * share}
+	return Group{Path: t.directory + "/group", ShardCount: int(t.shardCount.Load()), MaxShardsPerWorker: 2 * share}
 }
 
 func (t *shardsTask) setUpWorker(ctx context.Context, w *worker) error {
@@ -51,6 +65,7 @@ func (t *shardsTask) setUpWorker(ctx context.Context, w *worker) error {
 	if w.session, err = client.OpenSession(ctx); err != nil {
 		return err
 	}
+	t.host.history.Write(&history.Record{Kind: history.KindGroupJoin, Worker: w.id, Path: t.getGroup().Path, Completed: clock.Now()})
 	w.member = new(groupMember)
 	w.member.drain, err = groupClient.JoinGroup(ctx, t.getGroup(), w.member.serveShard)
 	return err
@@ -77,10 +92,28 @@ func (m *groupMember) listShards() []*ownedShard {
 	return m.shards
 }
 
-func (t *shardsTask) finishSetup(ctx context.Context) error { return t.verifyState(ctx) }
+func (t *shardsTask) finishSetup(ctx context.Context) error {
+	err := t.waitForConvergence(ctx)
+	t.recordShardCount(clock.Now(), t.Task.ShardCount)
+	return err
+}
 
-// verifyState waits until every live worker has its share and every shard has an owner.
 func (t *shardsTask) verifyState(ctx context.Context) error {
+	defer func() { t.recordShardCount(clock.Now(), 0) }()
+	if err := clock.Sleep(ctx, time.Duration(t.replacementEnd.Load())-clock.Now()); err != nil {
+		return err
+	}
+	return t.waitForConvergence(ctx)
+}
+
+func (t *shardsTask) recordShardCount(sent time.Duration, shardCount int) {
+	if t.Slice.Index == 0 {
+		t.host.history.Write(&history.Record{Kind: history.KindShardCount, Path: t.getGroup().Path, Value: uint64(shardCount), Sent: sent, Completed: clock.Now()})
+	}
+}
+
+// waitForConvergence waits until every live worker has its share and every shard has an owner.
+func (t *shardsTask) waitForConvergence(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
 	for {
@@ -95,7 +128,8 @@ func (t *shardsTask) verifyState(ctx context.Context) error {
 }
 
 func (t *shardsTask) checkOwnership(ctx context.Context) error {
-	workers, minimum := t.listLiveWorkers(), t.Task.ShardCount/t.Task.WorkerCount
+	group := t.getGroup()
+	workers, minimum := t.listLiveWorkers(), group.ShardCount/t.Task.WorkerCount
 	for _, w := range workers {
 		if count := len(w.member.listShards()); count < minimum {
 			return fmt.Errorf("worker %d owns %d shards, expected at least %d", w.id, count, minimum)
@@ -104,9 +138,9 @@ func (t *shardsTask) checkOwnership(ctx context.Context) error {
 	if t.Slice.Index != 0 || len(workers) == 0 {
 		return nil
 	}
-	count, err := workers[0].clients[0].(GroupClient).CountOwnedShards(ctx, t.getGroup())
-	if err == nil && count != t.Task.ShardCount {
-		return fmt.Errorf("%d of %d shards have an owner", count, t.Task.ShardCount)
+	count, err := workers[0].clients[0].(GroupClient).CountOwnedShards(ctx, group)
+	if err == nil && count != group.ShardCount {
+		return fmt.Errorf("%d of %d shards have an owner", count, group.ShardCount)
 	}
 	return err
 }
@@ -115,11 +149,13 @@ func (t *shardsTask) scheduleLoad(start time.Duration) {
 	t.scheduleArrivals(start, t.Task.Rate, t.incrementShardCounter)
 	t.scheduleCrashes(start)
 	// Handovers hit the odd workers, since crashes hit the even ones.
-	t.scheduleReplacements(start, t.Task.HandoverInterval, 1, func(w *worker) {
-		if w.member.drain(t.backgroundContext) == nil {
-			t.replaceWorker(w)
-		}
-	})
+	t.scheduleReplacements(start, t.Task.HandoverInterval, 1, t.drainAndReplaceWorker)
+}
+
+func (t *shardsTask) drainAndReplaceWorker(w *worker) {
+	if w.member.drain(t.backgroundContext) == nil {
+		t.replaceWorker(w)
+	}
 }
 
 func (t *shardsTask) incrementShardCounter(w *worker, intended time.Duration) {

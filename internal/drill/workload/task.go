@@ -37,6 +37,9 @@ const (
 	ProtocolHTTP   = "http"
 )
 
+// MaxShardCount limits the group of a shards task.
+const MaxShardCount = 1_000_000
+
 const (
 	maxWorkerCount = 1_000_000
 	maxOptionValue = 100_000_000
@@ -166,7 +169,7 @@ func (t *Task) setOption(key, value string) (err error) {
 	case "handover_interval":
 		t.HandoverInterval, err = textfile.ParseDuration(value, 0, maxOptionValue)
 	case "shards":
-		t.ShardCount, err = parseInteger(value, 1, maxWorkerCount)
+		t.ShardCount, err = parseInteger(value, 1, MaxShardCount)
 	case "count":
 		t.IterationCount, err = parseInteger(value, 1, maxOptionValue)
 	case "size":

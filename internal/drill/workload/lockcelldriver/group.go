@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"path"
-	"sync/atomic"
-	"time"
 
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/client/shards"
@@ -26,17 +24,7 @@ func (g grant) newCondition() client.WriteOption {
 // shardLock is the lock of one call of a shards.Handler.
 type shardLock struct {
 	grant
-	client    *nativeClient
-	ownership context.Context
-	// ownedAt is the latest time at which the handler's context was seen not to have ended.
-	ownedAt atomic.Int64
-}
-
-func (l *shardLock) newCondition() client.WriteOption {
-	if now := clock.Now(); l.ownership.Err() == nil {
-		l.ownedAt.Store(int64(now))
-	}
-	return l.grant.newCondition()
+	client *nativeClient
 }
 
 func (l *shardLock) Check(ctx context.Context) error { return l.client.checkGrant(ctx, l.grant) }
@@ -50,12 +38,14 @@ func (c *nativeClient) JoinGroup(ctx context.Context, group workload.Group, serv
 		SessionOptions: []client.SessionOption{client.WithLease(c.sessionLease)},
 	}
 	member, err := shards.Join(ctx, c.client, config, func(ownership context.Context, shard shards.Shard) {
-		lock := &shardLock{grant: grant{shard.Path, uint64(shard.Sequencer)}, client: c, ownership: ownership}
 		start := clock.Now()
-		serve(ownership, shard.Index, lock)
-		if end := time.Duration(lock.ownedAt.Load()); end != 0 {
-			c.observer.recordEvent(history.Record{Kind: history.KindLockValid, Path: lock.path, Sequencer: lock.sequencer, Sent: start, Completed: end})
-		}
+		serve(ownership, shard.Index, &shardLock{grant{shard.Path, uint64(shard.Sequencer)}, c})
+		c.observer.recordEvent(history.Record{
+			Kind: history.KindShardOwned, Path: shard.Path, LockPath: group.Path, Value: uint64(shard.Index),
+			Session: uint64(shard.Session.ID()), Sequencer: uint64(shard.Sequencer),
+			// A handler returns shortly after the end of the lease, when a timer has ended its context.
+			Sent: start, Completed: min(clock.Now(), c.observer.getSession(shard.Session.ID()).deadline),
+		})
 	})
 	if err != nil {
 		return nil, err
@@ -66,4 +56,9 @@ func (c *nativeClient) JoinGroup(ctx context.Context, group workload.Group, serv
 
 func (c *nativeClient) CountOwnedShards(ctx context.Context, group workload.Group) (int, error) {
 	return c.ListLocks(ctx, path.Dir(shards.LockPath(group.Path, 0)))
+}
+
+// ResizeGroup is not supported, because the workers of a group must agree on its shard count.
+func (c *nativeClient) ResizeGroup(context.Context, workload.Group) error {
+	return errors.ErrUnsupported
 }
