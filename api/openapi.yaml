@@ -838,7 +838,8 @@ components:
       properties:
         type:
           type: string
-          enum: [file_created, file_modified, file_deleted, lock_acquired, lock_released, waiter_added, waiter_removed]
+          enum: [file_created, file_modified, file_deleted, lock_acquired, lock_released, waiter_added, waiter_removed,
+            worker_joined, shard_granted, shard_revoked, worker_left, group_changed]
         path: { type: string }
         revision: { $ref: "#/components/schemas/Uint64" }
         cause:
