@@ -1,13 +1,16 @@
 package sim
 
 import (
+	"bytes"
 	"errors"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/storage/datadir"
 	"github.com/rookline/lockcell/internal/storage/kv"
 	"github.com/rookline/lockcell/internal/storage/raftlog"
+	"github.com/rookline/lockcell/internal/testing/disktest"
 )
 
 var errInjected = errors.New("injected write failure")
@@ -30,13 +33,27 @@ type disk struct {
 	cachesWholeLog   bool
 	// writesUntilFailure is 1 if the next write fails, and 0 if none will.
 	writesUntilFailure int
+
+	// files is nil unless the run uses files, and directory unless they are open.
+	files     *disktest.FS
+	directory *datadir.Directory
+	// unsyncedLogs holds log after each write to files since the last sync.
+	unsyncedLogs []*raftlog.MemoryLog
+	// archive is the stream of a snapshot.
+	archive *bytes.Buffer
 }
 
 func newDisk() *disk { return &disk{log: raftlog.NewMemoryLog(), store: kv.NewMemoryStore()} }
 
 func (d *disk) Identity() []byte { return d.identity }
-func (d *disk) Store() kv.Store  { return d.store }
 func (d *disk) Log() raftlog.Log { return failingLog{d.log, d} }
+
+func (d *disk) Store() kv.Store {
+	if d.directory != nil {
+		return fileStore{d.directory.Store(), d.store}
+	}
+	return d.store
+}
 
 func (d *disk) IsCopied() bool   { return d.isCopied }
 func (d *disk) IsOutdated() bool { return d.isOutdated }
@@ -62,6 +79,11 @@ func (d *disk) write(perform func() error) error {
 func (d *disk) cloneDurable() *disk {
 	clone := *d
 	clone.log, clone.store, clone.writesUntilFailure = d.log.CloneDurable(), d.store.CloneDurable(), 0
+	if d.directory != nil {
+		clone.files, clone.directory = d.files.CloneAfterPowerLoss(survivingBlockPercent, d.log.LastIndex()), nil
+	} else if d.files != nil {
+		clone.files = d.files.CloneAfterPowerLoss(100, 0)
+	}
 	return &clone
 }
 
@@ -85,12 +107,43 @@ type failingLog struct {
 	disk *disk
 }
 
-func (l failingLog) Append(state *raftpb.HardState, entries []*raftpb.Entry) error {
-	return l.disk.write(func() error { return l.MemoryLog.Append(state, entries) })
+// change applies write to the memory log and to any log in files.
+func (l failingLog) change(isSynced bool, write func(raftlog.Log) error) error {
+	d, err := l.disk, write(l.MemoryLog)
+	if err != nil || d.directory == nil {
+		return err
+	}
+	if d.unsyncedLogs = append(d.unsyncedLogs, l.Clone()); isSynced {
+		d.unsyncedLogs = nil
+	}
+	return write(d.directory.Log())
 }
 
-func (l failingLog) Sync() error { return l.disk.write(l.MemoryLog.Sync) }
+func (d *disk) syncLog() error { return failingLog{d.log, d}.change(true, raftlog.Log.Sync) }
+
+func (l failingLog) Append(state *raftpb.HardState, entries []*raftpb.Entry) error {
+	return l.disk.write(func() error {
+		return l.change(false, func(log raftlog.Log) error { return log.Append(state, entries) })
+	})
+}
+
+func (l failingLog) Sync() error { return l.disk.write(l.disk.syncLog) }
 
 func (l failingLog) Reset(index, term uint64) error {
-	return l.disk.write(func() error { return l.MemoryLog.Reset(index, term) })
+	return l.disk.write(func() error { return l.change(true, func(log raftlog.Log) error { return log.Reset(index, term) }) })
+}
+
+func (l failingLog) Truncate(index, retainBytes uint64) error {
+	firstIndex := l.FirstIndex()
+	if err := l.MemoryLog.Truncate(index, retainBytes); err != nil || l.FirstIndex() == firstIndex {
+		return err
+	}
+	return l.change(false, func(log raftlog.Log) error { return log.Truncate(l.FirstIndex()-1, 0) })
+}
+
+func (l failingLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
+	if directory := l.disk.directory; directory != nil {
+		return directory.Log().Entries(low, high, maxBytes)
+	}
+	return l.MemoryLog.Entries(low, high, maxBytes)
 }

@@ -28,9 +28,9 @@ type engine struct {
 	disk       *disk
 	tasks      taskGroup
 
-	replica         *node.Replica
-	core            *replica.Core
-	nextMaintenance time.Duration
+	replica                    *node.Replica
+	core                       *replica.Core
+	nextMaintenance, nextFlush time.Duration
 
 	logInbox  []*raftpb.Message
 	isWriting bool
@@ -54,6 +54,7 @@ type engine struct {
 func openEngine(p *process) (*engine, error) {
 	s, h := p.simulation, p.host
 	e := &engine{simulation: s, host: h, process: p, disk: h.disk, tasks: taskGroup{parent: &p.tasks}, contacts: newContacts(h.readClock())}
+	e.nextFlush = s.now + s.drawDuration(0, 2*s.flushInterval)
 	options := replica.Options{
 		Options: consensus.Options{
 			Name: h.name, Peers: h.peers, Timing: h.timing,
@@ -62,6 +63,9 @@ func openEngine(p *process) (*engine, error) {
 			GetWallTime: func(reading time.Duration) time.Time { return time.Unix(0, int64(reading)) },
 		},
 		Continuity: &h.continuity,
+	}
+	if s.usesFiles && h.disk.directory == nil {
+		s.openFiles(h.disk)
 	}
 	h.disk.lastIndexAtStart, h.disk.cachesWholeLog = h.disk.log.LastIndex(), s.cachesWholeLog
 	opened, err := node.Open(h.disk, options, e, h.readClock)
@@ -95,8 +99,9 @@ func (e *engine) maintainDisk() {
 	s := e.simulation
 	limits, isRecoveryDurable := e.core.GetTruncationLimits(), e.core.IsRecoveryDurable()
 	e.scheduleIO(&e.host.logWriter, s.writeLatency, func() {
-		if s.drawBool(float64(maintenanceInterval) / float64(s.flushInterval)) {
-			e.disk.store.Flush()
+		if s.now >= e.nextFlush {
+			e.nextFlush = s.now + s.drawDuration(0, 2*s.flushInterval)
+			s.requireNoError(e.disk.flushState())
 		}
 		retention := replica.Retention{MinBytes: s.logRetentionBytes, StateBytes: s.stateBytes, MaxBytes: math.MaxUint64}
 		s.requireNoError(replica.TruncateLog(e.disk, limits, retention))

@@ -99,17 +99,23 @@ func (h *host) cutPower() {
 
 func (h *host) syncAtRandom() {
 	if h.simulation.drawBool(0.5) {
-		h.simulation.requireNoError(h.disk.log.Sync())
+		h.simulation.requireNoError(h.disk.syncLog())
 	}
 	if h.simulation.drawBool(0.3) {
-		h.disk.store.Flush()
+		h.simulation.requireNoError(h.disk.flushState())
 	}
 }
 
 func (h *host) endProcess() {
 	h.simulation.tracef(h.name, "process ended")
 	h.process.tasks.hasEnded = true
-	h.process, h.disk = nil, h.disk.cloneDurable()
+	h.process = nil
+	h.dropUnsyncedWrites()
+}
+
+func (h *host) dropUnsyncedWrites() {
+	defer h.disk.closeFiles()
+	h.disk = h.disk.cloneDurable()
 }
 
 func (h *host) reportPeerDown(peer *host) {
@@ -137,6 +143,7 @@ func (h *host) retire(onExit func()) {
 
 // replaceDisk gives a replica that has no running engine another data directory.
 func (h *host) replaceDisk(replacement *disk) {
+	h.disk.closeFiles()
 	h.lostDisks = append(h.lostDisks, h.disk)
 	h.disk, h.hasLostData = replacement, true
 }

@@ -69,7 +69,7 @@ func (h *host) damageFile() bool {
 	if len(keys) == 0 {
 		return false
 	}
-	key, batch := drawElement(s.random, keys...), h.disk.store.NewBatch()
+	key, batch := drawElement(s.random, keys...), h.disk.Store().NewBatch()
 	_, err := h.disk.store.Get(key, func(value []byte) error {
 		batch.Delete(key)
 		value = bytes.Clone(value)

@@ -238,7 +238,7 @@ func (c *logChecker) checkState(e *engine, position state.Position) {
 func (c *logChecker) checkDigest(e *engine) {
 	expected, err := state.ComputeDigest(c.referenceStore)
 	c.simulation.requireNoError(err)
-	actual, err := state.ComputeDigest(e.disk.store)
+	actual, err := state.ComputeDigest(e.disk.Store())
 	c.simulation.requireNoError(err)
 	if actual != expected {
 		c.simulation.failf("states differ", "%s has digest %016x at index %d, expected %016x", e.host, actual, c.getLastIndex(), expected)

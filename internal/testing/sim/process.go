@@ -171,7 +171,7 @@ func (p *process) handleEngineError(err error) {
 			return
 		}
 		h.syncAtRandom()
-		h.disk = h.disk.cloneDurable()
+		h.dropUnsyncedWrites()
 	}
 	s.schedule(&p.tasks, s.drawSkewedDuration(maxEngineRestartDelay, 6), p.startEngine)
 }

@@ -67,6 +67,7 @@ func (s *simulation) drawSettings() settings {
 			WorkPerStep: drawElement(s.random, 0, 1, 6),
 		},
 		hasAccessRules: s.drawBool(0.3), sharedLockProbability: drawElement(s.random, 0, 0.3, 0.7),
+		usesFiles: s.drawBool(0.05),
 	}
 }
 

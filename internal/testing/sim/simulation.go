@@ -63,6 +63,8 @@ type settings struct {
 	cachesWholeLog bool
 	// omitsPeriodicScrubs leaves damage undetected until a read or a snapshot meets it.
 	omitsPeriodicScrubs bool
+	// usesFiles runs the production log and state store; see files.go.
+	usesFiles bool
 }
 
 type simulation struct {
@@ -81,8 +83,9 @@ type simulation struct {
 	// hasOperator enables confirmCurrentDisks and maybeEndDispute.
 	hasOperator bool
 
-	result Result
-	trace  io.Writer
+	cleanups []func()
+	result   Result
+	trace    io.Writer
 }
 
 // runScenario calls scenario on a new simulation. trace may be nil.
@@ -101,6 +104,11 @@ func runScenario(seed uint64, trace io.Writer, scenario func(*simulation)) (resu
 			result.Violation = &Violation{"panic", fmt.Sprintf("%v\n%s", cause, debug.Stack()), s.now}
 		}
 		s.tracef("check", "%v", result.Violation)
+	}()
+	defer func() {
+		for _, cleanup := range s.cleanups {
+			cleanup()
+		}
 	}()
 	scenario(s)
 	return s.result

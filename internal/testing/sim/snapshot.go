@@ -71,8 +71,8 @@ func (t *snapshotTransfer) acceptHeader(core *replica.Core) {
 	})
 	s.schedule(&t.receiver.tasks, snapshotStallTimeout, t.abortReceiver)
 	s.schedule(&t.sender.tasks, s.network.drawDelay(), func() {
-		snapshot := &disk{store: t.sender.disk.store.Clone(), divergedIndex: t.sender.disk.divergedIndex}
-		snapshot.store.Flush()
+		snapshot, err := t.sender.disk.takeSnapshot()
+		s.requireNoError(err)
 		t.scheduleOffer(s.minSnapshotTransferTime+s.drawSkewedDuration(maxSnapshotTransferTime, 8), snapshot)
 	})
 }
@@ -158,9 +158,12 @@ func (t *snapshotTransfer) finish(succeeded bool) {
 func (e *engine) installSnapshot() error {
 	e.applyQueued()
 	return e.disk.write(func() (err error) {
-		e.disk.store, e.disk.divergedIndex = e.stagedSnapshot.store, e.stagedSnapshot.divergedIndex
+		e.simulation.requireNoError(e.disk.installSnapshot(e.stagedSnapshot))
+		if e.disk.directory != nil {
+			e.simulation.countState(stateSnapshotExtracted)
+		}
 		e.stagedSnapshot, e.isReceivingSnapshot = nil, false
-		if e.machine, err = state.Open(e.disk.store); err != nil {
+		if e.machine, err = state.Open(e.disk.Store()); err != nil {
 			return err
 		}
 		position := e.machine.Position()
