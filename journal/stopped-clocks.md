@@ -21,5 +21,5 @@ sends a message, which is what sequencers are for.
 
 **Cost.** Alternating with `6bbbd85` at the reference load, the median read rose by 4-6 ms without faults and by 8-13 ms under kills, and
 the p99 under kills from 43, 60 and 60 ms to 125, 126 and 64 ms. That includes the confirmation of answers by a second replica, which
-was not timed by itself. A read waits for the round in flight and then for its own. Asking backups in parallel with the primary would
-add no round trip, and is not built.
+was not timed by itself. A read waits for the round in flight and then for its own. [Asking backups in parallel](read-confirmation.md) with the
+primary has since replaced the round.

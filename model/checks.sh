@@ -8,6 +8,9 @@ check_model master-lease master_lease.pml 'HOLD_VOTES HOLD_AFTER_START LEASE_FRO
 
 check_model stopped-clock master_lease.pml 'ROUND_FOR_EVERY_READ ROUND_AFTER_ARRIVAL REVOKE_BEFORE_VOTE' CLOCK_STOPS=1
 
+check_model read-confirmation read_confirmation.pml 'REPLY_AFTER_ARRIVAL NO_HIGHER_TERM TERM_BEFORE_VOTE
+  VOTERS_FROM_PRIMARY BOTH_VOTER_SETS COUNT_ONLY_VOTERS'
+
 check_model lease-clock lease_clock.pml 'DEADLINE_FROM_FIRST_SEND ADVANCE_BEFORE_COMMANDS CLOCK_FROM_ELECTION
   BOUND_LEAD EXTEND_ONCE NUMBER_RENEWALS'
 
@@ -35,6 +38,12 @@ check_model cold-start-forgotten-vote recovery.pml 'FIRST_COMMIT_QUORUM' "${five
 
 check_model cold-start-copied recovery.pml 'EXCLUDE_COPIED' "${five_voters[@]}" UNREACHABLE=$A COPIED=$C \
   MAX_CAMPAIGNS=1 MAX_RESTARTS=2 CANDIDATES=$((C | D)) ROLLING_BACK=$((B | C))
+
+check_model read-old-disk-3 recovery.pml 'REPORT_AFTER_ADMISSION' HAS_READ=1 HAS_COLD_START=1 UNREACHABLE=$A \
+  REPLICAS=3 MAX_ENTRIES=2 MAX_CAMPAIGNS=2 MAX_RESTARTS=2 CANDIDATES=$B RESTARTING=$B ROLLING_BACK=$C
+
+check_model read-old-disk-5 recovery.pml 'REPORT_AFTER_ADMISSION' HAS_READ=1 HAS_COLD_START=1 UNREACHABLE=$A \
+  REPLICAS=5 MAX_ENTRIES=2 MAX_CAMPAIGNS=1 MAX_RESTARTS=1 CANDIDATES=$E ROLLING_BACK=$((C | E))
 
 two_old_disks=("${five_voters[@]}" MAX_RESTARTS=2 "ROLLING_BACK=$((B | C))")
 check_model cold-start-all-present recovery.pml 'MOST_CURRENT_LOG VOTE_FLOOR' "${two_old_disks[@]}" \

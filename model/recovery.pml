@@ -5,6 +5,7 @@
  * Properties:
  *   1. A term has at most one primary.
  *   2. A committed entry is in the log of the primary of every later term.
+ *   3. After an entry has committed, no majority reports an earlier term to a read, even at different times.
  *
  * A message that was sent can be received at any later time, repeatedly or never, even after its
  * sender restarted. Any replica may suspect the primary at any time, so there are no pre-votes.
@@ -18,6 +19,7 @@
  *   ROLLING_BACK    the set that may restart with an old disk and no record
  *   COPIED          the set whose unverified disk is recognized as a copied data directory
  *   HAS_COLD_START  1 if recovering replicas may vote
+ *   HAS_READ        1 to check property 3
  *   UNREACHABLE     the set that may be absent from a cold start
  */
 #include "common.h"
@@ -39,6 +41,9 @@
 #endif
 #ifndef HAS_COLD_START
 #define HAS_COLD_START 0
+#endif
+#ifndef HAS_READ
+#define HAS_READ 0
 #endif
 #ifndef UNREACHABLE
 #define UNREACHABLE 0
@@ -283,6 +288,21 @@ inline collectElectorate(present) {
   skip
 }
 
+/* Reads. readTerm is the term of an entry that committed before the read arrived, or 0. */
+
+byte readTerm, staleReporters;
+
+inline receiveRead(entry) {
+  HAS_READ && readTerm == 0 && HAS(committed, entry) && entries[entry].term > 1;
+  readTerm = entries[entry].term
+}
+
+inline reportEarlierTerm() {
+  self.term < readTerm && (HAS(admitted, _pid) || !RULE_REPORT_AFTER_ADMISSION);
+  ADD(staleReporters, _pid);
+  assert(!IS_MAJORITY(staleReporters))
+}
+
 active [REPLICAS] proctype replica() {
   do
   :: d_step { HAS(primaries, _pid) && MAY_APPEND(_pid); appendEntry(_pid) }
@@ -306,6 +326,10 @@ active [REPLICAS] proctype replica() {
   :: d_step { receiveAdmission() }
   :: d_step { receiveFirstHeartbeat() }
   :: d_step { finishRecovery() }
+  :: d_step { receiveRead(1) }
+  :: d_step { receiveRead(2) }
+  :: d_step { receiveRead(3) }
+  :: d_step { reportEarlierTerm() }
   :: d_step { collectElectorate(ALL) }
   :: d_step { collectElectorate((ALL & ~UNREACHABLE)) }
   od

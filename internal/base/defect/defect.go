@@ -24,6 +24,9 @@ const (
 	RestartLeasesAtElection   Name = "restart-leases-at-election"
 	ClientDeadlineFromReceipt Name = "client-deadline-from-receipt"
 
+	ConfirmReadWithOldReply Name = "confirm-read-with-old-reply"
+	ConfirmReadInLaterTerm  Name = "confirm-read-in-later-term"
+
 	ForgetEarlyCancellation Name = "forget-early-cancellation"
 	CancelLaterAcquire      Name = "cancel-later-acquire"
 	SkipEphemeralTransfer   Name = "skip-ephemeral-transfer"
@@ -41,7 +44,7 @@ const (
 func ListNames() []Name {
 	return []Name{
 		AcknowledgeBeforeSync, ReadWithoutLease, ReadBeforeApply, ReadBeforeFirstCommit, VoteDuringLease,
-		ElectUnverifiedMajority, SkipContinuityUpdate,
+		ElectUnverifiedMajority, SkipContinuityUpdate, ConfirmReadWithOldReply, ConfirmReadInLaterTerm,
 		VoteFromEmptyDisk, SkipAdmission, SkipDeduplication, SkipGatewayRequestID, ReuseSequencer,
 		SkipFencing, ExpireEarly, RestartLeasesAtElection, ClientDeadlineFromReceipt,
 		ForgetEarlyCancellation, CancelLaterAcquire, SkipEphemeralTransfer, ShareExclusiveLock, ShortenLockDelay,

@@ -17,8 +17,6 @@ type Administration struct {
 	sawMember bool
 	// arrivalRound is the latest quorum round that began before the request arrived.
 	arrivalRound time.Duration
-	// isConfirmed says that this replica was the primary after the request arrived.
-	isConfirmed bool
 	// hasStarted is set once a change or a transfer may complete.
 	hasStarted bool
 }
@@ -28,10 +26,8 @@ func (n *Node) Administer(operation *Administration) (done bool, failure *wire.E
 	l := n.leadership
 	operation.arrivalRound = cmp.Or(operation.arrivalRound, l.lease.latestRound)
 	// A deposed primary would answer from the membership and health that it last saw.
-	if !operation.isConfirmed {
-		if _, operation.isConfirmed = n.GetReadIndex(ReadTicket{operation.arrivalRound}); !operation.isConfirmed {
-			return false, nil
-		}
+	if l.lease.confirmedRound <= operation.arrivalRound {
+		return false, nil
 	}
 	previousIndex := l.proposedIndex
 	done, failure = n.continueOperation(operation)

@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/rookline/lockcell/internal/base/clock"
-	"github.com/rookline/lockcell/internal/base/defect"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -21,28 +20,6 @@ type masterLease struct {
 	// forfeited is set by a leadership transfer, whose votes are not held. It lasts for the term,
 	// because the message that starts the transfer can be delayed without bound.
 	forfeited bool
-}
-
-// ReadTicket marks the arrival of a read at the primary.
-type ReadTicket struct{ round time.Duration }
-
-// BeginRead returns the ticket of a read that has arrived. It is valid within the current term.
-func (n *Node) BeginRead() ReadTicket { return ReadTicket{n.leadership.lease.latestRound} }
-
-// GetReadIndex returns an index that covers every write acknowledged before the ticket's read
-// arrived. If it cannot yet, it starts a quorum round if necessary, and the caller asks again later.
-func (n *Node) GetReadIndex(ticket ReadTicket) (index uint64, ok bool) {
-	l := n.leadership
-	if !l.hasCommitted && !defect.IsEnabled(defect.ReadBeforeFirstCommit) {
-		return 0, false
-	}
-	if n.holdsLease() || l.lease.confirmedRound > ticket.round || defect.IsEnabled(defect.ReadWithoutLease) {
-		return n.progress.commitIndex, true
-	}
-	if l.lease.confirmedRound == l.lease.latestRound {
-		n.startRound()
-	}
-	return n.progress.commitIndex, l.lease.confirmedRound > ticket.round
 }
 
 func (n *Node) holdsLease() bool {

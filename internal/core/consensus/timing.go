@@ -47,9 +47,9 @@ type Timing struct {
 	// HeartbeatInterval is the period of the primary's quorum rounds.
 	HeartbeatInterval time.Duration
 	// MasterLease is how long after the start of a completed round the primary serves read indexes
-	// alone, which saves each read a round trip. It is 0 by default, so that every read waits for a quorum
-	// round: a primary whose clock stopped during a pause would serve stale reads. Set it only where no
-	// hypervisor can pause a replica. See journal/stopped-clocks.md.
+	// alone. That saves a backup's gateway one message each way per round, and the primary's a round trip. It is 0 by
+	// default, so that a majority confirms every read: a primary whose clock stopped during a pause would serve stale
+	// reads. Set it only where no hypervisor can pause a replica. See journal/stopped-clocks.md.
 	MasterLease time.Duration
 	// SilenceTimeout is the shortest time without a heartbeat or append after which a backup suspects
 	// the primary.

@@ -132,7 +132,7 @@ func (n *Node) flushCore() {
 
 // NextWakeup returns the time at which a round is due without further input.
 func (n *Node) NextWakeup() time.Duration {
-	wakeup := n.now.Truncate(router.TickInterval) + router.TickInterval
+	wakeup := min(n.now.Truncate(router.TickInterval)+router.TickInterval, n.router.NextWakeup())
 	if core := n.Core(); core != nil {
 		wakeup = min(wakeup, core.NextWakeup())
 	}

@@ -48,6 +48,7 @@ type Core struct {
 	incoming     incomingSnapshot
 	view         router.View
 	diskPressure diskPressure
+	reads        []pendingRead
 
 	log              *RecordedLog
 	isRecordComplete bool
@@ -91,11 +92,11 @@ func (c *Core) Step(peer string, message *wire.PeerMessage) {
 		c.verifyChecksum(message.Heartbeat.Verified)
 		c.followDamageDecision(message.Heartbeat)
 		c.incoming.recordHeartbeat(message, c.now)
+	case message.ReadIndexRequest != nil:
+		c.enqueueRead(peer, message.ReadIndexRequest)
 	case c.primary == nil: // The gateway resends when it learns of the next primary.
 	case message.CommandBatch != nil:
 		c.primary.enqueueBatch(message.CommandBatch)
-	case message.ReadIndexRequest != nil:
-		c.enqueueRead(peer, message.ReadIndexRequest)
 	case message.HeartbeatReply != nil:
 		c.diskPressure.recordReport(message.FromId, message.HeartbeatReply.DiskPressure, c.IsLogCurrent(message.FromId), c.now)
 		c.compareChecksum(message.FromId, message.HeartbeatReply.Applied)
@@ -139,10 +140,8 @@ func (c *Core) Flush() {
 	if c.updateRole(); c.isServingPrimary() {
 		c.recordCommits()
 		c.primary.isSoleSource = c.isSoleSource()
-		if !c.avoidsOwnState() {
-			c.answerReads()
-		}
 	}
+	c.answerReads()
 	c.updateView()
 }
 

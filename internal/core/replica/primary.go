@@ -16,10 +16,9 @@ const (
 	// An entry need not wait for the previous one's commit if it has pipelineBytes, or after pipelineDelay.
 	pipelineBytes = 256 << 10
 	pipelineDelay = 1500 * time.Microsecond
-	// Beyond maxQueuedBytes and maxQueuedReads the primary drops messages, which the routers resend.
+	// Beyond maxQueuedBytes the primary drops messages, which the routers resend.
 	// The windows of 15 routers fit in maxQueuedBytes.
 	maxQueuedBytes = 64 << 20
-	maxQueuedReads = 1 << 14
 	// entryBatchesField is the field number of wire.Entry.Batches.
 	entryBatchesField = 4
 )
@@ -31,7 +30,6 @@ type primary struct {
 	batches     [][]byte
 	queuedBytes int
 	buffer      []byte
-	reads       []pendingRead
 
 	clock      leaseClock
 	pacer      slicePacer
@@ -47,12 +45,6 @@ type primary struct {
 	// discardingID is the backup that may set its data aside from discardRound on, or 0.
 	discardingID uint64
 	discardRound int64
-}
-
-type pendingRead struct {
-	peer    string
-	request *wire.ReadIndex
-	ticket  consensus.ReadTicket
 }
 
 func newPrimary(term uint64, now time.Duration) *primary {
@@ -117,25 +109,4 @@ func (c *Core) proposeEntry(uncommittedCount uint64) bool {
 	}
 	p.clock.recordStamp(c.now, advance, c.position.Index)
 	return true
-}
-
-func (c *Core) enqueueRead(peer string, request *wire.ReadIndex) {
-	if len(c.primary.reads) < maxQueuedReads {
-		c.primary.reads = append(c.primary.reads, pendingRead{peer, request, c.BeginRead()})
-	}
-}
-
-func (c *Core) answerReads() {
-	answeredCount := 0
-	for _, read := range c.primary.reads {
-		index, ok := c.GetReadIndex(read.ticket)
-		if !ok {
-			break
-		}
-		answeredCount++
-		c.effects.Send(read.peer, &wire.PeerMessage{CellId: c.CellID(), ReadIndexReply: &wire.ReadIndex{
-			GatewayNonce: read.request.GatewayNonce, Sequence: read.request.Sequence, Index: index,
-		}})
-	}
-	c.primary.reads = slices.Delete(c.primary.reads, 0, answeredCount)
 }

@@ -8,26 +8,31 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
-// readPipelineDelay is how long new reads wait for the outstanding read-index request before the
-// next one is sent anyway. On a short round trip there is thus one request at a time.
-const readPipelineDelay = 3 * time.Millisecond
-
-// readGroup holds reads that arrived before one read-index request was sent.
+// readGroup holds the reads that arrived before one request was sent.
 type readGroup struct {
 	calls    []*Call
 	sequence uint64
-	// index is 0 until the primary has answered this request or a later one.
-	index uint64
+	// answer is a primary's reply to this request or a later one, received at answeredAt; nil before it.
+	answer      *wire.ReadIndex
+	answeredAt  time.Duration
+	isConfirmed bool
 }
 
 // reader holds linearizable reads in order of arrival.
+//
+// Each Flush with new reads sends one request to the primary and, in parallel, to the confirmers. The primary
+// answers with its commit index, term and voters, and any other replica with its term. Once a majority of those voters
+// has reported no higher term, no later primary had committed anything when the reads arrived, so the index covers
+// every acknowledged write. No clock is involved. model/read_confirmation.pml checks the rule.
 type reader struct {
 	groups []readGroup
 	// fresh arrived after the latest request.
-	fresh                          []*Call
-	sentSequence, answeredSequence uint64
-	sentAt                         time.Duration
-	appliedIndex                   uint64
+	fresh []*Call
+	// broadcastSequence is the latest request that went to all voters.
+	sentSequence, broadcastSequence uint64
+	sentAt                          time.Duration
+	appliedIndex                    uint64
+	confirmers                      confirmerSet
 }
 
 func (r *Router) requestReadIndex() {
@@ -39,27 +44,65 @@ func (r *Router) requestReadIndex() {
 		reads.fresh = nil
 		return
 	}
-	isOutstanding, waited := reads.answeredSequence < reads.sentSequence, r.now-reads.sentAt
-	isLost := isOutstanding && len(reads.groups) > 0 && waited > minResendTimeout
-	if !isLost && (len(reads.fresh) == 0 || isOutstanding && waited < readPipelineDelay) {
+	isOverdue := r.now >= reads.getRetryTime()
+	if len(reads.fresh) == 0 && !isOverdue {
 		return
+	}
+	if isOverdue {
+		reads.confirmers.markLate(reads.findUnhedgedGroup())
 	}
 	reads.sentSequence++
 	reads.sentAt = r.now
 	if len(reads.fresh) > 0 {
 		reads.groups = append(reads.groups, readGroup{calls: reads.fresh, sequence: reads.sentSequence})
-		reads.fresh = nil
+		reads.fresh = make([]*Call, 0, len(reads.fresh))
 	}
-	r.effects.Send(r.view.Primary, &wire.PeerMessage{ReadIndexRequest: &wire.ReadIndex{GatewayNonce: r.nonce, Sequence: reads.sentSequence}})
+	// The primary exchanges frames with every voter anyway.
+	asksAll := isOverdue || r.view.Primary == r.name
+	if asksAll {
+		reads.broadcastSequence = reads.sentSequence
+	}
+	request := &wire.ReadIndex{GatewayNonce: r.nonce, Sequence: reads.sentSequence}
+	sendRequest := func(peer string) { r.effects.Send(peer, &wire.PeerMessage{ReadIndexRequest: request}) }
+	sendRequest(r.view.Primary)
+	reads.confirmers.sendRequests(reads.sentSequence, asksAll, r.now, sendRequest)
 }
 
-// receiveReadIndex accepts a reply from the primary of any term, since it was valid when it was made.
-func (r *Router) receiveReadIndex(reply *wire.ReadIndex) {
-	reads := &r.reader
-	reads.answeredSequence = max(reads.answeredSequence, reply.Sequence)
+// findUnhedgedGroup returns the oldest group that lacks only a confirmation for which more voters can be asked, or nil.
+func (reads *reader) findUnhedgedGroup() *readGroup {
 	for i := range reads.groups {
-		if group := &reads.groups[i]; group.index == 0 && group.sequence <= reply.Sequence {
-			group.index = reply.Index
+		if group := &reads.groups[i]; group.answer != nil && !group.isConfirmed && group.sequence > reads.broadcastSequence {
+			return group
+		}
+	}
+	return nil
+}
+
+// getRetryTime returns the time of the next request to all voters.
+func (reads *reader) getRetryTime() time.Duration {
+	if group := reads.findUnhedgedGroup(); group != nil {
+		return group.answeredAt + HedgeDelay
+	}
+	if slices.ContainsFunc(reads.groups, func(group readGroup) bool { return !group.isConfirmed }) {
+		return reads.sentAt + minResendTimeout
+	}
+	return never
+}
+
+// receiveReadIndex accepts an index from the primary of any term, since the confirmation decides whether it is valid.
+func (r *Router) receiveReadIndex(peer string, reply *wire.ReadIndex) {
+	reads := &r.reader
+	reads.confirmers.recordReply(peer, reply)
+	for i := range reads.groups {
+		group := &reads.groups[i]
+		if group.isConfirmed || group.sequence > reply.Sequence {
+			continue
+		}
+		if reply.Index != 0 && reply.Term > group.answer.GetTerm() {
+			group.answer, group.answeredAt = reply, r.now
+		}
+		if group.isConfirmed = reads.confirmers.confirms(group.answer, group.sequence); !group.isConfirmed && reads.confirmers.confirms(reply, group.sequence) {
+			group.answer, group.isConfirmed = reply, true // The voters have changed, or the primary has a lease now.
 		}
 	}
 	r.SetApplied(reads.appliedIndex)
@@ -69,7 +112,7 @@ func (r *Router) receiveReadIndex(reply *wire.ReadIndex) {
 func (r *Router) SetApplied(appliedIndex uint64) {
 	r.reader.appliedIndex = appliedIndex
 	r.reader.groups = slices.DeleteFunc(r.reader.groups, func(group readGroup) bool {
-		isReady := group.index != 0 && (group.index <= appliedIndex || defect.IsEnabled(defect.ReadBeforeApply))
+		isReady := group.isConfirmed && (group.answer.Index <= appliedIndex || defect.IsEnabled(defect.ReadBeforeApply))
 		if isReady {
 			r.effects.ExecuteReads(group.calls, appliedIndex)
 		}
@@ -83,7 +126,7 @@ func (r *Router) restartReads() {
 	for _, group := range reads.groups {
 		calls = append(calls, group.calls...)
 	}
-	reads.fresh, reads.groups, reads.answeredSequence = slices.Concat(calls, reads.fresh), nil, reads.sentSequence
+	reads.fresh, reads.groups = slices.Concat(calls, reads.fresh), nil
 }
 
 func (r *Router) expireReads() {

@@ -8,6 +8,7 @@
 package router
 
 import (
+	"math"
 	"time"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -20,6 +21,10 @@ const (
 	TickInterval = 25 * time.Millisecond
 	// minResendTimeout is the first wait before an unanswered message counts as lost.
 	minResendTimeout = 250 * time.Millisecond
+	// HedgeDelay is how long a replica waits for the confirmation of its preferred peer before it asks all voters.
+	HedgeDelay = 4 * time.Millisecond
+
+	never = time.Duration(math.MaxInt64)
 )
 
 // Call is a validated request and the function that receives its response, exactly once.
@@ -47,6 +52,8 @@ type View struct {
 	Stale bool
 	// LeaseClock is a recent lower bound of the primary's lease clock.
 	LeaseClock time.Duration
+	// Membership is the newest known membership, or nil. It is never modified.
+	Membership *wire.Membership
 }
 
 // Effects receives the I/O that a Router requests. No method may block or call back into the Router.
@@ -106,6 +113,10 @@ func (r *Router) SetView(view View) {
 	if view.Primary != r.target.Primary || view.Term != r.target.Term || view.Lagging != r.target.Lagging {
 		r.resendAll()
 	}
+	if view.Primary != r.target.Primary || view.Membership != r.target.Membership {
+		r.reader.confirmers = newConfirmerSet(r.name, view, r.target.Primary)
+		r.restartReads()
+	}
 	r.target = view
 }
 
@@ -137,7 +148,7 @@ func Accepts(message *wire.PeerMessage) bool {
 func (r *Router) Step(peer string, message *wire.PeerMessage) {
 	switch {
 	case message.ReadIndexReply.GetGatewayNonce() == r.nonce:
-		r.receiveReadIndex(message.ReadIndexReply)
+		r.receiveReadIndex(peer, message.ReadIndexReply)
 	case message.RelayReply.GetGatewayNonce() == r.nonce:
 		r.receiveRelayReply(message.RelayReply)
 	case message.RelayRequest != nil:
@@ -158,6 +169,18 @@ func (r *Router) Flush() {
 	if r.view.Primary != "" {
 		r.requestReadIndex()
 		r.sendQueued()
+	}
+}
+
+// NextWakeup returns the time at which Flush is due without further input.
+func (r *Router) NextWakeup() time.Duration {
+	switch {
+	case len(r.forwarder.callByToken)+len(r.reader.groups)+len(r.reader.fresh) == 0:
+		return never
+	case r.view.Primary == "":
+		return r.nextTick
+	default:
+		return min(r.nextTick, r.reader.getRetryTime())
 	}
 }
 

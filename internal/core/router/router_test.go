@@ -19,7 +19,7 @@ type fixture struct {
 	now    time.Duration
 
 	commands      []*wire.Command
-	readSequences []uint64
+	askedPeers    []string
 	executedReads []*Call
 	responses     map[*Call]*wire.Response
 }
@@ -32,12 +32,12 @@ func newFixture(t *testing.T, view View) *fixture {
 	return f
 }
 
-func (f *fixture) Send(_ string, message *wire.PeerMessage) {
+func (f *fixture) Send(peer string, message *wire.PeerMessage) {
 	batch := &wire.CommandBatch{}
 	require.NoError(f.t, batch.UnmarshalVT(message.CommandBatch))
 	f.commands = append(append(f.commands, batch.Commands...), message.RelayRequest.GetCommands()...)
 	if message.ReadIndexRequest != nil {
-		f.readSequences = append(f.readSequences, message.ReadIndexRequest.Sequence)
+		f.askedPeers = append(f.askedPeers, peer)
 	}
 }
 
@@ -70,10 +70,6 @@ func (f *fixture) takeSentTokens() (tokens []uint64) {
 	}
 	f.commands = nil
 	return tokens
-}
-
-func (f *fixture) answerReadIndex(nonce, sequence, index uint64) {
-	f.router.Step("primary", &wire.PeerMessage{ReadIndexReply: &wire.ReadIndex{GatewayNonce: nonce, Sequence: sequence, Index: index}})
 }
 
 func newWrite(sizeBytes int) *wire.Request {
@@ -145,7 +141,7 @@ func TestEventsThatMayLoseAResultResendAtOnce(t *testing.T) {
 		report(f.router)
 		f.router.Flush()
 		require.Len(t, f.commands, 2, name)
-		require.Len(t, f.readSequences, 2, name)
+		require.Len(t, f.askedPeers, 2, name)
 	}
 }
 
@@ -232,23 +228,4 @@ func TestRelayedLockWaitOvertakesRequestsThatExceedTheWindow(t *testing.T) {
 	require.Less(t, len(f.takeSentTokens()), writeCount)
 	wait := f.submit(&wire.Request{Operation: &wire.Request_WaitLock{WaitLock: &wire.WaitLock{}}})
 	require.Equal(t, []uint64{wait.token}, f.takeSentTokens())
-}
-
-func TestReadNeedsAnIndexThatWasRequestedAfterItArrived(t *testing.T) {
-	f := newFixture(t, View{Primary: "primary"})
-	first, second := f.submit(newRead()), f.submit(newRead())
-	f.advanceTime(readPipelineDelay)
-	require.Equal(t, []uint64{1, 2}, f.readSequences)
-
-	f.router.SetApplied(9)
-	f.answerReadIndex(testNonce+1, 2, 9) // A reply to an earlier process.
-	f.answerReadIndex(testNonce, 1, 10)
-	require.Empty(t, f.executedReads)
-	f.router.SetApplied(10)
-	require.Equal(t, []*Call{first}, f.executedReads)
-
-	f.advanceTime(minResendTimeout + TickInterval)
-	require.Equal(t, []uint64{1, 2, 3}, f.readSequences)
-	f.answerReadIndex(testNonce, 3, 10)
-	require.Equal(t, []*Call{first, second}, f.executedReads)
 }

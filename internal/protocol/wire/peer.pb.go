@@ -147,16 +147,16 @@ type PeerMessage struct {
 	// Asks the coordinator to form the cell.
 	Initialize *Genesis `protobuf:"bytes,7,opt,name=initialize,proto3" json:"initialize,omitempty"`
 	// From a gateway to the primary.
-	CommandBatch     []byte        `protobuf:"bytes,8,opt,name=command_batch,json=commandBatch,proto3" json:"command_batch,omitempty"` // an encoded CommandBatch, which the primary does not decode
-	ReadIndexRequest *ReadIndex    `protobuf:"bytes,9,opt,name=read_index_request,json=readIndexRequest,proto3" json:"read_index_request,omitempty"`
-	RelayRequest     *CommandBatch `protobuf:"bytes,10,opt,name=relay_request,json=relayRequest,proto3" json:"relay_request,omitempty"`
+	CommandBatch []byte        `protobuf:"bytes,8,opt,name=command_batch,json=commandBatch,proto3" json:"command_batch,omitempty"` // an encoded CommandBatch, which the primary does not decode
+	RelayRequest *CommandBatch `protobuf:"bytes,10,opt,name=relay_request,json=relayRequest,proto3" json:"relay_request,omitempty"`
 	// From the primary to a gateway.
-	ReadIndexReply *ReadIndex  `protobuf:"bytes,11,opt,name=read_index_reply,json=readIndexReply,proto3" json:"read_index_reply,omitempty"`
-	RelayReply     *RelayReply `protobuf:"bytes,12,opt,name=relay_reply,json=relayReply,proto3" json:"relay_reply,omitempty"`
+	RelayReply *RelayReply `protobuf:"bytes,12,opt,name=relay_reply,json=relayReply,proto3" json:"relay_reply,omitempty"`
 	// Between any two replicas.
-	ChecksumReport *ChecksumReport `protobuf:"bytes,40,opt,name=checksum_report,json=checksumReport,proto3" json:"checksum_report,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	ReadIndexRequest *ReadIndex      `protobuf:"bytes,9,opt,name=read_index_request,json=readIndexRequest,proto3" json:"read_index_request,omitempty"`
+	ReadIndexReply   *ReadIndex      `protobuf:"bytes,11,opt,name=read_index_reply,json=readIndexReply,proto3" json:"read_index_reply,omitempty"`
+	ChecksumReport   *ChecksumReport `protobuf:"bytes,40,opt,name=checksum_report,json=checksumReport,proto3" json:"checksum_report,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PeerMessage) Reset() {
@@ -245,13 +245,6 @@ func (x *PeerMessage) GetCommandBatch() []byte {
 	return nil
 }
 
-func (x *PeerMessage) GetReadIndexRequest() *ReadIndex {
-	if x != nil {
-		return x.ReadIndexRequest
-	}
-	return nil
-}
-
 func (x *PeerMessage) GetRelayRequest() *CommandBatch {
 	if x != nil {
 		return x.RelayRequest
@@ -259,16 +252,23 @@ func (x *PeerMessage) GetRelayRequest() *CommandBatch {
 	return nil
 }
 
-func (x *PeerMessage) GetReadIndexReply() *ReadIndex {
+func (x *PeerMessage) GetRelayReply() *RelayReply {
 	if x != nil {
-		return x.ReadIndexReply
+		return x.RelayReply
 	}
 	return nil
 }
 
-func (x *PeerMessage) GetRelayReply() *RelayReply {
+func (x *PeerMessage) GetReadIndexRequest() *ReadIndex {
 	if x != nil {
-		return x.RelayReply
+		return x.ReadIndexRequest
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetReadIndexReply() *ReadIndex {
+	if x != nil {
+		return x.ReadIndexReply
 	}
 	return nil
 }
@@ -1190,11 +1190,20 @@ func (x *PeerStatus) GetBootstrapChecksum() uint64 {
 	return 0
 }
 
+// ReadIndex is a gateway's request, which has only the first two fields, or a replica's reply.
 type ReadIndex struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	GatewayNonce  uint64                 `protobuf:"fixed64,1,opt,name=gateway_nonce,json=gatewayNonce,proto3" json:"gateway_nonce,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"` // in the reply
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	GatewayNonce uint64                 `protobuf:"fixed64,1,opt,name=gateway_nonce,json=gatewayNonce,proto3" json:"gateway_nonce,omitempty"`
+	// A reply also answers the requests with lower sequences.
+	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	RaftId   uint64 `protobuf:"fixed64,4,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
+	Term     uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	// From the primary of term. index is valid once a majority of each voter set has reported no higher term.
+	Index            uint64   `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	VoterIds         []uint64 `protobuf:"fixed64,6,rep,packed,name=voter_ids,json=voterIds,proto3" json:"voter_ids,omitempty"`
+	OutgoingVoterIds []uint64 `protobuf:"fixed64,7,rep,packed,name=outgoing_voter_ids,json=outgoingVoterIds,proto3" json:"outgoing_voter_ids,omitempty"`
+	// The primary holds a master lease, so index needs no confirmation.
+	Leased        bool `protobuf:"varint,8,opt,name=leased,proto3" json:"leased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1243,11 +1252,46 @@ func (x *ReadIndex) GetSequence() uint64 {
 	return 0
 }
 
+func (x *ReadIndex) GetRaftId() uint64 {
+	if x != nil {
+		return x.RaftId
+	}
+	return 0
+}
+
+func (x *ReadIndex) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 func (x *ReadIndex) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
 	}
 	return 0
+}
+
+func (x *ReadIndex) GetVoterIds() []uint64 {
+	if x != nil {
+		return x.VoterIds
+	}
+	return nil
+}
+
+func (x *ReadIndex) GetOutgoingVoterIds() []uint64 {
+	if x != nil {
+		return x.OutgoingVoterIds
+	}
+	return nil
+}
+
+func (x *ReadIndex) GetLeased() bool {
+	if x != nil {
+		return x.Leased
+	}
+	return false
 }
 
 type RelayReply struct {
@@ -1740,13 +1784,13 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"initialize\x18\a \x01(\v2\x14.lockcell.v1.GenesisR\n" +
 	"initialize\x12#\n" +
-	"\rcommand_batch\x18\b \x01(\fR\fcommandBatch\x12D\n" +
-	"\x12read_index_request\x18\t \x01(\v2\x16.lockcell.v1.ReadIndexR\x10readIndexRequest\x12>\n" +
+	"\rcommand_batch\x18\b \x01(\fR\fcommandBatch\x12>\n" +
 	"\rrelay_request\x18\n" +
-	" \x01(\v2\x19.lockcell.v1.CommandBatchR\frelayRequest\x12@\n" +
-	"\x10read_index_reply\x18\v \x01(\v2\x16.lockcell.v1.ReadIndexR\x0ereadIndexReply\x128\n" +
+	" \x01(\v2\x19.lockcell.v1.CommandBatchR\frelayRequest\x128\n" +
 	"\vrelay_reply\x18\f \x01(\v2\x17.lockcell.v1.RelayReplyR\n" +
 	"relayReply\x12D\n" +
+	"\x12read_index_request\x18\t \x01(\v2\x16.lockcell.v1.ReadIndexR\x10readIndexRequest\x12@\n" +
+	"\x10read_index_reply\x18\v \x01(\v2\x16.lockcell.v1.ReadIndexR\x0ereadIndexReply\x12D\n" +
 	"\x0fchecksum_report\x18( \x01(\v2\x1b.lockcell.v1.ChecksumReportR\x0echecksumReport\"\xf3\x02\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
@@ -1844,11 +1888,16 @@ const file_peer_proto_rawDesc = "" +
 	"membership\x18\x0f \x01(\v2\x17.lockcell.v1.MembershipR\n" +
 	"membership\x12.\n" +
 	"\agenesis\x18\x10 \x01(\v2\x14.lockcell.v1.GenesisR\agenesis\x12-\n" +
-	"\x12bootstrap_checksum\x18\x11 \x01(\x06R\x11bootstrapChecksum\"b\n" +
+	"\x12bootstrap_checksum\x18\x11 \x01(\x06R\x11bootstrapChecksum\"\xf2\x01\n" +
 	"\tReadIndex\x12#\n" +
 	"\rgateway_nonce\x18\x01 \x01(\x06R\fgatewayNonce\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"z\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x17\n" +
+	"\araft_id\x18\x04 \x01(\x06R\x06raftId\x12\x12\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1b\n" +
+	"\tvoter_ids\x18\x06 \x03(\x06R\bvoterIds\x12,\n" +
+	"\x12outgoing_voter_ids\x18\a \x03(\x06R\x10outgoingVoterIds\x12\x16\n" +
+	"\x06leased\x18\b \x01(\bR\x06leased\"z\n" +
 	"\n" +
 	"RelayReply\x12#\n" +
 	"\rgateway_nonce\x18\x01 \x01(\x06R\fgatewayNonce\x12\x14\n" +
@@ -1946,10 +1995,10 @@ var file_peer_proto_depIdxs = []int32{
 	7,  // 2: lockcell.v1.PeerMessage.heartbeat_reply:type_name -> lockcell.v1.HeartbeatReply
 	10, // 3: lockcell.v1.PeerMessage.status:type_name -> lockcell.v1.PeerStatus
 	17, // 4: lockcell.v1.PeerMessage.initialize:type_name -> lockcell.v1.Genesis
-	11, // 5: lockcell.v1.PeerMessage.read_index_request:type_name -> lockcell.v1.ReadIndex
-	19, // 6: lockcell.v1.PeerMessage.relay_request:type_name -> lockcell.v1.CommandBatch
-	11, // 7: lockcell.v1.PeerMessage.read_index_reply:type_name -> lockcell.v1.ReadIndex
-	12, // 8: lockcell.v1.PeerMessage.relay_reply:type_name -> lockcell.v1.RelayReply
+	19, // 5: lockcell.v1.PeerMessage.relay_request:type_name -> lockcell.v1.CommandBatch
+	12, // 6: lockcell.v1.PeerMessage.relay_reply:type_name -> lockcell.v1.RelayReply
+	11, // 7: lockcell.v1.PeerMessage.read_index_request:type_name -> lockcell.v1.ReadIndex
+	11, // 8: lockcell.v1.PeerMessage.read_index_reply:type_name -> lockcell.v1.ReadIndex
 	8,  // 9: lockcell.v1.PeerMessage.checksum_report:type_name -> lockcell.v1.ChecksumReport
 	5,  // 10: lockcell.v1.RaftMessage.entries:type_name -> lockcell.v1.RaftEntry
 	0,  // 11: lockcell.v1.RaftMessage.disk_trust:type_name -> lockcell.v1.DiskTrust

@@ -46,7 +46,7 @@ func newLongLeaseSettings(replicaCount int) settings {
 	return chosen
 }
 
-// servesReadAlone requires a cell in which no quorum round can complete.
+// servesReadAlone requires a cell in which no majority can confirm a read.
 func (s *simulation) servesReadAlone(primary *host) bool {
 	read := s.sendOnce(primary, newGetRequest(filePaths[0]))
 	s.runFor(10 * time.Millisecond)
@@ -56,14 +56,14 @@ func (s *simulation) servesReadAlone(primary *host) bool {
 func TestMasterLeaseEndsWithItsConfiguration(t *testing.T) {
 	runScript(t, newLongLeaseSettings(5), func(s *simulation, hosts []*host) {
 		primary := hosts[0]
-		resumeRounds := s.dropMessages(isHeartbeatReply, nil)
+		resumeRounds := s.dropMessages(isConfirmation, nil)
 		s.requireTrue(s.servesReadAlone(primary), "the primary holds a lease")
 		resumeRounds()
 
 		releaseAppends := s.holdMessages(selectRaftTypes(raftpb.MsgApp), primary)
 		change := s.sendOnce(primary, newAdministerRequest(wire.Administer_REPLACE_MEMBER, hosts[1].name, "other:7601"))
 		s.stopWhen("the change is proposed", func() bool { return primary.getEngine().core.CountUncommitted() > 0 })
-		s.dropMessages(isHeartbeatReply, nil)
+		s.dropMessages(isConfirmation, nil)
 		s.requireTrue(!s.servesReadAlone(primary), "the primary holds no lease while the change is proposed")
 
 		releaseAppends()

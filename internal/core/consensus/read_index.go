@@ -1,0 +1,24 @@
+package consensus
+
+import (
+	"github.com/rookline/lockcell/internal/base/defect"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// AnswerRead returns the reply to a gateway's request, which has arrived before the latest Advance. It returns nil
+// on a primary that has not committed an entry of its term, and on a replica that is not admitted, whose disk may have
+// lost a later term.
+func (n *Node) AnswerRead(request *wire.ReadIndex) *wire.ReadIndex {
+	reply := &wire.ReadIndex{GatewayNonce: request.GatewayNonce, Sequence: request.Sequence, RaftId: n.identity.RaftId, Term: n.progress.term}
+	switch l := n.leadership; {
+	case n.stopReason != nil, n.recovery.phase < wire.Phase_PHASE_ADMITTED:
+		return nil
+	case l == nil:
+		return reply
+	case !l.hasCommitted && !defect.IsEnabled(defect.ReadBeforeFirstCommit):
+		return nil
+	}
+	reply.Index, reply.Leased = n.progress.commitIndex, n.holdsLease() || defect.IsEnabled(defect.ReadWithoutLease)
+	reply.VoterIds, reply.OutgoingVoterIds = n.configuration.raft.Voters, n.configuration.raft.VotersOutgoing
+	return reply
+}

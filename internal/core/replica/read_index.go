@@ -1,0 +1,35 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// pendingRead is a gateway's latest request for a read index. Its reply answers the earlier ones too.
+type pendingRead struct {
+	peer    string
+	request *wire.ReadIndex
+}
+
+func (c *Core) enqueueRead(peer string, request *wire.ReadIndex) {
+	index := slices.IndexFunc(c.reads, func(read pendingRead) bool { return read.peer == peer })
+	if index < 0 {
+		c.reads = append(c.reads, pendingRead{peer, request})
+	} else if queued := c.reads[index].request; queued.GatewayNonce != request.GatewayNonce || queued.Sequence < request.Sequence {
+		c.reads[index].request = request
+	}
+}
+
+func (c *Core) answerReads() {
+	if c.primary != nil && (c.primary.isDisputed || c.avoidsOwnState()) {
+		return
+	}
+	c.reads = slices.DeleteFunc(c.reads, func(read pendingRead) bool {
+		reply := c.AnswerRead(read.request)
+		if reply != nil {
+			c.effects.Send(read.peer, &wire.PeerMessage{CellId: c.CellID(), ReadIndexReply: reply})
+		}
+		return reply != nil
+	})
+}
