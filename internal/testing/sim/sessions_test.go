@@ -95,6 +95,7 @@ func TestPrimaryWithASlowDiskHandsOver(t *testing.T) {
 		hosts[0].extraWriteLatency = 500 * time.Millisecond
 		s.runFor(10 * time.Second)
 		s.requireTrue(hosts[1].isPrimary() || hosts[2].isPrimary(), "a replica with a fast disk is the primary")
+		hosts[0].extraWriteLatency = 0 // With an entry every 100 ms, the slow disk would reach the last one only by chance.
 	})
 }
 
