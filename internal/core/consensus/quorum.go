@@ -79,6 +79,12 @@ type firstCommit struct {
 	acknowledgements tally
 }
 
+// AwaitsColdStartCommit reports whether this replica has won a cold start whose first entries have not committed. The
+// library lacks acknowledgements until then, so it may replicate no later entry.
+func (n *Node) AwaitsColdStartCommit() bool {
+	return n.leadership != nil && n.leadership.firstCommit != nil && !n.IsCaughtUp()
+}
+
 // receiveAcknowledgement processes a MsgAppResp, which can be the primary's own.
 func (n *Node) receiveAcknowledgement(message *raftpb.Message, trust wire.DiskTrust) {
 	l := n.leadership
