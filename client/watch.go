@@ -25,6 +25,14 @@ const (
 	WaiterAdded  = EventType(wire.Event_WAITER_ADDED)
 	// WaiterRemoved means that a session left the queue without a grant.
 	WaiterRemoved = EventType(wire.Event_WAITER_REMOVED)
+
+	// The events of a shard group are lock events. These have the path GROUP/workers/SESSION_ID.
+	WorkerJoined = EventType(wire.Event_WORKER_JOINED)
+	ShardGranted = EventType(wire.Event_SHARD_GRANTED)
+	ShardRevoked = EventType(wire.Event_SHARD_REVOKED)
+	WorkerLeft   = EventType(wire.Event_WORKER_LEFT)
+	// GroupChanged has the path GROUP/shards.
+	GroupChanged = EventType(wire.Event_GROUP_CHANGED)
 )
 
 func (t EventType) String() string { return strings.ToLower(wire.Event_Type(t).String()) }
@@ -58,6 +66,10 @@ type Event struct {
 	// SessionName and Time are set by GetLockHistory. Time is the primary's wall clock.
 	SessionName string
 	Time        time.Time
+	// A watch sets ShardIndex and the group's ShardCount in the events of a shard group, and in LockAcquired and
+	// LockReleased of a shard's lock. It sets WorkerName and Value in that LockAcquired and in WorkerJoined.
+	ShardIndex, ShardCount int
+	WorkerName, Value      string
 }
 
 // WatchOptions configures Watch.
@@ -154,5 +166,9 @@ func convertEvent(event *wire.Event) Event {
 		IsShared:    event.GetMode() == wire.LockMode_SHARED,
 		SessionName: event.GetSessionName(),
 		Time:        convertUnixMicroseconds(event.GetTimeUnixUs()),
+		ShardIndex:  int(event.GetGroup().GetIndex()),
+		ShardCount:  int(event.GetGroup().GetShardCount()),
+		WorkerName:  event.GetGroup().GetWorkerName(),
+		Value:       string(event.GetGroup().GetValue()),
 	}
 }

@@ -1,8 +1,9 @@
-// Package shards divides a fixed number of shards evenly among the live workers of a group.
+// Package shards runs a worker of a shard group: the cell divides the group's shards among its live workers, and
+// the worker runs a handler for each shard that it owns.
 //
-// Ownership of a shard is an exclusive lock, so no two workers own it at once whatever else fails. One
-// worker is elected coordinator. It alone watches the membership, and it writes one assignment file
-// for each worker, so the load on the cell is proportional to the number of shards that move.
+// Ownership of a shard is an exclusive lock, so no two workers own it at once whatever else fails. A worker has
+// one session and one watch, however many shards it owns. [client.Client] administers groups, and
+// [client.ShardTable] routes requests to their workers.
 package shards
 
 import (
@@ -11,34 +12,48 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/base/clock"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 const (
-	// MaxShardCount lets a single worker own every shard within the limits of one session and one file.
-	MaxShardCount = 32_000
+	// MaxShardCount is the limit of a group. One worker owns at most 32,768 shards.
+	MaxShardCount = wire.MaxShardCount
 
-	// meanRetryDelay precedes the restart of a handler, a membership or a coordinator.
+	// meanRetryDelay precedes the restart of a handler or a membership.
 	meanRetryDelay = time.Second
 )
 
 // Config describes a group and one worker.
 type Config struct {
-	// Path is the directory of the group's files and locks.
+	// Path names the group. Its locks lie below it.
 	Path string
-	// ShardCount must be the same in every worker.
+	// ShardCount is the size of a group that Join creates. An existing group must have it, or have been resized
+	// from it. 0 joins an existing group of any size.
 	ShardCount int
-	// MaxShardsPerWorker leaves shards without an owner rather than overload a small group, such as the
-	// first workers of a starting fleet. It must be the same in every worker. 0 means no limit.
+	// MaxShardsPerWorker leaves shards without an owner rather than overload a small fleet. Unless it is 0, an
+	// existing group must agree with it as with ShardCount.
 	MaxShardsPerWorker int
-	// Value is attached to the worker's shard locks, such as its address. See [LockPath].
+	// GroupOptions are the other settings of a group that Join creates.
+	GroupOptions []client.GroupOption
+
+	// Name identifies the worker in cordons and pins. The default is its session's name.
+	Name string
+	// Weight is the worker's relative share of the shards, at most 10,000. 0 selects 1.
+	Weight int
+	// Value is attached to the worker's shard locks, such as its address. See [client.ShardTable].
 	Value []byte
+	// ReleaseTimeout, unless it is 0, limits how long a handler may run after the end of its context. The worker
+	// then ends all handlers and stops renewing its session, so that its shards move after the lease, although
+	// that handler may still run. It joins again once every handler has returned.
+	ReleaseTimeout time.Duration
 	// SessionOptions configure the worker's session. A crashed worker's shards move after its lease.
 	SessionOptions []client.SessionOption
-	// Logger receives the errors after which the worker retries. Nil selects slog.Default.
+	// Logger receives the failures of handlers and the errors after which the worker retries. Nil selects slog.Default.
 	Logger *slog.Logger
 }
 
@@ -46,36 +61,35 @@ func (c Config) validate() error {
 	switch {
 	case c.Path == "":
 		return fmt.Errorf("%w: Config.Path is empty", client.ErrInvalidArgument)
-	case c.ShardCount < 1 || c.ShardCount > MaxShardCount:
-		return fmt.Errorf("%w: Config.ShardCount is %d, expected 1 to %d", client.ErrInvalidArgument, c.ShardCount, MaxShardCount)
+	case c.ShardCount < 0 || c.ShardCount > MaxShardCount:
+		return fmt.Errorf("%w: Config.ShardCount is %d, expected 0 to %d", client.ErrInvalidArgument, c.ShardCount, MaxShardCount)
 	case c.MaxShardsPerWorker < 0:
 		return fmt.Errorf("%w: Config.MaxShardsPerWorker is %d", client.ErrInvalidArgument, c.MaxShardsPerWorker)
+	case c.Weight < 0:
+		return fmt.Errorf("%w: Config.Weight is %d", client.ErrInvalidArgument, c.Weight)
+	case c.ReleaseTimeout < 0:
+		return fmt.Errorf("%w: Config.ReleaseTimeout is %v", client.ErrInvalidArgument, c.ReleaseTimeout)
 	default:
 		return nil
 	}
 }
 
-// Shard is one period of ownership of a shard.
-type Shard struct {
-	// Index is from 0 to ShardCount-1.
-	Index int
-	// Path is the shard's lock.
-	Path string
-	// Sequencer exceeds that of every earlier owner. Pass it to the resource that the shard protects.
-	Sequencer client.Sequencer
-	// Session holds the lock. Its ValidFor method says how long the ownership lasts without another renewal.
-	Session *client.Session
+func (c Config) getJoinOptions() client.JoinOptions {
+	options := slices.Clone(c.GroupOptions)
+	if c.ShardCount != 0 {
+		options = append(options, client.WithShardCount(c.ShardCount))
+	}
+	if c.MaxShardsPerWorker != 0 {
+		options = append(options, client.WithMaxShardsPerWorker(min(c.MaxShardsPerWorker, MaxShardCount)))
+	}
+	return client.JoinOptions{Name: c.Name, Weight: c.Weight, Value: c.Value, GroupOptions: options}
 }
 
-// Fence returns the option that makes a write conditional on this ownership.
-func (s Shard) Fence() client.WriteOption { return client.IfSequencer(s.Path, s.Sequencer) }
-
-// Handler serves one shard on its own goroutine until ctx ends, which is before the ownership does. A
-// shard is handed over only after its handler has returned, unless the worker's session expires.
-//
-// The handler is called again with the same sequencer if the session recovers from jeopardy, and about
-// a second after it returns by itself.
-type Handler func(ctx context.Context, shard Shard)
+// LockPath returns the lock of a shard of the group at groupPath. Client.GetLock on it returns the
+// shard's owner, with that worker's Config.Value.
+func LockPath(groupPath string, shardIndex int) string {
+	return wire.GetShardPath(groupPath, uint32(shardIndex))
+}
 
 // Worker is a member of a group.
 type Worker struct {
@@ -98,7 +112,9 @@ func Join(ctx context.Context, cell *client.Client, config Config, handler Handl
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	w := &Worker{cell: cell, config: config, handler: handler, done: make(chan struct{})}
 	first, err := w.register(ctx)
-	if err != nil {
+	if errors.Is(err, client.ErrNotFound) {
+		return nil, fmt.Errorf("%w: Config.ShardCount is 0: %w", client.ErrInvalidArgument, err)
+	} else if err != nil {
 		return nil, err
 	}
 	ctx, w.stop = context.WithCancel(context.WithoutCancel(ctx))

@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/client"
-	"github.com/rookline/lockcell/client/election"
 	"github.com/rookline/lockcell/client/shards"
 	"github.com/rookline/lockcell/internal/testing/clienttest"
 	"github.com/rookline/lockcell/internal/testing/virtualtime"
@@ -58,6 +57,7 @@ type ownership struct {
 func newGroup(t *testing.T, shardCount int) *group {
 	t.Helper()
 	config := shards.Config{Path: groupPath, ShardCount: shardCount, Logger: slog.New(slog.DiscardHandler)}
+	config.GroupOptions = []client.GroupOption{client.WithStartDelay(settleTime / 4), client.WithRebalanceDelay(settleTime / 4)}
 	return &group{t: t, cell: clienttest.StartCell(t), config: config, owners: map[int]ownership{}}
 }
 
@@ -122,15 +122,6 @@ func (g *group) requireBalance(workerCount int) (moveCount int) {
 	return moveCount
 }
 
-func (g *group) findCoordinator() int {
-	observer, _ := g.cell.Connect(client.Config{})
-	leader, err := election.GetLeader(g.t.Context(), observer, groupPath+"/coordinator")
-	require.NoError(g.t, err)
-	index, err := strconv.Atoi(string(leader.Value))
-	require.NoError(g.t, err)
-	return index
-}
-
 func TestJoinAndDrainMoveOnlyOneShare(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		g := newGroup(t, 60)
@@ -161,13 +152,12 @@ func TestShardIsHandedOverOnlyAfterItsHandlerReturned(t *testing.T) {
 	})
 }
 
-func TestShardsMoveAfterTheLeaseEvenIfTheCoordinatorCrashesToo(t *testing.T) {
+func TestShardsMoveAfterTheLeaseEvenIfAnotherWorkerCrashesToo(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		g := newGroup(t, 60)
 		g.addWorkers(6)
 		g.requireBalance(6)
-		coordinator := g.findCoordinator()
-		crashed := g.workers[(coordinator+1)%6]
+		crashed := g.workers[1]
 		crashed.client.Abort()
 		<-crashed.Done()
 		require.ErrorIs(t, crashed.Err(), client.ErrClosed)
@@ -175,7 +165,7 @@ func TestShardsMoveAfterTheLeaseEvenIfTheCoordinatorCrashesToo(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		_, ownedCount := g.countOwnedShards()
 		require.Equal(t, 50, ownedCount)
-		g.workers[coordinator].client.Abort()
+		g.workers[0].client.Abort()
 		time.Sleep(4 * time.Second)
 		_, ownedCount = g.countOwnedShards()
 		require.Equal(t, 48, ownedCount, "the four live workers have a fifth each")
@@ -184,7 +174,7 @@ func TestShardsMoveAfterTheLeaseEvenIfTheCoordinatorCrashesToo(t *testing.T) {
 	})
 }
 
-func TestGroupRecoversWhenEveryCandidateCrashes(t *testing.T) {
+func TestGroupRecoversWhenMostWorkersCrash(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		g := newGroup(t, 20)
 		g.addWorkers(3)
@@ -248,7 +238,7 @@ func TestLoadIsProportionalToMoves(t *testing.T) {
 		require.Less(t, moveCount, 10*g.config.ShardCount)
 		require.Less(t, startupRequestCount, 5*moveCount+10*workerCount)
 
-		g.workers[(g.findCoordinator()+1)%workerCount].client.Abort()
+		g.workers[1].client.Abort()
 		time.Sleep(13 * time.Second)
 		g.addWorkers(1)
 		require.LessOrEqual(t, g.requireBalance(workerCount), 8)

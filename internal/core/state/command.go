@@ -66,7 +66,7 @@ func (m *Machine) execute(request *wire.Request, caller *wire.Caller) *wire.Erro
 		m.setLimits(operation.SetLimits.Limits)
 		return nil
 	default:
-		return wire.NewError(wire.Code_INVALID_ARGUMENT, "the operation is not a mutation")
+		return m.executeGroupMutation(request, caller)
 	}
 }
 

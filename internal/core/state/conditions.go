@@ -55,6 +55,7 @@ func (m *Machine) AddConditions(status *wire.ReplicaStatus) {
 	} {
 		use.addCondition(status)
 	}
+	m.addGroupConditions(status)
 }
 
 func (u *quotaUse) addCondition(status *wire.ReplicaStatus) {

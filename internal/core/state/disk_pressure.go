@@ -7,7 +7,11 @@ import "github.com/rookline/lockcell/internal/protocol/wire"
 func (m *Machine) checkDiskPressure(request *wire.Request) *wire.Error {
 	if m.diskPressure >= wire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES && request.GetTransaction() != nil && needsStorageQuota(request) ||
 		m.diskPressure >= wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES && request.GetAcquire() != nil {
-		return wire.NewError(wire.Code_QUOTA_EXCEEDED, "too many replicas lack disk space; delete files, or free or add space on their disks")
+		return newDiskPressureError()
 	}
 	return nil
+}
+
+func newDiskPressureError() *wire.Error {
+	return wire.NewError(wire.Code_QUOTA_EXCEEDED, "too many replicas lack disk space; delete files, or free or add space on their disks")
 }

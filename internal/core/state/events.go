@@ -53,11 +53,15 @@ func (m *Machine) emitFileEvent(eventType wire.Event_Type, path string, cause wi
 }
 
 func (m *Machine) emitLockEvent(eventType wire.Event_Type, c *claim, cause wire.Event_Cause) {
+	start := len(m.events.data)
 	m.beginEvent(eventType, cause)
 	m.events.data = appendBytes(m.events.data, m.locks.getPath(c.lock))
 	m.events.data = appendNumbers(m.events.data, c.sequencer, m.sessions.get(c.session).id, uint64(c.mode))
 	if c.sequencer != 0 {
 		m.appendLockHistory(eventType, c, cause)
+	}
+	if len(m.groups.sorted) > 0 {
+		m.trackShardClaim(start, eventType, c, cause)
 	}
 }
 
@@ -115,6 +119,7 @@ func appendDecodedEvents(events []*wire.Event, key, value []byte) ([]*wire.Event
 		event.Path = text[pathEnd-pathLength : pathEnd]
 		if event.IsLockEvent() {
 			event.Sequencer, event.SessionId, event.Mode = record.readNumber(), record.readNumber(), wire.LockMode(record.readNumber())
+			decodeGroupFields(event, &record)
 		}
 		events = append(events, event)
 	}

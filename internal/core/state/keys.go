@@ -21,6 +21,7 @@ const (
 	kindCallerResult  = 'k' // principal 0 request key
 	kindLock          = 'l' // path 0 position: a claim, or with position 0 the lock-delay
 	kindHeader        = 'm'
+	kindGroup         = 'n' // path 0 tag: see group_records.go
 	kindResultRun     = 'p' // end index: the head of a run that was split from the queue of caller results
 	kindResultQueue   = 'q' // queue, index: when a retained result expires
 	kindSessionResult = 'r' // session ID, slot

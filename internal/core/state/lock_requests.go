@@ -12,19 +12,31 @@ func (m *Machine) acquireLock(request *wire.Acquire, id *wire.RequestId, caller 
 	if err != nil {
 		return err
 	}
+	if err := m.checkWorkerAcquire(request); err != nil {
+		return err
+	}
 	lockReference := m.findLockForAcquire(request.Path)
 	if _, existing := m.locks.findClaim(lockReference, sessionReference); existing != nil {
 		return m.repeatAcquire(existing, request, id)
 	}
-	isFree := m.isFreeFor(lockReference, request.Mode)
-	if !isFree && !request.Wait {
+	if !request.Wait && !m.isFreeFor(lockReference, request.Mode) {
 		return m.newLockHeldError(lockReference, request.Path)
 	}
-	h := &m.header
-	if err := cmp.Or(checkQuota("max_lock_claims", h.ClaimCount+1, h.Limits.MaxLockClaims),
-		checkQuota("the limit of locks per session", uint64(owner.claimCount)+1, uint64(m.bounds.maxClaimsPerSession))); err != nil {
+	if err := m.checkClaimQuota(owner); err != nil {
 		return err
 	}
+	m.reply.setSequencer(m.addClaim(lockReference, sessionReference, request, hashRequestID(id)).sequencer)
+	return nil
+}
+
+func (m *Machine) checkClaimQuota(owner *session) *wire.Error {
+	return cmp.Or(checkQuota("max_lock_claims", m.header.ClaimCount+1, m.header.Limits.MaxLockClaims),
+		checkQuota("the limit of locks per session", uint64(owner.claimCount)+1, uint64(m.bounds.maxClaimsPerSession)))
+}
+
+// addClaim grants a lock to a session that has no claim on it, or else queues the session. lockReference may be none.
+func (m *Machine) addClaim(lockReference, sessionReference reference, request *wire.Acquire, requestHash uint64) *claim {
+	h, owner, isFree := &m.header, m.sessions.get(sessionReference), m.isFreeFor(lockReference, request.Mode)
 	if lockReference == none {
 		lockReference = m.locks.insert(request.Path)
 	}
@@ -32,7 +44,7 @@ func (m *Machine) acquireLock(request *wire.Acquire, id *wire.RequestId, caller 
 	h.ClaimCount++
 	c := m.locks.appendWaiter(claim{
 		claimFields: claimFields{
-			requestHash: hashRequestID(id), sinceUnixUs: m.timeUnixUs, lockDelayMs: request.LockDelayMs, mode: request.Mode,
+			requestHash: requestHash, sinceUnixUs: m.timeUnixUs, lockDelayMs: request.LockDelayMs, mode: request.Mode,
 		},
 		serial: h.LockSerial, position: m.locks.getNextPosition(lockReference),
 		value: storeInArena(&m.locks.text, request.Value), lock: lockReference, session: sessionReference,
@@ -45,8 +57,7 @@ func (m *Machine) acquireLock(request *wire.Acquire, id *wire.RequestId, caller 
 		m.emitLockEvent(wire.Event_WAITER_ADDED, c, wire.Event_REQUESTED)
 		m.delayLock(lockReference, h.GrantsResumeAt)
 	}
-	m.reply.setSequencer(c.sequencer)
-	return nil
+	return c
 }
 
 // findLockForAcquire first ends a lock-delay that is over and has no waiter, so that it refuses no acquire

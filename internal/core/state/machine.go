@@ -68,11 +68,12 @@ type Machine struct {
 	changes     changeIndex
 	pinnedViews pinnedViews
 
-	// mutex guards header, sessions and locks. Apply holds it for one entry at a time.
+	// mutex guards header, sessions, locks and groups. Apply holds it for one entry at a time.
 	mutex    sync.RWMutex
 	header   header
 	sessions sessionTable
 	locks    lockTable
+	groups   groupTable
 
 	// The remaining fields belong to the goroutine that calls Apply.
 	metadata   []byte
@@ -186,6 +187,7 @@ func (m *Machine) applyBody(body *wire.Entry, gatewayNonce uint64, output *Outpu
 	} else {
 		m.performDueWork(commandCount, !body.DefersDueWork)
 	}
+	m.scanNewShards()
 	output.Results, m.removals.releasedResults = append(output.Results, m.removals.releasedResults...), nil
 }
 

@@ -64,11 +64,14 @@ func (m *Machine) loadRecords() error {
 	if err := l.loadEndedSessions(); err != nil {
 		return err
 	}
-	return runInParallel(l.loadResultRuns, l.linkClaims, l.linkResults, l.scheduleExpiries, func() error {
+	if err := runInParallel(l.loadResultRuns, l.linkClaims, l.linkResults, l.scheduleExpiries, func() error {
 		l.indexNonces()
 		l.indexLocks()
 		return nil
-	})
+	}); err != nil {
+		return err
+	}
+	return l.loadGroups()
 }
 
 // scanKind calls visit for every record of kind, and compares them with the digest.

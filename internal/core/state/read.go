@@ -30,11 +30,12 @@ func (m *Machine) Read(r *wire.Request, caller *wire.Caller) *wire.Response {
 	}
 }
 
-// readsLoadedRecords reports whether r shows locks, sessions or rules, whose records have no checksum of their own.
+// readsLoadedRecords reports whether r shows locks, sessions, groups or rules, whose records have no checksum of their own.
 func readsLoadedRecords(r *wire.Request) bool {
 	switch r.GetOperation().(type) {
 	case *wire.Request_CheckSequencer, *wire.Request_GetLock, *wire.Request_WaitLock, *wire.Request_ListLocks,
-		*wire.Request_GetSession, *wire.Request_ListSessions, *wire.Request_ListAcls:
+		*wire.Request_GetSession, *wire.Request_ListSessions, *wire.Request_ListAcls,
+		*wire.Request_ListGroups, *wire.Request_GetGroup, *wire.Request_ListShards, *wire.Request_GetWorkerShards:
 		return true
 	default:
 		return false
@@ -88,7 +89,7 @@ func (m *Machine) answerFromMemory(r *wire.Request, caller *wire.Caller) *wire.R
 			response.Result = &wire.Response_Acquire{Acquire: &wire.AcquireResult{Sequencer: sequencer}}
 		}
 	default:
-		response.Error = wire.NewError(wire.Code_INVALID_ARGUMENT, "the operation is not a read")
+		response.Error = m.answerGroupRead(r, caller, response)
 	}
 	return response
 }

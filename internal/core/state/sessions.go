@@ -211,6 +211,7 @@ func (m *Machine) revokeSession(id uint64) *wire.Error {
 // deleteSession deletes a session that owns nothing.
 func (m *Machine) deleteSession(r reference) {
 	s := m.sessions.get(r)
+	m.deleteSessionWorkers(s)
 	m.key = buildNumberKey(m.key, kindSession, s.id)
 	m.writes.delete(m.key)
 	m.key = buildNumberKey(m.key, kindSessionLease, s.id)

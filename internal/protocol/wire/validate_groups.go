@@ -79,6 +79,7 @@ func (s *GroupSettings) validate() *Error {
 	}
 	return cmp.Or(rejectUnknownFields("group settings", s.unknownFields),
 		requireInRange("shard_count", s.ShardCount, 1, MaxShardCount),
+		requireInRange("max_shards_per_worker", s.MaxShardsPerWorker, 0, MaxShardCount),
 		requireInRange("max_concurrent_moves", s.MaxConcurrentMoves, 1, MaxShardCount),
 		requireInRange("start_delay_ms", s.StartDelayMs, 0, MaxGroupDelayMs),
 		requireInRange("rebalance_delay_ms", s.RebalanceDelayMs, 0, MaxGroupDelayMs),

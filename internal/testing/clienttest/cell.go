@@ -17,6 +17,7 @@ import (
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/core/gateway"
+	"github.com/rookline/lockcell/internal/core/planner"
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
@@ -161,6 +162,7 @@ func (c *Cell) initialize() {
 func (c *Cell) runCommands(stopped <-chan struct{}) {
 	ticker := time.NewTicker(leaseClockInterval)
 	defer ticker.Stop()
+	var shardPlanner planner.Planner
 	for {
 		select {
 		case command := <-c.commands:
@@ -170,6 +172,7 @@ func (c *Cell) runCommands(stopped <-chan struct{}) {
 			for c.getMachine().Position().HasDueWork {
 				c.apply(&wire.Entry{})
 			}
+			c.assignShards(&shardPlanner)
 		case <-stopped:
 			return
 		}

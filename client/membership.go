@@ -1,0 +1,173 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// JoinOptions configures JoinGroup.
+type JoinOptions struct {
+	// Name identifies the worker in cordons and pins. The default is the session's name.
+	Name string
+	// Weight is the worker's relative share, at most 10,000. 0 selects 1.
+	Weight int
+	// Value is attached to the worker's shard locks.
+	Value []byte
+	// GroupOptions create an absent group, if they include [WithShardCount]. An existing group must have,
+	// or have had, the shard count and the maximum per worker that they name.
+	GroupOptions []GroupOption
+}
+
+// Membership makes a session a worker of a shard group. Most programs use package shards, which also
+// runs the handlers, releases the shards and replaces an expired session.
+type Membership struct {
+	session *Session
+	path    string
+
+	// Only Follow uses the remaining fields. grants holds those that are not revoked, by index.
+	grants          map[uint32]*ShardGrant
+	newestSequencer uint64
+}
+
+// ShardGrant is one period of ownership of a shard. It lasts until its Lock is released.
+type ShardGrant struct {
+	Index int
+	Lock  *Lock
+
+	membership *Membership
+	revoked    chan struct{}
+}
+
+// Revoked returns a channel that is closed when the cell asks for the release of the shard.
+func (g *ShardGrant) Revoked() <-chan struct{} { return g.revoked }
+
+// ReportFailure tells the cell and its operators that the worker cannot serve the shard. The cell revokes the shard
+// if a worker that is not failing can take it. message is shortened to 256 bytes.
+func (g *ShardGrant) ReportFailure(ctx context.Context, message string) error {
+	message = strings.Join(strings.FieldsFunc(message, unicode.IsControl), " ")
+	m := g.membership
+	return m.mutate(ctx, &wire.Request{Operation: &wire.Request_ReportShardFailure{ReportShardFailure: &wire.ReportShardFailure{
+		Path: m.path, SessionId: m.session.id, Index: uint32(g.Index), Sequencer: uint64(g.Lock.Sequencer()),
+		Message: strings.ToValidUTF8(message[:min(len(message), wire.MaxNameBytes)], ""),
+	}}})
+}
+
+// JoinGroup makes the session a worker of the group at path. The caller must call [Membership.Follow], or
+// after an error of unknown outcome close the session, because the cell may grant it shards.
+func (s *Session) JoinGroup(ctx context.Context, path string, options JoinOptions) (*Membership, error) {
+	m := &Membership{session: s, path: path, grants: map[uint32]*ShardGrant{}}
+	if err := m.mutate(ctx, &wire.Request{Operation: &wire.Request_JoinGroup{JoinGroup: &wire.JoinGroup{
+		Path: path, SessionId: s.id, Name: options.Name, Weight: convertCount(options.Weight), Value: options.Value,
+		Settings: newGroupSettings(options.GroupOptions),
+	}}}); err != nil {
+		return nil, err
+	}
+	return m, nil
+}
+
+// Leave makes the cell revoke each of the worker's shards, after it has queued the shard's next owner.
+// The membership ends when all are released.
+func (m *Membership) Leave(ctx context.Context) error {
+	return m.mutate(ctx, &wire.Request{Operation: &wire.Request_LeaveGroup{LeaveGroup: &wire.LeaveGroup{Path: m.path, SessionId: m.session.id}}})
+}
+
+func (m *Membership) mutate(ctx context.Context, request *wire.Request) error {
+	if invalid := wire.ValidateRequest(request); invalid != nil {
+		return newRejection(invalid)
+	}
+	_, err := m.session.mutate(ctx, request)
+	return err
+}
+
+// Follow calls accept once for each grant, on the calling goroutine. It returns nil when the worker has left the
+// group, and an error when ctx or the session ends. Only one call may run at a time.
+func (m *Membership) Follow(ctx context.Context, accept func(*ShardGrant)) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(m.session.lifetime, cancel)()
+	for {
+		err := m.followFromRead(ctx, accept)
+		if errors.Is(err, ErrSessionExpired) {
+			m.session.client.endSession(m.session, ErrSessionExpired)
+		}
+		if cause := m.session.Err(); cause != nil {
+			return newStopError(cause)
+		}
+		if !errors.Is(err, ErrHistoryCompacted) {
+			return err
+		}
+	}
+}
+
+// followFromRead reads the worker's shards, and then applies the events that follow the read.
+func (m *Membership) followFromRead(ctx context.Context, accept func(*ShardGrant)) error {
+	c := m.session.client
+	response, err := c.Execute(ctx, &wire.Request{Operation: &wire.Request_GetWorkerShards{
+		GetWorkerShards: &wire.GetWorkerShards{Path: m.path, SessionId: m.session.id},
+	}})
+	if errors.Is(err, ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	grants := response.GetWorkerShards().GetGrants()
+	slices.SortFunc(grants, func(a, b *wire.ShardGrant) int { return cmp.Compare(a.GetSequencer(), b.GetSequencer()) })
+	for _, grant := range grants {
+		if err := m.applyGrant(ctx, grant, accept); err != nil {
+			return err
+		}
+	}
+	watcher, err := c.Watch(ctx, wire.GetWorkerPath(m.path, m.session.id), WatchOptions{Locks: true, AfterRevision: Revision(response.GetRevision())})
+	if err != nil {
+		return err
+	}
+	defer watcher.Close()
+	return m.applyEvents(ctx, watcher, accept)
+}
+
+func (m *Membership) applyEvents(ctx context.Context, watcher *Watcher, accept func(*ShardGrant)) error {
+	for {
+		events, err := watcher.Next(ctx)
+		for ; err == nil && len(events) > 0; events = events[1:] {
+			switch event := events[0]; {
+			case event.Type == ShardGranted || event.Type == ShardRevoked:
+				grant := &wire.ShardGrant{Index: uint32(event.ShardIndex), Sequencer: uint64(event.Sequencer), Revoked: event.Type == ShardRevoked}
+				err = m.applyGrant(ctx, grant, accept)
+			case event.Type != WorkerLeft:
+			case event.Cause == CauseRequested || event.Cause == CauseAcquireCancelled:
+				return nil
+			default:
+				err = ErrSessionExpired
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// applyGrant takes new grants in order of sequencer, and known ones at any time.
+func (m *Membership) applyGrant(ctx context.Context, grant *wire.ShardGrant, accept func(*ShardGrant)) error {
+	index := grant.GetIndex()
+	if grant.GetSequencer() > m.newestSequencer {
+		lock, err := m.session.registerLock(ctx, wire.GetShardPath(m.path, index))
+		if err != nil {
+			return err
+		}
+		m.newestSequencer = grant.GetSequencer()
+		lock.sequencer.Store(m.newestSequencer)
+		m.grants[index] = &ShardGrant{Index: int(index), Lock: lock, membership: m, revoked: make(chan struct{})}
+		defer accept(m.grants[index])
+	}
+	if current := m.grants[index]; current != nil && grant.GetRevoked() {
+		close(current.revoked)
+		delete(m.grants, index)
+	}
+	return nil
+}

@@ -1,0 +1,71 @@
+// Package planner decides which worker of a shard group gets which shard.
+//
+// The primary runs it outside the state machine and proposes its commands, which the state machine validates. It
+// remembers no decision: each command follows from the replicated state, so a command may be lost or repeated, a
+// new primary continues where the old one stopped, and the policy may differ between versions. It reads no clock
+// and has no goroutine, and equal states in equal order give equal commands.
+package planner
+
+import (
+	"time"
+
+	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// replanInterval is the time on the lease clock after which an unchanged group is planned again, because one of its
+// delays may have passed, or its last command was lost or refused.
+const replanInterval = 200 * time.Millisecond
+
+// Planner holds a copy of the groups of one state machine. The zero value is ready for use.
+type Planner struct {
+	machine  *state.Machine
+	groups   map[string]*group
+	versions []state.GroupVersion
+	// nextIndex rotates through versions, so that a busy group does not delay the others.
+	nextIndex int
+}
+
+// Plan returns AssignShards requests with at most wire.MaxShardsPerCommand assignments in all. The caller proposes
+// them and calls Plan again once they are answered, or after a few milliseconds if there are none.
+//
+// The first call for a machine reads every shard. Later calls take time in proportion to the workers of the changed
+// groups and to the changed shards. Plan may run concurrently with machine.Apply.
+func (p *Planner) Plan(machine *state.Machine) (requests []*wire.Request) {
+	p.updateGroups(machine)
+	now, budget := machine.Position().LeaseClock, wire.MaxShardsPerCommand
+	for remaining := len(p.versions); remaining > 0 && budget > 0; remaining-- {
+		p.nextIndex = (p.nextIndex + 1) % len(p.versions)
+		current := p.versions[p.nextIndex]
+		g := p.groups[current.Path]
+		if g.Version == current.Version && now < g.LeaseClock+replanInterval || !g.update(machine) {
+			continue
+		}
+		if assignments := planRound(g, budget); len(assignments) > 0 {
+			budget -= len(assignments)
+			requests = append(requests, &wire.Request{Operation: &wire.Request_AssignShards{
+				AssignShards: &wire.AssignShards{Path: g.Path, Epoch: g.Epoch, Assignments: assignments},
+			}})
+		}
+	}
+	return requests
+}
+
+// updateGroups makes p.groups hold exactly the groups of p.versions.
+func (p *Planner) updateGroups(machine *state.Machine) {
+	if p.machine != machine {
+		*p = Planner{machine: machine, groups: map[string]*group{}}
+	}
+	p.versions = machine.AppendGroupVersions(p.versions[:0])
+	for _, current := range p.versions {
+		if p.groups[current.Path] == nil {
+			p.groups[current.Path] = newGroup(current.Path)
+		}
+	}
+	if previous := p.groups; len(previous) > len(p.versions) {
+		p.groups = make(map[string]*group, len(p.versions))
+		for _, current := range p.versions {
+			p.groups[current.Path] = previous[current.Path]
+		}
+	}
+}

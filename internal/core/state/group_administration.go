@@ -1,0 +1,227 @@
+package state
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+var defaultGroupSettings = GroupSettings{
+	MaxConcurrentMoves: 256, StartDelay: 3 * time.Second, RebalanceDelay: 5 * time.Second, ReleaseTimeout: 30 * time.Second,
+}
+
+// executeGroupMutation is the part of execute for shard groups.
+func (m *Machine) executeGroupMutation(request *wire.Request, caller *wire.Caller) *wire.Error {
+	switch operation := request.GetOperation().(type) {
+	case *wire.Request_ChangeGroup:
+		return m.changeGroup(operation.ChangeGroup)
+	case *wire.Request_JoinGroup:
+		return m.joinGroup(operation.JoinGroup, caller)
+	case *wire.Request_LeaveGroup:
+		return m.leaveGroup(operation.LeaveGroup, caller)
+	case *wire.Request_ReleaseShards:
+		return m.releaseShards(operation.ReleaseShards, caller)
+	case *wire.Request_ReportShardFailure:
+		return m.reportShardFailure(operation.ReportShardFailure, caller)
+	case *wire.Request_AssignShards:
+		return m.assignShards(operation.AssignShards)
+	default:
+		return wire.NewError(wire.Code_INVALID_ARGUMENT, "the operation is not a mutation")
+	}
+}
+
+func (m *Machine) changeGroup(request *wire.ChangeGroup) *wire.Error {
+	if request.Action == wire.ChangeGroup_CREATE {
+		return m.createGroup(request.Path, request.Settings)
+	}
+	g, err := m.findGroup(request.Path)
+	if err != nil {
+		return err
+	}
+	switch request.Action { //nolint:exhaustive // Validation has rejected ACTION_UNSPECIFIED.
+	case wire.ChangeGroup_DELETE:
+		return m.deleteGroup(g)
+	case wire.ChangeGroup_CONFIGURE:
+		err = m.configureGroup(g, request.Settings)
+	case wire.ChangeGroup_CORDON:
+		err = m.addCordon(g, request.WorkerName)
+	case wire.ChangeGroup_UNCORDON:
+		m.removeCordon(g, request.WorkerName)
+	case wire.ChangeGroup_PIN:
+		err = m.addPin(g, request.Index, request.WorkerName)
+	case wire.ChangeGroup_UNPIN:
+		m.removePin(g, request.Index)
+	}
+	if err == nil {
+		m.finishGroupChange(g)
+	}
+	return err
+}
+
+func (m *Machine) finishGroupChange(g *group) {
+	g.epoch = m.header.Index
+	m.writeGroup(g)
+	m.emitGroupChange(g)
+}
+
+func (m *Machine) createGroup(path string, requested *wire.GroupSettings) *wire.Error {
+	if existing := m.groups.byPath[path]; existing != nil {
+		return wire.NewError(wire.Code_FAILED_PRECONDITION, "shard group %q already exists, with %d shards", path, existing.ShardCount)
+	}
+	if m.header.Format == oldestFormatVersion {
+		return wire.NewError(wire.Code_FAILED_PRECONDITION, "state format %d has no shard groups", m.header.Format)
+	}
+	g, settings := newGroup(strings.Clone(path)), defaultGroupSettings.merge(requested)
+	if err := cmp.Or(checkQuota("the limit of shard groups", uint64(len(m.groups.sorted))+1, maxGroupCount),
+		m.checkShardQuota(g, settings.ShardCount), m.checkGroupStorage(g, "")); err != nil {
+		return err
+	}
+	m.header.StoredBytes += g.getChargedBytes("")
+	m.groups.insertGroup(g)
+	m.groups.applySettings(g, settings)
+	m.finishGroupChange(g)
+	return nil
+}
+
+func (m *Machine) configureGroup(g *group, requested *wire.GroupSettings) *wire.Error {
+	settings := g.merge(requested)
+	if err := m.checkShardQuota(g, settings.ShardCount); err != nil {
+		return err
+	}
+	if settings.GroupSize != g.GroupSize {
+		g.formerSizes = append(deleteElement(g.formerSizes, g.GroupSize), g.GroupSize)
+		g.formerSizes = g.formerSizes[max(len(g.formerSizes)-maxFormerSizeCount, 0):]
+	}
+	m.removePinsFrom(g, settings.ShardCount)
+	m.groups.applySettings(g, settings)
+	return nil
+}
+
+// merge returns s with the fields that are set in requested.
+func (s GroupSettings) merge(requested *wire.GroupSettings) GroupSettings {
+	current := s.describe()
+	getDuration := func(requested, current *uint32) time.Duration {
+		return time.Duration(*cmp.Or(requested, current)) * time.Millisecond
+	}
+	return GroupSettings{
+		GroupSize:          GroupSize{*cmp.Or(requested.ShardCount, current.ShardCount), *cmp.Or(requested.MaxShardsPerWorker, current.MaxShardsPerWorker)},
+		MaxConcurrentMoves: *cmp.Or(requested.MaxConcurrentMoves, current.MaxConcurrentMoves),
+		StartDelay:         getDuration(requested.StartDelayMs, current.StartDelayMs),
+		RebalanceDelay:     getDuration(requested.RebalanceDelayMs, current.RebalanceDelayMs),
+		ReleaseTimeout:     getDuration(requested.ReleaseTimeoutMs, current.ReleaseTimeoutMs),
+	}
+}
+
+func (s GroupSettings) describe() *wire.GroupSettings {
+	return &wire.GroupSettings{
+		ShardCount: &s.ShardCount, MaxShardsPerWorker: &s.MaxShardsPerWorker, MaxConcurrentMoves: &s.MaxConcurrentMoves,
+		StartDelayMs:     new(uint32(s.StartDelay.Milliseconds())),
+		RebalanceDelayMs: new(uint32(s.RebalanceDelay.Milliseconds())),
+		ReleaseTimeoutMs: new(uint32(s.ReleaseTimeout.Milliseconds())),
+	}
+}
+
+func (t *groupTable) applySettings(g *group, settings GroupSettings) {
+	t.shardCount += uint64(settings.ShardCount) - uint64(g.ShardCount)
+	g.GroupSettings = settings
+	if t.reserveBlocks(g, g.ShardCount); g.scannedCount < g.ShardCount && !slices.Contains(t.unscanned, g) {
+		t.unscanned = append(t.unscanned, g)
+	}
+}
+
+// checkShardQuota refuses growth to more shards than the cell could grant.
+func (m *Machine) checkShardQuota(g *group, shardCount uint32) *wire.Error {
+	if shardCount <= g.ShardCount {
+		return nil
+	}
+	return checkQuota("max_lock_claims", m.groups.shardCount+uint64(shardCount-g.ShardCount), m.header.Limits.MaxLockClaims)
+}
+
+// getChargedBytes returns the stored bytes of a cordon or a pin of workerName, or with "" those of g itself.
+// A worker is not charged, so that a cell whose storage is full keeps its shards owned.
+func (g *group) getChargedBytes(workerName string) uint64 {
+	return uint64(recordOverheadBytes + len(g.path) + len(workerName))
+}
+
+func (m *Machine) checkGroupStorage(g *group, workerName string) *wire.Error {
+	if m.diskPressure >= wire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES {
+		return newDiskPressureError()
+	}
+	return m.checkStorageQuota(g.getChargedBytes(workerName))
+}
+
+func (m *Machine) deleteGroup(g *group) *wire.Error {
+	if len(g.workers) > 0 {
+		return wire.NewError(wire.Code_FAILED_PRECONDITION, "shard group %q still has workers (%d), such as %q; stop them first",
+			g.path, len(g.workers), g.workers[0].name)
+	}
+	for _, name := range slices.Sorted(maps.Keys(g.cordons)) {
+		m.removeCordon(g, name)
+	}
+	m.removePinsFrom(g, 0)
+	m.writes.delete(m.buildGroupKey(g, tagGroup))
+	m.header.StoredBytes -= g.getChargedBytes("")
+	m.groups.applySettings(g, GroupSettings{})
+	m.groups.removeGroup(g)
+	m.emitGroupChange(g)
+	return nil
+}
+
+func (m *Machine) addCordon(g *group, workerName string) *wire.Error {
+	if g.cordons[workerName] {
+		return nil
+	}
+	if err := cmp.Or(checkQuota("the limit of cordons per group", uint64(len(g.cordons))+1, maxCordonsPerGroup),
+		m.checkGroupStorage(g, workerName)); err != nil {
+		return err
+	}
+	g.cordons[strings.Clone(workerName)] = true
+	m.header.StoredBytes += g.getChargedBytes(workerName)
+	m.writes.replace(m.buildCordonKey(g, workerName), nil, absentRecord)
+	return nil
+}
+
+func (m *Machine) removeCordon(g *group, workerName string) {
+	if g.cordons[workerName] {
+		delete(g.cordons, workerName)
+		m.header.StoredBytes -= g.getChargedBytes(workerName)
+		key := m.buildCordonKey(g, workerName)
+		m.writes.remove(key, hashRecord(key, nil))
+	}
+}
+
+func (m *Machine) addPin(g *group, index uint32, workerName string) *wire.Error {
+	if index >= g.ShardCount {
+		return wire.NewError(wire.Code_INVALID_ARGUMENT, "the shard index is %d; shard group %q has indexes 0 to %d", index, g.path, g.ShardCount-1)
+	}
+	if err := cmp.Or(checkQuota("the limit of pins per group", uint64(len(g.pins))+encodeBool(g.pins[index] == ""), maxPinsPerGroup),
+		m.checkGroupStorage(g, workerName)); err != nil {
+		return err
+	}
+	m.removePin(g, index)
+	g.pins[index] = strings.Clone(workerName)
+	m.header.StoredBytes += g.getChargedBytes(workerName)
+	m.writes.replace(m.buildGroupNumberKey(g, tagPin, uint64(index)), []byte(workerName), absentRecord)
+	return nil
+}
+
+func (m *Machine) removePin(g *group, index uint32) {
+	if workerName, isPinned := g.pins[index]; isPinned {
+		delete(g.pins, index)
+		m.header.StoredBytes -= g.getChargedBytes(workerName)
+		key := m.buildGroupNumberKey(g, tagPin, uint64(index))
+		m.writes.remove(key, hashRecord(key, []byte(workerName)))
+	}
+}
+
+func (m *Machine) removePinsFrom(g *group, firstIndex uint32) {
+	for _, index := range slices.Sorted(maps.Keys(g.pins)) {
+		if index >= firstIndex {
+			m.removePin(g, index)
+		}
+	}
+}

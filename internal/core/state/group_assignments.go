@@ -1,0 +1,72 @@
+package state
+
+import (
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// assignShards trusts nothing in request: the planner may have read an older state, or belong to a deposed primary.
+func (m *Machine) assignShards(request *wire.AssignShards) *wire.Error {
+	g, err := m.findGroup(request.Path)
+	if err != nil {
+		return err
+	}
+	if request.Epoch != g.epoch {
+		return wire.NewError(wire.Code_FAILED_PRECONDITION, "the plan has epoch %d, but shard group %q has %d", request.Epoch, g.path, g.epoch)
+	}
+	hasEffect := false
+	for _, assignment := range request.Assignments {
+		hasEffect = m.assignShard(g, assignment) || hasEffect
+	}
+	if !hasEffect {
+		return wire.NewError(wire.Code_FAILED_PRECONDITION, "none of the %d assignments applies to shard group %q", len(request.Assignments), g.path)
+	}
+	g.epoch = m.header.Index
+	m.writeGroup(g)
+	return nil
+}
+
+func (m *Machine) assignShard(g *group, assignment *wire.ShardAssignment) (hasEffect bool) {
+	index, target := assignment.Index, g.findWorker(assignment.SessionId)
+	owner, sequencer := m.findShardOwner(g, index)
+	previous := g.successors[index]
+	if sequencer != assignment.Sequencer ||
+		assignment.SessionId != 0 && (target == nil || target == owner || target == previous || !m.canReceiveShard(target, index)) {
+		return false
+	}
+	if previous != nil {
+		waiter, _ := m.locks.findClaim(m.findShardLock(g, index), previous.session)
+		m.removeClaim(waiter, wire.Event_ACQUIRE_CANCELLED)
+	}
+	if target != nil {
+		acquire := &wire.Acquire{Path: wire.GetShardPath(g.path, index), Value: []byte(target.value)}
+		m.addClaim(m.findLockForAcquire(acquire.Path), target.session, acquire, 0)
+	}
+	return m.revokeShard(owner, index, sequencer) || previous != nil || target != nil
+}
+
+// findShardOwner returns the sequencer of a shard's holder, or 0, and the holder if it is a worker.
+func (m *Machine) findShardOwner(g *group, index uint32) (owner *worker, sequencer uint64) {
+	if holder := m.findShardHolder(g, index); holder != nil {
+		return m.findClaimant(g, holder), holder.sequencer
+	}
+	return nil, 0
+}
+
+func (m *Machine) canReceiveShard(w *worker, index uint32) bool {
+	g, s := w.group, m.sessions.get(w.session)
+	return index < g.ShardCount && m.isAlive(s) && !s.isRevoked && !w.isLeaving && !m.isCordoned(w, m.pendingACL) &&
+		(w.claimCount < m.getShardLimit(g) || g.pins[index] == w.name) &&
+		m.diskPressure < wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES && m.checkClaimQuota(s) == nil
+}
+
+// revokeShard asks owner, which may be nil, to release its grant, unless it has been asked.
+func (m *Machine) revokeShard(owner *worker, index uint32, sequencer uint64) (hasEffect bool) {
+	if owner == nil || owner.group.grants[index].IsRevoked {
+		return false
+	}
+	g := owner.group
+	m.setGrantStatus(g, index, grantStatus{IsRevoked: true, RevokedAt: m.header.LeaseClock})
+	g.moveCount++
+	m.emitWorkerEvent(wire.Event_SHARD_REVOKED, wire.Event_REQUESTED, owner, index, sequencer)
+	return true
+}

@@ -1,0 +1,161 @@
+package state
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/storage/kv"
+)
+
+// A key of kindGroup continues with the group's path, 0 and one of these tags.
+const (
+	tagGroup  = 0
+	tagCordon = 'c' // worker name: empty
+	tagGrant  = 'g' // shard index: the grantStatus
+	tagPin    = 'p' // shard index: the worker name
+	tagWorker = 'w' // session ID
+)
+
+// buildGroupKey and the two functions after it overwrite and return m.key.
+func (m *Machine) buildGroupKey(g *group, tag byte) []byte {
+	m.key = append(buildPathKey(m.key, kindGroup, g.path), 0, tag)
+	return m.key
+}
+
+func (m *Machine) buildGroupNumberKey(g *group, tag byte, number uint64) []byte {
+	m.key = binary.BigEndian.AppendUint64(m.buildGroupKey(g, tag), number)
+	return m.key
+}
+
+func (m *Machine) buildCordonKey(g *group, workerName string) []byte {
+	m.key = append(m.buildGroupKey(g, tagCordon), workerName...)
+	return m.key
+}
+
+func (m *Machine) writeGroup(g *group) {
+	m.value = appendNumbers(m.value[:0], uint64(g.ShardCount), uint64(g.MaxShardsPerWorker), uint64(g.MaxConcurrentMoves),
+		g.epoch, g.moveCount, g.failureCount)
+	for _, field := range g.listDurations() {
+		m.value = appendNumbers(m.value, uint64(*field))
+	}
+	for _, size := range g.formerSizes {
+		m.value = appendNumbers(m.value, uint64(size.ShardCount), uint64(size.MaxShardsPerWorker))
+	}
+	m.writes.set(m.buildGroupKey(g, tagGroup), m.value)
+	m.groups.markChanged(g)
+}
+
+func (g *group) listDurations() []*time.Duration {
+	return []*time.Duration{
+		&g.StartDelay, &g.RebalanceDelay, &g.ReleaseTimeout, &g.StartedAt, &g.GrantsBeginAt, &g.StartEndsAt, &g.MembershipChangedAt,
+	}
+}
+
+func (g *group) decode(record *decoder) {
+	readSize := func() GroupSize { return GroupSize{uint32(record.readNumber()), uint32(record.readNumber())} }
+	g.GroupSize, g.MaxConcurrentMoves = readSize(), uint32(record.readNumber())
+	g.epoch, g.moveCount, g.failureCount = record.readNumber(), record.readNumber(), record.readNumber()
+	for _, field := range g.listDurations() {
+		*field = time.Duration(record.readNumber())
+	}
+	for len(record.data) > 0 {
+		g.formerSizes = append(g.formerSizes, readSize())
+	}
+}
+
+func (m *Machine) writeWorker(w *worker) {
+	m.value = appendNumbers(m.value[:0], uint64(w.weight), encodeBool(w.isPrivileged), encodeBool(w.isLeaving),
+		uint64(w.joinedAt), uint64(w.joinedAtUnixUs), uint64(w.failingUntil), uint64(w.failureBackoff), w.failureCount)
+	m.value = appendBytes(appendBytes(appendBytes(m.value, w.name), w.value), w.lastFailure)
+	m.writes.set(m.buildGroupNumberKey(w.group, tagWorker, w.sessionID), m.value)
+	m.groups.markChanged(w.group)
+}
+
+func (w *worker) decode(record *decoder) {
+	w.weight, w.isPrivileged, w.isLeaving = uint32(record.readNumber()), record.readNumber() != 0, record.readNumber() != 0
+	w.joinedAt, w.joinedAtUnixUs = time.Duration(record.readNumber()), int64(record.readNumber())
+	w.failingUntil, w.failureBackoff, w.failureCount = time.Duration(record.readNumber()), time.Duration(record.readNumber()), record.readNumber()
+	w.name, w.value, w.lastFailure = string(record.readBytes()), string(record.readBytes()), string(record.readBytes())
+}
+
+// setGrantStatus encodes the previous record again, which is far cheaper than its lookup.
+func (m *Machine) setGrantStatus(g *group, index uint32, status grantStatus) {
+	previous, isStored := g.grants[index]
+	if previous == status {
+		return
+	}
+	key, previousHash := m.buildGroupNumberKey(g, tagGrant, uint64(index)), absentRecord
+	if isStored {
+		previousHash = hashRecord(key, m.encodeGrantStatus(previous))
+	}
+	if status == (grantStatus{}) {
+		delete(g.grants, index)
+		m.writes.remove(key, previousHash)
+	} else {
+		g.grants[index] = status
+		m.writes.replace(key, m.encodeGrantStatus(status), previousHash)
+	}
+	m.groups.markShardChanged(g, index)
+}
+
+func (m *Machine) encodeGrantStatus(status grantStatus) []byte {
+	m.value = appendNumbers(m.value[:0], encodeBool(status.IsRevoked), encodeBool(status.IsFailed), uint64(status.RevokedAt))
+	return m.value
+}
+
+// loadGroups requires the sessions and the linked claims.
+func (l *loader) loadGroups() error {
+	l.groups = groupTable{byPath: map[string]*group{}, workersBySession: map[uint64][]*worker{}}
+	err := l.scanKind(kindGroup, func(key, value []byte, _ recordHash) error { return l.loadGroupRecord(key, value) })
+	if err != nil || len(l.groups.sorted) == 0 {
+		return err
+	}
+	for r := reference(1); r <= l.locks.claims.newest; r++ {
+		c := l.locks.claims.get(r)
+		if g, index := l.groups.findShard(l.locks.getPath(c.lock)); g != nil {
+			if w := l.findClaimant(g, c); w != nil {
+				l.groups.reserveBlocks(g, index+1)
+				w.addClaim(index, c)
+			}
+			l.refreshShard(g, index, c.lock, nil)
+		}
+	}
+	return nil
+}
+
+// loadGroupRecord relies on the record of tagGroup preceding the others of its group.
+func (l *loader) loadGroupRecord(key, value []byte) error {
+	path, suffix, _ := bytes.Cut(key[1:], []byte{0})
+	g, record := l.groups.byPath[string(path)], decoder{data: value}
+	if len(suffix) == 0 || (g == nil) != (suffix[0] == tagGroup) {
+		return fmt.Errorf("%w: unexpected key %.100q", kv.ErrCorrupt, key)
+	}
+	switch number := parseKeyNumber(suffix, 0); suffix[0] {
+	case tagGroup:
+		g = newGroup(string(path))
+		if g.decode(&record); g.ShardCount > wire.MaxShardCount {
+			return fmt.Errorf("%w: group %q has %d shards", kv.ErrCorrupt, path, g.ShardCount)
+		}
+		g.scannedCount = g.ShardCount
+		l.groups.shardCount += uint64(g.ShardCount)
+		l.groups.insertGroup(g)
+		l.groups.reserveBlocks(g, g.ShardCount)
+	case tagCordon:
+		g.cordons[string(suffix[1:])] = true
+	case tagGrant:
+		g.grants[uint32(number)] = grantStatus{record.readNumber() != 0, record.readNumber() != 0, time.Duration(record.readNumber())}
+	case tagPin:
+		g.pins[uint32(number)] = string(value)
+	case tagWorker:
+		w := &worker{group: g, sessionID: number}
+		if w.session, _ = l.sessions.find(number); w.session == none {
+			return newAbsentSessionError(number)
+		}
+		w.decode(&record)
+		l.groups.insertWorker(w)
+	}
+	return record.getError("group record")
+}

@@ -1,0 +1,238 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// A shard group stores no assignment. The owner of a shard is the holder of its lock, and its next owner is a
+// waiter that AssignShards has queued for a worker. A release, the end of a session, a restore and the quota of
+// claims therefore treat shards like all other locks, and a worker can queue behind a session that is not one.
+//
+// Only AssignShards gives a worker a claim on a lock of its group, and at most one worker waits for a lock.
+
+const (
+	maxGroupCount       = 4096
+	maxGroupsPerSession = 64
+	maxCordonsPerGroup  = 4096
+	maxPinsPerGroup     = 1024
+	maxFormerSizeCount  = 16
+	shardsPerBlock      = 64
+)
+
+type groupTable struct {
+	byPath map[string]*group
+	// sorted is in order of path.
+	sorted           []*group
+	workersBySession map[uint64][]*worker
+	// shardCount and workerCount are sums over all groups.
+	shardCount  uint64
+	workerCount atomic.Int64
+	// unscanned holds the groups whose scannedCount may be below their shard count.
+	unscanned []*group
+	// version counts the changes since Open. It is not replicated.
+	version uint64
+}
+
+// GroupSize holds the settings with which a joining worker must agree.
+type GroupSize struct{ ShardCount, MaxShardsPerWorker uint32 }
+
+// GroupSettings is a complete wire.GroupSettings.
+type GroupSettings struct {
+	GroupSize
+	MaxConcurrentMoves                         uint32
+	StartDelay, RebalanceDelay, ReleaseTimeout time.Duration
+}
+
+// GroupTimes holds instants on the lease clock.
+type GroupTimes struct {
+	// The group is starting from StartedAt until StartEndsAt, and grants nothing before GrantsBeginAt.
+	StartedAt, GrantsBeginAt, StartEndsAt time.Duration
+	MembershipChangedAt                   time.Duration
+}
+
+type group struct {
+	path string
+
+	// The record of tagGroup.
+	GroupSettings
+	GroupTimes
+	// epoch is the log index of the last ChangeGroup or AssignShards.
+	epoch                   uint64
+	moveCount, failureCount uint64
+	formerSizes             []GroupSize
+
+	// workers is in order of session ID.
+	workers []*worker
+	cordons map[string]bool
+	pins    map[uint32]string
+	grants  map[uint32]grantStatus
+
+	// successors holds the worker that waits for a shard. It is derived from the claims.
+	successors map[uint32]*worker
+	// The remaining fields serve reads and the planner, and change no effect. blocks covers every shard below
+	// ShardCount and every claim of a worker. From scannedCount on it can lack claims that are older than the shard.
+	blocks       []shardBlock
+	scannedCount uint32
+	version      uint64
+}
+
+// shardBlock has one bit for each of shardsPerBlock shards.
+type shardBlock struct {
+	held, external uint64
+	// version is groupTable.version at the block's last change.
+	version uint64
+}
+
+// grantStatus is stored for a worker's grant unless it is zero.
+type grantStatus struct {
+	IsRevoked, IsFailed bool
+	RevokedAt           time.Duration
+}
+
+type worker struct {
+	group     *group
+	sessionID uint64
+	session   reference
+
+	// The record of tagWorker.
+	name, value string
+	weight      uint32
+	// isPrivileged says that the worker joined without being subject to the access rules.
+	isPrivileged, isLeaving bool
+	joinedAt                time.Duration
+	joinedAtUnixUs          int64
+	// The worker is failing for failureBackoff, until failingUntil.
+	failingUntil, failureBackoff time.Duration
+	failureCount                 uint64
+	lastFailure                  string
+
+	// Derived from the claims.
+	claimCount, heldCount uint32
+}
+
+func newGroup(path string) *group {
+	return &group{
+		path: path, cordons: map[string]bool{}, pins: map[uint32]string{}, grants: map[uint32]grantStatus{}, successors: map[uint32]*worker{},
+	}
+}
+
+// searchGroup returns the index in t.sorted of the first group at or after path.
+func (t *groupTable) searchGroup(path string) int {
+	index, _ := slices.BinarySearchFunc(t.sorted, path, func(g *group, path string) int { return cmp.Compare(g.path, path) })
+	return index
+}
+
+func (t *groupTable) insertGroup(g *group) {
+	t.byPath[g.path], t.sorted = g, slices.Insert(t.sorted, t.searchGroup(g.path), g)
+}
+
+func (t *groupTable) removeGroup(g *group) {
+	delete(t.byPath, g.path)
+	t.sorted, t.unscanned = deleteElement(t.sorted, g), deleteElement(t.unscanned, g)
+}
+
+func (t *groupTable) insertWorker(w *worker) {
+	index, _ := w.group.searchWorker(w.sessionID)
+	w.group.workers = slices.Insert(w.group.workers, index, w)
+	memberships := append(t.workersBySession[w.sessionID], w) //nolint:gocritic // It is stored after the sort.
+	slices.SortFunc(memberships, func(a, b *worker) int { return cmp.Compare(a.group.path, b.group.path) })
+	t.workersBySession[w.sessionID] = memberships
+	t.workerCount.Add(1)
+}
+
+func (t *groupTable) removeWorker(w *worker) {
+	index, _ := w.group.searchWorker(w.sessionID)
+	w.group.workers = slices.Delete(w.group.workers, index, index+1)
+	if t.workersBySession[w.sessionID] = deleteElement(t.workersBySession[w.sessionID], w); len(t.workersBySession[w.sessionID]) == 0 {
+		delete(t.workersBySession, w.sessionID)
+	}
+	t.workerCount.Add(-1)
+}
+
+func deleteElement[T comparable](elements []T, deleted T) []T {
+	return slices.DeleteFunc(elements, func(element T) bool { return element == deleted })
+}
+
+func (t *groupTable) markChanged(g *group) {
+	t.version++
+	g.version = t.version
+}
+
+func (t *groupTable) markShardChanged(g *group, index uint32) {
+	t.markChanged(g)
+	g.blocks[index/shardsPerBlock].version = t.version
+}
+
+// reserveBlocks makes g.blocks cover shardCount shards.
+func (t *groupTable) reserveBlocks(g *group, shardCount uint32) {
+	for t.markChanged(g); g.getIndexLimit() < shardCount; {
+		g.blocks = append(g.blocks, shardBlock{version: t.version})
+	}
+}
+
+// getIndexLimit returns the number of shards that g.blocks covers.
+func (g *group) getIndexLimit() uint32 { return uint32(len(g.blocks) * shardsPerBlock) }
+
+// findShard returns nil unless path is a result of wire.GetShardPath for an existing group.
+func (t *groupTable) findShard(path []byte) (g *group, index uint32) {
+	start, scale := len(path), uint32(1)
+	for ; start > 0 && scale < wire.MaxShardCount && '0' <= path[start-1] && path[start-1] <= '9'; start-- {
+		index, scale = index+scale*uint32(path[start-1]-'0'), scale*10 //nolint:mnd // The index is decimal.
+	}
+	groupPath, isShard := bytes.CutSuffix(path[:start], []byte(wire.ShardsDirectory+"/"))
+	if digits := path[start:]; !isShard || len(digits) == 0 || len(digits) > 1 && digits[0] == '0' {
+		return nil, 0
+	}
+	return t.byPath[string(groupPath)], index
+}
+
+func (g *group) searchWorker(sessionID uint64) (index int, found bool) {
+	return slices.BinarySearchFunc(g.workers, sessionID, func(w *worker, id uint64) int { return cmp.Compare(w.sessionID, id) })
+}
+
+// findWorker returns nil unless the session is a worker of g.
+func (g *group) findWorker(sessionID uint64) *worker {
+	if index, found := g.searchWorker(sessionID); found {
+		return g.workers[index]
+	}
+	return nil
+}
+
+func (m *Machine) findGroup(path string) (*group, *wire.Error) {
+	if g := m.groups.byPath[path]; g != nil {
+		return g, nil
+	}
+	return nil, wire.NewError(wire.Code_NOT_FOUND, "shard group %q does not exist", path)
+}
+
+// findGroupWorker also returns a worker whose session has ended but is not yet removed.
+func (m *Machine) findGroupWorker(path string, sessionID uint64) (*worker, *wire.Error) {
+	g, err := m.findGroup(path)
+	if err != nil {
+		return nil, err
+	}
+	if w := g.findWorker(sessionID); w != nil {
+		return w, nil
+	}
+	return nil, wire.NewError(wire.Code_NOT_FOUND, "session %d is not a worker of shard group %q", sessionID, path)
+}
+
+// isCordoned is also true if w has lost the lock permission under acl.
+func (m *Machine) isCordoned(w *worker, acl *aclTable) bool {
+	if w.group.cordons[w.name] || w.isPrivileged {
+		return w.group.cordons[w.name]
+	}
+	principal := m.sessions.text.get(m.sessions.get(w.session).principal)
+	return !acl.isPermitted(&wire.Caller{Principal: string(principal)}, w.group.path, wire.PermissionLock)
+}
+
+// getShardLimit returns how many claims a worker of g may have, apart from pinned shards.
+func (m *Machine) getShardLimit(g *group) uint32 {
+	return min(cmp.Or(g.MaxShardsPerWorker, m.bounds.maxClaimsPerSession), m.bounds.maxClaimsPerSession)
+}

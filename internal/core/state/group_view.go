@@ -1,0 +1,154 @@
+package state
+
+import (
+	"maps"
+	"time"
+)
+
+// maxBlocksPerViewStep keeps Apply waiting for less than a millisecond.
+const maxBlocksPerViewStep = 32
+
+// GroupVersion identifies a state of a group within one Machine.
+type GroupVersion struct {
+	Path    string
+	Version uint64
+}
+
+// GroupView is what the planner knows of a group, apart from its shards.
+type GroupView struct {
+	GroupVersion
+	GroupSettings
+	GroupTimes
+	LeaseClock time.Duration
+	// Epoch belongs in an AssignShards that is based on this view.
+	Epoch uint64
+	// ShardLimit is the effective MaxShardsPerWorker.
+	ShardLimit int
+	// FreeClaimCount is the rest of max_lock_claims.
+	FreeClaimCount int
+	// Workers is in order of session ID, and thus of the creation of their sessions.
+	Workers []WorkerView
+	Pins    map[uint32]string
+
+	blockVersions []uint64
+}
+
+// WorkerView is a worker in a GroupView.
+type WorkerView struct {
+	SessionID uint64
+	Name      string
+	Weight    int
+	// ClaimCount counts the shards that the worker holds or waits for. Its session can have FreeClaimCount more.
+	ClaimCount, FreeClaimCount int
+	JoinedAt                   time.Duration
+	// LeaseRemaining is not positive if the session has ended or cannot be renewed.
+	Lease, LeaseRemaining            time.Duration
+	IsLeaving, IsCordoned, IsFailing bool
+}
+
+// ShardView is the state of one shard. It is zero if the shard's lock has no claim.
+type ShardView struct {
+	// Owner and Successor are the session IDs of the workers that hold and wait for the lock, or 0.
+	Owner, Successor uint64
+	// Sequencer is that of the holder, also if that is not a worker.
+	Sequencer uint64
+	grantStatus
+	// HasExternalClaim says that a session which is not a worker holds or waits for the lock.
+	HasExternalClaim bool
+}
+
+// HasShardWorkers reports whether any group has a worker. It does not wait for Apply.
+func (m *Machine) HasShardWorkers() bool { return m.groups.workerCount.Load() > 0 }
+
+// AppendGroupVersions appends the groups that have a worker, in order of path.
+func (m *Machine) AppendGroupVersions(versions []GroupVersion) []GroupVersion {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	for _, g := range m.groups.sorted {
+		if len(g.workers) > 0 {
+			versions = append(versions, GroupVersion{g.path, g.version})
+		}
+	}
+	return versions
+}
+
+// UpdateGroupView brings view, which has only a Path at first and is used with no other Machine, to the current state.
+// It calls setShard for every shard that has changed since the previous call, and for some others. It returns false
+// if the group is absent or its locks are still being scanned.
+func (m *Machine) UpdateGroupView(view *GroupView, setShard func(index uint32, shard ShardView)) bool {
+	for {
+		if isComplete, isAvailable := m.stepGroupView(view, setShard); isComplete || !isAvailable {
+			return isAvailable
+		}
+	}
+}
+
+func (m *Machine) stepGroupView(view *GroupView, setShard func(uint32, ShardView)) (isComplete, isAvailable bool) {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	g := m.groups.byPath[view.Path]
+	if g == nil || g.scannedCount < g.ShardCount {
+		return false, false
+	}
+	view.blockVersions = append(view.blockVersions, make([]uint64, max(len(g.blocks)-len(view.blockVersions), 0))...)
+	blockCount := 0
+	for blockIndex, knownVersion := range view.blockVersions {
+		var block shardBlock // A group that was deleted and created again can have fewer blocks.
+		if blockIndex < len(g.blocks) {
+			block = g.blocks[blockIndex]
+		}
+		if block.version == knownVersion {
+			continue
+		}
+		if blockCount++; blockCount > maxBlocksPerViewStep {
+			return false, true
+		}
+		view.blockVersions[blockIndex] = block.version
+		for offset := range shardsPerBlock {
+			index := uint32(blockIndex*shardsPerBlock + offset)
+			setShard(index, m.getShardView(g, index, block))
+		}
+	}
+	m.fillGroupView(g, view)
+	return true, true
+}
+
+func (m *Machine) getShardView(g *group, index uint32, block shardBlock) ShardView {
+	bit := uint64(1) << (index % shardsPerBlock)
+	shard := ShardView{grantStatus: g.grants[index], HasExternalClaim: block.external&bit != 0}
+	if successor := g.successors[index]; successor != nil {
+		shard.Successor = successor.sessionID
+	}
+	if block.held&bit != 0 {
+		var owner *worker
+		if owner, shard.Sequencer = m.findShardOwner(g, index); owner != nil {
+			shard.Owner = owner.sessionID
+		}
+	}
+	return shard
+}
+
+func (m *Machine) fillGroupView(g *group, view *GroupView) {
+	h, acl := &m.header, m.acl.Load()
+	view.Version, view.GroupSettings, view.GroupTimes, view.LeaseClock = g.version, g.GroupSettings, g.GroupTimes, h.LeaseClock
+	view.Epoch, view.ShardLimit, view.Pins = g.epoch, int(m.getShardLimit(g)), maps.Clone(g.pins)
+	view.FreeClaimCount = int(min(h.Limits.MaxLockClaims-min(h.ClaimCount, h.Limits.MaxLockClaims), uint64(g.ShardCount)))
+	view.Workers = view.Workers[:0]
+	for _, w := range g.workers {
+		s := m.sessions.get(w.session)
+		remaining := s.deadline - h.LeaseClock
+		if s.isRevoked {
+			remaining = 0
+		}
+		view.Workers = append(view.Workers, WorkerView{
+			SessionID: w.sessionID, Name: w.name, Weight: int(w.weight), JoinedAt: w.joinedAt, Lease: s.getLease(), LeaseRemaining: remaining,
+			ClaimCount: int(w.claimCount), FreeClaimCount: int(m.bounds.maxClaimsPerSession) - int(s.claimCount),
+			IsLeaving: w.isLeaving, IsCordoned: m.isCordoned(w, acl), IsFailing: h.LeaseClock < w.failingUntil,
+		})
+	}
+}
+
+// IsStuck reports whether the grant was revoked at least releaseTimeout before now.
+func (s grantStatus) IsStuck(now, releaseTimeout time.Duration) bool {
+	return s.IsRevoked && now >= s.RevokedAt+releaseTimeout
+}

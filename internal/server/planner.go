@@ -1,0 +1,44 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"github.com/rookline/lockcell/internal/base/clock"
+	"github.com/rookline/lockcell/internal/core/node"
+	"github.com/rookline/lockcell/internal/core/planner"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// planInterval is the pause of a planner that has nothing to propose. It delays the start of a move, not its handover.
+const planInterval = 20 * time.Millisecond
+
+// runPlanner assigns the shards of all groups whenever this replica is the primary, until ctx ends.
+func (s *server) runPlanner(ctx context.Context) {
+	var shardPlanner planner.Planner
+	hasWork := func(n *node.Node) bool { return n.Core() != nil && n.Core().IsPrimary() && s.machine.Load().HasShardWorkers() }
+	for ctx.Err() == nil {
+		if !s.waitUntil(ctx, time.Hour, hasWork) {
+			continue
+		}
+		if requests := shardPlanner.Plan(s.machine.Load()); len(requests) > 0 {
+			s.proposeAssignments(ctx, requests)
+		} else {
+			_ = clock.Sleep(ctx, planInterval)
+		}
+	}
+}
+
+// proposeAssignments waits for the responses to requests. It ignores errors, because the next plan follows from the state.
+func (s *server) proposeAssignments(ctx context.Context, requests []*wire.Request) {
+	responses := make(chan *wire.Response, len(requests))
+	for _, request := range requests {
+		s.Submit(request, nil, func(response *wire.Response) { responses <- response })
+	}
+	for range requests {
+		select {
+		case <-responses:
+		case <-ctx.Done():
+		}
+	}
+}
