@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/rookline/lockcell/internal/clientpool"
 	"github.com/rookline/lockcell/internal/core/clientcore"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -77,6 +76,8 @@ func (s *Session) acquire(ctx context.Context, acquire *wire.Acquire, options []
 	}
 	if lock.Sequencer() == 0 {
 		selected.onQueued()
+	}
+	for err == nil && lock.Sequencer() == 0 {
 		err = lock.waitForGrant(ctx)
 	}
 	if err == nil {
@@ -129,19 +130,10 @@ func (l *Lock) sendAcquire(ctx context.Context, request *wire.Request) error {
 
 func (l *Lock) waitForGrant(ctx context.Context) error {
 	s := l.session
-	stream := s.client.pool.NewStream(s.lifetime, func() *wire.Request {
-		return &wire.Request{Operation: &wire.Request_WaitLock{WaitLock: &wire.WaitLock{Path: l.path, SessionId: s.id}}}
-	})
-	defer stream.Close()
-	for l.Sequencer() == 0 {
-		response, failure := stream.Receive(ctx)
-		if failure != nil {
-			s.detectExpiry(failure)
-			return convertFailure(failure)
-		}
-		l.sequencer.Store(response.GetAcquire().GetSequencer())
-	}
-	return nil
+	request := &wire.Request{Operation: &wire.Request_WaitLock{WaitLock: &wire.WaitLock{Path: l.path, SessionId: s.id}}}
+	response, err := s.send(ctx, request)
+	l.sequencer.Store(response.GetAcquire().GetSequencer())
+	return err
 }
 
 // cancelAcquire removes the waiter or grant of an acquire that failed with acquireError, and returns
@@ -150,7 +142,7 @@ func (l *Lock) cancelAcquire(ctx context.Context, unanswered *wire.Request, acqu
 	l.startRemoval(ctx, unanswered)
 	waitContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), cancellationTimeout)
 	defer cancel()
-	failure := &clientpool.Failure{Outcome: clientcore.NotExecuted, Cause: ctx.Err()}
+	failure := &clientcore.Failure{Outcome: clientcore.NotExecuted, Cause: ctx.Err()}
 	switch removalError := l.waitForRemoval(waitContext); {
 	case l.session.Err() != nil:
 		// The cell removes the claims of an ended session.

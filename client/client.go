@@ -18,8 +18,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rookline/lockcell/client/internal/driver"
 	"github.com/rookline/lockcell/internal/base/clock"
-	"github.com/rookline/lockcell/internal/clientpool"
 	"github.com/rookline/lockcell/internal/core/clientcore"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -54,7 +54,7 @@ type Config struct {
 type Client struct {
 	name     string
 	observer Observer
-	pool     *clientpool.Pool
+	pool     *driver.Driver
 	// secret is that of all the client's sessions, so that one request can renew them.
 	secret []byte
 	// readClock is clock.Now, except in tests.
@@ -80,31 +80,32 @@ func New(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	poolConfig.ReadClock = clock.GetReader(ctx)
+	readClock := clock.GetReader(ctx)
+	if config.Observer != nil {
+		poolConfig.Observer = poolObserver{config.Observer, readClock}
+	}
 	c := &Client{
 		name:                     config.Name,
 		observer:                 config.Observer,
-		pool:                     clientpool.New(poolConfig),
+		pool:                     driver.New(poolConfig),
 		secret:                   []byte(rand.Text()),
-		readClock:                poolConfig.ReadClock,
+		readClock:                readClock,
 		internalSessionSemaphore: make(chan struct{}, 1),
 		sessions:                 make(map[uint64]*Session),
 	}
 	c.leaseTimer = time.AfterFunc(clientcore.Never, c.advanceLeases)
-	if failure := c.pool.WaitUntilConnected(ctx, config.FailFast); failure != nil {
+	if _, failure := c.pool.WaitUntilConnected(ctx, config.FailFast); failure != nil {
 		c.Abort()
 		return nil, convertFailure(failure)
 	}
 	return c, nil
 }
 
-func newPoolConfig(config Config) (clientpool.Config, error) {
-	poolConfig := clientpool.Config{
+func newPoolConfig(config Config) (driver.Config, error) {
+	poolConfig := driver.Config{Dial: config.Dialer, PoolConfig: clientcore.PoolConfig{
 		Endpoints:      slices.Compact(slices.Sorted(slices.Values(config.Endpoints))),
-		Dial:           config.Dialer,
 		DisableHedging: config.DisableHedging,
-		Observer:       config.Observer,
-	}
+	}}
 	if config.PinnedEndpoint != "" {
 		poolConfig.Endpoints, poolConfig.DisableProbes = []string{config.PinnedEndpoint}, true
 	}
@@ -180,6 +181,9 @@ func (c *Client) getOpenSessions() []*Session {
 func (c *Client) Execute(ctx context.Context, request *wire.Request) (*wire.Response, error) {
 	if invalid := wire.ValidateRequest(request); invalid != nil {
 		return nil, newRejection(invalid)
+	}
+	if request.GetWatch() != nil {
+		return nil, newRejection(wire.NewError(wire.Code_INVALID_ARGUMENT, "a watch has more than one response"))
 	}
 	isIdempotent := request.GetRenewSessions() != nil || request.GetCloseSession() != nil ||
 		len(request.GetCreateSession().GetNonce()) > 0

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"strings"
 
-	"github.com/rookline/lockcell/internal/clientpool"
 	"github.com/rookline/lockcell/internal/core/clientcore"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -44,10 +43,10 @@ var (
 // The reasons that the client determines by itself. They are also the causes of its contexts.
 var (
 	// ErrClosed follows Client.Close or Client.Abort.
-	ErrClosed = clientpool.ErrClosed
+	ErrClosed = clientcore.ErrClosed
 	// ErrCellReplaced means that the cell was restored from a backup or initialized again. Sessions,
 	// sequencers and watch cursors from before are invalid; new calls use the new cell.
-	ErrCellReplaced = clientpool.ErrCellReplaced
+	ErrCellReplaced = clientcore.ErrCellReplaced
 	// ErrJeopardy means that the session's local lease deadline has passed.
 	ErrJeopardy = errors.New("session is in jeopardy")
 	// ErrSessionClosed follows Session.Close.
@@ -107,7 +106,7 @@ func (e *Error) Is(target error) bool { return target == e.class || target == e.
 func (e *Error) Unwrap() error { return e.cause }
 
 // convertFailure returns an *Error, or nil if failure is nil.
-func convertFailure(failure *clientpool.Failure) error {
+func convertFailure(failure *clientcore.Failure) error {
 	if failure == nil {
 		return nil
 	}
@@ -141,7 +140,7 @@ func convertFailure(failure *clientpool.Failure) error {
 	return e
 }
 
-func describeFailure(failure *clientpool.Failure) string {
+func describeFailure(failure *clientcore.Failure) string {
 	var parts []string
 	if failure.Cause != nil {
 		parts = append(parts, failure.Cause.Error())
@@ -154,12 +153,12 @@ func describeFailure(failure *clientpool.Failure) string {
 
 // newRejection returns the error for a request that the client refuses to send.
 func newRejection(reply *wire.Error) error {
-	return convertFailure(&clientpool.Failure{Outcome: clientcore.Rejected, Reply: reply})
+	return convertFailure(&clientcore.Failure{Outcome: clientcore.Rejected, Reply: reply})
 }
 
 // newStopError returns the error for a call that cause ended before it sent anything.
 func newStopError(cause error) error {
-	return convertFailure(&clientpool.Failure{Outcome: clientcore.NotExecuted, Cause: cause})
+	return convertFailure(&clientcore.Failure{Outcome: clientcore.NotExecuted, Cause: cause})
 }
 
 // markNotSent converts the error of a preliminary request into the error of a mutation that was

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/rookline/lockcell/internal/clientpool"
 	"github.com/rookline/lockcell/internal/core/clientcore"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -124,7 +123,7 @@ func (l *Lock) waitForRemoval(ctx context.Context) error {
 		return l.removalError
 	case <-ctx.Done():
 		reply := wire.NewError(wire.Code_OUTCOME_UNKNOWN, "the release of %q continues in the background", l.path)
-		return convertFailure(&clientpool.Failure{Outcome: clientcore.Unknown, Reply: reply, Cause: ctx.Err()})
+		return convertFailure(&clientcore.Failure{Outcome: clientcore.Unknown, Reply: reply, Cause: ctx.Err()})
 	}
 }
 

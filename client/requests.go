@@ -5,7 +5,7 @@ import (
 	"crypto/rand"
 	"slices"
 
-	"github.com/rookline/lockcell/internal/clientpool"
+	"github.com/rookline/lockcell/internal/core/clientcore"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -29,18 +29,30 @@ func (s *Session) mutate(ctx context.Context, request *wire.Request) (*wire.Resp
 func (s *Session) beginRequest(ctx context.Context, request *wire.Request) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	err := s.waitUntilLocked(ctx, func() bool {
-		return s.numbers.WindowSize() < maxRequestWindow || request.GetCancelAcquire().GetAcquireId() != nil
-	})
+	err := s.waitUntilLocked(ctx, func() bool { return s.hasCapacityLocked(request) })
 	if err == nil {
 		request.Id, request.SessionSecret = s.numbers.Begin(s.id), s.client.secret
+		if request.GetAcquire() != nil {
+			s.acquireCount++
+		}
 	}
 	return err
+}
+
+// hasCapacityLocked reports whether request may take the next number. A release may use all that the cell
+// permits, except one for the cancellation of each acquire.
+func (s *Session) hasCapacityLocked(request *wire.Request) bool {
+	windowSize := s.numbers.WindowSize()
+	return windowSize < maxRequestWindow || request.GetCancelAcquire().GetAcquireId() != nil ||
+		(request.Describe().Lane == wire.LaneReleases && windowSize+s.acquireCount < wire.MaxOutstandingRequests)
 }
 
 func (s *Session) finishRequest(request *wire.Request) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if request.GetAcquire() != nil {
+		s.acquireCount--
+	}
 	wasFull := s.numbers.WindowSize() >= maxRequestWindow
 	s.numbers.Finish(request.GetId().GetNumber())
 	if wasFull && s.numbers.WindowSize() < maxRequestWindow {
@@ -58,7 +70,7 @@ func (s *Session) send(ctx context.Context, request *wire.Request) (*wire.Respon
 }
 
 // detectExpiry ends the session if the cell reported its expiry in failure.
-func (s *Session) detectExpiry(failure *clientpool.Failure) {
+func (s *Session) detectExpiry(failure *clientcore.Failure) {
 	if failure.Reply.GetCode() == wire.Code_SESSION_EXPIRED {
 		s.client.endSession(s, ErrSessionExpired)
 	}
@@ -72,5 +84,5 @@ func (s *Session) isOnlySessionOf(request *wire.Request) bool {
 		})
 	}
 	return request.GetAcquire().GetSessionId() == s.id || request.GetRelease().GetSessionId() == s.id ||
-		request.GetCancelAcquire().GetSessionId() == s.id
+		request.GetCancelAcquire().GetSessionId() == s.id || request.GetWaitLock().GetSessionId() == s.id
 }

@@ -84,6 +84,8 @@ type Session struct {
 	// nil while nobody waits.
 	changed chan struct{}
 	numbers clientcore.RequestNumbers
+	// acquireCount counts the acquires among the outstanding numbers.
+	acquireCount int
 	// locks holds each lock by path from the start of its acquire until the cell has removed it.
 	locks map[string]*Lock
 	// workCount is the number of running calls of RunWhileValid's work.

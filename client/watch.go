@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/rookline/lockcell/internal/clientpool"
+	"github.com/rookline/lockcell/client/internal/driver"
 	"github.com/rookline/lockcell/internal/core/clientcore"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -85,8 +85,7 @@ type WatchOptions struct {
 // Watcher delivers every matching event once, in revision order, across failovers. One goroutine at a
 // time may call Next and Cursor; any may call Close.
 type Watcher struct {
-	stream *clientpool.Stream
-	cancel context.CancelCauseFunc
+	watch  *driver.Watch
 	cursor Revision
 }
 
@@ -100,17 +99,13 @@ func (c *Client) Watch(ctx context.Context, path string, options WatchOptions) (
 
 // startWatcher starts a watch that ends with cell, a result of CellContext.
 func (c *Client) startWatcher(ctx, cell context.Context, path string, options WatchOptions, hasTreeUpdates bool) (*Watcher, error) {
-	w := &Watcher{cursor: options.AfterRevision}
-	newRequest := func() *wire.Request {
-		return &wire.Request{Operation: &wire.Request_Watch{Watch: &wire.Watch{
-			Path: path, Recursive: options.Recursive, Locks: options.Locks, AfterRevision: uint64(w.cursor), TreeUpdates: hasTreeUpdates,
-		}}}
-	}
-	if invalid := wire.ValidateRequest(newRequest()); invalid != nil {
+	request := &wire.Request{Operation: &wire.Request_Watch{Watch: &wire.Watch{
+		Path: path, Recursive: options.Recursive, Locks: options.Locks, AfterRevision: uint64(options.AfterRevision), TreeUpdates: hasTreeUpdates,
+	}}}
+	if invalid := wire.ValidateRequest(request); invalid != nil {
 		return nil, newRejection(invalid)
 	}
-	scope, cancel := context.WithCancelCause(cell)
-	w.stream, w.cancel = c.pool.NewStream(scope, newRequest), cancel
+	w := &Watcher{watch: c.pool.StartWatch(ctx, cell, request), cursor: options.AfterRevision}
 	// The first batch has no events.
 	if _, err := w.receiveBatch(ctx); err != nil {
 		w.Close()
@@ -140,19 +135,16 @@ func (w *Watcher) Next(ctx context.Context) ([]Event, error) {
 func (w *Watcher) Cursor() Revision { return w.cursor }
 
 // Close ends the watch. Next then fails with [ErrClosed].
-func (w *Watcher) Close() {
-	w.cancel(errWatcherClosed)
-	w.stream.Close()
-}
+func (w *Watcher) Close() { w.watch.Close(errWatcherClosed) }
 
 func (w *Watcher) receiveBatch(ctx context.Context) (*wire.WatchBatch, error) {
-	response, failure := w.stream.Receive(ctx)
+	batch, failure := w.watch.Receive(ctx)
 	if failure != nil && errors.Is(failure.Cause, ErrCellReplaced) {
-		failure.Outcome = clientcore.Rejected
-		failure.Reply = wire.NewError(wire.Code_HISTORY_COMPACTED, "cursor %d belongs to the earlier cell", w.cursor)
+		reply := wire.NewError(wire.Code_HISTORY_COMPACTED, "cursor %d belongs to the earlier cell", w.cursor)
+		failure = &clientcore.Failure{Outcome: clientcore.Rejected, Reply: reply, Cause: failure.Cause}
 	}
-	w.cursor = max(w.cursor, Revision(response.GetWatch().GetCursor()))
-	return response.GetWatch(), convertFailure(failure)
+	w.cursor = max(w.cursor, Revision(batch.GetCursor()))
+	return batch, convertFailure(failure)
 }
 
 func convertEvent(event *wire.Event) Event {

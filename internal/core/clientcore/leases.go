@@ -1,5 +1,5 @@
-// Package clientcore holds the decisions of the Go client on which safety depends: session lease
-// deadlines, request numbers and the classification of outcomes. It takes time as an input and has
+// Package clientcore holds the decisions of the Go client: the connection pool, session lease deadlines,
+// request numbers and the classification of outcomes. It takes time and randomness as inputs and has
 // no goroutines, locks or I/O, so the simulator runs the same code as the client.
 package clientcore
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/base/clock"
+	"github.com/rookline/lockcell/internal/network/nonblocking"
 )
 
 var errDisconnected = errors.New("the drill has disconnected this worker")
@@ -42,7 +43,7 @@ func (g *networkGate) dial(ctx context.Context, address string) (net.Conn, error
 	if clock.Now() < g.disconnectedUntil {
 		return nil, errors.Join(errDisconnected, connection.Close())
 	}
-	gated := &gatedConnection{Conn: connection, gate: g}
+	gated := &gatedConnection{Conn: connection, gate: g, writer: nonblocking.NewWriter(connection)}
 	g.connections[gated] = struct{}{}
 	return gated, nil
 }
@@ -74,7 +75,8 @@ func (g *networkGate) waitUntilResumed() {
 // gatedConnection neither sends nor delivers bytes while its worker is paused.
 type gatedConnection struct {
 	net.Conn
-	gate *networkGate
+	gate   *networkGate
+	writer nonblocking.Writer
 }
 
 func (c *gatedConnection) Read(buffer []byte) (int, error) {
@@ -86,6 +88,14 @@ func (c *gatedConnection) Read(buffer []byte) (int, error) {
 func (c *gatedConnection) Write(buffer []byte) (int, error) {
 	c.gate.waitUntilResumed()
 	return c.Conn.Write(buffer)
+}
+
+// TryWrite implements nonblocking.Writer.
+func (c *gatedConnection) TryWrite(buffer []byte) int {
+	if pausedUntil := c.gate.pausedUntil.Load(); pausedUntil != 0 && clock.Now() < time.Duration(pausedUntil) {
+		return 0
+	}
+	return c.writer.TryWrite(buffer)
 }
 
 func (c *gatedConnection) Close() error {

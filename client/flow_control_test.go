@@ -1,0 +1,95 @@
+package client_test
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/testing/virtualtime"
+)
+
+func TestLatencyIsNormalAsSoonAsAFaultHasEnded(t *testing.T) {
+	for name, startFault := range map[string]func(*fixture){
+		"outage":   func(f *fixture) { f.cell.Suspend(4 * time.Second) },
+		"overload": func(f *fixture) { failFirstCopies(f, 10, wire.Code_OVERLOADED) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			virtualtime.RunTest(t, func(t *testing.T) {
+				f := newFixture(t)
+				startFault(f)
+				f.measureRead()
+				for range 5 {
+					require.Zero(t, f.measureRead())
+				}
+			})
+		})
+	}
+}
+
+// The primary moves from the client's region to a distant one.
+func TestClientAddsNothingToALastingRiseInLatency(t *testing.T) {
+	const latency = 900 * time.Millisecond
+	virtualtime.RunTest(t, func(t *testing.T) {
+		f := newFixture(t)
+		require.Zero(t, f.measureRead())
+		f.network.SetFilter(func(m message) bool {
+			if isOperation(m) {
+				time.AfterFunc(latency, m.Deliver)
+			}
+			return !isOperation(m)
+		})
+		for range 20 {
+			require.Equal(t, latency, f.measureRead())
+		}
+	})
+}
+
+// The cell takes 1 ms for each round of reads. The durations are virtual, so they consist only of waits.
+func TestConcurrentLargeReadsDelayNeitherEachOtherNorASmallWrite(t *testing.T) {
+	const readerCount, maxDelay = 100, 50 * time.Millisecond
+	virtualtime.RunTest(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.putFile("/large", strings.Repeat("x", client.MaxFileSizeBytes))
+		ctx := f.getContext()
+		for range 2 {
+			startTime := time.Now()
+			f.cell.Suspend(time.Millisecond)
+			var readers errgroup.Group
+			for range readerCount {
+				readers.Go(func() error { return getError(f.Get(ctx, "/large")) })
+			}
+			synctest.Wait()
+			f.putFile("/small", "")
+			require.NoError(t, readers.Wait())
+			require.Less(t, time.Since(startTime), maxDelay)
+		}
+	})
+}
+
+func TestReleaseDoesNotWaitForAFullRequestWindow(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		f := newFixture(t)
+		lock := f.acquireLock("/lock")
+		f.network.Withhold(func(m message) bool { return isWriteReply(m) && m.Request.GetId().GetNumber() == 2 })
+		var writers sync.WaitGroup
+		defer writers.Wait()
+		defer f.Abort()
+		for index := range 16 {
+			writers.Go(func() {
+				for err := error(nil); err == nil; {
+					_, err = f.Put(t.Context(), fmt.Sprint("/", index), nil, client.InSession(lock.Session()))
+				}
+			})
+		}
+		synctest.Wait()
+		require.NoError(t, lock.Release(f.newContext(100*time.Millisecond)))
+	})
+}

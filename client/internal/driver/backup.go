@@ -1,0 +1,90 @@
+package driver
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/rookline/lockcell/internal/base/clock"
+	"github.com/rookline/lockcell/internal/core/clientcore"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+const (
+	backupRetryDelay = 250 * time.Millisecond
+	// backupReadTimeout exceeds the time for which a gateway waits for a primary.
+	backupReadTimeout = 30 * time.Second
+)
+
+// SaveBackup passes the chunks of one backup to consume. It uses a connection of its own, so that TCP
+// flow control paces the gateway and no renewal waits behind a chunk. It retries only before the first
+// chunk, because another attempt reads another state.
+func (d *Driver) SaveBackup(ctx context.Context, consume func(*wire.BackupChunk) error) *clientcore.Failure {
+	hasStarted := false
+	for {
+		address, failure := d.WaitUntilConnected(ctx, false)
+		if failure != nil {
+			return failure
+		}
+		reply, cause := d.transferBackup(ctx, address, func(chunk *wire.BackupChunk) error {
+			hasStarted = true
+			return consume(chunk)
+		})
+		if reply == nil && cause == nil {
+			return nil
+		}
+		if reply != nil && !reply.GetCode().IsRetryable() {
+			return &clientcore.Failure{Outcome: clientcore.Rejected, Reply: reply}
+		}
+		if cause == nil {
+			cause = getStopCause(ctx, d.lifetime)
+		}
+		if hasStarted || cause != nil {
+			return &clientcore.Failure{Outcome: clientcore.NotExecuted, Reply: reply, Cause: cause}
+		}
+		_ = clock.Sleep(ctx, clock.AddJitter(backupRetryDelay))
+	}
+}
+
+// transferBackup makes one attempt at address. It returns the error of the gateway or the
+// connection, or else the error of consume.
+func (d *Driver) transferBackup(ctx context.Context, address string, consume func(*wire.BackupChunk) error) (*wire.Error, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(d.lifetime, cancel)()
+	s, hello, err := d.connect(ctx, address)
+	if err == nil {
+		context.AfterFunc(ctx, s.close)
+		err = clientcore.CheckHello(address, hello)
+	}
+	if rejection, isRejection := errors.AsType[clientcore.RejectionError](err); isRejection {
+		return rejection.Reply, nil
+	}
+	if err == nil {
+		s.appendFrame(&wire.Request{Tag: 1, Operation: &wire.Request_SaveBackup{SaveBackup: &wire.SaveBackup{}}})
+		s.write(s.encrypt(s.takeFrames()))
+	}
+	for err == nil {
+		var response *wire.Response
+		response, err = readBackupResponse(s)
+		if response.GetError() != nil {
+			return response.GetError(), nil
+		}
+		if chunk := response.GetBackup(); chunk != nil {
+			if err := consume(chunk); err != nil || chunk.GetLast() {
+				return nil, err
+			}
+		}
+	}
+	return wire.NewError(wire.Code_UNAVAILABLE, "receive backup: %v", err), nil
+}
+
+func readBackupResponse(s *socket) (*wire.Response, error) {
+	timer := time.AfterFunc(backupReadTimeout, s.close)
+	defer timer.Stop()
+	response := &wire.Response{}
+	if err := s.readMessage(response); err != nil {
+		return nil, err
+	}
+	return response, nil
+}

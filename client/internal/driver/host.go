@@ -1,0 +1,104 @@
+package driver
+
+import (
+	"bytes"
+
+	"github.com/rookline/lockcell/internal/base/wakeup"
+	"github.com/rookline/lockcell/internal/core/clientcore"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// host is the clientcore.Host of a Driver. Its methods run with the mutex held.
+type host struct{ *Driver }
+
+func (h host) Dial(index int) { h.goroutines.Go(func() { h.runDial(index) }) }
+
+func (h host) Send(index int, request *wire.Request) { h.sockets[index].appendFrame(request) }
+
+// Flush finds a writer unless there is one. Everything that is appended during one write leaves in the next,
+// so batches grow with the load and need no timer.
+func (h host) Flush(index int) {
+	s := h.sockets[index]
+	if s.needsWrite = true; s.hasWriter {
+		return
+	}
+	if s.hasWriter = true; h.mayCallerWrite && h.callerSocket == nil {
+		h.callerSocket = s
+	} else {
+		go h.runWriter(s, nil)
+	}
+}
+
+func (h host) Close(index int) {
+	h.sockets[index].close()
+	h.sockets[index] = nil
+}
+
+func (host) Complete(call *clientcore.Call) {
+	signal, _ := call.Owner.(chan struct{})
+	wakeup.Notify(signal)
+}
+
+func (d *Driver) runDial(index int) {
+	s, hello, err := d.connect(d.lifetime, d.config.Endpoints[index])
+	now := d.lock()
+	defer d.unlock()
+	close(d.dialEnded)
+	d.dialEnded = make(chan struct{})
+	switch isClosed := d.lifetime.Err() != nil; {
+	case isClosed && err == nil:
+		s.close()
+	case isClosed:
+	case err != nil:
+		d.pool.HandleDialError(index, err, now)
+	default:
+		d.sockets[index] = s
+		d.pool.HandleHello(index, hello, now)
+		// A new goroutine does not inherit the large stack of the TLS handshake.
+		d.goroutines.Go(func() { d.runReader(index, s) })
+	}
+}
+
+// runReader runs until the pool has closed s, the connection to the endpoint at index.
+func (d *Driver) runReader(index int, s *socket) {
+	for isOpen := true; isOpen; {
+		response := &wire.Response{}
+		err := s.readMessage(response)
+		switch now := d.lock(); {
+		case d.sockets[index] != s:
+		case err != nil:
+			d.pool.HandleLoss(index, err, now)
+		default:
+			d.pool.HandleResponse(index, response, now)
+		}
+		isOpen = d.sockets[index] == s
+		d.unlock()
+	}
+}
+
+// writeWithoutBlocking makes one write as the writer of s, with the mutex released, and leaves the rest to a goroutine.
+func (d *Driver) writeWithoutBlocking(s *socket) {
+	frames := s.takeFrames()
+	d.mutex.Unlock()
+	remainder := s.tryWrite(s.encrypt(frames))
+	d.mutex.Lock()
+	if s.hasWriter = remainder != nil || s.needsWrite; s.hasWriter {
+		go d.runWriter(s, remainder)
+	}
+}
+
+// runWriter is the writer of s. It writes remainder, unless that is nil, and then all flushed frames.
+func (d *Driver) runWriter(s *socket, remainder *bytes.Buffer) {
+	if remainder != nil {
+		s.write(remainder)
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for s.needsWrite {
+		frames := s.takeFrames()
+		d.mutex.Unlock()
+		s.write(s.encrypt(frames))
+		d.mutex.Lock()
+	}
+	s.hasWriter = false
+}

@@ -1,0 +1,192 @@
+package driver
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/rookline/lockcell/internal/core/clientcore"
+	"github.com/rookline/lockcell/internal/network/nonblocking"
+	"github.com/rookline/lockcell/internal/network/pki"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// connectTimeout restarts the exponential backoff of TCP's connection attempts, which could otherwise delay
+// the reconnection after a partition by most of a session lease.
+const connectTimeout = 3500 * time.Millisecond
+
+var errFrameTooLarge = errors.New("frame is too large")
+
+// buffers holds empty buffers, so that an idle socket needs none.
+var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+func acquireBuffer() *bytes.Buffer {
+	buffer, _ := buffers.Get().(*bytes.Buffer)
+	return buffer
+}
+
+func releaseBuffer(buffer *bytes.Buffer) {
+	buffer.Reset()
+	buffers.Put(buffer)
+}
+
+// socket carries frames: a 4-byte big-endian length and one message. It has one reader and one writer at a time.
+type socket struct {
+	plain       net.Conn
+	plainWriter nonblocking.Writer
+	// secured is nil without TLS. It reads from plain and writes to sink.
+	secured *tls.Conn
+	sink    recordSink
+	reader  *bufio.Reader
+	header  [4]byte
+
+	// Driver.mutex guards the remaining fields. frames is nil if there are none.
+	frames                *bytes.Buffer
+	needsWrite, hasWriter bool
+}
+
+// recordSink separates encryption from writing, because a tls.Conn cannot continue after a partial write.
+type recordSink struct {
+	net.Conn
+	// mutex is needed because tls.Conn.Read can write too. Such a record leaves with the next frames.
+	mutex sync.Mutex
+	// isCollecting is set after the handshake. records is nil if there are none.
+	isCollecting bool
+	records      *bytes.Buffer
+}
+
+func (r *recordSink) Write(data []byte) (int, error) {
+	if !r.isCollecting {
+		return r.Conn.Write(data)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.records == nil {
+		r.records = acquireBuffer()
+	}
+	return r.records.Write(data)
+}
+
+// connect dials address, and completes the TLS handshake and the exchange of hellos.
+func (d *Driver) connect(ctx context.Context, address string) (*socket, *wire.ServerHello, error) {
+	ctx, cancel := context.WithTimeout(ctx, clientcore.HandshakeTimeout)
+	defer cancel()
+	connectContext, cancelConnect := context.WithTimeout(ctx, connectTimeout)
+	defer cancelConnect()
+	plain, err := d.config.Dial(connectContext, address)
+	if err != nil {
+		return nil, nil, clientcore.UnreachableError{Err: err}
+	}
+	s, stream := &socket{plain: plain, plainWriter: nonblocking.NewWriter(plain), sink: recordSink{Conn: plain}}, plain
+	if d.config.TLS != nil {
+		s.secured = tls.Client(&s.sink, d.config.TLS)
+		stream = s.secured
+	}
+	s.reader = bufio.NewReader(stream)
+	stopClosing := context.AfterFunc(ctx, s.close)
+	hello := &wire.ServerHello{}
+	s.appendFrame(&wire.ClientHello{ProtocolVersion: wire.ProtocolVersion})
+	_, _ = s.takeFrames().WriteTo(stream) // After an error, the read returns the gateway's reason for closing.
+	err = s.readMessage(hello)
+	if !stopClosing() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		s.close()
+		return nil, nil, describeHandshakeError(address, pki.ExplainRejection(err, d.config.TLS))
+	}
+	s.sink.isCollecting = true
+	return s, hello, nil
+}
+
+func describeHandshakeError(address string, err error) error {
+	switch {
+	case pki.IsCredentialError(err):
+		return clientcore.RejectionError{Reply: wire.NewError(wire.Code_UNAUTHENTICATED, "TLS handshake with %s: %v", address, err)}
+	case errors.Is(err, errFrameTooLarge):
+		// The first bytes of any text reply, such as "HTTP", are a length above the limit.
+		return fmt.Errorf("%s answered in another protocol, expected the --listen-client address of a replica", address)
+	default:
+		return fmt.Errorf("handshake with %s: %w", address, err)
+	}
+}
+
+// readMessage decodes the next frame into message, which shares no memory with it.
+func (s *socket) readMessage(message interface{ UnmarshalVT([]byte) error }) error {
+	if _, err := io.ReadFull(s.reader, s.header[:]); err != nil {
+		return err
+	}
+	size := binary.BigEndian.Uint32(s.header[:])
+	if size > wire.MaxClientFrameBytes {
+		return fmt.Errorf("%w: %d bytes, limit %d", errFrameTooLarge, size, wire.MaxClientFrameBytes)
+	}
+	buffer := acquireBuffer()
+	defer releaseBuffer(buffer)
+	buffer.Grow(int(size))
+	frame := buffer.AvailableBuffer()[:size]
+	if _, err := io.ReadFull(s.reader, frame); err != nil {
+		return err
+	}
+	return message.UnmarshalVT(frame)
+}
+
+func (s *socket) appendFrame(message wire.Message) {
+	if s.frames == nil {
+		s.frames = acquireBuffer()
+	}
+	size := message.SizeVT()
+	s.frames.Grow(len(s.header) + size)
+	s.frames.Write(wire.AppendMessage(binary.BigEndian.AppendUint32(s.frames.AvailableBuffer(), uint32(size)), message))
+}
+
+func (s *socket) takeFrames() *bytes.Buffer {
+	frames := s.frames
+	s.frames, s.needsWrite = nil, false
+	return frames
+}
+
+// encrypt takes ownership of frames, and returns the bytes to write.
+func (s *socket) encrypt(frames *bytes.Buffer) *bytes.Buffer {
+	if s.secured == nil {
+		return frames
+	}
+	if _, err := frames.WriteTo(s.secured); err != nil {
+		s.close()
+		frames.Reset()
+		return frames
+	}
+	releaseBuffer(frames)
+	s.sink.mutex.Lock()
+	defer s.sink.mutex.Unlock()
+	records := s.sink.records
+	s.sink.records = nil
+	return records
+}
+
+// tryWrite takes ownership of data, and returns the part that the socket did not accept at once, or nil.
+func (s *socket) tryWrite(data *bytes.Buffer) *bytes.Buffer {
+	if data.Next(s.plainWriter.TryWrite(data.Bytes())); data.Len() > 0 {
+		return data
+	}
+	releaseBuffer(data)
+	return nil
+}
+
+// write takes ownership of data. After an error no other frame may follow, so the reader reports a loss.
+func (s *socket) write(data *bytes.Buffer) {
+	if _, err := data.WriteTo(s.plain); err != nil {
+		s.close()
+	}
+	releaseBuffer(data)
+}
+
+// close omits the TLS closing alert, which can block. Framing detects truncation.
+func (s *socket) close() { _ = s.plain.Close() }

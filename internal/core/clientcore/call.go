@@ -1,0 +1,282 @@
+package clientcore
+
+import (
+	"time"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// maxRenewalStallDelay lets a renewal try several connections within its lease on a lossy link.
+const maxRenewalStallDelay = time.Second
+
+// Failure explains why a request has no successful response.
+type Failure struct {
+	// Outcome is Rejected, NotExecuted or Unknown.
+	Outcome Outcome
+	// Reply is the last error that a gateway returned or a dial produced. It may be nil.
+	Reply *wire.Error
+	// Revision is the revision of the response that ended the request, or 0.
+	Revision uint64
+	// Cause says why the client stopped retrying. It is nil if Reply ended the request.
+	Cause error
+}
+
+// Call is one request, from Start until Response or Failure is set. Neither changes afterwards.
+type Call struct {
+	// Request belongs to this call alone. Start sets its tag.
+	Request *wire.Request
+	// Owner and Label are for the Host and the Observer.
+	Owner, Label any
+	Response     *wire.Response
+	Failure      *Failure
+
+	heap       *callHeap
+	heapIndex  int
+	wakeAt     time.Duration
+	queueIndex wire.Lane
+	copies     Copies
+	// connection received the latest copy, at sentAt.
+	connection *connection
+	sentAt     time.Duration
+	lastError  *wire.Error
+	// errorCount counts the replies that asked for a retry. The next copy waits until retryAt.
+	errorCount int
+	retryAt    time.Duration
+	// openRead is set for WaitLock and Watch.
+	openRead *openRead
+}
+
+// sentCopy is an unanswered copy of a call.
+type sentCopy struct {
+	call                   *Call
+	sentAt, observedSentAt time.Duration
+	lane                   wire.Lane
+	costBytes              int
+}
+
+// HasEnded reports whether Response or Failure is set.
+func (c *Call) HasEnded() bool { return c.Response != nil || c.Failure != nil }
+
+// Start sends copies of call.Request until one has a final answer or Cancel is called.
+func (p *Pool) Start(call *Call, now time.Duration) {
+	operation := call.Request.Describe()
+	call.Request.Tag, call.copies, call.queueIndex = p.allocateTag(), NewCopies(call.Request), operation.Lane
+	switch operation.Class {
+	case wire.ClassRead:
+		call.queueIndex = readQueue
+	case wire.ClassOpenRead:
+		call.openRead = &openRead{startedAt: now, cursor: call.Request.GetWatch().GetAfterRevision()}
+	}
+	p.renewalNumber = max(p.renewalNumber, call.Request.GetRenewSessions().GetNumber())
+	p.dials.recordCall(now)
+	p.queues[call.queueIndex].moveCall(call, 0)
+	p.failCallsIfRejected()
+	p.Advance(now)
+}
+
+// Cancel ends call with a Failure that has cause, unless it has ended.
+func (p *Pool) Cancel(call *Call, cause error, now time.Duration) {
+	switch {
+	case call.HasEnded():
+		return
+	case p.active == nil:
+		call.lastError = p.describeDialErrors()
+	case call.heap != &p.timers && call.connection == nil:
+		call.lastError = wire.NewError(wire.Code_OVERLOADED, "the request waited behind %d that the cell has not answered", len(p.active.copies))
+	}
+	p.endCall(call, nil, &Failure{Outcome: call.copies.Abandon(), Reply: call.lastError, Cause: cause})
+	p.Advance(now)
+}
+
+func (p *Pool) endCall(call *Call, response *wire.Response, failure *Failure) {
+	call.leaveHeap()
+	if call.openRead != nil {
+		p.cancelRead(call)
+	}
+	call.Response, call.Failure = response, failure
+	p.config.Host.Complete(call)
+}
+
+// failCalls ends all calls, either with cause or because the cell refuses the client with rejection.
+func (p *Pool) failCalls(cause error, rejection *wire.Error) {
+	failHeap := func(calls *callHeap) {
+		for len(*calls) > 0 {
+			call := (*calls)[0]
+			failure := &Failure{Outcome: call.copies.Abandon(), Reply: rejection, Cause: cause}
+			if rejection != nil && failure.Outcome == NotExecuted {
+				failure.Outcome = Rejected
+			}
+			p.endCall(call, nil, failure)
+		}
+	}
+	failHeap(&p.timers)
+	for index := range p.queues {
+		failHeap(&p.queues[index])
+	}
+}
+
+// planCall sends a copy of call if one is due, and decides what the call waits for next.
+func (p *Pool) planCall(call *Call, now time.Duration) {
+	queue := &p.queues[call.queueIndex]
+	if p.active == nil {
+		queue.moveCall(call, 0)
+		return
+	}
+	if call.openRead != nil {
+		p.planOpenRead(call, now)
+		return
+	}
+	switch target, wakeTime := p.planCopy(call, now); {
+	case target == nil:
+		p.timers.moveCall(call, wakeTime)
+	case target == p.active && call.heap != queue:
+		queue.moveCall(call, 0)
+	default:
+		p.sendCopy(call, target, now)
+	}
+}
+
+// planCopy returns the connection on which to send a copy of call now, or else when to plan again.
+func (p *Pool) planCopy(call *Call, now time.Duration) (target *connection, wakeTime time.Duration) {
+	switch {
+	case now < call.retryAt:
+		return nil, call.retryAt
+	case call.copies.InFlightCount() > 0:
+		return p.planHedge(call, now)
+	case call.Request.GetAdminister() != nil && !call.copies.IsRepeatable() && !p.active.status.GetServing():
+		// A membership change is never hedged, so it would wait there even if another gateway serves.
+		call.lastError = wire.NewError(wire.Code_UNAVAILABLE, "no reachable replica has a primary")
+		return nil, now + p.getStallDelay(p.active)
+	default:
+		return p.active, 0
+	}
+}
+
+// planHedge is planCopy for a call with an unanswered copy.
+func (p *Pool) planHedge(call *Call, now time.Duration) (target *connection, wakeTime time.Duration) {
+	if !call.copies.IsRepeatable() {
+		return nil, Never
+	}
+	if hedgeTime := p.checkProgress(call, now); now < hedgeTime {
+		return nil, hedgeTime
+	}
+	if !p.config.DisableHedging && (p.isLatestRenewal(call) || call.connection.mayHedgeAll || p.budget.allowsHedge()) {
+		for _, c := range p.connections {
+			_, hasCopy := c.copies[call.Request.Tag]
+			if !hasCopy && c.getRank(now) <= rankStalled && (c == p.active || p.hasCredit(c, call)) {
+				return c, 0
+			}
+		}
+	}
+	// A change of the active connection wakes the call earlier.
+	return nil, now + p.getCallStallDelay(call)
+}
+
+// checkProgress probes or penalizes the connection of the latest copy of call if the reply is late. It returns
+// now if a hedge is due, and otherwise when to check again.
+//
+// A late reply usually means that the cell is electing a primary, and then a second copy only adds load. A Ping
+// needs no primary, so it distinguishes that case from a silent gateway.
+func (p *Pool) checkProgress(call *Call, now time.Duration) time.Duration {
+	c := call.connection
+	if _, isAwaited := c.copies[call.Request.Tag]; !isAwaited || c.getRank(now) > rankStalled {
+		return now
+	}
+	stallTime := call.sentAt + p.getCallStallDelay(call)
+	if now >= stallTime {
+		if now >= c.stalledUntil {
+			c.stalledUntil, p.maintainAt = now+stallPenalty, now
+			p.sendProbe(c, now)
+		}
+		return now
+	}
+	if !c.wasProbedSinceReply {
+		if probeTime := max(call.sentAt, c.receivedAt) + p.getProbeDelay(c); now < probeTime {
+			return min(probeTime, stallTime)
+		}
+		c.wasProbedSinceReply = true
+		p.sendProbe(c, now)
+	}
+	return stallTime
+}
+
+func (p *Pool) getCallStallDelay(call *Call) time.Duration {
+	delay := p.getStallDelay(call.connection)
+	if p.isLatestRenewal(call) {
+		return min(delay, maxRenewalStallDelay+call.connection.getSendInterval())
+	}
+	return delay
+}
+
+func (p *Pool) isLatestRenewal(call *Call) bool {
+	renewal := call.Request.GetRenewSessions()
+	return renewal != nil && renewal.GetNumber() == p.renewalNumber
+}
+
+func (p *Pool) sendCopy(call *Call, target *connection, now time.Duration) {
+	reason := SendRetry
+	if call.connection == nil {
+		reason = SendFirst
+		target.isUrgent = target.isUrgent || p.isLatestRenewal(call)
+	} else if call.copies.InFlightCount() > 0 {
+		reason = SendHedge
+		if !p.isLatestRenewal(call) {
+			p.budget.chargeHedge()
+		}
+	}
+	sent := sentCopy{call: call, observedSentAt: p.observeSend(target, call, call.Request, reason)}
+	sent.lane, sent.costBytes = target.credit.ComputeCost(call.Request)
+	p.sendFrame(target, call.Request)
+	sent.sentAt = max(now, target.getFlushTime())
+	target.copies[call.Request.Tag] = sent
+	target.heldBytes[sent.lane] += sent.costBytes
+	call.connection, call.sentAt = target, sent.sentAt
+	call.copies.RecordSend()
+	p.timers.moveCall(call, sent.sentAt+p.roundTrip.getBound())
+}
+
+// handleReply processes the reply to sent, which source had.
+func (p *Pool) handleReply(source *connection, sent sentCopy, response *wire.Response, now time.Duration) {
+	call := sent.call
+	delete(source.copies, response.GetTag())
+	p.returnCredit(source, sent, now)
+	source.recordReply(response.GetError().GetCode(), now)
+	outcome := Pending
+	if !call.HasEnded() {
+		outcome, call.lastError = call.copies.RecordReply(response), response.GetError()
+	}
+	p.observeReply(source, call, call.Request, response, sent.observedSentAt, outcome == Pending)
+	switch {
+	case call.HasEnded():
+	case outcome == Pending:
+		call.errorCount++
+		call.retryAt = p.getRetryTime(call.errorCount, now)
+		p.timers.moveCall(call, call.retryAt)
+	default:
+		p.roundTrip.recordLatency(max(now-sent.sentAt, 0))
+		p.budget.recordCompletion()
+		p.endCallWithReply(call, outcome, response)
+	}
+}
+
+// endCallWithReply ends call with response. failedOutcome applies if that is an error.
+func (p *Pool) endCallWithReply(call *Call, failedOutcome Outcome, response *wire.Response) {
+	if response.GetError() == nil {
+		p.endCall(call, response, nil)
+	} else {
+		p.endCall(call, nil, &Failure{Outcome: failedOutcome, Reply: response.GetError(), Revision: response.GetRevision()})
+	}
+}
+
+// handleLostCopy processes the end of a connection that had an unanswered copy of call.
+func (p *Pool) handleLostCopy(call *Call, loss *wire.Error, now time.Duration) {
+	if call.HasEnded() {
+		return
+	}
+	if outcome := call.copies.RecordLoss(); outcome != Pending {
+		p.endCall(call, nil, &Failure{Outcome: outcome, Reply: loss})
+		return
+	}
+	call.lastError = loss
+	p.timers.moveCall(call, now)
+}

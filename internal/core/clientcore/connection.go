@@ -1,0 +1,213 @@
+package clientcore
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// rank orders connections from the most to the least preferred.
+type rank uint8
+
+const (
+	rankPreferred rank = iota
+	// rankAvoided is the primary, or a gateway that is about to stop.
+	rankAvoided
+	rankRelaying
+	rankStale
+	// rankStalled and the ranks after it are not usable. A stalled gateway reports that it is serving,
+	// but its latest request timed out or was unavailable.
+	rankStalled
+	rankNotServing
+	rankSilent
+)
+
+// stallPenalty is how long a connection stays at rankStalled if it completes no request.
+const stallPenalty = 5 * time.Second
+
+// connection is an established connection to one gateway.
+type connection struct {
+	endpoint *endpoint
+	status   *wire.GatewayStatus
+	// copies holds the unanswered copies by tag, also of calls that have ended, and reads the open reads.
+	copies map[uint64]sentCopy
+	reads  map[uint64]*Call
+
+	credit *wire.Credit
+	// heldBytes is the cost of the copies in each lane.
+	heldBytes [wire.LaneNone + 1]int
+	// needsFlush is set while the host has buffered frames. With isUrgent they do not wait for the send interval.
+	needsFlush, isUrgent bool
+
+	openedAt, flushedAt, receivedAt time.Duration
+	// probeDeadline is 0 unless no frame has arrived since the probe at probedAt. When it passes, the
+	// connection becomes silent, or is closed if it already is.
+	probedAt, probeDeadline time.Duration
+	isSilent                bool
+	// wasProbedSinceReply limits the probes that late calls cause to one for each reply.
+	wasProbedSinceReply bool
+	// stalledUntil is 0 unless the connection has stalled since its last completed request.
+	stalledUntil time.Duration
+	// mayHedgeAll is set if the budget allowed a hedge when the connection became silent or stopped serving.
+	mayHedgeAll bool
+}
+
+func (c *connection) getRank(now time.Duration) rank {
+	switch {
+	case c.isSilent:
+		return rankSilent
+	case !c.status.GetServing():
+		return rankNotServing
+	case now < c.stalledUntil:
+		return rankStalled
+	case c.status.GetStale():
+		return rankStale
+	case c.status.GetRelaying():
+		return rankRelaying
+	case c.status.GetIsPrimary() || c.status.GetDraining():
+		return rankAvoided
+	default:
+		return rankPreferred
+	}
+}
+
+// recordReply updates the stall penalty from the error code of a reply.
+func (c *connection) recordReply(code wire.Code, now time.Duration) {
+	c.stalledUntil, c.wasProbedSinceReply = 0, false
+	if code == wire.Code_UNAVAILABLE || code == wire.Code_OUTCOME_UNKNOWN {
+		c.stalledUntil = now + stallPenalty
+	}
+}
+
+func (c *connection) getSendInterval() time.Duration {
+	return time.Duration(c.credit.GetSendIntervalMs()) * time.Millisecond
+}
+
+// getFlushTime returns the earliest time at which buffered frames may leave.
+func (c *connection) getFlushTime() time.Duration {
+	if c.isUrgent {
+		return 0
+	}
+	return c.flushedAt + c.getSendInterval()
+}
+
+func (p *Pool) sendFrame(c *connection, request *wire.Request) {
+	p.config.Host.Send(c.endpoint.index, request)
+	c.needsFlush = true
+}
+
+func (p *Pool) flushConnections(now time.Duration) {
+	for _, c := range p.connections {
+		if c.needsFlush && c.getFlushTime() <= now {
+			c.needsFlush, c.isUrgent, c.flushedAt = false, false, now
+			p.config.Host.Flush(c.endpoint.index)
+		}
+	}
+}
+
+// sendProbe sends a Ping unless one is unanswered.
+func (p *Pool) sendProbe(c *connection, now time.Duration) {
+	if c.probeDeadline != 0 || p.config.DisableProbes {
+		return
+	}
+	p.sendFrame(c, &wire.Request{Tag: p.allocateTag(), Operation: &wire.Request_Ping{Ping: &wire.Ping{}}})
+	c.probedAt = max(now, c.getFlushTime())
+	c.probeDeadline = c.probedAt + p.getProbeTimeout(c)
+	p.maintainAt = min(p.maintainAt, c.probeDeadline)
+}
+
+// HandleResponse processes a frame from the connection to the endpoint at index.
+func (p *Pool) HandleResponse(index int, response *wire.Response, now time.Duration) {
+	c := p.endpoints[index].connection
+	previousRank := c.getRank(now)
+	c.receivedAt = now
+	if c.probeDeadline != 0 {
+		c.endpoint.recordDelay(now - c.probedAt)
+		if c.isSilent {
+			p.roundTrip.recordSpuriousTimeout(now - c.probedAt)
+		}
+		c.probeDeadline, c.isSilent, p.maintainAt = 0, false, now
+	}
+	if credit := response.GetCredit(); credit != nil {
+		c.credit = credit
+	}
+	if sent, found := c.copies[response.GetTag()]; found {
+		p.handleReply(c, sent, response, now)
+	} else if call, found := c.reads[response.GetTag()]; found {
+		p.handleReadResponse(call, response, now)
+	} else if status := response.GetGatewayStatus(); status != nil {
+		if err := p.checkCell(status, now); err != nil {
+			p.removeConnection(c, ConnectionLost, err, now)
+		}
+		c.status, p.maintainAt = status, now
+	}
+	if c.getRank(now) != previousRank {
+		c.mayHedgeAll, p.maintainAt = !c.status.GetServing() && p.budget.allowsHedge(), now
+	}
+	p.Advance(now)
+}
+
+// HandleLoss processes the end, with cause, of the connection to the endpoint at index.
+func (p *Pool) HandleLoss(index int, cause error, now time.Duration) {
+	p.removeConnection(p.endpoints[index].connection, ConnectionLost, cause, now)
+	p.Advance(now)
+}
+
+// removeConnection closes c, and makes its calls and open reads continue elsewhere.
+func (p *Pool) removeConnection(c *connection, kind ConnectionEventKind, cause error, now time.Duration) {
+	p.connections = slices.DeleteFunc(p.connections, func(other *connection) bool { return other == c })
+	c.endpoint.connection, p.maintainAt = nil, now
+	if p.active == c {
+		p.active = nil
+	}
+	if kind == ConnectionLost {
+		p.dials.lostCount = max(targetConnectionCount-len(p.connections), 0)
+		p.recordFailure(c.endpoint, now)
+	}
+	p.config.Host.Close(c.endpoint.index)
+	p.observeConnection(c.endpoint, ConnectionEvent{Kind: kind, Replica: c.status.GetName(), Err: cause})
+
+	loss := wire.NewError(wire.Code_UNAVAILABLE, "connection to %s ended: %v", c.endpoint.address, cause)
+	for _, tag := range slices.Sorted(maps.Keys(c.copies)) {
+		p.handleLostCopy(c.copies[tag].call, loss, now)
+	}
+	for _, call := range c.reads { // The order of timers does not depend on that of its insertions.
+		p.handleLostRead(call, loss, now)
+	}
+	c.copies = nil
+}
+
+// checkCell returns an error if the pool must not use a gateway with status. It adopts another
+// cell only while no gateway of the current one is usable, so one wrong endpoint changes nothing.
+func (p *Pool) checkCell(status *wire.GatewayStatus, now time.Duration) error {
+	cellID := status.GetCellId()
+	switch {
+	case cellID == 0 || cellID == p.cellID || (p.cellID == 0 && !status.GetServing()):
+		return nil
+	case p.cellID == 0:
+	case !status.GetServing() || p.countConnectionsBefore(rankStalled, now) > 0:
+		return fmt.Errorf("replica %q belongs to cell %016x, expected cell %016x", status.GetName(), cellID, p.cellID)
+	default:
+		p.failCalls(ErrCellReplaced, nil)
+	}
+	p.cellID = cellID
+	for _, c := range slices.Backward(p.connections) {
+		if c.status.GetCellId() != 0 && c.status.GetCellId() != cellID {
+			p.removeConnection(c, ConnectionLost, ErrCellReplaced, now)
+		}
+	}
+	return nil
+}
+
+// countConnectionsBefore counts the connections whose rank is better than limit.
+func (p *Pool) countConnectionsBefore(limit rank, now time.Duration) (connectionCount int) {
+	for _, c := range p.connections {
+		if c.getRank(now) < limit {
+			connectionCount++
+		}
+	}
+	return connectionCount
+}

@@ -1,0 +1,181 @@
+package clientcore
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+)
+
+const (
+	// targetConnectionCount is one active and one standby connection.
+	targetConnectionCount = 2
+	// moveDelay is the mean delay before calls leave a gateway that still works, and before open reads follow them.
+	moveDelay = 500 * time.Millisecond
+	// A connection with open reads is probed after keepaliveInterval without a frame, and any other after twice
+	// that. It exceeds the default renewal interval, so that renewals replace those probes.
+	keepaliveInterval = 5 * time.Second
+	minSilenceTimeout = 3 * time.Second
+	maxSilenceTimeout = 30 * time.Second
+	// extraConnectionRetention is the mean time for which connections stay open when they are no longer needed.
+	// An overloaded cell fails and recovers repeatedly, and must not pay for handshakes each time.
+	extraConnectionRetention = 20 * time.Second
+	// rebalanceInterval is the mean time between changes of Pool.home to a random endpoint.
+	rebalanceInterval = 5 * time.Minute
+)
+
+var (
+	errSilent  = errors.New("no reply to a probe within the silence timeout")
+	errRetired = errors.New("replaced by a connection to another replica")
+)
+
+// maintainConnections applies timeouts, selects the active connection, dials, and sets maintainAt. It runs after
+// every event that can change a rank, and not for an ordinary call.
+func (p *Pool) maintainConnections(now time.Duration) {
+	for _, c := range slices.Backward(p.connections) {
+		p.applyTimeout(c, now)
+	}
+	if now >= p.dials.rebalanceAt {
+		p.home, p.dials.rebalanceAt = &p.endpoints[p.config.Random.IntN(len(p.endpoints))], now+p.addJitter(rebalanceInterval)
+	}
+	wakeTime := min(p.dials.rebalanceAt, p.selectActive(now), p.maybeDial(now), p.closeExtraConnections(now))
+	for _, c := range p.connections {
+		if p.shouldReadsLeave(c, now) {
+			p.scheduleMoves(c, now)
+		}
+		wakeTime = min(wakeTime, p.getTimeoutTime(c))
+		if now < c.stalledUntil {
+			wakeTime = min(wakeTime, c.stalledUntil)
+		}
+	}
+	p.maintainAt = wakeTime
+}
+
+// getTimeoutTime returns when applyTimeout next changes c, if no frame arrives.
+func (p *Pool) getTimeoutTime(c *connection) time.Duration {
+	switch {
+	case p.config.DisableProbes:
+		return Never
+	case c.probeDeadline != 0:
+		return c.probeDeadline
+	case len(c.reads) > 0:
+		return c.receivedAt + keepaliveInterval
+	default:
+		return c.receivedAt + 2*keepaliveInterval
+	}
+}
+
+func (p *Pool) applyTimeout(c *connection, now time.Duration) {
+	switch {
+	case now < p.getTimeoutTime(c):
+	case c.probeDeadline == 0:
+		p.sendProbe(c, now)
+	case !c.isSilent:
+		// With a fixed timeout, a gateway that is slower would lose every connection before its first reply. The
+		// timeout starts now, so that a client that was itself paused reads its socket first.
+		timeout := min(max(3*c.endpoint.delay, minSilenceTimeout)+4*c.getSendInterval(), maxSilenceTimeout)
+		c.isSilent, c.probeDeadline, c.mayHedgeAll = true, now+timeout, p.budget.allowsHedge()
+		p.wakeCalls(c, now)
+	case len(p.connections) == 1 && now < c.probedAt+maxSilenceTimeout && p.hasOtherReachableEndpoint():
+		// A cell at its connection limit would not let the client back in.
+		c.probeDeadline, p.dials.backoffUntil = now+minSilenceTimeout, 0
+	default:
+		c.endpoint.recordDelay(now - c.probedAt)
+		p.abandonConnection(c, ConnectionLost, errSilent, now)
+	}
+}
+
+// abandonConnection closes a connection to which the pool does not want to return.
+func (p *Pool) abandonConnection(c *connection, kind ConnectionEventKind, cause error, now time.Duration) {
+	if p.home == c.endpoint {
+		p.home = nil
+	}
+	p.removeConnection(c, kind, cause, now)
+}
+
+// wakeCalls makes the calls with a copy on c consider a hedge.
+func (p *Pool) wakeCalls(c *connection, now time.Duration) {
+	for _, sent := range c.copies { // The order of timers does not depend on that of its insertions.
+		if sent.call.heap == &p.timers {
+			p.timers.moveCall(sent.call, now)
+		}
+	}
+}
+
+func (p *Pool) sortConnections(now time.Duration) {
+	getAffinity := func(c *connection) int {
+		switch {
+		case c.endpoint == p.home:
+			return 2
+		case c == p.active:
+			return 1
+		default:
+			return 0
+		}
+	}
+	// Among stalled connections the one that failed longest ago is first, so retries visit all of them.
+	slices.SortStableFunc(p.connections, func(a, b *connection) int {
+		return cmp.Or(cmp.Compare(a.getRank(now), b.getRank(now)), cmp.Compare(a.stalledUntil, b.stalledUntil), getAffinity(b)-getAffinity(a))
+	})
+}
+
+// selectActive activates the best connection, or returns when it will.
+func (p *Pool) selectActive(now time.Duration) time.Duration {
+	if len(p.connections) == 0 {
+		return Never
+	}
+	if p.home != nil && p.home.connection != nil && p.home.connection.status.GetIsPrimary() {
+		p.home = nil
+	}
+	p.sortConnections(now)
+	best := p.connections[0]
+	// The dial of a new connection has had its random delay.
+	if p.active != nil && p.active != best && p.active.getRank(now) <= rankAvoided && best.openedAt < now {
+		if p.switchAt == 0 {
+			p.switchAt = now + p.addJitter(moveDelay)
+		}
+		if now < p.switchAt {
+			return p.switchAt
+		}
+	}
+	if p.switchAt = 0; p.active != best {
+		if p.active != nil {
+			p.wakeCalls(p.active, now)
+		}
+		p.active = best
+		p.observeConnection(best.endpoint, ConnectionEvent{Kind: ConnectionActivated, Replica: best.status.GetName()})
+	}
+	if p.home == nil && best.getRank(now) == rankPreferred {
+		p.home = best.endpoint
+	}
+	return Never
+}
+
+// closeExtraConnections closes the idle connections beyond the best two, and returns when to try again. While
+// fewer are usable all stay open: their gateways report when they serve again, so an outage costs one handshake
+// for each endpoint instead of one a second.
+func (p *Pool) closeExtraConnections(now time.Duration) time.Duration {
+	if len(p.connections) <= targetConnectionCount || p.dials.reason != reasonNone {
+		p.dials.retainUntil = 0
+		return Never
+	}
+	if now < p.dials.retainUntil {
+		return p.dials.retainUntil
+	}
+	for _, c := range slices.Backward(p.connections[targetConnectionCount:]) {
+		if p.dials.retainUntil != 0 && c != p.active && c.isIdle() {
+			p.abandonConnection(c, ConnectionClosed, errRetired, now)
+		}
+	}
+	p.dials.retainUntil = now + p.addJitter(extraConnectionRetention)
+	return p.dials.retainUntil
+}
+
+func (c *connection) isIdle() bool {
+	for _, sent := range c.copies {
+		if !sent.call.HasEnded() {
+			return false
+		}
+	}
+	return len(c.reads) == 0
+}

@@ -1,0 +1,150 @@
+package clientcore
+
+import (
+	"errors"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+var (
+	// ErrClosed is the cause of a Failure after Close.
+	ErrClosed = errors.New("client is closed")
+	// ErrCellReplaced is the cause of a Failure after the endpoints began to serve another cell ID.
+	ErrCellReplaced = errors.New("the cell was restored or initialized again, so its earlier state is invalid")
+)
+
+// Host performs the effects of a Pool. Its methods must not call the Pool. An endpoint has at most one
+// dial or connection, so its index in PoolConfig.Endpoints identifies both.
+type Host interface {
+	// Dial is answered by one HandleHello or HandleDialError within HandshakeTimeout.
+	Dial(index int)
+	// Send appends request to the connection's buffer.
+	Send(index int, request *wire.Request)
+	// Flush transmits that buffer.
+	Flush(index int)
+	// Close ends the connection, of which the host then reports nothing more.
+	Close(index int)
+	// Complete reports that call has a Response, a Failure or a batch for TakeBatch.
+	Complete(call *Call)
+}
+
+// PoolConfig configures a Pool.
+type PoolConfig struct {
+	// Endpoints holds at least one client address, each once.
+	Endpoints []string
+	Host      Host
+	Random    *rand.Rand
+	// Observer may be nil.
+	Observer Observer
+	// DisableHedging limits a request to one unanswered copy.
+	DisableHedging bool
+	// DisableProbes keeps a connection however long it is silent.
+	DisableProbes bool
+}
+
+// Pool delivers the requests of one client to a cell. Its clock must be monotonic and not negative, and no
+// decision that depends on it affects safety.
+//
+// Connections are ranked by what their gateways report and by whether they answer. The best is active: it
+// gets all new calls, as far as its credit allows, and the open reads follow it. A second is kept as a
+// standby, so that a failure costs no handshake before calls continue.
+//
+// Thousands of pools see the same fault at the same time. Only the calls in progress therefore react at
+// once. Everything else (dials, moves of open reads, leaving a new primary) follows after a random delay,
+// and only if its reason still holds. journal/client-pool.md has the scenario behind each rule.
+type Pool struct {
+	config    PoolConfig
+	endpoints []endpoint
+	// connections is ordered from the best to the worst.
+	connections []*connection
+	// active is nil only if connections is empty. It is replaced at switchAt, unless that is 0.
+	active   *connection
+	switchAt time.Duration
+	// home, if not nil, is active whenever no other gateway is better. Clients thus return to a backup that
+	// was briefly unusable, and stay evenly distributed.
+	home *endpoint
+	// cellID is 0 until a gateway is serving.
+	cellID     uint64
+	dials      dialSchedule
+	maintainAt time.Duration
+
+	// Each call in progress is in one heap: in queues while it needs a connection or credit, else in timers.
+	timers callHeap
+	queues [queueCount]callHeap
+	// isReadNext alternates the general lane between reads and other calls.
+	isReadNext bool
+	lastTag    uint64
+	// renewalNumber is that of the latest renewal, which supersedes the earlier ones.
+	renewalNumber uint64
+
+	roundTrip roundTripEstimator
+	budget    retryBudget
+	// windowBytes bounds the general lanes of all connections together.
+	windowBytes int
+	// phase, in [0, 1), is the jitter of all retries and moves, so that those of one pool share packets.
+	phase float64
+}
+
+// NewPool returns a Pool that dials at its first Advance.
+func NewPool(config PoolConfig, now time.Duration) *Pool {
+	p := &Pool{config: config, maintainAt: now, windowBytes: math.MaxInt, phase: config.Random.Float64()}
+	for index, address := range config.Endpoints {
+		p.endpoints = append(p.endpoints, endpoint{index: index, address: address})
+	}
+	p.dials.calledAt, p.dials.rebalanceAt = now, now+p.addJitter(rebalanceInterval)
+	return p
+}
+
+// WakeTime returns when to call Advance next, or Never. Every input can change it.
+func (p *Pool) WakeTime() time.Duration {
+	wakeTime := min(p.maintainAt, p.timers.getWakeTime())
+	for _, c := range p.connections {
+		if c.needsFlush {
+			wakeTime = min(wakeTime, c.getFlushTime())
+		}
+	}
+	return wakeTime
+}
+
+// Advance does everything that is due at now. Every other input ends with it.
+func (p *Pool) Advance(now time.Duration) {
+	for {
+		switch {
+		case p.maintainAt <= now:
+			p.maintainConnections(now)
+		case p.timers.getWakeTime() <= now:
+			p.planCall(p.timers[0], now)
+		case !p.dispatchCall(now):
+			p.flushConnections(now)
+			return
+		}
+	}
+}
+
+// Close fails all calls with ErrClosed and closes all connections. No input may follow.
+func (p *Pool) Close(now time.Duration) {
+	p.failCalls(ErrClosed, nil)
+	for len(p.connections) > 0 {
+		p.removeConnection(p.connections[0], ConnectionClosed, ErrClosed, now)
+	}
+	p.maintainAt = Never
+}
+
+// CellID returns the ID of the cell that the pool uses, or 0 until a gateway has been serving.
+func (p *Pool) CellID() uint64 { return p.cellID }
+
+// ActiveAddress returns the address of the active connection, or "" without a connection.
+func (p *Pool) ActiveAddress() string {
+	if p.active == nil {
+		return ""
+	}
+	return p.active.endpoint.address
+}
+
+func (p *Pool) allocateTag() uint64 {
+	p.lastTag++
+	return p.lastTag
+}

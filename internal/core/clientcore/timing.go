@@ -1,0 +1,79 @@
+package clientcore
+
+import "time"
+
+const (
+	minProbeDelay = 25 * time.Millisecond
+	maxProbeDelay = 500 * time.Millisecond
+	// stallFactor is the stall delay in probe delays. It exceeds an ordinary failover.
+	stallFactor   = 12
+	maxStallDelay = 2 * time.Second
+
+	// A hedge is repaid by hedgeCost completed calls, and as many hedges may be unpaid.
+	hedgeCost = 10
+
+	initialBackoff      = 5 * time.Millisecond
+	maxBackoffDoublings = 7
+)
+
+// roundTripEstimator smooths the latency of calls as TCP's retransmission timer does (RFC 6298).
+type roundTripEstimator struct{ mean, deviation time.Duration }
+
+// getBound returns a latency that few replies exceed.
+func (e *roundTripEstimator) getBound() time.Duration {
+	return min(max(e.mean+4*e.deviation, minProbeDelay), maxProbeDelay)
+}
+
+func (e *roundTripEstimator) recordLatency(latency time.Duration) {
+	// The limit keeps one failover from delaying the detection of the next fault.
+	difference := min(latency, e.getBound()) - e.mean
+	e.mean += difference / 8
+	e.deviation += (difference.Abs() - e.deviation) / 4
+}
+
+// recordSpuriousTimeout is for a gateway that was taken for silent and then answered its probe after delay.
+// Smoothing would repeat that mistake for several calls, each time with a probe and a hedge.
+func (e *roundTripEstimator) recordSpuriousTimeout(delay time.Duration) {
+	// A longer silence was a pause or a partition, which says nothing about the other gateways.
+	if delay < maxProbeDelay {
+		e.deviation = max(e.deviation, delay/2)
+	}
+}
+
+// getProbeDelay returns how long c may be quiet after a request before it is probed.
+func (p *Pool) getProbeDelay(c *connection) time.Duration {
+	return p.roundTrip.getBound() + 2*c.getSendInterval()
+}
+
+// getProbeTimeout returns how long a probe of c may take. Unlike a call, it does not involve the primary.
+func (p *Pool) getProbeTimeout(c *connection) time.Duration {
+	return max(p.roundTrip.getBound()/2, p.roundTrip.mean+p.roundTrip.deviation, minProbeDelay) + 2*c.getSendInterval()
+}
+
+// getStallDelay returns how long a call waits for c while its gateway answers probes.
+func (p *Pool) getStallDelay(c *connection) time.Duration {
+	return min(stallFactor*p.roundTrip.getBound(), maxStallDelay) + 4*c.getSendInterval()
+}
+
+// retryBudget bounds the copies that are sent while another is unanswered.
+type retryBudget struct{ debt int }
+
+func (b *retryBudget) allowsHedge() bool { return b.debt+hedgeCost <= hedgeCost*hedgeCost }
+
+// chargeHedge can exceed the budget, because all calls of a failed connection are hedged together.
+func (b *retryBudget) chargeHedge() { b.debt += hedgeCost }
+
+func (b *retryBudget) recordCompletion() { b.debt = max(b.debt-1, 0) }
+
+// getRetryTime returns when to try again after failureCount consecutive failures. The times lie on a grid
+// whose spacing doubles with each failure, so that calls that failed at different times are retried in one packet.
+func (p *Pool) getRetryTime(failureCount int, now time.Duration) time.Duration {
+	spacing := initialBackoff << min(failureCount-1, maxBackoffDoublings)
+	offset := time.Duration(p.phase * float64(initialBackoff<<maxBackoffDoublings))
+	return now + spacing - (now+offset)%spacing
+}
+
+// addJitter returns a uniformly random duration from half to one and a half times mean.
+func (p *Pool) addJitter(mean time.Duration) time.Duration {
+	return mean/2 + time.Duration(p.config.Random.Int64N(int64(mean)+1))
+}
