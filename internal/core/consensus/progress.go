@@ -31,6 +31,10 @@ type logProgress struct {
 	acknowledged   logPosition
 	acknowledgedAt time.Duration
 
+	// hardState is the latest message of the library that has a hard state. isCommitUnwritten says that its
+	// commit index waits for the next write.
+	hardState         *raftpb.Message
+	isCommitUnwritten bool
 	pendingWriteCount int
 	// writeProgressAt and applyProgressAt are the awake times at which pending work last started or moved.
 	writeProgressAt, applyProgressAt time.Duration
@@ -142,7 +146,28 @@ func (n *Node) sendRaftMessage(message *raftpb.Message) {
 	}
 }
 
+// needsWrite reports whether message does more than raise the commit index and acknowledge entries that are durable.
+func (n *Node) needsWrite(message *raftpb.Message) bool {
+	previous := n.progress.hardState
+	return n.IsWriting() || len(message.Entries) > 0 || message.Snapshot != nil ||
+		message.Term != nil && (message.GetTerm() != previous.GetTerm() || message.GetVote() != previous.GetVote()) ||
+		slices.ContainsFunc(message.Responses, func(response *raftpb.Message) bool {
+			return response.GetType() != raftpb.MsgAppResp || response.GetTo() == n.identity.RaftId
+		})
+}
+
+// startPersist does not wake the log writer for the announcement of a commit, which it would not sync anyway.
 func (n *Node) startPersist(message *raftpb.Message) {
+	progress, needsWrite := &n.progress, n.needsWrite(message)
+	if message.Term != nil {
+		progress.hardState = message
+	} else if progress.isCommitUnwritten {
+		message.Term, message.Vote, message.Commit = progress.hardState.Term, progress.hardState.Vote, progress.hardState.Commit
+	}
+	if progress.isCommitUnwritten = !needsWrite && message.Term != nil; !needsWrite {
+		n.deliverResponses(message)
+		return
+	}
 	n.addressVotes(message.Responses)
 	if message.Snapshot != nil {
 		n.adoptSnapshot(message.Snapshot)
@@ -167,17 +192,21 @@ func (n *Node) FinishPersist(messages []*raftpb.Message) {
 	progress.pendingWriteCount -= len(messages)
 	for _, message := range messages {
 		progress.appliedIndex = max(progress.appliedIndex, message.GetSnapshot().GetMetadata().GetIndex())
-		for _, response := range message.Responses {
-			switch {
-			case response.GetType() == raftpb.MsgVoteResp && !response.GetReject():
-				n.election.heldVotes = append(n.election.heldVotes, response)
-			case response.GetTo() == n.identity.RaftId && response.GetType() == raftpb.MsgAppResp:
-				n.receiveAcknowledgement(response, n.getDiskTrust())
-			case response.GetTo() == n.identity.RaftId:
-				n.stepRaft(response)
-			case !n.isRepeatedAcknowledgement(response):
-				n.sendRaftMessage(response)
-			}
+		n.deliverResponses(message)
+	}
+}
+
+func (n *Node) deliverResponses(persisted *raftpb.Message) {
+	for _, response := range persisted.Responses {
+		switch {
+		case response.GetType() == raftpb.MsgVoteResp && !response.GetReject():
+			n.election.heldVotes = append(n.election.heldVotes, response)
+		case response.GetTo() == n.identity.RaftId && response.GetType() == raftpb.MsgAppResp:
+			n.receiveAcknowledgement(response, n.getDiskTrust())
+		case response.GetTo() == n.identity.RaftId:
+			n.stepRaft(response)
+		case !n.isRepeatedAcknowledgement(response):
+			n.sendRaftMessage(response)
 		}
 	}
 }

@@ -47,7 +47,7 @@ func (p Publication) countItems() int { return 1 + len(p.Events) + len(p.Results
 //
 // The primary reports its checksums to every member as it applies. It learns of a commit first, so its
 // report arrives about when a backup has applied the same entry. The primary itself asks its witness,
-// the replica that confirmed it last. A replica that stays unconfirmed for a heartbeat interval asks all
+// the replica that confirmed it last. A replica that stays unconfirmed for router.HedgeDelay asks all
 // voters, and keeps asking the first that answers until the primary is faster again.
 type confirmation struct {
 	// Invariant: confirmedIndex and reportedIndex are at most the applied index.
@@ -207,7 +207,7 @@ func (c *Core) exchangeChecksums() {
 // getNextRequestTime doubles the time between two requests to all voters, up to checksumReportInterval.
 func (c *Core) getNextRequestTime() time.Duration {
 	heldAt, askedAt := c.confirmation.held[0].heldAt, c.confirmation.askedAt
-	return max(heldAt, askedAt) + max(c.options.Timing.HeartbeatInterval, min(askedAt-heldAt, checksumReportInterval))
+	return max(heldAt, askedAt) + max(router.HedgeDelay, min(askedAt-heldAt, checksumReportInterval))
 }
 
 // newChecksumReport returns the last checksums in [firstIndex, lastIndex] that the history still has.

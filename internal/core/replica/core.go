@@ -145,6 +145,26 @@ func (c *Core) Flush() {
 	c.updateView()
 }
 
+// NextWakeup returns the time at which Flush is due without further input.
+func (c *Core) NextWakeup() time.Duration {
+	wakeup := c.Node.NextWakeup()
+	addTimer := func(dueAt time.Duration) {
+		if dueAt > c.now { // Otherwise the work waits for an input.
+			wakeup = min(wakeup, dueAt)
+		}
+	}
+	if c.confirmation.confirmedIndex < c.position.Index {
+		addTimer(c.getNextRequestTime())
+	}
+	if c.primary != nil && c.position.HasDueWork {
+		addTimer(c.primary.pacer.getNextSliceTime())
+	}
+	if c.primary != nil && c.position.NeedsClock {
+		addTimer(c.primary.clock.stampedAt + idleStampInterval)
+	}
+	return wakeup
+}
+
 func (c *Core) isServingPrimary() bool { return c.primary != nil && !c.primary.isDisputed }
 
 // updateRole keeps c.primary in step with the node's role and term.

@@ -75,12 +75,3 @@ func (c *Core) getSlowestAppliedIndex() uint64 {
 }
 
 func (c *Core) isSliceAllowed() bool { return c.now >= c.primary.pacer.getNextSliceTime() }
-
-// NextWakeup returns the time at which Flush must be called next.
-func (c *Core) NextWakeup() time.Duration {
-	wakeup := c.Node.NextWakeup()
-	if c.primary != nil && c.position.HasDueWork && !c.isSliceAllowed() {
-		return min(wakeup, c.primary.pacer.getNextSliceTime())
-	}
-	return wakeup
-}

@@ -13,9 +13,6 @@ import (
 
 const (
 	maxEntryBytes = 1 << 20
-	// An entry need not wait for the previous one's commit if it has pipelineBytes, or after pipelineDelay.
-	pipelineBytes = 256 << 10
-	pipelineDelay = 1500 * time.Microsecond
 	// Beyond maxQueuedBytes the primary drops messages, which the routers resend.
 	// The windows of 15 routers fit in maxQueuedBytes.
 	maxQueuedBytes = 64 << 20
@@ -62,8 +59,8 @@ func (p *primary) enqueueBatch(batch []byte) {
 	}
 }
 
-// proposeEntries is the group commit: everything that arrived while the previous entry was being
-// committed goes into one entry, which also announces that commit. A lone request never waits.
+// proposeEntries is the group commit: everything that arrived in one round goes into one entry, whose append also
+// announces the latest commit. The driver's pace of rounds and the log writer's batches bound the rate of syncs.
 func (c *Core) proposeEntries() {
 	p := c.primary
 	p.pacer.recordProgress(c.now, c.CommitIndex(), c.position.Index, c.getMajorityAppliedIndex(), c.getSlowestAppliedIndex())
@@ -72,7 +69,7 @@ func (c *Core) proposeEntries() {
 	}
 	for len(p.batches) > 0 || c.isStampDue() || c.isUpgradeDue() {
 		uncommittedCount := c.CountUncommitted()
-		if uncommittedCount > 0 && (len(p.batches) == 0 || p.queuedBytes < pipelineBytes && c.now-p.clock.stampedAt < pipelineDelay) {
+		if uncommittedCount > 0 && len(p.batches) == 0 {
 			return
 		}
 		if !c.proposeEntry(uncommittedCount) {
