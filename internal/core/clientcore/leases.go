@@ -49,7 +49,7 @@ type Renewal struct {
 // NewRequest returns the renewal's request.
 func (r Renewal) NewRequest() *wire.Request {
 	return &wire.Request{Operation: &wire.Request_RenewSessions{
-		RenewSessions: &wire.RenewSessions{SessionIds: r.SessionIDs, Number: r.Number},
+		RenewSessions: &wire.RenewSessions{SessionIds: r.SessionIDs, Number: r.Number, Deferrable: true},
 	}}
 }
 

@@ -23,6 +23,7 @@ type Administration struct {
 
 // Administer takes the next step of operation on the primary. The caller repeats it until it is done.
 func (n *Node) Administer(operation *Administration) (done bool, failure *wire.Error) {
+	n.RecordActivity()
 	l := n.leadership
 	operation.arrivalRound = cmp.Or(operation.arrivalRound, l.lease.latestRound)
 	// A deposed primary would answer from the membership and health that it last saw.

@@ -3,17 +3,25 @@ package consensus
 import (
 	"slices"
 	"time"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
-// gapHalfLife is how fast the failure detector forgets a late heartbeat.
-const gapHalfLife = 20 * time.Second
+const (
+	// gapHalfLife is how fast the failure detector forgets a late heartbeat.
+	gapHalfLife = 20 * time.Second
+	// The detection of silent primaries may take one part in stableTimePerTimeout of the cell's time, and each at most
+	// maxStableTimeoutFactor times Timing.SilenceTimeout.
+	stableTimePerTimeout   = 100
+	maxStableTimeoutFactor = 3
+)
 
 // detector decides whether a backup trusts the primary. It affects only liveness: a suspicion starts
 // no election unless a majority shares it. Its times are on the awake clock.
 type detector struct {
 	// primary is nil on the primary itself, and while the backup suspects it or knows none.
 	primary *peer
-	// lastPrimary sent the latest heartbeat, at heardAt in heardTerm.
+	// lastPrimary sent the latest heartbeat, at heardAt in heardTerm. The idle delay that it announced counts as part of it.
 	lastPrimary *peer
 	heardAt     time.Duration
 	heardTerm   uint64
@@ -23,38 +31,48 @@ type detector struct {
 	// commonGap is the least peakGap among the backups. It reveals stalls of the primary and of the
 	// whole network, and ignores one overloaded backup, which could otherwise delay every failover.
 	peakGap, commonGap time.Duration
+	// stableTime is how long primaries have held a majority since one was replaced for its silence. Successors inherit it.
+	stableTime time.Duration
 	// roundTrip and primaryCommit are from the latest heartbeat. The primary measures roundTrip itself.
 	roundTrip     time.Duration
 	primaryCommit uint64
 }
 
 // SilenceTimeout returns the current time without a heartbeat or append after which the primary is
-// suspected.
+// suspected. No timeout can tell a stall from a failure. Where primaries rarely fall silent, a stall is the more
+// likely cause, so the timeout is longer.
 func (n *Node) SilenceTimeout() time.Duration {
-	timing := n.options.Timing
-	return max(timing.SilenceTimeout, min(n.detector.commonGap*3/2+n.detector.roundTrip, timing.MaxSilenceTimeout))
+	timing, d := n.options.Timing, &n.detector
+	stableTimeout := min(d.stableTime/stableTimePerTimeout, maxStableTimeoutFactor*timing.SilenceTimeout)
+	return max(timing.SilenceTimeout, min(max(d.commonGap*3/2+d.roundTrip, stableTimeout), timing.MaxSilenceTimeout))
 }
 
-func (n *Node) trustPrimary(primary *peer) {
-	d := &n.detector
+func (n *Node) trustPrimary(primary *peer, heartbeat *wire.Heartbeat) {
+	d, idleDelay := &n.detector, time.Duration(heartbeat.IdleDelayNs)
+	d.roundTrip, d.commonGap = time.Duration(heartbeat.RoundTripNs), time.Duration(heartbeat.CommonGapNs)
+	d.stableTime, d.primaryCommit = time.Duration(heartbeat.StableTimeNs), heartbeat.Commit
 	if gap := n.awake - d.heardAt; d.heardTerm == n.progress.term && gap < 4*n.SilenceTimeout() {
 		// A longer gap was an outage of this backup's link, and says nothing about the next heartbeat.
 		const lnTwo = 0.693
-		d.peakGap = max(gap, d.peakGap-time.Duration(lnTwo*float64(d.peakGap)*float64(gap)/float64(gapHalfLife)))
+		d.peakGap = max(gap, d.peakGap-time.Duration(lnTwo*float64(d.peakGap)*float64(max(gap, 0)+idleDelay)/float64(gapHalfLife)))
 	}
 	if d.primary != primary {
 		n.options.Logger.Info("following the primary", "primary", primary.name, "term", n.progress.term)
 		n.endElection()
 	}
-	d.primary, d.lastPrimary, d.heardAt, d.heardTerm = primary, primary, n.awake, n.progress.term
-	n.recordActivity(n.progress.term)
+	d.primary, d.lastPrimary, d.heardAt, d.heardTerm = primary, primary, n.awake+idleDelay, n.progress.term
+	d.silentSince, n.election.times.LastHeartbeat = d.heardAt, n.now
+	if n.IsCaughtUp() { // Heartbeats replace the ticks until one is late.
+		n.nextTick = n.now + idleDelay + 2*n.options.Timing.HeartbeatInterval
+		n.expireNonMembers()
+	}
 }
 
-// recordActivity records a message from the primary of term. Appends count too, because under a bulk
-// load they are what delays the heartbeats.
-func (n *Node) recordActivity(term uint64) {
-	if n.detector.primary != nil && term == n.progress.term {
-		n.detector.silentSince, n.election.times.LastHeartbeat = n.awake, n.now
+// recordAppend counts an append of term as a sign of life, because under a bulk load appends delay the heartbeats.
+// Other messages do not count: a replica that has stepped down sends them too.
+func (n *Node) recordAppend(term uint64) {
+	if d := &n.detector; d.primary != nil && term == n.progress.term {
+		d.silentSince, n.election.times.LastHeartbeat = max(d.silentSince, n.awake), n.now
 	}
 }
 
@@ -72,6 +90,7 @@ func (n *Node) updateCommonGap() {
 
 func (n *Node) checkSilence() {
 	if n.detector.primary != nil && n.awake-n.detector.silentSince >= n.SilenceTimeout() {
+		n.detector.stableTime = 0 // The next heartbeat restores it, unless the primary is replaced.
 		n.suspectPrimary("silence")
 	}
 }
@@ -103,7 +122,7 @@ func (n *Node) Primary() string {
 	switch {
 	case n.detector.primary != nil:
 		return n.detector.primary.name
-	case n.leadership != nil && n.awake-n.leadership.confirmedAt < n.SilenceTimeout():
+	case n.leadership != nil && n.awake-n.leadership.confirmedAt < n.SilenceTimeout()+n.options.Timing.getIdleDelay(statusInterval):
 		return n.options.Name
 	default:
 		return ""

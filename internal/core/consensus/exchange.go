@@ -87,6 +87,7 @@ func (n *Node) receiveStatus(name string, message *wire.PeerMessage) {
 			return
 		}
 	}
+	n.RecordActivity()
 	isNewStart := status.Nonce != sender.status.GetNonce()
 	if !isNewStart && status.Sequence <= sender.status.GetSequence() {
 		return

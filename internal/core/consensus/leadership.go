@@ -28,6 +28,9 @@ type leadership struct {
 	// transferDeadline is not 0 during a leadership transfer.
 	transferDeadline time.Duration
 
+	// activeAt is the time of the latest RecordActivity.
+	activeAt time.Duration
+
 	// confirmedAt and commitProgressAt are awake times.
 	confirmedAt, commitProgressAt time.Duration
 	lastCommitIndex               uint64
@@ -86,7 +89,7 @@ func (n *Node) updateRole(isLeader bool) {
 	n.election.times.Elected = n.now
 	n.leadership = &leadership{
 		followers: map[uint64]*follower{}, admissions: map[string]admission{},
-		proposedIndex: n.progress.last.index, confirmedAt: n.awake, commitProgressAt: n.awake, times: n.election.times,
+		proposedIndex: n.progress.last.index, activeAt: n.now, confirmedAt: n.awake, commitProgressAt: n.awake, times: n.election.times,
 	}
 	n.detector.primary, n.detector.lastPrimary = nil, nil
 	n.endElection()
@@ -97,6 +100,13 @@ func (n *Node) updateRole(isLeader bool) {
 
 // IsPrimary reports whether this replica is the primary of its term. A later term may exist already.
 func (n *Node) IsPrimary() bool { return n.leadership != nil }
+
+// RecordActivity makes the primary send heartbeats at the full rate, because a request or a peer may depend on them.
+func (n *Node) RecordActivity() {
+	if l := n.leadership; l != nil {
+		l.activeAt, n.nextTick = n.now, min(n.nextTick, l.lease.latestRound+n.options.Timing.HeartbeatInterval)
+	}
+}
 
 // Propose appends an entry whose data starts with AppendPayloadHeader, and copies data. It returns
 // false on a backup, during a transfer, and while too many entries are unapplied.

@@ -33,6 +33,8 @@ func (n *Node) holdsLease() bool {
 func (n *Node) startRound() {
 	lease := &n.leadership.lease
 	lease.latestRound = max(n.now, lease.latestRound+1)
+	idleDelay := n.options.Timing.getIdleDelay(n.now - n.leadership.activeAt)
+	n.nextTick = n.now + n.options.Timing.HeartbeatInterval + idleDelay
 	n.visitFollowers(func(raftID uint64, follower *follower, progress *tracker.Progress) {
 		follower.isStalled = progress.State != tracker.StateReplicate ||
 			progress.Match == follower.match && progress.Match < n.progress.last.index
@@ -47,6 +49,7 @@ func (n *Node) startRound() {
 			To: raftID, Term: n.progress.term, Round: int64(lease.latestRound), LeaseNs: int64(n.options.Timing.MasterLease),
 			Commit: n.progress.commitIndex, MatchIndex: progress.Match, MatchTerm: matchTerm, ReplicatedIndex: n.progress.replicatedIndex,
 			RoundTripNs: int64(n.detector.roundTrip), CommonGapNs: int64(n.detector.commonGap), ColdStarts: n.getColdStartsToAnnounce(matchTerm),
+			IdleDelayNs: int64(idleDelay), StableTimeNs: int64(n.detector.stableTime),
 		}})
 	})
 	n.updateConfirmedRound()
@@ -61,6 +64,7 @@ func (n *Node) updateConfirmedRound() {
 		return uint64(l.getFollower(raftID).answeredRound)
 	}))
 	if confirmed > l.lease.confirmedRound {
+		n.detector.stableTime += n.awake - l.confirmedAt
 		l.lease.confirmedRound, l.confirmedAt = confirmed, n.awake
 		n.detector.roundTrip = smoothEstimate(n.detector.roundTrip, min(n.now-confirmed, n.SilenceTimeout()))
 	}
@@ -89,10 +93,8 @@ func (n *Node) receiveHeartbeat(sender *peer, heartbeat *wire.Heartbeat) {
 	// A vote that is still held is for this term or an earlier one, and can no longer matter.
 	n.election.heldVotes = nil
 	n.election.promiseUntil = max(n.election.promiseUntil, n.now+time.Duration(heartbeat.LeaseNs))
-	n.detector.roundTrip, n.detector.primaryCommit = time.Duration(heartbeat.RoundTripNs), heartbeat.Commit
-	n.detector.commonGap = time.Duration(heartbeat.CommonGapNs)
 	n.progress.replicatedIndex = heartbeat.ReplicatedIndex
-	n.trustPrimary(sender)
+	n.trustPrimary(sender, heartbeat)
 	n.send(sender, &wire.PeerMessage{HeartbeatReply: &wire.HeartbeatReply{
 		Term: heartbeat.Term, Round: heartbeat.Round, CaughtUp: n.IsCaughtUp() && !n.isDiskStalled() && !n.election.retiring,
 		Lagging: n.IsLagging(), ConnectionCount: n.election.connectionCount, PeakGapNs: int64(n.detector.peakGap),

@@ -114,6 +114,7 @@ func NewNode(options Options, stored StoredState, effects Effects, now time.Dura
 		nonce: NewRandomID(options.Random), now: now, nextTick: now,
 		bootstrapChecksum: computeBootstrapChecksum(options.Peers, stored.StateDigest),
 	}
+	n.detector.stableTime = stableTimePerTimeout * maxStableTimeoutFactor * options.Timing.SilenceTimeout
 	n.election.promiseUntil = now + MaxMasterLease
 	n.election.notBefore = n.election.promiseUntil
 	n.recovery.diskTrust, n.recovery.absentVoterDeadline = stored.DiskTrust, now+absentVoterTimeout
@@ -151,7 +152,7 @@ func NewRandomID(random *rand.Rand) uint64 { return random.Uint64()>>1 | 1 }
 
 // Advance sets the time.
 func (n *Node) Advance(now time.Duration) {
-	n.awake += min(now-n.now, 3*n.options.Timing.HeartbeatInterval)
+	n.awake += min(now-n.now, max(n.nextTick-n.now, 0)+2*n.options.Timing.HeartbeatInterval)
 	n.now = now
 }
 
@@ -196,7 +197,7 @@ func (n *Node) receiveRaftMessage(message *raftpb.Message, encoded *wire.RaftMes
 			n.raiseTerm(message.GetTerm())
 			return
 		}
-		n.recordActivity(message.GetTerm())
+		n.recordAppend(message.GetTerm())
 		if message.GetType() == raftpb.MsgAppResp {
 			n.receiveAcknowledgement(message, encoded.DiskTrust)
 		} else if !n.detectAppendConflict(message) {

@@ -44,7 +44,7 @@ const (
 
 // Timing holds the settings that decide failover time.
 type Timing struct {
-	// HeartbeatInterval is the period of the primary's quorum rounds.
+	// HeartbeatInterval is the period of the primary's quorum rounds while the cell has requests.
 	HeartbeatInterval time.Duration
 	// MasterLease is how long after the start of a completed round the primary serves read indexes
 	// alone. That saves a backup's gateway one message each way per round, and the primary's a round trip. It is 0 by
@@ -54,7 +54,7 @@ type Timing struct {
 	// SilenceTimeout is the shortest time without a heartbeat or append after which a backup suspects
 	// the primary.
 	SilenceTimeout time.Duration
-	// MaxSilenceTimeout bounds the growth of the silence timeout when heartbeats arrive late.
+	// MaxSilenceTimeout bounds the growth of the silence timeout when heartbeats arrive late or the cell is stable.
 	// A value up to SilenceTimeout fixes the timeout.
 	MaxSilenceTimeout time.Duration
 }
@@ -88,6 +88,15 @@ func (t Timing) scaleForCell(memberCount int) Timing {
 	t.HeartbeatInterval, t.SilenceTimeout = time.Duration(factor)*t.HeartbeatInterval, time.Duration(factor)*t.SilenceTimeout
 	t.MasterLease = min(time.Duration(factor)*t.MasterLease, MaxMasterLease)
 	return t
+}
+
+// getIdleDelay returns the time that a primary adds to the heartbeat interval after idleTime without activity.
+// The interval thus doubles up to statusInterval. A master lease needs every round.
+func (t Timing) getIdleDelay(idleTime time.Duration) time.Duration {
+	if t.MasterLease > 0 {
+		return 0
+	}
+	return max(min(idleTime, statusInterval, t.SilenceTimeout)-t.HeartbeatInterval, 0)
 }
 
 // smoothEstimate moves a running estimate a quarter of the way to sample.

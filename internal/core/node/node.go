@@ -132,11 +132,10 @@ func (n *Node) flushCore() {
 
 // NextWakeup returns the time at which a round is due without further input.
 func (n *Node) NextWakeup() time.Duration {
-	wakeup := min(n.now.Truncate(router.TickInterval)+router.TickInterval, n.router.NextWakeup())
 	if core := n.Core(); core != nil {
-		wakeup = min(wakeup, core.NextWakeup())
+		return min(core.NextWakeup(), n.router.NextWakeup())
 	}
-	return wakeup
+	return n.now.Truncate(router.TickInterval) + router.TickInterval
 }
 
 // Retire begins a planned stop: clients are sent elsewhere, and the primary role is transferred.

@@ -96,7 +96,7 @@ func (c *Core) Step(peer string, message *wire.PeerMessage) {
 		c.enqueueRead(peer, message.ReadIndexRequest)
 	case c.primary == nil: // The gateway resends when it learns of the next primary.
 	case message.CommandBatch != nil:
-		c.primary.enqueueBatch(message.CommandBatch)
+		c.enqueueBatch(message.CommandBatch, message.CommandsDeferrable)
 	case message.HeartbeatReply != nil:
 		c.diskPressure.recordReport(message.FromId, message.HeartbeatReply.DiskPressure, c.IsLogCurrent(message.FromId), c.now)
 		c.compareChecksum(message.FromId, message.HeartbeatReply.Applied)

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// idleStampInterval is the period of entries that only advance the lease clock.
-	idleStampInterval = 100 * time.Millisecond
+	// idleStampInterval is the period of entries that only advance the lease clock. Deferred renewals share them.
+	idleStampInterval = wire.MaxRenewalDeferral
 	// maxClockLead bounds the advance in uncommitted entries, so the clock stops when commits do.
 	maxClockLead = 500 * time.Millisecond
 	// longOutage is the time without service after which clients may have backed off.

@@ -13,6 +13,8 @@ import (
 
 const (
 	maxEntryBytes = 1 << 20
+	// maxDeferredBytes keeps the entry of deferred renewals small, and their wait from exhausting a gateway's credit.
+	maxDeferredBytes = 32 << 10
 	// Beyond maxQueuedBytes the primary drops messages, which the routers resend.
 	// The windows of 15 routers fit in maxQueuedBytes.
 	maxQueuedBytes = 64 << 20
@@ -23,10 +25,11 @@ const (
 // primary is the state of this replica as the primary of one term.
 type primary struct {
 	term uint64
-	// batches are encoded command batches that wait for the next entry.
-	batches     [][]byte
-	queuedBytes int
-	buffer      []byte
+	// batches are encoded command batches that wait for the next entry, until batchesDueAt at the latest.
+	batches      [][]byte
+	batchesDueAt time.Duration
+	queuedBytes  int
+	buffer       []byte
 
 	clock      leaseClock
 	pacer      slicePacer
@@ -52,10 +55,16 @@ func newPrimary(term uint64, now time.Duration) *primary {
 	}
 }
 
-func (p *primary) enqueueBatch(batch []byte) {
+// enqueueBatch lets deferrable batches cause at most one entry in each idleStampInterval.
+func (c *Core) enqueueBatch(batch []byte, isDeferrable bool) {
+	p := c.primary
 	if p.queuedBytes < maxQueuedBytes {
 		p.batches = append(p.batches, batch)
 		p.queuedBytes += len(batch)
+	}
+	if !isDeferrable || p.queuedBytes > maxDeferredBytes {
+		p.batchesDueAt = 0
+		c.RecordActivity()
 	}
 }
 
@@ -67,21 +76,21 @@ func (c *Core) proposeEntries() {
 	if c.withholdsProposals() {
 		return
 	}
-	for len(p.batches) > 0 || c.isStampDue() || c.isUpgradeDue() {
-		uncommittedCount := c.CountUncommitted()
-		if uncommittedCount > 0 && len(p.batches) == 0 {
-			return
-		}
-		if !c.proposeEntry(uncommittedCount) {
+	if c.position.HasDueWork {
+		c.RecordActivity() // The heartbeat replies pace the slices.
+	}
+	areBatchesDue := c.now >= p.batchesDueAt
+	for len(p.batches) > 0 && areBatchesDue || (c.isStampDue() || c.isUpgradeDue()) && c.CountUncommitted() == 0 {
+		if !c.proposeEntry() {
 			return
 		}
 	}
 }
 
-func (c *Core) proposeEntry(uncommittedCount uint64) bool {
+func (c *Core) proposeEntry() bool {
 	p := c.primary
 	c.detectOutage()
-	advance := p.clock.getAdvance(c.now, uncommittedCount)
+	advance := p.clock.getAdvance(c.now, c.CountUncommitted())
 	p.buffer = wire.AppendMessage(consensus.AppendPayloadHeader(p.buffer[:0]), &wire.Entry{
 		ClockAdvanceNs: int64(advance), ExtendLeases: p.clock.extendLeases, TimeUnixUs: c.options.GetWallTime(c.now).UnixMicro(),
 		StateFormat: c.getUpgradeFormat(), DiskPressure: c.getCellDiskPressure(), DefersDueWork: !c.isSliceAllowed(),
@@ -96,7 +105,9 @@ func (c *Core) proposeEntry(uncommittedCount uint64) bool {
 		return false
 	}
 	p.batches = slices.Delete(p.batches, 0, batchCount)
-	p.queuedBytes -= batchBytes
+	if p.queuedBytes -= batchBytes; batchCount > 0 && len(p.batches) == 0 {
+		p.batchesDueAt = c.now + idleStampInterval
+	}
 	if c.isSliceAllowed() {
 		p.pacer.recordSlice(c.now, c.CommitIndex()+c.CountUncommitted())
 	}

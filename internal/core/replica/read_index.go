@@ -13,6 +13,7 @@ type pendingRead struct {
 }
 
 func (c *Core) enqueueRead(peer string, request *wire.ReadIndex) {
+	c.RecordActivity()
 	index := slices.IndexFunc(c.reads, func(read pendingRead) bool { return read.peer == peer })
 	if index < 0 {
 		c.reads = append(c.reads, pendingRead{peer, request})

@@ -130,7 +130,8 @@ func (r *Router) sendQueued() {
 func (r *Router) sendCommands(direct, relayed []*wire.Command) {
 	if len(direct) > 0 {
 		batch := wire.AppendMessage(nil, &wire.CommandBatch{GatewayNonce: r.nonce, Commands: direct})
-		r.effects.Send(r.view.Primary, &wire.PeerMessage{CommandBatch: batch})
+		isUrgent := slices.ContainsFunc(direct, func(command *wire.Command) bool { return !command.Request.GetRenewSessions().GetDeferrable() })
+		r.effects.Send(r.view.Primary, &wire.PeerMessage{CommandBatch: batch, CommandsDeferrable: !isUrgent})
 	}
 	if len(relayed) > 0 {
 		r.effects.Send(r.view.Primary, &wire.PeerMessage{RelayRequest: &wire.CommandBatch{GatewayNonce: r.nonce, Commands: relayed}})

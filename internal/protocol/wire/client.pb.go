@@ -3252,7 +3252,9 @@ type RenewSessions struct {
 	SessionIds []uint64               `protobuf:"varint,1,rep,packed,name=session_ids,json=sessionIds,proto3" json:"session_ids,omitempty"`
 	// Increases with each new renewal. A number that a session has already seen or passed is
 	// acknowledged and moves no deadline. 0 always moves the deadline.
-	Number        uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Number uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	// The cell may delay the renewal by up to 100 ms, so that the renewals of an idle fleet share log writes.
+	Deferrable    bool `protobuf:"varint,3,opt,name=deferrable,proto3" json:"deferrable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3299,6 +3301,13 @@ func (x *RenewSessions) GetNumber() uint64 {
 		return x.Number
 	}
 	return 0
+}
+
+func (x *RenewSessions) GetDeferrable() bool {
+	if x != nil {
+		return x.Deferrable
+	}
+	return false
 }
 
 type RenewResult struct {
@@ -7891,11 +7900,14 @@ const file_client_proto_rawDesc = "" +
 	"\rCreateSession\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +
-	"\blease_ms\x18\x03 \x01(\rR\aleaseMs\"H\n" +
+	"\blease_ms\x18\x03 \x01(\rR\aleaseMs\"h\n" +
 	"\rRenewSessions\x12\x1f\n" +
 	"\vsession_ids\x18\x01 \x03(\x04R\n" +
 	"sessionIds\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\"\x82\x01\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1e\n" +
+	"\n" +
+	"deferrable\x18\x03 \x01(\bR\n" +
+	"deferrable\"\x82\x01\n" +
 	"\vRenewResult\x12*\n" +
 	"\x11ended_session_ids\x18\x01 \x03(\x04R\x0fendedSessionIds\x12\x19\n" +
 	"\blease_ms\x18\x02 \x01(\rR\aleaseMs\x12,\n" +

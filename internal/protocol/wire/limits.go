@@ -48,6 +48,8 @@ const (
 	MaxSessionLease     = time.Minute
 	GracePeriod         = 45 * time.Second
 	MaxLockDelay        = time.Minute
+	// MaxRenewalDeferral is the longest delay that RenewSessions.Deferrable permits.
+	MaxRenewalDeferral = 100 * time.Millisecond
 )
 
 // Bits of AclRule.Permissions.

@@ -147,8 +147,9 @@ type PeerMessage struct {
 	// Asks the coordinator to form the cell.
 	Initialize *Genesis `protobuf:"bytes,7,opt,name=initialize,proto3" json:"initialize,omitempty"`
 	// From a gateway to the primary.
-	CommandBatch []byte        `protobuf:"bytes,8,opt,name=command_batch,json=commandBatch,proto3" json:"command_batch,omitempty"` // an encoded CommandBatch, which the primary does not decode
-	RelayRequest *CommandBatch `protobuf:"bytes,10,opt,name=relay_request,json=relayRequest,proto3" json:"relay_request,omitempty"`
+	CommandBatch       []byte        `protobuf:"bytes,8,opt,name=command_batch,json=commandBatch,proto3" json:"command_batch,omitempty"`                     // an encoded CommandBatch, which the primary does not decode
+	CommandsDeferrable bool          `protobuf:"varint,13,opt,name=commands_deferrable,json=commandsDeferrable,proto3" json:"commands_deferrable,omitempty"` // beside command_batch: it has only deferrable renewals
+	RelayRequest       *CommandBatch `protobuf:"bytes,10,opt,name=relay_request,json=relayRequest,proto3" json:"relay_request,omitempty"`
 	// From the primary to a gateway.
 	RelayReply *RelayReply `protobuf:"bytes,12,opt,name=relay_reply,json=relayReply,proto3" json:"relay_reply,omitempty"`
 	// Between any two replicas.
@@ -243,6 +244,13 @@ func (x *PeerMessage) GetCommandBatch() []byte {
 		return x.CommandBatch
 	}
 	return nil
+}
+
+func (x *PeerMessage) GetCommandsDeferrable() bool {
+	if x != nil {
+		return x.CommandsDeferrable
+	}
+	return false
 }
 
 func (x *PeerMessage) GetRelayRequest() *CommandBatch {
@@ -552,7 +560,11 @@ type Heartbeat struct {
 	ColdStarts  []*LogPosition `protobuf:"bytes,30,rep,name=cold_starts,json=coldStarts,proto3" json:"cold_starts,omitempty"`
 	RoundTripNs int64          `protobuf:"varint,8,opt,name=round_trip_ns,json=roundTripNs,proto3" json:"round_trip_ns,omitempty"`
 	// The longest recent gap between heartbeats that every reachable backup has seen.
-	CommonGapNs  int64 `protobuf:"varint,11,opt,name=common_gap_ns,json=commonGapNs,proto3" json:"common_gap_ns,omitempty"`
+	CommonGapNs int64 `protobuf:"varint,11,opt,name=common_gap_ns,json=commonGapNs,proto3" json:"common_gap_ns,omitempty"`
+	// How much later than one heartbeat interval the next heartbeat is due, because the cell is idle.
+	IdleDelayNs int64 `protobuf:"varint,13,opt,name=idle_delay_ns,json=idleDelayNs,proto3" json:"idle_delay_ns,omitempty"`
+	// How long the cell has run since a primary was last replaced for its silence.
+	StableTimeNs int64 `protobuf:"varint,14,opt,name=stable_time_ns,json=stableTimeNs,proto3" json:"stable_time_ns,omitempty"`
 	LeaseClockNs int64 `protobuf:"varint,9,opt,name=lease_clock_ns,json=leaseClockNs,proto3" json:"lease_clock_ns,omitempty"`
 	// A state checksum on which a majority agrees.
 	Verified *StateChecksum `protobuf:"bytes,10,opt,name=verified,proto3" json:"verified,omitempty"`
@@ -669,6 +681,20 @@ func (x *Heartbeat) GetRoundTripNs() int64 {
 func (x *Heartbeat) GetCommonGapNs() int64 {
 	if x != nil {
 		return x.CommonGapNs
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetIdleDelayNs() int64 {
+	if x != nil {
+		return x.IdleDelayNs
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetStableTimeNs() int64 {
+	if x != nil {
+		return x.StableTimeNs
 	}
 	return 0
 }
@@ -1773,7 +1799,7 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\vlockcell.v1\x1a\fclient.proto\x1a\tlog.proto\"\xbd\x05\n" +
+	"peer.proto\x12\vlockcell.v1\x1a\fclient.proto\x1a\tlog.proto\"\xee\x05\n" +
 	"\vPeerMessage\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x17\n" +
 	"\afrom_id\x18\x02 \x01(\x06R\x06fromId\x12,\n" +
@@ -1784,7 +1810,8 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"initialize\x18\a \x01(\v2\x14.lockcell.v1.GenesisR\n" +
 	"initialize\x12#\n" +
-	"\rcommand_batch\x18\b \x01(\fR\fcommandBatch\x12>\n" +
+	"\rcommand_batch\x18\b \x01(\fR\fcommandBatch\x12/\n" +
+	"\x13commands_deferrable\x18\r \x01(\bR\x12commandsDeferrable\x12>\n" +
 	"\rrelay_request\x18\n" +
 	" \x01(\v2\x19.lockcell.v1.CommandBatchR\frelayRequest\x128\n" +
 	"\vrelay_reply\x18\f \x01(\v2\x17.lockcell.v1.RelayReplyR\n" +
@@ -1815,7 +1842,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\x91\x05\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xdb\x05\n" +
 	"\tHeartbeat\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1829,7 +1856,9 @@ const file_peer_proto_rawDesc = "" +
 	"\vcold_starts\x18\x1e \x03(\v2\x18.lockcell.v1.LogPositionR\n" +
 	"coldStarts\x12\"\n" +
 	"\rround_trip_ns\x18\b \x01(\x03R\vroundTripNs\x12\"\n" +
-	"\rcommon_gap_ns\x18\v \x01(\x03R\vcommonGapNs\x12$\n" +
+	"\rcommon_gap_ns\x18\v \x01(\x03R\vcommonGapNs\x12\"\n" +
+	"\ridle_delay_ns\x18\r \x01(\x03R\vidleDelayNs\x12$\n" +
+	"\x0estable_time_ns\x18\x0e \x01(\x03R\fstableTimeNs\x12$\n" +
 	"\x0elease_clock_ns\x18\t \x01(\x03R\fleaseClockNs\x126\n" +
 	"\bverified\x18\n" +
 	" \x01(\v2\x1a.lockcell.v1.StateChecksumR\bverified\x12)\n" +

@@ -62,6 +62,16 @@ func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.CommandsDeferrable {
+		i--
+		if m.CommandsDeferrable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.RelayReply != nil {
 		size, err := m.RelayReply.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -476,6 +486,16 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.StableTimeNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StableTimeNs))
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.IdleDelayNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IdleDelayNs))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.ReplicatedIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicatedIndex))
@@ -1513,6 +1533,9 @@ func (m *PeerMessage) SizeVT() (n int) {
 		l = m.RelayReply.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.CommandsDeferrable {
+		n += 2
+	}
 	if m.ChecksumReport != nil {
 		l = m.ChecksumReport.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1652,6 +1675,12 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	if m.ReplicatedIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplicatedIndex))
+	}
+	if m.IdleDelayNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IdleDelayNs))
+	}
+	if m.StableTimeNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StableTimeNs))
 	}
 	if m.DiskPressure != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskPressure))
@@ -2437,6 +2466,26 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommandsDeferrable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CommandsDeferrable = bool(v != 0)
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ChecksumReport", wireType)
@@ -3279,6 +3328,44 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReplicatedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdleDelayNs", wireType)
+			}
+			m.IdleDelayNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IdleDelayNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StableTimeNs", wireType)
+			}
+			m.StableTimeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StableTimeNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6066,6 +6153,26 @@ func (m *PeerMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommandsDeferrable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CommandsDeferrable = bool(v != 0)
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ChecksumReport", wireType)
@@ -6902,6 +7009,44 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReplicatedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdleDelayNs", wireType)
+			}
+			m.IdleDelayNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IdleDelayNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StableTimeNs", wireType)
+			}
+			m.StableTimeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StableTimeNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

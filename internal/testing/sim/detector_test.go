@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// countMessages returns the number of messages between replicas that isSelected matches during duration.
+func (s *simulation) countMessages(isSelected messageFilter, duration time.Duration) (messageCount int) {
+	stop := s.dropMessages(func(message *wire.PeerMessage) bool {
+		if isSelected(message) {
+			messageCount++
+		}
+		return false
+	}, nil)
+	s.runFor(duration)
+	stop()
+	return messageCount
+}
+
+// measureSilentFailover pauses the primary while it serves reads, and returns the time until another is elected.
+func (s *simulation) measureSilentFailover() time.Duration {
+	silent := s.findPrimary()
+	for range 10 {
+		s.measureReadLatency(silent)
+	}
+	pausedAt, resume := s.now, s.pause(&silent.process.tasks)
+	s.stopWhen("a successor is elected", func() bool {
+		return slices.ContainsFunc(s.hosts, func(h *host) bool { return h != silent && h.isPrimary() })
+	})
+	resume()
+	return s.now - pausedAt
+}
+
+func TestStallsOfAStablePrimaryCauseNoElection(t *testing.T) {
+	for _, linkLatency := range []time.Duration{time.Millisecond, 40 * time.Millisecond} {
+		chosen := newSettings(5)
+		chosen.linkLatency = linkLatency
+		runScript(t, chosen, func(s *simulation, hosts []*host) {
+			s.writeFile(hosts[1])
+			term := hosts[0].getEngine().core.Term()
+			for stallCount := range 20 {
+				if s.runFor(317 * time.Millisecond); stallCount%2 == 0 {
+					s.measureReadLatency(hosts[1])
+				}
+				resume := s.pause(&hosts[0].process.tasks)
+				s.runFor(150 * time.Millisecond)
+				resume()
+			}
+			s.writeFile(hosts[1])
+			s.requireTrue(hosts[1].getEngine().core.Term() == term, "the term is unchanged")
+		})
+	}
+}
+
+func TestRepeatedSilenceIsDetectedAtTheShortestTimeout(t *testing.T) {
+	runScript(t, newSettings(5), func(s *simulation, hosts []*host) {
+		s.writeFile(hosts[0])
+		const electionTime = 10 * time.Millisecond
+		s.requireTrue(s.measureSilentFailover() < 3*s.timing.SilenceTimeout+electionTime, "the first failover takes three timeouts")
+		for range 3 {
+			s.runFor(3 * time.Second)
+			s.requireTrue(s.measureSilentFailover() < s.timing.SilenceTimeout+electionTime, "the next takes one")
+		}
+	})
+}
+
+func TestIdleCellSendsFewHeartbeats(t *testing.T) {
+	runScript(t, newSettings(3), func(s *simulation, _ []*host) {
+		s.addClientWithSession(wire.DefaultSessionLease)
+		s.requireTrue(s.countMessages(isHeartbeat, 10*time.Second) < 2*10*22, "each backup gets about 20 heartbeats a second")
+	})
+}
+
+func TestRenewalsOfIdleClientsShareEntries(t *testing.T) {
+	runScript(t, newSettings(3), func(s *simulation, _ []*host) {
+		for range 30 {
+			s.addClientWithSession(wire.MinSessionLease)
+		}
+		firstIndex := s.log.getLastIndex()
+		s.runUntil(3*time.Second, func() bool {
+			return slices.ContainsFunc(s.clients, func(c *client) bool { return c.session == nil || !c.isValid(c.session.id) })
+		})
+		for _, c := range s.clients {
+			s.requireTrue(c.session != nil && c.isValid(c.session.id), "no session enters jeopardy")
+		}
+		s.requireTrue(s.log.getLastIndex()-firstIndex <= 35, "270 renewals take about 10 entries a second")
+	})
+}
