@@ -15,7 +15,6 @@ import (
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/gateway"
 	"github.com/rookline/lockcell/internal/core/node"
-	"github.com/rookline/lockcell/internal/network/transport"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -30,7 +29,7 @@ func startBackend(t *testing.T) *server {
 	}
 	s.config.Environment = SystemEnvironment{}
 	s.metrics, s.service = newMetrics(s), gateway.NewService(s, gateway.Config{})
-	s.mesh = transport.NewMesh(transport.MeshConfig{Name: "a", Listener: listener, Handler: s})
+	s.startMesh(listener)
 	ctx, stop := context.WithCancel(t.Context())
 	var tasks sync.WaitGroup
 	tasks.Go(func() { assert.NoError(t, s.superviseEngine(ctx)) })

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/base/clock"
-	"github.com/rookline/lockcell/internal/network/transport"
 )
 
 // Environment is the clock and the network of a replica.
@@ -31,5 +30,5 @@ func (SystemEnvironment) Listen(ctx context.Context, address string) (net.Listen
 
 // Dial implements Environment.
 func (SystemEnvironment) Dial(ctx context.Context, address string) (net.Conn, error) {
-	return transport.DialPeerSocket(ctx, address)
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
 }

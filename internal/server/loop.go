@@ -21,6 +21,7 @@ func (s *server) startLoop() (stop func()) {
 	}()
 	return func() {
 		cancel()
+		s.mesh.Wake()
 		<-s.loopEnded
 	}
 }
@@ -28,15 +29,8 @@ func (s *server) startLoop() (stop func()) {
 // runLoop blocks only between two rounds.
 func (s *server) runLoop(ctx context.Context) {
 	n, readClock := node.New(s.config.Name, s.gatewayNonce, nodeEffects{s}), s.config.Environment.ReadClock
-	timer := time.NewTimer(0)
-	defer timer.Stop()
 	for wakeup := readClock(); ctx.Err() == nil; wakeup = n.NextWakeup() {
-		timer.Reset(wakeup - readClock())
-		select {
-		case <-s.inbox.ready:
-		case <-timer.C:
-		case <-ctx.Done():
-		}
+		s.mesh.Wait(wakeup - readClock())
 		inputs := s.inbox.takeAll()
 		// A read index is valid only if the lease is checked at a time after the request arrived.
 		now := readClock()
@@ -48,6 +42,7 @@ func (s *server) runLoop(ctx context.Context) {
 			n.Step(input)
 		}
 		n.Flush()
+		s.mesh.Flush()
 	}
 }
 

@@ -12,20 +12,28 @@ import (
 type mailbox[T any] struct {
 	mutex        sync.Mutex
 	items, taken []T
-	// ready has a value whenever items is not empty.
-	ready chan struct{}
+	// ready has a value whenever items is not empty, unless wakeConsumer has been replaced.
+	ready        chan struct{}
+	wakeConsumer func()
 }
 
-func newMailbox[T any]() *mailbox[T] { return &mailbox[T]{ready: make(chan struct{}, 1)} }
+func newMailbox[T any]() *mailbox[T] {
+	ready := make(chan struct{}, 1)
+	return &mailbox[T]{ready: ready, wakeConsumer: func() { wakeup.Notify(ready) }}
+}
 
 func (m *mailbox[T]) put(items ...T) {
-	m.mutex.Lock()
-	isFirst := len(m.items) == 0
-	m.items = append(m.items, items...)
-	m.mutex.Unlock()
-	if isFirst {
-		wakeup.Notify(m.ready)
+	if m.putWithoutWakeup(items...) {
+		m.wakeConsumer()
 	}
+}
+
+// putWithoutWakeup is for the consumer, which calls takeAll before it waits again.
+func (m *mailbox[T]) putWithoutWakeup(items ...T) (wasEmpty bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.items = append(m.items, items...)
+	return len(m.items) == len(items)
 }
 
 // takeAll returns the queued items, which are valid until the next call.

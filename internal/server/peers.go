@@ -1,7 +1,6 @@
 package server
 
 import (
-	"bytes"
 	"fmt"
 	"net"
 
@@ -12,31 +11,42 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
-func chooseChannel(message *wire.PeerMessage) transport.Channel {
-	switch {
-	case message.Raft != nil && raftpb.MessageType(message.Raft.Type) == raftpb.MsgApp:
-		return transport.ChannelLog
+func (s *server) startMesh(listener net.Listener) {
+	config := &s.config
+	s.mesh = transport.NewMesh(transport.MeshConfig{
+		Name: config.Name, Address: config.Peers[config.Name], Listener: listener, Dial: config.Environment.Dial,
+		Credentials: config.Credentials, Handler: s, Logger: s.logger, CrashNotifier: config.CrashNotifier, CheckSocket: s.checkPeerUser,
+	})
+	s.inbox.wakeConsumer = s.mesh.Wake
+}
+
+func chooseLane(message *wire.PeerMessage) transport.Lane {
+	switch isAppend := message.Raft != nil && raftpb.MessageType(message.Raft.Type) == raftpb.MsgApp; {
+	case isAppend && message.Raft.Commit > message.Raft.Index:
+		return transport.LaneCatchUp
+	case isAppend:
+		return transport.LaneLog
 	case message.CommandBatch != nil || message.RelayRequest != nil || message.RelayReply != nil:
-		return transport.ChannelGateway
+		return transport.LaneGateway
 	default:
 		// Read indexes travel here too, so that reads never queue behind large files.
-		return transport.ChannelControl
+		return transport.LaneControl
 	}
 }
 
 func (s nodeEffects) Send(peer string, message *wire.PeerMessage) {
-	s.mesh.Send(peer, chooseChannel(message), message)
+	s.mesh.Send(peer, chooseLane(message), message)
 }
 
 func (s nodeEffects) SetPeers(addressByName map[string]string) { s.mesh.SetPeers(addressByName) }
 
-// HandleFrame implements transport.Handler.
-func (s *server) HandleFrame(peer string, _ transport.Channel, frame []byte) error {
+// HandleMessage implements transport.Handler.
+func (s *server) HandleMessage(peer string, encoded []byte) error {
 	message := &wire.PeerMessage{}
-	if err := message.UnmarshalVTUnsafe(bytes.Clone(frame)); err != nil {
-		return fmt.Errorf("decode a message of %d bytes: %w", len(frame), err)
+	if err := message.UnmarshalVTUnsafe(encoded); err != nil {
+		return fmt.Errorf("decode a message of %d bytes: %w", len(encoded), err)
 	}
-	s.inbox.put(node.Message{Peer: peer, Body: message})
+	s.inbox.putWithoutWakeup(node.Message{Peer: peer, Body: message})
 	return nil
 }
 
@@ -51,12 +61,10 @@ func (s *server) HandleStream(peer string, stream net.Conn) {
 
 // HandlePeerDown implements transport.Handler.
 func (s *server) HandlePeerDown(peer string) {
-	s.inbox.put(node.PeerDown{Peer: peer})
+	s.inbox.putWithoutWakeup(node.PeerDown{Peer: peer})
 }
 
 // HandleReconnect implements transport.Handler.
-func (s *server) HandleReconnect(peer string, channel transport.Channel) {
-	if channel == transport.ChannelGateway {
-		s.inbox.put(node.Reconnect{Peer: peer})
-	}
+func (s *server) HandleReconnect(peer string) {
+	s.inbox.putWithoutWakeup(node.Reconnect{Peer: peer})
 }

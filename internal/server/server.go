@@ -76,10 +76,7 @@ func Run(ctx context.Context, config Config) error {
 	config.Gateway.Logger, config.Gateway.Observe, config.Gateway.Users = s.logger, s.metrics.observeRequest, s.users
 	config.Gateway.Audit = s.audit
 	s.service = gateway.NewService(s, config.Gateway)
-	s.mesh = transport.NewMesh(transport.MeshConfig{
-		Name: config.Name, Listener: ports.peer, Credentials: config.Credentials, Handler: s, Logger: s.logger,
-		CrashNotifier: config.CrashNotifier, Dial: config.Environment.Dial, CheckSocket: s.checkPeerUser,
-	})
+	s.startMesh(ports.peer)
 	s.logger.Info("serving", "peer_address", ports.peer.Addr().String(), "client_address", ports.client.Addr().String(),
 		"http_address", ports.http.Addr().String(), "tls", config.Credentials != nil)
 

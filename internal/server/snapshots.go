@@ -83,9 +83,9 @@ func (e *engine) SendSnapshot(peer string, header *wire.PeerMessage) {
 }
 
 func (e *engine) sendSnapshot(peer string, header *wire.PeerMessage) error {
-	dialContext, cancel := context.WithTimeout(e.ctx, snapshotIdleTimeout)
-	defer cancel()
-	connection, err := e.server.mesh.DialStream(dialContext, peer)
+	mesh := e.server.mesh
+	address := callNode(e.server, func(*node.Node) string { return mesh.GetPeerStatus(peer).Address })
+	connection, err := mesh.DialStream(e.ctx, peer, address)
 	if err != nil {
 		return err
 	}

@@ -22,6 +22,11 @@ const (
 	sourceAddressOffset   = 12
 	sourcePortOffset      = 0
 	destinationPortOffset = 2
+	tcpFlagsOffset        = 13
+
+	synFlag = 0x02
+	// streamFlags are FIN, RST and PSH, which the last segment of every write has.
+	streamFlags = 0x0d
 )
 
 // Endpoint is a replica as the kernel sees it.
@@ -109,10 +114,13 @@ func (f *Filter) SetRules(rules Rules) error {
 	for _, peer := range f.peers {
 		inboundLoss := getLossPercent(rules, peer.Name, f.local.Name)
 		isFromPeer := matchPayload(expr.PayloadBaseNetworkHeader, sourceAddressOffset, peer.Address.AsSlice())
-		f.addDropRules(f.input, isFromPeer, destinationPortOffset, f.local.PeerPorts, inboundLoss)
-		// A one-way fault spares the connections of the other direction, which need their acknowledgements.
-		replyLoss := min(inboundLoss, getLossPercent(rules, f.local.Name, peer.Name))
-		f.addDropRules(f.input, isFromPeer, sourcePortOffset, peer.PeerPorts, replyLoss)
+		// One connection carries both directions, so a one-way fault spares the pure acknowledgements of the other.
+		var dialerFlags, acceptorFlags byte
+		if getLossPercent(rules, f.local.Name, peer.Name) < inboundLoss {
+			dialerFlags, acceptorFlags = streamFlags|synFlag, streamFlags
+		}
+		f.addDropRules(f.input, slices.Concat(isFromPeer, matchAnyFlag(dialerFlags)), destinationPortOffset, f.local.PeerPorts, inboundLoss)
+		f.addDropRules(f.input, slices.Concat(isFromPeer, matchAnyFlag(acceptorFlags)), sourcePortOffset, peer.PeerPorts, inboundLoss)
 	}
 	f.addDropRules(f.input, matchExternalInterface(expr.MetaKeyIIF), destinationPortOffset, f.local.ClientPorts,
 		getLossPercent(rules, Clients, f.local.Name))
@@ -160,6 +168,18 @@ func matchPayload(base expr.PayloadBase, offset uint32, value []byte) []expr.Any
 	return []expr.Any{
 		&expr.Payload{DestRegister: 1, Base: base, Offset: offset, Len: uint32(len(value))},
 		&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: value},
+	}
+}
+
+// matchAnyFlag matches every packet if tcpFlags is 0.
+func matchAnyFlag(tcpFlags byte) []expr.Any {
+	if tcpFlags == 0 {
+		return nil
+	}
+	return []expr.Any{
+		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseTransportHeader, Offset: tcpFlagsOffset, Len: 1},
+		&expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: 1, Mask: []byte{tcpFlags}, Xor: []byte{0}},
+		&expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: []byte{0}},
 	}
 }
 

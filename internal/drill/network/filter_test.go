@@ -80,6 +80,15 @@ func TestFilterDropsOnlySelectedLinks(t *testing.T) {
 	requireSilence(t, localIncoming)
 	localOutgoing, peerIncoming := connect(0, 1)
 	connect(2, 0)
+	localDialer, peerAcceptor := connect(0, 1)
+	sendText(t, peerAcceptor, "reply")
+	requireSilence(t, localDialer)
+	// This exceeds the initial congestion window, so it needs the peer's acknowledgements.
+	longText := strings.Repeat("x", 1<<20)
+	for local, peer := range map[net.Conn]net.Conn{localDialer: peerAcceptor, localIncoming: peerOutgoing} {
+		go func() { _, _ = local.Write([]byte(longText)) }()
+		requireText(t, peer, longText)
+	}
 
 	require.NoError(t, filter.SetRules(Rules{dropInbound, dropOutbound}))
 	require.NoError(t, peerIncoming.Close())

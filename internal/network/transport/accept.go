@@ -7,10 +7,11 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
-	"github.com/rookline/lockcell/internal/base/wakeup"
+	"github.com/rookline/lockcell/internal/network/poller"
 )
 
 const (
@@ -42,30 +43,26 @@ func (m *Mesh) acceptConnections() {
 		}
 		m.addHandshaking(raw)
 		m.tasks.Go(func() {
-			stop := context.AfterFunc(m.ctx, func() { shutDownSocket(raw) })
-			defer stop()
-			defer raw.Close()
-			if err := m.serveInbound(raw); err != nil && !isClosedByPeer(err) && !errors.Is(err, net.ErrClosed) {
-				m.warnings.Do(func() {
-					m.config.Logger.Warn("peer connection rejected", "remote_address", raw.RemoteAddr().String(), "error", err)
-				})
+			if err := m.serveInbound(raw); err != nil {
+				m.logRejection(raw, err)
+				_ = raw.Close()
 			}
 		})
 	}
 }
 
-// shutDownSocket ends the connection even if a CrashNotifier holds a duplicate of its descriptor.
-func shutDownSocket(raw net.Conn) {
-	if socket, ok := raw.(*net.TCPConn); ok {
-		_ = socket.CloseWrite()
+func (m *Mesh) logRejection(conn net.Conn, err error) {
+	if !isClosedByPeer(err) && !errors.Is(err, net.ErrClosed) {
+		m.warnings.Do(func() {
+			m.config.Logger.Warn("peer connection rejected", "remote_address", conn.RemoteAddr().String(), "error", err)
+		})
 	}
-	_ = raw.Close()
 }
 
 // addHandshaking evicts the oldest socket at the limit, so that idle connections cannot lock out a peer.
 func (m *Mesh) addHandshaking(raw net.Conn) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	m.handshakeMutex.Lock()
+	defer m.handshakeMutex.Unlock()
 	if len(m.handshaking) == maxHandshakingCount {
 		_ = m.handshaking[0].Close()
 		m.handshaking = slices.Delete(m.handshaking, 0, 1)
@@ -74,100 +71,64 @@ func (m *Mesh) addHandshaking(raw net.Conn) {
 }
 
 func (m *Mesh) removeHandshaking(raw net.Conn) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	m.handshakeMutex.Lock()
+	defer m.handshakeMutex.Unlock()
 	m.handshaking = slices.DeleteFunc(m.handshaking, func(other net.Conn) bool { return other == raw })
 }
 
 func (m *Mesh) serveInbound(raw net.Conn) error {
-	socket, preamble, err := m.authenticate(NewDirectSocket(raw))
+	defer context.AfterFunc(m.ctx, func() { _ = raw.Close() })()
+	socket := poller.NewSocket(raw, nil, maxPeerFrameBytes)
+	preamble, err := m.authenticate(raw, socket)
 	m.removeHandshaking(raw)
 	if err != nil {
 		return err
 	}
-	if _, err := socket.Write(acceptedFrame[:]); err != nil {
-		return err
-	}
-	// The peer is evidently running, so links to it need not wait for their backoff.
-	for _, l := range m.getLinks(preamble.From) {
-		if preamble.Channel == ChannelControl || preamble.Channel == l.channel {
-			wakeup.Notify(l.redial)
-		}
-	}
 	if preamble.Channel == ChannelStream {
-		m.config.Handler.HandleStream(preamble.From, socket)
-		return nil
+		_ = raw.SetDeadline(time.Time{}) // The first read reports a closed connection.
+		m.config.Handler.HandleStream(preamble.From, socket.Conn())
+		return raw.Close()
 	}
-	if registered, ok := raw.(syscall.Conn); ok && preamble.Channel == ChannelControl && m.config.CrashNotifier != nil {
-		shutDown := m.config.CrashNotifier.Register(registered)
-		defer shutDown()
-	}
-	return m.receiveFrames(socket, preamble)
-}
-
-func (m *Mesh) checkSocket(socket net.Conn) error {
-	if m.config.CheckSocket == nil {
-		return nil
-	}
-	return m.config.CheckSocket(socket)
-}
-
-func (m *Mesh) authenticate(socket net.Conn) (net.Conn, Preamble, error) {
-	if err := socket.SetDeadline(time.Now().Add(peerSetupTimeout)); err != nil {
-		return nil, Preamble{}, err
-	}
-	preamble, err := ReadPreamble(socket)
+	// The address also confirms that the dial was not cancelled, whose close would be taken as a crash hint.
+	address, err := readAddress(socket.Conn())
 	if err == nil {
-		err = m.checkSocket(socket)
+		m.addSocket(raw, socket, endpoint{preamble.From, address})
+	}
+	return err
+}
+
+func (m *Mesh) authenticate(raw net.Conn, socket *poller.Socket) (Preamble, error) {
+	_ = raw.SetDeadline(time.Now().Add(peerSetupTimeout)) // The read reports a closed connection.
+	preamble, err := ReadPreamble(raw)
+	if err == nil {
+		err = m.config.CheckSocket(raw)
 	}
 	switch usesTLS := m.config.Credentials != nil; {
 	case err != nil:
+	case preamble.Channel > ChannelStream:
+		err = fmt.Errorf("peer %q dialed unknown channel %d", preamble.From, preamble.Channel)
 	case preamble.To != m.config.Name:
 		err = fmt.Errorf("peer %q dialed replica %q, but this is %q", preamble.From, preamble.To, m.config.Name)
 	case preamble.UsesTLS != usesTLS:
 		err = fmt.Errorf("peer %q has TLS enabled=%t, but this replica has enabled=%t", preamble.From, preamble.UsesTLS, usesTLS)
 	case usesTLS:
-		secured := tls.Server(socket, m.config.Credentials.PeerServerConfig(preamble.From))
-		socket, err = secured, secured.Handshake()
+		err = socket.StartTLS(tls.Server, m.config.Credentials.PeerServerConfig(preamble.From)).Handshake()
 	}
-	if err != nil {
-		return nil, Preamble{}, err
+	if err == nil {
+		_, err = socket.Conn().Write([]byte(preambleMagic))
 	}
-	return socket, preamble, socket.SetDeadline(time.Time{})
+	return preamble, err
 }
 
-func (m *Mesh) receiveFrames(socket net.Conn, preamble Preamble) error {
-	conn := newPeerConn(socket)
-	conn.reader.keepsBulkBuffer = preamble.Channel != ChannelControl
-	m.mutex.Lock()
-	m.inbound[conn] = struct{}{}
-	if m.keepalivePeriod != signalAccepted {
-		_ = conn.Send(m.keepalivePeriod)
-	}
-	m.mutex.Unlock()
-	defer m.removeInbound(conn)
-	for {
-		frame, err := conn.ReadFrame()
-		if err == nil {
-			err = m.config.Handler.HandleFrame(preamble.From, preamble.Channel, frame)
-		}
-		if err != nil && !m.isTrusted(conn) {
-			err = errors.New("its certificate expired or its CA was removed")
-		}
-		if err != nil {
-			return fmt.Errorf("%s channel from peer %q: %w", preamble.Channel, preamble.From, err)
+// addSocket passes a dialed or accepted connection to the loop.
+func (m *Mesh) addSocket(raw net.Conn, socket *poller.Socket, peer endpoint) {
+	c := &connection{socket: socket, peer: peer, window: newSendWindow(), shutDown: func() {}}
+	if tcpConn, isTCP := raw.(*net.TCPConn); isTCP {
+		shortenRetransmissions(tcpConn)
+		if m.config.CrashNotifier != nil {
+			c.shutDown = sync.OnceFunc(m.config.CrashNotifier.Register(tcpConn))
 		}
 	}
-}
-
-// removeInbound announces the close of conn, unless the whole replica is stopping.
-func (m *Mesh) removeInbound(conn *Conn) {
-	m.mutex.Lock()
-	delete(m.inbound, conn)
-	m.mutex.Unlock()
-	if m.ctx.Err() == nil && conn.Send(signalClosing) == nil {
-		ctx, cancel := context.WithTimeout(m.ctx, peerSetupTimeout)
-		defer cancel()
-		_ = conn.WaitForQueue(ctx, 0)
-	}
+	socket.Owner, socket.BudgetBytes = c, maxWindowBytes
+	m.poller.Add(socket)
 }

@@ -8,123 +8,134 @@ import (
 	"io"
 	"net"
 	"slices"
+	"syscall"
 	"time"
 
+	"github.com/rookline/lockcell/internal/network/poller"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 const (
 	// peerSetupTimeout covers name resolution, the TCP and TLS handshakes and the acceptance.
-	peerSetupTimeout = 10 * time.Second
-	// An unanswered dial is joined by another every dialOverlapInterval.
-	dialOverlapInterval = 200 * time.Millisecond
+	peerSetupTimeout    = 10 * time.Second
 	maxOverlappingDials = 4
-	// Messages wait for a connection for about maxDialQueueAge at most.
-	maxDialQueueAge = time.Second
 )
 
-type dialResult struct {
-	socket net.Conn
+// dial is one attempt to connect a link. Its context ends when the loop has no further use for its result.
+type dial struct {
+	link   *link
+	ctx    context.Context
+	cancel context.CancelFunc
 	err    error
 }
 
-// connect returns the first result of a series of overlapping dials. The oldest gets the full
-// timeout, which a slow network needs; the newer ones find a healed network without waiting for
-// TCP's retransmission timer. It stops if shouldContinue returns false before a new dial.
-func (l *link) connect(shouldContinue func() bool) (net.Conn, error) {
-	ctx, cancelAll := context.WithCancel(l.peer.ctx)
-	defer cancelAll()
-	interval := dialOverlapInterval
-	if !l.isEager.Load() {
-		interval = maxDialQueueAge
+// startDial adds a dial to those in progress. The oldest gets the full timeout, which a slow network needs. The
+// newer ones find a healed network without waiting for TCP's retransmission timer.
+func (l *link) startDial() {
+	l.dials = slices.DeleteFunc(l.dials, func(d *dial) bool { return d.ctx.Err() != nil })
+	if len(l.dials) == maxOverlappingDials {
+		l.dials[1].cancel()
 	}
-	results := make(chan dialResult)
-	var cancelFunctions []context.CancelFunc
-	for {
-		if len(cancelFunctions) == maxOverlappingDials {
-			cancelFunctions[1]()
-			cancelFunctions = slices.Delete(cancelFunctions, 1, 2)
-		}
-		cancelFunctions = append(cancelFunctions, l.startDial(ctx, results))
-		select {
-		case result := <-results:
-			return result.socket, result.err
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-l.redial:
-		case <-time.After(interval):
-		}
-		if !shouldContinue() {
-			return nil, context.Canceled
-		}
-	}
+	d := &dial{link: l}
+	d.ctx, d.cancel = context.WithCancel(l.mesh.ctx)
+	l.dials = append(l.dials, d)
+	l.mesh.tasks.Go(d.run)
 }
 
-// startDial sends the result of one dial to results, unless it is cancelled first.
-func (l *link) startDial(ctx context.Context, results chan<- dialResult) context.CancelFunc {
-	select {
-	case <-l.redial: // this dial satisfies the request
-	default:
+func (l *link) cancelDials() {
+	for _, d := range l.dials {
+		d.cancel()
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	l.mesh.tasks.Go(func() {
-		socket, err := l.mesh.dialPeer(ctx, l.peer, l.channel)
-		if ctx.Err() == nil {
-			select {
-			case results <- dialResult{socket, err}:
-				return
-			case <-ctx.Done():
-			}
-		}
-		if err == nil {
-			_ = closeSocket(socket)
-		}
+	l.dials = nil
+}
+
+func (d *dial) run() {
+	m, peer := d.link.mesh, d.link.endpoint
+	raw, socket, err := m.dialPeer(d.ctx, peer, ChannelMessages)
+	if err == nil {
+		// The peer uses the connection from this write on, so a cancellation no longer closes it.
+		_ = writeAddress(socket.Conn(), m.config.Address) // The loop's first read reports a failure.
+		m.addSocket(raw, socket, peer)
+		return
+	}
+	if d.err = err; d.ctx.Err() != nil {
+		return
+	}
+	d.link.warnings.Do(func() {
+		m.config.Logger.Warn("cannot connect to peer", "peer", peer.name, "address", peer.address, "error", err)
 	})
-	return cancel
+	select {
+	case m.failedDials <- d:
+		m.Wake()
+	case <-d.ctx.Done():
+	}
 }
 
-// DialPeerSocket opens a TCP connection with the socket options for traffic between replicas.
-func DialPeerSocket(ctx context.Context, address string) (net.Conn, error) {
-	return (&net.Dialer{Control: shortenRetransmissions}).DialContext(ctx, "tcp", address)
+// handleFailure runs on the loop.
+func (d *dial) handleFailure() {
+	if d.ctx.Err() != nil {
+		return
+	}
+	d.cancel()
+	l := d.link
+	if l.current == nil {
+		l.discardQueues()
+	}
+	if errors.Is(d.err, syscall.ECONNREFUSED) && l.isKnown() {
+		l.mesh.config.Handler.HandlePeerDown(l.name)
+	}
 }
 
-// dialPeer returns a connection that the peer has accepted.
-func (m *Mesh) dialPeer(ctx context.Context, p *peer, channel Channel) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, peerSetupTimeout)
-	defer cancel()
-	raw, err := m.config.Dial(ctx, p.address)
+// DialStream opens an authenticated connection that the peer passes to HandleStream. ctx limits
+// only the dial. The caller closes the connection.
+func (m *Mesh) DialStream(ctx context.Context, peer, address string) (net.Conn, error) {
+	_, socket, err := m.dialPeer(ctx, endpoint{peer, address}, ChannelStream)
 	if err != nil {
 		return nil, err
 	}
+	return socket.Conn(), nil
+}
+
+// dialPeer returns a connection that the peer has accepted.
+func (m *Mesh) dialPeer(ctx context.Context, peer endpoint, channel Channel) (net.Conn, *poller.Socket, error) {
+	ctx, cancel := context.WithTimeout(ctx, peerSetupTimeout)
+	defer cancel()
+	raw, err := m.config.Dial(ctx, peer.address)
+	if err != nil {
+		return nil, nil, err
+	}
 	stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
-	socket, err := m.requestAcceptance(NewDirectSocket(raw), Preamble{Version: wire.PeerProtocolVersion, Channel: channel, From: m.config.Name, To: p.name})
+	socket := poller.NewSocket(raw, nil, maxPeerFrameBytes)
+	err = m.requestAcceptance(socket, Preamble{Version: wire.PeerProtocolVersion, Channel: channel, From: m.config.Name, To: peer.name})
 	if err == nil {
-		err = m.checkSocket(raw) // The other end has an owner only after it was accepted.
+		err = m.config.CheckSocket(raw) // The other end has an owner only after it was accepted.
+	} else if isClosedByPeer(err) {
+		err = fmt.Errorf("%w; it has stopped, or its log says why it refuses this replica. If it has another version: %s", err, upgradeStep)
 	}
 	if !stop() {
 		err = ctx.Err()
 	}
 	if err != nil {
 		_ = raw.Close()
-		return nil, fmt.Errorf("handshake with peer %q: %w", p.name, err)
+		return nil, nil, fmt.Errorf("handshake with peer %q: %w", peer.name, err)
 	}
-	return socket, nil
+	return raw, socket, nil
 }
 
-func (m *Mesh) requestAcceptance(socket net.Conn, preamble Preamble) (net.Conn, error) {
+func (m *Mesh) requestAcceptance(socket *poller.Socket, preamble Preamble) error {
 	preamble.UsesTLS = m.config.Credentials != nil
-	if _, err := socket.Write(preamble.Encode()); err != nil {
-		return nil, err
+	if _, err := socket.Conn().Write(preamble.Encode()); err != nil {
+		return err
 	}
 	if preamble.UsesTLS {
-		socket = tls.Client(socket, m.config.Credentials.PeerClientConfig(preamble.To))
+		socket.StartTLS(tls.Client, m.config.Credentials.PeerClientConfig(preamble.To))
 	}
-	var reply [len(acceptedFrame)]byte
-	if _, err := io.ReadFull(socket, reply[:]); err != nil {
-		return nil, err
+	var reply [len(preambleMagic)]byte
+	if _, err := io.ReadFull(socket.Conn(), reply[:]); err != nil {
+		return err
 	}
-	if reply != acceptedFrame {
-		return nil, errors.New("the address does not serve the lockcell peer protocol")
+	if string(reply[:]) != preambleMagic {
+		return errors.New("the address does not serve the lockcell peer protocol")
 	}
-	return socket, nil
+	return nil
 }

@@ -1,182 +1,129 @@
 package transport
 
 import (
-	"context"
-	"errors"
-	"io"
-	"net"
-	"sync/atomic"
-	"syscall"
-	"time"
+	"slices"
 
-	"github.com/rookline/lockcell/internal/base/wakeup"
+	"golang.org/x/time/rate"
+
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
-const (
-	minRedialDelay = 2 * time.Millisecond
-	maxRedialDelay = 250 * time.Millisecond
-	// A connection that lasted stableDuration is replaced without delay.
-	stableDuration = 100 * time.Millisecond
-)
+// endpoint identifies a replica. The address distinguishes a member from a replaced one of the same name
+// that is still running, whose connection must not attract the member's messages.
+type endpoint struct{ name, address string }
 
-// link maintains the outgoing connection of one channel to one peer.
+// link holds the messages for one endpoint, and chooses their connection.
+//
+// Both sides can dial at once, and a dial can replace a silent connection. Each side sends on its newest
+// connection. The side with the lower name retires all others, so the two agree within a round trip.
 type link struct {
-	mesh    *Mesh
-	peer    *peer
-	channel Channel
+	mesh *Mesh
+	endpoint
+	warnings rate.Sometimes
 
-	// conn takes the messages. During a dial it has no socket and only queues them.
-	conn atomic.Pointer[Conn]
-	// established is conn while it has a socket, and nil otherwise.
-	established atomic.Pointer[Conn]
-	// remainingTicks counts down to replaceIfDead.
-	remainingTicks atomic.Int64
-	isEager        atomic.Bool
-	// demand wakes a link that is not eager; redial ends a backoff.
-	demand chan struct{}
-	redial chan struct{}
-
-	// mayHaveLostMessages belongs to the goroutine of run.
-	mayHaveLostMessages bool
+	queues [laneCount]sendQueue
+	// isCatchingUp says that the latest message of the log's queue was sent in LaneCatchUp.
+	isCatchingUp bool
+	// usable holds the connections that are not retired, oldest first. current is its last element, or nil.
+	usable  []*connection
+	current *connection
+	dials   []*dial
+	// queueTickCount is the age of the queues while there is no connection.
+	queueTickCount                              int
+	isUsed, isDialDeferred, mayHaveLostMessages bool
 }
 
-func newLink(mesh *Mesh, p *peer, channel Channel) *link {
-	l := &link{mesh: mesh, peer: p, channel: channel, demand: make(chan struct{}, 1), redial: make(chan struct{}, 1)}
-	l.conn.Store(newPeerConn(nil))
-	return l
+func (l *link) isKnown() bool { return l.mesh.linkByName[l.name] == l }
+
+func (l *link) enqueue(lane Lane, message wire.Message, size int) {
+	if lane >= LaneLog {
+		lane, l.isCatchingUp = LaneLog, lane == LaneCatchUp
+	}
+	l.queues[lane].appendMessage(message, size)
+	l.isUsed = true
+	l.maybeDial()
 }
 
-func newPeerConn(socket net.Conn) *Conn {
-	return NewConn(socket, ConnOptions{MaxFrameBytes: MaxPeerFrameBytes, MaxQueuedBytes: maxPeerQueuedBytes})
+func (l *link) countUnacknowledgedBytes() (byteCount int) {
+	for lane := range l.queues {
+		byteCount += l.queues[lane].Len()
+	}
+	if l.current != nil {
+		byteCount += l.current.window.unacknowledgedBytes
+	}
+	return byteCount
 }
 
-func (l *link) setEager(isEager bool) {
-	l.isEager.Store(isEager)
-	if isEager {
-		wakeup.Notify(l.demand)
+func (l *link) discardQueues() { l.queues, l.mayHaveLostMessages = [laneCount]sendQueue{}, true }
+
+func (l *link) addConnection(c *connection) {
+	c.link, l.mesh.connections[c] = l, struct{}{}
+	l.usable = append(l.usable, c)
+	l.setCurrent(c)
+	l.cancelDials()
+	for l.mesh.config.Name < l.name && len(l.usable) > 1 {
+		l.usable[0].retire()
 	}
 }
 
-func (l *link) send(message wire.Message) bool {
-	err := l.conn.Load().Send(message)
-	wakeup.Notify(l.demand)
-	if errors.Is(err, ErrFrameTooLarge) {
-		l.mesh.config.Logger.Error("peer message dropped", "peer", l.peer.name, "channel", l.channel.String(), "error", err)
-	}
-	return err == nil
-}
-
-// replaceIfDead retires a silent connection if a trial dial has a result before the next keepalive.
-// A peer that is only slow or paused thus keeps its connections and loses no message.
-func (l *link) replaceIfDead(conn *Conn) {
-	isSilent := func() bool { return l.established.Load() == conn && l.remainingTicks.Load() <= 0 }
-	if trial, err := l.connect(isSilent); err == nil {
-		_ = closeSocket(trial)
-	}
-	if isSilent() {
-		l.retire(conn)
+func (l *link) removeConnection(c *connection) {
+	l.usable = slices.DeleteFunc(l.usable, func(other *connection) bool { return other == c })
+	switch {
+	case c != l.current:
+	case len(l.usable) > 0:
+		l.setCurrent(l.usable[len(l.usable)-1])
+	default:
+		l.setCurrent(nil)
+		l.maybeDial()
 	}
 }
 
-// retire closes conn, after directing later messages to the queue of the next connection.
-func (l *link) retire(conn *Conn) {
-	l.established.CompareAndSwap(conn, nil)
-	l.conn.CompareAndSwap(conn, newPeerConn(nil))
-	_ = conn.Close()
-}
-
-func (l *link) discardQueue() {
-	l.retire(l.conn.Load())
-	l.mayHaveLostMessages = true
-}
-
-func (l *link) run() {
-	defer l.discardQueue()
-	var delay time.Duration
-	for l.waitForDial(delay) {
-		delay = min(max(2*delay, minRedialDelay), maxRedialDelay)
-		queueStart := time.Now()
-		socket, err := l.connect(func() bool {
-			if time.Since(queueStart) >= maxDialQueueAge {
-				l.discardQueue()
-				queueStart = time.Now()
+func (l *link) setCurrent(c *connection) {
+	previous := l.current
+	l.current, l.queueTickCount = c, 0
+	if previous != nil {
+		l.mayHaveLostMessages = true
+		for lane := range l.queues {
+			if l.queues[lane].discardPartialMessage() {
+				previous.retire() // It could carry no further message of this lane.
 			}
-			return true
-		})
-		if err != nil {
-			l.discardQueue()
-			l.reportDialError(err)
-			continue
 		}
-		connectedAt := time.Now()
-		l.serve(socket)
-		if time.Since(connectedAt) >= stableDuration {
-			delay = 0
-		}
+	}
+	if c != nil && l.mayHaveLostMessages && l.isKnown() {
+		l.mesh.config.Handler.HandleReconnect(l.name)
 	}
 }
 
-// waitForDial returns false if the peer was removed.
-func (l *link) waitForDial(delay time.Duration) bool {
-	done := l.peer.ctx.Done()
-	if !l.isEager.Load() {
-		select {
-		case <-l.demand:
-		case <-done:
-		}
-	}
-	select {
-	case <-time.After(delay):
-	case <-l.redial:
-	case <-done:
-	}
-	return l.peer.ctx.Err() == nil
+// needsDial is also true for a silent connection. TCP backs off exponentially during a partition, and can stay
+// silent for as long again after it heals. A peer that is only slow or paused answers no new dial either, so it
+// keeps its connection and loses no message.
+func (l *link) needsDial() bool {
+	return l.isUsed && (l.current == nil || l.current.silentTickCount >= timeoutTickCount) && l.isKnown()
 }
 
-func (l *link) reportDialError(err error) {
-	if l.channel != ChannelControl || l.peer.ctx.Err() != nil {
+// maybeDial starts at most one dial in each tick.
+func (l *link) maybeDial() (hasDialed bool) {
+	if l.isDialDeferred || !l.needsDial() {
+		return false
+	}
+	l.isDialDeferred = true
+	l.startDial()
+	return true
+}
+
+func (l *link) runTick(mayRetryDial bool) {
+	l.isDialDeferred = !mayRetryDial && l.needsDial()
+	for lane := range l.queues {
+		l.queues[lane].maybeShrink()
+	}
+	if l.current != nil {
 		return
 	}
-	if errors.Is(err, syscall.ECONNREFUSED) {
-		l.mesh.config.Handler.HandlePeerDown(l.peer.name)
+	if l.queueTickCount++; l.queueTickCount%timeoutTickCount == 0 {
+		l.discardQueues()
 	}
-	l.peer.warnings.Do(func() {
-		l.mesh.config.Logger.Warn("cannot connect to peer", "peer", l.peer.name, "address", l.peer.address, "error", err)
-	})
-}
-
-// serve sends on socket until it fails or is retired.
-func (l *link) serve(socket net.Conn) {
-	conn := l.conn.Load()
-	conn.attachSocket(socket)
-	stop := context.AfterFunc(l.peer.ctx, func() { _ = conn.Close() })
-	defer stop()
-	l.remainingTicks.Store(maxMissedKeepalives)
-	l.established.Store(conn)
-	if l.mayHaveLostMessages {
-		l.mesh.config.Handler.HandleReconnect(l.peer.name, l.channel)
+	if !l.isKnown() {
+		l.cancelDials()
+		delete(l.mesh.linkByEndpoint, l.endpoint)
 	}
-	err := l.readSignals(conn)
-	l.retire(conn)
-	l.mayHaveLostMessages = true
-	if l.channel == ChannelControl && isClosedByPeer(err) {
-		l.mesh.config.Handler.HandlePeerDown(l.peer.name)
-	}
-}
-
-// readSignals returns nil if the peer announced its close.
-func (l *link) readSignals(conn *Conn) error {
-	for {
-		frame, err := conn.ReadFrame()
-		if err != nil || len(frame) != 1 || signal(frame[0]) == signalClosing {
-			return err
-		}
-		l.remainingTicks.Store(int64(frame[0]) * maxMissedKeepalives)
-	}
-}
-
-func isClosedByPeer(err error) bool {
-	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) ||
-		errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
 }

@@ -6,199 +6,217 @@ import (
 	"log/slog"
 	"net"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/network/pki"
+	"github.com/rookline/lockcell/internal/network/poller"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 const (
-	// MaxPeerFrameBytes bounds one message between replicas.
-	MaxPeerFrameBytes  = 16 << 20
-	maxPeerQueuedBytes = 64 << 20
-	// In a cell with more than maxEagerPeerCount other members, a channel is dialed at its first use.
-	maxEagerPeerCount = 8
-	closeFlushTimeout = 100 * time.Millisecond
-	warningInterval   = 10 * time.Second
+	// tickInterval is the period of the mesh's only timer. Timeouts count ticks, so that a pause of this
+	// process is not mistaken for the silence of a peer.
+	tickInterval     = 200 * time.Millisecond
+	timeoutTickCount = 3
+	// maxDialsPerTick slows the retries of a replica that is cut off from a large cell.
+	maxDialsPerTick = 16
+	warningInterval = 10 * time.Second
 )
 
-// Handler receives what a Mesh observes. Its methods are called concurrently, and never after Close
-// has returned.
+// Handler receives what a Mesh observes. Mesh.Wait calls all methods but HandleStream. They must not call the Mesh.
 type Handler interface {
-	// HandleFrame receives the frames of one connection in order; frame is valid during the call.
-	// Frames of a replaced connection can arrive late, and concurrently with its successor's.
-	// An error closes the connection.
-	HandleFrame(peer string, channel Channel, frame []byte) error
-	// HandleStream serves a connection from DialStream. The mesh closes stream when it returns.
-	HandleStream(peer string, stream net.Conn)
+	// HandleMessage receives the messages of each lane in order, and owns message. Those of a replaced
+	// connection can arrive late. An error closes the connection.
+	HandleMessage(peer string, message []byte) error
 	// HandlePeerDown is a hint that the peer's process has ended: its kernel closed or refused a
-	// control connection that this replica dialed. It can repeat and can be wrong.
+	// connection. It can repeat and can be wrong.
 	HandlePeerDown(peer string)
-	// HandleReconnect says that the channel works again after it may have lost messages.
-	HandleReconnect(peer string, channel Channel)
+	// HandleReconnect says that the peer is connected again after messages may have been lost.
+	HandleReconnect(peer string)
+	// HandleStream serves a connection from DialStream, on its own goroutine. The mesh closes stream afterwards.
+	HandleStream(peer string, stream net.Conn)
 }
 
 // CrashNotifier ends connections sooner after a crash of this process than the kernel does.
 type CrashNotifier interface {
-	// Register adds socket. The caller calls shutDown instead of relying on Close to end the connection.
+	// Register duplicates the descriptor of socket, so the connection lasts until shutDown is called.
 	Register(socket syscall.Conn) (shutDown func())
 }
 
 // MeshConfig configures a Mesh.
 type MeshConfig struct {
-	Name string
+	// Name and Address are what other replicas pass to SetPeers for this one.
+	Name, Address string
 	// Listener accepts peer connections. The mesh closes it.
 	Listener net.Listener
-	// Dial, if nil, is DialPeerSocket.
-	Dial func(ctx context.Context, address string) (net.Conn, error)
+	Dial     func(ctx context.Context, address string) (net.Conn, error)
 	// Credentials are nil for plain TCP.
 	Credentials *pki.Credentials
 	Handler     Handler
 	Logger      *slog.Logger
 	// CheckSocket is optional. It can refuse an accepted or dialed connection before that carries a message.
 	CheckSocket func(net.Conn) error
-	// CrashNotifier is optional. It receives the accepted control connections.
+	// CrashNotifier is optional. It receives all connections but streams.
 	CrashNotifier CrashNotifier
 }
 
-// Mesh connects a replica to its peers. Each side sends only on connections that it dialed, so
-// there is no negotiation about which connection is current. Delivery is at most once.
+// Mesh connects a replica to each peer by one two-way connection, which either side dials at its first
+// message. Delivery is at most once.
+//
+// One goroutine, the loop, repeats Wait, Send and Flush. Only Wake and DialStream are safe for concurrent use.
+// Dials and handshakes run on goroutines of their own. See journal/peer-connections.md.
 type Mesh struct {
-	config MeshConfig
-	ctx    context.Context
-	cancel context.CancelFunc
-	tasks  sync.WaitGroup
-	// peers is replaced, never modified, so that Send takes no shared lock.
-	peers    atomic.Pointer[map[string]*peer]
+	config   MeshConfig
+	ctx      context.Context
+	cancel   context.CancelFunc
+	tasks    sync.WaitGroup
+	poller   *poller.Poller
 	warnings rate.Sometimes
 
-	mutex           sync.Mutex // also serializes replacements of peers with Close
-	inbound         map[*Conn]struct{}
-	keepalivePeriod signal // as last announced
+	connections map[*connection]struct{}
+	// linkByName holds the peers of SetPeers. linkByEndpoint also holds any other replica that has connected.
+	linkByName     map[string]*link
+	linkByEndpoint map[endpoint]*link
+	nextTickAt     time.Time
+	failedDials    chan *dial
+
+	handshakeMutex sync.Mutex
 	// handshaking holds the accepted sockets that are not yet authenticated, oldest first.
 	handshaking []net.Conn
 }
 
-type peer struct {
-	name    string
-	address string
-	ctx     context.Context
-	cancel  context.CancelFunc
-	// links is indexed by message channel.
-	links    []*link
-	warnings rate.Sometimes
-}
-
-// NewMesh starts accepting connections, so Handler can be called before it returns.
+// NewMesh starts accepting connections, so Handler.HandleStream can be called before it returns.
 func NewMesh(config MeshConfig) *Mesh {
-	if config.Dial == nil {
-		config.Dial = DialPeerSocket
+	if config.CheckSocket == nil {
+		config.CheckSocket = func(net.Conn) error { return nil }
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	m := &Mesh{config: config, inbound: map[*Conn]struct{}{}, keepalivePeriod: 1, warnings: rate.Sometimes{Interval: warningInterval}}
+	m := &Mesh{
+		config: config, poller: poller.New(), warnings: rate.Sometimes{Interval: warningInterval},
+		connections: map[*connection]struct{}{}, linkByEndpoint: map[endpoint]*link{}, failedDials: make(chan *dial, maxDialsPerTick),
+	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
-	m.peers.Store(&map[string]*peer{})
 	m.tasks.Go(m.acceptConnections)
-	m.tasks.Go(m.runKeepalives)
 	if config.Credentials != nil {
 		m.tasks.Go(m.reloadCredentials)
 	}
 	return m
 }
 
-// SetPeers replaces the set of replicas that Send can reach. It ignores this replica's own name
-// and keeps the connections of unchanged peers. Host names are resolved at every dial.
+func (m *Mesh) reloadCredentials() {
+	for clock.Sleep(m.ctx, pki.ReloadInterval) == nil {
+		m.config.Credentials.MaybeReload()
+	}
+}
+
+// SetPeers replaces the set of replicas that Send can reach. Host names are resolved at every dial.
 func (m *Mesh) SetPeers(addressByName map[string]string) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.ctx.Err() != nil {
-		return
-	}
-	previous, next := *m.peers.Load(), map[string]*peer{}
+	m.linkByName = map[string]*link{}
 	for name, address := range addressByName {
-		if existing := previous[name]; existing != nil && existing.address == address {
-			next[name] = existing
-		} else if name != m.config.Name {
-			next[name] = m.startPeer(name, address)
+		m.linkByName[name] = m.getLink(endpoint{name, address})
+	}
+}
+
+func (m *Mesh) getLink(peer endpoint) *link {
+	if m.linkByEndpoint[peer] == nil {
+		m.linkByEndpoint[peer] = &link{mesh: m, endpoint: peer, warnings: rate.Sometimes{Interval: warningInterval}}
+	}
+	return m.linkByEndpoint[peer]
+}
+
+// PeerStatus describes the connection to a peer.
+type PeerStatus struct {
+	Address string
+	// RoundTrip is smoothed, and includes the time until each loop reads. It is 0 before the first sample.
+	RoundTrip time.Duration
+	// UnacknowledgedBytes were passed to Send, and the peer has not yet reported that it has read them.
+	UnacknowledgedBytes int
+}
+
+// GetPeerStatus returns the zero value for an unknown peer.
+func (m *Mesh) GetPeerStatus(peer string) (status PeerStatus) {
+	if l := m.linkByName[peer]; l != nil {
+		status = PeerStatus{Address: l.address, UnacknowledgedBytes: l.countUnacknowledgedBytes()}
+		if l.current != nil {
+			status.RoundTrip = l.current.window.roundTrip
 		}
 	}
-	m.peers.Store(&next)
-	for name, p := range previous {
-		if next[name] != p {
-			p.cancel()
+	return status
+}
+
+// Send queues message until Flush, and does not retain it. It drops the message if the peer is unknown or its
+// queue is full. If a queued message is lost, HandleReconnect follows once the peer is reachable.
+func (m *Mesh) Send(peer string, lane Lane, message wire.Message) {
+	switch l, size := m.linkByName[peer], message.SizeVT(); {
+	case size > maxMessageBytes:
+		m.config.Logger.Error("peer message dropped", "peer", peer, "bytes", size, "limit", maxMessageBytes)
+	case l != nil:
+		l.enqueue(lane, message, size)
+	}
+}
+
+// Flush ends a round: it writes to each peer at most once.
+func (m *Mesh) Flush() {
+	now := time.Now()
+	for c := range m.connections {
+		c.flush(now)
+	}
+}
+
+// Wait blocks for at most timeout, until there is input or Wake is called, and passes the input to the Handler.
+func (m *Mesh) Wait(timeout time.Duration) {
+	sockets := m.poller.Wait(min(timeout, time.Until(m.nextTickAt)))
+	now := time.Now()
+	for _, socket := range sockets {
+		c := socket.Owner.(*connection)
+		if c.link == nil {
+			m.getLink(c.peer).addConnection(c)
+		}
+		c.readFrames(now)
+	}
+	for len(m.failedDials) > 0 {
+		(<-m.failedDials).handleFailure()
+	}
+	if !now.Before(m.nextTickAt) {
+		m.nextTickAt = now.Add(tickInterval)
+		m.runTick()
+	}
+}
+
+// Wake ends the current Wait, or else the next.
+func (m *Mesh) Wake() { m.poller.Wake() }
+
+// Sleep is poller.Poller.Sleep.
+func (m *Mesh) Sleep(duration time.Duration) { m.poller.Sleep(duration) }
+
+func (m *Mesh) runTick() {
+	for c := range m.connections {
+		c.runTick()
+	}
+	dialCount := 0
+	for _, l := range m.linkByEndpoint { // The random order shares maxDialsPerTick between the links.
+		if l.runTick(dialCount < maxDialsPerTick); l.maybeDial() {
+			dialCount++
 		}
 	}
-	for l := range m.allLinks {
-		l.setEager(len(next) <= maxEagerPeerCount)
-	}
 }
 
-func (m *Mesh) startPeer(name, address string) *peer {
-	p := &peer{name: name, address: address, warnings: rate.Sometimes{Interval: warningInterval}}
-	p.ctx, p.cancel = context.WithCancel(m.ctx)
-	for channel := range Channel(messageChannelCount) {
-		l := newLink(m, p, channel)
-		p.links = append(p.links, l)
-		m.tasks.Go(l.run)
-	}
-	return p
-}
-
-func (m *Mesh) allLinks(yield func(*link) bool) {
-	for _, p := range *m.peers.Load() {
-		for _, l := range p.links {
-			if !yield(l) {
-				return
-			}
-		}
-	}
-}
-
-// getLinks returns nil for an unknown peer.
-func (m *Mesh) getLinks(peerName string) []*link {
-	if p := (*m.peers.Load())[peerName]; p != nil {
-		return p.links
-	}
-	return nil
-}
-
-// Send queues message and never blocks. It returns false if it dropped the message. A queued
-// message can still be lost, in which case HandleReconnect follows once the peer is reachable.
-func (m *Mesh) Send(peerName string, channel Channel, message wire.Message) bool {
-	links := m.getLinks(peerName)
-	return links != nil && links[channel].send(message)
-}
-
-// DialStream opens an authenticated connection that the peer passes to HandleStream. ctx limits
-// only the dial. The caller closes the connection.
-func (m *Mesh) DialStream(ctx context.Context, peerName string) (net.Conn, error) {
-	p := (*m.peers.Load())[peerName]
-	if p == nil {
-		return nil, &net.AddrError{Err: "unknown peer", Addr: peerName}
-	}
-	return m.dialPeer(ctx, p, ChannelStream)
-}
-
-// Close briefly flushes queued messages, closes every connection and waits for all Handler calls.
+// Close follows the loop's last round. It closes every connection, which the peers take as a crash hint, and
+// waits for all HandleStream calls.
 func (m *Mesh) Close() error {
-	flushContext, cancel := context.WithTimeout(m.ctx, closeFlushTimeout)
-	defer cancel()
-	for l := range m.allLinks {
-		if conn := l.established.Load(); conn != nil {
-			_ = conn.WaitForQueue(flushContext, 0)
-		}
-	}
-	m.mutex.Lock()
-	wasOpen := m.ctx.Err() == nil
 	m.cancel()
-	m.mutex.Unlock()
-	defer m.tasks.Wait()
-	if !wasOpen {
-		return nil
+	err := m.config.Listener.Close()
+	m.tasks.Wait()
+	for _, socket := range m.poller.Wait(0) {
+		m.connections[socket.Owner.(*connection)] = struct{}{}
 	}
-	return m.config.Listener.Close()
+	for c := range m.connections {
+		c.shutDown()
+	}
+	m.poller.Close()
+	return err
 }

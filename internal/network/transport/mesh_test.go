@@ -1,272 +1,547 @@
 package transport
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
+	"math/rand/v2"
 	"net"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/drill/network"
 	"github.com/rookline/lockcell/internal/network/pki"
 	"github.com/rookline/lockcell/internal/testing/pkitest"
+	"github.com/rookline/lockcell/internal/testing/virtualtime"
 )
 
-// testReplica is a mesh whose handler counts its calls, each under a descriptive string.
+const addressA, addressB, otherAddress = "127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"
+
+// testReplica runs the loop of a mesh, and records its handler's calls and its log as text.
 type testReplica struct {
-	*Mesh
-	address     string
-	mutex       sync.Mutex
-	eventCounts map[string]int
+	t       *testing.T
+	mesh    *Mesh
+	actions chan func()
+	stop    func()
+
+	mutex  sync.Mutex
+	events []string
 }
 
-func listen(t *testing.T, address string) net.Listener {
-	t.Helper()
-	listener, err := net.Listen("tcp", address)
-	require.NoError(t, err)
-	return listener
-}
-
-func startReplica(t *testing.T, config MeshConfig) *testReplica {
+// startReplica uses virtualNetwork for the Listener and Dial that config lacks.
+func startReplica(t *testing.T, virtualNetwork *virtualtime.Network, config MeshConfig) *testReplica {
 	t.Helper()
 	if config.Listener == nil {
-		config.Listener = listen(t, "127.0.0.1:0")
+		listener, err := virtualNetwork.Listen(t.Context(), config.Address)
+		require.NoError(t, err)
+		config.Listener = listener
 	}
-	replica := &testReplica{address: config.Listener.Addr().String(), eventCounts: map[string]int{}}
-	config.Handler = replica
-	replica.Mesh = NewMesh(config)
-	t.Cleanup(func() { require.NoError(t, replica.Close()) })
-	return replica
-}
-
-func connectReplicas(replicas ...*testReplica) {
-	addresses := map[string]string{}
-	for _, replica := range replicas {
-		addresses[replica.config.Name] = replica.address
+	if config.Dial == nil {
+		config.Dial = virtualNetwork.Dial
 	}
-	for _, replica := range replicas {
-		replica.SetPeers(addresses)
-	}
-}
-
-func (r *testReplica) recordEvent(format string, arguments ...any) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.eventCounts[fmt.Sprintf(format, arguments...)]++
-}
-
-func (r *testReplica) getEventCount(event string) int {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.eventCounts[event]
-}
-
-func (r *testReplica) waitForEvent(t *testing.T, event string) {
-	t.Helper()
-	require.Eventually(t, func() bool { return r.getEventCount(event) > 0 }, 30*time.Second, time.Millisecond, event)
-}
-
-func (r *testReplica) countEstablishedLinks() (count int) {
-	for l := range r.allLinks {
-		if l.established.Load() != nil {
-			count++
+	r := &testReplica{t: t, actions: make(chan func(), 1)}
+	config.Handler, config.Logger = r, slog.New(slog.NewTextHandler(r, nil))
+	r.mesh = NewMesh(config)
+	var loop sync.WaitGroup
+	isStopped := false
+	loop.Go(func() {
+		for ; !isStopped; r.mesh.Flush() {
+			for r.mesh.Wait(time.Hour); len(r.actions) > 0; {
+				(<-r.actions)()
+			}
 		}
+		assert.NoError(t, r.mesh.Close())
+	})
+	r.stop = sync.OnceFunc(func() {
+		r.runOnLoop(func() { isStopped = true })
+		loop.Wait()
+	})
+	t.Cleanup(r.stop)
+	r.setPeers(map[string]string{"a": addressA, "b": addressB})
+	return r
+}
+
+func startPair(t *testing.T, virtualNetwork *virtualtime.Network) (a, b *testReplica) {
+	t.Helper()
+	return startReplica(t, virtualNetwork, MeshConfig{Name: "a", Address: addressA}), startReplica(t, virtualNetwork, MeshConfig{Name: "b", Address: addressB})
+}
+
+// startProxiedPair passes the connections that a dials through a proxy. setCondition applies to the traffic to b.
+func startProxiedPair(t *testing.T) (a, b *testReplica, setCondition func(network.Condition)) {
+	t.Helper()
+	virtualNetwork, proxy := &virtualtime.Network{}, network.NewProxy("b")
+	listener, err := virtualNetwork.Listen(t.Context(), addressB)
+	require.NoError(t, err)
+	proxy.Dial = virtualNetwork.Dial
+	go func() {
+		assert.NoError(t, proxy.Serve(t.Context(), listener, otherAddress, func(io.Reader) (string, error) { return "a", nil }))
+	}()
+	return startReplica(t, virtualNetwork, MeshConfig{Name: "a", Address: addressA}), startReplica(t, virtualNetwork, MeshConfig{Name: "b", Address: otherAddress}),
+		func(condition network.Condition) {
+			proxy.SetRules(network.Rules{{From: []string{"a"}, To: []string{"b"}, Condition: condition}})
+		}
+}
+
+func (r *testReplica) runOnLoop(action func()) {
+	done := make(chan struct{})
+	r.actions <- func() {
+		action()
+		close(done)
 	}
+	r.mesh.Wake()
+	<-done
+}
+
+func (r *testReplica) setPeers(addressByName map[string]string) {
+	r.runOnLoop(func() { r.mesh.SetPeers(addressByName) })
+}
+
+func (r *testReplica) sendText(peer string, lane Lane, text string) {
+	r.runOnLoop(func() { r.mesh.Send(peer, lane, rawMessage(text)) })
+}
+
+func (r *testReplica) countConnections() (count int) {
+	r.runOnLoop(func() { count = len(r.mesh.connections) })
 	return count
 }
 
-func (r *testReplica) waitForLinks(t *testing.T, expectedCount int) {
-	t.Helper()
-	require.Eventually(t, func() bool { return r.countEstablishedLinks() == expectedCount }, 30*time.Second, time.Millisecond)
+func (r *testReplica) getPeerStatus(peer string) (status PeerStatus) {
+	r.runOnLoop(func() { status = r.mesh.GetPeerStatus(peer) })
+	return status
 }
 
-func (r *testReplica) HandleFrame(peer string, channel Channel, frame []byte) error {
-	if string(frame) == "invalid" {
-		return errors.New("invalid frame")
+func (r *testReplica) Write(event []byte) (int, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.events = append(r.events, string(event))
+	return len(event), nil
+}
+
+func (r *testReplica) findEvents(prefix string) []string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(r.events), func(event string) bool { return !strings.HasPrefix(event, prefix) })
+}
+
+func (r *testReplica) readLog() string { return strings.Join(r.findEvents("time="), "") }
+
+func (r *testReplica) waitForEvent(prefix string) (elapsed time.Duration) {
+	r.t.Helper()
+	start := time.Now()
+	for ; len(r.findEvents(prefix)) == 0; time.Sleep(time.Millisecond) {
+		require.Less(r.t, time.Since(start), time.Minute, "no event %.80q", prefix)
 	}
-	r.recordEvent("frame %s %s %s", peer, channel, frame)
+	return time.Since(start)
+}
+
+func (r *testReplica) HandleMessage(peer string, message []byte) error {
+	if string(message) == "invalid" {
+		return errors.New("invalid message")
+	}
+	fmt.Fprintf(r, "from %s %s", peer, message)
 	return nil
 }
 
 func (r *testReplica) HandleStream(peer string, stream net.Conn) { fmt.Fprint(stream, "hello ", peer) }
+func (r *testReplica) HandlePeerDown(peer string)                { fmt.Fprint(r, "down ", peer) }
+func (r *testReplica) HandleReconnect(peer string)               { fmt.Fprint(r, "reconnect ", peer) }
 
-func (r *testReplica) HandlePeerDown(peer string) { r.recordEvent("down %s", peer) }
-
-func (r *testReplica) HandleReconnect(peer string, channel Channel) {
-	r.recordEvent("reconnect %s %s", peer, channel)
+// requireOneConnection also requires that it carries messages in both directions, and that there was no crash hint.
+func requireOneConnection(t *testing.T, a, b *testReplica) {
+	t.Helper()
+	time.Sleep(3 * timeoutTickCount * tickInterval)
+	text := time.Now().String()
+	a.sendText("b", LaneLog, text)
+	b.sendText("a", LaneLog, text)
+	a.waitForEvent("from b " + text)
+	b.waitForEvent("from a " + text)
+	require.Equal(t, []int{1, 1}, []int{a.countConnections(), b.countConnections()})
+	require.Empty(t, append(a.findEvents("down"), b.findEvents("down")...))
 }
 
-func TestMeshDeliversMessagesSentDuringTheDial(t *testing.T) {
-	authority := pkitest.NewAuthority(t)
-	for name, credentials := range map[string][2]*pki.Credentials{
-		"plain": {},
-		"tls":   {authority.Load("a", pki.RoleReplica), authority.Load("b", pki.RoleReplica)},
-	} {
-		t.Run(name, func(t *testing.T) {
-			a := startReplica(t, MeshConfig{Name: "a", Credentials: credentials[0]})
-			b := startReplica(t, MeshConfig{Name: "b", Credentials: credentials[1]})
-			a.SetPeers(map[string]string{"b": b.address})
-			require.True(t, a.Send("b", ChannelLog, rawMessage("first")))
-			require.False(t, a.Send("unknown", ChannelLog, rawMessage("first")))
-			b.waitForEvent(t, "frame a log first")
-			a.waitForLinks(t, messageChannelCount)
+func TestReplicaThatOnlyOneSideKnowsIsAnsweredOnItsConnection(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		authority := pkitest.NewAuthority(t)
+		for _, credentials := range [][2]*pki.Credentials{{}, {authority.Load("a", pki.RoleReplica), authority.Load("b", pki.RoleReplica)}} {
+			virtualNetwork := &virtualtime.Network{}
+			a := startReplica(t, virtualNetwork, MeshConfig{Name: "a", Address: addressA, Credentials: credentials[0]})
+			b := startReplica(t, virtualNetwork, MeshConfig{Name: "b", Address: addressB, Credentials: credentials[1], Dial: new(virtualtime.Network).Dial})
+			b.setPeers(nil)
+			a.sendText("b", LaneLog, "queued during the dial")
+			b.waitForEvent("from a queued during the dial")
+			b.sendText("a", LaneLog, "dropped")
+			b.setPeers(map[string]string{"a": addressA})
+			requireOneConnection(t, a, b)
+			require.Empty(t, a.findEvents("from b dropped"))
 
-			stream, err := a.DialStream(t.Context(), "b")
+			stream, err := a.mesh.DialStream(t.Context(), "b", a.getPeerStatus("b").Address)
 			require.NoError(t, err)
-			defer stream.Close()
 			content, err := io.ReadAll(stream)
 			require.NoError(t, err)
 			require.Equal(t, "hello a", string(content))
+		}
+	})
+}
+
+func TestSimultaneousDialsLeaveOneConnectionForEachUsedPair(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		const replicaCount = maxDialsPerTick + 4
+		virtualNetwork, addressByName, replicas := &virtualtime.Network{}, map[string]string{}, map[string]*testReplica{}
+		dialSlowly := func(ctx context.Context, address string) (net.Conn, error) {
+			time.Sleep(time.Millisecond)
+			return virtualNetwork.Dial(ctx, address)
+		}
+		for index := range replicaCount {
+			name := fmt.Sprint("r", index)
+			addressByName[name] = fmt.Sprint("127.0.0.1:", index+1)
+			replicas[name] = startReplica(t, virtualNetwork, MeshConfig{Name: name, Address: addressByName[name], Dial: dialSlowly})
+		}
+		for _, replica := range replicas {
+			replica.setPeers(addressByName)
+		}
+		time.Sleep(time.Second)
+		require.Zero(t, replicas["r0"].countConnections())
+		for _, text := range []string{"first", "second"} {
+			for name, replica := range replicas {
+				for peer := range replicas {
+					if peer != name {
+						replica.sendText(peer, LaneControl, text)
+					}
+				}
+			}
+			time.Sleep(2 * time.Millisecond)
+		}
+		for _, replica := range replicas {
+			require.Equal(t, replicaCount-1, replica.countConnections())
+			require.Len(t, replica.findEvents("from"), 2*(replicaCount-1))
+			require.Empty(t, replica.findEvents("down"))
+		}
+	})
+}
+
+func TestLanesKeepOrderAndContent(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		a, b := startPair(t, &virtualtime.Network{})
+		random := rand.New(rand.NewPCG(1, 2))
+		var expected [laneCount][]string
+		for index := range 300 {
+			lane := Lane(random.IntN(laneCount + 1))
+			queue := min(lane, LaneLog)
+			text := fmt.Sprint(queue, strings.Repeat(fmt.Sprint(" ", index), random.IntN(1<<random.IntN(17))))
+			a.sendText("b", lane, text)
+			expected[queue] = append(expected[queue], "from a "+text)
+		}
+		time.Sleep(2 * tickInterval)
+		for lane := range expected {
+			require.True(t, slices.Equal(expected[lane], b.findEvents(fmt.Sprint("from a ", lane))), "lane %d", lane)
+		}
+		require.Zero(t, a.getPeerStatus("b").UnacknowledgedBytes)
+	})
+}
+
+func TestFragmentsOfEverySizeReassemble(t *testing.T) {
+	expected := []string{"first", "", "x", "last message"}
+	for maxBytes := 1; maxBytes < 40; maxBytes++ {
+		var queue sendQueue
+		var receiver reassembler
+		var actual []string
+		for _, text := range expected {
+			queue.appendMessage(rawMessage(text), len(text))
+		}
+		for queue.Len() > 0 {
+			require.NoError(t, receiver.addFragment(queue.takeFragment(maxBytes), func(message []byte) error {
+				actual = append(actual, string(message))
+				return nil
+			}))
+		}
+		require.Equal(t, expected, actual)
+	}
+}
+
+func TestBulkDataFillsTheLinkAndBoundsTheDelayOfHeartbeats(t *testing.T) {
+	const bytesPerSecond, messageBytes = 8 << 20, 256 << 10
+	const frameTime = fullFrameBytes * time.Second / bytesPerSecond
+	for _, linkDelay := range []time.Duration{0, 40 * time.Millisecond} {
+		for lane, queueDelay := range map[Lane]time.Duration{LaneLog: maxQueueDelay, LaneCatchUp: maxCatchUpQueueDelay} {
+			virtualtime.RunTest(t, func(t *testing.T) {
+				a, b, setCondition := startProxiedPair(t)
+				setCondition(network.Condition{BytesPerSecond: bytesPerSecond, MinDelay: linkDelay})
+				for range 2 * bytesPerSecond / messageBytes {
+					a.sendText("b", lane, strings.Repeat("x", messageBytes))
+				}
+				time.Sleep(300 * time.Millisecond)
+				start, initialBytes := time.Now(), a.getPeerStatus("b").UnacknowledgedBytes
+				for index := 0; time.Since(start) < time.Second; index++ {
+					// The shortest round trip includes one frame, and the window can be exceeded by two. A message
+					// of the other bulk lane also waits until those two are acknowledged.
+					for otherLane, extraFrameCount := range []time.Duration{LaneControl: 3, LaneGateway: 5} {
+						text := fmt.Sprintln(index, otherLane)
+						a.sendText("b", Lane(otherLane), text)
+						require.LessOrEqual(t, b.waitForEvent("from a "+text), linkDelay+queueDelay+extraFrameCount*frameTime+time.Millisecond)
+					}
+				}
+				status := a.getPeerStatus("b")
+				require.Greater(t, float64(initialBytes-status.UnacknowledgedBytes)/time.Since(start).Seconds(), 0.95*bytesPerSecond)
+				require.InDelta(t, linkDelay+queueDelay, status.RoundTrip, float64(3*frameTime))
+			})
+		}
+	}
+}
+
+func TestQueuesOfOtherTrafficDoNotNarrowTheWindow(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		const delay, windowCount = 4 * maxQueueDelay, 8
+		a, b, setCondition := startProxiedPair(t)
+		a.sendText("b", LaneLog, strings.Repeat("x", fullFrameBytes))
+		time.Sleep(time.Second)
+		setCondition(network.Condition{MinDelay: delay})
+		a.sendText("b", LaneCatchUp, strings.Repeat("y", windowCount*maxWindowBytes))
+		require.Less(t, b.waitForEvent("from a y"), (windowCount+3)*delay)
+	})
+}
+
+func TestStoppedPeerIsReportedAndReconnected(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		virtualNetwork := &virtualtime.Network{}
+		a, b := startPair(t, virtualNetwork)
+		requireOneConnection(t, a, b)
+		b.stop()
+		require.LessOrEqual(t, a.waitForEvent("down b"), time.Millisecond)
+		a.sendText("b", LaneGateway, "outdated")
+		time.Sleep(time.Minute)
+		require.Greater(t, len(a.findEvents("down b")), 1, "a refused dial is a hint too")
+
+		reconnectCount := len(a.findEvents("reconnect b"))
+		b = startReplica(t, virtualNetwork, MeshConfig{Name: "b", Address: addressB})
+		time.Sleep(tickInterval + time.Millisecond)
+		require.Len(t, a.findEvents("reconnect b"), reconnectCount+1)
+		a.sendText("b", LaneGateway, "again")
+		b.waitForEvent("from a again")
+		require.Empty(t, b.findEvents("from a outdated"))
+	})
+}
+
+func TestRejectedInputReplacesTheConnectionWithoutACrashHint(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		a, b := startPair(t, &virtualtime.Network{})
+		requireOneConnection(t, a, b)
+		encodeFrame := func(controlBytes byte, body string) []byte {
+			return append([]byte{acknowledgementBytes + 1: controlBytes, peerHeaderBytes - 1: 0}, body...)
+		}
+		for name, frame := range map[string][]byte{
+			"short header":           {1},
+			"excess acknowledgement": bytes.Repeat([]byte{0xff}, peerHeaderBytes),
+			"short fragment":         encodeFrame(9, "x"),
+			"split length":           encodeFrame(1, "x"),
+			"oversized message":      encodeFrame(4, "\xff\xff\xff\xff"),
+			"refused by the handler": encodeFrame(11, "\x00\x00\x00\x07invalid"),
+		} {
+			reconnectCount := len(b.findEvents("reconnect a"))
+			b.runOnLoop(func() {
+				b.mesh.linkByName["a"].current.socket.Append(rawMessage(frame))
+				b.mesh.Send("a", LaneLog, make(rawMessage, 2*maxWindowBytes)) // The connection ends within this message.
+			})
+			requireOneConnection(t, a, b)
+			require.Greater(t, len(b.findEvents("reconnect a")), reconnectCount, name)
+		}
+	})
+}
+
+// partitionedConn discards its traffic during a partition, in which epoch is odd, and for ever after one.
+type partitionedConn struct {
+	net.Conn
+	epoch     *atomic.Int64
+	dialEpoch int64
+}
+
+func (c partitionedConn) isDropping() bool {
+	return c.dialEpoch%2 == 1 || c.dialEpoch != c.epoch.Load()
+}
+
+func (c partitionedConn) Write(data []byte) (int, error) {
+	if c.isDropping() {
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
+
+func (c partitionedConn) Read(destination []byte) (int, error) {
+	for {
+		if count, err := c.Conn.Read(destination); err != nil || !c.isDropping() {
+			return count, err
+		}
+	}
+}
+
+func TestEitherSideReplacesASilentConnectionAfterAPartition(t *testing.T) {
+	for senderName, receiverName := range map[string]string{"a": "b", "b": "a"} {
+		virtualtime.RunTest(t, func(t *testing.T) {
+			virtualNetwork, epoch, replicas := &virtualtime.Network{}, &atomic.Int64{}, map[string]*testReplica{}
+			for name, address := range map[string]string{"a": addressA, "b": addressB} {
+				replicas[name] = startReplica(t, virtualNetwork, MeshConfig{Name: name, Address: address, Dial: func(ctx context.Context, address string) (net.Conn, error) {
+					conn, err := virtualNetwork.Dial(ctx, address)
+					return partitionedConn{conn, epoch, epoch.Load()}, err
+				}})
+			}
+			requireOneConnection(t, replicas["a"], replicas["b"])
+			time.Sleep(time.Second)
+			epoch.Add(1)
+			sender := replicas[senderName]
+			sender.sendText(receiverName, LaneControl, "lost")
+			time.Sleep(3 * peerSetupTimeout)
+			require.Equal(t, 1, sender.countConnections(), "silence alone replaces no connection")
+			epoch.Add(1)
+			time.Sleep(tickInterval + time.Millisecond)
+			sender.sendText(receiverName, LaneControl, "healed")
+			replicas[receiverName].waitForEvent("from " + senderName + " healed")
+			requireOneConnection(t, replicas["a"], replicas["b"])
 		})
 	}
 }
 
-func TestMeshReportsAStoppedPeerAndReconnects(t *testing.T) {
-	a, b := startReplica(t, MeshConfig{Name: "a"}), startReplica(t, MeshConfig{Name: "b"})
-	connectReplicas(a, b)
-	a.waitForLinks(t, messageChannelCount)
-	require.NoError(t, b.Close())
-	a.waitForEvent(t, "down b")
-
-	b = startReplica(t, MeshConfig{Name: "b", Listener: listen(t, b.address)})
-	connectReplicas(a, b)
-	a.waitForEvent(t, "reconnect b gateway")
-	a.Send("b", ChannelGateway, rawMessage("again"))
-	b.waitForEvent(t, "frame a gateway again")
+func TestStalledConnectionLosesNoMessage(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		a, b, setCondition := startProxiedPair(t)
+		a.sendText("b", LaneLog, "first")
+		b.waitForEvent("from a first")
+		setCondition(network.Condition{IsDropping: true})
+		a.sendText("b", LaneLog, "delayed")
+		time.Sleep(time.Minute)
+		setCondition(network.Condition{})
+		b.waitForEvent("from a delayed")
+		require.Empty(t, a.findEvents("down"))
+	})
 }
 
-func TestReplacingAConnectionIsNoCrashHint(t *testing.T) {
-	a, b := startReplica(t, MeshConfig{Name: "a"}), startReplica(t, MeshConfig{Name: "b"})
-	connectReplicas(a, b)
-	a.waitForLinks(t, messageChannelCount)
-	for _, l := range a.getLinks("b") {
-		if conn := l.established.Load(); conn != nil {
-			l.retire(conn)
-		}
-	}
-	a.Send("b", ChannelControl, rawMessage("after reset"))
-	b.waitForEvent(t, "frame a control after reset")
-	b.Send("a", ChannelControl, rawMessage("invalid"))
-	b.waitForEvent(t, "reconnect a control")
-	require.Zero(t, a.getEventCount("down b"))
-	require.Zero(t, b.getEventCount("down a"))
+func TestReplacedMemberOfTheSameNameGetsNoMessages(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		virtualNetwork := &virtualtime.Network{}
+		a, replaced := startPair(t, virtualNetwork)
+		requireOneConnection(t, a, replaced)
+		b := startReplica(t, virtualNetwork, MeshConfig{Name: "b", Address: otherAddress})
+		a.setPeers(map[string]string{"b": otherAddress})
+		a.sendText("b", LaneControl, "first")
+		b.waitForEvent("from a first")
+		replaced.stop()
+		startReplica(t, virtualNetwork, MeshConfig{Name: "b", Address: addressB}).sendText("a", LaneControl, "restarted")
+		a.waitForEvent("from b restarted")
+		a.sendText("b", LaneControl, "second")
+		b.waitForEvent("from a second")
+		require.Empty(t, a.findEvents("down"))
+	})
 }
 
-// partitionListener discards the writes of every connection accepted before or during a partition,
-// also after it heals. The epoch is odd during a partition.
-type partitionListener struct {
-	net.Listener
-	epoch atomic.Int64
-}
+func TestOtherProtocolVersionIsRefusedInBothDirections(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		virtualNetwork := &virtualtime.Network{}
+		a := startReplica(t, virtualNetwork, MeshConfig{Name: "a", Address: addressA})
+		dialed, err := virtualNetwork.Dial(t.Context(), addressA)
+		require.NoError(t, err)
+		_, err = dialed.Write(Preamble{Version: 1, From: "b", To: "a"}.Encode())
+		require.NoError(t, err)
+		_, err = dialed.Read(make([]byte, 1))
+		require.Equal(t, io.EOF, err)
 
-type partitionSocket struct {
-	net.Conn
-	listener *partitionListener
-	epoch    int64
-}
-
-func (l *partitionListener) Accept() (net.Conn, error) {
-	socket, err := l.Listener.Accept()
-	return &partitionSocket{socket, l, l.epoch.Load()}, err
-}
-
-func (s *partitionSocket) Write(data []byte) (int, error) {
-	if s.epoch%2 == 1 || s.epoch != s.listener.epoch.Load() {
-		return len(data), nil
-	}
-	return s.Conn.Write(data)
-}
-
-func TestMeshReplacesSilentConnections(t *testing.T) {
-	listener := &partitionListener{Listener: listen(t, "127.0.0.1:0")}
-	a, b := startReplica(t, MeshConfig{Name: "a"}), startReplica(t, MeshConfig{Name: "b", Listener: listener})
-	connectReplicas(a, b)
-	a.waitForLinks(t, messageChannelCount)
-	listener.epoch.Add(1)
-	time.Sleep(maxMissedKeepalives*keepaliveTick + (maxOverlappingDials+1)*dialOverlapInterval)
-	require.Equal(t, messageChannelCount, a.countEstablishedLinks(), "silence alone replaces no connection")
-	listener.epoch.Add(1)
-	a.waitForEvent(t, "reconnect b log")
-	require.Zero(t, a.getEventCount("down b"))
-}
-
-func TestLargeCellDialsOnlyUsedChannels(t *testing.T) {
-	var replicas []*testReplica
-	for index := range maxEagerPeerCount + 2 {
-		replicas = append(replicas, startReplica(t, MeshConfig{Name: fmt.Sprint("r", index)}))
-	}
-	connectReplicas(replicas...)
-	replicas[0].Send("r1", ChannelLog, rawMessage("entry"))
-	replicas[1].waitForEvent(t, "frame r0 log entry")
-	replicas[0].waitForLinks(t, 1)
-	require.Zero(t, replicas[1].countEstablishedLinks())
+		listener, err := virtualNetwork.Listen(t.Context(), addressB)
+		require.NoError(t, err)
+		a.sendText("b", LaneControl, "status")
+		accepted, err := listener.Accept()
+		require.NoError(t, errors.Join(err, accepted.Close())) // Version 1 closes without an answer.
+		time.Sleep(time.Millisecond)
+		require.Regexp(t, "peer connection rejected.*version 1.*stop all replicas.*\n.*cannot connect to peer.*stop all replicas", a.readLog())
+	})
 }
 
 func TestMeshRejectsWrongCredentialsInBothDirections(t *testing.T) {
-	authority := pkitest.NewAuthority(t)
-	foreignFiles := pkitest.NewAuthority(t).Issue("b", pki.RoleReplica)
-	foreignFiles.CA = authority.Issue("b", pki.RoleReplica).CA
-	foreign, err := pki.Load(foreignFiles)
-	require.NoError(t, err)
-	for name, credentials := range map[string]*pki.Credentials{
-		"no TLS":        nil,
-		"client role":   authority.Load("b", pki.RoleClient),
-		"operator role": authority.Load("b", pki.RoleOperator),
-		"other name":    authority.Load("c", pki.RoleReplica),
-		"other CA":      foreign,
-	} {
-		t.Run(name, func(t *testing.T) {
-			a := startReplica(t, MeshConfig{Name: "a", Credentials: authority.Load("a", pki.RoleReplica)})
-			b := startReplica(t, MeshConfig{Name: "b", Credentials: credentials})
-			connectReplicas(a, b)
-			_, err := a.DialStream(t.Context(), "b")
-			require.ErrorContains(t, err, "handshake with peer")
-			_, err = b.DialStream(t.Context(), "a")
-			require.ErrorContains(t, err, "handshake with peer")
-		})
-	}
+	virtualtime.RunTest(t, func(t *testing.T) {
+		authority := pkitest.NewAuthority(t)
+		foreignFiles := pkitest.NewAuthority(t).Issue("b", pki.RoleReplica)
+		foreignFiles.CA = authority.Issue("b", pki.RoleReplica).CA
+		foreign, err := pki.Load(foreignFiles)
+		require.NoError(t, err)
+		for name, credentials := range map[string]*pki.Credentials{
+			"no TLS":        nil,
+			"client role":   authority.Load("b", pki.RoleClient),
+			"operator role": authority.Load("b", pki.RoleOperator),
+			"other name":    authority.Load("c", pki.RoleReplica),
+			"other CA":      foreign,
+		} {
+			virtualNetwork := &virtualtime.Network{}
+			a := startReplica(t, virtualNetwork, MeshConfig{Name: "a", Address: addressA, Credentials: authority.Load("a", pki.RoleReplica)})
+			b := startReplica(t, virtualNetwork, MeshConfig{Name: "b", Address: addressB, Credentials: credentials})
+			_, err := a.mesh.DialStream(t.Context(), "b", addressB)
+			require.ErrorContains(t, err, "handshake with peer", name)
+			_, err = b.mesh.DialStream(t.Context(), "a", addressA)
+			require.ErrorContains(t, err, "handshake with peer", name)
+		}
+	})
 }
 
 func TestRemovingAnAuthorityDisconnectsItsReplicas(t *testing.T) {
-	current, removed := pkitest.NewAuthority(t), pkitest.NewAuthority(t)
-	startWithBundle := func(name string, authority *pkitest.Authority) (*testReplica, pki.Files) {
-		files := authority.Issue(name, pki.RoleReplica)
-		pkitest.WriteBundle(t, files.CA, current, removed)
-		credentials, err := pki.Load(files)
-		require.NoError(t, err)
-		return startReplica(t, MeshConfig{Name: name, Credentials: credentials}), files
-	}
-	a, files := startWithBundle("a", current)
-	b, _ := startWithBundle("b", removed)
-	connectReplicas(a, b)
-	a.waitForLinks(t, messageChannelCount)
-	b.waitForLinks(t, messageChannelCount)
-	pkitest.WriteBundle(t, files.CA, current)
-	a.waitForLinks(t, 0)
-	b.waitForLinks(t, 0)
-	require.Zero(t, b.getEventCount("down a"))
+	virtualtime.RunTest(t, func(t *testing.T) {
+		virtualNetwork, current, removed := &virtualtime.Network{}, pkitest.NewAuthority(t), pkitest.NewAuthority(t)
+		startWithBundle := func(name, address string, authority *pkitest.Authority) (*testReplica, pki.Files) {
+			files := authority.Issue(name, pki.RoleReplica)
+			pkitest.WriteBundle(t, files.CA, current, removed)
+			credentials, err := pki.Load(files)
+			require.NoError(t, err)
+			return startReplica(t, virtualNetwork, MeshConfig{Name: name, Address: address, Credentials: credentials}), files
+		}
+		a, files := startWithBundle("a", addressA, current)
+		b, _ := startWithBundle("b", addressB, removed)
+		requireOneConnection(t, a, b)
+		pkitest.WriteBundle(t, files.CA, current)
+		time.Sleep(2*pki.ReloadInterval + 2*tickInterval)
+		require.Zero(t, a.countConnections()+b.countConnections())
+		require.Empty(t, b.findEvents("down"))
+	})
 }
 
-type recordingNotifier chan *net.TCPConn
+// recordingNotifier receives a duplicate of each registered socket.
+type recordingNotifier chan net.Conn
 
 func (n recordingNotifier) Register(socket syscall.Conn) func() {
-	n <- socket.(*net.TCPConn)
-	return func() {}
+	file, _ := socket.(*net.TCPConn).File()
+	defer file.Close()
+	duplicate, _ := net.FileConn(file)
+	n <- duplicate
+	return func() { _ = duplicate.Close() }
 }
 
-func TestShutdownByTheCrashNotifierIsAHint(t *testing.T) {
-	notifier := make(recordingNotifier, 100)
-	a, b := startReplica(t, MeshConfig{Name: "a"}), startReplica(t, MeshConfig{Name: "b", CrashNotifier: notifier})
-	connectReplicas(a, b)
-	a.Send("b", ChannelControl, rawMessage("vote"))
-	b.waitForEvent(t, "frame a control vote")
-	for len(notifier) > 0 {
-		_ = (<-notifier).CloseWrite() // fails for an overlapping dial that lost
+func TestShutdownByTheCrashNotifierIsAHintWhicheverSideDialed(t *testing.T) {
+	for dialerName, acceptorName := range map[string]string{"a": "b", "b": "a"} {
+		notifier, replicas, addressByName := make(recordingNotifier, 1000), map[string]*testReplica{}, map[string]string{}
+		for name, crashNotifier := range map[string]CrashNotifier{"a": nil, "b": notifier} {
+			listener, err := net.Listen("tcp", "127.0.0.1:0")
+			require.NoError(t, err)
+			addressByName[name] = listener.Addr().String()
+			replicas[name] = startReplica(t, nil, MeshConfig{
+				Name: name, Address: addressByName[name], Listener: listener, CrashNotifier: crashNotifier,
+				Dial: func(ctx context.Context, address string) (net.Conn, error) {
+					return new(net.Dialer).DialContext(ctx, "tcp", address)
+				},
+			})
+		}
+		for _, replica := range replicas {
+			replica.setPeers(addressByName)
+		}
+		replicas[dialerName].sendText(acceptorName, LaneControl, "vote")
+		require.Eventually(t, func() bool {
+			for len(notifier) > 0 {
+				_ = (<-notifier).(*net.TCPConn).CloseWrite() // It fails for a retired connection.
+			}
+			return len(replicas["a"].findEvents("down b")) > 0
+		}, time.Minute, time.Millisecond)
 	}
-	a.waitForEvent(t, "down b")
 }

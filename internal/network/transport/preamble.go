@@ -9,28 +9,16 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
-// Channel is the purpose of a peer connection. Each has its own TCP connection, so that a large
-// message never delays a heartbeat.
+// Channel is the purpose of a peer connection.
 type Channel uint8
 
-// Mesh.Send takes the first three channels.
+// ChannelMessages serves Mesh.Send, and ChannelStream serves Mesh.DialStream.
 const (
-	ChannelControl Channel = iota // heartbeats and votes
-	ChannelLog                    // log replication
-	ChannelGateway                // forwarded requests and their replies
-	ChannelStream                 // Mesh.DialStream
-
-	messageChannelCount = int(ChannelStream)
+	ChannelMessages Channel = iota
+	ChannelStream
 )
 
-var channelNames = [...]string{"control", "log", "gateway", "stream"}
-
-func (c Channel) String() string {
-	if int(c) < len(channelNames) {
-		return channelNames[c]
-	}
-	return fmt.Sprintf("channel %d", uint8(c))
-}
+const upgradeStep = "to upgrade, stop all replicas and then start the new version on each"
 
 // The preamble is the magic, one byte each for version, channel and TLS, two 16-bit lengths and
 // the two names.
@@ -73,10 +61,7 @@ func ReadPreamble(r io.Reader) (Preamble, error) {
 	case string(magic) != preambleMagic:
 		return Preamble{}, errors.New("the connection does not use the lockcell peer protocol")
 	case preamble.Version != wire.PeerProtocolVersion:
-		return Preamble{}, fmt.Errorf("peer protocol version %d, expected %d: to upgrade, stop all replicas and then start the new version on each",
-			preamble.Version, wire.PeerProtocolVersion)
-	case preamble.Channel > ChannelStream:
-		return Preamble{}, fmt.Errorf("unknown peer %s", preamble.Channel)
+		return Preamble{}, fmt.Errorf("peer protocol version %d, expected %d: %s", preamble.Version, wire.PeerProtocolVersion, upgradeStep)
 	case min(fromBytes, toBytes) == 0 || max(fromBytes, toBytes) > wire.MaxNameBytes:
 		return Preamble{}, fmt.Errorf("peer names of %d and %d bytes, expected 1 to %d", fromBytes, toBytes, wire.MaxNameBytes)
 	}
@@ -86,4 +71,19 @@ func ReadPreamble(r io.Reader) (Preamble, error) {
 	}
 	preamble.From, preamble.To = string(names[:fromBytes]), string(names[fromBytes:])
 	return preamble, nil
+}
+
+func writeAddress(w io.Writer, address string) error {
+	_, err := w.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(address))), address...))
+	return err
+}
+
+func readAddress(r io.Reader) (string, error) {
+	var sizeBytes uint16
+	if err := binary.Read(r, binary.BigEndian, &sizeBytes); err != nil {
+		return "", err
+	}
+	address := make([]byte, sizeBytes)
+	_, err := io.ReadFull(r, address)
+	return string(address), err
 }

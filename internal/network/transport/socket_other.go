@@ -2,13 +2,10 @@
 
 package transport
 
-import (
-	"net"
-	"syscall"
-)
+import "net"
 
 // NewDirectSocket returns socket, because only Linux has a stable interface for direct system calls.
 func NewDirectSocket(socket net.Conn) net.Conn { return socket }
 
 // shortenRetransmissions sets no option, because replicas run only on Linux.
-func shortenRetransmissions(_, _ string, _ syscall.RawConn) error { return nil }
+func shortenRetransmissions(*net.TCPConn) {}

@@ -1,8 +1,8 @@
 // Package companion tells the peers of a crashed replica about the crash within milliseconds.
 //
 // The kernel frees the memory of a killed process before it closes its sockets, which takes about
-// 100 ms per gigabyte. A companion is a small child process that holds duplicates of the control
-// connections that peers have dialed. Its parent-death signal does not wait for the memory, and
+// 100 ms per gigabyte. A companion is a small child process that holds duplicates of the
+// connections to the peers. Its parent-death signal does not wait for the memory, and
 // it answers the signal by shutting those connections down. The death of a companion itself closes
 // nothing, so it gives no false hint.
 package companion
@@ -35,8 +35,9 @@ type Supervisor struct {
 	cancel    context.CancelFunc
 	processes sync.WaitGroup
 
-	mutex   sync.Mutex
-	sockets map[syscall.Conn]struct{}
+	mutex sync.Mutex
+	// sockets holds a duplicate of each registered descriptor.
+	sockets map[int]struct{}
 	// channels maps the ID of each running companion to the descriptor on which it receives sockets.
 	channels map[int]int
 }
@@ -49,7 +50,7 @@ func Start(logger *slog.Logger) *Supervisor {
 
 func startProcesses(logger *slog.Logger, count int) *Supervisor {
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Supervisor{logger: logger, cancel: cancel, sockets: map[syscall.Conn]struct{}{}, channels: map[int]int{}}
+	s := &Supervisor{logger: logger, cancel: cancel, sockets: map[int]struct{}{}, channels: map[int]int{}}
 	for range count {
 		s.processes.Go(func() { s.superviseProcess(ctx) })
 	}
@@ -62,21 +63,29 @@ func (s *Supervisor) Close() {
 	s.processes.Wait()
 }
 
-// Register arranges that socket is shut down as soon as this process dies. The caller must call
-// shutDown before it closes socket, since the duplicates would keep the connection open.
+// Register arranges that socket is shut down as soon as this process dies. It duplicates the descriptor, so the
+// connection lasts until the caller calls shutDown, once.
 func (s *Supervisor) Register(socket syscall.Conn) (shutDown func()) {
+	var duplicate int
+	if err := useDescriptor(socket, func(descriptor int) (err error) {
+		duplicate, err = unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD_CLOEXEC, 0)
+		return err
+	}); err != nil {
+		s.logger.Warn("cannot pass a connection to a companion process", "error", err)
+		return func() {}
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.sockets[socket] = struct{}{}
+	s.sockets[duplicate] = struct{}{}
 	for _, channel := range s.channels {
-		s.sendSocket(channel, socket)
+		s.sendSocket(channel, duplicate)
 	}
 	return func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		delete(s.sockets, socket)
-		// This fails only if the connection has already ended.
-		_ = useDescriptor(socket, func(descriptor int) error { return unix.Shutdown(descriptor, unix.SHUT_RDWR) })
+		delete(s.sockets, duplicate)
+		_ = unix.Shutdown(duplicate, unix.SHUT_RDWR) // This fails only if the connection has already ended.
+		_ = unix.Close(duplicate)
 	}
 }
 
@@ -89,11 +98,8 @@ func useDescriptor(socket syscall.Conn, use func(descriptor int) error) error {
 	return errors.Join(controlError, err)
 }
 
-func (s *Supervisor) sendSocket(channel int, socket syscall.Conn) {
-	err := useDescriptor(socket, func(descriptor int) error {
-		return unix.Sendmsg(channel, []byte{0}, unix.UnixRights(descriptor), nil, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
-	})
-	if err != nil {
+func (s *Supervisor) sendSocket(channel, descriptor int) {
+	if err := unix.Sendmsg(channel, []byte{0}, unix.UnixRights(descriptor), nil, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL); err != nil {
 		s.logger.Warn("cannot pass a connection to a companion process", "error", err)
 	}
 }

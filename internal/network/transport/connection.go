@@ -1,0 +1,201 @@
+package transport
+
+import (
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"syscall"
+	"time"
+
+	"github.com/rookline/lockcell/internal/network/poller"
+)
+
+// A frame starts with the number of frames that it acknowledges and the microseconds since the last of them
+// arrived, in 32 bits each, and a 16-bit length for each lane. The lanes' fragments follow. Only a frame with a
+// fragment is acknowledged. An empty frame retires the connection.
+const (
+	acknowledgementBytes = 8
+	peerHeaderBytes      = acknowledgementBytes + 2*laneCount
+	maxPeerFrameBytes    = peerHeaderBytes + fullFrameBytes + messageHeaderBytes
+)
+
+// connection is an authenticated socket of a link.
+type connection struct {
+	socket   *poller.Socket
+	peer     endpoint
+	shutDown func()
+	// link is nil until the loop has received the connection.
+	link *link
+
+	window sendWindow
+	// isLogFirst alternates the order in which the bulk lanes fill a frame.
+	isLogFirst bool
+
+	reassemblers [laneCount]reassembler
+	// receivedCount and receivedBytes cover the frames that this side has yet to acknowledge.
+	receivedCount, receivedBytes int
+	receivedAt                   time.Time
+	isAcknowledgementDue         bool
+
+	// silentTickCount counts the ticks since the latest input at which an acknowledgement was outstanding or
+	// the connection was not current.
+	silentTickCount int
+	// A retired connection sends nothing more. A rejected one also ignores its input.
+	isRetired, isRejected bool
+}
+
+func (c *connection) flush(now time.Time) {
+	if l := c.link; c == l.current && c.window.unacknowledgedBytes < maxQueuedBytes {
+		queueDelay := maxQueueDelay
+		if l.isCatchingUp && l.queues[LaneLog].Len() > 0 {
+			queueDelay = maxCatchUpQueueDelay
+		}
+		for sentBytes, availableBytes := 0, c.window.getAvailableBytes(queueDelay); ; {
+			fragments, sizeBytes := c.takeFragments(sentBytes < availableBytes)
+			if sizeBytes == 0 {
+				break
+			}
+			c.appendFrame(fragments, sizeBytes, now)
+			c.window.recordSend(sentFrame{sentAt: now, sizeBytes: sizeBytes, isPaired: sentBytes > 0 && sizeBytes >= fullFrameBytes})
+			sentBytes += sizeBytes
+		}
+	}
+	if c.isAcknowledgementDue && !c.isRetired {
+		c.appendFrame([laneCount][]byte{}, 0, now)
+	}
+	c.socket.Flush()
+}
+
+func (c *connection) takeFragments(includesBulkLanes bool) (fragments [laneCount][]byte, sizeBytes int) {
+	lanes := []Lane{LaneControl, LaneGateway, LaneLog}
+	if !includesBulkLanes {
+		lanes = lanes[:1]
+	} else if c.isLogFirst {
+		lanes[1], lanes[2] = LaneLog, LaneGateway
+	}
+	for _, lane := range lanes {
+		fragments[lane] = c.link.queues[lane].takeFragment(fullFrameBytes - sizeBytes)
+		if sizeBytes += len(fragments[lane]); sizeBytes >= fullFrameBytes {
+			c.isLogFirst = lane != LaneLog
+			break
+		}
+	}
+	return fragments, sizeBytes
+}
+
+func (c *connection) appendFrame(fragments [laneCount][]byte, sizeBytes int, now time.Time) {
+	frame := c.socket.AppendFrame(peerHeaderBytes + sizeBytes)
+	binary.BigEndian.PutUint32(frame, uint32(c.receivedCount))
+	binary.BigEndian.PutUint32(frame[4:], uint32(min(now.Sub(c.receivedAt).Microseconds(), math.MaxUint32)))
+	body := frame[peerHeaderBytes:]
+	for lane, fragment := range fragments {
+		binary.BigEndian.PutUint16(frame[acknowledgementBytes+2*lane:], uint16(len(fragment)))
+		body = body[copy(body, fragment):]
+	}
+	c.receivedCount, c.receivedBytes, c.isAcknowledgementDue = 0, 0, false
+}
+
+func (c *connection) readFrames(now time.Time) {
+	err := c.socket.ReadFrames(func(frame []byte) {
+		if len(frame) == 0 {
+			c.close()
+		} else if err := c.handleFrame(frame, now); err != nil {
+			c.reject(err)
+		}
+	})
+	if err == nil {
+		return
+	}
+	if l := c.link; c == l.current && l.isKnown() && isClosedByPeer(err) {
+		l.mesh.config.Handler.HandlePeerDown(l.name)
+	}
+	c.logError(err)
+	c.close()
+}
+
+func (c *connection) handleFrame(frame []byte, now time.Time) error {
+	if c.isRejected {
+		return nil
+	}
+	if len(frame) < peerHeaderBytes || binary.BigEndian.Uint32(frame) > uint32(len(c.window.unacknowledged)) {
+		return errMalformedFrame
+	}
+	if c.silentTickCount = 0; c == c.link.current {
+		c.link.cancelDials()
+	}
+	if frameCount := int(binary.BigEndian.Uint32(frame)); frameCount > 0 {
+		c.window.recordAcknowledgement(frameCount, now.Add(-time.Duration(binary.BigEndian.Uint32(frame[4:]))*time.Microsecond))
+	}
+	body := frame[peerHeaderBytes:]
+	if len(body) > 0 {
+		c.receivedCount, c.receivedBytes, c.receivedAt = c.receivedCount+1, c.receivedBytes+len(body), now
+		c.isAcknowledgementDue = c.receivedBytes >= fullFrameBytes // Fewer bytes fill no send window.
+	}
+	for lane := range c.reassemblers {
+		sizeBytes := int(binary.BigEndian.Uint16(frame[acknowledgementBytes+2*lane:]))
+		if sizeBytes > len(body) {
+			return errMalformedFrame
+		}
+		if err := c.reassemblers[lane].addFragment(body[:sizeBytes], c.handleMessage); err != nil {
+			return err
+		}
+		body = body[sizeBytes:]
+	}
+	return nil
+}
+
+func (c *connection) handleMessage(message []byte) error {
+	return c.link.mesh.config.Handler.HandleMessage(c.peer.name, message)
+}
+
+func (c *connection) runTick() {
+	c.isAcknowledgementDue = c.receivedCount > 0
+	if c != c.link.current || len(c.window.unacknowledged) > 0 {
+		c.silentTickCount++
+	}
+	switch secured, usesTLS := c.socket.Conn().(*tls.Conn); {
+	case usesTLS && !c.isRejected && !c.link.mesh.config.Credentials.IsTrustedReplica(secured.ConnectionState()):
+		c.reject(errors.New("its certificate expired or its CA was removed"))
+	case c == c.link.current || c.silentTickCount < timeoutTickCount:
+	case c.isRetired:
+		c.close()
+	default:
+		c.retire()
+	}
+}
+
+// retire asks the peer to close the connection, so that neither side takes its end as a crash hint.
+func (c *connection) retire() {
+	if !c.isRetired {
+		c.isRetired, c.silentTickCount = true, 0
+		c.socket.AppendFrame(0)
+		c.link.removeConnection(c)
+	}
+}
+
+func (c *connection) reject(err error) {
+	c.logError(err)
+	c.isRejected = true
+	c.retire()
+}
+
+func (c *connection) logError(err error) {
+	c.link.mesh.logRejection(c.socket.Conn(), fmt.Errorf("peer %q: %w", c.peer.name, err))
+}
+
+// close may be repeated.
+func (c *connection) close() {
+	c.isRetired = true
+	c.socket.Close()
+	c.shutDown()
+	delete(c.link.mesh.connections, c)
+	c.link.removeConnection(c)
+}
+
+func isClosedByPeer(err error) bool {
+	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) ||
+		errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
+}

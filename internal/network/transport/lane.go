@@ -1,0 +1,97 @@
+package transport
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// Lane is an ordered sequence of messages within a connection. A message never waits for the end of a
+// message of another lane.
+type Lane int
+
+const (
+	// LaneControl is for small messages. It goes first, and the send window does not limit it.
+	LaneControl Lane = iota
+	// LaneGateway is for forwarded requests and their replies.
+	LaneGateway
+	// LaneLog is for log replication. It shares the send window equally with LaneGateway.
+	LaneLog
+	// LaneCatchUp is LaneLog for entries that have committed. It keeps their order, and narrows the send window.
+	LaneCatchUp
+
+	laneCount = int(LaneCatchUp)
+)
+
+const (
+	messageHeaderBytes = 4
+	maxMessageBytes    = 16 << 20
+	// maxQueuedBytes bounds each lane's queue, and the unacknowledged bytes of a connection.
+	maxQueuedBytes = 4 * maxMessageBytes
+)
+
+var errMalformedFrame = errors.New("malformed frame")
+
+// sendQueue holds the unsent bytes of a lane: messages, each after its big-endian length.
+type sendQueue struct {
+	bytes.Buffer
+	// partialBytes is the size of the remainder of a message whose start has been sent.
+	partialBytes int
+}
+
+func (q *sendQueue) appendMessage(message wire.Message, size int) {
+	if q.Len()+size > maxQueuedBytes {
+		return
+	}
+	q.Grow(messageHeaderBytes + size)
+	encoded := binary.BigEndian.AppendUint32(q.AvailableBuffer(), uint32(size))[:messageHeaderBytes+size]
+	_, _ = message.MarshalToSizedBufferVT(encoded[messageHeaderBytes:]) // The generated code has no failing path.
+	q.Write(encoded)
+}
+
+// takeFragment removes up to maxBytes, plus the remainder of a length, which it never splits. The result is
+// valid until the next appendMessage.
+func (q *sendQueue) takeFragment(maxBytes int) []byte {
+	count := min(maxBytes, q.Len())
+	for q.partialBytes < count {
+		count = max(count, q.partialBytes+messageHeaderBytes)
+		q.partialBytes += messageHeaderBytes + int(binary.BigEndian.Uint32(q.Bytes()[q.partialBytes:]))
+	}
+	q.partialBytes -= count
+	return q.Next(count)
+}
+
+func (q *sendQueue) discardPartialMessage() (hasDiscarded bool) {
+	return len(q.takeFragment(q.partialBytes)) > 0
+}
+
+func (q *sendQueue) maybeShrink() {
+	if q.Len() == 0 && q.Cap() > maxWindowBytes {
+		*q = sendQueue{}
+	}
+}
+
+// reassembler holds the received part of a lane's current message, whose size is its capacity.
+type reassembler []byte
+
+func (r *reassembler) addFragment(fragment []byte, handle func(message []byte) error) error {
+	for len(fragment) > 0 {
+		if *r == nil {
+			if len(fragment) < messageHeaderBytes || binary.BigEndian.Uint32(fragment) > maxMessageBytes {
+				return errMalformedFrame
+			}
+			*r, fragment = make([]byte, 0, binary.BigEndian.Uint32(fragment)), fragment[messageHeaderBytes:]
+		}
+		count := min(len(fragment), cap(*r)-len(*r))
+		*r, fragment = append(*r, fragment[:count]...), fragment[count:]
+		if message := *r; len(message) == cap(message) {
+			*r = nil
+			if err := handle(message); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

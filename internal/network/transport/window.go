@@ -1,0 +1,75 @@
+package transport
+
+import (
+	"cmp"
+	"time"
+)
+
+const (
+	// fullFrameBytes is the most that one frame takes from the lanes.
+	fullFrameBytes = 32 << 10
+	maxWindowBytes = 1 << 20
+	// maxQueueDelay is how long the bulk data in flight may delay a heartbeat. It is under half of the default
+	// silence timeout. A catch-up gets less, because its queue also delays commits and clients on the same link.
+	maxQueueDelay        = 25 * time.Millisecond
+	maxCatchUpQueueDelay = 10 * time.Millisecond
+	// smoothingDivisor is the inverse weight of a new sample, as in TCP's round-trip estimator.
+	smoothingDivisor = 8
+)
+
+// sendWindow bounds the bulk data of a connection that is in the kernels, the network and any proxy, where no
+// heartbeat can overtake it. Its size is what the path carries in its shortest round trip plus a queue delay.
+//
+// Two full frames that are sent together arrive one transmission time apart, which gives the path's capacity.
+// Unlike the round trip, that does not grow with the queues of other traffic or the stalls of the receiver, so
+// replication does not yield to the load that it has to carry.
+type sendWindow struct {
+	unacknowledged      []sentFrame
+	unacknowledgedBytes int
+	acknowledgedAt      time.Time
+	// frameTime is the smoothed transmission time of a full frame.
+	frameTime, roundTrip, minRoundTrip time.Duration
+}
+
+type sentFrame struct {
+	sentAt    time.Time
+	sizeBytes int
+	// isPaired says that the frame is full and was written together with its predecessor.
+	isPaired bool
+}
+
+func newSendWindow() sendWindow {
+	return sendWindow{frameTime: maxQueueDelay * fullFrameBytes / (maxWindowBytes / 2)}
+}
+
+// getAvailableBytes returns 0 or at least two frames, so that a window that is always full still gets samples.
+func (w *sendWindow) getAvailableBytes(queueDelay time.Duration) int {
+	frameCount := min(max((w.minRoundTrip+queueDelay)/w.frameTime, 1), maxWindowBytes/fullFrameBytes)
+	if availableBytes := int(frameCount)*fullFrameBytes - w.unacknowledgedBytes; availableBytes > 0 {
+		return max(availableBytes, 2*fullFrameBytes)
+	}
+	return 0
+}
+
+func (w *sendWindow) recordSend(frame sentFrame) {
+	w.unacknowledged = append(w.unacknowledged, frame)
+	w.unacknowledgedBytes += frame.sizeBytes
+}
+
+// recordAcknowledgement removes frameCount > 0 frames. now excludes the time for which the peer held its answer.
+func (w *sendWindow) recordAcknowledgement(frameCount int, now time.Time) {
+	for _, frame := range w.unacknowledged[:frameCount] {
+		if frame.isPaired {
+			w.frameTime = smoothEstimate(w.frameTime, min(now.Sub(w.acknowledgedAt), maxQueueDelay))
+		}
+		w.unacknowledgedBytes, w.acknowledgedAt = w.unacknowledgedBytes-frame.sizeBytes, now
+	}
+	sample := max(now.Sub(w.unacknowledged[frameCount-1].sentAt), 1)
+	w.roundTrip, w.minRoundTrip = smoothEstimate(cmp.Or(w.roundTrip, sample), sample), min(cmp.Or(w.minRoundTrip, sample), sample)
+	w.unacknowledged = w.unacknowledged[frameCount:]
+}
+
+// smoothEstimate keeps a positive estimate positive.
+func smoothEstimate(estimate, sample time.Duration) time.Duration {
+	return estimate + (max(sample, 0)-estimate)/smoothingDivisor
+}
