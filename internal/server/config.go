@@ -47,6 +47,9 @@ type Config struct {
 	// scrub, and ScrubInterval that from a successful one. Zero selects the default.
 	ScrubDelay, ScrubInterval time.Duration
 
+	// RoundInterval is the shortest time between two rounds under load.
+	RoundInterval time.Duration
+
 	Timing            consensus.Timing
 	LogRetentionBytes uint64
 	Storage           datadir.Options
@@ -90,5 +93,11 @@ func (c *Config) Validate() error {
 	if _, isListed := c.Peers[c.Name]; !isListed {
 		return fmt.Errorf("--peers does not list this replica's name %s", strconv.Quote(c.Name))
 	}
-	return c.Timing.Validate()
+	if err := c.Timing.Validate(); err != nil {
+		return err
+	}
+	if c.RoundInterval < 0 || c.RoundInterval > c.Timing.HeartbeatInterval {
+		return fmt.Errorf("round interval %v is outside [0, heartbeat interval %v]", c.RoundInterval, c.Timing.HeartbeatInterval)
+	}
+	return nil
 }

@@ -43,6 +43,7 @@ func (s *server) runLoop(ctx context.Context) {
 		}
 		n.Flush()
 		s.mesh.Flush()
+		s.mesh.Sleep(n.NextRound(s.config.RoundInterval) - readClock())
 	}
 }
 

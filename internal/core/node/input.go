@@ -16,6 +16,9 @@ type Message struct {
 }
 
 func (m Message) applyTo(n *Node) {
+	if m.Body.CommandBatch != nil || m.Body.ReadIndexRequest != nil {
+		n.load.recordRequest(n.now)
+	}
 	switch {
 	case router.Accepts(m.Body):
 		if m.Body.CellId == n.cellID {
@@ -43,7 +46,10 @@ func (r Reconnect) applyTo(n *Node) { n.router.ReportReconnect(r.Peer) }
 // Request is a client's request. Call.Done runs during a round.
 type Request struct{ Call *router.Call }
 
-func (r Request) applyTo(n *Node) { n.router.Submit(r.Call) }
+func (r Request) applyTo(n *Node) {
+	n.load.recordRequest(n.now)
+	n.router.Submit(r.Call)
+}
 
 // Func runs once, during a round. It is for infrequent operations, such as a status query.
 type Func func(*Node)

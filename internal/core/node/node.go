@@ -55,6 +55,7 @@ type Node struct {
 	notice     outageNotice
 	status     gatewayStatus
 	isRetiring bool
+	load       loadMeter
 }
 
 // New returns the node of the replica called name. gatewayNonce is random, and not 0.
