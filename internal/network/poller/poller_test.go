@@ -27,7 +27,10 @@ const (
 	testTimeout = time.Minute
 )
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+func TestMain(m *testing.M) {
+	maybeRunLoad()
+	goleak.VerifyTestMain(m)
+}
 
 // wrappedConn hides the type of a TCP connection, which selects the goroutine driver.
 type wrappedConn struct{ net.Conn }
