@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/core/node"
+	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/network/transport"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -57,6 +58,11 @@ func (s *server) HandleStream(peer string, stream net.Conn) {
 			s.logger.Warn("receiving a snapshot failed", "peer", peer, "cause", err)
 		}
 	}
+}
+
+// HandlePartialLogMessage implements transport.Handler.
+func (s *server) HandlePartialLogMessage(peer string) {
+	s.inbox.putWithoutWakeup(node.CoreFunc{Run: func(core *replica.Core) { core.ReportPartialAppend(peer) }})
 }
 
 // HandlePeerDown implements transport.Handler.

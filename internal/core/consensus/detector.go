@@ -76,6 +76,14 @@ func (n *Node) recordAppend(term uint64) {
 	}
 }
 
+// ReportPartialAppend reports that an append from the replica called name is arriving. On a slow link, that can
+// take longer than the silence timeout.
+func (n *Node) ReportPartialAppend(name string) {
+	if primary := n.detector.primary; primary != nil && primary.name == name {
+		n.recordAppend(n.progress.term)
+	}
+}
+
 func (n *Node) updateCommonGap() {
 	var gaps []time.Duration
 	for raftID, follower := range n.leadership.followers {
@@ -98,7 +106,7 @@ func (n *Node) checkSilence() {
 // ReportPeerDown is a hint that the process of the replica called name has ended.
 func (n *Node) ReportPeerDown(name string) {
 	if primary := n.detector.primary; primary != nil && primary.name == name {
-		// The hint can overtake the last heartbeats, which travel on another connection.
+		// A refused dial can overtake the last heartbeats.
 		primary.downUntil = n.now + 2*n.options.Timing.HeartbeatInterval
 		n.election.hasCrashHint = true
 		n.suspectPrimary("connection closed")

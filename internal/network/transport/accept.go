@@ -122,7 +122,7 @@ func (m *Mesh) authenticate(raw net.Conn, socket *poller.Socket) (Preamble, erro
 
 // addSocket passes a dialed or accepted connection to the loop.
 func (m *Mesh) addSocket(raw net.Conn, socket *poller.Socket, peer endpoint) {
-	c := &connection{socket: socket, peer: peer, window: newSendWindow(), shutDown: func() {}}
+	c := &connection{socket: socket, peer: peer, shutDown: func() {}}
 	if tcpConn, isTCP := raw.(*net.TCPConn); isTCP {
 		shortenRetransmissions(tcpConn)
 		if m.config.CrashNotifier != nil {

@@ -48,7 +48,7 @@ type connection struct {
 }
 
 func (c *connection) flush(now time.Time) {
-	if l := c.link; c == l.current && c.window.unacknowledgedBytes < maxQueuedBytes {
+	if l := c.link; c == l.current {
 		queueDelay := maxQueueDelay
 		if l.isCatchingUp && l.queues[LaneLog].Len() > 0 {
 			queueDelay = maxCatchUpQueueDelay
@@ -142,7 +142,9 @@ func (c *connection) handleFrame(frame []byte, now time.Time) error {
 		if err := c.reassemblers[lane].addFragment(body[:sizeBytes], c.handleMessage); err != nil {
 			return err
 		}
-		body = body[sizeBytes:]
+		if body = body[sizeBytes:]; Lane(lane) == LaneLog && sizeBytes > 0 && c.reassemblers[lane] != nil {
+			c.link.mesh.config.Handler.HandlePartialLogMessage(c.peer.name)
+		}
 	}
 	return nil
 }
@@ -152,6 +154,7 @@ func (c *connection) handleMessage(message []byte) error {
 }
 
 func (c *connection) runTick() {
+	c.window.runTick()
 	c.isAcknowledgementDue = c.receivedCount > 0
 	if c != c.link.current || len(c.window.unacknowledged) > 0 {
 		c.silentTickCount++

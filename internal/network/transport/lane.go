@@ -28,8 +28,8 @@ const (
 const (
 	messageHeaderBytes = 4
 	maxMessageBytes    = 16 << 20
-	// maxQueuedBytes bounds each lane's queue, and the unacknowledged bytes of a connection.
-	maxQueuedBytes = 4 * maxMessageBytes
+	// maxUnacknowledgedBytes bounds PeerStatus.UnacknowledgedBytes.
+	maxUnacknowledgedBytes = 4 * maxMessageBytes
 )
 
 var errMalformedFrame = errors.New("malformed frame")
@@ -42,9 +42,6 @@ type sendQueue struct {
 }
 
 func (q *sendQueue) appendMessage(message wire.Message, size int) {
-	if q.Len()+size > maxQueuedBytes {
-		return
-	}
 	q.Grow(messageHeaderBytes + size)
 	encoded := binary.BigEndian.AppendUint32(q.AvailableBuffer(), uint32(size))[:messageHeaderBytes+size]
 	_, _ = message.MarshalToSizedBufferVT(encoded[messageHeaderBytes:]) // The generated code has no failing path.

@@ -29,8 +29,8 @@ type link struct {
 	current *connection
 	dials   []*dial
 	// queueTickCount is the age of the queues while there is no connection.
-	queueTickCount                              int
-	isUsed, isDialDeferred, mayHaveLostMessages bool
+	queueTickCount         int
+	isUsed, isDialDeferred bool
 }
 
 func (l *link) isKnown() bool { return l.mesh.linkByName[l.name] == l }
@@ -38,6 +38,11 @@ func (l *link) isKnown() bool { return l.mesh.linkByName[l.name] == l }
 func (l *link) enqueue(lane Lane, message wire.Message, size int) {
 	if lane >= LaneLog {
 		lane, l.isCatchingUp = LaneLog, lane == LaneCatchUp
+	}
+	if l.countUnacknowledgedBytes()+size > maxUnacknowledgedBytes {
+		if l.discardQueues(); l.current != nil {
+			l.current.retire() // Both sides learn of the loss by the next connection.
+		}
 	}
 	l.queues[lane].appendMessage(message, size)
 	l.isUsed = true
@@ -54,7 +59,7 @@ func (l *link) countUnacknowledgedBytes() (byteCount int) {
 	return byteCount
 }
 
-func (l *link) discardQueues() { l.queues, l.mayHaveLostMessages = [laneCount]sendQueue{}, true }
+func (l *link) discardQueues() { l.queues = [laneCount]sendQueue{} }
 
 func (l *link) addConnection(c *connection) {
 	c.link, l.mesh.connections[c] = l, struct{}{}
@@ -82,14 +87,13 @@ func (l *link) setCurrent(c *connection) {
 	previous := l.current
 	l.current, l.queueTickCount = c, 0
 	if previous != nil {
-		l.mayHaveLostMessages = true
 		for lane := range l.queues {
 			if l.queues[lane].discardPartialMessage() {
 				previous.retire() // It could carry no further message of this lane.
 			}
 		}
 	}
-	if c != nil && l.mayHaveLostMessages && l.isKnown() {
+	if c != nil {
 		l.mesh.config.Handler.HandleReconnect(l.name)
 	}
 }

@@ -32,10 +32,12 @@ type Handler interface {
 	// HandleMessage receives the messages of each lane in order, and owns message. Those of a replaced
 	// connection can arrive late. An error closes the connection.
 	HandleMessage(peer string, message []byte) error
+	// HandlePartialLogMessage says that more of a message of LaneLog has arrived.
+	HandlePartialLogMessage(peer string)
 	// HandlePeerDown is a hint that the peer's process has ended: its kernel closed or refused a
 	// connection. It can repeat and can be wrong.
 	HandlePeerDown(peer string)
-	// HandleReconnect says that the peer is connected again after messages may have been lost.
+	// HandleReconnect says that the peer has another connection. Earlier messages in either direction may be lost.
 	HandleReconnect(peer string)
 	// HandleStream serves a connection from DialStream, on its own goroutine. The mesh closes stream afterwards.
 	HandleStream(peer string, stream net.Conn)
@@ -148,8 +150,8 @@ func (m *Mesh) GetPeerStatus(peer string) (status PeerStatus) {
 	return status
 }
 
-// Send queues message until Flush, and does not retain it. It drops the message if the peer is unknown or its
-// queue is full. If a queued message is lost, HandleReconnect follows once the peer is reachable.
+// Send queues message until Flush, and does not retain it. It drops the message if the peer is unknown.
+// If a queued message is lost, HandleReconnect follows on both sides once the peer is reachable.
 func (m *Mesh) Send(peer string, lane Lane, message wire.Message) {
 	switch l, size := m.linkByName[peer], message.SizeVT(); {
 	case size > maxMessageBytes:

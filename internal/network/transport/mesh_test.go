@@ -154,6 +154,7 @@ func (r *testReplica) HandleMessage(peer string, message []byte) error {
 }
 
 func (r *testReplica) HandleStream(peer string, stream net.Conn) { fmt.Fprint(stream, "hello ", peer) }
+func (*testReplica) HandlePartialLogMessage(string)              {}
 func (r *testReplica) HandlePeerDown(peer string)                { fmt.Fprint(r, "down ", peer) }
 func (r *testReplica) HandleReconnect(peer string)               { fmt.Fprint(r, "reconnect ", peer) }
 
@@ -421,6 +422,22 @@ func TestStalledConnectionLosesNoMessage(t *testing.T) {
 		setCondition(network.Condition{})
 		b.waitForEvent("from a delayed")
 		require.Empty(t, a.findEvents("down"))
+	})
+}
+
+func TestOverflowIsReportedToBothSides(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		a, b := startPair(t, &virtualtime.Network{})
+		a.sendText("b", LaneLog, "first")
+		time.Sleep(time.Second)
+		a.runOnLoop(func() {
+			a.mesh.linkByName["b"].current.window.unacknowledgedBytes += maxUnacknowledgedBytes - 20
+			a.mesh.Send("b", LaneLog, rawMessage("discarded"))
+			a.mesh.Send("b", LaneLog, rawMessage("exceeds the limit"))
+		})
+		requireOneConnection(t, a, b)
+		require.Empty(t, b.findEvents("from a discarded"))
+		require.Len(t, append(a.findEvents("reconnect"), b.findEvents("reconnect")...), 4)
 	})
 }
 

@@ -7,8 +7,9 @@ import (
 
 const (
 	// fullFrameBytes is the most that one frame takes from the lanes.
-	fullFrameBytes = 32 << 10
-	maxWindowBytes = 1 << 20
+	fullFrameBytes     = 32 << 10
+	initialWindowBytes = 4 * fullFrameBytes
+	maxWindowBytes     = 1 << 20
 	// maxQueueDelay is how long the bulk data in flight may delay a heartbeat. It is under half of the default
 	// silence timeout. A catch-up gets less, because its queue also delays commits and clients on the same link.
 	maxQueueDelay        = 25 * time.Millisecond
@@ -26,8 +27,10 @@ const (
 type sendWindow struct {
 	unacknowledged      []sentFrame
 	unacknowledgedBytes int
-	acknowledgedAt      time.Time
-	// frameTime is the smoothed transmission time of a full frame.
+	// tickBytes were unacknowledged at some time in the current tick.
+	tickBytes      int
+	acknowledgedAt time.Time
+	// frameTime is the smoothed transmission time of a full frame, or 0 if that is unknown.
 	frameTime, roundTrip, minRoundTrip time.Duration
 }
 
@@ -38,14 +41,21 @@ type sentFrame struct {
 	isPaired bool
 }
 
-func newSendWindow() sendWindow {
-	return sendWindow{frameTime: maxQueueDelay * fullFrameBytes / (maxWindowBytes / 2)}
+// runTick discards the capacity of a nearly idle path, which can change unnoticed.
+func (w *sendWindow) runTick() {
+	if w.tickBytes < fullFrameBytes {
+		w.frameTime = 0
+	}
+	w.tickBytes = w.unacknowledgedBytes
 }
 
 // getAvailableBytes returns 0 or at least two frames, so that a window that is always full still gets samples.
 func (w *sendWindow) getAvailableBytes(queueDelay time.Duration) int {
-	frameCount := min(max((w.minRoundTrip+queueDelay)/w.frameTime, 1), maxWindowBytes/fullFrameBytes)
-	if availableBytes := int(frameCount)*fullFrameBytes - w.unacknowledgedBytes; availableBytes > 0 {
+	windowBytes := initialWindowBytes
+	if w.frameTime > 0 {
+		windowBytes = fullFrameBytes * int(min(max((w.minRoundTrip+queueDelay)/w.frameTime, 1), maxWindowBytes/fullFrameBytes))
+	}
+	if availableBytes := windowBytes - w.unacknowledgedBytes; availableBytes > 0 {
 		return max(availableBytes, 2*fullFrameBytes)
 	}
 	return 0
@@ -54,6 +64,7 @@ func (w *sendWindow) getAvailableBytes(queueDelay time.Duration) int {
 func (w *sendWindow) recordSend(frame sentFrame) {
 	w.unacknowledged = append(w.unacknowledged, frame)
 	w.unacknowledgedBytes += frame.sizeBytes
+	w.tickBytes += frame.sizeBytes
 }
 
 // recordAcknowledgement removes frameCount > 0 frames. now excludes the time for which the peer held its answer.
@@ -65,11 +76,13 @@ func (w *sendWindow) recordAcknowledgement(frameCount int, now time.Time) {
 		w.unacknowledgedBytes, w.acknowledgedAt = w.unacknowledgedBytes-frame.sizeBytes, now
 	}
 	sample := max(now.Sub(w.unacknowledged[frameCount-1].sentAt), 1)
-	w.roundTrip, w.minRoundTrip = smoothEstimate(cmp.Or(w.roundTrip, sample), sample), min(cmp.Or(w.minRoundTrip, sample), sample)
+	w.roundTrip, w.minRoundTrip = smoothEstimate(w.roundTrip, sample), min(cmp.Or(w.minRoundTrip, sample), sample)
 	w.unacknowledged = w.unacknowledged[frameCount:]
 }
 
-// smoothEstimate keeps a positive estimate positive.
+// smoothEstimate returns a positive value. The first sample replaces an estimate of 0.
 func smoothEstimate(estimate, sample time.Duration) time.Duration {
-	return estimate + (max(sample, 0)-estimate)/smoothingDivisor
+	sample = max(sample, 1)
+	estimate = cmp.Or(estimate, sample)
+	return estimate + (sample-estimate)/smoothingDivisor
 }
