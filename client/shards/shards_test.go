@@ -36,6 +36,8 @@ type group struct {
 	workers []*worker
 	// stopDelay is how long a handler runs after its context has ended.
 	stopDelay time.Duration
+	// handler, unless it is nil, replaces that of the workers that are added next.
+	handler shards.Handler
 
 	mutex      sync.Mutex
 	owners     map[int]ownership
@@ -63,12 +65,16 @@ func newGroup(t *testing.T, shardCount int) *group {
 
 func (g *group) addWorkers(workerCount int) {
 	for range workerCount {
-		w, config := &worker{}, g.config
+		w, config, handler := &worker{}, g.config, g.handler
 		w.client, w.network = g.cell.Connect(client.Config{})
 		config.Value = []byte(strconv.Itoa(len(g.workers)))
 		var err error
 		w.Worker, err = shards.Join(g.t.Context(), w.client, config, func(ctx context.Context, shard shards.Shard) {
 			g.recordOwnership(shard.Index, ownership{ctx, w, shard.Sequencer})
+			if handler != nil {
+				handler(ctx, shard)
+				return
+			}
 			<-ctx.Done()
 			time.Sleep(g.stopDelay)
 		})
@@ -86,7 +92,7 @@ func (g *group) addWorkers(workerCount int) {
 func (g *group) recordOwnership(index int, next ownership) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if previous, found := g.owners[index]; found {
+	if previous, found := g.owners[index]; found && previous != next { // A handler that returns early is called again.
 		assert.Error(g.t, previous.ctx.Err(), "shard %d has two owners", index)
 		assert.GreaterOrEqual(g.t, next.sequencer, previous.sequencer)
 	}

@@ -38,6 +38,7 @@ const (
 	AcceptMissingSecret     Name = "accept-missing-secret"
 	ReleaseLocksBeforeFiles Name = "release-locks-before-files"
 	AnswerCloseEarly        Name = "answer-close-early"
+	TakeRevokedShard        Name = "take-revoked-shard"
 )
 
 // ListNames returns all deliberate bugs.
@@ -49,5 +50,6 @@ func ListNames() []Name {
 		SkipFencing, ExpireEarly, RestartLeasesAtElection, ClientDeadlineFromReceipt,
 		ForgetEarlyCancellation, CancelLaterAcquire, SkipEphemeralTransfer, ShareExclusiveLock, ShortenLockDelay,
 		SplitWatchRevision, SkipCompactedEvents, MatchRuleByPrefix, AcceptMissingSecret, ReleaseLocksBeforeFiles, AnswerCloseEarly,
+		TakeRevokedShard,
 	}
 }

@@ -3,7 +3,7 @@ package planner
 import "github.com/rookline/lockcell/internal/core/state"
 
 // setKind classifies a shard. Its assignee is its successor or else, unless it is revoked, its owner.
-type setKind uint8
+type setKind uint64
 
 const (
 	// unused shards have an index beyond the shard count and no assignee. They are in no set.
@@ -38,6 +38,8 @@ type group struct {
 	// flagged holds the shards that are revoked or failed.
 	flagged            map[uint32]struct{}
 	externalClaimCount int
+	// workerBuffer is the memory of round.workers.
+	workerBuffer []worker
 }
 
 func newGroup(path string) *group {

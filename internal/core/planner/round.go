@@ -46,15 +46,18 @@ func planRound(g *group, budget int) []*wire.ShardAssignment {
 }
 
 func newRound(g *group, budget int) *round {
+	g.workerBuffer = slices.Grow(g.workerBuffer[:0], len(g.Workers))
 	r := &round{
-		group: g, workers: make([]worker, len(g.Workers)), isDecided: map[uint32]bool{},
+		group: g, workers: g.workerBuffer[:len(g.Workers)], isDecided: map[uint32]bool{},
 		budget: budget, moveBudget: int(g.MaxConcurrentMoves), claimBudget: g.FreeClaimCount,
 	}
 	totalWeight := 0
 	for index := range r.workers {
 		w := &r.workers[index]
-		w.WorkerView = &g.Workers[index]
-		w.active, w.external = g.sets[setKey{w.SessionID, active}], g.sets[setKey{w.SessionID, external}]
+		*w = worker{WorkerView: &g.Workers[index]}
+		if w.active = g.sets[setKey{w.SessionID, active}]; g.externalClaimCount > 0 {
+			w.external = g.sets[setKey{w.SessionID, external}]
+		}
 		w.health, w.load, w.capacity = w.classifyHealth(), len(w.active), min(g.ShardLimit-w.ClaimCount, w.FreeClaimCount)
 		if w.health != ineligible {
 			totalWeight += w.Weight

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"github.com/rookline/lockcell/internal/base/defect"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -54,7 +55,7 @@ func (m *Machine) findShardOwner(g *group, index uint32) (owner *worker, sequenc
 
 func (m *Machine) canReceiveShard(w *worker, index uint32) bool {
 	g, s := w.group, m.sessions.get(w.session)
-	return index < g.ShardCount && m.isAlive(s) && !s.isRevoked && !w.isLeaving && !m.isCordoned(w, m.pendingACL) &&
+	return index < g.ShardCount && m.isAlive(s) && !s.isRevoked && !w.isLeaving && !m.newCordonCheck(g, m.pendingACL)(w) &&
 		(w.claimCount < m.getShardLimit(g) || g.pins[index] == w.name) &&
 		m.diskPressure < wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES && m.checkClaimQuota(s) == nil
 }
@@ -68,5 +69,9 @@ func (m *Machine) revokeShard(owner *worker, index uint32, sequencer uint64) (ha
 	m.setGrantStatus(g, index, grantStatus{IsRevoked: true, RevokedAt: m.header.LeaseClock})
 	g.moveCount++
 	m.emitWorkerEvent(wire.Event_SHARD_REVOKED, wire.Event_REQUESTED, owner, index, sequencer)
+	if defect.IsEnabled(defect.TakeRevokedShard) {
+		holder, _ := m.findWorkerGrant(owner, index, sequencer)
+		m.removeClaim(holder, wire.Event_REQUESTED)
+	}
 	return true
 }

@@ -223,13 +223,18 @@ func (m *Machine) findGroupWorker(path string, sessionID uint64) (*worker, *wire
 	return nil, wire.NewError(wire.Code_NOT_FOUND, "session %d is not a worker of shard group %q", sessionID, path)
 }
 
-// isCordoned is also true if w has lost the lock permission under acl.
-func (m *Machine) isCordoned(w *worker, acl *aclTable) bool {
-	if w.group.cordons[w.name] || w.isPrivileged {
-		return w.group.cordons[w.name]
+// newCordonCheck returns a function that reports whether a worker of g is cordoned, or has lost the lock permission
+// under acl. It remembers the last principal, which the workers of a fleet usually share.
+func (m *Machine) newCordonCheck(g *group, acl *aclTable) func(*worker) bool {
+	var principal *span
+	var isPermitted bool
+	return func(w *worker) bool {
+		if s := m.sessions.get(w.session); !w.isPrivileged && (principal == nil || *principal != s.principal) {
+			principal = &s.principal
+			isPermitted = acl.isPermitted(&wire.Caller{Principal: string(m.sessions.text.get(s.principal))}, g.path, wire.PermissionLock)
+		}
+		return g.cordons[w.name] || !w.isPrivileged && !isPermitted
 	}
-	principal := m.sessions.text.get(m.sessions.get(w.session).principal)
-	return !acl.isPermitted(&wire.Caller{Principal: string(principal)}, w.group.path, wire.PermissionLock)
 }
 
 // getShardLimit returns how many claims a worker of g may have, apart from pinned shards.

@@ -129,7 +129,7 @@ func (m *Machine) getShardView(g *group, index uint32, block shardBlock) ShardVi
 }
 
 func (m *Machine) fillGroupView(g *group, view *GroupView) {
-	h, acl := &m.header, m.acl.Load()
+	h, isCordoned := &m.header, m.newCordonCheck(g, m.acl.Load())
 	view.Version, view.GroupSettings, view.GroupTimes, view.LeaseClock = g.version, g.GroupSettings, g.GroupTimes, h.LeaseClock
 	view.Epoch, view.ShardLimit, view.Pins = g.epoch, int(m.getShardLimit(g)), maps.Clone(g.pins)
 	view.FreeClaimCount = int(min(h.Limits.MaxLockClaims-min(h.ClaimCount, h.Limits.MaxLockClaims), uint64(g.ShardCount)))
@@ -143,7 +143,7 @@ func (m *Machine) fillGroupView(g *group, view *GroupView) {
 		view.Workers = append(view.Workers, WorkerView{
 			SessionID: w.sessionID, Name: w.name, Weight: int(w.weight), JoinedAt: w.joinedAt, Lease: s.getLease(), LeaseRemaining: remaining,
 			ClaimCount: int(w.claimCount), FreeClaimCount: int(m.bounds.maxClaimsPerSession) - int(s.claimCount),
-			IsLeaving: w.isLeaving, IsCordoned: m.isCordoned(w, acl), IsFailing: h.LeaseClock < w.failingUntil,
+			IsLeaving: w.isLeaving, IsCordoned: isCordoned(w), IsFailing: h.LeaseClock < w.failingUntil,
 		})
 	}
 }

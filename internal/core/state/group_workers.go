@@ -152,7 +152,9 @@ func (m *Machine) leaveGroup(request *wire.LeaveGroup, caller *wire.Caller) *wir
 // deleteSessionWorkers follows the removal of the claims of s.
 func (m *Machine) deleteSessionWorkers(s *session) {
 	for len(m.groups.workersBySession[s.id]) > 0 {
-		m.deleteWorker(m.groups.workersBySession[s.id][0], s.getEndCause())
+		w := m.groups.workersBySession[s.id][0]
+		m.deleteWorker(w, s.getEndCause())
+		m.work.addChange(len(w.group.path))
 	}
 }
 
@@ -161,7 +163,6 @@ func (m *Machine) deleteWorker(w *worker, cause wire.Event_Cause) {
 	m.writes.delete(m.buildGroupNumberKey(w.group, tagWorker, w.sessionID))
 	m.recordMembershipChange(w.group)
 	m.emitWorkerEvent(wire.Event_WORKER_LEFT, cause, w, 0, 0)
-	m.work.addChange(len(w.group.path))
 }
 
 // findWorkerGrant returns the claim with which w holds a shard under sequencer.

@@ -107,12 +107,12 @@ func (m *Machine) getGroup(request *wire.GetGroup, response *wire.Response) *wir
 }
 
 func (m *Machine) describeWorkers(g *group, workers []*worker) []*wire.WorkerInfo {
-	now := m.header.LeaseClock
+	now, isCordoned := m.header.LeaseClock, m.newCordonCheck(g, m.acl.Load())
 	infos, infoByWorker := make([]*wire.WorkerInfo, len(workers)), make(map[*worker]*wire.WorkerInfo, len(workers))
 	for index, w := range workers {
 		infos[index] = &wire.WorkerInfo{
 			SessionId: w.sessionID, Name: w.name, Weight: w.weight, Value: []byte(w.value), ShardCount: w.heldCount,
-			Cordoned: m.isCordoned(w, m.acl.Load()), Leaving: w.isLeaving, Failing: now < w.failingUntil,
+			Cordoned: isCordoned(w), Leaving: w.isLeaving, Failing: now < w.failingUntil,
 			FailureCount: w.failureCount, LastFailure: w.lastFailure, JoinedAtUnixUs: w.joinedAtUnixUs,
 		}
 		infoByWorker[w] = infos[index]

@@ -53,6 +53,7 @@ type modelState struct {
 	// sessions holds the live sessions. Files and claims can outlast their session by a few entries.
 	sessions []*sessionRecord
 	rules    accessRules
+	group    modelGroup
 	// events holds every event of the cell.
 	events []*wire.Event
 }
@@ -80,6 +81,8 @@ type model struct {
 	cancelledSequencers []uint64
 	// historyStartRevision is the oldest cursor that the watch history has ever covered.
 	historyStartRevision uint64
+	// expectedShardGrant, unless it is nil, must be the next event.
+	expectedShardGrant *wire.Event
 }
 
 func newModel(s *simulation) model {

@@ -90,7 +90,7 @@ func (m *model) executeCommand(c *command) *wire.Response {
 	case *wire.Request_SetAcl:
 		m.rules.setRule(request.SetAcl.Rule)
 	default:
-		m.simulation.failf("unexpected error", "the model does not implement %v", c.request)
+		return m.executeGroupCommand(c)
 	}
 	return &wire.Response{}
 }

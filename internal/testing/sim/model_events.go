@@ -25,9 +25,17 @@ func countEventsUpTo(events []*wire.Event, revision uint64) int {
 	return sort.Search(len(events), func(index int) bool { return events[index].Revision > revision })
 }
 
-func isSameEvent(a, b *wire.Event) bool { return proto.Equal(a, b) }
+// isSameEvent leaves the group fields that expected lacks to checkGroupFields.
+func isSameEvent(actual, expected *wire.Event) bool {
+	if actual.Group != nil && expected.Group == nil {
+		expected = proto.CloneOf(expected)
+		expected.Group = actual.Group
+	}
+	return proto.Equal(actual, expected)
+}
 
 func (m *model) recordEvent(event *wire.Event) {
+	m.checkGroupFields(event)
 	m.revision, m.events = event.Revision, append(m.events, event)
 }
 
@@ -36,8 +44,8 @@ func (m *model) expectEvent(c *command, expected *wire.Event) {
 	if len(c.events) == 0 || !isSameEvent(c.events[0], expected) {
 		m.simulation.failf("incorrect event", "%v returned %v with the events %v, expected %v", c.request, c.actual, c.events, expected)
 	}
+	m.recordEvent(c.events[0])
 	c.events = c.events[1:]
-	m.recordEvent(expected)
 }
 
 // applyDerivedEvents takes events that no request asks for: grants to waiters, and the removal of what
@@ -53,6 +61,8 @@ func (m *model) applyDerivedEvents(events []*wire.Event) {
 			m.applyGrantToWaiter(event)
 		case wire.Event_LOCK_RELEASED, wire.Event_WAITER_REMOVED:
 			m.applyClaimRemoval(event)
+		case wire.Event_SHARD_GRANTED, wire.Event_WORKER_LEFT:
+			m.applyWorkerEvent(event)
 		case wire.Event_FILE_DELETED:
 			m.requireEndedSession(m.files[event.Path].GetInfo().GetEphemeralSessionId(), event)
 			s.countState(stateEphemeralFileDeleted)
@@ -151,7 +161,7 @@ func (m *model) checkWatchHistory(machine *state.Machine, cursor uint64, maxEven
 	if errors.Is(err, state.ErrCompacted) {
 		var maxBytes uint64
 		for _, event := range available {
-			maxBytes += uint64(len(event.Path)) + maxEventOverheadBytes
+			maxBytes += uint64(len(event.Path)+event.Group.SizeVT()) + maxEventOverheadBytes
 		}
 		if cursor >= m.historyStartRevision {
 			if s.countState(stateCursorCompacted); s.bounds.WatchSegmentBytes == 0 || maxBytes < s.bounds.WatchSegmentBytes {

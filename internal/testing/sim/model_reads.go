@@ -85,6 +85,8 @@ func (ms *modelState) answerRead(op *operation) *wire.Response {
 		return &wire.Response{Result: &wire.Response_LockHistory{LockHistory: ms.getLockHistory(read.GetLockHistory)}}
 	case *wire.Request_GetSession:
 		return ms.describeSession(read.GetSession.SessionId, op.caller)
+	case *wire.Request_GetWorkerShards:
+		return ms.getWorkerShards(read.GetWorkerShards.SessionId)
 	case *wire.Request_ListAcls:
 		isHidden := func(rule *wire.AclRule) bool {
 			return !ms.rules.hasPermission(op.caller, rule.Path, wire.PermissionAdmin)

@@ -26,6 +26,9 @@ func RunSeed(seed uint64, trace io.Writer) Result {
 		for i := range workloads {
 			workloads[i] = s.startWorkload(thinkTime)
 		}
+		if seed%groupSeedInterval == 0 {
+			s.startGroup()
+		}
 		if s.drawBool(0.8) {
 			s.waitUntilHealthy()
 		}
@@ -34,6 +37,9 @@ func RunSeed(seed uint64, trace io.Writer) Result {
 		s.stopInjector()
 		s.hasOperator = true
 		s.checkRecovery()
+		if len(s.shardWorkers) > 0 {
+			s.checkGroupLiveness()
+		}
 		if s.drawBool(0.2) {
 			s.checkSessionLiveness()
 		}

@@ -73,6 +73,8 @@ type simulation struct {
 	network network
 	hosts   []*host
 	clients []*client
+	// shardWorkers is empty in a run without a shard group.
+	shardWorkers []*shardWorker
 
 	log   logChecker
 	model model

@@ -1,0 +1,108 @@
+package shards_test
+
+import (
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/client/shards"
+	"github.com/rookline/lockcell/internal/testing/virtualtime"
+)
+
+// requireTable compares table with the running handlers.
+func (g *group) requireTable(table *client.ShardTable) {
+	g.t.Helper()
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	require.Equal(g.t, g.config.ShardCount, table.ShardCount())
+	for index, expected := range g.owners {
+		actual, isOwned := table.GetOwner(index)
+		if require.Equal(g.t, expected.ctx.Err() == nil, isOwned, "shard %d", index); isOwned {
+			require.Equal(g.t, expected.sequencer, actual.Sequencer)
+			require.Equal(g.t, strconv.Itoa(slices.Index(g.workers, expected.worker)), string(actual.Value))
+		}
+	}
+}
+
+func TestTableFollowsMovesWithoutReadsAndReloadsAfterAResizeOrRestore(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		g := newGroup(t, 1100)
+		router := g.connectOperator()
+		_, err := router.OpenShardTable(t.Context(), groupPath)
+		require.ErrorIs(t, err, client.ErrNotFound)
+		g.addWorkers(3)
+		table, err := router.OpenShardTable(t.Context(), groupPath)
+		require.NoError(t, err)
+		g.requireBalance(3)
+		g.requireTable(table)
+
+		revision, requestCount := table.Revision(), g.cell.CountRequests()
+		g.addWorkers(1)
+		g.requireTable(table)
+		require.InDelta(t, g.requireBalance(4), g.cell.CountRequests()-requestCount, 10, "a move takes only its release")
+		_, err = table.WaitForChange(t.Context(), revision)
+		require.NoError(t, err)
+
+		g.cell.Replace()
+		time.Sleep(5 * time.Second)
+		g.requireBalance(4)
+		g.requireTable(table)
+		for _, g.config.ShardCount = range []int{1200, 8} {
+			require.NoError(t, router.ResizeGroup(t.Context(), groupPath, g.config.ShardCount))
+			time.Sleep(settleTime)
+			g.requireBalance(4)
+			g.requireTable(table)
+		}
+		table.Close()
+		_, err = table.WaitForChange(t.Context(), table.Revision())
+		require.ErrorIs(t, err, client.ErrClosed)
+	})
+}
+
+func TestAdministration(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		g, ctx := newGroup(t, 0), t.Context()
+		operator := g.connectOperator()
+		_, err := shards.Join(ctx, operator, g.config, nil)
+		require.ErrorIs(t, err, client.ErrNotFound)
+		require.ErrorIs(t, operator.CreateGroup(ctx, groupPath, -1), client.ErrInvalidArgument)
+		require.NoError(t, operator.CreateGroup(ctx, groupPath, 4, client.WithStartDelay(0), client.WithRebalanceDelay(0),
+			client.WithMaxShardsPerWorker(3), client.WithMaxConcurrentMoves(2), client.WithReleaseTimeout(time.Second)))
+		require.NoError(t, operator.PinShard(ctx, groupPath, 2, "light"))
+		require.NoError(t, operator.CordonWorker(ctx, groupPath, "absent"))
+		g.config.Name, g.config.Weight = "heavy", 3
+		g.addWorkers(1)
+		g.config.Name, g.config.Weight = "light", 1
+		g.addWorkers(1)
+		var ownerNames []string
+		for owner, err := range operator.ListShards(ctx, groupPath) {
+			require.NoError(t, err)
+			ownerNames = append(ownerNames, owner.WorkerName)
+		}
+		require.Equal(t, []string{"heavy", "heavy", "light", "heavy"}, ownerNames)
+		require.Equal(t, map[int]string{2: "light"}, g.readGroup().Pins)
+		require.Equal(t, []string{"absent"}, g.readGroup().CordonedNames)
+
+		require.NoError(t, operator.UnpinShard(ctx, groupPath, 2))
+		require.NoError(t, operator.UncordonWorker(ctx, groupPath, "absent"))
+		for _, w := range g.workers {
+			require.NoError(t, w.Drain(ctx))
+		}
+		actual := g.readGroup()
+		require.Equal(t, client.Group{Pins: map[int]string{}, GroupInfo: client.GroupInfo{
+			Path: groupPath, ShardCount: 4, MaxShardsPerWorker: 3, MaxConcurrentMoves: 2, ReleaseTimeout: time.Second, UnownedCount: 4, MoveCount: actual.MoveCount,
+		}}, actual)
+		require.NoError(t, operator.CreateGroup(ctx, "/other", 1))
+		require.NoError(t, operator.DeleteGroup(ctx, groupPath))
+		var paths []string
+		for info, err := range operator.ListGroups(ctx, "/") {
+			require.NoError(t, err)
+			paths = append(paths, info.Path)
+		}
+		require.Equal(t, []string{"/other"}, paths)
+	})
+}

@@ -1,0 +1,219 @@
+package planner_test
+
+import (
+	"maps"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/prototext"
+
+	"github.com/rookline/lockcell/internal/core/planner"
+	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/storage/kv"
+)
+
+const (
+	groupPath = "/g"
+	clockStep = 250 * time.Millisecond
+	// settleTime exceeds the start and the rebalance delay of a group with the default settings.
+	settleTime = 16 * time.Second
+)
+
+// fleet is one group on a real state machine, whose workers know only the events.
+type fleet struct {
+	tb      testing.TB
+	store   kv.Store
+	machine *state.Machine
+	planner planner.Planner
+	log     []state.Entry
+
+	workers map[uint64]*worker
+	owners  map[uint32]uint64
+	// grantCounts and unownedReleaseCount count the grants of each shard, and the releases whose revision granted nothing.
+	grantCounts                       map[uint32]int
+	unownedReleaseCount, refusalCount int
+}
+
+type worker struct {
+	id                 uint64
+	isCrashed, isStuck bool
+	shardCount         int
+	revoked            []*wire.ShardGrant
+}
+
+// newFleet creates a group with settings, a wire.GroupSettings in text format.
+func newFleet(tb testing.TB, settings string) *fleet {
+	tb.Helper()
+	f := &fleet{tb: tb, store: kv.NewMemoryStore(), workers: map[uint64]*worker{}, owners: map[uint32]uint64{}, grantCounts: map[uint32]int{}}
+	f.reopen()
+	f.apply(&wire.Entry{Initialize: &wire.Initialize{Floor: 1}})
+	f.changeGroup("CREATE settings{" + settings + "}")
+	return f
+}
+
+// reopen also makes the planner start again, like that of a new primary.
+func (f *fleet) reopen() {
+	var err error
+	f.machine, err = state.Open(f.store)
+	require.NoError(f.tb, err)
+}
+
+func (f *fleet) apply(body *wire.Entry) state.Output {
+	f.log = append(f.log, state.Entry{Index: uint64(len(f.log) + 1), Term: 1, Body: body})
+	output, err := f.machine.Apply(f.log[len(f.log)-1:], 0)
+	require.NoError(f.tb, err)
+	for position, event := range output.Events {
+		switch w, index := f.workers[event.SessionId], event.Group.GetIndex(); event.Type {
+		case wire.Event_LOCK_ACQUIRED:
+			require.Zero(f.tb, f.owners[index])
+			f.owners[index] = event.SessionId
+			f.grantCounts[index]++
+			w.shardCount++
+		case wire.Event_LOCK_RELEASED:
+			delete(f.owners, index)
+			w.shardCount--
+			if !slices.ContainsFunc(output.Events[position+1:], func(next *wire.Event) bool { return next.Path == event.Path && next.Sequencer != 0 }) {
+				f.unownedReleaseCount++
+			}
+		case wire.Event_SHARD_REVOKED:
+			w.revoked = append(w.revoked, &wire.ShardGrant{Index: index, Sequencer: event.Sequencer})
+		default:
+		}
+	}
+	return output
+}
+
+func (f *fleet) submit(request *wire.Request) *wire.Response {
+	require.Nil(f.tb, wire.ValidateRequest(request))
+	return f.apply(&wire.Entry{Batches: []*wire.CommandBatch{{Commands: []*wire.Command{{Request: request}}}}}).Results[0].Response
+}
+
+// execute requires the success of a request in text format.
+func (f *fleet) execute(text string) *wire.Response {
+	request := new(wire.Request)
+	require.NoError(f.tb, prototext.Unmarshal([]byte(text), request))
+	response := f.machine.Read(request, nil)
+	if request.Class() == wire.ClassMutation {
+		response = f.submit(request)
+	}
+	require.Nil(f.tb, response.Error, text)
+	return response
+}
+
+// executeAs is execute for an operation that names the group and the session of w.
+func (f *fleet) executeAs(w *worker, operation, fields string) *wire.Response {
+	return f.execute(operation + `{path:"/g" session_id:` + strconv.FormatUint(w.id, 10) + " " + fields + "}")
+}
+
+func (f *fleet) changeGroup(text string) { f.execute(`change_group{path:"/g" action:` + text + "}") }
+
+func (f *fleet) getInfo() *wire.GroupInfo { return f.machine.DescribeGroups()[0] }
+
+func (f *fleet) addSession() *worker {
+	w := &worker{id: f.execute("create_session{}").GetSession().Id}
+	f.workers[w.id] = w
+	return w
+}
+
+func (f *fleet) join(fields string) *worker {
+	w := f.addSession()
+	f.executeAs(w, "join_group", fields)
+	return w
+}
+
+// start adds workers with the names w0, w1 and so on, and waits until they have their shards.
+func (f *fleet) start(workerCount int) (workers []*worker) {
+	for index := range workerCount {
+		workers = append(workers, f.join(`name:"w`+strconv.Itoa(index)+`"`))
+	}
+	f.runFor(settleTime)
+	f.takeGrantCount()
+	return workers
+}
+
+func (f *fleet) reportFailures(w *worker) {
+	for _, grant := range f.executeAs(w, "get_worker_shards", "").GetWorkerShards().Grants {
+		f.executeAs(w, "report_shard_failure", prototext.Format(&wire.ShardGrant{Index: grant.Index, Sequencer: grant.Sequencer}))
+	}
+}
+
+// runFor advances the lease clock while the workers renew and release.
+func (f *fleet) runFor(duration time.Duration) {
+	for f.settle(); duration > 0; duration -= clockStep {
+		ids := slices.DeleteFunc(slices.Sorted(maps.Keys(f.workers)), func(id uint64) bool { return f.workers[id].isCrashed })
+		if len(ids) > 0 && f.machine.Position().LeaseClock%time.Second == 0 {
+			f.submit(&wire.Request{Operation: &wire.Request_RenewSessions{RenewSessions: &wire.RenewSessions{SessionIds: ids}}})
+		}
+		for output := f.apply(&wire.Entry{ClockAdvanceNs: int64(clockStep)}); output.Position.HasDueWork; {
+			output = f.apply(&wire.Entry{})
+		}
+		f.settle()
+	}
+}
+
+// settle runs the planner and the workers until neither has anything to do.
+func (f *fleet) settle() {
+	for entryCount := 0; entryCount != len(f.log); {
+		entryCount = len(f.log)
+		for requests := f.planner.Plan(f.machine); len(requests) > 0; requests = f.planner.Plan(f.machine) {
+			if f.submit(requests[0]).Error != nil {
+				f.refusalCount++
+			}
+		}
+		if f.getInfo().MovingCount > 0 {
+			f.releaseRevokedShards()
+		}
+	}
+}
+
+func (f *fleet) releaseRevokedShards() {
+	for _, id := range slices.Sorted(maps.Keys(f.workers)) {
+		if w := f.workers[id]; !w.isCrashed && !w.isStuck {
+			for grants := range slices.Chunk(w.revoked, wire.MaxShardsPerCommand) {
+				f.submit(&wire.Request{Operation: &wire.Request_ReleaseShards{ReleaseShards: &wire.ReleaseShards{Path: groupPath, SessionId: id, Grants: grants}}})
+			}
+			w.revoked = nil
+		}
+	}
+}
+
+// takeGrantCount returns the number of grants since its previous call.
+func (f *fleet) takeGrantCount() (total int) {
+	for _, grantCount := range f.grantCounts {
+		total += grantCount
+	}
+	clear(f.grantCounts)
+	return total
+}
+
+func (f *fleet) listConditions() (names []string) {
+	status := new(wire.ReplicaStatus)
+	f.machine.AddConditions(status)
+	for _, condition := range status.Conditions {
+		names = append(names, condition.Name)
+	}
+	return names
+}
+
+func countShards(workers ...*worker) (shardCounts []int) {
+	for _, w := range workers {
+		shardCounts = append(shardCounts, w.shardCount)
+	}
+	return shardCounts
+}
+
+// requireBalance requires that workers own all shards, in numbers that differ by at most 1.
+func (f *fleet) requireBalance(workers ...*worker) {
+	f.tb.Helper()
+	shardCounts, total := countShards(workers...), 0
+	for _, shardCount := range shardCounts {
+		total += shardCount
+	}
+	require.Len(f.tb, f.owners, total)
+	require.Equal(f.tb, int(f.getInfo().Settings.GetShardCount()), total)
+	require.LessOrEqual(f.tb, slices.Max(shardCounts)-slices.Min(shardCounts), 1, shardCounts)
+}
