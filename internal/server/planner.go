@@ -10,7 +10,7 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
-// planInterval is the pause of a planner that has nothing to propose. It delays the start of a move, not its handover.
+// planInterval is the pause of a planner without a backlog. It delays the start of a move, not its handover.
 const planInterval = 20 * time.Millisecond
 
 // runPlanner assigns the shards of all groups whenever this replica is the primary, until ctx ends.
@@ -21,9 +21,7 @@ func (s *server) runPlanner(ctx context.Context) {
 		if !s.waitUntil(ctx, time.Hour, hasWork) {
 			continue
 		}
-		if requests := shardPlanner.Plan(s.machine.Load()); len(requests) > 0 {
-			s.proposeAssignments(ctx, requests)
-		} else {
+		if s.proposeAssignments(ctx, shardPlanner.Plan(s.machine.Load())); !shardPlanner.HasBacklog() {
 			_ = clock.Sleep(ctx, planInterval)
 		}
 	}

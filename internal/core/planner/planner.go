@@ -23,11 +23,12 @@ type Planner struct {
 	groups   map[string]*group
 	versions []state.GroupVersion
 	// nextIndex rotates through versions, so that a busy group does not delay the others.
-	nextIndex int
+	nextIndex  int
+	hasBacklog bool
 }
 
 // Plan returns AssignShards requests with at most wire.MaxShardsPerCommand assignments in all. The caller proposes
-// them and calls Plan again once they are answered, or after a few milliseconds if there are none.
+// them and calls Plan again once they are answered, after a pause unless HasBacklog is true.
 //
 // The first call for a machine reads every shard. Later calls take time in proportion to the workers of the changed
 // groups and to the changed shards. Plan may run concurrently with machine.Apply.
@@ -48,8 +49,12 @@ func (p *Planner) Plan(machine *state.Machine) (requests []*wire.Request) {
 			}})
 		}
 	}
+	p.hasBacklog = budget == 0
 	return requests
 }
+
+// HasBacklog reports whether the last call of Plan stopped at its limit.
+func (p *Planner) HasBacklog() bool { return p.hasBacklog }
 
 // updateGroups makes p.groups hold exactly the groups of p.versions.
 func (p *Planner) updateGroups(machine *state.Machine) {
