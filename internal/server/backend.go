@@ -5,30 +5,31 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/base/version"
-	"github.com/rookline/lockcell/internal/core/gateway"
-	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/server/frontend"
 )
 
-// Submit implements gateway.Backend.
-func (s *server) Submit(request *wire.Request, caller *wire.Caller, done func(*wire.Response)) {
-	switch operation := request.Operation.(type) {
-	case *wire.Request_GetStatus:
-		go func() { done(newStatusResponse(s.getStatus())) }()
-	case *wire.Request_InitializeCell:
-		go func() { done(s.initializeCell(operation.InitializeCell)) }()
-	case *wire.Request_ConfirmDisk:
-		go func() { done(s.confirmDisk(operation.ConfirmDisk)) }()
-	default:
-		s.inbox.put(node.Request{Call: &router.Call{Request: request, Caller: caller, Done: done}})
-	}
+func (s *server) startFrontend() {
+	config := s.config.Gateway
+	config.Logger, config.Observe, config.Users, config.Audit = s.logger, s.metrics.observeRequest, s.users, s.audit
+	config.Wake, config.WriteBackup = s.mesh.Wake, s.writeBackup
+	s.service = frontend.NewService(config)
 }
 
-// SubmitRead implements gateway.Backend.
-func (s *server) SubmitRead(request *wire.Request, caller *wire.Caller, receiver gateway.Receiver, done func(*wire.Response)) {
-	s.inbox.put(node.Request{Call: &router.Call{Request: request, Caller: caller, Receiver: receiver, Done: done}})
+func (s nodeEffects) ExecuteLocally(call *router.Call) {
+	var response *wire.Response
+	s.service.RunTask(func() {
+		switch operation := call.Request.Operation.(type) {
+		case *wire.Request_InitializeCell:
+			response = s.initializeCell(operation.InitializeCell)
+		case *wire.Request_ConfirmDisk:
+			response = s.confirmDisk(operation.ConfirmDisk)
+		default:
+			response = newStatusResponse(s.getStatus())
+		}
+	}, func() { call.Done(response) })
 }
 
 func newStatusResponse(status *wire.ReplicaStatus) *wire.Response {

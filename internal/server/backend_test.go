@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/core/consensus"
-	"github.com/rookline/lockcell/internal/core/gateway"
 	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -28,8 +27,9 @@ func startBackend(t *testing.T) *server {
 		logger: slog.New(slog.DiscardHandler), gatewayNonce: 1, inbox: newMailbox[node.Input](), loopEnded: make(chan struct{}),
 	}
 	s.config.Environment = SystemEnvironment{}
-	s.metrics, s.service = newMetrics(s), gateway.NewService(s, gateway.Config{})
+	s.metrics = newMetrics(s)
 	s.startMesh(listener)
+	s.startFrontend()
 	ctx, stop := context.WithCancel(t.Context())
 	var tasks sync.WaitGroup
 	tasks.Go(func() { assert.NoError(t, s.superviseEngine(ctx)) })
@@ -37,8 +37,8 @@ func startBackend(t *testing.T) *server {
 	t.Cleanup(func() {
 		stop()
 		tasks.Wait()
+		s.service.Close()
 		stopLoop()
-		require.NoError(t, s.service.Close())
 		require.NoError(t, s.mesh.Close())
 	})
 	waitForRole(t, s, wire.RoleUninitialized)
@@ -65,6 +65,6 @@ func TestBackupRequiresTheReadIndex(t *testing.T) {
 	commitIndex := s.getStatus().CommitIndex
 	usage := s.service.Execute(t.Context(), &wire.Request{Operation: &wire.Request_GetUsage{GetUsage: &wire.GetUsage{}}}, nil).GetUsage()
 	require.GreaterOrEqual(t, usage.GetReadIndex(), commitIndex)
-	require.NoError(t, s.WriteBackup(t.Context(), io.Discard, usage.ReadIndex))
-	require.ErrorIs(t, s.WriteBackup(t.Context(), io.Discard, usage.ReadIndex+1000), errStateClosed)
+	require.NoError(t, s.writeBackup(t.Context(), io.Discard, usage.ReadIndex))
+	require.ErrorIs(t, s.writeBackup(t.Context(), io.Discard, usage.ReadIndex+1000), errStateClosed)
 }

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/core/consensus"
-	"github.com/rookline/lockcell/internal/core/gateway"
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/network/pki"
 	"github.com/rookline/lockcell/internal/network/transport"
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/server/frontend"
 	"github.com/rookline/lockcell/internal/storage/datadir"
 )
 
@@ -53,7 +53,7 @@ type Config struct {
 	Timing            consensus.Timing
 	LogRetentionBytes uint64
 	Storage           datadir.Options
-	Gateway           gateway.Config
+	Gateway           frontend.Config
 	// Logger must not block, because consensus uses it.
 	Logger *slog.Logger
 	// ChangeLogger, if not nil, replaces Logger for the audit records of administrative changes.

@@ -9,7 +9,7 @@ import (
 	"net/http/pprof"
 	"time"
 
-	"github.com/rookline/lockcell/internal/core/gateway"
+	"github.com/rookline/lockcell/internal/server/frontend"
 	"github.com/rookline/lockcell/internal/server/httpapi"
 )
 
@@ -38,7 +38,7 @@ func (s *server) serveHTTP(ctx context.Context, listener net.Listener, handler h
 		Handler: handler, ReadHeaderTimeout: httpHeaderTimeout, IdleTimeout: httpIdleTimeout, MaxHeaderBytes: maxHTTPHeaderBytes,
 		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
 		ConnContext: func(ctx context.Context, socket net.Conn) context.Context {
-			return gateway.WithConnection(s.users.WithConnection(ctx, socket), socket)
+			return frontend.WithConnection(s.users.WithConnection(ctx, socket), socket)
 		},
 		ConnState: s.service.NewConnStateHook(s.config.Credentials),
 		Protocols: new(http.Protocols),

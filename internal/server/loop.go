@@ -28,10 +28,11 @@ func (s *server) startLoop() (stop func()) {
 
 // runLoop blocks only between two rounds.
 func (s *server) runLoop(ctx context.Context) {
-	n, readClock := node.New(s.config.Name, s.gatewayNonce, nodeEffects{s}), s.config.Environment.ReadClock
+	n, readClock := node.New(s.config.Name, s.gatewayNonce, nodeEffects{s}, s.config.Gateway.Limits, s.service), s.config.Environment.ReadClock
 	for wakeup := readClock(); ctx.Err() == nil; wakeup = n.NextWakeup() {
 		s.mesh.Wait(wakeup - readClock())
 		inputs := s.inbox.takeAll()
+		s.service.Collect()
 		// A read index is valid only if the lease is checked at a time after the request arrived.
 		now := readClock()
 		if delay := now - wakeup; delay > stallWarningThreshold {
@@ -41,8 +42,10 @@ func (s *server) runLoop(ctx context.Context) {
 		for _, input := range inputs {
 			n.Step(input)
 		}
+		s.service.Deliver(n.Gateway())
 		n.Flush()
 		s.mesh.Flush()
+		s.service.Flush(n.Gateway())
 		s.mesh.Sleep(n.NextRound(s.config.RoundInterval) - readClock())
 	}
 }
@@ -78,42 +81,16 @@ func (s *server) waitUntil(ctx context.Context, timeout time.Duration, isDone fu
 	}
 }
 
-// waitUntilConfirmed returns nil once clients may see the state of machine at index.
-func (s *server) waitUntilConfirmed(machine *state.Machine, index uint64) error {
-	result := make(chan error, 1)
-	s.inbox.put(node.Confirm{Machine: machine, Index: index, Done: func(err error) { result <- err }})
-	select {
-	case err := <-result:
-		return err
-	case <-s.loopEnded:
-		return node.ErrStateReplaced
-	}
-}
-
 // nodeEffects implements node.Effects.
 type nodeEffects struct{ *server }
 
 func (s nodeEffects) SetStatus(status *wire.GatewayStatus) {
 	s.cellID.Store(status.CellId)
-	s.service.SetStatus(status)
 }
 
 func (s nodeEffects) SetMachine(machine *state.Machine) { s.machine.Store(machine) }
 
-func (s nodeEffects) Publish(publication replica.Publication) {
-	if revision := publication.Position.Revision; publication.IsReset || publication.OmitsEvents {
-		s.service.ResetEvents(revision)
-	} else {
-		s.service.PublishEvents(publication.Events, revision)
-	}
-}
-
-func (s nodeEffects) ExecuteReads(batch *node.ReadBatch) {
-	go func() {
-		batch.Execute()
-		s.inbox.put(batch)
-	}()
-}
+func (nodeEffects) Publish(replica.Publication) {}
 
 func (s nodeEffects) AddConditions(status *wire.ReplicaStatus, done node.Input) {
 	go func() {

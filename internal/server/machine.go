@@ -3,54 +3,37 @@ package server
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 
 	"github.com/rookline/lockcell/internal/base/wakeup"
-	"github.com/rookline/lockcell/internal/core/node"
+	"github.com/rookline/lockcell/internal/core/gateway"
 	"github.com/rookline/lockcell/internal/core/replica"
-	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/backup"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
-var errStateClosed = node.ErrStateReplaced
+var errStateClosed = errors.New("the replica's state is being replaced")
 
-// ReadEvents implements gateway.Backend.
-func (s *server) ReadEvents(afterRevision uint64, maxEvents int) (events []*wire.Event, cursor uint64, err error) {
-	machine := s.machine.Load()
-	if machine == nil {
-		return nil, 0, errStateClosed
-	}
-	events, cursor, err = machine.ReadEvents(afterRevision, maxEvents)
-	if err := s.waitUntilConfirmed(machine, machine.NewestIndex()); err != nil {
-		return nil, 0, err
-	}
-	return events, cursor, err
-}
-
-// IsPermitted implements gateway.Backend.
-func (s *server) IsPermitted(caller *wire.Caller, path string, permission uint32) bool {
-	machine := s.machine.Load()
-	return caller == nil || machine != nil && machine.IsPermitted(caller, path, permission)
-}
-
-// WaitForIndex implements gateway.Backend.
-func (s *server) WaitForIndex(ctx context.Context, index uint64) error {
-	isApplied := s.waitUntil(ctx, router.CallTimeout, func(*node.Node) bool {
-		machine := s.machine.Load()
-		return machine != nil && machine.Position().Index >= index
+// waitUntilConfirmed returns nil once clients may see the state of machine at index.
+func (s *server) waitUntilConfirmed(ctx context.Context, machine *state.Machine, index uint64) error {
+	result := make(chan *wire.Error, 1)
+	s.service.Post(func(core *gateway.Gateway) {
+		core.AwaitIndex(machine, index, func(failure *wire.Error) { result <- failure })
 	})
-	if !isApplied {
-		return fmt.Errorf("the replica has not applied log index %d", index)
+	select {
+	case failure := <-result:
+		if failure != nil {
+			return errors.New(failure.Message)
+		}
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
 	}
-	return nil
 }
 
-// WriteBackup implements gateway.Backend.
-func (s *server) WriteBackup(ctx context.Context, writer io.Writer, minIndex uint64) error {
+func (s *server) writeBackup(ctx context.Context, writer io.Writer, minIndex uint64) error {
 	current := s.engine.Load()
 	if isCaughtUp, _ := callCore(current, (*replica.Core).IsCaughtUp); !isCaughtUp {
 		return errStateClosed
@@ -67,7 +50,7 @@ func (s *server) WriteBackup(ctx context.Context, writer io.Writer, minIndex uin
 		if err != nil || position.Index < minIndex {
 			return errors.Join(errStateClosed, err)
 		}
-		if err := s.waitUntilConfirmed(machine, position.Index); err != nil {
+		if err := s.waitUntilConfirmed(ctx, machine, position.Index); err != nil {
 			return err
 		}
 		return backup.Write(ctx, writer, view)

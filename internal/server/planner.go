@@ -7,6 +7,7 @@ import (
 	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/core/planner"
+	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -31,7 +32,7 @@ func (s *server) runPlanner(ctx context.Context) {
 func (s *server) proposeAssignments(ctx context.Context, requests []*wire.Request) {
 	responses := make(chan *wire.Response, len(requests))
 	for _, request := range requests {
-		s.Submit(request, nil, func(response *wire.Response) { responses <- response })
+		s.inbox.put(node.Request{Call: &router.Call{Request: request, Done: func(response *wire.Response) { responses <- response }}})
 	}
 	for range requests {
 		select {

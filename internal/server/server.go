@@ -13,12 +13,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rookline/lockcell/internal/core/consensus"
-	"github.com/rookline/lockcell/internal/core/gateway"
 	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/network/localuser"
 	"github.com/rookline/lockcell/internal/network/transport"
 	"github.com/rookline/lockcell/internal/server/audit"
+	"github.com/rookline/lockcell/internal/server/frontend"
 )
 
 const pollInterval = 5 * time.Millisecond
@@ -30,7 +30,7 @@ type server struct {
 	logger  *slog.Logger
 	audit   *audit.Log
 	mesh    *transport.Mesh
-	service *gateway.Service
+	service *frontend.Service
 	metrics *metrics
 	// users is nil if every local user may connect.
 	users *localuser.Checker
@@ -73,10 +73,8 @@ func Run(ctx context.Context, config Config) error {
 	s.audit = audit.NewLog(cmp.Or(config.ChangeLogger, s.logger).Handler(), s.logger.Handler())
 	s.metrics = newMetrics(s)
 	defer s.restrictLocalUsers(ports)()
-	config.Gateway.Logger, config.Gateway.Observe, config.Gateway.Users = s.logger, s.metrics.observeRequest, s.users
-	config.Gateway.Audit = s.audit
-	s.service = gateway.NewService(s, config.Gateway)
 	s.startMesh(ports.peer)
+	s.startFrontend()
 	s.logger.Info("serving", "peer_address", ports.peer.Addr().String(), "client_address", ports.client.Addr().String(),
 		"http_address", ports.http.Addr().String(), "tls", config.Credentials != nil)
 
@@ -97,11 +95,11 @@ func Run(ctx context.Context, config Config) error {
 		s.retire(running)
 	case <-running.Done():
 	}
-	closeErr := s.service.Close()
+	s.service.Close()
 	stop()
 	err = group.Wait()
 	stopLoop()
-	return errors.Join(err, closeErr, s.mesh.Close())
+	return errors.Join(err, s.mesh.Close())
 }
 
 func pollUntil(ctx context.Context, timeout time.Duration, isDone func() bool) {

@@ -1,270 +1,208 @@
 package gateway
 
 import (
-	"context"
 	"crypto/rand"
-	"crypto/tls"
 	"io"
-	"net"
-	"sync"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.uber.org/goleak"
 
+	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/core/state"
-	"github.com/rookline/lockcell/internal/network/pki"
-	"github.com/rookline/lockcell/internal/network/transport"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
-const testTimeout = 30 * time.Second
-
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
-
-// testGateway is a Service on a loopback listener, whose backend is one unreplicated state machine.
-type testGateway struct {
-	*state.Machine
-	t       testing.TB
-	service *Service
-	address string
-
-	mutex  sync.Mutex
-	backup []byte
-	// While isHolding is set, requests are executed but their responses wait in held.
+// harness drives a Gateway in front of one unreplicated state machine.
+type harness struct {
+	*Gateway
+	t *testing.T
+	// routed holds the calls that the router has. It answers none while isHolding is set.
+	routed    []*router.Call
 	isHolding bool
-	held      []func()
+	reads     queue[*Call]
+	tasks     queue[func()]
+	clients   []*testClient
+
+	taskCount, peakUnsentBytes int
 }
 
-func startGateway(t testing.TB, config Config, credentials *pki.Credentials) *testGateway {
+type testClient struct {
+	Client
+	harness   *harness
+	lastTag   uint64
+	responses []*wire.Response // except pushes
+	credit    *wire.Credit
+	// The client reports nothing as sent while isStalled is set.
+	isStalled    bool
+	pendingBytes int
+}
+
+func newHarness(t *testing.T, limits Limits) *harness {
 	t.Helper()
 	machine, err := state.Open(kv.NewMemoryStore())
 	require.NoError(t, err)
-	g := &testGateway{Machine: machine, t: t}
-	g.service, g.address = startService(t, g, config, credentials)
-	g.service.ResetEvents(g.applyEntry(&wire.Entry{Initialize: &wire.Initialize{Floor: 1000}}).Position.Revision)
-	t.Cleanup(g.releaseResponses)
-	return g
-}
-
-func startService(t testing.TB, backend Backend, config Config, credentials *pki.Credentials) (service *Service, address string) {
-	t.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	service = NewService(backend, config)
-	service.SetStatus(&wire.GatewayStatus{Serving: true})
-	served := make(chan error, 1)
-	go func() { served <- service.Serve(listener, credentials) }()
+	h := &harness{t: t}
+	h.Gateway = New(limits, func(call *router.Call) { h.routed = append(h.routed, call) }, h)
+	h.SetMachine(machine)
+	h.SetStatus(&wire.GatewayStatus{Serving: true})
+	h.Publish(h.applyEntry(&wire.Entry{Initialize: &wire.Initialize{Floor: 1000}}), true)
 	t.Cleanup(func() {
-		require.NoError(t, service.Close())
-		require.NoError(t, <-served)
-		waitUntil(t, "every charge is released", func() bool {
-			actual := service.Statistics()
-			return actual.Connections|actual.Watches|actual.LockWaits|actual.BytesInFlight|actual.BufferedBytes == 0
-		})
+		for _, c := range h.clients {
+			h.Disconnect(&c.Client)
+		}
+		h.isHolding = false
+		h.runFor(2 * router.CallTimeout)
+		require.Zero(t, h.total, "every budget is released")
+		require.Zero(t, len(h.idleWatches)+len(h.lockWaits)+len(h.mirrorQueues)+len(h.accountByName))
 	})
-	return service, listener.Addr().String()
+	return h
 }
 
-func waitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	require.Eventually(t, condition, testTimeout, time.Millisecond, description)
-}
-
-func (g *testGateway) applyEntry(entry *wire.Entry) state.Output {
-	output, err := g.Apply([]state.Entry{{Index: g.Position().Index + 1, Term: 1, Body: entry}}, 1)
-	require.NoError(g.t, err)
-	return output
-}
-
-// applyRequest does not publish the events.
-func (g *testGateway) applyRequest(request *wire.Request, caller *wire.Caller) state.Output {
-	commands := []*wire.Command{{Token: 1, Caller: caller, Request: request}}
-	return g.applyEntry(&wire.Entry{Batches: []*wire.CommandBatch{{GatewayNonce: 1, Commands: commands}}})
-}
-
-func (g *testGateway) executeLocked(request *wire.Request, caller *wire.Caller) *wire.Response {
-	switch request.Class() {
-	case wire.ClassMutation:
-		output := g.applyRequest(request, caller)
-		g.service.PublishEvents(output.Events, output.Position.Revision)
-		return output.Results[0].Response
-	case wire.ClassRead, wire.ClassOpenRead:
-		return g.Read(request, caller)
-	default:
-		return &wire.Response{}
+func (h *harness) Send(reply Reply) {
+	c := reply.Client.Owner.(*testClient)
+	if c.pendingBytes += reply.ChargedBytes; reply.Response.Credit != nil {
+		c.credit = reply.Response.Credit
+	}
+	if reply.Tag != 0 && !reply.IsCancelled {
+		c.responses = append(c.responses, reply.Response)
 	}
 }
 
-func (g *testGateway) Submit(request *wire.Request, caller *wire.Caller, done func(*wire.Response)) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	response := g.executeLocked(request, caller)
-	if g.isHolding {
-		g.held = append(g.held, func() { done(response) })
-	} else {
-		done(response)
+func (h *harness) ExecuteRead(call *Call) { h.reads.push(call) }
+
+func (h *harness) RunTask(work, done func()) {
+	h.taskCount++
+	h.tasks.push(func() { work(); done() })
+}
+
+func (*harness) OpenBackup(Origin, uint64) io.ReadCloser { return io.NopCloser(strings.NewReader("")) }
+
+func (h *harness) applyEntry(entry *wire.Entry) *state.Output {
+	output, err := h.machine.Apply([]state.Entry{{Index: h.machine.Position().Index + 1, Term: 1, Body: entry}}, 1)
+	require.NoError(h.t, err)
+	return &output
+}
+
+// applyRequest leaves the output unconfirmed.
+func (h *harness) applyRequest(request *wire.Request) *state.Output {
+	return h.applyEntry(&wire.Entry{Batches: []*wire.CommandBatch{{GatewayNonce: 1, Commands: []*wire.Command{{Token: 1, Request: request}}}}})
+}
+
+func (h *harness) mutate(request *wire.Request) *wire.Response {
+	output := h.applyRequest(request)
+	h.Publish(output, false)
+	return output.Results[0].Response
+}
+
+func (h *harness) runRound() {
+	for calls := range slices.Chunk(h.reads.takeAll(), MaxReadsPerBatch) {
+		RunReads(calls)
+		for _, call := range calls {
+			if reply, isReady := call.GetReply(); isReady {
+				h.Send(reply)
+			}
+			h.FinishRead(call)
+		}
+	}
+	for _, task := range h.tasks.takeAll() {
+		task()
+	}
+	h.peakUnsentBytes = max(h.peakUnsentBytes, h.GetLoad().UnsentBytes)
+	for _, c := range h.clients {
+		if sentBytes := c.pendingBytes; sentBytes > 0 && !c.isStalled {
+			c.pendingBytes = 0
+			h.ReportSent(&c.Client, sentBytes)
+		}
+	}
+	for ; len(h.routed) > 0 && !h.isHolding; h.routed = h.routed[1:] {
+		if call := h.routed[0]; call.Request.Class() == wire.ClassMutation {
+			call.Done(h.mutate(call.Request))
+		} else {
+			h.ExecuteReads(h.routed[:1], h.confirmedIndex)
+		}
+	}
+	h.Flush()
+}
+
+func (h *harness) runUntilIdle() {
+	isReading := func(c *testClient) bool { return c.pendingBytes > 0 && !c.isStalled }
+	for h.runRound(); len(h.reads)+len(h.tasks) > 0 || len(h.routed) > 0 && !h.isHolding || h.NextWakeup() <= h.now || slices.ContainsFunc(h.clients, isReading); {
+		h.runRound()
 	}
 }
 
-func (g *testGateway) SubmitRead(request *wire.Request, caller *wire.Caller, _ Receiver, done func(*wire.Response)) {
-	g.Submit(request, caller, done)
-}
-
-func (*testGateway) WaitForIndex(context.Context, uint64) error { return nil }
-
-func (g *testGateway) WriteBackup(_ context.Context, w io.Writer, _ uint64) error {
-	g.mutex.Lock()
-	backup := g.backup
-	g.mutex.Unlock()
-	_, err := w.Write(backup)
-	return err
-}
-
-// mutate applies a request that arrived at another gateway.
-func (g *testGateway) mutate(request *wire.Request) *wire.Response {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	response := g.executeLocked(request, nil)
-	require.Nil(g.t, response.Error)
-	return response
-}
-
-func (g *testGateway) holdResponses() {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.isHolding = true
-}
-
-func (g *testGateway) countHeld() int {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return len(g.held)
-}
-
-func (g *testGateway) waitForHeld(expectedCount int) {
-	g.t.Helper()
-	waitUntil(g.t, "the backend has the requests", func() bool { return g.countHeld() == expectedCount })
-}
-
-func (g *testGateway) releaseResponses() {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	for _, respond := range g.held {
-		respond()
+func (h *harness) runFor(duration time.Duration) {
+	for end := h.now + duration; h.now < end; h.runUntilIdle() {
+		h.Advance(min(max(h.NextWakeup(), h.now), end))
 	}
-	g.isHolding, g.held = false, nil
 }
 
-func (g *testGateway) createSession() uint64 {
-	create := &wire.CreateSession{Nonce: []byte(rand.Text()[:16])}
-	return g.mutate(&wire.Request{Operation: &wire.Request_CreateSession{CreateSession: create}}).GetSession().Id
-}
-
-// testClient is one framed connection.
-type testClient struct {
-	*transport.Conn
-	t       testing.TB
-	socket  net.Conn
-	lastTag uint64
-}
-
-func dialGateway(t testing.TB, address string, config *tls.Config) (*testClient, *wire.ServerHello, error) {
-	t.Helper()
-	socket, err := net.Dial("tcp", address)
-	if err != nil {
-		return nil, nil, err
+func (h *harness) newClient(accountName string) *testClient {
+	c := &testClient{harness: h, credit: h.GetHello().Credit}
+	c.Client = Client{Owner: c, AccountName: accountName}
+	h.clients = append(h.clients, c)
+	if accountName == "" {
+		h.Connect(&c.Client, h.GetHello())
 	}
-	if config != nil {
-		socket = tls.Client(socket, config)
-	}
-	c := &testClient{Conn: transport.NewConn(socket, transport.ConnOptions{}), t: t, socket: socket}
-	t.Cleanup(func() { _ = c.Close() })
-	require.NoError(t, socket.SetDeadline(time.Now().Add(2*testTimeout)))
-	require.NoError(t, c.Send(&wire.ClientHello{ProtocolVersion: wire.ProtocolVersion}))
-	frame, err := c.ReadFrame()
-	if err != nil {
-		return nil, nil, err
-	}
-	hello := &wire.ServerHello{}
-	return c, hello, hello.UnmarshalVT(frame)
-}
-
-func connect(t testing.TB, address string, credentials *pki.Credentials) *testClient {
-	t.Helper()
-	c, hello, err := dialGateway(t, address, credentials.ClientConfig())
-	require.NoError(t, err)
-	require.Nil(t, hello.Error)
 	return c
 }
 
-func (g *testGateway) connect() *testClient { return connect(g.t, g.address, nil) }
+func (h *harness) connect() *testClient { return h.newClient("") }
 
-func (c *testClient) send(request *wire.Request) (tag uint64) {
+func (c *testClient) send(request *wire.Request) {
 	c.lastTag++
 	request.Tag = c.lastTag
-	require.NoError(c.t, c.Send(request))
-	return request.Tag
+	c.harness.Submit(NewCall(&c.Client, request))
 }
 
-func (c *testClient) receive() *wire.Response {
-	c.t.Helper()
-	response := &wire.Response{}
-	require.NoError(c.t, c.ReadMessage(response))
-	return response
-}
-
-// call requires that the next response is that of request.
+// call returns nil if request has no response yet.
 func (c *testClient) call(request *wire.Request) *wire.Response {
-	c.t.Helper()
-	tag := c.send(request)
-	response := c.receive()
-	require.Equal(c.t, tag, response.Tag, "%v", response)
-	return response
-}
-
-// receiveUntilPing returns the responses that precede the answer to a new Ping.
-func (c *testClient) receiveUntilPing() (responses []*wire.Response) {
-	for tag := c.send(newPing()); ; {
-		response := c.receive()
-		if response.Tag == tag {
-			return responses
-		}
-		responses = append(responses, response)
+	c.send(request)
+	c.harness.runUntilIdle()
+	if index := slices.IndexFunc(c.responses, func(response *wire.Response) bool { return response.Tag == c.lastTag }); index >= 0 {
+		return c.responses[index]
 	}
+	return nil
 }
 
-func requireCode(t testing.TB, expected wire.Code, response *wire.Response) {
-	t.Helper()
-	require.Equal(t, expected, response.GetError().GetCode(), "%v", response.GetError())
+func (c *testClient) countResponses(code wire.Code) (count int) {
+	for _, response := range c.responses {
+		if response.GetError().GetCode() == code {
+			count++
+		}
+	}
+	return count
 }
 
-func newPing() *wire.Request { return &wire.Request{Operation: &wire.Request_Ping{Ping: &wire.Ping{}}} }
+const succeeded = wire.Code_CODE_UNSPECIFIED
 
-func newPut(path string, content []byte) *wire.Request {
-	operations := []*wire.FileOperation{{Kind: wire.FileOperation_PUT, Path: path, Content: content}}
-	return &wire.Request{Operation: &wire.Request_Transaction{Transaction: &wire.Transaction{Operations: operations}}}
+func newPut(sizeBytes int, paths ...string) *wire.Request {
+	transaction := new(wire.Transaction)
+	for _, path := range paths {
+		transaction.Operations = append(transaction.Operations, &wire.FileOperation{Kind: wire.FileOperation_PUT, Path: path, Content: make([]byte, sizeBytes)})
+	}
+	return &wire.Request{Operation: &wire.Request_Transaction{Transaction: transaction}}
 }
 
 func newGet(path string) *wire.Request {
 	return &wire.Request{Operation: &wire.Request_GetFile{GetFile: &wire.GetFile{Path: path}}}
 }
 
-func newWatch(path string, afterRevision uint64) *wire.Request {
-	return &wire.Request{Operation: &wire.Request_Watch{Watch: &wire.Watch{Path: path, Recursive: true, AfterRevision: afterRevision}}}
+func newGetLock(path string) *wire.Request {
+	return &wire.Request{Operation: &wire.Request_GetLock{GetLock: &wire.GetLock{Path: path}}}
 }
 
-func newCancelCall(tag uint64) *wire.Request {
-	return &wire.Request{Operation: &wire.Request_CancelCall{CancelCall: &wire.CancelCall{Tag: tag}}}
+func newWatch(watch *wire.Watch) *wire.Request {
+	return &wire.Request{Operation: &wire.Request_Watch{Watch: watch}}
 }
 
-func newCloseSession(sessionID uint64) *wire.Request {
-	return &wire.Request{Operation: &wire.Request_CloseSession{CloseSession: &wire.CloseSession{SessionId: sessionID}}}
-}
-
-func newSetACL(path, principal string, permissions uint32) *wire.Request {
-	rule := &wire.AclRule{Path: path, Principal: principal, Permissions: permissions}
-	return &wire.Request{Operation: &wire.Request_SetAcl{SetAcl: &wire.SetAcl{Rule: rule}}}
+func (h *harness) addSharedHolder(path string, valueBytes int) {
+	create := &wire.CreateSession{Nonce: []byte(rand.Text()[:wire.SessionNonceBytes])}
+	session := h.mutate(&wire.Request{Operation: &wire.Request_CreateSession{CreateSession: create}}).GetSession()
+	acquire := &wire.Acquire{Path: path, SessionId: session.Id, Mode: wire.LockMode_SHARED, Value: make([]byte, valueBytes)}
+	require.Nil(h.t, h.mutate(&wire.Request{Operation: &wire.Request_Acquire{Acquire: acquire}}).Error)
 }

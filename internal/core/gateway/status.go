@@ -1,12 +1,10 @@
 package gateway
 
 import (
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/rookline/lockcell/internal/base/wakeup"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -14,97 +12,103 @@ const (
 	// openReadOutageTimeout is how long open reads survive a status that cannot support them.
 	openReadOutageTimeout = time.Second
 
-	// The status changes during a failover, when the CPU load peaks, so pushes are paced. Only
+	// The status changes during a failover, when the load peaks, so it is pushed in steps of a millisecond. Only
 	// "not serving" is urgent; after any other status the clients move gradually.
-	statusPushInterval    = time.Millisecond
-	urgentStatusPushCount = 256
-	// A routine push is spread over about routineStatusPushSteps intervals.
-	routineStatusPushSteps = 700
+	urgentPushesPerStep = 256
+	routinePushSteps    = 700
 )
 
-// SetStatus publishes a copy of status to the clients. It never blocks.
-func (s *Service) SetStatus(status *wire.GatewayStatus) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+var (
+	shutdownError = wire.NewError(wire.Code_UNAVAILABLE, "the replica is shutting down")
+	outageError   = wire.NewError(wire.Code_UNAVAILABLE, "this replica has had no primary or has been far behind for over %s", openReadOutageTimeout)
+)
+
+type statusPublisher struct {
+	// status is immutable.
+	status *wire.GatewayStatus
+	// The first unpushedCount connections may lack the status.
+	connections   []*Client
+	unpushedCount int
+	nextPushAt    time.Duration
+	// outageDeadline is 0 while the status supports open reads.
+	outageDeadline time.Duration
+	// openReadError, if not nil, ends and refuses all open reads.
+	openReadError *wire.Error
+	isClosing     bool
+	hello         *wire.ServerHello
+	helloCredit   credit
+}
+
+// GetHello returns the current ServerHello, which is immutable.
+func (g *Gateway) GetHello() *wire.ServerHello {
+	if g.hello.GetStatus() != g.status || g.helloCredit != g.credit {
+		g.hello, g.helloCredit = &wire.ServerHello{ProtocolVersion: wire.ProtocolVersion, Status: g.status, Credit: g.credit.toWire()}, g.credit
+	}
+	return g.hello
+}
+
+// Connect adds a framed connection that has received hello, an earlier result of GetHello.
+func (g *Gateway) Connect(c *Client, hello *wire.ServerHello) {
+	c.isConnected, c.connectionIndex, c.account = true, len(g.connections), new(account)
+	g.connections = append(g.connections, c)
+	if hello == g.GetHello() {
+		c.sentStatus, c.sentCredit = g.status, g.credit
+	} else {
+		g.sendStatus(Origin{Client: c})
+	}
+}
+
+func (g *Gateway) removeConnection(c *Client) {
+	swapRemove(&g.connections, c.connectionIndex).connectionIndex = c.connectionIndex
+	c.isConnected, g.unpushedCount = false, min(g.unpushedCount, len(g.connections))
+}
+
+// SetStatus publishes a copy of status to the clients.
+func (g *Gateway) SetStatus(status *wire.GatewayStatus) {
 	status = proto.CloneOf(status)
-	status.Serving = status.Serving && !s.isClosing.Load()
-	if proto.Equal(status, s.status.Load()) {
+	if status.Serving = status.Serving && !g.isClosing; !proto.Equal(status, g.status) {
+		g.status, g.unpushedCount, g.nextPushAt = status, len(g.connections), g.now
+		g.trackOutage()
+	}
+}
+
+// Close refuses further requests, and ends the open reads.
+func (g *Gateway) Close() {
+	g.isClosing, g.openReadError = true, shutdownError
+	g.SetStatus(g.status)
+	g.visitOpenReads(g.schedule)
+}
+
+func (g *Gateway) trackOutage() {
+	switch {
+	case g.status.Serving && !g.status.Stale:
+		g.outageDeadline, g.openReadError = 0, nil
+	case g.outageDeadline == 0:
+		g.outageDeadline = g.now + openReadOutageTimeout
+	case g.now >= g.outageDeadline && g.openReadError == nil:
+		g.openReadError = outageError
+		g.visitOpenReads(g.schedule)
+	}
+}
+
+func (g *Gateway) pushStatus() {
+	if g.unpushedCount == 0 || g.now < g.nextPushAt {
 		return
 	}
-	s.status.Store(status)
-	s.handshakes.setStatus(status)
-	s.httpHandshakes.setStatus(status)
-	s.trackOutageLocked(!status.Serving || status.Stale)
-	wakeup.Notify(s.statusChanged)
-}
-
-func (s *Service) trackOutageLocked(isOutage bool) {
-	if isOutage == (s.outageTimer != nil) {
-		return
+	pushCount := urgentPushesPerStep
+	if g.status.Serving {
+		pushCount = min(pushCount, (1+len(g.connections)/routinePushSteps)*int(1+(g.now-g.nextPushAt)/time.Millisecond))
 	}
-	if !isOutage {
-		s.outageTimer.Stop()
-		s.outageTimer = nil
-		s.openReads.setSuspended(false)
-		return
-	}
-	var timer *time.Timer
-	timer = time.AfterFunc(openReadOutageTimeout, func() {
-		s.mutex.Lock()
-		isCurrent := s.outageTimer == timer
-		if isCurrent {
-			s.openReads.setSuspended(true)
-		}
-		s.mutex.Unlock()
-		if isCurrent {
-			s.endAllOpenReads(newOutageError())
-		}
-	})
-	s.outageTimer = timer
-}
-
-func newOutageError() *wire.Error {
-	return wire.NewError(wire.Code_UNAVAILABLE, "this replica has had no primary or has been far behind for over %s", openReadOutageTimeout)
-}
-
-func (s *Service) runStatusPushes() {
-	for {
-		select {
-		case <-s.ctx.Done():
-			return
-		case <-s.statusChanged:
-			s.pushStatus()
+	for g.nextPushAt = g.now.Truncate(time.Millisecond) + time.Millisecond; pushCount > 0 && g.unpushedCount > 0; pushCount-- {
+		g.unpushedCount--
+		if c := g.connections[g.unpushedCount]; !proto.Equal(c.sentStatus, g.status) {
+			g.sendStatus(Origin{Client: c})
 		}
 	}
 }
 
-// pushStatus stops early if the status changes again. The order of connections is random, so
-// repeated changes do not starve any of them.
-func (s *Service) pushStatus() {
-	status, receivers := s.status.Load(), s.listConnections()
-	pushCount := 1 + len(receivers)/routineStatusPushSteps
-	if !status.Serving {
-		pushCount = urgentStatusPushCount
-	}
-	for connections := range slices.Chunk(receivers, pushCount) {
-		if s.status.Load() != status || s.ctx.Err() != nil {
-			return
-		}
-		for _, c := range connections {
-			c.sendStatus(0)
-		}
-		time.Sleep(statusPushInterval)
-	}
-}
-
-// sendStatus answers a Ping or, with tag 0, pushes a status that the client does not have yet.
-// The mutex keeps an older status from overtaking a newer one.
-func (c *connection) sendStatus(tag uint64) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	status := c.service.status.Load()
-	if tag != 0 || !proto.Equal(status, c.sentStatus) {
-		c.sentStatus = status
-		c.respond(&wire.Response{Tag: tag, Result: &wire.Response_GatewayStatus{GatewayStatus: status}})
-	}
+// sendStatus answers a Ping or, with tag 0, pushes the status and the credit.
+func (g *Gateway) sendStatus(origin Origin) {
+	origin.Client.sentStatus = g.status
+	g.send(Reply{Origin: origin, Response: &wire.Response{Result: &wire.Response_GatewayStatus{GatewayStatus: g.status}}})
 }

@@ -1,5 +1,5 @@
 // Package node is the deterministic state machine of one replica process: the replica, the router and the
-// gateway's status. It starts no goroutine, performs no I/O and reads no clock. The server's loop and the
+// gateway. It starts no goroutine, performs no I/O and reads no clock. The server's loop and the
 // simulator drive it in rounds.
 package node
 
@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rookline/lockcell/internal/core/gateway"
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/core/state"
@@ -25,8 +26,8 @@ type Effects interface {
 	SetMachine(machine *state.Machine)
 	// Publish reports confirmed events, before any response at their revisions.
 	Publish(publication replica.Publication)
-	// ExecuteReads calls batch.Execute outside the round, and then passes batch to Node.Step.
-	ExecuteReads(batch *ReadBatch)
+	// ExecuteLocally answers GetStatus, InitializeCell or ConfirmDisk outside the round, and calls call.Done during one.
+	ExecuteLocally(call *router.Call)
 	// AddConditions completes status outside the round, and then passes done to Node.Step.
 	AddConditions(status *wire.ReplicaStatus, done Input)
 }
@@ -34,6 +35,9 @@ type Effects interface {
 // Node lives as long as its process, and is not safe for concurrent use. A round is Advance with a clock reading taken
 // after the inputs arrived, Step for each input, and Flush. The next round is due by NextWakeup.
 type Node struct {
+	// ObserveReads, if set, sees the reads that the router releases.
+	ObserveReads func(machine *state.Machine, calls []*router.Call, minIndex uint64)
+
 	name    string
 	effects Effects
 	now     time.Duration
@@ -42,12 +46,10 @@ type Node struct {
 	replica *Replica
 	cellID  uint64
 	machine *state.Machine
-	// confirmedIndex is the last index of machine whose checksum a second replica has confirmed.
-	confirmedIndex uint64
-	held           []heldResult
 
-	router *router.Router
-	view   router.View
+	gateway *gateway.Gateway
+	router  *router.Router
+	view    router.View
 	// internal holds the inputs that the parts of the node pass to each other, so that none is reentered.
 	internal []Input
 	waits    []Wait
@@ -59,8 +61,9 @@ type Node struct {
 }
 
 // New returns the node of the replica called name. gatewayNonce is random, and not 0.
-func New(name string, gatewayNonce uint64, effects Effects) *Node {
+func New(name string, gatewayNonce uint64, effects Effects, limits gateway.Limits, clients gateway.Effects) *Node {
 	n := &Node{name: name, effects: effects}
+	n.gateway = gateway.New(limits, n.routeCall, clients)
 	n.router = router.New(name, gatewayNonce, routerEffects{n})
 	return n
 }
@@ -77,6 +80,7 @@ func (n *Node) Core() *replica.Core {
 func (n *Node) Advance(now time.Duration) {
 	n.now = now
 	n.notice.advance(n.view.Primary != "", now)
+	n.gateway.Advance(now)
 	n.router.Advance(now)
 	if core := n.Core(); core != nil {
 		core.Advance(now)
@@ -92,16 +96,22 @@ func (n *Node) Submit(call *router.Call) { n.internal = append(n.internal, Reque
 
 // Flush ends a round: it runs due timers and emits all pending effects.
 func (n *Node) Flush() {
-	n.flushRouter()
-	for isPending := true; isPending; isPending = n.flushRouter() {
-		n.flushCore()
+	n.flushRouterAndCore()
+	n.updateStatus()
+	if n.gateway.Flush(); len(n.internal) > 0 {
+		n.flushRouterAndCore()
 	}
 	if n.replica != nil {
 		n.replica.dispatchBatches()
 	}
-	n.expireHeldResults()
-	n.updateStatus()
 	n.waits = slices.DeleteFunc(n.waits, func(isDone Wait) bool { return isDone(n) })
+}
+
+func (n *Node) flushRouterAndCore() {
+	n.flushRouter()
+	for isPending := true; isPending; isPending = n.flushRouter() {
+		n.flushCore()
+	}
 }
 
 // flushRouter reports whether the core may have received an input.
@@ -134,9 +144,9 @@ func (n *Node) flushCore() {
 // NextWakeup returns the time at which a round is due without further input.
 func (n *Node) NextWakeup() time.Duration {
 	if core := n.Core(); core != nil {
-		return min(core.NextWakeup(), n.router.NextWakeup())
+		return min(core.NextWakeup(), n.router.NextWakeup(), n.gateway.NextWakeup())
 	}
-	return n.now.Truncate(router.TickInterval) + router.TickInterval
+	return min(n.now.Truncate(router.TickInterval)+router.TickInterval, n.gateway.NextWakeup())
 }
 
 // Retire begins a planned stop: clients are sent elsewhere, and the primary role is transferred.

@@ -32,8 +32,8 @@ type Call struct {
 	Request *wire.Request
 	Caller  *wire.Caller
 	Done    func(*wire.Response)
-	// Receiver, if set, lets Effects.ExecuteReads skip a read whose result would be discarded.
-	Receiver interface{ CheckBacklog() *wire.Error }
+	// Owner is for the submitter.
+	Owner any
 
 	deadline time.Duration
 	// fromPeer marks a call that another gateway relayed, which is never relayed again.

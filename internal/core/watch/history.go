@@ -1,99 +1,138 @@
+// Package watch keeps events in memory, and finds those of a watch after its cursor.
 package watch
 
 import (
-	"fmt"
 	"slices"
 	"sort"
-	"sync"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 const (
-	maxRecentBytes = 16 << 20
-	maxLoadedBytes = 4 << 20
+	// SegmentEventCount is the number of events after which a segment ends at the next revision boundary.
+	SegmentEventCount  = 512
+	filterBitCount     = 32 * SegmentEventCount
+	filterProbeCount   = 4
+	maxRingBytes       = 16 << 20
+	eventOverheadBytes = 160
 )
 
-// recentHistory holds the newest dispatched events, without a gap.
-type recentHistory struct {
-	ring segmentRing
-	// open follows the ring. Its lastRevision is the last dispatched revision.
-	open *segment
+// segment holds the events of the revisions in (afterRevision, lastRevision].
+type segment struct {
+	events                      []*wire.Event
+	afterRevision, lastRevision uint64
+	sizeBytes                   int
+	// filter is a Bloom filter of the selectors that match. It lets a resuming watch skip the segment, which
+	// matters when a replica fails and all of its watches resume elsewhere at once.
+	filter [filterBitCount / 64]uint64
 }
 
-func newRecentHistory(revision uint64) recentHistory {
-	return recentHistory{open: &segment{afterRevision: revision, lastRevision: revision}}
+func (s *segment) contains(cursor uint64) bool {
+	return s.afterRevision <= cursor && cursor < s.lastRevision
 }
 
-// prepareSegment returns the segment that takes the next event, which has the given revision.
-func (h *recentHistory) prepareSegment(revision uint64) *segment {
-	if full := h.open; full.eventCount >= segmentEventCount && revision > full.lastRevision {
-		h.open = &segment{afterRevision: full.lastRevision, lastRevision: full.lastRevision}
-		h.ring.push(full, maxRecentBytes)
+func (s *segment) mayMatch(hash uint64) bool {
+	for range filterProbeCount {
+		if s.filter[hash%filterBitCount/64]&(1<<(hash%64)) == 0 {
+			return false
+		}
+		hash /= filterBitCount
 	}
-	return h.open
+	return true
 }
 
-// findCandidates returns the first segment after cursor that may match selector, if there is one,
-// and the revision up to which it has searched. isCovered is false if cursor is too old.
-func (h *recentHistory) findCandidates(selector Selector, cursor uint64) (encoded []byte, nextCursor uint64, isCovered bool) {
-	segments := h.ring.segments
-	segments = segments[sort.Search(len(segments), func(index int) bool { return segments[index].lastRevision > cursor }):]
-	if cursor < h.open.afterRevision && (len(segments) == 0 || !segments[0].contains(cursor)) {
-		return nil, 0, false
-	}
-	hash := hashSelector(selector)
-	for _, candidate := range segments {
-		if candidate.mayMatch(hash) {
-			return candidate.encoded, candidate.lastRevision, true
+func (s *segment) selectEvents(selector Selector, cursor uint64) (events []*wire.Event) {
+	for _, event := range s.events[sort.Search(len(s.events), func(index int) bool { return s.events[index].Revision > cursor }):] {
+		if selector.matchesEvent(event) {
+			events = append(events, event)
 		}
 	}
-	if h.open.mayMatch(hash) {
-		encoded = h.open.encoded
-	}
-	return encoded, h.open.lastRevision, true
+	return events
 }
 
-// persistedHistory caches reads of the stored history, so that watches that resume together on a
-// recently started replica read each stored event once.
-type persistedHistory struct {
-	readEvents ReadEventsFunc
-	mutex      sync.Mutex
-	loaded     segmentRing
+// ring keeps the newest complete segments within maxRingBytes.
+type ring struct {
+	segments  []*segment
+	sizeBytes int
 }
 
-// findCandidates is recentHistory.findCandidates for one segment.
-func (h *persistedHistory) findCandidates(selector Selector, cursor uint64) (encoded []byte, nextCursor uint64, err error) {
-	candidate, err := h.loadSegment(cursor)
-	if err != nil {
-		return nil, 0, err
-	}
-	if candidate.mayMatch(hashSelector(selector)) {
-		encoded = candidate.encoded
-	}
-	return encoded, candidate.lastRevision, nil
-}
-
-func (h *persistedHistory) loadSegment(cursor uint64) (*segment, error) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	for _, cached := range slices.Backward(h.loaded.segments) {
-		if cached.contains(cursor) {
-			return cached, nil
+func (r *ring) push(s segment) {
+	for _, event := range s.events {
+		s.sizeBytes += eventOverheadBytes + event.SizeVT()
+		for selector := range ListSelectors(event) {
+			hash := selector.computeHash()
+			for range filterProbeCount {
+				s.filter[hash%filterBitCount/64] |= 1 << (hash % 64)
+				hash /= filterBitCount
+			}
 		}
 	}
-	events, lastRevision, err := h.readEvents(cursor, segmentEventCount)
-	if err != nil {
-		return nil, err
+	s.sizeBytes += filterBitCount / 8
+	for r.sizeBytes += s.sizeBytes; r.sizeBytes > maxRingBytes && len(r.segments) > 0; r.segments = slices.Delete(r.segments, 0, 1) {
+		r.sizeBytes -= r.segments[0].sizeBytes
 	}
-	if lastRevision <= cursor {
-		return nil, fmt.Errorf("the stored history ends at revision %d, expected events after %d", lastRevision, cursor)
-	}
-	loaded := &segment{afterRevision: cursor}
-	var selectors []Selector
+	r.segments = append(r.segments, &s)
+}
+
+// History holds the newest events, without a gap. It also caches reads of the stored history, so that watches that
+// resume together on a recently started replica share them. It retains the events, which must not change.
+type History struct {
+	recent, stored ring
+	// open follows recent, and has no filter.
+	open segment
+}
+
+// GetRevision returns the revision of the last Append or Reset.
+func (h *History) GetRevision() uint64 { return h.open.lastRevision }
+
+// Reset says that the state has moved to revision, in either direction, without its events.
+func (h *History) Reset(revision uint64) {
+	*h = History{open: segment{afterRevision: revision, lastRevision: revision}}
+}
+
+// Append adds all events after GetRevision, up to revision.
+func (h *History) Append(events []*wire.Event, revision uint64) {
 	for _, event := range events {
-		selectors = appendSelectors(selectors[:0], event)
-		loaded.appendEvent(event, selectors)
+		if last := h.open.lastRevision; len(h.open.events) >= SegmentEventCount && event.Revision > last {
+			h.recent.push(h.open)
+			h.open = segment{afterRevision: last}
+		}
+		h.open.events, h.open.lastRevision = append(h.open.events, event), event.Revision
 	}
-	loaded.lastRevision = lastRevision
-	h.loaded.push(loaded, maxLoadedBytes)
-	return loaded, nil
+	h.open.lastRevision = revision
+}
+
+// AddStored caches the events of the revisions in (afterRevision, lastRevision], and ignores later ones.
+func (h *History) AddStored(events []*wire.Event, afterRevision, lastRevision uint64) {
+	events = slices.DeleteFunc(events, func(event *wire.Event) bool { return event.Revision > lastRevision })
+	h.stored.push(segment{events: events, afterRevision: afterRevision, lastRevision: lastRevision})
+}
+
+// Read returns the events in (cursor, nextCursor] that match selector, which are from one segment. If nextCursor is
+// cursor and below GetRevision, the next events are not in memory.
+func (h *History) Read(selector Selector, cursor uint64) (events []*wire.Event, nextCursor uint64) {
+	hash := selector.computeHash()
+	for s := h.findSegment(cursor); s != nil; s = h.findSegment(cursor) {
+		if s == &h.open || s.mayMatch(hash) {
+			return s.selectEvents(selector, cursor), s.lastRevision
+		}
+		cursor = s.lastRevision
+	}
+	return nil, cursor
+}
+
+func (h *History) findSegment(cursor uint64) *segment {
+	if h.open.contains(cursor) {
+		return &h.open
+	}
+	recent := h.recent.segments
+	if index := sort.Search(len(recent), func(index int) bool { return recent[index].lastRevision > cursor }); index < len(recent) && recent[index].contains(cursor) {
+		return recent[index]
+	}
+	for _, s := range slices.Backward(h.stored.segments) {
+		if s.contains(cursor) {
+			return s
+		}
+	}
+	return nil
 }

@@ -1,7 +1,10 @@
 package watch
 
 import (
+	"iter"
 	"strings"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -20,13 +23,24 @@ func (s Selector) matchesEvent(event *wire.Event) bool {
 	return hasPrefix && s.Locks == event.IsLockEvent() && (rest == "" || s.Recursive && rest[0] == '/')
 }
 
-// appendSelectors appends every selector that matches event. Their number depends only on the depth
-// of its path, which makes the cost of an event independent of the number of unrelated watches.
-func appendSelectors(selectors []Selector, event *wire.Event) []Selector {
-	locks := event.IsLockEvent()
-	selectors = append(selectors, Selector{Path: event.Path, Locks: locks})
-	for end := len(event.Path); end > 0; end = strings.LastIndexByte(event.Path[:end], '/') {
-		selectors = append(selectors, Selector{Path: event.Path[:end], Recursive: true, Locks: locks})
+// computeHash ignores Recursive. It has no random seed, so that a simulation is repeatable.
+func (s Selector) computeHash() uint64 {
+	if s.Locks {
+		return ^xxhash.Sum64String(s.Path)
 	}
-	return append(selectors, Selector{Path: "/", Recursive: true, Locks: locks})
+	return xxhash.Sum64String(s.Path)
+}
+
+// ListSelectors yields every selector that matches event. Their number depends only on the depth
+// of its path, which makes the cost of an event independent of the number of unrelated watches.
+func ListSelectors(event *wire.Event) iter.Seq[Selector] {
+	return func(yield func(Selector) bool) {
+		path, locks := event.Path, event.IsLockEvent()
+		for end := len(path); end > 0; end = strings.LastIndexByte(path[:end], '/') {
+			if !yield(Selector{path[:end], true, locks}) {
+				return
+			}
+		}
+		_ = yield(Selector{"/", true, locks}) && yield(Selector{path, false, locks})
+	}
 }

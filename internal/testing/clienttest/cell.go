@@ -3,8 +3,6 @@ package clienttest
 import (
 	"context"
 	"fmt"
-	"io"
-	"log/slog"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -20,6 +18,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/planner"
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/server/frontend"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
@@ -38,7 +37,7 @@ type Cell struct {
 	Endpoints []string
 
 	t         testing.TB
-	services  map[string]*gateway.Service
+	services  map[string]*frontend.Service
 	listeners map[string]*pipeListener
 	// commands run on the goroutine that applies entries.
 	commands          chan func()
@@ -59,23 +58,24 @@ type Cell struct {
 func StartCell(t testing.TB) *Cell {
 	t.Helper()
 	c := &Cell{
-		t: t, services: map[string]*gateway.Service{}, listeners: map[string]*pipeListener{},
+		t: t, services: map[string]*frontend.Service{}, listeners: map[string]*pipeListener{},
 		commands: make(chan func(), 1<<16), startTime: time.Now(),
 	}
 	var goroutines sync.WaitGroup
+	stopped := make(chan struct{})
 	for index := range gatewayCount {
 		endpoint := fmt.Sprintf("r%d:1", index+1)
-		service := gateway.NewService(backend{c}, gateway.Config{Logger: slog.New(slog.DiscardHandler)})
+		service, runLoop := c.newService()
+		goroutines.Go(func() { runLoop(stopped) })
 		listener := newPipeListener()
 		c.Endpoints, c.services[endpoint], c.listeners[endpoint] = append(c.Endpoints, endpoint), service, listener
 		goroutines.Go(func() { assert.NoError(t, service.Serve(listener, nil)) })
 	}
 	c.initialize()
-	stopped := make(chan struct{})
 	goroutines.Go(func() { c.runCommands(stopped) })
 	t.Cleanup(func() {
 		for _, service := range c.services {
-			assert.NoError(t, service.Close())
+			service.Close()
 		}
 		close(stopped)
 		goroutines.Wait()
@@ -115,9 +115,14 @@ func (c *Cell) readClientClock() time.Duration {
 // SetStatus makes one gateway report status, completed with its name and the cell ID.
 func (c *Cell) SetStatus(endpoint string, status *wire.GatewayStatus) {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	status.Name, status.CellId = endpoint, c.cellID
-	c.services[endpoint].SetStatus(status)
+	c.mutex.Unlock()
+	// The second round begins after the first has published its ServerHello.
+	for range 2 {
+		done := make(chan struct{})
+		c.services[endpoint].Post(func(core *gateway.Gateway) { core.SetStatus(status); close(done) })
+		<-done
+	}
 }
 
 // Suspend emulates a failover: for duration, the gateways hold requests and the lease clock stops.
@@ -154,7 +159,7 @@ func (c *Cell) initialize() {
 	c.mutex.Unlock()
 	output := c.apply(&wire.Entry{Initialize: &wire.Initialize{Floor: floor}})
 	for endpoint, service := range c.services {
-		service.ResetEvents(output.Position.Revision)
+		service.Post(func(core *gateway.Gateway) { core.SetMachine(machine); core.Publish(&output, true) })
 		c.SetStatus(endpoint, &wire.GatewayStatus{Serving: true})
 	}
 }
@@ -193,17 +198,20 @@ func (c *Cell) apply(body *wire.Entry) state.Output {
 	output, err := machine.Apply([]state.Entry{{Index: machine.Position().Index + 1, Term: 1, Body: body}}, gatewayNonce)
 	assert.NoError(c.t, err)
 	for _, service := range c.services {
-		service.PublishEvents(output.Events, output.Position.Revision)
+		service.Post(func(core *gateway.Gateway) { core.Publish(&output, false) })
 	}
 	return output
 }
 
-func (c *Cell) execute(request *wire.Request) *wire.Response {
+func (c *Cell) countRequest(request *wire.Request) {
 	if request.GetRenewSessions() == nil {
 		c.mutex.Lock()
 		c.requestCount++
 		c.mutex.Unlock()
 	}
+}
+
+func (c *Cell) execute(request *wire.Request) *wire.Response {
 	if request.Class() != wire.ClassMutation {
 		return c.getMachine().Read(request, nil)
 	}
@@ -213,29 +221,4 @@ func (c *Cell) execute(request *wire.Request) *wire.Response {
 		output = c.apply(&wire.Entry{})
 	}
 	return output.Results[0].Response
-}
-
-// backend adapts a Cell to gateway.Backend.
-type backend struct{ cell *Cell }
-
-func (b backend) Submit(request *wire.Request, _ *wire.Caller, done func(*wire.Response)) {
-	b.cell.commands <- func() { done(b.cell.execute(request)) }
-}
-
-// SubmitRead implements gateway.Backend.
-func (b backend) SubmitRead(request *wire.Request, caller *wire.Caller, _ gateway.Receiver, done func(*wire.Response)) {
-	b.Submit(request, caller, done)
-}
-
-func (b backend) ReadEvents(afterRevision uint64, maxEvents int) ([]*wire.Event, uint64, error) {
-	return b.cell.getMachine().ReadEvents(afterRevision, maxEvents)
-}
-
-func (backend) IsPermitted(*wire.Caller, string, uint32) bool { return true }
-
-func (backend) WaitForIndex(context.Context, uint64) error { return nil }
-
-func (backend) WriteBackup(_ context.Context, output io.Writer, _ uint64) error {
-	_, err := output.Write(make([]byte, BackupSizeBytes))
-	return err
 }

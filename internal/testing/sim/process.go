@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/core/gateway"
 	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/router"
@@ -41,7 +42,8 @@ type process struct {
 
 func newProcess(h *host) *process {
 	p := &process{simulation: h.simulation, host: h, gatewayNonce: consensus.NewRandomID(h.simulation.random)}
-	p.node = node.New(h.name, p.gatewayNonce, p)
+	p.node = node.New(h.name, p.gatewayNonce, p, gateway.Limits{}, clientEffects{process: p})
+	p.node.ObserveReads = p.checkReads
 	return p
 }
 
@@ -210,15 +212,28 @@ func (p *process) SetStatus(*wire.GatewayStatus)                        {}
 func (p *process) SetMachine(*state.Machine)                            {}
 func (p *process) AddConditions(_ *wire.ReplicaStatus, done node.Input) { p.post(done) }
 
-func (p *process) ExecuteReads(batch *node.ReadBatch) {
-	s := p.simulation
-	s.schedule(&p.tasks, s.drawWakeupLatency(), func() {
-		if index := batch.Machine.Position().Index; index >= batch.MinIndex {
-			for _, call := range batch.Calls {
-				s.model.checkReadIndex(p.host, call.Request, index)
-			}
+func (p *process) ExecuteLocally(call *router.Call) {
+	p.simulation.failf("invalid request", "%v needs a server", call.Request)
+}
+
+func (p *process) checkReads(machine *state.Machine, calls []*router.Call, minIndex uint64) {
+	if index := machine.Position().Index; index >= minIndex {
+		for _, call := range calls {
+			p.simulation.model.checkReadIndex(p.host, call.Request, index)
 		}
-		batch.Execute()
-		p.post(batch)
+	}
+}
+
+// clientEffects implements the part of gateway.Effects that requests without a gateway.Client need.
+type clientEffects struct {
+	gateway.Effects
+	process *process
+}
+
+func (e clientEffects) RunTask(work, done func()) {
+	p := e.process
+	p.simulation.schedule(&p.tasks, p.simulation.drawWakeupLatency(), func() {
+		work()
+		p.post(node.Func(func(*node.Node) { done() }))
 	})
 }

@@ -1,0 +1,218 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/rookline/lockcell/internal/core/router"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// jsonMemoryFactor covers a message, its converted form and its encoding.
+const jsonMemoryFactor = 4
+
+// Client is a framed connection, which starts with Connect, or one HTTP request. Both end with Disconnect.
+// The exported fields are constant.
+type Client struct {
+	// Caller is nil without TLS, and then has every permission.
+	Caller *wire.Caller
+	// AccountName, if not empty, makes HTTP requests share their credit.
+	AccountName string
+	// Owner is the driver's state.
+	Owner any
+
+	account   *account
+	openReads map[uint64]openRead // by tag
+	// unsentBytes is the client's part of budgetUnsent, of which the driver has deliveredBytes.
+	unsentBytes, deliveredBytes int
+	// These two wait until unsentBytes has fallen.
+	blockedReads   queue[*Call]
+	blockedStreams queue[openRead]
+
+	sentStatus            *wire.GatewayStatus
+	sentCredit            credit
+	connectionIndex       int
+	isConnected, isClosed bool
+}
+
+// Origin identifies the request of a Reply.
+type Origin struct {
+	Client *Client
+	Tag    uint64
+	// Operation is the name in the operation table, or empty for a status.
+	Operation string
+	// ArrivedAt and Annotation are for the driver.
+	ArrivedAt  time.Duration
+	Annotation any
+}
+
+// Reply is a response to a client. The driver must not modify its result.
+type Reply struct {
+	Origin
+	Response     *wire.Response
+	ChargedBytes int
+	// IsLast says that the call has ended, and IsCancelled that its client expects no further response.
+	IsLast, IsCancelled bool
+}
+
+// Call is one request of a client.
+type Call struct {
+	Origin
+	routed    router.Call
+	class     wire.Class
+	lane      wire.Lane
+	costBytes int
+	readState
+}
+
+// NewCall takes ownership of request, which has passed wire.ValidateRequest and HashSecrets. Any goroutine may call it.
+func NewCall(client *Client, request *wire.Request) *Call {
+	operation := request.Describe()
+	call := &Call{Origin: Origin{Client: client, Tag: request.Tag, Operation: operation.Name}, class: operation.Class}
+	// The cost leaves out Credit.ReadCostBytes, because a read waits until its response has memory.
+	call.lane, call.costBytes = (*wire.Credit)(nil).ComputeCost(request)
+	call.routed = router.Call{Request: request, Caller: client.Caller, Owner: call}
+	request.Tag = 0 // The tag belongs to the connection, not in the log.
+	return call
+}
+
+// Submit starts call. It must not be called from inside the router.
+func (g *Gateway) Submit(call *Call) {
+	c, request := call.Client, call.routed.Request
+	if c.account == nil {
+		c.account = g.getAccount(c.AccountName)
+	}
+	switch {
+	case call.lane != wire.LaneNone:
+		g.startRequest(call)
+	case call.class != wire.ClassLocal:
+		g.startOpenRead(call.Origin, request)
+	case request.GetPing() != nil:
+		g.sendStatus(Origin{Client: c, Tag: call.Tag})
+	case request.GetCancelCall() != nil:
+		if open := c.openReads[request.GetCancelCall().Tag]; open != nil {
+			g.cancelOpenRead(open)
+		}
+	}
+}
+
+func (g *Gateway) startRequest(call *Call) {
+	c, refusal := call.Client, shutdownError
+	if !g.isClosing {
+		refusal = g.admit(c.account, call.lane, call.costBytes)
+	}
+	if refusal != nil {
+		g.sendError(call.Origin, refusal)
+		return
+	}
+	if c.account.held[call.lane] > int(min(g.credit.windowBytes, g.credit.reservedWindowBytes)) {
+		g.maybePushCredit(c)
+	}
+	call.routed.Done = func(response *wire.Response) { g.finishRouted(call, response) }
+	if call.class == wire.ClassAdministration && c.Caller != nil && !c.Caller.Operator {
+		g.submitIfAdministrator(&call.routed)
+	} else {
+		g.submit(&call.routed)
+	}
+}
+
+// finishRouted takes a response from the router. That of a relayed read arrives whether or not it has memory.
+func (g *Gateway) finishRouted(call *Call, response *wire.Response) {
+	c, chargedBytes := call.Client, 0
+	if call.class == wire.ClassRead && response.Error == nil {
+		sizeBytes := response.SizeVT()
+		c.account.recordReadCost(sizeBytes)
+		if sizeBytes <= SmallMessageBytes || g.hasMemory(c.account) {
+			chargedBytes = c.computeCharge(response, sizeBytes)
+		} else {
+			response = &wire.Response{Error: g.refusals[budgetUnsent]}
+		}
+	}
+	g.answerCall(call, response, chargedBytes)
+}
+
+func (g *Gateway) answerCall(call *Call, response *wire.Response, chargedBytes int) {
+	if call.Client == &g.internalClient {
+		call.routed.Done(response)
+		return
+	}
+	g.charge(call.Client.account, call.lane, -call.costBytes)
+	g.send(Reply{Origin: call.Origin, Response: response, ChargedBytes: chargedBytes, IsLast: true})
+}
+
+func (g *Gateway) submitIfAdministrator(call *router.Call) {
+	const format = "%s requires an operator certificate, and %q has a client certificate"
+	switch {
+	case call.Request.GetInitializeCell() != nil:
+		call.Done(wire.NewErrorResponse(wire.Code_PERMISSION_DENIED, format, "initializing a cell", call.Caller.Principal))
+	case call.Request.GetConfirmDisk() != nil: // The access rules cannot be read without a primary.
+		call.Done(wire.NewErrorResponse(wire.Code_PERMISSION_DENIED, format, "confirming a disk", call.Caller.Principal))
+	default:
+		g.readUsage(call.Caller, func(usage *wire.Response) {
+			if usage.Error != nil {
+				call.Done(usage)
+			} else {
+				g.submissions.push(call)
+			}
+		})
+	}
+}
+
+// startRead submits a linearizable read of the gateway's own.
+func (g *Gateway) startRead(request *wire.Request, caller *wire.Caller, done func(*wire.Response)) {
+	g.submissions.push(&router.Call{Request: request, Caller: caller, Done: done})
+}
+
+// readUsage reads the cell's position. It fails unless administrator is nil or has the admin permission.
+func (g *Gateway) readUsage(administrator *wire.Caller, done func(*wire.Response)) {
+	g.startRead(&wire.Request{Operation: &wire.Request_GetUsage{GetUsage: &wire.GetUsage{RequireAdmin: true}}}, administrator, done)
+}
+
+// computeCharge returns the memory that a response of sizeBytes needs until it is sent.
+func (c *Client) computeCharge(response *wire.Response, sizeBytes int) int {
+	if c.AccountName != "" && response.GetFile() == nil {
+		return jsonMemoryFactor * sizeBytes
+	}
+	return sizeBytes
+}
+
+func (g *Gateway) sendError(origin Origin, failure *wire.Error) {
+	g.send(Reply{Origin: origin, Response: &wire.Response{Error: failure}, IsLast: true})
+}
+
+// send also passes on the replies to a closed client, which the driver counts and audits.
+func (g *Gateway) send(reply Reply) {
+	c := reply.Client
+	reply.Response.Tag = reply.Tag
+	if current := g.getCredit(c); current != c.sentCredit && !reply.IsCancelled {
+		c.sentCredit, reply.Response.Credit = current, current.toWire()
+	}
+	g.addDelivered(c, reply.ChargedBytes)
+	g.effects.Send(reply)
+}
+
+func (g *Gateway) addDelivered(c *Client, sizeBytes int) {
+	if !c.isClosed {
+		c.deliveredBytes += sizeBytes
+		g.addUnsent(c, sizeBytes)
+	}
+}
+
+// ReportSent reports that replies to c with a total of chargedBytes have left the process.
+func (g *Gateway) ReportSent(c *Client, chargedBytes int) {
+	g.addDelivered(c, -chargedBytes)
+	g.resumeClient(c)
+}
+
+// Disconnect ends the open calls of c, and releases the memory of its replies. Its other requests run to their end.
+func (g *Gateway) Disconnect(c *Client) {
+	if c.account == nil {
+		return // It has sent no valid request.
+	}
+	if c.isConnected {
+		g.removeConnection(c)
+	}
+	g.addDelivered(c, -c.deliveredBytes)
+	c.isClosed = true
+	g.scheduleOpenReads(c)
+	g.resumeClient(c)
+}

@@ -1,0 +1,140 @@
+package gateway
+
+import (
+	"maps"
+	"math/bits"
+	"time"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// Clients share each budget by a dynamic threshold: an account may take more only while it holds at most a fixed
+// fraction of what is still free. However many clients flood, a part stays free for those that hold little.
+//
+// A window is under half of that threshold, so the requests in flight are still admitted after it has shrunk.
+// It is a power of two, so it rarely changes.
+const (
+	shareDivisor  = 7
+	windowDivisor = 16
+	// SmallMessageBytes bounds the requests and responses of which an account may have one even if nothing is free.
+	SmallMessageBytes    = 8 << 10
+	maxConcurrentBackups = 2
+)
+
+// budget is a wire.Lane, or one of these.
+type budget = wire.Lane
+
+const (
+	// budgetUnsent is in bytes, like the lanes. The others count calls.
+	budgetUnsent = budget(wire.LaneCount + iota)
+	budgetLockWaits
+	budgetWatches
+	budgetBackups
+	budgetCount
+)
+
+var budgetDescriptions = [budgetCount]string{
+	wire.LaneGeneral: "bytes of requests in flight", wire.LaneRenewals: "bytes of renewals in flight", wire.LaneReleases: "bytes of releases in flight",
+	budgetUnsent: "bytes of unsent responses", budgetLockWaits: "lock waits", budgetWatches: "watches", budgetBackups: "backups",
+}
+
+// account is the unit of fairness: one framed connection, or all clients with one Client.AccountName.
+type account struct {
+	held          [budgetCount]int
+	readCostBytes int
+	largeReads    queue[*Call]
+	// isQueued is set while the account is in readScheduler.largeReaders.
+	isQueued bool
+}
+
+// credit is the comparable form of wire.Credit.
+type credit struct{ windowBytes, reservedWindowBytes, readCostBytes, sendIntervalMs uint32 }
+
+func (c credit) toWire() *wire.Credit {
+	return &wire.Credit{WindowBytes: c.windowBytes, ReservedWindowBytes: c.reservedWindowBytes, ReadCostBytes: c.readCostBytes, SendIntervalMs: c.sendIntervalMs}
+}
+
+type admission struct {
+	limit, total [budgetCount]int
+	// refusals are formatted once, so that a flood costs little.
+	refusals      [budgetCount]*wire.Error
+	accountByName map[string]*account
+	// credit is that of a client without large reads.
+	credit credit
+}
+
+func newAdmission(limits Limits) admission {
+	a := admission{accountByName: map[string]*account{}, limit: [budgetCount]int{
+		wire.LaneGeneral: limits.MaxBytesInFlight, wire.LaneRenewals: limits.MaxBytesInFlight / 2, wire.LaneReleases: limits.MaxBytesInFlight / 2,
+		budgetUnsent: limits.MaxBufferedBytes, budgetLockWaits: limits.MaxLockWaits, budgetWatches: limits.MaxWatches, budgetBackups: maxConcurrentBackups,
+	}}
+	for kind, description := range budgetDescriptions {
+		a.refusals[kind] = wire.NewError(wire.Code_OVERLOADED, "too many %s: this client has its share of the replica's limit of %d", description, a.limit[kind])
+	}
+	return a
+}
+
+func (a *admission) getAccount(name string) *account {
+	found := a.accountByName[name]
+	if found == nil {
+		if found = new(account); name != "" {
+			a.accountByName[name] = found
+		}
+	}
+	return found
+}
+
+func (a *admission) removeIdleAccounts() {
+	maps.DeleteFunc(a.accountByName, func(_ string, owner *account) bool { return owner.held == [budgetCount]int{} })
+}
+
+func (a *admission) getFree(kind budget) int { return a.limit[kind] - a.total[kind] }
+
+func (a *admission) isWithinShare(kind budget, held int) bool {
+	if kind <= budgetUnsent {
+		held *= shareDivisor
+	}
+	return max(held, 1) <= a.getFree(kind)
+}
+
+// admit charges amount to owner, or returns OVERLOADED.
+func (a *admission) admit(owner *account, kind budget, amount int) *wire.Error {
+	isOnlySmallRequest := kind < budgetUnsent && owner.held[kind] == 0 && amount <= SmallMessageBytes
+	if !isOnlySmallRequest && !a.isWithinShare(kind, owner.held[kind]) {
+		return a.refusals[kind]
+	}
+	a.charge(owner, kind, amount)
+	return nil
+}
+
+// charge releases if amount is negative.
+func (a *admission) charge(owner *account, kind budget, amount int) {
+	owner.held[kind] += amount
+	a.total[kind] += amount
+}
+
+func (g *Gateway) updateCredit() {
+	computeWindow := func(freeBytes int) uint32 { return 1 << bits.Len(uint(max(freeBytes-1, 0)/windowDivisor/2)) }
+	g.credit = credit{
+		windowBytes:         computeWindow(g.getFree(wire.LaneGeneral)),
+		reservedWindowBytes: computeWindow(min(g.getFree(wire.LaneRenewals), g.getFree(wire.LaneReleases))),
+		sendIntervalMs:      uint32(g.link.sendInterval / time.Millisecond),
+	}
+}
+
+// getCredit returns the credit of c, which for a client that is not connected never changes.
+func (g *Gateway) getCredit(c *Client) credit {
+	if !c.isConnected {
+		return c.sentCredit
+	}
+	current := g.credit
+	current.readCostBytes = uint32(c.account.readCostBytes / wire.RequestOverheadBytes * wire.RequestOverheadBytes)
+	return current
+}
+
+// maybePushCredit sends a changed credit that no response of this round carries.
+func (g *Gateway) maybePushCredit(c *Client) {
+	if g.getCredit(c) != c.sentCredit {
+		g.sendStatus(Origin{Client: c})
+	}
+}

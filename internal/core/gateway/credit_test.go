@@ -1,0 +1,85 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+func TestWindowsShrinkWithTheBacklogAndClientsWithinThemAreAdmitted(t *testing.T) {
+	const limitBytes = 16 << 20
+	h := newHarness(t, Limits{MaxBytesInFlight: limitBytes})
+	h.isHolding = true
+	initial, heldBytes := h.GetHello().Credit, make([]int, 100)
+	for range heldBytes {
+		h.connect()
+	}
+	for range 1000 {
+		for index, c := range h.clients {
+			request := newPut(0, "/file")
+			if lane, costBytes := c.credit.ComputeCost(request); c.credit.Allows(lane, heldBytes[index], costBytes) {
+				heldBytes[index] += costBytes
+				c.send(request)
+			}
+		}
+		h.runFor(time.Millisecond)
+	}
+	require.Less(t, h.GetLoad().BytesInFlight, limitBytes)
+	for _, c := range h.clients {
+		require.Empty(t, c.responses)
+		require.Less(t, c.credit.WindowBytes, initial.WindowBytes)
+		require.Equal(t, initial.ReservedWindowBytes, c.credit.ReservedWindowBytes)
+	}
+
+	h.isHolding = false
+	h.runFor(time.Second)
+	require.Equal(t, initial.WindowBytes, h.clients[0].call(newPut(0, "/file")).Credit.WindowBytes)
+}
+
+func TestHTTPRequestsOfOneAccountShareTheirCreditExceptRenewals(t *testing.T) {
+	h := newHarness(t, Limits{MaxBytesInFlight: 1 << 20})
+	h.isHolding = true
+	for range 100 {
+		h.newClient("flooder").send(newPut(0, "/file"))
+	}
+	require.Equal(t, wire.Code_OVERLOADED, h.newClient("flooder").call(newPut(0, "/file")).GetError().GetCode())
+	require.Nil(t, h.newClient("other").call(newPut(0, "/file")))
+	require.Nil(t, h.newClient("flooder").call(&wire.Request{Operation: &wire.Request_RenewSessions{RenewSessions: &wire.RenewSessions{SessionIds: []uint64{1}}}}))
+}
+
+func TestSendIntervalFollowsOnlyAFullLink(t *testing.T) {
+	h := newHarness(t, Limits{})
+	c := h.connect()
+	getIntervalAfter := func(duration time.Duration, lateProbesPerPeriod int) time.Duration {
+		for range duration / ProbePeriod {
+			for range lateProbesPerPeriod {
+				h.ReportLateProbe()
+			}
+			h.runFor(ProbePeriod)
+		}
+		c.call(&wire.Request{Operation: &wire.Request_Ping{Ping: &wire.Ping{}}})
+		return time.Duration(c.credit.SendIntervalMs) * time.Millisecond
+	}
+	h.SetStatus(&wire.GatewayStatus{})
+	require.Zero(t, getIntervalAfter(time.Minute, 3), "an outage and three dead clients")
+	require.Equal(t, maxSendInterval, getIntervalAfter(time.Second, ProbesPerPeriod/2))
+	require.Zero(t, getIntervalAfter(time.Second-2*ProbePeriod, 0))
+}
+
+func TestStatusReachesEveryConnectionWhileOthersClose(t *testing.T) {
+	h := newHarness(t, Limits{})
+	for range 2000 {
+		h.connect()
+	}
+	h.SetStatus(&wire.GatewayStatus{Serving: true, IsPrimary: true})
+	for index := 0; index < len(h.clients); index += 20 {
+		h.Disconnect(&h.clients[index].Client)
+		h.runFor(10 * time.Millisecond)
+	}
+	for _, c := range h.clients {
+		require.True(t, c.isClosed || c.sentStatus.IsPrimary)
+	}
+}

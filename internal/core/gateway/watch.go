@@ -1,0 +1,237 @@
+package gateway
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/core/watch"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+const (
+	// One bucket of watches gets progress notifications after each step of time or of events. The second keeps cursors
+	// within the retained history under any write rate.
+	progressStepDuration   = 100 * time.Millisecond
+	progressStepEventCount = 1000
+	maxBatchBytes          = wire.MaxClientFrameBytes * 3 / 4
+)
+
+const resumeAdvice = "read the current state and watch from its revision"
+
+var compactedError = wire.NewError(wire.Code_HISTORY_COMPACTED, "the watch cursor is older than the retained history; "+resumeAdvice)
+
+// watchCall has a cursor and no queue of events: it reads the history at its client's pace.
+type watchCall struct {
+	openState
+	selector watch.Selector
+	// cursor is the revision up to which the events have been handled. While isIdle is set, no later one matches.
+	cursor    uint64
+	idleIndex int
+	// isStarted is set once the cursor is valid, and hasSentCursor after the first batch.
+	isStarted, hasSentCursor bool
+	isIdle, isProgressDue    bool
+	mirror                   mirrorState
+}
+
+type watchTable struct {
+	history     watch.History
+	idleWatches map[watch.Selector][]*watchCall
+	// awaitingHistory has the watches that wait for the read of the stored history that is in progress.
+	awaitingHistory  queue[openRead]
+	isLoadingHistory bool
+	mirrorQueues     map[mirrorKey][]*watchCall
+
+	progressStepCount, stepEventCount int
+	nextProgressAt                    time.Duration
+}
+
+func newWatchTable() watchTable {
+	return watchTable{idleWatches: map[watch.Selector][]*watchCall{}, mirrorQueues: map[mirrorKey][]*watchCall{}}
+}
+
+func newWatchCall(request *wire.Watch) *watchCall {
+	return &watchCall{
+		openState: openState{kind: budgetWatches}, cursor: request.AfterRevision, mirror: mirrorState{isEnabled: request.TreeUpdates},
+		selector: watch.Selector{Path: request.Path, Recursive: request.Recursive, Locks: request.Locks},
+	}
+}
+
+func (g *Gateway) publishEvents(events []*wire.Event) {
+	g.history.Append(events, g.confirmedRevision)
+	g.stepEventCount += len(events)
+	for _, event := range events {
+		if event.IsLockEvent() {
+			g.notifyLockWaits(event)
+		}
+		for selector := range watch.ListSelectors(event) {
+			if watches := g.idleWatches[selector]; watches != nil {
+				delete(g.idleWatches, selector)
+				for _, w := range watches {
+					w.isIdle, w.cursor = false, max(w.cursor, event.Revision-1)
+					g.schedule(w)
+				}
+			}
+		}
+	}
+}
+
+// skipEvents makes the watches continue from the stored history, and the lock waits read again.
+func (g *Gateway) skipEvents() {
+	g.visitOpenReads(func(open openRead) {
+		switch open := open.(type) {
+		case *watchCall:
+			open.remove(g)
+		case *lockWait:
+			open.needsRead = true
+		}
+		g.schedule(open)
+	})
+	g.history.Reset(g.confirmedRevision)
+}
+
+func (g *Gateway) requestProgress() {
+	for g.now >= g.nextProgressAt || g.stepEventCount >= progressStepEventCount {
+		g.nextProgressAt = g.now.Truncate(progressStepDuration) + progressStepDuration
+		g.stepEventCount = max(g.stepEventCount-progressStepEventCount, 0)
+		g.progressStepCount++
+		for _, open := range g.buckets[g.progressStepCount%bucketCount] {
+			if w, isWatch := open.(*watchCall); isWatch && w.hasSentCursor {
+				w.isProgressDue = true
+				g.schedule(w)
+			}
+		}
+	}
+}
+
+// remove ends the idle state.
+func (w *watchCall) remove(g *Gateway) {
+	if !w.isIdle {
+		return
+	}
+	w.isIdle, w.cursor = false, max(w.cursor, g.history.GetRevision())
+	watches := g.idleWatches[w.selector]
+	if swapRemove(&watches, w.idleIndex).idleIndex = w.idleIndex; len(watches) > 0 {
+		g.idleWatches[w.selector] = watches
+	} else {
+		delete(g.idleWatches, w.selector)
+	}
+}
+
+func (w *watchCall) advance(g *Gateway) {
+	switch {
+	case !w.isStarted:
+		g.synchronizeState(w, nil, func(usage *wire.Response) { w.start(g, usage.Revision) })
+	case g.maybeBlockStream(w, 0):
+	case !w.hasSentCursor:
+		w.hasSentCursor = true
+		w.sendBatch(g, &wire.WatchBatch{Cursor: w.cursor})
+		g.schedule(w)
+	default:
+		w.remove(g)
+		w.readHistory(g)
+	}
+}
+
+// start asks the state about compaction even if the history in memory covers the cursor, because only the former
+// knows that a restore has invalidated it.
+func (w *watchCall) start(g *Gateway, cellRevision uint64) {
+	w.isStarted, w.cursor, w.mirror.revision = true, cmp.Or(w.cursor, cellRevision), cellRevision
+	if w.cursor > cellRevision {
+		g.failOpenRead(w, wire.NewError(wire.Code_HISTORY_COMPACTED, "after_revision %d is ahead of the cell's revision %d; "+resumeAdvice, w.cursor, cellRevision))
+	} else if w.cursor < g.machine.GetCompactedRevision() {
+		g.failOpenRead(w, compactedError)
+	}
+}
+
+// readHistory advances the cursor by at most one segment of matching events.
+func (w *watchCall) readHistory(g *Gateway) {
+	events, cursor := g.history.Read(w.selector, w.cursor)
+	if cursor == w.cursor && cursor < g.history.GetRevision() {
+		g.loadHistory(w)
+		return
+	}
+	if len(events) > 0 && w.mirror.isEnabled {
+		g.enqueueMirror(w, events[len(events)-1].Revision)
+	} else if (len(events) > 0 || w.isProgressDue) && !w.sendEvents(g, events, cursor) {
+		return
+	}
+	if w.cursor = cursor; cursor < g.history.GetRevision() {
+		g.schedule(w)
+	} else if !w.isEnded {
+		w.isIdle, w.idleIndex = true, len(g.idleWatches[w.selector])
+		g.idleWatches[w.selector] = append(g.idleWatches[w.selector], w)
+	}
+}
+
+// loadHistory reads one segment at a time. The watches that wait meanwhile precede w afterwards.
+func (g *Gateway) loadHistory(w *watchCall) {
+	if g.isLoadingHistory {
+		enqueueOpenRead(&g.awaitingHistory, w)
+		return
+	}
+	g.isLoadingHistory, w.isBusy = true, true
+	served, afterRevision := g.servedState, w.cursor
+	var events []*wire.Event
+	var lastRevision uint64
+	var err error
+	g.effects.RunTask(func() { events, lastRevision, err = served.machine.ReadEvents(afterRevision, watch.SegmentEventCount) }, func() {
+		g.isLoadingHistory = false
+		g.due.push(g.awaitingHistory.takeAll()...)
+		var failure *wire.Error
+		switch lastRevision = min(lastRevision, served.confirmedRevision); {
+		case errors.Is(err, state.ErrCompacted):
+			failure = compactedError
+		case err != nil:
+			failure = wire.NewError(wire.Code_UNAVAILABLE, "watch interrupted: %v", err)
+		case lastRevision <= afterRevision || served.machine != g.machine:
+			failure = replacedError
+		default:
+			g.history.AddStored(events, afterRevision, lastRevision)
+		}
+		g.finishWork(w, failure)
+	})
+}
+
+func (w *watchCall) sendEvents(g *Gateway, events []*wire.Event, cursor uint64) (isSent bool) {
+	count, sizeBytes := measureBatch(events)
+	if g.maybeBlockStream(w, sizeBytes) {
+		return false
+	}
+	for ; count < len(events); count, _ = measureBatch(events) {
+		w.sendBatch(g, &wire.WatchBatch{Events: events[:count:count], Cursor: events[count].Revision - 1})
+		events = events[count:]
+	}
+	w.sendBatch(g, &wire.WatchBatch{Events: events, Cursor: cursor})
+	return true
+}
+
+// measureBatch returns how many events fit one frame. It splits a revision only if that revision alone is too large.
+func measureBatch(events []*wire.Event) (count, sizeBytes int) {
+	const eventHeaderBytes = 3 // field number and length in a WatchBatch
+	for index, event := range events {
+		if event.Revision != events[count].Revision {
+			count = index
+		}
+		if sizeBytes += eventHeaderBytes + event.SizeVT(); sizeBytes > maxBatchBytes {
+			return cmp.Or(count, index), sizeBytes
+		}
+	}
+	return len(events), sizeBytes
+}
+
+// sendBatch authorizes every batch, so removing a rule ends the watches that relied on it. A permission covers the
+// whole subtree of its path, and therefore every event of the watch.
+func (w *watchCall) sendBatch(g *Gateway, batch *wire.WatchBatch) {
+	caller, permission := w.Client.Caller, wire.PermissionRead
+	if w.selector.Locks {
+		permission = wire.PermissionObserveLock
+	}
+	if !g.machine.IsPermitted(caller, w.selector.Path, permission) {
+		g.failOpenRead(w, wire.NewError(wire.Code_PERMISSION_DENIED, "principal %q may not watch %q", caller.Principal, w.selector.Path))
+	} else if !w.isEnded {
+		w.isProgressDue, w.mirror.revision = false, max(w.mirror.revision, batch.Cursor)
+		g.sendPart(&w.openState, &wire.Response{Revision: batch.Cursor, Result: &wire.Response_Watch{Watch: batch}})
+	}
+}

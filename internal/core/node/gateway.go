@@ -1,0 +1,39 @@
+package node
+
+import (
+	"github.com/rookline/lockcell/internal/core/gateway"
+	"github.com/rookline/lockcell/internal/core/replica"
+	"github.com/rookline/lockcell/internal/core/router"
+	"github.com/rookline/lockcell/internal/core/state"
+)
+
+// Gateway returns the part that takes the inputs of clients, during a round.
+func (n *Node) Gateway() *gateway.Gateway { return n.gateway }
+
+func (n *Node) routeCall(call *router.Call) {
+	if request := call.Request; request.GetGetStatus() != nil || request.GetInitializeCell() != nil || request.GetConfirmDisk() != nil {
+		n.effects.ExecuteLocally(call)
+	} else {
+		n.Submit(call)
+	}
+}
+
+func (n routerEffects) ExecuteReads(calls []*router.Call, minIndex uint64) {
+	if n.ObserveReads != nil {
+		n.ObserveReads(n.machine, calls, minIndex)
+	}
+	n.gateway.ExecuteReads(calls, minIndex)
+}
+
+func (n *Node) replaceMachine(machine *state.Machine) {
+	n.machine = machine
+	n.effects.SetMachine(machine)
+	n.gateway.SetMachine(machine)
+}
+
+func (n *Node) publish(publication replica.Publication) {
+	// Events come first: a watch that starts at a revision from a response must find it published.
+	n.effects.Publish(publication)
+	n.gateway.Publish(publication.Output, publication.IsReset)
+	publication.DeliverTo(n.router)
+}

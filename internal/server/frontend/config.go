@@ -1,0 +1,49 @@
+package frontend
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"log/slog"
+	"time"
+
+	"github.com/rookline/lockcell/internal/base/descriptors"
+	"github.com/rookline/lockcell/internal/core/gateway"
+	"github.com/rookline/lockcell/internal/network/localuser"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/server/audit"
+)
+
+// Config configures a Service. Only Wake and WriteBackup are required.
+type Config struct {
+	gateway.Limits
+	// MaxConnections counts framed and HTTP connections. It is lowered to what the descriptor
+	// limit allows, which is also the default.
+	MaxConnections int
+	// IdleTimeout closes a framed connection from which no complete frame could be read for this long.
+	IdleTimeout time.Duration
+
+	// Wake makes the loop that owns the gateway.Gateway start a round. It must not block.
+	Wake func()
+	// WriteBackup writes a backup of the local state, or fails if that has not applied minIndex.
+	WriteBackup func(ctx context.Context, output io.Writer, minIndex uint64) error
+
+	Logger *slog.Logger
+	// Observe is called when a request ends, with an operation such as "get_file", and code 0
+	// after a success. It is not called for a valid Ping, CancelCall or BatchBoundary. It must not block.
+	Observe func(operation string, code wire.Code, duration time.Duration)
+	// Audit records administrative changes and denied requests.
+	Audit *audit.Log
+	// Users decides which local users reach data through a framed connection.
+	Users *localuser.Checker
+}
+
+func (c *Config) applyDefaults() {
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	supported := descriptors.GetBudget().ConnectionCount
+	if c.MaxConnections > supported {
+		c.Logger.Warn("connection limit lowered to fit the descriptor limit", "configured", c.MaxConnections, "effective", supported)
+	}
+	c.MaxConnections = min(cmp.Or(c.MaxConnections, supported), supported)
+	c.Limits, c.IdleTimeout = c.WithDefaults(), cmp.Or(c.IdleTimeout, time.Minute)
+}

@@ -1,0 +1,138 @@
+package frontend
+
+import (
+	"errors"
+	"time"
+
+	"github.com/rookline/lockcell/internal/core/gateway"
+	"github.com/rookline/lockcell/internal/network/poller"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+const (
+	// A connection gets readBudgetBytes in a round, and more only to complete a large frame.
+	readBudgetBytes  = 32 << 10
+	writeBudgetBytes = 1 << 20
+)
+
+// connection is one client connection of the framed protocol. After its setup it belongs to its loop.
+type connection struct {
+	client     gateway.Client
+	remoteHost string
+	loop       *socketLoop
+	socket     *poller.Socket
+	// hello is what the client has received. It is nil once the loop has the connection.
+	hello *wire.ServerHello
+	// userDenial, if not nil, answers every request that does not ask for the replica's health.
+	userDenial *wire.Error
+	// release frees the connection's slot.
+	release func()
+
+	// chargedBytes is the part of the socket's buffers that the Gateway counts, and unchargedBytes the rest.
+	chargedBytes, unchargedBytes int
+	// stalledBytes were buffered stalledSweepCount sweeps ago, and still are.
+	stalledBytes, stalledSweepCount int
+	// idleDuration is counted in sweeps, so that a pause of this process does not count.
+	lastFrameAt, idleDuration time.Duration
+	// flushedAt is 0 if the next flush must ignore the send interval.
+	flushedAt                       time.Duration
+	isUnflushed, isProbed, isClosed bool
+}
+
+func (c *connection) readRequests() {
+	if hello := c.hello; hello != nil {
+		c.hello, c.loop.connections[c] = nil, struct{}{}
+		c.loop.addInput(input{run: func(core *gateway.Gateway) { core.Connect(&c.client, hello) }}, true)
+	}
+	c.socket.BudgetBytes = min(readBudgetBytes+c.socket.BufferedBytes()-c.socket.QueuedBytes(), writeBudgetBytes)
+	err := c.socket.ReadFrames(c.handleFrame)
+	c.socket.BudgetBytes = writeBudgetBytes
+	if errors.Is(err, poller.ErrFrameTooLarge) {
+		c.sendError(gateway.Origin{}, wire.NewError(wire.Code_TOO_LARGE, "%v", err))
+	}
+	if err != nil {
+		c.close()
+	}
+	c.updateMemory()
+}
+
+func (c *connection) handleFrame(frame []byte) {
+	l := c.loop
+	if c.lastFrameAt < l.periodEnd-gateway.ProbePeriod {
+		l.activeCount++
+	}
+	c.lastFrameAt, c.idleDuration = l.now, 0
+	c.stalledBytes -= len(frame)
+	request, err := decodeRequest(frame)
+	if err != nil {
+		c.sendError(gateway.Origin{Tag: request.Tag}, err)
+		return
+	}
+	if c.userDenial != nil && request.GetGetStatus() == nil && request.GetPing() == nil {
+		err = c.userDenial
+	} else if err = checkRequest(request, c.client.Caller); err == nil {
+		l.addInput(input{request: newCall(&c.client, request, l.now)}, true)
+		return
+	}
+	c.sendError(gateway.Origin{Client: &c.client, Tag: request.Tag, Operation: request.Describe().Name, ArrivedAt: l.now}, err)
+}
+
+func (c *connection) sendError(origin gateway.Origin, failure *wire.Error) {
+	c.sendReply(gateway.Reply{Origin: origin, Response: &wire.Response{Tag: origin.Tag, Error: failure}, IsLast: true})
+}
+
+// sendReply closes the connection if it cannot send reply, so that no client waits for a response that was dropped.
+func (c *connection) sendReply(reply gateway.Reply) {
+	c.loop.service.observeReply(reply)
+	if c.isClosed || reply.IsCancelled {
+		return
+	}
+	if reply.ChargedBytes > wire.MaxClientFrameBytes {
+		c.evict("a response exceeds the size of a frame")
+		return
+	}
+	c.socket.Append(reply.Response)
+	c.chargedBytes += reply.ChargedBytes
+	if reply.Response.GetRenew() != nil {
+		c.flushedAt = 0
+	}
+	if reply.Tag == 0 && reply.Response.Error != nil {
+		c.socket.Flush()
+		c.close()
+	} else if !c.isUnflushed {
+		c.isUnflushed, c.loop.unflushed = true, append(c.loop.unflushed, c)
+	}
+}
+
+// maybeFlush holds small responses for the rest of the send interval.
+func (c *connection) maybeFlush() (isFlushed bool) {
+	l := c.loop
+	if c.flushedAt != 0 && l.now < c.flushedAt+l.sendInterval && c.socket.QueuedBytes() < gateway.SmallMessageBytes {
+		return false
+	}
+	if c.isUnflushed, c.flushedAt = false, l.now; !c.isClosed {
+		c.socket.Flush()
+		c.updateMemory()
+		l.maybeStartProbe(c)
+	}
+	return true
+}
+
+func (c *connection) evict(reason string) {
+	if !c.isClosed && c.hello == nil {
+		c.close()
+		c.loop.service.recordEviction(&c.client, reason)
+	}
+}
+
+func (c *connection) close() {
+	if c.isClosed {
+		return
+	}
+	c.isClosed, c.chargedBytes = true, 0
+	c.socket.Close()
+	c.release()
+	c.updateMemory()
+	delete(c.loop.connections, c)
+	c.loop.addInput(input{closed: &c.client}, true)
+}

@@ -1,0 +1,100 @@
+package frontend
+
+import (
+	"cmp"
+	"crypto/x509"
+	"maps"
+	"slices"
+
+	"github.com/rookline/lockcell/internal/core/gateway"
+	"github.com/rookline/lockcell/internal/network/pki"
+)
+
+// Credit bounds what the Gateway produces for a client, but cannot take memory back from one that has stopped reading,
+// or that never completes a frame. Such connections are closed once others need the memory.
+
+const (
+	maxStalledSweeps = 3
+	stallReason      = "it has held buffers for seconds and the buffer memory is exhausted"
+)
+
+func (s *Service) isMemoryExhausted() bool {
+	return s.Statistics().BufferedBytes > int64(s.config.MaxBufferedBytes)*3/4
+}
+
+func (s *Service) recordEviction(client *gateway.Client, reason string) {
+	identity := getIdentity(client)
+	s.evictedConnectionCount.Add(1)
+	s.logWarning("client connection closed", "reason", reason, "remote_host", identity.RemoteHost, "principal", identity.Principal)
+}
+
+// updateMemory follows each change of the socket's buffers.
+func (c *connection) updateMemory() {
+	queuedBytes := c.socket.QueuedBytes()
+	if sentBytes := c.chargedBytes - queuedBytes; sentBytes > 0 {
+		c.chargedBytes, c.stalledBytes = queuedBytes, c.stalledBytes-sentBytes
+		c.loop.addInput(input{sender: &c.client, sentBytes: sentBytes}, sentBytes > gateway.SmallMessageBytes)
+	}
+	if unchargedBytes := c.socket.BufferedBytes() - c.chargedBytes; unchargedBytes != c.unchargedBytes {
+		c.loop.unchargedBytes.Add(int64(unchargedBytes - c.unchargedBytes))
+		c.unchargedBytes = unchargedBytes
+		// Otherwise a client that reads nothing would accumulate refusals.
+		c.socket.SetPaused(queuedBytes-c.chargedBytes > writeBudgetBytes)
+	}
+}
+
+func (l *socketLoop) limitMemory() {
+	for l.unchargedBytes.Load() > int64(l.service.config.MaxBufferedBytes/len(l.service.loops)) {
+		largest := slices.MaxFunc(slices.Collect(maps.Keys(l.connections)), func(a, b *connection) int { return cmp.Compare(a.unchargedBytes, b.unchargedBytes) })
+		largest.evict("it holds the largest buffers and the buffer memory is exhausted")
+	}
+}
+
+func (l *socketLoop) maybeSweep() {
+	if l.now < l.nextSweepAt {
+		return
+	}
+	idleTimeout, isExhausted := l.service.config.IdleTimeout, l.service.isMemoryExhausted()
+	interval := min(sweepInterval, idleTimeout/4)
+	l.nextSweepAt = l.now + interval
+	for c := range l.connections {
+		bufferedBytes := c.chargedBytes + c.unchargedBytes
+		if c.stalledSweepCount++; !isExhausted || bufferedBytes <= gateway.SmallMessageBytes || c.stalledBytes <= 0 {
+			c.stalledSweepCount, c.stalledBytes = 0, bufferedBytes
+		}
+		if c.idleDuration += interval; c.idleDuration > idleTimeout {
+			c.evict("idle timeout")
+		} else if c.stalledSweepCount >= maxStalledSweeps {
+			c.evict(stallReason)
+		}
+	}
+}
+
+func (s *Service) evictStalledHTTPCalls() {
+	isExhausted := s.isMemoryExhausted()
+	for key := range s.unsentHTTPCalls.Range {
+		if call := key.(*httpCall); call.stalledSweepCount.Add(1) > maxStalledSweeps && isExhausted {
+			s.unsentHTTPCalls.Delete(call)
+			_ = call.socket.Close() // It ends the handler's write.
+			s.recordEviction(&call.client, stallReason)
+		}
+	}
+}
+
+// verification is the result of a TLS handshake with a client certificate.
+type verification struct {
+	credentials *pki.Credentials
+	chains      [][]*x509.Certificate
+	evict       func()
+}
+
+// evictUntrusted runs beside the loops, because it reads the files of the credentials.
+func (s *Service) evictUntrusted() {
+	evictionCount := 0
+	for _, value := range s.verifications.Range {
+		if v := value.(verification); evictionCount < maxEvictionsPerSweep && len(v.chains) > 0 && !v.credentials.IsTrusted(v.chains) {
+			v.evict()
+			evictionCount++
+		}
+	}
+}

@@ -1,0 +1,171 @@
+package frontend
+
+import (
+	"context"
+	"io"
+	"sync"
+
+	"github.com/rookline/lockcell/internal/core/gateway"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/server/audit"
+)
+
+// maxInputsPerRound is the number of inputs that the Gateway takes from one socket loop, which then reads no more.
+const maxInputsPerRound = 2048
+
+// mailbox passes batches from any goroutines to one.
+type mailbox[T any] struct {
+	mutex sync.Mutex
+	items []T
+}
+
+// put returns the number of items that wait.
+func (m *mailbox[T]) put(items ...T) int {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.items = append(m.items, items...)
+	return len(m.items)
+}
+
+// takeAll reuses spare, which is nil or its previous result.
+func (m *mailbox[T]) takeAll(spare []T) (items []T) {
+	spare = truncate(spare)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	items, m.items = m.items, spare
+	return items
+}
+
+func truncate[T any](items []T) []T {
+	clear(items)
+	return items[:0]
+}
+
+// input is for the Gateway. One of its pointers is set.
+type input struct {
+	request, executedRead *gateway.Call
+	sender, closed        *gateway.Client
+	run                   func(*gateway.Gateway)
+	sentBytes             int
+}
+
+// output is for a socket loop. One of its fields is set.
+type output struct {
+	reply gateway.Reply
+	read  *gateway.Call
+	run   func()
+}
+
+// snapshot is the state of the Gateway at the end of a round.
+type snapshot struct {
+	gateway.Load
+	hello     *wire.ServerHello
+	isClosing bool
+}
+
+func newSnapshot() snapshot {
+	return snapshot{hello: &wire.ServerHello{ProtocolVersion: wire.ProtocolVersion, Status: new(wire.GatewayStatus)}}
+}
+
+func (s *Service) getSnapshot() snapshot {
+	s.snapshotMutex.Lock()
+	defer s.snapshotMutex.Unlock()
+	return s.snapshot
+}
+
+// Post makes the next Deliver call run.
+func (s *Service) Post(run func(*gateway.Gateway)) {
+	s.inputs.put(input{run: run})
+	s.config.Wake()
+}
+
+// Collect takes the pending inputs. It precedes the clock reading of a round, which a master lease relies on.
+func (s *Service) Collect() {
+	s.collected = s.inputs.takeAll(s.collected)
+	for _, loop := range s.loops {
+		s.spareInputs = loop.inputs.takeAll(s.spareInputs)
+		s.collected = append(s.collected, s.spareInputs...)
+	}
+}
+
+// Deliver passes the collected inputs to core, during a round.
+func (s *Service) Deliver(core *gateway.Gateway) {
+	for _, next := range s.collected {
+		switch {
+		case next.request != nil:
+			core.Submit(next.request)
+		case next.executedRead != nil:
+			core.FinishRead(next.executedRead)
+		case next.sender != nil:
+			core.ReportSent(next.sender, next.sentBytes)
+		case next.closed != nil:
+			core.Disconnect(next.closed)
+		default:
+			next.run(core)
+		}
+	}
+}
+
+// Flush passes the outputs of a round of core to the socket loops.
+func (s *Service) Flush(core *gateway.Gateway) {
+	for _, loop := range s.loops {
+		if len(loop.unpostedOutputs) > 0 {
+			loop.post(loop.unpostedOutputs...)
+			loop.unpostedOutputs = truncate(loop.unpostedOutputs)
+		}
+		loop.maybeReplaceGoroutine()
+	}
+	hello := core.GetHello()
+	if hello.Status != s.snapshot.hello.Status {
+		s.handshakes.setStatus(hello.Status)
+		s.httpHandshakes.setStatus(hello.Status)
+	}
+	s.snapshotMutex.Lock()
+	defer s.snapshotMutex.Unlock()
+	s.snapshot = snapshot{core.GetLoad(), hello, s.isClosing}
+}
+
+// Send implements gateway.Effects.
+func (s *Service) Send(reply gateway.Reply) {
+	if c, isFramed := reply.Client.Owner.(*connection); isFramed {
+		c.loop.unpostedOutputs = append(c.loop.unpostedOutputs, output{reply: reply})
+	} else {
+		s.observeReply(reply)
+		reply.Client.Owner.(*httpCall).putReply(reply)
+	}
+}
+
+// ExecuteRead implements gateway.Effects.
+func (*Service) ExecuteRead(call *gateway.Call) {
+	loop := call.Client.Owner.(*connection).loop
+	loop.unpostedOutputs = append(loop.unpostedOutputs, output{read: call})
+}
+
+// RunTask implements gateway.Effects.
+func (s *Service) RunTask(work, done func()) {
+	go func() {
+		work()
+		s.Post(func(*gateway.Gateway) { done() })
+	}()
+}
+
+// OpenBackup implements gateway.Effects.
+func (s *Service) OpenBackup(origin gateway.Origin, minIndex uint64) io.ReadCloser {
+	// The record precedes the transfer, because a client can cancel that after it has most of the data.
+	s.config.Audit.RecordChange(getIdentity(origin.Client), origin.Annotation.(*audit.Change), 0, nil)
+	ctx, cancel := context.WithCancel(s.ctx)
+	reader, writer := io.Pipe()
+	context.AfterFunc(ctx, func() { _ = reader.Close() })
+	go func() { _ = writer.CloseWithError(s.config.WriteBackup(ctx, writer, minIndex)) }()
+	return backupReader{reader, cancel}
+}
+
+type backupReader struct {
+	io.Reader
+	cancel context.CancelFunc
+}
+
+func (r backupReader) Close() error {
+	r.cancel()
+	return nil
+}

@@ -1,0 +1,66 @@
+package frontend
+
+import (
+	"crypto/tls"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+
+	"github.com/rookline/lockcell/internal/core/gateway"
+	"github.com/rookline/lockcell/internal/network/pki"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/testing/pkitest"
+)
+
+func (g *testGateway) serveHTTP(handler http.HandlerFunc, credentials *pki.Credentials) (address string) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(g.t, err)
+	server := &http.Server{
+		Handler: g.service.LimitResponses(handler), ConnContext: WithConnection,
+		ReadHeaderTimeout: testTimeout, ErrorLog: log.New(io.Discard, "", 0),
+	}
+	go func() { _ = server.Serve(g.service.LimitListener(listener, credentials)) }()
+	g.t.Cleanup(func() { _ = server.Close() })
+	return listener.Addr().String()
+}
+
+func TestUnreadHTTPResponseCannotDenyLargeResponsesForLong(t *testing.T) {
+	t.Parallel()
+	g := startGateway(t, Config{Limits: gateway.Limits{MaxBufferedBytes: wire.MaxFileSizeBytes}}, nil)
+	g.mutate(newPut("/large", make([]byte, wire.MaxFileSizeBytes)))
+	address := g.serveHTTP(func(writer http.ResponseWriter, request *http.Request) {
+		content := g.service.Execute(request.Context(), newGet("/large"), nil).GetFile().GetContent()
+		for err := error(nil); err == nil; { // The body exceeds what the kernel buffers.
+			_, err = writer.Write(content)
+		}
+	}, nil)
+	socket, err := net.Dial("tcp", address)
+	require.NoError(t, err)
+	defer socket.Close()
+	_, err = io.WriteString(socket, "GET / HTTP/1.1\r\nHost: localhost\r\n\r\n")
+	require.NoError(t, err)
+	waitUntil(t, "the connection is evicted", func() bool { return g.service.Statistics().EvictedConnections == 1 })
+	require.Nil(t, g.connect().call(newGet("/large")).Error)
+}
+
+func TestHTTPHandshakesHaveTheirOwnRateLimit(t *testing.T) {
+	authority := pkitest.NewAuthority(t)
+	replica, alice := authority.Load("r1", pki.RoleReplica), authority.Load("alice", pki.RoleClient)
+	g := startGateway(t, Config{}, replica)
+	g.service.httpHandshakes = handshakeLimiter{rate.NewLimiter(rate.Every(time.Hour), 1)}
+	address := g.serveHTTP(http.NotFound, replica)
+
+	admitted, err := tls.Dial("tcp", address, alice.ClientConfig())
+	require.NoError(t, err)
+	require.NoError(t, admitted.Close())
+	_, err = tls.Dial("tcp", address, alice.ClientConfig())
+	require.Error(t, err)
+	require.False(t, pki.IsCredentialError(err), "the refusal must be retryable: %v", err)
+	require.Nil(t, connect(t, g.address, alice).call(newPing()).Error)
+}

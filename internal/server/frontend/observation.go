@@ -1,0 +1,61 @@
+package frontend
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/rookline/lockcell/internal/core/gateway"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/server/audit"
+)
+
+// readClock is monotonic and positive.
+func (s *Service) readClock() time.Duration { return time.Since(s.startedAt) + 1 }
+
+func checkRequest(request *wire.Request, caller *wire.Caller) *wire.Error {
+	if caller != nil && caller.Principal == "" {
+		return wire.NewError(wire.Code_UNAUTHENTICATED, "the request requires a client certificate")
+	}
+	return wire.ValidateRequest(request)
+}
+
+// newCall takes a request that has passed checkRequest.
+func newCall(client *gateway.Client, request *wire.Request, now time.Duration) *gateway.Call {
+	request.HashSecrets()
+	call := gateway.NewCall(client, request)
+	call.ArrivedAt = now
+	if change := audit.DescribeChange(request); change != nil {
+		call.Annotation = change
+	}
+	return call
+}
+
+func getIdentity(client *gateway.Client) audit.Client {
+	if c, isFramed := client.Owner.(*connection); isFramed {
+		return audit.Client{Principal: client.Caller.GetPrincipal(), RemoteHost: c.remoteHost}
+	}
+	return audit.Client{Principal: client.Caller.GetPrincipal(), RemoteHost: client.Owner.(*httpCall).remoteHost}
+}
+
+// observeReply records the end of a request in the metrics, the conditions and the audit log.
+func (s *Service) observeReply(reply gateway.Reply) {
+	if !reply.IsLast || reply.Operation == "" {
+		return
+	}
+	response, failure := reply.Response, reply.Response.Error
+	if change, isChange := reply.Annotation.(*audit.Change); isChange {
+		s.config.Audit.RecordChange(getIdentity(reply.Client), change, response.Revision, failure)
+	}
+	switch deniedIDs := response.GetRenew().GetDeniedSessionIds(); {
+	case audit.IsDenial(failure):
+		s.config.Audit.RecordDenial(getIdentity(reply.Client), reply.Operation, failure.Message)
+	case len(deniedIDs) > 0:
+		reason := fmt.Sprintf("the request may not renew session %d and %d others", deniedIDs[0], len(deniedIDs)-1)
+		s.config.Audit.RecordDenial(getIdentity(reply.Client), reply.Operation, reason)
+	case failure.GetCode() == wire.Code_OVERLOADED:
+		s.refusals.recordRequest(reply.Operation)
+	}
+	if s.config.Observe != nil {
+		s.config.Observe(reply.Operation, failure.GetCode(), s.readClock()-reply.ArrivedAt)
+	}
+}

@@ -1,0 +1,43 @@
+package frontend
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rookline/lockcell/internal/core/gateway"
+)
+
+// probe expects the client to have acknowledged expectedBytes of its connection at deadline.
+type probe struct {
+	connection    *connection
+	expectedBytes uint64
+	deadline      time.Duration
+}
+
+// maybeStartProbe follows a write to c. Only small packets to many clients are worth a send interval.
+func (l *socketLoop) maybeStartProbe(c *connection) {
+	if !l.isPaced || l.now < l.nextProbeAt || c.isProbed || l.now-c.lastFrameAt > gateway.ProbePeriod {
+		return
+	}
+	l.nextProbeAt = max(l.nextProbeAt, l.now-roundInterval) + gateway.ProbePeriod*time.Duration(len(l.service.loops))/gateway.ProbesPerPeriod
+	// In this order, an acknowledgement between the two system calls lowers expectedBytes.
+	acknowledgedBytes, minRoundTrip := c.socket.ReadAcknowledgements()
+	if pendingBytes := c.socket.UnacknowledgedBytes(); acknowledgedBytes > 0 && pendingBytes <= gateway.SmallMessageBytes {
+		c.isProbed = true
+		deadline := l.service.readClock() + gateway.ProbeTimeout + 2*minRoundTrip
+		l.probes = append(l.probes, probe{c, acknowledgedBytes + uint64(pendingBytes), deadline})
+	}
+}
+
+func (l *socketLoop) checkProbes() {
+	l.probes = slices.DeleteFunc(l.probes, func(p probe) bool {
+		if l.now < p.deadline {
+			return false
+		}
+		p.connection.isProbed = false
+		if actualBytes, _ := p.connection.socket.ReadAcknowledgements(); actualBytes > 0 && actualBytes < p.expectedBytes {
+			l.addInput(input{run: (*gateway.Gateway).ReportLateProbe}, false)
+		}
+		return true
+	})
+}

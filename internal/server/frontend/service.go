@@ -1,0 +1,109 @@
+// Package frontend connects the clients of a replica to its gateway.Gateway. A few socket loops serve the framed
+// connections, and Execute and Stream serve the HTTP adapter. Each exchanges batches with the loop that owns the Gateway.
+package frontend
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/rookline/lockcell/internal/base/clock"
+	"github.com/rookline/lockcell/internal/core/gateway"
+)
+
+const (
+	maxSocketLoopCount = 4
+	drainTimeout       = time.Second
+	warningInterval    = 10 * time.Second
+	sweepInterval      = time.Second
+	// maxEvictionsPerSweep spreads the handshakes that follow the removal of a CA.
+	maxEvictionsPerSweep = 500
+)
+
+// Service serves the clients of one replica. Collect, Deliver, Flush and the methods of gateway.Effects belong to the loop
+// that owns the Gateway. All other methods are safe for concurrent use.
+type Service struct {
+	config    Config
+	startedAt time.Time
+	loops     []*socketLoop
+	// inputs holds the inputs that are not from a socket loop.
+	inputs mailbox[input]
+
+	// httpHandshakes is separate from handshakes, so that a reconnect storm delays no health check.
+	handshakes, httpHandshakes handshakeLimiter
+	httpReads                  *readPacer
+	httpRefusals               refusalPacer
+	// verifications maps each connection with a client certificate to its verification.
+	verifications sync.Map
+	// unsentHTTPCalls has a key for each httpCall whose handler is writing a charged response.
+	unsentHTTPCalls sync.Map
+
+	// ctx ends when Close has drained the requests.
+	ctx      context.Context
+	cancel   context.CancelFunc
+	tasks    sync.WaitGroup
+	warnings rate.Sometimes
+
+	socketCount                                                                         atomic.Int64
+	acceptedCount, refusedConnectionCount, evictedConnectionCount, failedHandshakeCount atomic.Uint64
+	refusals                                                                            refusalTimes
+
+	snapshotMutex sync.Mutex
+	snapshot      snapshot
+	// These belong to the Gateway's loop.
+	collected, spareInputs []input
+	isClosing              bool
+}
+
+// NewService starts the socket loops. The caller passes the Service to gateway.New.
+func NewService(config Config) *Service {
+	config.applyDefaults()
+	s := &Service{
+		config: config, startedAt: time.Now(), warnings: rate.Sometimes{Interval: warningInterval}, snapshot: newSnapshot(),
+		handshakes: newHandshakeLimiter(), httpHandshakes: newHandshakeLimiter(), httpReads: newReadPacer(), httpRefusals: newRefusalPacer(),
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	for range min(max(runtime.GOMAXPROCS(0)/2, 1), maxSocketLoopCount) {
+		s.loops = append(s.loops, newSocketLoop(s))
+	}
+	for _, loop := range s.loops {
+		s.tasks.Add(1)
+		go loop.run()
+	}
+	s.tasks.Go(func() {
+		for clock.Sleep(s.ctx, sweepInterval) == nil {
+			s.evictUntrusted()
+			s.evictStalledHTTPCalls()
+		}
+	})
+	return s
+}
+
+// logWarning logs at a bounded rate, since clients decide how often the cause occurs.
+func (s *Service) logWarning(message string, arguments ...any) {
+	s.warnings.Do(func() { s.config.Logger.Warn(message, arguments...) })
+}
+
+// Close rejects new requests, ends open reads, waits up to a second for the requests in flight,
+// and then closes the listeners given to Serve and all framed connections.
+func (s *Service) Close() {
+	s.Post(func(core *gateway.Gateway) {
+		s.isClosing = true
+		core.Close()
+	})
+	for start := time.Now(); time.Since(start) < drainTimeout && s.ctx.Err() == nil; time.Sleep(time.Millisecond) {
+		if current := s.getSnapshot(); current.isClosing && current.Load == (gateway.Load{}) {
+			break
+		}
+		s.config.Wake()
+	}
+	s.cancel()
+	for _, loop := range s.loops {
+		loop.poller.Wake()
+	}
+	s.tasks.Wait()
+}

@@ -1,0 +1,127 @@
+package frontend
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/rookline/lockcell/internal/network/pki"
+	"github.com/rookline/lockcell/internal/network/poller"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+const (
+	// setupTimeout covers the TLS handshake and the ClientHello.
+	setupTimeout = 10 * time.Second
+	// lingerTimeout is how long a rejected client has to read the reason.
+	lingerTimeout = time.Second
+	maxHelloBytes = 256
+)
+
+// setUpConnection runs the handshakes of an accepted connection, and passes it to a loop.
+func (s *Service) setUpConnection(accepted *countedSocket, credentials *pki.Credentials, tlsConfig *tls.Config) {
+	c := &connection{loop: s.loops[s.acceptedCount.Add(1)%uint64(len(s.loops))], socket: poller.NewSocket(accepted.Conn, nil, wire.MaxClientFrameBytes)}
+	c.client.Owner = c
+	c.remoteHost, _, _ = net.SplitHostPort(accepted.RemoteAddr().String())
+	stopClosing := context.AfterFunc(s.ctx, func() { _ = accepted.Close() })
+	defer stopClosing()
+	release := sync.OnceFunc(func() {
+		s.verifications.Delete(c)
+		accepted.release()
+	})
+	if accepted.SetDeadline(time.Now().Add(setupTimeout)) != nil || !s.authenticate(c, accepted, credentials, tlsConfig) || !s.exchangeHellos(c, accepted.isOverLimit) {
+		closeGracefully(accepted)
+		release()
+		return
+	}
+	// A loop that stops meanwhile closes the socket without seeing c.
+	stopReleasing := context.AfterFunc(s.ctx, release)
+	c.release = func() {
+		stopReleasing()
+		release()
+	}
+	c.socket.Owner = c
+	c.loop.poller.Add(c.socket)
+}
+
+// authenticate runs the TLS handshake unless config is nil, and reports whether it succeeded.
+func (s *Service) authenticate(c *connection, accepted net.Conn, credentials *pki.Credentials, config *tls.Config) bool {
+	if config == nil {
+		if err := s.config.Users.CheckPeer(accepted); err != nil {
+			c.userDenial = wire.NewError(wire.Code_PERMISSION_DENIED, "%v", err)
+		}
+		return true
+	}
+	secured := c.socket.StartTLS(tls.Server, config)
+	err := s.handshakes.waitForAdmission(s.ctx)
+	if err == nil {
+		err = secured.Handshake()
+	}
+	if err == nil {
+		state := secured.ConnectionState()
+		c.client.Caller = pki.GetCaller(state)
+		s.verifications.Store(c, verification{credentials, state.VerifiedChains, func() {
+			c.loop.post(output{run: func() { c.evict("its certificate expired or its CA was removed") }})
+		}})
+		return true
+	}
+	if !errors.Is(err, io.EOF) && s.ctx.Err() == nil {
+		s.failedHandshakeCount.Add(1)
+		s.logWarning("client TLS handshake failed", "remote_address", accepted.RemoteAddr().String(), "error", err)
+	}
+	if header, ok := errors.AsType[tls.RecordHeaderError](err); ok && header.Conn != nil {
+		rejectHello(accepted, wire.NewError(wire.Code_UNAUTHENTICATED, "this replica requires TLS and a client certificate"))
+	}
+	return false
+}
+
+// exchangeHellos reports whether the client may send requests. It reads nothing after the ClientHello.
+func (s *Service) exchangeHellos(c *connection, isOverLimit bool) bool {
+	socket := c.socket.Conn()
+	var sizeBytes uint32
+	if binary.Read(socket, binary.BigEndian, &sizeBytes) != nil {
+		return false
+	}
+	var frame []byte
+	if sizeBytes <= maxHelloBytes {
+		frame = make([]byte, sizeBytes)
+	}
+	var hello wire.ClientHello
+	switch _, err := io.ReadFull(socket, frame); {
+	case err != nil:
+	case sizeBytes > maxHelloBytes || hello.UnmarshalVT(frame) != nil:
+		rejectHello(socket, wire.NewError(wire.Code_INVALID_ARGUMENT, "the first frame is not a lockcell ClientHello"))
+	case hello.ProtocolVersion != wire.ProtocolVersion:
+		rejectHello(socket, wire.NewError(wire.Code_FAILED_PRECONDITION, "protocol version %d, expected %d", hello.ProtocolVersion, wire.ProtocolVersion))
+	case isOverLimit:
+		s.recordRefusal()
+		rejectHello(socket, s.newConnectionLimitError())
+	default:
+		c.hello = s.getSnapshot().hello
+		return writeHello(socket, c.hello) == nil
+	}
+	return false
+}
+
+func writeHello(socket net.Conn, hello *wire.ServerHello) error {
+	_, err := socket.Write(wire.AppendMessage(binary.BigEndian.AppendUint32(nil, uint32(hello.SizeVT())), hello))
+	return err
+}
+
+func rejectHello(socket net.Conn, reason *wire.Error) {
+	_ = writeHello(socket, &wire.ServerHello{ProtocolVersion: wire.ProtocolVersion, Error: reason}) // The client may have disconnected.
+}
+
+// closeGracefully discards input until the client closes, because closing a socket with unread input resets it
+// and can destroy the last response or TLS alert.
+func closeGracefully(socket *countedSocket) {
+	defer socket.Close()
+	if socket.SetDeadline(time.Now().Add(lingerTimeout)) == nil && socket.CloseWrite() == nil {
+		_, _ = io.Copy(io.Discard, socket)
+	}
+}

@@ -1,0 +1,185 @@
+package frontend
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/rookline/lockcell/internal/core/gateway"
+	"github.com/rookline/lockcell/internal/network/poller"
+)
+
+const (
+	// A loop that has had input from minPacedConnectionCount connections in the last gateway.ProbePeriod polls once
+	// in each roundInterval, instead of waking for each packet. A few clients therefore never wait for a timer.
+	minPacedConnectionCount = 64
+	roundInterval           = time.Millisecond
+	// maxReadStall is how long reads may block the goroutine of a loop before another continues the loop.
+	maxReadStall = 5 * time.Millisecond
+)
+
+// socketLoop serves framed connections. In a round it reads each ready socket once, passes the requests to the
+// Gateway, executes the point reads that the Gateway has released, and writes each socket with responses once.
+type socketLoop struct {
+	service *Service
+	poller  *poller.Poller
+	inputs  mailbox[input]
+	outputs mailbox[output]
+	// unpostedOutputs belongs to the Gateway's loop.
+	unpostedOutputs []output
+	// readsStartedAt is set while the loop's goroutine executes reads. Whoever clears it owns the loop.
+	readsStartedAt atomic.Pointer[time.Duration]
+	// unchargedBytes is the buffer memory that the Gateway does not count: partial frames and responses to other requests than reads.
+	unchargedBytes atomic.Int64
+
+	connections    map[*connection]struct{}
+	unpostedInputs []input
+	// needsWake is set if unpostedInputs must not wait for the next round that the Gateway has anyway.
+	needsWake    bool
+	spareOutputs []output
+	reads        []*gateway.Call
+	unflushed    []*connection
+	probes       []probe
+
+	now, sendInterval                   time.Duration
+	periodEnd, nextSweepAt, nextProbeAt time.Duration
+	activeCount                         int
+	isPaced                             bool
+}
+
+func newSocketLoop(s *Service) *socketLoop {
+	return &socketLoop{service: s, poller: poller.New(), connections: map[*connection]struct{}{}}
+}
+
+// post is safe for concurrent use.
+func (l *socketLoop) post(outputs ...output) {
+	l.outputs.put(outputs...)
+	l.poller.Wake()
+}
+
+func (l *socketLoop) run() {
+	for isLastRound := false; !isLastRound; {
+		ready := l.waitForRound()
+		isLastRound = l.service.ctx.Err() != nil
+		for _, socket := range ready {
+			if socket.Owner.(*connection).readRequests(); len(l.unpostedInputs) >= maxInputsPerRound {
+				l.postInputs()
+			}
+		}
+		l.postInputs()
+		if l.takeOutputs(); !l.executeReads() {
+			return
+		}
+		l.checkProbes()
+		l.unflushed = slices.DeleteFunc(l.unflushed, (*connection).maybeFlush)
+		l.limitMemory()
+		l.maybeSweep()
+		l.postInputs()
+	}
+	for c := range l.connections {
+		c.socket.Flush()
+		c.close()
+	}
+	l.postInputs()
+	l.poller.Close()
+	l.service.tasks.Done()
+}
+
+func (l *socketLoop) waitForRound() []*poller.Socket {
+	s := l.service
+	timeout := l.nextSweepAt - l.now
+	if l.isPaced {
+		l.poller.Sleep(l.now + roundInterval - s.readClock())
+	}
+	if len(l.unflushed) > 0 || s.ctx.Err() != nil {
+		timeout = roundInterval
+	}
+	ready := l.poller.Wait(timeout)
+	l.sendInterval = time.Duration(s.getSnapshot().hello.Credit.GetSendIntervalMs()) * time.Millisecond
+	if l.now = s.readClock(); l.now >= l.periodEnd {
+		l.isPaced = l.activeCount >= minPacedConnectionCount && l.now < l.periodEnd+gateway.ProbePeriod
+		l.activeCount, l.periodEnd = 0, l.now+gateway.ProbePeriod
+	}
+	return ready
+}
+
+func (l *socketLoop) addInput(next input, needsWake bool) {
+	l.unpostedInputs, l.needsWake = append(l.unpostedInputs, next), l.needsWake || needsWake
+}
+
+// postInputs waits while the Gateway is behind, which leaves a flood in the kernel's buffers.
+func (l *socketLoop) postInputs() {
+	if len(l.unpostedInputs) == 0 {
+		return
+	}
+	waitingCount := l.inputs.put(l.unpostedInputs...)
+	if l.needsWake || waitingCount >= maxInputsPerRound {
+		l.service.config.Wake()
+	}
+	l.unpostedInputs, l.needsWake = truncate(l.unpostedInputs), false
+	for ; waitingCount >= maxInputsPerRound && l.service.ctx.Err() == nil; waitingCount = l.inputs.put() {
+		l.poller.Sleep(roundInterval)
+	}
+}
+
+func (l *socketLoop) takeOutputs() {
+	l.spareOutputs = l.outputs.takeAll(l.spareOutputs)
+	for _, next := range l.spareOutputs {
+		switch {
+		case next.read != nil:
+			l.reads = append(l.reads, next.read)
+		case next.run != nil:
+			next.run()
+		default:
+			next.reply.Client.Owner.(*connection).sendReply(next.reply)
+		}
+	}
+	l.spareOutputs = truncate(l.spareOutputs)
+}
+
+// executeReads runs one batch on the loop's goroutine, and any others beside it. It returns false if another
+// goroutine has taken over the loop meanwhile.
+func (l *socketLoop) executeReads() (isOwner bool) {
+	if len(l.reads) == 0 {
+		return true
+	}
+	own := l.reads[:min(len(l.reads), gateway.MaxReadsPerBatch)]
+	for calls := range slices.Chunk(slices.Clone(l.reads[len(own):]), gateway.MaxReadsPerBatch) {
+		go func() {
+			gateway.RunReads(calls)
+			l.post(output{run: func() { l.finishReads(calls) }})
+		}()
+	}
+	clear(l.reads[len(own):])
+	l.reads = nil
+	startedAt := new(l.service.readClock())
+	l.readsStartedAt.Store(startedAt)
+	gateway.RunReads(own)
+	if !l.readsStartedAt.CompareAndSwap(startedAt, nil) {
+		l.post(output{run: func() { l.finishReads(own) }})
+		return false
+	}
+	l.finishReads(own)
+	l.reads = truncate(own)
+	return true
+}
+
+// maybeReplaceGoroutine keeps a slow disk from delaying renewals. The Gateway's loop calls it, because a timer for
+// each round would wake another thread.
+func (l *socketLoop) maybeReplaceGoroutine() {
+	startedAt := l.readsStartedAt.Load()
+	if startedAt != nil && l.service.readClock()-*startedAt > maxReadStall && l.readsStartedAt.CompareAndSwap(startedAt, nil) {
+		l.poller.Wake()
+		go l.run()
+	}
+}
+
+func (l *socketLoop) finishReads(calls []*gateway.Call) {
+	for _, call := range calls {
+		reply, isReady := call.GetReply()
+		if isReady {
+			call.Client.Owner.(*connection).sendReply(reply)
+		}
+		l.addInput(input{executedRead: call}, !isReady || len(calls) == gateway.MaxReadsPerBatch || call.HasLargeReservation())
+	}
+}

@@ -1,0 +1,31 @@
+package frontend
+
+// Statistics describes the load of a Service.
+type Statistics struct {
+	// Current values.
+	Connections    int64
+	MaxConnections int64
+	Watches        int64
+	LockWaits      int64
+	BytesInFlight  int64 // as charged by admission
+	BufferedBytes  int64
+
+	// Totals since the start.
+	RefusedConnections uint64
+	EvictedConnections uint64
+	FailedHandshakes   uint64
+}
+
+// Statistics returns the current values.
+func (s *Service) Statistics() Statistics {
+	load := s.getSnapshot().Load
+	bufferedBytes := int64(load.UnsentBytes)
+	for _, loop := range s.loops {
+		bufferedBytes += loop.unchargedBytes.Load()
+	}
+	return Statistics{
+		Connections: s.socketCount.Load(), MaxConnections: int64(s.config.MaxConnections),
+		Watches: int64(load.Watches), LockWaits: int64(load.LockWaits), BytesInFlight: int64(load.BytesInFlight), BufferedBytes: bufferedBytes,
+		RefusedConnections: s.refusedConnectionCount.Load(), EvictedConnections: s.evictedConnectionCount.Load(), FailedHandshakes: s.failedHandshakeCount.Load(),
+	}
+}
