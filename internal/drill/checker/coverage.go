@@ -46,6 +46,7 @@ func countIf(counter *int64, condition bool) {
 func (x *extractor) countEvidence(record *history.Record, e *entry) {
 	counts := &x.evidence
 	countIf(&counts.WatchEvents, record.Kind == history.KindWatchEvent)
+	countIf(&counts.LockDecisions, record.Kind == history.KindShardOwned)
 	countIf(&counts.Expiries, reportsSessionEnd(record) && !x.sessions.get(record.Session).closeSent.exists())
 	if !record.Kind.IsCall() || record.Flags.Has(history.FlagContinuation) {
 		return

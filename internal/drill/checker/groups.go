@@ -2,6 +2,7 @@ package checker
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -49,7 +50,7 @@ type shardCountChange struct {
 
 // group is what the history shows of one shard group.
 type group struct {
-	workers           []uint64
+	workers           map[uint64]bool
 	changes           []shardCountChange
 	ownershipsByIndex map[int][]ownership
 }
@@ -58,16 +59,25 @@ type groupTable map[string]*group
 
 func (t groupTable) getOrAdd(path string) *group {
 	if t[path] == nil {
-		t[path] = &group{ownershipsByIndex: map[int][]ownership{}}
+		t[path] = &group{workers: map[uint64]bool{}, ownershipsByIndex: map[int][]ownership{}}
 	}
 	return t[path]
+}
+
+func (t groupTable) hasWorker(worker uint64) bool {
+	for _, g := range t {
+		if g.workers[worker] {
+			return true
+		}
+	}
+	return false
 }
 
 func (t groupTable) observeRecord(record *history.Record, e *entry) {
 	g := t.getOrAdd(cmp.Or(record.LockPath, record.Path))
 	switch record.Kind {
 	case history.KindGroupJoin:
-		g.workers = append(g.workers, record.Worker)
+		g.workers[record.Worker] = true
 	case history.KindShardCount:
 		g.changes = append(g.changes, shardCountChange{interval{e.sent, e.completed}, int(record.Value)})
 	default:
@@ -79,7 +89,8 @@ func (t groupTable) observeRecord(record *history.Record, e *entry) {
 func (t groupTable) merge(other groupTable) {
 	for path, part := range other {
 		g := t.getOrAdd(path)
-		g.workers, g.changes = append(g.workers, part.workers...), append(g.changes, part.changes...)
+		maps.Copy(g.workers, part.workers)
+		g.changes = append(g.changes, part.changes...)
 		for index, ownerships := range part.ownershipsByIndex {
 			g.ownershipsByIndex[index] = append(g.ownershipsByIndex[index], ownerships...)
 		}
@@ -130,7 +141,7 @@ func (a *analysis) checkGroups(result *Result) {
 }
 
 func (c *groupCheck) surveyWorkers() {
-	for _, worker := range c.workers {
+	for worker := range c.workers {
 		crashTime := never
 		for _, fault := range c.health[worker] {
 			if fault.end == never {

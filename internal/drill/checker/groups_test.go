@@ -71,3 +71,9 @@ func TestReportsAShardThatStaysUnowned(t *testing.T) {
 	requirePass(t, checkGroupSteps(t, first, newOwnership(25_000, 61_000, 3, 3), newCrash(1000, 1), newCrash(12_000, 2)))
 	requirePass(t, checkGroupSteps(t, first, newCrash(1000, 1), newCrash(1000, 2), newCrash(1000, 3)))
 }
+
+func TestOnlyAWorkerOfAGroupIsGrantedALockWithoutARequest(t *testing.T) {
+	release := newRelease(1010, 3, 2, 2)
+	requirePass(t, checkGroupSteps(t, newOwnership(10, 1000, 1, 1), newRelease(1001, 2, 1, 1), release, newOwnership(1030, 61_000, 3, 3)))
+	requireViolation(t, checkSteps(t, []step{release}, nil), MutualExclusion, []int{0})
+}

@@ -211,21 +211,28 @@ func (m *lockModel) findUnknownAcquire(e *entry) (found *claim) {
 	return found
 }
 
+// findGrantee returns the claim that can have received sequencer e.identity without a reply, or nil.
+func (m *lockModel) findGrantee(e *entry) *claim {
+	if waiter := m.claimBySession[e.session]; waiter != nil && waiter.sequencer == 0 {
+		return waiter
+	}
+	if ownership, isOwned := m.ownerships[e.identity]; isOwned {
+		return m.newClaim(&ownership)
+	}
+	if e.session != 0 && m.groups.hasWorker(m.sessions.get(e.session).worker) {
+		return m.newClaim(e) // The worker crashed, or the shard was revoked, before its handler started.
+	}
+	return m.findUnknownAcquire(e)
+}
+
 // observeHolder applies a reply that shows sequencer e.identity to be granted at revision. It returns
 // the holder, or nil after a violation.
 func (m *lockModel) observeHolder(e *entry, revision uint64) *claim {
 	holder := m.findHolder(e.identity)
-	if holder == nil && e.session != 0 && e.identity > m.lastExclusiveGrant.sequencer {
-		if holder = m.claimBySession[e.session]; holder == nil || holder.sequencer != 0 {
-			holder = m.findUnknownAcquire(e)
-		}
-		if holder != nil {
+	if holder == nil && e.identity > m.lastExclusiveGrant.sequencer {
+		if holder = m.findGrantee(e); holder != nil {
 			m.applyGrant(holder, e, revision)
 		}
-	}
-	if ownership, isOwned := m.ownerships[e.identity]; isOwned && holder == nil && e.identity > m.lastExclusiveGrant.sequencer {
-		holder = m.newClaim(&ownership)
-		m.applyGrant(holder, e, revision)
 	}
 	switch {
 	case holder == nil && e.getCode() == wire.Code_ALREADY_HELD:

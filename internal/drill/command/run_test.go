@@ -56,6 +56,16 @@ func TestEveryFaultOfThePrimaryCausesFailover(t *testing.T) {
 	require.Len(t, profiles, 1)
 }
 
+func TestReplacementAndResizeOfAShardGroupAreMeasured(t *testing.T) {
+	t.Parallel()
+	result := startRunner(t, "startnodes 3; spawn shards 4 shards=8 crash_interval=0 handover_interval=0; replaceshardworkers 200; stopnode primary; resizeshards 16").
+		requireVerdict(report.VerdictPassed)
+	require.Equal(t, 8, result.Shards.Count)
+	require.GreaterOrEqual(t, result.Shards.Moves, 1)
+	require.Positive(t, result.Shards.PlannedMoveMs.Max)
+	require.EqualValues(t, 8, result.Shards.FirstOwnerMs.Count)
+}
+
 func TestDiskFaultsAndMembershipChanges(t *testing.T) {
 	t.Parallel()
 	text := "startnodes 3; spawn overwrite 4"

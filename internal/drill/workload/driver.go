@@ -73,14 +73,15 @@ type Auditor interface {
 type GroupClient interface {
 	// JoinGroup returns the function that hands the member's shards over and leaves the group.
 	JoinGroup(ctx context.Context, group Group, serve ShardHandler) (drain func(context.Context) error, err error)
+	// CountOwnedShards does not count a shard that is moving.
 	CountOwnedShards(ctx context.Context, group Group) (int, error)
 	ResizeGroup(ctx context.Context, group Group) error
 }
 
 // Group holds the fields of shards.Config that a task sets.
 type Group struct {
-	Path                           string
-	ShardCount, MaxShardsPerWorker int
+	Path       string
+	ShardCount int
 }
 
 // ShardHandler is a shards.Handler. It must not release fence.

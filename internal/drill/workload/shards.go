@@ -49,8 +49,7 @@ type ownedShard struct {
 }
 
 func (t *shardsTask) getGroup() Group {
-	share := (t.Task.ShardCount + t.Task.WorkerCount - 1) / t.Task.WorkerCount
-	return Group{Path: t.directory + "/group", ShardCount: int(t.shardCount.Load()), MaxShardsPerWorker: 2 * share}
+	return Group{Path: t.directory + "/group", ShardCount: int(t.shardCount.Load())}
 }
 
 func (t *shardsTask) setUpWorker(ctx context.Context, w *worker) error {

@@ -3,7 +3,6 @@ package lockcelldriver
 import (
 	"context"
 	"errors"
-	"path"
 
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/client/shards"
@@ -34,7 +33,7 @@ func (l *shardLock) Release(context.Context) error { return errors.ErrUnsupporte
 
 func (c *nativeClient) JoinGroup(ctx context.Context, group workload.Group, serve workload.ShardHandler) (func(context.Context) error, error) {
 	config := shards.Config{
-		Path: group.Path, ShardCount: group.ShardCount, MaxShardsPerWorker: group.MaxShardsPerWorker,
+		Path: group.Path, ShardCount: group.ShardCount,
 		SessionOptions: []client.SessionOption{client.WithLease(c.sessionLease)},
 	}
 	member, err := shards.Join(ctx, c.client, config, func(ownership context.Context, shard shards.Shard) {
@@ -55,10 +54,12 @@ func (c *nativeClient) JoinGroup(ctx context.Context, group workload.Group, serv
 }
 
 func (c *nativeClient) CountOwnedShards(ctx context.Context, group workload.Group) (int, error) {
-	return c.ListLocks(ctx, path.Dir(shards.LockPath(group.Path, 0)))
+	for info, err := range c.client.ListGroups(ctx, group.Path) {
+		return info.ShardCount - info.UnownedCount - info.MovingCount, err
+	}
+	return 0, workload.ErrNotFound
 }
 
-// ResizeGroup is not supported, because the workers of a group must agree on its shard count.
-func (c *nativeClient) ResizeGroup(context.Context, workload.Group) error {
-	return errors.ErrUnsupported
+func (c *nativeClient) ResizeGroup(ctx context.Context, group workload.Group) error {
+	return c.client.ResizeGroup(ctx, group.Path, group.ShardCount)
 }
