@@ -477,6 +477,296 @@ paths:
         4XX: { $ref: "#/components/responses/Error" }
         5XX: { $ref: "#/components/responses/Error" }
 
+  /v1/group-list/{path}:
+    parameters:
+      - $ref: "#/components/parameters/Path"
+    get:
+      operationId: listGroups
+      summary: List one page of the shard groups at and below a path
+      parameters:
+        - $ref: "#/components/parameters/PageToken"
+        - $ref: "#/components/parameters/PageSize"
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/GroupList" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
+  /v1/groups/{path}:
+    parameters:
+      - $ref: "#/components/parameters/Path"
+    get:
+      operationId: getGroup
+      summary: Read a shard group with one page of its workers
+      parameters:
+        - $ref: "#/components/parameters/PageToken"
+        - $ref: "#/components/parameters/PageSize"
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/GroupPage" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: createGroup
+      summary: Create a shard group
+      description: Requires shard_count. It fails with failed_precondition if the group exists.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/RequestId"
+        - $ref: "#/components/parameters/SessionSecret"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/GroupSettings" }
+      responses:
+        "200":
+          description: The revision of the change.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Revision" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+    patch:
+      operationId: configureGroup
+      summary: Change the shard count or other settings of a group
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/RequestId"
+        - $ref: "#/components/parameters/SessionSecret"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/GroupSettings" }
+      responses:
+        "200":
+          description: The revision of the change.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Revision" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: deleteGroup
+      summary: Delete a shard group
+      description: It fails with failed_precondition while the group has a worker.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/RequestId"
+        - $ref: "#/components/parameters/SessionSecret"
+      responses:
+        "200":
+          description: The revision of the change.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Revision" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
+  /v1/group-cordons/{path}:
+    parameters:
+      - $ref: "#/components/parameters/Path"
+    put:
+      operationId: cordonWorker
+      summary: Move every shard away from the present and future workers with a name
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/RequestId"
+        - $ref: "#/components/parameters/SessionSecret"
+        - $ref: "#/components/parameters/WorkerName"
+      responses:
+        "200":
+          description: The revision of the change.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Revision" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: uncordonWorker
+      summary: Remove a cordon
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/RequestId"
+        - $ref: "#/components/parameters/SessionSecret"
+        - $ref: "#/components/parameters/WorkerName"
+      responses:
+        "200":
+          description: The revision of the change.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Revision" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
+  /v1/group-pins/{path}:
+    parameters:
+      - $ref: "#/components/parameters/Path"
+    put:
+      operationId: pinShard
+      summary: Assign a shard to the worker with a name
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/RequestId"
+        - $ref: "#/components/parameters/SessionSecret"
+        - $ref: "#/components/parameters/ShardIndex"
+        - $ref: "#/components/parameters/WorkerName"
+      responses:
+        "200":
+          description: The revision of the change.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Revision" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: unpinShard
+      summary: Remove a pin
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/RequestId"
+        - $ref: "#/components/parameters/SessionSecret"
+        - $ref: "#/components/parameters/ShardIndex"
+      responses:
+        "200":
+          description: The revision of the change.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Revision" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
+  /v1/group-workers/{path}:
+    parameters:
+      - $ref: "#/components/parameters/Path"
+    post:
+      operationId: joinGroup
+      summary: Make a session a worker of a group
+      description: The worker then watches the lock events of PATH/workers/SESSION_ID after the returned revision.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/RequestId"
+        - $ref: "#/components/parameters/SessionSecret"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/JoinGroup" }
+      responses:
+        "200":
+          description: The revision of the change.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Revision" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+    get:
+      operationId: getWorkerShards
+      summary: Read all shards of a worker
+      description: It fails with not_found if the session is not a worker of the group.
+      parameters:
+        - $ref: "#/components/parameters/WorkerSessionId"
+      responses:
+        "200":
+          description: The shards at one revision.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/WorkerShards" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: leaveGroup
+      summary: Revoke all shards of a worker
+      description: The membership ends when the worker has released them.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/RequestId"
+        - $ref: "#/components/parameters/SessionSecret"
+        - $ref: "#/components/parameters/WorkerSessionId"
+      responses:
+        "200":
+          description: The revision of the change.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Revision" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
+  /v1/shards/{path}:
+    parameters:
+      - $ref: "#/components/parameters/Path"
+    get:
+      operationId: listShards
+      summary: List one page of the shards of a group that have an owner
+      parameters:
+        - $ref: "#/components/parameters/PageToken"
+        - $ref: "#/components/parameters/PageSize"
+      responses:
+        "200":
+          description: One page, in order of index.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/ShardList" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
+  /v1/shard-releases/{path}:
+    parameters:
+      - $ref: "#/components/parameters/Path"
+    post:
+      operationId: releaseShards
+      summary: Release shards
+      description: A grant that the session does not hold is skipped, so the request can be repeated.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/RequestId"
+        - $ref: "#/components/parameters/SessionSecret"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/ShardRelease" }
+      responses:
+        "200":
+          description: The revision of the change.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Revision" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
+  /v1/shard-failures/{path}:
+    parameters:
+      - $ref: "#/components/parameters/Path"
+    post:
+      operationId: reportShardFailure
+      summary: Report that a worker cannot serve one of its shards
+      description: The shard is revoked if a worker that is not failing can take it.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/RequestId"
+        - $ref: "#/components/parameters/SessionSecret"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/ShardFailure" }
+      responses:
+        "200":
+          description: The revision of the change.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Revision" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
   /v1/status:
     get:
       operationId: getStatus
@@ -631,6 +921,21 @@ components:
       in: query
       description: Fail with stale_sequencer unless this is a current grant of the lock. Requires lock.
       schema: { $ref: "#/components/schemas/Uint64" }
+    WorkerSessionId:
+      name: session_id
+      in: query
+      required: true
+      schema: { $ref: "#/components/schemas/Uint64" }
+    WorkerName:
+      name: worker_name
+      in: query
+      required: true
+      schema: { type: string, minLength: 1, maxLength: 256 }
+    ShardIndex:
+      name: index
+      in: query
+      required: true
+      schema: { $ref: "#/components/schemas/ShardIndex" }
     PageToken:
       name: page_token
       in: query
@@ -849,9 +1154,208 @@ components:
         sequencer: { $ref: "#/components/schemas/Uint64" }
         session_id: { $ref: "#/components/schemas/Uint64" }
         mode: { $ref: "#/components/schemas/LockMode" }
+        # In a watch, the events of a shard group and of the locks of its shards.
+        shard_count: { type: integer } # 0 once the group is deleted
+        shard_index: { $ref: "#/components/schemas/ShardIndex" }
+        worker_name: { type: string } # of a new owner or worker, like its value
+        value: { type: string }
+        value_base64: { type: string, format: byte }
         # Lock history only.
         session_name: { type: string }
         time: { type: string, format: date-time }
+
+    ShardIndex:
+      type: integer
+      minimum: 0
+      maximum: 999999
+
+    GroupSettings:
+      description: An absent field keeps its value. docs/shards.md explains them.
+      type: object
+      additionalProperties: false
+      properties:
+        shard_count: { type: integer, minimum: 1, maximum: 1000000 }
+        max_shards_per_worker: { type: integer, minimum: 0 } # 0 selects 32768
+        max_concurrent_moves: { type: integer, minimum: 1, maximum: 1000000 } # initially 256
+        start_delay_ms: { type: integer, minimum: 0, maximum: 3600000 } # initially 3000
+        rebalance_delay_ms: { type: integer, minimum: 0, maximum: 3600000 } # initially 5000
+        release_timeout_ms: { type: integer, minimum: 1, maximum: 3600000 } # initially 30000
+
+    GroupSummary:
+      type: object
+      additionalProperties: false
+      required: [path, shard_count, max_shards_per_worker, max_concurrent_moves, start_delay_ms, rebalance_delay_ms,
+        release_timeout_ms, worker_count, unowned_count, moving_count, stuck_count, failing_worker_count, external_count,
+        starting, move_count, failure_count]
+      properties:
+        path: { type: string }
+        shard_count: { type: integer }
+        max_shards_per_worker: { type: integer }
+        max_concurrent_moves: { type: integer }
+        start_delay_ms: { type: integer }
+        rebalance_delay_ms: { type: integer }
+        release_timeout_ms: { type: integer }
+        worker_count: { type: integer }
+        unowned_count: { type: integer }
+        moving_count: { type: integer } # revoked and not yet released
+        stuck_count: { type: integer } # moving for longer than release_timeout_ms
+        failing_worker_count: { type: integer }
+        external_count: { type: integer } # held or awaited by a session that is not a worker
+        starting: { type: boolean } # start_delay_ms may be withholding shards
+        move_count: { type: integer } # since the group was created, like failure_count
+        failure_count: { type: integer }
+
+    GroupList:
+      type: object
+      additionalProperties: false
+      required: [groups, next_page_token]
+      properties:
+        groups: { type: array, items: { $ref: "#/components/schemas/GroupSummary" } }
+        next_page_token: { $ref: "#/components/schemas/NextPageToken" }
+
+    GroupPage:
+      description: A GroupSummary with one page of workers. Only the first page has the cordons and pins.
+      type: object
+      additionalProperties: false
+      required: [path, shard_count, max_shards_per_worker, max_concurrent_moves, start_delay_ms, rebalance_delay_ms,
+        release_timeout_ms, worker_count, unowned_count, moving_count, stuck_count, failing_worker_count, external_count,
+        starting, move_count, failure_count, workers, cordoned_names, pins, next_page_token]
+      properties:
+        path: { type: string }
+        shard_count: { type: integer }
+        max_shards_per_worker: { type: integer }
+        max_concurrent_moves: { type: integer }
+        start_delay_ms: { type: integer }
+        rebalance_delay_ms: { type: integer }
+        release_timeout_ms: { type: integer }
+        worker_count: { type: integer }
+        unowned_count: { type: integer }
+        moving_count: { type: integer }
+        stuck_count: { type: integer }
+        failing_worker_count: { type: integer }
+        external_count: { type: integer }
+        starting: { type: boolean }
+        move_count: { type: integer }
+        failure_count: { type: integer }
+        workers: { type: array, items: { $ref: "#/components/schemas/Worker" } }
+        cordoned_names: { type: array, items: { type: string } }
+        pins: { type: array, items: { $ref: "#/components/schemas/ShardPin" } }
+        next_page_token: { $ref: "#/components/schemas/NextPageToken" }
+
+    Worker:
+      type: object
+      additionalProperties: false
+      required: [name, session_id, weight, value, shard_count, moving_count, stuck_count, cordoned, leaving, failing,
+        failure_count, last_failure, joined_at]
+      properties:
+        name: { type: string }
+        session_id: { $ref: "#/components/schemas/Uint64" }
+        weight: { type: integer }
+        value: { type: string }
+        value_base64: { type: string, format: byte } # the exact bytes of a value that is not UTF-8
+        shard_count: { type: integer }
+        moving_count: { type: integer }
+        stuck_count: { type: integer }
+        cordoned: { type: boolean }
+        leaving: { type: boolean }
+        failing: { type: boolean }
+        failure_count: { type: integer }
+        last_failure: { type: string }
+        joined_at: { type: string, format: date-time }
+
+    ShardPin:
+      type: object
+      additionalProperties: false
+      required: [index, worker_name]
+      properties:
+        index: { $ref: "#/components/schemas/ShardIndex" }
+        worker_name: { type: string }
+
+    JoinGroup:
+      description: With shard_count, an absent group is created with the given settings.
+      type: object
+      additionalProperties: false
+      required: [session_id]
+      properties:
+        session_id: { $ref: "#/components/schemas/Uint64" }
+        name: { type: string, maxLength: 256 } # by default that of the session, or its ID
+        weight: { type: integer, minimum: 1, maximum: 10000, default: 1 }
+        value: { type: string } # what routers see, such as an address
+        shard_count: { type: integer, minimum: 1, maximum: 1000000 }
+        max_shards_per_worker: { type: integer, minimum: 0 } # 0 selects 32768
+        max_concurrent_moves: { type: integer, minimum: 1, maximum: 1000000 } # initially 256
+        start_delay_ms: { type: integer, minimum: 0, maximum: 3600000 } # initially 3000
+        rebalance_delay_ms: { type: integer, minimum: 0, maximum: 3600000 } # initially 5000
+        release_timeout_ms: { type: integer, minimum: 1, maximum: 3600000 } # initially 30000
+
+    WorkerShards:
+      type: object
+      additionalProperties: false
+      required: [revision, shard_count, leaving, grants]
+      properties:
+        revision: { $ref: "#/components/schemas/Uint64" }
+        shard_count: { type: integer }
+        leaving: { type: boolean }
+        grants: { type: array, items: { $ref: "#/components/schemas/ShardGrant" } }
+
+    ShardGrant:
+      type: object
+      additionalProperties: false
+      required: [index, sequencer, revoked]
+      properties:
+        index: { $ref: "#/components/schemas/ShardIndex" }
+        sequencer: { $ref: "#/components/schemas/Uint64" }
+        revoked: { type: boolean }
+
+    ShardRelease:
+      type: object
+      additionalProperties: false
+      required: [session_id, grants]
+      properties:
+        session_id: { $ref: "#/components/schemas/Uint64" }
+        grants: { type: array, minItems: 1, maxItems: 256, items: { $ref: "#/components/schemas/ReleasedShard" } }
+
+    ReleasedShard:
+      type: object
+      additionalProperties: false
+      required: [index, sequencer]
+      properties:
+        index: { $ref: "#/components/schemas/ShardIndex" }
+        sequencer: { $ref: "#/components/schemas/Uint64" }
+
+    ShardFailure:
+      type: object
+      additionalProperties: false
+      required: [session_id, index, sequencer]
+      properties:
+        session_id: { $ref: "#/components/schemas/Uint64" }
+        index: { $ref: "#/components/schemas/ShardIndex" }
+        sequencer: { $ref: "#/components/schemas/Uint64" }
+        message: { type: string, maxLength: 256 } # without control characters
+
+    ShardList:
+      type: object
+      additionalProperties: false
+      required: [revision, shard_count, owners, next_page_token]
+      properties:
+        revision: { $ref: "#/components/schemas/Uint64" }
+        shard_count: { type: integer }
+        owners: { type: array, items: { $ref: "#/components/schemas/ShardOwner" } }
+        next_page_token: { $ref: "#/components/schemas/NextPageToken" }
+
+    ShardOwner:
+      type: object
+      additionalProperties: false
+      required: [index, sequencer, revoked, stuck, session_id, worker_name, value]
+      properties:
+        index: { $ref: "#/components/schemas/ShardIndex" }
+        sequencer: { $ref: "#/components/schemas/Uint64" }
+        revoked: { type: boolean }
+        stuck: { type: boolean }
+        session_id: { $ref: "#/components/schemas/Uint64" }
+        worker_name: { type: string }
+        value: { type: string }
+        value_base64: { type: string, format: byte } # the exact bytes of a value that is not UTF-8
 
     NewSession:
       type: object

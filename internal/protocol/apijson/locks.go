@@ -6,15 +6,27 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
+// LockValue is the value that a session attaches to a lock.
+type LockValue struct {
+	Value string `json:"value"`
+	// ValueBase64 has the exact bytes of a value that is not UTF-8.
+	ValueBase64 []byte `json:"value_base64,omitempty"`
+}
+
+func newLockValue(value []byte) LockValue {
+	if utf8.Valid(value) {
+		return LockValue{Value: string(value)}
+	}
+	return LockValue{Value: string(value), ValueBase64: value}
+}
+
 // LockClaim is a holder or a waiter.
 type LockClaim struct {
 	Sequencer   Uint64 `json:"sequencer,omitempty"`
 	SessionID   Uint64 `json:"session_id"`
 	SessionName string `json:"session_name"`
 	Mode        string `json:"mode"`
-	Value       string `json:"value"`
-	// ValueBase64 has the exact bytes of a value that is not UTF-8.
-	ValueBase64  []byte `json:"value_base64,omitempty"`
+	LockValue
 	AcquiredAt   string `json:"acquired_at,omitempty"`
 	WaitingSince string `json:"waiting_since,omitempty"`
 }
@@ -25,10 +37,7 @@ func newLockClaim(claim *wire.LockClaim) LockClaim {
 		SessionID:   Uint64(claim.GetSessionId()),
 		SessionName: claim.GetSessionName(),
 		Mode:        formatEnum(claim.GetMode()),
-		Value:       string(claim.GetValue()),
-	}
-	if !utf8.Valid(claim.GetValue()) {
-		converted.ValueBase64 = claim.GetValue()
+		LockValue:   newLockValue(claim.GetValue()),
 	}
 	if claim.GetSequencer() != 0 {
 		converted.AcquiredAt = formatTime(claim.GetSinceUnixUs())
@@ -84,6 +93,8 @@ type Event struct {
 	// Lock history only.
 	SessionName string `json:"session_name,omitempty"`
 	Time        string `json:"time,omitempty"`
+	// Watches only.
+	*GroupEvent
 }
 
 // NewEvent converts an event of a watch or of a lock history.
@@ -97,6 +108,7 @@ func NewEvent(event *wire.Event) Event {
 		SessionID:   Uint64(event.GetSessionId()),
 		SessionName: event.GetSessionName(),
 		Time:        formatTime(event.GetTimeUnixUs()),
+		GroupEvent:  newGroupEvent(event),
 	}
 	if event.GetSessionId() != 0 {
 		converted.Mode = formatEnum(event.GetMode())

@@ -160,6 +160,10 @@ function formatTime(time) {
   return time && `${time.slice(0, 10)} ${time.slice(11, 23)} UTC`;
 }
 
+function formatCount(count) {
+  return count.toLocaleString("en");
+}
+
 function formatSeconds(milliseconds) {
   return `${(milliseconds / 1000).toFixed(1)} s`;
 }
@@ -209,6 +213,13 @@ const severityByState = {
   running: "good",
   unreachable: "bad",
   unknown: "note",
+  active: "good",
+  owned: "good",
+  cordoned: "warning",
+  leaving: "warning",
+  moving: "warning",
+  stuck: "bad",
+  failing: "bad",
 };
 
 function getMemberRole(member, primaryName) {
@@ -229,13 +240,13 @@ function createNotice(severity, headline, details = []) {
 function createHealthNotice(health) {
   const details = [...health.problems, ...health.warnings.map((warning) => `warning: ${warning}`)];
   const headline = `The cell is ${health.state}, as seen by replica ${health.replica.name}.`;
-  return details.length > 0 ? createNotice(severityByState[health.state], headline, details) : "";
+  return details.length > 0 ? createNotice(health.state === "unavailable" ? "bad" : "warning", headline, details) : "";
 }
 
 function createUsage(usage) {
-  const formatQuota = (count, limit) => `${count.toLocaleString("en")} of ${limit.toLocaleString("en")}`;
+  const formatQuota = (count, limit) => `${formatCount(count)} of ${formatCount(limit)}`;
   return createSection("Usage", createFields({
-    "Files": usage.file_count.toLocaleString("en"),
+    "Files": formatCount(usage.file_count),
     "Stored": `${formatBytes(usage.stored_bytes)} of ${formatBytes(usage.limits.max_stored_bytes)}`,
     "Sessions": formatQuota(usage.session_count, usage.limits.max_sessions),
     "Lock holders and waiters": formatQuota(usage.lock_claim_count, usage.limits.max_lock_claims),
@@ -301,6 +312,116 @@ async function renderLock(target) {
       ...claimColumns,
       "Sequencer": (event) => event.sequencer,
     }), history, target)),
+  ];
+}
+
+// createCount marks a count above 0 with severity.
+function createCount(count, severity) {
+  return count > 0 ? createBadge(severity, formatCount(count)) : "0";
+}
+
+// createStateBadges has one badge for each state that applies, or else one for defaultState.
+function createStateBadges(defaultState, appliesByState) {
+  const states = Object.keys(appliesByState).filter((state) => appliesByState[state]);
+  const badges = (states.length > 0 ? states : [defaultState]).flatMap((state) => [createBadge(severityByState[state], state), " "]);
+  return createElement("span", {}, ...badges);
+}
+
+const groupColumns = {
+  "Shards": (group) => formatCount(group.shard_count),
+  "Unowned": (group) => createCount(group.unowned_count, group.starting ? "warning" : "bad"),
+  "Moving": (group) => formatCount(group.moving_count),
+  "Stuck": (group) => createCount(group.stuck_count, "bad"),
+  "Workers": (group) => formatCount(group.worker_count),
+  "Failing workers": (group) => createCount(group.failing_worker_count, "bad"),
+};
+
+async function renderGroups(target) {
+  const page = await fetchPage("group-list", target.path, target.page_token);
+  return [
+    createPathHeading("Shard groups", "groups", target.path),
+    ...addPagers(createTable(page.groups, {
+      "Group": ({ path }) => createLink(formatName(path), { view: "group", path }),
+      ...groupColumns,
+    }), page, target),
+  ];
+}
+
+function explainUnownedShards(group) {
+  if (!group.next_page_token && group.workers.length === group.worker_count && group.workers.every((worker) => worker.cordoned || worker.leaving)) {
+    return "No worker can take them.";
+  }
+  if (group.max_shards_per_worker > 0 && group.worker_count * group.max_shards_per_worker < group.shard_count) {
+    return `Each worker takes at most ${formatCount(group.max_shards_per_worker)}.`;
+  }
+  return group.starting ? "The group is starting." : "";
+}
+
+function createGroupNotice(group) {
+  const details = [
+    group.unowned_count > 0 && `Shards without an owner: ${formatCount(group.unowned_count)}. ${explainUnownedShards(group)}`,
+    group.stuck_count > 0 && `Shards not released within ${formatSeconds(group.release_timeout_ms)}: ${formatCount(group.stuck_count)}. ` +
+      "Restart the stuck workers, or use 'lockcell session revoke'.",
+    group.failing_worker_count > 0 && `Workers whose handlers fail: ${formatCount(group.failing_worker_count)}. 'lockcell shards cordon' takes one out.`,
+    group.external_count > 0 && `Shards that a session outside the group holds or awaits: ${formatCount(group.external_count)}.`,
+  ].filter(Boolean);
+  return details.length > 0 ? createNotice("warning", "This group needs attention.", details) : "";
+}
+
+// renderGroup shows the groups below target.path if that is not a group.
+async function renderGroup(target) {
+  const { groups } = await fetchJSON("group-list", target.path, { page_size: 1 });
+  if (groups[0]?.path !== target.path) {
+    return renderGroups({ view: "groups", path: target.path });
+  }
+  const group = await fetchPage("groups", target.path, target.page_token);
+  return [
+    createPathHeading("Shard groups", "groups", target.path),
+    createFields(Object.fromEntries(Object.entries(groupColumns).map(([label, getCell]) => [label, getCell(group)]))),
+    createGroupNotice(group),
+    createElement("p", {}, createLink("Owner of each shard", { view: "owners", path: target.path })),
+    createSection("Workers", ...addPagers(createTable(group.workers, {
+      "Name": (worker) => formatName(worker.name),
+      "State": ({ cordoned, leaving, failing, stuck_count: stuck }) => createStateBadges("active", { cordoned, leaving, stuck, failing }),
+      "Shards": (worker) => formatCount(worker.shard_count),
+      "Moving": (worker) => formatCount(worker.moving_count),
+      "Weight": (worker) => worker.weight,
+      "Session": (worker) => createSessionLink(worker.session_id),
+      "Value": formatLockValue,
+      "Last failure": (worker) => worker.last_failure,
+    }), group, target)),
+    group.cordoned_names.length > 0 ? createSection("Cordons", createTable(group.cordoned_names, { "Worker": formatName })) : "",
+    group.pins.length > 0 ? createSection("Pins", createTable(group.pins, {
+      "Shard": (pin) => createShardLink(target.path, pin.index),
+      "Worker": (pin) => formatName(pin.worker_name),
+    })) : "",
+    createSection("Settings", createFields({
+      "Max shards per worker": group.max_shards_per_worker > 0 ? formatCount(group.max_shards_per_worker) : "",
+      "Max concurrent moves": formatCount(group.max_concurrent_moves),
+      "Start delay": formatSeconds(group.start_delay_ms),
+      "Rebalance delay": formatSeconds(group.rebalance_delay_ms),
+      "Release timeout": formatSeconds(group.release_timeout_ms),
+    })),
+  ];
+}
+
+function createShardLink(groupPath, index) {
+  return createLink(index, { view: "lock", path: `${groupPath}/shards/${index}` });
+}
+
+async function renderOwners(target) {
+  const page = await fetchPage("shards", target.path, target.page_token);
+  return [
+    createHeading("Owners of ", createLink(formatName(target.path), { view: "group", path: target.path })),
+    createNote(`The group has ${formatCount(page.shard_count)} shards. Those without an owner are not listed.`),
+    ...addPagers(createTable(page.owners, {
+      "Shard": (owner) => createShardLink(target.path, owner.index),
+      "Worker": (owner) => formatName(owner.worker_name),
+      "State": ({ revoked: moving, stuck }) => createStateBadges("owned", { moving, stuck }),
+      "Session": (owner) => createSessionLink(owner.session_id),
+      "Sequencer": (owner) => owner.sequencer,
+      "Value": formatLockValue,
+    }), page, target),
   ];
 }
 
@@ -406,12 +527,21 @@ const views = new Map([
   ["members", { render: renderMembers, section: "members" }],
   ["locks", { render: renderLocks, section: "locks" }],
   ["lock", { render: renderLock, section: "locks" }],
+  ["groups", { render: renderGroups, section: "groups" }],
+  ["group", { render: renderGroup, section: "groups" }],
+  ["owners", { render: renderOwners, section: "groups" }],
   ["sessions", { render: renderSessions, section: "sessions" }],
   ["session", { render: renderSession, section: "sessions" }],
   ["files", { render: renderFiles, section: "files" }],
   ["file", { render: renderFile, section: "files" }],
   ["file-search", { render: renderFileSearch, section: "files" }],
 ]);
+
+const searchBySection = {
+  locks: { view: "lock", placeholder: "Find a lock: /shards/7" },
+  groups: { view: "group", placeholder: "Find a group: /dispatch" },
+  files: { view: "file-search", placeholder: "Find a file: /config/app" },
+};
 
 // updateChildren changes only the nodes of element that differ from children. The others keep their focus, scroll
 // position and selection.
@@ -457,12 +587,16 @@ function getTarget() {
   return { target, view: views.get(target.view) ?? views.get("members") };
 }
 
+function getSearch() {
+  return searchBySection[getTarget().view.section] ?? searchBySection.locks;
+}
+
 function updateHeader() {
   const { section } = getTarget().view;
   for (const link of document.querySelectorAll("nav a")) {
     link.setAttribute("aria-current", link.hash === `#view=${section}`);
   }
-  searchForm.elements.path.placeholder = section === "files" ? "Find a file: /config/app" : "Find a lock: /shards/7";
+  searchForm.elements.path.placeholder = getSearch().placeholder;
   const isOutdated = Boolean(latestHealth) && Date.now() - answeredAt > maxDataAgeMs;
   const state = isOutdated ? undefined : latestHealth?.state;
   const label = state ?? (isOutdated ? "out of date" : "no answer");
@@ -513,8 +647,7 @@ async function refreshPage() {
 
 searchForm.addEventListener("submit", (event) => {
   event.preventDefault();
-  const view = getTarget().view.section === "files" ? "file-search" : "lock";
-  location.hash = new URLSearchParams({ view, path: normalizePath(searchForm.elements.path.value) });
+  location.hash = new URLSearchParams({ view: getSearch().view, path: normalizePath(searchForm.elements.path.value) });
 });
 addEventListener("hashchange", refreshPage);
 document.addEventListener("visibilitychange", () => {

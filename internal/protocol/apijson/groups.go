@@ -1,0 +1,219 @@
+package apijson
+
+import "github.com/rookline/lockcell/internal/protocol/wire"
+
+// GroupSettings has every field in a result. In a request, an absent field keeps its value or default.
+type GroupSettings struct {
+	ShardCount         *uint32 `json:"shard_count"`
+	MaxShardsPerWorker *uint32 `json:"max_shards_per_worker"`
+	MaxConcurrentMoves *uint32 `json:"max_concurrent_moves"`
+	StartDelayMs       *uint32 `json:"start_delay_ms"`
+	RebalanceDelayMs   *uint32 `json:"rebalance_delay_ms"`
+	ReleaseTimeoutMs   *uint32 `json:"release_timeout_ms"`
+}
+
+// BuildMessage returns nil if no field is set.
+func (s GroupSettings) BuildMessage() *wire.GroupSettings {
+	if s == (GroupSettings{}) {
+		return nil
+	}
+	return &wire.GroupSettings{
+		ShardCount: s.ShardCount, MaxShardsPerWorker: s.MaxShardsPerWorker, MaxConcurrentMoves: s.MaxConcurrentMoves,
+		StartDelayMs: s.StartDelayMs, RebalanceDelayMs: s.RebalanceDelayMs, ReleaseTimeoutMs: s.ReleaseTimeoutMs,
+	}
+}
+
+// GroupSummary has the settings and the counters of a shard group.
+type GroupSummary struct {
+	Path string `json:"path"`
+	GroupSettings
+	WorkerCount        uint32 `json:"worker_count"`
+	UnownedCount       uint32 `json:"unowned_count"`
+	MovingCount        uint32 `json:"moving_count"`
+	StuckCount         uint32 `json:"stuck_count"`
+	FailingWorkerCount uint32 `json:"failing_worker_count"`
+	ExternalCount      uint32 `json:"external_count"`
+	Starting           bool   `json:"starting"`
+	MoveCount          uint64 `json:"move_count"`
+	FailureCount       uint64 `json:"failure_count"`
+}
+
+func newGroupSummary(info *wire.GroupInfo) GroupSummary {
+	settings := info.GetSettings()
+	return GroupSummary{
+		Path: info.GetPath(),
+		GroupSettings: GroupSettings{
+			ShardCount:         new(settings.GetShardCount()),
+			MaxShardsPerWorker: new(settings.GetMaxShardsPerWorker()),
+			MaxConcurrentMoves: new(settings.GetMaxConcurrentMoves()),
+			StartDelayMs:       new(settings.GetStartDelayMs()),
+			RebalanceDelayMs:   new(settings.GetRebalanceDelayMs()),
+			ReleaseTimeoutMs:   new(settings.GetReleaseTimeoutMs()),
+		},
+		WorkerCount:        info.GetWorkerCount(),
+		UnownedCount:       info.GetUnownedCount(),
+		MovingCount:        info.GetMovingCount(),
+		StuckCount:         info.GetStuckCount(),
+		FailingWorkerCount: info.GetFailingWorkerCount(),
+		ExternalCount:      info.GetExternalCount(),
+		Starting:           info.GetStarting(),
+		MoveCount:          info.GetMoveCount(),
+		FailureCount:       info.GetFailureCount(),
+	}
+}
+
+// GroupList is one page of groups.
+type GroupList struct {
+	Groups        []GroupSummary `json:"groups"`
+	NextPageToken string         `json:"next_page_token"`
+}
+
+// NewGroupList converts the response to ListGroups.
+func NewGroupList(response *wire.Response) GroupList {
+	list := response.GetGroups()
+	return GroupList{Groups: convertAll(list.GetGroups(), newGroupSummary), NextPageToken: encodePageToken(list.GetNextPageToken())}
+}
+
+// Worker is a member of a group.
+type Worker struct {
+	Name      string `json:"name"`
+	SessionID Uint64 `json:"session_id"`
+	Weight    uint32 `json:"weight"`
+	LockValue
+	ShardCount   uint32 `json:"shard_count"`
+	MovingCount  uint32 `json:"moving_count"`
+	StuckCount   uint32 `json:"stuck_count"`
+	Cordoned     bool   `json:"cordoned"`
+	Leaving      bool   `json:"leaving"`
+	Failing      bool   `json:"failing"`
+	FailureCount uint64 `json:"failure_count"`
+	LastFailure  string `json:"last_failure"`
+	JoinedAt     string `json:"joined_at"`
+}
+
+func newWorker(worker *wire.WorkerInfo) Worker {
+	return Worker{
+		Name:         worker.GetName(),
+		SessionID:    Uint64(worker.GetSessionId()),
+		Weight:       worker.GetWeight(),
+		LockValue:    newLockValue(worker.GetValue()),
+		ShardCount:   worker.GetShardCount(),
+		MovingCount:  worker.GetMovingCount(),
+		StuckCount:   worker.GetStuckCount(),
+		Cordoned:     worker.GetCordoned(),
+		Leaving:      worker.GetLeaving(),
+		Failing:      worker.GetFailing(),
+		FailureCount: worker.GetFailureCount(),
+		LastFailure:  worker.GetLastFailure(),
+		JoinedAt:     formatTime(worker.GetJoinedAtUnixUs()),
+	}
+}
+
+// ShardPin assigns a shard to the workers with one name.
+type ShardPin struct {
+	Index      uint32 `json:"index"`
+	WorkerName string `json:"worker_name"`
+}
+
+// Group is a group with its workers.
+type Group struct {
+	GroupSummary
+	Workers       []Worker   `json:"workers"`
+	CordonedNames []string   `json:"cordoned_names"`
+	Pins          []ShardPin `json:"pins"`
+}
+
+// GroupPage has one page of a group's workers. Only the first has its cordons and pins.
+type GroupPage struct {
+	Group
+	NextPageToken string `json:"next_page_token"`
+}
+
+// NewGroupPage converts the response to GetGroup.
+func NewGroupPage(response *wire.Response) GroupPage {
+	detail := response.GetGroup()
+	return GroupPage{NextPageToken: encodePageToken(detail.GetNextPageToken()), Group: Group{
+		GroupSummary:  newGroupSummary(detail.GetInfo()),
+		Workers:       convertAll(detail.GetWorkers(), newWorker),
+		CordonedNames: append([]string{}, detail.GetCordonedNames()...),
+		Pins:          convertAll(detail.GetPins(), func(pin *wire.ShardPin) ShardPin { return ShardPin{pin.GetIndex(), pin.GetWorkerName()} }),
+	}}
+}
+
+// ShardGrant is one ownership of a shard. Revoked says that the owner was asked to release it.
+type ShardGrant struct {
+	Index     uint32 `json:"index"`
+	Sequencer Uint64 `json:"sequencer"`
+	Revoked   bool   `json:"revoked"`
+}
+
+// ShardOwner is the holder of a shard's lock.
+type ShardOwner struct {
+	ShardGrant
+	Stuck      bool   `json:"stuck"`
+	SessionID  Uint64 `json:"session_id"`
+	WorkerName string `json:"worker_name"`
+	LockValue
+}
+
+// ShardList is one page of the shards that have an owner.
+type ShardList struct {
+	Revision      Uint64       `json:"revision"`
+	ShardCount    uint32       `json:"shard_count"`
+	Owners        []ShardOwner `json:"owners"`
+	NextPageToken string       `json:"next_page_token"`
+}
+
+// NewShardList converts the response to ListShards.
+func NewShardList(response *wire.Response) ShardList {
+	list := response.GetShards()
+	owners := convertAll(list.GetOwners(), func(owner *wire.ShardOwner) ShardOwner {
+		return ShardOwner{
+			ShardGrant: ShardGrant{owner.GetIndex(), Uint64(owner.GetSequencer()), owner.GetRevoked()},
+			Stuck:      owner.GetStuck(), SessionID: Uint64(owner.GetSessionId()), WorkerName: owner.GetWorkerName(), LockValue: newLockValue(owner.GetValue()),
+		}
+	})
+	return ShardList{Uint64(response.GetRevision()), list.GetShardCount(), owners, encodePageToken(list.GetNextPageToken())}
+}
+
+// WorkerShards has all shards of one worker.
+type WorkerShards struct {
+	Revision   Uint64       `json:"revision"`
+	ShardCount uint32       `json:"shard_count"`
+	Leaving    bool         `json:"leaving"`
+	Grants     []ShardGrant `json:"grants"`
+}
+
+// NewWorkerShards converts the response to GetWorkerShards.
+func NewWorkerShards(response *wire.Response) WorkerShards {
+	shards := response.GetWorkerShards()
+	grants := convertAll(shards.GetGrants(), func(grant *wire.ShardGrant) ShardGrant {
+		return ShardGrant{grant.GetIndex(), Uint64(grant.GetSequencer()), grant.GetRevoked()}
+	})
+	return WorkerShards{Uint64(response.GetRevision()), shards.GetShardCount(), shards.GetLeaving(), grants}
+}
+
+// GroupEvent has the fields that an Event has if it concerns a group.
+type GroupEvent struct {
+	// ShardIndex is nil unless the event concerns one shard.
+	ShardIndex *uint32 `json:"shard_index,omitempty"`
+	ShardCount uint32  `json:"shard_count"`
+	// The next two describe a new owner or worker.
+	WorkerName *string `json:"worker_name,omitempty"`
+	*LockValue
+}
+
+func newGroupEvent(event *wire.Event) *GroupEvent {
+	group := event.GetGroup()
+	if group == nil {
+		return nil
+	}
+	converted, eventType := &GroupEvent{ShardCount: group.GetShardCount()}, event.GetType()
+	if eventType != wire.Event_WORKER_JOINED && eventType != wire.Event_WORKER_LEFT && eventType != wire.Event_GROUP_CHANGED {
+		converted.ShardIndex = new(group.GetIndex())
+	}
+	if eventType == wire.Event_WORKER_JOINED || eventType == wire.Event_LOCK_ACQUIRED {
+		converted.WorkerName, converted.LockValue = new(group.GetWorkerName()), new(newLockValue(group.GetValue()))
+	}
+	return converted
+}
