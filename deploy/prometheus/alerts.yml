@@ -48,6 +48,25 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The p99 write latency is over 250 ms. Check the disks and the CPU.
+      - alert: LockcellShardsUnowned
+        expr: min by (job) (lockcell_shards_unowned and lockcell_ready == 1) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: '{{ $value }} shards have no owner. "lockcell shards ls" names their groups.'
+      - alert: LockcellShardMovesStuck
+        expr: min by (job) (lockcell_shards_stuck and lockcell_ready == 1) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $value }} revoked shards are not being released. "lockcell shards show" names their workers.'
+      # A worker counts as failing for a minute after a single failure.
+      - alert: LockcellShardHandlersFailing
+        expr: min by (job) (lockcell_shard_workers_failing and lockcell_ready == 1) > 0
+        for: 90s
+        labels: {severity: warning}
+        annotations:
+          summary: The shard handlers of {{ $value }} workers keep failing. "lockcell shards show" has their errors.
       # One alert for each condition, however many replicas report it.
       - alert: LockcellRefusesRequests
         expr: count by (job, name) (lockcell_condition{severity="refusing"})
@@ -56,7 +75,7 @@ groups:
         annotations:
           summary: The cell refuses requests because of {{ $labels.name }}. "lockcell status" names the remedy.
       - alert: LockcellCondition
-        expr: count by (job, name) (lockcell_condition{severity="warning"})
+        expr: count by (job, name) (lockcell_condition{severity="warning",name!~"shard.*"})
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -70,6 +70,36 @@ tests:
     promql_expr_test:
       - {expr: ALERTS, eval_time: 14m}
       - {expr: 'count(ALERTS{alertname="LockcellSlowWrites",alertstate="firing"})', eval_time: 40m, exp_samples: [{value: 1}]}
+  - name: ShardsUnowned
+    interval: 1m
+    input_series:
+      - {series: 'lockcell_ready{job="lockcell",instance="r1"}', values: 1x40}
+      - {series: 'lockcell_shards_unowned{job="lockcell",instance="r1"}', values: 0x13 3 0 3x24}
+      - {series: 'lockcell_condition{job="lockcell",instance="r1",name="shards_unowned",severity="warning"}', values: _x16 1x24}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 14m}
+      - {expr: count(ALERTS), eval_time: 40m, exp_samples: [{value: 1}]}
+      - {expr: 'count(ALERTS{alertname="LockcellShardsUnowned",alertstate="firing"})', eval_time: 40m, exp_samples: [{value: 1}]}
+  - name: ShardMovesStuck
+    interval: 1m
+    input_series:
+      - {series: 'lockcell_ready{job="lockcell",instance="r1"}', values: 1x40}
+      - {series: 'lockcell_shards_stuck{job="lockcell",instance="r1"}', values: 0x13 3 0 3x24}
+      - {series: 'lockcell_condition{job="lockcell",instance="r1",name="shard_moves_stuck",severity="warning"}', values: _x16 1x24}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 14m}
+      - {expr: count(ALERTS), eval_time: 40m, exp_samples: [{value: 1}]}
+      - {expr: 'count(ALERTS{alertname="LockcellShardMovesStuck",alertstate="firing"})', eval_time: 40m, exp_samples: [{value: 1}]}
+  - name: ShardHandlersFailing
+    interval: 1m
+    input_series:
+      - {series: 'lockcell_ready{job="lockcell",instance="r1"}', values: 1x40}
+      - {series: 'lockcell_shard_workers_failing{job="lockcell",instance="r1"}', values: 0x13 3 0 3x24}
+      - {series: 'lockcell_condition{job="lockcell",instance="r1",name="shard_handlers_failing",severity="warning"}', values: _x16 1x24}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 14m}
+      - {expr: count(ALERTS), eval_time: 40m, exp_samples: [{value: 1}]}
+      - {expr: 'count(ALERTS{alertname="LockcellShardHandlersFailing",alertstate="firing"})', eval_time: 40m, exp_samples: [{value: 1}]}
   # One brief refusal at 5 minutes, and the 2 minutes after a restore.
   - name: RefusesRequests
     interval: 15s

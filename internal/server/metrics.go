@@ -111,6 +111,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	sink.add(prometheus.CounterValue, "omitted_audit_records_total", "Audit records that exceeded a rate limit.", float64(c.server.audit.OmittedCount()), nil)
 
 	if machine := c.server.machine.Load(); machine != nil {
+		collectGroupMetrics(sink, machine.DescribeGroups())
 		usage := machine.Usage()
 		sink.addGauge("files", "Files in the cell.", float64(usage.FileCount))
 		sink.addGauge("stored_bytes", "Bytes that count against the storage quota.", float64(usage.StoredBytes))
