@@ -21,6 +21,8 @@ func (i *invocation) completeArgument(command *cobra.Command, arguments []string
 	switch strings.Trim(names[len(arguments)], "[]") {
 	case "PATH":
 		return i.completePath(prefix), cobra.ShellCompDirectiveNoFileComp | cobra.ShellCompDirectiveNoSpace
+	case "GROUP":
+		return i.completeGroup(prefix), cobra.ShellCompDirectiveNoFileComp
 	case "FILE", "DIRECTORY":
 		return nil, cobra.ShellCompDirectiveDefault
 	default:
@@ -28,23 +30,43 @@ func (i *invocation) completeArgument(command *cobra.Command, arguments []string
 	}
 }
 
-// completePath returns the paths that start with prefix, from the first page of its directory.
-func (i *invocation) completePath(prefix string) []string {
+// readForCompletion returns nil after any error.
+func (i *invocation) readForCompletion(request *wire.Request) *wire.Response {
 	if applyEnvironment(i.command.Flags()) != nil || i.resolveFlags() != nil {
 		return nil
 	}
 	defer i.close()
 	i.timeout = completionTimeout
+	response, _ := i.execute(request)
+	return response
+}
+
+// isCompletion excludes a name such as $(COMMAND), because Bash expands the candidates.
+func isCompletion(candidate, prefix string) bool {
+	return strings.HasPrefix(candidate, prefix) && quoteForShell(candidate) == candidate
+}
+
+func (i *invocation) completeGroup(prefix string) (candidates []string) {
+	response := i.readForCompletion(&wire.Request{Operation: &wire.Request_ListGroups{ListGroups: &wire.ListGroups{Path: path.Dir("/" + prefix)}}})
+	for _, group := range response.GetGroups().GetGroups() {
+		if isCompletion(group.GetPath(), prefix) {
+			candidates = append(candidates, group.GetPath())
+		}
+	}
+	return candidates
+}
+
+// completePath returns the paths that start with prefix, from the first page of its directory.
+func (i *invocation) completePath(prefix string) []string {
 	directory := path.Dir("/" + prefix)
-	response, _ := i.execute(&wire.Request{Operation: &wire.Request_ListDirectory{ListDirectory: &wire.ListDirectory{Path: directory}}})
+	response := i.readForCompletion(&wire.Request{Operation: &wire.Request_ListDirectory{ListDirectory: &wire.ListDirectory{Path: directory}}})
 	var candidates []string
 	for _, entry := range response.GetDirectory().GetEntries() {
 		candidate := path.Join(directory, entry.GetName())
 		if entry.GetIsDirectory() {
 			candidate += "/"
 		}
-		// Bash expands the candidates, so a name such as $(COMMAND) must never be offered.
-		if strings.HasPrefix(candidate, prefix) && quoteForShell(candidate) == candidate {
+		if isCompletion(candidate, prefix) {
 			candidates = append(candidates, candidate)
 		}
 	}

@@ -28,18 +28,18 @@ const exitCodesHelp = `Exit codes:
   0      success
   1      any other failure, such as an unhealthy cell, an exceeded quota or a failed drill
   2      invalid command line or input
-  3      no such file or session
+  3      no such file, session or shard group
   4      a condition failed or the sequencer is stale
   5      the lock is held by another session
   6      the cell is unavailable or overloaded; the request had no effect and can be retried
   7      the outcome is unknown; the request may have taken effect
   8      authentication failed or permission was denied
-  9      "lock" lost the lock and ended COMMAND
-  126    "lock" could not execute COMMAND
-  127    "lock" did not find COMMAND
+  9      COMMAND was ended because it was about to lose its lock or shards, or did not release a shard
+  126    COMMAND could not be executed
+  127    COMMAND was not found
   128+N  interrupted by signal N
 
-Otherwise "lock" returns the exit status of COMMAND.`
+Otherwise "lock" and "shards run" return the exit status of COMMAND.`
 
 func newExitCodesTopic() *cobra.Command {
 	return &cobra.Command{Use: "exit-codes", Short: "What each exit code means", Long: exitCodesHelp}

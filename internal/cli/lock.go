@@ -6,10 +6,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"io/fs"
-	"os"
-	"os/exec"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -68,12 +64,10 @@ func (f *lockFlags) validate() error {
 	switch {
 	case f.timeout < 0:
 		return newUsageError("--timeout is %v, expected 0 or more", f.timeout)
-	case f.lease < wire.MinSessionLease || f.lease > wire.MaxSessionLease:
-		return newUsageError("--lease is %v, expected %v to %v", f.lease, wire.MinSessionLease, wire.MaxSessionLease)
 	case f.lockDelay < 0 || f.lockDelay > wire.MaxLockDelay:
 		return newUsageError("--lock-delay is %v, expected 0 to %v", f.lockDelay, wire.MaxLockDelay)
 	}
-	return nil
+	return validateLeaseFlag(f.lease)
 }
 
 func (f *lockFlags) run(i *invocation, arguments []string) error {
@@ -84,11 +78,9 @@ func (f *lockFlags) run(i *invocation, arguments []string) error {
 	}
 	// As with flock(1), an explicit timeout of 0 does not wait.
 	f.isTry = f.isTry || f.timeout == 0 && i.command.Flags().Changed("timeout")
-	executable, err := exec.LookPath(arguments[1])
-	if errors.Is(err, exec.ErrNotFound) || errors.Is(err, fs.ErrNotExist) {
-		return &exitError{code: exitCommandNotFound, cause: err}
-	} else if err != nil && !errors.Is(err, exec.ErrDot) { // A shell also searches a relative directory in PATH.
-		return &exitError{code: exitCannotExecute, cause: err}
+	command, err := findCommand(arguments[1:])
+	if err != nil {
+		return err
 	}
 	// Closing the client ends the session, which releases the lock.
 	lock, err := f.acquireLock(i, path)
@@ -96,7 +88,7 @@ func (f *lockFlags) run(i *invocation, arguments []string) error {
 		return err
 	}
 	job := &lockedJob{invocation: i, path: path, lock: lock, lease: f.lease}
-	return job.run(&exec.Cmd{Path: executable, Args: arguments[1:]})
+	return job.run(command)
 }
 
 func (f *lockFlags) acquireLock(i *invocation, path string) (*client.Lock, error) {
@@ -110,8 +102,7 @@ func (f *lockFlags) acquireLock(i *invocation, path string) (*client.Lock, error
 	if err := i.connect(); err != nil {
 		return nil, err
 	}
-	hostName, _ := os.Hostname() // The name is informational.
-	sessionName := cmp.Or(f.sessionName, fmt.Sprintf("%s:%d", hostName, os.Getpid()))
+	sessionName := cmp.Or(f.sessionName, formatDefaultSessionName())
 	session, err := i.cell.NewSession(ctx, client.WithName(sessionName), client.WithLease(f.lease))
 	if err != nil {
 		return nil, convertAcquireError(err)

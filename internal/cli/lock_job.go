@@ -4,29 +4,20 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"os"
 	"os/exec"
 	"os/signal"
-	"path/filepath"
 	"strconv"
-	"strings"
 	"syscall"
 	"time"
 
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/cli/supervisor"
-	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
-const (
-	deadlineUpdateInterval = 50 * time.Millisecond
-	// COMMAND gets SIGTERM when the lease divided by terminationDivisor is left.
-	terminationDivisor = 6
-	grantCheckTimeout  = 250 * time.Millisecond
-)
+// COMMAND gets SIGTERM when the lease divided by terminationDivisor is left.
+const terminationDivisor = 6
 
 // lockedJob is the COMMAND of "lock" and the grant under which it runs.
 type lockedJob struct {
@@ -45,7 +36,7 @@ func (j *lockedJob) run(command *exec.Cmd) error {
 	if err := j.waitForLease(); err != nil {
 		return convertAcquireError(err)
 	}
-	command.Env = j.buildEnvironment()
+	command.Env = j.buildEnvironment(map[string]string{"lock": j.path, "sequencer": strconv.FormatUint(uint64(j.lock.Sequencer()), 10)})
 	command.Stdin, command.Stdout, command.Stderr = j.command.InOrStdin(), j.command.OutOrStdout(), j.command.ErrOrStderr()
 	process, err := supervisor.Start(command)
 	if err != nil {
@@ -77,30 +68,6 @@ func (j *lockedJob) waitForLease() error {
 	return context.Cause(j.ctx)
 }
 
-func (j *lockedJob) buildEnvironment() []string {
-	values := map[string]string{
-		"lock":      j.path,
-		"sequencer": strconv.FormatUint(uint64(j.lock.Sequencer()), 10),
-	}
-	// A nested command may have another working directory.
-	for flagName, path := range map[string]string{"tls-ca": j.tls.caFile, "tls-cert": j.tls.certificateFile, "tls-key": j.tls.keyFile} {
-		if directory, err := os.Getwd(); err == nil && path != "" && !filepath.IsAbs(path) {
-			path = directory + "/" + path // filepath.Join would resolve ".." wrongly after a symbolic link.
-		}
-		values[flagName] = path
-	}
-	if !usesDefaultEndpoints(j.command) {
-		values["endpoints"] = strings.Join(j.config.Endpoints, ",")
-	}
-	environment := os.Environ()
-	for flagName, value := range values {
-		if value != "" {
-			environment = append(environment, getVariableName(flagName)+"="+value)
-		}
-	}
-	return environment
-}
-
 func (j *lockedJob) updateDeadlines() {
 	now := clock.Now() // It is read first, so a pause before ValidFor makes the deadline earlier.
 	switch remaining := j.lock.ValidFor(); {
@@ -111,36 +78,19 @@ func (j *lockedJob) updateDeadlines() {
 		// The cell has refused a renewal. A revoked session keeps its locks until the deadline, but
 		// one whose cell was replaced has lost them.
 		j.hasSessionEnded, j.deadlines.TerminateAt = true, now
-		if !j.isGrantCurrent() {
+		if !j.isGrantCurrent(j.path, j.lock.Sequencer()) {
 			j.deadlines.KillAt = now
 		}
 	}
-}
-
-func (j *lockedJob) isGrantCurrent() bool {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(j.ctx), grantCheckTimeout)
-	defer cancel()
-	check := &wire.CheckSequencer{Path: j.path, Sequencer: uint64(j.lock.Sequencer())}
-	_, err := j.cell.Execute(ctx, &wire.Request{Operation: &wire.Request_CheckSequencer{CheckSequencer: check}})
-	return err == nil
 }
 
 func (j *lockedJob) convertResult(result *supervisor.Result, err error) error {
 	if err != nil {
 		return err
 	}
-	if result.OrphanCount > 0 && !j.isJSON {
-		j.printNote("ended %d of the command's processes, which were still running after its exit", result.OrphanCount)
+	if err := j.convertCommandResult(result); result.StartError != "" || !result.MissedDeadline && !j.hasSessionEnded {
+		return err
 	}
-	switch {
-	case result.StartError != "":
-		return &exitError{code: exitCannotExecute, cause: errors.New(result.StartError)}
-	case result.MissedDeadline || j.hasSessionEnded:
-		lost := fmt.Errorf("lock %q was lost or about to be lost, so the command was ended: its session was not renewed", j.path)
-		return &exitError{code: exitLockLost, cause: addHint(lost, "'lockcell locks history' and 'lockcell status' show the cause.")}
-	case result.Status.Signaled():
-		return &exitError{code: exitSignalBase + int(result.Status.Signal())}
-	default:
-		return &exitError{code: result.Status.ExitStatus()}
-	}
+	lost := fmt.Errorf("lock %q was lost or about to be lost, so the command was ended: its session was not renewed", j.path)
+	return &exitError{code: exitLockLost, cause: addHint(lost, "'lockcell locks history' and 'lockcell status' show the cause.")}
 }

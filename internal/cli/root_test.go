@@ -60,6 +60,14 @@ func TestUsageErrorsNeedNoCell(t *testing.T) {
 		"acl set /a alice reed":               "unknown permission",
 		"quota set":                           "at least one",
 		"quota set --result-retention=1ms":    "at least 10m",
+		"shards create /g":                    "--count is required",
+		"shards create /g --count=0":          "from 1 to 1000000",
+		"shards create g --count=1":           `does not start with "/"`,
+		"shards configure /g":                 "at least one setting",
+		"shards configure /g --start-delay=3": "such as 500ms",
+		"shards pin /g first a":               `INDEX is "first"`,
+		"shards run /g cat":                   `"--"`,
+		"shards run /g --weight=0 -- cat":     "--weight is 0",
 		"completion tcsh":                     "tcsh",
 	} {
 		require.Empty(t, runner.run(strings.Fields(commandLine)...).requireExit(exitUsage, expectedMessage))

@@ -100,17 +100,19 @@ func (p *Process) killOrphans() {
 }
 
 // Update replaces the deadlines and forwards signal, unless it is 0. A signal that cannot be sent is
-// forwarded by a later call. Calls must not overlap.
-func (p *Process) Update(deadlines Deadlines, signal syscall.Signal) {
+// forwarded by a later call. Calls must not overlap. It reports whether the deadlines were sent.
+func (p *Process) Update(deadlines Deadlines, signal syscall.Signal) bool {
 	if signal != 0 {
 		p.unsentSignal = receivedSignal{Number: signal, IsSentToGroup: p.detector.consumeSignal(signal)}
 	}
 	// A lost message leaves earlier deadlines in force, and Done reports a dead supervisor.
-	if p.sendInstruction(instruction{Deadlines: deadlines, Signal: p.unsentSignal}) == nil {
+	isSent := p.sendInstruction(instruction{Deadlines: deadlines, Signal: p.unsentSignal}) == nil
+	if isSent {
 		p.unsentSignal = receivedSignal{}
 	}
 	// A stopped supervisor would enforce no deadline.
 	_ = p.supervisor.Signal(syscall.SIGCONT)
+	return isSent
 }
 
 // sendInstruction makes one nonblocking write, so a stopped supervisor with a full socket cannot block

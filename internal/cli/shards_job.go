@@ -1,0 +1,292 @@
+//go:build linux
+
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os/exec"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/client/shards"
+	"github.com/rookline/lockcell/internal/base/clock"
+	"github.com/rookline/lockcell/internal/cli/supervisor"
+	"github.com/rookline/lockcell/internal/protocol/apijson"
+)
+
+const (
+	// Every shard is revoked when the lease divided by revocationDivisor is left. A COMMAND that still
+	// owns one gets SIGTERM when the lease divided by shardTerminationDivisor is left.
+	revocationDivisor       = 4
+	shardTerminationDivisor = 12
+	// exitTimeout separates the end of COMMAND's input from SIGTERM, and SIGTERM from SIGKILL.
+	exitTimeout = 2 * time.Second
+	// failureReportInterval keeps a worker failing in the cell, which forgets a report after a minute.
+	failureReportInterval = 30 * time.Second
+	noDeadline            = time.Duration(math.MaxInt64)
+)
+
+// handlerCall is one call of shardJob.serveShard.
+type handlerCall struct {
+	shards.Shard
+	ctx context.Context
+	// revokedAt is 0 until COMMAND is asked to release the shard.
+	revokedAt time.Duration
+	// hasFailed says that COMMAND has sent "failed". failure is nil unless that is to be reported to the cell.
+	hasFailed bool
+	failure   error
+	// finished is closed to make the call return.
+	finished chan struct{}
+}
+
+// shardJob is the COMMAND of "shards run" and the shards that it owns. Only the goroutine of run uses
+// the fields that are not channels.
+type shardJob struct {
+	*invocation
+	lease, releaseTimeout time.Duration
+	worker                *shards.Worker
+	process               *supervisor.Process
+	pipes                 *shardPipes
+
+	// A handlerCall is sent to started, and then to cancelled when its context has ended.
+	started, cancelled chan *handlerCall
+	// exited is closed when no process of COMMAND remains.
+	exited chan struct{}
+
+	// waiting has the calls of which COMMAND has not been told.
+	waiting map[*handlerCall]bool
+	// owned has each call, by shard index, from "acquired" until "released". All belong to session.
+	owned   map[int]*handlerCall
+	session *client.Session
+	// revoked is in the order of revokedAt, and may include released shards.
+	revoked []*handlerCall
+	// reportedGrants have had a failure reported in the interval that ends at reportIntervalEnd.
+	reportedGrants    map[client.Sequencer]bool
+	reportIntervalEnd time.Duration
+
+	// leaseEnd is the last known end of session's lease, and isLeaseEnding says that owned was revoked for it.
+	leaseEnd                       time.Duration
+	isLeaseEnding, hasSessionEnded bool
+	// terminateAt is when COMMAND gets SIGTERM whatever the lease is, and failure is the reason unless the worker drained.
+	terminateAt time.Duration
+	failure     error
+	isDraining  bool
+}
+
+func newShardJob(i *invocation, lease, releaseTimeout time.Duration) *shardJob {
+	return &shardJob{
+		invocation: i, lease: lease, releaseTimeout: releaseTimeout, terminateAt: noDeadline - exitTimeout,
+		started: make(chan *handlerCall), cancelled: make(chan *handlerCall), exited: make(chan struct{}),
+		waiting: map[*handlerCall]bool{}, owned: map[int]*handlerCall{},
+	}
+}
+
+// serveShard is the shards.Handler. It returns only when COMMAND cannot be working on the shard.
+func (j *shardJob) serveShard(ctx context.Context, shard shards.Shard) {
+	call := &handlerCall{Shard: shard, ctx: ctx, finished: make(chan struct{})}
+	sendCall := func(calls chan<- *handlerCall) {
+		select {
+		case calls <- call:
+		case <-j.exited:
+		}
+	}
+	sendCall(j.started)
+	defer context.AfterFunc(ctx, func() { sendCall(j.cancelled) })()
+	select {
+	case <-call.finished:
+		if call.failure != nil {
+			_ = shard.ReportFailure(ctx, call.failure) // COMMAND gets the shard again, and can repeat the report.
+		}
+	case <-j.exited:
+	}
+}
+
+func (j *shardJob) run(command *exec.Cmd) (err error) {
+	signals := supervisor.CatchSignals()
+	defer signal.Stop(signals)
+	if j.ctx.Err() != nil {
+		return context.Cause(j.ctx)
+	}
+	if j.pipes, j.process, err = startWithPipes(command, j.printer, j.exited); err != nil {
+		return err
+	}
+	j.updateSupervisor(0)
+	for ticks, workerDone := time.Tick(deadlineUpdateInterval), j.worker.Done(); ; {
+		select {
+		case call := <-j.started:
+			j.waiting[call] = true
+			j.maybeOfferShard(call)
+		case call := <-j.cancelled:
+			j.cancelCall(call)
+		case message := <-j.pipes.received:
+			j.handleMessage(message)
+		case <-ticks:
+			j.handleTick()
+		case received := <-signals:
+			j.handleSignal(received.(syscall.Signal))
+		case <-workerDone:
+			workerDone = nil
+			j.pipes.closeInput()
+			j.scheduleTermination(exitTimeout, j.worker.Err())
+		case <-j.process.Done():
+			return j.convertResult(j.process.Wait())
+		}
+	}
+}
+
+// isLeaseSufficient reports whether session's shards can be offered to COMMAND.
+func (j *shardJob) isLeaseSufficient(session *client.Session) bool {
+	return session.ValidFor() > j.lease/revocationDivisor
+}
+
+func (j *shardJob) maybeOfferShard(call *handlerCall) {
+	isFirst := len(j.owned) == 0
+	if !isFirst && (call.Session != j.session || j.isLeaseEnding || j.owned[call.Index] != nil) ||
+		j.failure != nil || !j.isLeaseSufficient(call.Session) || call.ctx.Err() != nil {
+		return
+	}
+	j.owned[call.Index] = call
+	if isFirst {
+		// The supervisor must have a deadline before COMMAND has a shard.
+		j.session, j.leaseEnd, j.isLeaseEnding, j.hasSessionEnded = call.Session, 0, false, false
+		if !j.updateSupervisor(0) {
+			delete(j.owned, call.Index)
+			return
+		}
+	}
+	delete(j.waiting, call)
+	j.pipes.sendMessage(shardMessage{Type: messageAcquired, Index: call.Index, Lock: call.Path, Sequencer: apijson.Uint64(call.Sequencer)})
+}
+
+func (j *shardJob) cancelCall(call *handlerCall) {
+	if j.waiting[call] {
+		delete(j.waiting, call)
+		close(call.finished)
+	} else if j.owned[call.Index] == call {
+		j.revokeShard(call)
+	}
+}
+
+func (j *shardJob) revokeShard(call *handlerCall) {
+	if call.revokedAt == 0 {
+		call.revokedAt, j.revoked = clock.Now(), append(j.revoked, call)
+		j.pipes.sendMessage(shardMessage{Type: messageRevoke, Index: call.Index})
+	}
+}
+
+// handleMessage accepts "released" only as the answer to a revoke. Otherwise it could cross a revoke, and
+// the answer to that revoke would end a later ownership of which COMMAND is still making use.
+func (j *shardJob) handleMessage(message shardMessage) {
+	switch call := j.owned[message.Index]; {
+	case call != nil && message.Type == messageFailed:
+		j.recordFailure(call, cmp.Or(message.Message, "the command reported a failure"))
+		j.revokeShard(call)
+	case call != nil && call.revokedAt != 0:
+		delete(j.owned, message.Index)
+		if !call.hasFailed && call.ctx.Err() == nil {
+			j.waiting[call], call.revokedAt = true, 0 // The lease is ending, but may still be renewed.
+		} else {
+			close(call.finished)
+		}
+		if len(j.owned) == 0 {
+			j.updateSupervisor(0)
+		}
+	case call != nil:
+		j.printNote("ignored %q of shard %d, which was not revoked; send %q to give a shard up", message.Type, message.Index, messageFailed)
+	default:
+		j.printNote("ignored %q of shard %d, which the command does not own", message.Type, message.Index)
+	}
+}
+
+func (j *shardJob) recordFailure(call *handlerCall, message string) {
+	if now := clock.Now(); now >= j.reportIntervalEnd {
+		j.reportedGrants, j.reportIntervalEnd = map[client.Sequencer]bool{}, now+failureReportInterval
+	}
+	if call.hasFailed = true; !j.reportedGrants[call.Sequencer] {
+		j.reportedGrants[call.Sequencer], call.failure = true, errors.New(message)
+	}
+}
+
+func (j *shardJob) handleTick() {
+	for len(j.revoked) > 0 && (j.owned[j.revoked[0].Index] != j.revoked[0] || j.revoked[0].revokedAt == 0) {
+		j.revoked = j.revoked[1:]
+	}
+	if len(j.revoked) > 0 && clock.Now()-j.revoked[0].revokedAt >= j.releaseTimeout {
+		j.scheduleTermination(0, &exitError{code: exitLockLost, cause: fmt.Errorf(
+			"the command was ended because it did not release shard %d within --release-timeout %v", j.revoked[0].Index, j.releaseTimeout)})
+	}
+	if len(j.owned) > 0 && !j.isLeaseEnding && !j.isLeaseSufficient(j.session) {
+		j.isLeaseEnding = true
+		for _, call := range j.owned {
+			j.revokeShard(call)
+		}
+	}
+	j.updateSupervisor(0)
+	for call := range j.waiting {
+		j.maybeOfferShard(call)
+	}
+}
+
+func (j *shardJob) handleSignal(received syscall.Signal) {
+	if j.isDraining || received != syscall.SIGTERM && received != syscall.SIGINT {
+		j.updateSupervisor(received)
+		return
+	}
+	j.isDraining = true
+	go j.worker.Drain(context.Background()) //nolint:errcheck // run receives the result from Worker.Done.
+}
+
+func (j *shardJob) scheduleTermination(delay time.Duration, failure error) {
+	if terminateAt := clock.Now() + delay; terminateAt < j.terminateAt {
+		j.terminateAt, j.failure = terminateAt, failure
+	}
+}
+
+// updateSupervisor reports whether it has sent the deadlines. The lease does not limit a COMMAND without shards.
+func (j *shardJob) updateSupervisor(forwarded syscall.Signal) bool {
+	deadlines := supervisor.Deadlines{TerminateAt: j.terminateAt, KillAt: j.terminateAt + exitTimeout}
+	if len(j.owned) > 0 {
+		j.updateLeaseEnd()
+		deadlines.TerminateAt = min(deadlines.TerminateAt, j.leaseEnd-j.lease/shardTerminationDivisor)
+		deadlines.KillAt = min(deadlines.KillAt, j.leaseEnd)
+	}
+	return j.process.Update(deadlines, forwarded)
+}
+
+func (j *shardJob) updateLeaseEnd() {
+	now := clock.Now() // It is read first, so a pause before ValidFor makes the deadline earlier.
+	if remaining := j.session.ValidFor(); remaining > 0 {
+		j.leaseEnd = now + remaining
+	} else if now < j.leaseEnd && !j.hasSessionEnded {
+		// A revoked session keeps its locks until leaseEnd, but one whose cell was replaced has lost them all.
+		j.hasSessionEnded = true
+		for _, call := range j.owned {
+			if !j.isGrantCurrent(call.Path, call.Sequencer) {
+				j.leaseEnd = now
+			}
+			break
+		}
+	}
+}
+
+func (j *shardJob) convertResult(result *supervisor.Result, err error) error {
+	switch {
+	case err != nil:
+		return err
+	case j.failure != nil:
+		return j.failure
+	case result.MissedDeadline && clock.Now() >= j.terminateAt:
+		return nil // COMMAND released every shard, but did not exit at the end of its input.
+	case result.MissedDeadline:
+		lost := fmt.Errorf("the command was ended because it owned %d shards and its session was not renewed", len(j.owned))
+		return &exitError{code: exitLockLost, cause: addHint(lost, "'lockcell session ls' and 'lockcell status' show the cause.")}
+	default:
+		return j.convertCommandResult(result)
+	}
+}

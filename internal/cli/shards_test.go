@@ -1,0 +1,158 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/testing/celltest"
+	"github.com/rookline/lockcell/internal/testing/doctest"
+)
+
+// startGroup creates the group /g, without delays, in a new cell.
+func startGroup(t *testing.T, shardCount int) (*celltest.Cell, commandRunner) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("the test only drives other processes")
+	}
+	t.Parallel()
+	cell, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	runner.getOutput("shards", "create", "/g", "--count", fmt.Sprint(shardCount), "--start-delay=0", "--rebalance-delay=0")
+	return cell, runner
+}
+
+// scriptedWorker is "shards run" with a shell script. The test reads the script's descriptor 4 with readLine, and
+// writes to its descriptor 3 through replies.
+type scriptedWorker struct {
+	*commandProcess
+	replies *os.File
+}
+
+// relayScript lets the test act as COMMAND.
+const relayScript = `cat <&3 & cat >&4; kill $!`
+
+func (r commandRunner) startWorker(script string, flags ...string) scriptedWorker {
+	r.t.Helper()
+	openPipe := func() *os.File {
+		path := filepath.Join(r.t.TempDir(), "pipe")
+		require.NoError(r.t, syscall.Mkfifo(path, 0o600))
+		pipe, err := os.OpenFile(path, os.O_RDWR, 0)
+		require.NoError(r.t, err)
+		require.NoError(r.t, pipe.SetDeadline(time.Now().Add(celltest.Timeout)))
+		r.t.Cleanup(func() { require.NoError(r.t, pipe.Close()) })
+		return pipe
+	}
+	replies, lines := openPipe(), openPipe()
+	process := r.withFlags(flags...).start("shards", "run", "/g", "--", "sh", "-c", `exec 3<"$0" 4>"$1"; `+script, replies.Name(), lines.Name())
+	process.stdout.Reset(lines)
+	return scriptedWorker{process, replies}
+}
+
+// readAcquired returns the sequencer of shard 0.
+func (w scriptedWorker) readAcquired() string {
+	w.t.Helper()
+	line := w.readLine()
+	sequencer := fmt.Sprint(parseOutput[shardMessage](w.t, line).Sequencer)
+	require.JSONEq(w.t, `{"type": "acquired", "index": 0, "lock": "/g/shards/0", "sequencer": "`+sequencer+`"}`, line)
+	return sequencer
+}
+
+func (w scriptedWorker) readRevoke() {
+	w.t.Helper()
+	require.JSONEq(w.t, `{"type": "revoke", "index": 0}`, w.readLine())
+}
+
+func (w scriptedWorker) writeLines(lines ...string) {
+	w.t.Helper()
+	_, err := w.replies.WriteString(strings.Join(lines, "\n") + "\n")
+	require.NoError(w.t, err)
+}
+
+const releasedLine = `{"type": "released", "index": 0}`
+
+func TestShardMovesOnlyAfterTheAnswerToItsRevoke(t *testing.T) {
+	_, runner := startGroup(t, 1)
+	first := runner.startWorker(relayScript, "--name=a", "--value=10.0.0.1:80")
+	sequencer := first.readAcquired()
+	second := runner.startWorker(relayScript, "--name=b")
+	runner.waitForOutput(`"name":"b"`, "shards", "show", "/g", "--json")
+
+	first.writeLines(releasedLine, `{"type": "failed", "index": 0, "message": "no database"}`)
+	first.readRevoke()
+	first.writeLines("starting\x1b[2J", "", `{"type": "released"}`, `{"type": "released", "index": "0"}`, `{"type": "released", "index": 1}`,
+		strings.Repeat(" ", 2*maxShardMessageBytes)+releasedLine)
+	runner.getOutput("locks", "check", "/g/shards/0", sequencer)
+	require.Regexp(t, `\n0 +a +\d+ +`+sequencer+` +owned +10.0.0.1:80\n$`, runner.getOutput("shards", "owners", "/g"))
+	first.writeLines("\ufeff" + `{"index": 0, "type": "released", "extra": true}` + "\r")
+	require.Greater(t, second.readAcquired(), sequencer)
+	require.Regexp(t, `\na +\d+ +1 +0 +0 +failing +10.0.0.1:80 +shard 0: no database\n`, runner.getOutput("shards", "show", "/g"))
+	runner.run("shards", "rm", "/g").requireExit(exitFailure, "Stop the workers first")
+
+	require.NoError(t, first.Process.Signal(syscall.SIGTERM))
+	result := first.wait()
+	for _, note := range []string{"which was not revoked", `"starting\x1b[2J"`, "shard 1, which the command does not own"} {
+		result.requireExit(exitSuccess, note)
+	}
+	require.NoError(t, second.Process.Signal(syscall.SIGTERM))
+	second.readRevoke()
+	require.Len(t, runner.getLock("/g/shards/0").Holders, 1)
+	second.writeLines(releasedLine)
+	second.wait().requireExit(exitSuccess, "")
+	runner.getOutput("shards", "rm", "/g")
+	runner.start("shards", "run", "/g", "--", "cat").wait().requireExit(exitNotFound, "lockcell shards create")
+}
+
+func TestCommandThatReleasesItsShardsSurvivesAnOutage(t *testing.T) {
+	cell, runner := startGroup(t, 1)
+	worker := runner.startWorker(relayScript)
+	worker.readAcquired()
+	require.NoError(t, cell.Replicas[0].Pause())
+	worker.readRevoke()
+	worker.writeLines(releasedLine)
+	require.NoError(t, cell.Replicas[0].Resume())
+	runner.getOutput("locks", "check", "/g/shards/0", worker.readAcquired())
+}
+
+func TestCommandNeverOutlivesItsShards(t *testing.T) {
+	t.Parallel()
+	// It reads one of more lines than fit in a pipe, and ignores SIGTERM.
+	const stuckScript = `read -r line; exec >&4; echo "$line"; ` + ignoreTermScript
+	for name, fault := range map[string]struct {
+		flag         string
+		signal       syscall.Signal
+		expectedCode int
+		expectedText string
+	}{
+		"killed":     {"--lease=5s", syscall.SIGKILL, -1, ""},
+		"stopped":    {"--lease=5s", syscall.SIGSTOP, exitLockLost, "its session was not renewed"},
+		"terminated": {"--release-timeout=100ms", syscall.SIGTERM, exitLockLost, "did not release shard"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, runner := startGroup(t, 2000)
+			stuck := runner.startWorker(stuckScript, fault.flag)
+			index := parseOutput[shardMessage](t, stuck.readLine()).Index
+			processIDs := readProcessIDs(stuck.commandProcess)
+			runner.waitForOutput(`"unowned_count":0,`, "shards", "ls", "--json")
+			require.NoError(t, stuck.Process.Signal(fault.signal))
+
+			next := runner.startWorker(fmt.Sprintf(`grep -m 1 '"index":%d,' >&4; exit 42`, index))
+			require.Contains(t, next.readLine(), "acquired")
+			require.NoError(t, checkExited(processIDs))
+			next.wait().requireExit(42, "")
+			require.NoError(t, stuck.Process.Signal(syscall.SIGCONT))
+			stuck.wait().requireExit(fault.expectedCode, fault.expectedText)
+		})
+	}
+}
+
+func TestDocumentedShardCommands(t *testing.T) {
+	t.Parallel()
+	celltest.FindProgram(t, "jq")
+	doctest.RunTranscripts(t, "../../docs/shards-cli.md", celltest.Start(t, celltest.Options{ReplicaCount: 1}))
+}
