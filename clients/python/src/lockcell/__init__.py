@@ -3,6 +3,7 @@
 from ._client import Client
 from ._errors import (
     AlreadyHeldError,
+    FailedPreconditionError,
     HistoryCompactedError,
     InvalidArgumentError,
     LockcellError,
@@ -20,23 +21,31 @@ from ._errors import (
     UnauthenticatedError,
     UnavailableError,
 )
+from ._group_models import Group, GroupInfo, GroupSettings, ShardOwner, WorkerInfo
 from ._lease import SessionState
 from ._mirror import Mirror
 from ._models import DirectoryEntry, Event, Fence, File, FileInfo, Grant, Listing, LockClaim, LockState
 from ._session import Lock, Session
+from ._shard import Shard
+from ._shard_table import ShardTable
 from ._snapshot import Snapshot
 from ._transaction import Transaction
 from ._watch import Watch
+from ._worker import Worker
 
 __all__ = [
     "AlreadyHeldError",
     "Client",
     "DirectoryEntry",
     "Event",
+    "FailedPreconditionError",
     "Fence",
     "File",
     "FileInfo",
     "Grant",
+    "Group",
+    "GroupInfo",
+    "GroupSettings",
     "HistoryCompactedError",
     "InvalidArgumentError",
     "Listing",
@@ -56,6 +65,9 @@ __all__ = [
     "Session",
     "SessionExpiredError",
     "SessionState",
+    "Shard",
+    "ShardOwner",
+    "ShardTable",
     "Snapshot",
     "StaleSequencerError",
     "TooLargeError",
@@ -63,4 +75,6 @@ __all__ = [
     "UnauthenticatedError",
     "UnavailableError",
     "Watch",
+    "Worker",
+    "WorkerInfo",
 ]

@@ -3,12 +3,15 @@
 import enum
 import os
 import ssl
+import threading
 import time
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Self
 
+from ._clock import read_clock
 from ._errors import StaleSequencerError
+from ._groups import GroupMethods
 from ._lease import Lease, SessionState
 from ._mirror import Mirror
 from ._models import Fence, File, Listing, LockState, parse_directory_entry, parse_lock_claim
@@ -28,7 +31,7 @@ class _Default(enum.Enum):
     NO_FENCE = enum.auto()
 
 
-class Client:
+class Client(GroupMethods):
     """A client of one cell. Safe for concurrent use by threads; create a new one after a fork.
 
     `endpoints` has the HTTP address of each replica, as a sequence or a comma-separated string. Every
@@ -53,6 +56,7 @@ class Client:
         self._writer = Writer(self._transport)
         weakref.finalize(self, self._writer.stop_renewals)
         self._sessions: set[Session] = set()
+        self._workers = set()
 
     def get(self, path: str) -> File:
         """Return the file, or raise NotFoundError."""
@@ -119,12 +123,8 @@ class Client:
 
     def list_pages(self, path: str, *, recursive: bool = False) -> Iterator[Listing]:
         """Yield the entries of list_directory() one page at a time, each read at its own revision."""
-        page_token = None
-        while page_token != "":
-            target = build_target("directories", path, recursive=recursive, page_token=page_token)
-            page = self._transport.send(Request("GET", target)).parse_json()
+        for page in self._transport.read_pages("directories", path, recursive=recursive):
             yield Listing([parse_directory_entry(entry) for entry in page["entries"]], int(page["revision"]))
-            page_token = page["next_page_token"]
 
     def watch(
         self, path: str, *, after_revision: int | None = None, recursive: bool = False, locks: bool = False
@@ -166,12 +166,18 @@ class Client:
         return session
 
     def close(self) -> None:
-        """Close all sessions, watches, mirrors and connections.
+        """Drain all workers, and close all sessions, watches, mirrors, shard tables and connections.
 
+        A handler that has not returned after the client's timeout keeps its shard until the lease ends.
         A signal handler may call this. In a forked process it does nothing.
         """
         if self._transport.is_inherited:
             return
+        workers, deadline = self._workers.copy(), read_clock() + self._transport.timeout
+        for worker in workers:
+            worker.start_drain()
+        for worker in workers:
+            worker._wait_until_stopped(min(deadline - read_clock(), threading.TIMEOUT_MAX))
         for session in self._sessions.copy():
             session.close()
         self._writer.close()

@@ -43,7 +43,7 @@ class TooLargeError(RejectedError):
 
 
 class NotFoundError(RejectedError):
-    """The file does not exist."""
+    """The file or shard group does not exist."""
 
     code = "not_found"
 
@@ -58,6 +58,12 @@ class StaleSequencerError(RejectedError):
     """The sequencer is not a current grant of its lock."""
 
     code = "stale_sequencer"
+
+
+class FailedPreconditionError(RejectedError):
+    """The state of the cell does not permit the request, such as the deletion of a group with workers."""
+
+    code = "failed_precondition"
 
 
 class LockHeldError(RejectedError):

@@ -9,7 +9,7 @@ Json = dict[str, Any]
 
 
 class Fence(Protocol):
-    """A grant on which a mutation is conditional: a Lock, or a Grant from another process."""
+    """A grant on which a mutation is conditional: a Lock, a Shard, or a Grant from another process."""
 
     @property
     def path(self) -> str: ...
@@ -91,6 +91,17 @@ class Event:
     cause: str
     sequencer: int | None
     session_id: int | None
+    # The events of a shard group have its count, and those of one shard its index.
+    shard_count: int | None = None
+    shard_index: int | None = None
+    # These describe a new owner or worker.
+    worker_name: str | None = None
+    value: bytes | None = None
+
+
+def parse_lock_value(body: Json) -> bytes:
+    value: str = body["value"]
+    return base64.b64decode(body["value_base64"]) if "value_base64" in body else value.encode()
 
 
 def _get_optional_integer(body: Json, field: str) -> int | None:
@@ -116,7 +127,7 @@ def parse_lock_claim(body: Json) -> LockClaim:
         session_name=body["session_name"],
         is_shared=body["mode"] == "shared",
         sequencer=_get_optional_integer(body, "sequencer"),
-        value=base64.b64decode(body["value_base64"]) if "value_base64" in body else body["value"].encode(),
+        value=parse_lock_value(body),
         since=datetime.fromisoformat(body.get("acquired_at") or body["waiting_since"]),
     )
 
@@ -129,4 +140,8 @@ def parse_event(body: Json) -> Event:
         cause=body["cause"],
         sequencer=_get_optional_integer(body, "sequencer"),
         session_id=_get_optional_integer(body, "session_id"),
+        shard_count=body.get("shard_count"),
+        shard_index=body.get("shard_index"),
+        worker_name=body.get("worker_name"),
+        value=parse_lock_value(body) if "value" in body else None,
     )

@@ -11,7 +11,7 @@ import random
 import ssl
 import threading
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from http import HTTPStatus
 from http.client import HTTPException, HTTPMessage
@@ -156,6 +156,15 @@ class Transport:
             if request.request_id is None or not copies.is_in_doubt or copies.is_deduplicated:
                 raise
             raise OutcomeUnknownError(f"the request may have taken effect: {error}") from error
+
+    def read_pages(self, route: str, path: str, **parameters: str | int | None) -> Iterator[Json]:
+        """Yield each page of a listing. There is at least one."""
+        page_token = None
+        while page_token != "":
+            target = build_target(route, path, **parameters, page_token=page_token)
+            page = self.send(Request("GET", target)).parse_json()
+            yield page
+            page_token = page["next_page_token"]
 
     def retry(self, attempt: Callable[[Endpoint, float], _Result], deadline: float) -> _Result:
         """Call `attempt` with one endpoint after another, with a backoff after each full round.

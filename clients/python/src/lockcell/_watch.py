@@ -1,6 +1,7 @@
 """Watches over server-sent events."""
 
 import contextlib
+import itertools
 import json
 import socket
 import threading
@@ -89,6 +90,13 @@ class Watch:
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+    def _take_revision(self) -> list[Event]:
+        """Return the remaining events of the next revision, or none at the end of the iteration."""
+        events = list(itertools.islice(self, 1))
+        while events and self._events:
+            events.append(self._events.popleft())
+        return events
 
     def _has_ended(self) -> bool:
         return self._is_closed or self._transport.is_closed

@@ -1,0 +1,110 @@
+"""The thread that serves one shard, and the argument of its handler."""
+
+import random
+import threading
+from collections.abc import Callable
+
+from ._clock import read_clock
+from ._lease import Lease, logger
+
+# A worker that is still failing must repeat its report within a minute.
+_REPORT_INTERVAL_SECONDS = 30.0
+_EARLY_RETURNS_PER_REPORT = 3
+
+
+def draw_retry_delay() -> float:
+    """Return the seconds before a handler, a membership or a watch is started again."""
+    return random.uniform(0.5, 1.5)
+
+
+class Shard:
+    """One period of ownership of a shard. Pass it as `fence` to mutations, and `sequencer` to other services.
+
+    `path` is the shard's lock.
+    """
+
+    def __init__(self, index: int, path: str, sequencer: int, lease: Lease) -> None:
+        self.index = index
+        self.path = path
+        self.sequencer = sequencer
+        self._lease = lease
+        self._stopped = threading.Event()
+
+    @property
+    def is_active(self) -> bool:
+        """False once the handler must return. It reads the clock, so it is correct right after a pause."""
+        if self.valid_for == 0:
+            self._stopped.set()
+        return not self._stopped.is_set()
+
+    @property
+    def valid_for(self) -> float:
+        """Seconds for which a running handler keeps the shard, even if all renewals fail."""
+        return self._lease.get_remaining_seconds()
+
+    def wait_until_stopped(self, timeout: float | None = None) -> bool:
+        """Wait until the handler must return or `timeout` seconds have passed, and return `not is_active`."""
+        self._stopped.wait(timeout)
+        return not self.is_active
+
+    def __repr__(self) -> str:
+        return f"Shard(index={self.index}, path={self.path!r}, sequencer={self.sequencer})"
+
+
+Handler = Callable[[Shard], object]
+
+
+class ShardTask:
+    """Calls a handler in each period in which one grant is valid."""
+
+    def __init__(self, index: int, path: str, sequencer: int, lease: Lease) -> None:
+        self.index, self.sequencer = index, sequencer
+        self._path, self._lease = path, lease
+        self._changed = threading.Condition()
+        self._is_revoked = False
+        self._shard: Shard | None = None
+        self._next_report_at = 0.0
+
+    def revoke(self) -> None:
+        """Make run() return as soon as the handler has."""
+        with self._changed:
+            self._is_revoked = True
+            self.apply_lease_state()
+
+    def apply_lease_state(self) -> None:
+        """Stop the handler in jeopardy, and call it again afterwards."""
+        with self._changed:
+            if self._shard and (self._is_revoked or not self._shard.is_active):
+                self._shard._stopped.set()
+            self._changed.notify()
+
+    def run(self, handler: Handler, report_failure: Callable[["ShardTask", str], None]) -> None:
+        early_return_count = 0
+        while shard := self._wait_for_period():
+            failure = None
+            try:
+                handler(shard)
+            except (Exception, SystemExit) as error:
+                logger.exception("the handler of shard %r failed", self._path)
+                failure = f"{type(error).__name__}: {error}"
+            if not shard.is_active:
+                early_return_count = 0
+                continue
+            early_return_count += 1
+            if (
+                failure or early_return_count >= _EARLY_RETURNS_PER_REPORT
+            ) and read_clock() >= self._next_report_at:
+                self._next_report_at = read_clock() + _REPORT_INTERVAL_SECONDS
+                report_failure(self, failure or f"the handler returned early {early_return_count} times")
+            with self._changed:
+                self._changed.wait_for(lambda: self._is_revoked, draw_retry_delay())
+
+    def _wait_for_period(self) -> Shard | None:
+        """Return None once the grant is revoked."""
+        with self._changed:
+            while not self._is_revoked and self._lease.get_remaining_seconds() == 0:
+                self._changed.wait(draw_retry_delay())  # The lease may not report a very short jeopardy.
+            self._shard = (
+                None if self._is_revoked else Shard(self.index, self._path, self.sequencer, self._lease)
+            )
+            return self._shard

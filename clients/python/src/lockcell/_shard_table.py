@@ -1,0 +1,148 @@
+"""A router's copy of the owners of a group's shards."""
+
+import itertools
+import threading
+from typing import Self
+
+from ._errors import HistoryCompactedError, LockcellError, NotFoundError, UnavailableError
+from ._group_models import ShardOwner, parse_shard_owner
+from ._models import Event
+from ._shard import draw_retry_delay
+from ._transport import Transport
+from ._watch import Watch
+
+
+class ShardTable:
+    """The owner of each shard, from Client.open_shard_table(). Safe for concurrent use by threads.
+
+    A background thread applies the events of one watch, so a move costs no read. An entry can be out of
+    date: send its sequencer with each request, so that the worker can refuse one for another ownership.
+    As a context manager it closes itself.
+    """
+
+    def __init__(self, transport: Transport, path: str) -> None:
+        self._transport, self._path = transport, path
+        self._changed = threading.Condition()
+        self._owners: dict[int, ShardOwner] = {}
+        self._shard_count = self._revision = 0
+        self._error: LockcellError | None = None
+        self._is_closed = False
+        self._watch: Watch | None = None
+        self._read_owners()
+        threading.Thread(target=self._run, name="lockcell-shard-table", daemon=True).start()
+
+    @property
+    def shard_count(self) -> int:
+        """The group's number of shards, or 0 while it is deleted."""
+        return self._shard_count
+
+    @property
+    def revision(self) -> int:
+        """The table reflects every change up to this revision."""
+        return self._revision
+
+    @property
+    def error(self) -> LockcellError | None:
+        """Why the table is not following the cell, or None. It keeps trying."""
+        return self._error
+
+    def get_owner(self, index: int) -> ShardOwner | None:
+        """Return the owner of shard `index` without a request, or None if it has none."""
+        self._transport.check_not_inherited()
+        with self._changed:
+            return self._owners.get(index)
+
+    def wait_for_change(self, revision: int, timeout: float | None = None) -> int:
+        """Return the table's revision once it differs from `revision`, or raise TimeoutError."""
+        self._transport.check_not_inherited()
+        with self._changed:
+            if not self._changed.wait_for(lambda: self._has_ended() or self._revision != revision, timeout):
+                raise TimeoutError(f"no shard of group {self._path!r} changed within {timeout} seconds")
+            if self._has_ended():
+                raise UnavailableError("the shard table or the client is closed")
+            return self._revision
+
+    def close(self) -> None:
+        """Stop following the cell. A signal handler may call this."""
+        if self._transport.is_inherited:
+            return
+        with self._changed:
+            self._is_closed = True
+            self._changed.notify_all()
+        if watch := self._watch:
+            watch.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _has_ended(self) -> bool:
+        return self._is_closed or self._transport.is_closed
+
+    def _replace_owners(self, owners: dict[int, ShardOwner], shard_count: int, revision: int) -> None:
+        with self._changed:
+            self._owners, self._shard_count, self._revision = owners, shard_count, revision
+            self._changed.notify_all()
+
+    def _read_owners(self) -> None:
+        pages = self._transport.read_pages("shards", self._path)
+        first_page = next(pages)
+        owners = {
+            body["index"]: parse_shard_owner(body)
+            for page in itertools.chain([first_page], pages)
+            for body in page["owners"]
+        }
+        self._error = None
+        self._replace_owners(owners, first_page["shard_count"], int(first_page["revision"]))
+
+    def _run(self) -> None:
+        needs_read = False
+        while not self._has_ended():
+            try:
+                if needs_read:
+                    self._read_owners()
+                needs_read = True
+                self._apply_events()
+            except HistoryCompactedError:
+                continue
+            except LockcellError as error:
+                self._error = error
+                if isinstance(error, NotFoundError):
+                    self._replace_owners({}, 0, self._revision)
+                with self._changed:
+                    self._changed.wait_for(self._has_ended, draw_retry_delay())
+        self.close()
+
+    def _apply_events(self) -> None:
+        """Return when the shard count changes, which can turn locks that are held already into shards."""
+        path, shard_count = f"{self._path}/shards", self._shard_count
+        with Watch(self._transport, path, self._revision, recursive=True, locks=True) as self._watch:
+            # A move releases and grants a shard at one revision, so readers never see it unowned.
+            while (
+                not self._has_ended()
+                and shard_count == self._shard_count
+                and (events := self._watch._take_revision())
+            ):
+                with self._changed:
+                    if sum(map(self._apply_event, events)):
+                        self._revision = events[0].revision
+                        self._changed.notify_all()
+
+    def _apply_event(self, event: Event) -> bool:
+        """Return whether `event` concerns the table. A later page may have had a newer owner than `event`."""
+        index, sequencer = event.shard_index, event.sequencer or 0
+        if event.type == "group_changed":
+            self._shard_count = event.shard_count or 0
+        elif index is None or event.type not in ("lock_acquired", "lock_released"):
+            return False
+        elif index in self._owners and self._owners[index].sequencer > sequencer:
+            pass
+        elif event.type == "lock_released":
+            self._owners.pop(index, None)
+        else:
+            self._owners[index] = ShardOwner(
+                index, event.worker_name or "", event.value or b"", event.session_id or 0, sequencer
+            )
+        return True

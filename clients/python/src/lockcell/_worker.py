@@ -1,0 +1,110 @@
+"""A worker of a shard group."""
+
+import threading
+from typing import Self
+
+from ._errors import (
+    InvalidArgumentError,
+    LockcellError,
+    NotFoundError,
+    PermissionDeniedError,
+    TooLargeError,
+)
+from ._lease import logger
+from ._membership import Membership, WorkerConfig
+from ._shard import draw_retry_delay
+from ._transport import Transport
+
+_PERMANENT_ERRORS = (InvalidArgumentError, NotFoundError, PermissionDeniedError, TooLargeError)
+
+
+class Worker:
+    """A member of a group, from Client.join_group(). Safe for concurrent use.
+
+    It joins again by itself if its session expires. As a context manager it drains itself.
+    """
+
+    def __init__(self, transport: Transport, config: WorkerConfig, running_workers: set["Worker"]) -> None:
+        self._transport, self._config, self._running_workers = transport, config, running_workers
+        self._changed = threading.Condition()
+        self._is_draining = self._has_stopped = False
+        self._error: Exception | None = None
+        self._membership = Membership(transport, config)
+        running_workers.add(self)
+        threading.Thread(target=self._run, name="lockcell-worker", daemon=True).start()
+
+    def start_drain(self) -> None:
+        """Start to leave the group. Each shard is handed over when its handler has returned.
+
+        A signal handler or a shard's handler may call this.
+        """
+        if self._transport.is_inherited:
+            return
+        with self._changed:
+            self._is_draining = True
+            self._changed.notify_all()
+        self._membership.leave()
+
+    def wait(self, timeout: float | None = None) -> None:
+        """Wait until the worker has left the group and every handler has returned, or raise TimeoutError.
+
+        If the worker stopped by itself, as when it may no longer join, raise that error.
+        """
+        self._transport.check_not_inherited()
+        if not self._wait_until_stopped(timeout):
+            raise TimeoutError(f"worker {self._config.name!r} is still running after {timeout} seconds")
+        if self._error:
+            raise self._error
+
+    def drain(self, timeout: float | None = None) -> None:
+        """Call start_drain() and wait(). After TimeoutError the drain continues in the background."""
+        self.start_drain()
+        self.wait(timeout)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        if not self._transport.is_inherited:
+            self.drain()
+
+    def _wait_until_stopped(self, timeout: float | None) -> bool:
+        with self._changed:
+            return self._changed.wait_for(lambda: self._has_stopped, timeout)
+
+    def _is_ending(self) -> bool:
+        return self._is_draining or self._transport.is_closed
+
+    def _run(self) -> None:
+        try:
+            self._membership.serve()
+            while self._join_again():
+                self._membership.serve()
+        except Exception as error:
+            logger.exception("worker %r of group %r has stopped", self._config.name, self._config.path)
+            self._error = error
+        finally:
+            self._running_workers.discard(self)
+            with self._changed:
+                self._has_stopped = True
+                self._changed.notify_all()
+
+    def _join_again(self) -> bool:
+        """Return False if the worker was drained first."""
+        cause = "its membership has ended"
+        while not self._is_ending():
+            logger.warning("worker %r joins group %r again: %s", self._config.name, self._config.path, cause)
+            with self._changed:
+                if self._changed.wait_for(self._is_ending, draw_retry_delay()):
+                    break
+            try:
+                self._membership = Membership(self._transport, self._config)
+            except _PERMANENT_ERRORS:
+                raise
+            except LockcellError as error:
+                cause = str(error)
+            else:
+                if self._is_draining:
+                    self._membership.leave()
+                return True
+        return False

@@ -1,0 +1,124 @@
+import collections
+import contextlib
+import queue
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from local_cell import TIMEOUT_SECONDS, LocalCell, wait_until
+
+import lockcell
+
+GROUP = "/dispatch"
+NO_DELAYS = lockcell.GroupSettings(start_delay=0, rebalance_delay=0)
+
+
+def serve_shard(shard: lockcell.Shard) -> None:
+    shard.wait_until_stopped()
+
+
+def wait_for_owners(table: lockcell.ShardTable, expected_counts: dict[str, int]) -> None:
+    while True:
+        revision = table.revision
+        owners = [table.get_owner(index) for index in range(table.shard_count)]
+        if collections.Counter(owner.worker_name for owner in owners if owner) == expected_counts:
+            return
+        table.wait_for_change(revision, TIMEOUT_SECONDS)
+
+
+def test_table_follows_every_change_of_a_group(cell: LocalCell, client: lockcell.Client) -> None:
+    with pytest.raises(lockcell.NotFoundError):
+        client.join_group(GROUP, serve_shard)
+    with pytest.raises(lockcell.NotFoundError):
+        client.open_shard_table(GROUP)
+    client.create_group(GROUP, 6, **NO_DELAYS)
+    client.configure_group(GROUP, release_timeout=90.5)
+    table = cell.resources.enter_context(client.open_shard_table(GROUP))
+    with client.join_group(GROUP, serve_shard, name="a", value="10.0.0.1:80", lease=60):
+        with client.join_group(GROUP, serve_shard, name="b & c", weight=2, lease=60):
+            wait_for_owners(table, {"a": 2, "b & c": 4})
+            cell.get_current_replica(client).kill()
+            client.resize_group(GROUP, 900)
+            wait_for_owners(table, {"a": 300, "b & c": 600})
+            client.resize_group(GROUP, 3)
+            client.cordon_worker(GROUP, "b & c")
+            client.pin_shard(GROUP, 0, "a")
+            wait_for_owners(table, {"a": 3})
+            group = client.get_group(GROUP)
+            assert (group.cordoned_names, group.pins) == (["b & c"], {0: "a"})
+            assert [(worker.value, worker.is_cordoned) for worker in group.workers] == [
+                (b"10.0.0.1:80", False),
+                (b"", True),
+            ]
+            client.uncordon_worker(GROUP, "b & c")
+            wait_for_owners(table, {"a": 1, "b & c": 2})
+            owner = next(client.list_shards(GROUP))
+            assert (owner, owner.worker_name) == (table.get_owner(0), "a")
+            client.unpin_shard(GROUP, 0)
+        wait_for_owners(table, {"a": 3})
+        with pytest.raises(lockcell.FailedPreconditionError):
+            client.delete_group(GROUP)
+    assert [(group.unowned_count, group.settings["release_timeout"]) for group in client.list_groups()] == [
+        (3, 90.5)
+    ]
+    client.delete_group(GROUP)
+    wait_until(lambda: table.shard_count == 0 and isinstance(table.error, lockcell.NotFoundError))
+    with client.join_group(GROUP, serve_shard, name="d", shard_count=2, **NO_DELAYS):
+        wait_for_owners(table, {"d": 2})
+
+
+def test_closing_the_client_keeps_a_shard_until_its_handler_returns(
+    cell: LocalCell, client: lockcell.Client
+) -> None:
+    shards: queue.Queue[lockcell.Shard] = queue.Queue()
+    may_return = threading.Event()
+
+    def serve_slowly(shard: lockcell.Shard) -> None:
+        shards.put(shard)
+        may_return.wait(TIMEOUT_SECONDS)
+        closing_client.put("/state", "saved", fence=shard)
+
+    closing_client = cell.create_client()
+    closing_client.join_group(GROUP, serve_slowly, shard_count=1, lease=60, **NO_DELAYS)
+    shard = shards.get(timeout=TIMEOUT_SECONDS)
+    with ThreadPoolExecutor() as executor:
+        closing = executor.submit(closing_client.close)
+        assert shard.wait_until_stopped(TIMEOUT_SECONDS)
+        assert client.check_sequencer(shard.path, shard.sequencer)
+        may_return.set()
+        closing.result()
+    assert client.get("/state").content == b"saved"
+    assert client.get_group(GROUP).workers == []
+
+
+def test_handler_stops_without_a_lease_and_resumes(cell: LocalCell, client: lockcell.Client) -> None:
+    shards: list[lockcell.Shard] = []
+
+    def record_shard(shard: lockcell.Shard) -> None:
+        shards.append(shard)
+        shard.wait_until_stopped()
+
+    with client.join_group(GROUP, record_shard, shard_count=1, lease=2, **NO_DELAYS):
+        wait_until(lambda: shards)
+        with cell.pause_all():
+            assert shards[-1].wait_until_stopped(TIMEOUT_SECONDS)
+        wait_until(lambda: shards[-1].is_active)
+        sequencer = shards[-1].sequencer
+        # On a busy machine the session may have expired already, with the same effect.
+        with contextlib.suppress(subprocess.CalledProcessError):
+            cell.run_command("session", "revoke", str(shards[-1]._lease.session_id))
+        wait_until(lambda: shards[-1].sequencer > sequencer)
+
+
+def test_failing_handler_is_reported_and_loses_its_shard(client: lockcell.Client) -> None:
+    def raise_error(_: lockcell.Shard) -> None:
+        raise ValueError("no database\n" + "é" * 500)
+
+    with (
+        client.join_group(GROUP, serve_shard, name="healthy", shard_count=2, lease=60, **NO_DELAYS),
+        client.join_group(GROUP, raise_error, name="failing", lease=60),
+        client.open_shard_table(GROUP) as table,
+    ):
+        wait_until(lambda: "ValueError: no database é" in client.get_group(GROUP).workers[1].last_failure)
+        wait_for_owners(table, {"healthy": 2})
