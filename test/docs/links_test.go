@@ -58,7 +58,7 @@ func listMarkdownFiles(t *testing.T) []string {
 		switch {
 		case err != nil:
 			return err
-		case entry.IsDir() && slices.Contains([]string{".git", ".venv", "bin", "dist", "drill-output"}, entry.Name()):
+		case entry.IsDir() && slices.Contains([]string{".git", ".venv", "bin", "dist", "drill-output", "node_modules"}, entry.Name()):
 			return fs.SkipDir
 		case filepath.Ext(path) == ".md":
 			paths = append(paths, path)
