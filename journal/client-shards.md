@@ -1,5 +1,7 @@
 # Shard assignment
 
+[Shard groups in the cell](shard-groups.md) have replaced this design.
+
 ## Problem
 
 6,000 workers must share 20,000 shards evenly, with few moves and without quadratic load on the cell.

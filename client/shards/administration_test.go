@@ -1,6 +1,7 @@
 package shards_test
 
 import (
+	"context"
 	"slices"
 	"strconv"
 	"testing"
@@ -104,5 +105,39 @@ func TestAdministration(t *testing.T) {
 			paths = append(paths, info.Path)
 		}
 		require.Equal(t, []string{"/other"}, paths)
+	})
+}
+
+// Follow starts from a read both here and after a gap in its events.
+func TestFollowResumesWithoutRepeatingOrMissingAChange(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		operator := newGroup(t, 0).connectOperator()
+		session, err := operator.NewSession(t.Context())
+		require.NoError(t, err)
+		options := client.JoinOptions{GroupOptions: []client.GroupOption{client.WithShardCount(2), client.WithStartDelay(0)}}
+		membership, err := session.JoinGroup(t.Context(), groupPath, options)
+		require.NoError(t, err)
+		var grants []*client.ShardGrant
+		follow := func() error {
+			time.Sleep(settleTime)
+			ctx, cancel := context.WithTimeout(t.Context(), settleTime)
+			defer cancel()
+			return membership.Follow(ctx, func(grant *client.ShardGrant) { grants = append(grants, grant) })
+		}
+		require.ErrorIs(t, follow(), context.DeadlineExceeded)
+		require.NoError(t, operator.ResizeGroup(t.Context(), groupPath, 3))
+		time.Sleep(settleTime)
+		require.NoError(t, membership.Leave(t.Context()))
+		require.ErrorIs(t, follow(), context.DeadlineExceeded)
+		require.Len(t, grants, 3)
+		for _, grant := range grants {
+			select {
+			case <-grant.Revoked():
+				require.NoError(t, grant.Lock.Release(t.Context()))
+			default:
+				t.Errorf("shard %d is not revoked", grant.Index)
+			}
+		}
+		require.NoError(t, follow())
 	})
 }

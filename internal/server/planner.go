@@ -17,7 +17,9 @@ const planInterval = 20 * time.Millisecond
 // runPlanner assigns the shards of all groups whenever this replica is the primary, until ctx ends.
 func (s *server) runPlanner(ctx context.Context) {
 	var shardPlanner planner.Planner
-	hasWork := func(n *node.Node) bool { return n.Core() != nil && n.Core().IsPrimary() && s.machine.Load().HasShardWorkers() }
+	hasWork := func(n *node.Node) bool {
+		return n.Core() != nil && n.Core().IsPrimary() && s.machine.Load().HasShardWorkers()
+	}
 	for ctx.Err() == nil {
 		if !s.waitUntil(ctx, time.Hour, hasWork) {
 			continue

@@ -187,7 +187,7 @@ func (m *Machine) getWorkerShards(request *wire.GetWorkerShards, response *wire.
 	return nil
 }
 
-// addGroupConditions names the first affected group of each condition.
+// addGroupConditions names no group, because every client may read the status.
 func (m *Machine) addGroupConditions(status *wire.ReplicaStatus) {
 	groups := m.DescribeGroups()
 	for _, condition := range []struct {
@@ -204,15 +204,13 @@ func (m *Machine) addGroupConditions(status *wire.ReplicaStatus) {
 		},
 		{"shard_handlers_failing", "workers whose handlers fail", "repair or cordon them", (*wire.GroupInfo).GetFailingWorkerCount},
 	} {
-		total, firstPath := uint32(0), ""
+		var total uint32
 		for _, info := range groups {
-			if count := condition.getCount(info); count > 0 {
-				total, firstPath = total+count, cmp.Or(firstPath, info.Path)
-			}
+			total += condition.getCount(info)
 		}
 		if total > 0 {
-			status.AddCellCondition(wire.ConditionSeverity_WARNING, condition.name, "%s: %d, first in group %q; see 'lockcell shards show', and %s",
-				condition.subject, total, firstPath, condition.remedy)
+			status.AddCellCondition(wire.ConditionSeverity_WARNING, condition.name, "%s: %d; see 'lockcell shards ls', and %s",
+				condition.subject, total, condition.remedy)
 		}
 	}
 }
