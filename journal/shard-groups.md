@@ -48,7 +48,12 @@ Counts from `go test ./internal/core/planner`, 30 workers and 100 shards:
 
 `go test ./client/shards -run Proportional -v -workers N`, one worker joining every 5 ms. The figures in parentheses are the coordinator's.
 
-PROPORTIONAL
+| Workers | Shards | Grants during the start | Requests during the start | Requests to replace one crashed worker |
+|---|---|---|---|---|
+| 150 | 500 | 500 (1,998) | 600 (6,194) | 7 (30) |
+| 6,000 | 20,000 | 61,244 (153,374) | 65,244 (453,087) | 7 (30) |
+
+The test sets both delays to 250 ms, which the 30 s start of the large fleet far exceeds. The new request counts omit the planner's commands.
 
 `go test ./internal/core/planner -run NONE -bench Plan` times the first plan of a new primary and a later one.
 
