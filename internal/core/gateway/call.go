@@ -7,8 +7,12 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
-// jsonMemoryFactor covers a message, its converted form and its encoding.
-const jsonMemoryFactor = 4
+const (
+	// jsonMemoryFactor covers a message, its converted form and its encoding.
+	jsonMemoryFactor = 4
+	// The mutations of an account beyond bulkMutationCount do not delay the small requests of others in the router.
+	bulkMutationCount = 128
+)
 
 // Client is a framed connection, which starts with Connect, or one HTTP request. Both end with Disconnect.
 // The exported fields are constant.
@@ -107,6 +111,10 @@ func (g *Gateway) startRequest(call *Call) {
 	if c.account.held[call.lane] > int(min(g.credit.windowBytes, g.credit.reservedWindowBytes)) {
 		g.maybePushCredit(c)
 	}
+	if call.class == wire.ClassMutation {
+		c.account.mutationCount++
+		call.routed.IsBulk = c.account.mutationCount > bulkMutationCount
+	}
 	call.routed.Done = func(response *wire.Response) { g.finishRouted(call, response) }
 	if call.class == wire.ClassAdministration && c.Caller != nil && !c.Caller.Operator {
 		g.submitIfAdministrator(&call.routed)
@@ -118,7 +126,9 @@ func (g *Gateway) startRequest(call *Call) {
 // finishRouted takes a response from the router. That of a relayed read arrives whether or not it has memory.
 func (g *Gateway) finishRouted(call *Call, response *wire.Response) {
 	c, chargedBytes := call.Client, 0
-	if call.class == wire.ClassRead && response.Error == nil {
+	if call.class == wire.ClassMutation {
+		c.account.mutationCount--
+	} else if call.class == wire.ClassRead && response.Error == nil {
 		sizeBytes := response.SizeVT()
 		c.account.recordReadCost(sizeBytes)
 		if sizeBytes <= SmallMessageBytes || g.hasMemory(c.account) {

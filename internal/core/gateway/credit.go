@@ -41,6 +41,7 @@ var budgetDescriptions = [budgetCount]string{
 // account is the unit of fairness: one framed connection, or all clients with one Client.AccountName.
 type account struct {
 	held          [budgetCount]int
+	mutationCount int
 	readCostBytes int
 	largeReads    queue[*Call]
 	// isQueued is set while the account is in readScheduler.largeReaders.

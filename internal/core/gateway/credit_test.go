@@ -40,13 +40,15 @@ func TestWindowsShrinkWithTheBacklogAndClientsWithinThemAreAdmitted(t *testing.T
 }
 
 func TestHTTPRequestsOfOneAccountShareTheirCreditExceptRenewals(t *testing.T) {
-	h := newHarness(t, Limits{MaxBytesInFlight: 1 << 20})
+	h := newHarness(t, Limits{MaxBytesInFlight: 4 << 20})
 	h.isHolding = true
-	for range 100 {
+	for range 400 {
 		h.newClient("flooder").send(newPut(0, "/file"))
 	}
 	require.Equal(t, wire.Code_OVERLOADED, h.newClient("flooder").call(newPut(0, "/file")).GetError().GetCode())
+	require.True(t, h.routed[len(h.routed)-1].IsBulk)
 	require.Nil(t, h.newClient("other").call(newPut(0, "/file")))
+	require.False(t, h.routed[len(h.routed)-1].IsBulk)
 	require.Nil(t, h.newClient("flooder").call(&wire.Request{Operation: &wire.Request_RenewSessions{RenewSessions: &wire.RenewSessions{SessionIds: []uint64{1}}}}))
 }
 

@@ -3,10 +3,11 @@ package gateway
 import "time"
 
 const (
-	// ProbePeriod is the time in which a driver probes up to ProbesPerPeriod distinct connections.
-	ProbePeriod     = 100 * time.Millisecond
+	// ProbePeriod is the time between two changes of the send interval.
+	ProbePeriod = 100 * time.Millisecond
+	// ProbesPerPeriod bounds the distinct connections that a driver probes.
 	ProbesPerPeriod = 32
-	// ProbeTimeout, plus twice the connection's shortest round trip, exceeds a delayed TCP acknowledgement.
+	// ProbeTimeout exceeds a delayed TCP acknowledgement, together with twice the connection's shortest round trip.
 	ProbeTimeout = 80 * time.Millisecond
 
 	minSendInterval = 25 * time.Millisecond

@@ -81,7 +81,7 @@ func chooseLane(call *Call) int {
 		return laneReleases
 	case call.Request.GetWaitLock() != nil || call.Request.GetGetUsage() != nil:
 		return laneOpenReads
-	case call.sizeBytes < largeRequestBytes:
+	case call.sizeBytes < largeRequestBytes && !call.IsBulk:
 		return laneSmall
 	default:
 		return laneLarge

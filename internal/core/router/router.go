@@ -34,6 +34,8 @@ type Call struct {
 	Done    func(*wire.Response)
 	// Owner is for the submitter.
 	Owner any
+	// IsBulk makes a small request queue with the large ones.
+	IsBulk bool
 
 	deadline time.Duration
 	// fromPeer marks a call that another gateway relayed, which is never relayed again.

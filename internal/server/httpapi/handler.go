@@ -16,7 +16,7 @@ import (
 	"github.com/rookline/lockcell/internal/server/audit"
 )
 
-// Service executes requests. *gateway.Service implements it.
+// Service executes requests. *frontend.Service implements it.
 type Service interface {
 	// Execute returns the response to request, or an error response when ctx ends.
 	Execute(ctx context.Context, request *wire.Request, caller *wire.Caller) *wire.Response

@@ -1,0 +1,58 @@
+# A pure gateway that grants credit
+
+**Problem.** The gateway had a goroutine for each connection, and closures, atomics and mutexes for each request. The simulator
+could not run it. Each overload had its own mechanism: seven quotas, four thresholds for a connection's queue and three for the shared
+memory, a cache of large reads, response batches and pauses after rejections. One client that read a 256 KiB file from 100 goroutines got
+about 100 reads a second, against 1,790 from 16.
+
+**Design.** `core/gateway` is part of the node, and `server/frontend` has the sockets. [Architecture](../docs/architecture.md#flow-control)
+describes the result. Options without figures were reasoned and not built. All figures are single runs on a machine with a load average of 50 to 75,
+so they are memory and counts.
+
+## Reads wait instead of failing
+
+The old gateway executed a read and discarded a result that did not fit. A read with a read index stays linearizable, so it can
+wait unexecuted. Admission then need not charge `read_cost_bytes`, and the two sides cannot disagree about a cost that has just changed.
+The cache of large locks became a count of the lock's claims before the read.
+
+| | Before | After |
+|---|---|---|
+| 12,000 reads of a 1 MiB lock from 4,000 HTTP connections: peak, answered | 351 MiB, 368 | 441 MiB, 1,585 |
+| The same over frames: peak | 298 MiB | 435 MiB |
+| `TestSlowReadersFloodsAndPartialFramesLeaveMemoryBounded`: peak | 603 MiB | 582 MiB |
+
+The first two figures before are from [response-admission.md](response-admission.md). Mistakes:
+
+- With only its share of the memory as a limit, each stalled connection queued megabytes, and that test peaked at 698 MiB. A connection now stops at 1 MiB.
+- A read that could return only a small result still reserved its client's recent size, so the reservations reached twice the limit.
+- Fair admission is not fair latency. A healthy client's write waited 5 s behind 37,000 admitted writes of 20 flooders. Those now queue with the large requests.
+
+Credit cannot take memory back, so closing stalled connections remains. The HTTP pacers remain too: they act before admission, and the
+[runs](http-overload.md) that needed them were not repeated without them.
+
+## Where a point read executes
+
+| Option | Result |
+|---|---|
+| Workers | Two more hand-offs for each read |
+| On the socket loop if it hits a cache | Needs a non-blocking path through the store, and a million files miss often |
+| On the socket loop, with a timer that continues the loop elsewhere | Arming a timer in each round can wake a thread |
+| **The same, but the node's loop looks for a read that has blocked for 5 ms** | One atomic load in each round. On an idle replica the check can be a heartbeat late |
+
+A socket loop paces its rounds only with 64 active connections. A threshold on the rate would also delay one fast sequential client.
+
+## Seeing a full link
+
+The round trip between replicas includes both loops, so a busy or paused process raises it, and a link that drops packets from a short
+queue does not. TCP acknowledgements from clients show both loss and queueing, and nothing else. We ran 1,200 connections with 4,000 pings a second
+on a loopback device behind `tc tbf` with 7,000 packets a second for both directions. The interval was 0 without the limit, first rose
+0.3 s after it began, reached 800 ms at 0.8 s, and then stayed between 312 and 800 ms with 2,477 replies a second. It was 0 again 0.9 s after the limit ended.
+
+**Limits.** The probe needs Linux's `TCP_INFO`. A fleet whose kernels delay acknowledgements by over 80 ms would be paced without need.
+Released clients ignore the interval, and no longer get the replies to a batch in one packet unless the interval is in force.
+
+## Watches
+
+A watch has no queue of events any more. An event makes the idle watches of its selectors due, and 256 due calls advance in each round, by
+reading the history after their cursors. That history holds pointers instead of [encoded segments](watch-delivery.md), because live watches
+now read it too. Its 16 MiB hold about 80,000 events, and progress notifications keep cursors within 50,000.
