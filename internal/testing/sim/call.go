@@ -1,34 +1,58 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/rookline/lockcell/internal/core/clientcore"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
-const (
-	minHedgeDelay = 50 * time.Millisecond
-	maxHedgeDelay = 400 * time.Millisecond
-)
-
-// call sends copies of one request to the gateways in turn until it has an outcome.
+// call is an operation in the pool of its client.
 type call struct {
 	*operation
-	client     *client
-	copies     clientcore.Copies
-	hedgeDelay time.Duration
-	done       func(*operation)
+	pooled clientcore.Call
+	client *client
+	done   func(*operation)
 }
 
 // startCall sends request, which must be safe to repeat, and calls done within timeout.
 func (c *client) startCall(request *wire.Request, timeout time.Duration, done func(*operation)) *operation {
-	s := c.simulation
-	pending := &call{s.model.beginOperation(request), c, clientcore.NewCopies(request), minHedgeDelay + s.getCommitLatency(), done}
+	s, pool := c.simulation, c.getPool()
+	pending := &call{operation: s.model.beginOperation(request), client: c, done: done}
 	pending.caller, request.SessionSecret = c.caller, c.secret
-	s.schedule(&c.tasks, timeout, func() { pending.conclude(pending.copies.Abandon(), nil) })
-	pending.sendCopy(c.gatewayIndex)
+	pending.pooled = clientcore.Call{Request: &wire.Request{Id: request.Id, SessionSecret: c.secret, Operation: request.Operation}, Owner: pending}
+	if pool.operationByRequest[request.Operation] = pending.operation; request.Class() == wire.ClassOpenRead {
+		c.openReads = append(c.openReads, pending)
+	}
+	s.schedule(&c.tasks, timeout, pending.cancel)
+	pool.Start(&pending.pooled, c.readClock())
+	pool.resetTimer()
 	return pending.operation
+}
+
+func (c *call) cancel() {
+	c.client.pool.Cancel(&c.pooled, errTimeout, c.client.readClock())
+	c.client.pool.resetTimer()
+}
+
+func (c *call) takeResults() {
+	m, pool := &c.client.simulation.model, c.client.pool
+	takeBatch := func() *wire.WatchBatch { return pool.TakeBatch(&c.pooled, c.client.readClock()) }
+	for batch := takeBatch(); batch != nil; batch = takeBatch() {
+		m.checkWatchBatch(c.operation, batch)
+	}
+	if pool.resetTimer(); !c.pooled.HasEnded() || c.outcome != clientcore.Pending {
+		return
+	}
+	delete(pool.operationByRequest, c.request.Operation)
+	c.client.openReads = slices.DeleteFunc(c.client.openReads, func(other *call) bool { return other == c })
+	if failure := c.pooled.Failure; failure != nil {
+		m.finishOperation(c.operation, failure.Outcome, &wire.Response{Revision: failure.Revision, Error: failure.Reply})
+	} else {
+		m.finishOperation(c.operation, clientcore.Succeeded, c.pooled.Response)
+	}
+	c.done(c.operation)
 }
 
 // getCommitLatency returns the typical duration of a mutation without faults.
@@ -36,74 +60,23 @@ func (s *simulation) getCommitLatency() time.Duration {
 	return 6*s.linkLatency + 2*s.writeLatency + s.applyLatency
 }
 
-func (c *call) sendCopy(gatewayIndex int) {
-	s := c.client.simulation
-	if c.outcome != clientcore.Pending {
-		return
-	}
-	sendNext := func() { c.sendCopy((gatewayIndex + 1) % len(s.hosts)) }
-	gateway := s.hosts[gatewayIndex].process
-	if gateway == nil { // The connection is refused, so no copy is sent.
-		s.schedule(&c.client.tasks, minHedgeDelay, sendNext)
-		return
-	}
-	c.copies.RecordSend()
-	s.exchangeWithGateway(&c.client.tasks, gateway, c.request, func(response *wire.Response) {
-		if response == nil {
-			c.conclude(c.copies.RecordLoss(), nil)
-			return
-		}
-		if response.Error == nil && c.outcome == clientcore.Pending {
-			c.client.gatewayIndex = gatewayIndex
-		}
-		c.conclude(c.copies.RecordReply(response), response)
-	})
-	s.schedule(&c.client.tasks, c.hedgeDelay, sendNext)
-	c.hedgeDelay = min(3*c.hedgeDelay/2, maxHedgeDelay)
-}
-
-func (c *call) conclude(outcome clientcore.Outcome, response *wire.Response) {
-	if c.outcome == clientcore.Pending && outcome != clientcore.Pending {
-		c.client.simulation.model.finishOperation(c.operation, outcome, response)
-		c.done(c.operation)
-	}
-}
-
-// exchangeWithGateway sends one copy of request. If receive is called, it gets the response, or nil
-// for a broken connection.
-func (s *simulation) exchangeWithGateway(caller *taskGroup, gateway *process, request *wire.Request, receive func(*wire.Response)) {
-	s.schedule(&gateway.tasks, s.network.drawDelay(), func() {
-		isAnswered := false
-		s.tracef("request", "%s %v", gateway.host, request)
-		gateway.submit(request, func(response *wire.Response) {
-			if isAnswered {
-				s.failf("answered twice", "%s answered %v again with %v", gateway.host, request, response)
-			}
-			isAnswered = true
-			s.tracef("response", "%s tag:%d %v", gateway.host, request.Tag, response)
-			if s.drawBool(s.network.noise.loss) {
-				response = nil
-			}
-			s.schedule(caller, s.network.drawDelay(), func() { receive(response) })
-		})
-	})
-}
-
 // sendOnce sends a single copy of request to a running replica, as an HTTP caller does, and takes
 // the response at its word.
 func (s *simulation) sendOnce(gateway *host, request *wire.Request) *operation {
-	op := s.model.beginOperation(request)
-	s.exchangeWithGateway(nil, gateway.process, request, func(response *wire.Response) {
-		outcome := clientcore.Rejected
-		switch code := response.GetError().GetCode(); {
-		case response == nil || code == wire.Code_OUTCOME_UNKNOWN:
-			outcome = clientcore.Unknown
-		case response.Error == nil:
-			outcome = clientcore.Succeeded
-		case code.IsRetryable():
-			outcome = clientcore.NotExecuted
-		}
-		s.model.finishOperation(op, outcome, response)
+	op, p := s.model.beginOperation(request), gateway.process
+	s.schedule(&p.tasks, s.network.drawDelay(), func() {
+		p.submit(request, func(response *wire.Response) {
+			outcome := clientcore.Rejected
+			switch code := response.GetError().GetCode(); {
+			case s.drawBool(s.network.noise.loss) || code == wire.Code_OUTCOME_UNKNOWN:
+				outcome = clientcore.Unknown
+			case response.Error == nil:
+				outcome = clientcore.Succeeded
+			case code.IsRetryable():
+				outcome = clientcore.NotExecuted
+			}
+			s.schedule(nil, s.network.drawDelay(), func() { s.model.finishOperation(op, outcome, response) })
+		})
 	})
 	return op
 }

@@ -67,13 +67,20 @@ func (s *simulation) isHealthy() bool {
 		!slices.ContainsFunc(members, func(h *host) bool { return h.hasLostData || !h.isReady() })
 }
 
-// waitUntil fails the check called name unless isDone becomes true within progressTimeout.
-func (s *simulation) waitUntil(name string, isDone func() bool) {
+// pollUntil reports whether isDone becomes true within progressTimeout.
+func (s *simulation) pollUntil(isDone func() bool) bool {
 	for deadline := s.now + progressTimeout; !isDone(); s.runFor(pollInterval) {
-		s.confirmCurrentDisks()
-		if s.now >= deadline {
-			s.failf("timeout: "+name, "waited %v%s", progressTimeout, s.describeHosts())
+		if s.confirmCurrentDisks(); s.now >= deadline {
+			return false
 		}
+	}
+	return true
+}
+
+// waitUntil fails the check called name if pollUntil does.
+func (s *simulation) waitUntil(name string, isDone func() bool) {
+	if !s.pollUntil(isDone) {
+		s.failf("timeout: "+name, "waited %v%s", progressTimeout, s.describeHosts())
 	}
 }
 

@@ -9,6 +9,8 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
+const stateJeopardy = "session in jeopardy"
+
 // client is one process that uses the cell through internal/core/clientcore. It has one session at a time.
 type client struct {
 	simulation *simulation
@@ -19,8 +21,11 @@ type client struct {
 	caller *wire.Caller
 	// secret is that of the client's sessions, or nil.
 	secret []byte
-	// gatewayIndex selects the host that gets the next copy.
-	gatewayIndex int
+	// endpoints, link, caller and secret may change until the first call, which creates pool.
+	endpoints []*host
+	link      link
+	pool      *clientPool
+	openReads []*call
 
 	leases   clientcore.Leases
 	wakeTime time.Duration
@@ -39,14 +44,21 @@ type clientSession struct {
 }
 
 func (s *simulation) addClient() *client {
-	c := &client{simulation: s, name: fmt.Sprint("client", len(s.clients)), clock: s.bootClock(), gatewayIndex: s.random.IntN(len(s.hosts))}
+	c := &client{simulation: s, name: fmt.Sprint("client", len(s.clients)), clock: s.bootClock(), endpoints: s.hosts}
 	s.clients = append(s.clients, c)
 	return c
 }
 
 func (c *client) readClock() time.Duration { return c.clock.read(c.simulation.now) }
 
-func (c *client) crash() { c.tasks.hasEnded = true }
+// crash ends the process, whose kernel closes its connections.
+func (c *client) crash() {
+	if c.tasks.hasEnded = true; c.pool != nil {
+		for index := range c.endpoints {
+			c.pool.Close(index)
+		}
+	}
+}
 
 func (c *client) isValid(sessionID uint64) bool { return c.leases.IsValid(sessionID, c.readClock()) }
 
@@ -82,7 +94,7 @@ func (c *client) applyLeaseUpdates(updates ...clientcore.LeaseUpdate) {
 	for _, update := range updates {
 		switch update.State {
 		case clientcore.Jeopardy:
-			s.countState("session in jeopardy")
+			s.countState(stateJeopardy)
 		case clientcore.Expired:
 			c.session = nil
 		}

@@ -82,7 +82,7 @@ func (e *engine) finishRound(now time.Duration) {
 	if now >= e.nextMaintenance {
 		e.nextMaintenance = now + maintenanceInterval
 		e.maintainDisk()
-		e.core.SetConnectionCount(e.simulation.random.Uint32N(3))
+		e.core.SetConnectionCount(e.simulation.random.Uint32N(3) + uint32(e.simulation.clientWeight*len(e.process.connections)))
 		e.simulation.detectRepair(e)
 	}
 }

@@ -19,6 +19,7 @@ type host struct {
 	timing     consensus.Timing
 	clock      driftingClock
 	disk       *disk
+	link       link
 	continuity continuityStore
 	// process is nil while the replica is not running.
 	process *process
@@ -39,6 +40,7 @@ func (s *simulation) addHosts(count int) {
 	for range count {
 		s.hosts = append(s.hosts, &host{
 			simulation: s, name: string(rune('A' + len(s.hosts))), peers: peers, timing: s.timing, clock: s.bootClock(), disk: newDisk(),
+			link: link{linkLimit: s.replicaLink},
 		})
 	}
 	for _, h := range s.hosts {
@@ -81,6 +83,9 @@ func (h *host) kill() {
 	}
 	s := h.simulation
 	h.syncAtRandom()
+	for _, c := range h.process.connections {
+		c.reset()
+	}
 	h.endProcess()
 	for _, peer := range s.hosts {
 		s.schedule(nil, s.network.drawDelay(), func() { peer.reportPeerDown(h) })
@@ -109,6 +114,12 @@ func (h *host) syncAtRandom() {
 func (h *host) endProcess() {
 	h.simulation.tracef(h.name, "process ended")
 	h.process.tasks.hasEnded = true
+	for _, c := range h.process.connections {
+		c.tasks.hasEnded = true
+	}
+	for _, c := range h.process.peerConnections {
+		c.tasks.hasEnded = true
+	}
 	h.process = nil
 	h.dropUnsyncedWrites()
 }

@@ -43,6 +43,8 @@ type operation struct {
 	// outcome and response are what the client concluded. response can be nil unless it is Succeeded or Rejected.
 	outcome  clientcore.Outcome
 	response *wire.Response
+	// watchCursor is that of the latest batch of a watch.
+	watchCursor uint64
 }
 
 // modelState is the state of the cell after one entry.
@@ -143,6 +145,8 @@ func (m *model) finishOperation(op *operation, outcome clientcore.Outcome, respo
 	}
 	switch committedRevision := m.history[op.historyIndex].revision; {
 	case op.request.GetAdminister() != nil:
+	case hasResult && op.request.Class() == wire.ClassOpenRead:
+		m.checkOpenRead(op)
 	case hasResult && response.Revision < committedRevision:
 		s.failf("stale read", "%v returned %v; revision %d had committed at its invocation", op.request, response, committedRevision)
 	case op.request.Class() != wire.ClassMutation:

@@ -159,15 +159,7 @@ func (m *model) checkWatchHistory(machine *state.Machine, cursor uint64, maxEven
 	available := m.events[countEventsUpTo(m.events, cursor):countEventsUpTo(m.events, revision)]
 	actual, nextCursor, err := machine.ReadEvents(cursor, maxEventCount)
 	if errors.Is(err, state.ErrCompacted) {
-		var maxBytes uint64
-		for _, event := range available {
-			maxBytes += uint64(len(event.Path)+event.Group.SizeVT()) + maxEventOverheadBytes
-		}
-		if cursor >= m.historyStartRevision {
-			if s.countState(stateCursorCompacted); s.bounds.WatchSegmentBytes == 0 || maxBytes < s.bounds.WatchSegmentBytes {
-				s.failf("watch history lost", "cursor %d is compacted, although only %d events follow it", cursor, len(available))
-			}
-		}
+		m.checkCompaction(cursor, revision)
 		return revision
 	}
 	s.requireNoError(err)
@@ -184,4 +176,18 @@ func (m *model) checkWatchHistory(machine *state.Machine, cursor uint64, maxEven
 		s.countState(stateWatchResumed)
 	}
 	return nextCursor
+}
+
+// checkCompaction requires that the events from cursor to revision exceed what the history has to retain.
+func (m *model) checkCompaction(cursor, revision uint64) {
+	s, events := m.simulation, m.events[countEventsUpTo(m.events, cursor):countEventsUpTo(m.events, revision)]
+	var maxBytes uint64
+	for _, event := range events {
+		maxBytes += uint64(len(event.Path)+event.Group.SizeVT()) + maxEventOverheadBytes
+	}
+	if cursor >= m.historyStartRevision {
+		if s.countState(stateCursorCompacted); s.bounds.WatchSegmentBytes == 0 || maxBytes < s.bounds.WatchSegmentBytes {
+			s.failf("watch history lost", "cursor %d is compacted, although only %d events follow it", cursor, len(events))
+		}
+	}
 }

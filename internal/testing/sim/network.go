@@ -91,6 +91,8 @@ func (n *network) send(from, to *host, message *wire.PeerMessage) {
 	case rule != nil && rule.holdsMessages:
 		rule.held = append(rule.held, deliver)
 	case rule != nil || s.drawBool(n.noise.loss):
+	case from.link.packetsPerSecond > 0:
+		from.process.appendToFrame(to.process, len(frame), deliver)
 	case isDuplicable(message) && s.drawBool(n.noise.duplication):
 		s.schedule(nil, s.drawSkewedDuration(maxMessageDelay, 12), deliver)
 		fallthrough
@@ -103,4 +105,42 @@ func (n *network) send(from, to *host, message *wire.PeerMessage) {
 // The transport sends every message at most once; only the router relies on that.
 func isDuplicable(message *wire.PeerMessage) bool {
 	return message.CommandBatch == nil && message.RelayRequest == nil
+}
+
+// peerConnection is the sending side of a connection on a limited link.
+type peerConnection struct {
+	*stream
+	receiver   *process
+	deliveries []func()
+	frameBytes int
+}
+
+func (p *process) appendToFrame(receiver *process, sizeBytes int, deliver func()) {
+	if receiver == nil {
+		return
+	}
+	index := slices.IndexFunc(p.peerConnections, func(c *peerConnection) bool { return c.receiver == receiver })
+	if index < 0 {
+		forward, backward := p.simulation.newStreams(&taskGroup{}, &p.host.link, &receiver.host.link, peerRetransmissionTimeout)
+		index, p.peerConnections = len(p.peerConnections), append(p.peerConnections, &peerConnection{stream: forward, receiver: receiver})
+		receiver.peerConnections = append(receiver.peerConnections, &peerConnection{stream: backward, receiver: p})
+	}
+	c := p.peerConnections[index]
+	c.deliveries, c.frameBytes = append(c.deliveries, deliver), c.frameBytes+sizeBytes
+}
+
+// flushFrames ends a round.
+func (p *process) flushFrames() {
+	for _, c := range p.peerConnections {
+		if deliveries := c.deliveries; len(deliveries) > 0 {
+			c.write(c.frameBytes, func() { callAll(deliveries) })
+			c.deliveries, c.frameBytes = nil, 0
+		}
+	}
+}
+
+func callAll(functions []func()) {
+	for _, call := range functions {
+		call()
+	}
 }

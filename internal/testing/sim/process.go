@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/core/consensus"
-	"github.com/rookline/lockcell/internal/core/gateway"
 	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/router"
@@ -38,11 +37,17 @@ type process struct {
 	wakeup       time.Duration
 	// stopCause is set if the current round has stopped engine.
 	stopCause error
+	// nextRoundAt is a true time.
+	nextRoundAt time.Duration
+
+	connections     []*connection
+	peerConnections []*peerConnection
+	nextProbeAt     time.Duration
 }
 
 func newProcess(h *host) *process {
 	p := &process{simulation: h.simulation, host: h, gatewayNonce: consensus.NewRandomID(h.simulation.random)}
-	p.node = node.New(h.name, p.gatewayNonce, p, gateway.Limits{}, clientEffects{process: p})
+	p.node = node.New(h.name, p.gatewayNonce, p, p.simulation.gatewayLimits, gatewayEffects{p})
 	p.node.ObserveReads = p.checkReads
 	return p
 }
@@ -55,7 +60,7 @@ func (p *process) post(input node.Input) {
 func (p *process) wakeLoop() {
 	if !p.isRunnable {
 		p.isRunnable = true
-		p.simulation.schedule(&p.tasks, p.simulation.drawWakeupLatency(), p.beginRound)
+		p.simulation.schedule(&p.tasks, max(p.simulation.drawWakeupLatency(), p.nextRoundAt-p.simulation.now), p.beginRound)
 	}
 }
 
@@ -92,6 +97,8 @@ func (p *process) runRound(inputs []node.Input, now time.Duration) {
 		p.node.Step(input)
 	}
 	p.node.Flush()
+	p.flushFrames()
+	p.nextRoundAt = p.simulation.now + p.node.NextRound(node.DefaultRoundInterval) - now
 	if cause := p.stopCause; cause != nil {
 		p.stopCause = nil
 		p.stopEngine(cause)
@@ -113,7 +120,9 @@ func (p *process) resetTimer(wakeup time.Duration) {
 		if p.wakeup != wakeup {
 			return
 		}
-		if p.wakeup = 0; !p.isRunnable {
+		if p.wakeup = 0; p.simulation.now < p.nextRoundAt {
+			p.wakeLoop()
+		} else if !p.isRunnable {
 			p.beginRound()
 		}
 	})
@@ -183,18 +192,6 @@ func (p *process) prepareMachine(machine *state.Machine) {
 	p.machine, p.openedIndex = machine, machine.Position().Index
 }
 
-// submit passes a copy of request to the router, as the gateway does.
-func (p *process) submit(request *wire.Request, done func(*wire.Response)) {
-	decoded := &wire.Request{}
-	p.simulation.requireNoError(decoded.UnmarshalVT(wire.AppendMessage(nil, request)))
-	if failure := wire.ValidateRequest(decoded); failure != nil {
-		p.simulation.failf("invalid request", "%v: %v", request, failure)
-	}
-	decoded.HashSecrets()
-	caller := p.simulation.model.findOperation(request).caller
-	p.post(node.Request{Call: &router.Call{Request: decoded, Caller: caller, Done: done}})
-}
-
 func (p *process) Send(peer string, message *wire.PeerMessage) {
 	if message.RelayRequest != nil {
 		p.simulation.countState("relayed a request")
@@ -219,21 +216,9 @@ func (p *process) ExecuteLocally(call *router.Call) {
 func (p *process) checkReads(machine *state.Machine, calls []*router.Call, minIndex uint64) {
 	if index := machine.Position().Index; index >= minIndex {
 		for _, call := range calls {
-			p.simulation.model.checkReadIndex(p.host, call.Request, index)
+			if call.Request.Tag != 0 { // Otherwise it is a read of the gateway itself.
+				p.simulation.model.checkReadIndex(p.host, call.Request, index)
+			}
 		}
 	}
-}
-
-// clientEffects implements the part of gateway.Effects that requests without a gateway.Client need.
-type clientEffects struct {
-	gateway.Effects
-	process *process
-}
-
-func (e clientEffects) RunTask(work, done func()) {
-	p := e.process
-	p.simulation.schedule(&p.tasks, p.simulation.drawWakeupLatency(), func() {
-		work()
-		p.post(node.Func(func(*node.Node) { done() }))
-	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/core/clientcore"
 	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/core/gateway"
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -37,12 +38,14 @@ func RunSeed(seed uint64, trace io.Writer) Result {
 		s.stopInjector()
 		s.hasOperator = true
 		s.checkRecovery()
+		s.checkOpenReads()
 		if len(s.shardWorkers) > 0 {
 			s.checkGroupLiveness()
 		}
 		if s.drawBool(0.2) {
 			s.checkSessionLiveness()
 		}
+		s.checkGatewaysAreIdle()
 	})
 }
 
@@ -73,6 +76,8 @@ func (s *simulation) drawSettings() settings {
 			WorkPerStep: drawElement(s.random, 0, 1, 6),
 		},
 		hasAccessRules: s.drawBool(0.3), sharedLockProbability: drawElement(s.random, 0, 0.3, 0.7),
+		gatewayLimits: drawElement(s.random, gateway.Limits{}, gateway.Limits{},
+			gateway.Limits{MaxWatches: 3, MaxLockWaits: 3, MaxBytesInFlight: 32 << 10, MaxBufferedBytes: 4 << 10}),
 		usesFiles: s.drawBool(0.05),
 	}
 }

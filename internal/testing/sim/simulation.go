@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/core/gateway"
 	"github.com/rookline/lockcell/internal/core/state"
 )
 
@@ -64,7 +65,11 @@ type settings struct {
 	// omitsPeriodicScrubs leaves damage undetected until a read or a snapshot meets it.
 	omitsPeriodicScrubs bool
 	// usesFiles runs the production log and state store; see files.go.
-	usesFiles bool
+	usesFiles     bool
+	gatewayLimits gateway.Limits
+	replicaLink   linkLimit
+	// clientWeight, if not 0, is the number of clients that each one stands for on the links of the replicas.
+	clientWeight int
 }
 
 type simulation struct {
@@ -107,11 +112,7 @@ func runScenario(seed uint64, trace io.Writer, scenario func(*simulation)) (resu
 		}
 		s.tracef("check", "%v", result.Violation)
 	}()
-	defer func() {
-		for _, cleanup := range s.cleanups {
-			cleanup()
-		}
-	}()
+	defer func() { callAll(s.cleanups) }()
 	scenario(s)
 	return s.result
 }

@@ -29,6 +29,8 @@ type workload struct {
 	lockDelayMs       uint32
 	watchCursor       uint64
 	isCreatingSession bool
+	// gatewayIndex selects the host for the requests that bypass the pool.
+	gatewayIndex int
 }
 
 // newPutOperation returns a write with unique content.
@@ -58,6 +60,9 @@ func (s *simulation) startWorkload(thinkTime time.Duration) *workload {
 	}
 	if s.drawBool(0.7) {
 		w.secret = []byte("session secret of " + w.name)
+	}
+	if s.drawBool(0.3) { // Other pools avoid a primary and a lagging gateway.
+		w.endpoints = []*host{drawElement(s.random, s.hosts...)}
 	}
 	w.generators.parent = &w.tasks
 	for range 1 + s.random.IntN(2) {
@@ -105,6 +110,9 @@ func (w *workload) startBackgroundOperations() {
 	s := w.simulation
 	if s.drawBool(0.2) {
 		w.resumeWatch()
+	}
+	if s.drawBool(0.1) {
+		w.startWatch()
 	}
 	if s.hasAccessRules {
 		w.maybeChangeRules()

@@ -28,8 +28,13 @@ func (w *workload) drawGrant() (path string, sequencer uint64) {
 
 func (w *workload) startLockOperation(lockIndex int) {
 	s, session, path := w.simulation, w.session, lockPaths[lockIndex]
+	startWait := func() {
+		w.startOpenRead(newWaitRequest(session.id, path), func(op *operation) { w.recordGrant(session, lockIndex, op) })
+	}
 	recordGrant := func(op *operation) {
-		w.recordGrant(session, lockIndex, op)
+		if w.recordGrant(session, lockIndex, op); op.response.GetAcquire() != nil && op.response.GetAcquire().Sequencer == 0 {
+			startWait()
+		}
 		w.scheduleNext(op)
 	}
 	switch lock := &session.locks[lockIndex]; {
@@ -37,7 +42,8 @@ func (w *workload) startLockOperation(lockIndex int) {
 		lock.isHeld = false
 		w.startSessionCall(newReleaseRequest(session.id, path, lock.sequencer), w.drawTimeout(), w.scheduleNext)
 	case s.drawBool(0.25):
-		w.startCall(newWaitRequest(session.id, path), w.drawTimeout(), recordGrant)
+		startWait()
+		w.scheduleNext(nil)
 	default:
 		request := w.drawAcquire(path)
 		w.startMutation(request, recordGrant)
@@ -67,8 +73,10 @@ func (w *workload) cancelAcquire(session *clientSession, lockIndex int, acquireI
 	if cancel.KeepGrant && s.drawBool(0.5) {
 		cancel.AcquireId = nil
 	}
-	w.gatewayIndex = s.random.IntN(len(s.hosts))
-	w.startMutation(&wire.Request{Operation: &wire.Request_CancelAcquire{CancelAcquire: cancel}}, func(op *operation) {
-		w.recordGrant(session, lockIndex, op)
-	})
+	request := &wire.Request{Operation: &wire.Request_CancelAcquire{CancelAcquire: cancel}, SessionSecret: w.secret}
+	if gateway := drawElement(s.random, s.hosts...); gateway.process != nil && s.drawBool(0.5) { // One connection keeps the order.
+		s.sendOnce(gateway, request).caller = w.caller
+	} else {
+		w.startMutation(request, func(op *operation) { w.recordGrant(session, lockIndex, op) })
+	}
 }

@@ -1,0 +1,166 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/rookline/lockcell/internal/core/gateway"
+	"github.com/rookline/lockcell/internal/core/node"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// connection is the gateway's end of a client connection, or of one HTTP request. It stands for the socket loops of the server.
+type connection struct {
+	gateway.Client
+	process *process
+	// receive runs on the client's machine. It gets nil when the connection is reset.
+	receive func(responses []*wire.Response)
+
+	// tasks ends with the connection. An HTTP request has no streams.
+	tasks               taskGroup
+	requests, responses *stream
+
+	unsent                    []*wire.Response
+	unsentBytes, chargedBytes int
+	receivedAt, flushedAt     time.Duration
+	isProbed, isClosed        bool
+}
+
+// requestCopy is the Annotation of a call.
+type requestCopy struct {
+	// operation is nil for a request that controls the connection.
+	operation  *operation
+	isAnswered bool
+}
+
+func (p *process) postToGateway(run func(*gateway.Gateway)) {
+	p.post(node.Func(func(n *node.Node) { run(n.Gateway()) }))
+}
+
+// submit passes the encoded request of op to the gateway.
+func (c *connection) submit(frame []byte, op *operation) {
+	s, request := c.process.simulation, &wire.Request{}
+	s.requireNoError(request.UnmarshalVT(frame))
+	if failure := wire.ValidateRequest(request); failure != nil {
+		s.failf("invalid request", "%v: %v", request, failure)
+	}
+	s.tracef("request", "%s %v", c.process.host, request)
+	request.HashSecrets()
+	call := gateway.NewCall(&c.Client, request)
+	if call.Annotation, c.receivedAt = (&requestCopy{operation: op}), s.now; op != nil {
+		request.Tag = op.request.Tag // It identifies op in the log.
+	}
+	c.process.postToGateway(func(g *gateway.Gateway) { g.Submit(call) })
+}
+
+// submit executes the request of an operation as the HTTP API does.
+func (p *process) submit(request *wire.Request, done func(*wire.Response)) {
+	op := p.simulation.model.findOperation(request)
+	c := &connection{Client: gateway.Client{Caller: op.caller, AccountName: fmt.Sprint("caller ", request.Tag)}, process: p}
+	c.Owner, c.receive = c, func(responses []*wire.Response) {
+		c.close()
+		done(responses[0])
+	}
+	c.submit(wire.AppendMessage(nil, request), op)
+}
+
+func (c *connection) sendReply(reply gateway.Reply) {
+	p, s, response := c.process, c.process.simulation, &wire.Response{}
+	s.tracef("response", "%s %v", p.host, reply.Response)
+	if answered, ok := reply.Annotation.(*requestCopy); ok {
+		if answered.isAnswered {
+			s.failf("answered twice", "%s answered %v again with %v", p.host, answered.operation.request, reply.Response)
+		}
+		answered.isAnswered = reply.IsLast
+	}
+	if c.isClosed || reply.IsCancelled {
+		return
+	}
+	frame := wire.AppendMessage(nil, reply.Response)
+	s.requireNoError(response.UnmarshalVTUnsafe(frame))
+	c.unsent, c.unsentBytes, c.chargedBytes = append(c.unsent, response), c.unsentBytes+len(frame), c.chargedBytes+reply.ChargedBytes
+	switch {
+	case c.responses == nil:
+		c.receive(c.unsent)
+	case response.GetRenew() != nil || c.unsentBytes >= gateway.SmallMessageBytes:
+		s.schedule(&p.tasks, 0, c.flush)
+	case len(c.unsent) == 1:
+		s.schedule(&p.tasks, max(c.flushedAt+p.node.Gateway().GetSendInterval()-s.now, 0), c.flush)
+	}
+}
+
+// flush reports the bytes as sent when they arrive, as a socket without a buffer would.
+func (c *connection) flush() {
+	responses, chargedBytes := c.unsent, c.chargedBytes
+	if len(responses) == 0 {
+		return
+	}
+	c.responses.write(c.unsentBytes, func() {
+		if c.receive(responses); chargedBytes > 0 {
+			c.process.postToGateway(func(g *gateway.Gateway) { g.ReportSent(&c.Client, chargedBytes) })
+		}
+	})
+	if c.responses.isLimited() && c.unsentBytes <= gateway.SmallMessageBytes {
+		c.maybeStartProbe()
+	}
+	c.unsent, c.unsentBytes, c.chargedBytes, c.flushedAt = nil, 0, 0, c.process.simulation.now
+}
+
+func (c *connection) maybeStartProbe() {
+	p, s, expectedCount := c.process, c.process.simulation, c.responses.countSegments()
+	if s.now < p.nextProbeAt || c.isProbed || s.now-c.receivedAt > gateway.ProbePeriod {
+		return
+	}
+	// A client stands for many, so the probes catch up on those that the others would have had.
+	c.isProbed, p.nextProbeAt = true, max(p.nextProbeAt, s.now-gateway.ProbePeriod/4)+gateway.ProbePeriod/gateway.ProbesPerPeriod
+	s.schedule(&p.tasks, gateway.ProbeTimeout+4*s.linkLatency, func() {
+		if c.isProbed = false; c.responses.acknowledgedCount < expectedCount && !c.tasks.hasEnded {
+			p.postToGateway((*gateway.Gateway).ReportLateProbe)
+		}
+	})
+}
+
+// close ends the gateway's use of c.
+func (c *connection) close() {
+	if p := c.process; !c.isClosed {
+		c.isClosed, c.tasks.hasEnded = true, true
+		p.connections = slices.DeleteFunc(p.connections, func(other *connection) bool { return other == c })
+		p.postToGateway(func(g *gateway.Gateway) { g.Disconnect(&c.Client) })
+	}
+}
+
+// reset drops what is in transit. Each side learns of it after its own delay.
+func (c *connection) reset() {
+	s := c.process.simulation
+	c.tasks.hasEnded = true
+	s.schedule(nil, s.network.drawDelay(), func() { c.receive(nil) })
+	s.schedule(&c.process.tasks, s.network.drawDelay(), c.close)
+}
+
+// gatewayEffects implements gateway.Effects.
+type gatewayEffects struct{ *process }
+
+func (gatewayEffects) Send(reply gateway.Reply) { reply.Client.Owner.(*connection).sendReply(reply) }
+
+func (p gatewayEffects) ExecuteRead(call *gateway.Call) {
+	p.RunTask(func() {
+		gateway.RunReads([]*gateway.Call{call})
+		if reply, isReady := call.GetReply(); isReady {
+			p.Send(reply)
+		}
+	}, func() { p.node.Gateway().FinishRead(call) })
+}
+
+func (p gatewayEffects) RunTask(work, done func()) {
+	p.simulation.schedule(&p.tasks, p.simulation.drawWakeupLatency(), func() {
+		work()
+		p.postToGateway(func(*gateway.Gateway) { done() })
+	})
+}
+
+func (p gatewayEffects) OpenBackup(gateway.Origin, uint64) io.ReadCloser {
+	p.simulation.failf("invalid request", "the simulation has no backups")
+	return nil
+}
