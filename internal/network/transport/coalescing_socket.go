@@ -48,6 +48,13 @@ func (s *CoalescingSocket) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
+// Close first sends a deferred write. It interrupts a write that blocks for maxDeferralTime.
+func (s *CoalescingSocket) Close() error {
+	defer time.AfterFunc(maxDeferralTime, func() { _ = s.SetWriteDeadline(time.Now()) }).Stop()
+	s.flush()
+	return s.Conn.Close()
+}
+
 func (s *CoalescingSocket) flush() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -55,7 +62,7 @@ func (s *CoalescingSocket) flush() {
 		return
 	}
 	if _, err := s.Conn.Write(s.deferred); err != nil {
-		_ = s.Close() // Write has reported these bytes as sent, so no others may follow.
+		_ = s.Conn.Close() // Write has reported these bytes as sent, so no others may follow.
 	}
 	s.deferred = nil
 }

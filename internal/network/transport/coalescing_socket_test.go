@@ -26,6 +26,8 @@ func TestCoalescingSocketJoinsOnlyADeferredWrite(t *testing.T) {
 				}
 				time.Sleep(2 * maxDeferralTime)
 			}
+			socket.DeferNextWrite()
+			_, _ = socket.Write([]byte("before Close"))
 		}()
 		var packets []string
 		for buffer := make([]byte, 2*maxDeferredBytes); ; {
@@ -35,6 +37,6 @@ func TestCoalescingSocketJoinsOnlyADeferredWrite(t *testing.T) {
 			}
 			packets = append(packets, string(buffer[:byteCount]))
 		}
-		require.Equal(t, []string{"header body", "trailer", "header only", large, "body"}, packets)
+		require.Equal(t, []string{"header body", "trailer", "header only", large, "body", "before Close"}, packets)
 	})
 }

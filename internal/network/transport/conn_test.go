@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
+
+	"github.com/rookline/lockcell/internal/network/poller"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -54,14 +56,13 @@ func FuzzReadFrame(f *testing.F) {
 	f.Add([]byte{0, 0x10, 0, 0, 1}, uint16(9))
 	f.Add([]byte{0xff, 0xff, 0xff, 0xff}, uint16(2))
 	f.Fuzz(func(t *testing.T, input []byte, chunkBytes uint16) {
-		account := NewMemoryAccount(1 << 30)
 		socket := &scriptedSocket{input: input, chunkBytes: int(chunkBytes) + 1}
+		conn := NewConn(socket, ConnOptions{MaxFrameBytes: maxFrameBytes})
 		socket.beforeRead = func() {
-			if received := len(input) - len(socket.input); account.UsedBytes() > int64(bulkReadBytes+8*received) {
-				t.Fatalf("%d bytes buffered after receiving %d", account.UsedBytes(), received)
+			if received := len(input) - len(socket.input); conn.frame.Cap() > conn.reader.Size()+8*received {
+				t.Fatalf("%d bytes buffered after receiving %d", conn.frame.Cap(), received)
 			}
 		}
-		conn := NewConn(socket, ConnOptions{MaxFrameBytes: maxFrameBytes, Memory: account})
 		remaining := input
 		for len(remaining) >= 4 && int(binary.BigEndian.Uint32(remaining)) <= min(maxFrameBytes, len(remaining)-4) {
 			end := 4 + int(binary.BigEndian.Uint32(remaining))
@@ -74,11 +75,10 @@ func FuzzReadFrame(f *testing.F) {
 		if len(remaining) == 0 {
 			expected = io.EOF
 		} else if len(remaining) >= 4 && binary.BigEndian.Uint32(remaining) > maxFrameBytes {
-			expected = ErrFrameTooLarge
+			expected = poller.ErrFrameTooLarge
 		}
 		_, err := conn.ReadFrame()
 		require.ErrorIs(t, err, expected)
-		require.Zero(t, account.UsedBytes())
 	})
 }
 
@@ -107,19 +107,16 @@ func TestConcurrentSendersKeepTheirOrder(t *testing.T) {
 		nextIndex[frame[0]]++
 	}
 	senders.Wait()
-	require.NoError(t, writer.WaitForQueue(t.Context(), 0))
-	require.Zero(t, writer.BufferedBytes())
 }
 
 func TestSendIsBoundedWhenThePeerDoesNotRead(t *testing.T) {
 	local, _ := net.Pipe()
 	conn := NewConn(local, ConnOptions{MaxFrameBytes: 100, MaxQueuedBytes: 1000})
-	require.ErrorIs(t, conn.Send(make(rawMessage, 101)), ErrFrameTooLarge)
+	require.ErrorIs(t, conn.Send(make(rawMessage, 101)), poller.ErrFrameTooLarge)
 	for range 10 {
 		require.NoError(t, conn.Send(make(rawMessage, 96)))
 	}
 	require.ErrorIs(t, conn.Send(rawMessage{}), ErrQueueFull)
 	require.NoError(t, conn.Close())
 	require.ErrorIs(t, conn.Send(rawMessage{}), net.ErrClosed)
-	require.ErrorIs(t, conn.WaitForQueue(t.Context(), 0), net.ErrClosed)
 }
