@@ -92,7 +92,7 @@ type httpSocket struct {
 }
 
 func (s *Service) newHTTPSocket(accepted net.Conn) *httpSocket {
-	counted := &countedSocket{Conn: transport.NewDirectSocket(accepted), count: &s.socketCount}
+	counted := &countedSocket{Conn: accepted, count: &s.socketCount}
 	return &httpSocket{CoalescingSocket: transport.CoalescingSocket{Conn: counted}, pacer: s.httpReads}
 }
 
