@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -20,6 +21,7 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/server/frontend"
 	"github.com/rookline/lockcell/internal/storage/kv"
+	"github.com/rookline/lockcell/internal/testing/virtualtime"
 )
 
 const (
@@ -36,9 +38,9 @@ const (
 type Cell struct {
 	Endpoints []string
 
-	t         testing.TB
-	services  map[string]*frontend.Service
-	listeners map[string]*pipeListener
+	t        testing.TB
+	services map[string]*frontend.Service
+	network  virtualtime.Network
 	// commands run on the goroutine that applies entries.
 	commands          chan func()
 	startTime         time.Time
@@ -58,7 +60,7 @@ type Cell struct {
 func StartCell(t testing.TB) *Cell {
 	t.Helper()
 	c := &Cell{
-		t: t, services: map[string]*frontend.Service{}, listeners: map[string]*pipeListener{},
+		t: t, services: map[string]*frontend.Service{},
 		commands: make(chan func(), 1<<16), startTime: time.Now(),
 	}
 	var goroutines sync.WaitGroup
@@ -67,8 +69,9 @@ func StartCell(t testing.TB) *Cell {
 		endpoint := fmt.Sprintf("r%d:1", index+1)
 		service, runLoop := c.newService()
 		goroutines.Go(func() { runLoop(stopped) })
-		listener := newPipeListener()
-		c.Endpoints, c.services[endpoint], c.listeners[endpoint] = append(c.Endpoints, endpoint), service, listener
+		listener, err := c.network.Listen(t.Context(), formatAddress(index))
+		require.NoError(t, err)
+		c.Endpoints, c.services[endpoint] = append(c.Endpoints, endpoint), service
 		goroutines.Go(func() { assert.NoError(t, service.Serve(listener, nil)) })
 	}
 	c.initialize()
@@ -83,9 +86,11 @@ func StartCell(t testing.TB) *Cell {
 	return c
 }
 
+func formatAddress(gatewayIndex int) string { return fmt.Sprint("127.0.0.1:", gatewayIndex+1) }
+
 // Dial is a DialFunc.
 func (c *Cell) Dial(ctx context.Context, endpoint string) (net.Conn, error) {
-	connection, err := c.listeners[endpoint].dial(ctx)
+	connection, err := c.network.Dial(ctx, formatAddress(slices.Index(c.Endpoints, endpoint)))
 	if err == nil {
 		c.connectionsMutex.Lock()
 		defer c.connectionsMutex.Unlock()
