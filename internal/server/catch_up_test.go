@@ -17,7 +17,6 @@ import (
 	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/internal/testing/disktest"
 	"github.com/rookline/lockcell/internal/testing/servertest"
-	"github.com/rookline/lockcell/test/failure/harness"
 )
 
 // restartWithEmptyDisk calls delaySync before each sync of a file whose path contains pathPart.
@@ -38,11 +37,11 @@ func TestSnapshotTransferSurvivesASlowSyncOfTheReceiver(t *testing.T) {
 	const syncDelay = 11 * time.Second // Longer than the idle timeout.
 	cell := servertest.Start(t, servertest.Options{})
 	primary, backups := cell.WaitUntilHealthy()
-	harness.PutFile(t, harness.NewClient(t, primary.ClientAddress), "/file", "content")
+	celltest.PutFile(t, celltest.ConnectClient(t, primary.ClientAddress), "/file", "content")
 	receiver := backups[0]
 	restartWithEmptyDisk(receiver, ".sst", sync.OnceFunc(func() { time.Sleep(syncDelay) }))
 	waitForMetrics(t, receiver, "lockcell_snapshots_installed_total 1", "lockcell_ready 1")
-	harness.RequireContent(t, harness.NewClient(t, receiver.ClientAddress), "/file", "content")
+	celltest.RequireContent(t, celltest.ConnectClient(t, receiver.ClientAddress), "/file", "content")
 	for _, replica := range cell.Replicas {
 		require.NotRegexp(t, "snapshot failed.*timeout", replica.ReadLog())
 	}
@@ -81,10 +80,10 @@ func TestLogRetentionYieldsWhenTheDiskIsNearlyFull(t *testing.T) {
 		fs = boundedFS{config.Storage.FS, config.DataDirectory + "/replica-data/log", totalBytes, &usableBytes}
 		config.Storage.FS, config.Storage.LogSegmentBytes = fs, segmentBytes
 	}})
-	replica, writer := cell.Replicas[0], harness.NewClient(t, cell.Endpoints()...)
-	content := string(harness.GenerateContent(wire.MaxFileSizeBytes))
+	replica, writer := cell.Replicas[0], celltest.ConnectClient(t, cell.Endpoints()...)
+	content := string(celltest.GenerateContent(wire.MaxFileSizeBytes))
 	for range writtenBytes / len(content) {
-		harness.PutFile(t, writer, "/file", content)
+		celltest.PutFile(t, writer, "/file", content)
 	}
 	require.Greater(t, fs.measureLogFiles(), uint64(writtenBytes))
 
@@ -105,7 +104,7 @@ func TestLogRetentionYieldsWhenTheDiskIsNearlyFull(t *testing.T) {
 	replica.Stop()
 	replica.Start()
 	cell.WaitUntilHealthy()
-	harness.RequireContent(t, writer, "/file", content)
+	celltest.RequireContent(t, writer, "/file", content)
 }
 
 // Each transfer outlasts several truncations, so it is useful only if the primary retains the log after it.
@@ -118,7 +117,7 @@ func TestBackupCatchesUpWithLessFreeSpaceThanTheReserve(t *testing.T) {
 		config.Storage.FlushInterval = flushInterval
 	}})
 	primary, backups := cell.WaitUntilHealthy()
-	load := harness.StartLoad(t, []string{primary.ClientAddress}, 1)
+	load := celltest.StartLoad(t, []string{primary.ClientAddress}, 1)
 	restartWithEmptyDisk(backups[0], "OPTIONS", func() { time.Sleep(transferTime) })
 	cell.WaitUntilHealthy()
 	load.Stop()

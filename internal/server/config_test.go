@@ -15,7 +15,6 @@ import (
 	"github.com/rookline/lockcell/internal/storage/datadir"
 	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/internal/testing/servertest"
-	"github.com/rookline/lockcell/test/failure/harness"
 )
 
 func TestParsePeers(t *testing.T) {
@@ -81,8 +80,8 @@ func TestNonLoopbackAddressesAreRefused(t *testing.T) {
 
 func TestDirectoryOfAnotherReplicaIsRefusedAndUnchanged(t *testing.T) {
 	owner := servertest.Start(t, servertest.Options{ReplicaCount: 1}).Replicas[0]
-	user := harness.NewClient(t, owner.ClientAddress)
-	harness.PutFile(t, user, "/file", "content")
+	user := celltest.ConnectClient(t, owner.ClientAddress)
+	celltest.PutFile(t, user, "/file", "content")
 
 	second := newConfig(t)
 	second.Storage = owner.Storage
@@ -93,5 +92,5 @@ func TestDirectoryOfAnotherReplicaIsRefusedAndUnchanged(t *testing.T) {
 	require.ErrorIs(t, server.Run(celltest.NewContext(t), second), replica.ErrWrongName)
 
 	owner.Start()
-	harness.RequireContent(t, user, "/file", "content")
+	celltest.RequireContent(t, user, "/file", "content")
 }

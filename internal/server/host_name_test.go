@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/dns/dnsmessage"
 
+	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/internal/testing/servertest"
-	"github.com/rookline/lockcell/test/failure/harness"
 )
 
 // resolvedAddress is the IPv4 address of every host name in this test process.
@@ -74,7 +74,7 @@ func TestPeersFollowAHostNameToItsNewAddress(t *testing.T) {
 	setResolvedAddress(t, [4]byte{127, 0, 0, 2})
 	cell.StartReplicas()
 	cell.Initialize()
-	load := harness.StartLoad(t, cell.Endpoints(), 100)
+	load := celltest.StartLoad(t, cell.Endpoints(), 100)
 
 	moved.Stop()
 	setResolvedAddress(t, [4]byte{127, 0, 0, 3})

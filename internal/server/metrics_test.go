@@ -18,7 +18,6 @@ import (
 	"github.com/rookline/lockcell/internal/testing/disktest"
 	"github.com/rookline/lockcell/internal/testing/servertest"
 	"github.com/rookline/lockcell/internal/testing/virtualtime"
-	"github.com/rookline/lockcell/test/failure/harness"
 )
 
 func fetchMetrics(source *servertest.Replica) (string, error) {
@@ -56,8 +55,8 @@ func TestMetricsFollowTheCell(t *testing.T) {
 		cell.Initialize()
 		primary, backups := cell.WaitUntilHealthy()
 		user := cell.NewClient(primary.ClientAddress)
-		harness.AcquireLock(t, user, "/lock")
-		harness.PutFile(t, user, "/file", "content")
+		celltest.AcquireLock(t, user, "/lock")
+		celltest.PutFile(t, user, "/file", "content")
 		_, err := primary.Call(celltest.NewContext(t), &wire.Request{Operation: &wire.Request_GetFile{GetFile: &wire.GetFile{Path: "/absent"}}})
 		require.NoError(t, err)
 		memberHealth := fmt.Sprintf("lockcell_member_healthy{member=%q} ", backups[0].Name)

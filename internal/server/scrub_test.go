@@ -15,7 +15,6 @@ import (
 	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/internal/testing/disktest"
 	"github.com/rookline/lockcell/internal/testing/servertest"
-	"github.com/rookline/lockcell/test/failure/harness"
 )
 
 // damageContent waits until a blob file of replica holds content, and flips one bit of it.
@@ -50,7 +49,7 @@ func TestScrubRepairsUnreadDamageOnceTheCellCanLoseTheReplica(t *testing.T) {
 	primary, backups := cell.WaitUntilHealthy()
 	damaged, stopped := backups[0], backups[1]
 	content := strings.Repeat("never read ", 1000)
-	harness.PutFile(t, harness.NewClient(t, primary.ClientAddress), "/unread", content)
+	celltest.PutFile(t, celltest.ConnectClient(t, primary.ClientAddress), "/unread", content)
 	waitForLog(t, damaged, "the scrub found no damage")
 
 	stopped.Stop()
@@ -60,15 +59,15 @@ func TestScrubRepairsUnreadDamageOnceTheCellCanLoseTheReplica(t *testing.T) {
 
 	stopped.Start()
 	waitForMetrics(t, damaged, "lockcell_data_losses_total 1", "lockcell_snapshots_installed_total 1", "lockcell_ready 1")
-	harness.RequireContent(t, harness.NewClient(t, damaged.ClientAddress), "/unread", content)
+	celltest.RequireContent(t, celltest.ConnectClient(t, damaged.ClientAddress), "/unread", content)
 	waitForMetrics(t, primary, "lockcell_data_losses_total 0", "lockcell_storage_failures_total 0")
 }
 
 func TestScrubRepairsALostRecordThatNoRequestReads(t *testing.T) {
 	cell := servertest.Start(t, servertest.Options{Configure: func(config *server.Config) { config.ScrubDelay = 50 * time.Millisecond }})
 	damaged := cell.Replicas[0]
-	user := harness.NewClient(t, damaged.ClientAddress)
-	harness.PutFile(t, user, "/unread", "content")
+	user := celltest.ConnectClient(t, damaged.ClientAddress)
+	celltest.PutFile(t, user, "/unread", "content")
 	var directory *datadir.Directory
 	celltest.WaitUntil(t, func() (err error) {
 		damaged.Stop()
@@ -85,9 +84,9 @@ func TestScrubRepairsALostRecordThatNoRequestReads(t *testing.T) {
 	batch := directory.Store().NewBatch()
 	batch.Delete([]byte("c/unread"))
 	batch.Delete([]byte("f/unread"))
-	require.NoError(t, errors.Join(batch.Commit(harness.ReadPosition(t, directory).Index), directory.Close()))
+	require.NoError(t, errors.Join(batch.Commit(celltest.ReadPosition(t, directory).Index), directory.Close()))
 
 	damaged.Start()
 	waitForMetrics(t, damaged, "lockcell_data_losses_total 1", "lockcell_snapshots_installed_total 1", "lockcell_ready 1")
-	harness.RequireContent(t, user, "/unread", "content")
+	celltest.RequireContent(t, user, "/unread", "content")
 }

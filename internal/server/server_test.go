@@ -21,7 +21,6 @@ import (
 	"github.com/rookline/lockcell/internal/server/localcell"
 	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/internal/testing/servertest"
-	"github.com/rookline/lockcell/test/failure/harness"
 )
 
 func TestMain(m *testing.M) {
@@ -79,9 +78,9 @@ func TestReplicaOfAnotherCellIsIgnoredAndKeepsItsData(t *testing.T) {
 		second.Start()
 	}
 	for index, cell := range cells {
-		harness.PutFile(t, harness.NewClient(t, cell.Endpoints()...), "/cell", fmt.Sprint(index))
+		celltest.PutFile(t, celltest.ConnectClient(t, cell.Endpoints()...), "/cell", fmt.Sprint(index))
 	}
-	load := harness.StartLoad(t, cells[0].Endpoints(), 100)
+	load := celltest.StartLoad(t, cells[0].Endpoints(), 100)
 
 	swapDisks()
 	for _, misplaced := range []*servertest.Replica{first, second} {
@@ -92,7 +91,7 @@ func TestReplicaOfAnotherCellIsIgnoredAndKeepsItsData(t *testing.T) {
 	for index, cell := range cells {
 		cell.WaitUntilHealthy()
 		for _, member := range cell.Replicas {
-			harness.RequireContent(t, harness.NewClient(t, member.ClientAddress), "/cell", fmt.Sprint(index))
+			celltest.RequireContent(t, celltest.ConnectClient(t, member.ClientAddress), "/cell", fmt.Sprint(index))
 			require.NotContains(t, member.ReadLog(), "setting the data aside")
 		}
 	}
@@ -102,7 +101,7 @@ func TestReplicaOfAnotherCellIsIgnoredAndKeepsItsData(t *testing.T) {
 func TestStopEndsRequestsThatWaitForAMajority(t *testing.T) {
 	cell := servertest.Start(t, servertest.Options{})
 	primary, backups := cell.WaitUntilHealthy()
-	watcher, err := harness.NewClient(t, primary.ClientAddress).Watch(celltest.NewContext(t), "/file", client.WatchOptions{})
+	watcher, err := celltest.ConnectClient(t, primary.ClientAddress).Watch(celltest.NewContext(t), "/file", client.WatchOptions{})
 	require.NoError(t, err)
 	defer watcher.Close()
 	for _, backup := range backups {
@@ -126,10 +125,10 @@ func TestStopEndsRequestsThatWaitForAMajority(t *testing.T) {
 // The race detector checks the replacement of the engine and of the state under concurrent readers.
 func TestReadersRunWhileTheDataIsReplaced(t *testing.T) {
 	cell := servertest.Start(t, servertest.Options{})
-	load := harness.StartLoad(t, cell.Endpoints(), 4<<10)
+	load := celltest.StartLoad(t, cell.Endpoints(), 4<<10)
 	_, backups := cell.WaitUntilHealthy()
 	replaced := backups[0]
-	reader, administrator := harness.NewClient(t, replaced.ClientAddress), harness.NewClient(t, backups[1].ClientAddress)
+	reader, administrator := celltest.ConnectClient(t, replaced.ClientAddress), celltest.ConnectClient(t, backups[1].ClientAddress)
 	ctx, cancel := context.WithCancel(celltest.NewContext(t))
 	var readers sync.WaitGroup
 	defer readers.Wait()

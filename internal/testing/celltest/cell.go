@@ -1,4 +1,5 @@
-// Package celltest starts cells of real replica processes for tests, on free loopback ports.
+// Package celltest starts cells of real replica processes for tests, on free loopback ports. Its waits, client
+// helpers and checked Load also serve the in-process cells of package servertest.
 package celltest
 
 import (

@@ -21,7 +21,6 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/server/localcell"
 	"github.com/rookline/lockcell/internal/testing/celltest"
-	"github.com/rookline/lockcell/test/failure/harness"
 )
 
 const (
@@ -100,13 +99,13 @@ func requireServedClients(t *testing.T, phase string, cell *celltest.Cell, worke
 }
 
 func TestEveryConnectedSessionSurvivesAKillOfThePrimary(t *testing.T) {
-	workerCount, clientsPerWorker := harness.SelectSize(2, 10), harness.SelectSize(100, 5000)
+	workerCount, clientsPerWorker := celltest.SelectSize(2, 10), celltest.SelectSize(100, 5000)
 	clientCount := workerCount * clientsPerWorker
 	// The full size is the default under a descriptor limit of 20,000. The voters alone cannot hold all connections.
-	limitFlag := fmt.Sprint("--max-connections=", harness.SelectSize(78, 18_000))
-	cell := harness.StartProcesses(t, celltest.Options{ReplicaCount: voterCount, TLS: true, Arguments: []string{limitFlag}})
+	limitFlag := fmt.Sprint("--max-connections=", celltest.SelectSize(78, 18_000))
+	cell := celltest.StartProcesses(t, celltest.Options{ReplicaCount: voterCount, TLS: true, Arguments: []string{limitFlag}})
 	administerCell := func(arguments ...string) {
-		harness.RequireCommand(t, cell, append(arguments, celltest.BuildTLSArguments(cell.OperatorFiles)...)...)
+		celltest.RequireCommand(t, cell, append(arguments, celltest.BuildTLSArguments(cell.OperatorFiles)...)...)
 	}
 	for range gatewayOnlyCount {
 		member, err := cell.AddReplica(celltest.NewContext(t))
@@ -125,10 +124,10 @@ func TestEveryConnectedSessionSurvivesAKillOfThePrimary(t *testing.T) {
 	requireServedClients(t, "before the kill", cell, workers, clientCount)
 
 	primary := cell.WaitForPrimary()
-	harness.KillReplicas(t, primary)
+	celltest.KillReplicas(t, primary)
 	requireServedClients(t, "after the kill", cell, workers, clientCount)
 
-	harness.StartReplicas(t, primary)
+	celltest.StartReplicas(t, primary)
 	cell.WaitUntilHealthy()
 	time.Sleep(wire.DefaultSessionLease) // A session that is no longer renewed ends in this time.
 	requireServedClients(t, "one lease after the restart", cell, workers, clientCount)

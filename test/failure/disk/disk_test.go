@@ -16,7 +16,6 @@ import (
 	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/internal/testing/disktest"
 	"github.com/rookline/lockcell/internal/testing/servertest"
-	"github.com/rookline/lockcell/test/failure/harness"
 )
 
 const contentBytes = 1000
@@ -62,15 +61,15 @@ func requireRecovery(t *testing.T, cell *servertest.Cell, replicas ...*servertes
 func TestPrimaryWithBlockedSyncIsReplacedAndNoSessionExpires(t *testing.T) {
 	t.Parallel()
 	cell := servertest.Start(t, servertest.Options{ReplicaCount: 5})
-	load := harness.StartLoad(t, cell.Endpoints(), contentBytes)
+	load := celltest.StartLoad(t, cell.Endpoints(), contentBytes)
 	var locks []*client.Lock
-	for index := range harness.SelectSize(20, 100) {
-		locks = append(locks, harness.AcquireLock(t, harness.NewClient(t, cell.Endpoints()...), fmt.Sprint("/locks/", index)))
+	for index := range celltest.SelectSize(20, 100) {
+		locks = append(locks, celltest.AcquireLock(t, celltest.ConnectClient(t, cell.Endpoints()...), fmt.Sprint("/locks/", index)))
 	}
 
 	stalled, _ := cell.WaitUntilHealthy()
 	unblock := blockSyncs(t, stalled)
-	stallEnd := time.After(harness.SelectSize(wire.DefaultSessionLease+2*time.Second, 30*time.Second))
+	stallEnd := time.After(celltest.SelectSize(wire.DefaultSessionLease+2*time.Second, 30*time.Second))
 	cell.WaitUntilHealthyWithout(stalled)
 	load.WaitForProgress()
 	celltest.WaitForProblem(t, stalled, "the disk is stalled")
@@ -79,7 +78,7 @@ func TestPrimaryWithBlockedSyncIsReplacedAndNoSessionExpires(t *testing.T) {
 
 	cell.WaitUntilHealthy()
 	load.Stop()
-	auditor := harness.NewClient(t, stalled.ClientAddress)
+	auditor := celltest.ConnectClient(t, stalled.ClientAddress)
 	for _, lock := range locks {
 		require.NoError(t, auditor.CheckSequencer(celltest.NewContext(t), lock.Path(), lock.Sequencer()))
 		require.NoError(t, lock.WaitUntilValid(celltest.NewContext(t)))
@@ -89,7 +88,7 @@ func TestPrimaryWithBlockedSyncIsReplacedAndNoSessionExpires(t *testing.T) {
 func TestNoWriteIsAcknowledgedWhileAMajorityCannotSync(t *testing.T) {
 	t.Parallel()
 	cell := servertest.Start(t, servertest.Options{})
-	load := harness.StartLoad(t, cell.Endpoints(), contentBytes)
+	load := celltest.StartLoad(t, cell.Endpoints(), contentBytes)
 	_, backups := cell.WaitUntilHealthy()
 	unblockFirst, unblockSecond := blockSyncs(t, backups[0]), blockSyncs(t, backups[1])
 	requireNoAcknowledgement(t, cell)
@@ -102,8 +101,8 @@ func TestNoWriteIsAcknowledgedWhileAMajorityCannotSync(t *testing.T) {
 
 func requireNoAcknowledgement(t *testing.T, cell *servertest.Cell) {
 	t.Helper()
-	writer := harness.NewClient(t, cell.Endpoints()...)
-	ctx, cancel := context.WithTimeout(t.Context(), harness.SelectSize(3*time.Second, 20*time.Second))
+	writer := celltest.ConnectClient(t, cell.Endpoints()...)
+	ctx, cancel := context.WithTimeout(t.Context(), celltest.SelectSize(3*time.Second, 20*time.Second))
 	defer cancel()
 	_, err := writer.Put(ctx, "/unacknowledged", nil, client.WithRequestID("unacknowledged"))
 	require.Error(t, err)
@@ -113,7 +112,7 @@ func requireNoAcknowledgement(t *testing.T, cell *servertest.Cell) {
 func TestFullDisksLoseNoWriteAndRecover(t *testing.T) {
 	t.Parallel()
 	cell := servertest.Start(t, servertest.Options{ReplicaCount: 5})
-	load := harness.StartLoad(t, cell.Endpoints(), contentBytes)
+	load := celltest.StartLoad(t, cell.Endpoints(), contentBytes)
 
 	primary, _ := cell.WaitUntilHealthy()
 	fillDisks(primary)
@@ -132,11 +131,11 @@ func TestReplicaThatStartsOnAFullDiskWaitsForSpace(t *testing.T) {
 	t.Parallel()
 	cell := servertest.Start(t, servertest.Options{ReplicaCount: 1})
 	replica := cell.Replicas[0]
-	user := harness.NewClient(t, replica.ClientAddress)
-	harness.PutFile(t, user, "/file", "content")
+	user := celltest.ConnectClient(t, replica.ClientAddress)
+	celltest.PutFile(t, user, "/file", "content")
 	replica.Stop()
 	fillDisks(replica)
 	replica.Start()
 	requireRecovery(t, cell, replica)
-	harness.RequireContent(t, user, "/file", "content")
+	celltest.RequireContent(t, user, "/file", "content")
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/internal/testing/disktest"
 	"github.com/rookline/lockcell/internal/testing/servertest"
-	"github.com/rookline/lockcell/test/failure/harness"
 )
 
 // The read lasts until the test ends it, so the result does not depend on the machine's speed. Without the
@@ -27,10 +26,10 @@ func TestCellServesWhileALogReadForALaggingBackupBlocks(t *testing.T) {
 	primary, backups := cell.WaitUntilHealthy()
 	lagging, current := backups[0], []*servertest.Replica{primary, backups[1]}
 	lagging.Stop()
-	writer := harness.NewClient(t, primary.ClientAddress, backups[1].ClientAddress)
-	content := string(harness.GenerateContent(wire.MaxFileSizeBytes))
+	writer := celltest.ConnectClient(t, primary.ClientAddress, backups[1].ClientAddress)
+	content := string(celltest.GenerateContent(wire.MaxFileSizeBytes))
 	for range lagBytes / len(content) {
-		harness.PutFile(t, writer, "/large", content)
+		celltest.PutFile(t, writer, "/large", content)
 	}
 
 	blocked, unblock := context.WithCancel(t.Context())
@@ -53,11 +52,11 @@ func TestCellServesWhileALogReadForALaggingBackupBlocks(t *testing.T) {
 		require.FailNow(t, "the primary did not read its log")
 	}
 	for index := range 20 {
-		harness.PutFile(t, writer, "/small", fmt.Sprint(index))
+		celltest.PutFile(t, writer, "/small", fmt.Sprint(index))
 	}
 
 	unblock()
 	cell.WaitUntilHealthy()
-	harness.RequireContent(t, harness.NewClient(t, lagging.ClientAddress), "/small", "19")
+	celltest.RequireContent(t, celltest.ConnectClient(t, lagging.ClientAddress), "/small", "19")
 	require.NotContains(t, lagging.ReadLog(), "installing a snapshot")
 }

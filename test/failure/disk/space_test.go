@@ -19,7 +19,6 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/internal/testing/servertest"
-	"github.com/rookline/lockcell/test/failure/harness"
 )
 
 const (
@@ -27,9 +26,9 @@ const (
 	refusalText = "lack disk space"
 )
 
-var largeContent = harness.GenerateContent(wire.MaxFileSizeBytes)
+var largeContent = celltest.GenerateContent(wire.MaxFileSizeBytes)
 
-func getDiskBytes() int64 { return harness.SelectSize[int64](128<<20, 512<<20) }
+func getDiskBytes() int64 { return celltest.SelectSize[int64](128<<20, 512<<20) }
 
 // countFiles returns the number of files with largeContent that take percent of a disk.
 func countFiles(percent int64) int64 { return getDiskBytes() * percent / 100 / wire.MaxFileSizeBytes }
@@ -59,7 +58,7 @@ func startSmallCell(t *testing.T, createDisk createDiskFunc) *smallCell {
 	t.Cleanup(c.Stop) // Before the disks are unmounted.
 	c.StartReplicas()
 	c.Initialize()
-	c.user = harness.NewClient(t, c.Endpoints()...)
+	c.user = celltest.ConnectClient(t, c.Endpoints()...)
 	return c
 }
 
@@ -135,7 +134,7 @@ func TestOverwritesNeverFillTheDisks(t *testing.T) {
 		t.Logf("%d writes were refused", cell.writeFiles(countFiles(150), writerCount))
 		cell.waitUntilWritable()
 		cell.WaitUntilHealthy()
-		harness.RequireContent(t, cell.user, "/files/1/1", string(largeContent))
+		celltest.RequireContent(t, cell.user, "/files/1/1", string(largeContent))
 		cell.requireNotLogged("storage failed")
 	})
 }
@@ -146,7 +145,7 @@ func TestCellWhoseFilesFillItsDisksRecoversThroughDeletion(t *testing.T) {
 	runOnEachFileSystem(t, func(t *testing.T, createDisk createDiskFunc) {
 		t.Helper()
 		cell := startSmallCell(t, createDisk)
-		lock := harness.AcquireLock(t, cell.user, "/lock")
+		lock := celltest.AcquireLock(t, cell.user, "/lock")
 		expected, err := cell.user.Put(celltest.NewContext(t), "/keyed", nil, client.WithRequestID("early"))
 		require.NoError(t, err)
 
@@ -156,7 +155,7 @@ func TestCellWhoseFilesFillItsDisksRecoversThroughDeletion(t *testing.T) {
 		// A compaction can free enough space for a few more files.
 		fileCount := 0
 		for _, replica := range cell.Replicas {
-			writer := harness.NewClient(t, replica.ClientAddress)
+			writer := celltest.ConnectClient(t, replica.ClientAddress)
 			for err = nil; err == nil; fileCount++ {
 				_, err = writer.Put(celltest.NewContext(t), fmt.Sprint("/more/", fileCount), largeContent)
 			}
@@ -171,7 +170,7 @@ func TestCellWhoseFilesFillItsDisksRecoversThroughDeletion(t *testing.T) {
 		// Every fourth file, so that no file of the store becomes unused as a whole.
 		cell.removeDirectory("/files/0")
 		cell.waitUntilWritable()
-		harness.RequireContent(t, cell.user, "/files/1/1", string(largeContent))
+		celltest.RequireContent(t, cell.user, "/files/1/1", string(largeContent))
 		// A backup that has fallen behind needs space for a snapshot.
 		cell.removeDirectory("/files")
 		cell.removeDirectory("/more")
@@ -239,7 +238,7 @@ func TestLogIsReclaimedOnDisksThatAnotherProgramHasFilled(t *testing.T) {
 		}
 		cell.WaitUntilHealthy()
 		cell.waitUntilWritable()
-		harness.RequireContent(t, cell.user, "/files/1/1", string(largeContent))
+		celltest.RequireContent(t, cell.user, "/files/1/1", string(largeContent))
 		cell.requireNotLogged("setting the data aside")
 	})
 }
@@ -254,7 +253,7 @@ func TestRequestsAreRefusedOnlyWhileAMajorityLacksSpace(t *testing.T) {
 		removals := []func(){cell.occupySpace(primary, reserveBytes/2)}
 		cell.waitForCondition(primary, "disk_space_low")
 		for range 100 {
-			harness.PutFile(t, cell.user, "/file", "content")
+			celltest.PutFile(t, cell.user, "/file", "content")
 		}
 
 		removals = append(removals, cell.occupySpace(backups[0], reserveBytes/2))
@@ -263,7 +262,7 @@ func TestRequestsAreRefusedOnlyWhileAMajorityLacksSpace(t *testing.T) {
 		}
 		_, err := cell.user.Put(celltest.NewContext(t), "/file", nil)
 		require.ErrorContains(t, err, refusalText)
-		lock := harness.AcquireLock(t, cell.user, "/lock")
+		lock := celltest.AcquireLock(t, cell.user, "/lock")
 
 		removals = append(removals, cell.occupySpace(primary, reserveBytes/8), cell.occupySpace(backups[0], reserveBytes/8))
 		cell.waitForCondition(backups[1], "acquires")
@@ -290,7 +289,7 @@ func TestRequestsAreRefusedOnlyWhileAMajorityLacksSpace(t *testing.T) {
 		}
 		cell.WaitUntilHealthy()
 		cell.waitUntilWritable()
-		harness.RequireContent(t, cell.user, "/file", "content")
+		celltest.RequireContent(t, cell.user, "/file", "content")
 		cell.requireNotLogged("setting the data aside")
 	})
 }

@@ -18,7 +18,6 @@ import (
 
 	"github.com/rookline/lockcell/internal/server/localcell"
 	"github.com/rookline/lockcell/internal/testing/celltest"
-	"github.com/rookline/lockcell/test/failure/harness"
 )
 
 func newFullPipe(t *testing.T) (reader, writer *os.File) {
@@ -79,12 +78,12 @@ func TestReplicaServesWhileStandardErrorIsAFullOrClosedPipe(t *testing.T) {
 	connection, ctx := localcell.NewConnection(addresses.ClientAddress, nil), celltest.NewContext(t)
 	defer connection.Close()
 	celltest.WaitUntil(t, func() error { return connection.InitializeCell(ctx) })
-	user := harness.NewClient(t, addresses.ClientAddress)
-	harness.PutFile(t, user, "/file", "content")
+	user := celltest.ConnectClient(t, addresses.ClientAddress)
+	celltest.PutFile(t, user, "/file", "content")
 
 	require.NoError(t, reader.Close())
 	waitForMetric(t, addresses.HTTPAddress, "lockcell_dropped_log_lines_total", isPositive)
-	harness.RequireContent(t, user, "/file", "content")
+	celltest.RequireContent(t, user, "/file", "content")
 	require.NoError(t, user.Close(ctx))
 	require.NoError(t, command.Process.Signal(syscall.SIGTERM))
 	require.NoError(t, command.Wait())

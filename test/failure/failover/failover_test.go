@@ -14,21 +14,20 @@ import (
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/testing/celltest"
-	"github.com/rookline/lockcell/test/failure/harness"
 )
 
 func TestCrashedHoldersLockMovesWhileFailoversContinue(t *testing.T) {
-	cell := harness.StartProcesses(t, celltest.Options{ReplicaCount: 5})
-	load := harness.StartLoad(t, cell.Endpoints(), 100)
-	lease := harness.SelectSize(6*time.Second, wire.DefaultSessionLease)
+	cell := celltest.StartProcesses(t, celltest.Options{ReplicaCount: 5})
+	load := celltest.StartLoad(t, cell.Endpoints(), 100)
+	lease := celltest.SelectSize(6*time.Second, wire.DefaultSessionLease)
 	// The cell serves for a third of the lease between two kills, so the lease ends within four periods.
 	// The reduced limit allows for one extension after an outage, which a busy machine can cause.
-	killInterval, maxKillCount := lease/3, harness.SelectSize(8, 4)
+	killInterval, maxKillCount := lease/3, celltest.SelectSize(8, 4)
 
-	waiter, err := harness.NewClient(t, cell.Endpoints()...).NewSession(celltest.NewContext(t))
+	waiter, err := celltest.ConnectClient(t, cell.Endpoints()...).NewSession(celltest.NewContext(t))
 	require.NoError(t, err)
-	holder := harness.NewClient(t, cell.Endpoints()...)
-	held := harness.AcquireLock(t, holder, "/lock", client.WithLease(lease))
+	holder := celltest.ConnectClient(t, cell.Endpoints()...)
+	held := celltest.AcquireLock(t, holder, "/lock", client.WithLease(lease))
 	crashedAt := time.Now()
 	validUntil := crashedAt.Add(held.ValidFor())
 	holder.Abort()
@@ -39,7 +38,7 @@ func TestCrashedHoldersLockMovesWhileFailoversContinue(t *testing.T) {
 		}
 	}()
 
-	for killCount := 0; len(grantTimes) == 0 || killCount < harness.SelectSize(0, 45); killCount++ {
+	for killCount := 0; len(grantTimes) == 0 || killCount < celltest.SelectSize(0, 45); killCount++ {
 		require.True(t, len(grantTimes) > 0 || killCount < maxKillCount, "no grant after %d failovers", killCount)
 		cell.RestartPrimary()
 		time.Sleep(killInterval)
@@ -54,27 +53,27 @@ func TestCrashedHoldersLockMovesWhileFailoversContinue(t *testing.T) {
 func TestResumedPrimaryServesNoStaleReadAndGrantsNoLock(t *testing.T) {
 	for name, arguments := range map[string][]string{"quorum reads": nil, "master lease": {"--master-lease=12ms"}} {
 		t.Run(name, func(t *testing.T) {
-			checkResumedPrimary(t, harness.StartProcesses(t, celltest.Options{ReplicaCount: 5, Arguments: arguments}))
+			checkResumedPrimary(t, celltest.StartProcesses(t, celltest.Options{ReplicaCount: 5, Arguments: arguments}))
 		})
 	}
 }
 
 func checkResumedPrimary(t *testing.T, cell *celltest.Cell) {
 	t.Helper()
-	load := harness.StartLoad(t, cell.Endpoints(), 100)
+	load := celltest.StartLoad(t, cell.Endpoints(), 100)
 	zombie := cell.WaitForPrimary()
 	pinned, err := client.New(celltest.NewContext(t), client.Config{PinnedEndpoint: zombie.ClientAddress, DisableHedging: true})
 	require.NoError(t, err)
 	defer pinned.Abort()
 	session, err := pinned.NewSession(celltest.NewContext(t), client.WithLease(time.Minute))
 	require.NoError(t, err)
-	other := harness.NewClient(t, cell.Endpoints()...)
-	harness.PutFile(t, other, "/file", "old")
-	harness.RequireContent(t, pinned, "/file", "old")
+	other := celltest.ConnectClient(t, cell.Endpoints()...)
+	celltest.PutFile(t, other, "/file", "old")
+	celltest.RequireContent(t, pinned, "/file", "old")
 
 	require.NoError(t, zombie.Pause())
-	harness.PutFile(t, other, "/file", "new")
-	lock := harness.AcquireLock(t, other, "/lock")
+	celltest.PutFile(t, other, "/file", "new")
+	lock := celltest.AcquireLock(t, other, "/lock")
 	ctx := celltest.NewContext(t)
 	var requests sync.WaitGroup
 	for range 50 {
@@ -88,7 +87,7 @@ func checkResumedPrimary(t *testing.T, cell *celltest.Cell) {
 		_, err := session.TryAcquire(ctx, lock.Path())
 		assert.ErrorIs(t, err, client.ErrLockHeld)
 	})
-	time.Sleep(harness.SelectSize(time.Second, 10*time.Second))
+	time.Sleep(celltest.SelectSize(time.Second, 10*time.Second))
 	require.NoError(t, zombie.Resume())
 	requests.Wait()
 	require.NoError(t, pinned.CheckSequencer(ctx, lock.Path(), lock.Sequencer()))
@@ -97,20 +96,20 @@ func checkResumedPrimary(t *testing.T, cell *celltest.Cell) {
 
 func TestRepeatedKillsLeaveIdenticalStates(t *testing.T) {
 	// With a short log, some restarts need a snapshot.
-	cell := harness.StartProcesses(t, celltest.Options{ReplicaCount: 5, Arguments: []string{"--log-retention-bytes=1"}})
-	load := harness.StartLoad(t, cell.Endpoints(), 4<<10)
-	writer := harness.NewClient(t, cell.Endpoints()...)
+	cell := celltest.StartProcesses(t, celltest.Options{ReplicaCount: 5, Arguments: []string{"--log-retention-bytes=1"}})
+	load := celltest.StartLoad(t, cell.Endpoints(), 4<<10)
+	writer := celltest.ConnectClient(t, cell.Endpoints()...)
 	random := rand.New(rand.NewPCG(1, 1))
-	for index := range harness.SelectSize(15, 200) {
+	for index := range celltest.SelectSize(15, 200) {
 		target := cell.Replicas[random.IntN(len(cell.Replicas))]
-		harness.KillReplicas(t, target)
+		celltest.KillReplicas(t, target)
 		path := fmt.Sprint("/files/", index)
 		_, err := writer.Put(celltest.NewContext(t), path, []byte(path), client.IfAbsent(), client.WithRequestID(fmt.Sprint("request-", index)))
 		require.NoError(t, err)
-		harness.StartReplicas(t, target)
+		celltest.StartReplicas(t, target)
 		// The next kill does not wait for this recovery, and can interrupt it.
 		time.Sleep(time.Duration(random.IntN(300)) * time.Millisecond)
 	}
 	load.Stop()
-	harness.RequireEqualStates(t, cell, 5)
+	celltest.RequireEqualStates(t, cell, 5)
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/testing/celltest"
-	"github.com/rookline/lockcell/test/failure/harness"
 )
 
 // maxSchedulingDelay is the longest stall of consensus that a busy test machine explains.
@@ -50,7 +49,7 @@ func monitorElections(t *testing.T, cell *celltest.Cell) (check func()) {
 		if actualTerm == expectedTerm {
 			return
 		}
-		require.True(t, harness.SelectSize(true, false), "the term is %d, expected %d", actualTerm, expectedTerm)
+		require.True(t, celltest.SelectSize(true, false), "the term is %d, expected %d", actualTerm, expectedTerm)
 		t.Logf("the term rose from %d to %d", expectedTerm, actualTerm)
 		cell.WaitUntilHealthy() // A replica or a peer link that is still blocked has logged no stall yet.
 		for index, log := range readLogs(t, cell) {

@@ -20,7 +20,6 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/server/localcell"
 	"github.com/rookline/lockcell/internal/testing/celltest"
-	"github.com/rookline/lockcell/test/failure/harness"
 )
 
 // maxResidentBytes is the memory budget of a replica.
@@ -28,7 +27,7 @@ const maxResidentBytes = 768 << 20
 
 func startCell(t *testing.T, options celltest.Options) *celltest.Cell {
 	t.Helper()
-	options.ReplicaCount = harness.SelectSize(3, 5)
+	options.ReplicaCount = celltest.SelectSize(3, 5)
 	return celltest.Start(t, options)
 }
 

@@ -16,7 +16,6 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/server/localcell"
 	"github.com/rookline/lockcell/internal/testing/celltest"
-	"github.com/rookline/lockcell/test/failure/harness"
 )
 
 func TestStalledWatcherGetsAnErrorAndDelaysNobody(t *testing.T) {
@@ -86,7 +85,7 @@ func isCompacted(t *testing.T, c *client.Client, revision client.Revision) bool 
 
 func TestConcurrentListingsOfALargeDirectory(t *testing.T) {
 	const clientCount = 100
-	fileCount := harness.SelectSize(20_000, 300_000)
+	fileCount := celltest.SelectSize(20_000, 300_000)
 	cell := startCell(t, celltest.Options{})
 	config := client.Config{Endpoints: cell.Endpoints()}
 	createFiles(t, celltest.NewClient(t, config), "/large/", fileCount)
@@ -114,7 +113,7 @@ func TestConcurrentListingsOfALargeDirectory(t *testing.T) {
 }
 
 func TestSlowReadersFloodsAndPartialFramesLeaveMemoryBounded(t *testing.T) {
-	connectionCount := harness.SelectSize(20, 100)
+	connectionCount := celltest.SelectSize(20, 100)
 	cell := startCell(t, celltest.Options{})
 	gateway := cell.WaitForPrimary()
 	config := client.Config{PinnedEndpoint: gateway.ClientAddress}

@@ -10,9 +10,9 @@ import (
 
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/internal/testing/servertest"
 	"github.com/rookline/lockcell/internal/testing/virtualtime"
-	"github.com/rookline/lockcell/test/failure/harness"
 )
 
 // On virtual time only a replica that waits for a client misses a heartbeat.
@@ -21,9 +21,9 @@ func TestClientsThatStopReadingCauseNoElection(t *testing.T) {
 		cell := servertest.Start(t, servertest.Options{OnVirtualTime: true})
 		primary, _ := cell.WaitUntilHealthy()
 		expectedTerm, writer := primary.GetTerm(), cell.NewClient(primary.ClientAddress)
-		harness.PutFile(t, writer, "/large", string(make([]byte, wire.MaxFileSizeBytes)))
+		celltest.PutFile(t, writer, "/large", string(make([]byte, wire.MaxFileSizeBytes)))
 		createFiles(t, writer, "/data/", wire.MaxPageSize)
-		load := harness.StartLoadWithClients(t, func() *client.Client { return cell.NewClient(primary.ClientAddress) }, 100)
+		load := celltest.StartLoadWithClients(t, func() *client.Client { return cell.NewClient(primary.ClientAddress) }, 100)
 
 		put := &wire.Transaction{Operations: []*wire.FileOperation{{Kind: wire.FileOperation_PUT, Path: "/flood"}}}
 		for _, gateway := range cell.Replicas {

@@ -23,7 +23,6 @@ import (
 	"github.com/rookline/lockcell/internal/server/localcell"
 	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/internal/testing/pkitest"
-	"github.com/rookline/lockcell/test/failure/harness"
 )
 
 func newTLSClientConfig(t *testing.T, cell *celltest.Cell, files pki.Files) client.Config {
@@ -61,7 +60,7 @@ func (s *socketTracker) closeAll() {
 }
 
 func TestHandshakeStormCausesNoSecondElection(t *testing.T) {
-	clientCount := harness.SelectSize(300, 5000) // each has two connections
+	clientCount := celltest.SelectSize(300, 5000) // each has two connections
 	cell, files := startTLSCell(t)
 	var tracker socketTracker
 	config := newTLSClientConfig(t, cell, files)

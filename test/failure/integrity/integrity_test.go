@@ -15,7 +15,6 @@ import (
 	"github.com/rookline/lockcell/internal/server/localcell"
 	"github.com/rookline/lockcell/internal/storage/datadir"
 	"github.com/rookline/lockcell/internal/testing/celltest"
-	"github.com/rookline/lockcell/test/failure/harness"
 )
 
 const damagedPath, content = "/shards/map", "the correct content"
@@ -37,13 +36,13 @@ func runWithEachDamage(t *testing.T, test func(*testing.T, *celltest.Cell, damag
 
 func startCell(t *testing.T) *celltest.Cell {
 	t.Helper()
-	cell := harness.StartProcesses(t, celltest.Options{})
-	writer := harness.NewClient(t, cell.Endpoints()...)
+	cell := celltest.StartProcesses(t, celltest.Options{})
+	writer := celltest.ConnectClient(t, cell.Endpoints()...)
 	for _, path := range []string{"/a", "/b"} {
-		harness.PutFile(t, writer, path, strings.Repeat("x", 200<<10))
+		celltest.PutFile(t, writer, path, strings.Repeat("x", 200<<10))
 	}
-	harness.PutFile(t, writer, damagedPath, content)
-	harness.WaitForCurrentIndex(t, cell.Replicas)
+	celltest.PutFile(t, writer, damagedPath, content)
+	celltest.WaitForCurrentIndex(t, cell.Replicas)
 	return cell
 }
 
@@ -63,14 +62,14 @@ func stopAndDamage(t *testing.T, member *localcell.Replica, change damage) {
 	batch.Delete(key)
 	change(key, value)
 	batch.Set(key, value)
-	require.NoError(t, batch.Commit(harness.ReadPosition(t, directory).Index))
+	require.NoError(t, batch.Commit(celltest.ReadPosition(t, directory).Index))
 	require.NoError(t, directory.Close())
 }
 
 func restartDamaged(t *testing.T, cell *celltest.Cell, member *localcell.Replica, change damage) {
 	t.Helper()
 	stopAndDamage(t, member, change)
-	harness.StartReplicas(t, member)
+	celltest.StartReplicas(t, member)
 	cell.WaitUntilHealthy()
 }
 
@@ -87,12 +86,12 @@ func requireRepair(t *testing.T, cell *celltest.Cell, damaged *localcell.Replica
 	})
 	cell.WaitUntilHealthy()
 	for _, member := range cell.Replicas {
-		harness.RequireContent(t, harness.NewClient(t, member.ClientAddress), damagedPath, content)
+		celltest.RequireContent(t, celltest.ConnectClient(t, member.ClientAddress), damagedPath, content)
 		if member != damaged {
 			require.NoDirExists(t, getSetAsidePath(member))
 		}
 	}
-	harness.RequireEqualStates(t, cell, len(cell.Replicas))
+	celltest.RequireEqualStates(t, cell, len(cell.Replicas))
 }
 
 func TestReadFromADamagedReplicaIsCorrect(t *testing.T) {
@@ -100,7 +99,7 @@ func TestReadFromADamagedReplicaIsCorrect(t *testing.T) {
 		t.Helper()
 		damaged := cell.Replicas[0]
 		restartDamaged(t, cell, damaged, change)
-		harness.RequireContent(t, harness.NewClient(t, damaged.ClientAddress), damagedPath, content)
+		celltest.RequireContent(t, celltest.ConnectClient(t, damaged.ClientAddress), damagedPath, content)
 		requireRepair(t, cell, damaged)
 	})
 }
@@ -110,13 +109,13 @@ func TestDiskReplacementDoesNotCopyTheDamageOfThePrimary(t *testing.T) {
 		t.Helper()
 		damaged, replaced := cell.Replicas[0], cell.Replicas[1]
 		restartDamaged(t, cell, damaged, change)
-		harness.KillReplicas(t, replaced)
+		celltest.KillReplicas(t, replaced)
 		require.NoError(t, os.RemoveAll(replaced.DataDirectory))
-		harness.RequireCommand(t, cell, "member", "transfer-primary", damaged.Name)
-		harness.StartReplicas(t, replaced)
+		celltest.RequireCommand(t, cell, "member", "transfer-primary", damaged.Name)
+		celltest.StartReplicas(t, replaced)
 		cell.WaitUntilHealthy()
 		for _, member := range []*localcell.Replica{replaced, damaged} {
-			harness.RequireContent(t, harness.NewClient(t, member.ClientAddress), damagedPath, content)
+			celltest.RequireContent(t, celltest.ConnectClient(t, member.ClientAddress), damagedPath, content)
 		}
 		requireRepair(t, cell, damaged)
 	})
@@ -127,23 +126,23 @@ func TestBackupCommandsCopyNoDamage(t *testing.T) {
 		t.Helper()
 		damaged, path := cell.Replicas[0], filepath.Join(t.TempDir(), "cell.backup")
 		stopAndDamage(t, damaged, change)
-		_, err := harness.RunCommand(t, cell, "backup", "extract", path, "--data-dir", damaged.DataDirectory)
+		_, err := celltest.RunCommand(t, cell, "backup", "extract", path, "--data-dir", damaged.DataDirectory)
 		require.ErrorContains(t, err, "stored data is corrupt")
 		require.NoFileExists(t, path)
 
-		harness.StartReplicas(t, damaged)
+		celltest.StartReplicas(t, damaged)
 		cell.WaitUntilHealthy()
-		harness.RequireCommand(t, cell, "backup", "save", path, "--endpoints", damaged.ClientAddress, "--timeout", celltest.Timeout.String())
-		harness.RequireCommand(t, cell, "backup", "verify", path)
+		celltest.RequireCommand(t, cell, "backup", "save", path, "--endpoints", damaged.ClientAddress, "--timeout", celltest.Timeout.String())
+		celltest.RequireCommand(t, cell, "backup", "verify", path)
 		requireRepair(t, cell, damaged)
 
 		for _, member := range cell.Replicas {
 			require.NoError(t, os.RemoveAll(member.DataDirectory))
-			harness.RequireCommand(t, cell, "backup", "restore", path, "--data-dir", member.DataDirectory)
+			celltest.RequireCommand(t, cell, "backup", "restore", path, "--data-dir", member.DataDirectory)
 		}
-		harness.StartReplicas(t, cell.Replicas...)
+		celltest.StartReplicas(t, cell.Replicas...)
 		require.NoError(t, cell.Initialize(celltest.NewContext(t)))
-		harness.RequireContent(t, harness.NewClient(t, cell.Endpoints()...), damagedPath, content)
+		celltest.RequireContent(t, celltest.ConnectClient(t, cell.Endpoints()...), damagedPath, content)
 	})
 }
 
@@ -153,7 +152,7 @@ func TestRecordThatIsDamagedOnEveryReplicaFailsOnlyItsOwnReads(t *testing.T) {
 		restartDamaged(t, cell, member, flipContentBit)
 	}
 	celltest.WaitUntil(t, func() error {
-		_, err := harness.RunCommand(t, cell, "get", damagedPath, "--timeout=500ms")
+		_, err := celltest.RunCommand(t, cell, "get", damagedPath, "--timeout=500ms")
 		require.Error(t, err)
 		status, err := cell.WaitForPrimary().GetStatus(celltest.NewContext(t))
 		if !strings.Contains(fmt.Sprint(status), "no_intact_state") {
@@ -161,14 +160,14 @@ func TestRecordThatIsDamagedOnEveryReplicaFailsOnlyItsOwnReads(t *testing.T) {
 		}
 		return nil
 	})
-	user := harness.NewClient(t, cell.Endpoints()...)
-	harness.PutFile(t, user, "/other", content)
-	harness.RequireContent(t, user, "/other", content)
+	user := celltest.ConnectClient(t, cell.Endpoints()...)
+	celltest.PutFile(t, user, "/other", content)
+	celltest.RequireContent(t, user, "/other", content)
 	for _, member := range cell.Replicas {
 		require.NoDirExists(t, getSetAsidePath(member))
 	}
 
-	harness.PutFile(t, user, damagedPath, content)
-	harness.RequireContent(t, user, damagedPath, content)
-	harness.RequireCommand(t, cell, "backup", "save", filepath.Join(t.TempDir(), "cell.backup"), "--timeout", celltest.Timeout.String())
+	celltest.PutFile(t, user, damagedPath, content)
+	celltest.RequireContent(t, user, damagedPath, content)
+	celltest.RequireCommand(t, cell, "backup", "save", filepath.Join(t.TempDir(), "cell.backup"), "--timeout", celltest.Timeout.String())
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/rookline/lockcell/internal/server/localcell"
 	"github.com/rookline/lockcell/internal/testing/celltest"
-	"github.com/rookline/lockcell/test/failure/harness"
 )
 
 // requireGatewayOnlyReports checks what the commands and the metrics say about a healthy gateway-only member.
@@ -17,11 +16,11 @@ func requireGatewayOnlyReports(t *testing.T, cell *celltest.Cell, member *localc
 	t.Helper()
 	var status string
 	celltest.WaitUntil(t, func() (err error) {
-		status, err = harness.RunCommand(t, cell, "status")
+		status, err = celltest.RunCommand(t, cell, "status")
 		return err
 	})
 	require.Regexp(t, member.Name+` +gateway-only`, status)
-	require.Regexp(t, member.Name+` +\S+ +gateway-only`, harness.RequireCommand(t, cell, "member", "list"))
+	require.Regexp(t, member.Name+` +\S+ +gateway-only`, celltest.RequireCommand(t, cell, "member", "list"))
 	cell.FetchPage(member, "/readyz")
 	metrics := cell.FetchPage(cell.WaitForPrimary(), "/metrics")
 	require.Contains(t, metrics, fmt.Sprintf("lockcell_member_lag_entries{member=%q}", member.Name))
@@ -29,39 +28,39 @@ func requireGatewayOnlyReports(t *testing.T, cell *celltest.Cell, member *localc
 }
 
 func TestGatewayOnlyMemberServesThroughFailoversAndRepair(t *testing.T) {
-	cell := harness.StartProcesses(t, celltest.Options{})
+	cell := celltest.StartProcesses(t, celltest.Options{})
 	voters := cell.Replicas
 	member, err := cell.AddReplica(celltest.NewContext(t))
 	require.NoError(t, err)
-	harness.RequireCommand(t, cell, "member", "add", member.Name, member.PeerAddress, "--gateway-only")
+	celltest.RequireCommand(t, cell, "member", "add", member.Name, member.PeerAddress, "--gateway-only")
 	requireGatewayOnlyReports(t, cell, member)
-	administrator := harness.NewClient(t, cell.Endpoints()...)
+	administrator := celltest.ConnectClient(t, cell.Endpoints()...)
 	status, err := administrator.AddGatewayOnlyMember(celltest.NewContext(t), member.Name, member.PeerAddress)
 	require.NoError(t, err, "the addition is idempotent")
 	require.True(t, status.Members[len(voters)].IsGatewayOnly)
 
-	load := harness.StartLoad(t, []string{member.ClientAddress}, 1<<10)
+	load := celltest.StartLoad(t, []string{member.ClientAddress}, 1<<10)
 	for range 3 {
 		cell.RestartPrimary()
 		load.WaitForProgress()
 	}
-	harness.KillReplicas(t, voters...)
-	harness.StartReplicas(t, voters...)
+	celltest.KillReplicas(t, voters...)
+	celltest.StartReplicas(t, voters...)
 	load.WaitForProgress()
 
-	harness.KillReplicas(t, member)
+	celltest.KillReplicas(t, member)
 	require.NoError(t, os.RemoveAll(member.DataDirectory))
-	harness.StartReplicas(t, member)
+	celltest.StartReplicas(t, member)
 	requireGatewayOnlyReports(t, cell, member)
 	load.WaitForProgress()
 	load.Stop()
 
-	harness.KillReplicas(t, voters[1:]...)
+	celltest.KillReplicas(t, voters[1:]...)
 	celltest.WaitForProblem(t, member, "no primary")
-	harness.RequireUnavailable(t, member)
-	harness.StartReplicas(t, voters[1:]...)
+	celltest.RequireUnavailable(t, member)
+	celltest.StartReplicas(t, voters[1:]...)
 	cell.WaitUntilHealthy()
 
-	require.NotContains(t, harness.RequireCommand(t, cell, "member", "remove", member.Name), member.Name)
+	require.NotContains(t, celltest.RequireCommand(t, cell, "member", "remove", member.Name), member.Name)
 	celltest.WaitForProblem(t, member, "removed from the cell")
 }

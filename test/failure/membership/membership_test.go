@@ -13,7 +13,6 @@ import (
 
 	"github.com/rookline/lockcell/internal/server/localcell"
 	"github.com/rookline/lockcell/internal/testing/celltest"
-	"github.com/rookline/lockcell/test/failure/harness"
 )
 
 var (
@@ -27,13 +26,13 @@ var (
 type operator struct {
 	*celltest.Cell
 	t    *testing.T
-	load *harness.Load
+	load *celltest.Load
 }
 
 func startLoadedCell(t *testing.T, replicaCount int) *operator {
 	t.Helper()
-	cell := harness.StartProcesses(t, celltest.Options{ReplicaCount: replicaCount})
-	return &operator{cell, t, harness.StartLoad(t, cell.Endpoints(), 100)}
+	cell := celltest.StartProcesses(t, celltest.Options{ReplicaCount: replicaCount})
+	return &operator{cell, t, celltest.StartLoad(t, cell.Endpoints(), 100)}
 }
 
 // repeatWhileMatching calls run until it succeeds, or fails with an error that pattern does not match.
@@ -55,7 +54,7 @@ func (o *operator) runCommand(arguments ...string) (string, error) {
 	attemptCount := 0
 	output, err := o.repeatWhileMatching(unknownOutcomePattern, func() (string, error) {
 		attemptCount++
-		return harness.RunCommand(o.t, o.Cell, append([]string{"member"}, arguments...)...)
+		return celltest.RunCommand(o.t, o.Cell, append([]string{"member"}, arguments...)...)
 	})
 	if attemptCount > 1 && arguments[0] == "remove" && strings.Contains(output, "has no member") {
 		return o.runCommand("list")
@@ -105,11 +104,11 @@ func TestCellGrowsFromOneToThreeAndShrinks(t *testing.T) {
 	cell.transferPrimary("r3")
 	for _, removed := range slices.Backward(cell.Replicas[1:]) {
 		require.NotContains(t, cell.requireSuccess("remove", removed.Name, "--endpoints", removed.ClientAddress), removed.Name)
-		harness.KillReplicas(t, removed)
+		celltest.KillReplicas(t, removed)
 	}
 	cell.requireRefusal("majority", "remove", "r1")
-	harness.KillReplicas(t, cell.Replicas[0])
-	harness.StartReplicas(t, cell.Replicas[0])
+	celltest.KillReplicas(t, cell.Replicas[0])
+	celltest.StartReplicas(t, cell.Replicas[0])
 	cell.load.Stop()
 }
 
@@ -118,10 +117,10 @@ func TestRemovedPrimaryServesNothingUntilItIsAddedAgain(t *testing.T) {
 	removed := cell.WaitForPrimary()
 	require.NotContains(t, cell.requireSuccess("remove", removed.Name), removed.Name)
 	celltest.WaitForProblem(t, removed, "was removed from the cell")
-	harness.RequireUnavailable(t, removed)
+	celltest.RequireUnavailable(t, removed)
 	cell.requireSuccess("add", removed.Name, removed.PeerAddress)
 	cell.load.Stop()
-	harness.RequireEqualStates(t, cell.Cell, 3)
+	celltest.RequireEqualStates(t, cell.Cell, 3)
 }
 
 func TestChangesThatWouldLoseTheMajorityAreRefused(t *testing.T) {
@@ -129,7 +128,7 @@ func TestChangesThatWouldLoseTheMajorityAreRefused(t *testing.T) {
 	primary, backups := cell.WaitForPrimary(), cell.WaitForBackups()
 	stopped, running := backups[0], backups[1]
 	// The commands follow at once: a member that has just stopped must not count as healthy.
-	harness.KillReplicas(t, stopped)
+	celltest.KillReplicas(t, stopped)
 	for _, needed := range []*localcell.Replica{running, primary} {
 		cell.requireRefusal("majority", "check-stop", needed.Name)
 		cell.requireRefusal("majority", "remove", needed.Name)
@@ -146,7 +145,7 @@ func TestChangesThatWouldLoseTheMajorityAreRefused(t *testing.T) {
 	cell.requireSuccess("remove", "r9")
 	cell.requireSuccess("remove", stopped.Name)
 	cell.load.Stop()
-	harness.RequireEqualStates(t, cell.Cell, 2)
+	celltest.RequireEqualStates(t, cell.Cell, 2)
 }
 
 func TestDestroyedMachineIsReplacedAtANewAddress(t *testing.T) {
@@ -156,29 +155,29 @@ func TestDestroyedMachineIsReplacedAtANewAddress(t *testing.T) {
 	addresses, err := ports.ReserveAddresses()
 	require.NoError(t, err)
 	destroyed, absent := cell.WaitForPrimary(), cell.WaitForBackups()[0]
-	harness.KillReplicas(t, destroyed, absent)
+	celltest.KillReplicas(t, destroyed, absent)
 	require.NoError(t, os.RemoveAll(destroyed.DataDirectory))
 	for index, argument := range destroyed.Arguments {
 		destroyed.Arguments[index] = strings.ReplaceAll(argument, destroyed.PeerAddress, addresses.PeerAddress)
 	}
-	harness.StartReplicas(t, destroyed)
+	celltest.StartReplicas(t, destroyed)
 	cell.requireSuccess("replace", destroyed.Name, addresses.PeerAddress)
 	cell.WaitUntilHealthy()
 	cell.requireSuccess("transfer-primary", destroyed.Name)
 
 	// This replica missed the change, and knows only the old address of its primary.
-	harness.StartReplicas(t, absent)
+	celltest.StartReplicas(t, absent)
 	cell.WaitUntilHealthy()
 	// The stored membership overrides the outdated --peers of the other four.
-	harness.KillReplicas(t, cell.Replicas...)
-	harness.StartReplicas(t, cell.Replicas...)
+	celltest.KillReplicas(t, cell.Replicas...)
+	celltest.StartReplicas(t, cell.Replicas...)
 	cell.load.Stop()
-	harness.RequireEqualStates(t, cell.Cell, 5)
+	celltest.RequireEqualStates(t, cell.Cell, 5)
 }
 
 func TestRollingRestartAndTransfersFailNoRequest(t *testing.T) {
-	cell := startLoadedCell(t, harness.SelectSize(3, 5))
-	for range harness.SelectSize(1, 10) {
+	cell := startLoadedCell(t, celltest.SelectSize(3, 5))
+	for range celltest.SelectSize(1, 10) {
 		for _, restarted := range cell.Replicas {
 			celltest.WaitUntil(t, func() error {
 				previous := cell.WaitForPrimary()
@@ -191,10 +190,10 @@ func TestRollingRestartAndTransfersFailNoRequest(t *testing.T) {
 			cell.requireSuccess("check-stop", restarted.Name)
 			require.NoError(t, restarted.Terminate())
 			cell.load.WaitForProgress()
-			harness.StartReplicas(t, restarted)
+			celltest.StartReplicas(t, restarted)
 			cell.WaitUntilHealthy()
 		}
 	}
 	cell.load.Stop()
-	harness.RequireEqualStates(t, cell.Cell, len(cell.Replicas))
+	celltest.RequireEqualStates(t, cell.Cell, len(cell.Replicas))
 }

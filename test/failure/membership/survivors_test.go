@@ -17,7 +17,6 @@ import (
 	"github.com/rookline/lockcell/internal/storage/backup"
 	"github.com/rookline/lockcell/internal/storage/datadir"
 	"github.com/rookline/lockcell/internal/testing/celltest"
-	"github.com/rookline/lockcell/test/failure/harness"
 )
 
 // appendUncommittedWrites extends the log of a stopped primary as writes do that reach no backup.
@@ -52,40 +51,40 @@ func readSummary(t *testing.T, path string) backup.Summary {
 }
 
 func TestRestorePrefersTheLaterTermToTheLongerLog(t *testing.T) {
-	cell := harness.StartProcesses(t, celltest.Options{ReplicaCount: 5})
-	user := harness.NewClient(t, cell.Endpoints()...)
-	harness.PutFile(t, user, "/file", "old")
+	cell := celltest.StartProcesses(t, celltest.Options{ReplicaCount: 5})
+	user := celltest.ConnectClient(t, cell.Endpoints()...)
+	celltest.PutFile(t, user, "/file", "old")
 	deposed := cell.WaitForPrimary()
 	others := slices.DeleteFunc(slices.Clone(cell.Replicas), func(member *localcell.Replica) bool { return member == deposed })
 	// With two replicas down, each of the others has every acknowledged write.
-	harness.KillReplicas(t, deposed, others[0])
-	harness.PutFile(t, user, "/file", "acknowledged")
-	harness.KillReplicas(t, others[1:]...)
+	celltest.KillReplicas(t, deposed, others[0])
+	celltest.PutFile(t, user, "/file", "acknowledged")
+	celltest.KillReplicas(t, others[1:]...)
 	appendUncommittedWrites(t, deposed, "/unacknowledged", 5000)
 
 	directory := t.TempDir()
 	longerPath, laterPath := filepath.Join(directory, "longer.backup"), filepath.Join(directory, "later.backup")
-	harness.RequireCommand(t, cell, "backup", "extract", longerPath, "--data-dir", deposed.DataDirectory)
-	harness.RequireCommand(t, cell, "backup", "extract", laterPath, "--data-dir", others[1].DataDirectory)
+	celltest.RequireCommand(t, cell, "backup", "extract", longerPath, "--data-dir", deposed.DataDirectory)
+	celltest.RequireCommand(t, cell, "backup", "extract", laterPath, "--data-dir", others[1].DataDirectory)
 	require.Greater(t, readSummary(t, longerPath).LogIndex, readSummary(t, laterPath).LogIndex)
-	_, err := harness.RunCommand(t, cell, "backup", "extract", laterPath, "--data-dir", deposed.DataDirectory)
+	_, err := celltest.RunCommand(t, cell, "backup", "extract", laterPath, "--data-dir", deposed.DataDirectory)
 	require.ErrorContains(t, err, "is not replaced: it has term")
 
 	unrelatedPath := filepath.Join(directory, "unrelated.backup")
-	harness.RequireCommand(t, celltest.Start(t, celltest.Options{ReplicaCount: 1}), "backup", "save", unrelatedPath)
-	_, err = harness.RunCommand(t, cell, "backup", "restore", laterPath, unrelatedPath, "--data-dir", t.TempDir())
+	celltest.RequireCommand(t, celltest.Start(t, celltest.Options{ReplicaCount: 1}), "backup", "save", unrelatedPath)
+	_, err = celltest.RunCommand(t, cell, "backup", "restore", laterPath, unrelatedPath, "--data-dir", t.TempDir())
 	require.ErrorContains(t, err, "not from one cell")
 
 	paths := []string{longerPath, laterPath}
 	for _, member := range cell.Replicas {
 		require.NoError(t, os.RemoveAll(member.DataDirectory))
 		slices.Reverse(paths)
-		require.Contains(t, harness.RequireCommand(t, cell, "backup", "restore", paths[0], paths[1], "--data-dir", member.DataDirectory), laterPath)
+		require.Contains(t, celltest.RequireCommand(t, cell, "backup", "restore", paths[0], paths[1], "--data-dir", member.DataDirectory), laterPath)
 	}
-	harness.StartReplicas(t, cell.Replicas...)
-	harness.RequireCommand(t, cell, "init")
-	auditor := harness.NewClient(t, cell.Endpoints()...)
-	harness.RequireContent(t, auditor, "/file", "acknowledged")
+	celltest.StartReplicas(t, cell.Replicas...)
+	celltest.RequireCommand(t, cell, "init")
+	auditor := celltest.ConnectClient(t, cell.Endpoints()...)
+	celltest.RequireContent(t, auditor, "/file", "acknowledged")
 	_, err = auditor.Get(celltest.NewContext(t), "/unacknowledged")
 	require.ErrorIs(t, err, client.ErrNotFound)
 }

@@ -18,7 +18,6 @@ import (
 	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/internal/testing/servertest"
 	"github.com/rookline/lockcell/internal/testing/virtualtime"
-	"github.com/rookline/lockcell/test/failure/harness"
 )
 
 func startCell(t *testing.T, replicaCount int, logRetentionBytes uint64) *servertest.Cell {
@@ -29,9 +28,9 @@ func startCell(t *testing.T, replicaCount int, logRetentionBytes uint64) *server
 	})
 }
 
-func startLoad(t *testing.T, cell *servertest.Cell, contentBytes int) *harness.Load {
+func startLoad(t *testing.T, cell *servertest.Cell, contentBytes int) *celltest.Load {
 	t.Helper()
-	return harness.StartLoadWithClients(t, func() *client.Client { return cell.NewClient(cell.Endpoints()...) }, contentBytes)
+	return celltest.StartLoadWithClients(t, func() *client.Client { return cell.NewClient(cell.Endpoints()...) }, contentBytes)
 }
 
 // degradeLinks drops all inbound and half of the outbound packets of faulty.
@@ -47,7 +46,7 @@ func TestOneWayLinksReplaceAPrimaryAndCauseNoOtherElection(t *testing.T) {
 		load := startLoad(t, cell, 100)
 		requireNoElectionThroughHeal := func(primary, faulty *servertest.Replica, expectedTerm uint64) {
 			celltest.WaitForProblem(t, faulty, "no primary")
-			time.Sleep(harness.SelectSize(2*time.Second, time.Minute))
+			time.Sleep(celltest.SelectSize(2*time.Second, time.Minute))
 			load.WaitForProgress()
 			cell.SetRules()
 			cell.WaitUntilHealthy()
@@ -77,14 +76,14 @@ func TestSlowSnapshotTransferCompletesUnderLoad(t *testing.T) {
 			linkBytesPerSecond = 4 << 20
 			contentBytes       = 8 << 10
 		)
-		stateBytes := harness.SelectSize(16<<20, 120<<20)
+		stateBytes := celltest.SelectSize(16<<20, 120<<20)
 		cell := startCell(t, 3, logRetentionBytes)
 		_, backups := cell.WaitUntilHealthy()
 		lagging := backups[0]
 		lagging.Stop()
 		writer := cell.NewClient(cell.Endpoints()...)
 		for index := range stateBytes / wire.MaxFileSizeBytes {
-			harness.PutFile(t, writer, fmt.Sprint("/files/", index), string(harness.GenerateContent(wire.MaxFileSizeBytes)))
+			celltest.PutFile(t, writer, fmt.Sprint("/files/", index), string(celltest.GenerateContent(wire.MaxFileSizeBytes)))
 		}
 		load := startLoad(t, cell, contentBytes)
 		primary, _ := cell.WaitUntilHealthy()
@@ -118,8 +117,8 @@ func TestBulkLoadPushesNoSlowBackupIntoASnapshot(t *testing.T) {
 		cell.SetRules(network.Rule{From: cell.Names(), To: []string{slow.Name}, Condition: network.Condition{BytesPerSecond: linkBytesPerSecond}})
 		var path, content string
 		for index := range loadBytes / wire.MaxFileSizeBytes {
-			path, content = fmt.Sprint("/files/", index), string(harness.GenerateContent(wire.MaxFileSizeBytes))
-			harness.PutFile(t, writer, path, content)
+			path, content = fmt.Sprint("/files/", index), string(celltest.GenerateContent(wire.MaxFileSizeBytes))
+			celltest.PutFile(t, writer, path, content)
 		}
 		// The load takes no virtual time, so the slow backup does not yet know that it lags.
 		loaded, err := primary.GetStatus(celltest.NewContext(t))
@@ -132,7 +131,7 @@ func TestBulkLoadPushesNoSlowBackupIntoASnapshot(t *testing.T) {
 			return err
 		})
 		cell.WaitUntilHealthy()
-		harness.RequireContent(t, cell.NewClient(slow.ClientAddress), path, content)
+		celltest.RequireContent(t, cell.NewClient(slow.ClientAddress), path, content)
 		require.NotContains(t, slow.ReadLog(), "snapshot")
 	})
 }

@@ -12,7 +12,6 @@ import (
 
 	"github.com/rookline/lockcell/internal/server/localcell"
 	"github.com/rookline/lockcell/internal/testing/celltest"
-	"github.com/rookline/lockcell/test/failure/harness"
 )
 
 func eraseDisk(t *testing.T, member *localcell.Replica) {
@@ -35,42 +34,42 @@ func TestColdStartServesWithAnyMajority(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct{ replicaCount, restartCount, corruptCount int }{{5, 5, 0}, {5, 3, 0}, {3, 2, 0}, {1, 1, 0}, {3, 3, 1}} {
 		t.Run(fmt.Sprintf("%d of %d with %d corrupt", test.restartCount, test.replicaCount, test.corruptCount), func(t *testing.T) {
-			cell := harness.StartProcesses(t, celltest.Options{ReplicaCount: test.replicaCount})
-			load := harness.StartLoad(t, cell.Endpoints(), 100)
-			harness.KillReplicas(t, cell.Replicas...)
+			cell := celltest.StartProcesses(t, celltest.Options{ReplicaCount: test.replicaCount})
+			load := celltest.StartLoad(t, cell.Endpoints(), 100)
+			celltest.KillReplicas(t, cell.Replicas...)
 			for _, member := range cell.Replicas[:test.corruptCount] {
 				corruptFiles(t, member, "metadata")
 			}
-			harness.StartReplicas(t, cell.Replicas[:test.restartCount]...)
+			celltest.StartReplicas(t, cell.Replicas[:test.restartCount]...)
 			load.WaitForProgress()
-			harness.StartReplicas(t, cell.Replicas[test.restartCount:]...)
+			celltest.StartReplicas(t, cell.Replicas[test.restartCount:]...)
 			load.Stop()
-			harness.RequireEqualStates(t, cell, test.replicaCount)
+			celltest.RequireEqualStates(t, cell, test.replicaCount)
 		})
 	}
 }
 
 func TestCellFormsAfterACrashDuringInit(t *testing.T) {
 	t.Parallel()
-	for index := range harness.SelectSize(4, 40) {
+	for index := range celltest.SelectSize(4, 40) {
 		// The first replica coordinates the initialization.
 		targetIndex, losesDisk, delay := index%2, index%4 >= 2, time.Duration(1+index/4*5)*time.Millisecond
 		t.Run(fmt.Sprintf("replica %d after %v, disk lost %v", targetIndex+1, delay, losesDisk), func(t *testing.T) {
-			cell := harness.StartProcesses(t, celltest.Options{SkipInitialization: true})
+			cell := celltest.StartProcesses(t, celltest.Options{SkipInitialization: true})
 			time.Sleep(300 * time.Millisecond) // Initialization starts at once if the replicas have exchanged statuses.
 			ctx := celltest.NewContext(t)
 			var initializer errgroup.Group
 			initializer.Go(func() error { return cell.Initialize(ctx) })
 			time.Sleep(delay)
 			target := cell.Replicas[targetIndex]
-			harness.KillReplicas(t, target)
+			celltest.KillReplicas(t, target)
 			if losesDisk {
 				eraseDisk(t, target)
 			}
-			harness.StartReplicas(t, target)
+			celltest.StartReplicas(t, target)
 			require.NoError(t, initializer.Wait())
-			harness.PutFile(t, harness.NewClient(t, target.ClientAddress), "/file", "content")
-			harness.RequireEqualStates(t, cell, 3)
+			celltest.PutFile(t, celltest.ConnectClient(t, target.ClientAddress), "/file", "content")
+			celltest.RequireEqualStates(t, cell, 3)
 		})
 	}
 }
@@ -78,20 +77,20 @@ func TestCellFormsAfterACrashDuringInit(t *testing.T) {
 // commitOnFirstThree stops a cell of five after a write that only its first three replicas have.
 func commitOnFirstThree(t *testing.T, cell *celltest.Cell) {
 	t.Helper()
-	harness.KillReplicas(t, cell.Replicas[3:]...)
-	harness.PutFile(t, harness.NewClient(t, cell.Endpoints()...), "/file", "acknowledged")
-	harness.KillReplicas(t, cell.Replicas[:3]...)
+	celltest.KillReplicas(t, cell.Replicas[3:]...)
+	celltest.PutFile(t, celltest.ConnectClient(t, cell.Endpoints()...), "/file", "acknowledged")
+	celltest.KillReplicas(t, cell.Replicas[:3]...)
 }
 
 func TestReplicaThatLostAWriteCompletesNoMajority(t *testing.T) {
 	t.Parallel()
 	for disk, expectedProblem := range map[string]string{"empty": "waits for a snapshot", "copied": "--confirm-copied-data"} {
 		t.Run(disk, func(t *testing.T) {
-			cell := harness.StartProcesses(t, celltest.Options{ReplicaCount: 5})
+			cell := celltest.StartProcesses(t, celltest.Options{ReplicaCount: 5})
 			third := cell.Replicas[2]
-			harness.KillReplicas(t, third)
+			celltest.KillReplicas(t, third)
 			restoreDisk := copyDisk(t, third)
-			harness.StartReplicas(t, third)
+			celltest.StartReplicas(t, third)
 			cell.WaitUntilHealthy()
 			commitOnFirstThree(t, cell)
 			if eraseDisk(t, third); disk == "copied" {
@@ -99,14 +98,14 @@ func TestReplicaThatLostAWriteCompletesNoMajority(t *testing.T) {
 				removeRecords(t, third)
 			}
 
-			harness.StartReplicas(t, cell.Replicas[2:]...)
+			celltest.StartReplicas(t, cell.Replicas[2:]...)
 			celltest.WaitForProblem(t, third, expectedProblem)
-			harness.RequireUnavailable(t, cell.Replicas[2:]...)
-			harness.StartReplicas(t, cell.Replicas[:2]...)
+			celltest.RequireUnavailable(t, cell.Replicas[2:]...)
+			celltest.StartReplicas(t, cell.Replicas[:2]...)
 			for _, member := range cell.Replicas {
-				harness.RequireContent(t, harness.NewClient(t, member.ClientAddress), "/file", "acknowledged")
+				celltest.RequireContent(t, celltest.ConnectClient(t, member.ClientAddress), "/file", "acknowledged")
 			}
-			harness.RequireEqualStates(t, cell, 5)
+			celltest.RequireEqualStates(t, cell, 5)
 		})
 	}
 }
@@ -115,9 +114,9 @@ func TestCopiedDirectoriesServeOnceConfirmedOrComplete(t *testing.T) {
 	t.Parallel()
 	for _, isConfirmed := range []bool{false, true} {
 		t.Run(fmt.Sprint("confirmed ", isConfirmed), func(t *testing.T) {
-			cell := harness.StartProcesses(t, celltest.Options{})
-			load := harness.StartLoad(t, cell.Endpoints(), 100)
-			harness.KillReplicas(t, cell.Replicas...)
+			cell := celltest.StartProcesses(t, celltest.Options{})
+			load := celltest.StartLoad(t, cell.Endpoints(), 100)
+			celltest.KillReplicas(t, cell.Replicas...)
 			started := cell.Replicas
 			for _, member := range cell.Replicas {
 				copyDisk(t, member)()
@@ -125,9 +124,9 @@ func TestCopiedDirectoriesServeOnceConfirmedOrComplete(t *testing.T) {
 					member.Arguments, started = append(member.Arguments, "--confirm-copied-data"), cell.Replicas[:2]
 				}
 			}
-			harness.StartReplicas(t, started...)
+			celltest.StartReplicas(t, started...)
 			load.Stop()
-			harness.RequireEqualStates(t, cell, len(started))
+			celltest.RequireEqualStates(t, cell, len(started))
 		})
 	}
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/rookline/lockcell/internal/storage/continuity"
 	"github.com/rookline/lockcell/internal/storage/datadir"
 	"github.com/rookline/lockcell/internal/testing/celltest"
-	"github.com/rookline/lockcell/test/failure/harness"
 )
 
 // removeRecords deletes the continuity records of stopped replicas, as a reboot does.
@@ -42,7 +41,7 @@ type rolledBackCell struct {
 // keeps every inode, so only the continuity record distinguishes the result from the replica's latest data.
 func newRolledBackCell(t *testing.T, replicaCount int) rolledBackCell {
 	t.Helper()
-	cell := rolledBackCell{Cell: harness.StartProcesses(t, celltest.Options{ReplicaCount: replicaCount})}
+	cell := rolledBackCell{Cell: celltest.StartProcesses(t, celltest.Options{ReplicaCount: replicaCount})}
 	cell.holders, cell.others = cell.Replicas[:replicaCount/2], cell.Replicas[replicaCount/2:]
 	cell.rolledBack = cell.others[0]
 	copyInPlace := func(source, destination string) {
@@ -50,19 +49,19 @@ func newRolledBackCell(t *testing.T, replicaCount int) rolledBackCell {
 		require.NoError(t, err, "%s", output)
 	}
 	copyPath := t.TempDir()
-	harness.PutFile(t, harness.NewClient(t, cell.Endpoints()...), "/file", "old")
-	harness.WaitForCurrentIndex(t, cell.Replicas)
+	celltest.PutFile(t, celltest.ConnectClient(t, cell.Endpoints()...), "/file", "old")
+	celltest.WaitForCurrentIndex(t, cell.Replicas)
 	require.NoError(t, cell.rolledBack.Pause())
 	copyInPlace(cell.rolledBack.DataDirectory, copyPath)
 	require.NoError(t, cell.rolledBack.Resume())
 
-	harness.KillReplicas(t, cell.others[1:]...)
-	writer := harness.NewClient(t, cell.Endpoints()...)
-	lock := harness.AcquireLock(t, writer, "/lock")
+	celltest.KillReplicas(t, cell.others[1:]...)
+	writer := celltest.ConnectClient(t, cell.Endpoints()...)
+	lock := celltest.AcquireLock(t, writer, "/lock")
 	cell.sequencer, cell.sessionID = lock.Sequencer(), lock.Session().ID()
-	harness.PutFile(t, writer, "/file", "acknowledged")
+	celltest.PutFile(t, writer, "/file", "acknowledged")
 	writer.Abort()
-	harness.KillReplicas(t, cell.Replicas...)
+	celltest.KillReplicas(t, cell.Replicas...)
 	copyInPlace(copyPath, cell.rolledBack.DataDirectory)
 	return cell
 }
@@ -76,17 +75,17 @@ func TestOldDiskCompletesNoMajority(t *testing.T) {
 				if hasRebooted {
 					removeRecords(t, cell.rolledBack)
 				}
-				harness.StartReplicas(t, cell.others...)
-				harness.RequireUnavailable(t, cell.others...)
+				celltest.StartReplicas(t, cell.others...)
+				celltest.RequireUnavailable(t, cell.others...)
 				celltest.WaitForProblem(t, cell.rolledBack, expectedProblem)
 
-				harness.StartReplicas(t, cell.holders[0])
-				user := harness.NewClient(t, cell.rolledBack.ClientAddress)
-				harness.RequireContent(t, user, "/file", "acknowledged")
-				require.Greater(t, harness.AcquireLock(t, user, "/next").Sequencer(), cell.sequencer)
+				celltest.StartReplicas(t, cell.holders[0])
+				user := celltest.ConnectClient(t, cell.rolledBack.ClientAddress)
+				celltest.RequireContent(t, user, "/file", "acknowledged")
+				require.Greater(t, celltest.AcquireLock(t, user, "/next").Sequencer(), cell.sequencer)
 				user.Abort()
-				harness.StartReplicas(t, cell.holders[1:]...)
-				harness.RequireEqualStates(t, cell.Cell, replicaCount)
+				celltest.StartReplicas(t, cell.holders[1:]...)
+				celltest.RequireEqualStates(t, cell.Cell, replicaCount)
 			})
 		}
 	}
@@ -94,22 +93,22 @@ func TestOldDiskCompletesNoMajority(t *testing.T) {
 
 func TestConfirmedOldDiskReissuesNoSequencerAndTheLostDataIsKept(t *testing.T) {
 	cell := newRolledBackCell(t, 3)
-	harness.StartReplicas(t, cell.rolledBack)
+	celltest.StartReplicas(t, cell.rolledBack)
 	celltest.WaitForProblem(t, cell.rolledBack, "is older than")
-	_, err := harness.RunCommand(t, cell.Cell, "confirm-disks", "--accept-data-loss")
+	_, err := celltest.RunCommand(t, cell.Cell, "confirm-disks", "--accept-data-loss")
 	require.ErrorContains(t, err, "no majority")
 
 	// The finding outlasts a reboot.
-	harness.KillReplicas(t, cell.rolledBack)
+	celltest.KillReplicas(t, cell.rolledBack)
 	removeRecords(t, cell.rolledBack)
-	harness.StartReplicas(t, cell.others...)
+	celltest.StartReplicas(t, cell.others...)
 	celltest.WaitForProblem(t, cell.rolledBack, "lockcell confirm-disks --accept-data-loss")
-	_, err = harness.RunCommand(t, cell.Cell, "confirm-disks")
+	_, err = celltest.RunCommand(t, cell.Cell, "confirm-disks")
 	require.ErrorContains(t, err, "--accept-data-loss")
-	harness.RequireCommand(t, cell.Cell, "confirm-disks", "--accept-data-loss")
+	celltest.RequireCommand(t, cell.Cell, "confirm-disks", "--accept-data-loss")
 
-	user := harness.NewClient(t, cell.Endpoints()...)
-	lock := harness.AcquireLock(t, user, "/lock")
+	user := celltest.ConnectClient(t, cell.Endpoints()...)
+	lock := celltest.AcquireLock(t, user, "/lock")
 	require.Greater(t, lock.Sequencer(), cell.sequencer)
 	require.Greater(t, lock.Session().ID(), cell.sessionID)
 	user.Abort()
@@ -121,16 +120,16 @@ func TestSnapshotDoesNotReplaceTheLostData(t *testing.T) {
 	cell := newRolledBackCell(t, 3)
 	removeRecords(t, cell.rolledBack)
 	cell.rolledBack.Arguments = append(cell.rolledBack.Arguments, "--always-confirm-disk")
-	harness.StartReplicas(t, cell.others...)
-	user := harness.NewClient(t, cell.Endpoints()...)
+	celltest.StartReplicas(t, cell.others...)
+	user := celltest.ConnectClient(t, cell.Endpoints()...)
 	for range readLastIndex(t, cell.holders[0]) {
-		harness.PutFile(t, user, "/later", "")
+		celltest.PutFile(t, user, "/later", "")
 	}
 	for _, member := range cell.others {
 		require.NoError(t, member.Terminate())
 		truncateAppliedLog(t, member)
 	}
-	harness.StartReplicas(t, cell.others...)
+	celltest.StartReplicas(t, cell.others...)
 	cell.WaitUntilHealthy()
 	cell.requireConflictIsKept(t)
 }
@@ -157,14 +156,14 @@ func truncateAppliedLog(t *testing.T, stopped *localcell.Replica) {
 func (cell rolledBackCell) requireConflictIsKept(t *testing.T) {
 	t.Helper()
 	holder := cell.holders[0]
-	harness.StartReplicas(t, holder)
+	celltest.StartReplicas(t, holder)
 	waitForLogMessage(t, holder, "the cell has lost committed entries")
-	harness.RequireContent(t, harness.NewClient(t, holder.ClientAddress), "/file", "old")
+	celltest.RequireContent(t, celltest.ConnectClient(t, holder.ClientAddress), "/file", "old")
 	keptPaths, err := filepath.Glob(filepath.Join(holder.DataDirectory, "conflict-*"))
 	require.NoError(t, err)
 	require.Len(t, keptPaths, 1)
 	backupPath := filepath.Join(t.TempDir(), "lost.backup")
-	harness.RequireCommand(t, cell.Cell, "backup", "extract", backupPath, "--data-dir", keptPaths[0])
+	celltest.RequireCommand(t, cell.Cell, "backup", "extract", backupPath, "--data-dir", keptPaths[0])
 	extracted, err := os.ReadFile(backupPath)
 	require.NoError(t, err)
 	require.Contains(t, string(extracted), "acknowledged")
@@ -182,31 +181,31 @@ func (cell rolledBackCell) requireConflictIsKept(t *testing.T) {
 	require.ErrorContains(t, findCondition(), keptPaths[0])
 	require.NoError(t, os.RemoveAll(keptPaths[0]))
 	celltest.WaitUntil(t, findCondition)
-	harness.RequireEqualStates(t, cell.Cell, 3)
+	celltest.RequireEqualStates(t, cell.Cell, 3)
 }
 
 func TestBareMajorityServesAfterARebootOnceConfirmed(t *testing.T) {
 	t.Parallel()
 	for name, arguments := range map[string][]string{"command": nil, "flag": {"--always-confirm-disk"}} {
 		t.Run(name, func(t *testing.T) {
-			cell := harness.StartProcesses(t, celltest.Options{Arguments: arguments})
-			load := harness.StartLoad(t, cell.Endpoints(), 100)
-			harness.KillReplicas(t, cell.Replicas...)
+			cell := celltest.StartProcesses(t, celltest.Options{Arguments: arguments})
+			load := celltest.StartLoad(t, cell.Endpoints(), 100)
+			celltest.KillReplicas(t, cell.Replicas...)
 			removeRecords(t, cell.Replicas...)
-			harness.StartReplicas(t, cell.Replicas[:2]...)
+			celltest.StartReplicas(t, cell.Replicas[:2]...)
 			if arguments == nil {
 				waitForLogMessage(t, cell.Replicas[0], "lockcell confirm-disks")
 				celltest.WaitUntil(t, func() error {
-					if output, _ := harness.RunCommand(t, cell, "status"); !strings.Contains(output, "lockcell confirm-disks") {
+					if output, _ := celltest.RunCommand(t, cell, "status"); !strings.Contains(output, "lockcell confirm-disks") {
 						return errors.New(output)
 					}
 					return nil
 				})
-				require.Contains(t, harness.RequireCommand(t, cell, "confirm-disks"), "The primary is")
+				require.Contains(t, celltest.RequireCommand(t, cell, "confirm-disks"), "The primary is")
 			}
 			load.WaitForProgress()
 			load.Stop()
-			harness.RequireEqualStates(t, cell, 2)
+			celltest.RequireEqualStates(t, cell, 2)
 		})
 	}
 }

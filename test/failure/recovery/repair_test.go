@@ -16,7 +16,6 @@ import (
 	"github.com/rookline/lockcell/internal/server/localcell"
 	"github.com/rookline/lockcell/internal/storage/datadir"
 	"github.com/rookline/lockcell/internal/testing/celltest"
-	"github.com/rookline/lockcell/test/failure/harness"
 )
 
 // findFiles returns the paths that match pattern in the data of member.
@@ -60,18 +59,18 @@ func waitForLogMessage(t *testing.T, member *localcell.Replica, message string) 
 }
 
 // requireRepair requires that repaired becomes a voter again, with the same state as the others.
-func requireRepair(t *testing.T, cell *celltest.Cell, load *harness.Load, repaired *localcell.Replica) {
+func requireRepair(t *testing.T, cell *celltest.Cell, load *celltest.Load, repaired *localcell.Replica) {
 	t.Helper()
 	other := cell.Replicas[(slices.Index(cell.Replicas, repaired)+1)%len(cell.Replicas)]
 	cell.WaitUntilHealthy()
 	celltest.WaitUntil(t, func() error {
-		_, err := harness.RunCommand(t, cell, "member", "check-stop", other.Name)
+		_, err := celltest.RunCommand(t, cell, "member", "check-stop", other.Name)
 		return err
 	})
-	harness.KillReplicas(t, other)
+	celltest.KillReplicas(t, other)
 	load.Stop()
-	harness.StartReplicas(t, other)
-	harness.RequireEqualStates(t, cell, len(cell.Replicas))
+	celltest.StartReplicas(t, other)
+	celltest.RequireEqualStates(t, cell, len(cell.Replicas))
 }
 
 func TestDamagedReplicaRepairsItself(t *testing.T) {
@@ -91,20 +90,20 @@ func TestDamagedReplicaRepairsItself(t *testing.T) {
 		{"missing state", removeFiles, "state-*"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			cell := harness.StartProcesses(t, celltest.Options{})
-			load := harness.StartLoad(t, cell.Endpoints(), 100)
+			cell := celltest.StartProcesses(t, celltest.Options{})
+			load := celltest.StartLoad(t, cell.Endpoints(), 100)
 			damaged := cell.WaitForPrimary()
-			user, content := harness.NewClient(t, damaged.ClientAddress), hex.EncodeToString(harness.GenerateContent(16<<10))
-			harness.PutFile(t, user, "/file", content)
-			harness.WaitForCurrentIndex(t, cell.Replicas)
+			user, content := celltest.ConnectClient(t, damaged.ClientAddress), hex.EncodeToString(celltest.GenerateContent(16<<10))
+			celltest.PutFile(t, user, "/file", content)
+			celltest.WaitForCurrentIndex(t, cell.Replicas)
 			require.NoError(t, damaged.Terminate())
 			test.damage(t, damaged, test.pattern)
 
-			harness.StartReplicas(t, damaged)
-			harness.RequireContent(t, user, "/file", content)
+			celltest.StartReplicas(t, damaged)
+			celltest.RequireContent(t, user, "/file", content)
 			// A ready replica reads its own state, and only then finds damaged content.
 			cell.WaitUntilHealthy()
-			harness.RequireContent(t, user, "/file", content)
+			celltest.RequireContent(t, user, "/file", content)
 			requireRepair(t, cell, load, damaged)
 		})
 	}
@@ -115,24 +114,24 @@ func TestReplicaWithAnOldDiskCatchesUpBeforeItAnswers(t *testing.T) {
 	// A confirmed copy behaves like a block-level snapshot, which the replica cannot detect.
 	for name, arguments := range map[string][]string{"outdated": nil, "detected": nil, "undetected": {"--confirm-copied-data"}} {
 		t.Run(name, func(t *testing.T) {
-			cell := harness.StartProcesses(t, celltest.Options{Arguments: arguments})
-			load := harness.StartLoad(t, cell.Endpoints(), 100)
+			cell := celltest.StartProcesses(t, celltest.Options{Arguments: arguments})
+			load := celltest.StartLoad(t, cell.Endpoints(), 100)
 			outdated := cell.WaitForPrimary()
-			user := harness.NewClient(t, outdated.ClientAddress)
-			harness.PutFile(t, user, "/file", "old")
+			user := celltest.ConnectClient(t, outdated.ClientAddress)
+			celltest.PutFile(t, user, "/file", "old")
 			require.NoError(t, outdated.Terminate())
 			restoreDisk := copyDisk(t, outdated)
-			harness.StartReplicas(t, outdated)
-			harness.PutFile(t, user, "/file", "new")
-			harness.WaitForCurrentIndex(t, cell.Replicas)
+			celltest.StartReplicas(t, outdated)
+			celltest.PutFile(t, user, "/file", "new")
+			celltest.WaitForCurrentIndex(t, cell.Replicas)
 
-			harness.KillReplicas(t, outdated)
+			celltest.KillReplicas(t, outdated)
 			restoreDisk()
 			if name != "outdated" {
 				removeRecords(t, outdated)
 			}
-			harness.StartReplicas(t, outdated)
-			harness.RequireContent(t, user, "/file", "new")
+			celltest.StartReplicas(t, outdated)
+			celltest.RequireContent(t, user, "/file", "new")
 			requireRepair(t, cell, load, outdated)
 		})
 	}
@@ -159,12 +158,12 @@ func applyDifferentEntry(t *testing.T, member *localcell.Replica, path, content 
 }
 
 func TestDivergedReplicaStopsAnsweringAndRejoins(t *testing.T) {
-	cell := harness.StartProcesses(t, celltest.Options{})
-	load := harness.StartLoad(t, cell.Endpoints(), 100)
+	cell := celltest.StartProcesses(t, celltest.Options{})
+	load := celltest.StartLoad(t, cell.Endpoints(), 100)
 	diverged := cell.WaitForBackups()[0]
-	user := harness.NewClient(t, diverged.ClientAddress)
-	harness.PutFile(t, user, "/file", "correct")
-	harness.WaitForCurrentIndex(t, cell.Replicas)
+	user := celltest.ConnectClient(t, diverged.ClientAddress)
+	celltest.PutFile(t, user, "/file", "correct")
+	celltest.WaitForCurrentIndex(t, cell.Replicas)
 	require.NoError(t, diverged.Terminate())
 	applyDifferentEntry(t, diverged, "/file", "wrong")
 	// The others need a few reports, 100 ms apart, to agree on a checksum after that entry.
@@ -172,10 +171,10 @@ func TestDivergedReplicaStopsAnsweringAndRejoins(t *testing.T) {
 		load.WaitForProgress()
 	}
 
-	harness.StartReplicas(t, diverged)
-	user = harness.NewClient(t, diverged.ClientAddress)
+	celltest.StartReplicas(t, diverged)
+	user = celltest.ConnectClient(t, diverged.ClientAddress)
 	for range 100 {
-		harness.RequireContent(t, user, "/file", "correct")
+		celltest.RequireContent(t, user, "/file", "correct")
 	}
 	waitForLogMessage(t, diverged, "the state checksum at index")
 	requireRepair(t, cell, load, diverged)

@@ -9,18 +9,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/testing/celltest"
-	"github.com/rookline/lockcell/test/failure/harness"
 )
 
 func TestSetAsideDataStaysUntilTheReplicaHasCaughtUp(t *testing.T) {
-	cell := harness.StartProcesses(t, celltest.Options{})
+	cell := celltest.StartProcesses(t, celltest.Options{})
 	damaged, others := cell.Replicas[0], cell.Replicas[1:]
 	dataPath := filepath.Join(damaged.DataDirectory, "replica-data")
 	// loseData replaces the metadata with label, and returns the label of the data that is set aside afterwards.
 	loseData := func(label string) string {
-		harness.KillReplicas(t, damaged)
+		celltest.KillReplicas(t, damaged)
 		require.NoError(t, os.WriteFile(dataPath+"/metadata", []byte(label), 0o600))
-		harness.StartReplicas(t, damaged)
+		celltest.StartReplicas(t, damaged)
 		celltest.WaitUntil(t, func() error {
 			metadata, err := os.ReadFile(dataPath + "/metadata")
 			if string(metadata) == label {
@@ -32,12 +31,12 @@ func TestSetAsideDataStaysUntilTheReplicaHasCaughtUp(t *testing.T) {
 		require.NoError(t, err)
 		return string(actual)
 	}
-	harness.KillReplicas(t, others...)
+	celltest.KillReplicas(t, others...)
 	for _, label := range []string{"first", "second", "third"} {
 		require.Equal(t, "first", loseData(label))
 	}
 
-	harness.StartReplicas(t, others...)
+	celltest.StartReplicas(t, others...)
 	celltest.WaitUntil(t, func() error {
 		_, err := os.Stat(dataPath + ".set-aside/superseded")
 		return err

@@ -1,6 +1,4 @@
-// Package harness holds what the failure tests share: their size, a checked load and the comparison
-// of replicas.
-package harness
+package celltest
 
 import (
 	"context"
@@ -17,7 +15,6 @@ import (
 
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/server/localcell"
-	"github.com/rookline/lockcell/internal/testing/celltest"
 )
 
 var isFullSize = flag.Bool("full-size", false, "use production sizes and permit no election under overload, which requires an idle machine")
@@ -30,15 +27,15 @@ func SelectSize[T any](reduced, full T) T {
 	return reduced
 }
 
-// StartProcesses is celltest.Start for a parallel test that -short skips, because the race detector
+// StartProcesses is Start for a parallel test that -short skips, because the race detector
 // does not observe other processes.
-func StartProcesses(t *testing.T, options celltest.Options) *celltest.Cell {
+func StartProcesses(t *testing.T, options Options) *Cell {
 	t.Helper()
 	if testing.Short() {
 		t.Skip("the test only drives other processes")
 	}
 	t.Parallel()
-	return celltest.Start(t, options)
+	return Start(t, options)
 }
 
 // KillReplicas sends SIGKILL to each of replicas.
@@ -56,39 +53,8 @@ func StartReplicas(t testing.TB, replicas ...*localcell.Replica) {
 		require.NoError(t, replica.Start())
 	}
 	for _, replica := range replicas {
-		require.NoError(t, replica.WaitUntilListening(celltest.NewContext(t)))
+		require.NoError(t, replica.WaitUntilListening(NewContext(t)))
 	}
-}
-
-// NewClient returns a client that is aborted when the test ends.
-func NewClient(t testing.TB, endpoints ...string) *client.Client {
-	t.Helper()
-	return celltest.NewClient(t, client.Config{Endpoints: endpoints})
-}
-
-// AcquireLock acquires the lock at path in a new session of owner.
-func AcquireLock(t testing.TB, owner *client.Client, path string, options ...client.SessionOption) *client.Lock {
-	t.Helper()
-	session, err := owner.NewSession(celltest.NewContext(t), options...)
-	require.NoError(t, err)
-	lock, err := session.Acquire(celltest.NewContext(t), path)
-	require.NoError(t, err)
-	return lock
-}
-
-// PutFile writes content to path.
-func PutFile(t testing.TB, writer *client.Client, path, content string) {
-	t.Helper()
-	_, err := writer.Put(celltest.NewContext(t), path, []byte(content))
-	require.NoError(t, err)
-}
-
-// RequireContent requires that a read of path returns expected.
-func RequireContent(t testing.TB, reader *client.Client, path, expected string) {
-	t.Helper()
-	file, err := reader.Get(celltest.NewContext(t), path)
-	require.NoError(t, err)
-	require.Equal(t, expected, string(file.Content))
 }
 
 // RequireUnavailable requires that none of replicas answers a read for twice the longest wait of a cold start.
@@ -97,7 +63,7 @@ func RequireUnavailable(t testing.TB, replicas ...*localcell.Replica) {
 	const duration = 4 * time.Second
 	var readers sync.WaitGroup
 	for _, replica := range replicas {
-		reader := NewClient(t, replica.ClientAddress)
+		reader := ConnectClient(t, replica.ClientAddress)
 		readers.Go(func() {
 			ctx, cancel := context.WithTimeout(t.Context(), duration)
 			defer cancel()
@@ -109,9 +75,9 @@ func RequireUnavailable(t testing.TB, replicas ...*localcell.Replica) {
 }
 
 // RunCommand runs the lockcell binary against cell and returns its standard output and error.
-func RunCommand(t testing.TB, cell *celltest.Cell, arguments ...string) (string, error) {
+func RunCommand(t testing.TB, cell *Cell, arguments ...string) (string, error) {
 	t.Helper()
-	command := exec.CommandContext(celltest.NewContext(t), celltest.GetBinary(t), arguments...)
+	command := exec.CommandContext(NewContext(t), GetBinary(t), arguments...)
 	command.Env = []string{"LOCKCELL_ENDPOINTS=" + strings.Join(cell.Endpoints(), ",")}
 	startedAt := time.Now()
 	output, err := command.CombinedOutput()
@@ -124,7 +90,7 @@ func RunCommand(t testing.TB, cell *celltest.Cell, arguments ...string) (string,
 }
 
 // RequireCommand is like RunCommand, but requires success.
-func RequireCommand(t testing.TB, cell *celltest.Cell, arguments ...string) string {
+func RequireCommand(t testing.TB, cell *Cell, arguments ...string) string {
 	t.Helper()
 	output, err := RunCommand(t, cell, arguments...)
 	require.NoError(t, err)

@@ -1,4 +1,4 @@
-package harness
+package celltest
 
 import (
 	"bytes"
@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/rookline/lockcell/client"
-	"github.com/rookline/lockcell/internal/testing/celltest"
 )
 
 const (
@@ -34,7 +33,7 @@ type Load struct {
 // StartLoad starts a Load with contentBytes random bytes in each write, at up to 200 writes per second.
 func StartLoad(t testing.TB, endpoints []string, contentBytes int) *Load {
 	t.Helper()
-	return StartLoadWithClients(t, func() *client.Client { return NewClient(t, endpoints...) }, contentBytes)
+	return StartLoadWithClients(t, func() *client.Client { return ConnectClient(t, endpoints...) }, contentBytes)
 }
 
 // StartLoadWithClients is like StartLoad, but gets each client from newClient.
@@ -68,7 +67,7 @@ func (l *Load) runWriter(writer *client.Client, lock *client.Lock, contentBytes 
 }
 
 func updateFile(ctx context.Context, writer *client.Client, lock *client.Lock, content []byte, condition client.WriteOption) (client.Revision, error) {
-	ctx, cancel := context.WithTimeout(ctx, celltest.Timeout)
+	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
 	written, err := writer.Put(ctx, lock.Path(), content, condition, client.FencedBy(lock))
 	if err != nil {
@@ -98,7 +97,7 @@ func (l *Load) WaitForProgress() {
 	for index := range expectedCounts {
 		expectedCounts[index] = l.writeCounts[index].Load() + 2
 	}
-	celltest.WaitUntil(l.t, func() error {
+	WaitUntil(l.t, func() error {
 		for index, expected := range expectedCounts {
 			if actual := l.writeCounts[index].Load(); actual < expected && !l.t.Failed() {
 				return fmt.Errorf("writer %d has completed %d writes, expected %d", index, actual, expected)

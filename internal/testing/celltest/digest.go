@@ -1,4 +1,4 @@
-package harness
+package celltest
 
 import (
 	"cmp"
@@ -12,12 +12,11 @@ import (
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/server/localcell"
 	"github.com/rookline/lockcell/internal/storage/datadir"
-	"github.com/rookline/lockcell/internal/testing/celltest"
 )
 
 // RequireEqualStates stops the replicaCount running replicas and requires that every record is the
 // same on all of them at one log index: files, locks, sessions, request results and histories.
-func RequireEqualStates(t testing.TB, cell *celltest.Cell, replicaCount int) {
+func RequireEqualStates(t testing.TB, cell *Cell, replicaCount int) {
 	t.Helper()
 	cell.WaitUntilHealthy()
 	running := slices.DeleteFunc(slices.Clone(cell.Replicas), func(member *localcell.Replica) bool { return !member.IsRunning() })
@@ -64,9 +63,9 @@ func ReadPosition(t testing.TB, directory *datadir.Directory) state.Position {
 // WaitForCurrentIndex waits until each of replicas has applied all that any of them had at the call.
 func WaitForCurrentIndex(t testing.TB, replicas []*localcell.Replica) {
 	t.Helper()
-	ctx := celltest.NewContext(t)
+	ctx := NewContext(t)
 	var expectedIndex uint64
-	celltest.WaitUntil(t, func() error {
+	WaitUntil(t, func() error {
 		var indexes []uint64
 		for _, member := range replicas {
 			status, err := member.GetStatus(ctx)
