@@ -27,8 +27,8 @@ import { createInterface } from "node:readline";
  * @returns {Promise<void>}
  */
 export async function serveShards(handler) {
-  // Ctrl-C reaches lockcell too, which then revokes every shard.
-  process.once("SIGINT", () => {});
+  // Ctrl-C and a service manager signal lockcell too, which then revokes every shard.
+  process.once("SIGINT", () => {}).once("SIGTERM", () => {});
   /** @type {Map<number, {controller: AbortController, finished: Promise<void>}>} */
   const tasks = new Map();
   for await (const line of createInterface({ input: process.stdin })) {
@@ -43,7 +43,7 @@ export async function serveShards(handler) {
       const task = tasks.get(index);
       tasks.delete(index);
       task?.controller.abort();
-      void task?.finished.then(() => sendMessage("released", index));
+      void task?.finished.then(() => sendMessage({ type: "released", index }));
     }
   }
 }
@@ -55,23 +55,24 @@ export async function serveShards(handler) {
  * @returns {Promise<void>} A promise that never rejects.
  */
 async function runHandler(handler, shard, signal) {
+  let message = "the handler returned early";
   try {
     await handler(shard, signal);
   } catch (error) {
+    message = String(error);
     if (!(signal.aborted && error instanceof Error && error.name === "AbortError")) {
       console.error(`the handler of shard ${shard.index} failed:`, error);
     }
   }
   if (!signal.aborted) {
-    sendMessage("failed", shard.index);
+    sendMessage({ type: "failed", index: shard.index, message });
   }
 }
 
 /**
- * @param {"released" | "failed"} type
- * @param {number} index
+ * @param {{type: "released", index: number} | {type: "failed", index: number, message: string}} message
  * @returns {void}
  */
-function sendMessage(type, index) {
-  process.stdout.write(`${JSON.stringify({ type, index })}\n`);
+function sendMessage(message) {
+  process.stdout.write(`${JSON.stringify(message)}\n`);
 }

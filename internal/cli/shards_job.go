@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/client/shards"
 	"github.com/rookline/lockcell/internal/base/clock"
@@ -29,18 +31,18 @@ const (
 	exitTimeout = 2 * time.Second
 	// failureReportInterval keeps a worker failing in the cell, which forgets a report after a minute.
 	failureReportInterval = 30 * time.Second
+	failureRetryDelay     = time.Second
 	noDeadline            = time.Duration(math.MaxInt64)
 )
 
-// handlerCall is one call of shardJob.serveShard.
+// handlerCall is one call of shardJob.delegateShard.
 type handlerCall struct {
 	shards.Shard
 	ctx context.Context
 	// revokedAt is 0 until COMMAND is asked to release the shard.
 	revokedAt time.Duration
-	// hasFailed says that COMMAND has sent "failed". failure is nil unless that is to be reported to the cell.
-	hasFailed bool
-	failure   error
+	// failure is set if COMMAND has sent "failed".
+	failure error
 	// finished is closed to make the call return.
 	finished chan struct{}
 }
@@ -66,9 +68,6 @@ type shardJob struct {
 	session *client.Session
 	// revoked is in the order of revokedAt, and may include released shards.
 	revoked []*handlerCall
-	// reportedGrants have had a failure reported in the interval that ends at reportIntervalEnd.
-	reportedGrants    map[client.Sequencer]bool
-	reportIntervalEnd time.Duration
 
 	// leaseEnd is the last known end of session's lease, and isLeaseEnding says that owned was revoked for it.
 	leaseEnd                       time.Duration
@@ -87,8 +86,21 @@ func newShardJob(i *invocation, lease, releaseTimeout time.Duration) *shardJob {
 	}
 }
 
-// serveShard is the shards.Handler. It returns only when COMMAND cannot be working on the shard.
+// serveShard is the shards.Handler.
 func (j *shardJob) serveShard(ctx context.Context, shard shards.Shard) {
+	reports := rate.Sometimes{Interval: failureReportInterval}
+	for ctx.Err() == nil {
+		failure := j.delegateShard(ctx, shard)
+		if failure == nil {
+			return
+		}
+		reports.Do(func() { _ = shard.ReportFailure(ctx, failure) }) // A later failure repeats the report.
+		_ = clock.Sleep(ctx, clock.AddJitter(failureRetryDelay))
+	}
+}
+
+// delegateShard returns only when COMMAND cannot be working on shard, with the failure that it reported, if any.
+func (j *shardJob) delegateShard(ctx context.Context, shard shards.Shard) error {
 	call := &handlerCall{Shard: shard, ctx: ctx, finished: make(chan struct{})}
 	sendCall := func(calls chan<- *handlerCall) {
 		select {
@@ -100,10 +112,9 @@ func (j *shardJob) serveShard(ctx context.Context, shard shards.Shard) {
 	defer context.AfterFunc(ctx, func() { sendCall(j.cancelled) })()
 	select {
 	case <-call.finished:
-		if call.failure != nil {
-			_ = shard.ReportFailure(ctx, call.failure) // COMMAND gets the shard again, and can repeat the report.
-		}
+		return call.failure
 	case <-j.exited:
+		return nil
 	}
 }
 
@@ -185,11 +196,11 @@ func (j *shardJob) revokeShard(call *handlerCall) {
 func (j *shardJob) handleMessage(message shardMessage) {
 	switch call := j.owned[message.Index]; {
 	case call != nil && message.Type == messageFailed:
-		j.recordFailure(call, cmp.Or(message.Message, "the command reported a failure"))
+		call.failure = errors.New(cmp.Or(message.Message, "the command reported a failure"))
 		j.revokeShard(call)
 	case call != nil && call.revokedAt != 0:
 		delete(j.owned, message.Index)
-		if !call.hasFailed && call.ctx.Err() == nil {
+		if call.failure == nil && call.ctx.Err() == nil {
 			j.waiting[call], call.revokedAt = true, 0 // The lease is ending, but may still be renewed.
 		} else {
 			close(call.finished)
@@ -201,15 +212,6 @@ func (j *shardJob) handleMessage(message shardMessage) {
 		j.printNote("ignored %q of shard %d, which was not revoked; send %q to give a shard up", message.Type, message.Index, messageFailed)
 	default:
 		j.printNote("ignored %q of shard %d, which the command does not own", message.Type, message.Index)
-	}
-}
-
-func (j *shardJob) recordFailure(call *handlerCall, message string) {
-	if now := clock.Now(); now >= j.reportIntervalEnd {
-		j.reportedGrants, j.reportIntervalEnd = map[client.Sequencer]bool{}, now+failureReportInterval
-	}
-	if call.hasFailed = true; !j.reportedGrants[call.Sequencer] {
-		j.reportedGrants[call.Sequencer], call.failure = true, errors.New(message)
 	}
 }
 
