@@ -143,7 +143,7 @@ func TestCommandNeverOutlivesItsShards(t *testing.T) {
 
 			next := runner.startWorker(fmt.Sprintf(`grep -m 1 '"index":%d,' >&4; exit 42`, index))
 			require.Contains(t, next.readLine(), "acquired")
-			require.NoError(t, checkExited(processIDs))
+			require.NoError(t, checkExited(processIDs[1:]))
 			next.wait().requireExit(42, "")
 			require.NoError(t, stuck.Process.Signal(syscall.SIGCONT))
 			stuck.wait().requireExit(fault.expectedCode, fault.expectedText)

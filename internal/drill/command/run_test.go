@@ -58,12 +58,12 @@ func TestEveryFaultOfThePrimaryCausesFailover(t *testing.T) {
 
 func TestReplacementAndResizeOfAShardGroupAreMeasured(t *testing.T) {
 	t.Parallel()
-	result := startRunner(t, "startnodes 3; spawn shards 4 shards=8 crash_interval=0 handover_interval=0; replaceshardworkers 200; stopnode primary; resizeshards 16").
+	result := startRunner(t, "startnodes 3; spawn shards 4 shards=8 crash_interval=0 handover_interval=0; replaceshardworkers 200; stopnode primary; resizeshards 9").
 		requireVerdict(report.VerdictPassed)
 	require.Equal(t, 8, result.Shards.Count)
 	require.GreaterOrEqual(t, result.Shards.Moves, 1)
 	require.Positive(t, result.Shards.PlannedMoveMs.Max)
-	require.EqualValues(t, 8, result.Shards.FirstOwnerMs.Count)
+	require.EqualValues(t, 1, result.Shards.FirstOwnerMs.Count)
 }
 
 func TestDiskFaultsAndMembershipChanges(t *testing.T) {

@@ -40,6 +40,7 @@ func (t *shardsTask) startReplacement(duration time.Duration, stopsFirst bool) {
 	}
 	t.replacementEnd.Store(max(t.replacementEnd.Load(), int64(start+duration)))
 	for _, w := range t.listLiveWorkers() {
+		w.member.awaitsReplacement.Store(true)
 		dueTime := start + duration/time.Duration(t.Task.WorkerCount)*time.Duration(w.index)
 		t.startBackground(func() {
 			if clock.Sleep(t.backgroundContext, dueTime-clock.Now()) == nil && !w.hasEnded.Load() {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,6 +35,8 @@ func newShardsTask(r *taskRun) *shardsTask {
 // groupMember is a worker's membership in the group.
 type groupMember struct {
 	drain func(context.Context) error
+	// awaitsReplacement is set by a GroupChange.
+	awaitsReplacement atomic.Bool
 
 	mutex  sync.Mutex
 	shards []*ownedShard
@@ -42,6 +44,8 @@ type groupMember struct {
 
 type ownedShard struct {
 	index int
+	// position is the index in groupMember.shards, whose mutex guards it.
+	position int
 	// mutex is held during each iteration, and so delays the handover until the iteration ends.
 	mutex sync.Mutex
 	// fence is nil after the ownership.
@@ -73,22 +77,34 @@ func (t *shardsTask) setUpWorker(ctx context.Context, w *worker) error {
 func (m *groupMember) serveShard(ctx context.Context, shardIndex int, fence Lock) {
 	shard := &ownedShard{index: shardIndex, fence: fence}
 	m.mutex.Lock()
-	m.shards = append(m.shards, shard)
+	shard.position, m.shards = len(m.shards), append(m.shards, shard)
 	m.mutex.Unlock()
 
 	<-ctx.Done()
 	m.mutex.Lock()
-	m.shards = slices.DeleteFunc(slices.Clone(m.shards), func(other *ownedShard) bool { return other == shard })
+	last := m.shards[len(m.shards)-1]
+	m.shards[shard.position], last.position = last, shard.position
+	m.shards = m.shards[:len(m.shards)-1]
 	m.mutex.Unlock()
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	shard.fence = nil
 }
 
-func (m *groupMember) listShards() []*ownedShard {
+func (m *groupMember) countShards() int {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.shards
+	return len(m.shards)
+}
+
+// drawShard returns nil if the member has no shard.
+func (m *groupMember) drawShard(random *rand.Rand) *ownedShard {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if len(m.shards) == 0 {
+		return nil
+	}
+	return drawElement(random, m.shards)
 }
 
 func (t *shardsTask) finishSetup(ctx context.Context) error {
@@ -130,7 +146,10 @@ func (t *shardsTask) checkOwnership(ctx context.Context) error {
 	group := t.getGroup()
 	workers, minimum := t.listLiveWorkers(), group.ShardCount/t.Task.WorkerCount
 	for _, w := range workers {
-		if count := len(w.member.listShards()); count < minimum {
+		if w.member.awaitsReplacement.Load() {
+			return fmt.Errorf("worker %d has not been replaced", w.id)
+		}
+		if count := w.member.countShards(); count < minimum {
 			return fmt.Errorf("worker %d owns %d shards, expected at least %d", w.id, count, minimum)
 		}
 	}
@@ -158,11 +177,10 @@ func (t *shardsTask) drainAndReplaceWorker(w *worker) {
 }
 
 func (t *shardsTask) incrementShardCounter(w *worker, intended time.Duration) {
-	shards := w.member.listShards()
-	if len(shards) == 0 {
+	shard := w.member.drawShard(t.random)
+	if shard == nil {
 		return
 	}
-	shard := drawElement(t.random, shards)
 	t.submit(w, history.ClassRead, intended, func() {
 		shard.mutex.Lock()
 		defer shard.mutex.Unlock()
