@@ -183,6 +183,12 @@ func (n *Node) isHealthy(raftID uint64) bool {
 	return raftID == n.identity.RaftId || n.isReachable(raftID) && n.leadership.followers[raftID].caughtUp
 }
 
+// IsCatchingUp reports, on the primary, whether raftID answers but is not a healthy backup.
+func (n *Node) IsCatchingUp(raftID uint64) bool { return n.isReachable(raftID) && !n.isHealthy(raftID) }
+
+// ReportDelay returns how long the primary can take to learn that a healthy backup has applied a committed entry.
+func (n *Node) ReportDelay() time.Duration { return statusInterval + n.detector.roundTrip }
+
 // Resign makes a primary with a local fault step down and leave the election to the others.
 func (n *Node) Resign(cause string) {
 	if n.leadership != nil {

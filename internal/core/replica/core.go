@@ -53,8 +53,9 @@ type Core struct {
 	log              *RecordedLog
 	isRecordComplete bool
 
-	// primaryLeaseClock is from the latest heartbeat.
-	primaryLeaseClock time.Duration
+	// primaryLeaseClock and primaryCreditBytes are from the latest heartbeat.
+	primaryCreditBytes int
+	primaryLeaseClock  time.Duration
 	// servedAt is when this replica last saw the cell serving; 0 if it never has.
 	servedAt time.Duration
 	// reportedServedAt is a lower bound from the peers' statuses, which applies while servedAt is 0.
@@ -87,7 +88,7 @@ func (c *Core) Step(peer string, message *wire.PeerMessage) {
 		c.maybeEndDispute(peer, message.Status)
 		c.recordReportedOutage(message.Status)
 	case message.Heartbeat != nil && c.Primary() == peer:
-		c.diskPressure.inherited = message.Heartbeat.DiskPressure
+		c.diskPressure.inherited, c.primaryCreditBytes = message.Heartbeat.DiskPressure, int(message.Heartbeat.CreditBytes)
 		c.recordPrimaryLeaseClock(time.Duration(message.Heartbeat.LeaseClockNs))
 		c.verifyChecksum(message.Heartbeat.Verified)
 		c.followDamageDecision(message.Heartbeat)
@@ -131,6 +132,7 @@ func (c *Core) Flush() {
 	c.maybeResignOverChecksum()
 	c.maybeTransferOverDamage()
 	if c.updateRole(); c.isServingPrimary() {
+		c.updateCredit()
 		// Proposing before the node is drained lets the next entry carry the new commit index.
 		c.proposeEntries()
 		c.continueAdministration()
@@ -222,7 +224,7 @@ type nodeEffects struct {
 func (e nodeEffects) Send(peer string, message *wire.PeerMessage) {
 	c := e.core
 	if heartbeat := message.Heartbeat; heartbeat != nil {
-		heartbeat.DiskPressure = c.getCellDiskPressure()
+		heartbeat.DiskPressure, heartbeat.CreditBytes = c.getCellDiskPressure(), uint32(c.getCreditBytes())
 		heartbeat.LeaseClockNs = int64(c.getLeaseClock())
 		if c.primary != nil {
 			heartbeat.Verified, heartbeat.ConfirmedIndex, heartbeat.SoleSource = c.primary.verified, c.confirmation.confirmedIndex, c.primary.isSoleSource

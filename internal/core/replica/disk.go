@@ -10,6 +10,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/base/defect"
 	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
@@ -61,7 +62,7 @@ func Open(disk MarkedDisk, options Options, effects Effects, getTime func() time
 			return nil, nil, fmt.Errorf("read the restored state: %w", err)
 		}
 	}
-	core := &Core{options: options, effects: effects, now: getTime(), log: log}
+	core := &Core{options: options, effects: effects, now: getTime(), log: log, primaryCreditBytes: router.MaxCreditBytes}
 	core.startedAt = core.now
 	core.ResetState(position)
 	if core.Node, err = consensus.NewNode(options.Options, stored, nodeEffects{effects, core}, core.now); err != nil {

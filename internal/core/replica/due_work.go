@@ -52,13 +52,11 @@ func (p *slicePacer) getNextSliceTime() time.Duration {
 	return min(busyAt+sliceInterval, p.majorityBusyAt+idleStampInterval)
 }
 
-func (c *Core) getMajorityAppliedIndex() uint64 {
-	return c.GetMajorityValue(func(raftID uint64, isSelf bool) uint64 {
-		if isSelf {
-			return c.position.Index
-		}
-		return c.primary.pacer.appliedIndexByID[raftID]
-	})
+func (c *Core) getAppliedIndex(raftID uint64, isSelf bool) uint64 {
+	if isSelf {
+		return c.position.Index
+	}
+	return c.primary.pacer.appliedIndexByID[raftID]
 }
 
 // getSlowestAppliedIndex disregards a backup that is down or is catching up on the log.

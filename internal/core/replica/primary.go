@@ -15,8 +15,7 @@ const (
 	maxEntryBytes = 1 << 20
 	// maxDeferredBytes keeps the entry of deferred renewals small, and their wait from exhausting a gateway's credit.
 	maxDeferredBytes = 32 << 10
-	// Beyond maxQueuedBytes the primary drops messages, which the routers resend.
-	// The windows of 15 routers fit in maxQueuedBytes.
+	// Credit bounds the queue while entries commit. maxQueuedBytes is for a sole voter with a stalled disk, which cannot resign.
 	maxQueuedBytes = 64 << 20
 	// entryBatchesField is the field number of wire.Entry.Batches.
 	entryBatchesField = 4
@@ -33,6 +32,7 @@ type primary struct {
 
 	clock      leaseClock
 	pacer      slicePacer
+	credit     creditGranter
 	operations []*operation
 	// agreements and verified belong to the checksum comparison.
 	agreements map[uint64]agreement
@@ -50,7 +50,7 @@ type primary struct {
 func newPrimary(term uint64, now time.Duration) *primary {
 	return &primary{
 		term: term, agreements: map[uint64]agreement{}, scrubByDamagedID: map[uint64]uint64{},
-		pacer: slicePacer{appliedIndexByID: map[uint64]uint64{}},
+		pacer: slicePacer{appliedIndexByID: map[uint64]uint64{}}, credit: creditGranter{sampledAt: now},
 		clock: leaseClock{stampedAt: now, extendLeases: defect.IsEnabled(defect.RestartLeasesAtElection)},
 	}
 }
@@ -72,7 +72,7 @@ func (c *Core) enqueueBatch(batch []byte, isDeferrable bool) {
 // announces the latest commit. The driver's pace of rounds and the log writer's batches bound the rate of syncs.
 func (c *Core) proposeEntries() {
 	p := c.primary
-	p.pacer.recordProgress(c.now, c.CommitIndex(), c.position.Index, c.getMajorityAppliedIndex(), c.getSlowestAppliedIndex())
+	p.pacer.recordProgress(c.now, c.CommitIndex(), c.position.Index, c.GetMajorityValue(c.getAppliedIndex), c.getSlowestAppliedIndex())
 	if c.withholdsProposals() {
 		return
 	}

@@ -16,7 +16,7 @@ func (c *Core) getLeaseClock() time.Duration {
 func (c *Core) updateView() {
 	view := router.View{
 		Primary: c.Primary(), Term: c.Term(), Lagging: c.IsLagging() && c.primary == nil,
-		LeaseClock: c.getLeaseClock().Truncate(viewClockStep), Membership: c.Membership(),
+		LeaseClock: c.getLeaseClock().Truncate(viewClockStep), CreditBytes: c.getCreditBytes(), Membership: c.Membership(),
 	}
 	view.Stale = view.Lagging && c.IsStale()
 	if c.avoidsOwnState() && c.primary == nil {

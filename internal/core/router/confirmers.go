@@ -52,7 +52,7 @@ func newConfirmerSet(ownName string, view View, previousPrimary string) confirme
 }
 
 // sendRequests calls send for each candidate that gets the request with sequence. A late candidate does not count,
-// but gets one request in each resend timeout, so that it can return.
+// but gets one request in each readRetryInterval, so that it can return.
 func (s *confirmerSet) sendRequests(sequence uint64, asksAll bool, now time.Duration, send func(peer string)) {
 	if s.isLeased && !asksAll {
 		return
@@ -68,7 +68,7 @@ func (s *confirmerSet) sendRequests(sequence uint64, asksAll bool, now time.Dura
 		candidate := &s.candidates[i]
 		if !candidate.isLate {
 			missingCount--
-		} else if !asksAll && now-candidate.askedAt < minResendTimeout {
+		} else if !asksAll && now-candidate.askedAt < readRetryInterval {
 			continue
 		}
 		candidate.askedSequence, candidate.askedAt = sequence, now

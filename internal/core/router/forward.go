@@ -16,30 +16,46 @@ const (
 	maxBatchBytes        = 512 << 10
 	// gatewayIDLifetime is how long, on the lease clock, the result of a gateway-assigned ID is kept.
 	gatewayIDLifetime = 3 * CallTimeout
-	maxResendBackoff  = 3
+	// laneStallTimeout is the time without any answer after which a lane resends its calls. A new view or a reconnect
+	// reports every other loss, so this covers only a primary that could not take a request.
+	laneStallTimeout = CallTimeout / 4
+
+	// MaxCreditBytes is View.CreditBytes while a majority applies entries promptly.
+	MaxCreditBytes = 1 << 20
 )
 
-// Each kind of request has a lane with its own queue and window, so that none can starve another:
-// renewals pass a mass shutdown's releases, the relayed reads that start lock waits and watches pass an
-// overload, small requests pass a bulk import, and releases pass the closes that await their session's removal.
+// Each kind of request has a lane with its own queue, so that none can starve another: renewals pass a mass shutdown's
+// releases, releases pass the closes that await their session's removal, and small writes pass a bulk import.
 const (
 	laneRenewals = iota
 	laneReleases
 	laneCloses
-	laneOpenReads
+	laneRelayedReads
 	laneSmall
 	laneLarge
 	laneCount
 )
 
-// windowBytes bounds the unanswered requests of each lane, and so the primary's single queue.
-var windowBytes = [laneCount]int{
-	laneRenewals: 2 << 20, laneReleases: 256 << 10, laneCloses: 256 << 10, laneOpenReads: 256 << 10, laneSmall: 1 << 20, laneLarge: 1 << 20,
+// getWindowBytes bounds the unanswered requests of a lane. Only the mutations without priority depend on the credit.
+func (r *Router) getWindowBytes(laneIndex int) int {
+	switch laneIndex {
+	case laneRenewals:
+		return 2 * MaxCreditBytes
+	case laneReleases, laneCloses:
+		return MaxCreditBytes / 4
+	case laneRelayedReads:
+		return MaxCreditBytes
+	default:
+		return max(r.view.CreditBytes, 1)
+	}
 }
 
+// lane holds calls in order of arrival, first sent and then queue. Finished calls leave the slices lazily.
 type lane struct {
-	queue     []*Call
-	sentBytes int
+	sent, queue []*Call
+	sentBytes   int
+	// progressAt is the time of the latest answer, or of the first send after all were answered.
+	progressAt time.Duration
 }
 
 // forwarding is the state of a call that goes to the primary.
@@ -47,10 +63,8 @@ type forwarding struct {
 	token     uint64
 	sizeBytes int
 	laneIndex int
-	// sendNumber orders the sends of all calls. It is 0 while the call is queued.
-	sendNumber uint64
-	sentAt     time.Duration
-	sendCount  int
+	isSent    bool
+	sendCount int
 	// The gateway may have missed the result of a copy if it was relayed, or if the local state was
 	// reset since the first send.
 	wasRelayed bool
@@ -58,29 +72,24 @@ type forwarding struct {
 	finished   bool
 }
 
-// forwarder holds the calls for the primary. Finished calls leave the slices lazily.
+// forwarder holds the calls for the primary.
 type forwarder struct {
 	callByToken map[uint64]*Call
 	lanes       [laneCount]lane
-	sent        []*Call
-
-	lastToken, lastSendNumber uint64
-	// answeredNumber is the latest send that was answered, at answeredAt.
-	answeredNumber uint64
-	answeredAt     time.Duration
-	resetCount     int
+	lastToken   uint64
+	resetCount  int
 }
 
 func chooseLane(call *Call) int {
-	switch {
-	case call.Request.GetRenewSessions() != nil:
+	switch operation := call.Request.Describe(); {
+	case operation.Lane == wire.LaneRenewals:
 		return laneRenewals
 	case call.Request.GetCloseSession() != nil:
 		return laneCloses
-	case call.Request.HasPriority():
-		return laneReleases
-	case call.Request.GetWaitLock() != nil || call.Request.GetGetUsage() != nil:
-		return laneOpenReads
+	case operation.Lane != wire.LaneGeneral, call.Request.GetGetUsage() != nil:
+		return laneReleases // Also the relayed reads that start lock waits and watches.
+	case operation.Class != wire.ClassMutation:
+		return laneRelayedReads
 	case call.sizeBytes < largeRequestBytes && !call.IsBulk:
 		return laneSmall
 	default:
@@ -101,8 +110,8 @@ func (r *Router) sendQueued() {
 	f := &r.forwarder
 	var direct, relayed []*wire.Command
 	batchBytes := 0
-	for index, limit := range windowBytes {
-		queue, takenCount := f.lanes[index].queue, 0
+	for index := range laneCount {
+		queue, takenCount, limit := f.lanes[index].queue, 0, r.getWindowBytes(index)
 		for ; takenCount < len(queue) && f.lanes[index].sentBytes < limit; takenCount++ {
 			call := queue[takenCount]
 			if call.finished {
@@ -144,11 +153,14 @@ func (r *Router) markSent(call *Call) *wire.Command {
 		call.resetCount = f.resetCount
 		r.makeRepeatable(call)
 	}
-	f.lastSendNumber++
-	call.sendNumber, call.sentAt = f.lastSendNumber, r.now
+	call.isSent = true
 	call.sendCount++
-	f.sent = append(f.sent, call)
-	f.lanes[call.laneIndex].sentBytes += call.sizeBytes
+	lane := &f.lanes[call.laneIndex]
+	if lane.sentBytes == 0 {
+		lane.progressAt = r.now
+	}
+	lane.sent = append(lane.sent, call)
+	lane.sentBytes += call.sizeBytes
 	return &wire.Command{Token: call.token, Caller: call.Caller, Request: call.Request}
 }
 
@@ -172,10 +184,7 @@ func (r *Router) Complete(token uint64, response *wire.Response) {
 	if call == nil {
 		return
 	}
-	f.answeredAt = r.now
-	if call.sendCount == 1 { // Otherwise the answer may be to an earlier send.
-		f.answeredNumber = max(f.answeredNumber, call.sendNumber)
-	}
+	f.lanes[call.laneIndex].progressAt = r.now
 	if r.isInDoubt(call, response) {
 		response = wire.NewErrorResponse(wire.Code_OUTCOME_UNKNOWN,
 			"an earlier copy of the request may have taken effect; the last one failed: %s", response.Error.Message)
@@ -201,45 +210,23 @@ func (r *Router) isInDoubt(call *Call, response *wire.Response) bool {
 func (r *Router) finish(call *Call, response *wire.Response) {
 	f := &r.forwarder
 	delete(f.callByToken, call.token)
-	if call.sendNumber != 0 {
+	if call.isSent {
 		f.lanes[call.laneIndex].sentBytes -= call.sizeBytes
 	}
 	call.finished = true
 	call.Done(response)
 }
 
-// resendLost resends calls that a later one has overtaken, or all if answers have stopped. While
-// answers arrive in order the primary is only slow, and a resend would add to its load.
-func (r *Router) resendLost() {
-	f := &r.forwarder
-	r.requeueSent(func(call *Call) bool {
-		timeout := minResendTimeout << min(call.sendCount-1, maxResendBackoff)
-		return r.now-call.sentAt > timeout && (call.sendNumber < f.answeredNumber || r.now-f.answeredAt > timeout)
-	})
-}
-
-// requeueSent moves the selected calls to the front of their queues.
-func (r *Router) requeueSent(isSelected func(*Call) bool) {
-	f := &r.forwarder
-	var requeued [laneCount][]*Call
-	f.sent = slices.DeleteFunc(f.sent, func(call *Call) bool {
-		if call.finished || !isSelected(call) {
-			return call.finished
-		}
-		call.sendNumber = 0
-		f.lanes[call.laneIndex].sentBytes -= call.sizeBytes
-		requeued[call.laneIndex] = append(requeued[call.laneIndex], call)
-		return true
-	})
-	for index, calls := range requeued {
-		if len(calls) > 0 {
-			f.lanes[index].queue = slices.Concat(calls, f.lanes[index].queue)
-		}
+// requeueSent moves the unanswered calls to the front of the queue.
+func (l *lane) requeueSent() {
+	for _, call := range l.sent {
+		call.isSent = false
 	}
+	l.queue, l.sent, l.sentBytes = append(l.sent, l.queue...), nil, 0
 }
 
-func (r *Router) expireForwarded() {
-	f := &r.forwarder
+// checkLaneTimeouts resends nothing while answers arrive: the primary is then only slow, and a resend would add to its load.
+func (r *Router) checkLaneTimeouts() {
 	isDeposed := r.view.Primary != "" && r.view.Primary != r.name
 	expire := func(call *Call) bool {
 		switch {
@@ -255,8 +242,11 @@ func (r *Router) expireForwarded() {
 		}
 		return call.finished
 	}
-	f.sent = slices.DeleteFunc(f.sent, expire)
-	for index := range f.lanes {
-		f.lanes[index].queue = slices.DeleteFunc(f.lanes[index].queue, expire)
+	for index := range r.forwarder.lanes {
+		lane := &r.forwarder.lanes[index]
+		lane.sent, lane.queue = slices.DeleteFunc(lane.sent, expire), slices.DeleteFunc(lane.queue, expire)
+		if len(lane.sent) > 0 && r.view.Primary != "" && r.now-lane.progressAt > laneStallTimeout {
+			lane.requeueSent()
+		}
 	}
 }

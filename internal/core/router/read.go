@@ -84,7 +84,7 @@ func (reads *reader) getRetryTime() time.Duration {
 		return group.answeredAt + HedgeDelay
 	}
 	if slices.ContainsFunc(reads.groups, func(group readGroup) bool { return !group.isConfirmed }) {
-		return reads.sentAt + minResendTimeout
+		return reads.sentAt + readRetryInterval
 	}
 	return never
 }

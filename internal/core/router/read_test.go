@@ -57,7 +57,7 @@ func TestReadNeedsRepliesToARequestThatFollowedItsArrival(t *testing.T) {
 	f.router.SetApplied(10)
 	require.Equal(t, []*Call{first}, f.executedReads)
 
-	f.advanceTime(minResendTimeout)
+	f.advanceTime(readRetryInterval)
 	require.Contains(t, f.takeAskedPeers(), "primary")
 	f.answerRead(3, "primary")
 	require.Equal(t, []*Call{first, second}, f.executedReads)
@@ -113,7 +113,7 @@ func TestSilentConfirmerDelaysOnlyOneRead(t *testing.T) {
 	f.answerRead(3, "primary", "gateway", "a")
 	require.Len(t, f.executedReads, 2)
 
-	f.advanceTime(minResendTimeout)
+	f.advanceTime(readRetryInterval)
 	f.submit(newRead())
 	require.Equal(t, []string{"primary", "gateway", "partner", "a"}, f.takeAskedPeers())
 	f.answerRead(4, "partner")

@@ -2,13 +2,10 @@ package router
 
 import "github.com/rookline/lockcell/internal/protocol/wire"
 
-// maxRelayBacklog is the number of pending calls at which the primary drops relayed requests. Each
-// gateway's own clients are limited by its admission control.
-const maxRelayBacklog = 1 << 16
-
-// receiveRelayRequest executes another gateway's requests as if its own clients had sent them.
+// receiveRelayRequest executes another gateway's requests as if its own clients had sent them. The windows of
+// that gateway bound their number.
 func (r *Router) receiveRelayRequest(peer string, batch *wire.CommandBatch) {
-	if r.view.Primary != r.name || len(r.forwarder.callByToken)+len(r.reader.fresh) > maxRelayBacklog {
+	if r.target.Primary != r.name {
 		return
 	}
 	for _, command := range batch.Commands {

@@ -19,8 +19,8 @@ const (
 	CallTimeout = 10 * time.Second
 	// TickInterval is the longest permitted time between two calls of Router.Flush.
 	TickInterval = 25 * time.Millisecond
-	// minResendTimeout is the first wait before an unanswered message counts as lost.
-	minResendTimeout = 250 * time.Millisecond
+	// readRetryInterval spaces the requests for a read that all voters have failed to confirm, and those to a late confirmer.
+	readRetryInterval = 250 * time.Millisecond
 	// HedgeDelay is how long a replica waits for the confirmation of its preferred peer before it asks all voters.
 	HedgeDelay = 4 * time.Millisecond
 
@@ -54,6 +54,8 @@ type View struct {
 	Stale bool
 	// LeaseClock is a recent lower bound of the primary's lease clock.
 	LeaseClock time.Duration
+	// CreditBytes is the primary's bound on this gateway's unanswered small, and large, mutations. One is always allowed.
+	CreditBytes int
 	// Membership is the newest known membership, or nil. It is never modified.
 	Membership *wire.Membership
 }
@@ -137,7 +139,9 @@ func (r *Router) ResetState(appliedIndex uint64) {
 }
 
 func (r *Router) resendAll() {
-	r.requeueSent(func(*Call) bool { return true })
+	for index := range r.forwarder.lanes {
+		r.forwarder.lanes[index].requeueSent()
+	}
 	r.restartReads()
 }
 
@@ -162,11 +166,8 @@ func (r *Router) Step(peer string, message *wire.PeerMessage) {
 func (r *Router) Flush() {
 	if r.now >= r.nextTick {
 		r.nextTick = r.now + TickInterval/2
-		r.expireForwarded()
+		r.checkLaneTimeouts()
 		r.expireReads()
-		if r.view.Primary != "" {
-			r.resendLost()
-		}
 	}
 	if r.view.Primary != "" {
 		r.requestReadIndex()

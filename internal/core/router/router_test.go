@@ -28,6 +28,7 @@ func newFixture(t *testing.T, view View) *fixture {
 	t.Helper()
 	f := &fixture{t: t, responses: map[*Call]*wire.Response{}}
 	f.router = New("gateway", testNonce, f)
+	view.CreditBytes = MaxCreditBytes
 	f.router.SetView(view)
 	return f
 }
@@ -83,35 +84,25 @@ func newRead() *wire.Request {
 
 func TestSlowPrimaryGetsNoResend(t *testing.T) {
 	f := newFixture(t, View{Primary: "primary"})
-	for range 10 {
+	for range 4 {
 		f.submit(newWrite(0))
 	}
 	for _, token := range f.takeSentTokens() {
-		f.advanceTime(minResendTimeout - TickInterval)
+		f.advanceTime(laneStallTimeout - TickInterval)
 		f.router.Complete(token, &wire.Response{})
 	}
-	require.Len(t, f.responses, 10)
+	require.Len(t, f.responses, 4)
 	require.Empty(t, f.takeSentTokens())
 }
 
-func TestOnlyAnOvertakenRequestIsResent(t *testing.T) {
-	f := newFixture(t, View{Primary: "primary"})
-	for range 3 {
-		f.submit(newWrite(0))
-	}
-	tokens := f.takeSentTokens()
-	f.advanceTime(minResendTimeout)
-	f.router.Complete(tokens[1], &wire.Response{})
-	f.advanceTime(TickInterval)
-	require.Equal(t, tokens[:1], f.takeSentTokens())
-}
-
-func TestResendsBackOffAndKeepTheRequestID(t *testing.T) {
+func TestStalledLaneResendsWithTheSameRequestID(t *testing.T) {
 	f := newFixture(t, View{Primary: "primary", LeaseClock: time.Hour})
 	f.submit(newWrite(0))
+	f.router.Complete(f.submit(newWrite(0)).token, &wire.Response{})
+	f.commands = f.commands[:1]
 	f.router.SetView(View{Primary: "primary", LeaseClock: 2 * time.Hour})
-	for resendCount, factor := range []int{1, 2, 4, 8, 8} {
-		f.advanceTime(time.Duration(factor) * minResendTimeout)
+	for resendCount := range 3 {
+		f.advanceTime(laneStallTimeout)
 		require.Len(t, f.commands, 1+resendCount)
 		f.advanceTime(TickInterval)
 		require.Len(t, f.commands, 2+resendCount)
@@ -198,7 +189,7 @@ func TestErrorOfALaterCopyIsUnknownIfAnEarlierOneMayHaveSucceeded(t *testing.T) 
 func TestRenewalOvertakesWritesThatExceedTheWindow(t *testing.T) {
 	f := newFixture(t, View{Primary: "primary"})
 	for range 4 {
-		f.submit(newWrite(windowBytes[laneLarge] / 2))
+		f.submit(newWrite(MaxCreditBytes / 2))
 	}
 	f.submit(&wire.Request{Operation: &wire.Request_RenewSessions{RenewSessions: &wire.RenewSessions{}}})
 	require.Equal(t, []uint64{1, 2, 5}, f.takeSentTokens())
@@ -221,11 +212,26 @@ func TestReleaseOvertakesClosesThatExceedTheWindow(t *testing.T) {
 
 func TestRelayedLockWaitOvertakesRequestsThatExceedTheWindow(t *testing.T) {
 	f := newFixture(t, View{Primary: "primary", Lagging: true})
-	writeCount := 4 * windowBytes[laneSmall] / largeRequestBytes
+	writeCount := 4 * MaxCreditBytes / largeRequestBytes
 	for range writeCount {
 		f.submit(newWrite(largeRequestBytes / 2))
 	}
 	require.Less(t, len(f.takeSentTokens()), writeCount)
 	wait := f.submit(&wire.Request{Operation: &wire.Request_WaitLock{WaitLock: &wire.WaitLock{}}})
 	require.Equal(t, []uint64{wait.token}, f.takeSentTokens())
+}
+
+func TestCreditLimitsOnlyMutationsWithoutPriority(t *testing.T) {
+	f := newFixture(t, View{})
+	f.router.SetView(View{Primary: "primary", Lagging: true})
+	for range 2 {
+		f.submit(newWrite(0))
+		f.submit(newRead())
+		f.submit(&wire.Request{Operation: &wire.Request_RenewSessions{RenewSessions: &wire.RenewSessions{}}})
+		f.submit(&wire.Request{Operation: &wire.Request_Release{Release: &wire.Release{}}})
+	}
+	require.Equal(t, []uint64{1, 2, 3, 4, 6, 7, 8}, f.takeSentTokens())
+	f.router.SetView(View{Primary: "primary", Lagging: true, CreditBytes: MaxCreditBytes})
+	f.router.Flush()
+	require.Equal(t, []uint64{5}, f.takeSentTokens())
 }

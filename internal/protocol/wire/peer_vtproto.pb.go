@@ -487,6 +487,11 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.CreditBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreditBytes))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.StableTimeNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StableTimeNs))
 		i--
@@ -1681,6 +1686,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	if m.StableTimeNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StableTimeNs))
+	}
+	if m.CreditBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CreditBytes))
 	}
 	if m.DiskPressure != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskPressure))
@@ -3366,6 +3374,25 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StableTimeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreditBytes", wireType)
+			}
+			m.CreditBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreditBytes |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7047,6 +7074,25 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StableTimeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreditBytes", wireType)
+			}
+			m.CreditBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreditBytes |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
