@@ -92,6 +92,7 @@ type Node struct {
 	nextTick   time.Duration
 
 	progress      logProgress
+	delivery      delivery
 	lag           lagMonitor
 	configuration configuration
 	directory     directory
@@ -250,6 +251,7 @@ func (n *Node) Flush() {
 	n.releaseVotes()
 	n.maybeCampaign()
 	n.drainRaft()
+	n.maybeDeliverUnsynced()
 	n.maybeBroadcastStatus()
 }
 

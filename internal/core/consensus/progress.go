@@ -41,21 +41,6 @@ type logProgress struct {
 	writeLatency                     time.Duration
 }
 
-// CommittedEntry is one log entry for the state machine.
-type CommittedEntry struct {
-	Index, Term uint64
-	// Payload is what Node.Propose was given after the header; nil in entries of the consensus layer.
-	Payload []byte
-	// Configuration, if not nil, must be stored with the entry's effects as StoredState.Configuration.
-	Configuration []byte
-}
-
-// ApplyBatch holds consecutive committed entries.
-type ApplyBatch struct {
-	Entries  []CommittedEntry
-	response *raftpb.Message
-}
-
 func (n *Node) restoreProgress(appliedIndex uint64) error {
 	lastIndex := n.log.LastIndex()
 	lastTerm, err := n.log.Term(lastIndex)
@@ -122,7 +107,7 @@ func (n *Node) dispatchRaftMessage(message *raftpb.Message) {
 	case raftpb.MsgStorageAppend:
 		n.startPersist(message)
 	case raftpb.MsgStorageApply:
-		n.startApply(message)
+		n.acceptCommittedEntries(message)
 	case raftpb.MsgSnap:
 		n.startSnapshot(message)
 	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp: // wire.Heartbeat replaces these.
@@ -180,6 +165,7 @@ func (n *Node) startPersist(message *raftpb.Message) {
 		n.progress.writeProgressAt = n.awake
 	}
 	n.progress.pendingWriteCount++
+	n.delivery.unsynced = append(n.delivery.unsynced, message.Entries...)
 	n.effects.Persist(message)
 }
 
@@ -192,6 +178,7 @@ func (n *Node) FinishPersist(messages []*raftpb.Message) {
 	progress.pendingWriteCount -= len(messages)
 	for _, message := range messages {
 		progress.appliedIndex = max(progress.appliedIndex, message.GetSnapshot().GetMetadata().GetIndex())
+		n.delivery.unsynced = slices.Delete(n.delivery.unsynced, 0, len(message.Entries))
 		n.deliverResponses(message)
 	}
 }
@@ -209,47 +196,6 @@ func (n *Node) deliverResponses(persisted *raftpb.Message) {
 			n.sendRaftMessage(response)
 		}
 	}
-}
-
-func (n *Node) startApply(message *raftpb.Message) {
-	if n.progress.deliveredIndex == n.progress.appliedIndex {
-		n.progress.applyProgressAt = n.awake
-	}
-	batch := &ApplyBatch{Entries: make([]CommittedEntry, len(message.Entries)), response: message.Responses[0]}
-	for i, entry := range message.Entries {
-		committed := CommittedEntry{Index: entry.GetIndex(), Term: entry.GetTerm(), Payload: GetPayload(entry)}
-		if entry.GetType() == raftpb.EntryConfChangeV2 {
-			committed.Configuration = n.applyConfigurationChange(entry)
-		} else if data := getEntryData(entry, entryKindAdmission); data != nil {
-			n.applyAdmission(entry.GetIndex(), data)
-		} else if getEntryData(entry, entryKindFloor) != nil {
-			committed.Configuration = n.recordColdStart(entry)
-		}
-		if n.stopReason != nil {
-			return
-		}
-		batch.Entries[i] = committed
-	}
-	last := batch.Entries[len(batch.Entries)-1]
-	n.recordDelivery(logPosition{last.Term, last.Index})
-	n.effects.Apply(batch)
-}
-
-// recordDelivery records that the log up to position is committed and durable here.
-func (n *Node) recordDelivery(position logPosition) {
-	n.progress.deliveredIndex = position.index
-	n.maybeFinishRecovery(position)
-	if n.leadership != nil && !n.leadership.hasCommitted && position.term == n.progress.term {
-		n.leadership.hasCommitted, n.leadership.firstCommit = true, nil
-		n.leadership.times.FirstCommit = n.now
-	}
-}
-
-// FinishApply reports that a batch from Effects.Apply is applied.
-func (n *Node) FinishApply(batch *ApplyBatch) {
-	n.progress.appliedIndex = max(n.progress.appliedIndex, batch.Entries[len(batch.Entries)-1].Index)
-	n.progress.applyProgressAt = n.awake
-	n.stepRaft(batch.response)
 }
 
 func (n *Node) getDiskStallTimeout() time.Duration {

@@ -27,8 +27,7 @@ type recovery struct {
 	coldStartTerm uint64
 	// voteFloor is the highest term that any peer had when it first answered this start. An earlier
 	// start may have voted in any term up to it.
-	voteFloor     uint64
-	snapshotCount int
+	voteFloor uint64
 }
 
 // admission is the primary's record of one peer's latest request.

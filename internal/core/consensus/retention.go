@@ -30,7 +30,8 @@ type TruncationLimits struct {
 
 // GetTruncationLimits returns the current limits.
 func (n *Node) GetTruncationLimits() TruncationLimits {
-	snapshotLimit := n.progress.appliedIndex
+	ownLimit := min(n.progress.appliedIndex, n.log.LastIndex())
+	snapshotLimit := ownLimit
 	if n.leadership != nil {
 		n.visitAnsweringFollowers(func(follower *follower, matchIndex uint64) {
 			if n.now < follower.pinnedUntil {
@@ -38,7 +39,7 @@ func (n *Node) GetTruncationLimits() TruncationLimits {
 			}
 		})
 	}
-	return TruncationLimits{Applied: n.progress.appliedIndex, Snapshot: snapshotLimit, Replicated: min(snapshotLimit, n.progress.replicatedIndex)}
+	return TruncationLimits{Applied: ownLimit, Snapshot: snapshotLimit, Replicated: min(snapshotLimit, n.progress.replicatedIndex)}
 }
 
 func (n *Node) updateReplicatedIndex() {

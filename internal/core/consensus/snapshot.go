@@ -62,15 +62,14 @@ func (n *Node) StepSnapshot(last CommittedEntry) bool {
 		Data:     last.Configuration,
 		Metadata: &raftpb.SnapshotMetadata{Index: &last.Index, Term: &last.Term, ConfState: decoded.raft},
 	}
-	installCount := n.recovery.snapshotCount
+	previousIndex := n.delivery.snapshotIndex
 	n.stepRaft(message)
-	return n.recovery.snapshotCount > installCount
+	return n.delivery.snapshotIndex > previousIndex
 }
 
 func (n *Node) adoptSnapshot(snapshot *raftpb.Snapshot) {
-	n.recovery.snapshotCount++
 	n.progress.last = logPosition{snapshot.GetMetadata().GetTerm(), snapshot.GetMetadata().GetIndex()}
-	n.progress.applyProgressAt = n.awake
+	n.delivery.snapshotIndex, n.progress.applyProgressAt = n.progress.last.index, n.awake
 	if err := n.restoreConfiguration(snapshot.Data); err != nil {
 		n.ReportDataLoss("%v", err)
 	}

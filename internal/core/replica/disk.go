@@ -124,8 +124,8 @@ func applyGenesis(machine *state.Machine, identity *wire.Identity) error {
 	return err
 }
 
-// alignLog makes the log continue from the state. They differ after the first entry of a cell, and
-// after a crash between the installation of a snapshot and the reset of the log.
+// alignLog makes the log continue from the state. They differ after the first entry of a cell, after a crash between the
+// installation of a snapshot and the reset of the log, and if the state was flushed before the log had synced its entries.
 func alignLog(log raftlog.Log, appliedIndex, appliedTerm uint64) error {
 	term, err := log.Term(appliedIndex)
 	switch {

@@ -1,0 +1,121 @@
+package consensus
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rookline/lockcell/internal/base/invariant"
+)
+
+// CommittedEntry is one log entry for the state machine.
+type CommittedEntry struct {
+	Index, Term uint64
+	// Payload is what Node.Propose was given after the header; nil in entries of the consensus layer.
+	Payload []byte
+	// Configuration, if not nil, must be stored with the entry's effects as StoredState.Configuration.
+	Configuration []byte
+}
+
+// ApplyBatch holds consecutive committed entries.
+type ApplyBatch struct{ Entries []CommittedEntry }
+
+// delivery passes committed entries to the state machine. The library offers an entry only once the local log has
+// synced it, which would add this disk's slowest syncs to the latency of every request. A majority has a committed
+// entry already, so the node delivers ordinary entries without that wait, and skips them when the library offers them.
+// A state that survives a crash without its entries is equivalent to an installed snapshot.
+type delivery struct {
+	// unsynced holds the entries of the pending log writes, in the order of those writes.
+	unsynced []*raftpb.Entry
+	// offers are the library's MsgStorageApply messages whose entries are not all applied.
+	offers []*raftpb.Message
+	// snapshotIndex is that of the latest snapshot that this start has accepted.
+	snapshotIndex uint64
+}
+
+func (n *Node) acceptCommittedEntries(offer *raftpb.Message) {
+	n.delivery.offers = append(n.delivery.offers, offer)
+	n.deliverEntries(n.skipDelivered(offer.Entries))
+	n.completeOffers()
+}
+
+func (n *Node) skipDelivered(entries []*raftpb.Entry) []*raftpb.Entry {
+	for len(entries) > 0 && entries[0].GetIndex() <= n.progress.deliveredIndex {
+		entries = entries[1:]
+	}
+	return entries
+}
+
+// maybeDeliverUnsynced requires a delivered entry of the current term. That term is then durable, and no pending write
+// replaces an entry. A disk that is slow throughout gets no help, so that its replica lags and passes on the primary role.
+func (n *Node) maybeDeliverUnsynced() {
+	progress := &n.progress
+	if n.recovery.delivered.term != progress.term || progress.appliedIndex < n.delivery.snapshotIndex ||
+		n.IsLagging() || progress.writeLatency > slowDiskLatency || n.isDiskStalled() {
+		return
+	}
+	entries := n.skipDelivered(n.delivery.unsynced)
+	if end := slices.IndexFunc(entries, func(entry *raftpb.Entry) bool {
+		return entry.GetIndex() > progress.commitIndex || getEntryData(entry, entryKindPayload) == nil
+	}); end >= 0 {
+		entries = entries[:end]
+	}
+	n.deliverEntries(entries)
+}
+
+func (n *Node) deliverEntries(entries []*raftpb.Entry) {
+	if len(entries) == 0 {
+		return
+	}
+	if n.progress.deliveredIndex == n.progress.appliedIndex {
+		n.progress.applyProgressAt = n.awake
+	}
+	batch := &ApplyBatch{Entries: make([]CommittedEntry, len(entries))}
+	for i, entry := range entries {
+		if expected := n.progress.deliveredIndex + 1 + uint64(i); entry.GetIndex() != expected {
+			invariant.Fail("the delivered entry has index %d, expected %d", entry.GetIndex(), expected)
+		}
+		committed := CommittedEntry{Index: entry.GetIndex(), Term: entry.GetTerm(), Payload: GetPayload(entry)}
+		if entry.GetType() == raftpb.EntryConfChangeV2 {
+			committed.Configuration = n.applyConfigurationChange(entry)
+		} else if data := getEntryData(entry, entryKindAdmission); data != nil {
+			n.applyAdmission(entry.GetIndex(), data)
+		} else if getEntryData(entry, entryKindFloor) != nil {
+			committed.Configuration = n.recordColdStart(entry)
+		}
+		if n.stopReason != nil {
+			return
+		}
+		batch.Entries[i] = committed
+	}
+	last := batch.Entries[len(batch.Entries)-1]
+	n.recordDelivery(logPosition{last.Term, last.Index})
+	n.effects.Apply(batch)
+}
+
+// recordDelivery records that the log up to position is committed and durable here.
+func (n *Node) recordDelivery(position logPosition) {
+	n.progress.deliveredIndex = position.index
+	n.maybeFinishRecovery(position)
+	if n.leadership != nil && !n.leadership.hasCommitted && position.term == n.progress.term {
+		n.leadership.hasCommitted, n.leadership.firstCommit = true, nil
+		n.leadership.times.FirstCommit = n.now
+	}
+}
+
+// FinishApply reports that a batch from Effects.Apply is applied.
+func (n *Node) FinishApply(batch *ApplyBatch) {
+	n.progress.appliedIndex = max(n.progress.appliedIndex, batch.Entries[len(batch.Entries)-1].Index)
+	n.progress.applyProgressAt = n.awake
+	n.completeOffers()
+}
+
+func (n *Node) completeOffers() {
+	n.delivery.offers = slices.DeleteFunc(n.delivery.offers, func(offer *raftpb.Message) bool {
+		isApplied := offer.Entries[len(offer.Entries)-1].GetIndex() <= n.progress.appliedIndex
+		if isApplied {
+			_ = n.raft.Step(offer.Responses[0])
+		}
+		return isApplied
+	})
+}
