@@ -163,6 +163,6 @@ func (n *Node) transferTo(successor uint64) (bool, *wire.Error) {
 	if !n.isHealthy(successor) {
 		return true, wire.NewError(wire.Code_FAILED_PRECONDITION, "the next primary must be a reachable, caught-up voter")
 	}
-	n.startTransfer(successor)
+	n.StartTransfer(successor)
 	return false, nil
 }

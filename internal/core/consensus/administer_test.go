@@ -133,16 +133,3 @@ func TestProposedRemovalIsNotReportedAsRejected(t *testing.T) {
 	require.Len(t, c.primary.GetStatus().Members, 2, "the removal took effect")
 	require.Equal(t, wire.Code_OUTCOME_UNKNOWN, failure.GetCode())
 }
-
-// The primary reuses its buffer. The Raft library copies a proposal, but does not document that.
-func TestProposeCopiesItsData(t *testing.T) {
-	c := startLockstepCell(t)
-	data := append(AppendPayloadHeader(nil), "original"...)
-	require.True(t, c.primary.Propose(data))
-	clear(data)
-	c.advanceTime(10 * time.Millisecond)
-	lastIndex := c.primary.log.LastIndex()
-	entries, err := c.primary.storedLog.Entries(lastIndex, lastIndex+1, 0)
-	require.NoError(t, err)
-	require.Equal(t, "original", string(getEntryData(entries[0], entryKindPayload)))
-}

@@ -103,7 +103,7 @@ func (n *Node) applyConfigurationChange(entry *raftpb.Entry) []byte {
 		return nil
 	}
 	membership.LogIndex, membership.LogTerm = entry.GetIndex(), entry.GetTerm()
-	n.configuration = newConfiguration(membership, n.raft.ApplyConfChange(change), n.configuration.coldStarts)
+	n.configuration = newConfiguration(membership, n.raft.ApplyChange(change), n.configuration.coldStarts)
 	n.configuration.index = entry.GetIndex()
 	n.learnMembership(membership)
 	if l := n.leadership; l != nil {
@@ -131,7 +131,8 @@ func (n *Node) maybeCommitReportedMembership(peerTerm uint64) {
 	}
 	n.options.Logger.Info("committing a membership that a peer reported", "index", index)
 	n.raiseTerm(peerTerm) // A primary of an earlier term may lack the entry.
-	n.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(n.progress.term), Commit: &index})
+	n.raft.FollowLeader(0, n.progress.term, index)
+	n.drainRaft()
 }
 
 // voterSets holds one set of Raft IDs, or two during a joint change. A quorum is a majority of each.

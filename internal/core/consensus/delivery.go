@@ -114,7 +114,7 @@ func (n *Node) completeOffers() {
 	n.delivery.offers = slices.DeleteFunc(n.delivery.offers, func(offer *raftpb.Message) bool {
 		isApplied := offer.Entries[len(offer.Entries)-1].GetIndex() <= n.progress.appliedIndex
 		if isApplied {
-			_ = n.raft.Step(offer.Responses[0])
+			n.raft.Step(offer.Responses[0])
 		}
 		return isApplied
 	})

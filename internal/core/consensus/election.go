@@ -8,6 +8,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/base/defect"
+	"github.com/rookline/lockcell/internal/base/invariant"
+	"github.com/rookline/lockcell/internal/core/raftadapter"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -134,7 +136,7 @@ func (n *Node) campaign(electors electorate) {
 	n.options.Logger.Info("campaigning", "term", n.progress.term+1, "attempt", n.election.attemptCount+1, "electors", len(electors))
 	n.deferCampaign()
 	n.election.attemptCount++
-	n.runCampaignStep(n.raft.Campaign)
+	n.raft.Campaign()
 	if n.election.attemptCount == 1 && n.election.hasCrashHint && n.IsCaughtUp() {
 		n.skipPreVote(electors)
 	}
@@ -146,13 +148,13 @@ func (n *Node) skipPreVote(electors electorate) {
 	term := n.progress.term + 1
 	for _, member := range electors.selectCaughtUp() {
 		if member.term == n.detector.heardTerm && member.term+1 == term && member.last.compare(n.progress.last) <= 0 {
-			n.stepRaft(&raftpb.Message{Type: raftpb.MsgPreVoteResp.Enum(), From: &member.raftID, Term: &term})
+			n.raft.GrantPreVote(member.raftID, term)
 		}
 	}
 }
 
 func (n *Node) receiveVoteRequest(request *raftpb.Message, candidateNonce uint64) {
-	isTransfer := string(request.Context) == transferVoteContext
+	isTransfer := raftadapter.IsTransferRequest(request)
 	if n.hasPrimary() && !isTransfer {
 		return
 	}
@@ -173,10 +175,9 @@ func (n *Node) receiveVoteRequest(request *raftpb.Message, candidateNonce uint64
 	if isTransfer && isVote && request.GetTerm() > n.progress.term {
 		n.election.promiseUntil = n.now
 	}
-	// An append that was in flight when the suspicion began has made the library trust its leader again.
-	_ = n.raft.ForgetLeader()
 	n.election.candidateNonce = candidateNonce
-	n.stepRaft(request)
+	n.raft.StepVoteRequest(request)
+	n.drainRaft()
 	if candidate.compare(n.progress.last) >= 0 && n.election.notBefore == 0 {
 		n.deferCampaign()
 	}
@@ -190,7 +191,9 @@ func (n *Node) addressVotes(responses []*raftpb.Message) {
 		if response.GetType() == raftpb.MsgVoteResp {
 			response.Context = encodeNonce(n.election.candidateNonce)
 			if !response.GetReject() {
-				n.election.voteTrust = n.getDiskTrust()
+				if n.election.voteTrust = n.getDiskTrust(); n.election.voteTrust == wire.DiskTrust_DISK_OUTDATED {
+					invariant.Fail("a replica with an outdated disk votes in term %d", response.GetTerm())
+				}
 			}
 		}
 	}
@@ -219,11 +222,11 @@ func (n *Node) countVote(vote *raftpb.Message, trust wire.DiskTrust) {
 	}
 	n.election.votes = nil
 	for _, held := range votes {
-		_ = n.raft.Step(held.message) // It fails only for a replica that is no longer a member.
+		n.raft.Step(held.message)
 	}
 	if voters.getSurplus(votes.isVerified) < 0 {
 		// Before the drain, so that one write holds the entries of the election. It fails unless the votes have won.
-		_ = n.raft.Propose(encodeFloorEntry(n.options.GetWallTime(n.now)))
+		n.raft.Propose(encodeFloorEntry(n.options.GetWallTime(n.now)))
 	}
 	if n.drainRaft(); n.leadership != nil {
 		n.leadership.firstCommit = &firstCommit{

@@ -3,12 +3,8 @@ package consensus
 import (
 	"time"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/tracker"
+	"github.com/rookline/lockcell/internal/core/raftadapter"
 )
-
-// electionTicks is the period, in library ticks, of the library's quorum check.
-const electionTicks = 2
 
 // leadership is the state of a primary within one term. Dropping it revokes the master lease.
 type leadership struct {
@@ -68,11 +64,9 @@ func (l *leadership) getFollower(raftID uint64) *follower {
 	return known
 }
 
-func (n *Node) visitFollowers(visit func(raftID uint64, follower *follower, progress *tracker.Progress)) {
-	n.raft.WithProgress(func(raftID uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if raftID != n.identity.RaftId {
-			visit(raftID, n.leadership.getFollower(raftID), &progress)
-		}
+func (n *Node) visitFollowers(visit func(raftID uint64, follower *follower, progress raftadapter.Progress)) {
+	n.raft.VisitFollowers(func(raftID uint64, progress raftadapter.Progress) {
+		visit(raftID, n.leadership.getFollower(raftID), progress)
 	})
 }
 
@@ -111,7 +105,7 @@ func (n *Node) RecordActivity() {
 // Propose appends an entry whose data starts with AppendPayloadHeader, and copies data. It returns
 // false on a backup, during a transfer, and while too many entries are unapplied.
 func (n *Node) Propose(data []byte) bool {
-	if n.leadership == nil || n.raft.Propose(data) != nil {
+	if n.leadership == nil || !n.raft.Propose(data) {
 		return false
 	}
 	n.leadership.proposedIndex++
@@ -124,7 +118,7 @@ func (n *Node) CountUncommitted() uint64 {
 	if n.leadership.proposedIndex == n.progress.commitIndex {
 		return 0
 	}
-	return n.leadership.proposedIndex - n.raft.BasicStatus().GetCommit()
+	return n.leadership.proposedIndex - n.raft.CommitIndex()
 }
 
 func (n *Node) tickPrimary() {
@@ -158,8 +152,8 @@ func (n *Node) tickPrimary() {
 // probeMembers records which followers keep up, and sends a status to members that do not answer
 // heartbeats: they may not know this primary's address.
 func (n *Node) probeMembers() {
-	n.visitFollowers(func(_ uint64, follower *follower, progress *tracker.Progress) {
-		follower.isCurrent = progress.Match >= follower.probeCommit && progress.State == tracker.StateReplicate
+	n.visitFollowers(func(_ uint64, follower *follower, progress raftadapter.Progress) {
+		follower.isCurrent = progress.Match >= follower.probeCommit && progress.IsReplicating
 		follower.probeCommit = n.progress.commitIndex
 	})
 	for _, member := range n.configuration.membership.Members {
@@ -198,17 +192,10 @@ func (n *Node) Resign(cause string) {
 	}
 }
 
-// stepDown ends leadership without a new term. The library offers that only through its quorum
-// check, which fails the second time if no message is stepped in between. A sole voter stays primary.
 func (n *Node) stepDown(cause string) {
-	if n.configuration.voters.getSurplus(func(raftID uint64) bool { return raftID == n.identity.RaftId }) >= 0 {
-		return
+	if !n.IsSoleVoter() {
+		n.options.Logger.Warn("stepping down", "cause", cause)
+		n.raft.StepDown()
+		n.drainRaft()
 	}
-	n.options.Logger.Warn("stepping down", "cause", cause)
-	for range 2 * electionTicks {
-		if n.raft.BasicStatus().RaftState == raft.StateLeader {
-			n.raft.Tick()
-		}
-	}
-	n.drainRaft()
 }

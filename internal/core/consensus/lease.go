@@ -3,10 +3,9 @@ package consensus
 import (
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
-
 	"github.com/rookline/lockcell/internal/base/clock"
+	"github.com/rookline/lockcell/internal/base/invariant"
+	"github.com/rookline/lockcell/internal/core/raftadapter"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -35,8 +34,8 @@ func (n *Node) startRound() {
 	lease.latestRound = max(n.now, lease.latestRound+1)
 	idleDelay := n.options.Timing.getIdleDelay(n.now - n.leadership.activeAt)
 	n.nextTick = n.now + n.options.Timing.HeartbeatInterval + idleDelay
-	n.visitFollowers(func(raftID uint64, follower *follower, progress *tracker.Progress) {
-		follower.isStalled = progress.State != tracker.StateReplicate ||
+	n.visitFollowers(func(raftID uint64, follower *follower, progress raftadapter.Progress) {
+		follower.isStalled = !progress.IsReplicating ||
 			progress.Match == follower.match && progress.Match < n.progress.last.index
 		follower.match = progress.Match
 		receiver := n.directory.findPeer(raftID)
@@ -87,9 +86,11 @@ func (n *Node) receiveHeartbeat(sender *peer, heartbeat *wire.Heartbeat) {
 			heartbeat.MatchIndex, heartbeat.MatchTerm, n.progress.last.index)
 		return
 	}
-	n.stepRaft(&raftpb.Message{
-		Type: raftpb.MsgHeartbeat.Enum(), From: new(sender.raftID), To: &heartbeat.To, Term: &heartbeat.Term, Commit: &commitIndex,
-	})
+	n.raft.FollowLeader(sender.raftID, heartbeat.Term, commitIndex)
+	n.drainRaft()
+	if n.leadership != nil {
+		invariant.Fail("%s is also the primary of term %d", sender.name, heartbeat.Term)
+	}
 	// A vote that is still held is for this term or an earlier one, and can no longer matter.
 	n.election.heldVotes = nil
 	n.election.promiseUntil = max(n.election.promiseUntil, n.now+time.Duration(heartbeat.LeaseNs))
@@ -130,6 +131,6 @@ func (n *Node) receiveHeartbeatReply(sender *peer, reply *wire.HeartbeatReply) {
 		// The library answers each heartbeat response with an append of up to maxAppendBytes. A moving
 		// follower needs none, and one that returns from a pause answers hundreds of heartbeats at once.
 		follower.nextRetry = n.now + appendRetryInterval
-		n.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(sender.raftID), Term: &reply.Term})
+		n.raft.RetryAppend(sender.raftID)
 	}
 }

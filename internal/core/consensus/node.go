@@ -8,24 +8,16 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/base/defect"
+	"github.com/rookline/lockcell/internal/base/invariant"
+	"github.com/rookline/lockcell/internal/core/raftadapter"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/raftlog"
-)
-
-// Flow control of the Raft library.
-const (
-	maxAppendBytes      = 256 << 10
-	maxInflightMessages = 512
-	// maxInflightBytes bounds the queue that a backup's catch-up builds on the primary's network link.
-	maxInflightBytes  = 1 << 20
-	maxApplyingBytes  = 8 << 20
-	maxUnappliedBytes = 64 << 20
 )
 
 // ErrDataLoss reports that the replica's data is not what it acknowledged. The caller must set the
@@ -84,7 +76,7 @@ type Node struct {
 	nonce    uint64
 	log      raftlog.MemoryView
 	logReads logReads
-	raft     *raft.RawNode
+	raft     *raftadapter.Raft
 
 	// now is the clock of leases. awake excludes this process's own stalls and drives failure
 	// detection, so that a replica that resumes from a pause suspects no peer because of it.
@@ -133,17 +125,13 @@ func NewNode(options Options, stored StoredState, effects Effects, now time.Dura
 		return nil, err
 	}
 	var err error
-	n.raft, err = raft.NewRawNode(&raft.Config{
-		ID: n.identity.GetRaftId(), Storage: raftStorage{n}, Applied: stored.AppliedIndex,
-		Logger: raftLogger{},
-		// The library is ticked only to make it step down; see Node.stepDown.
-		ElectionTick: electionTicks, HeartbeatTick: 1, CheckQuorum: true,
-		PreVote: true, AsyncStorageWrites: true, StepDownOnRemoval: true, DisableProposalForwarding: true,
-		MaxSizePerMsg: maxAppendBytes, MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
-		MaxCommittedSizePerReady: maxApplyingBytes, MaxUncommittedEntriesSize: maxUnappliedBytes,
+	n.raft, err = raftadapter.New(raftadapter.Config{
+		RaftID: n.identity.GetRaftId(), Term: n.progress.term, CommitIndex: n.progress.commitIndex, AppliedIndex: stored.AppliedIndex,
+		Configuration: n.configuration.raft, Log: n.log,
+		ReadEvictedEntries: n.readEvictedEntries, CountOrdinaryEntries: n.countOrdinaryEntries, GetSnapshotIndex: n.getSnapshotIndex,
 	})
 	if err != nil {
-		return nil, fmt.Errorf("start Raft: %w", err)
+		return nil, err
 	}
 	return n, nil
 }
@@ -175,7 +163,7 @@ func (n *Node) Step(name string, message *wire.PeerMessage) {
 	case message.Initialize != nil:
 		_ = n.Initialize(message.Initialize) // The sender reports problems from its own view.
 	case message.Raft != nil:
-		n.receiveRaftMessage(decodeRaftMessage(message), message.Raft)
+		n.receiveRaftMessage(raftadapter.DecodeMessage(message), message.Raft)
 	case message.Heartbeat != nil:
 		n.receiveHeartbeat(sender, message.Heartbeat)
 	case message.HeartbeatReply != nil:
@@ -190,12 +178,6 @@ func (n *Node) receiveRaftMessage(message *raftpb.Message, encoded *wire.RaftMes
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgAppResp:
 		if !n.acceptsTerm(message.GetTerm()) {
-			return
-		}
-		if message.GetType() == raftpb.MsgAppResp && message.GetIndex() == 0 && !message.GetReject() {
-			// This answers an append of an older term. If the receiver leads the newer term too, the
-			// library would take it for the acknowledgement of an empty log, and send a snapshot.
-			n.raiseTerm(message.GetTerm())
 			return
 		}
 		n.recordAppend(message.GetTerm())
@@ -217,19 +199,18 @@ func (n *Node) receiveRaftMessage(message *raftpb.Message, encoded *wire.RaftMes
 // stepRaft passes message to the library. Unless it is routine replication within the current term,
 // it drains the library at once, so that the node's copy of term and role is never outdated.
 func (n *Node) stepRaft(message *raftpb.Message) {
-	// Step fails only for a response from a replica that is no longer a member.
-	_ = n.raft.Step(message)
-	isReplication := message.GetType() == raftpb.MsgApp || message.GetType() == raftpb.MsgAppResp
-	if !raft.IsLocalMsgTarget(message.GetFrom()) && (!isReplication || message.GetTerm() != n.progress.term) {
+	n.raft.Step(message)
+	kind := message.GetType()
+	isReplication := kind == raftpb.MsgApp || kind == raftpb.MsgAppResp
+	if kind != raftpb.MsgStorageAppendResp && (!isReplication || message.GetTerm() != n.progress.term) {
 		n.drainRaft()
 	}
 }
 
-// raiseTerm makes the library adopt term, if it is newer, as a follower without a leader.
 func (n *Node) raiseTerm(term uint64) {
 	if term > n.progress.term {
-		// ForgetLeader is the one message that RawNode accepts from any sender and that has no other effect.
-		n.stepRaft(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: &term})
+		n.raft.RaiseTerm(term)
+		n.drainRaft()
 	}
 }
 
@@ -246,6 +227,7 @@ func (n *Node) Flush() {
 			n.tickPrimary()
 		}
 	}
+	n.logReads = slices.DeleteFunc(n.logReads, n.isLogReadObsolete)
 	n.measureLag()
 	n.checkSilence()
 	n.releaseVotes()
@@ -253,6 +235,10 @@ func (n *Node) Flush() {
 	n.drainRaft()
 	n.maybeDeliverUnsynced()
 	n.maybeBroadcastStatus()
+	if p := &n.progress; n.stopReason == nil && (p.appliedIndex > p.deliveredIndex || p.deliveredIndex > p.commitIndex || p.commitIndex > p.last.index) {
+		invariant.Fail("applied index %d, delivered index %d, commit index %d and last index %d are not in order",
+			p.appliedIndex, p.deliveredIndex, p.commitIndex, p.last.index)
+	}
 }
 
 // NextWakeup returns the time at which Flush is due without further input.

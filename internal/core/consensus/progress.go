@@ -6,8 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rookline/lockcell/internal/base/invariant"
+	"github.com/rookline/lockcell/internal/core/raftadapter"
 )
 
 // logPosition orders logs as Raft's election rule does.
@@ -58,34 +60,22 @@ func (n *Node) restoreProgress(appliedIndex uint64) error {
 }
 
 func (n *Node) drainRaft() {
-	for n.stopReason == nil && n.raft.HasReady() {
-		ready := n.raft.Ready()
-		if len(ready.Messages) == 0 && ready.HardState == nil && ready.SoftState == nil {
-			return // Only committed entries are pending, and they are being read from the disk.
+	for n.stopReason == nil {
+		messages, status, ok := n.raft.TakeReady()
+		if !ok {
+			return
 		}
-		if ready.HardState != nil {
-			n.progress.commitIndex = ready.GetCommit()
-			if ready.GetTerm() != n.progress.term {
-				n.enterTerm(ready.GetTerm())
-			}
+		if status.Term < n.progress.term || status.CommitIndex < n.progress.commitIndex {
+			invariant.Fail("term %d and commit index %d have decreased to %+v", n.progress.term, n.progress.commitIndex, status)
 		}
-		for i, message := range ready.Messages {
-			if !isSuperseded(message, ready.Messages[i+1:]) {
-				n.dispatchRaftMessage(message)
-			}
+		if n.progress.commitIndex = status.CommitIndex; status.Term != n.progress.term {
+			n.enterTerm(status.Term)
 		}
-		if ready.SoftState != nil {
-			n.updateRole(ready.RaftState == raft.StateLeader)
+		for _, message := range messages {
+			n.dispatchRaftMessage(message)
 		}
+		n.updateRole(status.IsLeader)
 	}
-}
-
-// isSuperseded reports whether message only announces a commit index that one of later also carries.
-func isSuperseded(message *raftpb.Message, later []*raftpb.Message) bool {
-	return message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 &&
-		slices.ContainsFunc(later, func(other *raftpb.Message) bool {
-			return other.GetType() == raftpb.MsgApp && other.GetTo() == message.GetTo()
-		})
 }
 
 // isRepeatedAcknowledgement reports whether response says what the primary was just told, as the
@@ -110,7 +100,6 @@ func (n *Node) dispatchRaftMessage(message *raftpb.Message) {
 		n.acceptCommittedEntries(message)
 	case raftpb.MsgSnap:
 		n.startSnapshot(message)
-	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp: // wire.Heartbeat replaces these.
 	default:
 		n.sendRaftMessage(message)
 	}
@@ -118,7 +107,7 @@ func (n *Node) dispatchRaftMessage(message *raftpb.Message) {
 
 func (n *Node) sendRaftMessage(message *raftpb.Message) {
 	if receiver := n.directory.findPeer(message.GetTo()); receiver != nil {
-		encoded := encodeRaftMessage(message)
+		encoded := raftadapter.EncodeMessage(message)
 		switch message.GetType() {
 		case raftpb.MsgVote:
 			encoded.Raft.CandidateNonce = n.nonce
@@ -158,6 +147,9 @@ func (n *Node) startPersist(message *raftpb.Message) {
 		n.adoptSnapshot(message.Snapshot)
 	}
 	if count := len(message.Entries); count > 0 {
+		if firstIndex := message.Entries[0].GetIndex(); firstIndex <= progress.deliveredIndex {
+			invariant.Fail("a write from index %d replaces entries up to delivered index %d", firstIndex, progress.deliveredIndex)
+		}
 		last := message.Entries[count-1]
 		n.progress.last = logPosition{last.GetTerm(), last.GetIndex()}
 	}

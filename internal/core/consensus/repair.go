@@ -93,7 +93,7 @@ func (n *Node) proposeConfiguration(members []*wire.Member, changes ...*raftpb.C
 		membership.OutgoingVoterIds = listVoterIDs(n.configuration.membership)
 	}
 	change.Context = wire.AppendMessage(nil, membership)
-	if n.raft.ProposeConfChange(change) == nil {
+	if n.raft.ProposeChange(change) {
 		n.leadership.changingConfiguration = true
 		n.leadership.proposedIndex++
 	}

@@ -3,7 +3,7 @@ package consensus
 import (
 	"time"
 
-	"go.etcd.io/raft/v3/tracker"
+	"github.com/rookline/lockcell/internal/core/raftadapter"
 )
 
 const (
@@ -52,7 +52,7 @@ func (n *Node) updateReplicatedIndex() {
 }
 
 func (n *Node) visitAnsweringFollowers(visit func(follower *follower, matchIndex uint64)) {
-	n.visitFollowers(func(_ uint64, follower *follower, progress *tracker.Progress) {
+	n.visitFollowers(func(_ uint64, follower *follower, progress raftadapter.Progress) {
 		if follower.answeredRound != 0 && n.awake-follower.repliedAt < retentionSilenceTimeout {
 			visit(follower, progress.Match)
 		}

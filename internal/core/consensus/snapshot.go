@@ -1,11 +1,19 @@
 package consensus
 
 import (
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rookline/lockcell/internal/core/raftadapter"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
+
+// getSnapshotIndex is raftadapter.Config.GetSnapshotIndex.
+func (n *Node) getSnapshotIndex() uint64 {
+	if n.progress.appliedIndex < n.configuration.index {
+		return 0 // The stored configuration may not name the receiver yet.
+	}
+	return n.progress.appliedIndex
+}
 
 func (n *Node) startSnapshot(message *raftpb.Message) {
 	receiver := n.directory.findPeer(message.GetTo())
@@ -15,7 +23,7 @@ func (n *Node) startSnapshot(message *raftpb.Message) {
 	follower := n.leadership.getFollower(message.GetTo())
 	follower.snapshotIndex = message.GetSnapshot().GetMetadata().GetIndex()
 	follower.pinnedUntil = n.now + maxLogPinTime
-	header := encodeRaftMessage(message)
+	header := raftadapter.EncodeMessage(message)
 	header.CellId, header.FromId = n.CellID(), n.identity.RaftId
 	n.options.Logger.Info("sending a snapshot", "peer", receiver.name, "index", follower.snapshotIndex)
 	n.effects.SendSnapshot(receiver.name, header)
@@ -23,14 +31,9 @@ func (n *Node) startSnapshot(message *raftpb.Message) {
 
 // FinishSnapshot reports the end of a transfer from Effects.SendSnapshot.
 func (n *Node) FinishSnapshot(header *wire.PeerMessage, succeeded bool) {
-	if header.Raft.Term != n.progress.term {
-		return
+	if header.Raft.Term == n.progress.term {
+		n.raft.ReportSnapshot(header.Raft.To, succeeded)
 	}
-	status := raft.SnapshotFailure
-	if succeeded {
-		status = raft.SnapshotFinish
-	}
-	n.raft.ReportSnapshot(header.Raft.To, status)
 }
 
 // AcceptsSnapshot reports whether a transfer that starts with header is meant for this replica.
@@ -55,15 +58,12 @@ func (n *Node) StepSnapshot(last CommittedEntry) bool {
 	if err != nil || !n.IsCommittedAtPrimary(last.Index) {
 		return false
 	}
-	message := &raftpb.Message{
-		Type: raftpb.MsgSnap.Enum(), From: new(n.detector.primary.raftID), To: new(n.identity.RaftId), Term: new(n.progress.term),
-	}
-	message.Snapshot = &raftpb.Snapshot{
+	previousIndex := n.delivery.snapshotIndex
+	n.raft.OfferSnapshot(n.detector.primary.raftID, &raftpb.Snapshot{
 		Data:     last.Configuration,
 		Metadata: &raftpb.SnapshotMetadata{Index: &last.Index, Term: &last.Term, ConfState: decoded.raft},
-	}
-	previousIndex := n.delivery.snapshotIndex
-	n.stepRaft(message)
+	})
+	n.drainRaft()
 	return n.delivery.snapshotIndex > previousIndex
 }
 

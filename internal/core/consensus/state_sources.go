@@ -3,8 +3,7 @@ package consensus
 import (
 	"slices"
 
-	"go.etcd.io/raft/v3/tracker"
-
+	"github.com/rookline/lockcell/internal/core/raftadapter"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -29,7 +28,7 @@ func (n *Node) HasMajorityWithout(excludedID uint64) bool {
 // FindReplicatingBackup returns, on the primary, the Raft ID of the least loaded healthy voter that needs no
 // snapshot and satisfies isEligible, or 0.
 func (n *Node) FindReplicatingBackup(isEligible func(raftID uint64) bool) uint64 {
-	return n.chooseEligibleSuccessor(func(raftID uint64, progress *tracker.Progress) bool {
+	return n.chooseEligibleSuccessor(func(raftID uint64, progress raftadapter.Progress) bool {
 		return progress.Match+1 >= n.log.FirstIndex() && isEligible(raftID)
 	})
 }
@@ -60,6 +59,3 @@ func (n *Node) GetStatusSequence() uint64 { return n.exchange.sequence }
 func (n *Node) IsSentAfter(status *wire.PeerStatus, ownSequence uint64) bool {
 	return status.EchoNonce == n.nonce && status.EchoSequence > ownSequence
 }
-
-// StartTransfer makes the primary transfer its role to successorID, unless that is 0 or a transfer is in progress.
-func (n *Node) StartTransfer(successorID uint64) { n.startTransfer(successorID) }

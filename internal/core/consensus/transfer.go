@@ -2,11 +2,9 @@ package consensus
 
 import (
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
-)
 
-// transferVoteContext marks the library's vote requests that follow MsgTimeoutNow.
-const transferVoteContext = "CampaignTransfer"
+	"github.com/rookline/lockcell/internal/core/raftadapter"
+)
 
 // Retire prepares a planned stop: the replica transfers the primary role and never campaigns again.
 func (n *Node) Retire() {
@@ -21,13 +19,13 @@ func (n *Node) CanTransfer() bool { return n.leadership != nil && n.chooseSucces
 
 // chooseSuccessor returns the least loaded healthy voter, or 0.
 func (n *Node) chooseSuccessor() uint64 {
-	return n.chooseEligibleSuccessor(func(uint64, *tracker.Progress) bool { return true })
+	return n.chooseEligibleSuccessor(func(uint64, raftadapter.Progress) bool { return true })
 }
 
-func (n *Node) chooseEligibleSuccessor(isEligible func(raftID uint64, progress *tracker.Progress) bool) uint64 {
+func (n *Node) chooseEligibleSuccessor(isEligible func(raftID uint64, progress raftadapter.Progress) bool) uint64 {
 	var successor uint64
 	var leastLoad candidateLoad
-	n.visitFollowers(func(raftID uint64, follower *follower, progress *tracker.Progress) {
+	n.visitFollowers(func(raftID uint64, follower *follower, progress raftadapter.Progress) {
 		if !progress.IsLearner && n.isHealthy(raftID) && isEligible(raftID, progress) && (successor == 0 || follower.load.compare(leastLoad) < 0) {
 			successor, leastLoad = raftID, follower.load
 		}
@@ -35,24 +33,25 @@ func (n *Node) chooseEligibleSuccessor(isEligible func(raftID uint64, progress *
 	return successor
 }
 
-func (n *Node) startTransfer(successor uint64) {
+// StartTransfer makes the primary transfer its role to successor, unless that is 0 or a transfer is in progress.
+func (n *Node) StartTransfer(successor uint64) {
 	l := n.leadership
 	if l.transferDeadline != 0 || successor == 0 {
 		return
 	}
 	l.lease.forfeited = true
 	l.transferDeadline = n.now + transferTimeout + n.getElectionTimeout()
-	n.raft.TransferLeader(successor)
+	n.raft.StartTransfer(successor)
 }
 
 func (n *Node) continueTransfer() {
 	l := n.leadership
 	if l.transferDeadline != 0 && n.now >= l.transferDeadline {
 		l.transferDeadline = 0
-		n.raft.TransferLeader(n.identity.RaftId) // A transfer to the leader aborts the pending one.
+		n.raft.AbortTransfer()
 	}
 	if n.election.retiring || n.hasSlowDisk() {
-		n.startTransfer(n.chooseSuccessor())
+		n.StartTransfer(n.chooseSuccessor())
 	}
 }
 
@@ -70,6 +69,6 @@ func (n *Node) receiveTransfer(message *raftpb.Message) {
 	}
 	// The sender has forfeited its lease for this term, and earlier leases ended before its election.
 	n.election.promiseUntil = n.now
-	n.runCampaignStep(func() error { return n.raft.Step(message) })
+	n.raft.AcceptTransfer(message)
 	n.drainRaft()
 }

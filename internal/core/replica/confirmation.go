@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/rookline/lockcell/internal/base/invariant"
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/core/state"
@@ -164,6 +165,9 @@ func (c *Core) maybeEndDispute(peer string, status *wire.PeerStatus) {
 
 func (c *Core) confirmState(index uint64) {
 	f := &c.confirmation
+	if index < f.confirmedIndex || index > c.position.Index {
+		invariant.Fail("confirmed index %d is outside [%d, %d]", index, f.confirmedIndex, c.position.Index)
+	}
 	f.confirmedIndex = index
 	maps.DeleteFunc(f.disputeByPeer, func(_ string, disputed dispute) bool { return disputed.firstIndex <= index })
 	publishedCount := 0

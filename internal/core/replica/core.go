@@ -7,6 +7,7 @@ package replica
 import (
 	"time"
 
+	"github.com/rookline/lockcell/internal/base/invariant"
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/core/state"
@@ -108,6 +109,10 @@ func (c *Core) Step(peer string, message *wire.PeerMessage) {
 
 // FinishApply reports the result of ApplyBatches.
 func (c *Core) FinishApply(batches []*consensus.ApplyBatch, output *state.Output) {
+	if next := output.Position; next.Index <= c.position.Index || next.Revision < c.position.Revision || next.LeaseClock < c.position.LeaseClock {
+		invariant.Fail("index %d, revision %d and lease clock %v follow %d, %d and %v",
+			next.Index, next.Revision, next.LeaseClock, c.position.Index, c.position.Revision, c.position.LeaseClock)
+	}
 	for _, batch := range batches {
 		c.Node.FinishApply(batch)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/base/clock"
+	"github.com/rookline/lockcell/internal/base/invariant"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -40,6 +41,9 @@ func (l *leaseClock) getAdvance(now time.Duration, uncommittedCount uint64) time
 		allowance -= advance
 	}
 	elapsed := min(now-l.stampedAt, allowance)
+	if elapsed < 0 {
+		invariant.Fail("the lease clock would run backward: time %v, previous stamp %v, allowance %v", now, l.stampedAt, allowance)
+	}
 	return elapsed - elapsed*clock.MaxDriftPercent/100
 }
 

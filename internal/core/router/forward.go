@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/base/defect"
+	"github.com/rookline/lockcell/internal/base/invariant"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -209,6 +210,9 @@ func (r *Router) isInDoubt(call *Call, response *wire.Response) bool {
 
 func (r *Router) finish(call *Call, response *wire.Response) {
 	f := &r.forwarder
+	if f.callByToken[call.token] != call {
+		invariant.Fail("the call with token %d is answered twice", call.token)
+	}
 	delete(f.callByToken, call.token)
 	if call.isSent {
 		f.lanes[call.laneIndex].sentBytes -= call.sizeBytes
@@ -245,6 +249,9 @@ func (r *Router) checkLaneTimeouts() {
 	for index := range r.forwarder.lanes {
 		lane := &r.forwarder.lanes[index]
 		lane.sent, lane.queue = slices.DeleteFunc(lane.sent, expire), slices.DeleteFunc(lane.queue, expire)
+		if (len(lane.sent) == 0) != (lane.sentBytes == 0) {
+			invariant.Fail("lane %d has %d unanswered calls and %d bytes of its window in use", index, len(lane.sent), lane.sentBytes)
+		}
 		if len(lane.sent) > 0 && r.view.Primary != "" && r.now-lane.progressAt > laneStallTimeout {
 			lane.requeueSent()
 		}
