@@ -3,7 +3,6 @@ package consensus
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -16,7 +15,7 @@ type Administration struct {
 	// sawMember distinguishes a finished removal from a misspelled name.
 	sawMember bool
 	// arrivalRound is the latest quorum round that began before the request arrived.
-	arrivalRound time.Duration
+	arrivalRound RoundID
 	// hasStarted is set once a change or a transfer may complete.
 	hasStarted bool
 }
@@ -67,7 +66,7 @@ func (n *Node) continueOperation(operation *Administration) (done bool, failure 
 
 // knowsHealthAfter reports whether each voter has answered a later round than round or has timed out.
 // A voter that stopped just before an operator's request would otherwise count as healthy.
-func (n *Node) knowsHealthAfter(round time.Duration) bool {
+func (n *Node) knowsHealthAfter(round RoundID) bool {
 	l := n.leadership
 	return n.configuration.voters.countAbsent(func(raftID uint64) bool {
 		if !n.isReachable(raftID) {

@@ -17,16 +17,16 @@ const (
 )
 
 // detector decides whether a backup trusts the primary. It affects only liveness: a suspicion starts
-// no election unless a majority shares it. Its times are on the awake clock.
+// no election unless a majority shares it.
 type detector struct {
 	// primary is nil on the primary itself, and while the backup suspects it or knows none.
 	primary *peer
 	// lastPrimary sent the latest heartbeat, at heardAt in heardTerm. The idle delay that it announced counts as part of it.
 	lastPrimary *peer
-	heardAt     time.Duration
+	heardAt     awakeTime
 	heardTerm   uint64
 	// silentSince is the time of the latest heartbeat or append.
-	silentSince time.Duration
+	silentSince awakeTime
 	// peakGap is the longest recent time between two heartbeats of one primary.
 	// commonGap is the least peakGap among the backups. It reveals stalls of the primary and of the
 	// whole network, and ignores one overloaded backup, which could otherwise delay every failover.
@@ -51,7 +51,7 @@ func (n *Node) trustPrimary(primary *peer, heartbeat *wire.Heartbeat) {
 	d, idleDelay := &n.detector, time.Duration(heartbeat.IdleDelayNs)
 	d.roundTrip, d.commonGap = time.Duration(heartbeat.RoundTripNs), time.Duration(heartbeat.CommonGapNs)
 	d.stableTime, d.primaryCommit = time.Duration(heartbeat.StableTimeNs), heartbeat.Commit
-	if gap := n.awake - d.heardAt; d.heardTerm == n.progress.term && gap < 4*n.SilenceTimeout() {
+	if gap := n.awake.sub(d.heardAt); d.heardTerm == n.progress.term && gap < 4*n.SilenceTimeout() {
 		// A longer gap was an outage of this backup's link, and says nothing about the next heartbeat.
 		const lnTwo = 0.693
 		d.peakGap = max(gap, d.peakGap-time.Duration(lnTwo*float64(d.peakGap)*float64(max(gap, 0)+idleDelay)/float64(gapHalfLife)))
@@ -60,7 +60,7 @@ func (n *Node) trustPrimary(primary *peer, heartbeat *wire.Heartbeat) {
 		n.options.Logger.Info("following the primary", "primary", primary.name, "term", n.progress.term)
 		n.endElection()
 	}
-	d.primary, d.lastPrimary, d.heardAt, d.heardTerm = primary, primary, n.awake+idleDelay, n.progress.term
+	d.primary, d.lastPrimary, d.heardAt, d.heardTerm = primary, primary, n.awake.add(idleDelay), n.progress.term
 	d.silentSince, n.election.times.LastHeartbeat = d.heardAt, n.now
 	if n.IsCaughtUp() { // Heartbeats replace the ticks until one is late.
 		n.nextTick = n.now + idleDelay + 2*n.options.Timing.HeartbeatInterval
@@ -97,7 +97,7 @@ func (n *Node) updateCommonGap() {
 }
 
 func (n *Node) checkSilence() {
-	if n.detector.primary != nil && n.awake-n.detector.silentSince >= n.SilenceTimeout() {
+	if n.detector.primary != nil && n.awake.sub(n.detector.silentSince) >= n.SilenceTimeout() {
 		n.detector.stableTime = 0 // The next heartbeat restores it, unless the primary is replaced.
 		n.suspectPrimary("silence")
 	}
@@ -118,7 +118,7 @@ func (n *Node) suspectPrimary(cause string) {
 		return
 	}
 	n.options.Logger.Info("lost the primary", "primary", n.detector.primary.name, "cause", cause,
-		"silence", n.awake-n.detector.silentSince)
+		"silence", n.awake.sub(n.detector.silentSince))
 	n.detector.primary = nil
 	n.election.times.Suspected = n.now
 }
@@ -130,7 +130,7 @@ func (n *Node) Primary() string {
 	switch {
 	case n.detector.primary != nil:
 		return n.detector.primary.name
-	case n.leadership != nil && n.awake-n.leadership.confirmedAt < n.SilenceTimeout()+n.options.Timing.getIdleDelay(statusInterval):
+	case n.leadership != nil && n.awake.sub(n.leadership.confirmedAt) < n.SilenceTimeout()+n.options.Timing.getIdleDelay(statusInterval):
 		return n.options.Name
 	default:
 		return ""

@@ -27,8 +27,7 @@ type leadership struct {
 	// activeAt is the time of the latest RecordActivity.
 	activeAt time.Duration
 
-	// confirmedAt and commitProgressAt are awake times.
-	confirmedAt, commitProgressAt time.Duration
+	confirmedAt, commitProgressAt awakeTime
 	lastCommitIndex               uint64
 	nextProbe                     time.Duration
 	times                         ElectionTimes
@@ -36,9 +35,9 @@ type leadership struct {
 
 // follower is the primary's view of one other Raft ID.
 type follower struct {
-	answeredRound time.Duration
+	answeredRound RoundID
 	peakGap       time.Duration
-	repliedAt     time.Duration // awake time
+	repliedAt     awakeTime
 	caughtUp      bool
 	load          candidateLoad
 	// match is the library's Progress.Match at the latest round. isStalled says that it had not
@@ -98,7 +97,7 @@ func (n *Node) IsPrimary() bool { return n.leadership != nil }
 // RecordActivity makes the primary send heartbeats at the full rate, because a request or a peer may depend on them.
 func (n *Node) RecordActivity() {
 	if l := n.leadership; l != nil {
-		l.activeAt, n.nextTick = n.now, min(n.nextTick, l.lease.latestRound+n.options.Timing.HeartbeatInterval)
+		l.activeAt, n.nextTick = n.now, min(n.nextTick, l.lease.latestRound.getStartTime()+n.options.Timing.HeartbeatInterval)
 	}
 }
 
@@ -127,11 +126,11 @@ func (n *Node) tickPrimary() {
 		l.lastCommitIndex, l.commitProgressAt = n.progress.commitIndex, n.awake
 	}
 	switch {
-	case n.awake-l.confirmedAt > max(minQuorumTimeout, 4*n.SilenceTimeout(), 4*n.getStatusInterval()):
+	case n.awake.sub(l.confirmedAt) > max(minQuorumTimeout, 4*n.SilenceTimeout(), 4*n.getStatusInterval()):
 		n.stepDown("no majority answers")
 	case n.isDiskStalled():
 		n.Resign("the disk is stalled")
-	case n.awake-l.commitProgressAt > commitStallTimeout+n.getDiskStallTimeout():
+	case n.awake.sub(l.commitProgressAt) > commitStallTimeout+n.getDiskStallTimeout():
 		n.recordAwaitedPeers()
 		n.Resign("entries do not commit")
 	}
@@ -168,7 +167,7 @@ func (n *Node) probeMembers() {
 func (n *Node) isReachable(raftID uint64) bool {
 	known := n.leadership.followers[raftID]
 	return raftID == n.identity.RaftId ||
-		known != nil && known.answeredRound != 0 && n.awake-known.repliedAt < 2*n.SilenceTimeout()
+		known != nil && known.answeredRound != 0 && n.awake.sub(known.repliedAt) < 2*n.SilenceTimeout()
 }
 
 // isHealthy reports whether raftID is the primary, or a reachable, caught-up replica that has a working

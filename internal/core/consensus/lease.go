@@ -9,29 +9,37 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
-// masterLease tracks the primary's quorum rounds. A round is named by the clock reading before it
-// was sent. When a majority has answered it, no other primary existed at that time, and none can be
-// elected for one lease after it, because each of them holds its votes that long.
+// RoundID identifies one heartbeat of a primary to all members. It increases strictly within a term.
+type RoundID int64
+
+// getStartTime returns the primary's clock reading before it sent the round, or up to a few nanoseconds more.
+func (r RoundID) getStartTime() time.Duration { return time.Duration(r) }
+
+// masterLease tracks the primary's quorum rounds. When a majority has answered one, no other primary existed at its
+// start, and none can be elected for one lease after it, because each of them holds its votes that long.
 type masterLease struct {
-	latestRound, confirmedRound time.Duration
+	latestRound, confirmedRound RoundID
 	// Rounds up to voidRound grant no lease: they began under another configuration.
-	voidRound time.Duration
+	voidRound RoundID
 	// forfeited is set by a leadership transfer, whose votes are not held. It lasts for the term,
 	// because the message that starts the transfer can be delayed without bound.
 	forfeited bool
 }
 
+// LatestRound returns the latest round of the primary.
+func (n *Node) LatestRound() RoundID { return n.leadership.lease.latestRound }
+
 func (n *Node) holdsLease() bool {
 	l := n.leadership
-	// The name of a round can be ahead of a stopped clock, so even a lease of 0 could appear to last.
+	// The start time of a round can be ahead of a stopped clock, so even a lease of 0 could appear to last.
 	return n.options.Timing.MasterLease > 0 && !l.lease.forfeited && !l.changingConfiguration && !n.configuration.isJoint() &&
 		l.lease.confirmedRound > l.lease.voidRound &&
-		n.now < l.lease.confirmedRound+clock.SubtractDriftMargin(n.options.Timing.MasterLease)
+		n.now < l.lease.confirmedRound.getStartTime()+clock.SubtractDriftMargin(n.options.Timing.MasterLease)
 }
 
 func (n *Node) startRound() {
 	lease := &n.leadership.lease
-	lease.latestRound = max(n.now, lease.latestRound+1)
+	lease.latestRound = max(RoundID(n.now), lease.latestRound+1)
 	idleDelay := n.options.Timing.getIdleDelay(n.now - n.leadership.activeAt)
 	n.nextTick = n.now + n.options.Timing.HeartbeatInterval + idleDelay
 	n.visitFollowers(func(raftID uint64, follower *follower, progress raftadapter.Progress) {
@@ -56,16 +64,16 @@ func (n *Node) startRound() {
 
 func (n *Node) updateConfirmedRound() {
 	l := n.leadership
-	confirmed := time.Duration(n.configuration.voters.getMajorityValue(func(raftID uint64) uint64 {
+	confirmed := RoundID(n.configuration.voters.getMajorityValue(func(raftID uint64) uint64 {
 		if raftID == n.identity.RaftId {
 			return uint64(l.lease.latestRound)
 		}
 		return uint64(l.getFollower(raftID).answeredRound)
 	}))
 	if confirmed > l.lease.confirmedRound {
-		n.detector.stableTime += n.awake - l.confirmedAt
+		n.detector.stableTime += n.awake.sub(l.confirmedAt)
 		l.lease.confirmedRound, l.confirmedAt = confirmed, n.awake
-		n.detector.roundTrip = smoothEstimate(n.detector.roundTrip, min(n.now-confirmed, n.SilenceTimeout()))
+		n.detector.roundTrip = smoothEstimate(n.detector.roundTrip, min(n.now-confirmed.getStartTime(), n.SilenceTimeout()))
 	}
 }
 
@@ -121,14 +129,14 @@ func (n *Node) receiveHeartbeatReply(sender *peer, reply *wire.HeartbeatReply) {
 		return
 	}
 	follower := n.leadership.followers[sender.raftID]
-	if follower == nil || time.Duration(reply.Round) <= follower.answeredRound {
+	if follower == nil || RoundID(reply.Round) <= follower.answeredRound {
 		return
 	}
-	follower.answeredRound, follower.repliedAt, follower.caughtUp = time.Duration(reply.Round), n.awake, reply.CaughtUp
+	follower.answeredRound, follower.repliedAt, follower.caughtUp = RoundID(reply.Round), n.awake, reply.CaughtUp
 	follower.load, follower.peakGap = candidateLoad{reply.Lagging, reply.ConnectionCount}, time.Duration(reply.PeakGapNs)
 	n.updateConfirmedRound()
 	if follower.isStalled && n.now >= follower.nextRetry {
-		// The library answers each heartbeat response with an append of up to maxAppendBytes. A moving
+		// The library answers each heartbeat response with an append of up to 256 KiB. A moving
 		// follower needs none, and one that returns from a pause answers hundreds of heartbeats at once.
 		follower.nextRetry = n.now + appendRetryInterval
 		n.raft.RetryAppend(sender.raftID)

@@ -29,7 +29,7 @@ type logRead struct {
 	low uint64
 	// entries is empty while the read is in progress.
 	entries []*raftpb.Entry
-	usedAt  time.Duration
+	usedAt  awakeTime
 }
 
 // readEvictedEntries is raftadapter.Config.ReadEvictedEntries.
@@ -53,7 +53,7 @@ func (n *Node) isLogReadObsolete(read *logRead) bool {
 	}
 	last := read.entries[len(read.entries)-1]
 	term, err := n.log.Term(last.GetIndex())
-	return err != nil || term != last.GetTerm() || n.awake-read.usedAt > logReadLifetime
+	return err != nil || term != last.GetTerm() || n.awake.sub(read.usedAt) > logReadLifetime
 }
 
 // maybeStartLogRead does nothing while maxLogReadCount reads are in progress. The library repeats every request.

@@ -78,10 +78,8 @@ type Node struct {
 	logReads logReads
 	raft     *raftadapter.Raft
 
-	// now is the clock of leases. awake excludes this process's own stalls and drives failure
-	// detection, so that a replica that resumes from a pause suspects no peer because of it.
-	now, awake time.Duration
-	nextTick   time.Duration
+	now, nextTick time.Duration
+	awake         awakeTime
 
 	progress      logProgress
 	delivery      delivery
@@ -141,7 +139,7 @@ func NewRandomID(random *rand.Rand) uint64 { return random.Uint64()>>1 | 1 }
 
 // Advance sets the time.
 func (n *Node) Advance(now time.Duration) {
-	n.awake += min(now-n.now, max(n.nextTick-n.now, 0)+2*n.options.Timing.HeartbeatInterval)
+	n.awake = n.awake.add(min(now-n.now, max(n.nextTick-n.now, 0)+2*n.options.Timing.HeartbeatInterval))
 	n.now = now
 }
 
@@ -251,7 +249,7 @@ func (n *Node) NextWakeup() time.Duration {
 		wakeup = min(wakeup, n.election.campaignAt)
 	}
 	if n.detector.primary != nil {
-		wakeup = min(wakeup, n.now+n.detector.silentSince+n.SilenceTimeout()-n.awake)
+		wakeup = min(wakeup, n.now+n.SilenceTimeout()-n.awake.sub(n.detector.silentSince))
 	}
 	return wakeup
 }

@@ -38,8 +38,8 @@ type logProgress struct {
 	hardState         *raftpb.Message
 	isCommitUnwritten bool
 	pendingWriteCount int
-	// writeProgressAt and applyProgressAt are the awake times at which pending work last started or moved.
-	writeProgressAt, applyProgressAt time.Duration
+	// writeProgressAt and applyProgressAt are the times at which pending work last started or moved.
+	writeProgressAt, applyProgressAt awakeTime
 	writeLatency                     time.Duration
 }
 
@@ -164,7 +164,7 @@ func (n *Node) startPersist(message *raftpb.Message) {
 // FinishPersist reports that messages from Effects.Persist are durable.
 func (n *Node) FinishPersist(messages []*raftpb.Message) {
 	progress := &n.progress
-	latency := min(n.awake-progress.writeProgressAt, 2*n.getDiskStallTimeout())
+	latency := min(n.awake.sub(progress.writeProgressAt), 2*n.getDiskStallTimeout())
 	progress.writeLatency = smoothEstimate(progress.writeLatency, latency)
 	progress.writeProgressAt = n.awake
 	progress.pendingWriteCount -= len(messages)
@@ -197,8 +197,8 @@ func (n *Node) getDiskStallTimeout() time.Duration {
 // isDiskStalled reports whether the log or the state machine has pending work and does not move.
 func (n *Node) isDiskStalled() bool {
 	progress := &n.progress
-	return progress.pendingWriteCount > 0 && n.awake-progress.writeProgressAt > n.getDiskStallTimeout() ||
-		progress.deliveredIndex > progress.appliedIndex && n.awake-progress.applyProgressAt > applyStallTimeout+n.getDiskStallTimeout()
+	return progress.pendingWriteCount > 0 && n.awake.sub(progress.writeProgressAt) > n.getDiskStallTimeout() ||
+		progress.deliveredIndex > progress.appliedIndex && n.awake.sub(progress.applyProgressAt) > applyStallTimeout+n.getDiskStallTimeout()
 }
 
 // Term returns the replica's Raft term.

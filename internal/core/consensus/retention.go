@@ -53,7 +53,7 @@ func (n *Node) updateReplicatedIndex() {
 
 func (n *Node) visitAnsweringFollowers(visit func(follower *follower, matchIndex uint64)) {
 	n.visitFollowers(func(_ uint64, follower *follower, progress raftadapter.Progress) {
-		if follower.answeredRound != 0 && n.awake-follower.repliedAt < retentionSilenceTimeout {
+		if follower.answeredRound != 0 && n.awake.sub(follower.repliedAt) < retentionSilenceTimeout {
 			visit(follower, progress.Match)
 		}
 	})

@@ -42,6 +42,13 @@ const (
 	transferTimeout = 500 * time.Millisecond
 )
 
+// awakeTime is an instant on a clock that excludes this process's own stalls. Failure detection uses it, so that a
+// replica that resumes from a pause suspects no peer because of it.
+type awakeTime int64
+
+func (t awakeTime) add(duration time.Duration) awakeTime { return t + awakeTime(duration) }
+func (t awakeTime) sub(earlier awakeTime) time.Duration  { return time.Duration(t - earlier) }
+
 // Timing holds the settings that decide failover time.
 type Timing struct {
 	// HeartbeatInterval is the period of the primary's quorum rounds while the cell has requests.

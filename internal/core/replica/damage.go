@@ -3,6 +3,7 @@ package replica
 import (
 	"math"
 
+	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -75,13 +76,13 @@ func (c *Core) recordBackupDamage(raftID uint64, reply *wire.HeartbeatReply) {
 	case !reply.Damaged:
 		delete(p.scrubByDamagedID, raftID)
 		// A snapshot or a write can repair the backup before it has used the permission.
-		if raftID == p.discardingID && reply.Term == p.term && reply.Round > p.discardRound {
+		if raftID == p.discardingID && reply.Term == p.term && consensus.RoundID(reply.Round) > p.discardRound {
 			p.discardingID = 0
 		}
 	case p.scrubByDamagedID[raftID] == 0:
 		p.scrubByDamagedID[raftID] = c.requestScrub()
 	case c.damage.cause == nil && c.damage.passedScrub >= p.scrubByDamagedID[raftID] && !c.IsVoter(p.discardingID) && c.HasMajorityWithout(raftID):
-		p.discardingID, p.discardRound = raftID, int64(c.now)
+		p.discardingID, p.discardRound = raftID, c.LatestRound()
 	}
 }
 

@@ -42,9 +42,9 @@ type primary struct {
 	isSoleSource bool
 	// scrubByDamagedID holds, for each damaged backup, the number of the primary's scrub that its repair waits for.
 	scrubByDamagedID map[uint64]uint64
-	// discardingID is the backup that may set its data aside from discardRound on, or 0.
+	// discardingID is the backup that may set its data aside after discardRound, or 0.
 	discardingID uint64
-	discardRound int64
+	discardRound consensus.RoundID
 }
 
 func newPrimary(term uint64, now time.Duration) *primary {
