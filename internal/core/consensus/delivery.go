@@ -29,6 +29,8 @@ type delivery struct {
 	unsynced []*raftpb.Entry
 	// offers are the library's MsgStorageApply messages whose entries are not all applied.
 	offers []*raftpb.Message
+	// completedIndex is the last entry that is synced, offered and applied. The library can still read the later ones.
+	completedIndex uint64
 	// snapshotIndex is that of the latest snapshot that this start has accepted.
 	snapshotIndex uint64
 }
@@ -112,8 +114,10 @@ func (n *Node) FinishApply(batch *ApplyBatch) {
 
 func (n *Node) completeOffers() {
 	n.delivery.offers = slices.DeleteFunc(n.delivery.offers, func(offer *raftpb.Message) bool {
-		isApplied := offer.Entries[len(offer.Entries)-1].GetIndex() <= n.progress.appliedIndex
+		lastIndex := offer.Entries[len(offer.Entries)-1].GetIndex()
+		isApplied := lastIndex <= n.progress.appliedIndex
 		if isApplied {
+			n.delivery.completedIndex = lastIndex
 			n.raft.Step(offer.Responses[0])
 		}
 		return isApplied

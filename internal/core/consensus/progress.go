@@ -50,6 +50,7 @@ func (n *Node) restoreProgress(appliedIndex uint64) error {
 		return fmt.Errorf("read the term of last log index %d: %w", lastIndex, err)
 	}
 	hardState := n.log.HardState()
+	n.delivery.completedIndex = appliedIndex
 	n.progress = logProgress{
 		term: max(hardState.GetTerm(), lastTerm), last: logPosition{lastTerm, lastIndex},
 		// A change of the commit index alone is not synced, so the stored one can lag.

@@ -30,7 +30,7 @@ type TruncationLimits struct {
 
 // GetTruncationLimits returns the current limits.
 func (n *Node) GetTruncationLimits() TruncationLimits {
-	ownLimit := min(n.progress.appliedIndex, n.log.LastIndex())
+	ownLimit := n.delivery.completedIndex
 	snapshotLimit := ownLimit
 	if n.leadership != nil {
 		n.visitAnsweringFollowers(func(follower *follower, matchIndex uint64) {
