@@ -57,6 +57,9 @@ func (n *Node) maybeDeliverUnsynced() {
 		return
 	}
 	entries := n.skipDelivered(n.delivery.unsynced)
+	if len(entries) == 0 || entries[0].GetIndex() != progress.deliveredIndex+1 {
+		return // The library has synced entries left to offer.
+	}
 	if end := slices.IndexFunc(entries, func(entry *raftpb.Entry) bool {
 		return entry.GetIndex() > progress.commitIndex || getEntryData(entry, entryKindPayload) == nil
 	}); end >= 0 {
