@@ -160,10 +160,11 @@ func (p *Pool) planHedge(call *Call, now time.Duration) (target *connection, wak
 	if hedgeTime := p.checkProgress(call, now); now < hedgeTime {
 		return nil, hedgeTime
 	}
-	if !p.config.DisableHedging && (p.isLatestRenewal(call) || call.connection.mayHedgeAll || p.budget.allowsHedge()) {
+	if !p.config.DisableHedging && (p.isExemptFromBudget(call, now) || call.connection.mayHedgeAll || p.budget.allowsHedge()) {
 		for _, c := range p.connections {
 			_, hasCopy := c.copies[call.Request.Tag]
-			if !hasCopy && c.getRank(now) <= rankStalled && (c == p.active || p.hasCredit(c, call)) {
+			// Of several stalled connections only the active one is worth a copy, and only it has a queue for credit.
+			if !hasCopy && ((c == p.active && c.getRank(now) <= rankStalled) || (c.getRank(now) < rankStalled && p.hasCredit(c, call))) {
 				return c, 0
 			}
 		}
@@ -186,6 +187,10 @@ func (p *Pool) checkProgress(call *Call, now time.Duration) time.Duration {
 	if now >= stallTime {
 		if now >= c.stalledUntil {
 			c.stalledUntil, p.maintainAt = now+stallPenalty, now
+		}
+		// The gateway may have become silent after it answered the first probe.
+		if now >= p.nextStallProbeAt && c.probeDeadline == 0 && c.receivedAt < (call.sentAt+now)/2 {
+			p.nextStallProbeAt = now + stallPenalty
 			p.sendProbe(c, now)
 		}
 		return now
@@ -213,6 +218,11 @@ func (p *Pool) isLatestRenewal(call *Call) bool {
 	return renewal != nil && renewal.GetNumber() == p.renewalNumber
 }
 
+// isExemptFromBudget reports whether call is the latest renewal, and has no hedge yet or its last gateway has failed.
+func (p *Pool) isExemptFromBudget(call *Call, now time.Duration) bool {
+	return p.isLatestRenewal(call) && (call.copies.InFlightCount() == 1 || call.connection.getRank(now) > rankStalled)
+}
+
 func (p *Pool) sendCopy(call *Call, target *connection, now time.Duration) {
 	reason := SendRetry
 	if call.connection == nil {
@@ -220,7 +230,7 @@ func (p *Pool) sendCopy(call *Call, target *connection, now time.Duration) {
 		target.isUrgent = target.isUrgent || p.isLatestRenewal(call)
 	} else if call.copies.InFlightCount() > 0 {
 		reason = SendHedge
-		if !p.isLatestRenewal(call) {
+		if !p.isExemptFromBudget(call, now) {
 			p.budget.chargeHedge()
 		}
 	}
@@ -241,6 +251,7 @@ func (p *Pool) handleReply(source *connection, sent sentCopy, response *wire.Res
 	delete(source.copies, response.GetTag())
 	p.returnCredit(source, sent, now)
 	source.recordReply(response.GetError().GetCode(), now)
+	source.wasProbedSinceReply = source.wasProbedSinceReply && now-sent.sentAt > maxProbeDelay
 	outcome := Pending
 	if !call.HasEnded() {
 		outcome, call.lastError = call.copies.RecordReply(response), response.GetError()
@@ -249,12 +260,15 @@ func (p *Pool) handleReply(source *connection, sent sentCopy, response *wire.Res
 	switch {
 	case call.HasEnded():
 	case outcome == Pending:
-		call.errorCount++
+		// A new call starts from the backoff that the others have reached, or its first retries would each be a packet.
+		call.errorCount = max(call.errorCount+1, p.errorCounts[sent.lane])
+		p.errorCounts[sent.lane] = call.errorCount
 		call.retryAt = p.getRetryTime(call.errorCount, now)
 		p.timers.moveCall(call, call.retryAt)
 	default:
 		p.roundTrip.recordLatency(max(now-sent.sentAt, 0))
 		p.budget.recordCompletion()
+		p.errorCounts[sent.lane] = 0
 		p.endCallWithReply(call, outcome, response)
 	}
 }

@@ -47,7 +47,7 @@ type connection struct {
 	// connection becomes silent, or is closed if it already is.
 	probedAt, probeDeadline time.Duration
 	isSilent                bool
-	// wasProbedSinceReply limits the probes that late calls cause to one for each reply.
+	// wasProbedSinceReply limits the probes that late calls cause to one for each reply within maxProbeDelay.
 	wasProbedSinceReply bool
 	// stalledUntil is 0 unless the connection has stalled since its last completed request.
 	stalledUntil time.Duration
@@ -76,7 +76,7 @@ func (c *connection) getRank(now time.Duration) rank {
 
 // recordReply updates the stall penalty from the error code of a reply.
 func (c *connection) recordReply(code wire.Code, now time.Duration) {
-	c.stalledUntil, c.wasProbedSinceReply = 0, false
+	c.stalledUntil = 0
 	if code == wire.Code_UNAVAILABLE || code == wire.Code_OUTCOME_UNKNOWN {
 		c.stalledUntil = now + stallPenalty
 	}
@@ -126,9 +126,6 @@ func (p *Pool) HandleResponse(index int, response *wire.Response, now time.Durat
 	c.receivedAt = now
 	if c.probeDeadline != 0 {
 		c.endpoint.recordDelay(now - c.probedAt)
-		if c.isSilent {
-			p.roundTrip.recordSpuriousTimeout(now - c.probedAt)
-		}
 		c.probeDeadline, c.isSilent, p.maintainAt = 0, false, now
 	}
 	if credit := response.GetCredit(); credit != nil {

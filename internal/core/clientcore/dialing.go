@@ -117,8 +117,8 @@ func (p *Pool) maybeDial(now time.Duration) time.Duration {
 		if min(reason, s.reason) == reasonDegraded && max(reason, s.reason) == reasonAllStalled {
 			dialAt = min(dialAt, s.dialAt)
 		}
-		// Failed dials of a standby must not delay one that calls need. A slow handshake still does, because its
-		// connection probably only looks silent.
+		// Failed dials of a standby must not delay one that calls need. A connection that was opened
+		// in a storm still does, because it probably only looks silent.
 		if s.pendingCount == 0 && (reason == reasonNoConnection || (reason > max(s.reason, reasonDegraded) && s.failureCount > 0)) {
 			s.backoffUntil = 0
 		}
@@ -175,11 +175,8 @@ func (p *Pool) finishDial(target *endpoint, err error, now time.Duration) {
 	switch {
 	case err == nil && p.isInStorm():
 		meanDelay = stormDialDelay
-	case err == nil:
-		// A slow handshake waited in the gateway's queue, which clients without a connection need more.
-		meanDelay = min(3*(now-target.dialedAt), stormDialDelay)
-	case s.failureCount+1+len(p.connections) < len(p.endpoints):
-		// Another endpoint has not been tried.
+	case err == nil || s.failureCount+1+len(p.connections) < len(p.endpoints):
+		// Each endpoint gets one attempt without a backoff.
 	case p.countConnectionsBefore(rankSilent, now) == 0:
 		meanDelay = initialBackoff << maxBackoffDoublings
 	default:
@@ -187,7 +184,7 @@ func (p *Pool) finishDial(target *endpoint, err error, now time.Duration) {
 		meanDelay = stormDialDelay / 2
 	}
 	if s.failureCount++; err == nil {
-		s.failureCount = 0
+		s.failureCount, s.reason = 0, reasonNone // A reason that remains gets a new delay.
 	}
 	s.backoffUntil = now + p.addJitter(meanDelay)
 }

@@ -70,6 +70,8 @@ type Pool struct {
 	cellID     uint64
 	dials      dialSchedule
 	maintainAt time.Duration
+	// nextStallProbeAt limits the rate of the probes of stalled connections.
+	nextStallProbeAt time.Duration
 
 	// Each call in progress is in one heap: in queues while it needs a connection or credit, else in timers.
 	timers callHeap
@@ -82,6 +84,8 @@ type Pool struct {
 
 	roundTrip roundTripEstimator
 	budget    retryBudget
+	// errorCounts holds the highest Call.errorCount of each lane since it last completed a call.
+	errorCounts [wire.LaneNone + 1]int
 	// windowBytes bounds the general lanes of all connections together.
 	windowBytes int
 	// phase, in [0, 1), is the jitter of all retries and moves, so that those of one pool share packets.
@@ -91,6 +95,7 @@ type Pool struct {
 // NewPool returns a Pool that dials at its first Advance.
 func NewPool(config PoolConfig, now time.Duration) *Pool {
 	p := &Pool{config: config, maintainAt: now, windowBytes: math.MaxInt, phase: config.Random.Float64()}
+	p.roundTrip.minimum = maxProbeDelay
 	for index, address := range config.Endpoints {
 		p.endpoints = append(p.endpoints, endpoint{index: index, address: address})
 	}

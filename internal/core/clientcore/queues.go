@@ -110,12 +110,13 @@ func (p *Pool) sumGeneralBytes() (heldBytes int) {
 // returnCredit is for the reply to sent on c.
 //
 // A gateway's credit cannot account for requests that have not reached it, as on a slow uplink, and renewals would
-// wait behind those. A reply that takes over maxQueueingDelay therefore admits no further copy, and any other two.
+// wait behind those. A reply that takes maxQueueingDelay longer than the fastest therefore admits no further copy,
+// and any other admits two.
 func (p *Pool) returnCredit(c *connection, sent sentCopy, now time.Duration) {
 	c.heldBytes[sent.lane] -= sent.costBytes
 	switch {
 	case sent.lane != wire.LaneGeneral || sent.call.HasEnded():
-	case now-sent.sentAt > maxQueueingDelay+c.getSendInterval():
+	case now-sent.sentAt > p.roundTrip.minimum+maxQueueingDelay+c.getSendInterval():
 		p.windowBytes = max(min(p.windowBytes, p.sumGeneralBytes()), minWindowBytes+2*sent.costBytes)
 	default:
 		p.windowBytes = max(p.windowBytes, p.windowBytes+sent.costBytes) // The sum can overflow.

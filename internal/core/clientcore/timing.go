@@ -17,7 +17,7 @@ const (
 )
 
 // roundTripEstimator smooths the latency of calls as TCP's retransmission timer does (RFC 6298).
-type roundTripEstimator struct{ mean, deviation time.Duration }
+type roundTripEstimator struct{ mean, deviation, minimum time.Duration }
 
 // getBound returns a latency that few replies exceed.
 func (e *roundTripEstimator) getBound() time.Duration {
@@ -25,19 +25,11 @@ func (e *roundTripEstimator) getBound() time.Duration {
 }
 
 func (e *roundTripEstimator) recordLatency(latency time.Duration) {
+	e.minimum = min(e.minimum, latency)
 	// The limit keeps one failover from delaying the detection of the next fault.
 	difference := min(latency, e.getBound()) - e.mean
 	e.mean += difference / 8
 	e.deviation += (difference.Abs() - e.deviation) / 4
-}
-
-// recordSpuriousTimeout is for a gateway that was taken for silent and then answered its probe after delay.
-// Smoothing would repeat that mistake for several calls, each time with a probe and a hedge.
-func (e *roundTripEstimator) recordSpuriousTimeout(delay time.Duration) {
-	// A longer silence was a pause or a partition, which says nothing about the other gateways.
-	if delay < maxProbeDelay {
-		e.deviation = max(e.deviation, delay/2)
-	}
 }
 
 // getProbeDelay returns how long c may be quiet after a request before it is probed.
