@@ -287,7 +287,11 @@ func (f *fleet) changeAtRandom(random *rand.Rand, workers []*worker) []*worker {
 }
 
 func TestRandomChangesEndInBalanceAndInEqualReplicas(t *testing.T) {
-	for seed := range uint64(20) {
+	seedCount := uint64(20)
+	if testing.Short() {
+		seedCount = 3
+	}
+	for seed := range seedCount {
 		random, f := rand.New(rand.NewPCG(seed, 0)), newFleet(t, "shard_count:50 max_concurrent_moves:5 release_timeout_ms:3000")
 		var workers []*worker
 		for range 60 {

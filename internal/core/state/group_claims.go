@@ -7,7 +7,7 @@ import (
 const (
 	// hasGroupFields is set in the stored type of an event that ends with the fields of wire.GroupEvent.
 	hasGroupFields = 0x40
-	// maxScannedShardsPerEntry takes about a millisecond.
+	// maxScannedShardsPerEntry bounds the lookups in memory with which one entry indexes new shards.
 	maxScannedShardsPerEntry = 32768
 )
 

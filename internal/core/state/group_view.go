@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// maxBlocksPerViewStep keeps Apply waiting for less than a millisecond.
-const maxBlocksPerViewStep = 32
+// maxBlocksPerViewStep keeps Apply waiting for no more lookups than a page of a listing has.
+const maxBlocksPerViewStep = 16
 
 // GroupVersion identifies a state of a group within one Machine.
 type GroupVersion struct {
