@@ -134,6 +134,9 @@ func Check(ctx context.Context, directory string, run *history.Run, options Opti
 }
 
 func (a *analysis) checkOperations(ctx context.Context, options Options, result *Result) error {
+	if a.auditCount < a.expectedAuditCount {
+		a.audit = nil // A file that it lacks may belong to a missing slice.
+	}
 	if a.hasFileWrites && a.audit == nil {
 		a.findings.addInconclusive("the history has file writes but no final audit")
 	}

@@ -132,7 +132,8 @@ func TestAllowsForClockUncertainty(t *testing.T) {
 }
 
 func TestIncompleteEvidenceIsInconclusive(t *testing.T) {
-	audit := newStep(history.KindAudit, 0, 0)
+	audit, partialAudit := newStep(history.KindAudit, 0, 0), newStep(history.KindAudit, 20, 5)
+	partialAudit.Value = 2
 	for expectedReason, c := range map[string]struct {
 		steps  []step
 		damage func(path string, run *history.Run) error
@@ -143,6 +144,7 @@ func TestIncompleteEvidenceIsInconclusive(t *testing.T) {
 		"were not compared":       {nil, func(_ string, run *history.Run) error { run.FinalStates = nil; return nil }},
 		"cannot be compared":      {nil, func(_ string, run *history.Run) error { run.FinalStates[0].AppliedIndex++; return nil }},
 		"no final audit":          {[]step{newPut(10, 1, 0xa)}, nil},
+		"but no final audit":      {[]step{newPut(10, 1, 0xa), partialAudit}, nil},
 		"without a revision":      {[]step{audit, newPut(10, 0, 0xa)}, nil},
 		"whose creation it lacks": {[]step{newAcquire(10, 1, 1, 50)}, nil},
 	} {

@@ -20,6 +20,8 @@ type survey struct {
 	groups        groupTable
 	hasFileWrites bool
 	audit         *entry
+	// auditCount processes have finished their slice of the audit, of expectedAuditCount.
+	auditCount, expectedAuditCount uint64
 	// unknownFences holds the fences of puts of unknown outcome, by hashContent. If a read returns
 	// such a content, its fence must have been current.
 	unknownFences map[uint64]entry
@@ -78,12 +80,13 @@ func (s *survey) merge(other *survey) {
 		s.health[worker] = append(s.health[worker], faults...)
 	}
 	if other.audit != nil {
-		s.addAudit(*other.audit)
+		s.addAudit(*other.audit, other.auditCount, other.expectedAuditCount)
 	}
 }
 
 // addAudit extends the audit, which several processes may share.
-func (s *survey) addAudit(part entry) {
+func (s *survey) addAudit(part entry, partCount, expectedCount uint64) {
+	s.auditCount, s.expectedAuditCount = s.auditCount+partCount, expectedCount
 	if s.audit == nil {
 		s.audit = &part
 	}
@@ -114,7 +117,7 @@ func (s *surveyor) Visit(fileIndex, recordIndex int, record *history.Record) {
 	case history.KindGroupJoin, history.KindShardCount, history.KindShardOwned:
 		s.groups.observeRecord(record, &e)
 	case history.KindAudit:
-		s.addAudit(e)
+		s.addAudit(e, 1, record.Value)
 	default:
 		if record.Kind.IsMutation() {
 			s.observeMutation(record, &e)

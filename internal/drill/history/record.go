@@ -73,7 +73,8 @@ const (
 	// KindReconnect says that Value connections (0 means 1) were replaced: Completed.
 	KindReconnect
 	// KindAudit says that, after all writers stopped, every existing file of the drill was recorded
-	// as a KindGet with FlagAudit: Sent, Completed, Revision (of the last page).
+	// as a KindGet with FlagAudit: Sent, Completed, Revision (of the last page). If Value is above 1, that many
+	// processes share the audit, and each writes this record.
 	KindAudit
 
 	// KindPublication says that publication number Value of the directory Path was due at Completed.

@@ -103,7 +103,9 @@ func (h *Host) runAudit(ctx context.Context, audit *Audit) error {
 		if err != nil {
 			return fmt.Errorf("audit the files and locks of the tasks: %w", err)
 		}
-		h.history.Write(&history.Record{Kind: history.KindAudit, Sent: start, Completed: clock.Now(), Revision: revision})
+		h.history.Write(&history.Record{
+			Kind: history.KindAudit, Sent: start, Completed: clock.Now(), Revision: revision, Value: uint64(audit.Slice.Count),
+		})
 		return nil
 	})
 }
