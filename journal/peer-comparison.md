@@ -47,6 +47,29 @@ now has `--script-timeout`, which keeps the history, and a measurement without o
 A peak search in one cluster would be faster, but an overloaded step leaves a backlog and compaction debt for the next.
 Each rate gets a new cluster.
 
+## The failover settings cost etcd throughput
+
+`peak` gave etcd the settings that were tuned for failovers, and it then completed almost nothing at 20,000 writes a second. The
+suspect was the monitor, which polls every member every 10 ms from each of 16 processes. Each row is one run on the same five
+4-core machines, whose hosts were busy (2-36% steal). A cell gives the p99 in ms and the cores.
+
+| Route | Poll (ms) | Timers | 5,000 writes/s | 10,000 | 20,000 |
+|---|---|---|---|---|---|
+| Leader | 10 | Short | 153; 5.8 | Collapsed | Collapsed |
+| Leader | 1,000 | Short | 138; 3.9 | Half unfinished | Collapsed |
+| Leader | 10 | Default | | 684; 6.3 | Collapsed |
+| Leader | 1,000 | Default | | 277; 4.3 | Collapsed |
+| Followers | 1,000 | Default | 38; 6.2 | 97; 7.7 | |
+| Round robin | None | Default | 52; 6.2 | 160; 7.9 | 592; 10.1 (with default `GOGC`) |
+
+The polls cost etcd two cores, but the collapse came from the route: one member received every request. `peak` now spreads
+them over the followers, which sustained 7,071 writes a second under 50 ms here. With 16 connections instead of 256, round robin
+had a p99 of 291 ms at 20,000. A closed-loop client with few connections and no latency limit therefore reports a far higher rate
+than this search, which requires a p99 under 50 ms.
+
+The failover comparison has four worker processes, and does not depend on the polls. With 750 workers and 8 kills, the p99 was
+237 ms at a poll interval of 10 ms and 225 ms at 50 ms.
+
 ## Open
 
 The tuned server values come from exploratory runs; ZooKeeper's log counts and retry delay are unmeasured additions.

@@ -65,7 +65,7 @@ func NewCompareCommand(systems []system.System) *cobra.Command {
 			return m.run(command, c.buildDrill(), c.runTrial)
 		},
 	}
-	m.registerFlags(command)
+	m.registerFlags(command, "etcd-tuned")
 	flags := command.Flags()
 	flags.StringSliceVar(&faults, "faults", []string{"none", "kill", "pause"}, "fault types, of "+strings.Join(faultNames, ","))
 	flags.Float64SliceVar(&loads, "loads", []float64{1}, "factors of the request rates")

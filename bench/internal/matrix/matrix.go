@@ -55,9 +55,9 @@ type trial struct {
 	inventory string
 }
 
-func (m *matrix) registerFlags(command *cobra.Command) {
+func (m *matrix) registerFlags(command *cobra.Command, etcdVariant string) {
 	flags := command.Flags()
-	flags.StringArrayVar(&m.variants, "system", []string{lockcellSystem, "etcd-tuned", "zookeeper-tuned"},
+	flags.StringArrayVar(&m.variants, "system", []string{lockcellSystem, etcdVariant, "zookeeper-tuned"},
 		"`SYSTEM[,NAME=VALUE...]` to run, with script variables of its own; repeatable")
 	flags.StringArrayVar(&m.assignments, "set", nil, "`NAME=VALUE` sets a script variable for every system; repeatable")
 	flags.IntVar(&m.repetitionCount, "repetitions", 3, "runs of each system")

@@ -18,6 +18,9 @@ const (
 	maxPeakRate = 10_000_000
 )
 
+// etcdThroughputVariant drops the settings that shorten a failover, because they cost throughput.
+const etcdThroughputVariant = "etcd-tuned,serve.route=follower,serve.poll_ms=1000,serve.heartbeat_ms=100,serve.election_ms=1000"
+
 //go:embed peak.drill
 var peakScript []byte
 
@@ -45,7 +48,7 @@ func NewPeakCommand(systems []system.System) *cobra.Command {
 			return m.run(command, s.buildDrill("read", s.firstRate, m.warmup), s.runTrial)
 		},
 	}
-	m.registerFlags(command)
+	m.registerFlags(command, etcdThroughputVariant)
 	flags := command.Flags()
 	flags.StringSliceVar(&s.tasks, "tasks", []string{"overwrite", "read"}, "tasks whose peak to find")
 	flags.IntVar(&s.firstRate, "first-rate", 20_000, "operations per second of the first step")
