@@ -54,7 +54,8 @@ func (r *Router) getWindowBytes(laneIndex int) int {
 // lane holds calls in order of arrival, first sent and then queue. Finished calls leave the slices lazily.
 type lane struct {
 	sent, queue []*Call
-	sentBytes   int
+	// sentBytes is the size of the unanswered calls in sent, and finishedBytes at least that of the others.
+	sentBytes, finishedBytes int
 	// progressAt is the time of the latest answer, or of the first send after all were answered.
 	progressAt time.Duration
 }
@@ -216,6 +217,7 @@ func (r *Router) finish(call *Call, response *wire.Response) {
 	delete(f.callByToken, call.token)
 	if call.isSent {
 		f.lanes[call.laneIndex].sentBytes -= call.sizeBytes
+		f.lanes[call.laneIndex].finishedBytes += call.sizeBytes
 	}
 	call.finished = true
 	call.Done(response)
@@ -229,31 +231,38 @@ func (l *lane) requeueSent() {
 	l.queue, l.sent, l.sentBytes = append(l.sent, l.queue...), nil, 0
 }
 
-// checkLaneTimeouts resends nothing while answers arrive: the primary is then only slow, and a resend would add to its load.
+// checkLaneTimeouts takes time in proportion to the calls that have finished, however long the queues are. It resends
+// nothing while answers arrive, or before a slow link can have carried the calls: that would add to an overload.
 func (r *Router) checkLaneTimeouts() {
-	isDeposed := r.view.Primary != "" && r.view.Primary != r.name
-	expire := func(call *Call) bool {
-		switch {
+	for index := range r.forwarder.lanes {
+		lane := &r.forwarder.lanes[index]
+		lane.sent, lane.queue = r.expireOldest(lane.sent), r.expireOldest(lane.queue)
+		if lane.finishedBytes > lane.sentBytes {
+			lane.sent, lane.finishedBytes = slices.DeleteFunc(lane.sent, func(call *Call) bool { return call.finished }), 0
+		}
+		if (len(lane.sent) == 0) != (lane.sentBytes == 0) {
+			invariant.Fail("lane %d has %d sent calls and %d bytes of its window in use", index, len(lane.sent), lane.sentBytes)
+		}
+		timeout := laneStallTimeout * time.Duration(1+lane.sentBytes/(maxBatchBytes/2))
+		if len(lane.sent) > 0 && r.view.Primary != "" && r.now-lane.progressAt > timeout {
+			lane.requeueSent()
+		}
+	}
+}
+
+// expireOldest returns calls from the first that is neither finished nor past its deadline.
+func (r *Router) expireOldest(calls []*Call) []*Call {
+	for ; len(calls) > 0; calls[0], calls = nil, calls[1:] {
+		switch call := calls[0]; {
 		case call.finished:
-		case call.fromPeer && (isDeposed || r.now >= call.deadline):
-			r.finish(call, r.newUnavailableResponse()) // The originating gateway resends it.
 		case r.now < call.deadline:
-		case call.sendCount == 0 || isRead(call):
+			return calls
+		case call.sendCount == 0 || call.fromPeer || isRead(call):
 			r.finish(call, r.newUnavailableResponse())
 		default:
 			r.finish(call, wire.NewErrorResponse(wire.Code_OUTCOME_UNKNOWN,
 				"replica %q sent the request to the primary and saw no result within %v", r.name, CallTimeout))
 		}
-		return call.finished
 	}
-	for index := range r.forwarder.lanes {
-		lane := &r.forwarder.lanes[index]
-		lane.sent, lane.queue = slices.DeleteFunc(lane.sent, expire), slices.DeleteFunc(lane.queue, expire)
-		if (len(lane.sent) == 0) != (lane.sentBytes == 0) {
-			invariant.Fail("lane %d has %d unanswered calls and %d bytes of its window in use", index, len(lane.sent), lane.sentBytes)
-		}
-		if len(lane.sent) > 0 && r.view.Primary != "" && r.now-lane.progressAt > laneStallTimeout {
-			lane.requeueSent()
-		}
-	}
+	return calls
 }

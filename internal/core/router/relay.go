@@ -1,6 +1,10 @@
 package router
 
-import "github.com/rookline/lockcell/internal/protocol/wire"
+import (
+	"slices"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
 
 // receiveRelayRequest executes another gateway's requests as if its own clients had sent them. The windows of
 // that gateway bound their number.
@@ -17,6 +21,18 @@ func (r *Router) receiveRelayRequest(peer string, batch *wire.CommandBatch) {
 			r.effects.Administer(request, done)
 		} else {
 			r.Submit(&Call{Request: command.Request, Caller: command.Caller, Done: done, fromPeer: true})
+		}
+	}
+}
+
+// abandonRelayedCalls runs on a deposed primary. The originating gateways resend the calls to its successor.
+func (r *Router) abandonRelayedCalls() {
+	for index := range r.forwarder.lanes {
+		lane := &r.forwarder.lanes[index]
+		for _, call := range slices.Concat(lane.sent, lane.queue) {
+			if call.fromPeer && !call.finished {
+				r.finish(call, r.newUnavailableResponse())
+			}
 		}
 	}
 }

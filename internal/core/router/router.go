@@ -114,6 +114,9 @@ func (r *Router) SetView(view View) {
 	if view.Primary == "" {
 		return
 	}
+	if r.target.Primary == r.name && view.Primary != r.name {
+		r.abandonRelayedCalls()
+	}
 	if view.Primary != r.target.Primary || view.Term != r.target.Term || view.Lagging != r.target.Lagging {
 		r.resendAll()
 	}

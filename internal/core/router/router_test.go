@@ -235,3 +235,32 @@ func TestCreditLimitsOnlyMutationsWithoutPriority(t *testing.T) {
 	f.router.Flush()
 	require.Equal(t, []uint64{5}, f.takeSentTokens())
 }
+
+func TestDeposedPrimaryForwardsOnlyItsOwnCalls(t *testing.T) {
+	f := newFixture(t, View{Primary: "gateway"})
+	f.router.Step("backup", &wire.PeerMessage{RelayRequest: &wire.CommandBatch{Commands: []*wire.Command{{Request: newWrite(0)}}}})
+	own := f.submit(newWrite(0))
+	require.Len(t, f.takeSentTokens(), 2)
+	f.router.SetView(View{Primary: "successor", CreditBytes: MaxCreditBytes})
+	f.router.Flush()
+	require.Equal(t, []uint64{own.token}, f.takeSentTokens())
+}
+
+func TestUnansweredCallRetainsFewFinishedOnes(t *testing.T) {
+	f := newFixture(t, View{Primary: "primary"})
+	f.submit(newWrite(0))
+	for range 100 {
+		f.router.Complete(f.submit(newWrite(0)).token, &wire.Response{})
+	}
+	f.advanceTime(TickInterval)
+	require.Len(t, f.router.forwarder.lanes[laneSmall].sent, 1)
+}
+
+func TestFullWindowOnASlowLinkIsNotResent(t *testing.T) {
+	f := newFixture(t, View{Primary: "primary"})
+	for range 4 {
+		f.submit(newWrite(MaxCreditBytes / 4))
+	}
+	f.advanceTime(CallTimeout)
+	require.Len(t, f.commands, 4)
+}
