@@ -19,11 +19,12 @@ The cache of large locks became a count of the lock's claims before the read.
 |---|---|---|
 | 12,000 reads of a 1 MiB lock from 4,000 HTTP connections: peak, answered | 351 MiB, 368 | 441 MiB, 1,585 |
 | The same over frames: peak | 298 MiB | 435 MiB |
-| `TestSlowReadersFloodsAndPartialFramesLeaveMemoryBounded`: peak | 603 MiB | 582 MiB |
+| `TestSlowReadersFloodsAndPartialFramesLeaveMemoryBounded`: peak | 603 MiB | 456 to 525 MiB in six runs |
 
 The first two figures before are from [response-admission.md](response-admission.md). Mistakes:
 
 - With only its share of the memory as a limit, each stalled connection queued megabytes, and that test peaked at 698 MiB. A connection now stops at 1 MiB.
+- Holding large responses until the end of a round took 70 MB of pooled buffers, and one run reached 721 MiB. They are now written at once.
 - A read that could return only a small result still reserved its client's recent size, so the reservations reached twice the limit.
 - Fair admission is not fair latency. A healthy client's write waited 5 s behind 37,000 admitted writes of 20 flooders. Those now queue with the large requests.
 

@@ -43,8 +43,11 @@ func (c *connection) updateMemory() {
 	}
 }
 
+// limitMemory gives the uncharged buffers what the Gateway does not use, and at least half.
 func (l *socketLoop) limitMemory() {
-	for l.unchargedBytes.Load() > int64(l.service.config.MaxBufferedBytes/len(l.service.loops)) {
+	limitBytes := l.service.config.MaxBufferedBytes
+	limitBytes -= min(l.service.getSnapshot().UnsentBytes, limitBytes/2)
+	for l.unchargedBytes.Load() > int64(limitBytes/len(l.service.loops)) {
 		largest := slices.MaxFunc(slices.Collect(maps.Keys(l.connections)), func(a, b *connection) int { return cmp.Compare(a.unchargedBytes, b.unchargedBytes) })
 		largest.evict("it holds the largest buffers and the buffer memory is exhausted")
 	}

@@ -64,6 +64,7 @@ func (l *socketLoop) run() {
 		for _, socket := range ready {
 			if socket.Owner.(*connection).readRequests(); len(l.unpostedInputs) >= maxInputsPerRound {
 				l.postInputs()
+				l.takeOutputs()
 			}
 		}
 		l.postInputs()
@@ -131,10 +132,18 @@ func (l *socketLoop) takeOutputs() {
 		case next.run != nil:
 			next.run()
 		default:
-			next.reply.Client.Owner.(*connection).sendReply(next.reply)
+			queueReply(next.reply)
 		}
 	}
 	l.spareOutputs = truncate(l.spareOutputs)
+}
+
+// queueReply does not hold many packets until the end of the round, because all connections would need large buffers at once.
+func queueReply(reply gateway.Reply) {
+	c := reply.Client.Owner.(*connection)
+	if c.sendReply(reply); c.socket.QueuedBytes() > readBudgetBytes {
+		c.socket.Flush()
+	}
 }
 
 // executeReads runs one batch on the loop's goroutine, and any others beside it. It returns false if another
@@ -178,7 +187,7 @@ func (l *socketLoop) finishReads(calls []*gateway.Call) {
 	for _, call := range calls {
 		reply, isReady := call.GetReply()
 		if isReady {
-			call.Client.Owner.(*connection).sendReply(reply)
+			queueReply(reply)
 		}
 		l.addInput(input{executedRead: call}, !isReady || len(calls) == gateway.MaxReadsPerBatch || call.HasLargeReservation())
 	}
