@@ -37,7 +37,7 @@ func newStatusResponse(status *wire.ReplicaStatus) *wire.Response {
 }
 
 func (s *server) getStatus() *wire.ReplicaStatus {
-	status, ok := callCore(s.engine.Load(), (*replica.Core).GetStatus)
+	status, ok := callCore(s.engine.Load(), (*replica.Core).Status)
 	if !ok {
 		problem, _ := s.engineProblem.Load().(string)
 		status = &wire.ReplicaStatus{Name: s.config.Name, Role: wire.RoleRecovering, CellId: s.cellID.Load(), Problem: problem}

@@ -130,6 +130,6 @@ func TestProposedRemovalIsNotReportedAsRejected(t *testing.T) {
 		r.isPaused = false
 	}
 	c.advanceTime(2 * time.Second)
-	require.Len(t, c.primary.GetStatus().Members, 2, "the removal took effect")
+	require.Len(t, c.primary.Status().Members, 2, "the removal took effect")
 	require.Equal(t, wire.Code_OUTCOME_UNKNOWN, failure.GetCode())
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
-// GetStatus returns the consensus fields of the replica's status.
-func (n *Node) GetStatus() *wire.ReplicaStatus {
+// Status returns the consensus fields of the replica's status.
+func (n *Node) Status() *wire.ReplicaStatus {
 	status := &wire.ReplicaStatus{
 		Name: n.options.Name, Role: n.getRole(), Primary: n.Primary(), Term: n.progress.term,
 		CommitIndex: n.progress.commitIndex, CellId: n.CellID(), Problem: n.describeProblem(),
@@ -41,8 +41,8 @@ func (n *Node) GetStatus() *wire.ReplicaStatus {
 	return status
 }
 
-// GetElectionTimes returns the timing of the election that made this replica the primary.
-func (n *Node) GetElectionTimes() ElectionTimes { return n.leadership.times }
+// ElectionTimes returns the timing of the election that made this replica the primary.
+func (n *Node) ElectionTimes() ElectionTimes { return n.leadership.times }
 
 // GetMajorityValue returns the highest value that a quorum of voters has reached.
 func (n *Node) GetMajorityValue(getValue func(raftID uint64, isSelf bool) uint64) uint64 {

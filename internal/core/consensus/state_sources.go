@@ -52,8 +52,8 @@ func (n *Node) recordAwaitedPeers() {
 	}
 }
 
-// GetStatusSequence returns the sequence of the last status that this replica has sent.
-func (n *Node) GetStatusSequence() uint64 { return n.exchange.sequence }
+// StatusSequence returns the sequence of the last status that this replica has sent.
+func (n *Node) StatusSequence() uint64 { return n.exchange.sequence }
 
 // IsSentAfter reports whether a peer sent status after it had received a status of this start that follows ownSequence.
 func (n *Node) IsSentAfter(status *wire.PeerStatus, ownSequence uint64) bool {

@@ -20,7 +20,7 @@ func TestOnlyARecentNoticeDelaysTheNext(t *testing.T) {
 	require.Equal(t, notServingDelay, getDelayAfterOutage(notServingDelay-1), "an ordinary failover")
 	require.Equal(t, repeatedNotServingDelay, getDelayAfterOutage(notServingDelay))
 
-	now += flapMemory
+	now += noticeBackoffPeriod
 	notice.advance(true, now)
 	require.Equal(t, now+notServingDelay, notice.dueAt)
 }

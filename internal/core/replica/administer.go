@@ -34,7 +34,7 @@ func (c *Core) continueAdministration() {
 		case failure != nil:
 			pending.done(&wire.Response{Error: failure})
 		case done:
-			pending.done(&wire.Response{Result: &wire.Response_Status{Status: c.GetStatus()}})
+			pending.done(&wire.Response{Result: &wire.Response_Status{Status: c.Status()}})
 		case c.now >= pending.deadline:
 			pending.done(c.newUnavailableResponse())
 		default:

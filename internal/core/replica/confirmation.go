@@ -133,7 +133,7 @@ func (c *Core) compareReport(received peerReport) (isComplete bool) {
 		f.witness = received.peer
 		c.confirmState(index)
 	case f.disputeByPeer[received.peer].lastIndex == 0 && consensus.FindMember(c.Membership(), received.peer).GetVoterId() != 0:
-		f.disputeByPeer[received.peer] = dispute{c.findFirstDifference(report, index), index, c.GetStatusSequence()}
+		f.disputeByPeer[received.peer] = dispute{c.findFirstDifference(report, index), index, c.StatusSequence()}
 		c.options.Logger.Error("a peer has another state checksum", "peer", received.peer, "index", index)
 		c.requestScrub() // If a damaged record is the cause, it shows which of the two states is wrong.
 	}

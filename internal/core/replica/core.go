@@ -189,9 +189,9 @@ func (c *Core) updateRole() {
 	}
 }
 
-// GetStatus returns the replica's status.
-func (c *Core) GetStatus() *wire.ReplicaStatus {
-	status := c.Node.GetStatus()
+// Status returns the replica's status.
+func (c *Core) Status() *wire.ReplicaStatus {
+	status := c.Node.Status()
 	status.AppliedIndex, status.Revision, status.StateChecksum = c.position.Index, c.position.Revision, c.position.Checksum
 	if status.Problem == "" && c.view.Lagging && (c.IsLagging() || !c.avoidsOwnState()) {
 		status.Problem = "the replica's state lags behind the primary's"
@@ -205,7 +205,7 @@ func (c *Core) GetStatus() *wire.ReplicaStatus {
 	c.addDisputeCondition(status)
 	status.Ready = status.Problem == ""
 	if c.IsPrimary() {
-		times := c.GetElectionTimes()
+		times := c.ElectionTimes()
 		convert := func(reading time.Duration) int64 {
 			if reading == 0 {
 				return 0

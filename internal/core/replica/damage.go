@@ -65,7 +65,7 @@ func (c *Core) maybeTransferOverDamage() {
 	if c.damage.cause != nil && c.position.Term == c.primary.term {
 		successorID := c.findIntactBackup()
 		// A backup reports its health only in a reply to a heartbeat that follows the first commit.
-		c.damage.lacksIntactPrimary = successorID == 0 && c.now-c.GetElectionTimes().FirstCommit > c.SilenceTimeout()
+		c.damage.lacksIntactPrimary = successorID == 0 && c.now-c.ElectionTimes().FirstCommit > c.SilenceTimeout()
 		c.StartTransfer(successorID)
 	}
 }

@@ -3,7 +3,7 @@
 // It takes revisions and sequencers as the order that the cell claims, and verifies that order
 // against real time and against reference models that share no code with the server:
 //
-//  1. The survey reads all records and keeps the facts that span paths: sessions, worker faults,
+//  1. The overview reads all records and keeps the facts that span paths: sessions, worker faults,
 //     watches, and when each revision was first seen.
 //  2. A second pass checks each reply against real time and turns it into entries, which an
 //     external sort orders by path and revision.
@@ -78,14 +78,14 @@ type Takeover struct {
 // analysis is the state of one check. The fields are read-only while goroutines share them, except
 // for findings and progress.
 type analysis struct {
-	*survey
+	*overview
 	directory string
 	run       *history.Run
 	findings  *findings
 	progress  *progress
 	repeats   *repeatFilter
 	watches   *watchIndex
-	// frontierMutex guards frontier during the survey.
+	// frontierMutex guards frontier during the overview.
 	frontierMutex sync.Mutex
 	frontier      frontier
 	// certainOutages are the times without a majority; possibleOutages also cover injection and recovery.
@@ -98,7 +98,7 @@ type analysis struct {
 }
 
 // Check tests the history in directory. It returns an error only if the check itself cannot finish.
-// If run.System is set, it only surveys the workers and sessions.
+// If run.System is set, it only collects the workers and sessions.
 func Check(ctx context.Context, directory string, run *history.Run, options Options) (*Result, error) {
 	a := &analysis{
 		directory: directory, run: run, findings: newFindings(), progress: startProgress(options.Progress),
@@ -110,7 +110,7 @@ func Check(ctx context.Context, directory string, run *history.Run, options Opti
 	for _, message := range run.Errors {
 		a.findings.addInconclusive("the script did not complete: %s", message)
 	}
-	isComplete := a.surveyHistory(ctx)
+	isComplete := a.buildOverview(ctx)
 	result := &Result{
 		RecordCount: a.recordCount, Health: a.health, SessionCount: len(a.sessions),
 		MajorityLoss: a.certainOutages.measureOverlap(interval{run.Start, run.End}), possibleOutages: a.possibleOutages,

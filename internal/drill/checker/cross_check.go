@@ -20,8 +20,8 @@ const (
 	maxCrossCheckOperations          = 1000
 	maxCrossCheckConcurrency         = 10
 	crossCheckOperationsPerPartition = 4096
-	// citedPredecessorCount is how many operations before the first impossible one a violation cites.
-	citedPredecessorCount = 3
+	// referencedPredecessorCount is how many operations before the first impossible one a violation cites.
+	referencedPredecessorCount = 3
 )
 
 // crossChecker gives the calls on small paths to Porcupine, which searches for a valid order using
@@ -74,7 +74,7 @@ func (c *crossChecker) reportFailure(promise Promise, calls []entry, partialOrde
 		}
 	}
 	sources := listSources(impossible.source)
-	for _, index := range longest[max(0, len(longest)-citedPredecessorCount):] {
+	for _, index := range longest[max(0, len(longest)-referencedPredecessorCount):] {
 		sources = append(sources, calls[index].source)
 	}
 	c.findings.addFinding(finding{

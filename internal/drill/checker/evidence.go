@@ -12,8 +12,8 @@ import (
 	"github.com/rookline/lockcell/internal/drill/history"
 )
 
-// maxCitedPuts bounds the puts that a finding cites by their content.
-const maxCitedPuts = 3
+// maxReferencedPuts bounds the puts that a finding cites by their content.
+const maxReferencedPuts = 3
 
 // Violation is one broken promise with its proof.
 type Violation struct {
@@ -38,12 +38,12 @@ type Operation struct {
 	CompletedMs float64 `json:"completed_ms"`
 }
 
-// evidenceLoader is a pass over the history that describes the cited records. All goroutines of the
+// evidenceLoader is a pass over the history that describes the referenced records. All goroutines of the
 // pass share it.
 type evidenceLoader struct {
-	run            *history.Run
-	isCited        map[reference]bool
-	isCitedContent map[contentKey]bool
+	run                 *history.Run
+	isReferenced        map[reference]bool
+	isReferencedContent map[contentKey]bool
 
 	mutex      sync.Mutex
 	operations map[reference]Operation
@@ -57,14 +57,14 @@ func (l *evidenceLoader) Visit(fileIndex, recordIndex int, record *history.Recor
 	if record.Kind == history.KindPut {
 		content = contentKey{buildPathKey(domainFile, record.Path), record.Checksum}
 	}
-	if !l.isCited[source] && !l.isCitedContent[content] {
+	if !l.isReferenced[source] && !l.isReferencedContent[content] {
 		return
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.isCitedContent[content] && len(l.puts[content]) < maxCitedPuts {
+	if l.isReferencedContent[content] && len(l.puts[content]) < maxReferencedPuts {
 		l.puts[content] = append(l.puts[content], source)
-	} else if !l.isCited[source] {
+	} else if !l.isReferenced[source] {
 		return
 	}
 	operation := Operation{
@@ -88,18 +88,18 @@ func (a *analysis) describeViolations(ctx context.Context) []Violation {
 	}
 	slices.SortFunc(kept, compareFindings)
 	loader := &evidenceLoader{
-		run: a.run, isCited: map[reference]bool{}, isCitedContent: map[contentKey]bool{},
+		run: a.run, isReferenced: map[reference]bool{}, isReferencedContent: map[contentKey]bool{},
 		operations: map[reference]Operation{}, puts: map[contentKey][]reference{},
 	}
 	for _, found := range kept {
 		for _, source := range found.sources {
-			loader.isCited[source] = true
+			loader.isReferenced[source] = true
 		}
 		if found.content != nil {
-			loader.isCitedContent[*found.content] = true
+			loader.isReferencedContent[*found.content] = true
 		}
 	}
-	// The survey has reported the files that cannot be read.
+	// The overview has reported the files that cannot be read.
 	history.Scan(ctx, a.directory, a.run, func() *evidenceLoader { return loader })
 	violations := make([]Violation, len(kept))
 	for index, found := range kept {

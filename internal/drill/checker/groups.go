@@ -129,7 +129,7 @@ func (a *analysis) checkGroups(result *Result) {
 		slices.SortFunc(g.changes, func(a, b shardCountChange) int { return cmp.Compare(a.start, b.start) })
 		result.ShardCount += g.changes[0].shardCount
 		check := &groupCheck{analysis: a, group: g, path: path, result: result}
-		check.surveyWorkers()
+		check.collectWorkers()
 		largest := slices.MaxFunc(g.changes, func(a, b shardCountChange) int { return cmp.Compare(a.shardCount, b.shardCount) })
 		for index := range largest.shardCount {
 			slices.SortFunc(g.ownershipsByIndex[index], func(a, b ownership) int { return cmp.Compare(a.start, b.start) })
@@ -140,7 +140,7 @@ func (a *analysis) checkGroups(result *Result) {
 	}
 }
 
-func (c *groupCheck) surveyWorkers() {
+func (c *groupCheck) collectWorkers() {
 	for worker := range c.workers {
 		crashTime := never
 		for _, fault := range c.health[worker] {

@@ -29,7 +29,7 @@ func newRepeatFilter(historyBytes int64) *repeatFilter {
 	return &repeatFilter{make([]atomic.Uint64, min(maxFilterWords, minFilterWords+historyBytes/historyBytesPerFilterWord))}
 }
 
-// measureHistoryBytes ignores unreadable files, which the survey reports.
+// measureHistoryBytes ignores unreadable files, which the overview reports.
 func measureHistoryBytes(directory string, run *history.Run) (totalBytes int64) {
 	for _, file := range run.Files {
 		if info, err := os.Stat(filepath.Join(directory, file.Path)); err == nil {

@@ -52,7 +52,7 @@ func (t watchTarget) matches(event *history.Record) bool {
 }
 
 // observeWatch follows the records of each watch in delivery order.
-func (s *surveyor) observeWatch(fileIndex int, record *history.Record, e *entry) {
+func (s *overviewBuilder) observeWatch(fileIndex int, record *history.Record, e *entry) {
 	key := buildWatchKey(fileIndex, record.Value)
 	switch w := s.openWatches[key]; {
 	case record.Kind == history.KindWatchStart:

@@ -58,7 +58,7 @@ func (s *simulation) listMembers() (members []*host) {
 	return members
 }
 
-func (h *host) isReady() bool { return h.getEngine() != nil && h.getEngine().core.GetStatus().Ready }
+func (h *host) isReady() bool { return h.getEngine() != nil && h.getEngine().core.Status().Ready }
 
 // isHealthy reports whether every member is a correct, caught-up replica with a primary.
 func (s *simulation) isHealthy() bool {
@@ -100,7 +100,7 @@ func (s *simulation) describeHosts() string {
 	var description strings.Builder
 	for _, h := range s.hosts {
 		if e := h.getEngine(); e != nil {
-			status := e.core.GetStatus()
+			status := e.core.Status()
 			fmt.Fprintf(&description, "\n%s: %s, term %d, applied %d of %d, lost data %t: %s",
 				h, status.Role, status.Term, status.AppliedIndex, e.disk.log.LastIndex(), h.hasLostData, status.Problem)
 		}

@@ -44,7 +44,7 @@ func (s *simulation) requireService(gateway *host) {
 func (s *simulation) confirmDisks(hosts ...*host) {
 	s.runFor(5 * time.Second)
 	for _, h := range hosts {
-		s.requireTrue(strings.Contains(h.getEngine().core.GetStatus().Problem, "lockcell confirm-disks"), "the status names the command")
+		s.requireTrue(strings.Contains(h.getEngine().core.Status().Problem, "lockcell confirm-disks"), "the status names the command")
 		h.postToCore(func(core *replica.Core) {
 			s.requireTrue(core.ConfirmDisk(&wire.ConfirmDisk{}) == nil, "the confirmation is accepted")
 		})

@@ -126,7 +126,7 @@ func (s *simulation) requireSnapshot(primary, receiver *host) (allowSnapshots fu
 }
 
 func (h *host) hasCondition(name string) bool {
-	return slices.ContainsFunc(h.getEngine().core.GetStatus().Conditions, func(condition *wire.HealthCondition) bool { return condition.Name == name })
+	return slices.ContainsFunc(h.getEngine().core.Status().Conditions, func(condition *wire.HealthCondition) bool { return condition.Name == name })
 }
 
 // The receiver's two peers disagree, and no third can decide. The dispute outlasts the correct peer's process.

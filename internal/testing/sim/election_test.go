@@ -154,11 +154,11 @@ func TestRestartedPrimaryIsNotReadyBeforeItHasAppliedItsAdmission(t *testing.T) 
 		allowCandidates := s.restrictCandidates(restarted)
 		first.resign()
 		core := restarted.getEngine().core
-		s.stopWhen("the restarted replica commits", func() bool { return core.GetStatus().Role == wire.RolePrimary })
+		s.stopWhen("the restarted replica commits", func() bool { return core.Status().Role == wire.RolePrimary })
 
-		s.requireTrue(!core.GetStatus().Ready, "the primary is not ready with the state from before its restart")
+		s.requireTrue(!core.Status().Ready, "the primary is not ready with the state from before its restart")
 		resumeApplier()
 		allowCandidates()
-		s.waitUntil("the primary is ready", func() bool { return core.GetStatus().Ready })
+		s.waitUntil("the primary is ready", func() bool { return core.Status().Ready })
 	})
 }

@@ -66,6 +66,6 @@ func TestGatewayOnlyMemberNeverBecomesAVoter(t *testing.T) {
 		gateway.restartOnEmptyDisk()
 		s.waitUntilHealthy()
 		s.runFor(time.Second)
-		s.requireTrue(gateway.getEngine().core.GetStatus().Role == wire.RoleGatewayOnly, "the repaired member is gateway-only")
+		s.requireTrue(gateway.getEngine().core.Status().Role == wire.RoleGatewayOnly, "the repaired member is gateway-only")
 	})
 }

@@ -10,9 +10,9 @@ import (
 	"github.com/rookline/lockcell/internal/drill/history"
 )
 
-// survey holds the facts that span paths. Its size follows the number of sessions, watches and
+// overview holds the facts that span paths. Its size follows the number of sessions, watches and
 // shard moves, not the number of operations.
-type survey struct {
+type overview struct {
 	recordCount   int64
 	sessions      sessionTable
 	health        Health
@@ -27,40 +27,40 @@ type survey struct {
 	unknownFences map[uint64]entry
 }
 
-// surveyor is the first pass over some of the files.
-type surveyor struct {
-	survey
+// overviewBuilder is the first pass over some of the files.
+type overviewBuilder struct {
+	overview
 	analysis     *analysis
 	openWatches  map[uint64]*watch
 	observations frontier // not yet merged into analysis.frontier
 }
 
-// maxBatchedObservations bounds surveyor.observations. Every file sees most revisions, so a whole frontier
+// maxBatchedObservations bounds overviewBuilder.observations. Every file sees most revisions, so a whole frontier
 // for each goroutine would multiply the memory.
 const maxBatchedObservations = 1 << 18
 
-func (s *surveyor) flushObservations() {
+func (s *overviewBuilder) flushObservations() {
 	slices.SortFunc(s.observations, compareObservations)
 	s.analysis.frontierMutex.Lock()
 	defer s.analysis.frontierMutex.Unlock()
 	s.analysis.frontier, s.observations = s.analysis.frontier.merge(s.observations), s.observations[:0]
 }
 
-// surveyHistory sets a.survey and reports whether all files are complete.
-func (a *analysis) surveyHistory(ctx context.Context) bool {
+// buildOverview sets a.overview and reports whether all files are complete.
+func (a *analysis) buildOverview(ctx context.Context) bool {
 	a.progress.startStage("step 1 of 3, reading", 0)
-	parts, failures := history.Scan(ctx, a.directory, a.run, func() *surveyor {
-		return &surveyor{
+	parts, failures := history.Scan(ctx, a.directory, a.run, func() *overviewBuilder {
+		return &overviewBuilder{
 			analysis: a, openWatches: map[uint64]*watch{},
-			survey: survey{sessions: sessionTable{}, health: Health{}, groups: groupTable{}, unknownFences: map[uint64]entry{}},
+			overview: overview{sessions: sessionTable{}, health: Health{}, groups: groupTable{}, unknownFences: map[uint64]entry{}},
 		}
 	})
 	for _, err := range failures {
 		a.findings.addInconclusive("%v", err)
 	}
-	a.survey = &parts[0].survey
+	a.overview = &parts[0].overview
 	for _, part := range parts[1:] {
-		a.merge(&part.survey)
+		a.merge(&part.overview)
 	}
 	for _, part := range parts {
 		part.flushObservations()
@@ -69,7 +69,7 @@ func (a *analysis) surveyHistory(ctx context.Context) bool {
 	return len(failures) == 0
 }
 
-func (s *survey) merge(other *survey) {
+func (s *overview) merge(other *overview) {
 	s.recordCount += other.recordCount
 	s.watchList = append(s.watchList, other.watchList...)
 	s.hasFileWrites = s.hasFileWrites || other.hasFileWrites
@@ -85,7 +85,7 @@ func (s *survey) merge(other *survey) {
 }
 
 // addAudit extends the audit, which several processes may share.
-func (s *survey) addAudit(part entry, partCount, expectedCount uint64) {
+func (s *overview) addAudit(part entry, partCount, expectedCount uint64) {
 	s.auditCount, s.expectedAuditCount = s.auditCount+partCount, expectedCount
 	if s.audit == nil {
 		s.audit = &part
@@ -98,7 +98,7 @@ func (s *survey) addAudit(part entry, partCount, expectedCount uint64) {
 }
 
 // Visit implements history.Visitor.
-func (s *surveyor) Visit(fileIndex, recordIndex int, record *history.Record) {
+func (s *overviewBuilder) Visit(fileIndex, recordIndex int, record *history.Record) {
 	s.analysis.progress.countItem(&s.recordCount)
 	e := newEntry(newReference(fileIndex, recordIndex), record, s.analysis.run.Files[fileIndex].ClockUncertainty)
 	if record.Revision != 0 && (record.Kind.IsCall() && isAnswer(record.Code) || record.Kind == history.KindWatchEvent) {
@@ -125,7 +125,7 @@ func (s *surveyor) Visit(fileIndex, recordIndex int, record *history.Record) {
 	}
 }
 
-func (s *surveyor) observeMutation(record *history.Record, e *entry) {
+func (s *overviewBuilder) observeMutation(record *history.Record, e *entry) {
 	s.hasFileWrites = s.hasFileWrites || isFileWrite(record.Kind)
 	if !record.Flags.Has(history.FlagContinuation) {
 		if record.RequestID != 0 {
