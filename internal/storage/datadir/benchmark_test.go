@@ -55,7 +55,7 @@ func (w *fileWriter) drawContent() []byte {
 
 // commitFiles writes fileCount files, and recordCount small records like those of locks and sessions.
 func (w *fileWriter) commitFiles(fileCount, recordCount int, drawNumber func() uint64) error {
-	batch := w.state.NewBatch()
+	batch := w.state.Buffered().NewBatch()
 	set := func(key, value []byte) {
 		batch.Set(key, value)
 		w.writtenBytes += len(key) + len(value)

@@ -80,7 +80,7 @@ func TestFaultsDuringCompactionsKeepDurablePrefix(t *testing.T) {
 		directory, err := Open(testPath, Options{FS: fs, FlushInterval: time.Millisecond})
 		require.NoError(t, err)
 		state := directory.state.Load()
-		index, err := checkRing(state)
+		index, err := checkRing(state.Buffered())
 		require.NoError(t, err)
 		require.GreaterOrEqual(t, index, durableIndex)
 
@@ -98,12 +98,12 @@ func TestFaultsDuringCompactionsKeepDurablePrefix(t *testing.T) {
 		reader.Go(func() {
 			var err error
 			for err == nil {
-				_, err = checkRing(state)
+				_, err = checkRing(state.Buffered())
 			}
 			assert.True(t, errors.Is(err, syscall.EIO) || errors.Is(err, ErrClosed), "%v", err)
 		})
 		for lastIndex := index + 500; err == nil && index < lastIndex; index++ {
-			if err = commitRingValue(state, index+1); err == nil && index%16 == 0 {
+			if err = commitRingValue(state.Buffered(), index+1); err == nil && index%16 == 0 {
 				err = state.Flush()
 			}
 		}

@@ -10,40 +10,30 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/objstorage"
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/sstable/blob"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
-	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
 	"github.com/rookline/lockcell/internal/storage/disk"
 )
 
-// The layout of a blob file's index block, whose decoder Pebble does not export (sstable/blob/blocks.go).
-const (
-	blobIndexHeaderBytes  = 4
-	blobIndexOffsetColumn = 1
-)
-
 // Scrub verifies every block of the current tables and blob files, at the byte rate of limiter. It
 // bypasses the caches and keeps only one file open, so that compactions can delete the others.
 // Damage yields kv.ErrCorrupt. No error stops the database.
 func (d *Database) Scrub(ctx context.Context, limiter *rate.Limiter) error {
-	names, err := d.listDataFiles()
+	files, err := d.listFiles(new(fileSet))
 	if err != nil {
 		return err
 	}
-	for _, name := range names {
+	for name := range files.byName {
 		err := d.verifyPath(ctx, d.fs.PathJoin(d.path, name), func(file vfs.File) vfs.File {
 			dropCachedPages(file)
 			return limitedFile{file, ctx, limiter}
 		})
 		if errors.Is(err, os.ErrNotExist) {
-			if currentNames, err := d.listDataFiles(); err != nil {
+			if current, err := d.listFiles(files); err != nil {
 				return err
-			} else if !slices.Contains(currentNames, name) {
+			} else if current.byName[name] == nil {
 				continue
 			}
 		}
@@ -79,43 +69,11 @@ func (d *Database) verifyPath(ctx context.Context, path string, wrapFile func(vf
 	return nil
 }
 
-// listDataFiles returns the names of the tables and blob files of the current version.
-func (d *Database) listDataFiles() (names []string, err error) {
-	if err := d.Acquire(); err != nil {
-		return nil, err
-	}
-	defer d.Release()
-	for isListed := false; !isListed && err == nil; {
-		version := d.Pebble.DebugCurrentVersion()
-		// A version may be read only while it has a reference. An iterator holds one to the current version.
-		iterator, openErr := d.Pebble.NewIter(nil)
-		if openErr != nil {
-			return nil, d.Check(openErr)
-		}
-		if isListed = version == d.Pebble.DebugCurrentVersion(); isListed {
-			for level := range version.Levels {
-				for table := range version.Levels[level].All() {
-					names = append(names, table.TableBacking.DiskFileNum.String()+tableSuffix)
-				}
-			}
-			for file := range version.BlobFiles.All() {
-				names = append(names, file.Physical.FileNum.String()+blobSuffix)
-			}
-		}
-		err = d.Check(iterator.Close())
-	}
-	return names, err
-}
-
 func (d *Database) verifyBlocks(ctx context.Context, path string, file vfs.File) error {
-	readable, err := sstable.NewSimpleReadable(file)
-	if err != nil {
-		return err
-	}
 	if strings.HasSuffix(path, blobSuffix) {
-		return verifyBlobBlocks(ctx, readable)
+		return verifyBlobBlocks(ctx, file)
 	}
-	table, err := sstable.NewReader(ctx, readable, d.tableOptions)
+	table, err := d.openTable(file)
 	if err != nil {
 		return err
 	}
@@ -124,22 +82,18 @@ func (d *Database) verifyBlocks(ctx context.Context, path string, file vfs.File)
 	return table.ValidateBlockChecksums()
 }
 
-func verifyBlobBlocks(ctx context.Context, readable objstorage.Readable) error {
-	file, err := blob.NewFileReader(ctx, readable, blob.FileReaderOptions{})
+func verifyBlobBlocks(ctx context.Context, file vfs.File) error {
+	index, err := loadBlobIndex(file)
 	if err != nil {
 		return err
 	}
-	defer file.Close()
-	indexBlock, err := file.ReadIndexBlock(ctx, block.NoReadEnv, nil)
+	reader, err := openBlobReader(file)
 	if err != nil {
 		return err
 	}
-	defer indexBlock.Release()
-	index := colblk.DecodeBlock(indexBlock.BlockData(), blobIndexHeaderBytes)
-	offsets := colblk.DecodeColumn(&index, blobIndexOffsetColumn, index.Rows()+1, colblk.DataTypeUint, colblk.DecodeUnsafeUints)
-	for row := range index.Rows() {
-		handle := block.Handle{Offset: offsets.At(row), Length: offsets.At(row+1) - offsets.At(row) - block.TrailerLen}
-		values, err := file.ReadValueBlock(ctx, block.NoReadEnv, nil, handle)
+	defer reader.Close()
+	for blockIndex := range index.blockCount {
+		values, err := reader.ReadValueBlock(ctx, block.NoReadEnv, nil, index.locateBlobBlock(blockIndex))
 		if err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@
 package pebblestore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -12,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/rookline/lockcell/internal/base/descriptors"
+	"github.com/rookline/lockcell/internal/base/wakeup"
 	"github.com/rookline/lockcell/internal/storage/disk"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
@@ -22,21 +25,19 @@ const backlogPollInterval = 5 * time.Millisecond
 // unusedKey is reserved: no state has it.
 const unusedKey = "\x00unused"
 
-// Store implements kv.Store on Pebble without a write-ahead log. Pebble flushes memtables in order
-// and never splits a batch between two, so a crash keeps a prefix of the batches.
+// Store implements kv.Store on Pebble without a write-ahead log. Each commit is a flush, so it is meant for the
+// merged batches of Buffered.
 type Store struct {
 	*Database
 	reader
-	// buffered is the store as the state machine sees it.
-	buffered    *kv.WriteBehindStore
-	maintenance sync.WaitGroup
-	blobPolicy  *blobPolicy
+	buffered     *kv.WriteBehindStore
+	maintenance  sync.WaitGroup
+	blobPolicy   *blobPolicy
+	durableIndex atomic.Uint64
 
-	committedIndex atomic.Uint64
-	durableIndex   atomic.Uint64
-	// isDirty is set after each commit and cleared before each flush.
-	isDirty    atomic.Bool
-	flushMutex sync.Mutex
+	files                atomic.Pointer[fileSet]
+	refreshMutex         sync.Mutex
+	spareDescriptorCount atomic.Int64
 	// previousBatchBytes predicts the size of the next batch. It belongs to the writer.
 	previousBatchBytes int
 }
@@ -57,13 +58,25 @@ func Open(path string, options Options, create bool) (*Store, error) {
 	pebbleOptions := newPebbleOptions(options)
 	pebbleOptions.ErrorIfNotExists = !create
 	policy := installBlobPolicy(pebbleOptions, func() disk.Space { return disk.MeasureFileSystem(options.FS, path) })
+	deletions := make(chan struct{}, 1)
+	pebbleOptions.EventListener = &pebble.EventListener{
+		TableDeleted:    func(pebble.TableDeleteInfo) { wakeup.Notify(deletions) },
+		BlobFileDeleted: func(pebble.BlobFileDeleteInfo) { wakeup.Notify(deletions) },
+	}
 	database, err := OpenDatabase(path, pebbleOptions, options.Logger)
 	if err != nil {
 		return nil, fmt.Errorf("open state: %w", err)
 	}
 	s := &Store{Database: database, reader: reader{database: database, source: database.Pebble}, blobPolicy: policy}
 	s.buffered = kv.NewWriteBehindStore(s, kv.NewCache(options.ValueCacheBytes), database)
+	s.files.Store(new(fileSet))
+	s.spareDescriptorCount.Store(int64(descriptors.GetBudget().StateFileCount - getFileCacheSize()))
+	if err := s.refreshFiles(); err != nil {
+		s.Close()
+		return nil, fmt.Errorf("open state: %w", err)
+	}
 	s.maintenance.Go(func() { s.buffered.Run(options.FlushInterval, s.Flush) })
+	s.maintenance.Go(func() { s.closeDeletedFiles(deletions) })
 	return s, nil
 }
 
@@ -76,27 +89,8 @@ func (s *Store) hasBacklog() bool {
 	return s.database.Pebble.Metrics().Levels[0].Sublevels > maxLevel0Depth
 }
 
-// Flush makes every batch durable whose Commit returned before the call.
-func (s *Store) Flush() error {
-	if err := s.buffered.Drain(); err != nil {
-		return err
-	}
-	s.flushMutex.Lock()
-	defer s.flushMutex.Unlock()
-	if err := s.database.Acquire(); err != nil {
-		return err
-	}
-	defer s.database.Release()
-	if !s.isDirty.Swap(false) {
-		return nil
-	}
-	index := s.committedIndex.Load()
-	if err := s.database.Check(s.database.Pebble.Flush()); err != nil {
-		return fmt.Errorf("flush state: %w", err)
-	}
-	s.durableIndex.Store(index)
-	return nil
-}
+// Flush makes every batch of Buffered durable whose Commit returned before the call.
+func (s *Store) Flush() error { return cmp.Or(s.buffered.Drain(), s.Err()) }
 
 // CreateCheckpoint links the files of the state into path. It flushes first, because a checkpoint
 // without a write-ahead log omits the memtables.
@@ -110,8 +104,7 @@ func (s *Store) CreateCheckpoint(path string) error {
 	if err := s.database.Check(s.database.Pebble.Delete([]byte(unusedKey), pebble.NoSync)); err != nil {
 		return err
 	}
-	s.isDirty.Store(true)
-	if err := s.Flush(); err != nil {
+	if err := cmp.Or(s.Flush(), s.Check(s.Pebble.Flush())); err != nil {
 		return err
 	}
 	return errors.Join(s.database.Pebble.Checkpoint(path), s.database.Err())
@@ -173,13 +166,12 @@ func (b *batch) Commit(appliedIndex uint64) error {
 	}
 	err := s.database.Acquire()
 	if err == nil {
-		err = s.database.Check(errors.Join(b.writes.Commit(pebble.NoSync), b.writes.Close()))
+		err = s.database.Check(errors.Join(b.writes.Commit(pebble.NoSync), b.writes.Close(), s.Pebble.Flush(), s.refreshFiles()))
 		s.database.Release()
 	}
 	if err != nil {
 		return fmt.Errorf("commit state at index %d: %w", appliedIndex, err)
 	}
-	s.committedIndex.Store(appliedIndex)
-	s.isDirty.Store(true)
+	s.durableIndex.Store(appliedIndex)
 	return nil
 }

@@ -48,6 +48,11 @@ var tableBytes = [...]int64{8 << 20, 16 << 20, 16 << 20, 16 << 20, 64 << 20, 64 
 // that is full closes files even if the others have room.
 const fileCacheShardCount = 4
 
+// getFileCacheSize returns the descriptors of iterators and compactions. Lookups get the rest of the budget.
+func getFileCacheSize() int {
+	return max(descriptors.GetBudget().StateFileCount/4, fileCacheShardCount)
+}
+
 // Caches serve all states of a directory, so that a received snapshot needs no memory or
 // descriptors of its own.
 type Caches struct {
@@ -59,7 +64,7 @@ type Caches struct {
 func NewCaches(blockCacheBytes int64) Caches {
 	return Caches{
 		blocks: pebble.NewCache(blockCacheBytes + 2*memtableBytes),
-		files:  pebble.NewFileCache(fileCacheShardCount, descriptors.GetBudget().StateFileCount),
+		files:  pebble.NewFileCache(fileCacheShardCount, getFileCacheSize()),
 	}
 }
 
@@ -88,7 +93,6 @@ func newPebbleOptions(options Options) *pebble.Options {
 		result.Levels[level].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 		result.Levels[level].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	}
-	result.Levels[len(result.Levels)-1].FilterPolicy = pebble.NoFilterPolicy // Get never reads the filters of the last level.
 	result.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
 			Enabled:               true,
