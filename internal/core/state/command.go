@@ -105,8 +105,8 @@ func (m *Machine) getReplyAsResult(fingerprint uint64) storedResult {
 // writeResult stores prefix and result under key. The checksum covers the code but not the text of
 // an error, so that two versions of the program may word it differently.
 func (m *Machine) writeResult(key, prefix []byte, result storedResult, previous recordHash) recordHash {
-	m.value = appendNumbers(prefix, result.fingerprint, uint64(result.code))
-	return m.writes.replaceWithPayload(key, m.value, result.encoded, previous)
+	m.value = append(appendNumbers(prefix, result.fingerprint, uint64(result.code)), result.encoded...)
+	return m.writes.replaceWithPayload(key, m.value, len(m.value)-len(result.encoded), previous)
 }
 
 // replayResult answers with the result that writeResult stored. record is positioned after the prefix.

@@ -26,8 +26,10 @@ type recordHash uint32
 const absentRecord recordHash = 0
 
 // hashRecord omits the kind, so that the two records of a file can have one hash.
-func hashRecord(key, value []byte) recordHash {
-	return recordHash(mixHash(mixHash(0, xxhash.Sum64(key[1:])), xxhash.Sum64(value)))
+func hashRecord(key, value []byte) recordHash { return combineRecordHash(key, xxhash.Sum64(value)) }
+
+func combineRecordHash(key []byte, valueHash uint64) recordHash {
+	return recordHash(mixHash(mixHash(0, xxhash.Sum64(key[1:])), valueHash))
 }
 
 // kindSums holds the sum of the record hashes of each kind.

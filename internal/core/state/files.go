@@ -54,7 +54,8 @@ func (m *Machine) getFileInfo(path string) fileInfo {
 			record, err = decodeFileRecord(m.key, value)
 			m.writes.recordError(err)
 			m.key[0] = kindFileInfo
-			m.writes.restoreRecord(m.key, record.metadata)
+			// The digest covers the intact record. A later write would otherwise subtract the hash of the damaged one.
+			m.writes.batch.Set(m.key, record.metadata)
 		}
 	}
 	return record.info
@@ -172,8 +173,8 @@ func (m *Machine) putFile(operation *wire.FileOperation, replaced fileInfo) file
 	m.key, m.value = buildPathKey(m.key, kindFileInfo, path), info.appendTo(m.value[:0])
 	m.appendRecordChecksum()
 	m.writes.set(m.key, m.value)
-	m.key[0] = kindFileContent
-	m.writes.setWithPayload(m.key, m.value, operation.Content)
+	m.key[0], m.value = kindFileContent, append(m.value, operation.Content...)
+	m.writes.replaceWithPayload(m.key, m.value, len(m.value)-len(operation.Content), absentRecord)
 	m.changeEphemeralOwner(path, replaced.ephemeralSessionID, info.ephemeralSessionID)
 	return info
 }
@@ -185,7 +186,7 @@ func (m *Machine) deleteFile(path string, info fileInfo, cause wire.Event_Cause)
 	m.key = buildPathKey(m.key, kindFileInfo, path)
 	m.writes.delete(m.key)
 	m.key[0] = kindFileContent
-	m.writes.delete(m.key)
+	m.writes.remove(m.key, absentRecord)
 	m.changeEphemeralOwner(path, info.ephemeralSessionID, 0)
 }
 
@@ -196,14 +197,13 @@ func (m *Machine) changeEphemeralOwner(path string, oldID, newID uint64) {
 	}
 	if _, owner := m.sessions.find(oldID); owner != nil {
 		m.key = buildEphemeralFileKey(m.key, oldID, path)
-		m.writes.delete(m.key)
+		m.writes.remove(m.key, hashRecord(m.key, nil))
 		owner.ephemeralFileCount--
 		m.writeSessionLease(owner)
 	}
 	if _, owner := m.sessions.find(newID); owner != nil {
 		m.key = buildEphemeralFileKey(m.key, newID, path)
-		m.writes.set(m.key, nil)
-		m.newEphemeralPaths[newID] = append(m.newEphemeralPaths[newID], path)
+		m.writes.replace(m.key, nil, absentRecord)
 		owner.ephemeralFileCount++
 		m.writeSessionLease(owner)
 	}

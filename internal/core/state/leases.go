@@ -27,7 +27,7 @@ func (m *Machine) writeSessionLease(s *session) {
 	m.key = buildNumberKey(m.key, kindSessionLease, s.id)
 	m.value = appendNumbers(m.value[:0], uint64(s.deadline), s.renewalNumber, uint64(s.extensionEpoch),
 		uint64(s.ephemeralFileCount), encodeBool(s.isRevoked))
-	s.leaseHash = m.writes.replaceUnbuffered(m.key, m.value, s.leaseHash)
+	s.leaseHash = m.writes.replace(m.key, m.value, s.leaseHash)
 }
 
 func (s *session) decodeLease(value []byte) error {

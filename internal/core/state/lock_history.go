@@ -39,9 +39,9 @@ func (m *Machine) appendLockHistory(eventType wire.Event_Type, c *claim, cause w
 	m.key = buildHistoryHeadKey(m.key, history.Generation, m.locks.getPath(c.lock))
 	var eventCount uint64
 	value, found := m.writes.get(m.key)
-	head := decoder{data: value}
+	head, headHash := decoder{data: value}, absentRecord
 	if found {
-		eventCount = head.readNumber()
+		eventCount, headHash = head.readNumber(), hashRecord(m.key, value)
 		m.writes.recordError(head.getError("lock history head"))
 	}
 	m.value = append(appendNumbers(m.value[:0], eventCount+1), head.data...)
@@ -56,7 +56,7 @@ func (m *Machine) appendLockHistory(eventType wire.Event_Type, c *claim, cause w
 		m.writes.set(m.appendRingIndex(m.key, eventCount/eventsPerHistoryChunk), m.value)
 		m.value = appendNumbers(m.value[:0], eventCount+1)
 	}
-	m.writes.set(m.key, m.value)
+	m.writes.replace(m.key, m.value, headHash)
 
 	if history.GenerationBytes >= m.bounds.lockHistoryGenerationBytes {
 		m.writes.deleteRange([]byte{kindLockHistory}, buildNumberKey(nil, kindLockHistory, history.Generation))

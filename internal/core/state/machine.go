@@ -93,8 +93,6 @@ type Machine struct {
 	diskPressure wire.DiskPressure
 	// secret is that of the current command.
 	secret secretDigest
-	// newEphemeralPaths lists, by session ID, the ephemeral files that are not yet in the store.
-	newEphemeralPaths map[uint64][]string
 	// key, value and references are scratch space.
 	key, value []byte
 	references []reference
@@ -105,14 +103,17 @@ type committedState struct {
 	position Position
 }
 
-// Apply applies entries and commits their effects to the store, in batches of whole entries. After
+// Apply applies entries and commits their effects to the store, in one batch each. After
 // an error the machine is unusable: every further Apply returns that error and reads return
 // UNAVAILABLE.
 func (m *Machine) Apply(entries []Entry, gatewayNonce uint64) (Output, error) {
 	output := Output{Checksums: make([]uint64, 0, len(entries))}
-	for len(entries) > 0 && m.getFailure() == nil {
-		entryCount := m.applyAndCommit(entries[:m.prefetchRecords(entries)], gatewayNonce, &output)
-		entries = entries[entryCount:]
+	for index := 0; index < len(entries) && m.getFailure() == nil; index++ {
+		m.writes.batch = m.store.NewBatch()
+		if m.applyEntry(&entries[index], gatewayNonce, &output); m.getFailure() == nil {
+			output.Checksums = append(output.Checksums, m.header.Checksum)
+			m.commit()
+		}
 	}
 	if err := m.getFailure(); err != nil {
 		return Output{}, err
@@ -126,19 +127,6 @@ func (m *Machine) Position() Position { return m.committed.Load().position }
 
 // NewestIndex returns the last entry that Apply has begun. No earlier read has observed a later one.
 func (m *Machine) NewestIndex() uint64 { return m.newestIndex.Load() }
-
-// applyAndCommit returns how many of entries it has applied.
-func (m *Machine) applyAndCommit(entries []Entry, gatewayNonce uint64, output *Output) (entryCount int) {
-	m.writes.batch = m.store.NewBatch()
-	for m.work.batchDueWork = 0; entryCount < len(entries) && m.work.batchDueWork < maxBatchDueWork; entryCount++ {
-		if m.applyEntry(&entries[entryCount], gatewayNonce, output); m.getFailure() != nil {
-			return entryCount
-		}
-		output.Checksums = append(output.Checksums, m.header.Checksum)
-	}
-	m.commit()
-	return entryCount
-}
 
 func (m *Machine) applyEntry(entry *Entry, gatewayNonce uint64, output *Output) {
 	m.mutex.Lock()
@@ -209,8 +197,7 @@ func (m *Machine) applyCommands(commands []*wire.Command, needsResults bool, out
 }
 
 func (m *Machine) commit() {
-	batch := m.writes.takeBatch()
-	clear(m.newEphemeralPaths)
+	batch := m.writes.batch
 	m.value = writeRoot(batch, m.value, &m.header, m.metadata, &m.writes.digest)
 	m.commitMutex.Lock()
 	defer m.commitMutex.Unlock()

@@ -23,11 +23,10 @@ func Open(store kv.Store) (*Machine, error) {
 	}
 	m := &Machine{
 		store: store, header: h, metadata: metadata, bounds: defaultBounds,
-		newEphemeralPaths: make(map[uint64][]string),
-		sessions:          sessionTable{principals: make(map[string]*sharedPrincipal)},
-		locks:             lockTable{sharedHolders: make(map[uint64]reference)},
+		sessions: sessionTable{principals: make(map[string]*sharedPrincipal)},
+		locks:    lockTable{sharedHolders: make(map[uint64]reference)},
 	}
-	m.writes.initialize(store)
+	m.writes.initialize()
 	m.writes.digest = stored.digest
 	if err := m.loadRecords(); err != nil {
 		return nil, fmt.Errorf("open state at index %d: %w", h.Index, err)

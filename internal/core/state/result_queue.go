@@ -31,7 +31,7 @@ func (m *Machine) enqueueResult(queueIndex uint64, resultKey []byte, expiresAt t
 	}
 	m.value = appendBytes(appendNumbers(m.value[:0], uint64(expiresAt), chargedBytes), resultKey)
 	m.key = buildNumberKey(m.key, kindResultQueue, queueIndex, queue.Tail)
-	m.writes.set(m.key, m.value)
+	m.writes.replace(m.key, m.value, absentRecord)
 	queue.Tail++
 	m.header.StoredBytes += chargedBytes
 	if index, exists := m.findUncheckedResult(); exists && queueIndex == callerQueue && index+1 == queue.Tail {

@@ -1,8 +1,6 @@
 package state
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"github.com/rookline/lockcell/internal/base/defect"
@@ -141,53 +139,21 @@ func (m *Machine) deleteEphemeralFiles(owner *session, progress *removal) {
 	if owner.ephemeralFileCount == 0 {
 		return
 	}
-	for _, file := range m.listEphemeralFiles(owner, progress.nextPath) {
-		m.deleteFile(file.path, file.info, owner.getEndCause())
-		if m.work.addChange(len(file.path)); m.work.isStepOver() {
-			progress.nextPath = file.path
-			return
+	prefix, isStepOver := buildEphemeralFileKey(nil, owner.id, ""), false
+	lower := buildEphemeralFileKey(nil, owner.id, progress.nextPath)
+	m.writes.recordError(scanRange(m.writes.batch, lower, getPrefixEnd(prefix), func(key, _ []byte) (bool, error) {
+		path := string(key[len(prefix):])
+		if info := m.getFileInfo(path); info.ephemeralSessionID == owner.id {
+			m.deleteFile(path, info, owner.getEndCause())
+			m.work.addChange(len(path))
+			progress.nextPath, isStepOver = path, m.work.isStepOver()
 		}
-	}
-	// A damaged record, which the scrub reports, must not keep the session's locks from being freed.
-	owner.ephemeralFileCount = 0
-}
-
-type ephemeralFile struct {
-	path string
-	info fileInfo
-}
-
-// listEphemeralFiles returns the files of owner from firstPath on, in order, at least until they fill the step.
-func (m *Machine) listEphemeralFiles(owner *session, firstPath string) (files []ephemeralFile) {
-	// planned counts files. scanned also counts scannedPaths, which are looked up together.
-	planned, scanned := m.work, m.work
-	var scannedPaths []string
-	addFiles := func(paths []string) {
-		m.prefetchFileInfos(paths)
-		for _, path := range paths {
-			// The current batch may have deleted the file, or given it to another session.
-			if info := m.getFileInfo(path); info.ephemeralSessionID == owner.id {
-				files = append(files, ephemeralFile{path, info})
-				planned.addChange(len(path))
-			}
-		}
-	}
-	isScanComplete := func() bool {
-		return len(files)+len(scannedPaths) >= int(owner.ephemeralFileCount) || scanned.isStepOver()
-	}
-	prefix := buildEphemeralFileKey(nil, owner.id, "")
-	m.writes.recordError(scanRange(m.store, buildEphemeralFileKey(nil, owner.id, firstPath), getPrefixEnd(prefix), func(key, value []byte) (bool, error) {
-		m.writes.prefetched.Set(key, value) // The deletion of key needs its hash.
-		scannedPaths = append(scannedPaths, string(key[len(prefix):]))
-		if scanned.addChange(len(key) - len(prefix)); isScanComplete() {
-			addFiles(scannedPaths)
-			scanned, scannedPaths = planned, scannedPaths[:0]
-		}
-		return !isScanComplete(), nil
+		return !isStepOver && owner.ephemeralFileCount > 0, nil
 	}))
-	addFiles(append(scannedPaths, m.newEphemeralPaths[owner.id]...))
-	slices.SortFunc(files, func(a, b ephemeralFile) int { return cmp.Compare(a.path, b.path) })
-	return slices.Compact(files)
+	if !isStepOver {
+		// A damaged record, which the scrub reports, must not keep the session's locks from being freed.
+		owner.ephemeralFileCount = 0
+	}
 }
 
 func (m *Machine) removeClaims(owner *session, progress *removal) {
@@ -198,7 +164,6 @@ func (m *Machine) removeClaims(owner *session, progress *removal) {
 		}
 		progress.areClaimsSorted = true
 	}
-	m.prefetchHistoryHeads(owner)
 	for owner.claims.first != none && !m.work.isStepOver() {
 		pathBytes := len(m.locks.getPath(m.locks.claims.get(owner.claims.first).lock))
 		m.removeClaim(owner.claims.first, owner.getEndCause())

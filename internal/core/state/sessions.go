@@ -215,7 +215,7 @@ func (m *Machine) deleteSession(r reference) {
 	m.key = buildNumberKey(m.key, kindSession, s.id)
 	m.writes.delete(m.key)
 	m.key = buildNumberKey(m.key, kindSessionLease, s.id)
-	m.writes.removeUnbuffered(m.key, s.leaseHash)
+	m.writes.remove(m.key, s.leaseHash)
 	m.sessions.remove(r)
 	m.header.SessionCount--
 }
@@ -248,7 +248,7 @@ func (m *Machine) writeSession(s *session) {
 	if s.secret != (secretDigest{}) {
 		m.value = append(m.value, s.secret[:]...)
 	}
-	m.writes.set(m.key, m.value)
+	m.writes.replace(m.key, m.value, absentRecord)
 }
 
 func decodeSession(value []byte) (sessionRecord, error) {

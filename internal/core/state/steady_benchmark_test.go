@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
@@ -88,10 +89,12 @@ func prepareDirectory(b *testing.B, load *dispatchLoad) (path string, appliedInd
 		r := openSteadyReplica(b, preloaded)
 		r.applyLogEntry(&wire.Entry{Initialize: &wire.Initialize{Floor: 1 << 50}})
 		r.createFiles(load, load.fileCount, formatDatasetPath)
+		time.Sleep(5 * time.Second) // Compactions finish, as during the set-up of a drill.
 		require.NoError(b, r.directory.Close())
 	}
 	if preloaded != path {
-		require.NoError(b, os.CopyFS(path, os.DirFS(preloaded)))
+		require.NoError(b, exec.Command("cp", "--archive", "--link", preloaded, path).Run())
+		require.NoError(b, os.Remove(filepath.Join(path, "lockcell.lock")))
 	}
 	r := openSteadyReplica(b, path)
 	r.createFiles(load, load.sessionCount/2, func(index int) string { return formatTaskPath("state", index) })

@@ -15,16 +15,12 @@ const (
 	pathBytesPerWorkUnit = 32
 	// smallStepRecordCount covers a session with a few locks and its spare results.
 	smallStepRecordCount = 2 * spareResultSlots
-	// maxBatchDueWork ends a batch of the store, because entries of a few bytes can each hold a slice.
-	maxBatchDueWork = 8192
-	unlimitedWork   = math.MaxInt / 2
+	unlimitedWork        = math.MaxInt / 2
 )
 
 // workCounter counts the work of one phase of an entry. The current step ends when done reaches stepEnd.
 type workCounter struct {
 	done, stepEnd int
-	// batchDueWork is the due work in the current batch of the store.
-	batchDueWork int
 	// defersLargeSteps is set in an entry without a slice.
 	defersLargeSteps bool
 }
@@ -60,8 +56,7 @@ func (m *Machine) performDueWork(commandCount int, hasSlice bool) {
 	m.performSteps(budget, hasSlice, m.findRemovableSession, m.removeSession, func(r reference) int { return m.sessions.get(r).countRecords() })
 	m.performSteps(budget, hasSlice, m.findDueLock, m.endLockDelay, func(r reference) int { return int(m.locks.get(r).waiterCount) })
 	// A command retains at most two results, so removal keeps up with any load.
-	maxResultCount := budget/changeWork + commandCount + 1
-	m.work.batchDueWork += changeWork * (maxResultCount - m.expireResultRuns(m.expireQueuedResults(maxResultCount)))
+	m.expireResultRuns(m.expireQueuedResults(budget/changeWork + commandCount + 1))
 }
 
 // performSteps lets its last step exceed budget, so an entry without a slice begins no large step.
@@ -75,7 +70,6 @@ func (m *Machine) performSteps(budget int, hasSlice bool, findDue func() referen
 		m.work.beginStep(m.bounds.maxWorkPerStep)
 		performStep(due)
 	}
-	m.work.batchDueWork += m.work.done
 }
 
 func (m *Machine) hasDueWork() bool {

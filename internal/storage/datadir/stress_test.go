@@ -61,7 +61,7 @@ func requireCompleteSnapshot(t *testing.T, directory *Directory, expectedIndex u
 	snapshot, err := directory.ReceiveSnapshot(t.Context(), &stream)
 	require.NoError(t, err)
 	defer snapshot.Discard()
-	actualIndex, err := checkRing(snapshot.state)
+	actualIndex, err := checkRing(snapshot.state.Buffered())
 	require.NoError(t, err)
 	require.Equal(t, expectedIndex, actualIndex)
 }

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/maphash"
+	"math"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -39,7 +41,11 @@ const (
 // set-associative index, which forgets the oldest record of a full bucket. Both lie outside the Go
 // heap, so the garbage collector neither scans them nor lets garbage grow in proportion to them.
 // Pages become resident when they are first written.
-type Cache struct{ shards []cacheShard }
+type Cache struct {
+	shards []cacheShard
+	// isPartitionRead is set by the first Get of a key with that first byte. Other keys need no updates.
+	isPartitionRead [math.MaxUint8 + 1]atomic.Bool
+}
 
 type cacheShard struct {
 	mutex       sync.Mutex
@@ -78,6 +84,9 @@ func NewCache(sizeBytes int) *Cache {
 
 // Get copies the value of key into buffer, which it overwrites and returns as Value.
 func (c *Cache) Get(key, buffer []byte) CacheLookup {
+	if isRead := &c.isPartitionRead[getPartitionIndex(key)]; !isRead.Load() {
+		isRead.Store(true)
+	}
 	shard, keyHash := c.lockShard(key)
 	defer shard.mutex.Unlock()
 	lookup := CacheLookup{Value: buffer[:0], version: shard.version}
@@ -117,6 +126,9 @@ func (c *Cache) DeleteRange(lower, upper []byte) {
 }
 
 func (c *Cache) update(key, value []byte, exists bool) {
+	if !c.isPartitionRead[getPartitionIndex(key)].Load() {
+		return
+	}
 	shard, keyHash := c.lockShard(key)
 	defer shard.mutex.Unlock()
 	shard.version++

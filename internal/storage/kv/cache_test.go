@@ -75,8 +75,8 @@ func TestCacheKeepsHotKeyDuringScan(t *testing.T) {
 	}
 }
 
-// yieldingStore lets drains happen between a lookup and the fill of the cache.
-type yieldingStore struct{ Store }
+// yieldingStore lets flushes happen between a lookup and the fill of the cache.
+type yieldingStore struct{ BaseStore }
 
 func (s yieldingStore) Get(key []byte, visit func([]byte) error) (bool, error) {
 	return s.NewView().Get(key, visit)
@@ -97,7 +97,7 @@ func TestCachedReadsSeeEveryCommittedBatch(t *testing.T) {
 		}
 		require.NoError(t, batch.Commit(index))
 		committedIndex.Store(index)
-		require.NoError(t, store.Drain())
+		require.NoError(t, store.Flush())
 	}
 	commit(0)
 	var readers sync.WaitGroup

@@ -2,238 +2,248 @@ package kv
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
+	"hash/maphash"
+	"math"
+	"math/bits"
 	"slices"
+	"sync"
+	"sync/atomic"
 )
 
 const (
-	// valueChunkBytes is the unit in which a delta grows, so that growth copies no values.
-	valueChunkBytes = 512 << 10
-	// keyOverheadBytes approximates the index entries and the version of one key.
-	keyOverheadBytes = 64
-	partitionCount   = 256
-	// newestEpoch selects the newest version of each key.
-	newestEpoch = 1<<32 - 1
+	// A record is the position of its key's previous record, the key's length and the value's length, in 32 bits
+	// each, the key and the value.
+	recordHeaderBytes  = 12
+	deletedValueLength = math.MaxUint32
+	// A position is the index of a chunk above an offset in units of recordAlignment. No record has position 0.
+	recordAlignment    = 8
+	positionOffsetBits = 15
+	chunkBytes         = recordAlignment << positionOffsetBits
+	// keyOverheadBytes approximates the index entries of one key.
+	keyOverheadBytes = 32
+	slotHashShift    = 32
 )
 
-// valueVersion is one state of a key. Its value has capacity bytes at offset in a chunk.
-type valueVersion struct {
-	chunk, offset, length, capacity uint32
-	epoch                           uint32
-	// previous is 0, or an index into delta.replacedVersions plus 1.
-	previous uint32
-	exists   bool
-}
+var (
+	hashSeed    = maphash.MakeSeed()
+	spareChunks = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
+)
 
-// partition holds the keys with one first byte, so that a scan visits only keys of its own kind.
-type partition struct {
-	keys     keyIndex
-	versions []valueVersion
-	order    keyOrder
+func hashKey(key []byte) uint32 { return uint32(maphash.Bytes(hashSeed, key)) }
+
+// keyRange is [lower, upper). A nil bound is open.
+type keyRange struct{ lower, upper []byte }
+
+func (r keyRange) contains(key []byte) bool {
+	return bytes.Compare(r.lower, key) <= 0 && (r.upper == nil || bytes.Compare(key, r.upper) < 0)
 }
 
 type deletedRange struct {
 	keyRange
-	epoch uint32
+	position uint32
 }
 
-// delta is the merged effect of a series of batches: first its deleted ranges, then its keys.
-//
-// A write replaces the previous value of its key in place, unless a view may see that value. A view
-// sees the versions up to its epoch, and the next batch after a view starts a new epoch.
+// record is one state of a key.
+type record struct {
+	key, value []byte
+	exists     bool
+}
+
+func (r record) copyTo(writer Writer) {
+	if r.exists {
+		writer.Set(r.key, r.value)
+	} else {
+		writer.Delete(r.key)
+	}
+}
+
+// delta is an append-only log of writes with a hash index. It has one writer, and its readers take no lock:
+// each sees the writes below some position, which never change.
 type delta struct {
-	partitions       [partitionCount]*partition
-	replacedVersions []valueVersion
-	deletedRanges    []deletedRange
-	// chunks[:chunkCount] are in use, each up to its length.
-	chunks     [][]byte
-	chunkCount int
+	// These are replaced when they grow. slots is a hash table with linear probing. A slot is 0, or a key's hash
+	// above the position of its newest record.
+	chunks        atomic.Pointer[[][]byte]
+	slots         atomic.Pointer[[]atomic.Uint64]
+	deletedRanges atomic.Pointer[[]deletedRange]
+	// committedEnd is the position after the last committed batch, or 0 before the first.
+	committedEnd   atomic.Uint32
+	referenceCount atomic.Int32
+	// partitions lists the keys by their first byte, so that a scan visits only keys of its own kind.
+	partitions [math.MaxUint8 + 1]partition
 
-	sizeBytes    int
-	hasBatch     bool
-	appliedIndex uint64
-
-	epoch         uint32
-	isEpochViewed bool
-	viewCount     int
+	// The remaining fields belong to the writer.
+	end                 uint32
+	keyCount, sizeBytes int
+	appliedIndex        uint64
 }
 
-func getPartitionIndex(key []byte) int {
-	if len(key) == 0 {
-		return 0
+// newDelta returns a delta with one reference.
+func newDelta(expectedKeyCount int) *delta {
+	d := &delta{end: 1 << positionOffsetBits}
+	d.chunks.Store(&[][]byte{nil})
+	d.deletedRanges.Store(new([]deletedRange))
+	d.slots.Store(new([]atomic.Uint64))
+	d.resizeSlots(expectedKeyCount + 1)
+	d.referenceCount.Store(1)
+	return d
+}
+
+func (d *delta) retain() *delta {
+	d.referenceCount.Add(1)
+	return d
+}
+
+func (d *delta) release() {
+	if d.referenceCount.Add(-1) > 0 {
+		return
 	}
-	return int(key[0])
-}
-
-func (r keyRange) getLastPartitionIndex() int {
-	if r.upper == nil {
-		return partitionCount - 1
-	}
-	return getPartitionIndex(r.upper)
-}
-
-// get returns a value that stays unchanged while a view with epoch is open.
-func (d *delta) get(key []byte, keyHash, epoch uint32) (value []byte, exists, isKnown bool) {
-	if p := d.partitions[getPartitionIndex(key)]; p != nil {
-		if number, found := p.keys.findKey(key, keyHash); found {
-			value, exists, isKnown = d.readVersion(&p.versions[number], epoch)
+	for _, chunk := range *d.chunks.Swap(nil) {
+		if len(chunk) == chunkBytes {
+			spareChunks.Put((*[chunkBytes]byte)(chunk))
 		}
 	}
-	return value, exists, isKnown || isInDeletedRange(d.deletedRanges, key, epoch)
 }
 
-func isInDeletedRange(ranges []deletedRange, key []byte, epoch uint32) bool {
-	return slices.ContainsFunc(ranges, func(r deletedRange) bool { return r.epoch <= epoch && r.contains(key) })
+func (d *delta) getBytes(position uint32) []byte {
+	return (*d.chunks.Load())[position>>positionOffsetBits][position*recordAlignment%chunkBytes:]
 }
 
-// readVersion returns isKnown false if the key of newest was first written after epoch.
-func (d *delta) readVersion(newest *valueVersion, epoch uint32) (value []byte, exists, isKnown bool) {
-	version := newest
-	for version.epoch > epoch {
-		if version.previous == 0 {
-			return nil, false, false
+// readRecord returns slices that are valid while d has a reference.
+func (d *delta) readRecord(position uint32) (r record, previous uint32) {
+	data := d.getBytes(position)
+	keyEnd, valueLength := recordHeaderBytes+binary.LittleEndian.Uint32(data[4:]), binary.LittleEndian.Uint32(data[8:])
+	if r.key, r.exists = data[recordHeaderBytes:keyEnd:keyEnd], valueLength != deletedValueLength; r.exists {
+		r.value = data[keyEnd:][:valueLength:valueLength]
+	}
+	return r, binary.LittleEndian.Uint32(data)
+}
+
+func (d *delta) getKey(position uint32) []byte {
+	data := d.getBytes(position)
+	return data[recordHeaderBytes:][:binary.LittleEndian.Uint32(data[4:])]
+}
+
+// findSlot returns the slot of key and the position in it, or else a free slot and 0.
+func (d *delta) findSlot(key []byte, keyHash uint32) (*atomic.Uint64, uint32) {
+	slots := *d.slots.Load()
+	for index := keyHash; ; index++ {
+		slot := &slots[index&uint32(len(slots)-1)]
+		if content := slot.Load(); content == 0 || uint32(content>>slotHashShift) == keyHash && bytes.Equal(d.getKey(uint32(content)), key) {
+			return slot, uint32(content)
 		}
-		version = &d.replacedVersions[version.previous-1]
 	}
-	return d.getValue(version), version.exists, true
 }
 
-func (d *delta) getValue(version *valueVersion) []byte {
-	if version.length == 0 {
-		return nil
+// get returns the state of key after the writes below end, if they determine it.
+func (d *delta) get(key []byte, keyHash, end uint32) (r record, isKnown bool) {
+	_, position := d.findSlot(key, keyHash)
+	if position = d.findVersion(position, end); d.isDeletedBetween(key, position, end) {
+		return record{key: key}, true
 	}
-	return d.chunks[version.chunk][version.offset:][:version.length:version.length]
+	if position != 0 {
+		r, _ = d.readRecord(position)
+	}
+	return r, position != 0
 }
 
-func (d *delta) beginBatch(appliedIndex uint64) {
-	if d.isEpochViewed {
-		d.epoch++
-		d.sizeBytes++ // The size limit thus ends the delta before epoch can overflow.
+// findVersion follows the records of one key to the first below end. It returns 0 if there is none.
+func (d *delta) findVersion(position, end uint32) uint32 {
+	for position != 0 && position >= end {
+		_, position = d.readRecord(position)
 	}
-	d.hasBatch, d.appliedIndex, d.isEpochViewed = true, appliedIndex, false
+	return position
 }
 
-func (d *delta) put(key []byte, keyHash uint32, value []byte, exists bool) {
-	p := d.partitions[getPartitionIndex(key)]
-	if p == nil {
-		p = new(partition)
-		d.partitions[getPartitionIndex(key)] = p
-	}
-	number, isNew := p.keys.addKey(key, keyHash)
-	if isNew {
-		p.versions = appendDoubling(p.versions, valueVersion{epoch: d.epoch})
-		d.sizeBytes += len(key) + keyOverheadBytes
-	}
-	d.replaceVersion(&p.versions[number], value, exists)
+func (d *delta) isDeletedBetween(key []byte, start, end uint32) bool {
+	return slices.ContainsFunc(*d.deletedRanges.Load(), func(r deletedRange) bool { return start < r.position && r.position < end && r.contains(key) })
 }
 
-func (d *delta) replaceVersion(version *valueVersion, value []byte, exists bool) {
-	if version.epoch < d.epoch && d.viewCount > 0 {
-		d.replacedVersions = append(d.replacedVersions, *version)
-		*version = valueVersion{previous: uint32(len(d.replacedVersions))}
-		d.sizeBytes += keyOverheadBytes
-	}
-	version.length, version.epoch, version.exists = uint32(len(value)), d.epoch, exists
-	if version.length > version.capacity {
-		d.allocateValue(version, max(len(value), 2*int(version.capacity)))
-	}
-	copy(d.getValue(version), value)
-}
-
-func (d *delta) allocateValue(version *valueVersion, capacity int) {
-	if d.chunkCount == 0 || len(d.chunks[d.chunkCount-1])+capacity > valueChunkBytes {
-		if d.chunkCount++; d.chunkCount > len(d.chunks) {
-			d.chunks = append(d.chunks, nil)
+// allocate starts a new chunk if necessary. A record that exceeds chunkBytes gets a larger one to itself.
+func (d *delta) allocate(sizeBytes int) (position uint32) {
+	unitCount := uint32(min(sizeBytes+recordAlignment-1, chunkBytes) / recordAlignment)
+	chunks := *d.chunks.Load()
+	if chunkEnd := uint32(len(chunks)) << positionOffsetBits; d.end+unitCount > chunkEnd {
+		if sizeBytes > chunkBytes {
+			chunks = append(chunks, make([]byte, sizeBytes))
+		} else {
+			chunks = append(chunks, spareChunks.Get().(*[chunkBytes]byte)[:])
 		}
-		d.chunks[d.chunkCount-1] = slices.Grow(d.chunks[d.chunkCount-1][:0], max(capacity, valueChunkBytes))
+		d.chunks.Store(new(chunks))
+		d.end, d.sizeBytes = chunkEnd, d.sizeBytes+max(sizeBytes, chunkBytes)
 	}
-	chunk := &d.chunks[d.chunkCount-1]
-	version.chunk, version.offset, version.capacity = uint32(d.chunkCount-1), uint32(len(*chunk)), uint32(capacity)
-	*chunk = (*chunk)[:len(*chunk)+capacity]
-	d.sizeBytes += capacity
+	d.end += unitCount
+	return d.end - unitCount
+}
+
+func (d *delta) put(r record) (position uint32) {
+	if 2*d.keyCount >= len(*d.slots.Load()) {
+		d.resizeSlots(d.keyCount)
+	}
+	keyHash, valueLength := hashKey(r.key), uint32(len(r.value))
+	if !r.exists {
+		valueLength = deletedValueLength
+	}
+	slot, previous := d.findSlot(r.key, keyHash)
+	position = d.allocate(recordHeaderBytes + len(r.key) + len(r.value))
+	data := d.getBytes(position)
+	binary.LittleEndian.PutUint32(data, previous)
+	binary.LittleEndian.PutUint32(data[4:], uint32(len(r.key)))
+	binary.LittleEndian.PutUint32(data[8:], valueLength)
+	copy(data[recordHeaderBytes:], r.key)
+	copy(data[recordHeaderBytes+len(r.key):], r.value)
+	slot.Store(uint64(keyHash)<<slotHashShift | uint64(position))
+	if previous == 0 {
+		d.partitions[getPartitionIndex(r.key)].addKey(position)
+		d.keyCount, d.sizeBytes = d.keyCount+1, d.sizeBytes+keyOverheadBytes
+	}
+	return position
 }
 
 // deleteRange keeps the slices of deleted.
-func (d *delta) deleteRange(deleted keyRange) {
-	for index := getPartitionIndex(deleted.lower); index <= deleted.getLastPartitionIndex(); index++ {
-		if p := d.partitions[index]; p != nil {
-			for number := range p.versions {
-				if deleted.contains(p.keys.getKey(number)) {
-					d.replaceVersion(&p.versions[number], nil, false)
-				}
+func (d *delta) deleteRange(deleted keyRange) (position uint32) {
+	position = d.allocate(1)
+	d.deletedRanges.Store(new(append(*d.deletedRanges.Load(), deletedRange{deleted, position})))
+	return position
+}
+
+// resizeSlots provides more than two slots for each of keyCount keys.
+func (d *delta) resizeSlots(keyCount int) {
+	previous, slots := *d.slots.Load(), make([]atomic.Uint64, 2<<bits.Len(uint(keyCount)))
+	clear(slots) // A new page that is read before it is written costs two page faults.
+	mask := uint64(len(slots) - 1)
+	for previousIndex := range previous {
+		if content := previous[previousIndex].Load(); content != 0 {
+			index := content >> slotHashShift
+			for slots[index&mask].Load() != 0 {
+				index++
+			}
+			slots[index&mask].Store(content)
+		}
+	}
+	d.slots.Store(&slots)
+}
+
+// sortWrites returns a function that passes the merged effect of the committed batches to a Writer, in key order.
+func (d *delta) sortWrites() (copyWrites func(Writer)) {
+	end, slots := d.committedEnd.Load(), *d.slots.Load()
+	order := make([]sortedKey, 0, len(slots)/2)
+	for index := range slots {
+		if position := d.findVersion(uint32(slots[index].Load()), end); position != 0 {
+			order = append(order, sortedKey{position: position})
+		}
+	}
+	d.sortKeys(order, 0)
+	return func(writer Writer) {
+		for _, deleted := range *d.deletedRanges.Load() {
+			if deleted.position < end {
+				writer.DeleteRange(deleted.lower, deleted.upper)
+			}
+		}
+		for _, key := range order {
+			if r, _ := d.readRecord(key.position); !d.isDeletedBetween(r.key, key.position, end) {
+				r.copyTo(writer)
 			}
 		}
 	}
-	d.deletedRanges = append(d.deletedRanges, deletedRange{deleted, d.epoch})
-	d.sizeBytes += keyOverheadBytes
-}
-
-func (d *delta) copyKey(p *partition, number int, writer Writer) {
-	if version := &p.versions[number]; version.exists {
-		writer.Set(p.keys.getKey(number), d.getValue(version))
-	} else {
-		writer.Delete(p.keys.getKey(number))
-	}
-}
-
-// sortedKey holds 8 bytes of a key, after the prefix that all keys of its partition share. They
-// decide most comparisons.
-type sortedKey struct {
-	abbreviation uint64
-	number       int
-}
-
-// copySortedTo uses order as scratch space and returns it.
-func (d *delta) copySortedTo(batch Batch, order []sortedKey) []sortedKey {
-	for _, deleted := range d.deletedRanges {
-		batch.DeleteRange(deleted.lower, deleted.upper)
-	}
-	for _, p := range d.partitions {
-		if p != nil && len(p.versions) > 0 {
-			order = sortKeys(&p.keys, order[:0])
-			for _, key := range order {
-				d.copyKey(p, key.number, batch)
-			}
-		}
-	}
-	return order
-}
-
-func sortKeys(keys *keyIndex, order []sortedKey) []sortedKey {
-	prefix := keys.getKey(0)
-	for number := range keys.getCount() {
-		for !bytes.HasPrefix(keys.getKey(number), prefix) {
-			prefix = prefix[:len(prefix)-1]
-		}
-	}
-	for number := range keys.getCount() {
-		var padded [8]byte
-		copy(padded[:], keys.getKey(number)[len(prefix):])
-		order = append(order, sortedKey{binary.BigEndian.Uint64(padded[:]), number})
-	}
-	slices.SortFunc(order, func(a, b sortedKey) int {
-		if a.abbreviation != b.abbreviation {
-			return cmp.Compare(a.abbreviation, b.abbreviation)
-		}
-		return bytes.Compare(keys.getKey(a.number), keys.getKey(b.number))
-	})
-	return order
-}
-
-// reset empties d, and keeps about as much memory as it was using.
-func (d *delta) reset() {
-	const maxCapacityFactor = 4
-	for index, p := range d.partitions {
-		if p != nil && maxCapacityFactor*len(p.versions) >= cap(p.versions) {
-			p.keys.reset()
-			p.order.reset()
-			p.versions = p.versions[:0]
-		} else {
-			d.partitions[index] = nil
-		}
-	}
-	chunks := slices.Delete(d.chunks, min(d.chunkCount+d.chunkCount/2, len(d.chunks)), len(d.chunks))
-	chunks = slices.DeleteFunc(chunks, func(chunk []byte) bool { return cap(chunk) > valueChunkBytes })
-	*d = delta{partitions: d.partitions, chunks: chunks}
 }

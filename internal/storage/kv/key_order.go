@@ -2,46 +2,125 @@ package kv
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/binary"
+	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 )
 
-// scansPerSort is about how many scans of a partition cost as much as sorting it.
-const scansPerSort = 32
+const (
+	// scansPerSort is about how many scans of a partition cost as much as sorting it.
+	scansPerSort = 16
+	keyWordBytes = 8
+)
 
-// keyOrder keeps a series of narrow scans, such as one for each of many expired sessions, from each
-// visiting every key of a partition. Readers sort the keys once their scans have cost as much as that does.
-type keyOrder struct {
-	// sorted holds the keys that the partition had at the last sort, or is nil.
-	sorted atomic.Pointer[[]sortedKey]
-	// unsortedVisitCount counts the visits to the other keys since then.
+// sortedKey is the key of the record at position. word holds wordLength of its bytes.
+type sortedKey struct {
+	word                 uint64
+	wordLength, position uint32
+}
+
+func compareWords(a, b sortedKey) int {
+	if a.word != b.word {
+		return cmp.Compare(a.word, b.word)
+	}
+	return int(a.wordLength) - int(b.wordLength)
+}
+
+// sortKeys sorts distinct keys that are equal before offset. It reads each key once for every word that it has to
+// compare, and not once for every comparison.
+func (d *delta) sortKeys(keys []sortedKey, offset int) {
+	for index := range keys {
+		var word [keyWordBytes]byte
+		keys[index].wordLength = uint32(copy(word[:], d.getKey(keys[index].position)[offset:]))
+		keys[index].word = binary.BigEndian.Uint64(word[:])
+	}
+	slices.SortFunc(keys, compareWords)
+	for start, end := 0, 1; start < len(keys); start, end = end, end+1 {
+		for end < len(keys) && compareWords(keys[start], keys[end]) == 0 {
+			end++
+		}
+		if end-start > 1 {
+			d.sortKeys(keys[start:end], offset+keyWordBytes)
+		}
+	}
+}
+
+// partition lists keys of a delta. Readers sort them once their scans have cost as much as that does, so that a
+// series of narrow scans, such as one for each of many expired sessions, does not visit every key each time.
+type partition struct {
+	mutex sync.Mutex
+	// positions has the first record of each key. Its elements never change.
+	positions []uint32
+	// sorted holds a prefix of positions, or is nil. unsortedVisitCount counts the visits to the others.
+	sorted             atomic.Pointer[[]sortedKey]
 	unsortedVisitCount atomic.Int64
 }
 
-func (o *keyOrder) reset() {
-	o.sorted.Store(nil)
-	o.unsortedVisitCount.Store(0)
+func getPartitionIndex(key []byte) int {
+	if len(key) == 0 {
+		return 0
+	}
+	return int(key[0])
 }
 
-// visitRange passes the number of each of keys in visited to visit. keys is a copy of the partition's index.
-func (o *keyOrder) visitRange(keys *keyIndex, visited keyRange, visit func(number int)) {
-	var sorted []sortedKey
-	if loaded := o.sorted.Load(); loaded != nil && len(*loaded) <= keys.getCount() {
+func (p *partition) addKey(position uint32) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.positions = append(p.positions, position)
+}
+
+func (p *partition) listKeys() (sorted []sortedKey, positions []uint32) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if loaded := p.sorted.Load(); loaded != nil {
 		sorted = *loaded
 	}
-	index, _ := slices.BinarySearchFunc(sorted, visited.lower, func(key sortedKey, lower []byte) int {
-		return bytes.Compare(keys.getKey(key.number), lower)
-	})
-	for ; index < len(sorted) && visited.contains(keys.getKey(sorted[index].number)); index++ {
-		visit(sorted[index].number)
+	return sorted, p.positions
+}
+
+// visitKeys passes each key of d in visited to visit, in any order.
+func (d *delta) visitKeys(visited keyRange, visit func(key []byte)) {
+	lastIndex := math.MaxUint8
+	if visited.upper != nil {
+		lastIndex = getPartitionIndex(visited.upper)
 	}
-	for number := len(sorted); number < keys.getCount(); number++ {
-		if visited.contains(keys.getKey(number)) {
-			visit(number)
+	for index := getPartitionIndex(visited.lower); index <= lastIndex; index++ {
+		d.visitPartition(&d.partitions[index], visited, visit)
+	}
+}
+
+func (d *delta) visitPartition(p *partition, visited keyRange, visit func(key []byte)) {
+	sorted, positions := p.listKeys()
+	index, _ := slices.BinarySearchFunc(sorted, visited.lower, func(key sortedKey, lower []byte) int {
+		return bytes.Compare(d.getKey(key.position), lower)
+	})
+	for ; index < len(sorted) && visited.contains(d.getKey(sorted[index].position)); index++ {
+		visit(d.getKey(sorted[index].position))
+	}
+	for _, position := range positions[len(sorted):] {
+		if key := d.getKey(position); visited.contains(key) {
+			visit(key)
 		}
 	}
-	visitCount := o.unsortedVisitCount.Add(int64(keys.getCount() - len(sorted)))
-	if visitCount > scansPerSort*int64(keys.getCount()) && o.unsortedVisitCount.CompareAndSwap(visitCount, 0) {
-		o.sorted.Store(new(sortKeys(keys, make([]sortedKey, 0, keys.getCount()))))
+	visitCount := p.unsortedVisitCount.Add(int64(len(positions) - len(sorted)))
+	if visitCount > scansPerSort*int64(len(positions)) && p.unsortedVisitCount.CompareAndSwap(visitCount, 0) {
+		keys := make([]sortedKey, len(positions))
+		for index, position := range positions {
+			keys[index].position = position
+		}
+		d.sortKeys(keys, 0)
+		p.sorted.Store(&keys)
 	}
+}
+
+// countKeys is safe for concurrent use with the writer.
+func (d *delta) countKeys() (keyCount int) {
+	for index := range d.partitions {
+		_, positions := d.partitions[index].listKeys()
+		keyCount += len(positions)
+	}
+	return keyCount
 }

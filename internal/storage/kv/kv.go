@@ -33,16 +33,17 @@ type View interface {
 	Close() error
 }
 
-// Writer receives writes of single keys. It copies its arguments.
+// Writer receives writes. It copies its arguments.
 type Writer interface {
 	Set(key, value []byte)
 	Delete(key []byte)
+	DeleteRange(lower, upper []byte)
 }
 
-// Batch collects writes. It copies its arguments.
+// Batch collects writes. Its reads see the store with the writes so far.
 type Batch interface {
+	Reader
 	Writer
-	DeleteRange(lower, upper []byte)
 	// Commit makes the writes visible atomically and ends the batch. They are the effects of the log
 	// up to appliedIndex. Commit does not wait for the disk: a crash keeps a prefix of the batches.
 	Commit(appliedIndex uint64) error
@@ -51,6 +52,7 @@ type Batch interface {
 // Store has one writer and any number of readers.
 type Store interface {
 	Reader
+	// NewBatch requires that the previous batch has been committed.
 	NewBatch() Batch
 	NewView() View
 	// DurableIndex returns a lower bound of the appliedIndex that survives a power loss.

@@ -13,7 +13,7 @@ type memoryItem struct{ key, value []byte }
 
 type memoryTree = btree.BTreeG[memoryItem]
 
-// memoryView is one committed state. Its tree is never modified.
+// memoryView is one state. Its tree is never modified after the commit.
 type memoryView struct {
 	tree         *memoryTree
 	appliedIndex uint64
@@ -76,7 +76,11 @@ func (s *MemoryStore) NewIterator(lower, upper []byte) (Iterator, error) {
 func (s *MemoryStore) NewView() View { return s.getCurrent() }
 
 // NewBatch implements Store.
-func (s *MemoryStore) NewBatch() Batch { return &memoryBatch{store: s} }
+func (s *MemoryStore) NewBatch() Batch {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return &memoryBatch{memoryView{tree: s.current.tree.Clone()}, s}
+}
 
 func (s *MemoryStore) getCurrent() memoryView {
 	s.mutex.Lock()
@@ -129,36 +133,29 @@ func (i *memoryIterator) seek(key []byte, isInclusive bool) (found bool) {
 }
 
 type memoryBatch struct {
-	store  *MemoryStore
-	writes []func(*memoryTree)
+	memoryView
+	store *MemoryStore
+}
+
+func (b *memoryBatch) NewIterator(lower, upper []byte) (Iterator, error) {
+	return memoryView{tree: b.tree.Clone()}.NewIterator(lower, upper)
 }
 
 func (b *memoryBatch) Set(key, value []byte) {
-	item := memoryItem{key: bytes.Clone(key), value: bytes.Clone(value)}
-	b.writes = append(b.writes, func(tree *memoryTree) { tree.ReplaceOrInsert(item) })
+	b.tree.ReplaceOrInsert(memoryItem{key: bytes.Clone(key), value: bytes.Clone(value)})
 }
 
-func (b *memoryBatch) Delete(key []byte) {
-	item := memoryItem{key: bytes.Clone(key)}
-	b.writes = append(b.writes, func(tree *memoryTree) { tree.Delete(item) })
-}
+func (b *memoryBatch) Delete(key []byte) { b.tree.Delete(memoryItem{key: key}) }
 
 func (b *memoryBatch) DeleteRange(lower, upper []byte) {
-	iterator := memoryIterator{lower: bytes.Clone(lower), upper: bytes.Clone(upper)}
-	b.writes = append(b.writes, func(tree *memoryTree) {
-		for iterator.tree = tree; iterator.First(); {
-			tree.Delete(iterator.item)
-		}
-	})
+	for iterator := (memoryIterator{tree: b.tree, lower: lower, upper: upper}); iterator.First(); {
+		b.tree.Delete(iterator.item)
+	}
 }
 
 func (b *memoryBatch) Commit(appliedIndex uint64) error {
 	b.store.mutex.Lock()
 	defer b.store.mutex.Unlock()
-	tree := b.store.current.tree.Clone()
-	for _, write := range b.writes {
-		write(tree)
-	}
-	b.store.current = memoryView{tree: tree, appliedIndex: appliedIndex}
+	b.store.current = memoryView{tree: b.tree, appliedIndex: appliedIndex}
 	return nil
 }

@@ -5,12 +5,15 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/rookline/lockcell/internal/base/wakeup"
 )
 
-// A flush is due at flushThresholdBytes. At maxBufferedBytes, Commit waits until one starts.
+// A flush is due at flushThresholdBytes. Overwritten values count, so this also bounds the work of applying the log
+// again after a crash. At maxBufferedBytes, Commit waits until a flush starts.
 const (
-	flushThresholdBytes = 24 << 20
-	maxBufferedBytes    = 32 << 20
+	flushThresholdBytes = 40 << 20
+	maxBufferedBytes    = 48 << 20
 )
 
 // Lifetime tells when a store has been closed or has failed.
@@ -20,52 +23,54 @@ type Lifetime interface {
 	Stopped() <-chan struct{}
 }
 
-// WriteBehindStore commits batches to a hash table, and drains them to its base store in the
-// background, merged and sorted. That takes the base store's insertions off the writer's goroutine,
-// and a key that is written often reaches the base store once per drain.
+// BaseStore is the durable store under a WriteBehindStore.
+type BaseStore interface {
+	Reader
+	NewView() View
+	DurableIndex() uint64
+	// Write atomically and durably performs the writes of copyWrites, the effects of the log up to appliedIndex.
+	Write(appliedIndex uint64, copyWrites func(Writer)) error
+}
+
+// WriteBehindStore commits batches to a delta in memory, and flushes them to its base store in the
+// background, merged and sorted. A key that is written often thus reaches the base store once per flush.
 //
-// Readers see every committed batch, and none waits for a drain. A drain is one batch of the base
-// store, so a crash still keeps a prefix of the batches.
+// Readers see every committed batch, and wait neither for the writer nor for a flush. A flush is one
+// write of the base store, so a crash keeps a prefix of the batches.
 //
-// Get also keeps what it read from the base store in a cache. A drain updates the cache after the
-// base store, while the drained writes still hide both, so readers never see the two differ.
+// Get also keeps what it read from the base store in a cache. A flush updates the cache after the
+// base store, while the flushed writes still hide both, so readers never see the two differ.
 type WriteBehindStore struct {
-	base     Store
+	base     BaseStore
 	lifetime Lifetime
 	cache    *Cache
-	// isPartitionCached is set before Get first asks the cache for a key of that partition.
-	isPartitionCached [partitionCount]atomic.Bool
-	// spareBatch is reused by the writer's next batch.
-	spareBatch    *writeBehindBatch
+	batch    writeBehindBatch
+
 	flushRequests chan struct{}
+	flushMutex    sync.Mutex
 
-	// drainMutex serializes drains and guards sortOrder.
-	drainMutex sync.Mutex
-	sortOrder  []sortedKey
-
-	// mutex guards the remaining fields and all deltas. A drain reads the writes of draining without it.
+	// mutex guards the remaining fields, which only a flush changes.
 	mutex sync.RWMutex
-	// draining is nil between drains. spare, if not nil, is empty.
-	active, draining, spare *delta
-	drainError              error
-	// drainStarted is closed and replaced by each drain.
-	drainStarted chan struct{}
-	// drainCount, the number of completed drains, may be read without mutex.
-	drainCount atomic.Uint64
+	// flushing is nil between flushes.
+	active, flushing *delta
+	flushError       error
+	// flushStarted is closed and replaced by each flush.
+	flushStarted chan struct{}
+	// flushCount, the number of completed flushes, may be read without mutex.
+	flushCount atomic.Uint64
 }
 
 // NewWriteBehindStore returns a store that is the only writer of base and the only user of cache.
 // The caller starts Run.
-func NewWriteBehindStore(base Store, cache *Cache, lifetime Lifetime) *WriteBehindStore {
+func NewWriteBehindStore(base BaseStore, cache *Cache, lifetime Lifetime) *WriteBehindStore {
 	return &WriteBehindStore{
-		base: base, cache: cache, lifetime: lifetime, active: new(delta),
-		flushRequests: make(chan struct{}, 1), drainStarted: make(chan struct{}),
+		base: base, cache: cache, lifetime: lifetime, active: newDelta(0),
+		flushRequests: make(chan struct{}, 1), flushStarted: make(chan struct{}),
 	}
 }
 
-// Run calls flush, which must call Drain, when the buffer is full and at least once per interval. It
-// returns when the base store stops.
-func (s *WriteBehindStore) Run(interval time.Duration, flush func() error) {
+// Run flushes when the buffer is full and at least once per interval. It returns when the base store stops.
+func (s *WriteBehindStore) Run(interval time.Duration) {
 	for timer := time.NewTimer(interval); ; {
 		select {
 		case <-s.lifetime.Stopped():
@@ -74,110 +79,96 @@ func (s *WriteBehindStore) Run(interval time.Duration, flush func() error) {
 		case <-s.flushRequests:
 		}
 		timer.Reset(interval)
-		_ = flush() // The next Commit or read returns the error.
+		_ = s.Flush() // The next Commit or read returns the error.
 	}
 }
 
-// Drain commits to the base store every batch whose Commit returned before the call. After an
-// error, all further commits and reads fail.
-func (s *WriteBehindStore) Drain() error {
-	s.drainMutex.Lock()
-	defer s.drainMutex.Unlock()
-	drained, err := s.beginDrain()
-	if drained == nil {
+// RequestFlush makes Run flush without waiting for its interval.
+func (s *WriteBehindStore) RequestFlush() {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	wakeup.Notify(s.flushRequests)
+}
+
+// Flush makes every batch durable whose Commit returned before the call. After an error, all further commits and
+// reads fail.
+func (s *WriteBehindStore) Flush() error {
+	s.flushMutex.Lock()
+	defer s.flushMutex.Unlock()
+	flushed, err := s.beginFlush()
+	if flushed == nil {
 		return err
 	}
-	batch := s.base.NewBatch()
-	s.sortOrder = drained.copySortedTo(batch, s.sortOrder)
-	if err = batch.Commit(drained.appliedIndex); err == nil {
-		s.updateCache(drained)
+	defer flushed.release()
+	copyWrites := flushed.sortWrites()
+	if err = s.base.Write(flushed.appliedIndex, copyWrites); err == nil {
+		copyWrites(s.cache)
 	}
-
 	s.mutex.Lock()
-	s.draining, s.drainError = nil, err
-	s.drainCount.Add(1)
-	isUnused := drained.viewCount == 0
-	s.mutex.Unlock()
-	if isUnused {
-		s.recycleDelta(drained)
-	}
+	defer s.mutex.Unlock()
+	s.flushing, s.flushError = nil, err
+	s.flushCount.Add(1)
 	return err
 }
 
-// beginDrain returns nil if there is nothing to drain.
-func (s *WriteBehindStore) beginDrain() (*delta, error) {
+// beginFlush returns nil if there is nothing to flush.
+func (s *WriteBehindStore) beginFlush() (*delta, error) {
+	next := newDelta(s.active.countKeys())
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	select {
 	case <-s.flushRequests:
 	default:
 	}
-	close(s.drainStarted)
-	s.drainStarted = make(chan struct{})
-	if s.active.hasBatch && s.drainError == nil {
-		s.active, s.draining, s.spare = cmp.Or(s.spare, new(delta)), s.active, nil
+	close(s.flushStarted)
+	s.flushStarted = make(chan struct{})
+	if s.active.committedEnd.Load() != 0 && s.flushError == nil {
+		s.active, s.flushing = next, s.active
 	}
-	return s.draining, s.drainError
-}
-
-func (s *WriteBehindStore) updateCache(drained *delta) {
-	for _, deleted := range drained.deletedRanges {
-		s.cache.DeleteRange(deleted.lower, deleted.upper)
-	}
-	for index, p := range drained.partitions {
-		if p != nil && s.isPartitionCached[index].Load() {
-			for number := range p.versions {
-				drained.copyKey(p, number, s.cache)
-			}
-		}
-	}
-}
-
-// recycleDelta takes a delta that has been drained and has no view.
-func (s *WriteBehindStore) recycleDelta(unused *delta) {
-	unused.reset()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.spare = unused
+	return s.flushing, s.getFailureLocked()
 }
 
 // getFailureLocked requires s.mutex.
-func (s *WriteBehindStore) getFailureLocked() error { return cmp.Or(s.drainError, s.lifetime.Err()) }
+func (s *WriteBehindStore) getFailureLocked() error { return cmp.Or(s.flushError, s.lifetime.Err()) }
 
 // valueBuffers holds the copies of values that Get passes to visit.
 var valueBuffers = sync.Pool{New: func() any { return new(make([]byte, 0, maxCachedRecordBytes)) }}
 
-// Get implements Reader. It holds no lock during visit, so a slow reader does not delay the writer.
+// Get implements Reader. It holds no lock during visit.
 func (s *WriteBehindStore) Get(key []byte, visit func(value []byte) error) (bool, error) {
-	buffer := valueBuffers.Get().(*[]byte)
-	defer valueBuffers.Put(buffer)
-	lookup, err := s.getBuffered(key, *buffer)
-	if err != nil {
-		return false, err
-	}
-	if !lookup.IsKnown {
-		if isCached := &s.isPartitionCached[getPartitionIndex(key)]; !isCached.Load() {
-			isCached.Store(true)
-		}
-		if lookup = s.cache.Get(key, *buffer); !lookup.IsKnown {
-			return s.getStored(lookup, key, visit)
-		}
-	}
-	if *buffer = lookup.Value; lookup.Exists {
-		err = visit(lookup.Value)
-	}
-	return lookup.Exists, err
+	return s.getExcept(nil, key, hashKey(key), visit)
 }
 
-func (s *WriteBehindStore) getBuffered(key, buffer []byte) (CacheLookup, error) {
-	keyHash := hashKey(key)
+// getExcept skips searched, a delta that does not determine key.
+func (s *WriteBehindStore) getExcept(searched *delta, key []byte, keyHash uint32, visit func(value []byte) error) (bool, error) {
+	if r, source, err := s.getBuffered(searched, key, keyHash); err != nil {
+		return false, err
+	} else if source != nil {
+		defer source.release()
+		return r.visitValue(visit)
+	}
+	buffer := valueBuffers.Get().(*[]byte)
+	defer valueBuffers.Put(buffer)
+	lookup := s.cache.Get(key, *buffer)
+	if !lookup.IsKnown {
+		return s.getStored(lookup, key, visit)
+	}
+	return record{key, lookup.Value, lookup.Exists}.visitValue(visit)
+}
+
+// getBuffered returns a reference to the delta, if any, that determines key.
+func (s *WriteBehindStore) getBuffered(searched *delta, key []byte, keyHash uint32) (record, *delta, error) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	value, exists, isKnown := s.active.get(key, keyHash, newestEpoch)
-	if !isKnown && s.draining != nil {
-		value, exists, isKnown = s.draining.get(key, keyHash, newestEpoch)
+	err := s.getFailureLocked()
+	for _, d := range [...]*delta{s.active, s.flushing} {
+		if d != nil && d != searched && err == nil {
+			if r, isKnown := d.get(key, keyHash, d.committedEnd.Load()); isKnown {
+				return r, d.retain(), nil
+			}
+		}
 	}
-	return CacheLookup{Value: append(buffer[:0], value...), Exists: exists, IsKnown: isKnown}, s.getFailureLocked()
+	return record{}, nil, err
 }
 
 func (s *WriteBehindStore) getStored(miss CacheLookup, key []byte, visit func(value []byte) error) (bool, error) {
@@ -189,6 +180,13 @@ func (s *WriteBehindStore) getStored(miss CacheLookup, key []byte, visit func(va
 		s.cache.Fill(miss, key, nil, false)
 	}
 	return found, err
+}
+
+func (r record) visitValue(visit func(value []byte) error) (bool, error) {
+	if !r.exists {
+		return false, nil
+	}
+	return true, visit(r.value)
 }
 
 // DurableIndex implements Store.

@@ -1,102 +1,107 @@
 package kv
 
-import "bytes"
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
 
-type writeKind uint8
-
-const (
-	writeSet writeKind = iota
-	writeDelete
-	// writeDeleteRange has the lower bound as its key and the upper bound as its value.
-	writeDeleteRange
+	"github.com/rookline/lockcell/internal/base/wakeup"
 )
 
-type writeHeader struct {
-	keyLength, valueLength, keyHash uint32
-	kind                            writeKind
-	partitionIndex                  uint8
-}
+var errAbandonedBatch = errors.New("an earlier batch was not committed")
 
-// writeBehindBatch lists writes. data holds the key and the value of each, in order.
+// writeBehindBatch appends to a delta, whose readers ignore those writes until Commit.
 type writeBehindBatch struct {
-	store  *WriteBehindStore
-	writes []writeHeader
-	data   []byte
-	// loadedSum keeps the compiler from removing the loads of prefetchKeys.
-	loadedSum uint32
+	store *WriteBehindStore
+	// delta is nil between batches.
+	delta     *delta
+	positions []uint32
+	// err is set for good if the delta has writes that no Commit may publish.
+	err error
 }
 
 // NewBatch implements Store.
 func (s *WriteBehindStore) NewBatch() Batch {
-	batch := s.spareBatch
-	if s.spareBatch = nil; batch == nil {
-		batch = &writeBehindBatch{store: s}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	b := &s.batch
+	if b.delta != nil {
+		b.err = errAbandonedBatch
 	}
-	return batch
+	b.store, b.delta, b.positions = s, s.active.retain(), b.positions[:0]
+	return b
 }
 
-func (b *writeBehindBatch) Set(key, value []byte) { b.addWrite(writeSet, key, value) }
+func (b *writeBehindBatch) Get(key []byte, visit func(value []byte) error) (bool, error) {
+	keyHash := hashKey(key)
+	if r, isKnown := b.delta.get(key, keyHash, b.delta.end); isKnown {
+		return r.visitValue(visit)
+	}
+	return b.store.getExcept(b.delta, key, keyHash, visit)
+}
 
-func (b *writeBehindBatch) Delete(key []byte) { b.addWrite(writeDelete, key, nil) }
+func (b *writeBehindBatch) NewIterator(lower, upper []byte) (Iterator, error) {
+	return newViewIterator(&deltaView{b.store.lifetime, b.delta.retain(), b.delta.end, b.store.newViewExcept(b.delta)}, lower, upper)
+}
+
+func (b *writeBehindBatch) Set(key, value []byte) {
+	b.positions = append(b.positions, b.delta.put(record{key, value, true}))
+}
+
+func (b *writeBehindBatch) Delete(key []byte) {
+	b.positions = append(b.positions, b.delta.put(record{key: key}))
+}
 
 func (b *writeBehindBatch) DeleteRange(lower, upper []byte) {
-	b.addWrite(writeDeleteRange, lower, upper)
-}
-
-func (b *writeBehindBatch) addWrite(kind writeKind, key, value []byte) {
-	b.writes = append(b.writes, writeHeader{uint32(len(key)), uint32(len(value)), hashKey(key), kind, uint8(getPartitionIndex(key))})
-	b.data = append(append(b.data, key...), value...)
+	b.positions = append(b.positions, b.delta.deleteRange(keyRange{bytes.Clone(lower), append([]byte{}, upper...)}))
 }
 
 func (b *writeBehindBatch) Commit(appliedIndex uint64) error {
-	drainStarted, err := b.applyWrites(appliedIndex)
-	if cap(b.data) <= maxIdleBufferBytes {
-		b.writes, b.data, b.store.spareBatch = b.writes[:0], b.data[:0], b
-	}
-	if drainStarted != nil {
+	flushStarted, err := b.publish(appliedIndex)
+	b.delta.release()
+	if b.delta = nil; flushStarted != nil {
 		select {
-		case <-drainStarted:
+		case <-flushStarted:
 		case <-b.store.lifetime.Stopped():
 		}
 	}
 	return err
 }
 
-// prefetchKeys loads the index entries of the writes into the CPU's cache. The cache misses of one
-// short loop overlap, while those of successive writes follow each other.
-func (b *writeBehindBatch) prefetchKeys(d *delta) {
-	for _, write := range b.writes {
-		if p := d.partitions[write.partitionIndex]; p != nil && len(p.versions) > 0 {
-			number := p.keys.guessNumber(write.keyHash)
-			b.loadedSum += p.versions[number].length + p.keys.locations[number].start
-		}
-	}
-}
-
-// applyWrites returns a channel if the writer must wait for the next drain.
-func (b *writeBehindBatch) applyWrites(appliedIndex uint64) (drainStarted <-chan struct{}, err error) {
+// publish returns a channel if the writer must wait for the next flush.
+func (b *writeBehindBatch) publish(appliedIndex uint64) (flushStarted <-chan struct{}, err error) {
 	s := b.store
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if err := s.getFailureLocked(); err != nil {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if err := cmp.Or(s.getFailureLocked(), b.err); err != nil {
 		return nil, err
 	}
-	s.active.beginBatch(appliedIndex)
-	b.prefetchKeys(s.active)
-	data := b.data
-	for _, write := range b.writes {
-		key, value := data[:write.keyLength], data[write.keyLength:][:write.valueLength]
-		if data = data[len(key)+len(value):]; write.kind == writeDeleteRange {
-			s.active.deleteRange(keyRange{bytes.Clone(key), append([]byte{}, value...)})
+	if b.delta != s.active {
+		b.moveTo(s.active)
+	}
+	b.delta.appliedIndex = appliedIndex
+	b.delta.committedEnd.Store(b.delta.end)
+	if b.delta.sizeBytes >= flushThresholdBytes {
+		wakeup.Notify(s.flushRequests)
+	}
+	if b.delta.sizeBytes >= maxBufferedBytes {
+		flushStarted = s.flushStarted
+	}
+	return flushStarted, nil
+}
+
+// moveTo repeats the writes of a batch during which a flush began, which does not include them.
+func (b *writeBehindBatch) moveTo(active *delta) {
+	flushed, positions, deletedRanges := b.delta, b.positions, *b.delta.deletedRanges.Load()
+	defer flushed.release()
+	b.delta, b.positions = active.retain(), nil
+	for _, position := range positions {
+		if index := slices.IndexFunc(deletedRanges, func(r deletedRange) bool { return r.position == position }); index >= 0 {
+			active.deleteRange(deletedRanges[index].keyRange)
 		} else {
-			s.active.put(key, write.keyHash, value, write.kind == writeSet)
+			r, _ := flushed.readRecord(position)
+			active.put(r)
 		}
 	}
-	if s.active.sizeBytes >= flushThresholdBytes && len(s.flushRequests) == 0 {
-		s.flushRequests <- struct{}{}
-	}
-	if s.active.sizeBytes >= maxBufferedBytes {
-		drainStarted = s.drainStarted
-	}
-	return drainStarted, nil
 }

@@ -44,9 +44,9 @@ func TestWriteBehindStoreMatchesDirectWrites(t *testing.T) {
 			}
 			require.NoError(r, errors.Join(batches[0].Commit(index+1), batches[1].Commit(index+1)))
 			viewByIndex = append(viewByIndex, expected.NewView())
-			if rapid.IntRange(0, 3).Draw(r, "drain") == 2 {
+			if rapid.IntRange(0, 3).Draw(r, "flush") == 2 {
 				require.Equal(r, readKeys(t, expected, nil, nil), readKeys(t, store, nil, nil))
-				require.NoError(r, store.Drain())
+				require.NoError(r, store.Flush())
 			}
 			base.Flush()
 			for key := range byte(100) {
@@ -82,7 +82,7 @@ func TestWriteBehindReadsNeverGoBack(t *testing.T) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	defer stop()
-	group.Go(func() { store.Run(time.Hour, store.Drain) })
+	group.Go(func() { store.Run(time.Hour) })
 	group.Go(func() {
 		for index := range uint64(commitCount) {
 			commit(index + 1)
@@ -99,18 +99,21 @@ func TestWriteBehindReadsNeverGoBack(t *testing.T) {
 	}
 }
 
-type (
-	failingStore struct{ Store }
-	failingBatch struct{ Batch }
-)
+// Write makes a MemoryStore a BaseStore.
+func (s *MemoryStore) Write(appliedIndex uint64, copyWrites func(Writer)) error {
+	batch := s.NewBatch()
+	copyWrites(batch)
+	return batch.Commit(appliedIndex)
+}
 
-func (s failingStore) NewBatch() Batch   { return failingBatch{s.Store.NewBatch()} }
-func (failingBatch) Commit(uint64) error { return ErrCorrupt }
+type failingStore struct{ BaseStore }
 
-func TestFailedDrainFailsLaterReadsAndCommits(t *testing.T) {
+func (failingStore) Write(uint64, func(Writer)) error { return ErrCorrupt }
+
+func TestFailedFlushFailsLaterReadsAndCommits(t *testing.T) {
 	store := NewWriteBehindStore(failingStore{NewMemoryStore()}, NewCache(0), contextLifetime{t.Context()})
 	require.NoError(t, store.NewBatch().Commit(1))
-	require.ErrorIs(t, store.Drain(), ErrCorrupt)
+	require.ErrorIs(t, store.Flush(), ErrCorrupt)
 	for _, reader := range []Reader{store.NewView(), store} {
 		_, err := reader.Get(nil, nil)
 		require.ErrorIs(t, err, ErrCorrupt)

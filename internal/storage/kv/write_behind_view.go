@@ -8,12 +8,14 @@ import (
 )
 
 // NewView implements Store.
-func (s *WriteBehindStore) NewView() View {
+func (s *WriteBehindStore) NewView() View { return s.newViewExcept(nil) }
+
+func (s *WriteBehindStore) newViewExcept(omitted *delta) View {
 	for {
-		// The base store is not called under s.mutex, where it could delay the writer. If no drain
-		// completes meanwhile, view holds all earlier drains and at most the current one.
-		drainCount := s.drainCount.Load()
-		view, isComplete, err := s.addDeltaViews(s.base.NewView(), drainCount)
+		// The base store is not called under s.mutex, where it could delay the writer. If no flush
+		// completes meanwhile, view holds all earlier flushes and at most the current one.
+		flushCount := s.flushCount.Load()
+		view, isComplete, err := s.addDeltaViews(s.base.NewView(), flushCount, omitted)
 		if isComplete {
 			return view
 		}
@@ -23,17 +25,15 @@ func (s *WriteBehindStore) NewView() View {
 	}
 }
 
-func (s *WriteBehindStore) addDeltaViews(view View, drainCount uint64) (_ View, isComplete bool, err error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if err := s.getFailureLocked(); err != nil || s.drainCount.Load() != drainCount {
+func (s *WriteBehindStore) addDeltaViews(view View, flushCount uint64, omitted *delta) (_ View, isComplete bool, err error) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if err := s.getFailureLocked(); err != nil || s.flushCount.Load() != flushCount {
 		return view, false, err
 	}
-	for _, d := range [...]*delta{s.draining, s.active} {
-		if d != nil && d.hasBatch {
-			d.isEpochViewed = true
-			d.viewCount++
-			view = &deltaView{store: s, delta: d, epoch: d.epoch, below: view}
+	for _, d := range [...]*delta{s.flushing, s.active} {
+		if d != nil && d != omitted && d.committedEnd.Load() != 0 {
+			view = &deltaView{s.lifetime, d.retain(), d.committedEnd.Load(), view}
 		}
 	}
 	return view, true, nil
@@ -41,12 +41,7 @@ func (s *WriteBehindStore) addDeltaViews(view View, drainCount uint64) (_ View, 
 
 // NewIterator implements Reader.
 func (s *WriteBehindStore) NewIterator(lower, upper []byte) (Iterator, error) {
-	view := s.NewView()
-	iterator, err := view.NewIterator(lower, upper)
-	if err != nil {
-		return nil, errors.Join(err, view.Close())
-	}
-	return viewIterator{iterator, view}, nil
+	return newViewIterator(s.NewView(), lower, upper)
 }
 
 // viewIterator owns its view.
@@ -55,32 +50,33 @@ type viewIterator struct {
 	view View
 }
 
+func newViewIterator(view View, lower, upper []byte) (Iterator, error) {
+	iterator, err := view.NewIterator(lower, upper)
+	if err != nil {
+		return nil, errors.Join(err, view.Close())
+	}
+	return viewIterator{iterator, view}, nil
+}
+
 func (i viewIterator) Close() error { return errors.Join(i.Iterator.Close(), i.view.Close()) }
 
-// deltaView shows a delta as of epoch on top of the view below.
+// deltaView shows the writes of a delta below end on top of the view below.
 type deltaView struct {
-	store *WriteBehindStore
+	lifetime Lifetime
 	// delta is nil after Close.
 	delta *delta
-	epoch uint32
+	end   uint32
 	below View
 }
 
 func (v *deltaView) Get(key []byte, visit func(value []byte) error) (bool, error) {
-	if err := v.store.lifetime.Err(); err != nil {
+	if err := v.lifetime.Err(); err != nil {
 		return false, err
 	}
-	v.store.mutex.RLock()
-	value, exists, isKnown := v.delta.get(key, hashKey(key), v.epoch)
-	v.store.mutex.RUnlock()
-	switch {
-	case exists:
-		return true, visit(value)
-	case isKnown:
-		return false, nil
-	default:
-		return v.below.Get(key, visit)
+	if r, isKnown := v.delta.get(key, hashKey(key), v.end); isKnown {
+		return r.visitValue(visit)
 	}
+	return v.below.Get(key, visit)
 }
 
 func (v *deltaView) NewIterator(lower, upper []byte) (Iterator, error) {
@@ -88,74 +84,35 @@ func (v *deltaView) NewIterator(lower, upper []byte) (Iterator, error) {
 	if err != nil {
 		return nil, err
 	}
-	iterator := &deltaIterator{below: below, lifetime: v.store.lifetime, epoch: v.epoch}
-	iterator.records, iterator.deletedRanges = v.collectWrites(keyRange{lower, upper})
-	slices.SortFunc(iterator.records, func(a, b deltaRecord) int { return a.compareKey(b.key) })
+	iterator := &deltaIterator{view: v, below: below}
+	v.delta.visitKeys(keyRange{lower, upper}, func(key []byte) {
+		if r, isKnown := v.delta.get(key, hashKey(key), v.end); isKnown {
+			iterator.records = append(iterator.records, r)
+		}
+	})
+	slices.SortFunc(iterator.records, func(a, b record) int { return a.compareKey(b.key) })
 	return iterator, nil
 }
 
-// collectWrites holds the store's mutex only for one key at a time, so that the writer does not
-// wait for the scan. The keys that a partition had at the start never change.
-func (v *deltaView) collectWrites(collected keyRange) (records []deltaRecord, deletedRanges []deletedRange) {
-	mutex := &v.store.mutex
-	for index := getPartitionIndex(collected.lower); index <= collected.getLastPartitionIndex(); index++ {
-		var keys keyIndex
-		mutex.RLock()
-		p := v.delta.partitions[index]
-		if deletedRanges = v.delta.deletedRanges; p != nil {
-			keys = p.keys
-		}
-		mutex.RUnlock()
-		if keys.getCount() == 0 {
-			continue
-		}
-		p.order.visitRange(&keys, collected, func(number int) {
-			if value, exists, isKnown := v.readVersion(p, number); isKnown {
-				records = append(records, deltaRecord{keys.getKey(number), value, exists})
-			}
-		})
-	}
-	return records, deletedRanges
-}
-
-func (v *deltaView) readVersion(p *partition, number int) (value []byte, exists, isKnown bool) {
-	v.store.mutex.RLock()
-	defer v.store.mutex.RUnlock()
-	return v.delta.readVersion(&p.versions[number], v.epoch)
-}
-
 func (v *deltaView) Close() error {
-	s, d := v.store, v.delta
-	if v.delta = nil; d == nil {
+	if v.delta == nil {
 		return nil
 	}
-	s.mutex.Lock()
-	d.viewCount--
-	isUnused := d.viewCount == 0 && d != s.active && d != s.draining
-	s.mutex.Unlock()
-	if isUnused {
-		s.recycleDelta(d)
-	}
+	v.delta.release()
+	v.delta = nil
 	return v.below.Close()
 }
 
-type deltaRecord struct {
-	key, value []byte
-	exists     bool
-}
+func (r record) compareKey(key []byte) int { return bytes.Compare(r.key, key) }
 
-func (r deltaRecord) compareKey(key []byte) int { return bytes.Compare(r.key, key) }
-
-// deltaIterator merges the sorted records of a delta into the iterator below.
+// deltaIterator merges the sorted records of a view into the iterator below.
 type deltaIterator struct {
-	below         Iterator
-	lifetime      Lifetime
-	records       []deltaRecord
-	deletedRanges []deletedRange
-	epoch         uint32
+	view    *deltaView
+	below   Iterator
+	records []record
 
 	// remaining is the suffix of records from the current key on.
-	remaining                []deltaRecord
+	remaining                []record
 	isBelowValid, isAtRecord bool
 	err                      error
 }
@@ -166,7 +123,7 @@ func (i *deltaIterator) First() bool {
 }
 
 func (i *deltaIterator) SeekGE(key []byte) bool {
-	start, _ := slices.BinarySearchFunc(i.records, key, deltaRecord.compareKey)
+	start, _ := slices.BinarySearchFunc(i.records, key, record.compareKey)
 	i.remaining, i.isBelowValid = i.records[start:], i.below.SeekGE(key)
 	return i.skipAbsentKeys()
 }
@@ -187,11 +144,11 @@ func (i *deltaIterator) passCurrentKey() {
 
 func (i *deltaIterator) skipAbsentKeys() bool {
 	for ; i.isBelowValid || len(i.remaining) > 0; i.passCurrentKey() {
-		if i.err = i.lifetime.Err(); i.err != nil { // A failure of below must not pass for its end.
+		if i.err = i.view.lifetime.Err(); i.err != nil { // A failure of below must not pass for its end.
 			return false
 		}
 		i.isAtRecord = len(i.remaining) > 0 && (!i.isBelowValid || i.remaining[0].compareKey(i.below.Key()) <= 0)
-		if i.isAtRecord && i.remaining[0].exists || !i.isAtRecord && !isInDeletedRange(i.deletedRanges, i.below.Key(), i.epoch) {
+		if i.isAtRecord && i.remaining[0].exists || !i.isAtRecord && !i.view.delta.isDeletedBetween(i.below.Key(), 0, i.view.end) {
 			return true
 		}
 	}

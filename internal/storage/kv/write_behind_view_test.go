@@ -78,7 +78,7 @@ func readRandomly(t *testing.T, reader Reader, seed uint64) (results []string) {
 	return results
 }
 
-func TestViewsStayUnchangedAcrossCommitsAndDrains(t *testing.T) {
+func TestViewsStayUnchangedAcrossCommitsAndFlushes(t *testing.T) {
 	for seed := range uint64(60) {
 		random, expected := rand.New(rand.NewPCG(seed, 0)), NewMemoryStore()
 		store := NewWriteBehindStore(NewMemoryStore(), NewCache(0), contextLifetime{t.Context()})
@@ -86,7 +86,7 @@ func TestViewsStayUnchangedAcrossCommitsAndDrains(t *testing.T) {
 		for index := range uint64(200) {
 			switch action := random.IntN(10); {
 			case action == 0:
-				require.NoError(t, store.Drain())
+				require.NoError(t, store.Flush())
 			case action < 3:
 				views = append(views, [2]View{expected.NewView(), store.NewView()})
 			case action < 6 && len(views) > 0:
@@ -108,19 +108,19 @@ func TestRepeatedScansSortTheKeysAndStayCorrect(t *testing.T) {
 	expected, store := NewMemoryStore(), NewWriteBehindStore(NewMemoryStore(), NewCache(0), contextLifetime{t.Context()})
 	for index := range uint64(20) {
 		if index%4 == 0 {
-			require.NoError(t, store.Drain())
+			require.NoError(t, store.Flush())
 		}
 		require.NoError(t, errors.Join(commitRandomBatch(expected, 0, index), commitRandomBatch(store, 0, index)))
 		for seed := range uint64(3 * scansPerSort) {
 			require.Equal(t, readRandomly(t, expected, seed), readRandomly(t, store, seed), "index %d", index)
 		}
-		require.NotNil(t, store.active.partitions[positionKey[0]].order.sorted.Load())
+		require.NotNil(t, store.active.partitions[positionKey[0]].sorted.Load())
 	}
 }
 
-// NewView lets drains happen before the view is used.
+// NewView lets flushes happen before the view is used.
 func (s yieldingStore) NewView() View {
-	view := s.Store.NewView()
+	view := s.BaseStore.NewView()
 	for range rand.IntN(20) {
 		runtime.Gosched()
 	}
@@ -143,7 +143,7 @@ func TestConcurrentViewShowsOneCommittedState(t *testing.T) {
 	defer stop()
 	group.Go(func() {
 		for ; lifetime.Err() == nil; runtime.Gosched() {
-			assert.NoError(t, store.Drain())
+			assert.NoError(t, store.Flush())
 		}
 	})
 	for range readerCount {

@@ -1,4 +1,4 @@
-// Package pebblestore implements kv.Store on a Pebble database whose failures are returned as errors.
+// Package pebblestore implements kv.BaseStore on a Pebble database whose failures are returned as errors.
 package pebblestore
 
 import (
@@ -25,7 +25,7 @@ const backlogPollInterval = 5 * time.Millisecond
 // unusedKey is reserved: no state has it.
 const unusedKey = "\x00unused"
 
-// Store implements kv.Store on Pebble without a write-ahead log. Each commit is a flush, so it is meant for the
+// Store implements kv.BaseStore on Pebble without a write-ahead log. Each write is a flush, so it is meant for the
 // merged batches of Buffered.
 type Store struct {
 	*Database
@@ -75,39 +75,39 @@ func Open(path string, options Options, create bool) (*Store, error) {
 		s.Close()
 		return nil, fmt.Errorf("open state: %w", err)
 	}
-	s.maintenance.Go(func() { s.buffered.Run(options.FlushInterval, s.Flush) })
+	s.maintenance.Go(func() { s.buffered.Run(options.FlushInterval) })
 	s.maintenance.Go(func() { s.closeDeletedFiles(deletions) })
 	return s, nil
 }
 
 // hasBacklog reports whether level 0 is deeper than maxLevel0Depth in a database that has not stopped.
 func (s *Store) hasBacklog() bool {
-	if s.database.Acquire() != nil {
+	if s.Acquire() != nil {
 		return false
 	}
-	defer s.database.Release()
-	return s.database.Pebble.Metrics().Levels[0].Sublevels > maxLevel0Depth
+	defer s.Release()
+	return s.Pebble.Metrics().Levels[0].Sublevels > maxLevel0Depth
 }
 
 // Flush makes every batch of Buffered durable whose Commit returned before the call.
-func (s *Store) Flush() error { return cmp.Or(s.buffered.Drain(), s.Err()) }
+func (s *Store) Flush() error { return s.buffered.Flush() }
 
 // CreateCheckpoint links the files of the state into path. It flushes first, because a checkpoint
 // without a write-ahead log omits the memtables.
 func (s *Store) CreateCheckpoint(path string) error {
-	if err := s.database.Acquire(); err != nil {
+	if err := s.Acquire(); err != nil {
 		return err
 	}
-	defer s.database.Release()
+	defer s.Release()
 	// Until the first version edit after Open, Pebble gives a checkpoint an empty manifest. The
 	// deletion ensures that the flush makes one.
-	if err := s.database.Check(s.database.Pebble.Delete([]byte(unusedKey), pebble.NoSync)); err != nil {
+	if err := s.Check(s.Pebble.Delete([]byte(unusedKey), pebble.NoSync)); err != nil {
 		return err
 	}
 	if err := cmp.Or(s.Flush(), s.Check(s.Pebble.Flush())); err != nil {
 		return err
 	}
-	return errors.Join(s.database.Pebble.Checkpoint(path), s.database.Err())
+	return errors.Join(s.Pebble.Checkpoint(path), s.Err())
 }
 
 // Close discards the unflushed batches.
@@ -128,49 +128,42 @@ func (s *Store) RetainCheckpoint() (release func()) {
 // SetOpenedIndex sets DurableIndex to the applied index of the state that Open found, unless a flush has set it.
 func (s *Store) SetOpenedIndex(appliedIndex uint64) { s.durableIndex.CompareAndSwap(0, appliedIndex) }
 
-// DurableIndex implements kv.Store.
+// DurableIndex implements kv.BaseStore.
 func (s *Store) DurableIndex() uint64 { return s.durableIndex.Load() }
 
-// NewView implements kv.Store.
+// NewView implements kv.BaseStore.
 func (s *Store) NewView() kv.View {
-	if s.database.Acquire() != nil {
+	if s.Acquire() != nil {
 		return &view{reader: s.reader} // Its reads return the same error.
 	}
-	snapshot := s.database.Pebble.NewSnapshot()
+	snapshot := s.Pebble.NewSnapshot()
 	return &view{reader: reader{database: s.database, source: snapshot}, snapshot: snapshot}
 }
 
-// NewBatch needs no Acquire: a Pebble batch does not use its database before the commit.
-func (s *Store) NewBatch() kv.Batch {
-	expectedBytes := s.previousBatchBytes + s.previousBatchBytes/8
-	return &batch{store: s, writes: s.database.Pebble.NewBatch(pebble.WithInitialSizeBytes(expectedBytes))}
-}
+// batchWriter implements kv.Writer. Writes to a Pebble batch without an index cannot fail.
+type batchWriter struct{ batch *pebble.Batch }
 
-// batch implements kv.Batch. Writes to a Pebble batch without an index cannot fail.
-type batch struct {
-	store  *Store
-	writes *pebble.Batch
-}
+func (w batchWriter) Set(key, value []byte) { _ = w.batch.Set(key, value, nil) }
 
-func (b *batch) Set(key, value []byte) { _ = b.writes.Set(key, value, nil) }
+func (w batchWriter) Delete(key []byte) { _ = w.batch.Delete(key, nil) }
 
-func (b *batch) Delete(key []byte) { _ = b.writes.Delete(key, nil) }
+func (w batchWriter) DeleteRange(lower, upper []byte) { _ = w.batch.DeleteRange(lower, upper, nil) }
 
-func (b *batch) DeleteRange(lower, upper []byte) { _ = b.writes.DeleteRange(lower, upper, nil) }
-
-func (b *batch) Commit(appliedIndex uint64) error {
-	s := b.store
-	s.previousBatchBytes = b.writes.Len()
+// Write implements kv.BaseStore.
+func (s *Store) Write(appliedIndex uint64, copyWrites func(kv.Writer)) error {
 	for s.hasBacklog() {
 		time.Sleep(backlogPollInterval)
 	}
-	err := s.database.Acquire()
+	err := s.Acquire()
 	if err == nil {
-		err = s.database.Check(errors.Join(b.writes.Commit(pebble.NoSync), b.writes.Close(), s.Pebble.Flush(), s.refreshFiles()))
-		s.database.Release()
+		batch := s.Pebble.NewBatch(pebble.WithInitialSizeBytes(s.previousBatchBytes + s.previousBatchBytes/8))
+		copyWrites(batchWriter{batch})
+		s.previousBatchBytes = batch.Len()
+		err = s.Check(errors.Join(batch.Commit(pebble.NoSync), batch.Close(), s.Pebble.Flush(), s.refreshFiles()))
+		s.Release()
 	}
 	if err != nil {
-		return fmt.Errorf("commit state at index %d: %w", appliedIndex, err)
+		return fmt.Errorf("flush state at index %d: %w", appliedIndex, err)
 	}
 	s.durableIndex.Store(appliedIndex)
 	return nil
