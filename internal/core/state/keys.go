@@ -27,6 +27,7 @@ const (
 	kindSessionResult = 'r' // session ID, slot
 	kindSession       = 's' // session ID: the fields that never change
 	kindSessionLease  = 't' // session ID: the fields that do
+	kindRenewals      = 'u' // log index: the renewals of one entry, from format 3 on
 	kindWatchHistory  = 'w' // last revision: the events of one entry
 	kindExtension     = 'x' // epoch: the lease clock at that extension of the leases
 	kindEndedSession  = 'z' // session ID: the cause and the size of a session that awaits its removal

@@ -20,14 +20,16 @@ func (m *Machine) isAlive(s *session) bool { return m.getExpiryClock() < s.deadl
 
 func (m *Machine) startLease(s *session) {
 	s.deadline, s.extensionEpoch = m.header.LeaseClock+s.getLease(), uint32(m.header.ExtensionCount)
-	m.writeSessionLease(s)
 }
 
-func (m *Machine) writeSessionLease(s *session) {
+func (m *Machine) writeSessionLease(s *session) { m.writes.set(m.encodeSessionLease(s)) }
+
+// encodeSessionLease returns m.key and m.value.
+func (m *Machine) encodeSessionLease(s *session) (key, value []byte) {
 	m.key = buildNumberKey(m.key, kindSessionLease, s.id)
 	m.value = appendNumbers(m.value[:0], uint64(s.deadline), s.renewalNumber, uint64(s.extensionEpoch),
 		uint64(s.ephemeralFileCount), encodeBool(s.isRevoked))
-	s.leaseHash = m.writes.replace(m.key, m.value, s.leaseHash)
+	return m.key, m.value
 }
 
 func (s *session) decodeLease(value []byte) error {
@@ -66,6 +68,7 @@ func (m *Machine) renewSessions(request *wire.RenewSessions, caller *wire.Caller
 		if request.Number == 0 || request.Number > s.renewalNumber {
 			s.renewalNumber = max(s.renewalNumber, request.Number)
 			m.startLease(s)
+			m.recordRenewal(s)
 		}
 	}
 	return nil

@@ -11,21 +11,21 @@ import (
 
 // scanSessionRecords passes each value of kind to decode, with the session record that has the same
 // index in key order. It returns the session IDs of the keys.
-func (l *loader) scanSessionRecords(kind byte, decode func(s *session, id uint64, value []byte, hash recordHash) error) ([]uint64, error) {
+func (l *loader) scanSessionRecords(kind byte, decode func(s *session, id uint64, value []byte) error) ([]uint64, error) {
 	ids := allocateTable[uint64](int(l.header.SessionCount))[:0]
-	err := l.scanKind(kind, func(key, value []byte, hash recordHash) error {
+	err := l.scanKind(kind, func(key, value []byte, _ recordHash) error {
 		if len(ids) == cap(ids) {
 			return fmt.Errorf("%w: more than the expected %d records have kind %q", kv.ErrCorrupt, len(ids), kind)
 		}
 		id := parseKeyNumber(key, 0)
 		ids = append(ids, id)
-		return decode(l.sessions.get(reference(len(ids))), id, value, hash)
+		return decode(l.sessions.get(reference(len(ids))), id, value)
 	})
 	return ids, err
 }
 
 func (l *loader) loadSessions() (err error) {
-	l.sessionIDs, err = l.scanSessionRecords(kindSession, func(s *session, id uint64, value []byte, _ recordHash) error {
+	l.sessionIDs, err = l.scanSessionRecords(kindSession, func(s *session, id uint64, value []byte) error {
 		record, err := decodeSession(value)
 		s.id, s.leaseMs, s.createdAtUnixUs = id, uint32(record.lease.Milliseconds()), record.createdAtUnixUs
 		s.name, s.principal = storeInArena(&l.sessions.text, record.name), l.sessions.retainPrincipal(record.principal)
@@ -46,15 +46,17 @@ func (l *loader) indexNonces() {
 }
 
 func (l *loader) loadLeases() (err error) {
-	l.leaseOwnerIDs, err = l.scanSessionRecords(kindSessionLease, func(s *session, _ uint64, value []byte, hash recordHash) error {
-		s.leaseHash = hash
+	l.leaseOwnerIDs, err = l.scanSessionRecords(kindSessionLease, func(s *session, _ uint64, value []byte) error {
 		return s.decodeLease(value)
 	})
 	return err
 }
 
-// scheduleExpiries raises the stored deadlines by the stored extensions, and builds the timers.
+// scheduleExpiries raises the stored deadlines by the stored renewals and extensions, and builds the timers.
 func (l *loader) scheduleExpiries() error {
+	if err := l.loadRenewals(); err != nil {
+		return err
+	}
 	clockByEpoch := make(map[uint64]time.Duration)
 	err := l.scanKind(kindExtension, func(key, value []byte, _ recordHash) error {
 		record := decoder{data: value}

@@ -81,6 +81,7 @@ type Machine struct {
 	writes     writeBuffer
 	prefetcher prefetcher
 	results    slab[sessionResult]
+	renewals   renewalLog
 	events     eventBuffer
 	work       workCounter
 	removals   removalTable
@@ -143,6 +144,7 @@ func (m *Machine) applyEntry(entry *Entry, gatewayNonce uint64, output *Output) 
 	if entry.Body != nil {
 		m.applyBody(entry.Body, gatewayNonce, output)
 		m.acl.Store(m.pendingACL)
+		m.flushRenewals()
 		m.flushEventsTo(output)
 	}
 	m.header.updateChecksum(m.writes.takeEffectHash())

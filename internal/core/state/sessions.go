@@ -14,13 +14,14 @@ type nonceDigest [16]byte
 
 // session fills two cache lines, of which a renewal uses only the first.
 type session struct {
-	// The record of kindSessionLease.
+	// The record of kindSessionLease, and the latest renewal.
 	deadline      time.Duration
 	renewalNumber uint64
 	// extensionEpoch is header.ExtensionCount at the last renewal. Only the extension with this
 	// epoch applies to the session.
-	extensionEpoch     uint32
-	leaseHash          recordHash
+	extensionEpoch uint32
+	// latestRenewal is in Machine.renewals, or none.
+	latestRenewal      reference
 	ephemeralFileCount uint16
 	isRevoked          bool
 
@@ -179,8 +180,11 @@ func (m *Machine) createSession(request *wire.CreateSession, caller *wire.Caller
 		name:      storeInArena(&m.sessions.text, request.Name),
 		principal: m.sessions.retainPrincipal([]byte(caller.GetPrincipal())),
 	})
-	m.writeSession(s)
+	key, value := m.encodeSession(s)
+	m.writes.replace(key, value, absentRecord)
 	m.startLease(s)
+	key, value = m.encodeSessionLease(s)
+	m.writes.replace(key, value, absentRecord)
 	m.sessions.scheduleExpiry(created)
 	m.reply.setSession(s.id, lease)
 	return nil
@@ -212,10 +216,11 @@ func (m *Machine) revokeSession(id uint64) *wire.Error {
 func (m *Machine) deleteSession(r reference) {
 	s := m.sessions.get(r)
 	m.deleteSessionWorkers(s)
-	m.key = buildNumberKey(m.key, kindSession, s.id)
-	m.writes.delete(m.key)
+	key, value := m.encodeSession(s)
+	m.writes.remove(key, hashRecord(key, value))
 	m.key = buildNumberKey(m.key, kindSessionLease, s.id)
-	m.writes.remove(m.key, s.leaseHash)
+	m.writes.delete(m.key)
+	m.releaseRenewalRecord(s.latestRenewal)
 	m.sessions.remove(r)
 	m.header.SessionCount--
 }
@@ -240,7 +245,8 @@ type sessionRecord struct {
 	name, principal []byte
 }
 
-func (m *Machine) writeSession(s *session) {
+// encodeSession returns m.key and m.value.
+func (m *Machine) encodeSession(s *session) (key, value []byte) {
 	m.key = buildNumberKey(m.key, kindSession, s.id)
 	nonce := m.sessions.getNonce(s)
 	m.value = appendBytes(appendNumbers(m.value[:0], uint64(s.getLease()), uint64(s.createdAtUnixUs)), nonce[:])
@@ -248,7 +254,7 @@ func (m *Machine) writeSession(s *session) {
 	if s.secret != (secretDigest{}) {
 		m.value = append(m.value, s.secret[:]...)
 	}
-	m.writes.replace(m.key, m.value, absentRecord)
+	return m.key, m.value
 }
 
 func decodeSession(value []byte) (sessionRecord, error) {
