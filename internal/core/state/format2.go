@@ -22,3 +22,8 @@ func (m *Machine) performFormat2DueWork(commandCount int) {
 	}
 	m.expireQueuedResults(format2WorkPerEntry + 2*commandCount)
 }
+
+// isDelayed depends only on the lease clock. In format 2, a lock-delay lasts until its turn in the due work.
+func (m *Machine) isDelayed(l *lock) bool {
+	return l.delayedUntil > m.header.LeaseClock || l.delaySerial != 0 && m.header.Format == oldestFormatVersion
+}

@@ -40,7 +40,7 @@ func (m *Machine) assignShard(g *group, assignment *wire.ShardAssignment) (hasEf
 	}
 	if target != nil {
 		acquire := &wire.Acquire{Path: wire.GetShardPath(g.path, index), Value: []byte(target.value)}
-		m.addClaim(m.findLockForAcquire(acquire.Path), target.session, acquire, 0)
+		m.addClaim(m.locks.find(acquire.Path), target.session, acquire, 0)
 	}
 	return m.revokeShard(owner, index, sequencer) || previous != nil || target != nil
 }

@@ -22,7 +22,7 @@ func (m *Machine) areGrantsSuspended() bool { return m.header.LeaseClock < m.hea
 
 // isGrantable reports whether a claim with mode, if it is first in the queue, may hold l.
 func (m *Machine) isGrantable(l *lock, mode wire.LockMode) bool {
-	if l.delaySerial != 0 || m.areGrantsSuspended() {
+	if m.isDelayed(l) || m.areGrantsSuspended() {
 		return false
 	}
 	if defect.IsEnabled(defect.ShareExclusiveLock) && mode == wire.LockMode_SHARED {
@@ -43,8 +43,8 @@ func (m *Machine) grantFirstWaiter(l *lock, cause wire.Event_Cause) {
 	m.emitLockEvent(wire.Event_LOCK_ACQUIRED, c, cause)
 }
 
-// advanceQueue grants a lock to every waiter that may now hold it. If the step ends first, a lock-delay
-// that is already over makes later due work continue.
+// advanceQueue grants a lock to every waiter that may now hold it. If the step ends first, the lock gets
+// a timer that is already due, so that later due work continues.
 func (m *Machine) advanceQueue(r reference) {
 	for l := m.locks.get(r); l.firstWaiter != none; {
 		waiter := m.locks.claims.get(l.firstWaiter)

@@ -15,7 +15,7 @@ func (m *Machine) acquireLock(request *wire.Acquire, id *wire.RequestId, caller 
 	if err := m.checkWorkerAcquire(request); err != nil {
 		return err
 	}
-	lockReference := m.findLockForAcquire(request.Path)
+	lockReference := m.locks.find(request.Path)
 	if _, existing := m.locks.findClaim(lockReference, sessionReference); existing != nil {
 		return m.repeatAcquire(existing, request, id)
 	}
@@ -58,20 +58,6 @@ func (m *Machine) addClaim(lockReference, sessionReference reference, request *w
 		m.delayLock(lockReference, h.GrantsResumeAt)
 	}
 	return c
-}
-
-// findLockForAcquire first ends a lock-delay that is over and has no waiter, so that it refuses no acquire
-// while it awaits its turn in the due work.
-func (m *Machine) findLockForAcquire(path string) reference {
-	r := m.locks.find(path)
-	if r == none || m.header.Format == oldestFormatVersion {
-		return r
-	}
-	if l := m.locks.get(r); l.delaySerial == 0 || l.delayedUntil > m.header.LeaseClock || l.firstWaiter != none {
-		return r
-	}
-	m.endLockDelay(r)
-	return m.locks.find(path)
 }
 
 // repeatAcquire handles an acquire by a session that already has a claim on the lock.

@@ -14,7 +14,7 @@ type lock struct {
 	claims      list
 	firstWaiter reference
 	waiterCount uint32
-	// delaySerial is not 0 while a lock-delay, which ends at delayedUntil, blocks all grants.
+	// No claim is granted before delayedUntil. delaySerial is not 0 until the timer for that time has advanced the queue.
 	delaySerial  uint64
 	delayedUntil time.Duration
 }

@@ -261,7 +261,7 @@ func (r *referenceModel) isBlocked(c *modelClaim) bool {
 			return true
 		}
 	}
-	return r.delays[c.Path] != nil
+	return r.delays[c.Path] != nil && r.delays[c.Path].until > r.clock
 }
 
 func (r *referenceModel) grantClaim(c *modelClaim, cause wire.Event_Cause) {
@@ -272,10 +272,6 @@ func (r *referenceModel) grantClaim(c *modelClaim, cause wire.Event_Cause) {
 
 func (r *referenceModel) acquireLock(request *wire.Acquire, id *wire.RequestId) *wire.Response {
 	c := &modelClaim{Acquire: request, resultKey: getResultKey(id)}
-	isWaiter := func(claim *modelClaim) bool { return claim.sequencer == 0 }
-	if delay := r.delays[c.Path]; delay != nil && delay.until <= r.clock && !slices.ContainsFunc(r.getClaims(c.Path), isWaiter) {
-		delete(r.delays, c.Path)
-	}
 	switch existing := r.findClaim(request.Path, request.SessionId); {
 	case existing != nil && existing.sequencer != 0:
 		return &wire.Response{Error: &wire.Error{Code: wire.Code_ALREADY_HELD, Sequencer: existing.sequencer}}
