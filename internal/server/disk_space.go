@@ -75,7 +75,7 @@ func (e *engine) manageSpace() error {
 			return err
 		}
 		space := e.directory.MeasureSpace()
-		if space.NeedsFlush() {
+		if space.NeedsFlush() || space.UnflushedBytes > e.server.config.LogRetentionBytes {
 			e.directory.RequestFlush()
 		}
 		if !space.MustWaitForFlush() || !time.Now().Before(deadline) || e.ctx.Err() != nil {

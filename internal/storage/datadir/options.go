@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	defaultCacheBytes             = 32 << 20
+	defaultCacheBytes             = 8 << 20
 	defaultValueCacheBytes        = 64 << 20
-	defaultFlushInterval          = 2 * time.Second
+	defaultFlushInterval          = 10 * time.Second
 	defaultSnapshotBytesPerSecond = 256 << 20
 	defaultScrubBytesPerSecond    = 4 << 20
 	scrubBurstBytes               = 128 << 10
@@ -23,12 +23,11 @@ const (
 type Options struct {
 	FS     vfs.FS
 	Logger *slog.Logger
-	// CacheBytes bounds the state's block cache, which grows on demand.
+	// CacheBytes bounds the block cache of the state's iterators, which grows on demand.
 	CacheBytes int64
 	// ValueCacheBytes bounds the cache of single values above it, which grows on demand too.
 	ValueCacheBytes int
-	// FlushInterval bounds the age of committed state that is not durable, and with it the part of the
-	// log that a restart applies again.
+	// FlushInterval bounds the age of committed state that is not durable. A busy state is flushed earlier.
 	FlushInterval time.Duration
 	// SnapshotBytesPerSecond limits all concurrent WriteSnapshot calls together.
 	SnapshotBytesPerSecond int

@@ -15,12 +15,12 @@ import (
 // the measurements.
 const (
 	// memtableBytes is small, because Pebble flushes a batch of half that size as it is, without
-	// inserting its keys into a memtable. The drains of a busy store are such batches.
+	// inserting its keys into a memtable. The flushes of a busy store are such batches.
 	memtableBytes = 1 << 20
-	// maxMemtableCount makes a drain wait until the previous large one is flushed.
+	// maxMemtableCount makes a write wait until the previous large one is flushed.
 	maxMemtableCount = 4
 	// level0Threshold starts a compaction at half as many overlapping tables.
-	level0Threshold = 8
+	level0Threshold = 20
 	// maxLevel0Depth is the number of overlapping tables at which Commit waits for compactions.
 	maxLevel0Depth = 48
 	// baseLevelBytes and tableBytes keep each compaction short, so that it completes even in a process
