@@ -257,7 +257,7 @@ func (r *referenceModel) isBlocked(c *modelClaim) bool {
 		if earlier == c {
 			break
 		}
-		if earlier.Mode == wire.LockMode_EXCLUSIVE || c.Mode == wire.LockMode_EXCLUSIVE {
+		if earlier.sequencer == 0 || earlier.Mode == wire.LockMode_EXCLUSIVE || c.Mode == wire.LockMode_EXCLUSIVE {
 			return true
 		}
 	}
