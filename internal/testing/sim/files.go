@@ -134,16 +134,19 @@ type fileStore struct {
 func (s fileStore) NewBatch() kv.Batch   { return batchPair{s.Store.NewBatch(), s.model.NewBatch()} }
 func (s fileStore) DurableIndex() uint64 { return s.model.DurableIndex() }
 
-type batchPair [2]kv.Batch
+type batchPair struct {
+	kv.Batch
+	model kv.Batch
+}
 
-func (b batchPair) Set(key, value []byte) { b[0].Set(key, value); b[1].Set(key, value) }
-func (b batchPair) Delete(key []byte)     { b[0].Delete(key); b[1].Delete(key) }
+func (b batchPair) Set(key, value []byte) { b.Batch.Set(key, value); b.model.Set(key, value) }
+func (b batchPair) Delete(key []byte)     { b.Batch.Delete(key); b.model.Delete(key) }
 
 func (b batchPair) DeleteRange(lower, upper []byte) {
-	b[0].DeleteRange(lower, upper)
-	b[1].DeleteRange(lower, upper)
+	b.Batch.DeleteRange(lower, upper)
+	b.model.DeleteRange(lower, upper)
 }
 
 func (b batchPair) Commit(appliedIndex uint64) error {
-	return errors.Join(b[0].Commit(appliedIndex), b[1].Commit(appliedIndex))
+	return errors.Join(b.Batch.Commit(appliedIndex), b.model.Commit(appliedIndex))
 }
