@@ -145,7 +145,7 @@ func alignLog(log raftlog.Log, appliedIndex, appliedTerm uint64) error {
 // the one that Core.OfferSnapshot accepted, and report it to Core.ResetState and the router.
 func Persist(log *RecordedLog, messages []*raftpb.Message, installSnapshot func() error) error {
 	needsSync := false
-	for _, message := range messages {
+	for _, message := range mergeAppends(messages) {
 		var hardState *raftpb.HardState
 		if message.Term != nil {
 			hardState = &raftpb.HardState{Term: message.Term, Vote: message.Vote, Commit: message.Commit}
@@ -170,6 +170,22 @@ func Persist(log *RecordedLog, messages []*raftpb.Message, installSnapshot func(
 		}
 	}
 	return nil
+}
+
+// mergeAppends joins each message to the previous one if it only continues that, so that they take one write.
+func mergeAppends(messages []*raftpb.Message) (merged []*raftpb.Message) {
+	var last *raftpb.Message
+	for _, message := range messages {
+		if last == nil || last.Snapshot != nil || message.Snapshot != nil ||
+			len(last.Entries) > 0 && len(message.Entries) > 0 && message.Entries[0].GetIndex() != last.Entries[len(last.Entries)-1].GetIndex()+1 {
+			last = &raftpb.Message{Snapshot: message.Snapshot}
+			merged = append(merged, last)
+		}
+		if last.Entries = append(last.Entries, message.Entries...); message.Term != nil {
+			last.Term, last.Vote, last.Commit = message.Term, message.Vote, message.Commit
+		}
+	}
+	return merged
 }
 
 func persistSnapshot(log raftlog.Log, message *raftpb.Message, installSnapshot func() error) error {

@@ -25,6 +25,8 @@ type segmentBackend struct {
 	writtenBytes uint64
 	syncedBytes  uint64
 	buffer       []byte
+	// unwrittenState, unless it is nil, is a hard state that is written with the next record or sync.
+	unwrittenState *hardState
 	// oldestSequence is the oldest segment that the written records need.
 	oldestSequence uint64
 
@@ -102,6 +104,10 @@ func (b *segmentBackend) writeRecord(encoded []byte) error {
 }
 
 func (b *segmentBackend) appendEntries(next *summary, entries []*raftpb.Entry, isOverwrite bool) error {
+	if b.unwrittenState = nil; len(entries) == 0 {
+		b.unwrittenState = new(next.hardState)
+		return nil
+	}
 	encoded := appendHardState(startRecord(b.buffer, kindAppend), next.hardState)
 	for _, entry := range entries {
 		encoded = appendEntry(encoded, entry)
@@ -110,13 +116,19 @@ func (b *segmentBackend) appendEntries(next *summary, entries []*raftpb.Entry, i
 	if err := b.writeRecord(encoded); err != nil {
 		return err
 	}
-	if len(entries) > 0 {
-		location.firstIndex = entries[0].GetIndex()
-		b.mutex.Lock()
-		b.extents.addRecord(location, isOverwrite)
-		b.mutex.Unlock()
-	}
+	location.firstIndex = entries[0].GetIndex()
+	b.mutex.Lock()
+	b.extents.addRecord(location, isOverwrite)
+	b.mutex.Unlock()
 	return b.maybeRotate(next)
+}
+
+func (b *segmentBackend) writeHardState() error {
+	state := b.unwrittenState
+	if b.unwrittenState = nil; state == nil {
+		return nil
+	}
+	return b.writeRecord(appendHardState(startRecord(b.buffer, kindAppend), *state))
 }
 
 // maybeRotate changes to the next segment when the active one is nearly full. While the next one is
@@ -140,6 +152,9 @@ func (b *segmentBackend) maybeRotate(current *summary) error {
 }
 
 func (b *segmentBackend) sync() error {
+	if err := b.writeHardState(); err != nil {
+		return err
+	}
 	if b.syncedBytes < b.writtenBytes {
 		if err := b.active.file.SyncData(); err != nil {
 			return err
@@ -157,12 +172,18 @@ func (b *segmentBackend) sync() error {
 
 func (b *segmentBackend) reset(next *summary) error {
 	b.dropUnused(next)
+	if err := b.writeHardState(); err != nil {
+		return err
+	}
 	return b.writeRecord(appendIntegers(startRecord(b.buffer, kindReset), next.lastIndex, next.getLastTerm()))
 }
 
 // truncate leaves the files to the next sync: recovery needs them until this record is durable.
 func (b *segmentBackend) truncate(next *summary) error {
 	b.dropUnused(next)
+	if err := b.writeHardState(); err != nil {
+		return err
+	}
 	return b.writeRecord(appendIntegers(startRecord(b.buffer, kindTruncate), next.getFirstIndex()-1, b.oldestSequence))
 }
 
@@ -243,7 +264,7 @@ func collectEntries(payload []byte, low, high uint64, result *collector) uint64 
 func (b *segmentBackend) close(hasFailed bool) error {
 	err := b.allocator.close()
 	if !hasFailed {
-		err = errors.Join(err, b.writeRecord(startRecord(b.buffer, kindMarker)))
+		err = errors.Join(err, b.writeHardState(), b.writeRecord(startRecord(b.buffer, kindMarker)))
 	}
 	if b.active != nil {
 		err = errors.Join(err, b.active.file.Close())
