@@ -21,8 +21,10 @@ const (
 	positionOffsetBits = 15
 	chunkBytes         = recordAlignment << positionOffsetBits
 	// keyOverheadBytes approximates the index entries of one key.
-	keyOverheadBytes = 32
-	slotHashShift    = 32
+	keyOverheadBytes   = 32
+	slotHashShift      = 32
+	unindexedHashCount = 2048
+	recordsPerPrefetch = 64
 )
 
 var (
@@ -76,6 +78,11 @@ type delta struct {
 	end                 uint32
 	keyCount, sizeBytes int
 	appliedIndex        uint64
+	// unindexed has the slots of the records that await indexRecords. unindexedHashes is a filter of their keys.
+	unindexed       []uint64
+	unindexedHashes [unindexedHashCount]bool
+	// loadedSum keeps the compiler from removing the loads of indexRecords.
+	loadedSum byte
 }
 
 // newDelta returns a delta with one reference.
@@ -176,28 +183,56 @@ func (d *delta) allocate(sizeBytes int) (position uint32) {
 	return d.end - unitCount
 }
 
-func (d *delta) put(r record) (position uint32) {
-	if 2*d.keyCount >= len(*d.slots.Load()) {
-		d.resizeSlots(d.keyCount)
-	}
-	keyHash, valueLength := hashKey(r.key), uint32(len(r.value))
+// appendRecord writes a record that no reader finds before indexRecords.
+func (d *delta) appendRecord(r record) (position uint32) {
+	valueLength := uint32(len(r.value))
 	if !r.exists {
 		valueLength = deletedValueLength
 	}
-	slot, previous := d.findSlot(r.key, keyHash)
 	position = d.allocate(recordHeaderBytes + len(r.key) + len(r.value))
 	data := d.getBytes(position)
-	binary.LittleEndian.PutUint32(data, previous)
 	binary.LittleEndian.PutUint32(data[4:], uint32(len(r.key)))
 	binary.LittleEndian.PutUint32(data[8:], valueLength)
 	copy(data[recordHeaderBytes:], r.key)
 	copy(data[recordHeaderBytes+len(r.key):], r.value)
+	keyHash := hashKey(r.key)
+	d.unindexed, d.unindexedHashes[keyHash%unindexedHashCount] = append(d.unindexed, uint64(keyHash)<<slotHashShift|uint64(position)), true
+	return position
+}
+
+// indexRecords first loads the slots and the records in them. The cache misses of those short loops overlap, while
+// those of successive insertions would follow each other.
+func (d *delta) indexRecords() {
+	if 2*(d.keyCount+len(d.unindexed)) >= len(*d.slots.Load()) {
+		d.resizeSlots(d.keyCount + len(d.unindexed))
+	}
+	slots := *d.slots.Load()
+	for contents := range slices.Chunk(d.unindexed, recordsPerPrefetch) {
+		var loaded [recordsPerPrefetch]uint64
+		for index, content := range contents {
+			loaded[index] = slots[content>>slotHashShift&uint64(len(slots)-1)].Load()
+		}
+		for index, content := range contents {
+			if (loaded[index]^content)>>slotHashShift == 0 && loaded[index] != 0 {
+				d.loadedSum += d.getBytes(uint32(loaded[index]))[recordHeaderBytes]
+			}
+		}
+		for _, content := range contents {
+			d.indexRecord(uint32(content), uint32(content>>slotHashShift))
+		}
+	}
+	d.unindexed = d.unindexed[:0]
+}
+
+func (d *delta) indexRecord(position, keyHash uint32) {
+	key := d.getKey(position)
+	slot, previous := d.findSlot(key, keyHash)
+	binary.LittleEndian.PutUint32(d.getBytes(position), previous)
 	slot.Store(uint64(keyHash)<<slotHashShift | uint64(position))
-	if previous == 0 {
-		d.partitions[getPartitionIndex(r.key)].addKey(position)
+	if d.unindexedHashes[keyHash%unindexedHashCount] = false; previous == 0 {
+		d.partitions[getPartitionIndex(key)].addKey(position)
 		d.keyCount, d.sizeBytes = d.keyCount+1, d.sizeBytes+keyOverheadBytes
 	}
-	return position
 }
 
 // deleteRange keeps the slices of deleted.

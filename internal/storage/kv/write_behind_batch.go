@@ -35,6 +35,9 @@ func (s *WriteBehindStore) NewBatch() Batch {
 
 func (b *writeBehindBatch) Get(key []byte, visit func(value []byte) error) (bool, error) {
 	keyHash := hashKey(key)
+	if b.delta.unindexedHashes[keyHash%unindexedHashCount] {
+		b.delta.indexRecords()
+	}
 	if r, isKnown := b.delta.get(key, keyHash, b.delta.end); isKnown {
 		return r.visitValue(visit)
 	}
@@ -42,15 +45,16 @@ func (b *writeBehindBatch) Get(key []byte, visit func(value []byte) error) (bool
 }
 
 func (b *writeBehindBatch) NewIterator(lower, upper []byte) (Iterator, error) {
+	b.delta.indexRecords()
 	return newViewIterator(&deltaView{b.store.lifetime, b.delta.retain(), b.delta.end, b.store.newViewExcept(b.delta)}, lower, upper)
 }
 
 func (b *writeBehindBatch) Set(key, value []byte) {
-	b.positions = append(b.positions, b.delta.put(record{key, value, true}))
+	b.positions = append(b.positions, b.delta.appendRecord(record{key, value, true}))
 }
 
 func (b *writeBehindBatch) Delete(key []byte) {
-	b.positions = append(b.positions, b.delta.put(record{key: key}))
+	b.positions = append(b.positions, b.delta.appendRecord(record{key: key}))
 }
 
 func (b *writeBehindBatch) DeleteRange(lower, upper []byte) {
@@ -58,6 +62,7 @@ func (b *writeBehindBatch) DeleteRange(lower, upper []byte) {
 }
 
 func (b *writeBehindBatch) Commit(appliedIndex uint64) error {
+	b.delta.indexRecords()
 	flushStarted, err := b.publish(appliedIndex)
 	b.delta.release()
 	if b.delta = nil; flushStarted != nil {
@@ -101,7 +106,8 @@ func (b *writeBehindBatch) moveTo(active *delta) {
 			active.deleteRange(deletedRanges[index].keyRange)
 		} else {
 			r, _ := flushed.readRecord(position)
-			active.put(r)
+			active.appendRecord(r)
 		}
 	}
+	active.indexRecords()
 }
