@@ -201,8 +201,8 @@ func (l *dispatchLoad) generateArrivals(ratePerSecond float64, arrive func()) {
 	}
 }
 
-// generateRound returns the next entry, and the reads that follow it. extraWriteRate adds overwrites of 256 bytes.
-func (l *dispatchLoad) generateRound(rateFactor, extraWriteRate float64) (*wire.Entry, *wire.CommandBatch) {
+// generateRound returns the next entry, and the reads that follow it.
+func (l *dispatchLoad) generateRound(rateFactor float64) (*wire.Entry, *wire.CommandBatch) {
 	l.roundIndex++
 	l.entry, l.reads = &wire.Entry{ClockAdvanceNs: int64(*roundInterval), TimeUnixUs: time.Now().UnixMicro()}, new(wire.CommandBatch)
 	l.entry.Batches = []*wire.CommandBatch{{GatewayNonce: testGatewayNonce + uint64(l.roundIndex%gatewayCount)}}
@@ -213,12 +213,13 @@ func (l *dispatchLoad) generateRound(rateFactor, extraWriteRate float64) (*wire.
 	for time.Duration(l.renewedCount*sessionsPerWorker)*renewalInterval < time.Duration(l.roundIndex*l.sessionCount)**roundInterval {
 		l.renewWorker()
 	}
-	l.generateArrivals(extraWriteRate, func() { l.putFile(formatDatasetPath(l.random.IntN(l.fileCount)), 256) })
+	l.generateArrivals(*steadyWriteRate, func() { l.putFile(formatDatasetPath(l.random.IntN(l.fileCount)), 256) })
 	l.generateArrivals(rateFactor*750, func() { l.putFile(l.drawDatasetPath(), l.drawFileSize()) })
 	l.generateArrivals(rateFactor*450, l.writeShardState)
 	l.generateArrivals(rateFactor*300, l.createOrDeleteFile)
 	l.generateArrivals(rateFactor*1600, func() { l.startJob(false) })
 	l.generateArrivals(rateFactor*200, func() { l.startJob(true) })
+	l.generateArrivals(*steadyReadRate, func() { l.readFile(formatDatasetPath(l.random.IntN(l.fileCount))) })
 	rateFactor /= gatewayCount
 	l.generateArrivals(rateFactor*11250, func() { l.readFile(l.drawDatasetPath()) })
 	l.generateArrivals(rateFactor*750, func() { l.readFile(formatTaskPath("state", l.drawShard())) })

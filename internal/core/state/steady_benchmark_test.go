@@ -34,6 +34,7 @@ var (
 	steadySessionCount = flag.Int("session-count", 46_000, "number of sessions, a multiple of 1000")
 	steadyRateFactor   = flag.Float64("rate-factor", 5, "multiple of the reference rates")
 	steadyWriteRate    = flag.Float64("write-rate", 0, "additional overwrites of 256 bytes per second, of uniformly drawn files")
+	steadyReadRate     = flag.Float64("read-rate", 0, "additional reads per second, of uniformly drawn files")
 	steadyDuration     = flag.Duration("load-duration", 30*time.Second, "duration of the load")
 	roundInterval      = flag.Duration("round-interval", 2*time.Millisecond, "time between two entries")
 	steadyProfilePath  = flag.String("load-profile", "", "file for a CPU profile of the load")
@@ -121,7 +122,7 @@ func writeRounds(b *testing.B, load *dispatchLoad, firstIndex uint64) *roundFile
 	b.Cleanup(func() { require.NoError(b, file.Close()) })
 	rounds := &roundFile{file: file, roundCount: int(*steadyDuration / *roundInterval), firstIndex: firstIndex}
 	for range rounds.roundCount {
-		entry, reads := load.generateRound(*steadyRateFactor, *steadyWriteRate)
+		entry, reads := load.generateRound(*steadyRateFactor)
 		for _, message := range []wire.Message{entry, reads} {
 			_, err := file.Write(wire.AppendMessage(binary.AppendUvarint(nil, uint64(message.SizeVT())), message))
 			require.NoError(b, err)
