@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -35,7 +36,13 @@ func drawRange(random *rand.Rand) (lower, upper []byte) {
 }
 
 func commitRandomBatch(store Store, seed, index uint64) error {
-	random, batch := rand.New(rand.NewPCG(seed, index)), store.NewBatch()
+	batch := store.NewBatch()
+	addRandomWrites(batch, seed, index)
+	return batch.Commit(index)
+}
+
+func addRandomWrites(batch Batch, seed, index uint64) {
+	random := rand.New(rand.NewPCG(seed, index))
 	for range random.IntN(20) {
 		switch kind := random.IntN(30); {
 		case kind == 0:
@@ -47,7 +54,6 @@ func commitRandomBatch(store Store, seed, index uint64) error {
 		}
 	}
 	batch.Set(positionKey, formatNumber(index))
-	return batch.Commit(index)
 }
 
 // readRandomly returns the results of lookups, seeks and steps that depend only on seed.
@@ -162,4 +168,50 @@ func TestConcurrentViewShowsOneCommittedState(t *testing.T) {
 		commit(index)
 		runtime.Gosched()
 	}
+}
+
+func TestOnlyABatchSeesItsWritesBeforeTheCommit(t *testing.T) {
+	random, expected := rand.New(rand.NewPCG(0, 0)), NewMemoryStore()
+	store := NewWriteBehindStore(NewMemoryStore(), NewCache(0), contextLifetime{t.Context()})
+	for index := range uint64(150) {
+		expectedBatch, batch := expected.NewBatch(), store.NewBatch()
+		for step := range random.Uint64N(4) {
+			addRandomWrites(expectedBatch, step, index)
+			addRandomWrites(batch, step, index)
+			key := drawKey(random)
+			require.Equal(t, readValue(t, expectedBatch, key), readValue(t, batch, key))
+			if random.IntN(4) == 0 {
+				require.NoError(t, store.Flush())
+			}
+			require.Equal(t, readRandomly(t, expectedBatch, index), readRandomly(t, batch, index))
+			require.Equal(t, readRandomly(t, expected, index), readRandomly(t, store, index))
+		}
+		require.NoError(t, errors.Join(expectedBatch.Commit(index), batch.Commit(index)))
+	}
+}
+
+func TestValuesAroundTheChunkSize(t *testing.T) {
+	store := NewWriteBehindStore(NewMemoryStore(), NewCache(0), contextLifetime{t.Context()})
+	generateValue := func(key byte) []byte { return bytes.Repeat([]byte{key}, chunkBytes-30+int(key)) }
+	batch := store.NewBatch()
+	for key := range byte(30) {
+		batch.Set([]byte{key}, generateValue(key))
+		batch.Delete([]byte{key, 0})
+	}
+	require.NoError(t, batch.Commit(1))
+	for range 2 {
+		for key := range byte(30) {
+			require.True(t, string(generateValue(key)) == readValue(t, store, []byte{key}), "key %d", key)
+		}
+		require.NoError(t, store.Flush())
+	}
+}
+
+func TestAbandonedBatchIsNeverPublished(t *testing.T) {
+	store := NewWriteBehindStore(NewMemoryStore(), NewCache(0), contextLifetime{t.Context()})
+	require.NoError(t, store.NewBatch().Commit(1))
+	store.NewBatch().Set(positionKey, nil)
+	require.ErrorIs(t, store.NewBatch().Commit(2), errAbandonedBatch)
+	require.NoError(t, store.Flush())
+	require.Equal(t, "absent", readValue(t, store, positionKey))
 }

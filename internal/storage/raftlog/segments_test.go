@@ -3,10 +3,12 @@ package raftlog
 import (
 	"bytes"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/storage/kv"
 	"github.com/rookline/lockcell/internal/testing/disktest"
@@ -111,4 +113,23 @@ func TestTruncatedSegmentsAreRemovedOrRecycled(t *testing.T) {
 		names, err := fs.List(testPath)
 		return err == nil && len(names) <= maxRecycledSegments+3
 	}, time.Minute, time.Millisecond)
+}
+
+func TestCommitIndexSharesTheWriteOfTheNextEntries(t *testing.T) {
+	fs := disktest.NewFS()
+	log := opener(OpenSegments).createLog(t, fs)
+	defer log.Close()
+	var isSyncByOperation []bool
+	fs.SetHook(func(operation disktest.Operation) error {
+		if strings.HasSuffix(operation.Path, "01"+segmentSuffix) {
+			isSyncByOperation = append(isSyncByOperation, operation.IsSync)
+		}
+		return nil
+	})
+	defer fs.SetHook(nil)
+	for index := range uint64(2) {
+		require.NoError(t, log.Append(&raftpb.HardState{Term: new(uint64(1)), Commit: &index}, nil))
+		require.NoError(t, errors.Join(log.Append(nil, newEntries(index+1, 1, 100)), log.Sync()))
+	}
+	require.Equal(t, []bool{false, true, false, true}, isSyncByOperation)
 }
