@@ -100,10 +100,20 @@ func (e *engine) truncateLog() error {
 	return e.directory.Log().ReleaseSpace()
 }
 
+// runCompactor also compacts after the deletion of most files, which Pebble would do only after many more flushes.
 func (e *engine) runCompactor() {
+	var peakBytes uint64
 	for delay := compactionInterval; clock.Sleep(e.ctx, delay) == nil; {
-		startedAt := time.Now()
-		e.directory.CompactState(e.ctx, *e.space.latest.Load())
+		startedAt, machine := time.Now(), e.server.machine.Load()
+		if machine == nil {
+			continue
+		}
+		space, storedBytes := *e.space.latest.Load(), machine.Usage().StoredBytes
+		hasShrunk := peakBytes > storedBytes+max(storedBytes, space.ReserveBytes()/4)
+		if peakBytes = max(peakBytes, storedBytes); hasShrunk {
+			peakBytes = storedBytes
+		}
+		e.directory.CompactState(e.ctx, space, hasShrunk)
 		delay = compactionInterval + compactionPauseFactor*time.Since(startedAt)
 	}
 }

@@ -50,9 +50,10 @@ func (d *Directory) SetOpenedIndex(appliedIndex uint64) {
 // RequestFlush starts a flush of the state in the background.
 func (d *Directory) RequestFlush() { d.state.Load().Buffered().RequestFlush() }
 
-// CompactState frees the space of deleted and overwritten records if space needs that. Err reports a failure.
-func (d *Directory) CompactState(ctx context.Context, space Space) {
-	d.state.Load().Compact(ctx, space)
+// CompactState frees the space of deleted and overwritten records if space needs that or isForced is set.
+// Err reports a failure.
+func (d *Directory) CompactState(ctx context.Context, space Space, isForced bool) {
+	d.state.Load().Compact(ctx, space, isForced)
 }
 
 // Space is one measurement of a data directory and its file system.

@@ -78,7 +78,7 @@ func openWithScatteredDeletions(t *testing.T, fs vfs.FS) *Directory {
 func compactUntil(t *testing.T, directory *Directory, isDone func() bool) {
 	t.Helper()
 	require.Eventually(t, func() bool {
-		directory.CompactState(t.Context(), directory.MeasureSpace())
+		directory.CompactState(t.Context(), directory.MeasureSpace(), false)
 		return isDone()
 	}, 30*time.Second, 10*time.Millisecond)
 }

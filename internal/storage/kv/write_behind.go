@@ -12,8 +12,8 @@ import (
 // A flush is due at flushThresholdBytes. Overwritten values count, so this also bounds the work of applying the log
 // again after a crash. At maxBufferedBytes, Commit waits until a flush starts.
 const (
-	flushThresholdBytes = 40 << 20
-	maxBufferedBytes    = 48 << 20
+	flushThresholdBytes = 24 << 20
+	maxBufferedBytes    = 40 << 20
 )
 
 // Lifetime tells when a store has been closed or has failed.

@@ -105,7 +105,7 @@ func TestLookupsReadRewrittenBlobFilesWithinTheDescriptorBudget(t *testing.T) {
 
 		f.writeValues(lookupKeyCount/2, func(index int) (int, []byte) { return 2 * index, nil })
 		time.Sleep(2 * blobRewriteMinimumAge)
-		f.Compact(t.Context(), disk.Space{TotalBytes: 1 << 20})
+		f.Compact(t.Context(), disk.Space{TotalBytes: 1 << 20}, false)
 		time.Sleep(time.Minute)
 		require.Zero(t, f.checkValues(), "the obsolete files were not closed")
 		require.Len(t, f.files.Load().blobs, 1)

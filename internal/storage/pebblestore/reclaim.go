@@ -85,25 +85,25 @@ func (d *Database) CompactAll(ctx context.Context) {
 
 // EstimateCompactionBytes omits blob files, which blobPolicy keeps out of the compactions that could not hold them.
 func (s *Store) EstimateCompactionBytes() uint64 {
-	if s.database.Acquire() != nil {
+	if s.Acquire() != nil {
 		return 0
 	}
-	defer s.database.Release()
+	defer s.Release()
 	// The size of a compaction in progress is not subtracted: it may have written nothing yet.
-	return uint64(min(s.database.Pebble.Metrics().Total().TablesSize, disk.MaxCompactionBytes))
+	return uint64(min(s.Pebble.Metrics().Total().TablesSize, disk.MaxCompactionBytes))
 }
 
-// Compact frees the space of deleted and overwritten records if space needs that. Blob files are then rewritten in
+// Compact frees the space of deleted and overwritten records if space needs that or isForced is set. Blob files are then rewritten in
 // the background until the next call, down to a garbage of about a quarter of the reserve. Err reports a failure.
-func (s *Store) Compact(ctx context.Context, space disk.Space) {
-	if s.database.Acquire() != nil {
+func (s *Store) Compact(ctx context.Context, space disk.Space, isForced bool) {
+	if s.Acquire() != nil {
 		return
 	}
-	defer s.database.Release()
+	defer s.Release()
 	// Metrics.DiskSpaceUsage of Pebble 2.1 omits the blob files that existed at Open.
-	metrics := s.database.Pebble.Metrics()
+	metrics := s.Pebble.Metrics()
 	s.blobPolicy.adapt(space, uint64(metrics.Total().TablesSize)+metrics.BlobFiles.LiveSize)
-	if space.NeedsCompaction() {
-		s.database.CompactAll(ctx)
+	if (isForced || space.NeedsCompaction()) && s.Flush() == nil {
+		s.CompactAll(ctx)
 	}
 }

@@ -11,8 +11,8 @@ import (
 	"github.com/rookline/lockcell/internal/storage/disk"
 )
 
-// Pebble's settings for the state. journal/state-store-tuning.md and journal/state-store-speed.md have
-// the measurements.
+// Pebble's settings for the state. journal/state-store-tuning.md, journal/state-store-speed.md and
+// journal/state-cost.md have the measurements.
 const (
 	// memtableBytes is small, because Pebble flushes a batch of half that size as it is, without
 	// inserting its keys into a memtable. The flushes of a busy store are such batches.
@@ -25,7 +25,7 @@ const (
 	maxLevel0Depth = 48
 	// baseLevelBytes and tableBytes keep each compaction short, so that it completes even in a process
 	// that lives for a few seconds.
-	baseLevelBytes = 16 << 20
+	baseLevelBytes = 64 << 20
 	// maxCompactionCount is reached only with a backlog; otherwise one compaction runs at a time.
 	maxCompactionCount = 2
 	bloomBitsPerKey    = 10
