@@ -54,6 +54,19 @@ Released clients ignore the interval, and no longer get the replies to a batch i
 
 ## Watches
 
-A watch has no queue of events any more. An event makes the idle watches of its selectors due, and 256 due calls advance in each round, by
+A watch has no queue of events any more. An event makes the idle watches of its selectors due, and 1,024 due calls advance in each round, by
 reading the history after their cursors. That history holds pointers instead of [encoded segments](watch-delivery.md), because live watches
 now read it too. Its 16 MiB hold about 80,000 events, and progress notifications keep cursors within 50,000.
+
+## The first overload
+
+At five times the reference rates, on machines that completed a third of that, watches fell 60 s behind and a grant arrived 9 s late.
+Rounds were slow for another reason, and three faults of this design depended on their number. `overload_test.go` reproduces each.
+
+| Fault | Fix |
+|---|---|
+| Reservations of waiting reads could fill the memory. The reads that start lock waits and watches then ran one a round, and a watch waited for its client's reads | Those reads never wait, a stream counts only real bytes, and lock waits have their own queue |
+| Watches with scattered cursors took turns to read 512 stored events, and evicted each other's: 21,370 reads for 160 watches and 204,800 events | One ascending pass of 8,192 events a read: at most 30 |
+| Windows followed only the budget for memory, so the backlog could grow to 65,000 requests | Above 8,000, active clients get equal windows with that sum |
+
+A target that follows the rate of completions was rejected: that rate is 0 during a failover, and on a long round trip it falls with the windows.

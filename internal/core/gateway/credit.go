@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"maps"
+	"math"
 	"math/bits"
 	"time"
 
@@ -13,9 +14,13 @@ import (
 //
 // A window is under half of that threshold, so the requests in flight are still admitted after it has shrunk.
 // It is a power of two, so it rarely changes.
+//
+// The budget bounds memory, and would take seconds to work off. Above 1/backlogDivisor of it, the accounts with
+// unanswered requests therefore get equal windows that add up to that part. These double again once half of it is free.
 const (
-	shareDivisor  = 7
-	windowDivisor = 16
+	shareDivisor   = 7
+	windowDivisor  = 16
+	backlogDivisor = 8
 	// SmallMessageBytes bounds the requests and responses of which an account may have one even if nothing is free.
 	SmallMessageBytes    = 8 << 10
 	maxConcurrentBackups = 2
@@ -60,6 +65,8 @@ type admission struct {
 	// refusals are formatted once, so that a flood costs little.
 	refusals      [budgetCount]*wire.Error
 	accountByName map[string]*account
+	// activeCount accounts hold a part of wire.LaneGeneral.
+	activeCount int
 	// credit is that of a client without large reads.
 	credit credit
 }
@@ -110,14 +117,29 @@ func (a *admission) admit(owner *account, kind budget, amount int) *wire.Error {
 
 // charge releases if amount is negative.
 func (a *admission) charge(owner *account, kind budget, amount int) {
+	if kind == wire.LaneGeneral {
+		a.activeCount += min(owner.held[kind]+amount, 1) - min(owner.held[kind], 1)
+	}
 	owner.held[kind] += amount
 	a.total[kind] += amount
 }
 
-func (g *Gateway) updateCredit() {
-	computeWindow := func(freeBytes int) uint32 { return 1 << bits.Len(uint(max(freeBytes-1, 0)/windowDivisor/2)) }
+func (g *Gateway) updateCredit(isNewPeriod bool) {
+	roundDown := func(sizeBytes int) uint32 { return 1 << bits.Len(uint(max(sizeBytes, 0)/2)) }
+	computeWindow := func(freeBytes int) uint32 { return roundDown((freeBytes - 1) / windowDivisor) }
+	windowBytes := g.credit.windowBytes
+	switch backlogBytes, targetBytes := g.total[wire.LaneGeneral], g.limit[wire.LaneGeneral]/backlogDivisor; {
+	case backlogBytes == 0:
+		windowBytes = math.MaxUint32
+	case backlogBytes > targetBytes && isNewPeriod:
+		windowBytes = roundDown(targetBytes / g.activeCount)
+	case backlogBytes > targetBytes:
+		windowBytes = min(windowBytes, roundDown(targetBytes/g.activeCount))
+	case isNewPeriod && backlogBytes <= targetBytes/2:
+		windowBytes *= 2
+	}
 	g.credit = credit{
-		windowBytes:         computeWindow(g.getFree(wire.LaneGeneral)),
+		windowBytes:         min(windowBytes, computeWindow(g.getFree(wire.LaneGeneral))),
 		reservedWindowBytes: computeWindow(min(g.getFree(wire.LaneRenewals), g.getFree(wire.LaneReleases))),
 		sendIntervalMs:      uint32(g.link.sendInterval / time.Millisecond),
 	}

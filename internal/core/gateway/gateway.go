@@ -71,17 +71,18 @@ func New(limits Limits, submit func(*router.Call), effects Effects) *Gateway {
 	g := &Gateway{effects: effects, submit: submit, admission: newAdmission(limits.WithDefaults()), watchTable: newWatchTable()}
 	g.status, g.lockWaits = new(wire.GatewayStatus), map[claim][]*lockWait{}
 	g.internalClient.account = new(account)
-	g.updateCredit()
+	g.updateCredit(false)
 	return g
 }
 
 // Advance begins a round.
 func (g *Gateway) Advance(now time.Duration) {
 	g.now = now
-	if g.link.advance(now) {
+	isNewPeriod := g.link.advance(now)
+	if isNewPeriod {
 		g.removeIdleAccounts()
 	}
-	g.updateCredit()
+	g.updateCredit(isNewPeriod)
 }
 
 // Flush ends a round, with a bounded amount of work. It must not be called from inside the router.
@@ -93,6 +94,7 @@ func (g *Gateway) Flush() {
 	g.pushStatus()
 	g.requestProgress()
 	g.advanceOpenReads()
+	g.maybeLoadHistory()
 	for len(g.submissions) > 0 {
 		g.submit(g.submissions.pop())
 	}
@@ -101,7 +103,7 @@ func (g *Gateway) Flush() {
 // NextWakeup returns the time at which a round is due without further input.
 func (g *Gateway) NextWakeup() time.Duration {
 	switch {
-	case len(g.submissions)+len(g.due)+len(g.taskReads) > 0 || g.canStartLargeReads():
+	case len(g.submissions)+len(g.due)+len(g.dueLockWaits)+len(g.taskReads) > 0 || g.canStartLargeReads():
 		return g.now
 	case g.unpushedCount > 0:
 		return g.nextPushAt

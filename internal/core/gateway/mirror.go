@@ -56,7 +56,7 @@ func (g *Gateway) readMirrorUpdate(key mirrorKey) {
 		watches, isSmall := g.getFirstMirrors(key), batch.SizeVT() <= SmallMessageBytes
 		g.mirrorQueues[key] = g.mirrorQueues[key][len(watches):]
 		for _, w := range watches {
-			w.sendMirrorBatch(g, batch, g.canReceive(w.Client) && (isSmall || g.hasMemory(w.Client.account)))
+			w.sendMirrorBatch(g, batch, g.canReceiveStream(w.Client) && (isSmall || g.hasMemory(w.Client.account)))
 		}
 		if len(g.mirrorQueues[key]) > 0 {
 			g.readMirrorUpdate(key)

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// maxStepsPerRound bounds the calls of openRead.advance in one Flush.
-	maxStepsPerRound = 256
+	// maxStepsPerRound bounds the calls of openRead.advance for one queue in one Flush.
+	maxStepsPerRound = 1024
 	// bucketCount spreads the progress notifications over time.
 	bucketCount = 50
 )
@@ -42,9 +42,9 @@ type openState struct {
 func (s *openState) getState() *openState { return s }
 
 type openReadTable struct {
-	buckets      [bucketCount][]openRead
-	startedCount int
-	due          queue[openRead]
+	buckets           [bucketCount][]openRead
+	startedCount      int
+	due, dueLockWaits queue[openRead]
 	// awaitingMemory has the streams that wait until any part of budgetUnsent is free.
 	awaitingMemory queue[openRead]
 	lockWaits      map[claim][]*lockWait
@@ -85,7 +85,13 @@ func (g *Gateway) startOpenRead(origin Origin, request *wire.Request) {
 	g.schedule(open)
 }
 
-func (g *Gateway) schedule(open openRead) { enqueueOpenRead(&g.due, open) }
+func (g *Gateway) schedule(open openRead) {
+	if open.getState().kind == budgetLockWaits {
+		enqueueOpenRead(&g.dueLockWaits, open)
+	} else {
+		enqueueOpenRead(&g.due, open)
+	}
+}
 
 func enqueueOpenRead(destination *queue[openRead], open openRead) {
 	if s := open.getState(); !s.isDue && !s.isEnded {
@@ -112,8 +118,10 @@ func (g *Gateway) advanceOpenReads() {
 	if g.getFree(budgetUnsent) > 0 {
 		g.due.push(g.awaitingMemory.takeAll()...)
 	}
-	for stepCount := 0; stepCount < maxStepsPerRound && len(g.due) > 0; stepCount++ {
-		g.advanceOpenRead(g.due.pop())
+	for _, due := range [...]*queue[openRead]{&g.dueLockWaits, &g.due} {
+		for stepCount := 0; stepCount < maxStepsPerRound && len(*due) > 0; stepCount++ {
+			g.advanceOpenRead(due.pop())
+		}
 	}
 }
 
@@ -162,7 +170,7 @@ func (g *Gateway) synchronizeState(open openRead, administrator *wire.Caller, st
 // maybeBlockStream reports whether open has to wait before it sends sizeBytes, and then arranges its next advance.
 func (g *Gateway) maybeBlockStream(open openRead, sizeBytes int) bool {
 	switch c := open.getState().Client; {
-	case !g.canReceive(c):
+	case !g.canReceiveStream(c):
 		enqueueOpenRead(&c.blockedStreams, open)
 	case sizeBytes > SmallMessageBytes && g.getFree(budgetUnsent) <= 0:
 		enqueueOpenRead(&g.awaitingMemory, open)

@@ -60,9 +60,14 @@ func (g *Gateway) ExecuteReads(calls []*router.Call, minIndex uint64) {
 	}
 }
 
-func (g *Gateway) canReceive(c *Client) bool {
-	return c.unsentBytes == 0 || c.unsentBytes < maxClientUnsentBytes && g.isWithinShare(budgetUnsent, c.unsentBytes)
+func (g *Gateway) isBelowClientLimit(heldBytes int) bool {
+	return heldBytes == 0 || heldBytes < maxClientUnsentBytes && g.isWithinShare(budgetUnsent, heldBytes)
 }
+
+func (g *Gateway) canReceive(c *Client) bool { return g.isBelowClientLimit(c.unsentBytes) }
+
+// canReceiveStream ignores the reservations of reads, which an overload delays.
+func (g *Gateway) canReceiveStream(c *Client) bool { return g.isBelowClientLimit(c.deliveredBytes) }
 
 func (g *Gateway) hasMemory(owner *account) bool {
 	return g.isWithinShare(budgetUnsent, owner.held[budgetUnsent])
@@ -77,12 +82,17 @@ func (a *account) recordReadCost(sizeBytes int) {
 	a.readCostBytes = (a.readCostBytes + sizeBytes) / 2
 }
 
+// startsOpenRead reports whether request has a small response, and is bounded by the limits of open reads.
+func startsOpenRead(request *wire.Request) bool {
+	return request.GetWaitLock() != nil || request.GetGetUsage() != nil
+}
+
 func (g *Gateway) scheduleRead(call *Call) {
 	c := call.Client
 	switch call.isQueued = false; {
 	case c.isClosed:
 		g.answerCall(call, &wire.Response{Error: cancelledError}, 0)
-	case !call.isLarge && g.canReceive(c):
+	case !call.isLarge && g.canReceive(c), c == &g.internalClient && startsOpenRead(call.routed.Request):
 		if g.dispatchRead(call); c.isConnected {
 			g.maybePushCredit(c)
 			g.effects.ExecuteRead(call)
@@ -114,7 +124,7 @@ func (g *Gateway) queueLargeReader(owner *account) {
 
 // resumeClient continues what has waited for the unsent bytes of c to fall.
 func (g *Gateway) resumeClient(c *Client) {
-	if len(c.blockedStreams) > 0 && g.canReceive(c) {
+	if len(c.blockedStreams) > 0 && g.canReceiveStream(c) {
 		g.advanceOpenRead(c.blockedStreams.pop()) // The reads could otherwise take all room every time.
 		g.due.push(c.blockedStreams.takeAll()...)
 	}

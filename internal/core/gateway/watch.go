@@ -2,10 +2,8 @@ package gateway
 
 import (
 	"cmp"
-	"errors"
 	"time"
 
-	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/core/watch"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -38,10 +36,8 @@ type watchCall struct {
 type watchTable struct {
 	history     watch.History
 	idleWatches map[watch.Selector][]*watchCall
-	// awaitingHistory has the watches that wait for the read of the stored history that is in progress.
-	awaitingHistory  queue[openRead]
-	isLoadingHistory bool
-	mirrorQueues     map[mirrorKey][]*watchCall
+	historyLoader
+	mirrorQueues map[mirrorKey][]*watchCall
 
 	progressStepCount, stepEventCount int
 	nextProgressAt                    time.Duration
@@ -149,7 +145,7 @@ func (w *watchCall) start(g *Gateway, cellRevision uint64) {
 func (w *watchCall) readHistory(g *Gateway) {
 	events, cursor := g.history.Read(w.selector, w.cursor)
 	if cursor == w.cursor && cursor < g.history.GetRevision() {
-		g.loadHistory(w)
+		enqueueOpenRead(&g.awaitingHistory, w)
 		return
 	}
 	if len(events) > 0 && w.mirror.isEnabled {
@@ -163,35 +159,6 @@ func (w *watchCall) readHistory(g *Gateway) {
 		w.isIdle, w.idleIndex = true, len(g.idleWatches[w.selector])
 		g.idleWatches[w.selector] = append(g.idleWatches[w.selector], w)
 	}
-}
-
-// loadHistory reads one segment at a time. The watches that wait meanwhile precede w afterwards.
-func (g *Gateway) loadHistory(w *watchCall) {
-	if g.isLoadingHistory {
-		enqueueOpenRead(&g.awaitingHistory, w)
-		return
-	}
-	g.isLoadingHistory, w.isBusy = true, true
-	served, afterRevision := g.servedState, w.cursor
-	var events []*wire.Event
-	var lastRevision uint64
-	var err error
-	g.effects.RunTask(func() { events, lastRevision, err = served.machine.ReadEvents(afterRevision, watch.SegmentEventCount) }, func() {
-		g.isLoadingHistory = false
-		g.due.push(g.awaitingHistory.takeAll()...)
-		var failure *wire.Error
-		switch lastRevision = min(lastRevision, served.confirmedRevision); {
-		case errors.Is(err, state.ErrCompacted):
-			failure = compactedError
-		case err != nil:
-			failure = wire.NewError(wire.Code_UNAVAILABLE, "watch interrupted: %v", err)
-		case lastRevision <= afterRevision || served.machine != g.machine:
-			failure = replacedError
-		default:
-			g.history.AddStored(events, afterRevision, lastRevision)
-		}
-		g.finishWork(w, failure)
-	})
 }
 
 func (w *watchCall) sendEvents(g *Gateway, events []*wire.Event, cursor uint64) (isSent bool) {

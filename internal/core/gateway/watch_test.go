@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rookline/lockcell/internal/core/watch"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -114,10 +113,10 @@ func TestLargeBatchIsSplitBetweenRevisions(t *testing.T) {
 }
 
 func TestResumingWatchesShareReadsOfTheConfirmedHistory(t *testing.T) {
-	const segmentCount, watchCount = 4, 128
+	const loadCount, watchCount = 2, 128
 	h := newHarness(t, Limits{})
 	firstRevision := h.confirmedRevision
-	for index := range segmentCount*watch.SegmentEventCount - watchCount {
+	for index := range loadCount*eventsPerLoad - watchCount {
 		h.Publish(h.applyRequest(newPut(0, fmt.Sprint("/", index%watchCount))), true)
 	}
 	history, _, err := h.machine.ReadEvents(firstRevision, 1<<20)
@@ -130,7 +129,7 @@ func TestResumingWatchesShareReadsOfTheConfirmedHistory(t *testing.T) {
 	}
 	h.applyRequest(newPut(0, "/0"))
 	h.runFor(time.Second)
-	require.Equal(t, 1+segmentCount, h.taskCount, "one task reads the cell's revision")
+	require.Equal(t, 1+loadCount, h.taskCount, "one task reads the cell's revision")
 	for index, c := range h.clients {
 		requireEvents(t, c, &wire.Watch{Path: fmt.Sprint("/", index), AfterRevision: firstRevision}, history)
 	}

@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// SegmentEventCount is the number of events after which a segment ends at the next revision boundary.
-	SegmentEventCount  = 512
-	filterBitCount     = 32 * SegmentEventCount
+	// segmentEventCount is the number of events after which a segment ends at the next revision boundary.
+	segmentEventCount  = 512
+	filterBitCount     = 32 * segmentEventCount
 	filterProbeCount   = 4
 	maxRingBytes       = 16 << 20
 	eventOverheadBytes = 160
@@ -74,6 +74,18 @@ func (r *ring) push(s segment) {
 	r.segments = append(r.segments, &s)
 }
 
+// appendEvents extends open up to revision, and moves it to r whenever it is full.
+func (r *ring) appendEvents(open *segment, events []*wire.Event, revision uint64) {
+	for _, event := range events {
+		if last := open.lastRevision; len(open.events) >= segmentEventCount && event.Revision > last {
+			r.push(*open)
+			*open = segment{afterRevision: last}
+		}
+		open.events, open.lastRevision = append(open.events, event), event.Revision
+	}
+	open.lastRevision = revision
+}
+
 // History holds the newest events, without a gap. It also caches reads of the stored history, so that watches that
 // resume together on a recently started replica share them. It retains the events, which must not change.
 type History struct {
@@ -92,20 +104,15 @@ func (h *History) Reset(revision uint64) {
 
 // Append adds all events after GetRevision, up to revision.
 func (h *History) Append(events []*wire.Event, revision uint64) {
-	for _, event := range events {
-		if last := h.open.lastRevision; len(h.open.events) >= SegmentEventCount && event.Revision > last {
-			h.recent.push(h.open)
-			h.open = segment{afterRevision: last}
-		}
-		h.open.events, h.open.lastRevision = append(h.open.events, event), event.Revision
-	}
-	h.open.lastRevision = revision
+	h.recent.appendEvents(&h.open, events, revision)
 }
 
 // AddStored caches the events of the revisions in (afterRevision, lastRevision], and ignores later ones.
 func (h *History) AddStored(events []*wire.Event, afterRevision, lastRevision uint64) {
 	events = slices.DeleteFunc(events, func(event *wire.Event) bool { return event.Revision > lastRevision })
-	h.stored.push(segment{events: events, afterRevision: afterRevision, lastRevision: lastRevision})
+	last := segment{afterRevision: afterRevision}
+	h.stored.appendEvents(&last, events, lastRevision)
+	h.stored.push(last)
 }
 
 // Read returns the events in (cursor, nextCursor] that match selector, which are from one segment. If nextCursor is
