@@ -20,6 +20,8 @@ but causes no election; the former pool cannot run in it.
 | Obey the send interval, and stretch probes by it | Six pauses at 9,000 packets a second | p99 1.5 s, 838 drops, 876 hedges | 5.5 s, 7,673, 5,554 |
 | Retries lie on a grid that the pool's calls share | 20 s of `OVERLOADED`; 2,171 packets without a fault | 3,362 packets | 32,416 |
 | A new call starts at its lane's backoff | The same | 3,362 | 12,572 |
+| Two retries after `OVERLOADED` for each completed call | Three times the capacity, 10,700 reads | 8,207 retries | 90,103 |
+| No third connection within 3 s of a late or refused reply | The same, 40 clients; measured together with the row above | No handshake | 120 |
 | Hedge budget | Replies take 5 s | 3,414 packets | 4,866 |
 | One probe for each prompt reply | The same | 3,414 | 5,409 |
 | An open read stays about 2 s after a move | Gateways lag in turn | 1,719 moves | 2,673 |
@@ -29,6 +31,9 @@ but causes no election; the former pool cannot run in it.
 | After a round of failed dials, one dial in about 8 s | All replicas down for 30 s, 500 clients | All renewed after 508 handshakes and 6.9 s | 1,307 and 9.4 s |
 | An idle client dials its standby later | One kill, 500 idle clients | Under 50 handshakes a second | 82-121 |
 | A renewal is hedged after at most 1 s | The packet limit, six seeds | Oldest lease 6.0-7.0 s | 6.2-8.1 s; kept as slack |
+
+The two rules for overload were missing at first. Five machines showed that, with about 20 attempts for each operation and 7% of
+the CPU in handshakes.
 
 A restarted primary has no clients, so it wins the next election. The second five kills therefore caused no handshake and no move.
 The price is that three gateways carry all clients while the kills continue. Returning clients to the fourth would cost handshakes of

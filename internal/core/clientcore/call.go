@@ -35,7 +35,7 @@ type Call struct {
 	wakeAt     time.Duration
 	queueIndex wire.Lane
 	copies     Copies
-	// connection received the latest copy, at sentAt.
+	// connection received the latest copy, whose timeouts count from sentAt.
 	connection *connection
 	sentAt     time.Duration
 	lastError  *wire.Error
@@ -69,7 +69,7 @@ func (p *Pool) Start(call *Call, now time.Duration) {
 	}
 	p.renewalNumber = max(p.renewalNumber, call.Request.GetRenewSessions().GetNumber())
 	p.dials.recordCall(now)
-	p.queues[call.queueIndex].moveCall(call, 0)
+	p.enqueueCall(call, now)
 	p.failCallsIfRejected()
 	p.Advance(now)
 }
@@ -90,6 +90,9 @@ func (p *Pool) Cancel(call *Call, cause error, now time.Duration) {
 
 func (p *Pool) endCall(call *Call, response *wire.Response, failure *Failure) {
 	call.leaveHeap()
+	if call.queueIndex == refusedQueue {
+		p.budget.allowOneRetry()
+	}
 	if call.openRead != nil {
 		p.cancelRead(call)
 	}
@@ -117,9 +120,8 @@ func (p *Pool) failCalls(cause error, rejection *wire.Error) {
 
 // planCall sends a copy of call if one is due, and decides what the call waits for next.
 func (p *Pool) planCall(call *Call, now time.Duration) {
-	queue := &p.queues[call.queueIndex]
 	if p.active == nil {
-		queue.moveCall(call, 0)
+		p.enqueueCall(call, now)
 		return
 	}
 	if call.openRead != nil {
@@ -129,8 +131,8 @@ func (p *Pool) planCall(call *Call, now time.Duration) {
 	switch target, wakeTime := p.planCopy(call, now); {
 	case target == nil:
 		p.timers.moveCall(call, wakeTime)
-	case target == p.active && call.heap != queue:
-		queue.moveCall(call, 0)
+	case target == p.active && call.heap != &p.queues[call.queueIndex]:
+		p.enqueueCall(call, now)
 	default:
 		p.sendCopy(call, target, now)
 	}
@@ -241,15 +243,18 @@ func (p *Pool) sendCopy(call *Call, target *connection, now time.Duration) {
 	target.copies[call.Request.Tag] = sent
 	target.heldBytes[sent.lane] += sent.costBytes
 	call.connection, call.sentAt = target, sent.sentAt
+	if call.Request.GetRenewSessions().GetDeferrable() {
+		call.sentAt += wire.MaxRenewalDeferral
+	}
 	call.copies.RecordSend()
-	p.timers.moveCall(call, sent.sentAt+p.roundTrip.getBound())
+	p.timers.moveCall(call, call.sentAt+p.roundTrip.getBound())
 }
 
 // handleReply processes the reply to sent, which source had.
 func (p *Pool) handleReply(source *connection, sent sentCopy, response *wire.Response, now time.Duration) {
 	call := sent.call
 	delete(source.copies, response.GetTag())
-	p.returnCredit(source, sent, now)
+	p.returnCredit(source, sent, response.GetError().GetCode(), now)
 	source.recordReply(response.GetError().GetCode(), now)
 	source.wasProbedSinceReply = source.wasProbedSinceReply && now-sent.sentAt > maxProbeDelay
 	outcome := Pending
@@ -266,8 +271,10 @@ func (p *Pool) handleReply(source *connection, sent sentCopy, response *wire.Res
 		call.retryAt = p.getRetryTime(call.errorCount, now)
 		p.timers.moveCall(call, call.retryAt)
 	default:
-		p.roundTrip.recordLatency(max(now-sent.sentAt, 0))
-		p.budget.recordCompletion()
+		if !call.Request.GetRenewSessions().GetDeferrable() {
+			p.roundTrip.recordLatency(max(now-sent.sentAt, 0))
+		}
+		p.budget.recordCompletion(sent.lane)
 		p.errorCounts[sent.lane] = 0
 		p.endCallWithReply(call, outcome, response)
 	}

@@ -126,6 +126,9 @@ func (p *Pool) HandleResponse(index int, response *wire.Response, now time.Durat
 	c.receivedAt = now
 	if c.probeDeadline != 0 {
 		c.endpoint.recordDelay(now - c.probedAt)
+		if c.isSilent {
+			p.dials.recordOverload(now)
+		}
 		c.probeDeadline, c.isSilent, p.maintainAt = 0, false, now
 	}
 	if credit := response.GetCredit(); credit != nil {

@@ -66,6 +66,8 @@ type dialSchedule struct {
 	// A dial waits for dialAt, which follows from reason, and for backoffUntil, which follows from the previous dial.
 	dialAt, backoffUntil     time.Duration
 	rebalanceAt, retainUntil time.Duration
+	// Before overloadedUntil, the gateways are known to be slow rather than failed.
+	overloadedUntil time.Duration
 	// pendingCount counts the dials in progress, and failureCount those that failed since the last success.
 	pendingCount, failureCount int
 	// lostCount is how many connections are still missing since the last loss.
@@ -79,6 +81,8 @@ func (s *dialSchedule) recordCall(now time.Duration) {
 	s.calledAt = now
 }
 
+func (s *dialSchedule) recordOverload(now time.Duration) { s.overloadedUntil = now + minSilenceTimeout }
+
 func (p *Pool) getDialReason(now time.Duration) (reason dialReason, meanDelay time.Duration) {
 	switch {
 	case p.active == nil:
@@ -88,7 +92,7 @@ func (p *Pool) getDialReason(now time.Duration) (reason dialReason, meanDelay ti
 	case p.active.getRank(now) == rankStalled:
 		return reasonAllStalled, dialDelay
 	case p.connections[0].getRank(now) > rankPreferred || p.countConnectionsBefore(rankSilent, now) < targetConnectionCount ||
-		(p.home != nil && p.home.isIdle()):
+		p.isHomeMissing():
 		if meanDelay = dialDelay; p.isReconnecting() {
 			meanDelay *= 2
 		}
@@ -105,6 +109,8 @@ func (p *Pool) getDialReason(now time.Duration) (reason dialReason, meanDelay ti
 func (p *Pool) isReconnecting() bool {
 	return p.dials.lostCount > 0 || slices.ContainsFunc(p.connections, func(c *connection) bool { return c.isSilent })
 }
+
+func (p *Pool) isHomeMissing() bool { return p.home != nil && p.home.isIdle() }
 
 func (p *Pool) isInStorm() bool { return p.dials.failureCount > len(p.endpoints) }
 
@@ -130,6 +136,10 @@ func (p *Pool) maybeDial(now time.Duration) time.Duration {
 	if dialTime := max(s.dialAt, s.backoffUntil); now < dialTime {
 		return dialTime
 	}
+	// In an overloaded cell a third gateway is no better, unless the others refuse open reads.
+	if now < s.overloadedUntil && len(p.connections) >= targetConnectionCount && !p.isHomeMissing() && !p.selectReadTarget(now).status.GetStale() {
+		return s.overloadedUntil
+	}
 	target := p.selectEndpoint(now)
 	if target == nil {
 		return Never
@@ -151,7 +161,7 @@ func (p *Pool) maybeDial(now time.Duration) time.Duration {
 // selectEndpoint returns the idle endpoint to dial, or nil: home if calls are being served, else a random one
 // that has not failed recently, else the one that failed longest ago.
 func (p *Pool) selectEndpoint(now time.Duration) (selected *endpoint) {
-	if p.dials.reason == reasonDegraded && p.home != nil && p.home.isIdle() {
+	if p.dials.reason == reasonDegraded && p.isHomeMissing() {
 		return p.home
 	}
 	for _, index := range p.config.Random.Perm(len(p.endpoints)) {

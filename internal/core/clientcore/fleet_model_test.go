@@ -21,6 +21,7 @@ const (
 	// delayedAckTimeout is when the kernel acknowledges an unanswered packet with a packet of its own.
 	delayedAckTimeout            = 40 * time.Millisecond
 	initialRetransmissionTimeout = 200 * time.Millisecond
+	maxReadQueueDelay            = 3 * time.Second
 	maxLinkQueueDelay            = 200 * time.Millisecond
 	maxHandshakeQueueDelay       = 6 * time.Second
 )
@@ -43,6 +44,7 @@ type fleet struct {
 type statistics struct {
 	callCount, packetCount, handshakeCount, openingCount, hedgeCount, probeCount, creditExcessCount int
 	latencies                                                                                       []time.Duration
+	retryCount                                                                                      int
 	// dropCount counts the packets that a full link lost.
 	dropCount int
 	// maxLeaseAge is the longest time since the start of a client's latest acknowledged renewal.
@@ -133,8 +135,8 @@ func (s statistics) getLatencyPercentile(percent int) time.Duration {
 }
 
 func (s statistics) String() string {
-	return fmt.Sprintf("%d reads, p99 %v, %d client packets, %d probes, %d hedges, %d handshakes, %d openings, %d drops, lease age %v", s.callCount,
-		s.getLatencyPercentile(99).Round(time.Millisecond), s.packetCount, s.probeCount, s.hedgeCount, s.handshakeCount, s.openingCount,
+	return fmt.Sprintf("%d reads, p99 %v, %d client packets, %d probes, %d hedges, %d retries, %d handshakes, %d openings, %d drops, lease age %v", s.callCount,
+		s.getLatencyPercentile(99).Round(time.Millisecond), s.packetCount, s.probeCount, s.hedgeCount, s.retryCount, s.handshakeCount, s.openingCount,
 		s.dropCount, s.maxLeaseAge.Round(time.Millisecond))
 }
 
@@ -177,8 +179,8 @@ type modelGateway struct {
 	// refusal, if set, is the answer to every read.
 	refusal *wire.Error
 	// extraDelay is added to every request but Ping.
-	extraDelay       time.Duration
-	link, handshakes fifoServer
+	extraDelay              time.Duration
+	link, handshakes, reads fifoServer
 }
 
 func (g *modelGateway) setStatus(status *wire.GatewayStatus) {
@@ -256,7 +258,15 @@ func (c *modelConnection) receivePacket(requests []*wire.Request) {
 		if c.heldBytes[lane] += costBytes; lane == wire.LaneGeneral {
 			response.Error = g.refusal
 		}
-		f.schedule(max(f.outageUntil-f.now, 0)+commitDelay+g.extraDelay, func() {
+		delay := max(f.outageUntil-f.now, 0) + commitDelay + g.extraDelay
+		switch {
+		case lane != wire.LaneGeneral:
+		case g.reads.busyUntil-f.now > maxReadQueueDelay:
+			response.Error = &wire.Error{Code: wire.Code_OVERLOADED}
+		default:
+			delay += g.reads.enqueueItem(f.now)
+		}
+		f.schedule(delay, func() {
 			c.heldBytes[lane] -= costBytes
 			c.sendResponse(response)
 		})
@@ -392,10 +402,13 @@ func (c *modelClient) Complete(call *Call) {
 }
 
 func (c *modelClient) ObserveSend(_ *Call, request *wire.Request, _ string, reason SendReason) time.Duration {
-	if request.GetWaitLock() != nil {
+	switch {
+	case request.GetWaitLock() != nil:
 		c.fleet.openingCount++
-	} else if reason == SendHedge {
+	case reason == SendHedge:
 		c.fleet.hedgeCount++
+	case reason == SendRetry:
+		c.fleet.retryCount++
 	}
 	return c.fleet.now
 }

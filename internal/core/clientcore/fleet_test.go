@@ -130,6 +130,41 @@ func TestLateOrRefusedRepliesDoNotMultiplyPackets(t *testing.T) {
 	}
 }
 
+// The gateways serve a third of the reads, refuse the others, and all begin to lag.
+func TestOverloadCausesFewRetriesAndNoHandshakes(t *testing.T) {
+	const clientCount, callInterval = 40, referenceCallInterval / 5
+	f := newFleet(*fleetSeed, clientCount, callInterval)
+	for _, g := range f.gateways {
+		g.reads.serviceTime = 3 * gatewayCount * callInterval / clientCount
+	}
+	f.runFor(time.Second)
+	for _, g := range f.gateways[1:] {
+		g.setStatus(&wire.GatewayStatus{Serving: true, Relaying: true})
+	}
+	f.runFor(15 * time.Second)
+	actual := logStatistics(t, f)
+	require.Less(t, actual.retryCount, actual.callCount)
+	require.Less(t, actual.handshakeCount, clientCount/10)
+
+	for _, g := range f.gateways {
+		g.reads.serviceTime = 0
+	}
+	f.runFor(maxReadQueueDelay + time.Second)
+	f.takeStatistics()
+	f.runFor(time.Second)
+	require.Equal(t, normalLatency, logStatistics(t, f).getLatencyPercentile(100))
+}
+
+func TestDeferredRenewalsCauseNoProbeAndDoNotRaiseTheEstimate(t *testing.T) {
+	f := newFleet(*fleetSeed, 1, 0)
+	for _, g := range f.gateways {
+		g.extraDelay = wire.MaxRenewalDeferral
+	}
+	f.runFor(2 * keepaliveInterval)
+	require.LessOrEqual(t, f.probeCount, 1, "only the standby is probed")
+	require.Equal(t, minProbeDelay, f.clients[0].pool.roundTrip.getBound())
+}
+
 // Each link carries 9,000 packets a second for 6,000 clients, and the pauses leave two gateways for all of them.
 func TestSessionsSurvivePausesBehindAPacketLimit(t *testing.T) {
 	f := newFleet(*fleetSeed, fleetSize, referenceCallInterval)

@@ -10,8 +10,10 @@ import (
 
 // The index of a queue is its lane. Reads have their own, so that a small write does not wait for many large reads.
 const (
-	readQueue  = wire.LaneNone + 1
-	queueCount = readQueue + 1
+	readQueue = wire.LaneNone + 1
+	// refusedQueue holds general calls that got OVERLOADED and wait for the retryBudget.
+	refusedQueue = readQueue + 1
+	queueCount   = refusedQueue + 1
 )
 
 const (
@@ -69,6 +71,16 @@ func (c *Call) leaveHeap() {
 	}
 }
 
+// enqueueCall makes call wait for dispatchCall. The oldest call is first, except that refused calls take turns.
+func (p *Pool) enqueueCall(call *Call, now time.Duration) {
+	if call.queueIndex == refusedQueue {
+		p.budget.allowOneRetry()
+		p.queues[refusedQueue].moveCall(call, now)
+	} else {
+		p.queues[call.queueIndex].moveCall(call, 0)
+	}
+}
+
 // dispatchCall plans one queued call for which the active connection has credit, and reports whether there was one.
 func (p *Pool) dispatchCall(now time.Duration) bool {
 	if p.active == nil {
@@ -76,12 +88,17 @@ func (p *Pool) dispatchCall(now time.Duration) bool {
 	}
 	// The other general queue must wait even if its call is cheaper, or it could starve this one.
 	general := wire.LaneGeneral
-	if len(p.queues[readQueue]) > 0 && (p.isReadNext || len(p.queues[general]) == 0) {
+	if len(p.queues[refusedQueue]) > 0 && p.budget.retryCount > 0 {
+		general = refusedQueue
+	} else if len(p.queues[readQueue]) > 0 && (p.isReadNext || len(p.queues[general]) == 0) {
 		general = readQueue
 	}
 	for _, index := range [...]wire.Lane{wire.LaneRenewals, wire.LaneReleases, wire.LaneNone, general} {
 		if queue := p.queues[index]; len(queue) > 0 && p.hasCredit(p.active, queue[0]) {
-			if index == general {
+			switch index {
+			case refusedQueue:
+				p.budget.retryCount--
+			case general:
 				p.isReadNext = general != readQueue
 			}
 			p.planCall(queue[0], now)
@@ -107,16 +124,21 @@ func (p *Pool) sumGeneralBytes() (heldBytes int) {
 	return heldBytes
 }
 
-// returnCredit is for the reply to sent on c.
+// returnCredit is for the reply, with code, to sent on c.
 //
 // A gateway's credit cannot account for requests that have not reached it, as on a slow uplink, and renewals would
 // wait behind those. A reply that takes maxQueueingDelay longer than the fastest therefore admits no further copy,
 // and any other admits two.
-func (p *Pool) returnCredit(c *connection, sent sentCopy, now time.Duration) {
+func (p *Pool) returnCredit(c *connection, sent sentCopy, code wire.Code, now time.Duration) {
 	c.heldBytes[sent.lane] -= sent.costBytes
 	switch {
 	case sent.lane != wire.LaneGeneral || sent.call.HasEnded():
+	case code == wire.Code_OVERLOADED:
+		p.dials.recordOverload(now)
+		sent.call.queueIndex = refusedQueue
+	case code.IsRetryable() || code == wire.Code_OUTCOME_UNKNOWN:
 	case now-sent.sentAt > p.roundTrip.minimum+maxQueueingDelay+c.getSendInterval():
+		p.dials.recordOverload(now)
 		p.windowBytes = max(min(p.windowBytes, p.sumGeneralBytes()), minWindowBytes+2*sent.costBytes)
 	default:
 		p.windowBytes = max(p.windowBytes, p.windowBytes+sent.costBytes) // The sum can overflow.

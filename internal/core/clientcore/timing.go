@@ -1,6 +1,10 @@
 package clientcore
 
-import "time"
+import (
+	"time"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
 
 const (
 	minProbeDelay = 25 * time.Millisecond
@@ -47,15 +51,23 @@ func (p *Pool) getStallDelay(c *connection) time.Duration {
 	return min(stallFactor*p.roundTrip.getBound(), maxStallDelay) + 4*c.getSendInterval()
 }
 
-// retryBudget bounds the copies that are sent while another is unanswered.
-type retryBudget struct{ debt int }
+// retryBudget bounds further copies by the completed calls: debt the hedges, and retryCount the retries after OVERLOADED.
+type retryBudget struct{ debt, retryCount int }
+
+// allowOneRetry keeps refused calls from waiting indefinitely while none completes.
+func (b *retryBudget) allowOneRetry() { b.retryCount = max(b.retryCount, 1) }
 
 func (b *retryBudget) allowsHedge() bool { return b.debt+hedgeCost <= hedgeCost*hedgeCost }
 
 // chargeHedge can exceed the budget, because all calls of a failed connection are hedged together.
 func (b *retryBudget) chargeHedge() { b.debt += hedgeCost }
 
-func (b *retryBudget) recordCompletion() { b.debt = max(b.debt-1, 0) }
+// recordCompletion is for a call in lane. Retries double in each round trip once an overload has ended.
+func (b *retryBudget) recordCompletion(lane wire.Lane) {
+	if b.debt = max(b.debt-1, 0); lane == wire.LaneGeneral {
+		b.retryCount = min(b.retryCount+2, hedgeCost)
+	}
+}
 
 // getRetryTime returns when to try again after failureCount consecutive failures. The times lie on a grid
 // whose spacing doubles with each failure, so that calls that failed at different times are retried in one packet.
