@@ -21,6 +21,7 @@ func sendRequest(t *testing.T, replica *localcell.Replica, request *wire.Request
 	t.Helper()
 	response, err := replica.Call(celltest.NewContext(t), request)
 	require.NoError(t, err)
+	response.Credit = nil // It belongs to the connection.
 	if rejection := response.GetError(); rejection != nil {
 		rejection.Message = ""
 	}
