@@ -1,5 +1,7 @@
 # Client and peer connections
 
+[The poller](socket-poller.md) and [one connection for each pair](peer-connections.md) later replaced the writers and the keepalives.
+
 ## Writer goroutines
 
 A replica holds up to 18,000 mostly idle connections. A permanent writer doubles the stacks that the garbage collector

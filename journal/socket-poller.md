@@ -14,7 +14,11 @@ These options were compared by reasoning about the runtime, not by measurement.
 | The epoll descriptor inside the runtime's poller | Every packet would wake the runtime's polling thread, even while the loop sleeps between paced rounds. Its timeouts are whole milliseconds |
 | **A blocking call through the scheduler** | Chosen. Calls that cannot block are raw. Without `epoll_pwait2` (before Linux 5.11), `ppoll` gives the same precision for one more call |
 
-For the second reason, a socket also leaves the runtime's poller: its descriptor is duplicated and the original closed. A request
+A loop in a blocking call keeps its processor until the runtime's monitor thread takes it. Two loops that each woke a goroutine before
+a wait of 1 ms found it still waiting after 1.9% and 4.1% of the rounds with `GOMAXPROCS=2`, and after 0 to 1.2% with 3 or 4. The machine
+had a load average of 100, so this is only a lead. One more processor for each loop would also add garbage collector threads.
+
+To avoid the second option's wake-ups, a socket also leaves the runtime's poller: its descriptor is duplicated and the original closed. A request
 then costs one `recvfrom` and one `sendto`. Level triggering makes a second read needless, and makes a budget for each round safe.
 
 There is no switch between epoll and goroutines. The type of each connection decides, so a wrapped or in-memory connection

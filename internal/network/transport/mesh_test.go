@@ -286,10 +286,10 @@ func TestBulkDataFillsTheLinkAndBoundsTheDelayOfHeartbeats(t *testing.T) {
 				for index := 0; time.Since(start) < time.Second; index++ {
 					// The shortest round trip includes one frame, and the window can be exceeded by two. A message
 					// of the other bulk lane also waits until those two are acknowledged.
-					for otherLane, extraFrameCount := range []time.Duration{LaneControl: 3, LaneGateway: 5} {
+					for otherLane, extraDelay := range []time.Duration{LaneControl: 3 * frameTime, LaneGateway: 5 * frameTime} {
 						text := fmt.Sprintln(index, otherLane)
 						a.sendText("b", Lane(otherLane), text)
-						require.LessOrEqual(t, b.waitForEvent("from a "+text), linkDelay+queueDelay+extraFrameCount*frameTime+time.Millisecond)
+						require.LessOrEqual(t, b.waitForEvent("from a "+text), linkDelay+queueDelay+extraDelay+time.Millisecond)
 					}
 				}
 				status := a.getPeerStatus("b")
