@@ -84,7 +84,7 @@ func TestScrubRepairsALostRecordThatNoRequestReads(t *testing.T) {
 	batch := directory.Store().NewBatch()
 	batch.Delete([]byte("c/unread"))
 	batch.Delete([]byte("f/unread"))
-	require.NoError(t, errors.Join(batch.Commit(celltest.ReadPosition(t, directory).Index), directory.Close()))
+	require.NoError(t, errors.Join(batch.Commit(servertest.ReadPosition(t, directory).Index), directory.Close()))
 
 	damaged.Start()
 	waitForMetrics(t, damaged, "lockcell_data_losses_total 1", "lockcell_snapshots_installed_total 1", "lockcell_ready 1")

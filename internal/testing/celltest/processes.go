@@ -1,10 +1,12 @@
 package celltest
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -95,4 +97,25 @@ func RequireCommand(t testing.TB, cell *Cell, arguments ...string) string {
 	output, err := RunCommand(t, cell, arguments...)
 	require.NoError(t, err)
 	return output
+}
+
+// WaitForCurrentIndex waits until each of replicas has applied all that any of them had at the call.
+func WaitForCurrentIndex(t testing.TB, replicas []*localcell.Replica) {
+	t.Helper()
+	ctx := NewContext(t)
+	var expectedIndex uint64
+	WaitUntil(t, func() error {
+		var indexes []uint64
+		for _, member := range replicas {
+			status, err := member.GetStatus(ctx)
+			if err != nil {
+				return err
+			}
+			indexes = append(indexes, status.AppliedIndex)
+		}
+		if expectedIndex = cmp.Or(expectedIndex, slices.Max(indexes)); slices.Min(indexes) < expectedIndex {
+			return fmt.Errorf("the applied indexes are %v, expected at least %d", indexes, expectedIndex)
+		}
+		return nil
+	})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/testing/celltest"
+	"github.com/rookline/lockcell/internal/testing/servertest"
 )
 
 func TestCrashedHoldersLockMovesWhileFailoversContinue(t *testing.T) {
@@ -111,5 +112,5 @@ func TestRepeatedKillsLeaveIdenticalStates(t *testing.T) {
 		time.Sleep(time.Duration(random.IntN(300)) * time.Millisecond)
 	}
 	load.Stop()
-	celltest.RequireEqualStates(t, cell, 5)
+	servertest.RequireEqualStates(t, cell, 5)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/rookline/lockcell/internal/server/localcell"
 	"github.com/rookline/lockcell/internal/storage/datadir"
 	"github.com/rookline/lockcell/internal/testing/celltest"
+	"github.com/rookline/lockcell/internal/testing/servertest"
 )
 
 const damagedPath, content = "/shards/map", "the correct content"
@@ -62,7 +63,7 @@ func stopAndDamage(t *testing.T, member *localcell.Replica, change damage) {
 	batch.Delete(key)
 	change(key, value)
 	batch.Set(key, value)
-	require.NoError(t, batch.Commit(celltest.ReadPosition(t, directory).Index))
+	require.NoError(t, batch.Commit(servertest.ReadPosition(t, directory).Index))
 	require.NoError(t, directory.Close())
 }
 
@@ -91,7 +92,7 @@ func requireRepair(t *testing.T, cell *celltest.Cell, damaged *localcell.Replica
 			require.NoDirExists(t, getSetAsidePath(member))
 		}
 	}
-	celltest.RequireEqualStates(t, cell, len(cell.Replicas))
+	servertest.RequireEqualStates(t, cell, len(cell.Replicas))
 }
 
 func TestReadFromADamagedReplicaIsCorrect(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"github.com/rookline/lockcell/internal/server/localcell"
 	"github.com/rookline/lockcell/internal/storage/datadir"
 	"github.com/rookline/lockcell/internal/testing/celltest"
+	"github.com/rookline/lockcell/internal/testing/servertest"
 )
 
 func TestCellIsRebuiltFromOneSurvivor(t *testing.T) {
@@ -63,7 +64,7 @@ func TestCellIsRebuiltFromOneSurvivor(t *testing.T) {
 		celltest.RequireContent(t, auditor, fmt.Sprint("/files/", index), fmt.Sprint(index))
 	}
 	require.ErrorIs(t, auditor.CheckSequencer(celltest.NewContext(t), lock.Path(), lock.Sequencer()), client.ErrStaleSequencer)
-	celltest.RequireEqualStates(t, cell, 3)
+	servertest.RequireEqualStates(t, cell, 3)
 }
 
 func computeDigest(t *testing.T, member *localcell.Replica) uint64 {

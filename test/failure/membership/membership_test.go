@@ -13,6 +13,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/server/localcell"
 	"github.com/rookline/lockcell/internal/testing/celltest"
+	"github.com/rookline/lockcell/internal/testing/servertest"
 )
 
 var (
@@ -120,7 +121,7 @@ func TestRemovedPrimaryServesNothingUntilItIsAddedAgain(t *testing.T) {
 	celltest.RequireUnavailable(t, removed)
 	cell.requireSuccess("add", removed.Name, removed.PeerAddress)
 	cell.load.Stop()
-	celltest.RequireEqualStates(t, cell.Cell, 3)
+	servertest.RequireEqualStates(t, cell.Cell, 3)
 }
 
 func TestChangesThatWouldLoseTheMajorityAreRefused(t *testing.T) {
@@ -145,7 +146,7 @@ func TestChangesThatWouldLoseTheMajorityAreRefused(t *testing.T) {
 	cell.requireSuccess("remove", "r9")
 	cell.requireSuccess("remove", stopped.Name)
 	cell.load.Stop()
-	celltest.RequireEqualStates(t, cell.Cell, 2)
+	servertest.RequireEqualStates(t, cell.Cell, 2)
 }
 
 func TestDestroyedMachineIsReplacedAtANewAddress(t *testing.T) {
@@ -172,7 +173,7 @@ func TestDestroyedMachineIsReplacedAtANewAddress(t *testing.T) {
 	celltest.KillReplicas(t, cell.Replicas...)
 	celltest.StartReplicas(t, cell.Replicas...)
 	cell.load.Stop()
-	celltest.RequireEqualStates(t, cell.Cell, 5)
+	servertest.RequireEqualStates(t, cell.Cell, 5)
 }
 
 func TestRollingRestartAndTransfersFailNoRequest(t *testing.T) {
@@ -195,5 +196,5 @@ func TestRollingRestartAndTransfersFailNoRequest(t *testing.T) {
 		}
 	}
 	cell.load.Stop()
-	celltest.RequireEqualStates(t, cell.Cell, len(cell.Replicas))
+	servertest.RequireEqualStates(t, cell.Cell, len(cell.Replicas))
 }

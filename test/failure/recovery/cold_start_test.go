@@ -12,6 +12,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/server/localcell"
 	"github.com/rookline/lockcell/internal/testing/celltest"
+	"github.com/rookline/lockcell/internal/testing/servertest"
 )
 
 func eraseDisk(t *testing.T, member *localcell.Replica) {
@@ -44,7 +45,7 @@ func TestColdStartServesWithAnyMajority(t *testing.T) {
 			load.WaitForProgress()
 			celltest.StartReplicas(t, cell.Replicas[test.restartCount:]...)
 			load.Stop()
-			celltest.RequireEqualStates(t, cell, test.replicaCount)
+			servertest.RequireEqualStates(t, cell, test.replicaCount)
 		})
 	}
 }
@@ -69,7 +70,7 @@ func TestCellFormsAfterACrashDuringInit(t *testing.T) {
 			celltest.StartReplicas(t, target)
 			require.NoError(t, initializer.Wait())
 			celltest.PutFile(t, celltest.ConnectClient(t, target.ClientAddress), "/file", "content")
-			celltest.RequireEqualStates(t, cell, 3)
+			servertest.RequireEqualStates(t, cell, 3)
 		})
 	}
 }
@@ -105,7 +106,7 @@ func TestReplicaThatLostAWriteCompletesNoMajority(t *testing.T) {
 			for _, member := range cell.Replicas {
 				celltest.RequireContent(t, celltest.ConnectClient(t, member.ClientAddress), "/file", "acknowledged")
 			}
-			celltest.RequireEqualStates(t, cell, 5)
+			servertest.RequireEqualStates(t, cell, 5)
 		})
 	}
 }
@@ -126,7 +127,7 @@ func TestCopiedDirectoriesServeOnceConfirmedOrComplete(t *testing.T) {
 			}
 			celltest.StartReplicas(t, started...)
 			load.Stop()
-			celltest.RequireEqualStates(t, cell, len(started))
+			servertest.RequireEqualStates(t, cell, len(started))
 		})
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/server/localcell"
 	"github.com/rookline/lockcell/internal/testing/celltest"
+	"github.com/rookline/lockcell/internal/testing/servertest"
 )
 
 // With the third replica stopped, no majority can outvote the diverged one.
@@ -40,5 +41,5 @@ func TestDivergedReplicaDoesNotAnswerWithoutAMajorityAgainstIt(t *testing.T) {
 	celltest.StartReplicas(t, stopped)
 	celltest.RequireContent(t, celltest.ConnectClient(t, diverged.ClientAddress), "/file", "correct")
 	waitForLogMessage(t, diverged, "the state checksum at index")
-	celltest.RequireEqualStates(t, cell, len(cell.Replicas))
+	servertest.RequireEqualStates(t, cell, len(cell.Replicas))
 }

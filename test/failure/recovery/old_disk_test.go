@@ -17,6 +17,7 @@ import (
 	"github.com/rookline/lockcell/internal/storage/continuity"
 	"github.com/rookline/lockcell/internal/storage/datadir"
 	"github.com/rookline/lockcell/internal/testing/celltest"
+	"github.com/rookline/lockcell/internal/testing/servertest"
 )
 
 // removeRecords deletes the continuity records of stopped replicas, as a reboot does.
@@ -85,7 +86,7 @@ func TestOldDiskCompletesNoMajority(t *testing.T) {
 				require.Greater(t, celltest.AcquireLock(t, user, "/next").Sequencer(), cell.sequencer)
 				user.Abort()
 				celltest.StartReplicas(t, cell.holders[1:]...)
-				celltest.RequireEqualStates(t, cell.Cell, replicaCount)
+				servertest.RequireEqualStates(t, cell.Cell, replicaCount)
 			})
 		}
 	}
@@ -181,7 +182,7 @@ func (cell rolledBackCell) requireConflictIsKept(t *testing.T) {
 	require.ErrorContains(t, findCondition(), keptPaths[0])
 	require.NoError(t, os.RemoveAll(keptPaths[0]))
 	celltest.WaitUntil(t, findCondition)
-	celltest.RequireEqualStates(t, cell.Cell, 3)
+	servertest.RequireEqualStates(t, cell.Cell, 3)
 }
 
 func TestBareMajorityServesAfterARebootOnceConfirmed(t *testing.T) {
@@ -205,7 +206,7 @@ func TestBareMajorityServesAfterARebootOnceConfirmed(t *testing.T) {
 			}
 			load.WaitForProgress()
 			load.Stop()
-			celltest.RequireEqualStates(t, cell, 2)
+			servertest.RequireEqualStates(t, cell, 2)
 		})
 	}
 }

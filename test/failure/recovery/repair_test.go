@@ -16,6 +16,7 @@ import (
 	"github.com/rookline/lockcell/internal/server/localcell"
 	"github.com/rookline/lockcell/internal/storage/datadir"
 	"github.com/rookline/lockcell/internal/testing/celltest"
+	"github.com/rookline/lockcell/internal/testing/servertest"
 )
 
 // findFiles returns the paths that match pattern in the data of member.
@@ -70,7 +71,7 @@ func requireRepair(t *testing.T, cell *celltest.Cell, load *celltest.Load, repai
 	celltest.KillReplicas(t, other)
 	load.Stop()
 	celltest.StartReplicas(t, other)
-	celltest.RequireEqualStates(t, cell, len(cell.Replicas))
+	servertest.RequireEqualStates(t, cell, len(cell.Replicas))
 }
 
 func TestDamagedReplicaRepairsItself(t *testing.T) {

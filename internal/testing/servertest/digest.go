@@ -1,8 +1,6 @@
-package celltest
+package servertest
 
 import (
-	"cmp"
-	"fmt"
 	"slices"
 	"testing"
 
@@ -12,16 +10,18 @@ import (
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/server/localcell"
 	"github.com/rookline/lockcell/internal/storage/datadir"
+	"github.com/rookline/lockcell/internal/testing/celltest"
 )
 
 // RequireEqualStates stops the replicaCount running replicas and requires that every record is the
 // same on all of them at one log index: files, locks, sessions, request results and histories.
-func RequireEqualStates(t testing.TB, cell *Cell, replicaCount int) {
+// It is not in celltest, because the other modules that import that package must not depend on the storage engine.
+func RequireEqualStates(t testing.TB, cell *celltest.Cell, replicaCount int) {
 	t.Helper()
 	cell.WaitUntilHealthy()
 	running := slices.DeleteFunc(slices.Clone(cell.Replicas), func(member *localcell.Replica) bool { return !member.IsRunning() })
 	require.Len(t, running, replicaCount, "running replicas")
-	WaitForCurrentIndex(t, running)
+	celltest.WaitForCurrentIndex(t, running)
 	for _, member := range running {
 		require.NoError(t, member.Terminate())
 	}
@@ -58,25 +58,4 @@ func ReadPosition(t testing.TB, directory *datadir.Directory) state.Position {
 	position, err := state.ReadPosition(directory.Store())
 	require.NoError(t, err)
 	return position
-}
-
-// WaitForCurrentIndex waits until each of replicas has applied all that any of them had at the call.
-func WaitForCurrentIndex(t testing.TB, replicas []*localcell.Replica) {
-	t.Helper()
-	ctx := NewContext(t)
-	var expectedIndex uint64
-	WaitUntil(t, func() error {
-		var indexes []uint64
-		for _, member := range replicas {
-			status, err := member.GetStatus(ctx)
-			if err != nil {
-				return err
-			}
-			indexes = append(indexes, status.AppliedIndex)
-		}
-		if expectedIndex = cmp.Or(expectedIndex, slices.Max(indexes)); slices.Min(indexes) < expectedIndex {
-			return fmt.Errorf("the applied indexes are %v, expected at least %d", indexes, expectedIndex)
-		}
-		return nil
-	})
 }
