@@ -39,6 +39,21 @@ const (
 	ReleaseLocksBeforeFiles Name = "release-locks-before-files"
 	AnswerCloseEarly        Name = "answer-close-early"
 	TakeRevokedShard        Name = "take-revoked-shard"
+
+	SkipWatchOverGap     Name = "skip-watch-over-gap"
+	ResumeWatchFromStart Name = "resume-watch-from-start"
+	KeepCancelledWait    Name = "keep-cancelled-wait"
+	IgnoreCancelCall     Name = "ignore-cancel-call"
+	ForgetCancelledCopy  Name = "forget-cancelled-copy"
+
+	// These disable flow control, and give no incorrect result.
+	OmitSendInterval          Name = "omit-send-interval"
+	SplitReplyBatch           Name = "split-reply-batch"
+	QueueWritesBehindReads    Name = "queue-writes-behind-reads"
+	IgnoreCredit              Name = "ignore-credit"
+	OmitClientWindow          Name = "omit-client-window"
+	QueueRenewalsWithReleases Name = "queue-renewals-with-releases"
+	PaceAfterLateReply        Name = "pace-after-late-reply"
 )
 
 // ListNames returns all deliberate bugs.
@@ -51,5 +66,7 @@ func ListNames() []Name {
 		ForgetEarlyCancellation, CancelLaterAcquire, SkipEphemeralTransfer, ShareExclusiveLock, ShortenLockDelay,
 		SplitWatchRevision, SkipCompactedEvents, MatchRuleByPrefix, AcceptMissingSecret, ReleaseLocksBeforeFiles, AnswerCloseEarly,
 		TakeRevokedShard,
+		SkipWatchOverGap, ResumeWatchFromStart, KeepCancelledWait, IgnoreCancelCall, ForgetCancelledCopy,
+		OmitSendInterval, SplitReplyBatch, QueueWritesBehindReads, IgnoreCredit, OmitClientWindow, QueueRenewalsWithReleases, PaceAfterLateReply,
 	}
 }

@@ -3,6 +3,7 @@ package clientcore
 import (
 	"time"
 
+	"github.com/rookline/lockcell/internal/base/defect"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -61,9 +62,14 @@ func (c *Call) HasEnded() bool { return c.Response != nil || c.Failure != nil }
 func (p *Pool) Start(call *Call, now time.Duration) {
 	operation := call.Request.Describe()
 	call.Request.Tag, call.copies, call.queueIndex = p.allocateTag(), NewCopies(call.Request), operation.Lane
+	if defect.IsEnabled(defect.QueueRenewalsWithReleases) && operation.Lane == wire.LaneRenewals {
+		call.queueIndex = wire.LaneReleases
+	}
 	switch operation.Class {
 	case wire.ClassRead:
-		call.queueIndex = readQueue
+		if !defect.IsEnabled(defect.QueueWritesBehindReads) {
+			call.queueIndex = readQueue
+		}
 	case wire.ClassOpenRead:
 		call.openRead = &openRead{startedAt: now, cursor: call.Request.GetWatch().GetAfterRevision()}
 	}
@@ -257,6 +263,9 @@ func (p *Pool) handleReply(source *connection, sent sentCopy, response *wire.Res
 	p.returnCredit(source, sent, response.GetError().GetCode(), now)
 	source.recordReply(response.GetError().GetCode(), now)
 	source.wasProbedSinceReply = source.wasProbedSinceReply && now-sent.sentAt > maxProbeDelay
+	if defect.IsEnabled(defect.PaceAfterLateReply) && now-sent.sentAt > maxStallDelay {
+		source.credit = &wire.Credit{SendIntervalMs: uint32(maxProbeDelay.Milliseconds())}
+	}
 	outcome := Pending
 	if !call.HasEnded() {
 		outcome, call.lastError = call.copies.RecordReply(response), response.GetError()

@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rookline/lockcell/internal/base/defect"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -65,7 +66,7 @@ func (p *Pool) planOpenRead(call *Call, now time.Duration) {
 		read.request = call.Request
 	} else {
 		read.request, reason = &wire.Request{Tag: p.allocateTag(), Operation: call.Request.GetOperation()}, SendRetry
-		if watch := call.Request.GetWatch(); watch != nil {
+		if watch := call.Request.GetWatch(); watch != nil && !defect.IsEnabled(defect.ResumeWatchFromStart) {
 			watch = proto.CloneOf(watch)
 			watch.AfterRevision = read.cursor
 			read.request.Operation = &wire.Request_Watch{Watch: watch}

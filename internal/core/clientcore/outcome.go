@@ -1,6 +1,9 @@
 package clientcore
 
-import "github.com/rookline/lockcell/internal/protocol/wire"
+import (
+	"github.com/rookline/lockcell/internal/base/defect"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
 
 // Outcome is what a caller may conclude about a request from all of its copies.
 type Outcome uint8
@@ -89,7 +92,7 @@ func (c *Copies) RecordReply(response *wire.Response) Outcome {
 
 // Abandon returns the outcome for a caller that stops waiting now: NotExecuted or Unknown.
 func (c *Copies) Abandon() Outcome {
-	if c.hasEffect && (c.isInDoubt || c.inFlightCount > 0) {
+	if c.hasEffect && (c.isInDoubt || c.inFlightCount > 0 && !defect.IsEnabled(defect.ForgetCancelledCopy)) {
 		return Unknown
 	}
 	return NotExecuted

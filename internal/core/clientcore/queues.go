@@ -5,6 +5,7 @@ import (
 	"container/heap"
 	"time"
 
+	"github.com/rookline/lockcell/internal/base/defect"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -114,7 +115,7 @@ func (p *Pool) hasCredit(c *connection, call *Call) bool {
 	if lane == wire.LaneGeneral && c.heldBytes[lane] > 0 && p.sumGeneralBytes()+costBytes > p.windowBytes {
 		return false
 	}
-	return c.credit.Allows(lane, c.heldBytes[lane], costBytes)
+	return (c.credit.Allows(lane, c.heldBytes[lane], costBytes) || defect.IsEnabled(defect.IgnoreCredit))
 }
 
 func (p *Pool) sumGeneralBytes() (heldBytes int) {
@@ -137,7 +138,7 @@ func (p *Pool) returnCredit(c *connection, sent sentCopy, code wire.Code, now ti
 		p.dials.recordOverload(now)
 		sent.call.queueIndex = refusedQueue
 	case code.IsRetryable() || code == wire.Code_OUTCOME_UNKNOWN:
-	case now-sent.sentAt > p.roundTrip.minimum+maxQueueingDelay+c.getSendInterval():
+	case now-sent.sentAt > p.roundTrip.minimum+maxQueueingDelay+c.getSendInterval() && !defect.IsEnabled(defect.OmitClientWindow):
 		p.dials.recordOverload(now)
 		p.windowBytes = max(min(p.windowBytes, p.sumGeneralBytes()), minWindowBytes+2*sent.costBytes)
 	default:

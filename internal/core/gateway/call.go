@@ -3,6 +3,7 @@ package gateway
 import (
 	"time"
 
+	"github.com/rookline/lockcell/internal/base/defect"
 	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -47,6 +48,8 @@ type Origin struct {
 	// ArrivedAt and Annotation are for the driver.
 	ArrivedAt  time.Duration
 	Annotation any
+	// isAwaited marks a request with exactly one reply.
+	isAwaited bool
 }
 
 // Reply is a response to a client. The driver must not modify its result.
@@ -74,6 +77,7 @@ func NewCall(client *Client, request *wire.Request) *Call {
 	call := &Call{Origin: Origin{Client: client, Tag: request.Tag, Operation: operation.Name}, class: operation.Class}
 	// The cost leaves out Credit.ReadCostBytes, because a read waits until its response has memory.
 	call.lane, call.costBytes = (*wire.Credit)(nil).ComputeCost(request)
+	call.isAwaited = call.lane != wire.LaneNone
 	call.routed = router.Call{Request: request, Caller: client.Caller, Owner: call}
 	request.Tag = 0 // The tag belongs to the connection, not in the log.
 	return call
@@ -93,7 +97,7 @@ func (g *Gateway) Submit(call *Call) {
 	case request.GetPing() != nil:
 		g.sendStatus(Origin{Client: c, Tag: call.Tag})
 	case request.GetCancelCall() != nil:
-		if open := c.openReads[request.GetCancelCall().Tag]; open != nil {
+		if open := c.openReads[request.GetCancelCall().Tag]; open != nil && !defect.IsEnabled(defect.IgnoreCancelCall) {
 			g.cancelOpenRead(open)
 		}
 	}
@@ -108,7 +112,8 @@ func (g *Gateway) startRequest(call *Call) {
 		g.sendError(call.Origin, refusal)
 		return
 	}
-	if c.account.held[call.lane] > int(min(g.credit.windowBytes, g.credit.reservedWindowBytes)) {
+	// The push of a much longer interval replaces the kernel's acknowledgement, if the reply is late.
+	if c.account.held[call.lane] > int(min(g.credit.windowBytes, g.credit.reservedWindowBytes)) || g.credit.sendIntervalMs > 2*c.sentCredit.sendIntervalMs {
 		g.maybePushCredit(c)
 	}
 	if call.class == wire.ClassMutation {

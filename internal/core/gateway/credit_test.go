@@ -55,10 +55,10 @@ func TestHTTPRequestsOfOneAccountShareTheirCreditExceptRenewals(t *testing.T) {
 func TestSendIntervalFollowsOnlyAFullLink(t *testing.T) {
 	h := newHarness(t, Limits{})
 	c := h.connect()
-	getIntervalAfter := func(duration time.Duration, lateProbesPerPeriod int) time.Duration {
+	getIntervalAfter := func(duration time.Duration, probesPerPeriod, lateCount int) time.Duration {
 		for range duration / ProbePeriod {
-			for range lateProbesPerPeriod {
-				h.ReportLateProbe()
+			for index := range probesPerPeriod {
+				h.ReportProbe(index < lateCount)
 			}
 			h.runFor(ProbePeriod)
 		}
@@ -66,9 +66,37 @@ func TestSendIntervalFollowsOnlyAFullLink(t *testing.T) {
 		return time.Duration(c.credit.SendIntervalMs) * time.Millisecond
 	}
 	h.SetStatus(&wire.GatewayStatus{})
-	require.Zero(t, getIntervalAfter(time.Minute, 3), "an outage and three dead clients")
-	require.Equal(t, maxSendInterval, getIntervalAfter(time.Second, ProbesPerPeriod/2))
-	require.Zero(t, getIntervalAfter(time.Second-2*ProbePeriod, 0))
+	require.Zero(t, getIntervalAfter(time.Minute, ProbesPerPeriod, 3), "an outage and three dead clients")
+	require.Zero(t, getIntervalAfter(time.Minute, 3, 3), "only three dead clients")
+	require.Equal(t, maxSendInterval, getIntervalAfter(2*time.Second, ProbesPerPeriod, ProbesPerPeriod/2))
+	require.Equal(t, maxSendInterval, getIntervalAfter(time.Minute, 1, 1), "a link that lets few requests complete")
+	require.Zero(t, getIntervalAfter(3*time.Second, ProbesPerPeriod, 0))
+	require.Equal(t, maxSendInterval, getIntervalAfter(2*time.Second, ProbesPerPeriod, ProbesPerPeriod))
+	require.Zero(t, getIntervalAfter(4*time.Second, 0, 0), "the clients have left")
+}
+
+func TestBatchOfRequestsIsAnsweredInOneWrite(t *testing.T) {
+	const now, interval = time.Minute, 200 * time.Millisecond
+	var batch ReplyBatch
+	addRequest := func() Origin {
+		call := NewCall(&Client{}, &wire.Request{Tag: 1, Operation: &wire.Request_GetFile{GetFile: &wire.GetFile{Path: "/file"}}})
+		batch.AddRequest(call)
+		return call.Origin
+	}
+	addReply := func(origin Origin, response *wire.Response) time.Duration {
+		batch.AddReply(Reply{Origin: origin, Response: response}, now)
+		return max(batch.GetWriteTime(1)-now, 0)
+	}
+	first, second := addRequest(), addRequest()
+	require.Zero(t, addReply(Origin{}, &wire.Response{Credit: &wire.Credit{SendIntervalMs: 200}}), "the client does not know the interval")
+	batch.RecordWrite()
+	require.Equal(t, interval, addReply(first, &wire.Response{}))
+	require.Zero(t, batch.GetWriteTime(SmallMessageBytes))
+	require.Zero(t, addReply(second, &wire.Response{}))
+	batch.RecordWrite()
+	require.Equal(t, interval, addReply(Origin{}, &wire.Response{}))
+	addRequest()
+	require.Zero(t, batch.GetWriteTime(1), "the held reply can replace an acknowledgement")
 }
 
 func TestStatusReachesEveryConnectionWhileOthersClose(t *testing.T) {

@@ -1,6 +1,10 @@
 package gateway
 
-import "time"
+import (
+	"time"
+
+	"github.com/rookline/lockcell/internal/base/defect"
+)
 
 const (
 	// ProbePeriod is the time between two changes of the send interval.
@@ -10,33 +14,96 @@ const (
 	// ProbeTimeout exceeds a delayed TCP acknowledgement, together with twice the connection's shortest round trip.
 	ProbeTimeout = 80 * time.Millisecond
 
-	minSendInterval = 25 * time.Millisecond
-	maxSendInterval = 800 * time.Millisecond
+	// minProbeCount is the smallest sample.
+	minProbeCount = ProbesPerPeriod / 4
+
+	minSendInterval     = 50 * time.Millisecond
+	maxSendIntervalStep = 400 * time.Millisecond
+	maxSendInterval     = 4 * maxSendIntervalStep
 )
 
 // linkMonitor derives the send interval from TCP acknowledgements. Kernels send those, so neither a failover nor a busy
 // process delays them, and the link counts as full only if many clients that have just sent a request are affected.
 type linkMonitor struct {
-	sendInterval, periodEnd time.Duration
-	lateCount               int
+	sendInterval, periodEnd, sampledAt, nextIncreaseAt time.Duration
+	probeCount, lateCount                              int
 }
 
-// ReportLateProbe reports that a probed connection has not acknowledged a packet within its timeout.
-func (g *Gateway) ReportLateProbe() { g.link.lateCount++ }
+// ReportProbe reports whether a probed connection has failed to acknowledge a packet within its timeout.
+func (g *Gateway) ReportProbe(isLate bool) {
+	if g.link.probeCount++; isLate {
+		g.link.lateCount++
+	}
+}
 
-// GetSendInterval returns the minimum time between two packets to one client.
-func (g *Gateway) GetSendInterval() time.Duration { return g.link.sendInterval }
-
-// advance doubles the interval after a period with a full link. Eight other periods return it from the maximum to 0.
+// advance raises the interval if a quarter of a sample was late, once the previous increase has had time to take effect.
+// Any other sample lowers it by an eighth. A congested link yields few probes, so their absence halves it only after a whole
+// interval. journal/simulated-flow-control.md has the alternatives.
 func (m *linkMonitor) advance(now time.Duration) (isNewPeriod bool) {
 	if now < m.periodEnd {
 		return false
 	}
-	if m.lateCount >= ProbesPerPeriod/4 {
-		m.sendInterval = min(max(2*m.sendInterval, minSendInterval), maxSendInterval)
-	} else if m.sendInterval = m.sendInterval * 5 / 8; m.sendInterval < minSendInterval {
+	m.periodEnd = now.Truncate(ProbePeriod) + ProbePeriod
+	switch hasSample := m.probeCount >= minProbeCount; {
+	case !hasSample && now < m.sampledAt+m.sendInterval:
+		return true
+	case !hasSample:
+		m.sendInterval /= 2
+	case 4*m.lateCount < m.probeCount:
+		m.sendInterval -= m.sendInterval / 8
+	case now >= m.nextIncreaseAt && !defect.IsEnabled(defect.OmitSendInterval):
+		m.sendInterval = min(max(4*m.sendInterval, minSendInterval), m.sendInterval+maxSendIntervalStep, maxSendInterval)
+		m.nextIncreaseAt = now + min(m.sendInterval/2, maxSendIntervalStep)
+	}
+	if m.sendInterval < minSendInterval {
 		m.sendInterval = 0
 	}
-	m.lateCount, m.periodEnd = 0, now.Truncate(ProbePeriod)+ProbePeriod
+	m.probeCount, m.lateCount, m.sampledAt = 0, 0, now
 	return true
 }
+
+// ReplyBatch decides when a driver writes the replies that it holds for one connection, so that a packet of the client
+// costs about one packet. The kernel acknowledges that packet after 40 ms at the latest, so a reply that can replace this
+// acknowledgement is never held: the last of a batch, the answer to a Ping, and any that precedes the packet.
+type ReplyBatch struct {
+	awaitedCount int
+	// knownInterval is the send interval that the client has, or gets with the held replies. Its timeouts allow for no more.
+	knownInterval time.Duration
+	deadline      time.Duration
+	isHolding     bool
+}
+
+// AddRequest precedes Gateway.Submit.
+func (b *ReplyBatch) AddRequest(call *Call) {
+	if b.deadline = 0; call.isAwaited {
+		b.awaitedCount++
+	}
+}
+
+// AddReply takes each reply that the driver will write.
+func (b *ReplyBatch) AddReply(reply Reply, now time.Duration) {
+	response := reply.Response
+	if !b.isHolding {
+		b.isHolding, b.deadline = true, now+b.knownInterval
+	}
+	if response.Credit != nil {
+		b.knownInterval = time.Duration(response.Credit.SendIntervalMs) * time.Millisecond
+	}
+	if reply.isAwaited {
+		b.awaitedCount--
+	}
+	if reply.isAwaited && b.awaitedCount == 0 || response.GetRenew() != nil || reply.Tag != 0 && response.GetGatewayStatus() != nil {
+		b.deadline = 0
+	}
+}
+
+// GetWriteTime returns when to write the held replies, which have sizeBytes.
+func (b *ReplyBatch) GetWriteTime(sizeBytes int) time.Duration {
+	if sizeBytes >= SmallMessageBytes || defect.IsEnabled(defect.SplitReplyBatch) {
+		return 0
+	}
+	return b.deadline
+}
+
+// RecordWrite begins the next batch.
+func (b *ReplyBatch) RecordWrite() { b.isHolding = false }

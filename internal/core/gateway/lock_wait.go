@@ -3,6 +3,7 @@ package gateway
 import (
 	"slices"
 
+	"github.com/rookline/lockcell/internal/base/defect"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -60,7 +61,7 @@ func (w *lockWait) advance(g *Gateway) {
 	case isChanged && event.Type == wire.Event_LOCK_ACQUIRED && !w.needsRead:
 		result := &wire.Response_Acquire{Acquire: &wire.AcquireResult{Sequencer: event.Sequencer}}
 		g.endOpenRead(w, &wire.Response{Revision: event.Revision, Result: result})
-	case isChanged || w.needsRead:
+	case isChanged && !defect.IsEnabled(defect.KeepCancelledWait) || w.needsRead:
 		w.isBusy, w.needsRead = true, false
 		request := &wire.Request_WaitLock{WaitLock: &wire.WaitLock{Path: w.claim.path, SessionId: w.claim.sessionID}}
 		g.startRead(&wire.Request{Operation: request}, w.Client.Caller, func(response *wire.Response) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/rookline/lockcell/internal/base/defect"
 	"github.com/rookline/lockcell/internal/core/watch"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -78,7 +79,9 @@ func (g *Gateway) skipEvents() {
 	g.visitOpenReads(func(open openRead) {
 		switch open := open.(type) {
 		case *watchCall:
-			open.remove(g)
+			if !defect.IsEnabled(defect.SkipWatchOverGap) {
+				open.remove(g)
+			}
 		case *lockWait:
 			open.needsRead = true
 		}

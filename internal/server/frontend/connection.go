@@ -33,9 +33,8 @@ type connection struct {
 	// stalledBytes were buffered stalledSweepCount sweeps ago, and still are.
 	stalledBytes, stalledSweepCount int
 	// idleDuration is counted in sweeps, so that a pause of this process does not count.
-	lastFrameAt, idleDuration time.Duration
-	// flushedAt is 0 if the next flush must ignore the send interval.
-	flushedAt                       time.Duration
+	lastFrameAt, idleDuration       time.Duration
+	batch                           gateway.ReplyBatch
 	isUnflushed, isProbed, isClosed bool
 }
 
@@ -71,7 +70,9 @@ func (c *connection) handleFrame(frame []byte) {
 	if c.userDenial != nil && request.GetGetStatus() == nil && request.GetPing() == nil {
 		err = c.userDenial
 	} else if err = checkRequest(request, c.client.Caller); err == nil {
-		l.addInput(input{request: newCall(&c.client, request, l.now)}, true)
+		call := newCall(&c.client, request, l.now)
+		c.batch.AddRequest(call)
+		l.addInput(input{request: call}, true)
 		return
 	}
 	c.sendError(gateway.Origin{Client: &c.client, Tag: request.Tag, Operation: request.Describe().Name, ArrivedAt: l.now}, err)
@@ -93,9 +94,7 @@ func (c *connection) sendReply(reply gateway.Reply) {
 	}
 	c.socket.Append(reply.Response)
 	c.chargedBytes += reply.ChargedBytes
-	if reply.Response.GetRenew() != nil {
-		c.flushedAt = 0
-	}
+	c.batch.AddReply(reply, c.loop.now)
 	if reply.Tag == 0 && reply.Response.Error != nil {
 		c.socket.Flush()
 		c.close()
@@ -104,13 +103,13 @@ func (c *connection) sendReply(reply gateway.Reply) {
 	}
 }
 
-// maybeFlush holds small responses for the rest of the send interval.
 func (c *connection) maybeFlush() (isFlushed bool) {
 	l := c.loop
-	if c.flushedAt != 0 && l.now < c.flushedAt+l.sendInterval && c.socket.QueuedBytes() < gateway.SmallMessageBytes {
+	if l.now < c.batch.GetWriteTime(c.socket.QueuedBytes()) {
 		return false
 	}
-	if c.isUnflushed, c.flushedAt = false, l.now; !c.isClosed {
+	if c.isUnflushed = false; !c.isClosed {
+		c.batch.RecordWrite()
 		c.socket.Flush()
 		c.updateMemory()
 		l.maybeStartProbe(c)

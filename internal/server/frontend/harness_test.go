@@ -85,7 +85,7 @@ func (g *testGateway) runLoop(ctx context.Context, core *gateway.Gateway, wakeup
 		core.Advance(s.readClock())
 		s.Deliver(core)
 		for range g.lateProbesPerRound.Load() {
-			core.ReportLateProbe()
+			core.ReportProbe(true)
 		}
 		core.Flush()
 		s.Flush(core)

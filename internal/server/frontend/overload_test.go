@@ -71,17 +71,15 @@ func TestReadThatBlocksOnTheDiskDelaysNoOtherRequest(t *testing.T) {
 	require.Equal(t, "cold", string(c.receive().GetFile().GetContent()))
 }
 
-func TestResponsesKeepTheSendIntervalOfAFullLink(t *testing.T) {
+func TestUnrequestedResponsesKeepTheSendIntervalOfAFullLink(t *testing.T) {
 	g := startGateway(t, Config{}, nil)
 	c := g.connect()
 	g.lateProbesPerRound.Store(gateway.ProbesPerPeriod)
 	for c.credit.GetSendIntervalMs() == 0 {
 		c.call(newPing())
 	}
-	g.runOnLoop(func(*gateway.Gateway) {})
 	start, interval := time.Now(), time.Duration(c.credit.SendIntervalMs)*time.Millisecond
-	c.call(newPing())
-	c.call(newPing())
+	require.NotNil(t, c.call(&wire.Request{Operation: &wire.Request_Watch{Watch: &wire.Watch{Path: "/file"}}}).GetWatch())
 	require.GreaterOrEqual(t, time.Since(start), interval)
 }
 

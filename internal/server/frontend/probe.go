@@ -35,8 +35,9 @@ func (l *socketLoop) checkProbes() {
 			return false
 		}
 		p.connection.isProbed = false
-		if actualBytes, _ := p.connection.socket.ReadAcknowledgements(); actualBytes > 0 && actualBytes < p.expectedBytes {
-			l.addInput(input{run: (*gateway.Gateway).ReportLateProbe}, false)
+		if actualBytes, _ := p.connection.socket.ReadAcknowledgements(); actualBytes > 0 {
+			isLate := actualBytes < p.expectedBytes
+			l.addInput(input{run: func(core *gateway.Gateway) { core.ReportProbe(isLate) }}, false)
 		}
 		return true
 	})

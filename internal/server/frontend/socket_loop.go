@@ -41,7 +41,7 @@ type socketLoop struct {
 	unflushed    []*connection
 	probes       []probe
 
-	now, sendInterval                   time.Duration
+	now                                 time.Duration
 	periodEnd, nextSweepAt, nextProbeAt time.Duration
 	activeCount                         int
 	isPaced                             bool
@@ -96,7 +96,6 @@ func (l *socketLoop) waitForRound() []*poller.Socket {
 		timeout = roundInterval
 	}
 	ready := l.poller.Wait(timeout)
-	l.sendInterval = time.Duration(s.getSnapshot().hello.Credit.GetSendIntervalMs()) * time.Millisecond
 	if l.now = s.readClock(); l.now >= l.periodEnd {
 		l.isPaced = l.activeCount >= minPacedConnectionCount && l.now < l.periodEnd+gateway.ProbePeriod
 		l.activeCount, l.periodEnd = 0, l.now+gateway.ProbePeriod

@@ -24,7 +24,8 @@ type connection struct {
 
 	unsent                    []*wire.Response
 	unsentBytes, chargedBytes int
-	receivedAt, flushedAt     time.Duration
+	batch                     gateway.ReplyBatch
+	receivedAt                time.Duration
 	isProbed, isClosed        bool
 }
 
@@ -51,6 +52,9 @@ func (c *connection) submit(frame []byte, op *operation) {
 	call := gateway.NewCall(&c.Client, request)
 	if call.Annotation, c.receivedAt = (&requestCopy{operation: op}), s.now; op != nil {
 		request.Tag = op.request.Tag // It identifies op in the log.
+	}
+	if c.batch.AddRequest(call); len(c.unsent) > 0 {
+		s.schedule(&c.process.tasks, 0, c.flush)
 	}
 	c.process.postToGateway(func(g *gateway.Gateway) { g.Submit(call) })
 }
@@ -81,13 +85,10 @@ func (c *connection) sendReply(reply gateway.Reply) {
 	frame := wire.AppendMessage(nil, reply.Response)
 	s.requireNoError(response.UnmarshalVTUnsafe(frame))
 	c.unsent, c.unsentBytes, c.chargedBytes = append(c.unsent, response), c.unsentBytes+len(frame), c.chargedBytes+reply.ChargedBytes
-	switch {
-	case c.responses == nil:
+	if c.batch.AddReply(reply, s.now); c.responses == nil {
 		c.receive(c.unsent)
-	case response.GetRenew() != nil || c.unsentBytes >= gateway.SmallMessageBytes:
+	} else {
 		s.schedule(&p.tasks, 0, c.flush)
-	case len(c.unsent) == 1:
-		s.schedule(&p.tasks, max(c.flushedAt+p.node.Gateway().GetSendInterval()-s.now, 0), c.flush)
 	}
 }
 
@@ -95,6 +96,11 @@ func (c *connection) sendReply(reply gateway.Reply) {
 func (c *connection) flush() {
 	responses, chargedBytes := c.unsent, c.chargedBytes
 	if len(responses) == 0 {
+		return
+	}
+	p, s := c.process, c.process.simulation
+	if writeTime := c.batch.GetWriteTime(c.unsentBytes); s.now < writeTime {
+		s.schedule(&p.tasks, writeTime-s.now, c.flush)
 		return
 	}
 	c.responses.write(c.unsentBytes, func() {
@@ -105,7 +111,8 @@ func (c *connection) flush() {
 	if c.responses.isLimited() && c.unsentBytes <= gateway.SmallMessageBytes {
 		c.maybeStartProbe()
 	}
-	c.unsent, c.unsentBytes, c.chargedBytes, c.flushedAt = nil, 0, 0, c.process.simulation.now
+	c.unsent, c.unsentBytes, c.chargedBytes = nil, 0, 0
+	c.batch.RecordWrite()
 }
 
 func (c *connection) maybeStartProbe() {
@@ -116,8 +123,9 @@ func (c *connection) maybeStartProbe() {
 	// A client stands for many, so the probes catch up on those that the others would have had.
 	c.isProbed, p.nextProbeAt = true, max(p.nextProbeAt, s.now-gateway.ProbePeriod/4)+gateway.ProbePeriod/gateway.ProbesPerPeriod
 	s.schedule(&p.tasks, gateway.ProbeTimeout+4*s.linkLatency, func() {
-		if c.isProbed = false; c.responses.acknowledgedCount < expectedCount && !c.tasks.hasEnded {
-			p.postToGateway((*gateway.Gateway).ReportLateProbe)
+		isLate := c.responses.acknowledgedCount < expectedCount
+		if c.isProbed = false; !c.tasks.hasEnded {
+			p.inbox = append(p.inbox, node.Func(func(n *node.Node) { n.Gateway().ReportProbe(isLate) }))
 		}
 	})
 }

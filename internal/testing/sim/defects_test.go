@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -19,10 +20,24 @@ func isSafetyViolation(violation *Violation) bool {
 		violation.Check != "panic" && violation.Check != "intact data set aside"
 }
 
-// TestRandomSchedulesCatchEachDefect tests the checks and the schedules together, without any script.
+func requireFailure(t *testing.T, scenario flowScenario, name defect.Name) {
+	t.Helper()
+	defect.Enable(name)
+	defer defect.Enable("")
+	violation := runScenario(*firstSeed, nil, scenario.run).Violation
+	require.NotNil(t, violation, "the scenario %q passed", scenario.name)
+	require.Equal(t, "script", violation.Check, violation)
+	t.Log(violation)
+}
+
+// TestRandomSchedulesCatchEachDefect tests the checks and the schedules together. Only flow control needs a scenario.
 func TestRandomSchedulesCatchEachDefect(t *testing.T) {
 	for _, name := range defect.ListNames() {
 		t.Run(string(name), func(t *testing.T) {
+			if index := slices.IndexFunc(flowScenarios, func(scenario flowScenario) bool { return slices.Contains(scenario.defects, name) }); index >= 0 {
+				requireFailure(t, flowScenarios[index], name)
+				return
+			}
 			var failedSeed uint64
 			var violation *Violation
 			defect.Enable(name)
