@@ -90,3 +90,18 @@ func TestRenewalsOfIdleClientsShareEntries(t *testing.T) {
 		s.requireTrue(s.log.getLastIndex()-firstIndex <= 35, "270 renewals take about 10 entries a second")
 	})
 }
+
+func TestRestartedReplicaVotesWithinASecond(t *testing.T) {
+	chosen := newSettings(3)
+	chosen.linkLatency = 40 * time.Millisecond
+	runScript(t, chosen, func(s *simulation, hosts []*host) {
+		restarted := hosts[1]
+		restarted.kill()
+		s.writeFile(hosts[0])
+		s.runFor(time.Second)
+		restarted.start()
+		s.requireTrue(s.runUntil(time.Second, func() bool {
+			return restarted.getEngine() != nil && restarted.getEngine().core.IsCaughtUp()
+		}), "the replica of an idle cell catches up")
+	})
+}
