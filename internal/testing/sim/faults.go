@@ -38,10 +38,7 @@ func listFaults() []fault {
 		{"copied disk", func(in *injector, target *host) bool { return in.rollBackDisk(target, true) }},
 		{"undetectable rollback", func(in *injector, target *host) bool { return in.rollBackDisk(target, false) }},
 		{"data loss in a bare majority", (*injector).loseDataInBareMajority},
-		{"partition with crash hints", func(in *injector, target *host) bool {
-			// A firewall that resets connections starts an election within the master lease.
-			return in.addLinkRule(newPartition(target)) && in.sendFalseCrashHints(target)
-		}},
+		{"partition with crash hints", (*injector).partitionWithCrashHints},
 		{"diverged state", (*injector).divergeState},
 		{"damaged record", (*injector).damageRecord},
 		{"transfer", (*injector).transferPrimary},
@@ -102,6 +99,15 @@ func (in *injector) partitionNetwork(target *host) bool {
 	side := in.drawGroup(target, 0.2)
 	in.simulation.tracef("fault", "side %v", side)
 	return in.addLinkRule(newPartition(side...))
+}
+
+// partitionWithCrashHints acts as a firewall that resets connections, which starts an election before the primary's timeout
+// or master lease ends. If the messages of reads pass, the deposed primary gets replies from its successor's voters.
+func (in *injector) partitionWithCrashHints(target *host) bool {
+	partition, passesReads := newPartition(target), in.simulation.drawBool(0.7)
+	return in.addLinkRule(&linkRule{matches: func(from, to *host, message *wire.PeerMessage) bool {
+		return partition.matches(from, to, message) && (!passesReads || message.ReadIndexRequest == nil && message.ReadIndexReply == nil)
+	}}) && in.sendFalseCrashHints(target)
 }
 
 func (in *injector) partitionOneWay(target *host) bool {
