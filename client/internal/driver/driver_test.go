@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -15,18 +16,15 @@ import (
 	"github.com/rookline/lockcell/internal/network/pki"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/testing/pkitest"
+	"github.com/rookline/lockcell/internal/testing/virtualtime"
 )
 
 // serveEchoes answers each transaction with the content of its first operation, once mayRead is closed.
-func serveEchoes(listener net.Listener, mayRead <-chan struct{}) {
-	connection, err := listener.Accept()
-	if err != nil {
-		return
-	}
+func serveEchoes(connection net.Conn, credit *wire.Credit, mayRead <-chan struct{}) {
 	s := &socket{plain: connection, reader: bufio.NewReader(connection)}
 	defer s.close()
-	err = s.readMessage(&wire.ClientHello{})
-	s.appendFrame(&wire.ServerHello{ProtocolVersion: wire.ProtocolVersion})
+	err := s.readMessage(&wire.ClientHello{})
+	s.appendFrame(&wire.ServerHello{ProtocolVersion: wire.ProtocolVersion, Credit: credit})
 	for err == nil {
 		s.write(s.takeFrames())
 		<-mayRead
@@ -53,23 +51,51 @@ func TestFullSocketNeitherBlocksCallersNorCorruptsFrames(t *testing.T) {
 			config.TLS = authority.Load("worker", pki.RoleClient).ClientConfig()
 		}
 		mayRead := make(chan struct{})
-		go serveEchoes(listener, mayRead)
+		go func() {
+			if connection, err := listener.Accept(); err == nil {
+				serveEchoes(connection, nil, mayRead)
+			}
+		}()
 		d := New(config)
 		defer d.Close()
 		_, failure := d.WaitUntilConnected(t.Context(), true)
 		require.Nil(t, failure)
 
 		// The requests have 16 MB together, which exceeds the socket buffers.
-		signals := map[*clientcore.Call]<-chan struct{}{}
-		for index := range 128 {
-			transaction := &wire.Transaction{Operations: []*wire.FileOperation{{Content: bytes.Repeat([]byte{byte(index)}, 1+2000*index)}}}
-			call, signal := d.startCall(t.Context(), d.CellContext(), &wire.Request{Operation: &wire.Request_Transaction{Transaction: transaction}})
-			signals[call] = signal
-		}
-		close(mayRead)
-		for call, signal := range signals {
-			<-signal
-			assert.Equal(t, call.Request.GetTransaction().GetOperations()[0].GetContent(), call.Response.GetFile().GetContent())
-		}
+		requireEchoes(t, d, 128, 0, mayRead)
+	}
+}
+
+// A writer that was blocked also takes the frames that wait for the send interval, so their flush finds none.
+func TestBlockedWriteEndsBetweenTwoFlushes(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		clientEnd, gatewayEnd := net.Pipe()
+		mayRead := make(chan struct{})
+		go serveEchoes(gatewayEnd, &wire.Credit{WindowBytes: 1 << 20, SendIntervalMs: 100}, mayRead)
+		d := New(Config{
+			PoolConfig: clientcore.PoolConfig{Endpoints: []string{"r1:1"}, DisableProbes: true},
+			Dial:       func(context.Context, string) (net.Conn, error) { return clientEnd, nil },
+		})
+		defer d.Close()
+		requireEchoes(t, d, 5, 30*time.Millisecond, mayRead)
+		time.Sleep(time.Second)
+		requireEchoes(t, d, 1, 0, make(chan struct{}))
+	})
+}
+
+// requireEchoes starts callCount calls of growing size, interval apart, then closes mayRead and checks the responses.
+func requireEchoes(t *testing.T, d *Driver, callCount int, interval time.Duration, mayRead chan struct{}) {
+	t.Helper()
+	signals := map[*clientcore.Call]<-chan struct{}{}
+	for index := range callCount {
+		transaction := &wire.Transaction{Operations: []*wire.FileOperation{{Content: bytes.Repeat([]byte{byte(index)}, 1+2000*index)}}}
+		call, signal := d.startCall(t.Context(), d.CellContext(), &wire.Request{Operation: &wire.Request_Transaction{Transaction: transaction}})
+		signals[call] = signal
+		time.Sleep(interval)
+	}
+	close(mayRead)
+	for call, signal := range signals {
+		<-signal
+		assert.Equal(t, call.Request.GetTransaction().GetOperations()[0].GetContent(), call.Response.GetFile().GetContent())
 	}
 }

@@ -19,7 +19,8 @@ func (h host) Send(index int, request *wire.Request) { h.sockets[index].appendFr
 // so batches grow with the load and need no timer.
 func (h host) Flush(index int) {
 	s := h.sockets[index]
-	if s.needsWrite = true; s.hasWriter {
+	// The previous write may already have taken the frames.
+	if s.needsWrite = s.frames != nil; s.hasWriter || !s.needsWrite {
 		return
 	}
 	if s.hasWriter = true; h.mayCallerWrite && h.callerSocket == nil {
