@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -31,18 +32,32 @@ const (
 
 // fileIndex locates the blocks of a file.
 type fileIndex struct {
-	blockCount int
-	offsets    colblk.UnsafeUints
-
-	// A table has these. No key of a block exceeds its separator. filter can be nil.
-	lengths       colblk.UnsafeUints
-	separators    colblk.RawBytes
+	// A table has these. filter can be nil.
+	indexBlocks   []indexBlock
 	filter        []byte
 	deletedRanges []pebble.KeyRange
 
-	// A blob file that was rewritten maps each original block to a block and, in the upper half, a row.
-	virtualBlockCount int
-	virtualBlocks     colblk.UnsafeUints
+	// A blob file has these. If it was rewritten, it maps each original block to a block and, in the upper half, a row.
+	blockCount, virtualBlockCount int
+	offsets, virtualBlocks        colblk.UnsafeUints
+}
+
+// indexBlock has a row for each of a series of data blocks. No key of a block exceeds its separator.
+type indexBlock struct {
+	separators       colblk.RawBytes
+	offsets, lengths colblk.UnsafeUints
+}
+
+// locateDataBlock returns the only block of a table that can hold the newest version of key.
+func (x *fileIndex) locateDataBlock(key []byte) (block.Handle, bool) {
+	for index := range x.indexBlocks {
+		b := &x.indexBlocks[index]
+		row := sort.Search(b.separators.Slices(), func(row int) bool { return bytes.Compare(b.separators.At(row), key) >= 0 })
+		if row < b.separators.Slices() {
+			return block.Handle{Offset: b.offsets.At(row), Length: b.lengths.At(row)}, true
+		}
+	}
+	return block.Handle{}, false
 }
 
 // readBlock returns the verified content of a block, for which it overwrites or replaces buffer.
@@ -75,17 +90,18 @@ func (d *Database) loadTableIndex(file vfs.File) (*fileIndex, error) {
 	}
 	defer table.Close()
 	layout, err := table.Layout()
-	if err != nil || !layout.Format.BlockColumnar() || len(layout.Index) != 1 {
+	if err != nil || !layout.Format.BlockColumnar() {
 		return nil, cmp.Or(err, errors.ErrUnsupported)
 	}
-	content, err := readBlock(file, layout.Index[0], new([]byte))
-	if err != nil {
-		return nil, err
-	}
-	columns := colblk.DecodeBlock(content, 0)
-	index := &fileIndex{
-		blockCount: columns.Rows(), separators: columns.RawBytes(indexSeparatorColumn),
-		offsets: columns.Uints(indexOffsetColumn), lengths: columns.Uints(indexLengthColumn),
+	index := new(fileIndex)
+	for _, handle := range layout.Index {
+		content, err := readBlock(file, handle, new([]byte))
+		if err != nil {
+			return nil, err
+		}
+		columns := colblk.DecodeBlock(content, 0)
+		index.indexBlocks = append(index.indexBlocks,
+			indexBlock{columns.RawBytes(indexSeparatorColumn), columns.Uints(indexOffsetColumn), columns.Uints(indexLengthColumn)})
 	}
 	if index.deletedRanges, err = readDeletedRanges(table); err == nil && len(layout.Filter) > 0 {
 		index.filter, err = readBlock(file, layout.Filter[0].Handle, new([]byte))

@@ -18,7 +18,8 @@ type dataFile struct {
 	index     atomic.Pointer[fileIndex]
 	// referenceCount counts the reads of file, and 1 until the file is obsolete.
 	referenceCount atomic.Int32
-	file           vfs.File
+	// file is nil beyond the budget of descriptors, where each read opens the file.
+	file vfs.File
 }
 
 // fileSet is an immutable list of the files of one version of a database.
@@ -109,18 +110,28 @@ func (s *Store) releaseFile(f *dataFile) {
 	}
 }
 
-// getIndex returns nil if f is obsolete, is being loaded, cannot be loaded, or exceeds the budget of descriptors.
+func (s *Store) openFile(f *dataFile) (vfs.File, error) {
+	return s.fs.openForRead(s.fs.PathJoin(s.path, f.name), vfs.RandomReadsOption)
+}
+
+// getIndex returns nil if f is obsolete, is being loaded or cannot be loaded.
 func (s *Store) getIndex(f *dataFile, load func(vfs.File) (*fileIndex, error)) *fileIndex {
-	if index := f.index.Load(); index != nil || s.spareDescriptorCount.Load() <= 0 || f.isClaimed.Swap(true) || !f.acquire() {
+	if index := f.index.Load(); index != nil || f.isClaimed.Swap(true) || !f.acquire() {
 		return index
 	}
 	defer s.releaseFile(f)
-	if file, err := s.fs.openForRead(s.fs.PathJoin(s.path, f.name), vfs.RandomReadsOption); err == nil {
+	file, err := s.openFile(f)
+	if err != nil {
+		return nil
+	}
+	if s.spareDescriptorCount.Add(-1) >= 0 {
 		f.file = file
-		s.spareDescriptorCount.Add(-1)
-		if index, err := load(borrowedFile{file}); err == nil {
-			f.index.Store(index)
-		}
+	} else {
+		s.spareDescriptorCount.Add(1)
+		defer file.Close()
+	}
+	if index, err := load(borrowedFile{file}); err == nil {
+		f.index.Store(index)
 	}
 	return f.index.Load()
 }

@@ -70,11 +70,11 @@ func (s *Store) searchTable(files *fileSet, table *dataFile, key []byte, buffer 
 	if index.filter != nil && !bloom.FilterPolicy(bloomBitsPerKey).MayContain(pebble.TableFilter, index.filter, key) {
 		return nil, lookupMissed
 	}
-	blockIndex := sort.Search(index.blockCount, func(row int) bool { return bytes.Compare(index.separators.At(row), key) >= 0 })
-	if blockIndex == index.blockCount {
+	handle, exists := index.locateDataBlock(key)
+	if !exists {
 		return nil, lookupMissed
 	}
-	content := s.readDataBlock(table, block.Handle{Offset: index.offsets.At(blockIndex), Length: index.lengths.At(blockIndex)}, buffer)
+	content := s.readDataBlock(table, handle, buffer)
 	if content == nil {
 		return nil, lookupUndecided
 	}
@@ -118,13 +118,23 @@ func (s *Store) readBlob(file *dataFile, handle blob.HandleSuffix, buffer *[]byt
 	return values.At(row), lookupFound
 }
 
-// readDataBlock returns nil if file is obsolete or the block cannot be read.
-func (s *Store) readDataBlock(file *dataFile, handle block.Handle, buffer *[]byte) []byte {
-	if file.acquire() {
-		defer s.releaseFile(file)
-		if content, err := readBlock(file.file, handle, buffer); err == nil {
-			return content
-		}
+// readDataBlock returns nil if f is obsolete or the block cannot be read.
+func (s *Store) readDataBlock(f *dataFile, handle block.Handle, buffer *[]byte) []byte {
+	if !f.acquire() {
+		return nil
 	}
-	return nil
+	defer s.releaseFile(f)
+	file := f.file
+	if file == nil {
+		var err error
+		if file, err = s.openFile(f); err != nil {
+			return nil
+		}
+		defer file.Close()
+	}
+	content, err := readBlock(file, handle, buffer)
+	if err != nil {
+		return nil
+	}
+	return content
 }

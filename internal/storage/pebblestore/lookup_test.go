@@ -98,19 +98,34 @@ func TestLookupsReadRewrittenBlobFilesWithinTheDescriptorBudget(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newLookupFixture(t)
 		f.writeValues(lookupKeyCount, func(index int) (int, []byte) { return index, bytes.Repeat(formatLookupKey(index), 100) })
-		f.spareDescriptorCount.Store(0)
-		require.Equal(t, lookupKeyCount, f.checkValues())
-		f.spareDescriptorCount.Store(2)
+		f.spareDescriptorCount.Store(1)
 		require.Zero(t, f.checkValues())
+		require.Zero(t, f.spareDescriptorCount.Load())
 
 		f.writeValues(lookupKeyCount/2, func(index int) (int, []byte) { return 2 * index, nil })
 		time.Sleep(2 * blobRewriteMinimumAge)
 		f.Compact(t.Context(), disk.Space{TotalBytes: 1 << 20}, false)
 		time.Sleep(time.Minute)
-		require.Zero(t, f.checkValues(), "the obsolete files were not closed")
+		require.EqualValues(t, 1, f.spareDescriptorCount.Load(), "the obsolete table was not closed")
+		require.Zero(t, f.checkValues())
 		require.Len(t, f.files.Load().blobs, 1)
 		for _, file := range f.files.Load().blobs {
 			require.Positive(t, file.index.Load().virtualBlockCount, "the blob file was not rewritten")
 		}
 	})
+}
+
+func TestLookupsUseAnIndexOfTwoLevels(t *testing.T) {
+	f := newLookupFixture(t)
+	formatLongKey := func(number int) []byte { return fmt.Appendf(nil, "%04096d", number) }
+	require.NoError(t, f.Write(0, func(writer kv.Writer) {
+		for number := range lookupKeyCount {
+			writer.Set(append(formatLongKey(number), formatLongKey(0)...), formatLookupKey(number))
+		}
+	}))
+	for number := range lookupKeyCount {
+		value, _ := f.searchLevels(f.files.Load(), append(formatLongKey(number), formatLongKey(0)...), new([]byte))
+		require.Equal(t, formatLookupKey(number), value)
+	}
+	require.Greater(t, len(f.files.Load().levels[0][0].index.Load().indexBlocks), 1)
 }
