@@ -8,6 +8,7 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
+    - depguard
     - dupl
     - durationcheck
     - errname
@@ -33,6 +34,50 @@ linters:
     - usestdlibvars
     - wastedassign
   settings:
+    depguard:
+      rules:
+        core-has-no-io:
+          # The exception maps anonymous memory.
+          files: ["**/internal/core/**", "!**/core/state/table_memory_linux.go", "!$test"]
+          deny:
+            - {pkg: os, desc: the driver performs all I/O}
+            - {pkg: net, desc: the driver performs all I/O}
+            - {pkg: syscall, desc: the driver performs all I/O}
+            - {pkg: crypto/rand, desc: the driver performs all I/O}
+            - {pkg: crypto/tls, desc: the driver performs all I/O}
+            - {pkg: golang.org/x/sys, desc: the driver performs all I/O}
+            - {pkg: github.com/cockroachdb/pebble, desc: the driver performs all I/O}
+            - {pkg: github.com/rookline/lockcell/internal/network, desc: the driver performs all I/O}
+            - {pkg: github.com/rookline/lockcell/internal/storage/backup, desc: the driver performs all I/O}
+            - {pkg: github.com/rookline/lockcell/internal/storage/datadir, desc: the driver performs all I/O}
+            - {pkg: github.com/rookline/lockcell/internal/storage/disk, desc: the driver performs all I/O}
+            - {pkg: github.com/rookline/lockcell/internal/storage/pebblestore, desc: the driver performs all I/O}
+        core-has-one-goroutine:
+          files: ["**/internal/core/**", "!**/core/state/*", "!**/core/replica/recorded_log.go", "!$test"]
+          deny:
+            - {pkg: sync, desc: one loop owns the node}
+            - {pkg: context, desc: one loop owns the node}
+            - {pkg: golang.org/x/sync, desc: one loop owns the node}
+        below-the-server:
+          files: ["**/internal/base/**", "**/internal/protocol/**", "**/internal/network/**", "**/internal/storage/**", "**/internal/core/**", "!$test"]
+          deny:
+            - {pkg: github.com/rookline/lockcell/client, desc: dependencies point downward}
+            - {pkg: github.com/rookline/lockcell/internal/server, desc: dependencies point downward}
+        below-the-commands:
+          files: ["**/internal/base/**", "**/internal/protocol/**", "**/internal/network/**", "**/internal/storage/**", "**/internal/core/**", "**/internal/server/**", "!$test"]
+          deny:
+            - {pkg: github.com/rookline/lockcell/internal/cli, desc: dependencies point downward}
+            - {pkg: github.com/rookline/lockcell/internal/drill, desc: dependencies point downward}
+            - {pkg: github.com/rookline/lockcell/internal/testing, desc: dependencies point downward}
+        below-the-core:
+          files: ["**/internal/base/**", "**/internal/protocol/**", "**/internal/network/**", "**/internal/storage/**", "!**/storage/backup/*", "!$test"]
+          deny:
+            - {pkg: github.com/rookline/lockcell/internal/core, desc: dependencies point downward}
+        leaves:
+          files: ["**/internal/base/**", "**/internal/protocol/**", "!$test"]
+          deny:
+            - {pkg: github.com/rookline/lockcell/internal/network, desc: dependencies point downward}
+            - {pkg: github.com/rookline/lockcell/internal/storage, desc: dependencies point downward}
     errcheck:
       exclude-functions:
         - fmt.Fprint
@@ -42,6 +87,8 @@ linters:
       forbid:
         - pattern: ^synctest\.Test$
           msg: use virtualtime.RunTest, which does not crash under the race detector
+        - pattern: ^(time\.(Now|Since|Until|Sleep|After|AfterFunc|NewTimer|NewTicker)|clock\.(Now|Sleep))$
+          msg: time is an input of the core
     funlen:
       lines: 80
       statements: 50
@@ -58,6 +105,12 @@ linters:
   exclusions:
     generated: strict
     rules:
+      - linters: [forbidigo]
+        path-except: internal/core/
+        text: time is an input
+      - linters: [forbidigo]
+        path: _test\.go
+        text: time is an input
       # A deferred Close releases a resource after the result is known. Writers check Close explicitly.
       - linters: [errcheck]
         source: '^\s*defer .*\.Close\(\)'

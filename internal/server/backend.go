@@ -1,10 +1,10 @@
 package server
 
 import (
-	"context"
 	"time"
 
 	"github.com/rookline/lockcell/internal/base/version"
+	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -40,7 +40,7 @@ func (s *server) getStatus() *wire.ReplicaStatus {
 	status, ok := callCore(s.engine.Load(), (*replica.Core).Status)
 	if !ok {
 		problem, _ := s.engineProblem.Load().(string)
-		status = &wire.ReplicaStatus{Name: s.config.Name, Role: wire.RoleRecovering, CellId: s.cellID.Load(), Problem: problem}
+		status = &wire.ReplicaStatus{Name: s.config.Name, Role: wire.RoleRecovering, CellId: callNode(s, (*node.Node).CellID), Problem: problem}
 	}
 	if s.retiring.Load() {
 		status.Ready, status.Problem = false, "the replica is stopping"
@@ -65,7 +65,7 @@ func (s *server) initializeCell(request *wire.InitializeCell) *wire.Response {
 	}
 	var response *wire.Response
 	wasUninitialized, wasProposed := false, false
-	pollUntil(context.Background(), router.CallTimeout, func() bool {
+	for deadline := time.Now().Add(router.CallTimeout); ; time.Sleep(pollInterval) {
 		status := s.getStatus()
 		response = wire.NewErrorResponse(wire.Code_UNAVAILABLE, "%s", status.Problem)
 		switch {
@@ -81,8 +81,10 @@ func (s *server) initializeCell(request *wire.InitializeCell) *wire.Response {
 		case status.Ready:
 			response = newStatusResponse(status)
 		}
-		return response.GetError().GetCode() != wire.Code_UNAVAILABLE || s.retiring.Load()
-	})
+		if response.GetError().GetCode() != wire.Code_UNAVAILABLE || s.retiring.Load() || time.Now().After(deadline) {
+			break
+		}
+	}
 	if wasProposed && response.Error != nil {
 		return wire.NewErrorResponse(wire.Code_OUTCOME_UNKNOWN, "the cell may have been formed, but this replica is not ready: %s", response.Error.Message)
 	}

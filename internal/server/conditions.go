@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/rookline/lockcell/internal/base/clock"
@@ -10,7 +11,7 @@ import (
 )
 
 const (
-	conditionLogInterval     = time.Second
+	checkInterval            = time.Second
 	certificateWarningPeriod = 30 * 24 * time.Hour
 )
 
@@ -27,6 +28,18 @@ func (s *server) addConditions(status *wire.ReplicaStatus) {
 	}
 }
 
+func (s *server) addConflictCondition(status *wire.ReplicaStatus) {
+	current := s.engine.Load()
+	if current == nil {
+		return
+	}
+	if paths := current.directory.ConflictPaths(); len(paths) > 0 {
+		status.AddCondition(wire.ConditionSeverity_WARNING, "writes_lost",
+			"the cell was started on an old disk and has lost acknowledged writes, which %s holds: "+
+				"save them with `lockcell backup extract`, then remove that directory", strings.Join(paths, ", "))
+	}
+}
+
 func addCertificateCondition(status *wire.ReplicaStatus, expiresAt time.Time) {
 	const remedy = "replace the files of --tls-cert and --tls-key, which needs no restart"
 	switch remaining, expiry := time.Until(expiresAt), expiresAt.UTC().Format(time.RFC3339); {
@@ -37,10 +50,13 @@ func addCertificateCondition(status *wire.ReplicaStatus, expiresAt time.Time) {
 	}
 }
 
-// logConditions logs the beginning and the end of each condition until ctx ends.
-func (s *server) logConditions(ctx context.Context) {
+// runPeriodicChecks logs the beginning and the end of each condition, and releases the views that mirrors have abandoned.
+func (s *server) runPeriodicChecks(ctx context.Context) {
 	var previous []*wire.HealthCondition
-	for clock.Sleep(ctx, conditionLogInterval) == nil {
+	for clock.Sleep(ctx, checkInterval) == nil {
+		if machine := s.machine.Load(); machine != nil {
+			machine.ExpirePinnedViews(checkInterval)
+		}
 		current := s.getStatus().Conditions
 		for _, condition := range subtractConditions(previous, current) {
 			s.logger.Info("condition ended", "name", condition.Name)

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/base/clock"
+	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -18,8 +19,7 @@ const (
 	// maxFlushWait bounds one wait of the log writer for a flush. The unflushed entries may need its next write in order
 	// to commit, and a primary resigns when a write takes a second.
 	maxFlushWait = 500 * time.Millisecond
-	// Compactions for space are compactionInterval plus compactionPauseFactor times their duration apart.
-	compactionInterval    = 500 * time.Millisecond
+	// Compactions for space are maintenanceInterval plus compactionPauseFactor times their duration apart.
 	compactionPauseFactor = 3
 )
 
@@ -58,7 +58,8 @@ func (e *engine) persistWithinSpace(messages []*raftpb.Message) error {
 		}
 		err := e.persistMessages(messages[:count])
 		if err == nil && e.space.unmeasuredBytes > maxBytes {
-			err = e.manageSpace()
+			limits, _ := callCore(e, (*replica.Core).GetTruncationLimits)
+			err = e.manageSpace(limits)
 		}
 		if err != nil || e.ctx.Err() != nil {
 			return err
@@ -69,9 +70,9 @@ func (e *engine) persistWithinSpace(messages []*raftpb.Message) error {
 }
 
 // manageSpace truncates the log and publishes a measurement. While space is low, it keeps the log from outrunning the flushes.
-func (e *engine) manageSpace() error {
+func (e *engine) manageSpace(limits consensus.TruncationLimits) error {
 	for deadline := time.Now().Add(maxFlushWait); ; time.Sleep(pollInterval) {
-		if err := e.truncateLog(); err != nil {
+		if err := e.truncateLog(limits); err != nil {
 			return err
 		}
 		space := e.directory.MeasureSpace()
@@ -82,14 +83,11 @@ func (e *engine) manageSpace() error {
 			e.publishSpace(space)
 			return nil
 		}
+		limits, _ = callCore(e, (*replica.Core).GetTruncationLimits) // Those of a stopped core permit no truncation.
 	}
 }
 
-func (e *engine) truncateLog() error {
-	limits, isRunning := callCore(e, (*replica.Core).GetTruncationLimits)
-	if !isRunning {
-		return nil
-	}
+func (e *engine) truncateLog(limits consensus.TruncationLimits) error {
 	space := e.directory.MeasureSpace()
 	retention := replica.Retention{
 		MinBytes: e.server.config.LogRetentionBytes, StateBytes: e.server.machine.Load().Usage().StoredBytes, MaxBytes: space.MaxLogBytes(),
@@ -103,18 +101,15 @@ func (e *engine) truncateLog() error {
 // runCompactor also compacts after the deletion of most files, which Pebble would do only after many more flushes.
 func (e *engine) runCompactor() {
 	var peakBytes uint64
-	for delay := compactionInterval; clock.Sleep(e.ctx, delay) == nil; {
+	for delay := maintenanceInterval; clock.Sleep(e.ctx, delay) == nil; {
 		startedAt, machine := time.Now(), e.server.machine.Load()
-		if machine == nil {
-			continue
-		}
 		space, storedBytes := *e.space.latest.Load(), machine.Usage().StoredBytes
 		hasShrunk := peakBytes > storedBytes+max(storedBytes, space.ReserveBytes()/4)
 		if peakBytes = max(peakBytes, storedBytes); hasShrunk {
 			peakBytes = storedBytes
 		}
 		e.directory.CompactState(e.ctx, space, hasShrunk)
-		delay = compactionInterval + compactionPauseFactor*time.Since(startedAt)
+		delay = maintenanceInterval + compactionPauseFactor*time.Since(startedAt)
 	}
 }
 

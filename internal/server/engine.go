@@ -74,7 +74,6 @@ func (e *engine) run() error {
 	e.workers.Go(func() { e.stop(e.runApplier()) })
 	e.workers.Go(e.runPeriodicScrubs)
 	e.workers.Go(e.runRequestedScrubs)
-	e.workers.Go(e.runViewExpiry)
 	<-e.ctx.Done()
 
 	s.engine.Store(nil)

@@ -84,10 +84,6 @@ func (s *server) waitUntil(ctx context.Context, timeout time.Duration, isDone fu
 // nodeEffects implements node.Effects.
 type nodeEffects struct{ *server }
 
-func (s nodeEffects) SetStatus(status *wire.GatewayStatus) {
-	s.cellID.Store(status.CellId)
-}
-
 func (s nodeEffects) SetMachine(machine *state.Machine) { s.machine.Store(machine) }
 
 func (nodeEffects) Publish(replica.Publication) {}

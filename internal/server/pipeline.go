@@ -6,24 +6,41 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/core/replica"
 )
 
+// maintenance is what the log writer needs to know from the core.
+type maintenance struct {
+	limits            consensus.TruncationLimits
+	isRecoveryDurable bool
+}
+
+// scheduleMaintenance uses rounds that the loop has anyway, so it needs no timer, and the log writer waits for no round.
+func (e *engine) scheduleMaintenance() <-chan maintenance {
+	requests, dueAt := make(chan maintenance, 1), time.Duration(0)
+	e.server.inbox.put(node.Wait(func(n *node.Node) bool {
+		core := n.Core()
+		if core == e.replica.Core && n.Now() >= dueAt && len(requests) == 0 {
+			dueAt = n.Now() + maintenanceInterval
+			requests <- maintenance{core.GetTruncationLimits(), core.IsRecoveryDurable()}
+		}
+		return core != e.replica.Core
+	}))
+	return requests
+}
+
 func (e *engine) runLogWriter() error {
-	ticker := time.NewTicker(maintenanceInterval)
-	defer ticker.Stop()
-	if err := e.maintainDirectory(); err != nil {
-		return err
-	}
+	maintenanceRequests := e.scheduleMaintenance()
 	for {
 		select {
 		case <-e.logInbox.ready:
 			if err := e.persistWithinSpace(slices.Clone(e.logInbox.takeAll())); err != nil {
 				return err
 			}
-		case <-ticker.C:
-			if err := e.maintainDirectory(); err != nil {
+		case request := <-maintenanceRequests:
+			if err := e.maintainDirectory(request); err != nil {
 				return err
 			}
 		case <-e.ctx.Done():
@@ -40,20 +57,17 @@ func (e *engine) persistMessages(messages []*raftpb.Message) error {
 	return nil
 }
 
-func (e *engine) maintainDirectory() error {
+func (e *engine) maintainDirectory(request maintenance) error {
 	connectionCount := uint32(e.server.service.Statistics().Connections)
-	isRecoveryDurable, _ := callCore(e, func(core *replica.Core) bool {
-		core.SetConnectionCount(connectionCount)
-		return core.IsRecoveryDurable()
-	})
-	if err := e.manageSpace(); err != nil {
+	e.postToCore(func(core *replica.Core) { core.SetConnectionCount(connectionCount) })
+	if err := e.manageSpace(request.limits); err != nil {
 		return err
 	}
 	e.directory.RefreshConflictPaths()
-	if isRecoveryDurable {
+	if request.isRecoveryDurable {
 		e.directory.MarkSetAsideSuperseded()
 	}
-	if isRecoveryDurable && e.directory.IsCopied() {
+	if request.isRecoveryDurable && e.directory.IsCopied() {
 		return e.directory.ClearCopied()
 	}
 	// An idle replica applies nothing, and would not notice a failed read or compaction otherwise.

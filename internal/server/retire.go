@@ -22,11 +22,11 @@ func (s *server) retire(ctx context.Context) {
 	s.retiring.Store(true)
 	s.inbox.put(node.Func((*node.Node).Retire))
 	s.waitUntil(ctx, retireTimeout, (*node.Node).IsRetired)
-	quietSince := time.Now()
-	pollUntil(ctx, drainTimeout, func() bool {
-		if load := s.service.Statistics(); load.BytesInFlight+load.LockWaits+load.Watches > 0 {
-			quietSince = time.Now()
+	quietSince := s.config.Environment.ReadClock()
+	s.waitUntil(ctx, drainTimeout, func(n *node.Node) bool {
+		if load := n.Gateway().GetLoad(); load.BytesInFlight+load.LockWaits+load.Watches > 0 {
+			quietSince = n.Now()
 		}
-		return time.Since(quietSince) >= drainQuietPeriod
+		return n.Now()-quietSince >= drainQuietPeriod
 	})
 }

@@ -45,7 +45,6 @@ type server struct {
 	// engine is nil while none runs; engineProblem then says why.
 	engine        atomic.Pointer[engine]
 	engineProblem atomic.Value
-	cellID        atomic.Uint64
 
 	// machine is nil until the first engine runs. It outlives its store, whose reads then fail.
 	machine atomic.Pointer[state.Machine]
@@ -83,7 +82,7 @@ func Run(ctx context.Context, config Config) error {
 	defer stop()
 	group, running := errgroup.WithContext(running)
 	group.Go(func() error { return s.superviseEngine(running) })
-	group.Go(func() error { s.logConditions(running); return nil })
+	group.Go(func() error { s.runPeriodicChecks(running); return nil })
 	group.Go(func() error { s.runPlanner(running); return nil })
 	group.Go(func() error { return s.service.Serve(ports.client, config.Credentials) })
 	group.Go(func() error { return s.serveAPI(running, ports.http) })
@@ -100,10 +99,4 @@ func Run(ctx context.Context, config Config) error {
 	err = group.Wait()
 	stopLoop()
 	return errors.Join(err, s.mesh.Close())
-}
-
-func pollUntil(ctx context.Context, timeout time.Duration, isDone func() bool) {
-	for deadline := time.Now().Add(timeout); !isDone() && ctx.Err() == nil && time.Now().Before(deadline); {
-		time.Sleep(pollInterval)
-	}
 }

@@ -20,8 +20,6 @@ type Effects interface {
 	Send(peer string, message *wire.PeerMessage)
 	// SetPeers replaces the addresses of the other replicas.
 	SetPeers(addressByName map[string]string)
-	// SetStatus reports a change of the status that clients see.
-	SetStatus(status *wire.GatewayStatus)
 	// SetMachine reports that machine serves the reads from now on.
 	SetMachine(machine *state.Machine)
 	// Publish reports confirmed events, before any response at their revisions.
@@ -75,6 +73,12 @@ func (n *Node) Core() *replica.Core {
 	}
 	return n.replica.Core
 }
+
+// Now returns the time of the current round.
+func (n *Node) Now() time.Duration { return n.now }
+
+// CellID returns that of the latest replica.
+func (n *Node) CellID() uint64 { return n.cellID }
 
 // Advance begins a round.
 func (n *Node) Advance(now time.Duration) {

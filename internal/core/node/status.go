@@ -22,11 +22,9 @@ func (n *Node) updateStatus() {
 	status := gatewayStatus{n.name, n.cellID, serving, n.view.Primary == n.name, n.view.Lagging, n.view.Stale, n.isRetiring}
 	if status != n.status {
 		n.status = status
-		published := &wire.GatewayStatus{
+		n.gateway.SetStatus(&wire.GatewayStatus{
 			Name: status.name, CellId: status.cellID, Serving: status.serving, IsPrimary: status.isPrimary,
 			Relaying: status.relaying, Stale: status.stale, Draining: status.draining,
-		}
-		n.effects.SetStatus(published)
-		n.gateway.SetStatus(published)
+		})
 	}
 }

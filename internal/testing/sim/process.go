@@ -205,7 +205,6 @@ func (p *process) Send(peer string, message *wire.PeerMessage) {
 }
 
 func (p *process) SetPeers(addressByName map[string]string)             { p.addressByName = addressByName }
-func (p *process) SetStatus(*wire.GatewayStatus)                        {}
 func (p *process) SetMachine(*state.Machine)                            {}
 func (p *process) AddConditions(_ *wire.ReplicaStatus, done node.Input) { p.post(done) }
 
