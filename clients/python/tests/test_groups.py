@@ -9,6 +9,8 @@ import pytest
 from local_cell import TIMEOUT_SECONDS, LocalCell, wait_until
 
 import lockcell
+from lockcell._membership import Membership
+from lockcell._transport import Request
 
 GROUP = "/dispatch"
 NO_DELAYS = lockcell.GroupSettings(start_delay=0, rebalance_delay=0)
@@ -122,3 +124,43 @@ def test_failing_handler_is_reported_and_loses_its_shard(client: lockcell.Client
     ):
         wait_until(lambda: "ValueError: no database é" in client.get_group(GROUP).workers[1].last_failure)
         wait_for_owners(table, {"healthy": 2})
+
+
+def test_worker_joins_again_if_a_read_finds_its_session_expired(
+    client: lockcell.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    read_grants = Membership._read_grants
+
+    def read_after_expiry(membership: Membership) -> int:
+        monkeypatch.undo()
+        lease = membership._lease
+        client._transport.send(Request("DELETE", f"/v1/sessions/{lease.session_id}", headers=lease._headers))
+        return read_grants(membership)
+
+    monkeypatch.setattr(Membership, "_read_grants", read_after_expiry)
+    with client.join_group(GROUP, serve_shard, shard_count=1, lease=60, **NO_DELAYS) as worker:
+        wait_until(lambda: worker._has_stopped or list(client.list_shards(GROUP)))
+
+
+def test_table_omits_nested_groups_and_indexes_beyond_the_count(client: lockcell.Client) -> None:
+    may_return = threading.Event()
+    with (
+        client.join_group(
+            GROUP, lambda _: may_return.wait(TIMEOUT_SECONDS), name="a", shard_count=2, lease=60, **NO_DELAYS
+        ),
+        client.open_shard_table(GROUP) as table,
+        client.join_group(GROUP + "/shards/0", serve_shard, name="b", shard_count=2, lease=60, **NO_DELAYS),
+    ):
+
+        def read_owner_names() -> list[str | None]:
+            revision = client.put("/marker", "")
+            client.uncordon_worker(GROUP, "absent")
+            wait_until(lambda: table.revision > revision)
+            return [owner.worker_name if (owner := table.get_owner(index)) else None for index in range(2)]
+
+        wait_until(lambda: not any(group.unowned_count for group in client.list_groups()))
+        names_before_resize = read_owner_names()
+        client.resize_group(GROUP, 1)
+        names_after_resize = read_owner_names()
+        may_return.set()
+    assert (names_before_resize, names_after_resize) == (["a", "a"], ["a", None])

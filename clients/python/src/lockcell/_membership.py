@@ -10,6 +10,7 @@ from ._errors import (
     LockcellError,
     NotFoundError,
     OutcomeUnknownError,
+    SessionExpiredError,
     UnavailableError,
 )
 from ._lease import Lease, SessionState, logger
@@ -63,6 +64,8 @@ class Membership:
                     self._apply_events(self._read_grants())
         except NotFoundError:
             pass  # The session is no longer a worker.
+        except SessionExpiredError:  # A read can find that before a renewal does.
+            self._lease.end(SessionState.EXPIRED)
         finally:
             self.stop()
             with self._changed:

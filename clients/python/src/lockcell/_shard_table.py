@@ -50,7 +50,7 @@ class ShardTable:
         """Return the owner of shard `index` without a request, or None if it has none."""
         self._transport.check_not_inherited()
         with self._changed:
-            return self._owners.get(index)
+            return self._owners.get(index) if index < self._shard_count else None
 
     def wait_for_change(self, revision: int, timeout: float | None = None) -> int:
         """Return the table's revision once it differs from `revision`, or raise TimeoutError."""
@@ -133,9 +133,14 @@ class ShardTable:
     def _apply_event(self, event: Event) -> bool:
         """Return whether `event` concerns the table. A later page may have had a newer owner than `event`."""
         index, sequencer = event.shard_index, event.sequencer or 0
-        if event.type == "group_changed":
+        # Other locks and groups can lie below a shard.
+        if event.type == "group_changed" and event.path == f"{self._path}/shards":
             self._shard_count = event.shard_count or 0
-        elif index is None or event.type not in ("lock_acquired", "lock_released"):
+        elif (
+            index is None
+            or event.type not in ("lock_acquired", "lock_released")
+            or event.path != f"{self._path}/shards/{index}"
+        ):
             return False
         elif index in self._owners and self._owners[index].sequencer > sequencer:
             pass
