@@ -161,6 +161,9 @@ func (l *Lock) cancelAcquire(ctx context.Context, unanswered *wire.Request, acqu
 // removeClaim removes the session's waiter or grant from the cell. unanswered is as in cancelAcquire.
 func (l *Lock) removeClaim(ctx context.Context, unanswered *wire.Request) error {
 	s := l.session
+	if l.shard != nil {
+		return l.shard.membership.releaseShard(ctx, l.shard)
+	}
 	if unanswered != nil {
 		// The cell must retain the acquire's result until the cancellation has referred to it.
 		defer s.finishRequest(unanswered)

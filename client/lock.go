@@ -21,6 +21,8 @@ type Lock struct {
 	path    string
 	// sequencer is 0 until the grant.
 	sequencer atomic.Uint64
+	// shard is nil unless the cell acquired the lock for a worker.
+	shard *ShardGrant
 
 	// The remaining fields are guarded by Session.mutex.
 	isReleased bool

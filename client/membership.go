@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 	"unicode"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -30,6 +31,10 @@ type Membership struct {
 	session *Session
 	path    string
 
+	// releaseMutex guards newestBatch, and each batch until it is sent.
+	releaseMutex sync.Mutex
+	newestBatch  *releaseBatch
+
 	// Only Follow uses the remaining fields. grants holds those that are not revoked, by index.
 	grants          map[uint32]*ShardGrant
 	newestSequencer uint64
@@ -44,7 +49,8 @@ type ShardGrant struct {
 	revoked    chan struct{}
 }
 
-// Revoked returns a channel that is closed when the cell asks for the release of the shard.
+// Revoked returns a channel that is closed when the cell asks for the release of the shard. A grant that is
+// revoked from its start must be released without being served, because a resize may have removed its index.
 func (g *ShardGrant) Revoked() <-chan struct{} { return g.revoked }
 
 // ReportFailure tells the cell and its operators that the worker cannot serve the shard. The cell revokes the shard
@@ -162,8 +168,9 @@ func (m *Membership) applyGrant(ctx context.Context, grant *wire.ShardGrant, acc
 		}
 		m.newestSequencer = grant.GetSequencer()
 		lock.sequencer.Store(m.newestSequencer)
-		m.grants[index] = &ShardGrant{Index: int(index), Lock: lock, membership: m, revoked: make(chan struct{})}
-		defer accept(m.grants[index])
+		lock.shard = &ShardGrant{Index: int(index), Lock: lock, membership: m, revoked: make(chan struct{})}
+		m.grants[index] = lock.shard
+		defer accept(lock.shard)
 	}
 	if current := m.grants[index]; current != nil && grant.GetRevoked() {
 		close(current.revoked)

@@ -182,6 +182,7 @@ func (t *ShardTable) applyEvents(events []Event) (isResized bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	revision := t.revision
+	defer func() { t.setRevisionLocked(revision) }()
 	for _, event := range events {
 		page := t.pages[sort.Search(len(t.pages), func(index int) bool { return event.ShardIndex < t.pages[index].endIndex })]
 		switch {
@@ -199,7 +200,6 @@ func (t *ShardTable) applyEvents(events []Event) (isResized bool) {
 			delete(t.owners, event.ShardIndex)
 		}
 	}
-	t.setRevisionLocked(revision)
 	return false
 }
 

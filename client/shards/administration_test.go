@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +12,8 @@ import (
 
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/client/shards"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/testing/clienttest"
 	"github.com/rookline/lockcell/internal/testing/virtualtime"
 )
 
@@ -29,6 +32,60 @@ func (g *group) requireTable(table *client.ShardTable) {
 	}
 }
 
+// countReleaseRequests also delays each release of the current workers by a millisecond.
+func (g *group) countReleaseRequests() *atomic.Int32 {
+	count := new(atomic.Int32)
+	for _, w := range g.workers {
+		w.network.SetFilter(func(message clienttest.Message) bool {
+			isRelease := message.IsRequest() && message.Request.GetReleaseShards() != nil
+			if isRelease {
+				count.Add(1)
+				time.AfterFunc(time.Millisecond, message.Deliver)
+			}
+			return !isRelease
+		})
+	}
+	return count
+}
+
+func TestConcurrentReleasesShareRequests(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		g, mayReturn := newGroup(t, 2*wire.MaxShardsPerCommand+2), make(chan struct{})
+		g.handler = func(ctx context.Context, _ shards.Shard) {
+			<-mayReturn
+			<-ctx.Done()
+		}
+		g.addWorkers(1)
+		time.Sleep(settleTime)
+		releaseCount := g.countReleaseRequests()
+		require.NoError(t, g.connectOperator().ResizeGroup(t.Context(), groupPath, 1))
+		time.Sleep(settleTime)
+		close(mayReturn)
+		time.Sleep(settleTime)
+		require.Equal(t, 1, g.readGroup().Workers[0].ShardCount)
+		require.EqualValues(t, 3, releaseCount.Load())
+	})
+}
+
+func TestShardThatIsRemovedDuringItsMoveStartsNoHandler(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		g := newGroup(t, 2)
+		g.addWorkers(1)
+		operator := g.connectOperator()
+		require.NoError(t, operator.PinShard(t.Context(), groupPath, 1, "successor"))
+		releases := g.workers[0].network.Withhold(func(m clienttest.Message) bool { return m.IsRequest() && m.Request.GetReleaseShards() != nil })
+		g.config.Name = "successor"
+		g.addWorkers(1)
+
+		g.config.ShardCount = 1
+		require.NoError(t, operator.ResizeGroup(t.Context(), groupPath, 1))
+		(<-releases).Deliver()
+		time.Sleep(settleTime)
+		require.Equal(t, 2, g.requireBalance(1), "only the first worker has started handlers")
+		require.Zero(t, g.readGroup().MovingCount)
+	})
+}
+
 func TestTableFollowsMovesWithoutReadsAndReloadsAfterAResizeOrRestore(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		g := newGroup(t, 1100)
@@ -41,10 +98,11 @@ func TestTableFollowsMovesWithoutReadsAndReloadsAfterAResizeOrRestore(t *testing
 		g.requireBalance(3)
 		g.requireTable(table)
 
-		revision, requestCount := table.Revision(), g.cell.CountRequests()
+		revision, requestCount, releaseCount := table.Revision(), g.cell.CountRequests(), g.countReleaseRequests()
 		g.addWorkers(1)
 		g.requireTable(table)
-		require.InDelta(t, g.requireBalance(4), g.cell.CountRequests()-requestCount, 10, "a move takes only its release")
+		require.Less(t, int(releaseCount.Load()), g.requireBalance(4))
+		require.InDelta(t, releaseCount.Load(), g.cell.CountRequests()-requestCount, 10, "moves take only their releases")
 		_, err = table.WaitForChange(t.Context(), revision)
 		require.NoError(t, err)
 

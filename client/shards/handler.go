@@ -24,7 +24,7 @@ var ErrRevoked = errors.New("shard was revoked")
 
 // Shard is one period of ownership of a shard.
 type Shard struct {
-	// Index is below the group's shard count, which differs from Config.ShardCount only after a resize.
+	// Index is below the group's shard count at the grant, which differs from Config.ShardCount only after a resize.
 	Index int
 	// Path is the shard's lock.
 	Path string
@@ -59,6 +59,11 @@ type Handler func(ctx context.Context, shard Shard)
 func (m *membership) serveShard(ctx context.Context, grant *client.ShardGrant) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	select {
+	case <-grant.Revoked():
+		cancel(ErrRevoked)
+	default:
+	}
 	returned := make(chan struct{})
 	go m.superviseHandler(ctx, cancel, grant, returned)
 	lock := grant.Lock

@@ -65,13 +65,17 @@ func (m *Machine) revokeShard(owner *worker, index uint32, sequencer uint64) (ha
 	if owner == nil || owner.group.grants[index].IsRevoked {
 		return false
 	}
-	g := owner.group
-	m.setGrantStatus(g, index, grantStatus{IsRevoked: true, RevokedAt: m.header.LeaseClock})
-	g.moveCount++
-	m.emitWorkerEvent(wire.Event_SHARD_REVOKED, wire.Event_REQUESTED, owner, index, sequencer)
+	m.recordRevocation(owner, index, sequencer)
 	if defect.IsEnabled(defect.TakeRevokedShard) {
 		holder, _ := m.findWorkerGrant(owner, index, sequencer)
 		m.removeClaim(holder, wire.Event_REQUESTED)
 	}
 	return true
+}
+
+func (m *Machine) recordRevocation(owner *worker, index uint32, sequencer uint64) {
+	g := owner.group
+	m.setGrantStatus(g, index, grantStatus{IsRevoked: true, RevokedAt: m.header.LeaseClock})
+	g.moveCount++
+	m.emitWorkerEvent(wire.Event_SHARD_REVOKED, wire.Event_REQUESTED, owner, index, sequencer)
 }

@@ -33,9 +33,19 @@ func (m *Machine) trackShardClaim(eventStart int, eventType wire.Event_Type, c *
 	}
 	if m.refreshShard(g, index, c.lock, nil); w != nil {
 		if w.addClaim(index, c); c.sequencer != 0 {
-			m.emitWorkerEvent(wire.Event_SHARD_GRANTED, cause, w, index, c.sequencer)
+			m.announceGrant(w, index, c.sequencer, cause)
 		}
 	}
+}
+
+// announceGrant only revokes a shard that a resize has removed since w was queued for it, so that w never serves it.
+func (m *Machine) announceGrant(w *worker, index uint32, sequencer uint64, cause wire.Event_Cause) {
+	if index < w.group.ShardCount {
+		m.emitWorkerEvent(wire.Event_SHARD_GRANTED, cause, w, index, sequencer)
+		return
+	}
+	m.recordRevocation(w, index, sequencer)
+	m.writeGroup(w.group)
 }
 
 // findClaimant returns nil unless the session of c is a worker of g.

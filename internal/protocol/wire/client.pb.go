@@ -336,7 +336,7 @@ const (
 	// GROUP/workers/SESSION_ID and that session_id, and the two of a shard also its sequencer.
 	Event_WORKER_JOINED Event_Type = 8
 	Event_SHARD_GRANTED Event_Type = 9  // in the revision of the shard's LOCK_ACQUIRED
-	Event_SHARD_REVOKED Event_Type = 10 // the worker is asked to release the shard; at most once for a grant
+	Event_SHARD_REVOKED Event_Type = 10 // asks for the release, at most once; replaces SHARD_GRANTED if a resize removed the shard
 	Event_WORKER_LEFT   Event_Type = 11 // the last event of a membership
 	Event_GROUP_CHANGED Event_Type = 12 // has the path GROUP/shards: the group was created, changed or deleted
 )

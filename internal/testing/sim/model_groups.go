@@ -231,8 +231,11 @@ func (m *model) addShardClaim(assignment *wire.ShardAssignment, w modelWorker, s
 	return m.grantClaim(path, 0, sequencer).newEvent(wire.Event_LOCK_ACQUIRED, wire.Event_REQUESTED, revision)
 }
 
-// applyWorkerEvent takes the derived events of workers. checkGroupFields has checked a SHARD_GRANTED.
+// applyWorkerEvent takes the derived events of workers. checkGroupFields checks the one that follows a grant.
 func (m *model) applyWorkerEvent(event *wire.Event) {
+	if event.Type == wire.Event_SHARD_REVOKED && m.expectedShardGrant == nil {
+		m.simulation.failf("incorrect event", "%v follows no assignment or grant", event)
+	}
 	if event.Type != wire.Event_WORKER_LEFT {
 		return
 	}
@@ -266,6 +269,10 @@ func (m *model) checkGroupFields(event *wire.Event) {
 		if fields.WorkerName, fields.Value = w.GetName(), claim.Value; w.JoinGroup != nil {
 			grant := m.newWorkerEvent(wire.Event_SHARD_GRANTED, w.SessionId, event.Revision)
 			grant.Cause, grant.Sequencer, grant.Group.Index, m.expectedShardGrant = event.Cause, event.Sequencer, fields.Index, grant
+			if fields.Index >= fields.ShardCount {
+				grant.Type, grant.Cause = wire.Event_SHARD_REVOKED, wire.Event_REQUESTED
+				m.group.revokedSequencers = append(m.group.revokedSequencers, event.Sequencer)
+			}
 		}
 	}
 	if !proto.Equal(event.Group, fields) {
