@@ -93,3 +93,44 @@ func TestReleaseDoesNotWaitForAFullRequestWindow(t *testing.T) {
 		require.NoError(t, lock.Release(f.newContext(100*time.Millisecond)))
 	})
 }
+
+// imposeSendInterval delivers m with the credit of a gateway whose link is full.
+func imposeSendInterval(m message) (shouldDeliver bool) {
+	if m.Response != nil {
+		m.Response.Credit = &wire.Credit{WindowBytes: 1 << 20, ReservedWindowBytes: 1 << 20, SendIntervalMs: 1600}
+	}
+	return true
+}
+
+func TestRequestWaitsForTheSendIntervalOnlyHalfwayToItsDeadline(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.network.SetFilter(imposeSendInterval)
+		f.measureRead()
+		startTime := time.Now()
+		require.NoError(t, getError(f.GetLock(f.newContext(100*time.Millisecond), "/any")))
+		require.Equal(t, 50*time.Millisecond, time.Since(startTime))
+		require.Equal(t, 1600*time.Millisecond, f.measureRead())
+	})
+}
+
+// One message renews both sessions, and its deadline is that of the longer lease.
+func TestCongestionKeepsASessionWithTheMinimumLeaseSafe(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.createSession()
+		_, err := f.NewSession(f.getContext(), client.WithLease(wire.MinSessionLease))
+		require.NoError(t, err)
+		f.network.SetFilter(func(m message) bool {
+			if isOperation(m) {
+				m.ReplyWithError(wire.Code_OVERLOADED)
+				return false
+			}
+			return imposeSendInterval(m)
+		})
+		requireClass(t, getError(f.GetLock(f.newContext(30*time.Second), "/any")), client.ErrNotExecuted)
+		for _, event := range f.recorder.Events().Sessions {
+			require.Equal(t, client.SessionSafe, event.State)
+		}
+	})
+}

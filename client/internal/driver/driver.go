@@ -143,6 +143,9 @@ func (d *Driver) Execute(ctx, scope context.Context, request *wire.Request) (*wi
 func (d *Driver) startCall(ctx, scope context.Context, request *wire.Request) (*clientcore.Call, <-chan struct{}) {
 	signal := make(chan struct{}, 1)
 	call := &clientcore.Call{Request: request, Owner: signal, Label: ctx}
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		call.Deadline = deadline.Sub(d.startTime)
+	}
 	cause := ctx.Err()
 	now := d.lock()
 	// The mutex keeps a request for a replaced cell from reaching its successor.

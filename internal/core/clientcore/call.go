@@ -26,6 +26,8 @@ type Failure struct {
 type Call struct {
 	// Request belongs to this call alone. Start sets its tag.
 	Request *wire.Request
+	// Deadline, unless it is 0, is when the caller cancels. The first copy waits for a send interval only halfway to it.
+	Deadline time.Duration
 	// Owner and Label are for the Host and the Observer.
 	Owner, Label any
 	Response     *wire.Response
@@ -235,7 +237,11 @@ func (p *Pool) sendCopy(call *Call, target *connection, now time.Duration) {
 	reason := SendRetry
 	if call.connection == nil {
 		reason = SendFirst
-		target.isUrgent = target.isUrgent || p.isLatestRenewal(call)
+		if p.isLatestRenewal(call) {
+			target.flushDeadline = 0
+		} else if call.Deadline != 0 {
+			target.flushDeadline = min(target.flushDeadline, now+(call.Deadline-now)/2)
+		}
 	} else if call.copies.InFlightCount() > 0 {
 		reason = SendHedge
 		if !p.isExemptFromBudget(call, now) {

@@ -39,8 +39,9 @@ type connection struct {
 	credit *wire.Credit
 	// heldBytes is the cost of the copies in each lane.
 	heldBytes [wire.LaneNone + 1]int
-	// needsFlush is set while the host has buffered frames. With isUrgent they do not wait for the send interval.
-	needsFlush, isUrgent bool
+	// needsFlush is set while the host has buffered frames. They wait for the send interval at most until flushDeadline.
+	needsFlush    bool
+	flushDeadline time.Duration
 
 	openedAt, flushedAt, receivedAt time.Duration
 	// probeDeadline is 0 unless no frame has arrived since the probe at probedAt. When it passes, the
@@ -88,10 +89,7 @@ func (c *connection) getSendInterval() time.Duration {
 
 // getFlushTime returns the earliest time at which buffered frames may leave.
 func (c *connection) getFlushTime() time.Duration {
-	if c.isUrgent {
-		return 0
-	}
-	return c.flushedAt + c.getSendInterval()
+	return min(c.flushedAt+c.getSendInterval(), c.flushDeadline)
 }
 
 func (p *Pool) sendFrame(c *connection, request *wire.Request) {
@@ -102,7 +100,7 @@ func (p *Pool) sendFrame(c *connection, request *wire.Request) {
 func (p *Pool) flushConnections(now time.Duration) {
 	for _, c := range p.connections {
 		if c.needsFlush && c.getFlushTime() <= now {
-			c.needsFlush, c.isUrgent, c.flushedAt = false, false, now
+			c.needsFlush, c.flushDeadline, c.flushedAt = false, Never, now
 			p.config.Host.Flush(c.endpoint.index)
 		}
 	}

@@ -57,7 +57,7 @@ func (p *Pool) HandleHello(index int, hello *wire.ServerHello, now time.Duration
 	p.finishDial(target, nil, now)
 	target.recordDelay(now - target.dialedAt)
 	target.connection = &connection{
-		endpoint: target, status: hello.GetStatus(), credit: hello.GetCredit(), isUrgent: true,
+		endpoint: target, status: hello.GetStatus(), credit: hello.GetCredit(),
 		copies: make(map[uint64]sentCopy), reads: make(map[uint64]*Call), openedAt: now, receivedAt: now,
 	}
 	p.connections = append(p.connections, target.connection)
