@@ -108,6 +108,28 @@ func TestListingsRunInFewTasksAndInTurn(t *testing.T) {
 	require.Equal(t, listingCount, flooder.countResponses(succeeded))
 }
 
+func TestReadsOfALargeLockRunAsListings(t *testing.T) {
+	const holderCount, readCount = 100, 200
+	h := newHarness(t, Limits{})
+	for range holderCount {
+		h.addSharedHolder("/large", 0)
+	}
+	for range readCount {
+		h.connect().send(newGetLock("/large"))
+	}
+	other := h.connect()
+	other.send(newGetLock("/small"))
+	h.runRound()
+	h.runRound()
+	require.Len(t, other.responses, 1)
+	require.Empty(t, h.clients[0].responses)
+	require.Len(t, h.tasks, maxLargeReadTasks)
+	h.runUntilIdle()
+	for _, c := range h.clients[:readCount] {
+		require.Len(t, c.responses[0].GetLock().GetHolders(), holderCount)
+	}
+}
+
 func TestLaggingReplicaDoesNotMissAChangeWithoutARevision(t *testing.T) {
 	h := newHarness(t, Limits{})
 	h.isHolding = true

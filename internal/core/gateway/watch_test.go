@@ -30,6 +30,7 @@ func requireEvents(t *testing.T, c *testClient, request *wire.Watch, history []*
 	for _, response := range c.responses {
 		batch := response.GetWatch()
 		require.GreaterOrEqual(t, batch.GetCursor(), cursor, "%v", response.Error)
+		require.Less(t, response.SizeVT(), wire.MaxClientFrameBytes)
 		for _, event := range batch.Events {
 			require.True(t, cursor < event.Revision && event.Revision <= batch.Cursor)
 			actual = append(actual, eventKey{event.Revision, event.Path})
@@ -87,13 +88,19 @@ func TestStalledWatchesAreBoundedAndLearnOfCompaction(t *testing.T) {
 		stalled.call(newWatch(&wire.Watch{Path: "/", Recursive: true}))
 	}
 	stalled.isStalled = true
+	healthy, request := h.connect(), &wire.Watch{Path: "/", Recursive: true, AfterRevision: h.confirmedRevision}
+	healthy.call(newWatch(request))
+	var history []*wire.Event
 	var paths []string
 	for index := range wire.MaxTransactionOperations {
 		paths = append(paths, fmt.Sprintf("/%01000d", index))
 	}
 	for lastSentRevision := h.confirmedRevision + 1; h.machine.GetCompactedRevision() <= lastSentRevision; h.runUntilIdle() {
-		h.mutate(newPut(0, paths...))
+		output := h.applyRequest(newPut(0, paths...))
+		h.Publish(output, false)
+		history = append(history, output.Events...)
 	}
+	requireEvents(t, healthy, request, history)
 	require.Less(t, stalled.pendingBytes, 16<<20)
 	stalled.isStalled = false
 	h.runUntilIdle()

@@ -79,6 +79,8 @@ func TestInvalidRequestNamesCause(t *testing.T) {
 		`renew_sessions{}`:                                                              "session_ids is required",
 		`set_acl{}`:                                                                     "no arguments",
 		`set_acl{rule{path:"/" principal:"p" permissions:16}}`:                          "permissions is 16",
+		`watch{path:"/" recursive:true locks:true tree_updates:true}`:                   "locks true",
+		`batch_boundary{max_hold_ms:9}`:                                                 "max_hold_ms is 9",
 		`get_file{path:"/"}`:                                                            "cannot name a file",
 		`list_directory{path:"/" page_size:1001}`:                                       "page_size is 1001",
 		`administer{action:ADD_MEMBER name:"f" peer_address:"host"}`:                    "not HOST:PORT",

@@ -1,7 +1,9 @@
 package frontend
 
 import (
+	"context"
 	"crypto/tls"
+	"fmt"
 	"io"
 	"log"
 	"net"
@@ -47,6 +49,25 @@ func TestUnreadHTTPResponseCannotDenyLargeResponsesForLong(t *testing.T) {
 	require.NoError(t, err)
 	waitUntil(t, "the connection is evicted", func() bool { return g.service.Statistics().EvictedConnections == 1 })
 	require.Nil(t, g.connect().call(newGet("/large")).Error)
+}
+
+func TestWatchBatchIsChargedWhileItIsSent(t *testing.T) {
+	g := startGateway(t, Config{}, nil)
+	watch := newWatch("/", g.Position().Revision)
+	transaction := &wire.Transaction{}
+	for index := range wire.MaxTransactionOperations {
+		transaction.Operations = append(transaction.Operations, &wire.FileOperation{Kind: wire.FileOperation_PUT, Path: fmt.Sprintf("/%01000d", index)})
+	}
+	g.mutate(&wire.Request{Operation: &wire.Request_Transaction{Transaction: transaction}})
+	err := g.service.Stream(t.Context(), watch, nil, func(response *wire.Response) error {
+		if len(response.GetWatch().GetEvents()) == 0 {
+			return nil
+		}
+		g.runOnLoop(func(*gateway.Gateway) {})
+		require.Greater(t, g.service.Statistics().BufferedBytes, int64(1000*wire.MaxTransactionOperations))
+		return context.Canceled
+	})
+	require.ErrorIs(t, err, context.Canceled)
 }
 
 func TestHTTPHandshakesHaveTheirOwnRateLimit(t *testing.T) {

@@ -162,6 +162,22 @@ func TestStalledBufferCannotDenyLargeResponsesForLong(t *testing.T) {
 	require.Nil(t, healthy.call(newGet("/large")).Error)
 }
 
+func TestPartialFrameCannotExhaustTheMemoryForLong(t *testing.T) {
+	t.Parallel()
+	const limitBytes, partialFrameBytes = 4 << 20, 64 << 10
+	g := startGateway(t, Config{Limits: gateway.Limits{MaxBufferedBytes: limitBytes}}, nil)
+	healthy := g.connect()
+	// The frames stay below the limit at which a connection is evicted at once.
+	for range limitBytes * 7 / 8 / partialFrameBytes {
+		_, err := g.connect().socket.Write(append(binary.BigEndian.AppendUint32(nil, wire.MaxClientFrameBytes), make([]byte, partialFrameBytes)...))
+		require.NoError(t, err)
+	}
+	waitUntil(t, "stalled connections are closed", func() bool {
+		return g.service.Statistics().EvictedConnections > 0 && !g.service.isMemoryExhausted()
+	})
+	require.Nil(t, healthy.call(newPing()).Error)
+}
+
 func TestBadFramesGetClearErrors(t *testing.T) {
 	g := startGateway(t, Config{}, nil)
 	for expectedMessage, input := range map[string][]byte{
