@@ -84,7 +84,7 @@ func (e *engine) SendSnapshot(peer string, header *wire.PeerMessage) {
 
 func (e *engine) sendSnapshot(peer string, header *wire.PeerMessage) error {
 	mesh := e.server.mesh
-	address := callNode(e.server, func(*node.Node) string { return mesh.GetPeerStatus(peer).Address })
+	address := callNode(e.server, func(*node.Node) string { return mesh.GetPeerAddress(peer) })
 	connection, err := mesh.DialStream(e.ctx, peer, address)
 	if err != nil {
 		return err

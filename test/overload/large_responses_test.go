@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rookline/lockcell/client"
-	"github.com/rookline/lockcell/internal/network/transport"
+	"github.com/rookline/lockcell/internal/network/frameconn"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/server/localcell"
 	"github.com/rookline/lockcell/internal/testing/celltest"
@@ -51,7 +51,7 @@ func readOverFrames(replica *localcell.Replica) (isRefused bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	frames := transport.NewConn(socket, transport.ConnOptions{MaxFrameBytes: wire.MaxClientFrameBytes})
+	frames := frameconn.New(socket, frameconn.Options{MaxFrameBytes: wire.MaxClientFrameBytes})
 	defer frames.Close()
 	// After a failed send, the next read fails too.
 	_ = frames.Send(&wire.ClientHello{ProtocolVersion: wire.ProtocolVersion})

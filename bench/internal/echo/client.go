@@ -11,7 +11,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/drill/workload"
-	"github.com/rookline/lockcell/internal/network/transport"
+	"github.com/rookline/lockcell/internal/network/frameconn"
 )
 
 // meanFileBytes is the mean size of the reference load's files.
@@ -21,7 +21,7 @@ var errConnectionEnded = errors.New("the connection to the echo server has ended
 
 // Connection sends concurrent requests to an echo server.
 type Connection struct {
-	frames   *transport.Conn
+	frames   *frameconn.Conn
 	lifetime context.Context
 
 	mutex   sync.Mutex
@@ -32,7 +32,7 @@ type Connection struct {
 // NewConnection takes ownership of socket.
 func NewConnection(socket net.Conn) *Connection {
 	lifetime, endLifetime := context.WithCancel(context.Background())
-	c := &Connection{frames: transport.NewConn(socket, connectionOptions), lifetime: lifetime, pending: make(map[uint64]chan struct{})}
+	c := &Connection{frames: frameconn.New(socket, connectionOptions), lifetime: lifetime, pending: make(map[uint64]chan struct{})}
 	go func() {
 		defer endLifetime()
 		for reply, isValid := readMessage(c.frames); isValid; reply, isValid = readMessage(c.frames) {

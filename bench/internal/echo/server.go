@@ -7,7 +7,7 @@ import (
 	"encoding/binary"
 	"net"
 
-	"github.com/rookline/lockcell/internal/network/transport"
+	"github.com/rookline/lockcell/internal/network/frameconn"
 )
 
 // ServerCommand is the subcommand of the benchmark program that calls Serve.
@@ -19,7 +19,7 @@ const (
 	maxPaddingBytes = 1 << 20
 )
 
-var connectionOptions = transport.ConnOptions{MaxFrameBytes: headerBytes + maxPaddingBytes, MaxQueuedBytes: 64 << 20}
+var connectionOptions = frameconn.Options{MaxFrameBytes: headerBytes + maxPaddingBytes, MaxQueuedBytes: 64 << 20}
 
 type message struct {
 	tag                             uint64
@@ -37,7 +37,7 @@ func (m message) MarshalToSizedBufferVT(buffer []byte) (int, error) {
 }
 
 // readMessage reports whether it read a well-formed frame.
-func readMessage(frames *transport.Conn) (message, bool) {
+func readMessage(frames *frameconn.Conn) (message, bool) {
 	frame, err := frames.ReadFrame()
 	if err != nil || len(frame) < headerBytes {
 		return message{}, false
@@ -52,7 +52,7 @@ func Serve(ctx context.Context, listener net.Listener) error {
 	for {
 		socket, err := listener.Accept()
 		if err == nil {
-			go answerRequests(transport.NewConn(socket, connectionOptions))
+			go answerRequests(frameconn.New(socket, connectionOptions))
 			continue
 		}
 		if ctx.Err() != nil {
@@ -62,7 +62,7 @@ func Serve(ctx context.Context, listener net.Listener) error {
 	}
 }
 
-func answerRequests(frames *transport.Conn) {
+func answerRequests(frames *frameconn.Conn) {
 	defer frames.Close()
 	for {
 		request, isValid := readMessage(frames)

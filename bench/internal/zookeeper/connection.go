@@ -11,7 +11,7 @@ import (
 	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/drill/history"
 	"github.com/rookline/lockcell/internal/drill/workload"
-	"github.com/rookline/lockcell/internal/network/transport"
+	"github.com/rookline/lockcell/internal/network/frameconn"
 )
 
 const (
@@ -113,7 +113,7 @@ func (s *session) useServer(service context.Context, address string) bool {
 	if err != nil {
 		return false
 	}
-	frames := transport.NewConn(socket, transport.ConnOptions{MaxFrameBytes: maxFrameBytes, MaxQueuedBytes: maxQueuedBytes})
+	frames := frameconn.New(socket, frameconn.Options{MaxFrameBytes: maxFrameBytes, MaxQueuedBytes: maxQueuedBytes})
 	context.AfterFunc(ctx, func() { _ = frames.Close() })
 	if !s.exchangeHandshake(frames) {
 		return false
@@ -125,7 +125,7 @@ func (s *session) useServer(service context.Context, address string) bool {
 	return true
 }
 
-func (s *session) exchangeHandshake(frames *transport.Conn) bool {
+func (s *session) exchangeHandshake(frames *frameconn.Conn) bool {
 	leaseMs := int32(s.client.config.SessionLease.Milliseconds())
 	hello := record{}.appendInt(0).appendLong(s.lastZxid).appendInt(leaseMs).appendLong(s.id).appendBytes(s.password).appendBool(false)
 	if frames.Send(hello) != nil {
@@ -152,7 +152,7 @@ func (s *session) exchangeHandshake(frames *transport.Conn) bool {
 
 // readReplies sends a ping after each idle pingInterval, which renews the session. The first interval
 // is shortened at random, so that sessions which reconnected together do not ping together.
-func (s *session) readReplies(socket net.Conn, frames *transport.Conn, readTimeout, pingInterval time.Duration) {
+func (s *session) readReplies(socket net.Conn, frames *frameconn.Conn, readTimeout, pingInterval time.Duration) {
 	pingTimer := time.AfterFunc(pingInterval-rand.N(pingInterval*3/4), func() {
 		_ = frames.Send(record{}.appendInt(pingID).appendInt(operationPing)) // A failure also ends the read.
 	})

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/rookline/lockcell/internal/network/transport"
+	"github.com/rookline/lockcell/internal/network/frameconn"
 )
 
 // session is one ZooKeeper session, which needs a connection of its own. This file has its calls;
@@ -23,7 +23,7 @@ type session struct {
 
 	mutex sync.Mutex
 	// frames is nil while the session is disconnected. connected is closed when that ends.
-	frames    *transport.Conn
+	frames    *frameconn.Conn
 	connected chan struct{}
 	// pending holds one element for each unanswered request, in order.
 	pending       []chan reply
@@ -141,7 +141,7 @@ func (s *session) handleFrame(frame decoder) {
 	}
 }
 
-func (s *session) handleConnection(frames *transport.Conn) {
+func (s *session) handleConnection(frames *frameconn.Conn) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.frames = frames

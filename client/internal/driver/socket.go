@@ -5,15 +5,14 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"sync"
 	"time"
 
 	"github.com/rookline/lockcell/internal/core/clientcore"
+	"github.com/rookline/lockcell/internal/network/framing"
 	"github.com/rookline/lockcell/internal/network/nonblocking"
 	"github.com/rookline/lockcell/internal/network/pki"
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -22,8 +21,6 @@ import (
 // connectTimeout restarts the exponential backoff of TCP's connection attempts, which could otherwise delay
 // the reconnection after a partition by most of a session lease.
 const connectTimeout = 3500 * time.Millisecond
-
-var errFrameTooLarge = errors.New("frame is too large")
 
 // buffers holds empty buffers, so that an idle socket needs none.
 var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
@@ -38,7 +35,7 @@ func releaseBuffer(buffer *bytes.Buffer) {
 	buffers.Put(buffer)
 }
 
-// socket carries frames: a 4-byte big-endian length and one message. It has one reader and one writer at a time.
+// socket carries frames. It has one reader and one writer at a time.
 type socket struct {
 	plain       net.Conn
 	plainWriter nonblocking.Writer
@@ -46,7 +43,6 @@ type socket struct {
 	secured *tls.Conn
 	sink    recordSink
 	reader  *bufio.Reader
-	header  [4]byte
 
 	// Driver.mutex guards the remaining fields. frames is nil if there are none.
 	frames                *bytes.Buffer
@@ -93,8 +89,7 @@ func (d *Driver) connect(ctx context.Context, address string) (*socket, *wire.Se
 	s.reader = bufio.NewReader(stream)
 	stopClosing := context.AfterFunc(ctx, s.close)
 	hello := &wire.ServerHello{}
-	s.appendFrame(&wire.ClientHello{ProtocolVersion: wire.ProtocolVersion})
-	_, _ = s.takeFrames().WriteTo(stream) // After an error, the read returns the gateway's reason for closing.
+	_ = framing.Write(stream, &wire.ClientHello{ProtocolVersion: wire.ProtocolVersion}) // After an error, the read returns the gateway's reason for closing.
 	err = s.readMessage(hello)
 	if !stopClosing() {
 		err = ctx.Err()
@@ -111,7 +106,7 @@ func describeHandshakeError(address string, err error) error {
 	switch {
 	case pki.IsCredentialError(err):
 		return clientcore.RejectionError{Reply: wire.NewError(wire.Code_UNAUTHENTICATED, "TLS handshake with %s: %v", address, err)}
-	case errors.Is(err, errFrameTooLarge):
+	case errors.Is(err, framing.ErrTooLarge):
 		// The first bytes of any text reply, such as "HTTP", are a length above the limit.
 		return fmt.Errorf("%s answered in another protocol, expected the --listen-client address of a replica", address)
 	default:
@@ -121,30 +116,22 @@ func describeHandshakeError(address string, err error) error {
 
 // readMessage decodes the next frame into message, which shares no memory with it.
 func (s *socket) readMessage(message interface{ UnmarshalVT([]byte) error }) error {
-	if _, err := io.ReadFull(s.reader, s.header[:]); err != nil {
+	if _, err := s.reader.Peek(1); err != nil { // An idle socket waits here, without a buffer.
 		return err
-	}
-	size := binary.BigEndian.Uint32(s.header[:])
-	if size > wire.MaxClientFrameBytes {
-		return fmt.Errorf("%w: %d bytes, limit %d", errFrameTooLarge, size, wire.MaxClientFrameBytes)
 	}
 	buffer := acquireBuffer()
 	defer releaseBuffer(buffer)
-	buffer.Grow(int(size))
-	frame := buffer.AvailableBuffer()[:size]
-	if _, err := io.ReadFull(s.reader, frame); err != nil {
+	if err := framing.Read(s.reader, buffer, wire.MaxClientFrameBytes); err != nil {
 		return err
 	}
-	return message.UnmarshalVT(frame)
+	return message.UnmarshalVT(buffer.Bytes())
 }
 
 func (s *socket) appendFrame(message wire.Message) {
 	if s.frames == nil {
 		s.frames = acquireBuffer()
 	}
-	size := message.SizeVT()
-	s.frames.Grow(len(s.header) + size)
-	s.frames.Write(wire.AppendMessage(binary.BigEndian.AppendUint32(s.frames.AvailableBuffer(), uint32(size)), message))
+	framing.Append(s.frames, message, message.SizeVT())
 }
 
 func (s *socket) takeFrames() *bytes.Buffer {

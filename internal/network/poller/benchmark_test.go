@@ -56,7 +56,7 @@ func (load echoLoad) run() error {
 		if err != nil {
 			return err
 		}
-		socket := NewSocket(conn, nil, echoMessageBytes)
+		socket := NewSocket(conn, echoMessageBytes)
 		if err := socket.StartTLS(tls.Client, credentials.ClientConfig()).Handshake(); err != nil {
 			return err
 		}
@@ -115,7 +115,7 @@ func (e echoServer) serveConnection(p *Poller, conn net.Conn, config *tls.Config
 	if e.isWrapped {
 		conn = wrappedConn{conn}
 	}
-	socket := NewSocket(conn, nil, echoMessageBytes)
+	socket := NewSocket(conn, echoMessageBytes)
 	err := socket.StartTLS(tls.Server, config).Handshake()
 	if err == nil && !e.isBlocking {
 		p.Add(socket)

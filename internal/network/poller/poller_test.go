@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
+	"github.com/rookline/lockcell/internal/network/framing"
 	"github.com/rookline/lockcell/internal/network/pki"
 	"github.com/rookline/lockcell/internal/testing/pkitest"
 	"github.com/rookline/lockcell/internal/testing/virtualtime"
@@ -59,7 +60,7 @@ func dialLoopback(t testing.TB) (local, remote net.Conn) {
 
 func newConnectionPair(t testing.TB, local, remote net.Conn) *connectionPair {
 	t.Helper()
-	c := &connectionPair{t: t, poller: New(), socket: NewSocket(local, nil, testMaxFrameBytes), remote: remote}
+	c := &connectionPair{t: t, poller: New(), socket: NewSocket(local, testMaxFrameBytes), remote: remote}
 	t.Cleanup(func() {
 		_ = remote.Close()
 		c.poller.Close()
@@ -202,18 +203,8 @@ func TestInputThatTheHandshakeBufferedIsDelivered(t *testing.T) {
 	})
 }
 
-func TestPrefixPrecedesTheInput(t *testing.T) {
-	local, remote := dialLoopback(t)
-	c, frame := newConnectionPair(t, local, remote), encodeFrames([]byte("hello"))
-	c.socket = NewSocket(local, frame[:2], testMaxFrameBytes)
-	c.addSocket()
-	c.writeRemotely(frame[2:])
-	c.runUntilReceived(1)
-	require.Equal(t, "hello", string(c.messages[0]))
-}
-
 func TestLengthPrefixAllocatesNothing(t *testing.T) {
-	for size, expected := range map[uint32]error{testMaxFrameBytes: io.ErrUnexpectedEOF, testMaxFrameBytes + 1: ErrFrameTooLarge} {
+	for size, expected := range map[uint32]error{testMaxFrameBytes: io.ErrUnexpectedEOF, testMaxFrameBytes + 1: framing.ErrTooLarge} {
 		runWithEachDriver(t, func(check *require.Assertions, c *connectionPair) {
 			c.addSocket()
 			c.writeRemotely(append(binary.BigEndian.AppendUint32(nil, size), "start"...))
@@ -325,7 +316,7 @@ func TestCloseEndsBlockedWritesAndLaterSockets(t *testing.T) {
 		c.sendMessage([]byte("never read"))
 		c.poller.Close()
 		local, remote = net.Pipe()
-		c.poller.Add(NewSocket(local, nil, testMaxFrameBytes))
+		c.poller.Add(NewSocket(local, testMaxFrameBytes))
 		_, err := remote.Read(make([]byte, 1))
 		require.Equal(t, io.EOF, err)
 	})

@@ -2,19 +2,16 @@ package poller
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"slices"
+
+	"github.com/rookline/lockcell/internal/network/framing"
 )
 
 // maxKeyUpdateCount bounds the TLS replies that are queued for a sender that does not read them.
 const maxKeyUpdateCount = 16
-
-// ErrFrameTooLarge means that a length prefix exceeds MaxFrameBytes.
-var ErrFrameTooLarge = errors.New("frame is too large")
 
 var errUnreadKeyUpdates = errors.New("the other side requests TLS key updates and does not read the replies")
 
@@ -27,10 +24,10 @@ func (s *Socket) ReadFrames(handle func(message []byte)) error {
 	if s.readError != nil {
 		return s.readError
 	}
-	p, prefixBytes := s.poller, len(s.raw.unread)
-	p.received = slices.Grow(append(p.received[:0], s.raw.unread...), s.BudgetBytes)
-	count, err := s.driver.read(p.received[prefixBytes : prefixBytes+s.BudgetBytes])
-	if s.raw.unread = p.received[:prefixBytes+count]; s.secured != nil {
+	p := s.poller
+	p.received = slices.Grow(p.received[:0], s.BudgetBytes)
+	count, err := s.driver.read(p.received[:s.BudgetBytes])
+	if s.raw.unread = p.received[:count]; s.secured != nil {
 		s.decryptFrames(handle)
 	} else {
 		s.splitFrames(s.raw.unread, handle)
@@ -76,7 +73,7 @@ func (s *Socket) splitFrames(data []byte, handle func([]byte)) {
 				return
 			}
 			if frameBytes <= len(data) {
-				handle(data[FrameHeaderBytes:frameBytes:frameBytes])
+				handle(data[framing.HeaderBytes:frameBytes:frameBytes])
 				data = data[frameBytes:]
 				continue
 			}
@@ -90,21 +87,21 @@ func (s *Socket) splitFrames(data []byte, handle func([]byte)) {
 		frame, data = append(frame, data[:count]...), data[count:]
 		if s.partialFrame = frame; len(frame) == s.checkFrameBytes(frame) && s.readError == nil {
 			s.partialFrame = nil
-			handle(frame[FrameHeaderBytes:])
+			handle(frame[framing.HeaderBytes:])
 		}
 	}
 }
 
-// checkFrameBytes returns the size of the frame that begins with start, or FrameHeaderBytes if that is unknown.
+// checkFrameBytes returns the size of the frame that begins with start, or framing.HeaderBytes if that is unknown.
 // It sets readError if the size exceeds the limit.
 func (s *Socket) checkFrameBytes(start []byte) int {
-	if len(start) < FrameHeaderBytes {
-		return FrameHeaderBytes
+	if len(start) < framing.HeaderBytes {
+		return framing.HeaderBytes
 	}
-	size := binary.BigEndian.Uint32(start)
-	if int64(size) > int64(s.MaxFrameBytes) {
-		s.readError = fmt.Errorf("%w: %d bytes, limit %d", ErrFrameTooLarge, size, s.MaxFrameBytes)
+	sizeBytes, err := framing.ParseHeader(start, s.MaxFrameBytes)
+	if err != nil {
+		s.readError = err
 		return len(start)
 	}
-	return FrameHeaderBytes + int(size)
+	return framing.HeaderBytes + sizeBytes
 }

@@ -6,11 +6,7 @@ import (
 	"os"
 )
 
-const (
-	// FrameHeaderBytes is the size of the big-endian length that precedes each message.
-	FrameHeaderBytes   = 4
-	defaultBudgetBytes = 64 << 10
-)
+const defaultBudgetBytes = 64 << 10
 
 // Socket is a connection that carries frames. Until Poller.Add, one goroutine performs the handshake with
 // StartTLS and Conn. The other methods are valid once Poller.Wait has returned the socket.
@@ -66,11 +62,10 @@ func (c *rawConn) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// NewSocket takes ownership of conn. prefix holds any bytes that the caller has read from conn and that
-// are to be read again.
-func NewSocket(conn net.Conn, prefix []byte, maxFrameBytes int) *Socket {
+// NewSocket takes ownership of conn.
+func NewSocket(conn net.Conn, maxFrameBytes int) *Socket {
 	s := &Socket{MaxFrameBytes: maxFrameBytes, BudgetBytes: defaultBudgetBytes}
-	s.raw = rawConn{Conn: conn, socket: s, unread: prefix}
+	s.raw = rawConn{Conn: conn, socket: s}
 	return s
 }
 

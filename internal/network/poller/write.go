@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"sync"
 
+	"github.com/rookline/lockcell/internal/network/framing"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -36,7 +37,7 @@ func (s *Socket) Append(message wire.Message) {
 
 // AppendFrame queues a frame, and returns its messageBytes for the caller to fill before its next call.
 func (s *Socket) AppendFrame(messageBytes int) []byte {
-	frameBytes := FrameHeaderBytes + messageBytes
+	frameBytes := framing.HeaderBytes + messageBytes
 	if previous := s.appended; previous == nil {
 		s.appended = acquireBuffer(frameBytes)
 	} else if required := len(*previous) + frameBytes; required > cap(*previous) {

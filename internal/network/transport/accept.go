@@ -78,7 +78,7 @@ func (m *Mesh) removeHandshaking(raw net.Conn) {
 
 func (m *Mesh) serveInbound(raw net.Conn) error {
 	defer context.AfterFunc(m.ctx, func() { _ = raw.Close() })()
-	socket := poller.NewSocket(raw, nil, maxPeerFrameBytes)
+	socket := poller.NewSocket(raw, maxPeerFrameBytes)
 	preamble, err := m.authenticate(raw, socket)
 	m.removeHandshaking(raw)
 	if err != nil {

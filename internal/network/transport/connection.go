@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/rookline/lockcell/internal/network/framing"
 	"github.com/rookline/lockcell/internal/network/poller"
 )
 
@@ -19,7 +20,7 @@ import (
 const (
 	acknowledgementBytes = 8
 	peerHeaderBytes      = acknowledgementBytes + 2*laneCount
-	maxPeerFrameBytes    = peerHeaderBytes + fullFrameBytes + messageHeaderBytes
+	maxPeerFrameBytes    = peerHeaderBytes + fullFrameBytes + framing.HeaderBytes
 )
 
 // connection is an authenticated socket of a link.

@@ -105,7 +105,7 @@ func (m *Mesh) dialPeer(ctx context.Context, peer endpoint, channel Channel) (ne
 		return nil, nil, err
 	}
 	stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
-	socket := poller.NewSocket(raw, nil, maxPeerFrameBytes)
+	socket := poller.NewSocket(raw, maxPeerFrameBytes)
 	err = m.requestAcceptance(socket, Preamble{Version: wire.PeerProtocolVersion, Channel: channel, From: m.config.Name, To: peer.name})
 	if err == nil {
 		err = m.config.CheckSocket(raw) // The other end has an owner only after it was accepted.

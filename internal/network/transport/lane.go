@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/network/framing"
 )
 
 // Lane is an ordered sequence of messages within a connection. A message never waits for the end of a
@@ -26,35 +26,27 @@ const (
 )
 
 const (
-	messageHeaderBytes = 4
-	maxMessageBytes    = 16 << 20
-	// maxUnacknowledgedBytes bounds PeerStatus.UnacknowledgedBytes.
+	maxMessageBytes = 16 << 20
+	// maxUnacknowledgedBytes bounds the bytes that were passed to Mesh.Send and that the peer has not read.
 	maxUnacknowledgedBytes = 4 * maxMessageBytes
 )
 
 var errMalformedFrame = errors.New("malformed frame")
 
-// sendQueue holds the unsent bytes of a lane: messages, each after its big-endian length.
+// sendQueue holds the unsent bytes of a lane: one frame for each message.
 type sendQueue struct {
 	bytes.Buffer
 	// partialBytes is the size of the remainder of a message whose start has been sent.
 	partialBytes int
 }
 
-func (q *sendQueue) appendMessage(message wire.Message, size int) {
-	q.Grow(messageHeaderBytes + size)
-	encoded := binary.BigEndian.AppendUint32(q.AvailableBuffer(), uint32(size))[:messageHeaderBytes+size]
-	_, _ = message.MarshalToSizedBufferVT(encoded[messageHeaderBytes:]) // The generated code has no failing path.
-	q.Write(encoded)
-}
-
 // takeFragment removes up to maxBytes, plus the remainder of a length, which it never splits. The result is
-// valid until the next appendMessage.
+// valid until the next append.
 func (q *sendQueue) takeFragment(maxBytes int) []byte {
 	count := min(maxBytes, q.Len())
 	for q.partialBytes < count {
-		count = max(count, q.partialBytes+messageHeaderBytes)
-		q.partialBytes += messageHeaderBytes + int(binary.BigEndian.Uint32(q.Bytes()[q.partialBytes:]))
+		count = max(count, q.partialBytes+framing.HeaderBytes)
+		q.partialBytes += framing.HeaderBytes + int(binary.BigEndian.Uint32(q.Bytes()[q.partialBytes:]))
 	}
 	q.partialBytes -= count
 	return q.Next(count)
@@ -76,10 +68,10 @@ type reassembler []byte
 func (r *reassembler) addFragment(fragment []byte, handle func(message []byte) error) error {
 	for len(fragment) > 0 {
 		if *r == nil {
-			if len(fragment) < messageHeaderBytes || binary.BigEndian.Uint32(fragment) > maxMessageBytes {
+			if len(fragment) < framing.HeaderBytes || binary.BigEndian.Uint32(fragment) > maxMessageBytes {
 				return errMalformedFrame
 			}
-			*r, fragment = make([]byte, 0, binary.BigEndian.Uint32(fragment)), fragment[messageHeaderBytes:]
+			*r, fragment = make([]byte, 0, binary.BigEndian.Uint32(fragment)), fragment[framing.HeaderBytes:]
 		}
 		count := min(len(fragment), cap(*r)-len(*r))
 		*r, fragment = append(*r, fragment[:count]...), fragment[count:]

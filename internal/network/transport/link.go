@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/rookline/lockcell/internal/network/framing"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -44,7 +45,7 @@ func (l *link) enqueue(lane Lane, message wire.Message, size int) {
 			l.current.retire() // Both sides learn of the loss by the next connection.
 		}
 	}
-	l.queues[lane].appendMessage(message, size)
+	framing.Append(&l.queues[lane].Buffer, message, size)
 	l.isUsed = true
 	l.maybeDial()
 }

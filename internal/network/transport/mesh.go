@@ -1,3 +1,4 @@
+// Package transport connects the replicas of a cell over TCP.
 package transport
 
 import (
@@ -130,24 +131,12 @@ func (m *Mesh) getLink(peer endpoint) *link {
 	return m.linkByEndpoint[peer]
 }
 
-// PeerStatus describes the connection to a peer.
-type PeerStatus struct {
-	Address string
-	// RoundTrip is smoothed, and includes the time until each loop reads. It is 0 before the first sample.
-	RoundTrip time.Duration
-	// UnacknowledgedBytes were passed to Send, and the peer has not yet reported that it has read them.
-	UnacknowledgedBytes int
-}
-
-// GetPeerStatus returns the zero value for an unknown peer.
-func (m *Mesh) GetPeerStatus(peer string) (status PeerStatus) {
+// GetPeerAddress returns "" for an unknown peer.
+func (m *Mesh) GetPeerAddress(peer string) string {
 	if l := m.linkByName[peer]; l != nil {
-		status = PeerStatus{Address: l.address, UnacknowledgedBytes: l.countUnacknowledgedBytes()}
-		if l.current != nil {
-			status.RoundTrip = l.current.window.roundTrip
-		}
+		return l.address
 	}
-	return status
+	return ""
 }
 
 // Send queues message until Flush, and does not retain it. It drops the message if the peer is unknown.

@@ -19,12 +19,24 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"go.uber.org/goleak"
 
 	"github.com/rookline/lockcell/internal/drill/network"
+	"github.com/rookline/lockcell/internal/network/framing"
 	"github.com/rookline/lockcell/internal/network/pki"
 	"github.com/rookline/lockcell/internal/testing/pkitest"
 	"github.com/rookline/lockcell/internal/testing/virtualtime"
 )
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+type rawMessage []byte
+
+func (m rawMessage) SizeVT() int { return len(m) }
+
+func (m rawMessage) MarshalToSizedBufferVT(destination []byte) (int, error) {
+	return copy(destination, m), nil
+}
 
 const addressA, addressB, otherAddress = "127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"
 
@@ -116,9 +128,9 @@ func (r *testReplica) countConnections() (count int) {
 	return count
 }
 
-func (r *testReplica) getPeerStatus(peer string) (status PeerStatus) {
-	r.runOnLoop(func() { status = r.mesh.GetPeerStatus(peer) })
-	return status
+func (r *testReplica) countUnacknowledgedBytes(peer string) (byteCount int) {
+	r.runOnLoop(func() { byteCount = r.mesh.linkByName[peer].countUnacknowledgedBytes() })
+	return byteCount
 }
 
 func (r *testReplica) Write(event []byte) (int, error) {
@@ -186,7 +198,9 @@ func TestReplicaThatOnlyOneSideKnowsIsAnsweredOnItsConnection(t *testing.T) {
 			requireOneConnection(t, a, b)
 			require.Empty(t, a.findEvents("from b dropped"))
 
-			stream, err := a.mesh.DialStream(t.Context(), "b", a.getPeerStatus("b").Address)
+			var address string
+			a.runOnLoop(func() { address = a.mesh.GetPeerAddress("b") })
+			stream, err := a.mesh.DialStream(t.Context(), "b", address)
 			require.NoError(t, err)
 			content, err := io.ReadAll(stream)
 			require.NoError(t, err)
@@ -247,7 +261,7 @@ func TestLanesKeepOrderAndContent(t *testing.T) {
 		for lane := range expected {
 			require.True(t, slices.Equal(expected[lane], b.findEvents(fmt.Sprint("from a ", lane))), "lane %d", lane)
 		}
-		require.Zero(t, a.getPeerStatus("b").UnacknowledgedBytes)
+		require.Zero(t, a.countUnacknowledgedBytes("b"))
 	})
 }
 
@@ -258,7 +272,7 @@ func TestFragmentsOfEverySizeReassemble(t *testing.T) {
 		var receiver reassembler
 		var actual []string
 		for _, text := range expected {
-			queue.appendMessage(rawMessage(text), len(text))
+			framing.Append(&queue.Buffer, rawMessage(text), len(text))
 		}
 		for queue.Len() > 0 {
 			require.NoError(t, receiver.addFragment(queue.takeFragment(maxBytes), func(message []byte) error {
@@ -282,7 +296,7 @@ func TestBulkDataFillsTheLinkAndBoundsTheDelayOfHeartbeats(t *testing.T) {
 					a.sendText("b", lane, strings.Repeat("x", messageBytes))
 				}
 				time.Sleep(300 * time.Millisecond)
-				start, initialBytes := time.Now(), a.getPeerStatus("b").UnacknowledgedBytes
+				start, initialBytes := time.Now(), a.countUnacknowledgedBytes("b")
 				for index := 0; time.Since(start) < time.Second; index++ {
 					// The shortest round trip includes one frame, and the window can be exceeded by two. A message
 					// of the other bulk lane also waits until those two are acknowledged.
@@ -292,9 +306,7 @@ func TestBulkDataFillsTheLinkAndBoundsTheDelayOfHeartbeats(t *testing.T) {
 						require.LessOrEqual(t, b.waitForEvent("from a "+text), linkDelay+queueDelay+extraDelay+time.Millisecond)
 					}
 				}
-				status := a.getPeerStatus("b")
-				require.Greater(t, float64(initialBytes-status.UnacknowledgedBytes)/time.Since(start).Seconds(), 0.95*bytesPerSecond)
-				require.InDelta(t, linkDelay+queueDelay, status.RoundTrip, float64(3*frameTime))
+				require.Greater(t, float64(initialBytes-a.countUnacknowledgedBytes("b"))/time.Since(start).Seconds(), 0.95*bytesPerSecond)
 			})
 		}
 	}

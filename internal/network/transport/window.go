@@ -31,7 +31,7 @@ type sendWindow struct {
 	tickBytes      int
 	acknowledgedAt time.Time
 	// frameTime is the smoothed transmission time of a full frame, or 0 if that is unknown.
-	frameTime, roundTrip, minRoundTrip time.Duration
+	frameTime, minRoundTrip time.Duration
 }
 
 type sentFrame struct {
@@ -76,7 +76,7 @@ func (w *sendWindow) recordAcknowledgement(frameCount int, now time.Time) {
 		w.unacknowledgedBytes, w.acknowledgedAt = w.unacknowledgedBytes-frame.sizeBytes, now
 	}
 	sample := max(now.Sub(w.unacknowledged[frameCount-1].sentAt), 1)
-	w.roundTrip, w.minRoundTrip = smoothEstimate(w.roundTrip, sample), min(cmp.Or(w.minRoundTrip, sample), sample)
+	w.minRoundTrip = min(cmp.Or(w.minRoundTrip, sample), sample)
 	w.unacknowledged = w.unacknowledged[frameCount:]
 }
 

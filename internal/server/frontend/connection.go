@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/core/gateway"
+	"github.com/rookline/lockcell/internal/network/framing"
 	"github.com/rookline/lockcell/internal/network/poller"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -46,7 +47,7 @@ func (c *connection) readRequests() {
 	c.socket.BudgetBytes = min(readBudgetBytes+c.socket.BufferedBytes()-c.socket.QueuedBytes(), writeBudgetBytes)
 	err := c.socket.ReadFrames(c.handleFrame)
 	c.socket.BudgetBytes = writeBudgetBytes
-	if errors.Is(err, poller.ErrFrameTooLarge) {
+	if errors.Is(err, framing.ErrTooLarge) {
 		c.sendError(gateway.Origin{}, wire.NewError(wire.Code_TOO_LARGE, "%v", err))
 	}
 	if err != nil {

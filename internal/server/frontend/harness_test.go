@@ -19,8 +19,8 @@ import (
 	"github.com/rookline/lockcell/internal/core/gateway"
 	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/network/frameconn"
 	"github.com/rookline/lockcell/internal/network/pki"
-	"github.com/rookline/lockcell/internal/network/transport"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
@@ -221,7 +221,7 @@ func (g *testGateway) createSession() uint64 {
 
 // testClient is one framed connection.
 type testClient struct {
-	*transport.Conn
+	*frameconn.Conn
 	t       testing.TB
 	socket  net.Conn
 	lastTag uint64
@@ -237,7 +237,7 @@ func dialGateway(t testing.TB, address string, config *tls.Config) (*testClient,
 	if config != nil {
 		socket = tls.Client(socket, config)
 	}
-	c := &testClient{Conn: transport.NewConn(socket, transport.ConnOptions{}), t: t, socket: socket}
+	c := &testClient{Conn: frameconn.New(socket, frameconn.Options{}), t: t, socket: socket}
 	t.Cleanup(func() { _ = c.Close() })
 	require.NoError(t, socket.SetDeadline(time.Now().Add(2*testTimeout)))
 	require.NoError(t, c.Send(&wire.ClientHello{ProtocolVersion: wire.ProtocolVersion}))

@@ -1,15 +1,16 @@
 package frontend
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
-	"encoding/binary"
 	"errors"
 	"io"
 	"net"
 	"sync"
 	"time"
 
+	"github.com/rookline/lockcell/internal/network/framing"
 	"github.com/rookline/lockcell/internal/network/pki"
 	"github.com/rookline/lockcell/internal/network/poller"
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -25,7 +26,7 @@ const (
 
 // setUpConnection runs the handshakes of an accepted connection, and passes it to a loop.
 func (s *Service) setUpConnection(accepted *countedSocket, credentials *pki.Credentials, tlsConfig *tls.Config) {
-	c := &connection{loop: s.loops[s.acceptedCount.Add(1)%uint64(len(s.loops))], socket: poller.NewSocket(accepted.Conn, nil, wire.MaxClientFrameBytes)}
+	c := &connection{loop: s.loops[s.acceptedCount.Add(1)%uint64(len(s.loops))], socket: poller.NewSocket(accepted.Conn, wire.MaxClientFrameBytes)}
 	c.client.Owner = c
 	c.remoteHost, _, _ = net.SplitHostPort(accepted.RemoteAddr().String())
 	stopClosing := context.AfterFunc(s.ctx, func() { _ = accepted.Close() })
@@ -83,18 +84,11 @@ func (s *Service) authenticate(c *connection, accepted net.Conn, credentials *pk
 // exchangeHellos reports whether the client may send requests. It reads nothing after the ClientHello.
 func (s *Service) exchangeHellos(c *connection, isOverLimit bool) bool {
 	socket := c.socket.Conn()
-	var sizeBytes uint32
-	if binary.Read(socket, binary.BigEndian, &sizeBytes) != nil {
-		return false
-	}
-	var frame []byte
-	if sizeBytes <= maxHelloBytes {
-		frame = make([]byte, sizeBytes)
-	}
+	var frame bytes.Buffer
 	var hello wire.ClientHello
-	switch _, err := io.ReadFull(socket, frame); {
-	case err != nil:
-	case sizeBytes > maxHelloBytes || hello.UnmarshalVT(frame) != nil:
+	switch err := framing.Read(socket, &frame, maxHelloBytes); {
+	case err != nil && !errors.Is(err, framing.ErrTooLarge):
+	case err != nil || hello.UnmarshalVT(frame.Bytes()) != nil:
 		rejectHello(socket, wire.NewError(wire.Code_INVALID_ARGUMENT, "the first frame is not a lockcell ClientHello"))
 	case hello.ProtocolVersion != wire.ProtocolVersion:
 		rejectHello(socket, wire.NewError(wire.Code_FAILED_PRECONDITION, "protocol version %d, expected %d", hello.ProtocolVersion, wire.ProtocolVersion))
@@ -103,18 +97,13 @@ func (s *Service) exchangeHellos(c *connection, isOverLimit bool) bool {
 		rejectHello(socket, s.newConnectionLimitError())
 	default:
 		c.hello = s.getSnapshot().hello
-		return writeHello(socket, c.hello) == nil
+		return framing.Write(socket, c.hello) == nil
 	}
 	return false
 }
 
-func writeHello(socket net.Conn, hello *wire.ServerHello) error {
-	_, err := socket.Write(wire.AppendMessage(binary.BigEndian.AppendUint32(nil, uint32(hello.SizeVT())), hello))
-	return err
-}
-
 func rejectHello(socket net.Conn, reason *wire.Error) {
-	_ = writeHello(socket, &wire.ServerHello{ProtocolVersion: wire.ProtocolVersion, Error: reason}) // The client may have disconnected.
+	_ = framing.Write(socket, &wire.ServerHello{ProtocolVersion: wire.ProtocolVersion, Error: reason}) // The client may have disconnected.
 }
 
 // closeGracefully discards input until the client closes, because closing a socket with unread input resets it

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"net"
 
-	"github.com/rookline/lockcell/internal/network/transport"
+	"github.com/rookline/lockcell/internal/network/frameconn"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -19,12 +19,12 @@ type Connection struct {
 	address   string
 	tlsConfig *tls.Config
 	// idle holds the open connection, or nil, while no call is in progress.
-	idle chan *transport.Conn
+	idle chan *frameconn.Conn
 }
 
 // NewConnection returns a Connection to a client address. tlsConfig is nil for plain TCP.
 func NewConnection(address string, tlsConfig *tls.Config) *Connection {
-	connection := &Connection{address: address, tlsConfig: tlsConfig, idle: make(chan *transport.Conn, 1)}
+	connection := &Connection{address: address, tlsConfig: tlsConfig, idle: make(chan *frameconn.Conn, 1)}
 	connection.idle <- nil
 	return connection
 }
@@ -32,7 +32,7 @@ func NewConnection(address string, tlsConfig *tls.Config) *Connection {
 // Call returns the first response to request, whose tag it sets. A rejection by the replica is in
 // Response.Error, not in the returned error.
 func (c *Connection) Call(ctx context.Context, request *wire.Request) (response *wire.Response, err error) {
-	var conn *transport.Conn
+	var conn *frameconn.Conn
 	select {
 	case conn = <-c.idle:
 	case <-ctx.Done():
@@ -45,7 +45,7 @@ func (c *Connection) Call(ctx context.Context, request *wire.Request) (response 
 		if err != nil {
 			return nil, err
 		}
-		conn = transport.NewConn(socket, transport.ConnOptions{MaxFrameBytes: wire.MaxClientFrameBytes})
+		conn = frameconn.New(socket, frameconn.Options{MaxFrameBytes: wire.MaxClientFrameBytes})
 	}
 	closeConn := conn.Close
 	stop := context.AfterFunc(ctx, func() { _ = closeConn() })
@@ -71,7 +71,7 @@ func (c *Connection) dial(ctx context.Context) (net.Conn, error) {
 	return (&net.Dialer{}).DialContext(ctx, "tcp", c.address)
 }
 
-func exchangeRequest(conn *transport.Conn, request *wire.Request, needsHello bool) (*wire.Response, error) {
+func exchangeRequest(conn *frameconn.Conn, request *wire.Request, needsHello bool) (*wire.Response, error) {
 	if needsHello {
 		if err := conn.Send(&wire.ClientHello{ProtocolVersion: wire.ProtocolVersion}); err != nil {
 			return nil, err

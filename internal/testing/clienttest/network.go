@@ -9,7 +9,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/rookline/lockcell/internal/network/transport"
+	"github.com/rookline/lockcell/internal/network/frameconn"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -25,7 +25,7 @@ type Message struct {
 	Response *wire.Response
 
 	payload             wire.Message
-	destination, client *transport.Conn
+	destination, client *frameconn.Conn
 }
 
 // IsRequest reports whether the message is a request from the client.
@@ -54,7 +54,7 @@ type Network struct {
 
 type link struct {
 	endpoint        string
-	client, gateway *transport.Conn
+	client, gateway *frameconn.Conn
 	requestsByTag   sync.Map
 }
 
@@ -111,8 +111,8 @@ func (n *Network) Dial(ctx context.Context, endpoint string) (net.Conn, error) {
 	clientEnd, relayEnd := net.Pipe()
 	l := &link{
 		endpoint: endpoint,
-		client:   transport.NewConn(relayEnd, transport.ConnOptions{}),
-		gateway:  transport.NewConn(upstream, transport.ConnOptions{}),
+		client:   frameconn.New(relayEnd, frameconn.Options{}),
+		gateway:  frameconn.New(upstream, frameconn.Options{}),
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rookline/lockcell/client"
-	"github.com/rookline/lockcell/internal/network/transport"
+	"github.com/rookline/lockcell/internal/network/frameconn"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/server/localcell"
 	"github.com/rookline/lockcell/internal/testing/celltest"
@@ -110,7 +110,7 @@ func startHealthyWorker(t *testing.T, cell *celltest.Cell, config client.Config)
 
 // rawConnection uses the framed protocol directly, so that a test decides when it reads.
 type rawConnection struct {
-	*transport.Conn
+	*frameconn.Conn
 	socket net.Conn
 }
 
@@ -123,7 +123,7 @@ func dialRaw(t *testing.T, replica *localcell.Replica) (rawConnection, error) {
 
 func exchangeHellos(t *testing.T, socket net.Conn) (rawConnection, error) {
 	t.Helper()
-	c := rawConnection{transport.NewConn(socket, transport.ConnOptions{}), socket}
+	c := rawConnection{frameconn.New(socket, frameconn.Options{}), socket}
 	t.Cleanup(func() { _ = c.Close() })
 	require.NoError(t, socket.SetDeadline(time.Now().Add(3*celltest.Timeout)))
 	require.NoError(t, c.Send(&wire.ClientHello{ProtocolVersion: wire.ProtocolVersion}))

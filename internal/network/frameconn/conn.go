@@ -1,62 +1,52 @@
-// Package transport carries length-prefixed messages over TCP. Mesh connects the replicas of a cell, and Conn
-// frames one blocking connection for tools and tests.
-package transport
+// Package frameconn exchanges frames on one blocking connection, for tools and tests. No replica or client uses it.
+package frameconn
 
 import (
 	"bufio"
 	"bytes"
 	"cmp"
 	"crypto/tls"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"sync"
 
-	"github.com/rookline/lockcell/internal/network/poller"
+	"github.com/rookline/lockcell/internal/network/framing"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 const defaultMaxFrameBytes = 4 << 20
 
 // ErrQueueFull means that the message was not queued. The connection remains usable.
-var ErrQueueFull = errors.New("transport: send queue is full")
+var ErrQueueFull = errors.New("frameconn: send queue is full")
 
-// ConnOptions bounds the memory of a Conn.
-type ConnOptions struct {
+// Options bounds the memory of a Conn.
+type Options struct {
 	// MaxFrameBytes applies in both directions. 0 selects 4 MiB.
 	MaxFrameBytes int
 	// MaxQueuedBytes bounds the bytes that Send accepted and the kernel has not. 0 selects four times MaxFrameBytes.
 	MaxQueuedBytes int
 }
 
-// Conn reads and writes the frames of package poller. A writer goroutine runs while there is output.
+// Conn reads and writes frames. A writer goroutine runs while there is output.
 // Everything queued during one write leaves in the next, so batches grow with the load.
 type Conn struct {
 	socket  net.Conn
-	options ConnOptions
+	options Options
 	reader  *bufio.Reader
 	frame   bytes.Buffer
 
 	mutex       sync.Mutex
-	queue       []byte
+	queue       bytes.Buffer
 	queuedBytes int // in queue and in the write in progress
 	sendError   error
 }
 
-// NewConn takes ownership of socket. The caller may still set deadlines on it.
-func NewConn(socket net.Conn, options ConnOptions) *Conn {
+// New takes ownership of socket. The caller may still set deadlines on it.
+func New(socket net.Conn, options Options) *Conn {
 	options.MaxFrameBytes = cmp.Or(options.MaxFrameBytes, defaultMaxFrameBytes)
 	options.MaxQueuedBytes = cmp.Or(options.MaxQueuedBytes, 4*options.MaxFrameBytes)
 	return &Conn{socket: socket, options: options, reader: bufio.NewReader(socket)}
-}
-
-func (c *Conn) checkSize(sizeBytes int64) error {
-	if sizeBytes > int64(c.options.MaxFrameBytes) {
-		return fmt.Errorf("%w: %d bytes, limit %d", poller.ErrFrameTooLarge, sizeBytes, c.options.MaxFrameBytes)
-	}
-	return nil
 }
 
 // Send queues message and never blocks. It is safe for concurrent use and does not retain message.
@@ -65,16 +55,19 @@ func (c *Conn) Send(message wire.Message) error {
 	size := message.SizeVT()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if err := cmp.Or(c.checkSize(int64(size)), c.sendError); err != nil {
-		return err
+	if size > c.options.MaxFrameBytes {
+		return fmt.Errorf("%w: %d bytes, limit %d", framing.ErrTooLarge, size, c.options.MaxFrameBytes)
+	}
+	if c.sendError != nil {
+		return c.sendError
 	}
 	if c.queuedBytes == 0 {
 		go c.writeQueue()
-	} else if c.queuedBytes+poller.FrameHeaderBytes+size > c.options.MaxQueuedBytes {
+	} else if c.queuedBytes+framing.HeaderBytes+size > c.options.MaxQueuedBytes {
 		return ErrQueueFull
 	}
-	c.queue = wire.AppendMessage(binary.BigEndian.AppendUint32(c.queue, uint32(size)), message)
-	c.queuedBytes += poller.FrameHeaderBytes + size
+	framing.Append(&c.queue, message, size)
+	c.queuedBytes += framing.HeaderBytes + size
 	return nil
 }
 
@@ -83,9 +76,9 @@ func (c *Conn) Send(message wire.Message) error {
 func (c *Conn) writeQueue() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for len(c.queue) > 0 && c.sendError == nil {
-		batch := c.queue
-		c.queue = nil
+	for c.queue.Len() > 0 && c.sendError == nil {
+		batch := c.queue.Bytes()
+		c.queue = bytes.Buffer{}
 		c.mutex.Unlock()
 		_, err := c.socket.Write(batch)
 		c.mutex.Lock()
@@ -97,17 +90,7 @@ func (c *Conn) writeQueue() {
 // Memory grows with the bytes received, never with the length prefix. It returns io.EOF only
 // between frames. The caller must not read again after an error.
 func (c *Conn) ReadFrame() ([]byte, error) {
-	var size uint32
-	if err := binary.Read(c.reader, binary.BigEndian, &size); err != nil {
-		return nil, err
-	}
-	if err := c.checkSize(int64(size)); err != nil {
-		return nil, err
-	}
-	c.frame.Reset()
-	if _, err := io.CopyN(&c.frame, c.reader, int64(size)); errors.Is(err, io.EOF) {
-		return nil, io.ErrUnexpectedEOF
-	} else if err != nil {
+	if err := framing.Read(c.reader, &c.frame, c.options.MaxFrameBytes); err != nil {
 		return nil, err
 	}
 	return c.frame.Bytes(), nil

@@ -1,4 +1,4 @@
-package transport
+package frameconn
 
 import (
 	"bytes"
@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
-	"github.com/rookline/lockcell/internal/network/poller"
+	"github.com/rookline/lockcell/internal/network/framing"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -57,7 +57,7 @@ func FuzzReadFrame(f *testing.F) {
 	f.Add([]byte{0xff, 0xff, 0xff, 0xff}, uint16(2))
 	f.Fuzz(func(t *testing.T, input []byte, chunkBytes uint16) {
 		socket := &scriptedSocket{input: input, chunkBytes: int(chunkBytes) + 1}
-		conn := NewConn(socket, ConnOptions{MaxFrameBytes: maxFrameBytes})
+		conn := New(socket, Options{MaxFrameBytes: maxFrameBytes})
 		socket.beforeRead = func() {
 			if received := len(input) - len(socket.input); conn.frame.Cap() > conn.reader.Size()+8*received {
 				t.Fatalf("%d bytes buffered after receiving %d", conn.frame.Cap(), received)
@@ -75,7 +75,7 @@ func FuzzReadFrame(f *testing.F) {
 		if len(remaining) == 0 {
 			expected = io.EOF
 		} else if len(remaining) >= 4 && binary.BigEndian.Uint32(remaining) > maxFrameBytes {
-			expected = poller.ErrFrameTooLarge
+			expected = framing.ErrTooLarge
 		}
 		_, err := conn.ReadFrame()
 		require.ErrorIs(t, err, expected)
@@ -88,7 +88,7 @@ func TestConcurrentSendersKeepTheirOrder(t *testing.T) {
 		return append([]byte{sender}, bytes.Repeat([]byte{byte(index)}, index*index%9000)...)
 	}
 	local, remote := net.Pipe()
-	writer, reader := NewConn(local, ConnOptions{}), NewConn(remote, ConnOptions{})
+	writer, reader := New(local, Options{}), New(remote, Options{})
 	var senders sync.WaitGroup
 	for sender := range byte(senderCount) {
 		senders.Go(func() {
@@ -111,8 +111,8 @@ func TestConcurrentSendersKeepTheirOrder(t *testing.T) {
 
 func TestSendIsBoundedWhenThePeerDoesNotRead(t *testing.T) {
 	local, _ := net.Pipe()
-	conn := NewConn(local, ConnOptions{MaxFrameBytes: 100, MaxQueuedBytes: 1000})
-	require.ErrorIs(t, conn.Send(make(rawMessage, 101)), poller.ErrFrameTooLarge)
+	conn := New(local, Options{MaxFrameBytes: 100, MaxQueuedBytes: 1000})
+	require.ErrorIs(t, conn.Send(make(rawMessage, 101)), framing.ErrTooLarge)
 	for range 10 {
 		require.NoError(t, conn.Send(make(rawMessage, 96)))
 	}
