@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"hash/maphash"
 	"math"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -12,6 +13,9 @@ import (
 
 // eventsPerHistoryChunk divides the number of keys that the store has to compact.
 const eventsPerHistoryChunk = 8
+
+// maxChunkHashCount covers 12,000 busy locks, in about 5 MB.
+const maxChunkHashCount = 200_000
 
 // lockHistory describes the current generation of the history of grants and releases. The previous
 // generation is retained too.
@@ -53,7 +57,7 @@ func (m *Machine) appendLockHistory(eventType wire.Event_Type, c *claim, cause w
 		history.GenerationBytes += uint64(len(m.key) + len(m.value) - eventStart)
 	}
 	if (eventCount+1)%eventsPerHistoryChunk == 0 {
-		m.writes.set(m.appendRingIndex(m.key, eventCount/eventsPerHistoryChunk), m.value)
+		m.writeHistoryChunk(m.appendRingIndex(m.key, eventCount/eventsPerHistoryChunk), m.value)
 		m.value = appendNumbers(m.value[:0], eventCount+1)
 	}
 	m.writes.replace(m.key, m.value, headHash)
@@ -62,6 +66,19 @@ func (m *Machine) appendLockHistory(eventType wire.Event_Type, c *claim, cause w
 		m.writes.deleteRange([]byte{kindLockHistory}, buildNumberKey(nil, kindLockHistory, history.Generation))
 		*history = lockHistory{Generation: history.Generation + 1}
 	}
+}
+
+// writeHistoryChunk remembers the chunk's hash. A busy lock would otherwise read each chunk from the disk to replace it.
+func (m *Machine) writeHistoryChunk(key, value []byte) {
+	keyHash := maphash.Bytes(indexSeed, key)
+	previous, isKnown := m.chunkHashes[keyHash]
+	if !isKnown {
+		previous = m.writes.findHash(key)
+	}
+	if m.chunkHashes == nil || len(m.chunkHashes) == maxChunkHashCount {
+		m.chunkHashes = map[uint64]recordHash{}
+	}
+	m.chunkHashes[keyHash] = m.writes.replace(key, value, previous)
 }
 
 // historyChunk is a decoded head or chunk. It has the events with indexes from startIndex.

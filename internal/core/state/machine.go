@@ -94,6 +94,8 @@ type Machine struct {
 	diskPressure wire.DiskPressure
 	// secret is that of the current command.
 	secret secretDigest
+	// chunkHashes has the hashes of recently written chunks of the lock history, by the hash of their key.
+	chunkHashes map[uint64]recordHash
 	// key, value and references are scratch space.
 	key, value []byte
 	references []reference
