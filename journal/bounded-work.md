@@ -92,3 +92,5 @@ buffer is a guess that we have not tested.
 Seed 93301429, one of 60,000, got `lock_held` for a lock without claims. A release had left the rest of its queue to a later step,
 which is stored as a lock-delay that is already over, and the waiter then cancelled. An acquire now ends such a delay first if nobody
 waits. That also covers a real lock-delay between its end and its turn in the due work.
+
+That special case was later removed. A lock-delay now blocks grants only until its time, and its record is just the timer that advances the queue.

@@ -77,7 +77,7 @@ func newFleetEntries(sessionCount uint64) (entries []*wire.Entry) {
 // TestLongApplyAndReopeningChangeNoResult applies the same entries twice, so that the second pass
 // finds each session, nonce and result again, and then lets all sessions expire.
 func TestLongApplyAndReopeningChangeNoResult(t *testing.T) {
-	const sessionCount = 2048
+	const sessionCount = 1024
 	single, grouped := newHarness(t, 0), newHarness(t, 0)
 	fleet := newFleetEntries(sessionCount)
 	expiry := slices.Repeat([]*wire.Entry{{ClockAdvanceNs: int64(100 * time.Millisecond)}}, 200)

@@ -14,7 +14,7 @@ import (
 )
 
 // A lookup reads Pebble's files directly, because most of the time of Pebble's Get goes into building iterators
-// and into allocating and caching blocks that are never read again (journal/state-cost.md). Every commit is flushed,
+// and into allocating and caching blocks that are never read again (journal/state-cost.md). Every write is flushed,
 // so the files hold the whole state. Whatever is unusual, from a range deletion to a damaged block, is left to
 // Pebble's Get.
 

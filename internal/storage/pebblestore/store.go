@@ -19,7 +19,7 @@ import (
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
-// backlogPollInterval is how often a delayed Commit checks whether compactions have caught up.
+// backlogPollInterval is how often a delayed Write checks whether compactions have caught up.
 const backlogPollInterval = 5 * time.Millisecond
 
 // unusedKey is reserved: no state has it.

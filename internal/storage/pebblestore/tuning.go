@@ -21,7 +21,7 @@ const (
 	maxMemtableCount = 4
 	// level0Threshold starts a compaction at half as many overlapping tables.
 	level0Threshold = 20
-	// maxLevel0Depth is the number of overlapping tables at which Commit waits for compactions.
+	// maxLevel0Depth is the number of overlapping tables at which Write waits for compactions.
 	maxLevel0Depth = 48
 	// baseLevelBytes and tableBytes keep each compaction short, so that it completes even in a process
 	// that lives for a few seconds.
