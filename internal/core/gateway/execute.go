@@ -1,6 +1,9 @@
 package gateway
 
-import "github.com/rookline/lockcell/internal/protocol/wire"
+import (
+	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
 
 // RunReads executes calls, and can block on the disk. It is safe to call concurrently with the rounds. It stops when
 // the responses exceed the memory that is reserved for them, and leaves the other calls to be scheduled again.
@@ -11,7 +14,7 @@ func RunReads(calls []*Call) {
 	}
 	budgetBytes = max(budgetBytes, wire.MaxFileSizeBytes)
 	for _, call := range calls {
-		if call.execute(); call.response != nil {
+		if call.execute(call.machine.Read); call.response != nil {
 			if budgetBytes -= call.sizeBytes; budgetBytes <= 0 {
 				return
 			}
@@ -19,7 +22,16 @@ func RunReads(calls []*Call) {
 	}
 }
 
-func (c *Call) execute() {
+// runLookups executes calls of wire.CostLookup, which share one machine. See state.Machine.ReadBetweenEntries.
+func runLookups(calls []*Call, mayWait bool) bool {
+	return calls[0].machine.ReadBetweenEntries(mayWait, func(read state.ReadFunc) {
+		for _, call := range calls {
+			call.execute(read)
+		}
+	})
+}
+
+func (c *Call) execute(read state.ReadFunc) {
 	const maxSmallClaimCount = SmallMessageBytes / wire.MaxLockValueBytes
 	request := c.routed.Request
 	// A machine that was reopened since the router learned of minIndex can be behind it.
@@ -31,7 +43,7 @@ func (c *Call) execute() {
 		c.isLarge = true
 		return
 	}
-	response := c.machine.Read(request, c.routed.Caller)
+	response := read(request, c.routed.Caller)
 	if c.sizeBytes = response.SizeVT(); c.sizeBytes > SmallMessageBytes && !c.mayBeLarge {
 		c.isLarge = true
 		return

@@ -103,7 +103,7 @@ func (g *Gateway) Flush() {
 // NextWakeup returns the time at which a round is due without further input.
 func (g *Gateway) NextWakeup() time.Duration {
 	switch {
-	case len(g.submissions)+len(g.due)+len(g.dueLockWaits)+len(g.taskReads) > 0 || g.canStartLargeReads():
+	case len(g.submissions)+len(g.due)+len(g.dueLockWaits)+len(g.taskReads)+len(g.lookups) > 0 || g.canStartLargeReads():
 		return g.now
 	case g.unpushedCount > 0:
 		return g.nextPushAt

@@ -33,7 +33,7 @@ func TestOpenReadsPassABacklogOfReads(t *testing.T) {
 	h.mutate(newPut(0, "/file"))
 	h.runUntilIdle()
 	require.Equal(t, 3*callCount, c.countResponses(succeeded))
-	require.Equal(t, 1, h.taskCount)
+	require.Zero(t, h.taskCount)
 }
 
 func TestWatchesWithScatteredCursorsReadTheStoredHistoryOnce(t *testing.T) {
@@ -78,4 +78,16 @@ func TestBacklogOfManyClientsStaysFarBelowTheLimit(t *testing.T) {
 		h.routed = h.routed[answersPerStep:]
 		h.runFor(10 * time.Millisecond)
 	}
+}
+
+func TestLookupsNeedNeitherTheSocketLoopNorATask(t *testing.T) {
+	h := newHarness(t, Limits{})
+	c := h.connect()
+	h.addSharedHolder("/lock", 0)
+	sequencer := c.call(newGetLock("/lock")).GetLock().Holders[0].Sequencer
+	c.responses, h.taskCount = nil, 0
+	c.send(&wire.Request{Operation: &wire.Request_CheckSequencer{CheckSequencer: &wire.CheckSequencer{Path: "/lock", Sequencer: sequencer}}})
+	h.runRound()
+	require.Equal(t, 1, c.countResponses(succeeded))
+	require.Zero(t, len(h.reads)+h.taskCount)
 }

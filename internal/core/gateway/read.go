@@ -41,7 +41,9 @@ type readScheduler struct {
 	// internalClient has the gateway's own reads, and those that other gateways relay.
 	internalClient Client
 	// taskReads are dispatched point reads without a connection.
-	taskReads      queue[*Call]
+	taskReads queue[*Call]
+	// lookups are the reads of wire.CostLookup of this round.
+	lookups        queue[*Call]
 	largeReaders   queue[*account]
 	largeTaskCount int
 	// readsByDeadline has the reads that have waited. Like the other queues, it drops ended ones lazily.
@@ -82,17 +84,14 @@ func (a *account) recordReadCost(sizeBytes int) {
 	a.readCostBytes = (a.readCostBytes + sizeBytes) / 2
 }
 
-// startsOpenRead reports whether request has a small response, and is bounded by the limits of open reads.
-func startsOpenRead(request *wire.Request) bool {
-	return request.GetWaitLock() != nil || request.GetGetUsage() != nil
-}
-
 func (g *Gateway) scheduleRead(call *Call) {
 	c := call.Client
 	switch call.isQueued = false; {
 	case c.isClosed:
 		g.answerCall(call, &wire.Response{Error: cancelledError}, 0)
-	case !call.isLarge && g.canReceive(c), c == &g.internalClient && startsOpenRead(call.routed.Request):
+	case call.routed.Request.Describe().Cost == wire.CostLookup && (c == &g.internalClient || g.canReceive(c)):
+		g.lookups.push(call) // The limits of open reads bound those of the internal client.
+	case !call.isLarge && g.canReceive(c):
 		if g.dispatchRead(call); c.isConnected {
 			g.maybePushCredit(c)
 			g.effects.ExecuteRead(call)
@@ -158,7 +157,22 @@ func (g *Gateway) canStartLargeReads() bool {
 	return len(g.largeReaders) > 0 && g.largeTaskCount < maxLargeReadTasks && g.getFree(budgetUnsent) > 0
 }
 
+// startLookups needs no task if the applier is idle, which it usually is just before a round gives it new entries.
+func (g *Gateway) startLookups() {
+	for calls := range slices.Chunk(g.lookups.takeAll(), MaxReadsPerBatch) {
+		for _, call := range calls {
+			g.dispatchRead(call)
+		}
+		if runLookups(calls, false) {
+			g.finishReads(calls)
+		} else {
+			g.effects.RunTask(func() { runLookups(calls, true) }, func() { g.finishReads(calls) })
+		}
+	}
+}
+
 func (g *Gateway) startReadTasks() {
+	g.startLookups()
 	for calls := range slices.Chunk(g.taskReads.takeAll(), MaxReadsPerBatch) {
 		g.startReadTask(calls, 0)
 	}
@@ -189,10 +203,14 @@ func (g *Gateway) startReadTask(calls []*Call, largeTaskCount int) {
 	g.largeTaskCount += largeTaskCount
 	g.effects.RunTask(func() { RunReads(calls) }, func() {
 		g.largeTaskCount -= largeTaskCount
-		for _, call := range calls {
-			g.finishRead(call, false)
-		}
+		g.finishReads(calls)
 	})
+}
+
+func (g *Gateway) finishReads(calls []*Call) {
+	for _, call := range calls {
+		g.finishRead(call, false)
+	}
 }
 
 // FinishRead completes Effects.ExecuteRead. It precedes the ReportSent for the reply.

@@ -136,7 +136,7 @@ func TestResumingWatchesShareReadsOfTheConfirmedHistory(t *testing.T) {
 	}
 	h.applyRequest(newPut(0, "/0"))
 	h.runFor(time.Second)
-	require.Equal(t, 1+loadCount, h.taskCount, "one task reads the cell's revision")
+	require.Equal(t, loadCount, h.taskCount)
 	for index, c := range h.clients {
 		requireEvents(t, c, &wire.Watch{Path: fmt.Sprint("/", index), AfterRevision: firstRevision}, history)
 	}

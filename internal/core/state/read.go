@@ -13,12 +13,33 @@ import (
 //
 // Read also answers WaitLock, at once: with sequencer 0 while the session is queued.
 func (m *Machine) Read(r *wire.Request, caller *wire.Caller) *wire.Response {
+	return m.read(r, caller, false)
+}
+
+// ReadFunc has the contract of Machine.Read.
+type ReadFunc func(*wire.Request, *wire.Caller) *wire.Response
+
+// ReadBetweenEntries calls run while Apply is between two entries. Its argument accepts only requests of
+// wire.CostLookup, each of which would wait for an entry in Read. Without mayWait it never blocks, and
+// returns false if an entry is being applied.
+func (m *Machine) ReadBetweenEntries(mayWait bool, run func(ReadFunc)) bool {
+	if mayWait {
+		m.mutex.RLock()
+	} else if !m.mutex.TryRLock() {
+		return false
+	}
+	defer m.mutex.RUnlock()
+	run(func(r *wire.Request, caller *wire.Caller) *wire.Response { return m.read(r, caller, true) })
+	return true
+}
+
+func (m *Machine) read(r *wire.Request, caller *wire.Caller, holdsMutex bool) *wire.Response {
 	for {
 		acl := m.acl.Load()
 		if denial := acl.authorize(r, caller); denial != nil {
 			return &wire.Response{Error: denial, Revision: m.Position().Revision}
 		}
-		response, err := m.dispatchRead(r, caller)
+		response, err := m.dispatchRead(r, caller, holdsMutex)
 		m.RecordDamage(err)
 		if err = cmp.Or(err, m.getFailure()); err != nil {
 			return wire.NewErrorResponse(wire.Code_UNAVAILABLE, "the replica cannot read its state: %v", err)
@@ -42,7 +63,7 @@ func readsLoadedRecords(r *wire.Request) bool {
 	}
 }
 
-func (m *Machine) dispatchRead(r *wire.Request, caller *wire.Caller) (*wire.Response, error) {
+func (m *Machine) dispatchRead(r *wire.Request, caller *wire.Caller, holdsMutex bool) (*wire.Response, error) {
 	if damage := m.loadedDamage.Load(); damage != nil && readsLoadedRecords(r) {
 		return nil, *damage
 	}
@@ -69,15 +90,17 @@ func (m *Machine) dispatchRead(r *wire.Request, caller *wire.Caller) (*wire.Resp
 		h := &m.committed.Load().header
 		return &wire.Response{Revision: h.Revision, Result: &wire.Response_Usage{Usage: h.getUsage()}}, nil
 	default:
+		if !holdsMutex {
+			m.mutex.RLock()
+			defer m.mutex.RUnlock()
+		}
 		return m.answerFromMemory(r, caller), nil
 	}
 }
 
+// answerFromMemory requires m.mutex.
 func (m *Machine) answerFromMemory(r *wire.Request, caller *wire.Caller) *wire.Response {
-	response := new(wire.Response)
-	m.mutex.RLock()
-	defer m.mutex.RUnlock()
-	response.Revision = m.header.Revision
+	response := &wire.Response{Revision: m.header.Revision}
 	switch operation := r.GetOperation().(type) {
 	case *wire.Request_CheckSequencer:
 		_, response.Error = m.findGrant(operation.CheckSequencer.Path, operation.CheckSequencer.Sequencer)

@@ -19,6 +19,8 @@ type Cost uint8
 const (
 	// CostPoint is the work of one record or one command.
 	CostPoint Cost = iota
+	// CostLookup is a read of one record in memory, with a small response.
+	CostLookup
 	// CostScan is the work of up to a page of records. Such a read runs beside the point reads.
 	CostScan
 )
@@ -84,7 +86,7 @@ func (r *Request) Describe() Operation {
 	case *Request_GetLock:
 		return Operation{"get_lock", ClassRead, LaneGeneral, CostPoint, PermissionObserveLock, o.GetLock.GetPath()}
 	case *Request_CheckSequencer:
-		return Operation{"check_sequencer", ClassRead, LaneGeneral, CostPoint, PermissionObserveLock, o.CheckSequencer.GetPath()}
+		return Operation{"check_sequencer", ClassRead, LaneGeneral, CostLookup, PermissionObserveLock, o.CheckSequencer.GetPath()}
 	case *Request_ListLocks:
 		return Operation{"list_locks", ClassRead, LaneGeneral, CostScan, PermissionObserveLock, o.ListLocks.GetPath()}
 	case *Request_GetLockHistory:
@@ -96,7 +98,7 @@ func (r *Request) Describe() Operation {
 	case *Request_ListAcls:
 		return Operation{"list_acls", ClassRead, LaneGeneral, CostScan, 0, ""}
 	case *Request_GetUsage:
-		return Operation{"get_usage", ClassRead, LaneGeneral, CostPoint, o.GetUsage.getPermission(), "/"}
+		return Operation{"get_usage", ClassRead, LaneGeneral, CostLookup, o.GetUsage.getPermission(), "/"}
 	case *Request_ListGroups:
 		return Operation{"list_groups", ClassRead, LaneGeneral, CostScan, 0, ""}
 	case *Request_GetGroup:
@@ -106,7 +108,7 @@ func (r *Request) Describe() Operation {
 	case *Request_GetWorkerShards:
 		return Operation{"get_worker_shards", ClassRead, LaneGeneral, CostScan, PermissionObserveLock, o.GetWorkerShards.GetPath()}
 	case *Request_WaitLock:
-		return Operation{"wait_lock", ClassOpenRead, LaneNone, CostPoint, 0, ""}
+		return Operation{"wait_lock", ClassOpenRead, LaneNone, CostLookup, 0, ""}
 	case *Request_Watch:
 		return Operation{"watch", ClassOpenRead, LaneNone, CostPoint, o.Watch.getPermission(), o.Watch.GetPath()}
 	case *Request_Ping:
