@@ -198,9 +198,12 @@ func (w *watchCall) sendBatch(g *Gateway, batch *wire.WatchBatch) {
 	if w.selector.Locks {
 		permission = wire.PermissionObserveLock
 	}
-	if !g.machine.IsPermitted(caller, w.selector.Path, permission) {
+	switch isPermitted := g.machine.IsPermitted(caller, w.selector.Path, permission); {
+	case !isPermitted && g.confirmedRevision < w.mirror.revision:
+		g.failOpenRead(w, replacedError) // The state that has replaced the watch's own can be too old to have the rule.
+	case !isPermitted:
 		g.failOpenRead(w, wire.NewError(wire.Code_PERMISSION_DENIED, "principal %q may not watch %q", caller.Principal, w.selector.Path))
-	} else if !w.isEnded {
+	case !w.isEnded:
 		w.isProgressDue, w.mirror.revision = false, max(w.mirror.revision, batch.Cursor)
 		g.sendPart(&w.openState, &wire.Response{Revision: batch.Cursor, Result: &wire.Response_Watch{Watch: batch}})
 	}
