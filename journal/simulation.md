@@ -141,4 +141,28 @@ the only running copy had diverged. In 404 the simulated operator ended a disput
 
 Seed 100003909 timed out, because of the simulation. A damaged record of A had been replaced, so its current state verified, but its
 durable state still had the record: the simulated flush, which has a probability of 2% at each maintenance in that run, did not occur
-for 30 s. A server flushes every 2 s. We have not changed the simulation, so this seed still fails.
+for 30 s. A server flushes every 2 s. The simulated interval is now bounded too.
+
+## The production data directory
+
+The log rotates when a background goroutine has prepared the next segment, and Pebble's crashable file system visits files in map order.
+A run on them alone would not replay. The memory log and store therefore get the same writes, and decide truncation and what survives a
+crash. The replica reads the real files. After a crash, which keeps half of the unsynced blocks, the real log must equal the model at or
+after its last sync, and is then set back to that sync. The schedule replays exactly; the torn blocks need not. Such a seed took 0.24 s of CPU
+on a busy machine, so a twentieth of the seeds do this. Skipping the syncs of the log or of the tables fails the check.
+
+## The production pool and gateway
+
+Pools avoid the primary, so 30% of the workloads have a single endpoint. One connection keeps its order, so half of the cancellations go
+through another gateway. [Flow control](simulated-flow-control.md) has its own entry. Two faults appeared besides:
+
+- The winner of a cold start proposed entries before a snapshot revealed its damage. They were not replicated, so it had the longest log
+  and won again. It now proposes nothing before its first commit.
+- A gateway that had reopened an older state checked open watches against the older rules, and denied them. Comparing revisions
+  did not fix that, because a change of the rules has none. It compares log indexes.
+
+A deliberate defect that makes a lock wait miss a grant inside a snapshot was first caught by seed 1,173, which is too slow for CI. It was
+replaced by one that misses a cancellation.
+
+`TestDamagedPrimaryRepairsNoReplicaFromItsState` failed when a simulated periodic scrub found the damage before the snapshot did. The
+repair was correct, but came before the step that the script waited for. The script now disables those scrubs, with the same assertions.

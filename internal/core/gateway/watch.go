@@ -28,6 +28,8 @@ type watchCall struct {
 	// cursor is the revision up to which the events have been handled. While isIdle is set, no later one matches.
 	cursor    uint64
 	idleIndex int
+	// authorizedIndex is the newest state whose rules have applied. A change of the rules has no revision.
+	authorizedIndex uint64
 	// isStarted is set once the cursor is valid, and hasSentCursor after the first batch.
 	isStarted, hasSentCursor bool
 	isIdle, isProgressDue    bool
@@ -137,7 +139,7 @@ func (w *watchCall) advance(g *Gateway) {
 // knows that a restore has invalidated it.
 func (w *watchCall) start(g *Gateway, cellRevision uint64) {
 	w.isStarted, w.cursor, w.mirror.revision = true, cmp.Or(w.cursor, cellRevision), cellRevision
-	if w.cursor > cellRevision {
+	if w.authorizedIndex = g.confirmedIndex; w.cursor > cellRevision {
 		g.failOpenRead(w, wire.NewError(wire.Code_HISTORY_COMPACTED, "after_revision %d is ahead of the cell's revision %d; "+resumeAdvice, w.cursor, cellRevision))
 	} else if w.cursor < g.machine.GetCompactedRevision() {
 		g.failOpenRead(w, compactedError)
@@ -199,11 +201,12 @@ func (w *watchCall) sendBatch(g *Gateway, batch *wire.WatchBatch) {
 		permission = wire.PermissionObserveLock
 	}
 	switch isPermitted := g.machine.IsPermitted(caller, w.selector.Path, permission); {
-	case !isPermitted && g.confirmedRevision < w.mirror.revision:
+	case !isPermitted && g.confirmedIndex < w.authorizedIndex:
 		g.failOpenRead(w, replacedError) // The state that has replaced the watch's own can be too old to have the rule.
 	case !isPermitted:
 		g.failOpenRead(w, wire.NewError(wire.Code_PERMISSION_DENIED, "principal %q may not watch %q", caller.Principal, w.selector.Path))
 	case !w.isEnded:
+		w.authorizedIndex = max(w.authorizedIndex, g.confirmedIndex)
 		w.isProgressDue, w.mirror.revision = false, max(w.mirror.revision, batch.Cursor)
 		g.sendPart(&w.openState, &wire.Response{Revision: batch.Cursor, Result: &wire.Response_Watch{Watch: batch}})
 	}

@@ -36,6 +36,7 @@ func TestWorkloadReachesEveryFeatureOfTheModel(t *testing.T) {
 	for _, name := range []string{
 		stateCancelledBeforeArrival, stateClaimCancelled, stateEphemeralFileDeleted, stateLockShared, stateGrantDelayed,
 		stateWatchResumed, stateCursorCompacted, stateMutationDenied, stateReadDenied, stateWrongSecret, stateRemovalDeferred,
+		stateWatchDelivered, stateWaitGranted,
 	} {
 		require.Positive(t, result.Coverage[name], name)
 		t.Logf("%d times: %s", result.Coverage[name], name)
