@@ -135,6 +135,15 @@ func (c *callWriter) writeLockCall(request *wire.Request, response *wire.Respons
 	case *wire.Request_Release:
 		release := operation.Release
 		c.write(KindRelease, c.describeLock(release.GetPath(), release.GetSessionId(), release.GetSequencer()))
+	case *wire.Request_ReleaseShards:
+		release := operation.ReleaseShards
+		for _, grant := range release.GetGrants() {
+			record := c.describeLock(wire.GetShardPath(release.GetPath(), grant.GetIndex()), release.GetSessionId(), grant.GetSequencer())
+			if record.Code == 0 { // The response does not say which grants were skipped.
+				record.Code, record.Revision = wire.Code_OUTCOME_UNKNOWN, 0
+			}
+			c.write(KindRelease, record)
+		}
 	case *wire.Request_CancelAcquire:
 		record := c.describeLock(operation.CancelAcquire.GetPath(), operation.CancelAcquire.GetSessionId(), granted)
 		record.Value = hashRequestID(operation.CancelAcquire.GetAcquireId())

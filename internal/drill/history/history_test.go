@@ -194,3 +194,15 @@ func BenchmarkWrite(b *testing.B) {
 	}
 	require.NoError(b, writer.Close())
 }
+
+func TestWriteCallRecordsEachReleaseOfABatch(t *testing.T) {
+	request := &wire.Request{Operation: &wire.Request_ReleaseShards{ReleaseShards: &wire.ReleaseShards{
+		Path: "/g", SessionId: 5, Grants: []*wire.ShardGrant{{Index: 1, Sequencer: 7}, {Index: 2, Sequencer: 8}},
+	}}}
+	actual, err := decodeHistory(encodeHistory(t, func(writer *Writer) { writer.WriteCall(Record{}, request, &wire.Response{Revision: 9}) }))
+	require.NoError(t, err)
+	require.Equal(t, []Record{
+		{Kind: KindRelease, Path: "/g/shards/1", Session: 5, Sequencer: 7, Code: wire.Code_OUTCOME_UNKNOWN},
+		{Kind: KindRelease, Path: "/g/shards/2", Session: 5, Sequencer: 8, Code: wire.Code_OUTCOME_UNKNOWN, Flags: FlagContinuation},
+	}, actual)
+}
