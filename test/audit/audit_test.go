@@ -38,7 +38,8 @@ func TestMain(m *testing.M) {
 	if encoded := os.Getenv(workerVariable); encoded != "" {
 		var config workerConfig
 		panicOnError(json.Unmarshal([]byte(encoded), &config))
-		runWorker(config)
+		map[string]func(workerConfig){"": runWorker, interfaceGo: runGroupWorker, interfaceCommand: runGroupCommand}[config.GroupInterface](config)
+		return
 	}
 	m.Run()
 }
@@ -51,11 +52,7 @@ func TestPromises(t *testing.T) {
 	}
 	history, err := readHistory(directory)
 	require.NoError(t, err)
-	violations := checkHistory(history)
-	for _, rule := range slices.Sorted(maps.Keys(violations)) {
-		messages := violations[rule]
-		t.Errorf("%d violations of %q:\n%s", len(messages), rule, strings.Join(messages[:min(len(messages), maxReportsPerRule)], "\n"))
-	}
+	reportViolations(t, checkHistory(history))
 	counts := countRecords(history)
 	t.Logf("%d records: %v", len(history), counts)
 	for _, name := range []string{
@@ -63,6 +60,15 @@ func TestPromises(t *testing.T) {
 		"hold", "stale_sequencer", "lock_acquired/queue_advanced", "lock_released/session_expired",
 	} {
 		require.Positive(t, counts[name], "the history has no record of type %s", name)
+	}
+	require.True(t, isUpgradeRun() || counts["mirror/list/ok"] > 0, "the history has no snapshot of a mirror")
+}
+
+func reportViolations(t *testing.T, violations map[string][]string) {
+	t.Helper()
+	for _, rule := range slices.Sorted(maps.Keys(violations)) {
+		messages := violations[rule]
+		t.Errorf("%d violations of %q:\n%s", len(messages), rule, strings.Join(messages[:min(len(messages), maxReportsPerRule)], "\n"))
 	}
 }
 

@@ -10,6 +10,10 @@
 // directory, and -audit.recheck DIRECTORY checks that history again. With -tags defects, and
 // LOCKCELL_DEFECT=NAME in the environment, replicas and workers contain that deliberate bug.
 //
-// "test/audit/run.sh RELEASE SEED" takes about 3 minutes, and also checks an upgrade under load from the commit
+// TestShardGroups injects the same replica faults into a shard group of Go, Python and "lockcell shards run" workers.
+// Those fail too, while an operator resizes the group, cordons, pins and revokes sessions. With -audit.phases 3 or
+// more, it also restores the cell from a backup.
+//
+// "test/audit/run.sh RELEASE SEED" takes about 4 minutes for both, and also checks an upgrade under load from the commit
 // RELEASE, with workers built from it. None of those workers fails, so each must keep its 12 s sessions and their locks.
 package audit

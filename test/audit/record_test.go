@@ -45,6 +45,8 @@ const (
 	kindOutage      = "outage"       // No quorum could communicate from Start to End.
 	kindReboot      = "reboot"       // A replica lost its continuity record at the Unix time Floor.
 	kindColdStart   = "cold_start"   // At Start and the Unix time Floor, all replicas were stopped and had no continuity record.
+	kindShardHold   = "shard_hold"   // A handler ran from Start to End, and its grant was reported as valid until ValidUntil.
+	kindShardTable  = "shard_table"  // A router showed Table at Revision.
 )
 
 // The outcomes of a request.
@@ -70,7 +72,7 @@ type request struct {
 	Changes                           []change      `json:",omitzero"`
 	Session, Sequencer, AfterRevision uint64        `json:",omitzero"`
 	CachedRevision                    uint64        `json:",omitzero"`
-	PageSize                          int           `json:",omitzero"`
+	PageSize, ShardIndex              int           `json:",omitzero"`
 	Lease, LockDelay, Wait            time.Duration `json:",omitzero"`
 	IsShared, WatchesLocks            bool          `json:",omitzero"`
 	Operation                         string        `json:",omitzero"`
@@ -92,6 +94,7 @@ type reply struct {
 	Events                          []event       `json:",omitzero"`
 	ValidUntil                      time.Duration `json:",omitzero"`
 	IsRemovalDeferred               bool          `json:",omitzero"`
+	Table                           *shardTable   `json:",omitzero"`
 	HasNextPage, IsNotModified      bool          `json:",omitzero"`
 }
 
@@ -115,6 +118,11 @@ type event struct {
 	Cause    string `json:"cause"`
 	Revision uint64 `json:"revision,string"`
 	claim
+
+	ShardIndex int    `json:"shard_index,omitzero"`
+	ShardCount int    `json:"shard_count,omitzero"`
+	WorkerName string `json:"worker_name,omitzero"`
+	Value      string `json:"value,omitzero"`
 }
 
 // change puts Text, repeated RepeatCount times, or deletes the file if RepeatCount is 0.

@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Runs the audit with SEED and, at the same time, with SEED+1 as an upgrade under load from the commit RELEASE.
+# Runs the audit with SEED and, at the same time, with SEED+1 as an upgrade under load from the commit RELEASE,
+# and with SEED+2 for shard groups.
 set -euo pipefail
 usage="usage: test/audit/run.sh RELEASE SEED"
 release=${1:?$usage}
@@ -22,8 +23,12 @@ run_upgrade_audit() {
 }
 
 run_upgrade_audit >"$release_directory/upgrade.log" 2>&1 &
+upgrade_pid=$!
+go test ./test/audit -v -count=1 -run TestShardGroups -audit.seed $((seed + 2)) -audit.phases 4 >"$release_directory/groups.log" 2>&1 &
+groups_pid=$!
 exit_code=0
 run_audit -audit.seed "$seed" -audit.duration 120s || exit_code=1
-wait $! || exit_code=1
-cat "$release_directory/upgrade.log"
+wait "$upgrade_pid" || exit_code=1
+wait "$groups_pid" || exit_code=1
+cat "$release_directory/upgrade.log" "$release_directory/groups.log"
 exit "$exit_code"

@@ -43,15 +43,15 @@ func newSample() sample {
 	version := file{Path: "/d/f", CreateRevision: 11, ModifyRevision: 12}
 	version.setContent([]byte("b"))
 	events := []event{
-		0: {"file_created", "/d/f", "requested", 11, claim{}},
-		1: {"file_modified", "/d/f", "requested", 12, claim{}},
-		2: {"lock_acquired", "/l", "requested", 13, first},
-		3: {"file_created", "/e", "requested", 14, claim{}},
-		4: {"waiter_added", "/l", "requested", 15, waiter},
-		5: {"file_deleted", "/e", "session_expired", 16, claim{}},
-		6: {"lock_released", "/l", "session_expired", 16, first},
-		7: {"lock_acquired", "/l", "queue_advanced", 16, second},
-		8: {"lock_released", "/l", "requested", 17, second},
+		0: {Type: "file_created", Path: "/d/f", Cause: "requested", Revision: 11},
+		1: {Type: "file_modified", Path: "/d/f", Cause: "requested", Revision: 12},
+		2: {Type: "lock_acquired", Path: "/l", Cause: "requested", Revision: 13, claim: first},
+		3: {Type: "file_created", Path: "/e", Cause: "requested", Revision: 14},
+		4: {Type: "waiter_added", Path: "/l", Cause: "requested", Revision: 15, claim: waiter},
+		5: {Type: "file_deleted", Path: "/e", Cause: "session_expired", Revision: 16},
+		6: {Type: "lock_released", Path: "/l", Cause: "session_expired", Revision: 16, claim: first},
+		7: {Type: "lock_acquired", Path: "/l", Cause: "queue_advanced", Revision: 16, claim: second},
+		8: {Type: "lock_released", Path: "/l", Cause: "requested", Revision: 17, claim: second},
 	}
 	s.addRecord("put", kindWrite, 1, request{Key: "k", Changes: newPut("a")}, succeedAt(11))
 	s.addRecord("unknown put", kindWrite, 2, request{Changes: newPut("b")}, reply{Outcome: outcomeUnknown})
@@ -156,15 +156,15 @@ func TestCheckerRejectsWrongHistories(t *testing.T) {
 func newLargeSessionSample() sample {
 	s, holder := sample{}, claim{1, 7, "exclusive"}
 	var changes []change
-	created, deleted := []event{{"lock_acquired", "/l", "requested", 11, holder}}, []event{}
+	created, deleted := []event{{Type: "lock_acquired", Path: "/l", Cause: "requested", Revision: 11, claim: holder}}, []event{}
 	for index := range uint64(600) {
 		path := fmt.Sprint("/large/", index)
 		changes = append(changes, change{path, "x", 1, true})
-		created = append(created, event{"file_created", path, "requested", 12, claim{}})
-		deleted = append(deleted, event{"file_deleted", path, "session_closed", 13 + 2*(index/maxRemovalsPerStep), claim{}})
+		created = append(created, event{Type: "file_created", Path: path, Cause: "requested", Revision: 12})
+		deleted = append(deleted, event{Type: "file_deleted", Path: path, Cause: "session_closed", Revision: 13 + 2*(index/maxRemovalsPerStep)})
 	}
-	deleted = slices.Insert(deleted, maxRemovalsPerStep, event{"file_created", "/f", "requested", 14, claim{}})
-	events := slices.Concat(created, deleted, []event{{"lock_released", "/l", "session_closed", 15, holder}})
+	deleted = slices.Insert(deleted, maxRemovalsPerStep, event{Type: "file_created", Path: "/f", Cause: "requested", Revision: 14})
+	events := slices.Concat(created, deleted, []event{{Type: "lock_released", Path: "/l", Cause: "session_closed", Revision: 15, claim: holder}})
 	s.addRecord("acquire", kindAcquire, 1, request{Path: "/l", Session: 1, Sequencer: 7}, reply{Outcome: outcomeOK, Revision: 11})
 	s.addRecord("fill", kindWrite, 2, request{Session: 1, Changes: changes}, reply{Outcome: outcomeOK, Revision: 12})
 	s.addRecord("close", kindCloseSession, 3, request{Session: 1}, reply{Outcome: outcomeOK, Revision: 13})

@@ -31,6 +31,9 @@ type workerConfig struct {
 	ClientAddresses, HTTPAddresses []string
 	// IsStable means that neither the worker nor its links fail.
 	IsStable bool
+	// GroupInterface and Lease are set for a worker of the shard group.
+	GroupInterface string
+	Lease          time.Duration
 }
 
 // actor is one sequential user of the cell.
@@ -99,6 +102,7 @@ func runWorker(config workerConfig) {
 		startActors(1, (*actor).runLargeSession)
 		startActors(1, (*actor).startConcurrentRequests)
 		startActors(1, func(a *actor) { a.holdPrivateLock(config.IsStable) })
+		startActors(1, func(a *actor) { a.followMirror(cell) })
 	}
 	select {}
 }
