@@ -171,3 +171,62 @@ Seeds 1 and 1301 failed after `e4d6a50`: a fenced write got `stale_sequencer` wh
 preceded the first step of the removal. That commit lets a session with over 16 files and claims wait for a paced entry, as the manual
 now says, and the audit still required the first step in the entry of the close. The rule now excuses such a session, and bounds every
 delay by 2 s of service, which it did not do before. We checked the two recorded histories again instead of repeating the runs.
+
+## The rewritten request path, shard groups and mirrors
+
+A reader who wrote none of that code repeated the check and added `TestShardGroups`. Its Go, Python and `lockcell shards run` workers
+record each ownership on `CLOCK_BOOTTIME`, up to the return of the handler or, if they are killed, to the validity that they were
+promised. They are killed, replaced, paused and cut off during the replica faults above, while an operator resizes the group, cordons,
+pins and revokes sessions. A long run restores a backup under the running workers.
+
+| Source | Promise | Check |
+|---|---|---|
+| shards.md, P4, P5 | One owner at a time; a shard moves only after its handler has returned or its lease has ended; sequencers rise | The workers' intervals do not overlap, and each is a grant in the event log |
+| shards-cli.md | COMMAND never outlives its ownership | The same, for a COMMAND that knows no lease and ignores SIGTERM |
+| shards.md | After a resize, workers get only indexes below the count | Each `shard_granted`, and each call of a handler |
+| shards.md, client docs | Every shard gets an owner; cordons and pins hold; workers join again after an expiry or a restore | After each 15 s of faults, within 60 s. The drill checks the 14 s bound during failovers |
+| shards.md | A routing table shows the owner, value and sequencer | Each state of a Go or Python table equals the log at its revision, and ends at the current one |
+| mirrors.md | A snapshot is the subtree at one revision, and `Read` is linearizable | Go snapshots are checked as listings |
+| operations.md | The upgrade loses no session and moves no lock, and released clients pass failovers | The upgrade run, with workers built at `6bbbd85` |
+| shards.md | Released workers can be replaced one at a time | `test/mixedfleet/run.sh 6bbbd85` |
+
+Not checked here: tables of several pages, Python and command-line mirrors, balance and the number of moves, and the status page.
+
+### Faults that were found
+
+| Fault | Found by | Fix |
+|---|---|---|
+| A Python worker stopped for good if a read found its session expired before a renewal did | Reading; seed 2003, after the restore | It joins again |
+| A Python table showed owners beyond the count | Reading; seed 2003, in 157 states | It hides them, as in Go |
+| A Python table, and the recipe for HTTP, took the owners of a group below `GROUP/shards` as its own | Reading, then a test | Both compare the path |
+| A group that shrank during a move granted the removed shard to the successor, if the release preceded the next plan | Reading, then a script. Seeds 2004 and 2007 reached that state 11 times | The successor gets only `shard_revoked`. Cancelling all successors in the resize would be unbounded work |
+| A Go table applied the events before a resize without changing its revision until the reload | Reading | It sets the revision |
+
+### Runs
+
+The machine had a load average of 40 to 220 on 8 cores.
+
+| Seed | Run | Result |
+|---|---|---|
+| 2001, 2005 | 120 s of faults; 2005 with 356 mirror snapshots | Passed |
+| 2002, 2006 | Upgrade | Passed. All replicas were ready after 3.9 s and 37 s. The second ran at a load average near 150, and its logs were not kept |
+| 2003 | Groups, before the fixes | **Failed**, by the first two faults. Four more reports concern tables after the restore, whose events the aborted run had not read |
+| 2004, 2007 | Groups | Passed. All shards were served at most 10.3 s after the faults |
+| 1 | Groups, with `take-revoked-shard` | 41 overlaps, as expected |
+
+By hand, on three replicas with TLS, these did as documented: the command lines and their JSON, invalid counts, indexes and durations,
+names with quotes and control characters, `rm -r` of the group's path, CRLF and byte order marks from COMMAND, a COMMAND that closes its
+pipes, never answers, reports failures or leaves a descendant, and SIGTERM, SIGHUP and SIGSTOP. The manual lacked five facts: a plain
+`lockcell lock` counts as an owner, moves for balance wait at `max_lock_claims`, a worker without any permission stops, a rejoin also
+needs one of the last 16 sizes, and `shards_unowned` is omitted during a start.
+
+### The state machine and large drains
+
+No effect depends on the order of a map or on the blocks and versions, which are not replicated. Three commands are bounded singly, but
+not by the work of their entry: a deletion (5,120 cordons and pins), a join (it scans the session's claims), and `ReleaseShards`
+(256 grants, so about 65,000 in an entry of 1 MiB).
+
+A Go worker therefore has one `ReleaseShards` in flight, like a Python worker. In a test, 275 moves took 16 requests in all. Draining
+one worker of 30,000 shards cost the cell 4.1 CPU seconds before, and 3.2 to 4.2 afterwards. It took 8 s before, and 8 to 11 s
+afterwards, which is 120 commits in sequence on that machine: **no gain in time was shown**. The planner had 37% of the primary's
+profile, because each round visits every revoked shard.

@@ -85,3 +85,19 @@ One rule is stricter than the product: an expired session also waits if its stor
 session expired just before it. The audit sees neither, and could report a violation there.
 
 The numbering of scrubs in the simulation (`7834708`) was compared with the server's `scrubState` by a second reader. They agree, and no check changed.
+
+## The tests that replaced the shard coordinator's
+
+A reader who had not written them compared `client/shards` with `6bbbd85`.
+
+| Change | Result |
+|---|---|
+| The seven scenarios | They keep every count, time and request bound. Two crash a fixed worker in place of the coordinator. The groups have delays of 250 ms, because the defaults changed as the changelog says |
+| The check of two owners skips a repeated call with the same context, worker and sequencer | As strict: that is one ownership |
+| The property test of `balanceShards` | **Its successor was less strict**: it removes the maximum per worker before it checks the balance, and does not check that nothing moves afterwards. `TestRandomSizesAndLimitsEndInAStableBalance` restores both |
+| `TestLargestAssignmentFitsInAFile` | The files no longer exist |
+
+These tests compare the ends of contexts, as they always did. The audit now compares the returns of the handlers.
+
+With batched releases, the table's test no longer expects one request for each move. It allows 10 requests besides the releases, as before,
+and fewer releases than moves. The reviewer made that change, and nobody else has read it.

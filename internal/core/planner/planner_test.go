@@ -346,3 +346,24 @@ func BenchmarkPlan(b *testing.B) {
 		})
 	}
 }
+
+func TestRandomSizesAndLimitsEndInAStableBalance(t *testing.T) {
+	for workerCount := 1; workerCount <= 13; workerCount++ {
+		random, f := rand.New(rand.NewPCG(uint64(workerCount), 0)), newFleet(t, "shard_count:1 rebalance_delay_ms:0")
+		workers := f.start(workerCount)
+		for range 10 {
+			shardCount, limit := 1+random.IntN(40), random.IntN(1+random.IntN(21))
+			f.changeGroup(fmt.Sprintf("CONFIGURE settings{shard_count:%d max_shards_per_worker:%d}", shardCount, limit))
+			f.settle()
+			if limit > 0 {
+				shardCount = min(shardCount, limit*workerCount)
+			}
+			shardCounts := countShards(workers...)
+			require.Len(t, f.owners, shardCount)
+			require.LessOrEqual(t, slices.Max(shardCounts)-slices.Min(shardCounts), 1, shardCounts)
+			f.takeGrantCount()
+			f.runFor(time.Second)
+			require.Zero(t, f.takeGrantCount())
+		}
+	}
+}
