@@ -52,8 +52,9 @@ func (c *Call) execute(read state.ReadFunc) {
 	if usage := response.GetUsage(); usage != nil {
 		usage.ReadIndex = c.minIndex
 	}
-	// A file that has not changed since the confirmed position was the same there.
-	if info := response.GetFile().GetInfo(); info != nil && info.ModifyRevision <= c.confirmedRevision && c.minIndex <= c.confirmedIndex {
+	// The response was the same at the confirmed position if neither the file nor the access rules have changed since.
+	if info := response.GetFile().GetInfo(); info != nil && info.ModifyRevision <= c.confirmedRevision &&
+		max(c.minIndex, c.machine.RulesIndex()) <= c.confirmedIndex {
 		response.Revision, c.observedIndex = c.confirmedRevision, c.confirmedIndex
 	}
 }

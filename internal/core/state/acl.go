@@ -29,7 +29,12 @@ type aclTable struct {
 	ruleCounts map[string]int
 	// maxPathBytes is at least the length of every rule's path.
 	maxPathBytes int
+	// index is that of the entry that made the table, or 0 if it was loaded from the store.
+	index uint64
 }
+
+// RulesIndex returns the index of the last entry that has changed the access rules since Open, or 0.
+func (m *Machine) RulesIndex() uint64 { return m.acl.Load().index }
 
 // IsPermitted reports whether caller has any of the bits of permission on path.
 func (m *Machine) IsPermitted(caller *wire.Caller, path string, permission uint32) bool {
@@ -149,8 +154,9 @@ func (m *Machine) setACLRule(rule *wire.AclRule) *wire.Error {
 		}
 	}
 	if table == m.acl.Load() {
-		m.pendingACL = &aclTable{maps.Clone(table.rules), maps.Clone(table.ruleCounts), table.maxPathBytes}
+		m.pendingACL = &aclTable{maps.Clone(table.rules), maps.Clone(table.ruleCounts), table.maxPathBytes, 0}
 	}
+	m.pendingACL.index = m.NewestIndex()
 	m.pendingACL.setRule(subject, rule.Permissions)
 	m.key = append(append(buildPathKey(m.key, kindACLRule, rule.Path), 0), rule.Principal...)
 	if rule.Permissions == 0 {
