@@ -58,7 +58,7 @@ func (e *engine) persistWithinSpace(messages []*raftpb.Message) error {
 		}
 		err := e.persistMessages(messages[:count])
 		if err == nil && e.space.unmeasuredBytes > maxBytes {
-			limits, _ := callCore(e, (*replica.Core).GetTruncationLimits)
+			limits, _ := callCore(e, (*replica.Core).TruncationLimits)
 			err = e.manageSpace(limits)
 		}
 		if err != nil || e.ctx.Err() != nil {
@@ -83,7 +83,7 @@ func (e *engine) manageSpace(limits consensus.TruncationLimits) error {
 			e.publishSpace(space)
 			return nil
 		}
-		limits, _ = callCore(e, (*replica.Core).GetTruncationLimits) // Those of a stopped core permit no truncation.
+		limits, _ = callCore(e, (*replica.Core).TruncationLimits) // Those of a stopped core permit no truncation.
 	}
 }
 

@@ -24,7 +24,7 @@ func (e *engine) scheduleMaintenance() <-chan maintenance {
 		core := n.Core()
 		if core == e.replica.Core && n.Now() >= dueAt && len(requests) == 0 {
 			dueAt = n.Now() + maintenanceInterval
-			requests <- maintenance{core.GetTruncationLimits(), core.IsRecoveryDurable()}
+			requests <- maintenance{core.TruncationLimits(), core.IsRecoveryDurable()}
 		}
 		return core != e.replica.Core
 	}))

@@ -28,8 +28,8 @@ type TruncationLimits struct {
 	Replicated uint64
 }
 
-// GetTruncationLimits returns the current limits.
-func (n *Node) GetTruncationLimits() TruncationLimits {
+// TruncationLimits returns the current limits.
+func (n *Node) TruncationLimits() TruncationLimits {
 	ownLimit := n.delivery.completedIndex
 	snapshotLimit := ownLimit
 	if n.leadership != nil {

@@ -97,7 +97,7 @@ func (e *engine) scheduleIO(device *taskGroup, latency time.Duration, run func()
 
 func (e *engine) maintainDisk() {
 	s := e.simulation
-	limits, isRecoveryDurable := e.core.GetTruncationLimits(), e.core.IsRecoveryDurable()
+	limits, isRecoveryDurable := e.core.TruncationLimits(), e.core.IsRecoveryDurable()
 	e.scheduleIO(&e.host.logWriter, s.writeLatency, func() {
 		if s.now >= e.nextFlush {
 			e.nextFlush = s.now + s.drawDuration(0, 2*s.flushInterval)
