@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/core/consensus"
-	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -24,7 +23,7 @@ func startBackend(t *testing.T) *server {
 	require.NoError(t, err)
 	s := &server{
 		config: Config{Name: "a", DataDirectory: t.TempDir(), Peers: map[string]string{"a": listener.Addr().String()}, Timing: consensus.DefaultTiming()},
-		logger: slog.New(slog.DiscardHandler), gatewayNonce: 1, inbox: newMailbox[node.Input](), loopEnded: make(chan struct{}),
+		logger: slog.New(slog.DiscardHandler), gatewayNonce: 1, loopEnded: make(chan struct{}),
 	}
 	s.config.Environment = SystemEnvironment{}
 	s.metrics = newMetrics(s)

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rookline/lockcell/internal/base/mailbox"
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/core/replica"
@@ -28,11 +29,11 @@ type engine struct {
 	stop context.CancelCauseFunc
 
 	replica  *node.Replica
-	logInbox *mailbox[*raftpb.Message]
+	logInbox mailbox.Mailbox[*raftpb.Message]
 	space    spaceMonitor
 	// machine belongs to the applier.
 	machine    *state.Machine
-	applyInbox *mailbox[*consensus.ApplyBatch]
+	applyInbox mailbox.Mailbox[*consensus.ApplyBatch]
 	snapshots  snapshotTransfers
 	scrubs     scrubRequests
 
@@ -42,8 +43,8 @@ type engine struct {
 func openEngine(ctx context.Context, s *server, directory *datadir.Directory, record continuity.Store) (*engine, error) {
 	e := &engine{
 		server: s, directory: directory,
-		logInbox:   newMailbox[*raftpb.Message](),
-		applyInbox: newMailbox[*consensus.ApplyBatch](), snapshots: newSnapshotTransfers(),
+		logInbox:   mailbox.Mailbox[*raftpb.Message]{Ready: make(chan struct{}, 1)},
+		applyInbox: mailbox.Mailbox[*consensus.ApplyBatch]{Ready: make(chan struct{}, 1)}, snapshots: newSnapshotTransfers(),
 		scrubs: scrubRequests{wakeups: make(chan struct{}, 1)},
 	}
 	options := replica.Options{
@@ -90,7 +91,7 @@ func (e *engine) stepNode(input node.Input) {
 }
 
 func (e *engine) postToCore(run func(*replica.Core)) {
-	e.server.inbox.put(node.CoreFunc{Replica: e.replica, Run: run})
+	e.server.inbox.Put(node.CoreFunc{Replica: e.replica, Run: run})
 }
 
 // callCore runs query on the core of e and waits for its result. It returns false if e is nil or stops first.
@@ -109,10 +110,10 @@ func callCore[T any](e *engine, query func(*replica.Core) T) (result T, ok bool)
 }
 
 // Persist implements node.Workers.
-func (e *engine) Persist(messages []*raftpb.Message) { e.logInbox.put(messages...) }
+func (e *engine) Persist(messages []*raftpb.Message) { e.logInbox.Put(messages...) }
 
 // Apply implements node.Workers.
-func (e *engine) Apply(batches []*consensus.ApplyBatch) { e.applyInbox.put(batches...) }
+func (e *engine) Apply(batches []*consensus.ApplyBatch) { e.applyInbox.Put(batches...) }
 
 // Stop implements node.Workers.
 func (e *engine) Stop(cause error) { e.stop(cause) }

@@ -29,9 +29,10 @@ func (s *server) startLoop() (stop func()) {
 // runLoop blocks only between two rounds.
 func (s *server) runLoop(ctx context.Context) {
 	n, readClock := node.New(s.config.Name, s.gatewayNonce, nodeEffects{s}, s.config.Gateway.Limits, s.service), s.config.Environment.ReadClock
+	var inputs []node.Input
 	for wakeup := readClock(); ctx.Err() == nil; wakeup = n.NextWakeup() {
 		s.mesh.Wait(wakeup - readClock())
-		inputs := s.inbox.takeAll()
+		inputs = s.inbox.TakeAll(inputs)
 		s.service.Collect()
 		// A read index is valid only if the lease is checked at a time after the request arrived.
 		now := readClock()
@@ -53,7 +54,7 @@ func (s *server) runLoop(ctx context.Context) {
 // callNode runs query in the next round. It returns the zero value if the loop has ended.
 func callNode[T any](s *server, query func(*node.Node) T) (result T) {
 	reply := make(chan T, 1)
-	s.inbox.put(node.Func(func(n *node.Node) { reply <- query(n) }))
+	s.inbox.Put(node.Func(func(n *node.Node) { reply <- query(n) }))
 	select {
 	case result = <-reply:
 	case <-s.loopEnded:
@@ -66,7 +67,7 @@ func (s *server) waitUntil(ctx context.Context, timeout time.Duration, isDone fu
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	done := make(chan struct{})
-	s.inbox.put(node.Wait(func(n *node.Node) bool {
+	s.inbox.Put(node.Wait(func(n *node.Node) bool {
 		if !isDone(n) {
 			return ctx.Err() != nil
 		}
@@ -91,6 +92,6 @@ func (nodeEffects) Publish(replica.Publication) {}
 func (s nodeEffects) AddConditions(status *wire.ReplicaStatus, done node.Input) {
 	go func() {
 		s.addConditions(status)
-		s.inbox.put(done)
+		s.inbox.Put(done)
 	}()
 }

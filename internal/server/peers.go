@@ -18,7 +18,7 @@ func (s *server) startMesh(listener net.Listener) {
 		Name: config.Name, Address: config.Peers[config.Name], Listener: listener, Dial: config.Environment.Dial,
 		Credentials: config.Credentials, Handler: s, Logger: s.logger, CrashNotifier: config.CrashNotifier, CheckSocket: s.checkPeerUser,
 	})
-	s.inbox.wakeConsumer = s.mesh.Wake
+	s.inbox.Wake = s.mesh.Wake
 }
 
 func chooseLane(message *wire.PeerMessage) transport.Lane {
@@ -47,7 +47,7 @@ func (s *server) HandleMessage(peer string, encoded []byte) error {
 	if err := message.UnmarshalVTUnsafe(encoded); err != nil {
 		return fmt.Errorf("decode a message of %d bytes: %w", len(encoded), err)
 	}
-	s.inbox.putWithoutWakeup(node.Message{Peer: peer, Body: message})
+	s.inbox.PutWithoutWakeup(node.Message{Peer: peer, Body: message})
 	return nil
 }
 
@@ -62,15 +62,15 @@ func (s *server) HandleStream(peer string, stream net.Conn) {
 
 // HandlePartialLogMessage implements transport.Handler.
 func (s *server) HandlePartialLogMessage(peer string) {
-	s.inbox.putWithoutWakeup(node.CoreFunc{Run: func(core *replica.Core) { core.ReportPartialAppend(peer) }})
+	s.inbox.PutWithoutWakeup(node.CoreFunc{Run: func(core *replica.Core) { core.ReportPartialAppend(peer) }})
 }
 
 // HandlePeerDown implements transport.Handler.
 func (s *server) HandlePeerDown(peer string) {
-	s.inbox.putWithoutWakeup(node.PeerDown{Peer: peer})
+	s.inbox.PutWithoutWakeup(node.PeerDown{Peer: peer})
 }
 
 // HandleReconnect implements transport.Handler.
 func (s *server) HandleReconnect(peer string) {
-	s.inbox.putWithoutWakeup(node.Reconnect{Peer: peer})
+	s.inbox.PutWithoutWakeup(node.Reconnect{Peer: peer})
 }

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -20,7 +19,7 @@ type maintenance struct {
 // scheduleMaintenance uses rounds that the loop has anyway, so it needs no timer, and the log writer waits for no round.
 func (e *engine) scheduleMaintenance() <-chan maintenance {
 	requests, dueAt := make(chan maintenance, 1), time.Duration(0)
-	e.server.inbox.put(node.Wait(func(n *node.Node) bool {
+	e.server.inbox.Put(node.Wait(func(n *node.Node) bool {
 		core := n.Core()
 		if core == e.replica.Core && n.Now() >= dueAt && len(requests) == 0 {
 			dueAt = n.Now() + maintenanceInterval
@@ -35,8 +34,8 @@ func (e *engine) runLogWriter() error {
 	maintenanceRequests := e.scheduleMaintenance()
 	for {
 		select {
-		case <-e.logInbox.ready:
-			if err := e.persistWithinSpace(slices.Clone(e.logInbox.takeAll())); err != nil {
+		case <-e.logInbox.Ready:
+			if err := e.persistWithinSpace(e.logInbox.TakeAll(nil)); err != nil {
 				return err
 			}
 		case request := <-maintenanceRequests:
@@ -53,7 +52,7 @@ func (e *engine) persistMessages(messages []*raftpb.Message) error {
 	if err := replica.Persist(e.replica.Core.Log(), messages, e.awaitInstallation); err != nil {
 		return err
 	}
-	e.server.inbox.put(node.Persisted{Replica: e.replica, Messages: messages})
+	e.server.inbox.Put(node.Persisted{Replica: e.replica, Messages: messages})
 	return nil
 }
 
@@ -78,7 +77,7 @@ func (e *engine) runApplier() error {
 	for {
 		var err error
 		select {
-		case <-e.applyInbox.ready:
+		case <-e.applyInbox.Ready:
 			err = e.applyQueued()
 		case installed := <-e.snapshots.installations:
 			if err = e.applyQueued(); err == nil {
@@ -95,7 +94,7 @@ func (e *engine) runApplier() error {
 }
 
 func (e *engine) applyQueued() error {
-	batches := slices.Clone(e.applyInbox.takeAll())
+	batches := e.applyInbox.TakeAll(nil)
 	if len(batches) == 0 {
 		return nil
 	}
@@ -103,6 +102,6 @@ func (e *engine) applyQueued() error {
 	if err != nil {
 		return err
 	}
-	e.server.inbox.put(node.Applied{Replica: e.replica, Batches: batches, Output: output})
+	e.server.inbox.Put(node.Applied{Replica: e.replica, Batches: batches, Output: output})
 	return nil
 }

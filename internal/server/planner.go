@@ -34,7 +34,7 @@ func (s *server) runPlanner(ctx context.Context) {
 func (s *server) proposeAssignments(ctx context.Context, requests []*wire.Request) {
 	responses := make(chan *wire.Response, len(requests))
 	for _, request := range requests {
-		s.inbox.put(node.Request{Call: &router.Call{Request: request, Done: func(response *wire.Response) { responses <- response }}})
+		s.inbox.Put(node.Request{Call: &router.Call{Request: request, Done: func(response *wire.Response) { responses <- response }}})
 	}
 	for range requests {
 		select {

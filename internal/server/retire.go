@@ -20,7 +20,7 @@ const (
 func (s *server) retire(ctx context.Context) {
 	s.logger.Info("stopping")
 	s.retiring.Store(true)
-	s.inbox.put(node.Func((*node.Node).Retire))
+	s.inbox.Put(node.Func((*node.Node).Retire))
 	s.waitUntil(ctx, retireTimeout, (*node.Node).IsRetired)
 	quietSince := s.config.Environment.ReadClock()
 	s.waitUntil(ctx, drainTimeout, func(n *node.Node) bool {

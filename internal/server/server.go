@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rookline/lockcell/internal/base/mailbox"
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/core/state"
@@ -37,7 +38,7 @@ type server struct {
 
 	gatewayNonce uint64
 	// inbox holds the inputs of the next round.
-	inbox     *mailbox[node.Input]
+	inbox     mailbox.Mailbox[node.Input]
 	loopEnded chan struct{}
 	// retiring is set at the start of a planned stop.
 	retiring atomic.Bool
@@ -66,7 +67,7 @@ func Run(ctx context.Context, config Config) error {
 
 	s := &server{
 		config: config, logger: config.Logger,
-		gatewayNonce: consensus.NewRandomID(newRandom()), inbox: newMailbox[node.Input](), loopEnded: make(chan struct{}),
+		gatewayNonce: consensus.NewRandomID(newRandom()), loopEnded: make(chan struct{}),
 	}
 	s.engineProblem.Store("the replica is starting")
 	s.audit = audit.NewLog(cmp.Or(config.ChangeLogger, s.logger).Handler(), s.logger.Handler())

@@ -3,7 +3,6 @@ package frontend
 import (
 	"context"
 	"io"
-	"sync"
 
 	"github.com/rookline/lockcell/internal/core/gateway"
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -12,29 +11,6 @@ import (
 
 // maxInputsPerRound is the number of inputs that the Gateway takes from one socket loop, which then reads no more.
 const maxInputsPerRound = 2048
-
-// mailbox passes batches from any goroutines to one.
-type mailbox[T any] struct {
-	mutex sync.Mutex
-	items []T
-}
-
-// put returns the number of items that wait.
-func (m *mailbox[T]) put(items ...T) int {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.items = append(m.items, items...)
-	return len(m.items)
-}
-
-// takeAll reuses spare, which is nil or its previous result.
-func (m *mailbox[T]) takeAll(spare []T) (items []T) {
-	spare = truncate(spare)
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	items, m.items = m.items, spare
-	return items
-}
 
 func truncate[T any](items []T) []T {
 	clear(items)
@@ -75,15 +51,14 @@ func (s *Service) getSnapshot() snapshot {
 
 // Post makes the next Deliver call run.
 func (s *Service) Post(run func(*gateway.Gateway)) {
-	s.inputs.put(input{run: run})
-	s.config.Wake()
+	s.inputs.Put(input{run: run})
 }
 
 // Collect takes the pending inputs. It precedes the clock reading of a round, which a master lease relies on.
 func (s *Service) Collect() {
-	s.collected = s.inputs.takeAll(s.collected)
+	s.collected = s.inputs.TakeAll(s.collected)
 	for _, loop := range s.loops {
-		s.spareInputs = loop.inputs.takeAll(s.spareInputs)
+		s.spareInputs = loop.inputs.TakeAll(s.spareInputs)
 		s.collected = append(s.collected, s.spareInputs...)
 	}
 }
@@ -110,7 +85,7 @@ func (s *Service) Deliver(core *gateway.Gateway) {
 func (s *Service) Flush(core *gateway.Gateway) {
 	for _, loop := range s.loops {
 		if len(loop.unpostedOutputs) > 0 {
-			loop.post(loop.unpostedOutputs...)
+			loop.outputs.Put(loop.unpostedOutputs...)
 			loop.unpostedOutputs = truncate(loop.unpostedOutputs)
 		}
 		loop.maybeReplaceGoroutine()
@@ -131,7 +106,7 @@ func (s *Service) Send(reply gateway.Reply) {
 		c.loop.unpostedOutputs = append(c.loop.unpostedOutputs, output{reply: reply})
 	} else {
 		s.observeReply(reply)
-		reply.Client.Owner.(*httpCall).putReply(reply)
+		reply.Client.Owner.(*httpCall).replies.Put(reply)
 	}
 }
 

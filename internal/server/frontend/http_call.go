@@ -5,7 +5,7 @@ import (
 	"errors"
 	"sync/atomic"
 
-	"github.com/rookline/lockcell/internal/base/wakeup"
+	"github.com/rookline/lockcell/internal/base/mailbox"
 	"github.com/rookline/lockcell/internal/core/gateway"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -16,20 +16,14 @@ var errClosed = errors.New("the replica shut down")
 type httpCall struct {
 	httpConnection
 	client            gateway.Client
-	replies           mailbox[gateway.Reply]
-	ready             chan struct{}
+	replies           mailbox.Mailbox[gateway.Reply]
 	stalledSweepCount atomic.Int64
-}
-
-func (c *httpCall) putReply(reply gateway.Reply) {
-	c.replies.put(reply)
-	wakeup.Notify(c.ready)
 }
 
 // startHTTPCall charges the requests of one principal and host together. The workers of a fleet commonly share a
 // principal, so that alone is too coarse.
 func (s *Service) startHTTPCall(ctx context.Context, request *wire.Request, caller *wire.Caller) *httpCall {
-	c := &httpCall{httpConnection: getHTTPConnection(ctx), ready: make(chan struct{}, 1)}
+	c := &httpCall{httpConnection: getHTTPConnection(ctx), replies: mailbox.Mailbox[gateway.Reply]{Ready: make(chan struct{}, 1)}}
 	c.client = gateway.Client{Caller: caller, AccountName: c.remoteHost + " " + caller.GetPrincipal(), Owner: c}
 	if err := checkRequest(request, caller); err != nil {
 		origin := gateway.Origin{Client: &c.client, Operation: request.Describe().Name, ArrivedAt: s.readClock()}
@@ -37,16 +31,15 @@ func (s *Service) startHTTPCall(ctx context.Context, request *wire.Request, call
 			s.Send(gateway.Reply{Origin: origin, Response: &wire.Response{Error: err}, IsLast: true})
 		})
 	} else {
-		s.inputs.put(input{request: newCall(&c.client, request, s.readClock())})
-		s.config.Wake()
+		s.inputs.Put(input{request: newCall(&c.client, request, s.readClock())})
 	}
 	return c
 }
 
 func (s *Service) receiveReplies(ctx context.Context, c *httpCall) ([]gateway.Reply, error) {
 	select {
-	case <-c.ready:
-		return c.replies.takeAll(nil), nil
+	case <-c.replies.Ready:
+		return c.replies.TakeAll(nil), nil
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	case <-s.ctx.Done():
@@ -64,8 +57,7 @@ func (s *Service) startSending(c *httpCall) {
 
 func (s *Service) finishSending(c *httpCall, report input) {
 	s.unsentHTTPCalls.Delete(c)
-	s.inputs.put(report)
-	s.config.Wake()
+	s.inputs.Put(report)
 }
 
 // Execute runs a request that has one response, WaitLock included, and owns it. A nil caller has every permission.
@@ -89,7 +81,7 @@ func (s *Service) Execute(ctx context.Context, request *wire.Request, caller *wi
 		s.startSending(c)
 		context.AfterFunc(ctx, func() { s.finishSending(c, closed) })
 	default:
-		s.inputs.put(closed)
+		s.inputs.PutWithoutWakeup(closed)
 	}
 	return replies[0].Response
 }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/rookline/lockcell/internal/base/clock"
+	"github.com/rookline/lockcell/internal/base/mailbox"
 	"github.com/rookline/lockcell/internal/core/gateway"
 )
 
@@ -31,7 +32,7 @@ type Service struct {
 	startedAt time.Time
 	loops     []*socketLoop
 	// inputs holds the inputs that are not from a socket loop.
-	inputs mailbox[input]
+	inputs mailbox.Mailbox[input]
 
 	// httpHandshakes is separate from handshakes, so that a reconnect storm delays no health check.
 	handshakes, httpHandshakes handshakeLimiter
@@ -66,6 +67,7 @@ func NewService(config Config) *Service {
 		config: config, startedAt: time.Now(), warnings: rate.Sometimes{Interval: warningInterval}, snapshot: newSnapshot(),
 		handshakes: newHandshakeLimiter(), httpHandshakes: newHandshakeLimiter(), httpReads: newReadPacer(), httpRefusals: newRefusalPacer(),
 	}
+	s.inputs.Wake = config.Wake
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	for range min(max(runtime.GOMAXPROCS(0)/2, 1), maxSocketLoopCount) {
 		s.loops = append(s.loops, newSocketLoop(s))

@@ -67,7 +67,7 @@ func (s *Service) authenticate(c *connection, accepted net.Conn, credentials *pk
 		state := secured.ConnectionState()
 		c.client.Caller = pki.GetCaller(state)
 		s.verifications.Store(c, verification{credentials, state.VerifiedChains, func() {
-			c.loop.post(output{run: func() { c.evict("its certificate expired or its CA was removed") }})
+			c.loop.outputs.Put(output{run: func() { c.evict("its certificate expired or its CA was removed") }})
 		}})
 		return true
 	}

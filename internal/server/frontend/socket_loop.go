@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rookline/lockcell/internal/base/mailbox"
 	"github.com/rookline/lockcell/internal/core/gateway"
 	"github.com/rookline/lockcell/internal/network/poller"
 )
@@ -23,8 +24,8 @@ const (
 type socketLoop struct {
 	service *Service
 	poller  *poller.Poller
-	inputs  mailbox[input]
-	outputs mailbox[output]
+	inputs  mailbox.Mailbox[input]
+	outputs mailbox.Mailbox[output]
 	// unpostedOutputs belongs to the Gateway's loop.
 	unpostedOutputs []output
 	// readsStartedAt is set while the loop's goroutine executes reads. Whoever clears it owns the loop.
@@ -48,13 +49,9 @@ type socketLoop struct {
 }
 
 func newSocketLoop(s *Service) *socketLoop {
-	return &socketLoop{service: s, poller: poller.New(), connections: map[*connection]struct{}{}}
-}
-
-// post is safe for concurrent use.
-func (l *socketLoop) post(outputs ...output) {
-	l.outputs.put(outputs...)
-	l.poller.Wake()
+	l := &socketLoop{service: s, poller: poller.New(), connections: map[*connection]struct{}{}}
+	l.outputs.Wake = l.poller.Wake
+	return l
 }
 
 func (l *socketLoop) run() {
@@ -112,18 +109,18 @@ func (l *socketLoop) postInputs() {
 	if len(l.unpostedInputs) == 0 {
 		return
 	}
-	waitingCount := l.inputs.put(l.unpostedInputs...)
+	waitingCount := l.inputs.PutWithoutWakeup(l.unpostedInputs...)
 	if l.needsWake || waitingCount >= maxInputsPerRound {
 		l.service.config.Wake()
 	}
 	l.unpostedInputs, l.needsWake = truncate(l.unpostedInputs), false
-	for ; waitingCount >= maxInputsPerRound && l.service.ctx.Err() == nil; waitingCount = l.inputs.put() {
+	for ; waitingCount >= maxInputsPerRound && l.service.ctx.Err() == nil; waitingCount = l.inputs.PutWithoutWakeup() {
 		l.poller.Sleep(roundInterval)
 	}
 }
 
 func (l *socketLoop) takeOutputs() {
-	l.spareOutputs = l.outputs.takeAll(l.spareOutputs)
+	l.spareOutputs = l.outputs.TakeAll(l.spareOutputs)
 	for _, next := range l.spareOutputs {
 		switch {
 		case next.read != nil:
@@ -155,7 +152,7 @@ func (l *socketLoop) executeReads() (isOwner bool) {
 	for calls := range slices.Chunk(slices.Clone(l.reads[len(own):]), gateway.MaxReadsPerBatch) {
 		go func() {
 			gateway.RunReads(calls)
-			l.post(output{run: func() { l.finishReads(calls) }})
+			l.outputs.Put(output{run: func() { l.finishReads(calls) }})
 		}()
 	}
 	clear(l.reads[len(own):])
@@ -164,7 +161,7 @@ func (l *socketLoop) executeReads() (isOwner bool) {
 	l.readsStartedAt.Store(startedAt)
 	gateway.RunReads(own)
 	if !l.readsStartedAt.CompareAndSwap(startedAt, nil) {
-		l.post(output{run: func() { l.finishReads(own) }})
+		l.outputs.Put(output{run: func() { l.finishReads(own) }})
 		return false
 	}
 	l.finishReads(own)
