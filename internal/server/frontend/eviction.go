@@ -47,9 +47,14 @@ func (c *connection) updateMemory() {
 func (l *socketLoop) limitMemory() {
 	limitBytes := l.service.config.MaxBufferedBytes
 	limitBytes -= min(l.service.getSnapshot().UnsentBytes, limitBytes/2)
-	for l.unchargedBytes.Load() > int64(limitBytes/len(l.service.loops)) {
-		largest := slices.MaxFunc(slices.Collect(maps.Keys(l.connections)), func(a, b *connection) int { return cmp.Compare(a.unchargedBytes, b.unchargedBytes) })
-		largest.evict("it holds the largest buffers and the buffer memory is exhausted")
+	shareBytes := int64(limitBytes / len(l.service.loops))
+	if l.unchargedBytes.Load() <= shareBytes {
+		return
+	}
+	for _, c := range slices.SortedFunc(maps.Keys(l.connections), func(a, b *connection) int { return cmp.Compare(b.unchargedBytes, a.unchargedBytes) }) {
+		if l.unchargedBytes.Load() > shareBytes {
+			c.evict("it holds the largest buffers and the buffer memory is exhausted")
+		}
 	}
 }
 
