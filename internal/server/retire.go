@@ -8,10 +8,8 @@ import (
 )
 
 const (
-	// retireTimeout bounds the role transfer of a planned stop, and drainTimeout the wait for
-	// clients to move their requests elsewhere.
+	// retireTimeout bounds the role transfer of a planned stop, and then the wait for clients to move their requests elsewhere.
 	retireTimeout = 2 * time.Second
-	drainTimeout  = 2 * time.Second
 	// drainQuietPeriod is how long no request, lock wait or watch must be open for the drain to end.
 	drainQuietPeriod = 50 * time.Millisecond
 )
@@ -23,7 +21,7 @@ func (s *server) retire(ctx context.Context) {
 	s.inbox.Put(node.Func((*node.Node).Retire))
 	s.waitUntil(ctx, retireTimeout, (*node.Node).IsRetired)
 	quietSince := s.config.Environment.ReadClock()
-	s.waitUntil(ctx, drainTimeout, func(n *node.Node) bool {
+	s.waitUntil(ctx, retireTimeout, func(n *node.Node) bool {
 		if load := n.Gateway().GetLoad(); load.BytesInFlight+load.LockWaits+load.Watches > 0 {
 			quietSince = n.Now()
 		}

@@ -31,7 +31,6 @@ const (
 	// read nothing for snapshotStallTimeout.
 	snapshotKeepaliveInterval = time.Second
 	snapshotStallTimeout      = 2 * time.Minute
-	snapshotOfferInterval     = 10 * time.Millisecond
 	snapshotRetryDelay        = 250 * time.Millisecond
 	maxSnapshotHeaderBytes    = 1024
 )
@@ -189,7 +188,7 @@ func (e *engine) offerSnapshot(ctx context.Context, snapshot *datadir.Snapshot) 
 		case replica.SnapshotRefused:
 			return errSnapshotRefused
 		case replica.SnapshotDeferred:
-			err = clock.Sleep(ctx, snapshotOfferInterval)
+			err = clock.Sleep(ctx, pollInterval)
 		}
 	}
 	return err

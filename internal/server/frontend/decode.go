@@ -3,13 +3,13 @@ package frontend
 import (
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/rookline/lockcell/internal/core/gateway"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // Decoding can allocate 40 times the size of a frame, so a large frame is measured first.
 const (
-	maxUnmeasuredFrameBytes = 16 << 10
-	maxTransactionFields    = wire.MaxTransactionConditions + wire.MaxTransactionOperations
+	maxTransactionFields = wire.MaxTransactionConditions + wire.MaxTransactionOperations
 	// maxOtherFieldBytes holds the largest valid request that is not a transaction, a full renewal.
 	maxOtherFieldBytes = 16 * wire.MaxRenewedSessions
 )
@@ -23,7 +23,7 @@ var (
 // decodeRequest returns a request that shares no memory with frame. After an error only its tag is
 // meaningful, and is 0 if unknown.
 func decodeRequest(frame []byte) (*wire.Request, *wire.Error) {
-	if len(frame) > maxUnmeasuredFrameBytes {
+	if len(frame) > gateway.SmallMessageBytes {
 		if tag, err := measureRequest(frame); err != nil {
 			return &wire.Request{Tag: tag}, err
 		}

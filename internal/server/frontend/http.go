@@ -3,12 +3,45 @@ package frontend
 import (
 	"context"
 	"crypto/tls"
+	"log/slog"
 	"net"
 	"net/http"
 	"slices"
 
 	"github.com/rookline/lockcell/internal/network/pki"
 )
+
+const (
+	maxHTTPHeaderBytes = 32 << 10
+
+	maxHTTP2Streams         = 250
+	maxHTTP2FrameBytes      = 16 << 10
+	http2ReceiveBufferBytes = 256 << 10
+	// http2HeaderTableBytes holds no header; 0 would select the default. With thousands of connections,
+	// the cache misses of a table lookup cost more than the encoding that it saves.
+	http2HeaderTableBytes = 1
+)
+
+// NewHTTPServer returns a server for handler, with the timeouts of a framed connection. credentials are those of its listener.
+func (s *Service) NewHTTPServer(handler http.Handler, credentials *pki.Credentials) *http.Server {
+	server := &http.Server{
+		Handler: s.limitResponses(handler), ReadHeaderTimeout: setupTimeout, IdleTimeout: s.config.IdleTimeout, MaxHeaderBytes: maxHTTPHeaderBytes,
+		ErrorLog: slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
+		ConnContext: func(ctx context.Context, socket net.Conn) context.Context {
+			return withConnection(s.config.Users.WithConnection(ctx, socket), socket)
+		},
+		ConnState: func(socket net.Conn, state http.ConnState) { s.trackVerification(socket, state, credentials) },
+		Protocols: new(http.Protocols),
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: maxHTTP2Streams, MaxReadFrameSize: maxHTTP2FrameBytes, MaxReceiveBufferPerConnection: http2ReceiveBufferBytes,
+			MaxEncoderHeaderTableSize: http2HeaderTableBytes,
+		},
+	}
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetHTTP2(true)
+	server.Protocols.SetUnencryptedHTTP2(true)
+	return server
+}
 
 type httpConnectionKey struct{}
 
@@ -18,15 +51,14 @@ type httpConnection struct {
 	remoteHost string
 }
 
-// getHTTPConnection returns the zero value for a context that does not derive from WithConnection.
+// getHTTPConnection returns the zero value for a context that does not derive from withConnection.
 func getHTTPConnection(ctx context.Context) httpConnection {
 	found, _ := ctx.Value(httpConnectionKey{}).(httpConnection)
 	return found
 }
 
-// WithConnection is an http.Server.ConnContext. With it, admission tells the HTTP clients of one
-// principal apart by their hosts.
-func WithConnection(ctx context.Context, socket net.Conn) context.Context {
+// withConnection lets admission tell the HTTP clients of one principal apart by their hosts.
+func withConnection(ctx context.Context, socket net.Conn) context.Context {
 	host, _, _ := net.SplitHostPort(socket.RemoteAddr().String())
 	if secured, usesTLS := socket.(*tls.Conn); usesTLS {
 		socket = secured.NetConn()
@@ -34,23 +66,20 @@ func WithConnection(ctx context.Context, socket net.Conn) context.Context {
 	return context.WithValue(ctx, httpConnectionKey{}, httpConnection{socket, host})
 }
 
-// NewConnStateHook returns an http.Server.ConnState. With it, the Service closes an HTTP connection
-// once credentials no longer trust its client.
-func (s *Service) NewConnStateHook(credentials *pki.Credentials) func(net.Conn, http.ConnState) {
-	return func(socket net.Conn, state http.ConnState) {
-		secured, usesTLS := socket.(*tls.Conn)
-		switch {
-		case usesTLS && state == http.StateActive:
-			s.verifications.Store(secured, verification{credentials, secured.ConnectionState().VerifiedChains, func() { _ = secured.NetConn().Close() }})
-		case usesTLS && state == http.StateClosed:
-			s.verifications.Delete(secured)
-		}
+// trackVerification lets the Service close an HTTP connection once credentials no longer trust its client.
+func (s *Service) trackVerification(socket net.Conn, state http.ConnState, credentials *pki.Credentials) {
+	secured, usesTLS := socket.(*tls.Conn)
+	switch {
+	case usesTLS && state == http.StateActive:
+		s.verifications.Store(secured, verification{credentials, secured.ConnectionState().VerifiedChains, func() { _ = secured.NetConn().Close() }})
+	case usesTLS && state == http.StateClosed:
+		s.verifications.Delete(secured)
 	}
 }
 
-// LimitResponses delays frequent refusals of handler, and passes it only the probes among the requests beyond
-// Config.MaxConnections. The http.Server must use WithConnection.
-func (s *Service) LimitResponses(handler http.Handler) http.Handler {
+// limitResponses delays frequent refusals of handler, and passes it only the probes among the requests beyond
+// Config.MaxConnections.
+func (s *Service) limitResponses(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if socket := getHTTPConnection(request.Context()).socket; !s.maybeRefuseOverflow(socket, writer, request) {
 			handler.ServeHTTP(&responseWriter{ResponseWriter: writer, refusals: s.httpRefusals, request: request, socket: socket}, request)

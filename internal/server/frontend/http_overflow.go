@@ -20,8 +20,7 @@ const (
 	// overflowRequestTime counts from the accept to the end of the request's header.
 	overflowRequestTime = 100 * time.Millisecond
 	// overflowProbeTime counts from the end of a probe's header, and exceeds the timeout of /readyz.
-	overflowProbeTime    = time.Second
-	overflowPollInterval = time.Millisecond
+	overflowProbeTime = time.Second
 )
 
 var probePaths = []string{"/livez", "/readyz", "/metrics"}
@@ -65,7 +64,7 @@ func (l *httpListener) freeOverflowSlot() int {
 	isReplaceable := func(socket *overflowSocket) bool {
 		return !time.Now().Before(*socket.replaceableAt.Load())
 	}
-	for ; ; time.Sleep(overflowPollInterval) {
+	for ; ; time.Sleep(pollInterval) {
 		if index := slices.IndexFunc(l.overflowSlots[:], isFree); index >= 0 {
 			return index
 		}

@@ -17,9 +17,8 @@ import (
 const (
 	maxRunnablePerCore = 64
 	// Reads pass in batches. A batch waits for at most maxBatchDelay, so other load cannot starve HTTP.
-	batchReadsPerCore    = 4
-	maxBatchDelay        = 4 * time.Millisecond
-	runnablePollInterval = time.Millisecond
+	batchReadsPerCore = 4
+	maxBatchDelay     = 4 * time.Millisecond
 
 	// Refusals beyond this rate are sent after refusalDelay.
 	promptRefusalsPerSecond = 500
@@ -77,7 +76,7 @@ func (p *readPacer) admitBatches() {
 	for len(p.batches) > 0 {
 		for start := time.Now(); p.isSaturated() && time.Since(start) < maxBatchDelay; {
 			p.mutex.Unlock()
-			time.Sleep(runnablePollInterval)
+			time.Sleep(pollInterval)
 			p.mutex.Lock()
 		}
 		close(p.batches[0])

@@ -52,7 +52,7 @@ func TestFrequentRefusalsAreDelayedExceptForProbes(t *testing.T) {
 		service := &Service{httpRefusals: newRefusalPacer()}
 		measureDelay := func(path string, statusCode int) time.Duration {
 			start := time.Now()
-			service.LimitResponses(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			service.limitResponses(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 				writer.WriteHeader(statusCode)
 			})).ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, path, nil))
 			return time.Since(start)

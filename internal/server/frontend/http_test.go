@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
-	"log"
 	"net"
 	"net/http"
 	"testing"
@@ -23,10 +22,7 @@ import (
 func (g *testGateway) serveHTTP(handler http.HandlerFunc, credentials *pki.Credentials) (address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(g.t, err)
-	server := &http.Server{
-		Handler: g.service.LimitResponses(handler), ConnContext: WithConnection,
-		ReadHeaderTimeout: testTimeout, ErrorLog: log.New(io.Discard, "", 0),
-	}
+	server := g.service.NewHTTPServer(handler, credentials)
 	go func() { _ = server.Serve(g.service.LimitListener(listener, credentials)) }()
 	g.t.Cleanup(func() { _ = server.Close() })
 	return listener.Addr().String()

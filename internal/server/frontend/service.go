@@ -21,6 +21,8 @@ const (
 	drainTimeout       = time.Second
 	warningInterval    = 10 * time.Second
 	sweepInterval      = time.Second
+	// pollInterval is for the waits that no event ends.
+	pollInterval = time.Millisecond
 	// maxEvictionsPerSweep spreads the handshakes that follow the removal of a CA.
 	maxEvictionsPerSweep = 500
 )
@@ -97,7 +99,7 @@ func (s *Service) Close() {
 		s.isClosing = true
 		core.Close()
 	})
-	for start := time.Now(); time.Since(start) < drainTimeout && s.ctx.Err() == nil; time.Sleep(time.Millisecond) {
+	for start := time.Now(); time.Since(start) < drainTimeout && s.ctx.Err() == nil; time.Sleep(pollInterval) {
 		if current := s.getSnapshot(); current.isClosing && current.Load == (gateway.Load{}) {
 			break
 		}

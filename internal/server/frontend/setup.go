@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"sync"
 	"time"
 
 	"github.com/rookline/lockcell/internal/network/framing"
@@ -31,20 +30,14 @@ func (s *Service) setUpConnection(accepted *countedSocket, credentials *pki.Cred
 	c.remoteHost, _, _ = net.SplitHostPort(accepted.RemoteAddr().String())
 	stopClosing := context.AfterFunc(s.ctx, func() { _ = accepted.Close() })
 	defer stopClosing()
-	release := sync.OnceFunc(func() {
+	c.release = func() {
 		s.verifications.Delete(c)
 		accepted.release()
-	})
+	}
 	if accepted.SetDeadline(time.Now().Add(setupTimeout)) != nil || !s.authenticate(c, accepted, credentials, tlsConfig) || !s.exchangeHellos(c, accepted.isOverLimit) {
 		closeGracefully(accepted)
-		release()
+		c.release()
 		return
-	}
-	// A loop that stops meanwhile closes the socket without seeing c.
-	stopReleasing := context.AfterFunc(s.ctx, release)
-	c.release = func() {
-		stopReleasing()
-		release()
 	}
 	c.socket.Owner = c
 	c.loop.poller.Add(c.socket)
