@@ -83,7 +83,7 @@ func NewCall(client *Client, request *wire.Request) *Call {
 	return call
 }
 
-// Submit starts call. It must not be called from inside the router.
+// Submit starts call.
 func (g *Gateway) Submit(call *Call) {
 	c, request := call.Client, call.routed.Request
 	if c.account == nil {
@@ -166,7 +166,7 @@ func (g *Gateway) submitIfAdministrator(call *router.Call) {
 			if usage.Error != nil {
 				call.Done(usage)
 			} else {
-				g.submissions.push(call)
+				g.submit(call)
 			}
 		})
 	}
@@ -174,7 +174,7 @@ func (g *Gateway) submitIfAdministrator(call *router.Call) {
 
 // startRead submits a linearizable read of the gateway's own.
 func (g *Gateway) startRead(request *wire.Request, caller *wire.Caller, done func(*wire.Response)) {
-	g.submissions.push(&router.Call{Request: request, Caller: caller, Done: done})
+	g.submit(&router.Call{Request: request, Caller: caller, Done: done})
 }
 
 // readUsage reads the cell's position. It fails unless administrator is nil or has the admin permission.

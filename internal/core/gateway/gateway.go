@@ -53,8 +53,6 @@ type Gateway struct {
 	effects Effects
 	submit  func(*router.Call)
 	now     time.Duration
-	// submissions holds the gateway's own calls until Flush, because they can arise inside the router.
-	submissions queue[*router.Call]
 
 	admission
 	confirmation
@@ -65,8 +63,8 @@ type Gateway struct {
 	link linkMonitor
 }
 
-// New returns a Gateway that is not serving until SetStatus. submit is the router's Submit, which must also take
-// the requests of wire.ClassLocal and wire.ClassAdministration that have one response.
+// New returns a Gateway that is not serving until SetStatus. submit queues a call for the router, also from inside
+// the router. It must also take the requests of wire.ClassLocal and wire.ClassAdministration that have one response.
 func New(limits Limits, submit func(*router.Call), effects Effects) *Gateway {
 	g := &Gateway{effects: effects, submit: submit, admission: newAdmission(limits.WithDefaults()), watchTable: newWatchTable()}
 	g.status, g.lockWaits = new(wire.GatewayStatus), map[claim][]*lockWait{}
@@ -85,7 +83,7 @@ func (g *Gateway) Advance(now time.Duration) {
 	g.updateCredit(isNewPeriod)
 }
 
-// Flush ends a round, with a bounded amount of work. It must not be called from inside the router.
+// Flush ends a round, with a bounded amount of work.
 func (g *Gateway) Flush() {
 	g.expireConfirmations()
 	g.expireReads()
@@ -95,15 +93,12 @@ func (g *Gateway) Flush() {
 	g.requestProgress()
 	g.advanceOpenReads()
 	g.maybeLoadHistory()
-	for len(g.submissions) > 0 {
-		g.submit(g.submissions.pop())
-	}
 }
 
 // NextWakeup returns the time at which a round is due without further input.
 func (g *Gateway) NextWakeup() time.Duration {
 	switch {
-	case len(g.submissions)+len(g.due)+len(g.dueLockWaits)+len(g.taskReads)+len(g.lookups) > 0 || g.canStartLargeReads():
+	case len(g.due)+len(g.dueLockWaits)+len(g.taskReads)+len(g.lookups) > 0 || g.canStartLargeReads():
 		return g.now
 	case g.unpushedCount > 0:
 		return g.nextPushAt

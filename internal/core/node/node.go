@@ -147,10 +147,11 @@ func (n *Node) flushCore() {
 
 // NextWakeup returns the time at which a round is due without further input.
 func (n *Node) NextWakeup() time.Duration {
+	wakeup := min(n.router.NextWakeup(), n.gateway.NextWakeup())
 	if core := n.Core(); core != nil {
-		return min(core.NextWakeup(), n.router.NextWakeup(), n.gateway.NextWakeup())
+		return min(wakeup, core.NextWakeup())
 	}
-	return min(n.now.Truncate(router.TickInterval)+router.TickInterval, n.gateway.NextWakeup())
+	return wakeup
 }
 
 // Retire begins a planned stop: clients are sent elsewhere, and the primary role is transferred.

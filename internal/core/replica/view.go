@@ -6,9 +6,6 @@ import (
 	"github.com/rookline/lockcell/internal/core/router"
 )
 
-// viewClockStep limits how often the lease clock alone changes the view.
-const viewClockStep = time.Second
-
 func (c *Core) getLeaseClock() time.Duration {
 	return max(c.position.LeaseClock, c.primaryLeaseClock)
 }
@@ -16,7 +13,7 @@ func (c *Core) getLeaseClock() time.Duration {
 func (c *Core) updateView() {
 	view := router.View{
 		Primary: c.Primary(), Term: c.Term(), Lagging: c.IsLagging() && c.primary == nil,
-		LeaseClock: c.getLeaseClock().Truncate(viewClockStep), CreditBytes: c.getCreditBytes(), Membership: c.Membership(),
+		LeaseClock: c.getLeaseClock(), CreditBytes: c.getCreditBytes(), Membership: c.Membership(),
 	}
 	view.Stale = view.Lagging && c.IsStale()
 	if c.avoidsOwnState() && c.primary == nil {
