@@ -2,6 +2,7 @@ package server
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,13 +10,12 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protodelim"
-
 	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/base/wakeup"
 	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/network/framing"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/datadir"
 	"github.com/rookline/lockcell/internal/storage/kv"
@@ -90,7 +90,7 @@ func (e *engine) sendSnapshot(peer string, header *wire.PeerMessage) error {
 	}
 	defer connection.Close()
 	defer context.AfterFunc(e.ctx, func() { _ = connection.Close() })()
-	if _, err := protodelim.MarshalTo(idleTimeoutWriter{connection}, header); err != nil {
+	if err := framing.Write(idleTimeoutWriter{connection}, header); err != nil {
 		return err
 	}
 	err = streamState(e.ctx, connection, e.directory.WriteSnapshot)
@@ -108,7 +108,7 @@ func (e *engine) receiveSnapshot(connection net.Conn) error {
 	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
 	_ = connection.SetReadDeadline(time.Now().Add(snapshotIdleTimeout))
 	input, header := bufio.NewReader(connection), &wire.PeerMessage{}
-	if err := (protodelim.UnmarshalOptions{MaxSize: maxSnapshotHeaderBytes}).UnmarshalFrom(input, header); err != nil {
+	if err := framing.ReadMessage(input, new(bytes.Buffer), maxSnapshotHeaderBytes, header); err != nil {
 		return err
 	}
 	select {

@@ -121,10 +121,7 @@ func (s *socket) readMessage(message interface{ UnmarshalVT([]byte) error }) err
 	}
 	buffer := acquireBuffer()
 	defer releaseBuffer(buffer)
-	if err := framing.Read(s.reader, buffer, wire.MaxClientFrameBytes); err != nil {
-		return err
-	}
-	return message.UnmarshalVT(buffer.Bytes())
+	return framing.ReadMessage(s.reader, buffer, wire.MaxClientFrameBytes, message)
 }
 
 func (s *socket) appendFrame(message wire.Message) {

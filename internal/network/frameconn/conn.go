@@ -98,11 +98,7 @@ func (c *Conn) ReadFrame() ([]byte, error) {
 
 // ReadMessage decodes the next frame into message, which shares no memory with the frame.
 func (c *Conn) ReadMessage(message interface{ UnmarshalVT([]byte) error }) error {
-	frame, err := c.ReadFrame()
-	if err != nil {
-		return err
-	}
-	return message.UnmarshalVT(frame)
+	return framing.ReadMessage(c.reader, &c.frame, c.options.MaxFrameBytes, message)
 }
 
 // Close discards queued messages and interrupts ReadFrame. It never blocks and may be repeated.

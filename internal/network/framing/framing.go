@@ -59,6 +59,14 @@ func Read(reader io.Reader, buffer *bytes.Buffer, maxBytes int) error {
 	return err
 }
 
+// ReadMessage decodes the result of Read into message, which shares no memory with buffer.
+func ReadMessage(reader io.Reader, buffer *bytes.Buffer, maxBytes int, message interface{ UnmarshalVT([]byte) error }) error {
+	if err := Read(reader, buffer, maxBytes); err != nil {
+		return err
+	}
+	return message.UnmarshalVT(buffer.Bytes())
+}
+
 func fillBuffer(reader io.Reader, buffer *bytes.Buffer, sizeBytes int) error {
 	for buffer.Len() < sizeBytes {
 		missingBytes := sizeBytes - buffer.Len()

@@ -163,6 +163,14 @@ func (d *epollDriver) getUnacknowledgedBytes() int {
 	return int(count)
 }
 
+func (d *epollDriver) readAcknowledgements() (uint64, time.Duration) {
+	info, err := unix.GetsockoptTCPInfo(d.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0, 0
+	}
+	return info.Bytes_acked, time.Duration(info.Min_rtt) * time.Microsecond
+}
+
 // close deregisters explicitly, because epoll keeps reporting a socket of which another process has a descriptor.
 func (d *epollDriver) close() {
 	delete(d.epoll.socketByDescriptor, int32(d.descriptor))

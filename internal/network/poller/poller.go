@@ -39,6 +39,7 @@ type driver interface {
 	// setInterest selects the conditions that make the socket ready for as long as they hold.
 	setInterest(isReading, isWriting bool) error
 	getUnacknowledgedBytes() int
+	readAcknowledgements() (acknowledgedBytes uint64, minRoundTrip time.Duration)
 	close()
 }
 

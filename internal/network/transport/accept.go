@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -11,7 +12,9 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/rookline/lockcell/internal/network/framing"
 	"github.com/rookline/lockcell/internal/network/poller"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 const (
@@ -90,9 +93,9 @@ func (m *Mesh) serveInbound(raw net.Conn) error {
 		return raw.Close()
 	}
 	// The address also confirms that the dial was not cancelled, whose close would be taken as a crash hint.
-	address, err := readAddress(socket.Conn())
-	if err == nil {
-		m.addSocket(raw, socket, endpoint{preamble.From, address})
+	var dialer wire.Member
+	if err = framing.ReadMessage(socket.Conn(), new(bytes.Buffer), maxPeerFrameBytes, &dialer); err == nil {
+		m.addSocket(raw, socket, endpoint{preamble.From, dialer.PeerAddress})
 	}
 	return err
 }

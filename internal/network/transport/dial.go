@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/rookline/lockcell/internal/network/framing"
 	"github.com/rookline/lockcell/internal/network/poller"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -54,7 +55,7 @@ func (d *dial) run() {
 	raw, socket, err := m.dialPeer(d.ctx, peer, ChannelMessages)
 	if err == nil {
 		// The peer uses the connection from this write on, so a cancellation no longer closes it.
-		_ = writeAddress(socket.Conn(), m.config.Address) // The loop's first read reports a failure.
+		_ = framing.Write(socket.Conn(), &wire.Member{PeerAddress: m.config.Address}) // The loop's first read reports a failure.
 		m.addSocket(raw, socket, peer)
 		return
 	}

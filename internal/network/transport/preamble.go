@@ -72,18 +72,3 @@ func ReadPreamble(r io.Reader) (Preamble, error) {
 	preamble.From, preamble.To = string(names[:fromBytes]), string(names[fromBytes:])
 	return preamble, nil
 }
-
-func writeAddress(w io.Writer, address string) error {
-	_, err := w.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(address))), address...))
-	return err
-}
-
-func readAddress(r io.Reader) (string, error) {
-	var sizeBytes uint16
-	if err := binary.Read(r, binary.BigEndian, &sizeBytes); err != nil {
-		return "", err
-	}
-	address := make([]byte, sizeBytes)
-	_, err := io.ReadFull(r, address)
-	return string(address), err
-}
