@@ -16,7 +16,11 @@ type probe struct {
 
 // maybeStartProbe follows a write to c. Only small packets to many clients are worth a send interval.
 func (l *socketLoop) maybeStartProbe(c *connection) {
-	if !l.isPaced || l.now < l.nextProbeAt || c.isProbed || l.now-c.lastFrameAt > gateway.ProbePeriod {
+	if l.now < l.nextProbeAt || c.isProbed || l.now-c.lastFrameAt > gateway.ProbePeriod {
+		return
+	}
+	// A send interval can by itself leave too few active connections for paced rounds.
+	if !l.isPaced && l.service.getSnapshot().hello.Credit.GetSendIntervalMs() == 0 {
 		return
 	}
 	l.nextProbeAt = max(l.nextProbeAt, l.now-roundInterval) + gateway.ProbePeriod*time.Duration(len(l.service.loops))/gateway.ProbesPerPeriod
