@@ -69,6 +69,17 @@ Results cannot use this, because an idle session would keep a record for ever.
 
 **The log** wrote each message of a sync separately, and each new commit index. It now makes one write for each sync. That gain was not timed.
 
+## In a cell
+
+`rookline.drill` on that one VM, with 1,500 workers, 200,000 files, 4 kills and `serve.gomaxprocs=4`. All finished runs passed their checks.
+
+| Load | Median time until a killed replica is ready (ms) | Peak resident MB |
+|---|---|---|
+| 102,000 operations/s, 40,000 sessions | 1,155, 1,116, 1,010 | 664, 505, 481 |
+| 20,500 operations/s, 400,000 sessions | 1,204, 992; a third run hit our limit of 80 s on a contended host, and its output was not kept | 883, 909 |
+
+Both miss the aim of 1 s, and the second that of 768 MB.
+
 ## No gain
 
 | Attempt | Result |
