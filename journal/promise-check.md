@@ -208,11 +208,14 @@ The machine had a load average of 40 to 220 on 8 cores.
 
 | Seed | Run | Result |
 |---|---|---|
-| 2001, 2005 | 120 s of faults; 2005 with 356 mirror snapshots | Passed |
-| 2002, 2006 | Upgrade | Passed. All replicas were ready after 3.9 s and 37 s. The second ran at a load average near 150, and its logs were not kept |
+| 2001, 2005, 2008 | 120 s of faults; 2005 with 356 mirror snapshots | Passed |
+| 2002, 2006, 2009, 2011-2014 | Upgrade | Passed. All five replicas were ready at once after 4 to 11 s, but after **37 and 48 s** with 2006 and 2009 |
 | 2003 | Groups, before the fixes | **Failed**, by the first two faults. Four more reports concern tables after the restore, whose events the aborted run had not read |
-| 2004, 2007 | Groups | Passed. All shards were served at most 10.3 s after the faults |
+| 2004, 2007, 2010 | Groups | Passed. All shards were served at most 10.3 s after the faults |
 | 1 | Groups, with `take-revoked-shard` | 41 overlaps, as expected |
+
+Those two upgrades ran at a load average above 100, and a run that passes keeps no logs. In seed 2011 a primary existed 1.5 s after the last
+start, and the backups then repeatedly lost it after silences of under 200 ms. The same cause is probable, but not shown.
 
 By hand, on three replicas with TLS, these did as documented: the command lines and their JSON, invalid counts, indexes and durations,
 names with quotes and control characters, `rm -r` of the group's path, CRLF and byte order marks from COMMAND, a COMMAND that closes its
