@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rookline/lockcell/internal/network/transport"
 	"github.com/rookline/lockcell/internal/storage/datadir"
 )
 
@@ -27,13 +28,12 @@ const (
 const (
 	snapshotUnitBytes = 64 << 10
 	// The sender's window of unacknowledged units grows while the round trip exceeds its minimum by
-	// less than targetQueueDelay, and shrinks otherwise. TCP alone would fill the queue of the slowest
-	// link, in which heartbeats wait too.
-	minWindowUnits   = 8
-	maxWindowUnits   = 1024
-	targetQueueDelay = 10 * time.Millisecond
-	windowIncrement  = 0.375
-	windowDecrement  = 0.5
+	// less than transport.MaxCatchUpQueueDelay, and shrinks otherwise. TCP alone would fill the queue of
+	// the slowest link, in which heartbeats wait too.
+	minWindowUnits  = 8
+	maxWindowUnits  = 1024
+	windowIncrement = 0.375
+	windowDecrement = 0.5
 )
 
 // sendWindow is the flow control of one snapshot stream.
@@ -55,7 +55,7 @@ func (w *sendWindow) recordSend(now time.Time) { w.sendTimes = append(w.sendTime
 func (w *sendWindow) recordAcknowledgement(now time.Time) {
 	roundTrip := now.Sub(w.sendTimes[0])
 	w.sendTimes, w.minRoundTrip = w.sendTimes[1:], min(w.minRoundTrip, roundTrip)
-	if roundTrip-w.minRoundTrip < targetQueueDelay {
+	if roundTrip-w.minRoundTrip < transport.MaxCatchUpQueueDelay {
 		w.sizeUnits = min(w.sizeUnits+windowIncrement, maxWindowUnits)
 	} else {
 		w.sizeUnits = max(w.sizeUnits-windowDecrement, minWindowUnits)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/network/transport"
 	"github.com/rookline/lockcell/internal/storage/datadir"
 	"github.com/rookline/lockcell/internal/testing/virtualtime"
 )
@@ -97,7 +98,7 @@ func TestSendWindowFillsTheLinkWithABoundedQueue(t *testing.T) {
 				linkFreeAt = max(linkFreeAt, now) + unitTime
 				maxQueueDelay, acknowledgementTimes = max(maxQueueDelay, linkFreeAt-now), append(acknowledgementTimes, linkFreeAt+roundTrip)
 			}
-			require.Less(t, maxQueueDelay, 3*targetQueueDelay, "%d B/s, %v", bytesPerSecond, roundTrip)
+			require.Less(t, maxQueueDelay, 3*transport.MaxCatchUpQueueDelay, "%d B/s, %v", bytesPerSecond, roundTrip)
 			require.Greater(t, float64(unitCount*unitTime)/float64(linkFreeAt), 0.9, "%d B/s, %v", bytesPerSecond, roundTrip)
 		}
 	}

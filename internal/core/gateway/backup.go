@@ -9,10 +9,7 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
-const (
-	backupChunkBytes = 128 << 10
-	backupTaskBytes  = 8 * backupChunkBytes
-)
+const backupChunkBytes = 128 << 10
 
 // backupCall reads the next part of a backup whenever its client has room for it.
 type backupCall struct {
@@ -35,15 +32,15 @@ func (b *backupCall) advance(g *Gateway) {
 		})
 		return
 	}
-	if g.maybeBlockStream(b, backupTaskBytes) {
+	if g.maybeBlockStream(b, maxClientUnsentBytes) {
 		return
 	}
 	b.isBusy = true
 	var data bytes.Buffer
 	var err error
 	g.effects.RunTask(func() {
-		data.Grow(backupTaskBytes + bytes.MinRead)
-		_, err = io.CopyN(&data, b.source, backupTaskBytes)
+		data.Grow(maxClientUnsentBytes + bytes.MinRead)
+		_, err = io.CopyN(&data, b.source, maxClientUnsentBytes)
 	}, func() {
 		if isLast := errors.Is(err, io.EOF); err != nil && !isLast {
 			g.failOpenRead(b, wire.NewError(wire.Code_UNAVAILABLE, "save_backup interrupted: write backup: %v", err))

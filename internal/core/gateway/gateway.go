@@ -79,6 +79,7 @@ func (g *Gateway) Advance(now time.Duration) {
 	isNewPeriod := g.link.advance(now)
 	if isNewPeriod {
 		g.removeIdleAccounts()
+		g.stepEventCount = max(g.stepEventCount, progressStepEventCount) // A progress step is due.
 	}
 	g.updateCredit(isNewPeriod)
 }

@@ -25,7 +25,7 @@ func getCursor(open openRead) uint64 { return open.(*watchCall).cursor }
 
 func (g *Gateway) maybeLoadHistory() {
 	// The watches that the last load served are still due, and would miss the next one.
-	isServing := len(g.due) > 0 && g.now < g.loadedAt+progressStepDuration
+	isServing := len(g.due) > 0 && g.now < g.loadedAt+ProbePeriod
 	if len(g.awaitingHistory) == 0 || g.isLoading || isServing {
 		return
 	}

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/rookline/lockcell/internal/base/defect"
 	"github.com/rookline/lockcell/internal/core/watch"
@@ -10,9 +9,8 @@ import (
 )
 
 const (
-	// One bucket of watches gets progress notifications after each step of time or of events. The second keeps cursors
-	// within the retained history under any write rate.
-	progressStepDuration   = 100 * time.Millisecond
+	// One bucket of watches gets progress notifications after each ProbePeriod or step of events. The second keeps
+	// cursors within the retained history under any write rate.
 	progressStepEventCount = 1000
 	maxBatchBytes          = wire.MaxClientFrameBytes * 3 / 4
 )
@@ -43,7 +41,6 @@ type watchTable struct {
 	mirrorQueues map[mirrorKey][]*watchCall
 
 	progressStepCount, stepEventCount int
-	nextProgressAt                    time.Duration
 }
 
 func newWatchTable() watchTable {
@@ -93,8 +90,7 @@ func (g *Gateway) skipEvents() {
 }
 
 func (g *Gateway) requestProgress() {
-	for g.now >= g.nextProgressAt || g.stepEventCount >= progressStepEventCount {
-		g.nextProgressAt = g.now.Truncate(progressStepDuration) + progressStepDuration
+	for g.stepEventCount >= progressStepEventCount {
 		g.stepEventCount = max(g.stepEventCount-progressStepEventCount, 0)
 		g.progressStepCount++
 		for _, open := range g.buckets[g.progressStepCount%bucketCount] {

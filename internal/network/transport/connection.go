@@ -52,7 +52,7 @@ func (c *connection) flush(now time.Time) {
 	if l := c.link; c == l.current {
 		queueDelay := maxQueueDelay
 		if l.isCatchingUp && l.queues[LaneLog].Len() > 0 {
-			queueDelay = maxCatchUpQueueDelay
+			queueDelay = MaxCatchUpQueueDelay
 		}
 		for sentBytes, availableBytes := 0, c.window.getAvailableBytes(queueDelay); ; {
 			fragments, sizeBytes := c.takeFragments(sentBytes < availableBytes)

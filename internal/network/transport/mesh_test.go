@@ -288,7 +288,7 @@ func TestBulkDataFillsTheLinkAndBoundsTheDelayOfHeartbeats(t *testing.T) {
 	const bytesPerSecond, messageBytes = 8 << 20, 256 << 10
 	const frameTime = fullFrameBytes * time.Second / bytesPerSecond
 	for _, linkDelay := range []time.Duration{0, 40 * time.Millisecond} {
-		for lane, queueDelay := range map[Lane]time.Duration{LaneLog: maxQueueDelay, LaneCatchUp: maxCatchUpQueueDelay} {
+		for lane, queueDelay := range map[Lane]time.Duration{LaneLog: maxQueueDelay, LaneCatchUp: MaxCatchUpQueueDelay} {
 			virtualtime.RunTest(t, func(t *testing.T) {
 				a, b, setCondition := startProxiedPair(t)
 				setCondition(network.Condition{BytesPerSecond: bytesPerSecond, MinDelay: linkDelay})

@@ -11,9 +11,10 @@ const (
 	initialWindowBytes = 4 * fullFrameBytes
 	maxWindowBytes     = 1 << 20
 	// maxQueueDelay is how long the bulk data in flight may delay a heartbeat. It is under half of the default
-	// silence timeout. A catch-up gets less, because its queue also delays commits and clients on the same link.
-	maxQueueDelay        = 25 * time.Millisecond
-	maxCatchUpQueueDelay = 10 * time.Millisecond
+	// silence timeout.
+	maxQueueDelay = 25 * time.Millisecond
+	// MaxCatchUpQueueDelay is less, because the queue of a catch-up or a snapshot also delays commits and clients.
+	MaxCatchUpQueueDelay = 10 * time.Millisecond
 	// smoothingDivisor is the inverse weight of a new sample, as in TCP's round-trip estimator.
 	smoothingDivisor = 8
 )
