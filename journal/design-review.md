@@ -64,3 +64,76 @@ These descriptions had become false:
 - **Two meanings of "backup"** (a replica, a file) **and of "admission"** (of a request, of a replica's start). Both are in the
   protocols and the manual.
 - **`test/audit`, the drill's checker and `state`** share no code, so that one mistake cannot pass all three.
+
+## Second review: the rebuilt request path
+
+The rebuild was to end with fewer lines than `6bbbd85` and at most half of its 228 tuning constants. **It misses both goals.** It has
+38% more lines and about as many constants. The packages in the table, except `consensus`, were read in full by someone who wrote
+none of them. Of a shard move, only the planner's loop in `server` was read.
+
+### Counts
+
+Lines are those of the non-test files, with comments and blank lines. A constant is a name in a `const` declaration, found with
+`go/ast`, whose explicit value is not a string or a boolean and does not derive from `iota`. That includes formats, limits on input and
+derived values. It omits unnamed factors such as the 2 in `2*keepaliveInterval`, which the new pool and gateway use freely.
+
+The method behind 228 constants and 120 durations was not recorded. This one gives 229 and 123 with `consensus` and without
+`watch`, and 241 and 124 with both. Each cell has lines, and constants with the durations among them.
+
+| Packages | `6bbbd85` | `fd0d779`, before the rebuild | After this review |
+|---|---|---|---|
+| `server`, `mailbox` | 1,719; 33 (23) | 2,255; 45 (28) | 2,036; 29 (19) |
+| `frontend` | | | 1,767; 38 (14) |
+| `gateway` | 2,131; 41 (13) | 2,957; 60 (21) | 1,878; 33 (6) |
+| `watch` | 649; 12 (1) | 703; 13 (1) | 191; 5 (0) |
+| `node` | | | 545; 6 (5) |
+| `router` | 559; 10 (5) | 562; 10 (5) | 771; 11 (7) |
+| `replica` | 965; 15 (7) | 1,803; 22 (10) | 1,907; 20 (8) |
+| `transport` | 1,450; 33 (11) | 1,554; 35 (12) | 1,183; 23 (8) |
+| `poller`, `framing`, `nonblocking` | | | 1,000; 6 (1) |
+| `clientpool`, now `driver` | 2,226; 60 (41) | 2,226; 60 (41) | 622; 3 (3) |
+| `clientcore` | 363; 2 (1) | 363; 2 (1) | 2,035; 31 (19) |
+| **Total** | **10,062; 206 (102)** | **12,423; 247 (119)** | **13,935; 205 (90)** |
+| `consensus`, `raftadapter` | 2,917; 35 (22) | 3,440; 40 (22) | 3,810; 42 (22) |
+
+Safety fixes and features had added 2,361 lines before the rebuild began. The rebuild added about 1,500, of which the poller is 849:
+the Go runtime did that work before. Only the client halved its constants, from 62 to 34.
+
+### Changed
+
+The review removed 177 lines and 12 constants. Of these, 117 lines and one constant only moved, to `frameconn`.
+
+| Finding | Now |
+|---|---|
+| Five copies of the frame's length, and two other prefixes on peer connections | `framing` |
+| `transport.Conn` served only tools and tests | `frameconn`, which no replica or client uses |
+| Two mailboxes | `mailbox`. The log writer and the applier no longer copy their batches |
+| The gateway and the node each queued calls to keep them out of the running router | The node does |
+| An HTTP server needed four hooks, and the tests combined them differently | `Service.NewHTTPServer` |
+| A socket's prefix and the mesh's smoothed round trip, which only tests used | Removed, with the prefix's test and one assertion on that estimate |
+| A rounded lease clock in the view, a tick for a node without a replica, a second 100 ms timer in the gateway | Removed |
+| Pairs of timeouts, poll intervals and bounds with one purpose | One of each |
+| Each eviction for memory scanned all connections of a loop | One sort for a round |
+| **A fault:** only a loop with 64 connections active in 100 ms probed the link. At a send interval of 1.6 s, 750 connections give about 47, so the interval would be halved on a full link | A loop also probes while an interval is in force |
+
+The simulator has its own copy of the probe, without that condition, and so could not find the fault. A test shows the missing probe;
+the effect on a real link was calculated, not measured. Reading the poller for its assumptions about epoll and `crypto/tls` found no
+fault. `deadcode` found nothing in these packages, and neither did the largest matches of the clone detector.
+
+### Why the rest stays
+
+Halving the constants means deleting mechanisms. The ones below were judged by their recorded scenarios; none was run again without.
+
+| Mechanism | Reason |
+|---|---|
+| The pool's rules for dials, moves, hedges and retries | Nearly all have a [scenario](client-pool.md) that is worse without them. Credit replaced pacing, not the choice of a gateway |
+| HTTP pacers, overflow slots, handshake limits | They act [before admission](http-overload.md), where there is no credit |
+| Two send windows, for peers and snapshots | A snapshot [yields to other traffic](large-state-catch-up.md) and needs over 1 MiB on a long link. Replication [must not yield](peer-connections.md) |
+| Two checksum exchanges | One needs any second replica before each answer. The other needs a majority before a replica discards its data. Merging them changes a safety protocol |
+| Two socket drivers, and a third in the client | Virtual time cannot use epoll, and the client runs on other platforms |
+| The delay of a repeated outage notice | It was measured [only with other changes](client-pacing.md), and may be unnecessary now |
+| `replica.ReplayLog`, which no running replica calls | Moving it would export the decoding of an identity and the first entry |
+
+The best remaining candidate is the two detectors of load: `node` paces by recent requests and 128 connections, and a socket loop by 64
+active connections, at its own interval, which `--round-interval` does not set. One decision could serve both. That needs measurements
+on several machines.
