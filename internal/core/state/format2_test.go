@@ -64,3 +64,13 @@ func TestFormat2KeepsItsEffects(t *testing.T) {
 	}
 	require.Equal(t, [...]uint64{0x89c3859b1a454bd8, 0xc1a1e4127b52f8e}, [...]uint64{h.Position().Checksum, h.getDigest()})
 }
+
+// A retry can reach a replica on which commit 6bbbd85 has stored the rejection, so its text is the same too.
+func TestFormat2LockDelayLastsUntilItsDueWork(t *testing.T) {
+	h := newFormat2Harness(t)
+	h.openLargeSession("/expired", 1, 1000)
+	h.advanceClock(wire.DefaultSessionLease)
+	entry := newLogEntry(nil, newRequest(&wire.Acquire{Path: "/expired/0", SessionId: h.openSession("successor")}))
+	entry.ClockAdvanceNs = int64(time.Second)
+	require.Equal(t, `lock "/expired/0" is in the lock-delay of an expired holder`, h.applyLogEntry(entry)[0].GetError().GetMessage())
+}

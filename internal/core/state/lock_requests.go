@@ -96,7 +96,7 @@ func (m *Machine) newLockHeldError(r reference, path string) *wire.Error {
 	switch {
 	case m.areGrantsSuspended():
 		return wire.NewError(wire.Code_LOCK_HELD, "lock %q is not granted until the leases from before the restore have ended", path)
-	case m.locks.get(r).delayedUntil > m.header.LeaseClock:
+	case m.isDelayed(m.locks.get(r)):
 		return wire.NewError(wire.Code_LOCK_HELD, "lock %q is in the lock-delay of an expired holder", path)
 	default:
 		return wire.NewError(wire.Code_LOCK_HELD, "lock %q is held by another session", path)
