@@ -76,3 +76,35 @@ The Linux items were judged from this project's code, without rereading the kern
   `read` on `/` would give a scraper every file.
 - A client whose endpoints include another cell with the same CA can adopt that cell while its own is unusable.
 - `init` without a restore grants locks at once, also if clients of a destroyed cell still have leases. Sequencers fence them.
+
+## Direct lookups, the write buffer and the commit path
+
+A second review covered the changes to storage, state, consensus and routing after b0cbaf6, without shard groups. It found no lost
+write and no stale read, and one wrong text: in format 2, an acquire in the entry that ends a lock-delay was told "held by another
+session". 6bbbd85 had stored the correct text, and checksums omit it, so only a comparison of whole stores showed the difference
+(`TestFormat2LockDelayLastsUntilItsDueWork`).
+
+| Assumption | Why it holds |
+|---|---|
+| The first table with a key has its newest version | Pebble v2.1.7 `AllLevelsAndSublevels` starts at the newest sublevel, `Layout` lists index blocks in key order, and `PrefixBytes.Search` returns the first equal row |
+| Lookups need no sequence numbers | Nothing is ingested, and each write is flushed and listed before the buffer stops hiding it. Views, range deletions, virtual tables and other key kinds go to Pebble |
+| A rewritten blob file maps a block to a block and a row offset | `blob/blocks.go`, `RemapVirtualBlockID`. Tables and blob files come from one version |
+| A truncated file causes no signal | Files are read with `pread`, not mapped |
+| A state ahead of its log is safe | Its term is durable first, truncation stops at entries that the library has offered, the continuity record follows only syncs, and `alignLog` and `ReplayLog` accept it |
+| A read confirmation cannot be reused | It names the router's process and request, counts by Raft ID against the voters of the answer, and comes only from an admitted replica |
+| Renewal records are bounded | Each lasts only as long as a lease that it started, or the removal of that session |
+| Credit cannot leak | The primary announces a bound and keeps no account. A lane always allows one request |
+
+| Experiment | Result |
+|---|---|
+| 2,000 random logs of 60 entries, generated and applied by 6bbbd85, then by this code | Equal checksums and result codes at every entry. 28 stores differed. In a second sample, each differing store had a differing error text |
+| The same logs with the upgrade at a random entry, in memory and on Pebble with constant flushes and random reopening | Equal responses, positions, digests and remaining leases |
+| Chunks of the write buffer zeroed on release, in those runs, the tests of `kv` and `backup`, and a real cell | No reader held one |
+| Every bit flip and truncation of a small table and its blob file, and lookups against `DB.Get` during flushes and compactions | The right value, or left to Pebble. `lookup_faults_test.go` keeps a sample |
+| Five processes, upgraded from 6bbbd85 by SIGKILL, under conditional keyed writes, reads, renewals and abandoned locks: 81 rounds of pauses, kills of one or all (also without continuity records), transfers, member replacements, `cp -a` rollbacks, flipped and truncated files, full disks and backups | 39,000 writes, 115,000 reads and 290 grants. None was lost, stale, repeated or early, and no renewing session expired |
+
+A power loss with the state ahead of the log and the deferral of renewals were only read, not tried on a real cell. These limits were seen:
+
+- A replica with a full disk does not relay. Requests that reach it wait until it can open its directory, or time out.
+- An idle backup stores the commit of its last entry only with the next write or state flush, up to 10 s later. After a crash in that
+  time, a cold start that loses just this entry is not reported as a conflict there.
