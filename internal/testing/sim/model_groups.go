@@ -78,7 +78,7 @@ func (m *model) executeGroupCommand(c *command) *wire.Response {
 	if rejection := m.checkSessionUse(sessionID, c.operation); rejection != nil {
 		return rejection
 	}
-	switch index, _ := m.group.findWorker(sessionID); {
+	switch index, w := m.group.findWorker(sessionID); {
 	case r.GetReleaseShards() != nil:
 		m.releaseShards(c, r.GetReleaseShards())
 	case m.group.shardCount == 0 || index < 0 && r.GetJoinGroup() == nil:
@@ -88,6 +88,8 @@ func (m *model) executeGroupCommand(c *command) *wire.Response {
 		event := m.newWorkerEvent(wire.Event_WORKER_JOINED, sessionID, m.revision+1)
 		event.Group.WorkerName, event.Group.Value = r.GetJoinGroup().Name, r.GetJoinGroup().Value
 		m.expectEvent(c, event)
+	case r.GetJoinGroup() != nil && w.isLeaving:
+		return newRejection(wire.Code_FAILED_PRECONDITION)
 	case r.GetLeaveGroup() != nil:
 		m.group.workers = slices.Clone(m.group.workers)
 		m.group.workers[index].isLeaving = true

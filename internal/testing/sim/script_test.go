@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"flag"
 	"io"
 	"slices"
 	"strings"
@@ -14,7 +15,7 @@ import (
 )
 
 // seedsPerScript is the number of times that a script runs, each with other delays and Raft IDs.
-const seedsPerScript = 5
+var seedsPerScript = flag.Uint64("sim.script-count", 5, "number of seeds of each scripted test")
 
 func newSettings(replicaCount int) settings {
 	return settings{
@@ -42,7 +43,7 @@ func runScript(t *testing.T, chosen settings, script func(s *simulation, hosts [
 func requireScenario(t *testing.T, scenario func(*simulation)) {
 	t.Helper()
 	run := func(seed uint64, trace io.Writer) Result { return runScenario(seed, trace, scenario) }
-	runSeeds(seedsPerScript, run, func(seed uint64, result Result) bool {
+	runSeeds(*seedsPerScript, run, func(seed uint64, result Result) bool {
 		if result.Violation != nil {
 			t.Errorf("seed %d: %v", seed, result.Violation)
 		}
