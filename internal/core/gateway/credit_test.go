@@ -99,6 +99,35 @@ func TestBatchOfRequestsIsAnsweredInOneWrite(t *testing.T) {
 	require.Zero(t, batch.GetWriteTime(1), "the held reply can replace an acknowledgement")
 }
 
+func TestBatchBoundaryHoldsRepliesWithoutASendInterval(t *testing.T) {
+	const now = time.Minute
+	var batch ReplyBatch
+	addRequest := func(request *wire.Request) { batch.AddRequest(NewCall(&Client{}, request)) }
+	addBatch := func(requests ...*wire.Request) {
+		addRequest(&wire.Request{Operation: &wire.Request_BatchBoundary{BatchBoundary: &wire.BatchBoundary{MaxHoldMs: 100}}})
+		for _, request := range requests {
+			addRequest(request)
+		}
+		addRequest(&wire.Request{Operation: &wire.Request_BatchBoundary{BatchBoundary: &wire.BatchBoundary{}}})
+	}
+	addReply := func(isAwaited bool) time.Duration {
+		defer batch.RecordWrite()
+		batch.AddReply(Reply{Origin: Origin{isAwaited: isAwaited}, Response: &wire.Response{}}, now)
+		return max(batch.GetWriteTime(1)-now, 0)
+	}
+	addBatch(newGet("/a"), newGet("/b"))
+	require.Equal(t, 100*time.Millisecond, addReply(true))
+	require.Zero(t, addReply(true))
+	require.Zero(t, addReply(false), "the batch is answered")
+
+	addBatch(newWatch(&wire.Watch{Path: "/"}))
+	require.Zero(t, addReply(false), "an open read is not awaited")
+
+	addBatch(newGet("/a"), newGet("/b"))
+	addRequest(newGet("/c"))
+	require.Zero(t, addReply(true), "a request has arrived outside a batch")
+}
+
 func TestStatusReachesEveryConnectionWhileOthersClose(t *testing.T) {
 	h := newHarness(t, Limits{})
 	for range 2000 {

@@ -69,14 +69,23 @@ type ReplyBatch struct {
 	awaitedCount int
 	// knownInterval is the send interval that the client has, or gets with the held replies. Its timeouts allow for no more.
 	knownInterval time.Duration
-	deadline      time.Duration
-	isHolding     bool
+	// requestedHold is that of the latest wire.BatchBoundary, or 0 after a request outside a batch.
+	requestedHold, deadline time.Duration
+	isInBatch, isHolding    bool
 }
 
 // AddRequest precedes Gateway.Submit.
 func (b *ReplyBatch) AddRequest(call *Call) {
 	if b.deadline = 0; call.isAwaited {
 		b.awaitedCount++
+	}
+	switch boundary := call.routed.Request.GetBatchBoundary(); {
+	case boundary.GetMaxHoldMs() != 0:
+		b.isInBatch, b.requestedHold = true, time.Duration(boundary.MaxHoldMs)*time.Millisecond
+	case boundary != nil:
+		b.isInBatch = false
+	case !b.isInBatch:
+		b.requestedHold = 0
 	}
 }
 
@@ -85,6 +94,9 @@ func (b *ReplyBatch) AddReply(reply Reply, now time.Duration) {
 	response := reply.Response
 	if !b.isHolding {
 		b.isHolding, b.deadline = true, now+b.knownInterval
+		if b.requestedHold > 0 && b.awaitedCount > 0 {
+			b.deadline = now + b.requestedHold
+		}
 	}
 	if response.Credit != nil {
 		b.knownInterval = time.Duration(response.Credit.SendIntervalMs) * time.Millisecond
