@@ -151,7 +151,9 @@ func (w *watchCall) readHistory(g *Gateway) {
 	}
 	if len(events) > 0 && w.mirror.isEnabled {
 		g.enqueueMirror(w, events[len(events)-1].Revision)
-	} else if (len(events) > 0 || w.isProgressDue) && !w.sendEvents(g, events, cursor) {
+		events = nil
+	}
+	if (len(events) > 0 || w.isProgressDue) && !w.sendEvents(g, events, cursor) {
 		return
 	}
 	if w.cursor = cursor; cursor < g.history.GetRevision() {

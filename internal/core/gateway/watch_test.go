@@ -218,3 +218,17 @@ func TestMirrorReceivesFilesOnlyWithinTheMemory(t *testing.T) {
 	require.Nil(t, mirror.getLastBatch().Update)
 	require.Equal(t, h.confirmedRevision, mirror.getLastBatch().Cursor)
 }
+
+func TestMirrorIsNotifiedWhileEveryUpdateIsTooLarge(t *testing.T) {
+	h := newHarness(t, Limits{})
+	mirror := h.connect()
+	mirror.call(newWatch(&wire.Watch{Path: "/a", Recursive: true, TreeUpdates: true}))
+	for range 10 {
+		for index := range 12 {
+			h.mutate(newPut(wire.MaxFileSizeBytes, fmt.Sprint("/a/", index)))
+		}
+		h.runRound()
+	}
+	require.Greater(t, len(mirror.responses), 1)
+	require.Nil(t, mirror.getLastBatch().Update)
+}
