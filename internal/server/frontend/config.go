@@ -20,7 +20,7 @@ type Config struct {
 	// MaxConnections counts framed and HTTP connections. It is lowered to what the descriptor
 	// limit allows, which is also the default.
 	MaxConnections int
-	// IdleTimeout closes a framed connection from which no complete frame could be read for this long.
+	// IdleTimeout closes a framed connection that has neither sent a complete frame nor read a part of a backup for this long.
 	IdleTimeout time.Duration
 
 	// Wake makes the loop that owns the gateway.Gateway start a round. It must not block.

@@ -93,6 +93,9 @@ func (c *connection) sendReply(reply gateway.Reply) {
 		c.evict("a response exceeds the size of a frame")
 		return
 	}
+	if reply.Response.GetBackup() != nil {
+		c.idleDuration = 0 // The client of a backup sends nothing, and gets a chunk only after it has read earlier ones.
+	}
 	c.socket.Append(reply.Response)
 	c.chargedBytes += reply.ChargedBytes
 	c.batch.AddReply(reply, c.loop.now)
@@ -118,8 +121,9 @@ func (c *connection) maybeFlush() (isFlushed bool) {
 	return true
 }
 
+// evict ignores a connection that is closed, or that is still being set up.
 func (c *connection) evict(reason string) {
-	if !c.isClosed && c.hello == nil {
+	if _, isServed := c.loop.connections[c]; isServed {
 		c.close()
 		c.loop.service.recordEviction(&c.client, reason)
 	}

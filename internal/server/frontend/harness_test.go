@@ -40,7 +40,7 @@ type testGateway struct {
 	lateProbesPerRound atomic.Int64
 
 	mutex  sync.Mutex
-	backup []byte
+	backup io.Reader
 	// While isHolding is set, requests are executed but their responses wait in held.
 	isHolding bool
 	held      []func()
@@ -51,7 +51,7 @@ func startGateway(t testing.TB, config Config, credentials *pki.Credentials) *te
 	store := &hookedStore{Store: kv.NewMemoryStore()}
 	machine, err := state.Open(store)
 	require.NoError(t, err)
-	g := &testGateway{Machine: machine, t: t, store: store}
+	g := &testGateway{Machine: machine, t: t, store: store, backup: io.MultiReader()}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	wakeups := make(chan struct{}, 1)
@@ -175,7 +175,7 @@ func (g *testGateway) writeBackup(_ context.Context, w io.Writer, _ uint64) erro
 	g.mutex.Lock()
 	backup := g.backup
 	g.mutex.Unlock()
-	_, err := w.Write(backup)
+	_, err := io.Copy(w, backup)
 	return err
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"io"
 	"slices"
 	"testing"
 
@@ -183,19 +184,53 @@ func TestStreamEndsWhenThePermissionIsRemoved(t *testing.T) {
 	}), 1)
 }
 
-func TestBackupArrivesInChunks(t *testing.T) {
-	g := startGateway(t, Config{}, nil)
+func (g *testGateway) startBackup(source io.Reader) *testClient {
 	g.mutex.Lock()
-	g.backup = make([]byte, 24<<20+17)
-	_, _ = rand.Read(g.backup)
+	g.backup = source
 	g.mutex.Unlock()
 	c := g.connect()
 	c.send(&wire.Request{Operation: &wire.Request_SaveBackup{SaveBackup: &wire.SaveBackup{}}})
+	return c
+}
+
+func (g *testGateway) runOnSocketLoops(run func(*socketLoop)) {
+	for _, loop := range g.service.loops {
+		done := make(chan struct{})
+		loop.outputs.Put(output{run: func() { run(loop); close(done) }})
+		<-done
+	}
+}
+
+func TestBackupOutlastsTheIdleTimeout(t *testing.T) {
+	g := startGateway(t, Config{IdleTimeout: 1000 * sweepInterval}, nil)
+	reader, writer := io.Pipe()
+	defer writer.Close()
+	c := g.startBackup(reader)
+	for range 3 {
+		remainingBytes, err := writer.Write(make([]byte, 1<<20))
+		require.NoError(t, err)
+		for remainingBytes > 0 {
+			remainingBytes -= len(c.receive().GetBackup().Data)
+		}
+		g.runOnSocketLoops(func(loop *socketLoop) {
+			for range 600 {
+				loop.nextSweepAt = 0
+				loop.maybeSweep()
+			}
+		})
+		require.Zero(t, g.service.Statistics().EvictedConnections)
+	}
+}
+
+func TestBackupArrivesInChunks(t *testing.T) {
+	expected := make([]byte, 24<<20+17)
+	_, _ = rand.Read(expected)
+	c := startGateway(t, Config{}, nil).startBackup(bytes.NewReader(expected))
 	var actual []byte
 	for isLast := false; !isLast; {
 		response := c.receive()
 		require.Nil(t, response.Error)
 		actual, isLast = append(actual, response.GetBackup().Data...), response.GetBackup().Last
 	}
-	require.True(t, bytes.Equal(g.backup, actual))
+	require.True(t, bytes.Equal(expected, actual))
 }

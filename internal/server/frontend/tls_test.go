@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"crypto/tls"
+	"maps"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
+	"github.com/rookline/lockcell/internal/network/framing"
 	"github.com/rookline/lockcell/internal/network/pki"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/testing/pkitest"
@@ -67,10 +69,19 @@ func TestRemovingAnAuthorityClosesItsConnections(t *testing.T) {
 	}
 	g := startGateway(t, Config{}, credentials[0])
 	alice, bob := connect(t, g.address, credentials[1]), connect(t, g.address, current.Load("bob", pki.RoleClient))
+	withoutHello, err := tls.Dial("tcp", g.address, credentials[1].ClientConfig())
+	require.NoError(t, err)
+	defer withoutHello.Close()
+	waitUntil(t, "the handshakes are complete", func() bool { return len(maps.Collect(g.service.verifications.Range)) == 3 })
+
 	pkitest.WriteBundle(t, serverFiles.CA, current)
 	waitUntil(t, "a connection is evicted", func() bool { return g.service.Statistics().EvictedConnections == 1 })
-	_, err := alice.ReadFrame()
+	_, err = alice.ReadFrame()
 	require.Error(t, err)
+	g.service.evictUntrusted()
+	g.runOnSocketLoops(func(*socketLoop) {})
+	_ = framing.Write(withoutHello, &wire.ClientHello{ProtocolVersion: wire.ProtocolVersion}) // It fails after setupTimeout.
+	waitUntil(t, "one connection remains", func() bool { return g.service.Statistics().Connections == 1 })
 	require.Nil(t, bob.call(newPing()).Error)
 }
 
