@@ -45,6 +45,7 @@ func waitForLog(t *testing.T, replica *servertest.Replica, text string) {
 func TestScrubRepairsUnreadDamageOnceTheCellCanLoseTheReplica(t *testing.T) {
 	cell := servertest.Start(t, servertest.Options{Configure: func(config *server.Config) {
 		config.ScrubDelay, config.ScrubInterval = 50*time.Millisecond, 200*time.Millisecond
+		config.Storage.FlushInterval = 2 * time.Second
 	}})
 	primary, backups := cell.WaitUntilHealthy()
 	damaged, stopped := backups[0], backups[1]
