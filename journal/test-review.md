@@ -1,6 +1,6 @@
-# Review of the tests changed since 6bbbd85
+# Reviews of changed tests
 
-This review was independent of the changes, and includes the last section of [test-corrections.md](test-corrections.md).
+The first review covers the tests changed since `6bbbd85`. It was independent of the changes, and includes the last section of [test-corrections.md](test-corrections.md).
 A verdict comes from reading unless it names a mutation of the product. The corrections in the last column had no second review.
 
 ## Weaker, and restored
@@ -101,3 +101,36 @@ These tests compare the ends of contexts, as they always did. The audit now comp
 
 With batched releases, the table's test no longer expects one request for each move. It allows 10 requests besides the releases, as before,
 and fewer releases than moves. The reviewer made that change, and nobody else has read it.
+
+## The rewritten request path (since `b0cbaf6`)
+
+This review was independent of the rewrite. It compared every deleted or changed test with its replacement, except those of
+`client/shards`. A verdict comes from reading unless it says otherwise.
+
+| Lost check | Correction |
+|---|---|
+| `TestPacedRequestLeavesBeforeItsDeadline` | The behavior was lost too: a call with a timeout below the send interval failed, and was sent afterwards. `TestRequestWaitsForTheSendIntervalOnlyHalfwayToItsDeadline` failed before the fix |
+| `TestPacingKeepsASessionWithTheMinimumLeaseSafe` | `TestCongestionKeepsASessionWithTheMinimumLeaseSafe`, with refusals and the longest send interval |
+| The bound of the events in memory, and a healthy watch beside 500 stalled ones | `TestHistoryRetainsOnlyTheNewestEventsThatFitItsLimit`, and a second client in `TestStalledWatchesAreBoundedAndLearnOfCompaction` |
+| Every delivered watch batch fits a frame | In `requireEvents` |
+| `TestReadsOfALargeLockRunAsListings`, `TestFirstBurstOfLargeReadsMovesToTheListings` | The first, on the pure gateway, where every burst is a first one |
+| A partial frame that holds memory for seconds | `TestPartialFrameCannotExhaustTheMemoryForLong` |
+| `TestLargeWatchBatchIsChargedWhileItIsSent` | `TestWatchBatchIsChargedWhileItIsSent` |
+| The rejection of `tree_updates` with `locks`, and of a `max_hold_ms` below 10 | Two cases of `TestInvalidRequestNamesCause` |
+
+| Weaker, because the design changed | What covers it |
+|---|---|
+| `TestCongestedCellGetsFewerPacketsThanRequests` required a third of the packets after late or refused replies | Latency no longer paces a client. `TestLateOrRefusedRepliesDoNotMultiplyPackets` bounds the extra packets, and `TestFlowControl` checks the goal: sessions survive a full link |
+| `TestUnreadHTTPResponsesStayWithinTheBufferLimit` charged the body of any handler | The gateway charges the responses that it produces, before they exist: `TestStalledReadersStayWithinTheMemoryAndReleaseTheirCredit`. Metrics and static pages are not charged |
+| `TestOnlyAnOvertakenRequestIsResent`, and the backoff of resends | A connection loses no single message. A reconnect resends at once, and `TestStalledLaneResendsWithTheSameRequestID` has an overtaken request |
+
+| As strict | Reason |
+|---|---|
+| The other tests of pacing and of `BatchBoundary` | The client sends no boundaries. Latency must be normal at once after a fault, formerly after 10 s or 2 minutes |
+| The other tests of the watch hub, of mirrors and of a lagging replica | Ported to the pure gateway, with a real state machine |
+| `TestListingsRunInFewTasksAndInTurn` | It also requires fairness. The excess waits instead of being refused |
+| `TestSlowReaderOfRelayedLargeFilesGetsRetryableErrors` | The same bound. Local reads must now all succeed: `TestLargeReadsWaitForTheirClientAndDelayNoWrite` |
+| The mesh's tests | Each has a successor, all but one on virtual time. The memory accounts of connections are checked by the cleanup of every frontend test |
+| The simulation | No check or required state was removed, and watches, lock waits and leaks of the gateway are new. `TestPrimaryWithASlowDiskHandsOver` restores the disk only after its assertion, and `TestDamagedPrimaryRepairsNoReplicaFromItsState` omits scrubs that could find the damage first |
+| The state's reference model | It follows the new rule that a lock-delay ends by the clock, and adds that no acquire passes a waiter. No existing script changed |
+| The tests of storage and of `test/` | Only names changed, and transcripts ignore `credit` |
