@@ -43,6 +43,10 @@ The first version passed its tests with large files. Runs with real processes fo
 Subtracting the compaction in progress from the tables' size looked more exact, but would admit writes at the start of every
 compaction, before it has written anything. Counting its output twice only refuses a little early.
 
+The unflushed log is no bound on the state's growth: a small file takes about three times its entry, and as much again in a
+compaction. On a busy machine, where flushes fell behind, `TestCellThatSmallFilesHaveFilledRecoversThroughDeletion` therefore refused writes too late, and
+every compaction failed with 48 MiB of 128 free. The write buffers now count at their real size, for the flush and for its compaction.
+
 ## Not solved
 
 A replica that needs a snapshot which does not fit beside its old state retries until enough files are deleted. One whose smaller disk

@@ -50,6 +50,20 @@ func (fullFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{TotalBytes: 8 << 20}, nil
 }
 
+// Small files take several times their size in the log, which is empty here.
+func TestSpaceForAFlushAndItsCompactionIsCountedBeforeTheFlush(t *testing.T) {
+	directory := openDirectory(t, testPath, Options{FS: fullFS{vfs.NewMem()}, FlushInterval: time.Hour})
+	writes := directory.Store().NewBatch()
+	for index := range uint64(1000) {
+		writes.Set(generateValue(2 * index)[:1000], nil)
+	}
+	require.NoError(t, writes.Commit(1))
+	before := directory.MeasureSpace()
+	require.NoError(t, directory.state.Load().Flush())
+	require.GreaterOrEqual(t, min(before.UnflushedBytes, before.CompactionBytes), uint64(1000*1000))
+	require.Zero(t, directory.MeasureSpace().UnflushedBytes)
+}
+
 const blobValueCount, blobValueBytes = 400, 16 << 10
 
 // openWithScatteredDeletions returns a restarted directory in which a fifth of the values of a blob file are deleted.

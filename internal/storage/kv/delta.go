@@ -70,6 +70,7 @@ type delta struct {
 	deletedRanges atomic.Pointer[[]deletedRange]
 	// committedEnd is the position after the last committed batch, or 0 before the first.
 	committedEnd   atomic.Uint32
+	committedBytes atomic.Uint64
 	referenceCount atomic.Int32
 	// partitions lists the keys by their first byte, so that a scan visits only keys of its own kind.
 	partitions [math.MaxUint8 + 1]partition
