@@ -47,6 +47,10 @@ The unflushed log is no bound on the state's growth: a small file takes about th
 compaction. On a busy machine, where flushes fell behind, `TestCellThatSmallFilesHaveFilledRecoversThroughDeletion` therefore refused writes too late, and
 every compaction failed with 48 MiB of 128 free. The write buffers now count at their real size, for the flush and for its compaction.
 
+The same test then filled a disk during `rm` in 2 of 7 runs, because tombstones and events double the tables before a compaction frees
+anything. Compacting without a pause during deletions left 0-15 MiB free at the worst moment, and failed 1 of 9 runs. Counting the tables twice
+does not depend on timing, and left 26-45 MiB in 12 runs. A small disk holds about a third fewer small files.
+
 ## Not solved
 
 A replica that needs a snapshot which does not fit beside its old state retries until enough files are deleted. One whose smaller disk

@@ -83,14 +83,15 @@ func (d *Database) CompactAll(ctx context.Context) {
 	}
 }
 
-// EstimateCompactionBytes omits blob files, which blobPolicy keeps out of the compactions that could not hold them.
+// EstimateCompactionBytes counts the tables twice: for the tombstones of all their keys, and for the compaction that
+// removes both. It omits blob files, which blobPolicy keeps out of the compactions that could not hold them.
 func (s *Store) EstimateCompactionBytes() uint64 {
 	if s.Acquire() != nil {
 		return 0
 	}
 	defer s.Release()
 	// The size of a compaction in progress is not subtracted: it may have written nothing yet.
-	return uint64(min(s.Pebble.Metrics().Total().TablesSize, disk.MaxCompactionBytes))
+	return uint64(min(2*s.Pebble.Metrics().Total().TablesSize, disk.MaxCompactionBytes))
 }
 
 // Compact frees the space of deleted and overwritten records if space needs that or isForced is set. Blob files are then rewritten in
