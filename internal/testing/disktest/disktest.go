@@ -139,6 +139,22 @@ type hookedFile struct {
 	vfs.File
 	fs   *FS
 	path string
+	// offset is that of the next Write.
+	offset int64
+}
+
+func (f *hookedFile) Write(data []byte) (int, error) {
+	count, err := f.File.Write(data)
+	f.offset += int64(count)
+	return count, err
+}
+
+// WriteAt avoids that of vfs.MemFS, which extends a file one byte at a time. Write may modify its argument.
+func (f *hookedFile) WriteAt(data []byte, offset int64) (int, error) {
+	if offset == f.offset {
+		return f.Write(slices.Clone(data))
+	}
+	return f.File.WriteAt(data, offset)
 }
 
 func (f *hookedFile) Sync() error {
