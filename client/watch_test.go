@@ -127,3 +127,17 @@ func TestWatchIsServedWhileEveryGatewayLags(t *testing.T) {
 		require.NoError(t, <-result)
 	})
 }
+
+func TestOnlyWatchOfALostConnectionResumesAtOnce(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		f := newFixture(t)
+		watcher := f.startWatch(client.WatchOptions{})
+		time.Sleep(10 * time.Second)
+		active, _ := f.recorder.GetConnections()
+		f.network.Refuse(active)
+		start := time.Now()
+		f.putFile("/d/a", "")
+		require.NoError(t, getError(watcher.Next(f.getContext())))
+		require.Less(t, time.Since(start), 100*time.Millisecond)
+	})
+}

@@ -172,8 +172,12 @@ func (p *Pool) removeConnection(c *connection, kind ConnectionEventKind, cause e
 	for _, tag := range slices.Sorted(maps.Keys(c.copies)) {
 		p.handleLostCopy(c.copies[tag].call, loss, now)
 	}
+	readDelay := moveDelay
+	if len(c.reads) == 1 {
+		readDelay = 0 // Reopening it costs no more than resending a call, and a shard worker has no other source of grants.
+	}
 	for _, call := range c.reads { // The order of timers does not depend on that of its insertions.
-		p.handleLostRead(call, loss, now)
+		p.handleLostRead(call, loss, readDelay, now)
 	}
 	c.copies = nil
 }

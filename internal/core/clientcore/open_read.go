@@ -91,7 +91,7 @@ func (p *Pool) handleReadResponse(call *Call, response *wire.Response, now time.
 		call.connection.recordReply(code, now)
 		call.errorCount++
 		call.retryAt = p.getRetryTime(call.errorCount, now)
-		p.handleLostRead(call, response.GetError(), now)
+		p.handleLostRead(call, response.GetError(), moveDelay, now)
 	case batch == nil || response.GetError() != nil:
 		call.detachRead()
 		p.endCallWithReply(call, Rejected, response)
@@ -107,10 +107,10 @@ func (p *Pool) handleReadResponse(call *Call, response *wire.Response, now time.
 }
 
 // handleLostRead processes the end of a read at its gateway.
-func (p *Pool) handleLostRead(call *Call, loss *wire.Error, now time.Duration) {
+func (p *Pool) handleLostRead(call *Call, loss *wire.Error, meanDelay, now time.Duration) {
 	call.detachRead()
 	call.lastError = loss
-	p.timers.moveCall(call, max(call.retryAt, p.getMoveTime(call, moveDelay, now)))
+	p.timers.moveCall(call, max(call.retryAt, p.getMoveTime(call, meanDelay, now)))
 }
 
 // selectReadTarget returns the connection for open reads. A stale gateway refuses them, so a stalled one is better.
