@@ -28,3 +28,31 @@ The primary has few clients, so it uses the count that its backups report for el
 log for two rounds every 500 ms. The loop now sends them.
 
 **Not moved.** The supervisor and the snapshot transfer are blocking I/O, and the simulator still models them.
+
+## Measurements
+
+Five 4-core machines, 100,000 files and 9 s a run; one run each unless stated. Hosts took up to a fifth of a machine's CPU at times,
+so only large differences in latency mean anything.
+
+| Reference load | Cores | Median read, write (ms) | p99 (ms) |
+|---|---|---|---|
+| The topology alone, 1 ms | 2.3 | 6, 9 | 17 |
+| `6bbbd85` | 5.8 | 9, 12 | 31 |
+| Rounds of 1 ms | 5.0 | 12, 17 | 43 |
+| The same, `GOMAXPROCS=8` | 5.0 | 13, 19 | 40 |
+| **Rounds of 2 ms**, `GOMAXPROCS=8` | 4.0 | 15, 21 | 32 |
+
+At five times the rates the round trip to the primary stayed at 6-14 ms while reads took 100-450 ms, so the queue was in the process.
+An execution trace showed the socket loops waiting for the state's read lock during half of their time: each sequencer check waited for
+one whole entry. Those reads now run in one batch between two entries. The p99 went from 378-497 ms in four runs to 198 and 256 ms.
+
+| Also tried, at 3 to 5 times the rates | Result |
+|---|---|
+| Rounds of 4 ms; one socket loop; `GOMAXPROCS=3` | p99 about twice as high in one group of machines, and no higher in another for the first two |
+| `GOMAXPROCS` of 6 or 8; profile-guided optimization (four pairs of runs) | No difference beyond the noise |
+| `GOGC=300` | No gain, and 986 MB instead of 541 |
+| `SO_PRIORITY` on peer sockets | No gain |
+| Compactions that sleep for two thirds of their time (three pairs) | 396, 475 and 668 ms against 997, 528 and 611: within the noise |
+
+What remains at five times the rates is CPU. The network tunnel takes about 1.5 cores of a gateway's machine and lockcell 1.6, and its
+threads wait for a core twice as long as they run. Under repeated kills three gateways carry all clients.

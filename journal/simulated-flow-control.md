@@ -42,3 +42,20 @@ gateway: no gain in five runs.
 
 Omitting `read_cost_bytes` failed no scenario: the small writes took 170 ms. Reconnect storms and mass moves of open reads depend on
 the CPU time of handshakes and requests, which this simulation lacks; the [pool's own model](client-pool.md) covers them.
+
+## Real links disagreed
+
+`rookline` with 50,000 files and six pauses ran on five machines, each behind `tc tbf` with 9,000 packets a second and a queue of
+200 ms. Samples of one failing run showed the interval swinging between 100 and 1,400 ms, the queue nearly always full, and reads
+waiting 1-5 s for consensus even on gateways whose own link was idle. A decrease of an eighth per 100 ms is far faster than clients
+learn of it. The simulator showed this only once in 60 seeds, after the round interval had changed to 2 ms.
+
+| Version | Runs with jeopardy | p99 (s) | Longest takeover (s) |
+|---|---|---|---|
+| As above | 3 of 12 | 3.3-33, and one unfinished | 16-54 |
+| A floor after a refill that halves in 9 s, and rounds of a hundredth of the interval (measured together) | 0 of 6 | 1.9-4.3 | 14-22 |
+| **A floor that reaches 0 in 8 s** | 0 of 6 | 2.1-6.9 | 13-22 |
+
+The first floor decayed once per sample, so a gateway that its clients had left kept an interval of 0.8 s. One run of the last row
+failed the checker's bound for P5 with three late takeovers. After a link has filled repeatedly, latency now needs up to 10 s to
+return to normal. A batch still costs over two packets, because the kernel acknowledges a request that waits for 40 ms.

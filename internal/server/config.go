@@ -47,9 +47,6 @@ type Config struct {
 	// scrub, and ScrubInterval that from a successful one. Zero selects the default.
 	ScrubDelay, ScrubInterval time.Duration
 
-	// RoundInterval is the shortest time between two rounds under load.
-	RoundInterval time.Duration
-
 	Timing            consensus.Timing
 	LogRetentionBytes uint64
 	Storage           datadir.Options
@@ -96,8 +93,8 @@ func (c *Config) Validate() error {
 	if err := c.Timing.Validate(); err != nil {
 		return err
 	}
-	if c.RoundInterval < 0 || c.RoundInterval > c.Timing.HeartbeatInterval {
-		return fmt.Errorf("round interval %v is outside [0, heartbeat interval %v]", c.RoundInterval, c.Timing.HeartbeatInterval)
+	if c.Gateway.RoundInterval < 0 {
+		return fmt.Errorf("round interval %v is negative", c.Gateway.RoundInterval)
 	}
 	return nil
 }

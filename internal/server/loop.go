@@ -47,7 +47,7 @@ func (s *server) runLoop(ctx context.Context) {
 		n.Flush()
 		s.mesh.Flush()
 		s.service.Flush(n.Gateway())
-		s.mesh.Sleep(n.NextRound(s.config.RoundInterval) - readClock())
+		s.mesh.Sleep(n.NextRound(min(s.config.Gateway.RoundInterval, s.config.Timing.HeartbeatInterval)) - readClock())
 	}
 }
 

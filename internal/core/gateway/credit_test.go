@@ -73,6 +73,12 @@ func TestSendIntervalFollowsOnlyAFullLink(t *testing.T) {
 	require.Zero(t, getIntervalAfter(3*time.Second, ProbesPerPeriod, 0))
 	require.Equal(t, maxSendInterval, getIntervalAfter(2*time.Second, ProbesPerPeriod, ProbesPerPeriod))
 	require.Zero(t, getIntervalAfter(4*time.Second, 0, 0), "the clients have left")
+
+	require.Equal(t, maxSendInterval, getIntervalAfter(2*time.Second, ProbesPerPeriod, ProbesPerPeriod))
+	refillInterval := getIntervalAfter(time.Second, ProbesPerPeriod, 0)
+	getIntervalAfter(time.Second, ProbesPerPeriod, ProbesPerPeriod)
+	require.Greater(t, getIntervalAfter(3*time.Second, ProbesPerPeriod, 0), refillInterval, "the link has filled during a decrease")
+	require.Zero(t, getIntervalAfter(6*time.Second, ProbesPerPeriod, 0))
 }
 
 func TestBatchOfRequestsIsAnsweredInOneWrite(t *testing.T) {

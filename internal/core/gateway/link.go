@@ -20,13 +20,18 @@ const (
 	minSendInterval     = 50 * time.Millisecond
 	maxSendIntervalStep = 400 * time.Millisecond
 	maxSendInterval     = 4 * maxSendIntervalStep
+	floorDuration       = 5 * maxSendInterval
 )
 
 // linkMonitor derives the send interval from TCP acknowledgements. Kernels send those, so neither a failover nor a busy
 // process delays them, and the link counts as full only if many clients that have just sent a request are affected.
 type linkMonitor struct {
 	sendInterval, periodEnd, sampledAt, nextIncreaseAt time.Duration
-	probeCount, lateCount                              int
+	// The link last filled during a decrease at refilledAt, when the interval was refillInterval.
+	refilledAt, refillInterval time.Duration
+	// isDecreasing is set while the last change of sendInterval was a decrease.
+	isDecreasing          bool
+	probeCount, lateCount int
 }
 
 // ReportProbe reports whether a probed connection has failed to acknowledge a packet within its timeout.
@@ -37,7 +42,7 @@ func (g *Gateway) ReportProbe(isLate bool) {
 }
 
 // advance raises the interval if a quarter of a sample was late, once the previous increase has had time to take effect.
-// Any other sample lowers it by an eighth. A congested link yields few probes, so their absence halves it only after a whole
+// Any other sample lowers it by an eighth, to the floor. A congested link yields few probes, so their absence halves it only after a whole
 // interval. journal/simulated-flow-control.md has the alternatives.
 func (m *linkMonitor) advance(now time.Duration) (isNewPeriod bool) {
 	if now < m.periodEnd {
@@ -50,8 +55,11 @@ func (m *linkMonitor) advance(now time.Duration) (isNewPeriod bool) {
 	case !hasSample:
 		m.sendInterval /= 2
 	case 4*m.lateCount < m.probeCount:
-		m.sendInterval -= m.sendInterval / 8
+		m.sendInterval, m.isDecreasing = max(m.sendInterval-m.sendInterval/8, min(m.getFloor(now), m.sendInterval)), true
 	case now >= m.nextIncreaseAt && !defect.IsEnabled(defect.OmitSendInterval):
+		if m.isDecreasing {
+			m.refilledAt, m.refillInterval, m.isDecreasing = now, m.sendInterval, false
+		}
 		m.sendInterval = min(max(4*m.sendInterval, minSendInterval), m.sendInterval+maxSendIntervalStep, maxSendInterval)
 		m.nextIncreaseAt = now + min(m.sendInterval/2, maxSendIntervalStep)
 	}
@@ -60,6 +68,13 @@ func (m *linkMonitor) advance(now time.Duration) (isNewPeriod bool) {
 	}
 	m.probeCount, m.lateCount, m.sampledAt = 0, 0, now
 	return true
+}
+
+// getFloor returns a lower bound that falls from twice refillInterval to 0, slowly at first. Clients learn of a decrease
+// only with their next batch, so without it a lasting overload would refill the queue that consensus shares every second.
+func (m *linkMonitor) getFloor(now time.Duration) time.Duration {
+	age := min(float64(now-m.refilledAt)/float64(floorDuration), 1)
+	return time.Duration(2 * float64(m.refillInterval) * (1 - age*age))
 }
 
 // ReplyBatch decides when a driver writes the replies that it holds for one connection, so that a packet of the client

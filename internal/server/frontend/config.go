@@ -22,6 +22,8 @@ type Config struct {
 	MaxConnections int
 	// IdleTimeout closes a framed connection that has neither sent a complete frame nor read a part of a backup for this long.
 	IdleTimeout time.Duration
+	// RoundInterval is the shortest time between two rounds under load.
+	RoundInterval time.Duration
 
 	// Wake makes the loop that owns the gateway.Gateway start a round. It must not block.
 	Wake func()

@@ -23,7 +23,7 @@ func (l *socketLoop) maybeStartProbe(c *connection) {
 	if !l.isPaced && l.service.getSnapshot().hello.Credit.GetSendIntervalMs() == 0 {
 		return
 	}
-	l.nextProbeAt = max(l.nextProbeAt, l.now-roundInterval) + gateway.ProbePeriod*time.Duration(len(l.service.loops))/gateway.ProbesPerPeriod
+	l.nextProbeAt = max(l.nextProbeAt, l.now-max(l.service.config.RoundInterval, retryInterval)) + gateway.ProbePeriod*time.Duration(len(l.service.loops))/gateway.ProbesPerPeriod
 	// In this order, an acknowledgement between the two system calls lowers expectedBytes.
 	acknowledgedBytes, minRoundTrip := c.socket.ReadAcknowledgements()
 	if pendingBytes := c.socket.UnacknowledgedBytes(); acknowledgedBytes > 0 && pendingBytes <= gateway.SmallMessageBytes {

@@ -12,9 +12,10 @@ import (
 
 const (
 	// A loop that has had input from minPacedConnectionCount connections in the last gateway.ProbePeriod polls once
-	// in each roundInterval, instead of waking for each packet. A few clients therefore never wait for a timer.
+	// in each Config.RoundInterval, instead of waking for each packet. A few clients therefore never wait for a timer.
 	minPacedConnectionCount = 64
-	roundInterval           = time.Millisecond
+	// retryInterval is the wait for a held response or for a Gateway that is behind.
+	retryInterval = time.Millisecond
 	// maxReadStall is how long reads may block the goroutine of a loop before another continues the loop.
 	maxReadStall = 5 * time.Millisecond
 )
@@ -87,10 +88,10 @@ func (l *socketLoop) waitForRound() []*poller.Socket {
 	s := l.service
 	timeout := l.nextSweepAt - l.now
 	if l.isPaced {
-		l.poller.Sleep(l.now + roundInterval - s.readClock())
+		l.poller.Sleep(l.now + s.config.RoundInterval - s.readClock())
 	}
 	if len(l.unflushed) > 0 || s.ctx.Err() != nil {
-		timeout = roundInterval
+		timeout = retryInterval
 	}
 	ready := l.poller.Wait(timeout)
 	if l.now = s.readClock(); l.now >= l.periodEnd {
@@ -115,7 +116,7 @@ func (l *socketLoop) postInputs() {
 	}
 	l.unpostedInputs, l.needsWake = truncate(l.unpostedInputs), false
 	for ; waitingCount >= maxInputsPerRound && l.service.ctx.Err() == nil; waitingCount = l.inputs.PutWithoutWakeup() {
-		l.poller.Sleep(roundInterval)
+		l.poller.Sleep(retryInterval)
 	}
 }
 
