@@ -76,6 +76,9 @@ func (p *Pool) Start(call *Call, now time.Duration) {
 		call.openRead = &openRead{startedAt: now, cursor: call.Request.GetWatch().GetAfterRevision()}
 	}
 	p.renewalNumber = max(p.renewalNumber, call.Request.GetRenewSessions().GetNumber())
+	if leaseMs := call.Request.GetCreateSession().GetLeaseMs(); leaseMs != 0 {
+		p.minLease = min(p.minLease, max(time.Duration(leaseMs)*time.Millisecond, wire.MinSessionLease))
+	}
 	p.dials.recordCall(now)
 	p.enqueueCall(call, now)
 	p.failCallsIfRejected()
@@ -216,11 +219,15 @@ func (p *Pool) checkProgress(call *Call, now time.Duration) time.Duration {
 }
 
 func (p *Pool) getCallStallDelay(call *Call) time.Duration {
-	delay := p.getStallDelay(call.connection)
-	if p.isLatestRenewal(call) {
-		return min(delay, maxRenewalStallDelay+call.connection.getSendInterval())
+	switch delay, interval := p.getStallDelay(call.connection), call.connection.getSendInterval(); {
+	case !p.isLatestRenewal(call):
+		return delay
+	case interval == 0:
+		return min(delay, maxRenewalStallDelay)
+	default:
+		// A probe now takes several intervals, so the renewal must be hedged before the next one supersedes it.
+		return min(delay, maxRenewalStallDelay+interval, p.minLease/(renewalsPerLease+1)-wire.MaxRenewalDeferral)
 	}
-	return delay
 }
 
 func (p *Pool) isLatestRenewal(call *Call) bool {

@@ -81,6 +81,8 @@ type Pool struct {
 	lastTag    uint64
 	// renewalNumber is that of the latest renewal, which supersedes the earlier ones.
 	renewalNumber uint64
+	// minLease is the shortest session lease that was requested, and at most the default.
+	minLease time.Duration
 
 	roundTrip roundTripEstimator
 	budget    retryBudget
@@ -94,7 +96,7 @@ type Pool struct {
 
 // NewPool returns a Pool that dials at its first Advance.
 func NewPool(config PoolConfig, now time.Duration) *Pool {
-	p := &Pool{config: config, maintainAt: now, windowBytes: math.MaxInt, phase: config.Random.Float64()}
+	p := &Pool{config: config, maintainAt: now, windowBytes: math.MaxInt, minLease: wire.DefaultSessionLease, phase: config.Random.Float64()}
 	p.roundTrip.minimum = maxProbeDelay
 	for index, address := range config.Endpoints {
 		p.endpoints = append(p.endpoints, endpoint{index: index, address: address})
