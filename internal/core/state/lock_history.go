@@ -53,11 +53,12 @@ func (m *Machine) appendLockHistory(eventType wire.Event_Type, c *claim, cause w
 	m.value = appendNumbers(m.value, uint64(eventType), uint64(cause), m.header.Revision,
 		c.sequencer, owner.id, uint64(c.mode), uint64(m.timeUnixUs))
 	m.value = appendBytes(m.value, m.sessions.text.get(owner.name))
-	if eventCount < m.bounds.lockHistoryRingSize {
+	isRingFull := eventCount >= m.bounds.lockHistoryRingSize
+	if !isRingFull {
 		history.GenerationBytes += uint64(len(m.key) + len(m.value) - eventStart)
 	}
 	if (eventCount+1)%eventsPerHistoryChunk == 0 {
-		m.writeHistoryChunk(m.appendRingIndex(m.key, eventCount/eventsPerHistoryChunk), m.value)
+		m.writeHistoryChunk(m.appendRingIndex(m.key, eventCount/eventsPerHistoryChunk), m.value, isRingFull)
 		m.value = appendNumbers(m.value[:0], eventCount+1)
 	}
 	m.writes.replace(m.key, m.value, headHash)
@@ -69,10 +70,13 @@ func (m *Machine) appendLockHistory(eventType wire.Event_Type, c *claim, cause w
 }
 
 // writeHistoryChunk remembers the chunk's hash. A busy lock would otherwise read each chunk from the disk to replace it.
-func (m *Machine) writeHistoryChunk(key, value []byte) {
+// Only a full ring can have a record at key.
+func (m *Machine) writeHistoryChunk(key, value []byte, isRingFull bool) {
 	keyHash := maphash.Bytes(indexSeed, key)
 	previous, isKnown := m.chunkHashes[keyHash]
-	if !isKnown {
+	if !isRingFull {
+		previous = absentRecord
+	} else if !isKnown {
 		previous = m.writes.findHash(key)
 	}
 	if m.chunkHashes == nil || len(m.chunkHashes) == maxChunkHashCount {
