@@ -276,7 +276,8 @@ func (d *delta) sortWrites() (copyWrites func(Writer)) {
 				writer.DeleteRange(deleted.lower, deleted.upper)
 			}
 		}
-		for _, key := range order {
+		for index, key := range order {
+			d.prefetchRecords(order, index)
 			if r, _ := d.readRecord(key.position); !d.isDeletedBetween(r.key, key.position, end) {
 				r.copyTo(writer)
 			}
