@@ -90,6 +90,38 @@ Both miss the aim of 1 s, and the second that of 768 MB.
 | Level-0 tables of 32 MiB; syncing every 1 MiB | Within the noise |
 | A base level of 256 or 512 MiB | As 64 MiB; both compacted about 240 MB of tables in 80 s |
 
+## Compactions and flushes
+
+On the cluster, compactions took 12% of the CPU time and flushes 4 to 6%, in bursts. We ran 120 s of the benchmark's mutations at 5 times
+the rates, without reads or sleeps, and with temporary counters. Each flush waited for the compactions. The machine was overloaded, so
+only counts are reliable.
+
+A flush occurs every 1.3 s and has about 43,000 keys: 17,000 results, 14,000 file records, 6,000 of lock history, 4,000 locks, 1,400 renewals
+and 700 of watch history. But **file records are 77 to 80% of the keys that compactions write**, and results and lock history 5 to 6% each.
+Overwrites are scattered over all files, so separating the short-lived ranges cannot help much. Each figure is one run of 80 flushes:
+
+| Setting | Millions of keys written by compactions | Decision |
+|---|---|---|
+| Current | 6.5, 6.8 | Kept |
+| Tables split at `d`, `g` and `i` by a span policy | 6.4 | No gain, for twice the tables per flush |
+| That with 20 sublevels, and without multilevel and tombstone compactions | 4.8 | See below |
+| That with tables of 2 and 4 MiB in the upper levels | 5.2 | Worse than the previous row |
+| A second compaction only from 20 sublevels (`L0CompactionConcurrency`) | 7.1, 7.3 | See below |
+| That without multilevel compactions | 8.3 | Worse |
+| That limit and a base level of 256 MiB | 11.6 | Worse: the file metadata is rewritten with level 0 |
+| A base level of 256 MiB, 20 sublevels, a second compaction from 40 | 4.7 | See below |
+
+Twenty sublevels (`level0Threshold` 40) halve the number of bursts, but each is larger, and lookups and `Open` search twice as many tables.
+Pebble starts a second compaction at 10 sublevels, where the first one starts too: two ran during 15% of the compaction time, and
+almost never with the higher limit, which wrote 9% more keys. Neither was adopted, because their effect on latency and restarts is unmeasured.
+
+| Added | Gain by itself |
+|---|---|
+| Prefetching the records of a flush | CPU time of the sort in `BenchmarkSortWrites`, alternating: 1.41, 1.29, 1.41 s to 1.14, 0.98, 1.02 s; of the copy: 0.81, 0.75, 0.80 s to 0.76, 0.70, 0.68 s |
+| No lookup of a history chunk before the lock's ring is full | Up to 16 lookups of absent keys per lock and generation. All chunk lookups took 0.8% in a cluster profile; the benchmark cannot resolve the gain |
+
+Allocation was left alone: in the cluster's profiles, no single call site exceeds 0.6% of the CPU time.
+
 ## What remains
 
 At 5 times the rates, `Apply` takes 0.20 cores, reads 0.13 and everything else 0.20. No function dominates `Apply`; its profile is spread over the first
