@@ -94,3 +94,9 @@ which is stored as a lock-delay that is already over, and the waiter then cancel
 waits. That also covers a real lock-delay between its end and its turn in the due work.
 
 That special case was later removed. A lock-delay now blocks grants only until its time, and its record is just the timer that advances the queue.
+
+## After the rewrite of the request path and the write buffer
+
+Closing a session with 1 KiB paths became slower: 12.3-13.0 s at `32a39c9` against 6.8-7.4 s at `b0cbaf6`, in three alternating runs. The longest
+unrelated call took 67, 69 and 66 ms against 80, 23 and 21. Beside the largest transactions it took 54-60 ms against 46-50. Only the
+newer commit shared the machine with a third cell, on other cores. The cause was not investigated.

@@ -70,3 +70,20 @@ Rounds were slow for another reason, and three faults of this design depended on
 | Windows followed only the budget for memory, so the backlog could grow to 65,000 requests | Above 8,000, active clients get equal windows with that sum |
 
 A target that follows the rate of completions was rejected: that rate is 0 during a failover, and on a long round trip it falls with the windows.
+
+## Measured on a quiet machine
+
+Each cell is the range of three alternating runs on 8 cores: `go test ./test/overload -run XXX -bench OneClient`.
+
+| Goroutines of one client | Reads of 256 KiB a second, `b0cbaf6` | `d556e1e` | Mean small write (ms), `b0cbaf6` | `d556e1e` |
+|---|---|---|---|---|
+| 16 | 3,180-3,310 | 2,070-2,990 | 4.7-5.1 | 5.3-7.9 |
+| 32 | 3,240-3,810 | 2,100-3,190 | 8.0-9.6 | 4.7-7.7 |
+| 100 | 69-77 | 2,050-2,930 | 755-1,003 | 5.4-8.0 |
+
+The collapse is gone, but 16 goroutines lost about a fifth. Another benchmark ran on other cores beside `d556e1e`; a second series without
+it, at `ff19435`, gave 2,130-2,760 against 2,880-3,390. The cause was not found.
+
+In `TestSlowReadersFloodsAndPartialFramesLeaveMemoryBounded` neither commit had an election in six runs. The longest healthy write took
+93-136 ms on 8 cores (formerly 291-356) and 0.9-1.1 s on 2 (formerly 0.8-1.0). A socket loop decodes up to 32 KiB from each of 40 flooding
+connections before it returns to the healthy one, so by reading the wait is CPU time. At a load average above 150 on 8 cores it reached 17 s.

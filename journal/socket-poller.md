@@ -42,3 +42,15 @@ Each row was read in the source of Go 1.26.
 ```sh
 go test ./internal/network/poller -run '^$' -bench OpenLoopEcho -benchtime 250000x -connections 5000 -rate 25000
 ```
+
+These are the ranges of three runs on 8 cores of a quiet virtual machine, at commit `d556e1e`:
+
+| Server | CPU for each request (µs) | Median (ms) | p99 (ms) | Bytes for each connection |
+|---|---|---|---|---|
+| Epoll | 26-28 | 0.14-0.20 | 2.8-4.2 | 9,200 |
+| Epoll, rounds of 1 ms | 20-24 | 1.0-1.1 | 2.6-3.5 | 9,200 |
+| Goroutine driver | 79-81 | 0.27-0.29 | 1.6-1.7 | 12,900 |
+| Goroutine driver, rounds of 1 ms | 63-64 | 1.1 | 3.0-3.2 | 12,000 |
+| Blocking reads | 54-56 | 0.24-0.26 | 2.6-3.1 | 17,800 |
+
+Epoll halves the CPU time and the memory of blocking reads. Its p99 is no better.
