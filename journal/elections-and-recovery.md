@@ -21,3 +21,12 @@ pre-votes no longer race with the receiver's own suspicion.
   as current as every log it heard of.
 - The wait with more than a bare majority is 500 ms, not one silence timeout, so that tuning failover does not weaken it.
 - Two concurrent `init` commands could form two cells. Only the replica with the lowest name creates the genesis.
+
+**An append loop after a rollback.** Simulator seed 306100760 did not end. A backup returned on an old disk and was
+admitted while its heartbeats were dropped, so it did not learn that it had lost acknowledged entries. The library never
+probes below `Progress.Match`, and answered each rejection at once with the same append: 2,000 a second in the scripted
+test. Duplicated messages each started another loop, which doubled the rate every 10 ms. The real transport duplicates
+nothing, and the first heartbeat ends the loop, so the cost there was up to 256 KiB per round trip until then. The adapter
+now drops a rejection at or below `Match`, as the library does while it replicates. That equals a lost message, and
+heartbeat replies still trigger retries. Letting the backup detect the loss from appends was rejected: an append does not
+say whether its index was acknowledged or is a probe, so that needs another protocol field.

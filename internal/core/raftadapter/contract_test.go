@@ -220,6 +220,23 @@ func TestAnswerToAnAppendOfAnOlderTermCausesNoSnapshot(t *testing.T) {
 	require.NotEmpty(t, leader.drainMessages(raftpb.MsgSnap), "the library no longer needs the filter in Step")
 }
 
+func TestRejectionOfAnAcknowledgedEntryCausesNoAppend(t *testing.T) {
+	f := newLeader(t)
+	f.Propose(nil)
+	f.drainMessages()
+	rejection := newMessage(raftpb.MsgAppResp, 2, 2, 3)
+	rejection.Reject, rejection.RejectHint = new(true), new(uint64(1))
+	f.Step(rejection)
+	require.Len(t, f.drainMessages(raftpb.MsgApp), 1)
+	rejection.Index = new(uint64(2))
+	f.Step(rejection)
+	require.Empty(t, f.drainMessages(raftpb.MsgApp))
+	f.RetryAppend(2)
+	require.Len(t, f.drainMessages(raftpb.MsgApp), 1)
+	require.NoError(t, f.node.Step(rejection))
+	require.NotEmpty(t, f.drainMessages(raftpb.MsgApp), "the library no longer needs the filter in Step")
+}
+
 func TestSnapshotWaitsForAnIndexAndIsRepeatedOnlyAfterAFailure(t *testing.T) {
 	f := newLeader(t)
 	f.snapshotIndex = 0

@@ -88,7 +88,25 @@ func (r *Raft) Step(message *raftpb.Message) {
 		r.RaiseTerm(message.GetTerm())
 		return
 	}
+	if r.rejectsAcknowledgedEntry(message) {
+		// The rejection is outdated, or the follower has lost entries. The library never probes below
+		// Progress.Match, so it would repeat the rejected append once per round trip.
+		r.RaiseTerm(message.GetTerm())
+		return
+	}
 	_ = r.node.Step(message)
+}
+
+func (r *Raft) rejectsAcknowledgedEntry(message *raftpb.Message) (isAcknowledged bool) {
+	if message.GetType() != raftpb.MsgAppResp || !message.GetReject() {
+		return false
+	}
+	r.VisitFollowers(func(raftID uint64, progress Progress) {
+		if raftID == message.GetFrom() {
+			isAcknowledged = message.GetIndex() <= progress.Match
+		}
+	})
+	return isAcknowledged
 }
 
 // TakeReady returns the pending messages for peers, the log writer and the applier. ok is false if nothing has changed.

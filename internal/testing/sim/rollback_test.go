@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -199,5 +200,31 @@ func TestCopiedDiskStaysMarkedUntilItsSnapshotIsDurable(t *testing.T) {
 		copied.restartOnImage(copied.disk, true)
 		s.stopAtNextTransition("repaired after a data loss")
 		copied.extraWriteLatency = 0
+	})
+}
+
+// Only a heartbeat tells a backup that it has lost acknowledged entries. Until then it rejects every append.
+func TestRolledBackBackupWithoutHeartbeatsCausesNoAppendLoop(t *testing.T) {
+	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+		primary, backup := hosts[0], hosts[1]
+		image := backup.disk.cloneDurable()
+		s.writeFile(primary)
+		s.runFor(100 * time.Millisecond)
+		resumeHeartbeats := s.dropMessages(isHeartbeat, primary, backup)
+		rejectionCount := 0
+		s.dropMessages(func(message *wire.PeerMessage) bool {
+			if hasRaftType(message, raftpb.MsgAppResp) && message.Raft.Reject {
+				rejectionCount++
+			}
+			return false
+		}, backup, primary)
+		backup.restartOnImage(image, false)
+		s.stopWhen("the backup rejects an append", func() bool { return rejectionCount > 0 })
+		s.runFor(100 * time.Millisecond)
+		rejectionCount = 0
+		s.runFor(time.Second)
+		s.requireTrue(rejectionCount == 0, fmt.Sprintf("the backup rejects 0 further appends, not %d", rejectionCount))
+		resumeHeartbeats()
+		s.stopAtNextTransition("repaired after a data loss")
 	})
 }
