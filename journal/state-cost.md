@@ -117,7 +117,7 @@ almost never with the higher limit, which wrote 9% more keys. Neither was adopte
 
 | Added | Gain by itself |
 |---|---|
-| Prefetching the records of a flush | CPU time of the sort in `BenchmarkSortWrites`, alternating: 1.41, 1.29, 1.41 s to 1.14, 0.98, 1.02 s; of the copy: 0.81, 0.75, 0.80 s to 0.76, 0.70, 0.68 s |
+| Prefetching the records of a flush | CPU time of the sort in `BenchmarkSortWrites`, alternating: 1.41, 1.29, 1.41 s to 1.14, 0.98, 1.02 s; of the copy: 0.81, 0.75, 0.80 s to 0.76, 0.70, 0.68 s. Reverted: it read bytes that a batch was still writing |
 | No lookup of a history chunk before the lock's ring is full | Up to 16 lookups of absent keys per lock and generation. All chunk lookups took 0.8% in a cluster profile; the benchmark cannot resolve the gain |
 
 Allocation was left alone: in the cluster's profiles, no single call site exceeds 0.6% of the CPU time.

@@ -276,8 +276,7 @@ func (d *delta) sortWrites() (copyWrites func(Writer)) {
 				writer.DeleteRange(deleted.lower, deleted.upper)
 			}
 		}
-		for index, key := range order {
-			d.prefetchRecords(order, index)
+		for _, key := range order {
 			if r, _ := d.readRecord(key.position); !d.isDeletedBetween(r.key, key.position, end) {
 				r.copyTo(writer)
 			}

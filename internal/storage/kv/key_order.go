@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,9 +12,8 @@ import (
 
 const (
 	// scansPerSort is about how many scans of a partition cost as much as sorting it.
-	scansPerSort   = 16
-	keyWordBytes   = 8
-	cacheLineBytes = 64
+	scansPerSort = 16
+	keyWordBytes = 8
 )
 
 // sortedKey is the key of the record at position. word holds wordLength of its bytes.
@@ -31,25 +29,10 @@ func compareWords(a, b sortedKey) int {
 	return int(a.wordLength) - int(b.wordLength)
 }
 
-// prefetchRecords loads the next records of keys into the CPU's cache at every recordsPerPrefetch-th index, so that
-// their cache misses overlap.
-func (d *delta) prefetchRecords(keys []sortedKey, index int) {
-	if index%recordsPerPrefetch != 0 {
-		return
-	}
-	var loadedSum byte
-	for _, key := range keys[index:min(index+recordsPerPrefetch, len(keys))] {
-		data := d.getBytes(key.position)
-		loadedSum += data[0] + data[min(cacheLineBytes, len(data))-1]
-	}
-	runtime.KeepAlive(loadedSum)
-}
-
 // sortKeys sorts distinct keys that are equal before offset. It reads each key once for every word that it has to
 // compare, and not once for every comparison.
 func (d *delta) sortKeys(keys []sortedKey, offset int) {
 	for index := range keys {
-		d.prefetchRecords(keys, index)
 		var word [keyWordBytes]byte
 		keys[index].wordLength = uint32(copy(word[:], d.getKey(keys[index].position)[offset:]))
 		keys[index].word = binary.BigEndian.Uint64(word[:])
