@@ -20,6 +20,11 @@ func (n *Node) IsSoleVoter() bool {
 	return n.configuration.voters.getSurplus(func(raftID uint64) bool { return raftID == n.identity.RaftId }) >= 0
 }
 
+// IsInEveryQuorumWithout reports whether the voters other than this replica and excludedID are no quorum.
+func (n *Node) IsInEveryQuorumWithout(excludedID uint64) bool {
+	return n.configuration.voters.getSurplus(func(raftID uint64) bool { return raftID != excludedID && raftID != n.identity.RaftId }) < 0
+}
+
 // HasMajorityWithout reports, on the primary, whether the healthy voters other than excludedID are a quorum.
 func (n *Node) HasMajorityWithout(excludedID uint64) bool {
 	return n.configuration.voters.getSurplus(func(raftID uint64) bool { return raftID != excludedID && n.isHealthy(raftID) }) >= 0

@@ -86,7 +86,7 @@ func (c *Core) Step(peer string, message *wire.PeerMessage) {
 	case message.ChecksumReport != nil:
 		c.receiveChecksumReport(peer, message.ChecksumReport)
 	case message.Status != nil:
-		c.maybeEndDispute(peer, message.Status)
+		c.maybeEndDispute(peer, message.FromId, message.Status)
 		c.recordReportedOutage(message.Status)
 	case message.Heartbeat != nil && c.Primary() == peer:
 		c.diskPressure.inherited, c.primaryCreditBytes = message.Heartbeat.DiskPressure, int(message.Heartbeat.CreditBytes)

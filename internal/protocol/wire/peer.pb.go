@@ -1015,6 +1015,8 @@ type PeerStatus struct {
 	Term         uint64 `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
 	LastIndex    uint64 `protobuf:"varint,8,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	LastTerm     uint64 `protobuf:"varint,9,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	// The sender has applied no entry above it.
+	CommitIndex uint64 `protobuf:"varint,32,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	// The sender has a log, a working disk and no primary.
 	Electing  bool      `protobuf:"varint,10,opt,name=electing,proto3" json:"electing,omitempty"`
 	DiskTrust DiskTrust `protobuf:"varint,30,opt,name=disk_trust,json=diskTrust,proto3,enum=lockcell.v1.DiskTrust" json:"disk_trust,omitempty"`
@@ -1137,6 +1139,13 @@ func (x *PeerStatus) GetLastIndex() uint64 {
 func (x *PeerStatus) GetLastTerm() uint64 {
 	if x != nil {
 		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *PeerStatus) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
 	}
 	return 0
 }
@@ -1897,7 +1906,7 @@ const file_peer_proto_rawDesc = "" +
 	"\rexpects_reply\x18\x03 \x01(\bR\fexpectsReply\"A\n" +
 	"\rStateChecksum\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xbb\x06\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xde\x06\n" +
 	"\n" +
 	"PeerStatus\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1a\n" +
@@ -1911,7 +1920,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x04term\x18\a \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\b \x01(\x04R\tlastIndex\x12\x1b\n" +
-	"\tlast_term\x18\t \x01(\x04R\blastTerm\x12\x1a\n" +
+	"\tlast_term\x18\t \x01(\x04R\blastTerm\x12!\n" +
+	"\fcommit_index\x18  \x01(\x04R\vcommitIndex\x12\x1a\n" +
 	"\belecting\x18\n" +
 	" \x01(\bR\belecting\x125\n" +
 	"\n" +

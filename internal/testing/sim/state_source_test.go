@@ -171,6 +171,52 @@ func TestDisputeEndsWhenItsFirstIndexIsConfirmed(t *testing.T) {
 	})
 }
 
+// The outdated replica applies the disputed entry again only after a commit, which needs the third replica's snapshot.
+func TestDisputeEndsWhenAnOutdatedPeerCannotApplyTheEntry(t *testing.T) {
+	runScript(t, newSettingsWithoutRetention(3), func(s *simulation, hosts []*host) {
+		correct, diverged := hosts[0], hosts[2]
+		s.requireSnapshot(correct, hosts[1])
+		s.rollBackDisputingPeer(correct, diverged, diverged)
+	})
+}
+
+// In a cell of five, the outdated replica and a diverged primary are within the fault model together.
+func TestDisputeWithAnOutdatedPeerRemainsIfThePrimaryCanHaveDiverged(t *testing.T) {
+	runScript(t, newSettingsWithoutRetention(5), func(s *simulation, hosts []*host) {
+		diverged, correct, stopped, receivers := hosts[0], hosts[1], hosts[2], hosts[3:]
+		for _, receiver := range receivers {
+			s.requireSnapshot(diverged, receiver)
+		}
+		resumeApplier := s.pause(&stopped.applier)
+		s.rollBackDisputingPeer(diverged, correct, diverged)
+		stopped.kill()
+		resumeApplier()
+		s.network.rules = nil
+		s.runFor(10 * time.Second)
+		s.requireTrue(diverged.hasCondition("state_disputed"), "the diverged replica still reports the dispute")
+		s.hasOperator = true
+	})
+}
+
+// rollBackDisputingPeer makes diverged, which is primary or peer, apply a write incorrectly. It then restarts peer on
+// an outdated disk whose log has that entry above its commit index.
+func (s *simulation) rollBackDisputingPeer(primary, peer, diverged *host) {
+	s.runFor(100 * time.Millisecond)
+	diverged.divergeAtNextEntry()
+	stopDropping := s.writeWithoutCommitNotice(primary, peer)
+	s.runFor(20 * time.Millisecond)
+	image := peer.disk.cloneDurable()
+	stopDropping()
+	s.stopWhen("the primary reports the dispute", func() bool { return primary.hasCondition("state_disputed") })
+	for range 10 {
+		s.sendOnce(primary, s.newPutRequest(filePaths[0]))
+		s.runFor(maintenanceInterval)
+	}
+	peer.kill()
+	peer.rollBack(image, true)
+	peer.start()
+}
+
 // Four of five must store the first entry after a power loss, so nothing commits until one replica has a snapshot.
 func TestDamagedWinnerOfAColdStartIsReplacedWithoutACommit(t *testing.T) {
 	for _, damagedCount := range []int{1, 2} {
