@@ -88,6 +88,7 @@ With the fix this seed requests one more scrub and takes another schedule, so on
 
 By the code, one variant remains, which no seed has shown: an outdated peer whose log keeps the disputed entries, and whose commit
 index is below all of them. An operator then has to empty its data directory.
+[Two later seeds](simulation.md#two-timeouts-in-105000-seeds-on-128de50) showed it, and the rule changed.
 
 ## What stays open, and why
 

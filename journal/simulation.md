@@ -166,3 +166,14 @@ replaced by one that misses a cancellation.
 
 `TestDamagedPrimaryRepairsNoReplicaFromItsState` failed when a simulated periodic scrub found the damage before the snapshot did. The
 repair was correct, but came before the step that the script waited for. The script now disables those scrubs, with the same assertions.
+
+## Two timeouts in 105,000 seeds on `128de50`
+
+Seeds 307501279 and 309400500 had one cause, in the product. In a cell of three, a diverged replica was rolled back to an outdated disk
+with the disputed entry in its log, above its commit index. To apply it, it needed its admission; that needed a commit; the commit
+needed the third replica's snapshot; and the dispute blocked the snapshot. A status now has the commit index, and such a dispute ends.
+
+That alone is unsafe in a cell of five, where a rolled-back peer and a diverged primary are within the fault model together: a script
+installed the diverged snapshot. The same script showed that the existing rule, for a peer whose log has lost the entry, already had
+that fault. Both rules now apply only if the remaining voters are no majority. A cell of five instead waits for a third voter or an
+operator, even if the primary is correct. An empty data directory still ends any dispute, because it looks like an operator's decision.

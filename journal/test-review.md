@@ -134,3 +134,5 @@ This review was independent of the rewrite. It compared every deleted or changed
 | The simulation | No check or required state was removed, and watches, lock waits and leaks of the gateway are new. `TestPrimaryWithASlowDiskHandsOver` restores the disk only after its assertion, and `TestDamagedPrimaryRepairsNoReplicaFromItsState` omits scrubs that could find the damage first |
 | The state's reference model | It follows the new rule that a lock-delay ends by the clock, and adds that no acquire passes a waiter. No existing script changed |
 | The tests of storage and of `test/` | Only names changed, and transcripts ignore `credit` |
+| The task counts in `bf23186` | Both are still exact, and one lower because a lookup needs no task while the applier is idle. The checks of the responses and events are unchanged. Neither covers the task of lookups that meet a busy applier |
+| The request count of `TestTableFollowsMovesWithoutReadsAndReloadsAfterAResizeOrRestore` in `b12e918` | It still allows 10 requests besides the releases, which are now counted and must be fewer than the moves. That implies the former upper bound. `requireBalance` and `requireTable` check that the moves occurred |

@@ -156,15 +156,16 @@ func (c *Core) findFirstDifference(report *wire.ChecksumReport, differingIndex u
 // report can arrive after that peer's admission, so a status that postdates the dispute counts in any phase.
 //
 // An outdated peer that has the entry only above its commit index cannot apply it before the next commit, which the
-// dispute can block. That dispute ends only if a divergence here would mean that no majority has kept its data.
+// dispute can block. Either rollback ends the dispute only if a divergence here would mean that no majority has kept
+// its data. An empty data directory always does, because that is how an operator decides.
 func (c *Core) maybeEndDispute(peer string, raftID uint64, status *wire.PeerStatus) {
 	f := &c.confirmation
 	disputed := f.disputeByPeer[peer]
 	postdatesReport := status.Phase == wire.Phase_PHASE_RECOVERING || c.IsSentAfter(status, disputed.statusSequence)
-	lacksEntry := status.LastIndex == 0 || postdatesReport && status.LastIndex < disputed.lastIndex
+	lacksEntry := postdatesReport && status.LastIndex < disputed.lastIndex
 	cannotApplyEntry := status.DiskTrust == wire.DiskTrust_DISK_OUTDATED && status.CommitIndex < disputed.firstIndex &&
 		c.IsSentAfter(status, disputed.statusSequence)
-	if lacksEntry || cannotApplyEntry && c.IsInEveryQuorumWithout(raftID) {
+	if status.LastIndex == 0 || (lacksEntry || cannotApplyEntry) && c.IsInEveryQuorumWithout(raftID) {
 		delete(f.disputeByPeer, peer)
 	}
 }

@@ -176,36 +176,43 @@ func TestDisputeEndsWhenAnOutdatedPeerCannotApplyTheEntry(t *testing.T) {
 	runScript(t, newSettingsWithoutRetention(3), func(s *simulation, hosts []*host) {
 		correct, diverged := hosts[0], hosts[2]
 		s.requireSnapshot(correct, hosts[1])
-		s.rollBackDisputingPeer(correct, diverged, diverged)
+		s.rollBackDisputingPeer(correct, diverged, diverged, true)
 	})
 }
 
 // In a cell of five, the outdated replica and a diverged primary are within the fault model together.
 func TestDisputeWithAnOutdatedPeerRemainsIfThePrimaryCanHaveDiverged(t *testing.T) {
-	runScript(t, newSettingsWithoutRetention(5), func(s *simulation, hosts []*host) {
-		diverged, correct, stopped, receivers := hosts[0], hosts[1], hosts[2], hosts[3:]
-		for _, receiver := range receivers {
-			s.requireSnapshot(diverged, receiver)
-		}
-		resumeApplier := s.pause(&stopped.applier)
-		s.rollBackDisputingPeer(diverged, correct, diverged)
-		stopped.kill()
-		resumeApplier()
-		s.network.rules = nil
-		s.runFor(10 * time.Second)
-		s.requireTrue(diverged.hasCondition("state_disputed"), "the diverged replica still reports the dispute")
-		s.hasOperator = true
-	})
+	for _, keepsEntry := range []bool{true, false} {
+		t.Run(fmt.Sprintf("keepsEntry=%t", keepsEntry), func(t *testing.T) {
+			runScript(t, newSettingsWithoutRetention(5), func(s *simulation, hosts []*host) {
+				diverged, correct, stopped, receivers := hosts[0], hosts[1], hosts[2], hosts[3:]
+				for _, receiver := range receivers {
+					s.requireSnapshot(diverged, receiver)
+				}
+				resumeApplier := s.pause(&stopped.applier)
+				s.rollBackDisputingPeer(diverged, correct, diverged, keepsEntry)
+				stopped.kill()
+				resumeApplier()
+				s.network.rules = nil
+				s.runFor(10 * time.Second)
+				s.requireTrue(diverged.hasCondition("state_disputed"), "the diverged replica still reports the dispute")
+				s.hasOperator = true
+			})
+		})
+	}
 }
 
 // rollBackDisputingPeer makes diverged, which is primary or peer, apply a write incorrectly. It then restarts peer on
-// an outdated disk whose log has that entry above its commit index.
-func (s *simulation) rollBackDisputingPeer(primary, peer, diverged *host) {
+// an outdated disk. With keepsEntry, its log has that entry above its commit index; otherwise it ends before the entry.
+func (s *simulation) rollBackDisputingPeer(primary, peer, diverged *host, keepsEntry bool) {
 	s.runFor(100 * time.Millisecond)
+	image := peer.disk.cloneDurable()
 	diverged.divergeAtNextEntry()
 	stopDropping := s.writeWithoutCommitNotice(primary, peer)
 	s.runFor(20 * time.Millisecond)
-	image := peer.disk.cloneDurable()
+	if keepsEntry {
+		image = peer.disk.cloneDurable()
+	}
 	stopDropping()
 	s.stopWhen("the primary reports the dispute", func() bool { return primary.hasCondition("state_disputed") })
 	for range 10 {
