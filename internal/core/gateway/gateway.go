@@ -76,7 +76,7 @@ func New(limits Limits, submit func(*router.Call), effects Effects) *Gateway {
 // Advance begins a round.
 func (g *Gateway) Advance(now time.Duration) {
 	g.now = now
-	isNewPeriod := g.link.advance(now, g.total[wire.LaneGeneral] > g.limit[wire.LaneGeneral]/backlogDivisor/3)
+	isNewPeriod := g.link.advance(now)
 	if isNewPeriod {
 		g.removeIdleAccounts()
 		g.stepEventCount = max(g.stepEventCount, progressStepEventCount) // A progress step is due.

@@ -21,8 +21,6 @@ const (
 	maxSendIntervalStep = 400 * time.Millisecond
 	maxSendInterval     = 4 * maxSendIntervalStep
 	floorDuration       = 5 * maxSendInterval
-	// Most of a gateway's CPU time is spent per packet, so a backlog from many clients also raises the interval, this far.
-	maxBacklogSendInterval = maxSendIntervalStep / 2
 )
 
 // linkMonitor derives the send interval from TCP acknowledgements. Kernels send those, so neither a failover nor a busy
@@ -46,7 +44,7 @@ func (g *Gateway) ReportProbe(isLate bool) {
 // advance raises the interval if a quarter of a sample was late, once the previous increase has had time to take effect.
 // Any other sample lowers it by an eighth, to the floor. A congested link yields few probes, so their absence halves it only after a whole
 // interval. journal/simulated-flow-control.md has the alternatives.
-func (m *linkMonitor) advance(now time.Duration, hasBacklog bool) (isNewPeriod bool) {
+func (m *linkMonitor) advance(now time.Duration) (isNewPeriod bool) {
 	if now < m.periodEnd {
 		return false
 	}
@@ -56,8 +54,6 @@ func (m *linkMonitor) advance(now time.Duration, hasBacklog bool) (isNewPeriod b
 		return true
 	case !hasSample:
 		m.sendInterval /= 2
-	case 4*m.lateCount < m.probeCount && hasBacklog && m.sendInterval <= maxBacklogSendInterval:
-		m.sendInterval = min(max(m.sendInterval+m.sendInterval/4, minSendInterval), maxBacklogSendInterval)
 	case 4*m.lateCount < m.probeCount:
 		m.sendInterval, m.isDecreasing = max(m.sendInterval-m.sendInterval/8, min(m.getFloor(now), m.sendInterval)), true
 	case now >= m.nextIncreaseAt && !defect.IsEnabled(defect.OmitSendInterval):
