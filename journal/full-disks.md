@@ -45,7 +45,8 @@ compaction, before it has written anything. Counting its output twice only refus
 
 The unflushed log is no bound on the state's growth: a small file takes about three times its entry, and as much again in a
 compaction. On a busy machine, where flushes fell behind, `TestCellThatSmallFilesHaveFilledRecoversThroughDeletion` therefore refused writes too late, and
-every compaction failed with 48 MiB of 128 free. The write buffers now count at their real size, for the flush and for its compaction.
+every compaction failed with 48 MiB of 128 free. The buffered keys now count, for the flush and for its compaction. Counting
+the values too truncated the log early, although large ones are not compacted.
 
 The same test then filled a disk during `rm` in 2 of 7 runs, because tombstones and events double the tables before a compaction frees
 anything. Compacting without a pause during deletions left 0-15 MiB free at the worst moment, and failed 1 of 9 runs. Counting the tables twice

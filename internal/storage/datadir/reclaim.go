@@ -67,13 +67,13 @@ func MeasureFileSystem(path string, options Options) Space {
 // MeasureSpace may be called only by the log's writer.
 func (d *Directory) MeasureSpace() Space {
 	// In this order, a concurrent flush is counted twice rather than not at all.
-	bufferedBytes := d.state.Load().Buffered().UnflushedBytes()
-	unflushedBytes := max(d.log.SizeBytesAfter(d.Store().DurableIndex()), bufferedBytes)
+	keyBytes := d.state.Load().Buffered().UnflushedKeyBytes()
+	unflushedBytes := d.log.SizeBytesAfter(d.Store().DurableIndex()) + keyBytes
 	space := MeasureFileSystem(d.dataPath, d.options)
 	space.LogBytes, space.UnflushedBytes = d.log.SizeBytes(), unflushedBytes
 	space.CompactionBytes = disk.MaxCompactionBytes
 	if space.IsLow() { // Otherwise the bound is good enough, and the log need not wait for Pebble's mutex.
-		space.CompactionBytes = d.state.Load().EstimateCompactionBytes() + bufferedBytes
+		space.CompactionBytes = d.state.Load().EstimateCompactionBytes() + keyBytes
 	}
 	return space
 }

@@ -30,7 +30,7 @@ type Space struct {
 	TotalBytes, FreeBytes uint64
 	LogBytes              uint64
 	// UnflushedBytes is the part of the log after the durable state. It cannot be truncated, and the state will grow by
-	// up to as much. If its buffered effects are larger, as those of small files are, it is their size.
+	// up to as much. It also includes the buffered keys, because the state stores each path several times.
 	UnflushedBytes uint64
 	// CompactionBytes is what compactions may write before they delete their inputs.
 	CompactionBytes uint64

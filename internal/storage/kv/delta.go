@@ -69,16 +69,16 @@ type delta struct {
 	slots         atomic.Pointer[[]atomic.Uint64]
 	deletedRanges atomic.Pointer[[]deletedRange]
 	// committedEnd is the position after the last committed batch, or 0 before the first.
-	committedEnd   atomic.Uint32
-	committedBytes atomic.Uint64
-	referenceCount atomic.Int32
+	committedEnd      atomic.Uint32
+	committedKeyBytes atomic.Uint64
+	referenceCount    atomic.Int32
 	// partitions lists the keys by their first byte, so that a scan visits only keys of its own kind.
 	partitions [math.MaxUint8 + 1]partition
 
 	// The remaining fields belong to the writer.
-	end                 uint32
-	keyCount, sizeBytes int
-	appliedIndex        uint64
+	end                    uint32
+	keyCount, sizeBytes    int
+	keyBytes, appliedIndex uint64
 	// unindexed has the slots of the records that await indexRecords. unindexedHashes is a filter of their keys.
 	unindexed       []uint64
 	unindexedHashes [unindexedHashCount]bool
@@ -233,6 +233,7 @@ func (d *delta) indexRecord(position, keyHash uint32) {
 	if d.unindexedHashes[keyHash%unindexedHashCount] = false; previous == 0 {
 		d.partitions[getPartitionIndex(key)].addKey(position)
 		d.keyCount, d.sizeBytes = d.keyCount+1, d.sizeBytes+keyOverheadBytes
+		d.keyBytes += uint64(len(key) + keyOverheadBytes)
 	}
 }
 

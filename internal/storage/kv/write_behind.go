@@ -90,14 +90,14 @@ func (s *WriteBehindStore) RequestFlush() {
 	wakeup.Notify(s.flushRequests)
 }
 
-// UnflushedBytes returns the size of the committed writes that are not durable yet.
-func (s *WriteBehindStore) UnflushedBytes() uint64 {
+// UnflushedKeyBytes returns the size of the committed keys whose writes are not durable yet.
+func (s *WriteBehindStore) UnflushedKeyBytes() uint64 {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	if s.flushing == nil {
-		return s.active.committedBytes.Load()
+		return s.active.committedKeyBytes.Load()
 	}
-	return s.active.committedBytes.Load() + s.flushing.committedBytes.Load()
+	return s.active.committedKeyBytes.Load() + s.flushing.committedKeyBytes.Load()
 }
 
 // Flush makes every batch durable whose Commit returned before the call. After an error, all further commits and

@@ -87,7 +87,7 @@ func (b *writeBehindBatch) publish(appliedIndex uint64) (flushStarted <-chan str
 	}
 	b.delta.appliedIndex = appliedIndex
 	b.delta.committedEnd.Store(b.delta.end)
-	b.delta.committedBytes.Store(uint64(b.delta.sizeBytes))
+	b.delta.committedKeyBytes.Store(b.delta.keyBytes)
 	if b.delta.sizeBytes >= flushThresholdBytes {
 		wakeup.Notify(s.flushRequests)
 	}
