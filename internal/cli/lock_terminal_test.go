@@ -76,8 +76,17 @@ func TestLockInAnInteractiveShell(t *testing.T) {
 	shell := runner.startOnTerminal("bash", "--norc", "--noediting", "-i")
 	shell.waitForText("prompt:0>")
 
-	shell.sendInput("$LOCK /a --lease=1m -- $LOCK /b --lease=1m -- sh -c '"+readLineScript+"'\n", "difference=0.")
+	statusPath := t.TempDir() + "/status"
+	shell.sendInput("$LOCK /a --lease=1m -- $LOCK /b --lease=1m -- sh -c 'ln -s /proc/$$/status "+statusPath+"; "+readLineScript+"'\n", "difference=0.")
 	shell.sendInput("\x1a", "Stopped", "prompt:148>")
+	// The shell waits only for its own child to stop. Until the script has stopped too, its read(2) can consume input.
+	celltest.WaitUntil(t, func() error {
+		status, err := os.ReadFile(statusPath)
+		if err == nil && !strings.Contains(string(status), "State:\tT") {
+			return fmt.Errorf("the script has status %q, expected state T", status)
+		}
+		return err
+	})
 	shell.sendInput("fg\n", "$LOCK /a")
 	shell.sendInput("text\n", "read=text.", "prompt:0>")
 
