@@ -74,11 +74,11 @@ func scrapeMetrics(t *testing.T, cell *celltest.Cell, member *localcell.Replica)
 }
 
 // requireServedClients requires that every client has its connections, its session and its lock.
-func requireServedClients(t *testing.T, phase string, cell *celltest.Cell, workers []workerProcess, clientCount int) {
+func requireServedClients(t *testing.T, phase, killedEndpoint string, cell *celltest.Cell, workers []workerProcess, clientCount int) {
 	t.Helper()
 	startedAt := time.Now()
 	for _, worker := range workers {
-		fmt.Fprintln(worker.input, phase)
+		fmt.Fprintln(worker.input, phase+"\t"+killedEndpoint)
 	}
 	for _, worker := range workers {
 		var unsafeCount int
@@ -121,14 +121,14 @@ func TestEveryConnectedSessionSurvivesAKillOfThePrimary(t *testing.T) {
 		config.Directory = fmt.Sprint("/workers/", index)
 		workers[index] = startWorker(t, config)
 	}
-	requireServedClients(t, "before the kill", cell, workers, clientCount)
+	requireServedClients(t, "before the kill", "", cell, workers, clientCount)
 
 	primary := cell.WaitForPrimary()
 	celltest.KillReplicas(t, primary)
-	requireServedClients(t, "after the kill", cell, workers, clientCount)
+	requireServedClients(t, "after the kill", primary.ClientAddress, cell, workers, clientCount)
 
 	celltest.StartReplicas(t, primary)
 	cell.WaitUntilHealthy()
 	time.Sleep(wire.DefaultSessionLease) // A session that is no longer renewed ends in this time.
-	requireServedClients(t, "one lease after the restart", cell, workers, clientCount)
+	requireServedClients(t, "one lease after the restart", "", cell, workers, clientCount)
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"strings"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -31,11 +32,12 @@ type workerConfig struct {
 
 // lockHolder is one client with a session and a lock. It is the client's Observer.
 type lockHolder struct {
-	path            string
-	cell            *client.Client
-	lock            *client.Lock
-	connectionCount atomic.Int32
-	wasUnsafe       atomic.Bool
+	path string
+	cell *client.Client
+	lock *client.Lock
+	// connectionCounts has the number of open connections to each endpoint.
+	connectionCounts map[string]*atomic.Int32
+	wasUnsafe        atomic.Bool
 }
 
 func (h *lockHolder) ObserveSend(client.SendEvent)   {}
@@ -44,9 +46,9 @@ func (h *lockHolder) ObserveReply(client.ReplyEvent) {}
 func (h *lockHolder) ObserveConnection(event client.ConnectionEvent) {
 	switch event.Kind {
 	case client.ConnectionOpened:
-		h.connectionCount.Add(1)
+		h.connectionCounts[event.Endpoint].Add(1)
 	case client.ConnectionLost, client.ConnectionClosed:
-		h.connectionCount.Add(-1)
+		h.connectionCounts[event.Endpoint].Add(-1)
 	}
 }
 
@@ -57,7 +59,10 @@ func (h *lockHolder) ObserveSession(event client.SessionEvent) {
 }
 
 func (h *lockHolder) acquireLock(ctx context.Context, config client.Config) (err error) {
-	config.Observer = h
+	config.Observer, h.connectionCounts = h, map[string]*atomic.Int32{}
+	for _, endpoint := range config.Endpoints {
+		h.connectionCounts[endpoint] = new(atomic.Int32)
+	}
 	if h.cell, err = client.New(ctx, config); err != nil {
 		return err
 	}
@@ -81,9 +86,16 @@ func (h *lockHolder) checkRequests(ctx context.Context, content string) error {
 	return err
 }
 
-func (h *lockHolder) waitForConnections(ctx context.Context) error {
+// waitForConnections does not count a connection to killedEndpoint, whose loss the client may not have detected yet.
+func (h *lockHolder) waitForConnections(ctx context.Context, killedEndpoint string) error {
 	return localcell.WaitUntil(ctx, "wait for the connections", func() error {
-		if actual := h.connectionCount.Load(); actual < connectionsPerClient {
+		var actual int32
+		for endpoint, count := range h.connectionCounts {
+			if endpoint != killedEndpoint {
+				actual += count.Load()
+			}
+		}
+		if actual < connectionsPerClient {
 			return fmt.Errorf("%d connections are open, expected %d", actual, connectionsPerClient)
 		}
 		return nil
@@ -107,7 +119,8 @@ func runOnAll(holders []lockHolder, action func(*lockHolder, context.Context) er
 }
 
 // runWorker connects the clients. For each line of standard input it checks their requests and
-// connections, and prints how many of their sessions have ever been in jeopardy or expired.
+// connections, and prints how many of their sessions have ever been in jeopardy or expired. A line has
+// the name of a phase, a tab, and the endpoint of the killed replica, if any.
 func runWorker(encodedConfig string) error {
 	var config workerConfig
 	if err := json.Unmarshal([]byte(encodedConfig), &config); err != nil {
@@ -125,13 +138,14 @@ func runWorker(encodedConfig string) error {
 		return h.acquireLock(ctx, client.Config{Endpoints: config.Endpoints, Credentials: credentials})
 	})
 	for lines := bufio.NewScanner(os.Stdin); err == nil && lines.Scan(); {
-		err = checkHolders(holders, lines.Text())
+		phase, killedEndpoint, _ := strings.Cut(lines.Text(), "\t")
+		err = checkHolders(holders, phase, killedEndpoint)
 	}
 	return err
 }
 
-func checkHolders(holders []lockHolder, content string) error {
-	if err := runOnAll(holders, (*lockHolder).waitForConnections); err != nil {
+func checkHolders(holders []lockHolder, content, killedEndpoint string) error {
+	if err := runOnAll(holders, func(h *lockHolder, ctx context.Context) error { return h.waitForConnections(ctx, killedEndpoint) }); err != nil {
 		return err
 	}
 	if err := runOnAll(holders, func(h *lockHolder, ctx context.Context) error { return h.checkRequests(ctx, content) }); err != nil {
