@@ -94,7 +94,8 @@ func (s *WriteBehindStore) RequestFlush() {
 func (s *WriteBehindStore) UnflushedKeyBytes() uint64 {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	if s.flushing == nil {
+	// A flush is durable before it updates the cache, and the log can be truncated from then on.
+	if s.flushing == nil || s.flushing.appliedIndex <= s.base.DurableIndex() {
 		return s.active.committedKeyBytes.Load()
 	}
 	return s.active.committedKeyBytes.Load() + s.flushing.committedKeyBytes.Load()

@@ -106,6 +106,31 @@ func (s *MemoryStore) Write(appliedIndex uint64, copyWrites func(Writer)) error 
 	return batch.Commit(appliedIndex)
 }
 
+// observedStore calls observe before and after each write becomes durable.
+type observedStore struct {
+	*MemoryStore
+	observe func()
+}
+
+func (s observedStore) Write(appliedIndex uint64, copyWrites func(Writer)) error {
+	err := s.MemoryStore.Write(appliedIndex, copyWrites)
+	s.observe()
+	s.Flush()
+	s.observe()
+	return err
+}
+
+func TestUnflushedKeyBytesExcludeADurableFlushInProgress(t *testing.T) {
+	var store *WriteBehindStore
+	var isCounted []bool
+	base := observedStore{NewMemoryStore(), func() { isCounted = append(isCounted, store.UnflushedKeyBytes() > 0) }}
+	store = NewWriteBehindStore(base, NewCache(0), contextLifetime{t.Context()})
+	batch := store.NewBatch()
+	batch.Set([]byte("key"), []byte("value"))
+	require.NoError(t, errors.Join(batch.Commit(1), store.Flush()))
+	require.Equal(t, []bool{true, false}, isCounted)
+}
+
 type failingStore struct{ BaseStore }
 
 func (failingStore) Write(uint64, func(Writer)) error { return ErrCorrupt }
