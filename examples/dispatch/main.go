@@ -69,6 +69,8 @@ func runWorker(ctx context.Context, o options, planRoute func()) error {
 
 	d := dispatcher{name: o.name, bookings: bookings, planRoute: planRoute}
 	config := shards.Config{Path: "/dispatch", ShardCount: o.regionCount, SessionOptions: []client.SessionOption{client.WithLease(o.lease)}}
+	// A few workers start together, so they need not wait as long for their shards as a large fleet.
+	config.GroupOptions = []client.GroupOption{client.WithStartDelay(o.lease / 6), client.WithRebalanceDelay(o.lease / 6)}
 	worker, err := shards.Join(ctx, cell, config, d.serveRegion)
 	if err != nil {
 		return err
