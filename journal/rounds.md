@@ -56,3 +56,15 @@ one whole entry. Those reads now run in one batch between two entries. The p99 w
 
 What remains at five times the rates is CPU. The network tunnel takes about 1.5 cores of a gateway's machine and lockcell 1.6, and its
 threads wait for a core twice as long as they run. Under repeated kills three gateways carry all clients.
+
+With 1,000,000 files those three are saturated: compaction and flushes add a fifth to the CPU, and the p99 under kills is 2.4-8.3 s, where one
+run with 100,000 files had 0.46 s. Three changes were tried on one group of machines, once each, where the unchanged code had 7.2 s.
+
+| Change | p99 (s) |
+|---|---|
+| A backlog raises the send interval to 200 ms (`c17635c`, removed by `254424c`) | 3.6 |
+| The same, with four times the window | 12.9 |
+| The first, with half as many compactions of level 0, one at a time | 3.4 |
+
+The first halved the packets but not the CPU, and its gain is within the spread of the unchanged code. It deserves alternating runs. The
+last profile has 28% in the socket loops (including most of the 11% for reads), 18% in the applier, 13% in compactions, 12% in the node loop and 6% in flushes.

@@ -59,3 +59,6 @@ learn of it. The simulator showed this only once in 60 seeds, after the round in
 The first floor decayed once per sample, so a gateway that its clients had left kept an interval of 0.8 s. One run of the last row
 failed the checker's bound for P5 with three late takeovers. After a link has filled repeatedly, latency now needs up to 10 s to
 return to normal. A batch still costs over two packets, because the kernel acknowledges a request that waits for 40 ms.
+
+Ten more runs at `128de50` had one failure: 1,807 sessions entered jeopardy after an election that took 3.9 s on the full links. A replica's host
+was taking an eighth of its CPU. The floor makes a collapse rarer, and does not exclude it. Elections still share the queue with clients.

@@ -177,3 +177,16 @@ That alone is unsafe in a cell of five, where a rolled-back peer and a diverged 
 installed the diverged snapshot. The same script showed that the existing rule, for a peer whose log has lost the entry, already had
 that fault. Both rules now apply only if the remaining voters are no majority. A cell of five instead waits for a third voter or an
 operator, even if the primary is correct. An empty data directory still ends any dispute, because it looks like an operator's decision.
+
+## Open seeds
+
+About 102,000 seeds at `d6c2161` had three failures, which are not fixed.
+
+| Seed | Failure |
+|---|---|
+| 406501353 | A diverged primary restarts, which erases its dispute, wins a cold start and sends its snapshot unconfirmed, 0.4 s after the correct voter has restarted. Durable disputes might prevent it |
+| 408601329 | A false report: the snapshot precedes the diverged entry and has the correct checksum, but `takeSnapshot` copies `divergedIndex` |
+| 402900877 | `checkSessionLiveness` finds that its healthy client has no session. The cause was not traced |
+
+Three scripts also fail their expectations on other seeds than their own (`-sim.first N -sim.script-count 1`), for untraced reasons:
+`TestDamagedWinner...` on 207, `TestRequestsWaitOnlyForTheSyncsOfAMajority` on 33 and `TestAbsenceOfTheSuccessor...` on 76.

@@ -136,3 +136,5 @@ This review was independent of the rewrite. It compared every deleted or changed
 | The tests of storage and of `test/` | Only names changed, and transcripts ignore `credit` |
 | The task counts in `bf23186` | Both are still exact, and one lower because a lookup needs no task while the applier is idle. The checks of the responses and events are unchanged. Neither covers the task of lookups that meet a busy applier |
 | The request count of `TestTableFollowsMovesWithoutReadsAndReloadsAfterAResizeOrRestore` in `b12e918` | It still allows 10 requests besides the releases, which are now counted and must be fewer than the moves. That implies the former upper bound. `requireBalance` and `requireTable` check that the moves occurred |
+
+`e3fb5b7` is stricter than before: the connections test no longer counts a connection to the killed replica, and keeps its assertions and limits.
