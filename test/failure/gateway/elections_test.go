@@ -19,11 +19,15 @@ var (
 	failoverPattern = regexp.MustCompile(`msg="(lost the primary|stepping down)".*`)
 )
 
-func getTerm(t *testing.T, cell *celltest.Cell) uint64 {
+// getTerm retries, because a replica closes the status connection shortly after its authority has been removed.
+func getTerm(t *testing.T, cell *celltest.Cell) (term uint64) {
 	t.Helper()
-	status, err := cell.WaitForPrimary().GetStatus(celltest.NewContext(t))
-	require.NoError(t, err)
-	return status.Term
+	celltest.WaitUntil(t, func() error {
+		status, err := cell.WaitForPrimary().GetStatus(celltest.NewContext(t))
+		term = status.GetTerm()
+		return err
+	})
+	return term
 }
 
 func readLogs(t *testing.T, cell *celltest.Cell) (logs []string) {
