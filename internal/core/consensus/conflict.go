@@ -28,7 +28,8 @@ func (n *Node) recordColdStart(floorEntry *raftpb.Entry) []byte {
 func (n *Node) detectLogConflict(primaryTerm uint64, entry logPosition) bool {
 	lastIndex := n.progress.commitIndex
 	if n.IsWriting() {
-		lastIndex = n.progress.appliedIndex // The stored log can still hold entries that the write replaces.
+		// Beyond these indexes, the stored log can still hold entries that the write replaces.
+		lastIndex = max(n.progress.appliedIndex, n.progress.storedCommitIndex)
 	}
 	if entry.index > lastIndex || entry.term == 0 || primaryTerm < n.progress.term {
 		return false

@@ -22,11 +22,13 @@ func (p logPosition) compare(other logPosition) int {
 // logProgress follows entries through the local log, the commit and the state machine.
 // Invariant: appliedIndex <= deliveredIndex <= commitIndex <= last.index.
 type logProgress struct {
-	term           uint64
-	last           logPosition
-	commitIndex    uint64
-	deliveredIndex uint64 // passed to Effects.Apply
-	appliedIndex   uint64
+	term        uint64
+	last        logPosition
+	commitIndex uint64
+	// storedCommitIndex is the commit index that the log held at this start.
+	storedCommitIndex uint64
+	deliveredIndex    uint64 // passed to Effects.Apply
+	appliedIndex      uint64
 	// replicatedIndex is the last index that every answering member has stored, according to the primary.
 	replicatedIndex uint64
 	// acknowledged is the term and index of the latest acknowledgement, sent at acknowledgedAt.
@@ -54,8 +56,9 @@ func (n *Node) restoreProgress(appliedIndex uint64) error {
 	n.progress = logProgress{
 		term: max(hardState.GetTerm(), lastTerm), last: logPosition{lastTerm, lastIndex},
 		// A change of the commit index alone is not synced, so the stored one can lag.
-		commitIndex:    max(min(hardState.GetCommit(), lastIndex), appliedIndex),
-		deliveredIndex: appliedIndex, appliedIndex: appliedIndex,
+		storedCommitIndex: min(hardState.GetCommit(), lastIndex),
+		commitIndex:       max(min(hardState.GetCommit(), lastIndex), appliedIndex),
+		deliveredIndex:    appliedIndex, appliedIndex: appliedIndex,
 	}
 	return nil
 }
