@@ -52,3 +52,10 @@ not need it, but without it two old disks could outvote a fifth replica that sta
 
 **Not solved.** A record cannot know that its disk has run on another machine since. If that disk is then reverted to its state
 at the move, and returns before the first machine reboots, it is verified.
+
+## A conflict that looked like damage
+
+`TestConfirmedOldDiskReissuesNoSequencerAndTheLostDataIsKept` failed in 1 of 40 parallel runs: the returning replica set its data aside
+over a checksum, not as a conflict. While it was writing, it compared only the entries that it had replayed. It now also compares those up
+to the commit index that its log held at the start. The test then passed 84 of 84 runs. The cause was inferred from one log, and has no
+deterministic test yet.
