@@ -43,11 +43,7 @@ func runScript(t *testing.T, chosen settings, script func(s *simulation, hosts [
 func requireScenario(t *testing.T, scenario func(*simulation)) {
 	t.Helper()
 	run := func(seed uint64, trace io.Writer) Result { return runScenario(seed, trace, scenario) }
-	count := *seedsPerScript
-	if testing.Short() { // Each seed runs on one goroutine, so further ones give the race detector nothing.
-		count = 2
-	}
-	runSeeds(count, run, func(seed uint64, result Result) bool {
+	runSeeds(*seedsPerScript, run, func(seed uint64, result Result) bool {
 		if result.Violation != nil {
 			t.Errorf("seed %d: %v", seed, result.Violation)
 		}
