@@ -23,27 +23,31 @@ func TestMain(m *testing.M) { steadyclient.RunMain(m) }
 
 func BenchmarkLimits(b *testing.B) {
 	for _, op := range operations {
-		b.Run(op.name, func(b *testing.B) {
-			if b.N > 1 {
-				b.Fatal("the benchmark requires -benchtime 1x")
-			}
-			cell := celltest.Start(b, celltest.Options{})
-			f := newFixture(b, cell, *countDivisor)
-			run := op.prepare(f)
-			observers := observeCell(b, cell, func() {
-				b.ResetTimer()
-				run()
-				b.StopTimer()
-			})
-			for _, o := range observers {
-				f.recordMaximum("worst-ms", o.worstLatency.Seconds()*1000)
-				f.recordMaximum("peak-MiB", float64(slices.Max(o.residentBytes)>>20))
-				f.recordMaximum("growth-MiB", float64((slices.Max(o.residentBytes)-o.residentBytes[0])>>20))
-			}
-			for unit, value := range f.metrics {
-				b.ReportMetric(value, unit)
-			}
-		})
+		b.Run(op.name, func(b *testing.B) { measureOperation(b, op.prepare) })
+	}
+}
+
+// measureOperation runs the result of prepare on a new cell, and reports the metrics.
+func measureOperation(b *testing.B, prepare func(*fixture) func()) {
+	b.Helper()
+	if b.N > 1 {
+		b.Fatal("the benchmark requires -benchtime 1x")
+	}
+	cell := celltest.Start(b, celltest.Options{})
+	f := newFixture(b, cell, *countDivisor)
+	run := prepare(f)
+	observers := observeCell(b, cell, func() {
+		b.ResetTimer()
+		run()
+		b.StopTimer()
+	})
+	for _, o := range observers {
+		f.recordMaximum("worst-ms", o.worstLatency.Seconds()*1000)
+		f.recordMaximum("peak-MiB", float64(slices.Max(o.residentBytes)>>20))
+		f.recordMaximum("growth-MiB", float64((slices.Max(o.residentBytes)-o.residentBytes[0])>>20))
+	}
+	for unit, value := range f.metrics {
+		b.ReportMetric(value, unit)
 	}
 }
 
