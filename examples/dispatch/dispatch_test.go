@@ -67,9 +67,7 @@ func TestLateBookingOfAPausedOwnerIsRejected(t *testing.T) {
 func stopProcess() {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	if err := syscall.Tgkill(os.Getpid(), syscall.Gettid(), syscall.SIGSTOP); err != nil {
-		panic(err)
-	}
+	panicOnError(syscall.Tgkill(os.Getpid(), syscall.Gettid(), syscall.SIGSTOP))
 }
 
 func waitForLogText(t *testing.T, logPath, expected string) {

@@ -34,8 +34,7 @@ type options struct {
 	ignoresSequencers bool
 }
 
-func main() {
-	var o options
+func parseOptions() (o options) {
 	flag.StringVar(&o.endpoints, "endpoints", cmp.Or(os.Getenv("LOCKCELL_ENDPOINTS"), developmentEndpoints), "client addresses of the cell")
 	flag.StringVar(&o.databasePath, "database", "dispatch.db", "SQLite file that all workers share")
 	flag.StringVar(&o.name, "name", "worker"+os.Getenv("LOCKCELL_WORKER_INDEX"), "name of this worker")
@@ -43,9 +42,17 @@ func main() {
 	flag.DurationVar(&o.lease, "lease", 12*time.Second, "session lease")
 	flag.BoolVar(&o.ignoresSequencers, "no-fencing", false, "accept the bookings of former owners, which double-books trucks")
 	flag.Parse()
+	return o
+}
 
+func main() {
+	runUntilSignal(parseOptions(), func() { time.Sleep(planningTime) })
+}
+
+// runUntilSignal exits with status 1 if the worker fails.
+func runUntilSignal(o options, planRoute func()) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := runWorker(ctx, o, func() { time.Sleep(planningTime) })
+	err := runWorker(ctx, o, planRoute)
 	stop()
 	if err != nil {
 		slog.Error("worker failed", "error", err)
