@@ -30,6 +30,8 @@ type fleet struct {
 	machine *state.Machine
 	planner planner.Planner
 	log     []state.Entry
+	// diskPressure is set in every entry.
+	diskPressure wire.DiskPressure
 
 	workers map[uint64]*worker
 	owners  map[uint32]uint64
@@ -63,6 +65,7 @@ func (f *fleet) reopen() {
 }
 
 func (f *fleet) apply(body *wire.Entry) state.Output {
+	body.DiskPressure = f.diskPressure
 	f.log = append(f.log, state.Entry{Index: uint64(len(f.log) + 1), Term: 1, Body: body})
 	output, err := f.machine.Apply(f.log[len(f.log)-1:], 0)
 	require.NoError(f.tb, err)

@@ -247,6 +247,46 @@ func TestClaimQuotaCausesNoRefusedCommands(t *testing.T) {
 	require.Zero(t, f.refusalCount)
 }
 
+func TestWorkerCanLeaveWhileTheDisksAreFull(t *testing.T) {
+	f := newFleet(t, "shard_count:10")
+	workers := f.start(2)
+	f.diskPressure = wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES
+	f.executeAs(workers[0], "leave_group", "")
+	f.runFor(time.Second)
+	require.EqualValues(t, 1, f.getInfo().WorkerCount)
+	f.diskPressure = 0
+	f.runFor(time.Second)
+	f.requireBalance(workers[1])
+	require.Zero(t, f.refusalCount)
+}
+
+func TestSuccessorCanLeaveWhileThePinnedOwnerIsStuck(t *testing.T) {
+	f := newFleet(t, "shard_count:1")
+	f.start(1)[0].isStuck = true
+	successor := f.join(`name:"successor"`)
+	f.changeGroup(`PIN worker_name:"successor"`)
+	f.settle()
+	f.changeGroup(`PIN worker_name:"w0"`)
+	f.executeAs(successor, "leave_group", "")
+	f.settle()
+	require.EqualValues(t, 1, f.getInfo().WorkerCount)
+}
+
+// The shards of one worker are scattered, so a view that read their neighbors too would fall behind a deployment.
+func TestViewReadsOnlyTheChangedShards(t *testing.T) {
+	f := newFleet(t, "shard_count:2000")
+	leaving := f.start(50)[0]
+	view := state.GroupView{GroupVersion: state.GroupVersion{Path: groupPath}}
+	countReadShards := func() (readCount int) {
+		require.True(t, f.machine.UpdateGroupView(&view, func(uint32, state.ShardView) { readCount++ }))
+		return readCount
+	}
+	require.GreaterOrEqual(t, countReadShards(), 2000)
+	f.executeAs(leaving, "leave_group", "")
+	f.settle()
+	require.Equal(t, 40, countReadShards())
+}
+
 // changeAtRandom returns the live workers after one random change.
 func (f *fleet) changeAtRandom(random *rand.Rand, workers []*worker) []*worker {
 	name, index := fmt.Sprintf(`"w%d"`, random.IntN(4)), random.Uint32N(f.getInfo().Settings.GetShardCount())

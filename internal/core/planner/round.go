@@ -171,8 +171,11 @@ func (r *round) applyPins() {
 		if target == nil || s.HasExternalClaim || assignee != target && (target.FreeClaimCount <= 0 || r.claimBudget <= 0) {
 			continue
 		}
-		if assignee != target && s.Owner != target.SessionID && (r.canMove(index) || assignee.IsLeaving && r.budget > 0) {
+		switch mustMove := assignee.IsLeaving && r.budget > 0; {
+		case assignee != target && s.Owner != target.SessionID && (mustMove || r.canMove(index)):
 			r.move(index, assignee, target)
+		case mustMove: // The target still holds the shard under a revoked grant, so it cannot be queued.
+			r.move(index, assignee, nil)
 		}
 		r.isDecided[index] = true
 	}

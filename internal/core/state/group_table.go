@@ -85,8 +85,10 @@ type group struct {
 // shardBlock has one bit for each of shardsPerBlock shards.
 type shardBlock struct {
 	held, external uint64
-	// version is groupTable.version at the block's last change.
-	version uint64
+	// These are groupTable.version at the block's creation, at its last change, and at that of each shard.
+	// shardVersions is nil until the first change.
+	createdVersion, version uint64
+	shardVersions           *[shardsPerBlock]uint64
 }
 
 // grantStatus is stored for a worker's grant unless it is zero.
@@ -166,13 +168,17 @@ func (t *groupTable) markChanged(g *group) {
 
 func (t *groupTable) markShardChanged(g *group, index uint32) {
 	t.markChanged(g)
-	g.blocks[index/shardsPerBlock].version = t.version
+	block := &g.blocks[index/shardsPerBlock]
+	if block.shardVersions == nil {
+		block.shardVersions = new([shardsPerBlock]uint64)
+	}
+	block.version, block.shardVersions[index%shardsPerBlock] = t.version, t.version
 }
 
 // reserveBlocks makes g.blocks cover shardCount shards.
 func (t *groupTable) reserveBlocks(g *group, shardCount uint32) {
 	for t.markChanged(g); g.getIndexLimit() < shardCount; {
-		g.blocks = append(g.blocks, shardBlock{version: t.version})
+		g.blocks = append(g.blocks, shardBlock{createdVersion: t.version, version: t.version})
 	}
 }
 

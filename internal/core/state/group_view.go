@@ -3,10 +3,12 @@ package state
 import (
 	"maps"
 	"time"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
-// maxBlocksPerViewStep keeps Apply waiting for no more lookups than a page of a listing has.
-const maxBlocksPerViewStep = 16
+// maxShardsPerViewStep keeps Apply waiting for about as many lookups as a page of a listing has.
+const maxShardsPerViewStep = 1024
 
 // GroupVersion identifies a state of a group within one Machine.
 type GroupVersion struct {
@@ -24,7 +26,7 @@ type GroupView struct {
 	Epoch uint64
 	// ShardLimit is the effective MaxShardsPerWorker.
 	ShardLimit int
-	// FreeClaimCount is the rest of max_lock_claims.
+	// FreeClaimCount is the rest of max_lock_claims, or 0 while the disks have no space for a claim.
 	FreeClaimCount int
 	// Workers is in order of session ID, and thus of the creation of their sessions.
 	Workers []WorkerView
@@ -91,7 +93,7 @@ func (m *Machine) stepGroupView(view *GroupView, setShard func(uint32, ShardView
 		return false, false
 	}
 	view.blockVersions = append(view.blockVersions, make([]uint64, max(len(g.blocks)-len(view.blockVersions), 0))...)
-	blockCount := 0
+	readCount := 0
 	for blockIndex, knownVersion := range view.blockVersions {
 		var block shardBlock // A group that was deleted and created again can have fewer blocks.
 		if blockIndex < len(g.blocks) {
@@ -100,13 +102,16 @@ func (m *Machine) stepGroupView(view *GroupView, setShard func(uint32, ShardView
 		if block.version == knownVersion {
 			continue
 		}
-		if blockCount++; blockCount > maxBlocksPerViewStep {
+		if readCount >= maxShardsPerViewStep {
 			return false, true
 		}
 		view.blockVersions[blockIndex] = block.version
+		isReplaced := block.version == 0 || block.createdVersion > knownVersion
 		for offset := range shardsPerBlock {
-			index := uint32(blockIndex*shardsPerBlock + offset)
-			setShard(index, m.getShardView(g, index, block))
+			if index := uint32(blockIndex*shardsPerBlock + offset); isReplaced || block.shardVersions[offset] > knownVersion {
+				setShard(index, m.getShardView(g, index, block))
+				readCount++
+			}
 		}
 	}
 	m.fillGroupView(g, view)
@@ -133,6 +138,9 @@ func (m *Machine) fillGroupView(g *group, view *GroupView) {
 	view.Version, view.GroupSettings, view.GroupTimes, view.LeaseClock = g.version, g.GroupSettings, g.GroupTimes, h.LeaseClock
 	view.Epoch, view.ShardLimit, view.Pins = g.epoch, int(m.getShardLimit(g)), maps.Clone(g.pins)
 	view.FreeClaimCount = int(min(h.Limits.MaxLockClaims-min(h.ClaimCount, h.Limits.MaxLockClaims), uint64(g.ShardCount)))
+	if m.diskPressure >= wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES {
+		view.FreeClaimCount = 0
+	}
 	view.Workers = view.Workers[:0]
 	for _, w := range g.workers {
 		s := m.sessions.get(w.session)
