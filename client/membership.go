@@ -31,13 +31,16 @@ type Membership struct {
 	session *Session
 	path    string
 
-	// releaseMutex guards newestBatch, and each batch until it is sent.
+	// releaseMutex guards openBatch, which is nil or not yet sent.
 	releaseMutex sync.Mutex
-	newestBatch  *releaseBatch
+	openBatch    *releaseBatch
 
 	// Only Follow uses the remaining fields. grants holds those that are not revoked, by index.
 	grants          map[uint32]*ShardGrant
 	newestSequencer uint64
+	// watcher is nil, or reports the worker's events until closeWatcher is called or the session ends.
+	watcher      *Watcher
+	closeWatcher context.CancelFunc
 }
 
 // ShardGrant is one period of ownership of a shard. It lasts until its Lock is released.
@@ -68,13 +71,27 @@ func (g *ShardGrant) ReportFailure(ctx context.Context, message string) error {
 // after an error of unknown outcome close the session, because the cell may grant it shards.
 func (s *Session) JoinGroup(ctx context.Context, path string, options JoinOptions) (*Membership, error) {
 	m := &Membership{session: s, path: path, grants: map[uint32]*ShardGrant{}}
+	// A shard that the cell granted before the watch is open would be unserved until then. The join or Follow
+	// reports the cause of an error.
+	_ = m.openWatcher(ctx)
 	if err := m.mutate(ctx, &wire.Request{Operation: &wire.Request_JoinGroup{JoinGroup: &wire.JoinGroup{
 		Path: path, SessionId: s.id, Name: options.Name, Weight: convertCount(options.Weight), Value: options.Value,
 		Settings: newGroupSettings(options.GroupOptions),
 	}}}); err != nil {
+		m.closeWatcher()
 		return nil, err
 	}
 	return m, nil
+}
+
+func (m *Membership) openWatcher(ctx context.Context) (err error) {
+	var lifetime context.Context
+	lifetime, m.closeWatcher = context.WithCancel(m.session.lifetime)
+	m.watcher, err = m.session.client.Watch(ctx, wire.GetWorkerPath(m.path, m.session.id), WatchOptions{Locks: true})
+	if err == nil {
+		context.AfterFunc(lifetime, m.watcher.Close)
+	}
+	return err
 }
 
 // Leave makes the cell revoke each of the worker's shards, after it has queued the shard's next owner.
@@ -113,8 +130,16 @@ func (m *Membership) Follow(ctx context.Context, accept func(*ShardGrant)) error
 
 // followFromRead reads the worker's shards, and then applies the events that follow the read.
 func (m *Membership) followFromRead(ctx context.Context, accept func(*ShardGrant)) error {
-	c := m.session.client
-	response, err := c.Execute(ctx, &wire.Request{Operation: &wire.Request_GetWorkerShards{
+	defer func() {
+		m.closeWatcher()
+		m.watcher = nil
+	}()
+	if m.watcher == nil {
+		if err := m.openWatcher(ctx); err != nil {
+			return err
+		}
+	}
+	response, err := m.session.client.Execute(ctx, &wire.Request{Operation: &wire.Request_GetWorkerShards{
 		GetWorkerShards: &wire.GetWorkerShards{Path: m.path, SessionId: m.session.id},
 	}})
 	if errors.Is(err, ErrNotFound) {
@@ -129,19 +154,15 @@ func (m *Membership) followFromRead(ctx context.Context, accept func(*ShardGrant
 			return err
 		}
 	}
-	watcher, err := c.Watch(ctx, wire.GetWorkerPath(m.path, m.session.id), WatchOptions{Locks: true, AfterRevision: Revision(response.GetRevision())})
-	if err != nil {
-		return err
-	}
-	defer watcher.Close()
-	return m.applyEvents(ctx, watcher, accept)
+	return m.applyEvents(ctx, Revision(response.GetRevision()), accept)
 }
 
-func (m *Membership) applyEvents(ctx context.Context, watcher *Watcher, accept func(*ShardGrant)) error {
+func (m *Membership) applyEvents(ctx context.Context, afterRevision Revision, accept func(*ShardGrant)) error {
 	for {
-		events, err := watcher.Next(ctx)
+		events, err := m.watcher.Next(ctx)
 		for ; err == nil && len(events) > 0; events = events[1:] {
 			switch event := events[0]; {
+			case event.Revision <= afterRevision:
 			case event.Type == ShardGranted || event.Type == ShardRevoked:
 				grant := &wire.ShardGrant{Index: uint32(event.ShardIndex), Sequencer: uint64(event.Sequencer), Revoked: event.Type == ShardRevoked}
 				err = m.applyGrant(ctx, grant, accept)

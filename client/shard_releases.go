@@ -2,46 +2,50 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
+// releaseBatchDelay lets the handlers that one revocation ends share a request. Waiting for the response to the
+// previous request instead would leave all shards but the first unowned for a second round trip.
+const releaseBatchDelay = time.Millisecond
+
 // releaseBatch is one ReleaseShards request.
 type releaseBatch struct {
 	grants []*wire.ShardGrant
-	isSent bool
 	// done is closed after err is set.
 	done chan struct{}
 	err  error
 }
 
-// releaseShard sends a single release at once. Those that begin while a request is unanswered share the next requests.
+// releaseShard releases grant, in one request with the releases that begin within releaseBatchDelay.
 func (m *Membership) releaseShard(ctx context.Context, grant *ShardGrant) error {
-	batch, previous := m.appendRelease(&wire.ShardGrant{Index: uint32(grant.Index), Sequencer: uint64(grant.Lock.Sequencer())})
-	if previous != nil {
-		<-previous.done
-	}
-	if batch != previous {
+	batch, isFirst := m.appendRelease(&wire.ShardGrant{Index: uint32(grant.Index), Sequencer: uint64(grant.Lock.Sequencer())})
+	if isFirst {
+		time.Sleep(releaseBatchDelay)
 		m.sendReleases(ctx, batch)
 	}
+	<-batch.done
 	return batch.err
 }
 
-// appendRelease returns the newest batch after and before it has added grant.
-func (m *Membership) appendRelease(grant *wire.ShardGrant) (batch, previous *releaseBatch) {
+func (m *Membership) appendRelease(grant *wire.ShardGrant) (batch *releaseBatch, isFirst bool) {
 	m.releaseMutex.Lock()
 	defer m.releaseMutex.Unlock()
-	if previous = m.newestBatch; previous == nil || previous.isSent || len(previous.grants) == wire.MaxShardsPerCommand {
-		m.newestBatch = &releaseBatch{done: make(chan struct{})}
+	if isFirst = m.openBatch == nil || len(m.openBatch.grants) == wire.MaxShardsPerCommand; isFirst {
+		m.openBatch = &releaseBatch{done: make(chan struct{})}
 	}
-	m.newestBatch.grants = append(m.newestBatch.grants, grant)
-	return m.newestBatch, previous
+	m.openBatch.grants = append(m.openBatch.grants, grant)
+	return m.openBatch, isFirst
 }
 
 func (m *Membership) sendReleases(ctx context.Context, batch *releaseBatch) {
 	defer close(batch.done)
 	m.releaseMutex.Lock()
-	batch.isSent = true
+	if m.openBatch == batch {
+		m.openBatch = nil
+	}
 	m.releaseMutex.Unlock()
 	batch.err = m.mutate(ctx, &wire.Request{Operation: &wire.Request_ReleaseShards{
 		ReleaseShards: &wire.ReleaseShards{Path: m.path, SessionId: m.session.id, Grants: batch.grants},

@@ -37,7 +37,7 @@ func (g *group) countReleaseRequests() *atomic.Int32 {
 	count := new(atomic.Int32)
 	for _, w := range g.workers {
 		w.network.SetFilter(func(message clienttest.Message) bool {
-			isRelease := message.IsRequest() && message.Request.GetReleaseShards() != nil
+			isRelease := isReleaseRequest(message)
 			if isRelease {
 				count.Add(1)
 				time.AfterFunc(time.Millisecond, message.Deliver)
@@ -73,7 +73,7 @@ func TestShardThatIsRemovedDuringItsMoveStartsNoHandler(t *testing.T) {
 		g.addWorkers(1)
 		operator := g.connectOperator()
 		require.NoError(t, operator.PinShard(t.Context(), groupPath, 1, "successor"))
-		releases := g.workers[0].network.Withhold(func(m clienttest.Message) bool { return m.IsRequest() && m.Request.GetReleaseShards() != nil })
+		releases := g.workers[0].network.Withhold(isReleaseRequest)
 		g.config.Name = "successor"
 		g.addWorkers(1)
 

@@ -7,15 +7,11 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/internal/base/clock"
 )
 
-const (
-	// revocationTimeout is how long a draining worker waits for the cell to queue the next owners and revoke its shards.
-	// It then ends the handlers by itself.
-	revocationTimeout = time.Second
-	// closeTimeout limits the close of a session, which otherwise expires.
-	closeTimeout = 5 * time.Second
-)
+// closeTimeout limits the close of a session, which otherwise expires.
+const closeTimeout = 5 * time.Second
 
 // membership is a worker's participation in its group during one session.
 type membership struct {
@@ -45,8 +41,15 @@ func (m *membership) closeSession(ctx context.Context, timeout time.Duration) {
 	_ = m.session.Close(ctx)
 }
 
-// serve runs the membership until ctx ends or an error occurs. It closes the session after every handler has
-// returned, and until then releases any further grant at once.
+// waitUntilInvalid returns when the session is in jeopardy or has ended, or ctx has ended.
+func (m *membership) waitUntilInvalid(ctx context.Context) {
+	for m.session.ValidFor() > 0 && ctx.Err() == nil {
+		_ = clock.Sleep(ctx, m.session.ValidFor())
+	}
+}
+
+// serve runs the membership until an error occurs or, once ctx has ended, the worker has left. It closes the session
+// after every handler has returned, and until then releases any further grant at once.
 func (m *membership) serve(ctx context.Context) (firstError error) {
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
@@ -55,7 +58,19 @@ func (m *membership) serve(ctx context.Context) (firstError error) {
 	defer stopServing()
 	handling, stopHandlers := context.WithCancel(serving)
 	defer stopHandlers()
-	leave := sync.OnceFunc(func() { goroutines.Go(func() { _ = m.Leave(serving) }) })
+	defer context.AfterFunc(m.aborted, stopHandlers)()
+	// A leaving worker serves each shard until the cell has queued its next owner, unless the cell cannot do that.
+	leave := sync.OnceFunc(func() {
+		goroutines.Go(func() {
+			if m.Leave(serving) != nil {
+				stopHandlers()
+			}
+		})
+		goroutines.Go(func() {
+			m.waitUntilInvalid(serving)
+			stopHandlers()
+		})
+	})
 
 	grants, followResult, shardResults := make(chan *client.ShardGrant), make(chan error, 1), make(chan error)
 	goroutines.Go(func() {
@@ -66,8 +81,7 @@ func (m *membership) serve(ctx context.Context) (firstError error) {
 			}
 		})
 	})
-	var revocationDeadline <-chan time.Time
-	for drained, shardCount := ctx.Done(), 0; shardCount > 0 || handling.Err() == nil; {
+	for drained, stopped, shardCount := ctx.Done(), handling.Done(), 0; shardCount > 0 || stopped != nil; {
 		var err error
 		select {
 		case grant := <-grants:
@@ -78,10 +92,10 @@ func (m *membership) serve(ctx context.Context) (firstError error) {
 		case err = <-followResult:
 			stopHandlers()
 		case <-drained:
-			drained, revocationDeadline = nil, time.After(revocationTimeout)
+			drained = nil
 			leave()
-		case <-revocationDeadline:
-			stopHandlers()
+		case <-stopped:
+			stopped = nil
 		}
 		if firstError = cmp.Or(firstError, err); err != nil {
 			leave()

@@ -97,6 +97,9 @@ type Worker struct {
 	config  Config
 	handler Handler
 	stop    context.CancelFunc
+	// aborted ends when a caller of Drain stops waiting for the cell to revoke the shards.
+	aborted context.Context
+	abort   context.CancelFunc
 	done    chan struct{}
 	// err is set before done is closed.
 	err error
@@ -117,6 +120,7 @@ func Join(ctx context.Context, cell *client.Client, config Config, handler Handl
 	} else if err != nil {
 		return nil, err
 	}
+	w.aborted, w.abort = context.WithCancel(context.Background())
 	ctx, w.stop = context.WithCancel(context.WithoutCancel(ctx))
 	go func() {
 		defer close(w.done)
@@ -126,14 +130,16 @@ func Join(ctx context.Context, cell *client.Client, config Config, handler Handl
 	return w, nil
 }
 
-// Drain leaves the group. It ends the context of every handler and hands each shard over as soon as
-// its handler has returned. If ctx ends first, that continues in the background.
+// Drain leaves the group. It ends the context of each handler once the cell has chosen the shard's next owner,
+// and hands the shard over as soon as its handler has returned. If ctx or the session's lease ends first,
+// so do the contexts of all handlers. After the end of ctx, the handover continues in the background.
 func (w *Worker) Drain(ctx context.Context) error {
 	w.stop()
 	select {
 	case <-w.done:
 		return w.err
 	case <-ctx.Done():
+		w.abort()
 		return ctx.Err()
 	}
 }
