@@ -128,7 +128,7 @@ func (s GroupSettings) describe() *wire.GroupSettings {
 func (t *groupTable) applySettings(g *group, settings GroupSettings) {
 	t.shardCount += uint64(settings.ShardCount) - uint64(g.ShardCount)
 	g.GroupSettings = settings
-	if t.reserveBlocks(g, g.ShardCount); g.scannedCount < g.ShardCount && !slices.Contains(t.unscanned, g) {
+	if g.scannedCount < g.ShardCount && !slices.Contains(t.unscanned, g) {
 		t.unscanned = append(t.unscanned, g)
 	}
 }
@@ -145,6 +145,10 @@ func (m *Machine) checkShardQuota(g *group, shardCount uint32) *wire.Error {
 // A worker is not charged, so that a cell whose storage is full keeps its shards owned.
 func (g *group) getChargedBytes(workerName string) uint64 {
 	return uint64(recordOverheadBytes + len(g.path) + len(workerName))
+}
+
+func (t *groupTable) checkCordonAndPinQuota(addedCount uint64) *wire.Error {
+	return checkQuota("the limit of cordons and pins of all groups", t.cordonAndPinCount+addedCount, maxCordonAndPinCount)
 }
 
 func (m *Machine) checkGroupStorage(g *group, workerName string) *wire.Error {
@@ -176,10 +180,11 @@ func (m *Machine) addCordon(g *group, workerName string) *wire.Error {
 		return nil
 	}
 	if err := cmp.Or(checkQuota("the limit of cordons per group", uint64(len(g.cordons))+1, maxCordonsPerGroup),
-		m.checkGroupStorage(g, workerName)); err != nil {
+		m.groups.checkCordonAndPinQuota(1), m.checkGroupStorage(g, workerName)); err != nil {
 		return err
 	}
 	g.cordons[strings.Clone(workerName)] = true
+	m.groups.cordonAndPinCount++
 	m.header.StoredBytes += g.getChargedBytes(workerName)
 	m.writes.replace(m.buildCordonKey(g, workerName), nil, absentRecord)
 	return nil
@@ -188,6 +193,7 @@ func (m *Machine) addCordon(g *group, workerName string) *wire.Error {
 func (m *Machine) removeCordon(g *group, workerName string) {
 	if g.cordons[workerName] {
 		delete(g.cordons, workerName)
+		m.groups.cordonAndPinCount--
 		m.header.StoredBytes -= g.getChargedBytes(workerName)
 		key := m.buildCordonKey(g, workerName)
 		m.writes.remove(key, hashRecord(key, nil))
@@ -198,12 +204,14 @@ func (m *Machine) addPin(g *group, index uint32, workerName string) *wire.Error 
 	if index >= g.ShardCount {
 		return wire.NewError(wire.Code_INVALID_ARGUMENT, "the shard index is %d; shard group %q has indexes 0 to %d", index, g.path, g.ShardCount-1)
 	}
-	if err := cmp.Or(checkQuota("the limit of pins per group", uint64(len(g.pins))+encodeBool(g.pins[index] == ""), maxPinsPerGroup),
-		m.checkGroupStorage(g, workerName)); err != nil {
+	addedCount := encodeBool(g.pins[index] == "")
+	if err := cmp.Or(checkQuota("the limit of pins per group", uint64(len(g.pins))+addedCount, maxPinsPerGroup),
+		m.groups.checkCordonAndPinQuota(addedCount), m.checkGroupStorage(g, workerName)); err != nil {
 		return err
 	}
 	m.removePin(g, index)
 	g.pins[index] = strings.Clone(workerName)
+	m.groups.cordonAndPinCount++
 	m.header.StoredBytes += g.getChargedBytes(workerName)
 	m.writes.replace(m.buildGroupNumberKey(g, tagPin, uint64(index)), []byte(workerName), absentRecord)
 	return nil
@@ -212,6 +220,7 @@ func (m *Machine) addPin(g *group, index uint32, workerName string) *wire.Error 
 func (m *Machine) removePin(g *group, index uint32) {
 	if workerName, isPinned := g.pins[index]; isPinned {
 		delete(g.pins, index)
+		m.groups.cordonAndPinCount--
 		m.header.StoredBytes -= g.getChargedBytes(workerName)
 		key := m.buildGroupNumberKey(g, tagPin, uint64(index))
 		m.writes.remove(key, hashRecord(key, []byte(workerName)))
@@ -219,9 +228,14 @@ func (m *Machine) removePin(g *group, index uint32) {
 }
 
 func (m *Machine) removePinsFrom(g *group, firstIndex uint32) {
-	for _, index := range slices.Sorted(maps.Keys(g.pins)) {
+	var indexes []uint32
+	for index := range g.pins {
 		if index >= firstIndex {
-			m.removePin(g, index)
+			indexes = append(indexes, index)
 		}
+	}
+	slices.Sort(indexes)
+	for _, index := range indexes {
+		m.removePin(g, index)
 	}
 }

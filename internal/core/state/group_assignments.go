@@ -14,6 +14,7 @@ func (m *Machine) assignShards(request *wire.AssignShards) *wire.Error {
 	if request.Epoch != g.epoch {
 		return wire.NewError(wire.Code_FAILED_PRECONDITION, "the plan has epoch %d, but shard group %q has %d", request.Epoch, g.path, g.epoch)
 	}
+	m.groups.reserveBlocks(g, g.ShardCount)
 	hasEffect := false
 	for _, assignment := range request.Assignments {
 		hasEffect = m.assignShard(g, assignment) || hasEffect

@@ -105,7 +105,11 @@ func (m *Machine) refreshShard(g *group, index uint32, r reference, removed *cla
 }
 
 // scanNewShards looks for the claims that preceded the creation or the growth of a group.
+// It also reserves their blocks, so that an entry allocates none for a size that one of its later commands replaces.
 func (m *Machine) scanNewShards() {
+	for _, g := range m.groups.unscanned {
+		m.groups.reserveBlocks(g, g.ShardCount)
+	}
 	for budget := maxScannedShardsPerEntry; budget > 0 && len(m.groups.unscanned) > 0; {
 		g := m.groups.unscanned[0]
 		if m.header.ClaimCount == 0 {

@@ -145,10 +145,12 @@ func (l *loader) loadGroupRecord(key, value []byte) error {
 		l.groups.reserveBlocks(g, g.ShardCount)
 	case tagCordon:
 		g.cordons[string(suffix[1:])] = true
+		l.groups.cordonAndPinCount++
 	case tagGrant:
 		g.grants[uint32(number)] = grantStatus{record.readNumber() != 0, record.readNumber() != 0, time.Duration(record.readNumber())}
 	case tagPin:
 		g.pins[uint32(number)] = string(value)
+		l.groups.cordonAndPinCount++
 	case tagWorker:
 		w := &worker{group: g, sessionID: number}
 		if w.session, _ = l.sessions.find(number); w.session == none {

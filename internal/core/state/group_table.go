@@ -23,6 +23,10 @@ const (
 	maxPinsPerGroup     = 1024
 	maxFormerSizeCount  = 16
 	shardsPerBlock      = 64
+	// maxCordonAndPinCount applies to all groups together, because one entry can delete them all.
+	maxCordonAndPinCount = 16384
+	// maxClaimsAtJoin bounds the scan of checkNewWorker, which every command of an entry can repeat.
+	maxClaimsAtJoin = 1024
 )
 
 type groupTable struct {
@@ -30,9 +34,9 @@ type groupTable struct {
 	// sorted is in order of path.
 	sorted           []*group
 	workersBySession map[uint64][]*worker
-	// shardCount and workerCount are sums over all groups.
-	shardCount  uint64
-	workerCount atomic.Int64
+	// These counts are sums over all groups.
+	shardCount, cordonAndPinCount uint64
+	workerCount                   atomic.Int64
 	// unscanned holds the groups whose scannedCount may be below their shard count.
 	unscanned []*group
 	// version counts the changes since Open. It is not replicated.
@@ -75,8 +79,8 @@ type group struct {
 
 	// successors holds the worker that waits for a shard. It is derived from the claims.
 	successors map[uint32]*worker
-	// The remaining fields serve reads and the planner, and change no effect. blocks covers every shard below
-	// ShardCount and every claim of a worker. From scannedCount on it can lack claims that are older than the shard.
+	// The remaining fields serve reads and the planner, and change no effect. blocks covers every claim of a worker and,
+	// between entries, every shard. From scannedCount on it can lack claims that are older than the shard.
 	blocks       []shardBlock
 	scannedCount uint32
 	version      uint64

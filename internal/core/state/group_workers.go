@@ -79,6 +79,10 @@ func (m *Machine) repeatJoin(existing, requested *worker) *wire.Error {
 }
 
 func (m *Machine) checkNewWorker(owner *session, groupPath string) *wire.Error {
+	if owner.claimCount > maxClaimsAtJoin {
+		return wire.NewError(wire.Code_QUOTA_EXCEEDED, "session %d holds or awaits %d locks, and can join a group with at most %d; use another session",
+			owner.id, owner.claimCount, maxClaimsAtJoin)
+	}
 	prefix := groupPath + wire.ShardsDirectory + "/"
 	for owned := owner.claims.first; owned != none; owned = m.locks.getSessionLinks(owned).next {
 		if path := m.locks.getPath(m.locks.claims.get(owned).lock); len(path) > len(prefix) && string(path[:len(prefix)]) == prefix {
