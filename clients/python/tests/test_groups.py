@@ -11,6 +11,7 @@ from local_cell import TIMEOUT_SECONDS, LocalCell, wait_until
 import lockcell
 from lockcell._membership import Membership
 from lockcell._transport import Request
+from lockcell._watch import _Stream
 
 GROUP = "/dispatch"
 NO_DELAYS = lockcell.GroupSettings(start_delay=0, rebalance_delay=0)
@@ -140,6 +141,21 @@ def test_worker_joins_again_if_a_read_finds_its_session_expired(
     monkeypatch.setattr(Membership, "_read_grants", read_after_expiry)
     with client.join_group(GROUP, serve_shard, shard_count=1, lease=60, **NO_DELAYS) as worker:
         wait_until(lambda: worker._has_stopped or list(client.list_shards(GROUP)))
+
+
+def test_worker_opens_its_watch_before_it_joins(
+    client: lockcell.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    read_revision, worker_counts = lockcell.Watch._read_revision, []
+
+    def count_workers(watch: lockcell.Watch, stream: _Stream) -> None:
+        worker_counts.append(len(client.get_group(GROUP).workers))
+        read_revision(watch, stream)
+
+    client.create_group(GROUP, 1, **NO_DELAYS)
+    monkeypatch.setattr(lockcell.Watch, "_read_revision", count_workers)
+    with client.join_group(GROUP, serve_shard, lease=60):
+        assert worker_counts[:1] == [0]
 
 
 def test_table_omits_nested_groups_and_indexes_beyond_the_count(client: lockcell.Client) -> None:

@@ -7,9 +7,11 @@ from dataclasses import dataclass
 
 from ._errors import (
     HistoryCompactedError,
+    InvalidArgumentError,
     LockcellError,
     NotFoundError,
     OutcomeUnknownError,
+    PermissionDeniedError,
     SessionExpiredError,
     UnavailableError,
 )
@@ -50,8 +52,12 @@ class Membership:
         target = build_target("group-workers", config.path)
         self._lease = Lease(transport, config.name, config.lease, on_change=self._apply_lease_state)
         try:
+            # A shard that the cell granted before the watch is open would be unserved until then.
+            with contextlib.suppress(InvalidArgumentError, PermissionDeniedError):  # The join reports these.
+                self._watch = self._open_watch()
             self._send("POST", target, config.join_fields)
         except BaseException:
+            self.stop()
             self._lease.close(transport.attempt_timeout)
             raise
 
@@ -61,7 +67,8 @@ class Membership:
             threading.Thread(target=self._run_requests, name="lockcell-shard-releases", daemon=True).start()
             while not self._has_ended():
                 with contextlib.suppress(HistoryCompactedError, UnavailableError):
-                    self._apply_events(self._read_grants())
+                    self._follow_events()
+            self._watch = None
         except NotFoundError:
             pass  # The session is no longer a worker.
         except SessionExpiredError:  # A read can find that before a renewal does.
@@ -118,10 +125,17 @@ class Membership:
             self._apply_grant(grant["index"], sequencer, grant["revoked"])
         return int(body["revision"])
 
-    def _apply_events(self, after_revision: int) -> None:
+    def _open_watch(self) -> Watch:
         path = f"{self._config.path}/workers/{self._lease.session_id}"
-        with Watch(self._transport, path, after_revision, recursive=False, locks=True) as self._watch:
+        return Watch(self._transport, path, None, recursive=False, locks=True)
+
+    def _follow_events(self) -> None:
+        """Read the worker's grants, and then apply the events that follow the read."""
+        with self._watch or self._open_watch() as self._watch:
+            read_revision = self._read_grants()
             while not self._is_stopped and (event := next(self._watch, None)):
+                if event.revision <= read_revision:
+                    continue
                 if event.type == "worker_left":
                     self.stop()
                 elif event.shard_index is not None and event.sequencer is not None:
