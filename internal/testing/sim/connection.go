@@ -50,7 +50,7 @@ func (c *connection) submit(frame []byte, op *operation) {
 	s.tracef("request", "%s %v", c.process.host, request)
 	request.HashSecrets()
 	call := gateway.NewCall(&c.Client, request)
-	if call.Annotation, c.receivedAt = (&requestCopy{operation: op}), s.now; op != nil {
+	if call.Annotation, call.ArrivedAt, c.receivedAt = (&requestCopy{operation: op}), s.now, s.now; op != nil {
 		request.Tag = op.request.Tag // It identifies op in the log.
 	}
 	if c.batch.AddRequest(call); len(c.unsent) > 0 {

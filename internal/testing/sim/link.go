@@ -75,7 +75,9 @@ type stream struct {
 	timeoutCount                                 int
 	hasTimer                                     bool
 	// receivedSentAt is the send time of the latest segment that has arrived. owedSince is 0 once that is acknowledged.
-	receivedSentAt, owedSince time.Duration
+	receivedSentAt, owedSince, receivedAt time.Duration
+	// The receiver delays acknowledgements only while isInteractive is set: from a prompt answer until one is missed.
+	isInteractive bool
 }
 
 func (s *simulation) newStreams(tasks *taskGroup, first, second *link, minTimeout time.Duration) (forward, backward *stream) {
@@ -131,6 +133,7 @@ func (t *stream) transmit(data *segment) {
 	delay, isDropped := t.link.enqueue(s.now, t.weight*packetCount)
 	if reverse.owedSince = 0; data != nil {
 		data.sentAt, data.isDropped = s.now, isDropped
+		reverse.isInteractive = reverse.isInteractive || s.now-reverse.receivedAt < acknowledgementDelay
 	}
 	if isDropped {
 		s.countState("a full link dropped packets")
@@ -147,19 +150,20 @@ func (t *stream) transmit(data *segment) {
 
 func (t *stream) receiveSegment(data *segment) {
 	s, previousCount := t.simulation, t.deliveredCount
-	data.hasArrived, t.receivedSentAt = true, max(t.receivedSentAt, data.sentAt)
+	data.hasArrived, t.receivedSentAt, t.receivedAt = true, max(t.receivedSentAt, data.sentAt), s.now
 	for t.deliveredCount < t.sentCount && t.segments[t.deliveredCount-t.acknowledgedCount].hasArrived {
 		for _, deliver := range t.segments[t.deliveredCount-t.acknowledgedCount].deliveries {
 			s.schedule(t.tasks, 0, deliver)
 		}
 		t.deliveredCount++
 	}
-	if arrivedAt := s.now; t.deliveredCount != previousCount+1 || data.countPackets() > 1 {
+	if arrivedAt := s.now; t.deliveredCount != previousCount+1 || data.countPackets() > 1 || !t.isInteractive {
 		t.reverse.transmit(nil)
 	} else if t.owedSince == 0 {
 		t.owedSince = arrivedAt
 		s.schedule(t.tasks, acknowledgementDelay, func() {
 			if t.owedSince == arrivedAt {
+				t.isInteractive = false
 				t.reverse.transmit(nil)
 			}
 		})
