@@ -44,7 +44,7 @@ type Usage struct {
 
 // SetACL replaces the rule for rule.Path and rule.Principal. A rule without permissions removes it.
 func (c *Client) SetACL(ctx context.Context, rule ACLRule) error {
-	_, err := c.Execute(ctx, &wire.Request{Operation: &wire.Request_SetAcl{SetAcl: &wire.SetAcl{
+	_, err := c.execute(ctx, &wire.Request{Operation: &wire.Request_SetAcl{SetAcl: &wire.SetAcl{
 		Rule: &wire.AclRule{Path: rule.Path, Principal: rule.Principal, Permissions: uint32(rule.Permissions)},
 	}}})
 	return err
@@ -52,7 +52,7 @@ func (c *Client) SetACL(ctx context.Context, rule ACLRule) error {
 
 // ListACLs reads all rules.
 func (c *Client) ListACLs(ctx context.Context) ([]ACLRule, error) {
-	response, err := c.Execute(ctx, &wire.Request{Operation: &wire.Request_ListAcls{ListAcls: &wire.ListAcls{}}})
+	response, err := c.execute(ctx, &wire.Request{Operation: &wire.Request_ListAcls{ListAcls: &wire.ListAcls{}}})
 	return convertSlice(response.GetAcls().GetRules(), func(rule *wire.AclRule) ACLRule {
 		return ACLRule{Path: rule.GetPath(), Principal: rule.GetPrincipal(), Permissions: Permissions(rule.GetPermissions())}
 	}), err
@@ -64,7 +64,7 @@ func (c *Client) SetLimits(ctx context.Context, limits Limits) error {
 		return newRejection(wire.NewError(wire.Code_INVALID_ARGUMENT,
 			"ResultRetention is %v, expected a nonnegative whole number of seconds", limits.ResultRetention))
 	}
-	_, err := c.Execute(ctx, &wire.Request{Operation: &wire.Request_SetLimits{SetLimits: &wire.SetLimits{Limits: &wire.Limits{
+	_, err := c.execute(ctx, &wire.Request{Operation: &wire.Request_SetLimits{SetLimits: &wire.SetLimits{Limits: &wire.Limits{
 		MaxStoredBytes:         limits.MaxStoredBytes,
 		MaxSessions:            limits.MaxSessions,
 		MaxLockClaims:          limits.MaxLockClaims,
@@ -75,7 +75,7 @@ func (c *Client) SetLimits(ctx context.Context, limits Limits) error {
 
 // GetUsage reads the cell's usage and limits.
 func (c *Client) GetUsage(ctx context.Context) (Usage, error) {
-	response, err := c.Execute(ctx, &wire.Request{Operation: &wire.Request_GetUsage{GetUsage: &wire.GetUsage{}}})
+	response, err := c.execute(ctx, &wire.Request{Operation: &wire.Request_GetUsage{GetUsage: &wire.GetUsage{}}})
 	usage, limits := response.GetUsage(), response.GetUsage().GetLimits()
 	return Usage{
 		Limits: Limits{

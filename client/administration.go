@@ -134,7 +134,7 @@ func (c *Client) administer(ctx context.Context, action wire.Administer_Action, 
 }
 
 func (c *Client) requestStatus(ctx context.Context, request *wire.Request) (ReplicaStatus, error) {
-	response, err := c.Execute(ctx, request)
+	response, err := c.execute(ctx, request)
 	status := response.GetStatus()
 	return ReplicaStatus{
 		Name:          status.GetName(),

@@ -22,6 +22,7 @@ import (
 	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/core/clientcore"
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/rawclient"
 )
 
 const maxConcurrentSessionCloses = 256
@@ -45,7 +46,7 @@ type Config struct {
 	PinnedEndpoint string
 	// Dialer opens the TCP connections, below TLS. It must return when ctx ends. Nil selects net.Dialer.
 	Dialer func(ctx context.Context, address string) (net.Conn, error)
-	// Observer, if not nil, sees every message and state change.
+	// Observer, if not nil, sees every change of a connection or session.
 	Observer Observer
 }
 
@@ -82,7 +83,8 @@ func New(ctx context.Context, config Config) (*Client, error) {
 	}
 	readClock := clock.GetReader(ctx)
 	if config.Observer != nil {
-		poolConfig.Observer = poolObserver{config.Observer, readClock}
+		messages, _ := config.Observer.(rawclient.Observer)
+		poolConfig.Observer = poolObserver{config.Observer, messages, readClock}
 	}
 	c := &Client{
 		name:                     config.Name,
@@ -175,10 +177,15 @@ func (c *Client) getOpenSessions() []*Session {
 	return slices.Collect(maps.Values(c.sessions))
 }
 
-// Execute sends a protocol request that has one response, and takes ownership of it. A mutation that
-// needs a request ID and has none is given one. It exists for lockcell's own commands; applications
-// use the typed methods.
-func (c *Client) Execute(ctx context.Context, request *wire.Request) (*wire.Response, error) {
+func init() {
+	rawclient.Execute = func(ctx context.Context, sender any, request *wire.Request) (*wire.Response, error) {
+		return sender.(*Client).execute(ctx, request)
+	}
+}
+
+// execute sends a request that has one response, and takes ownership of it. A mutation that needs a request ID and
+// has none is given one.
+func (c *Client) execute(ctx context.Context, request *wire.Request) (*wire.Response, error) {
 	if invalid := wire.ValidateRequest(request); invalid != nil {
 		return nil, newRejection(invalid)
 	}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/internal/core/clientcore"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/testing/clienttest"
 	"github.com/rookline/lockcell/internal/testing/virtualtime"
@@ -154,8 +155,8 @@ func TestHedgesStayWithinTheBudgetUnderOverload(t *testing.T) {
 			return !isOperation(m)
 		})
 		readConcurrently(f, readCount, 10*time.Millisecond)
-		require.Positive(t, f.recorder.CountSends(client.SendHedge))
-		require.LessOrEqual(t, f.recorder.CountSends(client.SendHedge), readCount/10+10)
+		require.Positive(t, f.recorder.CountSends(clientcore.SendHedge))
+		require.LessOrEqual(t, f.recorder.CountSends(clientcore.SendHedge), readCount/10+10)
 	})
 }
 
@@ -219,7 +220,7 @@ func TestDisabledHedgingWaitsUntilTheSilentConnectionCloses(t *testing.T) {
 		active, _ := f.recorder.GetConnections()
 		silenceEndpoints(f, active)
 		require.Equal(t, 3050*time.Millisecond, f.measureRead())
-		require.Zero(t, f.recorder.CountSends(client.SendHedge))
+		require.Zero(t, f.recorder.CountSends(clientcore.SendHedge))
 	})
 }
 

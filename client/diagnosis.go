@@ -49,7 +49,7 @@ type SessionInfo struct {
 
 // CheckSequencer returns nil if sequencer is a current grant of the lock, else [ErrStaleSequencer].
 func (c *Client) CheckSequencer(ctx context.Context, lockPath string, sequencer Sequencer) error {
-	_, err := c.Execute(ctx, &wire.Request{Operation: &wire.Request_CheckSequencer{
+	_, err := c.execute(ctx, &wire.Request{Operation: &wire.Request_CheckSequencer{
 		CheckSequencer: &wire.CheckSequencer{Path: lockPath, Sequencer: uint64(sequencer)},
 	}})
 	return err
@@ -57,13 +57,13 @@ func (c *Client) CheckSequencer(ctx context.Context, lockPath string, sequencer 
 
 // GetLock reads the holders and waiters of a lock.
 func (c *Client) GetLock(ctx context.Context, path string) (LockInfo, error) {
-	response, err := c.Execute(ctx, &wire.Request{Operation: &wire.Request_GetLock{GetLock: &wire.GetLock{Path: path}}})
+	response, err := c.execute(ctx, &wire.Request{Operation: &wire.Request_GetLock{GetLock: &wire.GetLock{Path: path}}})
 	return convertLockInfo(response.GetLock(), Revision(response.GetRevision())), err
 }
 
 // ListLocks reads one page of the locks in use at and below path.
 func (c *Client) ListLocks(ctx context.Context, path string, options PageOptions) (Page[LockInfo], error) {
-	response, err := c.Execute(ctx, &wire.Request{Operation: &wire.Request_ListLocks{
+	response, err := c.execute(ctx, &wire.Request{Operation: &wire.Request_ListLocks{
 		ListLocks: &wire.ListLocks{Path: path, PageToken: options.PageToken, PageSize: options.PageSize},
 	}})
 	revision := Revision(response.GetRevision())
@@ -78,7 +78,7 @@ func (c *Client) ListLocks(ctx context.Context, path string, options PageOptions
 
 // GetLockHistory reads one page of the retained events of a lock, newest first.
 func (c *Client) GetLockHistory(ctx context.Context, path string, options PageOptions) (Page[Event], error) {
-	response, err := c.Execute(ctx, &wire.Request{Operation: &wire.Request_GetLockHistory{
+	response, err := c.execute(ctx, &wire.Request{Operation: &wire.Request_GetLockHistory{
 		GetLockHistory: &wire.GetLockHistory{Path: path, PageToken: options.PageToken, PageSize: options.PageSize},
 	}})
 	return Page[Event]{
@@ -90,7 +90,7 @@ func (c *Client) GetLockHistory(ctx context.Context, path string, options PageOp
 
 // GetSession reads a session with its locks and ephemeral files.
 func (c *Client) GetSession(ctx context.Context, id SessionID) (SessionInfo, error) {
-	response, err := c.Execute(ctx, &wire.Request{Operation: &wire.Request_GetSession{
+	response, err := c.execute(ctx, &wire.Request{Operation: &wire.Request_GetSession{
 		GetSession: &wire.GetSession{SessionId: uint64(id)},
 	}})
 	return convertSessionInfo(response.GetSession()), err
@@ -98,7 +98,7 @@ func (c *Client) GetSession(ctx context.Context, id SessionID) (SessionInfo, err
 
 // ListSessions reads one page of the cell's sessions.
 func (c *Client) ListSessions(ctx context.Context, options PageOptions) (Page[SessionInfo], error) {
-	response, err := c.Execute(ctx, &wire.Request{Operation: &wire.Request_ListSessions{
+	response, err := c.execute(ctx, &wire.Request{Operation: &wire.Request_ListSessions{
 		ListSessions: &wire.ListSessions{PageToken: options.PageToken, PageSize: options.PageSize},
 	}})
 	return Page[SessionInfo]{
@@ -111,7 +111,7 @@ func (c *Client) ListSessions(ctx context.Context, options PageOptions) (Page[Se
 // RevokeSession makes the cell refuse the session's renewals. Its locks are released when its lease
 // expires and not before, because its client may rely on them until then.
 func (c *Client) RevokeSession(ctx context.Context, id SessionID) error {
-	_, err := c.Execute(ctx, &wire.Request{Operation: &wire.Request_RevokeSession{
+	_, err := c.execute(ctx, &wire.Request{Operation: &wire.Request_RevokeSession{
 		RevokeSession: &wire.RevokeSession{SessionId: uint64(id)},
 	}})
 	return err

@@ -66,7 +66,7 @@ func (c *Client) Stat(ctx context.Context, path string) (FileInfo, error) {
 }
 
 func (c *Client) getFile(ctx context.Context, get *wire.GetFile) (file File, isModified bool, err error) {
-	response, err := c.Execute(ctx, &wire.Request{Operation: &wire.Request_GetFile{GetFile: get}})
+	response, err := c.execute(ctx, &wire.Request{Operation: &wire.Request_GetFile{GetFile: get}})
 	if err != nil {
 		return File{}, false, err
 	}
@@ -77,7 +77,7 @@ func (c *Client) getFile(ctx context.Context, get *wire.GetFile) (file File, isM
 
 // List reads one page of a directory. A directory without files is empty, not an error.
 func (c *Client) List(ctx context.Context, path string, options ListOptions) (Page[DirectoryEntry], error) {
-	response, err := c.Execute(ctx, &wire.Request{Operation: &wire.Request_ListDirectory{ListDirectory: &wire.ListDirectory{
+	response, err := c.execute(ctx, &wire.Request{Operation: &wire.Request_ListDirectory{ListDirectory: &wire.ListDirectory{
 		Path: path, Recursive: options.Recursive, PageToken: options.PageToken, PageSize: options.PageSize,
 	}}})
 	return Page[DirectoryEntry]{

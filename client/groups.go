@@ -154,14 +154,14 @@ func (c *Client) UnpinShard(ctx context.Context, path string, index int) error {
 }
 
 func (c *Client) changeGroup(ctx context.Context, change *wire.ChangeGroup) error {
-	_, err := c.Execute(ctx, &wire.Request{Operation: &wire.Request_ChangeGroup{ChangeGroup: change}})
+	_, err := c.execute(ctx, &wire.Request{Operation: &wire.Request_ChangeGroup{ChangeGroup: change}})
 	return err
 }
 
 // ListGroups yields the readable groups at and below path, in order of path. It stops after yielding an error.
 func (c *Client) ListGroups(ctx context.Context, path string) iter.Seq2[GroupInfo, error] {
 	return iteratePages(func(pageToken string) (Page[GroupInfo], error) {
-		response, err := c.Execute(ctx, &wire.Request{Operation: &wire.Request_ListGroups{
+		response, err := c.execute(ctx, &wire.Request{Operation: &wire.Request_ListGroups{
 			ListGroups: &wire.ListGroups{Path: path, PageToken: pageToken},
 		}})
 		page := response.GetGroups()
@@ -173,7 +173,7 @@ func (c *Client) ListGroups(ctx context.Context, path string) iter.Seq2[GroupInf
 func (c *Client) GetGroup(ctx context.Context, path string) (Group, error) {
 	group := Group{Pins: map[int]string{}}
 	for pageToken := ""; ; {
-		response, err := c.Execute(ctx, &wire.Request{Operation: &wire.Request_GetGroup{GetGroup: &wire.GetGroup{Path: path, PageToken: pageToken}}})
+		response, err := c.execute(ctx, &wire.Request{Operation: &wire.Request_GetGroup{GetGroup: &wire.GetGroup{Path: path, PageToken: pageToken}}})
 		if err != nil {
 			return Group{}, err
 		}
@@ -200,7 +200,7 @@ func (c *Client) ListShards(ctx context.Context, path string) iter.Seq2[ShardOwn
 }
 
 func (c *Client) readShardPage(ctx context.Context, path, pageToken string) (page Page[ShardOwner], shardCount int, err error) {
-	response, err := c.Execute(ctx, &wire.Request{Operation: &wire.Request_ListShards{ListShards: &wire.ListShards{Path: path, PageToken: pageToken}}})
+	response, err := c.execute(ctx, &wire.Request{Operation: &wire.Request_ListShards{ListShards: &wire.ListShards{Path: path, PageToken: pageToken}}})
 	list := response.GetShards()
 	return Page[ShardOwner]{
 		Entries: convertSlice(list.GetOwners(), convertShardOwner), NextPageToken: list.GetNextPageToken(), Revision: Revision(response.GetRevision()),

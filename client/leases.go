@@ -21,7 +21,7 @@ func (c *Client) createSession(ctx context.Context, options sessionOptions) (*Se
 	nonce := make([]byte, wire.SessionNonceBytes)
 	_, _ = rand.Read(nonce) // It never fails.
 	cell, sentAt := c.pool.CellContext(), c.readClock()
-	response, err := c.Execute(ctx, &wire.Request{SessionSecret: c.secret, Operation: &wire.Request_CreateSession{
+	response, err := c.execute(ctx, &wire.Request{SessionSecret: c.secret, Operation: &wire.Request_CreateSession{
 		CreateSession: &wire.CreateSession{Nonce: nonce, Name: options.name, LeaseMs: convertToMilliseconds(options.lease)},
 	}})
 	if err != nil {

@@ -139,7 +139,7 @@ func (m *Membership) followFromRead(ctx context.Context, accept func(*ShardGrant
 			return err
 		}
 	}
-	response, err := m.session.client.Execute(ctx, &wire.Request{Operation: &wire.Request_GetWorkerShards{
+	response, err := m.session.client.execute(ctx, &wire.Request{Operation: &wire.Request_GetWorkerShards{
 		GetWorkerShards: &wire.GetWorkerShards{Path: m.path, SessionId: m.session.id},
 	}})
 	if errors.Is(err, ErrNotFound) {

@@ -12,7 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/internal/core/clientcore"
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/rawclient"
 	"github.com/rookline/lockcell/internal/testing/virtualtime"
 )
 
@@ -74,7 +76,7 @@ func TestWriteThatEveryGatewayRefusesIsNotExecuted(t *testing.T) {
 		failFirstCopies(f, 1000, wire.Code_OVERLOADED)
 		_, err := f.Put(f.newContext(10*time.Second), "/a", nil)
 		requireClass(t, err, client.ErrNotExecuted, client.ErrOverloaded, context.DeadlineExceeded)
-		require.Less(t, f.recorder.CountSends(client.SendRetry), 40, "retries must back off")
+		require.Less(t, f.recorder.CountSends(clientcore.SendRetry), 40, "retries must back off")
 	})
 }
 
@@ -106,7 +108,7 @@ func TestRefusedHedgeOfACommittedWriteIsOutcomeUnknown(t *testing.T) {
 		_, err := f.Put(f.newContext(2*time.Second), "/a", nil)
 		requireClass(t, err, client.ErrOutcomeUnknown, context.DeadlineExceeded)
 		require.NotErrorIs(t, err, client.ErrUnavailable)
-		require.Positive(t, f.recorder.CountSends(client.SendHedge))
+		require.Positive(t, f.recorder.CountSends(clientcore.SendHedge))
 		require.NoError(t, getError(f.Get(f.getContext(), "/a")))
 	})
 }
@@ -142,7 +144,7 @@ func TestExpiredInternalSessionIsReplaced(t *testing.T) {
 		sessions := f.recorder.Events().Sessions
 		closeSession := &wire.CloseSession{SessionId: uint64(sessions[len(sessions)-1].SessionID)}
 		request := &wire.Request{SessionSecret: []byte(f.createSession().Secret()), Operation: &wire.Request_CloseSession{CloseSession: closeSession}}
-		require.NoError(t, getError(f.Execute(f.getContext(), request)))
+		require.NoError(t, getError(rawclient.Execute(f.getContext(), f.Client, request)))
 		f.putFile("/c", "", client.IfAbsent())
 	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/rawclient"
 	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/internal/testing/virtualtime"
 )
@@ -24,7 +25,7 @@ func TestAnotherClientCannotActAsASession(t *testing.T) {
 			{Operation: &wire.Request_Release{Release: &wire.Release{Path: "/lock", SessionId: id, Sequencer: uint64(holder.Sequencer)}}},
 			{Operation: &wire.Request_CloseSession{CloseSession: &wire.CloseSession{SessionId: id}}},
 		} {
-			requireClass(t, getError(other.Execute(f.getContext(), request)), client.ErrRejected, client.ErrPermissionDenied)
+			requireClass(t, getError(rawclient.Execute(f.getContext(), other.Client, request)), client.ErrRejected, client.ErrPermissionDenied)
 		}
 		require.NoError(t, lock.Release(f.getContext()))
 	})

@@ -57,7 +57,7 @@ func applyEntries(files *fileTree, entries []*wire.FileEntry) (isChanged bool) {
 // returns [ErrTooLarge] if their contents exceed [MaxGetFilesBytes].
 func (c *Client) GetFiles(ctx context.Context, paths ...string) (*Snapshot, error) {
 	startTime := time.Now()
-	response, err := c.Execute(ctx, &wire.Request{Operation: &wire.Request_GetFiles{GetFiles: &wire.GetFiles{Paths: paths}}})
+	response, err := c.execute(ctx, &wire.Request{Operation: &wire.Request_GetFiles{GetFiles: &wire.GetFiles{Paths: paths}}})
 	if err != nil {
 		return nil, err
 	}

@@ -91,7 +91,7 @@ func (c *Client) executeWrite(ctx context.Context, w *write) (*wire.Response, er
 		Transaction: &wire.Transaction{Conditions: w.conditions, Operations: w.operations},
 	}}
 	if w.session == nil || w.requestID != nil {
-		return c.Execute(ctx, request)
+		return c.execute(ctx, request)
 	}
 	if invalid := wire.ValidateRequest(request); invalid != nil {
 		return nil, newRejection(invalid)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/internal/core/clientcore"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/testing/virtualtime"
 )
@@ -58,7 +59,7 @@ func TestWatchDeliversEachEventOnceAcrossFaults(t *testing.T) {
 		}
 		require.ErrorIs(t, <-result, context.DeadlineExceeded)
 		require.Equal(t, expected, actual)
-		require.GreaterOrEqual(t, f.recorder.CountSends(client.SendRetry), 5)
+		require.GreaterOrEqual(t, f.recorder.CountSends(clientcore.SendRetry), 5)
 	})
 }
 
@@ -85,7 +86,7 @@ func TestSlowWatcherResumesAfterItsQueueOverflowed(t *testing.T) {
 		actual, err := collectRevisions(f.newContext(time.Second), watcher)
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 		require.Equal(t, expected, actual)
-		require.Positive(t, f.recorder.CountSends(client.SendRetry))
+		require.Positive(t, f.recorder.CountSends(clientcore.SendRetry))
 	})
 }
 

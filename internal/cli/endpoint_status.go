@@ -9,6 +9,7 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/apijson"
 	"github.com/rookline/lockcell/internal/protocol/health"
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/rawclient"
 )
 
 // executeAt sends one copy of request to one endpoint, even if that replica is not serving.
@@ -20,7 +21,7 @@ func (i *invocation) executeAt(ctx context.Context, endpoint string, request *wi
 		return nil, err
 	}
 	defer replica.Abort()
-	return replica.Execute(ctx, request)
+	return rawclient.Execute(ctx, replica, request)
 }
 
 // queryEndpoints asks all endpoints concurrently. It fails only if none answers and one of them

@@ -15,6 +15,7 @@ import (
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/protocol/apijson"
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/rawclient"
 )
 
 const (
@@ -143,7 +144,7 @@ func (i *invocation) execute(request *wire.Request) (*wire.Response, error) {
 	}
 	ctx, cancel := i.newRequestContext()
 	defer cancel()
-	response, err := i.cell.Execute(ctx, request)
+	response, err := rawclient.Execute(ctx, i.cell, request)
 	return response, i.annotateTimeout(err)
 }
 

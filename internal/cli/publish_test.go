@@ -13,6 +13,7 @@ import (
 	"github.com/rookline/lockcell/internal/cli/filetree"
 	"github.com/rookline/lockcell/internal/protocol/apijson"
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/rawclient"
 	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/internal/testing/doctest"
 )
@@ -160,7 +161,7 @@ func TestImportWithConcurrentWrite(t *testing.T) {
 					return nil, err
 				}
 			}
-			return connection.Execute(ctx, request)
+			return rawclient.Execute(ctx, connection, request)
 		}}
 		_, err := tree.Import(ctx, createLocalTree(t, files), filetree.ImportOptions{IsAtomic: test.isAtomic, Prunes: true})
 		require.ErrorContains(t, err, test.expectedMessage, "%+v", test)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/rawclient"
 	"github.com/rookline/lockcell/internal/testing/celltest"
 )
 
@@ -90,14 +91,14 @@ func (f *fixture) fillSessions(sessions []*client.Session, recordCount int, form
 func (f *fixture) queueWaiters(waiterCount int, path string, mode wire.LockMode, value []byte) []uint64 {
 	ids := make([]uint64, f.scaleCount(waiterCount))
 	f.runCalls(len(ids), maxConcurrentCalls, func(index int) error {
-		created, err := f.Execute(f.tb.Context(), &wire.Request{Operation: &wire.Request_CreateSession{CreateSession: &wire.CreateSession{
+		created, err := rawclient.Execute(f.tb.Context(), f.Client, &wire.Request{Operation: &wire.Request_CreateSession{CreateSession: &wire.CreateSession{
 			Nonce: []byte(client.NewRequestID()[:wire.SessionNonceBytes]), Name: strings.Repeat("n", wire.MaxNameBytes),
 			LeaseMs: uint32(wire.MaxSessionLease.Milliseconds()),
 		}}})
 		if ids[index] = created.GetSession().GetId(); err != nil {
 			return err
 		}
-		return getError(f.Execute(f.tb.Context(), &wire.Request{Operation: &wire.Request_Acquire{
+		return getError(rawclient.Execute(f.tb.Context(), f.Client, &wire.Request{Operation: &wire.Request_Acquire{
 			Acquire: &wire.Acquire{Path: path, SessionId: ids[index], Mode: mode, Wait: true, Value: value},
 		}}))
 	})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/rawclient"
 )
 
 // repetitionCount is how often an operation of one request runs, one after another.
@@ -103,7 +104,7 @@ func (f *fixture) prepareTransaction() func() {
 func (f *fixture) prepareRenewal() func() {
 	renewal := &wire.RenewSessions{SessionIds: f.queueWaiters(wire.MaxRenewedSessions, f.formatShortPath(0), wire.LockMode_SHARED, nil)}
 	return f.prepareRepetitions(func() error {
-		return getError(f.Execute(f.tb.Context(), &wire.Request{Operation: &wire.Request_RenewSessions{RenewSessions: renewal}}))
+		return getError(rawclient.Execute(f.tb.Context(), f.Client, &wire.Request{Operation: &wire.Request_RenewSessions{RenewSessions: renewal}}))
 	})
 }
 

@@ -5,12 +5,14 @@ import (
 	"sync"
 
 	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/internal/core/clientcore"
+	"github.com/rookline/lockcell/internal/rawclient"
 )
 
 // Events is what a client has reported.
 type Events struct {
-	Sends       []client.SendEvent
-	Replies     []client.ReplyEvent
+	Sends       []rawclient.SendEvent
+	Replies     []rawclient.ReplyEvent
 	Connections []client.ConnectionEvent
 	Sessions    []client.SessionEvent
 }
@@ -28,11 +30,11 @@ func (r *Recorder) Events() Events {
 	return r.events
 }
 
-// ObserveSend implements client.Observer.
-func (r *Recorder) ObserveSend(event client.SendEvent) { appendEvent(r, &r.events.Sends, event) }
+// ObserveSend implements rawclient.Observer.
+func (r *Recorder) ObserveSend(event rawclient.SendEvent) { appendEvent(r, &r.events.Sends, event) }
 
-// ObserveReply implements client.Observer.
-func (r *Recorder) ObserveReply(event client.ReplyEvent) { appendEvent(r, &r.events.Replies, event) }
+// ObserveReply implements rawclient.Observer.
+func (r *Recorder) ObserveReply(event rawclient.ReplyEvent) { appendEvent(r, &r.events.Replies, event) }
 
 // ObserveConnection implements client.Observer.
 func (r *Recorder) ObserveConnection(event client.ConnectionEvent) {
@@ -51,7 +53,7 @@ func appendEvent[T any](r *Recorder, events *[]T, event T) {
 }
 
 // CountSends returns how many copies were sent for reason.
-func (r *Recorder) CountSends(reason client.SendReason) (sendCount int) {
+func (r *Recorder) CountSends(reason clientcore.SendReason) (sendCount int) {
 	for _, event := range r.Events().Sends {
 		if event.Reason == reason {
 			sendCount++

@@ -40,9 +40,6 @@ type lockHolder struct {
 	wasUnsafe        atomic.Bool
 }
 
-func (h *lockHolder) ObserveSend(client.SendEvent)   {}
-func (h *lockHolder) ObserveReply(client.ReplyEvent) {}
-
 func (h *lockHolder) ObserveConnection(event client.ConnectionEvent) {
 	switch event.Kind {
 	case client.ConnectionOpened:

@@ -8,6 +8,7 @@ import (
 	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/drill/history"
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/rawclient"
 )
 
 // counterValueKey is the context key of workload.Write.CounterValue.
@@ -24,7 +25,7 @@ type observer struct {
 	calls    map[uint64]trackedCall
 	sessions map[client.SessionID]*observedSession
 	// openWaits holds the latest copy of each unanswered WaitLock.
-	openWaits map[waitKey]client.SendEvent
+	openWaits map[waitKey]rawclient.SendEvent
 	hasEnded  bool
 	// renewalNumber is the highest sent; overtakenAt has the lower ones that were not sent before it.
 	renewalNumber uint64
@@ -51,12 +52,14 @@ type observedSession struct {
 	deadline time.Duration
 }
 
+var _ rawclient.Observer = (*observer)(nil)
+
 func newObserver(r recorder, isPinned bool) *observer {
 	return &observer{
 		recorder:    r,
 		isPinned:    isPinned,
 		overtakenAt: make(map[uint64]time.Duration),
-		openWaits:   make(map[waitKey]client.SendEvent),
+		openWaits:   make(map[waitKey]rawclient.SendEvent),
 		calls:       make(map[uint64]trackedCall),
 		sessions:    make(map[client.SessionID]*observedSession),
 	}
@@ -67,7 +70,7 @@ func (o *observer) isTracked(request *wire.Request) bool {
 	return class == wire.ClassMutation || o.isPinned && class == wire.ClassRead
 }
 
-func (o *observer) ObserveSend(event client.SendEvent) {
+func (o *observer) ObserveSend(event rawclient.SendEvent) {
 	wait := event.Request.GetWaitLock()
 	if wait == nil && !o.isTracked(event.Request) {
 		return
@@ -113,7 +116,7 @@ func (o *observer) getLeaseStartLocked(number uint64, sendTime time.Duration) ti
 
 // ObserveReply records a read with the send time of the answered copy, since each copy must be
 // linearizable by itself, and a mutation with the send time of its first copy.
-func (o *observer) ObserveReply(event client.ReplyEvent) {
+func (o *observer) ObserveReply(event rawclient.ReplyEvent) {
 	base := history.Record{Sent: event.SentAt, Completed: event.At, Replica: event.Replica}
 	isResult := !event.Discarded
 	if wait := event.Request.GetWaitLock(); wait != nil && isResult {

@@ -12,6 +12,7 @@ import (
 	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/drill/history"
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/rawclient"
 )
 
 type summary struct {
@@ -42,7 +43,7 @@ func recordEvents(t *testing.T, observe func(*observer)) (records []history.Reco
 func sendHedgedRelease(o *observer) *wire.Request {
 	request := &wire.Request{Tag: 1, Operation: &wire.Request_Release{Release: &wire.Release{Path: "/lock"}}}
 	for _, at := range []time.Duration{10, 20} {
-		o.ObserveSend(client.SendEvent{Context: context.Background(), Request: request, At: at})
+		o.ObserveSend(rawclient.SendEvent{Context: context.Background(), Request: request, At: at})
 	}
 	return request
 }
@@ -50,8 +51,8 @@ func sendHedgedRelease(o *observer) *wire.Request {
 func TestEveryReplyToAMutationHasTheFirstSendTime(t *testing.T) {
 	_, actual := recordEvents(t, func(o *observer) {
 		request := sendHedgedRelease(o)
-		o.ObserveReply(client.ReplyEvent{Request: request, Response: &wire.Response{}, SentAt: 10, At: 30})
-		o.ObserveReply(client.ReplyEvent{Request: request, Response: &wire.Response{}, SentAt: 20, At: 40, Discarded: true})
+		o.ObserveReply(rawclient.ReplyEvent{Request: request, Response: &wire.Response{}, SentAt: 10, At: 30})
+		o.ObserveReply(rawclient.ReplyEvent{Request: request, Response: &wire.Response{}, SentAt: 20, At: 40, Discarded: true})
 		require.Empty(t, o.calls)
 	})
 	require.Equal(t, []summary{{history.KindRelease, 0, 10, false}, {history.KindRelease, 0, 10, true}}, actual)
@@ -60,7 +61,7 @@ func TestEveryReplyToAMutationHasTheFirstSendTime(t *testing.T) {
 func TestMutationWithAnUnansweredCopyIsInDoubt(t *testing.T) {
 	for code, isDiscarded := range map[wire.Code]bool{wire.Code_UNAVAILABLE: true, wire.Code_SESSION_EXPIRED: false} {
 		_, actual := recordEvents(t, func(o *observer) {
-			o.ObserveReply(client.ReplyEvent{Request: sendHedgedRelease(o), Response: wire.NewErrorResponse(code, ""), At: 30, Discarded: isDiscarded})
+			o.ObserveReply(rawclient.ReplyEvent{Request: sendHedgedRelease(o), Response: wire.NewErrorResponse(code, ""), At: 30, Discarded: isDiscarded})
 		})
 		require.ElementsMatch(t, []summary{{history.KindRelease, code, 10, true}, {history.KindRelease, wire.Code_OUTCOME_UNKNOWN, 10, false}}, actual)
 	}
@@ -90,8 +91,8 @@ func TestOnlyAnOvertakenRenewalGetsAnEarlierSendTime(t *testing.T) {
 			request := &wire.Request{Tag: uint64(index + 1), Operation: &wire.Request_RenewSessions{
 				RenewSessions: &wire.RenewSessions{SessionIds: []uint64{1}, Number: number},
 			}}
-			o.ObserveSend(client.SendEvent{Context: context.Background(), Request: request, At: sentAt})
-			o.ObserveReply(client.ReplyEvent{Request: request, Response: &wire.Response{}, SentAt: sentAt, At: sentAt + 1})
+			o.ObserveSend(rawclient.SendEvent{Context: context.Background(), Request: request, At: sentAt})
+			o.ObserveReply(rawclient.ReplyEvent{Request: request, Response: &wire.Response{}, SentAt: sentAt, At: sentAt + 1})
 		}
 		require.Empty(t, o.overtakenAt)
 	})
