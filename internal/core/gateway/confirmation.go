@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/rookline/lockcell/internal/core/router"
@@ -26,12 +27,14 @@ type indexWaiter struct {
 
 type confirmation struct {
 	servedState
+	// rules are those at confirmedIndex, unless that is 0. The machine's own can be unconfirmed.
+	rules        *state.Rules
 	indexWaiters queue[indexWaiter]
 }
 
-// SetMachine makes machine the one that serves reads.
+// SetMachine makes machine the one that serves reads. It has applied no entry since it was opened.
 func (g *Gateway) SetMachine(machine *state.Machine) {
-	g.servedState = servedState{machine: machine}
+	g.servedState, g.rules = servedState{machine: machine}, machine.GetRules()
 	g.checkIndexWaiters()
 }
 
@@ -39,6 +42,7 @@ func (g *Gateway) SetMachine(machine *state.Machine) {
 // without the events up to it.
 func (g *Gateway) Publish(output *state.Output, isReset bool) {
 	g.confirmedIndex, g.confirmedRevision = output.Position.Index, output.Position.Revision
+	g.rules = cmp.Or(output.Rules, g.rules) // The output for the state of SetMachine has none.
 	if isReset || output.OmitsEvents {
 		g.skipEvents()
 	} else {

@@ -70,7 +70,7 @@ func (g *Gateway) readMirrorUpdate(key mirrorKey) {
 func (w *watchCall) sendMirrorBatch(g *Gateway, batch *wire.WatchBatch, hasMemory bool) {
 	m := &w.mirror
 	switch m.isQueued = false; {
-	case batch.Update == nil || !hasMemory:
+	case batch.Update == nil || !hasMemory || g.confirmedIndex == 0:
 		// The cursor has passed the event, so a progress notification makes the mirror read.
 		m.revision, w.isProgressDue = max(m.revision, m.lastEventRevision), true
 		g.schedule(w)

@@ -120,6 +120,9 @@ func (w *watchCall) advance(g *Gateway) {
 	switch {
 	case !w.isStarted:
 		g.synchronizeState(w, nil, func(usage *wire.Response) { w.start(g, usage.Revision) })
+	case g.confirmedIndex == 0: // The state has been replaced, and its rules are unconfirmed.
+		w.isBusy = true
+		g.AwaitIndex(nil, 1, func(failure *wire.Error) { g.finishWork(w, failure) })
 	case g.maybeBlockStream(w, 0):
 	case !w.hasSentCursor:
 		w.hasSentCursor = true
@@ -198,7 +201,7 @@ func (w *watchCall) sendBatch(g *Gateway, batch *wire.WatchBatch) {
 	if w.selector.Locks {
 		permission = wire.PermissionObserveLock
 	}
-	switch isPermitted := g.machine.IsPermitted(caller, w.selector.Path, permission); {
+	switch isPermitted := g.rules.IsPermitted(caller, w.selector.Path, permission); {
 	case !isPermitted && g.confirmedIndex < w.authorizedIndex:
 		g.failOpenRead(w, replacedError) // The state that has replaced the watch's own can be too old to have the rule.
 	case !isPermitted:

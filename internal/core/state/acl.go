@@ -41,6 +41,17 @@ func (m *Machine) IsPermitted(caller *wire.Caller, path string, permission uint3
 	return m.acl.Load().isPermitted(caller, path, permission)
 }
 
+// Rules are the immutable access rules of one state.
+type Rules aclTable
+
+// GetRules returns the rules of the last entry that Apply has executed.
+func (m *Machine) GetRules() *Rules { return (*Rules)(m.acl.Load()) }
+
+// IsPermitted is Machine.IsPermitted for these rules.
+func (r *Rules) IsPermitted(caller *wire.Caller, path string, permission uint32) bool {
+	return (*aclTable)(r).isPermitted(caller, path, permission)
+}
+
 func (t *aclTable) isPermitted(caller *wire.Caller, path string, mask uint32) bool {
 	if caller == nil || caller.Operator {
 		return true

@@ -46,6 +46,8 @@ type Output struct {
 	// Checksums holds Position.Checksum after each entry.
 	Checksums []uint64
 	Position  Position
+	// Rules are those at Position.
+	Rules *Rules
 }
 
 // Machine is the state of one replica. One goroutine calls Apply; all other methods are safe for
@@ -121,7 +123,7 @@ func (m *Machine) Apply(entries []Entry, gatewayNonce uint64) (Output, error) {
 	if err := m.getFailure(); err != nil {
 		return Output{}, err
 	}
-	output.Position = m.Position()
+	output.Position, output.Rules = m.Position(), m.GetRules()
 	return output, nil
 }
 
