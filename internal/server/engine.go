@@ -28,9 +28,10 @@ type engine struct {
 	ctx  context.Context
 	stop context.CancelCauseFunc
 
-	replica  *node.Replica
-	logInbox mailbox.Mailbox[*raftpb.Message]
-	space    spaceMonitor
+	replica       *node.Replica
+	logInbox      mailbox.Mailbox[*raftpb.Message]
+	identityInbox mailbox.Mailbox[[]byte]
+	space         spaceMonitor
 	// machine belongs to the applier.
 	machine    *state.Machine
 	applyInbox mailbox.Mailbox[*consensus.ApplyBatch]
@@ -43,8 +44,9 @@ type engine struct {
 func openEngine(ctx context.Context, s *server, directory *datadir.Directory, record continuity.Store) (*engine, error) {
 	e := &engine{
 		server: s, directory: directory,
-		logInbox:   mailbox.Mailbox[*raftpb.Message]{Ready: make(chan struct{}, 1)},
-		applyInbox: mailbox.Mailbox[*consensus.ApplyBatch]{Ready: make(chan struct{}, 1)}, snapshots: newSnapshotTransfers(),
+		logInbox:      mailbox.Mailbox[*raftpb.Message]{Ready: make(chan struct{}, 1)},
+		identityInbox: mailbox.Mailbox[[]byte]{Ready: make(chan struct{}, 1)},
+		applyInbox:    mailbox.Mailbox[*consensus.ApplyBatch]{Ready: make(chan struct{}, 1)}, snapshots: newSnapshotTransfers(),
 		scrubs: scrubRequests{wakeups: make(chan struct{}, 1)},
 	}
 	options := replica.Options{
@@ -111,6 +113,9 @@ func callCore[T any](e *engine, query func(*replica.Core) T) (result T, ok bool)
 
 // Persist implements node.Workers.
 func (e *engine) Persist(messages []*raftpb.Message) { e.logInbox.Put(messages...) }
+
+// SaveIdentity implements node.Workers.
+func (e *engine) SaveIdentity(identity []byte) { e.identityInbox.Put(identity) }
 
 // Apply implements node.Workers.
 func (e *engine) Apply(batches []*consensus.ApplyBatch) { e.applyInbox.Put(batches...) }

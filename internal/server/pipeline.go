@@ -38,6 +38,12 @@ func (e *engine) runLogWriter() error {
 			if err := e.persistWithinSpace(e.logInbox.TakeAll(nil)); err != nil {
 				return err
 			}
+		case <-e.identityInbox.Ready:
+			if identities := e.identityInbox.TakeAll(nil); len(identities) > 0 {
+				if err := e.directory.SaveIdentity(identities[len(identities)-1]); err != nil {
+					return err
+				}
+			}
 		case request := <-maintenanceRequests:
 			if err := e.maintainDirectory(request); err != nil {
 				return err

@@ -18,10 +18,11 @@ type Workers interface {
 	Persist(messages []*raftpb.Message)
 	// Apply takes the committed entries of one round. The applier passes them to replica.ApplyBatches in order, and reports Applied.
 	Apply(batches []*consensus.ApplyBatch)
-	// ReadLog, SendSnapshot and RequestScrub have the contracts of replica.Effects.
+	// ReadLog, SendSnapshot, RequestScrub and SaveIdentity have the contracts of replica.Effects.
 	ReadLog(request consensus.LogRead)
 	SendSnapshot(peer string, header *wire.PeerMessage)
 	RequestScrub(number uint64)
+	SaveIdentity(identity []byte)
 	// Stop reports that the node has detached the replica, whose core stopped with cause.
 	Stop(cause error)
 }

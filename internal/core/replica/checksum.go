@@ -95,7 +95,7 @@ func (c *Core) maybeResignOverChecksum() {
 		return
 	}
 	// Two voters are no majority of five, but they can confirm each other, and so the snapshots for the rest.
-	p.isDisputed = p.isDisputed || len(f.disputeByPeer) >= 2 && c.now-f.held[0].heldAt > checksumReportInterval
+	p.isDisputed = p.isDisputed || len(f.disputeByPeer) >= 2 && len(f.held) > 0 && c.now-f.held[0].heldAt > checksumReportInterval
 	if p.isDisputed && c.position.Term == p.term {
 		c.Resign("other voters have another state checksum")
 	}

@@ -3,7 +3,6 @@ package replica
 import (
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/rookline/lockcell/internal/base/invariant"
@@ -67,13 +66,6 @@ type confirmation struct {
 	heldItemCount int
 }
 
-// dispute records that a voter reported other checksums for the unconfirmed entries in [firstIndex, lastIndex].
-type dispute struct {
-	firstIndex, lastIndex uint64
-	// statusSequence is the sequence of this replica's last status before the dispute.
-	statusSequence uint64
-}
-
 type peerReport struct {
 	peer   string
 	report *wire.ChecksumReport
@@ -89,7 +81,8 @@ func (c *Core) holdPublication(publication Publication) {
 	f := &c.confirmation
 	if publication.heldAt = c.now; f.heldItemCount > maxHeldItems {
 		// No peer remembers the checksums of a long replay. Its clients recover as after a snapshot.
-		reset := Publication{Output: &state.Output{Position: f.held[len(f.held)-1].Position}, IsReset: true, heldAt: f.held[0].heldAt}
+		last := f.held[len(f.held)-1]
+		reset := Publication{Output: &state.Output{Position: last.Position, Rules: last.Rules}, IsReset: true, heldAt: f.held[0].heldAt}
 		f.held, f.heldItemCount = []Publication{reset}, reset.countItems()
 	}
 	f.held = append(f.held, publication)
@@ -124,7 +117,8 @@ func (c *Core) compareReport(received peerReport) (isComplete bool) {
 	if !found || laterCount >= uint64(len(report.Checksums)) {
 		return laterCount == 0
 	}
-	switch isEqual := own == report.Checksums[len(report.Checksums)-1-int(laterCount)]; {
+	reported := report.Checksums[len(report.Checksums)-1-int(laterCount)]
+	switch isEqual := own == reported; {
 	case index <= f.confirmedIndex:
 		if !isEqual { // Two replicas contradict the peer, so its later checksums say nothing about this state.
 			delete(f.disputeByPeer, received.peer)
@@ -133,7 +127,7 @@ func (c *Core) compareReport(received peerReport) (isComplete bool) {
 		f.witness = received.peer
 		c.confirmState(index)
 	case f.disputeByPeer[received.peer].lastIndex == 0 && consensus.FindMember(c.Membership(), received.peer).GetVoterId() != 0:
-		f.disputeByPeer[received.peer] = dispute{c.findFirstDifference(report, index), index, c.StatusSequence()}
+		f.disputeByPeer[received.peer] = dispute{c.findFirstDifference(report, index), index, reported, c.StatusSequence()}
 		c.options.Logger.Error("a peer has another state checksum", "peer", received.peer, "index", index)
 		c.requestScrub() // If a damaged record is the cause, it shows which of the two states is wrong.
 	}
@@ -150,24 +144,6 @@ func (c *Core) findFirstDifference(report *wire.ChecksumReport, differingIndex u
 		differingIndex--
 	}
 	return differingIndex
-}
-
-// maybeEndDispute forgets the dispute with a peer that has restarted on a disk without the disputed entry. A delayed
-// report can arrive after that peer's admission, so a status that postdates the dispute counts in any phase.
-//
-// An outdated peer that has the entry only above its commit index cannot apply it before the next commit, which the
-// dispute can block. Either rollback ends the dispute only if a divergence here would mean that no majority has kept
-// its data. An empty data directory always does, because that is how an operator decides.
-func (c *Core) maybeEndDispute(peer string, raftID uint64, status *wire.PeerStatus) {
-	f := &c.confirmation
-	disputed := f.disputeByPeer[peer]
-	postdatesReport := status.Phase == wire.Phase_PHASE_RECOVERING || c.IsSentAfter(status, disputed.statusSequence)
-	lacksEntry := postdatesReport && status.LastIndex < disputed.lastIndex
-	cannotApplyEntry := status.DiskTrust == wire.DiskTrust_DISK_OUTDATED && status.CommitIndex < disputed.firstIndex &&
-		c.IsSentAfter(status, disputed.statusSequence)
-	if status.LastIndex == 0 || (lacksEntry || cannotApplyEntry) && c.IsInEveryQuorumWithout(raftID) {
-		delete(f.disputeByPeer, peer)
-	}
 }
 
 func (c *Core) confirmState(index uint64) {
@@ -239,11 +215,4 @@ func (c *Core) sendChecksumReport(peer string, report *wire.ChecksumReport, expe
 	c.effects.Send(peer, &wire.PeerMessage{CellId: c.CellID(), ChecksumReport: &wire.ChecksumReport{
 		LastIndex: report.LastIndex, Checksums: report.Checksums, ExpectsReply: expectsReply,
 	}})
-}
-
-func (c *Core) addDisputeCondition(status *wire.ReplicaStatus) {
-	if peers := slices.Sorted(maps.Keys(c.confirmation.disputeByPeer)); len(peers) > 0 {
-		status.AddCondition(wire.ConditionSeverity_REFUSING, "state_disputed", "the state checksum differs from that of %s, and no replica "+
-			"confirms it: start the stopped voters, or else empty the data directory of the faulty replica", strings.Join(peers, ", "))
-	}
 }

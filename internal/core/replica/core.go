@@ -26,6 +26,8 @@ type Effects interface {
 	Publish(publication Publication)
 	// RequestScrub starts a state.Machine.Scrub, and calls Core.PassScrub(number) if it finds no damage.
 	RequestScrub(number uint64)
+	// SaveIdentity starts a Disk.SaveIdentity. The last call takes effect.
+	SaveIdentity(identity []byte)
 }
 
 // Options are the settings of one replica.
@@ -50,6 +52,10 @@ type Core struct {
 	view         router.View
 	diskPressure diskPressure
 	reads        []pendingRead
+
+	// identity is the one that this start loaded. savedDisputeByPeer holds the disputes of the latest one.
+	identity           *wire.Identity
+	savedDisputeByPeer map[string]dispute
 
 	log              *RecordedLog
 	isRecordComplete bool
@@ -86,7 +92,7 @@ func (c *Core) Step(peer string, message *wire.PeerMessage) {
 	case message.ChecksumReport != nil:
 		c.receiveChecksumReport(peer, message.ChecksumReport)
 	case message.Status != nil:
-		c.maybeEndDispute(peer, message.FromId, message.Status)
+		c.maybeEndDispute(peer, message.Status)
 		c.recordReportedOutage(message.Status)
 	case message.Heartbeat != nil && c.Primary() == peer:
 		c.diskPressure.inherited, c.primaryCreditBytes = message.Heartbeat.DiskPressure, int(message.Heartbeat.CreditBytes)
@@ -134,6 +140,7 @@ func (c *Core) ResetState(position state.Position) {
 // Flush runs due timers and emits all pending effects.
 func (c *Core) Flush() {
 	c.exchangeChecksums()
+	c.maybeSaveDisputes()
 	c.maybeResignOverChecksum()
 	c.maybeTransferOverDamage()
 	if c.updateRole(); c.isServingPrimary() {

@@ -62,9 +62,10 @@ func Open(disk MarkedDisk, options Options, effects Effects, getTime func() time
 			return nil, nil, fmt.Errorf("read the restored state: %w", err)
 		}
 	}
-	core := &Core{options: options, effects: effects, now: getTime(), log: log, primaryCreditBytes: router.MaxCreditBytes}
+	core := &Core{options: options, effects: effects, now: getTime(), identity: identity, log: log, primaryCreditBytes: router.MaxCreditBytes}
 	core.startedAt = core.now
 	core.ResetState(position)
+	core.restoreDisputes()
 	if core.Node, err = consensus.NewNode(options.Options, stored, nodeEffects{effects, core}, core.now); err != nil {
 		return nil, nil, err
 	}

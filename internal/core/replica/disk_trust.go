@@ -15,9 +15,13 @@ type MarkedDisk interface {
 	MarkOutdated() error
 }
 
-// Confirmations are an operator's declarations that a disk is the replica's latest. They do not apply
-// to a disk that is known to be outdated.
-type Confirmations struct{ CopiedDisk, UnverifiedDisk bool }
+// Confirmations are an operator's declarations about a data directory.
+type Confirmations struct {
+	// CopiedDisk and UnverifiedDisk say that it is the replica's latest. They do not apply if it is known to be outdated.
+	CopiedDisk, UnverifiedDisk bool
+	// DisputedState says that its state is correct, which ends the disputes of earlier starts.
+	DisputedState bool
+}
 
 // verifyDisk starts the continuity record of log, which wraps that of disk. isNew says that raftID was
 // generated in this start.

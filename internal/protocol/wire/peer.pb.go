@@ -1756,7 +1756,8 @@ type Identity struct {
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	RaftId uint64                 `protobuf:"fixed64,2,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
 	// Unset until the replica belongs to a cell.
-	Genesis       *Genesis `protobuf:"bytes,3,opt,name=genesis,proto3" json:"genesis,omitempty"`
+	Genesis       *Genesis   `protobuf:"bytes,3,opt,name=genesis,proto3" json:"genesis,omitempty"`
+	Disputes      []*Dispute `protobuf:"bytes,4,rep,name=disputes,proto3" json:"disputes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1810,6 +1811,83 @@ func (x *Identity) GetGenesis() *Genesis {
 		return x.Genesis
 	}
 	return nil
+}
+
+func (x *Identity) GetDisputes() []*Dispute {
+	if x != nil {
+		return x.Disputes
+	}
+	return nil
+}
+
+// Dispute records that a voter reported other state checksums for the entries from first_index to last_index.
+type Dispute struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Peer       string                 `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
+	FirstIndex uint64                 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	LastIndex  uint64                 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// At last_index.
+	PeerChecksum  uint64 `protobuf:"fixed64,4,opt,name=peer_checksum,json=peerChecksum,proto3" json:"peer_checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Dispute) Reset() {
+	*x = Dispute{}
+	mi := &file_peer_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Dispute) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Dispute) ProtoMessage() {}
+
+func (x *Dispute) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
+func (*Dispute) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Dispute) GetPeer() string {
+	if x != nil {
+		return x.Peer
+	}
+	return ""
+}
+
+func (x *Dispute) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *Dispute) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *Dispute) GetPeerChecksum() uint64 {
+	if x != nil {
+		return x.PeerChecksum
+	}
+	return 0
 }
 
 var File_peer_proto protoreflect.FileDescriptor
@@ -1983,11 +2061,19 @@ const file_peer_proto_rawDesc = "" +
 	"membership\x12\x14\n" +
 	"\x05floor\x18\x03 \x01(\x04R\x05floor\x12&\n" +
 	"\x0ffirst_log_index\x18\x04 \x01(\x04R\rfirstLogIndex\x12!\n" +
-	"\fstate_format\x18\x05 \x01(\rR\vstateFormat\"g\n" +
+	"\fstate_format\x18\x05 \x01(\rR\vstateFormat\"\x99\x01\n" +
 	"\bIdentity\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x06R\x06raftId\x12.\n" +
-	"\agenesis\x18\x03 \x01(\v2\x14.lockcell.v1.GenesisR\agenesis*k\n" +
+	"\agenesis\x18\x03 \x01(\v2\x14.lockcell.v1.GenesisR\agenesis\x120\n" +
+	"\bdisputes\x18\x04 \x03(\v2\x14.lockcell.v1.DisputeR\bdisputes\"\x82\x01\n" +
+	"\aDispute\x12\x12\n" +
+	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x1f\n" +
+	"\vfirst_index\x18\x02 \x01(\x04R\n" +
+	"firstIndex\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12#\n" +
+	"\rpeer_checksum\x18\x04 \x01(\x06R\fpeerChecksum*k\n" +
 	"\tDiskTrust\x12\x11\n" +
 	"\rDISK_VERIFIED\x10\x00\x12\x12\n" +
 	"\x0eDISK_CONFIRMED\x10\x01\x12\x13\n" +
@@ -2013,7 +2099,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_peer_proto_goTypes = []any{
 	(DiskTrust)(0),         // 0: lockcell.v1.DiskTrust
 	(Phase)(0),             // 1: lockcell.v1.Phase
@@ -2034,9 +2120,10 @@ var file_peer_proto_goTypes = []any{
 	(*Configuration)(nil),  // 16: lockcell.v1.Configuration
 	(*Genesis)(nil),        // 17: lockcell.v1.Genesis
 	(*Identity)(nil),       // 18: lockcell.v1.Identity
-	(*CommandBatch)(nil),   // 19: lockcell.v1.CommandBatch
-	(DiskPressure)(0),      // 20: lockcell.v1.DiskPressure
-	(*Response)(nil),       // 21: lockcell.v1.Response
+	(*Dispute)(nil),        // 19: lockcell.v1.Dispute
+	(*CommandBatch)(nil),   // 20: lockcell.v1.CommandBatch
+	(DiskPressure)(0),      // 21: lockcell.v1.DiskPressure
+	(*Response)(nil),       // 22: lockcell.v1.Response
 }
 var file_peer_proto_depIdxs = []int32{
 	3,  // 0: lockcell.v1.PeerMessage.raft:type_name -> lockcell.v1.RaftMessage
@@ -2044,7 +2131,7 @@ var file_peer_proto_depIdxs = []int32{
 	7,  // 2: lockcell.v1.PeerMessage.heartbeat_reply:type_name -> lockcell.v1.HeartbeatReply
 	10, // 3: lockcell.v1.PeerMessage.status:type_name -> lockcell.v1.PeerStatus
 	17, // 4: lockcell.v1.PeerMessage.initialize:type_name -> lockcell.v1.Genesis
-	19, // 5: lockcell.v1.PeerMessage.relay_request:type_name -> lockcell.v1.CommandBatch
+	20, // 5: lockcell.v1.PeerMessage.relay_request:type_name -> lockcell.v1.CommandBatch
 	12, // 6: lockcell.v1.PeerMessage.relay_reply:type_name -> lockcell.v1.RelayReply
 	11, // 7: lockcell.v1.PeerMessage.read_index_request:type_name -> lockcell.v1.ReadIndex
 	11, // 8: lockcell.v1.PeerMessage.read_index_reply:type_name -> lockcell.v1.ReadIndex
@@ -2053,24 +2140,25 @@ var file_peer_proto_depIdxs = []int32{
 	0,  // 11: lockcell.v1.RaftMessage.disk_trust:type_name -> lockcell.v1.DiskTrust
 	4,  // 12: lockcell.v1.Heartbeat.cold_starts:type_name -> lockcell.v1.LogPosition
 	9,  // 13: lockcell.v1.Heartbeat.verified:type_name -> lockcell.v1.StateChecksum
-	20, // 14: lockcell.v1.Heartbeat.disk_pressure:type_name -> lockcell.v1.DiskPressure
+	21, // 14: lockcell.v1.Heartbeat.disk_pressure:type_name -> lockcell.v1.DiskPressure
 	9,  // 15: lockcell.v1.HeartbeatReply.applied:type_name -> lockcell.v1.StateChecksum
-	20, // 16: lockcell.v1.HeartbeatReply.disk_pressure:type_name -> lockcell.v1.DiskPressure
+	21, // 16: lockcell.v1.HeartbeatReply.disk_pressure:type_name -> lockcell.v1.DiskPressure
 	1,  // 17: lockcell.v1.PeerStatus.phase:type_name -> lockcell.v1.Phase
 	0,  // 18: lockcell.v1.PeerStatus.disk_trust:type_name -> lockcell.v1.DiskTrust
 	15, // 19: lockcell.v1.PeerStatus.membership:type_name -> lockcell.v1.Membership
 	17, // 20: lockcell.v1.PeerStatus.genesis:type_name -> lockcell.v1.Genesis
-	21, // 21: lockcell.v1.RelayReply.response:type_name -> lockcell.v1.Response
+	22, // 21: lockcell.v1.RelayReply.response:type_name -> lockcell.v1.Response
 	14, // 22: lockcell.v1.Membership.members:type_name -> lockcell.v1.Member
 	15, // 23: lockcell.v1.Configuration.membership:type_name -> lockcell.v1.Membership
 	4,  // 24: lockcell.v1.Configuration.cold_starts:type_name -> lockcell.v1.LogPosition
 	15, // 25: lockcell.v1.Genesis.membership:type_name -> lockcell.v1.Membership
 	17, // 26: lockcell.v1.Identity.genesis:type_name -> lockcell.v1.Genesis
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	19, // 27: lockcell.v1.Identity.disputes:type_name -> lockcell.v1.Dispute
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -2086,7 +2174,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -87,12 +87,15 @@ func (d *disk) cloneDurable() *disk {
 	return &clone
 }
 
-func (d *disk) getRaftID() uint64 {
-	var identity wire.Identity
+func (d *disk) getRaftID() uint64 { return d.decodeIdentity().RaftId }
+func (d *disk) hasDispute() bool  { return len(d.decodeIdentity().Disputes) > 0 }
+
+func (d *disk) decodeIdentity() *wire.Identity {
+	identity := &wire.Identity{}
 	if err := identity.UnmarshalVT(d.identity); err != nil {
 		panic(err)
 	}
-	return identity.RaftId
+	return identity
 }
 
 // containsEntry reports whether log holds the entry, or has dropped it behind the durable state.

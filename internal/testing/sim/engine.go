@@ -32,8 +32,9 @@ type engine struct {
 	core                       *replica.Core
 	nextMaintenance, nextFlush time.Duration
 
-	logInbox  []*raftpb.Message
-	isWriting bool
+	logInbox       []*raftpb.Message
+	isWriting      bool
+	latestIdentity []byte
 
 	machine    *state.Machine
 	applyInbox []*consensus.ApplyBatch
@@ -62,8 +63,9 @@ func openEngine(p *process) (*engine, error) {
 			// Each machine has another wall clock, which steps at every boot.
 			GetWallTime: func(reading time.Duration) time.Time { return time.Unix(0, int64(reading)) },
 		},
-		Continuity: &h.continuity,
+		Continuity: &h.continuity, Confirmations: replica.Confirmations{DisputedState: h.confirmsDisputedState},
 	}
+	h.confirmsDisputedState = false
 	if s.usesFiles && h.disk.directory == nil {
 		s.openFiles(h.disk)
 	}
@@ -108,6 +110,15 @@ func (e *engine) maintainDisk() {
 		if isRecoveryDurable && e.disk.isCopied {
 			s.checkCopiedDiskIsCurrent(e)
 			e.disk.isCopied, e.disk.isOutdated = false, false
+		}
+	})
+}
+
+func (e *engine) SaveIdentity(identity []byte) {
+	e.latestIdentity = identity
+	e.scheduleIO(&e.host.logWriter, e.simulation.writeLatency+e.host.extraWriteLatency, func() {
+		if err := e.disk.SaveIdentity(e.latestIdentity); err != nil {
+			e.process.stopEngine(err)
 		}
 	})
 }

@@ -21,6 +21,8 @@ type host struct {
 	disk       *disk
 	link       link
 	continuity continuityStore
+	// confirmsDisputedState is the --confirm-disputed-state flag of the next start.
+	confirmsDisputedState bool
 	// process is nil while the replica is not running.
 	process *process
 

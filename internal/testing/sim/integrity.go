@@ -117,9 +117,22 @@ func (s *simulation) mayNeedSnapshot() bool {
 	})
 }
 
-// maybeEndDispute empties the disk of e, if it has diverged and the cell cannot find that out.
+// hasUndecidableDispute reports whether the correct replica of h disputes a state that no longer exists. With fewer than
+// five replicas, the loss of that state must end the dispute.
+func (s *simulation) hasUndecidableDispute(h *host) bool {
+	return len(s.hosts) >= 5 && h.disk.hasDispute() &&
+		!slices.ContainsFunc(s.listMembers(), func(member *host) bool { return member.disk.divergedIndex != 0 })
+}
+
+func (h *host) restartWithConfirmedState() {
+	h.kill()
+	h.confirmsDisputedState = true
+	h.start()
+}
+
+// maybeEndDispute follows docs/operations.md, if the cell cannot decide whether e has diverged.
 func (s *simulation) maybeEndDispute(e *engine) {
-	if !s.hasOperator || e.disk.divergedIndex == 0 {
+	if !s.hasOperator || e.disk.divergedIndex == 0 && !s.hasUndecidableDispute(e.host) {
 		return
 	}
 	if e.disputeDuration == 0 {
@@ -130,9 +143,16 @@ func (s *simulation) maybeEndDispute(e *engine) {
 	} else if e.disputeDuration += maintenanceInterval; e.disputeDuration == disputeOperatorDelay {
 		s.countState(stateOperatorEndedDispute)
 		s.schedule(&e.tasks, 0, func() {
-			e.host.kill()
-			e.host.replaceDisk(newDisk())
-			e.host.start()
+			if e.disk.divergedIndex != 0 {
+				e.host.kill()
+				e.host.replaceDisk(newDisk())
+				e.host.start()
+			}
+			for _, h := range s.listMembers() {
+				if s.hasUndecidableDispute(h) {
+					h.restartWithConfirmedState()
+				}
+			}
 		})
 	}
 }

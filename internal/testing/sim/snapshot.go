@@ -108,16 +108,16 @@ func (t *snapshotTransfer) offerSnapshot(core *replica.Core, snapshot *disk) {
 	if core.Term() != t.header.Raft.Term {
 		t.simulation.countState("accepted a snapshot of an earlier term")
 	}
-	t.classifySnapshot(snapshot)
+	t.classifySnapshot(position)
 	t.hasReceiverEnded, t.receiver.stagedSnapshot = true, snapshot
 	t.finish(t.isConnected())
 }
 
-// classifySnapshot is called when the receiver accepts snapshot. A diverged one exceeds the fault model if its
-// sender has heard from no correct voter with those entries: nothing then distinguishes it from a correct one.
-func (t *snapshotTransfer) classifySnapshot(snapshot *disk) {
+// classifySnapshot is called when the receiver accepts the state at position. A diverged one exceeds the fault model if
+// its sender has heard from no correct voter with those entries: nothing then distinguishes it from a correct one.
+func (t *snapshotTransfer) classifySnapshot(position state.Position) {
 	s := t.simulation
-	if snapshot.divergedIndex == 0 {
+	if position.Checksum == s.log.getEntry(position.Index).checksum {
 		return
 	}
 	if sender := t.sender.host.getEngine(); sender != nil && sender.witnessedAt != 0 && s.now-sender.witnessedAt > maxHeartbeatDelay {
