@@ -7,7 +7,6 @@ import (
 	"io"
 	"math"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,9 +18,8 @@ import (
 const (
 	answerAccepted byte = iota + 1
 	answerSenderCorrupt
-	answerHeaderAccepted
-	// answerUnitReceived acknowledges snapshotUnitBytes.
-	answerUnitReceived
+	// answerAcknowledgement accepts the header, and then acknowledges each snapshotUnitBytes.
+	answerAcknowledgement
 	answerKeepalive
 )
 
@@ -64,7 +62,6 @@ func (w *sendWindow) recordAcknowledgement(now time.Time) {
 
 // windowedWriter writes to output within a sendWindow.
 type windowedWriter struct {
-	ctx              context.Context
 	output           io.Writer
 	acknowledgements <-chan struct{}
 	window           sendWindow
@@ -75,12 +72,10 @@ type windowedWriter struct {
 func (w *windowedWriter) Write(data []byte) (writtenBytes int, err error) {
 	for writtenBytes < len(data) && err == nil {
 		for w.window.isFull() {
-			select {
-			case <-w.acknowledgements:
-				w.window.recordAcknowledgement(time.Now())
-			case <-w.ctx.Done():
-				return writtenBytes, w.ctx.Err()
+			if _, isOpen := <-w.acknowledgements; !isOpen {
+				return writtenBytes, net.ErrClosed
 			}
+			w.window.recordAcknowledgement(time.Now())
 		}
 		var count int
 		count, err = w.output.Write(data[writtenBytes:min(len(data), writtenBytes+snapshotUnitBytes-w.unitOffset)])
@@ -93,86 +88,54 @@ func (w *windowedWriter) Write(data []byte) (writtenBytes int, err error) {
 	return writtenBytes, err
 }
 
-func readAnswer(connection net.Conn) (byte, error) {
-	var answer [1]byte
-	_ = connection.SetReadDeadline(time.Now().Add(snapshotIdleTimeout)) // On a closed connection the read fails too.
-	_, err := io.ReadFull(connection, answer[:])
-	return answer[0], err
-}
-
 // readResult reads the receiver's answers up to its last. acknowledgements must have room for a full window.
 func readResult(connection net.Conn, acknowledgements chan<- struct{}) error {
-	for {
-		switch answer, err := readAnswer(connection); {
-		case err != nil, answer == answerAccepted:
+	for answer := make([]byte, 1); ; {
+		_ = connection.SetReadDeadline(time.Now().Add(snapshotIdleTimeout)) // On a closed connection the read fails too.
+		switch _, err := io.ReadFull(connection, answer); {
+		case err != nil, answer[0] == answerAccepted:
 			return err
-		case answer == answerSenderCorrupt:
+		case answer[0] == answerSenderCorrupt:
 			return datadir.ErrSenderCorrupt
-		case answer == answerUnitReceived && len(acknowledgements) < cap(acknowledgements):
+		case answer[0] == answerAcknowledgement && len(acknowledgements) < cap(acknowledgements):
 			acknowledgements <- struct{}{}
-		case answer != answerKeepalive:
-			return fmt.Errorf("unexpected answer %d from the receiver", answer)
+		case answer[0] != answerKeepalive:
+			return fmt.Errorf("unexpected answer %d from the receiver", answer[0])
 		}
 	}
 }
 
-// streamState runs the sender's side after the header. writeState writes the state.
+// streamState runs the sender's side after the header, and closes connection. writeState writes the state.
+// Its writes need no deadline, because the receiver's silence closes connection.
 func streamState(ctx context.Context, connection net.Conn, writeState func(context.Context, io.Writer) error) error {
-	answer, err := readAnswer(connection)
-	for err == nil && answer == answerKeepalive {
-		answer, err = readAnswer(connection)
-	}
-	if err != nil {
-		return fmt.Errorf("%w: %w", errSnapshotRefused, err)
-	}
-	if answer != answerHeaderAccepted {
-		return fmt.Errorf("unexpected answer %d to the snapshot header", answer)
-	}
-	_ = connection.SetWriteDeadline(time.Time{}) // The transfer lasts as long as the receiver answers.
 	ctx, cancel := context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
-	acknowledgements, result := make(chan struct{}, maxWindowUnits), make(chan error)
+	acknowledgements, result := make(chan struct{}, maxWindowUnits), make(chan error, 1)
 	go func() {
-		err := readResult(connection, acknowledgements)
+		result <- readResult(connection, acknowledgements)
+		close(acknowledgements)
 		cancel()
-		result <- err
 	}()
-	err = writeState(ctx, &windowedWriter{ctx: ctx, output: connection, acknowledgements: acknowledgements, window: newSendWindow()})
+	if _, isAccepted := <-acknowledgements; !isAccepted {
+		return fmt.Errorf("%w: %w", errSnapshotRefused, <-result)
+	}
+	err := writeState(ctx, &windowedWriter{output: connection, acknowledgements: acknowledgements, window: newSendWindow()})
 	if err != nil {
 		cancel()
 	}
 	return errors.Join(err, <-result)
 }
 
-// idleTimeoutWriter renews its deadline at each write.
-type idleTimeoutWriter struct{ connection net.Conn }
-
-func (w idleTimeoutWriter) Write(data []byte) (int, error) {
-	_ = w.connection.SetWriteDeadline(time.Now().Add(snapshotIdleTimeout))
-	return w.connection.Write(data)
-}
-
-// acknowledgingReader reads the state from input, which buffers connection.
+// acknowledgingReader reads the state from connection.
 type acknowledgingReader struct {
 	connection net.Conn
-	input      io.Reader
 	// verifiedBytes counts the records that the receiver has verified after the last byte.
 	receivedBytes, verifiedBytes atomic.Int64
-	// writeMutex serializes keepalives with the other answers: connection allows one writer at a time.
-	writeMutex sync.Mutex
 }
 
-func (r *acknowledgingReader) writeAnswer(answer byte) error {
-	r.writeMutex.Lock()
-	defer r.writeMutex.Unlock()
-	_, err := idleTimeoutWriter{r.connection}.Write([]byte{answer})
-	return err
-}
-
-func (r *acknowledgingReader) acceptHeader() error { return r.writeAnswer(answerHeaderAccepted) }
-
-// reportProgress ignores errors: the next read reveals them, and a complete snapshot needs no sender.
-func (r *acknowledgingReader) reportProgress(answer byte) { _ = r.writeAnswer(answer) }
+// sendAnswer is safe for concurrent use. It needs no deadline, because the socket's buffer holds the answers to a full
+// window. It ignores errors: the next read reveals them, and a complete snapshot needs no sender.
+func (r *acknowledgingReader) sendAnswer(answer byte) { _, _ = r.connection.Write([]byte{answer}) }
 
 func (r *acknowledgingReader) Read(buffer []byte) (int, error) {
 	previousBytes, timeout := r.receivedBytes.Load(), snapshotIdleTimeout
@@ -180,9 +143,9 @@ func (r *acknowledgingReader) Read(buffer []byte) (int, error) {
 		timeout = snapshotCheckpointTimeout
 	}
 	_ = r.connection.SetReadDeadline(time.Now().Add(timeout))
-	count, err := r.input.Read(buffer)
+	count, err := r.connection.Read(buffer)
 	for range r.receivedBytes.Add(int64(count))/snapshotUnitBytes - previousBytes/snapshotUnitBytes {
-		r.reportProgress(answerUnitReceived)
+		r.sendAnswer(answerAcknowledgement)
 	}
 	return count, err
 }

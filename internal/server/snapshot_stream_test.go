@@ -24,7 +24,6 @@ func runTransfer(t *testing.T, receive func(*testing.T, *acknowledgingReader)) (
 	virtualtime.RunTest(t, func(t *testing.T) {
 		sender, receiver := net.Pipe()
 		defer receiver.Close()
-		require.NoError(t, sender.SetWriteDeadline(time.Now().Add(snapshotIdleTimeout))) // As after the header.
 		result := make(chan error)
 		go func() {
 			result <- streamState(t.Context(), sender, func(_ context.Context, output io.Writer) error {
@@ -32,8 +31,8 @@ func runTransfer(t *testing.T, receive func(*testing.T, *acknowledgingReader)) (
 				return err
 			})
 		}()
-		reader := &acknowledgingReader{connection: receiver, input: receiver}
-		require.NoError(t, reader.acceptHeader())
+		reader := &acknowledgingReader{connection: receiver}
+		reader.sendAnswer(answerAcknowledgement)
 		receive(t, reader)
 		err = <-result
 	})
@@ -55,10 +54,10 @@ func TestTransferOutlastsTheIdleTimeoutWhileTheReceiverSendsKeepalives(t *testin
 			requireBytes(t, reader, part)
 			for range 3 * snapshotIdleTimeout / snapshotKeepaliveInterval {
 				time.Sleep(snapshotKeepaliveInterval)
-				reader.reportProgress(answerKeepalive)
+				reader.sendAnswer(answerKeepalive)
 			}
 		}
-		require.NoError(t, reader.writeAnswer(answerAccepted))
+		reader.sendAnswer(answerAccepted)
 	}))
 }
 
@@ -76,9 +75,21 @@ func TestSenderGetsTheResult(t *testing.T) {
 		require.ErrorIs(t, runTransfer(t, func(t *testing.T, reader *acknowledgingReader) {
 			t.Helper()
 			requireBytes(t, reader, streamedState)
-			require.NoError(t, reader.writeAnswer(answer))
+			reader.sendAnswer(answer)
 		}), expected)
 	}
+}
+
+func TestRefusedHeaderStartsNoCheckpoint(t *testing.T) {
+	sender, receiver := net.Pipe()
+	go func() {
+		defer receiver.Close()
+		(&acknowledgingReader{connection: receiver}).sendAnswer(answerKeepalive)
+	}()
+	require.ErrorIs(t, streamState(t.Context(), sender, func(context.Context, io.Writer) error {
+		t.Error("writeState was called without an accepted header")
+		return nil
+	}), errSnapshotRefused)
 }
 
 // The link is modelled as an unbounded queue with a fixed rate and delay.

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"errors"
@@ -32,7 +31,6 @@ const (
 	snapshotKeepaliveInterval = time.Second
 	snapshotStallTimeout      = 2 * time.Minute
 	snapshotRetryDelay        = 250 * time.Millisecond
-	maxSnapshotHeaderBytes    = 1024
 )
 
 var (
@@ -89,8 +87,7 @@ func (e *engine) sendSnapshot(peer string, header *wire.PeerMessage) error {
 		return err
 	}
 	defer connection.Close()
-	defer context.AfterFunc(e.ctx, func() { _ = connection.Close() })()
-	if err := framing.Write(idleTimeoutWriter{connection}, header); err != nil {
+	if err := framing.Write(connection, header); err != nil {
 		return err
 	}
 	err = streamState(e.ctx, connection, e.directory.WriteSnapshot)
@@ -107,8 +104,8 @@ func (e *engine) receiveSnapshot(connection net.Conn) error {
 	defer cancel(nil)
 	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
 	_ = connection.SetReadDeadline(time.Now().Add(snapshotIdleTimeout))
-	input, header := bufio.NewReader(connection), &wire.PeerMessage{}
-	if err := framing.ReadMessage(input, new(bytes.Buffer), maxSnapshotHeaderBytes, header); err != nil {
+	header := &wire.PeerMessage{}
+	if err := framing.ReadMessage(connection, new(bytes.Buffer), snapshotUnitBytes, header); err != nil {
 		return err
 	}
 	select {
@@ -116,16 +113,17 @@ func (e *engine) receiveSnapshot(connection net.Conn) error {
 	default:
 		return errSnapshotRefused
 	}
-	reader := &acknowledgingReader{connection: connection, input: input}
+	reader := &acknowledgingReader{connection: connection}
 	monitor.Go(func() { cancel(e.monitorTransfer(ctx, reader)) })
 	snapshot, err := e.stageSnapshot(ctx, header, reader)
 	if err == nil {
 		e.snapshots.staged <- snapshot
-		return reader.writeAnswer(answerAccepted)
+		reader.sendAnswer(answerAccepted)
+		return nil
 	}
 	<-e.snapshots.slot
 	if errors.Is(err, datadir.ErrSenderCorrupt) {
-		_ = reader.writeAnswer(answerSenderCorrupt) // The next transfer reports it again.
+		reader.sendAnswer(answerSenderCorrupt) // If it is lost, the next transfer reports it again.
 	}
 	return errors.Join(context.Cause(ctx), err)
 }
@@ -143,7 +141,7 @@ func (e *engine) monitorTransfer(ctx context.Context, reader *acknowledgingReade
 		if commitIndex, _ := callCore(e, (*replica.Core).CommitIndex); commitIndex > initialCommitIndex {
 			return errSnapshotObsolete
 		}
-		reader.reportProgress(answerKeepalive)
+		reader.sendAnswer(answerKeepalive)
 	}
 	return ctx.Err()
 }
@@ -153,9 +151,7 @@ func (e *engine) stageSnapshot(ctx context.Context, header *wire.PeerMessage, re
 	if accepts, _ := callCore(e, func(core *replica.Core) bool { return core.BeginSnapshot(header) }); !accepts {
 		return nil, errSnapshotRefused
 	}
-	if err := reader.acceptHeader(); err != nil {
-		return nil, err
-	}
+	reader.sendAnswer(answerAcknowledgement)
 	startedAt := time.Now()
 	snapshot, err := e.directory.ReceiveSnapshot(ctx, reader)
 	if err != nil {
