@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"slices"
 
 	"github.com/rookline/lockcell/internal/network/pki"
 )
@@ -25,7 +24,7 @@ const (
 // NewHTTPServer returns a server for handler, with the timeouts of a framed connection. credentials are those of its listener.
 func (s *Service) NewHTTPServer(handler http.Handler, credentials *pki.Credentials) *http.Server {
 	server := &http.Server{
-		Handler: s.limitResponses(handler), ReadHeaderTimeout: setupTimeout, IdleTimeout: s.config.IdleTimeout, MaxHeaderBytes: maxHTTPHeaderBytes,
+		Handler: s.wrapHandler(handler), ReadHeaderTimeout: setupTimeout, IdleTimeout: s.config.IdleTimeout, MaxHeaderBytes: maxHTTPHeaderBytes,
 		ErrorLog: slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
 		ConnContext: func(ctx context.Context, socket net.Conn) context.Context {
 			return withConnection(s.config.Users.WithConnection(ctx, socket), socket)
@@ -77,40 +76,37 @@ func (s *Service) trackVerification(socket net.Conn, state http.ConnState, crede
 	}
 }
 
-// limitResponses delays frequent refusals of handler, and passes it only the probes among the requests beyond
-// Config.MaxConnections.
-func (s *Service) limitResponses(handler http.Handler) http.Handler {
+// wrapHandler passes to handler only the probes among the requests beyond Config.MaxConnections, and coalesces HTTP/2 responses.
+func (s *Service) wrapHandler(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if socket := getHTTPConnection(request.Context()).socket; !s.maybeRefuseOverflow(socket, writer, request) {
-			handler.ServeHTTP(&responseWriter{ResponseWriter: writer, refusals: s.httpRefusals, request: request, socket: socket}, request)
+		switch socket := getHTTPConnection(request.Context()).socket.(type) {
+		case *overflowSocket:
+			if s.maybeRefuseOverflow(socket, writer, request) {
+				return
+			}
+		case *httpSocket:
+			if request.ProtoMajor == 2 && request.Method != http.MethodHead {
+				writer = &coalescingWriter{ResponseWriter: writer, socket: socket}
+			}
 		}
+		handler.ServeHTTP(writer, request)
 	})
 }
 
-type responseWriter struct {
+// coalescingWriter sends the header of an HTTP/2 response in one packet with the start of its body.
+type coalescingWriter struct {
 	http.ResponseWriter
-	refusals refusalPacer
-	request  *http.Request
-	socket   net.Conn
-	hasBody  bool
+	socket  *httpSocket
+	hasBody bool
 }
 
-func (w *responseWriter) WriteHeader(statusCode int) {
-	isRefusal := statusCode == http.StatusTooManyRequests || statusCode == http.StatusServiceUnavailable
-	if isRefusal && !slices.Contains(probePaths, w.request.URL.Path) {
-		w.refusals.maybeDelay(w.request.Context())
-	}
-	w.ResponseWriter.WriteHeader(statusCode)
-}
-
-// Write sends the header of an HTTP/2 response in one packet with the start of its body.
-func (w *responseWriter) Write(data []byte) (int, error) {
-	if socket, ok := w.socket.(*httpSocket); ok && !w.hasBody && len(data) > 0 && w.request.ProtoMajor == 2 && w.request.Method != http.MethodHead {
+func (w *coalescingWriter) Write(data []byte) (int, error) {
+	if !w.hasBody && len(data) > 0 {
 		w.hasBody = true
-		socket.DeferNextWrite()
+		w.socket.DeferNextWrite()
 	}
 	return w.ResponseWriter.Write(data)
 }
 
 // Unwrap serves http.ResponseController.
-func (w *responseWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+func (w *coalescingWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

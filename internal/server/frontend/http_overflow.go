@@ -49,7 +49,8 @@ func (l *httpListener) Accept() (net.Conn, error) {
 	}
 	s := l.service
 	if s.socketCount.Add(1) <= int64(s.config.MaxConnections) {
-		return s.newHTTPSocket(accepted), nil
+		counted := &countedSocket{Conn: accepted, count: &s.socketCount}
+		return &httpSocket{CoalescingSocket: transport.CoalescingSocket{Conn: counted}, pacer: s.httpReads}, nil
 	}
 	s.socketCount.Add(-1)
 	socket := &overflowSocket{countedSocket: countedSocket{Conn: accepted, count: new(atomic.Int64)}}
@@ -76,15 +77,11 @@ func (l *httpListener) freeOverflowSlot() int {
 	}
 }
 
-// maybeRefuseOverflow answers 429, and returns true, if request is on an overflowSocket and is not a probe.
-func (s *Service) maybeRefuseOverflow(socket net.Conn, writer http.ResponseWriter, request *http.Request) bool {
-	overflow, isOverflow := socket.(*overflowSocket)
-	if !isOverflow {
-		return false
-	}
+// maybeRefuseOverflow answers 429, and returns true, if request is not a probe.
+func (s *Service) maybeRefuseOverflow(socket *overflowSocket, writer http.ResponseWriter, request *http.Request) bool {
 	writer.Header().Set("Connection", "close")
 	if slices.Contains(probePaths, request.URL.Path) {
-		overflow.protectFor(overflowProbeTime)
+		socket.protectFor(overflowProbeTime)
 		return false
 	}
 	s.recordRefusal()

@@ -1,16 +1,11 @@
 package frontend
 
 import (
-	"context"
-	"net"
 	"runtime"
 	"runtime/metrics"
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
-	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/network/transport"
 )
 
@@ -19,10 +14,6 @@ const (
 	// Reads pass in batches. A batch waits for at most maxBatchDelay, so other load cannot starve HTTP.
 	batchReadsPerCore = 4
 	maxBatchDelay     = 4 * time.Millisecond
-
-	// Refusals beyond this rate are sent after refusalDelay.
-	promptRefusalsPerSecond = 500
-	refusalDelay            = 500 * time.Millisecond
 )
 
 // readPacer delays the input of HTTP connections, in order of arrival, while the CPU is saturated. net/http
@@ -90,11 +81,6 @@ type httpSocket struct {
 	pacer *readPacer
 }
 
-func (s *Service) newHTTPSocket(accepted net.Conn) *httpSocket {
-	counted := &countedSocket{Conn: accepted, count: &s.socketCount}
-	return &httpSocket{CoalescingSocket: transport.CoalescingSocket{Conn: counted}, pacer: s.httpReads}
-}
-
 func (s *httpSocket) Read(buffer []byte) (int, error) {
 	byteCount, err := s.Conn.Read(buffer)
 	if byteCount > 0 {
@@ -105,16 +91,3 @@ func (s *httpSocket) Read(buffer []byte) (int, error) {
 
 // CloseWrite is used only by HTTP/1, which defers no write.
 func (s *httpSocket) CloseWrite() error { return s.Conn.(*countedSocket).CloseWrite() }
-
-// refusalPacer slows the clients that repeat a refused request at once.
-type refusalPacer struct{ promptRefusals *rate.Limiter }
-
-func newRefusalPacer() refusalPacer {
-	return refusalPacer{rate.NewLimiter(promptRefusalsPerSecond, promptRefusalsPerSecond)}
-}
-
-func (p refusalPacer) maybeDelay(ctx context.Context) {
-	if !p.promptRefusals.Allow() {
-		_ = clock.Sleep(ctx, refusalDelay) // It fails if the client has disconnected.
-	}
-}

@@ -2,7 +2,6 @@ package frontend
 
 import (
 	"net/http"
-	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -45,31 +44,6 @@ func TestOnlyHTTPRequestsWaitForTheReadPacer(t *testing.T) {
 	require.Nil(t, g.connect().call(newPing()).Error)
 	g.service.httpReads.mutex.Unlock()
 	require.NoError(t, sendRequest(testTimeout))
-}
-
-func TestFrequentRefusalsAreDelayedExceptForProbes(t *testing.T) {
-	virtualtime.RunTest(t, func(t *testing.T) {
-		service := &Service{httpRefusals: newRefusalPacer()}
-		measureDelay := func(path string, statusCode int) time.Duration {
-			start := time.Now()
-			service.limitResponses(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-				writer.WriteHeader(statusCode)
-			})).ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, path, nil))
-			return time.Since(start)
-		}
-		exhaustBurst := func() {
-			service.httpRefusals = newRefusalPacer()
-			for range promptRefusalsPerSecond {
-				require.Zero(t, measureDelay("/v1/files/a", http.StatusServiceUnavailable))
-			}
-		}
-		for _, statusCode := range []int{http.StatusServiceUnavailable, http.StatusTooManyRequests} {
-			exhaustBurst()
-			require.Zero(t, measureDelay("/readyz", statusCode))
-			require.Zero(t, measureDelay("/v1/files/a", http.StatusNotFound))
-			require.Equal(t, refusalDelay, measureDelay("/v1/files/a", statusCode))
-		}
-	})
 }
 
 func TestPrimaryAdmitsFewerHTTPHandshakes(t *testing.T) {

@@ -39,7 +39,6 @@ type Service struct {
 	// httpHandshakes is separate from handshakes, so that a reconnect storm delays no health check.
 	handshakes, httpHandshakes handshakeLimiter
 	httpReads                  *readPacer
-	httpRefusals               refusalPacer
 	// verifications maps each connection with a client certificate to its verification.
 	verifications sync.Map
 	// unsentHTTPCalls has a key for each httpCall whose handler is writing a charged response.
@@ -67,7 +66,7 @@ func NewService(config Config) *Service {
 	config.applyDefaults()
 	s := &Service{
 		config: config, startedAt: time.Now(), warnings: rate.Sometimes{Interval: warningInterval}, snapshot: newSnapshot(),
-		handshakes: newHandshakeLimiter(), httpHandshakes: newHandshakeLimiter(), httpReads: newReadPacer(), httpRefusals: newRefusalPacer(),
+		handshakes: newHandshakeLimiter(), httpHandshakes: newHandshakeLimiter(), httpReads: newReadPacer(),
 	}
 	s.inputs.Wake = config.Wake
 	s.ctx, s.cancel = context.WithCancel(context.Background())
