@@ -158,17 +158,20 @@ func (d *epollDriver) setInterest(isReading, isWriting bool) error {
 	return d.epoll.control(unix.EPOLL_CTL_MOD, d.descriptor, events)
 }
 
-func (d *epollDriver) getUnacknowledgedBytes() int {
-	count, _ := unix.IoctlGetUint32(d.descriptor, unix.SIOCOUTQ) // It fails only for a listener.
-	return int(count)
-}
-
-func (d *epollDriver) readAcknowledgements() (uint64, time.Duration) {
+// ReadAcknowledgements returns the bytes that the other side's kernel has acknowledged, the appended bytes that it has not, and
+// the shortest recent round trip. It makes two system calls. All are 0 if they are unknown.
+func (s *Socket) ReadAcknowledgements() (acknowledgedBytes uint64, pendingBytes int, minRoundTrip time.Duration) {
+	d, usesEpoll := s.driver.(*epollDriver)
+	if !usesEpoll || s.isClosed {
+		return 0, 0, 0
+	}
+	// In this order, bytes that are acknowledged between the two system calls are not counted twice.
 	info, err := unix.GetsockoptTCPInfo(d.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
-		return 0, 0
+		return 0, 0, 0
 	}
-	return info.Bytes_acked, time.Duration(info.Min_rtt) * time.Microsecond
+	sendQueueBytes, _ := unix.IoctlGetUint32(d.descriptor, unix.SIOCOUTQ) // It fails only for a listener.
+	return info.Bytes_acked, s.QueuedBytes() + int(sendQueueBytes), time.Duration(info.Min_rtt) * time.Microsecond
 }
 
 // close deregisters explicitly, because epoll keeps reporting a socket of which another process has a descriptor.

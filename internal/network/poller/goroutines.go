@@ -115,10 +115,6 @@ func (d *goroutineDriver) setInterest(isReading, isWriting bool) error {
 	return nil
 }
 
-func (*goroutineDriver) getUnacknowledgedBytes() int { return 0 }
-
-func (*goroutineDriver) readAcknowledgements() (uint64, time.Duration) { return 0, 0 }
-
 func (d *goroutineDriver) close() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

@@ -1,6 +1,6 @@
 // Package poller lets one goroutine, the loop, serve many framed sockets without blocking on any.
 //
-// On Linux a *net.TCPConn is removed from the Go runtime's poller and served by level-triggered epoll, so
+// A *net.TCPConn is removed from the Go runtime's poller and served by level-triggered epoll, so
 // that a packet wakes no thread while the loop works or sleeps. Any other net.Conn is served by goroutines.
 // A Poller that has only such sockets blocks on channels alone, as testing/synctest requires.
 //
@@ -38,8 +38,6 @@ type driver interface {
 	write(data []byte) (int, error)
 	// setInterest selects the conditions that make the socket ready for as long as they hold.
 	setInterest(isReading, isWriting bool) error
-	getUnacknowledgedBytes() int
-	readAcknowledgements() (acknowledgedBytes uint64, minRoundTrip time.Duration)
 	close()
 }
 

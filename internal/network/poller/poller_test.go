@@ -248,7 +248,10 @@ func TestWaitCompletesAFlushThatWouldBlock(t *testing.T) {
 		}
 		c.socket.Flush()
 		check.Positive(c.socket.QueuedBytes())
-		check.GreaterOrEqual(c.socket.UnacknowledgedBytes(), c.socket.QueuedBytes())
+		if _, usesEpoll := c.socket.driver.(*epollDriver); usesEpoll {
+			_, pendingBytes, _ := c.socket.ReadAcknowledgements()
+			check.GreaterOrEqual(pendingBytes, c.socket.QueuedBytes())
+		}
 		expected, actual := encodeFrames(messages...), make(chan []byte)
 		go func() {
 			data, _ := io.ReadAll(io.LimitReader(c.remote, int64(len(expected))))

@@ -4,7 +4,6 @@ import (
 	"crypto/tls"
 	"net"
 	"os"
-	"time"
 )
 
 const defaultBudgetBytes = 64 << 10
@@ -113,23 +112,6 @@ func (s *Socket) QueuedBytes() int {
 
 // BufferedBytes returns QueuedBytes plus the memory of a partially received frame.
 func (s *Socket) BufferedBytes() int { return s.QueuedBytes() + cap(s.partialFrame) }
-
-// UnacknowledgedBytes returns QueuedBytes plus the bytes in the kernel's send queue, if that is known. It makes a system call.
-func (s *Socket) UnacknowledgedBytes() int {
-	if s.isClosed {
-		return 0
-	}
-	return s.QueuedBytes() + s.driver.getUnacknowledgedBytes()
-}
-
-// ReadAcknowledgements returns the bytes that the other side's kernel has acknowledged, and the shortest recent
-// round trip. It makes a system call. Both are 0 if they are unknown.
-func (s *Socket) ReadAcknowledgements() (acknowledgedBytes uint64, minRoundTrip time.Duration) {
-	if s.isClosed {
-		return 0, 0
-	}
-	return s.driver.readAcknowledgements()
-}
 
 // Close discards QueuedBytes. It never blocks and may be repeated. It sends no TLS closing alert, because
 // framing detects truncation.

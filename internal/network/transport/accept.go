@@ -101,7 +101,7 @@ func (m *Mesh) serveInbound(raw net.Conn) error {
 }
 
 func (m *Mesh) authenticate(raw net.Conn, socket *poller.Socket) (Preamble, error) {
-	_ = raw.SetDeadline(time.Now().Add(peerSetupTimeout)) // The read reports a closed connection.
+	_ = raw.SetDeadline(time.Now().Add(SetupTimeout)) // The read reports a closed connection.
 	preamble, err := ReadPreamble(raw)
 	if err == nil {
 		err = m.config.CheckSocket(raw)

@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// peerSetupTimeout covers name resolution, the TCP and TLS handshakes and the acceptance.
-	peerSetupTimeout    = 10 * time.Second
+	// SetupTimeout bounds all that precedes the first message or request of a peer or a client: name resolution and the handshakes.
+	SetupTimeout        = 10 * time.Second
 	maxOverlappingDials = 4
 )
 
@@ -65,11 +65,7 @@ func (d *dial) run() {
 	d.link.warnings.Do(func() {
 		m.config.Logger.Warn("cannot connect to peer", "peer", peer.name, "address", peer.address, "error", err)
 	})
-	select {
-	case m.failedDials <- d:
-		m.Wake()
-	case <-d.ctx.Done():
-	}
+	m.failedDials.Put(d)
 }
 
 // handleFailure runs on the loop.
@@ -99,7 +95,7 @@ func (m *Mesh) DialStream(ctx context.Context, peer, address string) (net.Conn, 
 
 // dialPeer returns a connection that the peer has accepted.
 func (m *Mesh) dialPeer(ctx context.Context, peer endpoint, channel Channel) (net.Conn, *poller.Socket, error) {
-	ctx, cancel := context.WithTimeout(ctx, peerSetupTimeout)
+	ctx, cancel := context.WithTimeout(ctx, SetupTimeout)
 	defer cancel()
 	raw, err := m.config.Dial(ctx, peer.address)
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/rookline/lockcell/internal/base/clock"
+	"github.com/rookline/lockcell/internal/base/mailbox"
 	"github.com/rookline/lockcell/internal/network/pki"
 	"github.com/rookline/lockcell/internal/network/poller"
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -25,7 +26,8 @@ const (
 	timeoutTickCount = 3
 	// maxDialsPerTick slows the retries of a replica that is cut off from a large cell.
 	maxDialsPerTick = 16
-	warningInterval = 10 * time.Second
+	// WarningInterval separates the warnings whose rate the other side of a connection decides.
+	WarningInterval = 10 * time.Second
 )
 
 // Handler receives what a Mesh observes. Mesh.Wait calls all methods but HandleStream. They must not call the Mesh.
@@ -85,7 +87,7 @@ type Mesh struct {
 	linkByName     map[string]*link
 	linkByEndpoint map[endpoint]*link
 	nextTickAt     time.Time
-	failedDials    chan *dial
+	failedDials    mailbox.Mailbox[*dial]
 
 	handshakeMutex sync.Mutex
 	// handshaking holds the accepted sockets that are not yet authenticated, oldest first.
@@ -99,9 +101,10 @@ func NewMesh(config MeshConfig) *Mesh {
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	m := &Mesh{
-		config: config, poller: poller.New(), warnings: rate.Sometimes{Interval: warningInterval},
-		connections: map[*connection]struct{}{}, linkByEndpoint: map[endpoint]*link{}, failedDials: make(chan *dial, maxDialsPerTick),
+		config: config, poller: poller.New(), warnings: rate.Sometimes{Interval: WarningInterval},
+		connections: map[*connection]struct{}{}, linkByEndpoint: map[endpoint]*link{},
 	}
+	m.failedDials.Wake = m.Wake
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.tasks.Go(m.acceptConnections)
 	if config.Credentials != nil {
@@ -126,7 +129,7 @@ func (m *Mesh) SetPeers(addressByName map[string]string) {
 
 func (m *Mesh) getLink(peer endpoint) *link {
 	if m.linkByEndpoint[peer] == nil {
-		m.linkByEndpoint[peer] = &link{mesh: m, endpoint: peer, warnings: rate.Sometimes{Interval: warningInterval}}
+		m.linkByEndpoint[peer] = &link{mesh: m, endpoint: peer, warnings: rate.Sometimes{Interval: WarningInterval}}
 	}
 	return m.linkByEndpoint[peer]
 }
@@ -169,8 +172,8 @@ func (m *Mesh) Wait(timeout time.Duration) {
 		}
 		c.readFrames(now)
 	}
-	for len(m.failedDials) > 0 {
-		(<-m.failedDials).handleFailure()
+	for _, d := range m.failedDials.TakeAll(nil) {
+		d.handleFailure()
 	}
 	if !now.Before(m.nextTickAt) {
 		m.nextTickAt = now.Add(tickInterval)

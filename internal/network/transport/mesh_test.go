@@ -412,7 +412,7 @@ func TestEitherSideReplacesASilentConnectionAfterAPartition(t *testing.T) {
 			epoch.Add(1)
 			sender := replicas[senderName]
 			sender.sendText(receiverName, LaneControl, "lost")
-			time.Sleep(3 * peerSetupTimeout)
+			time.Sleep(3 * SetupTimeout)
 			require.Equal(t, 1, sender.countConnections(), "silence alone replaces no connection")
 			epoch.Add(1)
 			time.Sleep(tickInterval + time.Millisecond)

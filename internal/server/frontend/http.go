@@ -8,6 +8,7 @@ import (
 	"net/http"
 
 	"github.com/rookline/lockcell/internal/network/pki"
+	"github.com/rookline/lockcell/internal/network/transport"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 // NewHTTPServer returns a server for handler, with the timeouts of a framed connection. credentials are those of its listener.
 func (s *Service) NewHTTPServer(handler http.Handler, credentials *pki.Credentials) *http.Server {
 	server := &http.Server{
-		Handler: s.wrapHandler(handler), ReadHeaderTimeout: setupTimeout, IdleTimeout: s.config.IdleTimeout, MaxHeaderBytes: maxHTTPHeaderBytes,
+		Handler: s.wrapHandler(handler), ReadHeaderTimeout: transport.SetupTimeout, IdleTimeout: s.config.IdleTimeout, MaxHeaderBytes: maxHTTPHeaderBytes,
 		ErrorLog: slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
 		ConnContext: func(ctx context.Context, socket net.Conn) context.Context {
 			return withConnection(s.config.Users.WithConnection(ctx, socket), socket)

@@ -23,10 +23,9 @@ func (l *socketLoop) maybeStartProbe(c *connection) {
 	if !l.isPaced && l.service.getSnapshot().hello.Credit.GetSendIntervalMs() == 0 {
 		return
 	}
-	l.nextProbeAt = max(l.nextProbeAt, l.now-max(l.service.config.RoundInterval, retryInterval)) + gateway.ProbePeriod*time.Duration(len(l.service.loops))/gateway.ProbesPerPeriod
-	// In this order, an acknowledgement between the two system calls lowers expectedBytes.
-	acknowledgedBytes, minRoundTrip := c.socket.ReadAcknowledgements()
-	if pendingBytes := c.socket.UnacknowledgedBytes(); acknowledgedBytes > 0 && pendingBytes <= gateway.SmallMessageBytes {
+	l.nextProbeAt = max(l.nextProbeAt, l.now-max(l.service.config.RoundInterval, pollInterval)) + gateway.ProbePeriod*time.Duration(len(l.service.loops))/gateway.ProbesPerPeriod
+	acknowledgedBytes, pendingBytes, minRoundTrip := c.socket.ReadAcknowledgements()
+	if acknowledgedBytes > 0 && pendingBytes <= gateway.SmallMessageBytes {
 		c.isProbed = true
 		deadline := l.service.readClock() + gateway.ProbeTimeout + 2*minRoundTrip
 		l.probes = append(l.probes, probe{c, acknowledgedBytes + uint64(pendingBytes), deadline})
@@ -39,7 +38,7 @@ func (l *socketLoop) checkProbes() {
 			return false
 		}
 		p.connection.isProbed = false
-		if actualBytes, _ := p.connection.socket.ReadAcknowledgements(); actualBytes > 0 {
+		if actualBytes, _, _ := p.connection.socket.ReadAcknowledgements(); actualBytes > 0 {
 			isLate := actualBytes < p.expectedBytes
 			l.addInput(input{run: func(core *gateway.Gateway) { core.ReportProbe(isLate) }}, false)
 		}

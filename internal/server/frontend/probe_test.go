@@ -27,7 +27,10 @@ func TestUnpacedLoopProbesOnlyUnderASendInterval(t *testing.T) {
 	loop.poller.Wait(0)
 	c.socket.Append(&wire.Response{})
 	c.socket.Flush()
-	waitUntil(t, "the frame is acknowledged", func() bool { return c.socket.UnacknowledgedBytes() == 0 })
+	waitUntil(t, "the frame is acknowledged", func() bool {
+		_, pendingBytes, _ := c.socket.ReadAcknowledgements()
+		return pendingBytes == 0
+	})
 
 	loop.maybeStartProbe(c)
 	require.Empty(t, loop.probes)

@@ -14,14 +14,14 @@ import (
 	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/base/mailbox"
 	"github.com/rookline/lockcell/internal/core/gateway"
+	"github.com/rookline/lockcell/internal/network/transport"
 )
 
 const (
 	maxSocketLoopCount = 4
 	drainTimeout       = time.Second
-	warningInterval    = 10 * time.Second
 	sweepInterval      = time.Second
-	// pollInterval is for the waits that no event ends.
+	// pollInterval is for the waits that no event ends, such as for a held response or for a Gateway that is behind.
 	pollInterval = time.Millisecond
 	// maxEvictionsPerSweep spreads the handshakes that follow the removal of a CA.
 	maxEvictionsPerSweep = 500
@@ -65,7 +65,7 @@ type Service struct {
 func NewService(config Config) *Service {
 	config.applyDefaults()
 	s := &Service{
-		config: config, startedAt: time.Now(), warnings: rate.Sometimes{Interval: warningInterval}, snapshot: newSnapshot(),
+		config: config, startedAt: time.Now(), warnings: rate.Sometimes{Interval: transport.WarningInterval}, snapshot: newSnapshot(),
 		handshakes: newHandshakeLimiter(), httpHandshakes: newHandshakeLimiter(), httpReads: newReadPacer(),
 	}
 	s.inputs.Wake = config.Wake

@@ -12,12 +12,11 @@ import (
 	"github.com/rookline/lockcell/internal/network/framing"
 	"github.com/rookline/lockcell/internal/network/pki"
 	"github.com/rookline/lockcell/internal/network/poller"
+	"github.com/rookline/lockcell/internal/network/transport"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 const (
-	// setupTimeout covers the TLS handshake and the ClientHello.
-	setupTimeout = 10 * time.Second
 	// lingerTimeout is how long a rejected client has to read the reason.
 	lingerTimeout = time.Second
 	maxHelloBytes = 256
@@ -34,7 +33,7 @@ func (s *Service) setUpConnection(accepted *countedSocket, credentials *pki.Cred
 		s.verifications.Delete(c)
 		accepted.release()
 	}
-	if accepted.SetDeadline(time.Now().Add(setupTimeout)) != nil || !s.authenticate(c, accepted, credentials, tlsConfig) || !s.exchangeHellos(c, accepted.isOverLimit) {
+	if accepted.SetDeadline(time.Now().Add(transport.SetupTimeout)) != nil || !s.authenticate(c, accepted, credentials, tlsConfig) || !s.exchangeHellos(c, accepted.isOverLimit) {
 		closeGracefully(accepted)
 		c.release()
 		return

@@ -14,8 +14,6 @@ const (
 	// A loop that has had input from minPacedConnectionCount connections in the last gateway.ProbePeriod polls once
 	// in each Config.RoundInterval, instead of waking for each packet. A few clients therefore never wait for a timer.
 	minPacedConnectionCount = 64
-	// retryInterval is the wait for a held response or for a Gateway that is behind.
-	retryInterval = time.Millisecond
 	// maxReadStall is how long reads may block the goroutine of a loop before another continues the loop.
 	maxReadStall = 5 * time.Millisecond
 )
@@ -91,7 +89,7 @@ func (l *socketLoop) waitForRound() []*poller.Socket {
 		l.poller.Sleep(l.now + s.config.RoundInterval - s.readClock())
 	}
 	if len(l.unflushed) > 0 || s.ctx.Err() != nil {
-		timeout = retryInterval
+		timeout = pollInterval
 	}
 	ready := l.poller.Wait(timeout)
 	if l.now = s.readClock(); l.now >= l.periodEnd {
@@ -116,7 +114,7 @@ func (l *socketLoop) postInputs() {
 	}
 	l.unpostedInputs, l.needsWake = truncate(l.unpostedInputs), false
 	for ; waitingCount >= maxInputsPerRound && l.service.ctx.Err() == nil; waitingCount = l.inputs.PutWithoutWakeup() {
-		l.poller.Sleep(retryInterval)
+		l.poller.Sleep(pollInterval)
 	}
 }
 

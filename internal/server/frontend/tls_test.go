@@ -80,7 +80,7 @@ func TestRemovingAnAuthorityClosesItsConnections(t *testing.T) {
 	require.Error(t, err)
 	g.service.evictUntrusted()
 	g.runOnSocketLoops(func(*socketLoop) {})
-	_ = framing.Write(withoutHello, &wire.ClientHello{ProtocolVersion: wire.ProtocolVersion}) // It fails after setupTimeout.
+	_ = framing.Write(withoutHello, &wire.ClientHello{ProtocolVersion: wire.ProtocolVersion}) // It fails after transport.SetupTimeout.
 	waitUntil(t, "one connection remains", func() bool { return g.service.Statistics().Connections == 1 })
 	require.Nil(t, bob.call(newPing()).Error)
 }
