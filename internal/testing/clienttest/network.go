@@ -5,6 +5,7 @@ package clienttest
 import (
 	"context"
 	"errors"
+	"math"
 	"net"
 	"slices"
 	"sync"
@@ -109,11 +110,8 @@ func (n *Network) Dial(ctx context.Context, endpoint string) (net.Conn, error) {
 		return nil, err
 	}
 	clientEnd, relayEnd := net.Pipe()
-	l := &link{
-		endpoint: endpoint,
-		client:   frameconn.New(relayEnd, frameconn.Options{}),
-		gateway:  frameconn.New(upstream, frameconn.Options{}),
-	}
+	options := frameconn.Options{MaxQueuedBytes: math.MaxInt} // Only the filter may drop a message.
+	l := &link{endpoint: endpoint, client: frameconn.New(relayEnd, options), gateway: frameconn.New(upstream, options)}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if slices.Contains(n.refusedEndpoints, endpoint) {
