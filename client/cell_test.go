@@ -42,7 +42,14 @@ func TestRejectedCredentialsAreNotRetriedAndAreReloaded(t *testing.T) {
 		return err
 	})
 	defer worker.Abort()
-	requireClass(t, getError(worker.Put(ctx, "/app/a", nil)), client.ErrRejected, client.ErrPermissionDenied)
+	celltest.WaitUntil(t, func() error {
+		_, err := worker.Put(ctx, "/app/a", nil)
+		if errors.Is(err, client.ErrOutcomeUnknown) { // The denial of a copy that was resent after an election says nothing about the first.
+			return err
+		}
+		requireClass(t, err, client.ErrRejected, client.ErrPermissionDenied)
+		return nil
+	})
 	operator := celltest.NewClient(t, newConfig(cell.Authority.Issue("operator", pki.RoleOperator)))
 	require.NoError(t, operator.SetACL(ctx, client.ACLRule{Path: "/app", Principal: "worker", Permissions: client.PermissionWrite}))
 	require.NoError(t, getError(worker.Put(ctx, "/app/a", nil)))
@@ -64,11 +71,7 @@ func TestAdministrationFromInitializationToRestore(t *testing.T) {
 	requireClass(t, getError(operator.InitializeCell(ctx, 0)), client.ErrRejected, client.ErrFailedPrecondition)
 
 	successor := cell.WaitForBackups()[0].Name
-	require.NoError(t, getError(operator.TransferPrimary(ctx, successor)))
-	status, err := operator.ListMembers(ctx)
-	require.NoError(t, err)
-	require.Equal(t, successor, status.Primary)
-	require.Len(t, status.Members, len(cell.Replicas))
+	require.Len(t, celltest.TransferPrimary(t, operator, successor).Members, len(cell.Replicas))
 	celltest.WaitUntil(t, func() error { return operator.CheckStop(ctx, successor) })
 
 	require.NoError(t, getError(operator.Put(ctx, "/a", []byte("saved"))))

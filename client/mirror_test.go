@@ -58,7 +58,7 @@ func commitRandomChanges(ctx context.Context, writer *client.Client, paths []str
 // One writer records each state of a subtree that exceeds one response. Every snapshot must equal the state at its
 // revision, and a linearizable read must not precede the last acknowledged one.
 func TestSnapshotsAreNeverMixedDuringFailovers(t *testing.T) {
-	cell, ctx := celltest.Start(t, celltest.Options{}), celltest.NewContext(t)
+	cell := celltest.Start(t, celltest.Options{})
 	connect := func() *client.Client { return celltest.NewClient(t, client.Config{Endpoints: cell.Endpoints()}) }
 	writer, reader := connect(), connect()
 	var paths []string
@@ -96,12 +96,12 @@ func TestSnapshotsAreNeverMixedDuringFailovers(t *testing.T) {
 
 	var group sync.WaitGroup
 	defer group.Wait()
-	load, stopLoad := context.WithCancel(ctx)
+	load, stopLoad := context.WithCancel(t.Context())
 	defer stopLoad()
 	states := []treeState{{checksums: map[string]uint64{}}}
 	group.Go(func() {
 		for load.Err() == nil {
-			state, err := commitRandomChanges(ctx, writer, paths, states[len(states)-1])
+			state, err := commitRandomChanges(celltest.NewContext(t), writer, paths, states[len(states)-1])
 			assert.NoError(t, err)
 			states = append(states, state)
 			acknowledged.Store(uint64(state.revision))

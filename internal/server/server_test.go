@@ -129,7 +129,7 @@ func TestReadersRunWhileTheDataIsReplaced(t *testing.T) {
 	_, backups := cell.WaitUntilHealthy()
 	replaced := backups[0]
 	reader, administrator := celltest.ConnectClient(t, replaced.ClientAddress), celltest.ConnectClient(t, backups[1].ClientAddress)
-	ctx, cancel := context.WithCancel(celltest.NewContext(t))
+	ctx, cancel := context.WithCancel(t.Context())
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	defer cancel()
@@ -146,10 +146,16 @@ func TestReadersRunWhileTheDataIsReplaced(t *testing.T) {
 	}
 
 	for count := 1; count <= 3; count++ {
-		_, err := administrator.RemoveMember(ctx, replaced.Name)
-		require.NoError(t, err)
-		_, err = administrator.AddMember(ctx, replaced.Name, replaced.PeerAddress)
-		require.NoError(t, err)
+		celltest.CompleteChange(t, func(ctx context.Context, mayHaveCompleted bool) error {
+			if _, err := administrator.RemoveMember(ctx, replaced.Name); !mayHaveCompleted || !errors.Is(err, client.ErrNotFound) {
+				return err
+			}
+			return nil
+		})
+		celltest.CompleteChange(t, func(ctx context.Context, _ bool) error {
+			_, err := administrator.AddMember(ctx, replaced.Name, replaced.PeerAddress)
+			return err
+		})
 		waitForMetrics(t, replaced, fmt.Sprint("lockcell_data_losses_total ", count), fmt.Sprint("lockcell_snapshots_installed_total ", count), "lockcell_ready 1")
 	}
 	load.Stop()

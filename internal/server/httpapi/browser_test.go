@@ -41,9 +41,10 @@ func (b *browser) waitForText(expectedTexts ...string) {
 	require.Equal(b.t, "0 undefined", b.Evaluate("document.querySelectorAll('img, b').length + ' ' + window.injected"))
 }
 
+// clickLink waits for the link, because a refresh that times out removes the content until the next one.
 func (b *browser) clickLink(text string) {
 	b.t.Helper()
-	b.Evaluate(fmt.Sprintf("[...document.links].find((link) => link.textContent === %s).click()", encodeJSON(text)))
+	b.waitForValue(fmt.Sprintf("[...document.links].some((link) => link.textContent === %s && (link.click(), true))", encodeJSON(text)), "true")
 }
 
 func TestStatusPageShowsMarkupAsText(t *testing.T) {
@@ -58,7 +59,7 @@ func TestStatusPageShowsMarkupAsText(t *testing.T) {
 	api.acquireLock(path, previousID)
 	api.send("DELETE /v1/sessions/"+previousID, "").requireSuccess()
 	sequencer := api.send("POST /v1/locks"+path, string(encodeJSON(map[string]string{"session_id": holderID, "value": markup}))).getField("sequencer")
-	api.start(t.Context(), "POST /v1/locks"+path, formatAcquire(api.createSession("standby"), longWaitMs))
+	api.send("POST /v1/lock-queue"+path, formatClaim(api.createSession("standby"))).requireStatus(http.StatusNoContent)
 	api.send("PUT /v1/files"+path+"?ephemeral_session_id="+holderID, "content "+markup).requireSuccess()
 	for index := range 201 {
 		api.send(fmt.Sprintf("PUT /v1/files/many/file-%03d", index), "\xff").requireSuccess()

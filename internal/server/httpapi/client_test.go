@@ -5,14 +5,17 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/protocol/apijson"
 	"github.com/rookline/lockcell/internal/server/localcell"
 	"github.com/rookline/lockcell/internal/testing/celltest"
@@ -45,6 +48,12 @@ func startCell(t *testing.T) (*celltest.Cell, *apiClient) {
 	return cell, connectToReplica(t, cell.WaitForBackups()[0])
 }
 
+// startSingleReplica returns a client of a cell that has neither elections nor relayed requests.
+func startSingleReplica(t *testing.T) *apiClient {
+	t.Helper()
+	return connectToReplica(t, celltest.Start(t, celltest.Options{ReplicaCount: 1}).Replicas[0])
+}
+
 type apiResponse struct {
 	t           *testing.T
 	requestLine string
@@ -73,15 +82,26 @@ func (c *apiClient) newRequest(ctx context.Context, requestLine string, body io.
 
 // send may be called on any goroutine.
 func (c *apiClient) send(requestLine, body string, headers ...string) *apiResponse {
-	return c.sendRequest(c.newRequest(c.t.Context(), requestLine, strings.NewReader(body), headers...))
+	return c.sendWithContext(c.t.Context(), requestLine, body, headers...)
+}
+
+// sendWithContext repeats a denied request that the gateway had resent, as it does after any election. The cell
+// stores no denial, so the gateway cannot know that the first copy was denied too.
+func (c *apiClient) sendWithContext(ctx context.Context, requestLine, body string, headers ...string) (response *apiResponse) {
+	const maxAttemptCount = 10
+	for range maxAttemptCount {
+		response = c.sendRequest(c.newRequest(ctx, requestLine, strings.NewReader(body), headers...))
+		if response.statusCode != http.StatusServiceUnavailable || !bytes.Contains(response.body, []byte("may have taken effect; the last one failed")) {
+			break
+		}
+	}
+	return response
 }
 
 // start sends a request in the background. Cancelling ctx closes its connection.
 func (c *apiClient) start(ctx context.Context, requestLine, body string, headers ...string) <-chan *apiResponse {
 	responses := make(chan *apiResponse, 1)
-	go func() {
-		responses <- c.sendRequest(c.newRequest(ctx, requestLine, strings.NewReader(body), headers...))
-	}()
+	go func() { responses <- c.sendWithContext(ctx, requestLine, body, headers...) }()
 	return responses
 }
 
@@ -140,10 +160,30 @@ func (c *apiClient) readFile(path string) string {
 	return string(c.send("GET /v1/files"+path, "").requireSuccess().body)
 }
 
-// createSession returns a session whose lease outlasts the test.
+// createSession returns a session that is renewed until the test ends.
 func (c *apiClient) createSession(name string) string {
 	c.t.Helper()
-	return c.send("POST /v1/sessions", string(encodeJSON(map[string]any{"name": name, "lease_ms": 60000}))).getField("session_id")
+	const lease = time.Minute
+	sessionID := c.send("POST /v1/sessions", string(encodeJSON(map[string]any{"name": name, "lease_ms": lease.Milliseconds()}))).getField("session_id")
+	go func() {
+		for clock.Sleep(c.t.Context(), lease/3) == nil {
+			c.send("POST /v1/sessions/"+sessionID+"/renew", "") // The test may have closed the session.
+		}
+	}()
+	return sessionID
+}
+
+// waitForProbe repeats requestLine while the replica is not ready, as it is during any election.
+func (c *apiClient) waitForProbe(requestLine string) {
+	c.t.Helper()
+	celltest.WaitUntil(c.t, func() error {
+		response := c.send(requestLine, "")
+		if requestLine == "GET /readyz" && response.statusCode == http.StatusServiceUnavailable {
+			return errors.New(string(response.body))
+		}
+		response.requireSuccess()
+		return nil
+	})
 }
 
 func formatAcquire(sessionID string, waitMs int) string {

@@ -27,7 +27,7 @@ func TestReplicaWithoutMajorityAnswersNothing(t *testing.T) {
 	require.Equal(t, "primary", api.send("GET /v1/members", "").getField("role"))
 	survivor := cell.WaitForPrimary()
 	api = connectToReplica(t, survivor)
-	api.send("GET /readyz", "").requireSuccess()
+	api.waitForProbe("GET /readyz")
 	api.send("PUT /v1/files/a", "").requireSuccess()
 	require.Contains(t, string(api.send("GET /metrics", "").requireSuccess().body), "lockcell_")
 	events := api.openWatch("/a")
@@ -49,13 +49,14 @@ func TestReplicaWithoutMajorityAnswersNothing(t *testing.T) {
 // A gateway is paused while writes without a request ID have committed but are not acknowledged. Another
 // client overwrites those files and the primary dies. The gateway's resends must not revert them.
 func TestGatewayResendDoesNotRevertLaterWrite(t *testing.T) {
+	const writerCount = 32
 	cell := celltest.Start(t, celltest.Options{ReplicaCount: 5})
 	backups := cell.WaitForBackups()
 	gateway, writer, other := backups[0], connectToReplica(t, backups[0]), connectToReplica(t, backups[1])
 	var unacknowledgedPaths sync.Map
 	var writers errgroup.Group
 	ctx, stopWriters := context.WithCancel(t.Context())
-	for writerIndex := range 32 {
+	for writerIndex := range writerCount {
 		writers.Go(func() error {
 			for index := 0; ctx.Err() == nil; index++ {
 				path := fmt.Sprintf("/%d/%d", writerIndex, index)
@@ -69,15 +70,20 @@ func TestGatewayResendDoesNotRevertLaterWrite(t *testing.T) {
 		})
 	}
 
-	var overwrittenPaths []string
+	overwrittenPaths := make(chan string, 2*writerCount)
 	celltest.WaitUntil(t, func() error {
 		require.NoError(t, gateway.Pause())
+		// These writes share their syncs, because the pause must stay shorter than router.CallTimeout.
+		var overwriters sync.WaitGroup
 		for path := range unacknowledgedPaths.Range {
-			isCommitted := other.send(fmt.Sprint("PUT /v1/files", path), "second", "If-Match: *").statusCode == http.StatusOK
-			if _, isUnacknowledged := unacknowledgedPaths.Load(path); isCommitted && isUnacknowledged {
-				overwrittenPaths = append(overwrittenPaths, fmt.Sprint(path))
-			}
+			overwriters.Go(func() {
+				isCommitted := other.send(fmt.Sprint("PUT /v1/files", path), "second", "If-Match: *").statusCode == http.StatusOK
+				if _, isUnacknowledged := unacknowledgedPaths.Load(path); isCommitted && isUnacknowledged {
+					overwrittenPaths <- fmt.Sprint(path)
+				}
+			})
 		}
+		overwriters.Wait()
 		if len(overwrittenPaths) > 0 {
 			return nil
 		}
@@ -90,7 +96,7 @@ func TestGatewayResendDoesNotRevertLaterWrite(t *testing.T) {
 	require.NoError(t, writers.Wait())
 
 	writer.send("PUT /v1/files/barrier", "").requireSuccess()
-	for _, path := range overwrittenPaths {
-		require.Equal(t, "second", writer.readFile(path))
+	for len(overwrittenPaths) > 0 {
+		require.Equal(t, "second", writer.readFile(<-overwrittenPaths))
 	}
 }

@@ -14,8 +14,7 @@ func formatClaim(sessionID string) string { return fmt.Sprintf(`{"session_id": %
 
 func TestQueuePositionOutlastsPollsAndReplicas(t *testing.T) {
 	lock := newContendedLock(t)
-	primary, poll := lock.cell.WaitForPrimary(), "GET /v1/lock-queue/l?session_id="+lock.waiterID
-	lock.apiClient = connectToReplica(t, lock.cell.WaitForBackups()[0])
+	primary, poll := lock.connectToBackup(), "GET /v1/lock-queue/l?session_id="+lock.waiterID
 	connectToReplica(t, primary).send("POST /v1/lock-queue/l", formatClaim(lock.waiterID)).requireStatus(http.StatusNoContent)
 	lock.send("POST /v1/lock-queue/l", formatClaim(lock.createSession("later"))).requireStatus(http.StatusNoContent)
 

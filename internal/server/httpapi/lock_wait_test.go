@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -41,6 +42,13 @@ func (l *contendedLock) startWait(ctx context.Context, api *apiClient, waitMs in
 	return api.start(ctx, "POST /v1/locks/l", formatAcquire(l.waiterID, waitMs), headers...)
 }
 
+// connectToBackup moves the client to another replica than the one that it returns, which was the primary a moment ago.
+func (l *contendedLock) connectToBackup() (primary *localcell.Replica) {
+	primary = l.cell.WaitForPrimary()
+	l.apiClient = connectToReplica(l.t, l.cell.Replicas[(slices.Index(l.cell.Replicas, primary)+1)%len(l.cell.Replicas)])
+	return primary
+}
+
 func (l *contendedLock) release() { l.releaseLock("/l", l.holderID, l.sequencer) }
 
 // startGateway serves the API in this process. intercept can delay or alter each call of execute, which
@@ -67,11 +75,16 @@ var keyVariants = [][]string{nil, {keyHeader}}
 func TestWaitKeepsQueuePositionAcrossFailover(t *testing.T) {
 	for _, headers := range keyVariants {
 		lock := newContendedLock(t)
+		primary := lock.connectToBackup()
 		wait := lock.startWait(t.Context(), lock.apiClient, longWaitMs, headers...)
 		lock.waitForWaiterCount("/l", 1)
 		lock.start(t.Context(), "POST /v1/locks/l", formatAcquire(lock.createSession("later"), longWaitMs))
 		lock.waitForWaiterCount("/l", 2)
-		lock.cell.RestartPrimary()
+		celltest.TransferPrimary(t, celltest.ConnectClient(t, primary.ClientAddress), primary.Name) // An election may have replaced it.
+		require.NoError(t, primary.Kill())
+		lock.cell.WaitForPrimary()
+		require.NoError(t, primary.Start())
+		lock.cell.WaitUntilHealthy()
 		lock.release()
 		require.Equal(t, fmt.Sprint(lock.getLock("/l").Holders[0].Sequencer), (<-wait).getField("sequencer"))
 	}
@@ -221,8 +234,7 @@ func TestUnknownOutcomeLeavesNoWaiterAndCanBeRetried(t *testing.T) {
 func TestRetryAfterItsReplicaWasKilled(t *testing.T) {
 	for _, headers := range keyVariants {
 		lock := newContendedLock(t)
-		primary := lock.cell.WaitForPrimary()
-		lock.apiClient = connectToReplica(t, lock.cell.WaitForBackups()[0])
+		primary := lock.connectToBackup()
 		original := lock.startWait(t.Context(), connectToReplica(t, primary), longWaitMs, headers...)
 		lock.waitForWaiterCount("/l", 1)
 		require.NoError(t, primary.Kill())

@@ -49,10 +49,10 @@ func TestCertificatesAndAccessRules(t *testing.T) {
 	require.True(t, roots.AppendCertsFromPEM(cell.Authority.CertificatePEM))
 	anonymous := newAPIClient(t, cell.URL(replica), &tls.Config{RootCAs: roots})
 	for _, served := range routes {
-		if response := anonymous.send(served.method+" "+served.pattern, ""); served.isProbe {
-			response.requireSuccess()
+		if requestLine := served.method + " " + served.pattern; served.isProbe {
+			anonymous.waitForProbe(requestLine)
 		} else {
-			response.requireError(http.StatusUnauthorized, "unauthenticated")
+			anonymous.send(requestLine, "").requireError(http.StatusUnauthorized, "unauthenticated")
 		}
 	}
 

@@ -35,7 +35,7 @@ func TestReadOfSeveralFiles(t *testing.T) {
 }
 
 func TestTreeUpdatesFollowTheCursor(t *testing.T) {
-	_, c := startCell(t)
+	c := startSingleReplica(t) // Only the replica that has served the first page keeps its revision.
 	readUpdate := func(cursor string) apijson.TreeUpdate {
 		return decodeResponse[apijson.TreeUpdate](c.send(strings.TrimSuffix("GET /v1/trees/a?cursor="+cursor, "?cursor="), "").requireSuccess())
 	}

@@ -80,7 +80,7 @@ func TestStatusPageDoesNotMisrepresentValuesOrPaths(t *testing.T) {
 	t.Parallel()
 	const integer = "\x00\x00\x00\x00\x00\x00\x00*"
 	page := startBrowser(t)
-	api := connectToReplica(t, celltest.Start(t, celltest.Options{ReplicaCount: 1}).Replicas[0])
+	api := startSingleReplica(t)
 	sessionID := api.createSession("worker-17")
 	api.send("POST /v1/locks/shards/17", string(encodeJSON(map[string]string{"session_id": sessionID, "value": integer}))).requireSuccess()
 	api.acquireLock("/shards/"+url.PathEscape("18 "), sessionID)
@@ -110,15 +110,11 @@ func TestStatusPageDoesNotMisrepresentValuesOrPaths(t *testing.T) {
 func TestStatusPageKeepsItsPositionUntilNavigation(t *testing.T) {
 	t.Parallel()
 	page := startBrowser(t)
-	api := connectToReplica(t, celltest.Start(t, celltest.Options{ReplicaCount: 1}).Replicas[0])
+	api := startSingleReplica(t)
 	var sessionIDs []string
-	renewSessions := func() {
-		api.send("POST /v1/renewals", string(encodeJSON(map[string]any{"session_ids": sessionIDs}))).requireSuccess()
-	}
 	for index := range 410 {
 		sessionIDs = append(sessionIDs, api.createSession(fmt.Sprintf("worker-%03d", index)))
 	}
-	renewSessions()
 	page.SetViewport(390, 700)
 	page.Navigate(api.baseURL + "/#view=sessions")
 	page.waitForText("worker-199")
@@ -140,7 +136,6 @@ func TestStatusPageKeepsItsPositionUntilNavigation(t *testing.T) {
 		{"Next page", "worker-201"}, {"Previous page", "worker-000"}, {"Next page", "worker-201"}, {"Next page", "worker-401"},
 		{"Previous page", "worker-201"}, {"First page", "worker-000"},
 	} {
-		renewSessions()
 		page.Evaluate("scrollTo(0, document.body.scrollHeight)")
 		page.clickLink(step.link)
 		page.waitForValue(`document.querySelector("td + td")?.textContent`, step.expectedFirstName)

@@ -94,7 +94,7 @@ func TestWatchResumesAfterWholeRevisions(t *testing.T) {
 
 func TestLockWatchSendsEventsAndHeartbeats(t *testing.T) {
 	t.Parallel()
-	_, api := startCell(t)
+	api := startSingleReplica(t) // A slow election would end the stream.
 	events := api.openWatch("/l?locks=true")
 	sequencer := api.acquireLock("/l", api.createSession(""))
 	require.Equal(t, sequencer, events.readEvent().data["sequencer"])

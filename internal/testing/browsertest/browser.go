@@ -44,7 +44,7 @@ func startWithOptions(t testing.TB, extraOptions ...chromedp.ExecAllocatorOption
 	t.Helper()
 	options := append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.ExecPath(celltest.FindProgram(t, "chromium")), chromedp.DisableGPU, chromedp.WindowSize(1280, 800),
-		chromedp.Flag("disable-component-update", true), chromedp.Flag("no-proxy-server", true),
+		chromedp.WSURLReadTimeout(actionTimeout), chromedp.Flag("disable-component-update", true), chromedp.Flag("no-proxy-server", true),
 		chromedp.Flag("host-resolver-rules", "MAP "+LoopbackAlias+" 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE localhost"))
 	ctx, stopProcess := chromedp.NewExecAllocator(t.Context(), append(options, extraOptions...)...)
 	t.Cleanup(stopProcess)
