@@ -44,7 +44,7 @@ func (j *lockedJob) run(command *exec.Cmd) error {
 	}
 	var pendingSignal syscall.Signal
 	for ticks := time.Tick(deadlineUpdateInterval); ; {
-		j.updateDeadlines()
+		j.updateDeadlines(process)
 		process.Update(j.deadlines, pendingSignal)
 		select {
 		case <-ticks:
@@ -68,7 +68,7 @@ func (j *lockedJob) waitForLease() error {
 	return context.Cause(j.ctx)
 }
 
-func (j *lockedJob) updateDeadlines() {
+func (j *lockedJob) updateDeadlines(process *supervisor.Process) {
 	now := clock.Now() // It is read first, so a pause before ValidFor makes the deadline earlier.
 	switch remaining := j.lock.ValidFor(); {
 	case j.hasSessionEnded:
@@ -78,6 +78,7 @@ func (j *lockedJob) updateDeadlines() {
 		// The cell has refused a renewal. A revoked session keeps its locks until the deadline, but
 		// one whose cell was replaced has lost them.
 		j.hasSessionEnded, j.deadlines.TerminateAt = true, now
+		process.Update(j.deadlines, 0) // SIGTERM must not wait for the check, after whose timeout SIGKILL is due.
 		if !j.isGrantCurrent(j.path, j.lock.Sequencer()) {
 			j.deadlines.KillAt = now
 		}
