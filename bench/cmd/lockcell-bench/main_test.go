@@ -37,7 +37,7 @@ func TestCompareAndPeakTabulateEveryRun(t *testing.T) {
 	directory := t.TempDir()
 	common := " --repetitions 1 --seed 5 --warmup 500ms --output-dir " + directory
 	runProgram(t, "compare --system lockcell --system echo --workers 20 --faults none --fault-count 1"+common)
-	runProgram(t, "peak --system lockcell --tasks read --first-rate 100 --max-rate 200 --duration 1s --p99-limit 1m --set workers=4 --set keys=10"+common)
+	runProgram(t, "peak --system lockcell --tasks read --first-rate 100 --max-rate 200 --duration 1s --p99-limit 1m --set workers=4 --set keys=10 --set drain=60000"+common)
 	table := runProgram(t, "table "+directory)
 	for _, pattern := range []string{
 		`none workers=20 load=1 +lockcell +5 +[1-9].* passed\n`,

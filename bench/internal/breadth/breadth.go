@@ -67,7 +67,11 @@ func (s *settings) run(ctx context.Context, output io.Writer) error {
 		return err
 	}
 	defer func() { _ = os.RemoveAll(directory) }()
-	cell, err := localcell.Start(ctx, localcell.Config{Executable: s.lockcellBinary, Directory: directory, ReplicaCount: localReplicaCount})
+	cell, err := localcell.Start(ctx, localcell.Config{
+		Executable: s.lockcellBinary, Directory: directory, ReplicaCount: localReplicaCount,
+		// An HTTP request is sent once, so an election after a stall of the machine would end the run.
+		GetArguments: func(string) []string { return []string{"--silence-timeout=5s"} },
+	})
 	if err != nil {
 		return err
 	}

@@ -1,11 +1,13 @@
 package breadth
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"net/http"
 
 	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/internal/protocol/health"
 )
 
 var lockOperations = []operation{
@@ -96,8 +98,16 @@ var sessionOperations = []operation{
 		name:     "status",
 		goClient: func(c *call) error { return getError(c.cell.GetStatus(c.ctx)) },
 		http:     func(c *call) error { return c.getHTTP("status") },
-		cli:      func(c *call) error { return c.runCLI("status") },
+		cli:      runStatusCommand,
 	},
+}
+
+// runStatusCommand accepts a degraded cell, because a backup may be catching up with the earlier writes.
+func runStatusCommand(c *call) error {
+	if err := c.runCLI("status"); !bytes.Contains(c.output, []byte("The cell is "+health.StateDegraded)) {
+		return err
+	}
+	return nil
 }
 
 func openSession(c *call) (err error) {
