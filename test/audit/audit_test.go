@@ -55,13 +55,22 @@ func TestPromises(t *testing.T) {
 	reportViolations(t, checkHistory(history))
 	counts := countRecords(history)
 	t.Logf("%d records: %v", len(history), counts)
-	for _, name := range []string{
+	require.NoError(t, checkCoverage(counts))
+}
+
+// checkCoverage requires the types of records without which a part of the checker would check nothing.
+func checkCoverage(counts map[string]int) error {
+	names := []string{
 		"go/write/ok", "http/write/ok", "go/get/ok", "http/get/ok", "go/acquire/ok", "http/acquire/ok", "watch_batch/ok",
 		"hold", "stale_sequencer", "lock_acquired/queue_advanced", "lock_released/session_expired",
-	} {
-		require.Positive(t, counts[name], "the history has no record of type %s", name)
 	}
-	require.True(t, isUpgradeRun() || counts["mirror/list/ok"] > 0, "the history has no snapshot of a mirror")
+	if !isUpgradeRun() {
+		names = append(names, "mirror/list/ok")
+	}
+	if missing := slices.DeleteFunc(names, func(name string) bool { return counts[name] > 0 }); len(missing) > 0 {
+		return fmt.Errorf("the history has no record of the types %q", missing)
+	}
+	return nil
 }
 
 func reportViolations(t *testing.T, violations map[string][]string) {
@@ -173,10 +182,27 @@ func (f *fixture) recordHistory(seed uint64, duration time.Duration) {
 	}
 	injector.injectFaults(duration)
 	f.waitUntilHealthy()
+	f.waitForCoverage(initialRevision)
 	stopWorkers()
 	require.NoError(f.t, workers.Wait())
 	f.waitUntilSessionsExpire()
 	f.recordFinalState(initialRevision)
+}
+
+// waitForCoverage prolongs the load on a slow machine, where few requests complete within their timeouts.
+func (f *fixture) waitForCoverage(initialRevision uint64) {
+	replica := f.cell.Replicas[0]
+	celltest.WaitUntil(f.t, func() error {
+		lockEvents := &record{Kind: kindEventLog, request: request{Path: "/", WatchesLocks: true, AfterRevision: initialRevision}}
+		f.readEvents(replica, lockEvents, f.sendToReplica(replica, kindList, request{Path: hotDirectory}).Revision)
+		history, err := readHistory(f.directory)
+		require.NoError(f.t, err)
+		if err = checkCoverage(countRecords(append(history, lockEvents))); err != nil {
+			f.t.Log("continuing the load:", err)
+			time.Sleep(2 * time.Second) // Each check reads the whole history.
+		}
+		return err
+	})
 }
 
 func (f *fixture) waitUntilSessionsExpire() {
