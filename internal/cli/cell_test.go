@@ -32,7 +32,7 @@ func TestInitWaitsForAllReplicasAndRunsOnce(t *testing.T) {
 }
 
 func TestStatusNamesTheCause(t *testing.T) {
-	cell, runner := startTestCell(t, celltest.Options{})
+	cell, runner := startStableCell(t)
 	report := parseOutput[health.Report](t, runner.waitForOutput(health.StateHealthy, "status", "--json").requireExit(exitSuccess, ""))
 	require.Equal(t, cell.WaitForPrimary().Name, report.Primary)
 
@@ -110,7 +110,7 @@ func TestQuotaCommands(t *testing.T) {
 }
 
 func TestMemberCommands(t *testing.T) {
-	cell, runner := startTestCell(t, celltest.Options{})
+	cell, runner := startStableCell(t)
 	runner.waitForOutput(health.StateHealthy, "status")
 	backups := cell.WaitForBackups()
 	runner.getOutput("member", "check-stop", backups[0].Name)

@@ -61,12 +61,12 @@ func TestConditionsAndRequestIDs(t *testing.T) {
 }
 
 func TestUnknownOutcomeNamesTheRequestID(t *testing.T) {
-	cell, runner := startTestCell(t, celltest.Options{})
+	cell, runner := startStableCell(t)
 	backups := cell.WaitForBackups()
 	for _, backup := range backups {
 		require.NoError(t, backup.Kill())
 	}
-	result := runner.runWithInput("once", "put", "/a", "--if-absent", "--timeout=2s")
+	result := runner.runWithInput("once", "put", "/a", "--if-absent", "--timeout=5s")
 	result.requireExit(exitOutcomeUnknown, "--request-id")
 	for _, backup := range backups {
 		require.NoError(t, backup.Start())

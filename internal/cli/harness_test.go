@@ -42,6 +42,14 @@ func startTestCell(t *testing.T, options celltest.Options) (*celltest.Cell, comm
 	return cell, commandRunner{t: t, flags: []string{"--endpoints=" + strings.Join(cell.Endpoints(), ",")}}
 }
 
+// startStableCell starts three replicas for a parallel test whose results depend on which one is the primary. A stall
+// shorter than the silence timeout causes no election, and a stopped backup counts as reachable for twice that time.
+func startStableCell(t *testing.T) (*celltest.Cell, commandRunner) {
+	t.Helper()
+	t.Parallel()
+	return startTestCell(t, celltest.Options{Arguments: []string{"--silence-timeout=5s"}})
+}
+
 func (r commandRunner) withFlags(flags ...string) commandRunner {
 	return commandRunner{t: r.t, flags: slices.Concat(r.flags, flags)}
 }

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"net"
 	"os"
 	"runtime"
 	"slices"
@@ -20,11 +19,9 @@ func TestOtherLocalUserReachesDataOnlyWithInsecure(t *testing.T) {
 	celltest.SkipUnlessRoot(t)
 	for _, isInsecure := range []bool{false, true} {
 		t.Run(fmt.Sprint("insecure=", isInsecure), func(t *testing.T) {
-			reserved, err := net.Listen("tcp", "127.0.0.2:0")
-			require.NoError(t, err)
-			require.NoError(t, reserved.Close())
+			debugAddress := reserveAddress(t)
 			cell, runner := startTestCell(t, celltest.Options{
-				ReplicaCount: 1, Arguments: []string{fmt.Sprint("--insecure=", isInsecure), "--listen-debug=" + reserved.Addr().String()},
+				ReplicaCount: 1, Arguments: []string{fmt.Sprint("--insecure=", isInsecure), "--listen-debug=" + debugAddress},
 			})
 			replica := cell.Replicas[0]
 			runner.putFile("/secret", "content")
@@ -39,7 +36,7 @@ func TestOtherLocalUserReachesDataOnlyWithInsecure(t *testing.T) {
 			require.Equal(t, exitSuccess, exitCode, output)
 			output, exitCode = celltest.RunAsOtherUser(t, nil, celltest.GetBinary(t), runner.flags[0], "get", "/secret")
 			actual := []any{
-				exitCode, celltest.IsPeerOfOtherUserAccepted(t, replica.PeerAddress), fetchStatus("GET", "http://"+reserved.Addr().String()+"/debug/pprof/"),
+				exitCode, celltest.IsPeerOfOtherUserAccepted(t, replica.PeerAddress), fetchStatus("GET", "http://"+debugAddress+"/debug/pprof/"),
 				fetchStatus("GET", cell.URL(replica)+"/v1/files/secret"), fetchStatus("DELETE", cell.URL(replica)+"/v1/files/secret"),
 			}
 			if isInsecure {

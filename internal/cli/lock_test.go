@@ -88,11 +88,12 @@ func TestLockExcludesAndFencesAcrossFailover(t *testing.T) {
 }
 
 func TestLockThatIsHeld(t *testing.T) {
+	t.Parallel()
 	_, runner := startTestCell(t, celltest.Options{})
 	holder := runner.start("lock", "/l", "--shared", "--value", "\x1b[2J\u009b", "--session-name", "\u202ename", "--", "sh", "-c", "echo; exec sleep 120")
 	holder.readLine()
 	runner.start("lock", "/l", "--shared", "--try", "--", "true").wait().requireExit(exitSuccess, "")
-	for _, flag := range []string{"--try", "--timeout=0", "--timeout=2s"} {
+	for _, flag := range []string{"--try", "--timeout=0", "--timeout=5s"} {
 		runner.start("lock", "/l", flag, "--", "true").wait().requireExit(exitLockHeld, "locks show")
 	}
 	waiter := runner.start("lock", "/l", "--", "true")
@@ -163,7 +164,7 @@ func TestCommandEndsWhileLockcellIsStopped(t *testing.T) {
 func TestCommandEndsWhenTheCellIsUnreachable(t *testing.T) {
 	t.Parallel()
 	cell, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
-	job := runner.start("lock", "/l", "--lease=6s", "--", "sh", "-c", ignoreTermScript)
+	job := runner.start("lock", "/l", "--", "sh", "-c", ignoreTermScript)
 	processIDs := readProcessIDs(job)
 	require.NoError(t, cell.Replicas[0].Pause())
 	require.Equal(t, "terminated", job.readLine())
@@ -175,7 +176,7 @@ func TestCommandEndsWhenTheCellIsUnreachable(t *testing.T) {
 func TestCommandEndsWhenItsSessionIsRevoked(t *testing.T) {
 	t.Parallel()
 	_, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
-	job := runner.start("lock", "/l", "--lease=6s", "--", "sh", "-c", ignoreTermScript)
+	job := runner.start("lock", "/l", "--", "sh", "-c", ignoreTermScript)
 	processIDs := readProcessIDs(job)
 	runner.getOutput("session", "revoke", fmt.Sprint(runner.getLock("/l").Holders[0].SessionID))
 	require.Equal(t, "terminated", job.readLine())

@@ -14,14 +14,20 @@ import (
 	"github.com/rookline/lockcell/internal/testing/doctest"
 )
 
-// newUnreachableRunner returns a runner whose endpoint refuses connections.
-func newUnreachableRunner(t *testing.T) commandRunner {
+// reserveAddress returns a loopback address that the kernel assigns to no other socket during the test.
+func reserveAddress(t *testing.T) string {
 	t.Helper()
 	var ports localcell.PortReservations
 	t.Cleanup(func() { require.NoError(t, ports.Close()) })
 	port, err := ports.Reserve()
 	require.NoError(t, err)
-	t.Setenv("LOCKCELL_ENDPOINTS", fmt.Sprintf("127.0.0.1:%d", port))
+	return fmt.Sprintf("127.0.0.1:%d", port)
+}
+
+// newUnreachableRunner returns a runner whose endpoint refuses connections.
+func newUnreachableRunner(t *testing.T) commandRunner {
+	t.Helper()
+	t.Setenv("LOCKCELL_ENDPOINTS", reserveAddress(t))
 	return commandRunner{t: t}
 }
 

@@ -47,7 +47,10 @@ func startProcess(t *testing.T, directoryFlag string, arguments ...string) *dril
 		Environment: []string{p.marker}, LogPath: p.logPath,
 	})
 	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, p.Kill()) })
+	t.Cleanup(func() {
+		require.NoError(t, p.Kill())
+		p.waitForNoDescendants() // They could create a file during the removal of p.directory.
+	})
 	return p
 }
 

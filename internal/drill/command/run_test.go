@@ -35,7 +35,7 @@ func TestOriginalLanguageAndRepeatedCheck(t *testing.T) {
 
 func TestEveryFaultOfThePrimaryCausesFailover(t *testing.T) {
 	t.Parallel()
-	text := "set tls true; startnodes 3; preloadfiles 50; spawn dispatch 12 crash_interval=0; spawn counter 2 protocol=http; profilenode any 0 kind=heap; wait 500"
+	text := "set tls true; startnodes 3; preloadfiles 50; spawn dispatch 12 crash_interval=0; spawn counter 2 protocol=http; wait 500"
 	faults := []string{
 		"stopnode primary", "stopnode primary mode=term", "stopnode primary mode=silent", "pausenode primary",
 		"partition primary", "partition primary oneway=out", "partition primary clients=cut", "transferprimary",
@@ -43,7 +43,7 @@ func TestEveryFaultOfThePrimaryCausesFailover(t *testing.T) {
 	for _, fault := range faults {
 		text += "; " + fault + "; waitprimary; heal; resumenode all; revivenode all; waithealthy"
 	}
-	runner := startRunner(t, text+"; disconnectworkers all; pauseworkers 1 100; stopworkers 1; wait 1000")
+	runner := startRunner(t, text+"; profilenode any 0 kind=heap; disconnectworkers all; pauseworkers 1 100; stopworkers 1; wait 1000")
 	result := runner.requireVerdict(report.VerdictPassed)
 	require.GreaterOrEqual(t, result.Failovers, len(faults))
 	require.Zero(t, result.Operations.Failed+result.Operations.Unfinished)
@@ -127,6 +127,7 @@ func TestUnexpectedExitEndsTheRun(t *testing.T) {
 		for commandLine, process := range runner.listDescendants() {
 			if strings.Contains(commandLine, targetArguments) {
 				require.NoError(t, syscall.Kill(process.PID, syscall.SIGKILL))
+				break // The runner ends the others.
 			}
 		}
 		runner.requireVerdict(report.VerdictInconclusive)

@@ -140,9 +140,9 @@ func (s *suite) queueAcquire(session workload.Session, path string) <-chan acqui
 
 func (s *suite) checkCrashedHolder() {
 	const path = "/drill/locks/crashed"
+	_, standbySession := s.connectClient(healthyLease)
 	holder, holderSession := s.connectClient(crashedLease)
 	s.acquireFreeLock(holderSession, path)
-	_, standbySession := s.connectClient(healthyLease)
 	results := s.queueAcquire(standbySession, path)
 	holder.Abort()
 	result := <-results
