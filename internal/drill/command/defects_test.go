@@ -18,7 +18,8 @@ func TestDrillDetectsDefectsInRealProcesses(t *testing.T) {
 		script          string
 		expectedPromise checker.Promise
 	}{
-		{defect.SkipFencing, "startnodes 3; spawn counter 40 keys=16 rate=42 hold=300 lease=3000; wait 2000; pauseworkers 32 5000; wait 7000", "P4"},
+		// A stall of the cell can restart each lease once, so the pause must outlast two leases and that stall.
+		{defect.SkipFencing, "startnodes 3; spawn counter 40 keys=16 rate=42 hold=300 lease=3000; wait 2000; pauseworkers 32 10000; wait 12000", "P4"},
 		{defect.SkipDeduplication, "startnodes 5; spawn overwrite 100 rate=800; repeat 3; degradelink all delay=10 oneway=out clients=cut; " +
 			"wait 300; stopnode primary,backup mode=silent; heal; wait 1000; revivenode all; waithealthy; endrepeat", "P2"},
 	} {
