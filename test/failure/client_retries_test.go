@@ -50,6 +50,15 @@ func TestCancelledAcquireLeavesNeitherHolderNorWaiter(t *testing.T) {
 	}
 }
 
+// receiveReply returns the next reply to a request that matches. It skips the copies that a client sends after a stall.
+func receiveReply(messages <-chan clienttest.Message, matches func(*wire.Request) bool) clienttest.Message {
+	for {
+		if message := <-messages; message.Response != nil && matches(message.Request) {
+			return message
+		}
+	}
+}
+
 func TestAcquireDelayedPastItsCancellationIsNotGranted(t *testing.T) {
 	t.Parallel()
 	cell, ctx := celltest.Start(t, celltest.Options{}), celltest.NewContext(t)
@@ -65,12 +74,12 @@ func TestAcquireDelayedPastItsCancellationIsNotGranted(t *testing.T) {
 	})
 	delayedAcquire := <-withheld
 	cancel()
-	cancellationReply := <-withheld
-	cancellationReply.Deliver()
+	receiveReply(withheld, func(request *wire.Request) bool { return request.GetCancelAcquire() != nil }).Deliver()
 	require.ErrorIs(t, acquire.Wait(), context.Canceled)
 
 	delayedAcquire.Deliver()
-	require.Equal(t, wire.Code_CANCELLED, (<-withheld).Response.GetError().GetCode())
+	acquireReply := receiveReply(withheld, func(request *wire.Request) bool { return request.GetAcquire() != nil })
+	require.Equal(t, wire.Code_CANCELLED, acquireReply.Response.GetError().GetCode())
 	current, err := c.GetLock(ctx, contendedLockPath)
 	require.NoError(t, err)
 	require.Empty(t, current.Holders)
@@ -138,9 +147,7 @@ func rebuildBackupAndRestartCell(t *testing.T, cell *celltest.Cell) string {
 	require.NoError(t, os.RemoveAll(rebuilt.DataDirectory))
 	require.NoError(t, rebuilt.Start())
 	cell.WaitUntilHealthy()
-	log, err := os.ReadFile(rebuilt.LogPath)
-	require.NoError(t, err)
-	require.Contains(t, string(log), "installing a snapshot")
+	cell.WaitForLogMessage(rebuilt, "installing a snapshot")
 	for _, replica := range cell.Replicas {
 		require.NoError(t, replica.Kill())
 	}

@@ -8,10 +8,13 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/network/pki"
@@ -26,9 +29,13 @@ const (
 	Timeout = 60 * time.Second
 )
 
+var shortStallPattern = regexp.MustCompile(`.*consensus was stalled.*ms\n`)
+
 // Options configure Start. The zero value is an initialized cell of three replicas without TLS.
 type Options struct {
 	ReplicaCount int
+	// Directory holds the data and the logs. The default is a temporary directory.
+	Directory string
 	// TLS gives every replica a certificate of Cell.Authority.
 	TLS bool
 	// SkipInitialization leaves the replicas running but uninitialized.
@@ -59,7 +66,7 @@ func Start(t testing.TB, options Options) *Cell {
 	cell := &Cell{t: t}
 	config := localcell.Config{
 		Executable:   GetBinary(t),
-		Directory:    t.TempDir(),
+		Directory:    cmp.Or(options.Directory, t.TempDir()),
 		ReplicaCount: cmp.Or(options.ReplicaCount, defaultReplicaCount),
 		Environment:  options.Environment,
 		GetArguments: func(string) []string { return options.Arguments },
@@ -155,10 +162,40 @@ func (c *Cell) InitializeAbove(floor uint64) {
 func (c *Cell) stop() {
 	if c.t.Failed() {
 		for _, replica := range c.Replicas {
-			c.t.Logf("end of the log of replica %s:\n%s", replica.Name, localcell.ReadLogTail(replica.LogPath))
+			c.t.Logf("end of the log of replica %s:\n%s", replica.Name, FormatLogTail(c.ReadLog(replica)))
 		}
 	}
 	require.NoError(c.t, c.Close())
+}
+
+// ReadLog returns the log of all starts of replica. A replica writes it asynchronously.
+func (c *Cell) ReadLog(replica *localcell.Replica) string {
+	c.t.Helper()
+	log, err := os.ReadFile(replica.LogPath)
+	assert.NoError(c.t, err)
+	return string(log)
+}
+
+// FindLogMessage returns an error unless the log of replica contains message.
+func (c *Cell) FindLogMessage(replica *localcell.Replica, message string) error {
+	c.t.Helper()
+	if !strings.Contains(c.ReadLog(replica), message) {
+		return fmt.Errorf("the log of replica %s lacks %q", replica.Name, message)
+	}
+	return nil
+}
+
+// WaitForLogMessage waits until the log of replica contains message.
+func (c *Cell) WaitForLogMessage(replica *localcell.Replica, message string) {
+	c.t.Helper()
+	WaitUntil(c.t, func() error { return c.FindLogMessage(replica, message) })
+}
+
+// FormatLogTail returns the end of log without the stalls of less than a second, which would fill it on a busy machine.
+func FormatLogTail(log string) string {
+	const maxBytes = 8 << 10
+	log = shortStallPattern.ReplaceAllString(log, "")
+	return log[max(0, len(log)-maxBytes):]
 }
 
 // URL returns the base URL of the HTTP API of replica.
@@ -172,19 +209,31 @@ func (c *Cell) URL(replica *localcell.Replica) string {
 // FetchPage returns the body of a successful GET of urlPath from replica, as an operator.
 func (c *Cell) FetchPage(replica *localcell.Replica, urlPath string) string {
 	c.t.Helper()
+	body, err := c.TryFetchPage(replica, urlPath)
+	require.NoError(c.t, err)
+	return body
+}
+
+// TryFetchPage is like FetchPage, but returns a failure, which an election causes for /readyz.
+func (c *Cell) TryFetchPage(replica *localcell.Replica, urlPath string) (string, error) {
 	transport := &http.Transport{DisableKeepAlives: true}
 	if c.Authority != nil {
 		credentials, err := pki.Load(c.OperatorFiles)
-		require.NoError(c.t, err)
+		if err != nil {
+			return "", err
+		}
 		transport.TLSClientConfig = credentials.ClientConfig()
 	}
 	response, err := (&http.Client{Transport: transport, Timeout: Timeout}).Get(c.URL(replica) + urlPath)
-	require.NoError(c.t, err)
+	if err != nil {
+		return "", err
+	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
-	require.NoError(c.t, err)
-	require.Equal(c.t, http.StatusOK, response.StatusCode, "%s", body)
-	return string(body)
+	if response.StatusCode != http.StatusOK {
+		return "", fmt.Errorf("GET %s from replica %s: %s: %s", urlPath, replica.Name, response.Status, body)
+	}
+	return string(body), err
 }
 
 // WaitForPrimary returns the replica that is a ready primary in the highest reported term.
@@ -195,16 +244,23 @@ func (c *Cell) WaitForPrimary() *localcell.Replica {
 	return primary
 }
 
-// WaitForBackups waits for a primary and returns the other running replicas.
-func (c *Cell) WaitForBackups() []*localcell.Replica {
+// WaitForRoles waits for a primary and returns it and the other running replicas. Separate calls of WaitForPrimary and
+// WaitForBackups can return the same replica, if there is an election between them.
+func (c *Cell) WaitForRoles() (primary *localcell.Replica, backups []*localcell.Replica) {
 	c.t.Helper()
-	primary := c.WaitForPrimary()
-	var backups []*localcell.Replica
+	primary = c.WaitForPrimary()
 	for _, replica := range c.Replicas {
 		if replica != primary && replica.IsRunning() {
 			backups = append(backups, replica)
 		}
 	}
+	return primary, backups
+}
+
+// WaitForBackups returns the backups of WaitForRoles.
+func (c *Cell) WaitForBackups() []*localcell.Replica {
+	c.t.Helper()
+	_, backups := c.WaitForRoles()
 	return backups
 }
 

@@ -76,11 +76,14 @@ func RequireUnavailable(t testing.TB, replicas ...*localcell.Replica) {
 	readers.Wait()
 }
 
-// RunCommand runs the lockcell binary against cell and returns its standard output and error.
+// RunCommand runs the lockcell binary against cell, as an operator, and returns its standard output and error.
 func RunCommand(t testing.TB, cell *Cell, arguments ...string) (string, error) {
 	t.Helper()
 	command := exec.CommandContext(NewContext(t), GetBinary(t), arguments...)
 	command.Env = []string{"LOCKCELL_ENDPOINTS=" + strings.Join(cell.Endpoints(), ",")}
+	if files := cell.OperatorFiles; cell.Authority != nil {
+		command.Env = append(command.Env, "LOCKCELL_TLS_CA="+files.CA, "LOCKCELL_TLS_CERT="+files.Certificate, "LOCKCELL_TLS_KEY="+files.Key)
+	}
 	startedAt := time.Now()
 	output, err := command.CombinedOutput()
 	t.Logf("%s: lockcell %v took %v", startedAt.Format(time.StampMilli), arguments, time.Since(startedAt))
@@ -100,7 +103,7 @@ func RequireCommand(t testing.TB, cell *Cell, arguments ...string) string {
 }
 
 // WaitForCurrentIndex waits until each of replicas has applied all that any of them had at the call.
-func WaitForCurrentIndex(t testing.TB, replicas []*localcell.Replica) {
+func WaitForCurrentIndex[Replica StatusSource](t testing.TB, replicas []Replica) {
 	t.Helper()
 	ctx := NewContext(t)
 	var expectedIndex uint64

@@ -4,6 +4,7 @@ package connections_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -86,16 +87,50 @@ func requireServedClients(t *testing.T, phase, killedEndpoint string, cell *cell
 		require.NoError(t, err, phase)
 		require.Zero(t, unsafeCount, "sessions in jeopardy or expired %s", phase)
 	}
-	connectionCount := 0
-	for _, member := range append(cell.WaitForBackups(), cell.WaitForPrimary()) {
-		metrics := scrapeMetrics(t, cell, member)
-		require.EqualValues(t, clientCount, metrics["lockcell_sessions"])
-		connectionCount += int(metrics["lockcell_connections"])
-		t.Logf("%s: term %.0f, %.0f connections, %.0f refused, %.0f MB resident", member.Name, metrics["lockcell_term"],
-			metrics["lockcell_connections"], metrics["lockcell_refused_connections_total"], metrics["process_resident_memory_bytes"]/1e6)
-	}
-	require.GreaterOrEqual(t, connectionCount, connectionsPerClient*clientCount)
+	connectionCount := waitForMembers(t, cell, clientCount)
 	t.Logf("%d connections %s; the check took %v", connectionCount, phase, time.Since(startedAt).Round(time.Second))
+}
+
+// waitForMembers waits until the running members are ready, and report the sessions and connections of clientCount clients.
+// It reads their metrics, because a member at its connection limit refuses a status connection.
+func waitForMembers(t *testing.T, cell *celltest.Cell, clientCount int) (connectionCount int) {
+	t.Helper()
+	var report string
+	celltest.WaitUntil(t, func() error {
+		connectionCount, report = 0, ""
+		for _, member := range cell.Replicas {
+			if !member.IsRunning() {
+				continue
+			}
+			metrics := scrapeMetrics(t, cell, member)
+			if metrics["lockcell_ready"] != 1 || int(metrics["lockcell_sessions"]) != clientCount {
+				return fmt.Errorf("%s reports ready=%v and %v sessions, expected %d", member.Name, metrics["lockcell_ready"], metrics["lockcell_sessions"], clientCount)
+			}
+			connectionCount += int(metrics["lockcell_connections"])
+			report += fmt.Sprintf("\n%s: term %.0f, %.0f connections, %.0f refused, %.0f MB resident", member.Name, metrics["lockcell_term"],
+				metrics["lockcell_connections"], metrics["lockcell_refused_connections_total"], metrics["process_resident_memory_bytes"]/1e6)
+		}
+		if expected := connectionsPerClient * clientCount; connectionCount < expected {
+			return fmt.Errorf("%d connections are open, expected at least %d:%s", connectionCount, expected, report)
+		}
+		return nil
+	})
+	t.Log(report)
+	return connectionCount
+}
+
+// waitForPrimary reads the metrics for the same reason as waitForMembers.
+func waitForPrimary(t *testing.T, cell *celltest.Cell) (primary *localcell.Replica) {
+	t.Helper()
+	celltest.WaitUntil(t, func() error {
+		for _, primary = range cell.Replicas {
+			if metrics := scrapeMetrics(t, cell, primary); metrics["lockcell_is_primary"] == 1 && metrics["lockcell_ready"] == 1 {
+				return nil
+			}
+		}
+		return errors.New("no member is a ready primary")
+	})
+	return primary
 }
 
 func TestEveryConnectedSessionSurvivesAKillOfThePrimary(t *testing.T) {
@@ -104,16 +139,13 @@ func TestEveryConnectedSessionSurvivesAKillOfThePrimary(t *testing.T) {
 	// The full size is the default under a descriptor limit of 20,000. The voters alone cannot hold all connections.
 	limitFlag := fmt.Sprint("--max-connections=", celltest.SelectSize(78, 18_000))
 	cell := celltest.StartProcesses(t, celltest.Options{ReplicaCount: voterCount, TLS: true, Arguments: []string{limitFlag}})
-	administerCell := func(arguments ...string) {
-		celltest.RequireCommand(t, cell, append(arguments, celltest.BuildTLSArguments(cell.OperatorFiles)...)...)
-	}
 	for range gatewayOnlyCount {
 		member, err := cell.AddReplica(celltest.NewContext(t))
 		require.NoError(t, err)
-		administerCell("member", "add", member.Name, member.PeerAddress, "--gateway-only")
+		celltest.RequireMemberCommand(t, cell, "add", member.Name, member.PeerAddress, "--gateway-only")
 	}
 	cell.WaitUntilHealthy()
-	administerCell("acl", "set", "/workers", "worker", "read,write,lock")
+	celltest.RequireCommand(t, cell, "acl", "set", "/workers", "worker", "read,write,lock")
 
 	config := workerConfig{ClientCount: clientsPerWorker, Endpoints: cell.Endpoints(), TLS: cell.Authority.Issue("worker", pki.RoleClient)}
 	workers := make([]workerProcess, workerCount)
@@ -123,12 +155,15 @@ func TestEveryConnectedSessionSurvivesAKillOfThePrimary(t *testing.T) {
 	}
 	requireServedClients(t, "before the kill", "", cell, workers, clientCount)
 
-	primary := cell.WaitForPrimary()
+	primary := waitForPrimary(t, cell)
 	celltest.KillReplicas(t, primary)
 	requireServedClients(t, "after the kill", primary.ClientAddress, cell, workers, clientCount)
 
-	celltest.StartReplicas(t, primary)
-	cell.WaitUntilHealthy()
+	require.NoError(t, primary.Start())
+	celltest.WaitUntil(t, func() error {
+		_, err := cell.TryFetchPage(primary, "/readyz")
+		return err
+	})
 	time.Sleep(wire.DefaultSessionLease) // A session that is no longer renewed ends in this time.
 	requireServedClients(t, "one lease after the restart", "", cell, workers, clientCount)
 }

@@ -152,11 +152,11 @@ func TestCellWhoseFilesFillItsDisksRecoversThroughDeletion(t *testing.T) {
 		refusedCount := cell.writeFiles(countFiles(120), countFiles(120))
 		t.Logf("%d%% of each disk hold files", (countFiles(120)-refusedCount)*100/countFiles(100))
 		require.Positive(t, refusedCount)
-		// A compaction can free enough space for a few more files.
+		// A compaction can free enough space for a few more files. A refusal after an election has an unknown outcome.
 		fileCount := 0
 		for _, replica := range cell.Replicas {
 			writer := celltest.ConnectClient(t, replica.ClientAddress)
-			for err = nil; err == nil; fileCount++ {
+			for err = nil; err == nil || errors.Is(err, client.ErrOutcomeUnknown) && strings.Contains(err.Error(), refusalText); fileCount++ {
 				_, err = writer.Put(celltest.NewContext(t), fmt.Sprint("/more/", fileCount), largeContent)
 			}
 			require.ErrorIs(t, err, client.ErrQuotaExceeded)
@@ -211,10 +211,21 @@ func TestCellThatSmallFilesHaveFilledRecoversThroughDeletion(t *testing.T) {
 func (c *smallCell) removeDirectory(path string) {
 	c.t.Helper()
 	const exitNotFound = 3
-	binary := celltest.GetBinary(c.t)
-	command := exec.CommandContext(celltest.NewContext(c.t), binary, "rm", "-r", path, "--endpoints", strings.Join(c.Endpoints(), ","))
+	// The timeout applies to each of its hundreds of requests.
+	command := exec.CommandContext(c.t.Context(), celltest.GetBinary(c.t), "rm", "-r", path,
+		"--endpoints", strings.Join(c.Endpoints(), ","), "--timeout", celltest.Timeout.String())
 	output, _ := command.CombinedOutput()
 	require.Contains(c.t, []int{0, exitNotFound}, command.ProcessState.ExitCode(), "%s", output)
+}
+
+// extendEveryLog overwrites files until their entries take percent of a disk. It lets no backup fall behind, because a
+// snapshot would leave that backup without a log.
+func (c *smallCell) extendEveryLog(percent int64) {
+	c.t.Helper()
+	for remainingCount := countFiles(percent); remainingCount > 0; remainingCount -= writerCount {
+		c.writeFiles(min(remainingCount, writerCount), writerCount)
+		celltest.WaitForCurrentIndex(c.t, c.Replicas)
+	}
 }
 
 func TestLogIsReclaimedOnDisksThatAnotherProgramHasFilled(t *testing.T) {
@@ -223,10 +234,13 @@ func TestLogIsReclaimedOnDisksThatAnotherProgramHasFilled(t *testing.T) {
 	runOnEachFileSystem(t, func(t *testing.T, createDisk createDiskFunc) {
 		t.Helper()
 		cell := startSmallCell(t, createDisk)
-		cell.writeFiles(countFiles(40), writerCount)
-		cell.WaitUntilHealthy()
 		// Two replicas start on a full disk, and one runs while its disk fills.
-		stopped := cell.Replicas[:2]
+		stopped, running := cell.Replicas[:2], cell.Replicas[2]
+		cell.extendEveryLog(20)
+		running.Stop() // Only a flushed log can be reclaimed, and a stop flushes it.
+		running.Start()
+		cell.WaitUntilHealthy()
+		cell.extendEveryLog(20)
 		for _, replica := range stopped {
 			replica.Stop()
 		}

@@ -4,6 +4,7 @@ package failover_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -96,8 +97,8 @@ func checkResumedPrimary(t *testing.T, cell *celltest.Cell) {
 }
 
 func TestRepeatedKillsLeaveIdenticalStates(t *testing.T) {
-	// With a short log, some restarts need a snapshot.
-	cell := celltest.StartProcesses(t, celltest.Options{ReplicaCount: 5, Arguments: []string{"--log-retention-bytes=1"}})
+	const retentionFlag = "--log-retention-bytes=1" // With a short log, some restarts need a snapshot.
+	cell := celltest.StartProcesses(t, celltest.Options{ReplicaCount: 5, Arguments: []string{retentionFlag}})
 	load := celltest.StartLoad(t, cell.Endpoints(), 4<<10)
 	writer := celltest.ConnectClient(t, cell.Endpoints()...)
 	random := rand.New(rand.NewPCG(1, 1))
@@ -112,5 +113,12 @@ func TestRepeatedKillsLeaveIdenticalStates(t *testing.T) {
 		time.Sleep(time.Duration(random.IntN(300)) * time.Millisecond)
 	}
 	load.Stop()
+	// The comparison replays the entries that follow the stop of the first replica, so the others must keep them.
+	cell.WaitUntilHealthy()
+	for _, replica := range cell.Replicas {
+		require.NoError(t, replica.Terminate())
+		replica.Arguments = slices.DeleteFunc(replica.Arguments, func(argument string) bool { return argument == retentionFlag })
+	}
+	celltest.StartReplicas(t, cell.Replicas...)
 	servertest.RequireEqualStates(t, cell, 5)
 }

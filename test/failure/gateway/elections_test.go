@@ -1,13 +1,14 @@
 package gateway_test
 
 import (
-	"os"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/server/localcell"
 	"github.com/rookline/lockcell/internal/testing/celltest"
 )
 
@@ -30,14 +31,16 @@ func getTerm(t *testing.T, cell *celltest.Cell) (term uint64) {
 	return term
 }
 
-func readLogs(t *testing.T, cell *celltest.Cell) (logs []string) {
-	t.Helper()
-	for _, replica := range cell.Replicas {
-		log, err := os.ReadFile(replica.LogPath)
-		require.NoError(t, err)
-		logs = append(logs, string(log))
+// readLogSince selects lines by their times, because a replica writes them asynchronously.
+func readLogSince(cell *celltest.Cell, replica *localcell.Replica, start time.Time) string {
+	var selected strings.Builder
+	for line := range strings.Lines(cell.ReadLog(replica)) {
+		timestamp, _, _ := strings.Cut(line, " ")
+		if loggedAt, err := time.Parse("time="+time.RFC3339, timestamp); err != nil || !loggedAt.Before(start) {
+			selected.WriteString(line)
+		}
 	}
-	return logs
+	return selected.String()
 }
 
 // monitorElections returns a check that there has been no election since the call. At the reduced size
@@ -45,8 +48,8 @@ func readLogs(t *testing.T, cell *celltest.Cell) (logs []string) {
 func monitorElections(t *testing.T, cell *celltest.Cell) (check func()) {
 	t.Helper()
 	expectedTerm := getTerm(t, cell)
-	cell.WaitUntilHealthy() // Every replica has then logged the end of the previous term.
-	earlierLogs := readLogs(t, cell)
+	cell.WaitUntilHealthy() // Every replica has then noticed the end of the previous term.
+	start := time.Now()
 	return func() {
 		t.Helper()
 		actualTerm := getTerm(t, cell)
@@ -56,15 +59,15 @@ func monitorElections(t *testing.T, cell *celltest.Cell) (check func()) {
 		require.True(t, celltest.SelectSize(true, false), "the term is %d, expected %d", actualTerm, expectedTerm)
 		t.Logf("the term rose from %d to %d", expectedTerm, actualTerm)
 		cell.WaitUntilHealthy() // A replica or a peer link that is still blocked has logged no stall yet.
-		for index, log := range readLogs(t, cell) {
-			log = log[len(earlierLogs[index]):]
+		for _, replica := range cell.Replicas {
+			log := readLogSince(cell, replica, start)
 			for _, line := range failoverPattern.FindAllString(log, -1) {
 				require.Regexp(t, `cause=(silence|"newer term"|"no majority answers")`, line)
 			}
 			for _, match := range stallPattern.FindAllStringSubmatch(log, -1) {
 				delay, err := time.ParseDuration(match[1])
 				require.NoError(t, err)
-				require.Less(t, delay, maxSchedulingDelay, "stall of replica %s", cell.Replicas[index].Name)
+				require.Less(t, delay, maxSchedulingDelay, "stall of replica %s", replica.Name)
 			}
 		}
 	}

@@ -25,9 +25,13 @@ import (
 // maxResidentBytes is the memory budget of a replica.
 const maxResidentBytes = 768 << 20
 
+// outageText is in the error with which a gateway ends its watches after a second without a primary.
+const outageText = "has had no primary or has been far behind"
+
 func startCell(t *testing.T, options celltest.Options) *celltest.Cell {
 	t.Helper()
 	options.ReplicaCount = celltest.SelectSize(3, 5)
+	options.Directory = celltest.CreateMemoryDirectory(t) // A primary resigns if an fsync takes a second.
 	return celltest.Start(t, options)
 }
 

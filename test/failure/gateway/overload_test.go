@@ -18,6 +18,42 @@ import (
 	"github.com/rookline/lockcell/internal/testing/celltest"
 )
 
+// rawWatches are watches of /data on one connection. Like a client, they resume after an outage of the gateway.
+type rawWatches struct {
+	rawConnection
+	cursorByTag map[uint64]uint64
+}
+
+func startRawWatches(t *testing.T, gateway *localcell.Replica, count int) rawWatches {
+	t.Helper()
+	watches := rawWatches{connectRaw(t, gateway), map[uint64]uint64{}}
+	for index := range uint64(count) {
+		watches.sendWatch(t, index+1)
+	}
+	for len(watches.cursorByTag) < count {
+		require.Nil(t, watches.receiveResponse(t).Error)
+	}
+	return watches
+}
+
+func (w rawWatches) sendWatch(t *testing.T, tag uint64) {
+	t.Helper()
+	watch := &wire.Watch{Path: "/data", Recursive: true, AfterRevision: w.cursorByTag[tag]}
+	require.NoError(t, w.Send(&wire.Request{Tag: tag, Operation: &wire.Request_Watch{Watch: watch}}))
+}
+
+func (w rawWatches) receiveResponse(t *testing.T) *wire.Response {
+	t.Helper()
+	response := w.rawConnection.receiveResponse(t)
+	for ; strings.Contains(response.GetError().GetMessage(), outageText); response = w.rawConnection.receiveResponse(t) {
+		w.sendWatch(t, response.Tag)
+	}
+	if batch := response.GetWatch(); batch != nil {
+		w.cursorByTag[response.Tag] = batch.Cursor
+	}
+	return response
+}
+
 func TestStalledWatcherGetsAnErrorAndDelaysNobody(t *testing.T) {
 	const watchCount, fileCount, maxRoundCount = 500, 1000, 200
 	cell := startCell(t, celltest.Options{})
@@ -25,15 +61,7 @@ func TestStalledWatcherGetsAnErrorAndDelaysNobody(t *testing.T) {
 	config := client.Config{PinnedEndpoint: gateway.ClientAddress}
 	stopWorker, c := startHealthyWorker(t, cell, config), celltest.NewClient(t, config)
 
-	stalled := connectRaw(t, gateway)
-	for tag := range uint64(watchCount) {
-		require.NoError(t, stalled.Send(&wire.Request{Tag: tag + 1, Operation: &wire.Request_Watch{Watch: &wire.Watch{Path: "/data", Recursive: true}}}))
-	}
-	for started := map[uint64]bool{}; len(started) < watchCount; {
-		response := stalled.receiveResponse(t)
-		require.Nil(t, response.Error)
-		started[response.Tag] = true
-	}
+	stalled := startRawWatches(t, gateway, watchCount)
 	watcher, err := c.Watch(celltest.NewContext(t), "/data", client.WatchOptions{Recursive: true})
 	require.NoError(t, err)
 	defer watcher.Close()

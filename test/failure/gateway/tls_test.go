@@ -13,10 +13,12 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/network/pki"
@@ -131,30 +133,42 @@ func waitForProbes(t *testing.T, cell *celltest.Cell, files pki.Files, isExpecte
 	}
 }
 
-func requireMismatchIsIgnored(t *testing.T, replica *localcell.Replica, next *pkitest.Authority, clientFiles pki.Files) {
+func requireMismatchIsIgnored(t *testing.T, cell *celltest.Cell, next *pkitest.Authority, clientFiles pki.Files) {
 	t.Helper()
+	replica := cell.Replicas[0]
 	expected, err := probeReplica(t, replica, clientFiles)
 	require.NoError(t, err)
 	require.NoError(t, os.Rename(next.Issue(replica.Name, pki.RoleReplica).Certificate, getReplicaFiles(replica).Certificate))
-	celltest.WaitUntil(t, func() error {
-		if log, _ := os.ReadFile(replica.LogPath); !bytes.Contains(log, []byte("private key does not match")) {
-			return errors.New("the mismatched pair is not logged")
-		}
-		return nil
-	})
+	cell.WaitForLogMessage(replica, "private key does not match")
 	actual, err := probeReplica(t, replica, clientFiles)
 	require.NoError(t, err)
 	require.True(t, expected.Equal(actual))
 }
 
-func openHTTPWatch(t *testing.T, url string, config *tls.Config) io.Reader {
+// startHTTPWatch returns once a watch is open. The watch is opened again after an outage of the gateway, and wait returns
+// the error of any other end.
+func startHTTPWatch(t *testing.T, url string, config *tls.Config) (wait func() error) {
 	t.Helper()
-	httpClient := http.Client{Transport: &http.Transport{TLSClientConfig: config}, Timeout: 2 * celltest.Timeout}
-	response, err := httpClient.Get(url + "/v1/watch/file")
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = response.Body.Close() })
-	require.Equal(t, http.StatusOK, response.StatusCode)
-	return response.Body
+	httpClient := http.Client{Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}, Timeout: 2 * celltest.Timeout}
+	var hasOpened atomic.Bool
+	var reader errgroup.Group
+	reader.Go(func() error {
+		for ; ; time.Sleep(20 * time.Millisecond) {
+			response, err := httpClient.Get(url + "/v1/watch/file")
+			if err != nil {
+				return err
+			}
+			if response.StatusCode == http.StatusOK {
+				hasOpened.Store(true)
+			}
+			body, err := io.ReadAll(response.Body)
+			if _ = response.Body.Close(); err != nil || !bytes.Contains(body, []byte(outageText)) {
+				return errors.Join(err, fmt.Errorf("the watch ended: %s", body))
+			}
+		}
+	})
+	require.Eventually(t, hasOpened.Load, celltest.Timeout, 10*time.Millisecond, "the watch did not open")
+	return reader.Wait
 }
 
 func TestAuthorityRotationUnderLoad(t *testing.T) {
@@ -164,7 +178,7 @@ func TestAuthorityRotationUnderLoad(t *testing.T) {
 	config := newTLSClientConfig(t, cell, workerFiles)
 	config.Dialer = tracker.dial
 	stopWorker := startHealthyWorker(t, cell, config)
-	outdatedWatch := openHTTPWatch(t, cell.URL(cell.Replicas[0]), first.Load("worker", pki.RoleClient).ClientConfig())
+	waitForOutdatedWatch := startHTTPWatch(t, cell.URL(cell.Replicas[0]), first.Load("worker", pki.RoleClient).ClientConfig())
 	oldProbe, newProbe := first.Issue("probe", pki.RoleClient), second.Issue("probe", pki.RoleClient)
 	isAccepted := func(err error) bool { return err == nil }
 	writeBundles := func(authorities ...*pkitest.Authority) {
@@ -178,7 +192,7 @@ func TestAuthorityRotationUnderLoad(t *testing.T) {
 
 	writeBundles(first, second)
 	waitForProbes(t, cell, newProbe, isAccepted)
-	requireMismatchIsIgnored(t, cell.Replicas[0], second, oldProbe)
+	requireMismatchIsIgnored(t, cell, second, oldProbe)
 
 	second.Reissue(cell.OperatorFiles, "operator", pki.RoleOperator)
 	second.Reissue(workerFiles, "worker", pki.RoleClient)
@@ -190,8 +204,9 @@ func TestAuthorityRotationUnderLoad(t *testing.T) {
 	writeBundles(second)
 	waitForProbes(t, cell, oldProbe, pki.IsCredentialError)
 	waitForProbes(t, cell, newProbe, isAccepted)
-	_, err := io.Copy(io.Discard, outdatedWatch)
-	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+	if err := waitForOutdatedWatch(); !pki.IsCredentialError(err) { // Only a watch that is opened again gets that error.
+		require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+	}
 	tracker.closeAll()
 	stopWorker()
 	cell.WaitUntilHealthy()

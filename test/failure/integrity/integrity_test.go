@@ -78,6 +78,16 @@ func getSetAsidePath(member *localcell.Replica) string {
 	return filepath.Join(member.DataDirectory, "replica-data.set-aside")
 }
 
+// readUntilDamageIsFound requires correct reads through damaged. While that replica lags, it relays them and finds nothing.
+func readUntilDamageIsFound(t *testing.T, cell *celltest.Cell, damaged *localcell.Replica) {
+	t.Helper()
+	reader := celltest.ConnectClient(t, damaged.ClientAddress)
+	celltest.WaitUntil(t, func() error {
+		celltest.RequireContent(t, reader, damagedPath, content)
+		return cell.FindLogMessage(damaged, "the stored state is damaged")
+	})
+}
+
 // requireRepair requires that only damaged sets its data aside, and that all replicas end with the correct state.
 func requireRepair(t *testing.T, cell *celltest.Cell, damaged *localcell.Replica) {
 	t.Helper()
@@ -100,7 +110,7 @@ func TestReadFromADamagedReplicaIsCorrect(t *testing.T) {
 		t.Helper()
 		damaged := cell.Replicas[0]
 		restartDamaged(t, cell, damaged, change)
-		celltest.RequireContent(t, celltest.ConnectClient(t, damaged.ClientAddress), damagedPath, content)
+		readUntilDamageIsFound(t, cell, damaged)
 		requireRepair(t, cell, damaged)
 	})
 }
@@ -112,12 +122,11 @@ func TestDiskReplacementDoesNotCopyTheDamageOfThePrimary(t *testing.T) {
 		restartDamaged(t, cell, damaged, change)
 		celltest.KillReplicas(t, replaced)
 		require.NoError(t, os.RemoveAll(replaced.DataDirectory))
-		celltest.RequireCommand(t, cell, "member", "transfer-primary", damaged.Name)
+		celltest.RequireMemberCommand(t, cell, "transfer-primary", damaged.Name)
 		celltest.StartReplicas(t, replaced)
 		cell.WaitUntilHealthy()
-		for _, member := range []*localcell.Replica{replaced, damaged} {
-			celltest.RequireContent(t, celltest.ConnectClient(t, member.ClientAddress), damagedPath, content)
-		}
+		celltest.RequireContent(t, celltest.ConnectClient(t, replaced.ClientAddress), damagedPath, content)
+		readUntilDamageIsFound(t, cell, damaged)
 		requireRepair(t, cell, damaged)
 	})
 }

@@ -1,8 +1,10 @@
 package membership_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,15 +16,22 @@ import (
 // requireGatewayOnlyReports checks what the commands and the metrics say about a healthy gateway-only member.
 func requireGatewayOnlyReports(t *testing.T, cell *celltest.Cell, member *localcell.Replica) {
 	t.Helper()
-	var status string
+	var status, metrics string
 	celltest.WaitUntil(t, func() (err error) {
-		status, err = celltest.RunCommand(t, cell, "status")
+		if _, err = cell.TryFetchPage(member, "/readyz"); err == nil {
+			status, err = celltest.RunCommand(t, cell, "status")
+		}
 		return err
 	})
 	require.Regexp(t, member.Name+` +gateway-only`, status)
-	require.Regexp(t, member.Name+` +\S+ +gateway-only`, celltest.RequireCommand(t, cell, "member", "list"))
-	cell.FetchPage(member, "/readyz")
-	metrics := cell.FetchPage(cell.WaitForPrimary(), "/metrics")
+	require.Regexp(t, member.Name+` +\S+ +gateway-only`, celltest.RequireMemberCommand(t, cell, "list"))
+	celltest.WaitUntil(t, func() error {
+		// Only a replica that is still the primary reports on the members.
+		if metrics = cell.FetchPage(cell.WaitForPrimary(), "/metrics"); !strings.Contains(metrics, "lockcell_member_healthy{") {
+			return errors.New("the metrics describe no member")
+		}
+		return nil
+	})
 	require.Contains(t, metrics, fmt.Sprintf("lockcell_member_lag_entries{member=%q}", member.Name))
 	require.NotContains(t, metrics, fmt.Sprintf("lockcell_member_healthy{member=%q}", member.Name))
 }
@@ -32,7 +41,7 @@ func TestGatewayOnlyMemberServesThroughFailoversAndRepair(t *testing.T) {
 	voters := cell.Replicas
 	member, err := cell.AddReplica(celltest.NewContext(t))
 	require.NoError(t, err)
-	celltest.RequireCommand(t, cell, "member", "add", member.Name, member.PeerAddress, "--gateway-only")
+	celltest.RequireMemberCommand(t, cell, "add", member.Name, member.PeerAddress, "--gateway-only")
 	requireGatewayOnlyReports(t, cell, member)
 	administrator := celltest.ConnectClient(t, cell.Endpoints()...)
 	status, err := administrator.AddGatewayOnlyMember(celltest.NewContext(t), member.Name, member.PeerAddress)
@@ -61,6 +70,6 @@ func TestGatewayOnlyMemberServesThroughFailoversAndRepair(t *testing.T) {
 	celltest.StartReplicas(t, voters[1:]...)
 	cell.WaitUntilHealthy()
 
-	require.NotContains(t, celltest.RequireCommand(t, cell, "member", "remove", member.Name), member.Name)
+	require.NotContains(t, celltest.RequireMemberCommand(t, cell, "remove", member.Name), member.Name)
 	celltest.WaitForProblem(t, member, "removed from the cell")
 }

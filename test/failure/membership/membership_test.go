@@ -4,7 +4,6 @@ package membership_test
 import (
 	"fmt"
 	"os"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -16,14 +15,7 @@ import (
 	"github.com/rookline/lockcell/internal/testing/servertest"
 )
 
-var (
-	unknownOutcomePattern = regexp.MustCompile(`exit status 7`)
-	healthRefusalPattern  = regexp.MustCompile(`would lose (the|its) majority|reachable, caught-up voter`)
-)
-
-// operator runs "lockcell member" commands on a cell under load. On a busy machine an election can interrupt
-// a command, and a running member can seem unhealthy, so it repeats those commands. The scripts in
-// internal/testing/sim/procedures_test.go require each result at the first attempt.
+// operator runs "lockcell member" commands on a cell under load.
 type operator struct {
 	*celltest.Cell
 	t    *testing.T
@@ -34,33 +26,6 @@ func startLoadedCell(t *testing.T, replicaCount int) *operator {
 	t.Helper()
 	cell := celltest.StartProcesses(t, celltest.Options{ReplicaCount: replicaCount})
 	return &operator{cell, t, celltest.StartLoad(t, cell.Endpoints(), 100)}
-}
-
-// repeatWhileMatching calls run until it succeeds, or fails with an error that pattern does not match.
-func (o *operator) repeatWhileMatching(pattern *regexp.Regexp, run func() (string, error)) (output string, err error) {
-	o.t.Helper()
-	celltest.WaitUntil(o.t, func() error {
-		if output, err = run(); err != nil && pattern.MatchString(err.Error()) {
-			o.t.Log("repeating: ", err)
-			return err
-		}
-		return nil
-	})
-	return output, err
-}
-
-// runCommand returns a known outcome.
-func (o *operator) runCommand(arguments ...string) (string, error) {
-	o.t.Helper()
-	attemptCount := 0
-	output, err := o.repeatWhileMatching(unknownOutcomePattern, func() (string, error) {
-		attemptCount++
-		return celltest.RunCommand(o.t, o.Cell, append([]string{"member"}, arguments...)...)
-	})
-	if attemptCount > 1 && arguments[0] == "remove" && strings.Contains(output, "has no member") {
-		return o.runCommand("list")
-	}
-	return output, err
 }
 
 // transferPrimary also repeats a transfer that an election has undone.
@@ -77,15 +42,14 @@ func (o *operator) transferPrimary(name string) {
 
 func (o *operator) requireSuccess(arguments ...string) string {
 	o.t.Helper()
-	output, err := o.repeatWhileMatching(healthRefusalPattern, func() (string, error) { return o.runCommand(arguments...) })
-	require.NoError(o.t, err)
+	output := celltest.RequireMemberCommand(o.t, o.Cell, arguments...)
 	o.load.WaitForProgress()
 	return output
 }
 
 func (o *operator) requireRefusal(expectedMessage string, arguments ...string) {
 	o.t.Helper()
-	_, err := o.runCommand(arguments...)
+	_, err := celltest.RunMemberCommand(o.t, o.Cell, arguments...)
 	require.ErrorContains(o.t, err, expectedMessage)
 	o.load.WaitForProgress()
 }
@@ -126,7 +90,7 @@ func TestRemovedPrimaryServesNothingUntilItIsAddedAgain(t *testing.T) {
 
 func TestChangesThatWouldLoseTheMajorityAreRefused(t *testing.T) {
 	cell := startLoadedCell(t, 3)
-	primary, backups := cell.WaitForPrimary(), cell.WaitForBackups()
+	primary, backups := cell.WaitForRoles()
 	stopped, running := backups[0], backups[1]
 	// The commands follow at once: a member that has just stopped must not count as healthy.
 	celltest.KillReplicas(t, stopped)
@@ -155,7 +119,8 @@ func TestDestroyedMachineIsReplacedAtANewAddress(t *testing.T) {
 	defer ports.Close()
 	addresses, err := ports.ReserveAddresses()
 	require.NoError(t, err)
-	destroyed, absent := cell.WaitForPrimary(), cell.WaitForBackups()[0]
+	destroyed, backups := cell.WaitForRoles()
+	absent := backups[0]
 	celltest.KillReplicas(t, destroyed, absent)
 	require.NoError(t, os.RemoveAll(destroyed.DataDirectory))
 	for index, argument := range destroyed.Arguments {

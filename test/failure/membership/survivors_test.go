@@ -54,10 +54,11 @@ func TestRestorePrefersTheLaterTermToTheLongerLog(t *testing.T) {
 	cell := celltest.StartProcesses(t, celltest.Options{ReplicaCount: 5})
 	user := celltest.ConnectClient(t, cell.Endpoints()...)
 	celltest.PutFile(t, user, "/file", "old")
-	deposed := cell.WaitForPrimary()
-	others := slices.DeleteFunc(slices.Clone(cell.Replicas), func(member *localcell.Replica) bool { return member == deposed })
-	// With two replicas down, each of the others has every acknowledged write.
-	celltest.KillReplicas(t, deposed, others[0])
+	deposed, others := cell.WaitForRoles()
+	// The restart begins a later term whichever replica is the primary by now. With two replicas down, each of the
+	// others has every acknowledged write.
+	celltest.KillReplicas(t, cell.Replicas...)
+	celltest.StartReplicas(t, others[1:]...)
 	celltest.PutFile(t, user, "/file", "acknowledged")
 	celltest.KillReplicas(t, others[1:]...)
 	appendUncommittedWrites(t, deposed, "/unacknowledged", 5000)

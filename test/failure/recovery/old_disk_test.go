@@ -158,7 +158,7 @@ func (cell rolledBackCell) requireConflictIsKept(t *testing.T) {
 	t.Helper()
 	holder := cell.holders[0]
 	celltest.StartReplicas(t, holder)
-	waitForLogMessage(t, holder, "the cell has lost committed entries")
+	cell.WaitForLogMessage(holder, "the cell has lost committed entries")
 	celltest.RequireContent(t, celltest.ConnectClient(t, holder.ClientAddress), "/file", "old")
 	keptPaths, err := filepath.Glob(filepath.Join(holder.DataDirectory, "conflict-*"))
 	require.NoError(t, err)
@@ -195,7 +195,7 @@ func TestBareMajorityServesAfterARebootOnceConfirmed(t *testing.T) {
 			removeRecords(t, cell.Replicas...)
 			celltest.StartReplicas(t, cell.Replicas[:2]...)
 			if arguments == nil {
-				waitForLogMessage(t, cell.Replicas[0], "lockcell confirm-disks")
+				cell.WaitForLogMessage(cell.Replicas[0], "lockcell confirm-disks")
 				celltest.WaitUntil(t, func() error {
 					if output, _ := celltest.RunCommand(t, cell, "status"); !strings.Contains(output, "lockcell confirm-disks") {
 						return errors.New(output)

@@ -6,11 +6,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/server/localcell"
@@ -48,26 +48,12 @@ func removeFiles(t *testing.T, member *localcell.Replica, pattern string) {
 	}
 }
 
-func waitForLogMessage(t *testing.T, member *localcell.Replica, message string) {
-	t.Helper()
-	celltest.WaitUntil(t, func() error {
-		log, err := os.ReadFile(member.LogPath)
-		if err == nil && !strings.Contains(string(log), message) {
-			return fmt.Errorf("the log of replica %s lacks %q", member.Name, message)
-		}
-		return err
-	})
-}
-
 // requireRepair requires that repaired becomes a voter again, with the same state as the others.
 func requireRepair(t *testing.T, cell *celltest.Cell, load *celltest.Load, repaired *localcell.Replica) {
 	t.Helper()
 	other := cell.Replicas[(slices.Index(cell.Replicas, repaired)+1)%len(cell.Replicas)]
 	cell.WaitUntilHealthy()
-	celltest.WaitUntil(t, func() error {
-		_, err := celltest.RunCommand(t, cell, "member", "check-stop", other.Name)
-		return err
-	})
+	celltest.RequireMemberCommand(t, cell, "check-stop", other.Name)
 	celltest.KillReplicas(t, other)
 	load.Stop()
 	celltest.StartReplicas(t, other)
@@ -102,7 +88,11 @@ func TestDamagedReplicaRepairsItself(t *testing.T) {
 
 			celltest.StartReplicas(t, damaged)
 			celltest.RequireContent(t, user, "/file", content)
-			// A ready replica reads its own state, and only then finds damaged content.
+			// Only a ready replica that does not lag reads its own state, and finds damaged content.
+			celltest.WaitUntil(t, func() error {
+				celltest.RequireContent(t, user, "/file", content)
+				return cell.FindLogMessage(damaged, "installing a snapshot")
+			})
 			cell.WaitUntilHealthy()
 			celltest.RequireContent(t, user, "/file", content)
 			requireRepair(t, cell, load, damaged)
@@ -138,6 +128,34 @@ func TestReplicaWithAnOldDiskCatchesUpBeforeItAnswers(t *testing.T) {
 	}
 }
 
+// stopBackupWithinTerm stops a backup of three replicas whose last applied entry has the same term as the cell's next one.
+// applyDifferentEntry needs that, because another term would be a conflict of the logs and not of the states.
+func stopBackupWithinTerm(t *testing.T, cell *celltest.Cell, writer *client.Client) (stopped, primary *localcell.Replica) {
+	t.Helper()
+	getTerm := func() uint64 {
+		status, err := primary.GetStatus(celltest.NewContext(t))
+		require.NoError(t, err)
+		return status.Term
+	}
+	celltest.WaitUntil(t, func() error {
+		var backups []*localcell.Replica
+		primary, backups = cell.WaitForRoles()
+		stopped = backups[0]
+		term := getTerm()
+		celltest.PutFile(t, writer, "/other", "first")
+		celltest.WaitForCurrentIndex(t, cell.Replicas)
+		require.NoError(t, stopped.Terminate())
+		celltest.PutFile(t, writer, "/other", "second")
+		if getTerm() == term {
+			return nil
+		}
+		celltest.StartReplicas(t, stopped)
+		cell.WaitUntilHealthy()
+		return fmt.Errorf("term %d has ended", term)
+	})
+	return stopped, primary
+}
+
 // applyDifferentEntry makes a stopped replica apply a write of content in place of the cell's next
 // entry, as a nondeterministic state machine would. Every checksum of its storage stays valid.
 func applyDifferentEntry(t *testing.T, member *localcell.Replica, path, content string) {
@@ -161,11 +179,9 @@ func applyDifferentEntry(t *testing.T, member *localcell.Replica, path, content 
 func TestDivergedReplicaStopsAnsweringAndRejoins(t *testing.T) {
 	cell := celltest.StartProcesses(t, celltest.Options{})
 	load := celltest.StartLoad(t, cell.Endpoints(), 100)
-	diverged := cell.WaitForBackups()[0]
-	user := celltest.ConnectClient(t, diverged.ClientAddress)
+	user := celltest.ConnectClient(t, cell.Endpoints()...)
 	celltest.PutFile(t, user, "/file", "correct")
-	celltest.WaitForCurrentIndex(t, cell.Replicas)
-	require.NoError(t, diverged.Terminate())
+	diverged, _ := stopBackupWithinTerm(t, cell, user)
 	applyDifferentEntry(t, diverged, "/file", "wrong")
 	// The others need a few reports, 100 ms apart, to agree on a checksum after that entry.
 	for range 30 {
@@ -177,6 +193,6 @@ func TestDivergedReplicaStopsAnsweringAndRejoins(t *testing.T) {
 	for range 100 {
 		celltest.RequireContent(t, user, "/file", "correct")
 	}
-	waitForLogMessage(t, diverged, "the state checksum at index")
+	cell.WaitForLogMessage(diverged, "the state checksum at index")
 	requireRepair(t, cell, load, diverged)
 }
