@@ -13,6 +13,7 @@ import (
 
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/testing/clienttest"
 	"github.com/rookline/lockcell/internal/testing/virtualtime"
 )
 
@@ -94,22 +95,27 @@ func TestReleaseDoesNotWaitForAFullRequestWindow(t *testing.T) {
 	})
 }
 
-// imposeSendInterval delivers m with the credit of a gateway whose link is full.
+const linkQueueDelay = 80 * time.Millisecond
+
+// imposeSendInterval delivers m with the credit and the delay of a gateway whose link is full.
 func imposeSendInterval(m message) (shouldDeliver bool) {
 	if m.Response != nil {
 		m.Response.Credit = &wire.Credit{WindowBytes: 1 << 20, ReservedWindowBytes: 1 << 20, SendIntervalMs: 1600}
+		time.AfterFunc(linkQueueDelay, m.Deliver)
 	}
-	return true
+	return m.Response == nil
 }
 
 func TestRequestWaitsForTheSendIntervalOnlyHalfwayToItsDeadline(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
-		f := newFixture(t)
+		cell := clienttest.StartCell(t)
+		f := connect(t, cell, client.Config{PinnedEndpoint: cell.Endpoints[0]})
+		f.measureRead()
 		f.network.SetFilter(imposeSendInterval)
 		f.measureRead()
 		startTime := time.Now()
-		require.NoError(t, getError(f.GetLock(f.newContext(100*time.Millisecond), "/any")))
-		require.Equal(t, 50*time.Millisecond, time.Since(startTime))
+		require.NoError(t, getError(f.GetLock(f.newContext(200*time.Millisecond), "/any")))
+		require.Equal(t, 100*time.Millisecond+linkQueueDelay, time.Since(startTime))
 		require.Equal(t, 1600*time.Millisecond, f.measureRead())
 	})
 }

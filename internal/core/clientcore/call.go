@@ -196,6 +196,7 @@ func (p *Pool) checkProgress(call *Call, now time.Duration) time.Duration {
 	if _, isAwaited := c.copies[call.Request.Tag]; !isAwaited || c.getRank(now) > rankStalled {
 		return now
 	}
+	c.lateness = c.getSendInterval()
 	stallTime := call.sentAt + p.getCallStallDelay(call)
 	if now >= stallTime {
 		if now >= c.stalledUntil {
@@ -209,7 +210,7 @@ func (p *Pool) checkProgress(call *Call, now time.Duration) time.Duration {
 		return now
 	}
 	if !c.wasProbedSinceReply {
-		if probeTime := max(call.sentAt, c.receivedAt) + p.getProbeDelay(c); now < probeTime {
+		if probeTime := max(max(call.sentAt, c.receivedAt)+p.getProbeDelay(c), c.getFlushTime()); now < probeTime {
 			return min(probeTime, stallTime)
 		}
 		c.wasProbedSinceReply = true
@@ -225,7 +226,7 @@ func (p *Pool) getCallStallDelay(call *Call) time.Duration {
 	case interval == 0:
 		return min(delay, maxRenewalStallDelay)
 	default:
-		// A probe now takes several intervals, so the renewal must be hedged before the next one supersedes it.
+		// A probe can now wait for a whole interval, so the renewal must be hedged before the next one supersedes it.
 		return min(delay, maxRenewalStallDelay+interval, p.minLease/(renewalsPerLease+1)-wire.MaxRenewalDeferral)
 	}
 }
@@ -258,14 +259,27 @@ func (p *Pool) sendCopy(call *Call, target *connection, now time.Duration) {
 	sent := sentCopy{call: call, observedSentAt: p.observeSend(target, call, call.Request, reason)}
 	sent.lane, sent.costBytes = target.credit.ComputeCost(call.Request)
 	p.sendFrame(target, call.Request)
-	sent.sentAt = max(now, target.getFlushTime())
-	target.copies[call.Request.Tag] = sent
 	target.heldBytes[sent.lane] += sent.costBytes
-	call.connection, call.sentAt = target, sent.sentAt
-	if call.Request.GetRenewSessions().GetDeferrable() {
+	call.connection = target
+	call.copies.RecordSend()
+	flushTime := target.getFlushTime()
+	if flushTime > now {
+		target.unflushedTags = append(target.unflushedTags, call.Request.Tag)
+	}
+	p.setSendTime(target, sent, max(now, flushTime))
+}
+
+// setSendTime stores sent in c, and starts the timeouts of its call if it is the latest copy.
+func (p *Pool) setSendTime(c *connection, sent sentCopy, sendTime time.Duration) {
+	call := sent.call
+	sent.sentAt = sendTime
+	c.copies[call.Request.Tag] = sent
+	if call.connection != c || call.HasEnded() {
+		return
+	}
+	if call.sentAt = sendTime; call.Request.GetRenewSessions().GetDeferrable() {
 		call.sentAt += wire.MaxRenewalDeferral
 	}
-	call.copies.RecordSend()
 	p.timers.moveCall(call, call.sentAt+p.roundTrip.getBound())
 }
 
@@ -275,6 +289,10 @@ func (p *Pool) handleReply(source *connection, sent sentCopy, response *wire.Res
 	delete(source.copies, response.GetTag())
 	p.returnCredit(source, sent, response.GetError().GetCode(), now)
 	source.recordReply(response.GetError().GetCode(), now)
+	// The primary may have deferred a renewal, so its reply can show only that the link is faster.
+	if lateness := max(now-sent.sentAt-p.roundTrip.minimum-minProbeDelay, 0); lateness < source.lateness || !call.Request.GetRenewSessions().GetDeferrable() {
+		source.lateness = lateness
+	}
 	source.wasProbedSinceReply = source.wasProbedSinceReply && now-sent.sentAt > maxProbeDelay
 	if defect.IsEnabled(defect.PaceAfterLateReply) && now-sent.sentAt > maxStallDelay {
 		source.credit = &wire.Credit{SendIntervalMs: uint32(maxProbeDelay.Milliseconds())}

@@ -25,8 +25,12 @@ const (
 	rankSilent
 )
 
-// stallPenalty is how long a connection stays at rankStalled if it completes no request.
-const stallPenalty = 5 * time.Second
+const (
+	// stallPenalty is how long a connection stays at rankStalled if it completes no request.
+	stallPenalty = 5 * time.Second
+	// latenessFactor makes a client wait for a second when the link's queue adds 30 ms to its replies.
+	latenessFactor = 32
+)
 
 // connection is an established connection to one gateway.
 type connection struct {
@@ -42,6 +46,10 @@ type connection struct {
 	// needsFlush is set while the host has buffered frames. They wait for the send interval at most until flushDeadline.
 	needsFlush    bool
 	flushDeadline time.Duration
+	// unflushedTags are those of the copies that wait, whose send times are estimates.
+	unflushedTags []uint64
+	// lateness is how far the latest reply exceeded a prompt one. An overdue call sets it to the whole send interval.
+	lateness time.Duration
 
 	openedAt, flushedAt, receivedAt time.Duration
 	// probeDeadline is 0 unless no frame has arrived since the probe at probedAt. When it passes, the
@@ -88,8 +96,11 @@ func (c *connection) getSendInterval() time.Duration {
 }
 
 // getFlushTime returns the earliest time at which buffered frames may leave.
+//
+// A send interval says that late replies are due to the queue of the gateway's link. Each client then waits in proportion
+// to its own lateness, which keeps that queue short for consensus, and ends with the first prompt reply.
 func (c *connection) getFlushTime() time.Duration {
-	return min(c.flushedAt+c.getSendInterval(), c.flushDeadline)
+	return min(c.flushedAt+min(latenessFactor*c.lateness, c.getSendInterval()), c.flushDeadline)
 }
 
 func (p *Pool) sendFrame(c *connection, request *wire.Request) {
@@ -101,6 +112,12 @@ func (p *Pool) flushConnections(now time.Duration) {
 	for _, c := range p.connections {
 		if c.needsFlush && c.getFlushTime() <= now {
 			c.needsFlush, c.flushDeadline, c.flushedAt = false, Never, now
+			for _, tag := range c.unflushedTags {
+				if sent, isAwaited := c.copies[tag]; isAwaited {
+					p.setSendTime(c, sent, now)
+				}
+			}
+			c.unflushedTags = nil
 			p.config.Host.Flush(c.endpoint.index)
 		}
 	}
@@ -113,6 +130,7 @@ func (p *Pool) sendProbe(c *connection, now time.Duration) {
 	}
 	p.sendFrame(c, &wire.Request{Tag: p.allocateTag(), Operation: &wire.Request_Ping{Ping: &wire.Ping{}}})
 	c.probedAt = max(now, c.getFlushTime())
+	c.flushDeadline = c.probedAt
 	c.probeDeadline = c.probedAt + p.getProbeTimeout(c)
 	p.maintainAt = min(p.maintainAt, c.probeDeadline)
 }

@@ -201,11 +201,11 @@ func (g *modelGateway) killProcess() {
 	g.connections = nil
 }
 
-// controlSendInterval doubles the send interval while the link has a queue, and shrinks it otherwise.
+// controlSendInterval follows the rule of the production gateway.
 func (g *modelGateway) controlSendInterval() {
-	intervalMs := g.credit.GetSendIntervalMs() * 7 / 8
+	intervalMs := max(g.credit.GetSendIntervalMs(), 12) - 12
 	if g.link.busyUntil-g.fleet.now > 80*time.Millisecond {
-		intervalMs = min(max(2*g.credit.GetSendIntervalMs(), 50), 800)
+		intervalMs = min(2*intervalMs+50, 2400)
 	}
 	g.credit = &wire.Credit{WindowBytes: g.credit.GetWindowBytes(), ReservedWindowBytes: g.credit.GetReservedWindowBytes(), SendIntervalMs: intervalMs}
 	g.fleet.schedule(100*time.Millisecond, g.controlSendInterval)
@@ -278,8 +278,7 @@ func (c *modelConnection) sendResponse(response *wire.Response) {
 	if c.responses = append(c.responses, response); len(c.responses) > 1 || c.isDead {
 		return
 	}
-	interval := time.Duration(g.credit.GetSendIntervalMs()) * time.Millisecond
-	f.schedule(max(c.flushedAt+interval, g.pausedUntil)-f.now, func() { c.transmitResponses(initialRetransmissionTimeout) })
+	f.schedule(g.pausedUntil-f.now, func() { c.transmitResponses(initialRetransmissionTimeout) })
 }
 
 func (c *modelConnection) transmitResponses(retransmissionTimeout time.Duration) {

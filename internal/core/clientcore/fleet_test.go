@@ -272,24 +272,27 @@ func TestRenewalsReleasesAndWritesDoNotWaitForQueuedReads(t *testing.T) {
 	require.Zero(t, f.creditExcessCount)
 }
 
-func TestSendIntervalBoundsPacketsUntilTheGatewayEndsIt(t *testing.T) {
-	const duration, interval = 20 * time.Second, 800 * time.Millisecond
+func TestSendIntervalBoundsPacketsOnlyWhileRepliesAreLate(t *testing.T) {
+	const duration, interval, queueDelay = 20 * time.Second, 800 * time.Millisecond, 60 * time.Millisecond
 	f := newFleet(*fleetSeed, 1, 10*time.Millisecond)
-	setInterval := func(interval time.Duration) {
+	setInterval := func(interval, extraDelay time.Duration) {
 		for _, g := range f.gateways {
+			g.extraDelay = extraDelay
 			g.credit = &wire.Credit{WindowBytes: 4 << 20, SendIntervalMs: uint32(interval.Milliseconds())}
 		}
 		f.runFor(time.Second)
 		f.takeStatistics()
 		f.runFor(duration)
 	}
-	setInterval(interval)
+	setInterval(interval, queueDelay)
 	const renewalCount, keepaliveCount = 5, 2
 	require.LessOrEqual(t, logStatistics(t, f).packetCount, int(duration/interval)+renewalCount+keepaliveCount)
 	f.clients[0].startCall(Renewal{Number: uint64(f.now)}.NewRequest())
 	require.Equal(t, 1, f.packetCount, "a renewal leaves at once")
-	setInterval(0)
+	setInterval(interval, 0)
 	require.Equal(t, normalLatency, logStatistics(t, f).getLatencyPercentile(100))
+	setInterval(0, queueDelay)
+	require.Equal(t, normalLatency+queueDelay, logStatistics(t, f).getLatencyPercentile(100))
 }
 
 func TestRandomFaultsAreDeterministicAndLeaveNothingBehind(t *testing.T) {

@@ -20,7 +20,7 @@ type fullLinkHost struct {
 
 func (h *fullLinkHost) Dial(index int) {
 	hello := &wire.ServerHello{
-		ProtocolVersion: wire.ProtocolVersion, Status: &wire.GatewayStatus{Serving: true}, Credit: &wire.Credit{ReservedWindowBytes: 1 << 20, SendIntervalMs: 1600},
+		ProtocolVersion: wire.ProtocolVersion, Status: &wire.GatewayStatus{Serving: true}, Credit: &wire.Credit{ReservedWindowBytes: 1 << 20, SendIntervalMs: 2400},
 	}
 	h.inputs = append(h.inputs, func(now time.Duration) { h.pool.HandleHello(index, hello, now) })
 }

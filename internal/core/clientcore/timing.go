@@ -38,17 +38,17 @@ func (e *roundTripEstimator) recordLatency(latency time.Duration) {
 
 // getProbeDelay returns how long c may be quiet after a request before it is probed.
 func (p *Pool) getProbeDelay(c *connection) time.Duration {
-	return p.roundTrip.getBound() + 2*c.getSendInterval()
+	return p.roundTrip.getBound() + c.getSendInterval()/4
 }
 
 // getProbeTimeout returns how long a probe of c may take. Unlike a call, it does not involve the primary.
 func (p *Pool) getProbeTimeout(c *connection) time.Duration {
-	return max(p.roundTrip.getBound()/2, p.roundTrip.mean+p.roundTrip.deviation, minProbeDelay) + 2*c.getSendInterval()
+	return max(p.roundTrip.getBound()/2, p.roundTrip.mean+p.roundTrip.deviation, minProbeDelay) + c.getSendInterval()/4
 }
 
 // getStallDelay returns how long a call waits for c while its gateway answers probes.
 func (p *Pool) getStallDelay(c *connection) time.Duration {
-	return min(stallFactor*p.roundTrip.getBound(), maxStallDelay) + 4*c.getSendInterval()
+	return min(stallFactor*p.roundTrip.getBound(), maxStallDelay) + c.getSendInterval()
 }
 
 // retryBudget bounds further copies by the completed calls: debt the hedges, and retryCount the retries after OVERLOADED.

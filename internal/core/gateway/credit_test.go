@@ -69,16 +69,12 @@ func TestSendIntervalFollowsOnlyAFullLink(t *testing.T) {
 	require.Zero(t, getIntervalAfter(time.Minute, ProbesPerPeriod, 3), "an outage and three dead clients")
 	require.Zero(t, getIntervalAfter(time.Minute, 3, 3), "only three dead clients")
 	require.Equal(t, maxSendInterval, getIntervalAfter(2*time.Second, ProbesPerPeriod, ProbesPerPeriod/2))
-	require.Equal(t, maxSendInterval, getIntervalAfter(time.Minute, 1, 1), "a link that lets few requests complete")
-	require.Zero(t, getIntervalAfter(3*time.Second, ProbesPerPeriod, 0))
-	require.Equal(t, maxSendInterval, getIntervalAfter(2*time.Second, ProbesPerPeriod, ProbesPerPeriod))
-	require.Zero(t, getIntervalAfter(4*time.Second, 0, 0), "the clients have left")
+	require.InEpsilon(t, maxSendInterval, getIntervalAfter(time.Minute, 1, 1), 0.05, "a link that lets few requests complete")
+	require.Greater(t, getIntervalAfter(5*time.Second, 0, 0), maxSendInterval/2, "an election, during which no reply is probed")
+	require.Zero(t, getIntervalAfter(15*time.Second, 0, 0), "the clients have left")
 
-	require.Equal(t, maxSendInterval, getIntervalAfter(2*time.Second, ProbesPerPeriod, ProbesPerPeriod))
-	refillInterval := getIntervalAfter(time.Second, ProbesPerPeriod, 0)
-	getIntervalAfter(time.Second, ProbesPerPeriod, ProbesPerPeriod)
-	require.Greater(t, getIntervalAfter(3*time.Second, ProbesPerPeriod, 0), refillInterval, "the link has filled during a decrease")
-	require.Zero(t, getIntervalAfter(6*time.Second, ProbesPerPeriod, 0))
+	getIntervalAfter(2*ProbePeriod, ProbesPerPeriod, ProbesPerPeriod)
+	require.Zero(t, getIntervalAfter(1500*time.Millisecond, ProbesPerPeriod, 0), "one burst")
 }
 
 func TestBatchOfRequestsIsAnsweredInOneWrite(t *testing.T) {
@@ -100,6 +96,9 @@ func TestBatchOfRequestsIsAnsweredInOneWrite(t *testing.T) {
 	require.Zero(t, batch.GetWriteTime(SmallMessageBytes))
 	require.Zero(t, addReply(second, &wire.Response{}))
 	batch.RecordWrite()
+	require.Zero(t, addReply(Origin{}, &wire.Response{}), "an event or a grant, which no other reply would join")
+	batch.RecordWrite()
+	addRequest()
 	require.Equal(t, interval, addReply(Origin{}, &wire.Response{}))
 	addRequest()
 	require.Zero(t, batch.GetWriteTime(1), "the held reply can replace an acknowledgement")

@@ -102,7 +102,7 @@ func (g *Gateway) NextWakeup() time.Duration {
 	case len(g.due)+len(g.dueLockWaits)+len(g.taskReads)+len(g.lookups) > 0 || g.canStartLargeReads():
 		return g.now
 	case g.unpushedCount > 0:
-		return g.nextPushAt
+		return max(g.nextPushAt, g.now+time.Millisecond)
 	default:
 		return g.now + ProbePeriod
 	}

@@ -17,21 +17,16 @@ const (
 	// minProbeCount is the smallest sample.
 	minProbeCount = ProbesPerPeriod / 4
 
-	minSendInterval     = 50 * time.Millisecond
-	maxSendIntervalStep = 400 * time.Millisecond
-	maxSendInterval     = 4 * maxSendIntervalStep
-	floorDuration       = 5 * maxSendInterval
+	sendIntervalStep = 50 * time.Millisecond
+	// maxSendInterval leaves one batch between two renewals of a default lease.
+	maxSendInterval = 2400 * time.Millisecond
 )
 
 // linkMonitor derives the send interval from TCP acknowledgements. Kernels send those, so neither a failover nor a busy
 // process delays them, and the link counts as full only if many clients that have just sent a request are affected.
 type linkMonitor struct {
-	sendInterval, periodEnd, sampledAt, nextIncreaseAt time.Duration
-	// The link last filled during a decrease at refilledAt, when the interval was refillInterval.
-	refilledAt, refillInterval time.Duration
-	// isDecreasing is set while the last change of sendInterval was a decrease.
-	isDecreasing          bool
-	probeCount, lateCount int
+	sendInterval, periodEnd time.Duration
+	probeCount, lateCount   int
 }
 
 // ReportProbe reports whether a probed connection has failed to acknowledge a packet within its timeout.
@@ -41,40 +36,26 @@ func (g *Gateway) ReportProbe(isLate bool) {
 	}
 }
 
-// advance raises the interval if a quarter of a sample was late, once the previous increase has had time to take effect.
-// Any other sample lowers it by an eighth, to the floor. A congested link yields few probes, so their absence halves it only after a whole
-// interval. journal/simulated-flow-control.md has the alternatives.
+// GetSendInterval returns 0 unless the link has recently been full.
+func (g *Gateway) GetSendInterval() time.Duration { return g.link.sendInterval }
+
+// advance doubles the interval if a quarter of a sample was late. The interval falls slowly, because it is only a bound:
+// a client whose replies are prompt does not wait for it. See journal/self-clocked-clients.md.
 func (m *linkMonitor) advance(now time.Duration) (isNewPeriod bool) {
 	if now < m.periodEnd {
 		return false
 	}
 	m.periodEnd = now.Truncate(ProbePeriod) + ProbePeriod
-	switch hasSample := m.probeCount >= minProbeCount; {
-	case !hasSample && now < m.sampledAt+m.sendInterval:
-		return true
-	case !hasSample:
-		m.sendInterval /= 2
-	case 4*m.lateCount < m.probeCount:
-		m.sendInterval, m.isDecreasing = max(m.sendInterval-m.sendInterval/8, min(m.getFloor(now), m.sendInterval)), true
-	case now >= m.nextIncreaseAt && !defect.IsEnabled(defect.OmitSendInterval):
-		if m.isDecreasing {
-			m.refilledAt, m.refillInterval, m.isDecreasing = now, m.sendInterval, false
-		}
-		m.sendInterval = min(max(4*m.sendInterval, minSendInterval), m.sendInterval+maxSendIntervalStep, maxSendInterval)
-		m.nextIncreaseAt = now + min(m.sendInterval/2, maxSendIntervalStep)
+	m.sendInterval = max(m.sendInterval-sendIntervalStep/4, 0)
+	hasSample := m.probeCount >= minProbeCount
+	if hasSample && 4*m.lateCount >= m.probeCount && !defect.IsEnabled(defect.OmitSendInterval) {
+		m.sendInterval = min(2*m.sendInterval+sendIntervalStep, maxSendInterval)
 	}
-	if m.sendInterval < minSendInterval {
-		m.sendInterval = 0
+	// A full link yields few probes, so its samples span periods.
+	if hasSample || m.sendInterval == 0 {
+		m.probeCount, m.lateCount = 0, 0
 	}
-	m.probeCount, m.lateCount, m.sampledAt = 0, 0, now
 	return true
-}
-
-// getFloor returns a lower bound that falls from twice refillInterval to 0, slowly at first. Clients learn of a decrease
-// only with their next batch, so without it a lasting overload would refill the queue that consensus shares every second.
-func (m *linkMonitor) getFloor(now time.Duration) time.Duration {
-	age := min(float64(now-m.refilledAt)/float64(floorDuration), 1)
-	return time.Duration(2 * float64(m.refillInterval) * (1 - age*age))
 }
 
 // ReplyBatch decides when a driver writes the replies that it holds for one connection, so that a packet of the client
@@ -108,10 +89,7 @@ func (b *ReplyBatch) AddRequest(call *Call) {
 func (b *ReplyBatch) AddReply(reply Reply, now time.Duration) {
 	response := reply.Response
 	if !b.isHolding {
-		b.isHolding, b.deadline = true, now+b.knownInterval
-		if b.requestedHold > 0 && b.awaitedCount > 0 {
-			b.deadline = now + b.requestedHold
-		}
+		b.isHolding, b.deadline = true, now+max(b.knownInterval, b.requestedHold)
 	}
 	if response.Credit != nil {
 		b.knownInterval = time.Duration(response.Credit.SendIntervalMs) * time.Millisecond
@@ -119,7 +97,7 @@ func (b *ReplyBatch) AddReply(reply Reply, now time.Duration) {
 	if reply.isAwaited {
 		b.awaitedCount--
 	}
-	if reply.isAwaited && b.awaitedCount == 0 || response.GetRenew() != nil || reply.Tag != 0 && response.GetGatewayStatus() != nil {
+	if b.awaitedCount == 0 || response.GetRenew() != nil || reply.Tag != 0 && response.GetGatewayStatus() != nil {
 		b.deadline = 0
 	}
 }

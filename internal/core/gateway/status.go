@@ -12,10 +12,9 @@ const (
 	// openReadOutageTimeout is how long open reads survive a status that cannot support them.
 	openReadOutageTimeout = time.Second
 
-	// The status changes during a failover, when the load peaks, so it is pushed in steps of a millisecond. Only
-	// "not serving" is urgent; after any other status the clients move gradually.
-	urgentPushesPerStep = 256
-	routinePushSteps    = 700
+	// The status changes during a failover, when the load peaks and the election needs the link. Its push to all
+	// connections is therefore spread over up to statusPushDuration, and the send interval.
+	statusPushDuration = 700 * time.Millisecond
 )
 
 var (
@@ -92,14 +91,9 @@ func (g *Gateway) trackOutage() {
 }
 
 func (g *Gateway) pushStatus() {
-	if g.unpushedCount == 0 || g.now < g.nextPushAt {
-		return
-	}
-	pushCount := urgentPushesPerStep
-	if g.status.Serving {
-		pushCount = min(pushCount, (1+len(g.connections)/routinePushSteps)*int(1+(g.now-g.nextPushAt)/time.Millisecond))
-	}
-	for g.nextPushAt = g.now.Truncate(time.Millisecond) + time.Millisecond; pushCount > 0 && g.unpushedCount > 0; pushCount-- {
+	connectionCount := time.Duration(len(g.connections))
+	for stepCount := 0; stepCount < maxStepsPerRound && g.unpushedCount > 0 && g.nextPushAt <= g.now; stepCount++ {
+		g.nextPushAt += min(statusPushDuration/connectionCount, time.Millisecond) + g.link.sendInterval/connectionCount
 		g.unpushedCount--
 		if c := g.connections[g.unpushedCount]; !proto.Equal(c.sentStatus, g.status) {
 			g.sendStatus(Origin{Client: c})

@@ -52,10 +52,11 @@ type Node struct {
 	internal []Input
 	waits    []Wait
 
-	notice     outageNotice
-	status     gatewayStatus
-	isRetiring bool
-	load       loadMeter
+	// servingUntil is when the clients learn that there is no primary. It is 0 until there has been one.
+	servingUntil time.Duration
+	status       gatewayStatus
+	isRetiring   bool
+	load         loadMeter
 }
 
 // New returns the node of the replica called name. gatewayNonce is random, and not 0.
@@ -83,7 +84,9 @@ func (n *Node) CellID() uint64 { return n.cellID }
 // Advance begins a round.
 func (n *Node) Advance(now time.Duration) {
 	n.now = now
-	n.notice.advance(n.view.Primary != "", now)
+	if n.view.Primary != "" {
+		n.servingUntil = now + notServingDelay + n.gateway.GetSendInterval()
+	}
 	n.gateway.Advance(now)
 	n.router.Advance(now)
 	if core := n.Core(); core != nil {

@@ -7,8 +7,7 @@ import "time"
 // from the clients whose throughput it would bound. See journal/rounds.md.
 const (
 	// DefaultRoundInterval is the default argument of NextRound.
-	DefaultRoundInterval  = 2 * time.Millisecond
-	roundsPerSendInterval = 100
+	DefaultRoundInterval = 2 * time.Millisecond
 	// minPacedConnectionCount applies to the busiest gateway. Fewer clients probably wait for each reply before the next request.
 	minPacedConnectionCount = 128
 	// Rounds are paced while requests have arrived in len(requestTimes) rounds within loadWindow.
@@ -35,7 +34,5 @@ func (n *Node) NextRound(interval time.Duration) time.Duration {
 	if oldest == 0 || n.now-oldest > loadWindow || n.view.Primary == "" || n.Core().MaxConnectionCount() < minPacedConnectionCount {
 		return n.now
 	}
-	// On a full link, frames to peers are paced in proportion to the packets of clients.
-	sendInterval := time.Duration(n.gateway.GetHello().Credit.GetSendIntervalMs()) * time.Millisecond
-	return n.now + max(interval, sendInterval/roundsPerSendInterval)
+	return n.now + interval
 }

@@ -1,9 +1,16 @@
 package node
 
 import (
+	"time"
+
 	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
+
+// notServingDelay is how long a gateway is without a primary before it tells its clients. It exceeds an ordinary
+// failover, during which the notice would only cost one frame for each connection. The send interval is added, because on
+// a full link the notices, and the hedges and dials that follow, would displace the election.
+const notServingDelay = 250 * time.Millisecond
 
 // gatewayStatus is the comparable form of wire.GatewayStatus.
 type gatewayStatus struct {
@@ -18,7 +25,7 @@ func (n *Node) setView(view router.View) {
 }
 
 func (n *Node) updateStatus() {
-	serving := n.view.Primary != "" || n.now < n.notice.dueAt
+	serving := n.view.Primary != "" || n.now < n.servingUntil
 	status := gatewayStatus{n.name, n.cellID, serving, n.view.Primary == n.name, n.view.Lagging, n.view.Stale, n.isRetiring}
 	if status != n.status {
 		n.status = status

@@ -71,15 +71,18 @@ func TestReadThatBlocksOnTheDiskDelaysNoOtherRequest(t *testing.T) {
 	require.Equal(t, "cold", string(c.receive().GetFile().GetContent()))
 }
 
-func TestUnrequestedResponsesKeepTheSendIntervalOfAFullLink(t *testing.T) {
+func TestResponseOnAFullLinkWaitsOneIntervalForTheRestOfItsBatch(t *testing.T) {
 	g := startGateway(t, Config{}, nil)
 	c := g.connect()
+	require.NotNil(t, c.call(newWatch("/file", 0)).GetWatch())
 	g.lateProbesPerRound.Store(gateway.ProbesPerPeriod)
 	for c.credit.GetSendIntervalMs() == 0 {
 		c.call(newPing())
 	}
+	g.holdResponses()
 	start, interval := time.Now(), time.Duration(c.credit.SendIntervalMs)*time.Millisecond
-	require.NotNil(t, c.call(&wire.Request{Operation: &wire.Request_Watch{Watch: &wire.Watch{Path: "/file"}}}).GetWatch())
+	c.send(newPut("/file", nil))
+	require.NotNil(t, c.receive().GetWatch())
 	require.GreaterOrEqual(t, time.Since(start), interval)
 }
 

@@ -78,12 +78,19 @@ func (s *simulation) startTakeover(waiter *client) {
 func runPausesBehindAPacketLimit(s *simulation) {
 	s.startHealthyCell(newFleetSettings(9000, 300))
 	f := s.startFleet(workerInterval)
+	s.startTakeover(f.clients[0])
 	for range 2 {
 		s.runFor(time.Second)
 		s.schedule(nil, 10*time.Second, s.pause(&s.findPrimary().process.tasks))
 		f.measure(5 * time.Second)
 	}
 	f.measure(7 * time.Second)
+	for _, h := range s.hosts {
+		h.link.packetsPerSecond *= 5
+	}
+	f.measure(4 * time.Second)
+	_, p99 := f.measure(time.Second / 2)
+	s.requireWithin(100*time.Millisecond, p99, "the p99 once the links are fast enough")
 	s.requireNever(stateJeopardy)
 }
 
