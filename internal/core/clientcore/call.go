@@ -257,7 +257,7 @@ func (p *Pool) sendCopy(call *Call, target *connection, now time.Duration) {
 		}
 	}
 	sent := sentCopy{call: call, observedSentAt: p.observeSend(target, call, call.Request, reason)}
-	sent.lane, sent.costBytes = target.credit.ComputeCost(call.Request)
+	sent.lane, sent.costBytes = call.Request.ComputeCost()
 	p.sendFrame(target, call.Request)
 	target.heldBytes[sent.lane] += sent.costBytes
 	call.connection = target

@@ -248,7 +248,7 @@ func (c *modelConnection) receivePacket(requests []*wire.Request) {
 		if request.GetPing() != nil {
 			c.sendResponse(response)
 		}
-		lane, costBytes := g.credit.ComputeCost(request)
+		lane, costBytes := request.ComputeCost()
 		if lane == wire.LaneNone {
 			continue
 		}

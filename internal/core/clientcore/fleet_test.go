@@ -253,7 +253,7 @@ func TestMovesOfOpenReadsDoNotFollowEveryChangeOfRank(t *testing.T) {
 func TestRenewalsReleasesAndWritesDoNotWaitForQueuedReads(t *testing.T) {
 	f := newFleet(*fleetSeed, 1, 0)
 	for _, g := range f.gateways {
-		g.credit = &wire.Credit{WindowBytes: 4 << 20, ReadCostBytes: wire.MaxFileSizeBytes, ReservedWindowBytes: 1 << 20}
+		g.credit = &wire.Credit{WindowBytes: 17 * wire.RequestOverheadBytes, ReservedWindowBytes: 1 << 20}
 	}
 	f.runFor(time.Minute)
 	c := f.clients[0]
@@ -265,10 +265,12 @@ func TestRenewalsReleasesAndWritesDoNotWaitForQueuedReads(t *testing.T) {
 	release := c.startCall(&wire.Request{Operation: &wire.Request_Release{}})
 	renewal := c.startCall(Renewal{}.NewRequest())
 	f.runFor(normalLatency)
-	require.True(t, write.HasEnded() && release.HasEnded() && renewal.HasEnded())
+	require.True(t, release.HasEnded() && renewal.HasEnded())
+	f.runFor(normalLatency)
+	require.True(t, write.HasEnded(), "it takes the first free part of the window")
 	require.False(t, lastRead.HasEnded())
-	f.runFor(9 * normalLatency)
-	require.NotNil(t, lastRead.Response, "15 reads fit the window")
+	f.runFor(8 * normalLatency)
+	require.NotNil(t, lastRead.Response, "16 reads fit the window")
 	require.Zero(t, f.creditExcessCount)
 }
 

@@ -111,7 +111,7 @@ func (p *Pool) dispatchCall(now time.Duration) bool {
 
 // hasCredit reports whether a copy of call may be sent on c.
 func (p *Pool) hasCredit(c *connection, call *Call) bool {
-	lane, costBytes := c.credit.ComputeCost(call.Request)
+	lane, costBytes := call.Request.ComputeCost()
 	if lane == wire.LaneGeneral && c.heldBytes[lane] > 0 && p.sumGeneralBytes()+costBytes > p.windowBytes {
 		return false
 	}

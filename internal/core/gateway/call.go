@@ -34,7 +34,7 @@ type Client struct {
 	blockedStreams queue[openRead]
 
 	sentStatus            *wire.GatewayStatus
-	sentCredit            credit
+	sentCredit            *wire.Credit
 	connectionIndex       int
 	isConnected, isClosed bool
 }
@@ -75,8 +75,7 @@ type Call struct {
 func NewCall(client *Client, request *wire.Request) *Call {
 	operation := request.Describe()
 	call := &Call{Origin: Origin{Client: client, Tag: request.Tag, Operation: operation.Name}, class: operation.Class}
-	// The cost leaves out Credit.ReadCostBytes, because a read waits until its response has memory.
-	call.lane, call.costBytes = (*wire.Credit)(nil).ComputeCost(request)
+	call.lane, call.costBytes = request.ComputeCost()
 	call.isAwaited = call.lane != wire.LaneNone
 	call.routed = router.Call{Request: request, Caller: client.Caller, Owner: call}
 	request.Tag = 0 // The tag belongs to the connection, not in the log.
@@ -113,7 +112,7 @@ func (g *Gateway) startRequest(call *Call) {
 		return
 	}
 	// The push of a much longer interval replaces the kernel's acknowledgement, if the reply is late.
-	if c.account.held[call.lane] > int(min(g.credit.windowBytes, g.credit.reservedWindowBytes)) || g.credit.sendIntervalMs > 2*c.sentCredit.sendIntervalMs {
+	if c.account.held[call.lane] > int(min(g.credit.WindowBytes, g.credit.ReservedWindowBytes)) || g.credit.SendIntervalMs > 2*c.sentCredit.GetSendIntervalMs() {
 		g.maybePushCredit(c)
 	}
 	if call.class == wire.ClassMutation {
@@ -198,8 +197,8 @@ func (g *Gateway) sendError(origin Origin, failure *wire.Error) {
 func (g *Gateway) send(reply Reply) {
 	c := reply.Client
 	reply.Response.Tag = reply.Tag
-	if current := g.getCredit(c); current != c.sentCredit && !reply.IsCancelled {
-		c.sentCredit, reply.Response.Credit = current, current.toWire()
+	if g.hasOutdatedCredit(c) && !reply.IsCancelled {
+		c.sentCredit, reply.Response.Credit = g.credit, g.credit
 	}
 	g.addDelivered(c, reply.ChargedBytes)
 	g.effects.Send(reply)

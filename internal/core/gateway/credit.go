@@ -53,13 +53,6 @@ type account struct {
 	isQueued bool
 }
 
-// credit is the comparable form of wire.Credit.
-type credit struct{ windowBytes, reservedWindowBytes, readCostBytes, sendIntervalMs uint32 }
-
-func (c credit) toWire() *wire.Credit {
-	return &wire.Credit{WindowBytes: c.windowBytes, ReservedWindowBytes: c.reservedWindowBytes, ReadCostBytes: c.readCostBytes, SendIntervalMs: c.sendIntervalMs}
-}
-
 type admission struct {
 	limit, total [budgetCount]int
 	// refusals are formatted once, so that a flood costs little.
@@ -67,8 +60,8 @@ type admission struct {
 	accountByName map[string]*account
 	// activeCount accounts hold a part of wire.LaneGeneral.
 	activeCount int
-	// credit is that of a client without large reads.
-	credit credit
+	// credit is immutable, and the same for all clients.
+	credit *wire.Credit
 }
 
 func newAdmission(limits Limits) admission {
@@ -127,7 +120,7 @@ func (a *admission) charge(owner *account, kind budget, amount int) {
 func (g *Gateway) updateCredit(isNewPeriod bool) {
 	roundDown := func(sizeBytes int) uint32 { return 1 << bits.Len(uint(max(sizeBytes, 0)/2)) }
 	computeWindow := func(freeBytes int) uint32 { return roundDown((freeBytes - 1) / windowDivisor) }
-	windowBytes := g.credit.windowBytes
+	windowBytes := g.credit.GetWindowBytes()
 	switch backlogBytes, targetBytes := g.total[wire.LaneGeneral], g.limit[wire.LaneGeneral]/backlogDivisor; {
 	case backlogBytes == 0:
 		windowBytes = math.MaxUint32
@@ -138,26 +131,19 @@ func (g *Gateway) updateCredit(isNewPeriod bool) {
 	case isNewPeriod && backlogBytes <= targetBytes/2:
 		windowBytes *= 2
 	}
-	g.credit = credit{
-		windowBytes:         min(windowBytes, computeWindow(g.getFree(wire.LaneGeneral))),
-		reservedWindowBytes: computeWindow(min(g.getFree(wire.LaneRenewals), g.getFree(wire.LaneReleases))),
-		sendIntervalMs:      uint32(g.link.sendInterval / time.Millisecond),
+	windowBytes = min(windowBytes, computeWindow(g.getFree(wire.LaneGeneral)))
+	reservedBytes := computeWindow(min(g.getFree(wire.LaneRenewals), g.getFree(wire.LaneReleases)))
+	intervalMs := uint32(g.link.sendInterval / time.Millisecond)
+	if windowBytes != g.credit.GetWindowBytes() || reservedBytes != g.credit.ReservedWindowBytes || intervalMs != g.credit.SendIntervalMs {
+		g.credit = &wire.Credit{WindowBytes: windowBytes, ReservedWindowBytes: reservedBytes, SendIntervalMs: intervalMs}
 	}
 }
 
-// getCredit returns the credit of c, which for a client that is not connected never changes.
-func (g *Gateway) getCredit(c *Client) credit {
-	if !c.isConnected {
-		return c.sentCredit
-	}
-	current := g.credit
-	current.readCostBytes = uint32(c.account.readCostBytes / wire.RequestOverheadBytes * wire.RequestOverheadBytes)
-	return current
-}
+func (g *Gateway) hasOutdatedCredit(c *Client) bool { return c.isConnected && c.sentCredit != g.credit }
 
 // maybePushCredit sends a changed credit that no response of this round carries.
 func (g *Gateway) maybePushCredit(c *Client) {
-	if g.getCredit(c) != c.sentCredit {
+	if g.hasOutdatedCredit(c) {
 		g.sendStatus(Origin{Client: c})
 	}
 }

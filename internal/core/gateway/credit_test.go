@@ -20,7 +20,7 @@ func TestWindowsShrinkWithTheBacklogAndClientsWithinThemAreAdmitted(t *testing.T
 	for range 1000 {
 		for index, c := range h.clients {
 			request := newPut(0, "/file")
-			if lane, costBytes := c.credit.ComputeCost(request); c.credit.Allows(lane, heldBytes[index], costBytes) {
+			if lane, costBytes := request.ComputeCost(); c.credit.Allows(lane, heldBytes[index], costBytes) {
 				heldBytes[index] += costBytes
 				c.send(request)
 			}

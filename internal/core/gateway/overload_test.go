@@ -64,7 +64,7 @@ func TestBacklogOfManyClientsStaysFarBelowTheLimit(t *testing.T) {
 	for range 100 {
 		h.connect()
 	}
-	_, costBytes := h.GetHello().Credit.ComputeCost(newPut(0, "/file"))
+	_, costBytes := newPut(0, "/file").ComputeCost()
 	for step := range 1000 {
 		for _, c := range h.clients {
 			for c.credit.Allows(wire.LaneGeneral, costBytes*(int(c.lastTag)-len(c.responses)), costBytes) && int(c.lastTag) <= step {

@@ -41,7 +41,6 @@ func TestLargeReadsWaitForTheirClientAndDelayNoWrite(t *testing.T) {
 	}
 	require.NotNil(t, c.call(newPut(0, "/small")).GetTransaction())
 	require.Less(t, c.pendingBytes, 16<<20)
-	require.InEpsilon(t, wire.MaxFileSizeBytes, c.credit.ReadCostBytes, 0.5)
 	require.NotNil(t, h.connect().call(newGet("/large")).GetFile())
 
 	c.isStalled = false

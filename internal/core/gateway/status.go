@@ -35,13 +35,12 @@ type statusPublisher struct {
 	openReadError *wire.Error
 	isClosing     bool
 	hello         *wire.ServerHello
-	helloCredit   credit
 }
 
 // GetHello returns the current ServerHello, which is immutable.
 func (g *Gateway) GetHello() *wire.ServerHello {
-	if g.hello.GetStatus() != g.status || g.helloCredit != g.credit {
-		g.hello, g.helloCredit = &wire.ServerHello{ProtocolVersion: wire.ProtocolVersion, Status: g.status, Credit: g.credit.toWire()}, g.credit
+	if g.hello.GetStatus() != g.status || g.hello.Credit != g.credit {
+		g.hello = &wire.ServerHello{ProtocolVersion: wire.ProtocolVersion, Status: g.status, Credit: g.credit}
 	}
 	return g.hello
 }

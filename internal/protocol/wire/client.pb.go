@@ -702,18 +702,17 @@ func (x *ServerHello) GetCredit() *Credit {
 }
 
 // Credit limits the unanswered requests of a connection. It is sent in ServerHello, and on any Response
-// when it has changed. A request costs its encoded size plus 2,048 bytes, and a linearizable read also
-// read_cost_bytes. One request in each lane is always allowed. The excess can get OVERLOADED. WaitLock,
+// when it has changed. A request costs its encoded size plus 2,048 bytes.
+// One request in each lane is always allowed. The excess can get OVERLOADED. WaitLock,
 // Watch, SaveBackup, Ping, CancelCall and BatchBoundary need no credit.
 type Credit struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	WindowBytes uint32                 `protobuf:"varint,1,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
 	// The separate window of RenewSessions, and that of Release, CancelAcquire and CloseSession.
 	ReservedWindowBytes uint32 `protobuf:"varint,2,opt,name=reserved_window_bytes,json=reservedWindowBytes,proto3" json:"reserved_window_bytes,omitempty"`
-	// The recent size of the responses to the connection's reads.
-	ReadCostBytes uint32 `protobuf:"varint,3,opt,name=read_cost_bytes,json=readCostBytes,proto3" json:"read_cost_bytes,omitempty"`
-	// If not 0, the gateway's link is full, and each side sends at most one packet in this interval.
-	SendIntervalMs uint32 `protobuf:"varint,4,opt,name=send_interval_ms,json=sendIntervalMs,proto3" json:"send_interval_ms,omitempty"`
+	// If not 0, the gateway's link has recently been full. A client whose replies are late waits for up
+	// to this long between two packets.
+	SendIntervalMs uint32 `protobuf:"varint,3,opt,name=send_interval_ms,json=sendIntervalMs,proto3" json:"send_interval_ms,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -762,13 +761,6 @@ func (x *Credit) GetReservedWindowBytes() uint32 {
 	return 0
 }
 
-func (x *Credit) GetReadCostBytes() uint32 {
-	if x != nil {
-		return x.ReadCostBytes
-	}
-	return 0
-}
-
 func (x *Credit) GetSendIntervalMs() uint32 {
 	if x != nil {
 		return x.SendIntervalMs
@@ -782,8 +774,8 @@ type GatewayStatus struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// 0 until the replica belongs to a cell.
 	CellId uint64 `protobuf:"fixed64,2,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
-	// False while the gateway is shutting down, or has had no primary since its start or for 250 ms (2 s
-	// within 4 s of the previous such outage).
+	// False while the gateway is shutting down, or has had no primary since its start or for 250 ms
+	// plus its send interval.
 	Serving   bool `protobuf:"varint,3,opt,name=serving,proto3" json:"serving,omitempty"`
 	IsPrimary bool `protobuf:"varint,4,opt,name=is_primary,json=isPrimary,proto3" json:"is_primary,omitempty"`
 	// True while the gateway lags and relays every request to the primary.
@@ -7697,12 +7689,11 @@ const file_client_proto_rawDesc = "" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x122\n" +
 	"\x06status\x18\x02 \x01(\v2\x1a.lockcell.v1.GatewayStatusR\x06status\x12(\n" +
 	"\x05error\x18\x03 \x01(\v2\x12.lockcell.v1.ErrorR\x05error\x12+\n" +
-	"\x06credit\x18\x04 \x01(\v2\x13.lockcell.v1.CreditR\x06credit\"\xb1\x01\n" +
+	"\x06credit\x18\x04 \x01(\v2\x13.lockcell.v1.CreditR\x06credit\"\x89\x01\n" +
 	"\x06Credit\x12!\n" +
 	"\fwindow_bytes\x18\x01 \x01(\rR\vwindowBytes\x122\n" +
-	"\x15reserved_window_bytes\x18\x02 \x01(\rR\x13reservedWindowBytes\x12&\n" +
-	"\x0fread_cost_bytes\x18\x03 \x01(\rR\rreadCostBytes\x12(\n" +
-	"\x10send_interval_ms\x18\x04 \x01(\rR\x0esendIntervalMs\"\xc3\x01\n" +
+	"\x15reserved_window_bytes\x18\x02 \x01(\rR\x13reservedWindowBytes\x12(\n" +
+	"\x10send_interval_ms\x18\x03 \x01(\rR\x0esendIntervalMs\"\xc3\x01\n" +
 	"\rGatewayStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\x06R\x06cellId\x12\x18\n" +

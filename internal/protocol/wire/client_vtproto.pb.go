@@ -159,11 +159,6 @@ func (m *Credit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.SendIntervalMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SendIntervalMs))
 		i--
-		dAtA[i] = 0x20
-	}
-	if m.ReadCostBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadCostBytes))
-		i--
 		dAtA[i] = 0x18
 	}
 	if m.ReservedWindowBytes != 0 {
@@ -6736,9 +6731,6 @@ func (m *Credit) SizeVT() (n int) {
 	if m.ReservedWindowBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReservedWindowBytes))
 	}
-	if m.ReadCostBytes != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReadCostBytes))
-	}
 	if m.SendIntervalMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SendIntervalMs))
 	}
@@ -9863,25 +9855,6 @@ func (m *Credit) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReadCostBytes", wireType)
-			}
-			m.ReadCostBytes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ReadCostBytes |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SendIntervalMs", wireType)
 			}
@@ -25380,25 +25353,6 @@ func (m *Credit) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReadCostBytes", wireType)
-			}
-			m.ReadCostBytes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ReadCostBytes |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SendIntervalMs", wireType)
 			}

@@ -16,17 +16,13 @@ const (
 	LaneCount = int(LaneNone)
 )
 
-// ComputeCost returns the lane of request, and the bytes of that lane's window that it holds until its response.
-func (c *Credit) ComputeCost(request *Request) (lane Lane, costBytes int) {
-	operation := request.Describe()
+// ComputeCost returns the lane of r, and the bytes of that lane's window that it holds until its response.
+func (r *Request) ComputeCost() (lane Lane, costBytes int) {
+	operation := r.Describe()
 	if operation.Lane == LaneNone {
 		return LaneNone, 0
 	}
-	costBytes = request.SizeVT() + RequestOverheadBytes
-	if operation.Class == ClassRead {
-		costBytes += int(c.GetReadCostBytes())
-	}
-	return operation.Lane, costBytes
+	return operation.Lane, r.SizeVT() + RequestOverheadBytes
 }
 
 // Allows reports whether a request of costBytes may join unanswered requests that hold heldBytes of lane.

@@ -125,7 +125,6 @@ func TestSlowReaderOfRelayedLargeFilesGetsRetryableErrors(t *testing.T) {
 	}
 	require.Len(t, codeCounts, 2)
 	require.Equal(t, readCount, codeCounts[wire.Code_CODE_UNSPECIFIED]+codeCounts[wire.Code_OVERLOADED])
-	require.Less(t, c.credit.WindowBytes/c.credit.ReadCostBytes, uint32(readCount/3), "the credit has the file size")
 }
 
 func TestBufferMemoryIsBoundedAcrossConnections(t *testing.T) {
