@@ -59,7 +59,7 @@ func TestAuditLogNamesThePrincipal(t *testing.T) {
 	worker.putFile("/public/a", "content")
 	worker.getOutput("get", "/public/a")
 	for _, arguments := range [][]string{{"get", "/secret"}, {"watch", "/secret"}, {"member", "remove", "r1"}, {"backup", "save", t.TempDir() + "/b"}} {
-		worker.run(arguments...).requireExit(exitAccessDenied, "")
+		worker.runUntilOutcomeIsKnown("", arguments...).requireExit(exitAccessDenied, "")
 	}
 	runCurl("/v1/files/secret", "-X", "DELETE", "--cert", workerFiles.Certificate, "--key", workerFiles.Key)
 	runCurl("/v1/files/anonymous")

@@ -63,7 +63,7 @@ func TestStorageQuotaIsReportedEverywhere(t *testing.T) {
 	runner.waitForOutput("\n- warning: storage_quota_near: ", "status")
 
 	setFreeBytes(1000)
-	runner.runWithInput(strings.Repeat("x", 1000), "put", "/refused").requireExit(exitFailure, "max_stored_bytes")
+	runner.runUntilOutcomeIsKnown(strings.Repeat("x", 1000), "put", "/refused").requireExit(exitFailure, "max_stored_bytes")
 	usage := parseOutput[apijson.Usage](t, runner.getOutput("quota", "show", "--json"))
 	require.Less(t, usage.StoredBytes, usage.Limits.MaxStoredBytes)
 	runner.waitForConditions(exitFailure, "storage_quota_reached")

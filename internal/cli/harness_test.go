@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -70,6 +71,19 @@ func (r commandRunner) runWithInput(input string, arguments ...string) commandRe
 
 func (r commandRunner) run(arguments ...string) commandResult {
 	return r.runWithInput("", arguments...)
+}
+
+// runUntilOutcomeIsKnown is for a mutation that an access rule or a quota refuses. The cell stores no such result, so
+// the outcome is unknown if an election or a slow disk made the gateway send a second copy.
+func (r commandRunner) runUntilOutcomeIsKnown(input string, arguments ...string) (result commandResult) {
+	r.t.Helper()
+	celltest.WaitUntil(r.t, func() error {
+		if result = r.runWithInput(input, arguments...); result.exitCode == exitOutcomeUnknown {
+			return errors.New(result.stderr)
+		}
+		return nil
+	})
+	return result
 }
 
 // getOutput returns the standard output of a command that must succeed.

@@ -21,9 +21,14 @@ def uses_tls() -> bool:
 
 
 @pytest.fixture
-def cell(binary: str, tmp_path: Path, uses_tls: bool) -> Iterator[LocalCell]:
+def replica_flags() -> list[str]:
+    return []
+
+
+@pytest.fixture
+def cell(binary: str, tmp_path: Path, uses_tls: bool, replica_flags: list[str]) -> Iterator[LocalCell]:
     with contextlib.ExitStack() as resources:
-        yield LocalCell(binary, tmp_path, resources, uses_tls)
+        yield LocalCell(binary, tmp_path, resources, uses_tls, replica_flags)
     wait_until(lambda: not any(thread.name.startswith("lockcell") for thread in threading.enumerate()))
 
 

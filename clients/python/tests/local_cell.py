@@ -13,10 +13,15 @@ from collections.abc import Callable, Iterator
 from http.client import HTTPConnection
 from pathlib import Path
 
+import pytest
+
 import lockcell
 
 REPOSITORY = Path(__file__).parents[3]
 TIMEOUT_SECONDS = 60.0
+
+# An election makes the outcome of some writes unknown. With this mark, a stall of the machine causes none.
+with_stable_primary = pytest.mark.parametrize("replica_flags", [["--silence-timeout=5s"]])
 
 
 def wait_until(predicate: Callable[[], object]) -> None:
@@ -60,7 +65,9 @@ def reserve_address(resources: contextlib.ExitStack) -> str:
 class LocalCell:
     """Three replicas. Closing `resources` stops them, after the clients from create_client()."""
 
-    def __init__(self, binary: str, directory: Path, resources: contextlib.ExitStack, uses_tls: bool) -> None:
+    def __init__(
+        self, binary: str, directory: Path, resources: contextlib.ExitStack, uses_tls: bool, flags: list[str]
+    ) -> None:
         self._binary, self._directory, self.resources = binary, directory, resources
         runtime_directory = resources.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))
         self.replicas = [Replica(name, resources) for name in ("r1", "r2", "r3")]
@@ -80,6 +87,7 @@ class LocalCell:
                 f"--peers={peers}",
                 f"--listen-client={replica.client_address}",
                 f"--listen-http={replica.http_address}",
+                *flags,
             ]
             if uses_tls:
                 replica.command += self._issue_certificate(

@@ -98,12 +98,14 @@ def test_watch_leaves_a_silent_replica(
         assert cell.create_client().put("/a", "") == event.result(TIMEOUT_SECONDS).revision
 
 
-def test_short_lease_survives_a_silent_replica(cell: LocalCell, client: lockcell.Client) -> None:
+def test_short_lease_survives_a_silent_replica(cell: LocalCell) -> None:
+    lease_seconds = 6
+    client = cell.create_client(attempt_timeout=lease_seconds)
     primary = cell.wait_for_primary()
     client._transport._endpoints.sort(key=lambda endpoint: endpoint.address == primary.http_address)
-    lock = client.create_session(lease=2).acquire("/lock")
+    lock = client.create_session(lease=lease_seconds).acquire("/lock")
     cell.get_current_replica(client).pause()
-    time.sleep(3)
+    time.sleep(1.5 * lease_seconds)
     assert client.check_sequencer("/lock", lock.sequencer)
 
 

@@ -7,7 +7,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from local_cell import REPOSITORY, TIMEOUT_SECONDS, LocalCell, wait_until
+from local_cell import REPOSITORY, TIMEOUT_SECONDS, LocalCell, wait_until, with_stable_primary
 
 import lockcell
 from lockcell import SessionState
@@ -73,6 +73,7 @@ def test_unknown_outcomes_leave_no_claim(cell: LocalCell, client: lockcell.Clien
     assert session.state is SessionState.SAFE
 
 
+@with_stable_primary
 def test_reader_of_a_lock_cannot_release_it(cell: LocalCell, client: lockcell.Client) -> None:
     lock = client.create_session().acquire("/lock")
     [holder] = client.get_lock("/lock").holders

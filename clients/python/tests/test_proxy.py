@@ -11,7 +11,7 @@ from http.client import HTTPConnection
 from pathlib import Path
 
 import pytest
-from local_cell import TIMEOUT_SECONDS, LocalCell, wait_until
+from local_cell import TIMEOUT_SECONDS, LocalCell, wait_until, with_stable_primary
 from nginx import DEFAULT_CONFIG, SHIPPED_CONFIG, start_nginx
 
 import lockcell
@@ -113,6 +113,7 @@ def test_load_is_exact_and_stores_no_results_during_primary_kills(
     assert final_bytes == initial_bytes
 
 
+@with_stable_primary
 def test_shipped_config_resends_only_repeatable_requests(cell: LocalCell, tmp_path: Path) -> None:
     address = start_nginx(cell, tmp_path, SHIPPED_CONFIG)
     primary = cell.wait_for_primary()

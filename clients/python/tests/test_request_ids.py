@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
-from local_cell import LocalCell, wait_until
+from local_cell import LocalCell, wait_until, with_stable_primary
 
 import lockcell
 
@@ -23,6 +23,7 @@ def test_mutations_leave_no_stored_bytes(cell: LocalCell, client: lockcell.Clien
     assert cell.get_stored_bytes() == 0
 
 
+@with_stable_primary
 def test_space_can_be_freed_over_the_quotas(cell: LocalCell, client: lockcell.Client) -> None:
     for path in ("/a", "/b", "/c"):
         client.put(path, b"x" * 10_000)
@@ -38,6 +39,7 @@ def test_space_can_be_freed_over_the_quotas(cell: LocalCell, client: lockcell.Cl
     cleaner.put("/d", "")
 
 
+@with_stable_primary
 def test_write_replaces_an_internal_session_that_the_cell_has_ended(
     cell: LocalCell, client: lockcell.Client
 ) -> None:

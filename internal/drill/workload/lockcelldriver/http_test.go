@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -13,8 +14,6 @@ import (
 
 	"github.com/rookline/lockcell/internal/drill/history"
 	"github.com/rookline/lockcell/internal/drill/workload"
-	"github.com/rookline/lockcell/internal/protocol/wire"
-	"github.com/rookline/lockcell/internal/server/localcell"
 	"github.com/rookline/lockcell/internal/testing/celltest"
 )
 
@@ -32,7 +31,8 @@ func (c observedConnection) Read(buffer []byte) (int, error) {
 
 func TestHTTPClientLeavesASilentReplicaAndStoresNoResults(t *testing.T) {
 	cell, ctx := celltest.Start(t, celltest.Options{}), celltest.NewContext(t)
-	silent, other := cell.WaitForBackups()[0], cell.WaitForPrimary()
+	other := cell.WaitForPrimary()
+	silent := cell.Replicas[(slices.Index(cell.Replicas, other)+1)%len(cell.Replicas)]
 	writer, err := history.Create(filepath.Join(t.TempDir(), "history"))
 	require.NoError(t, err)
 	defer writer.Close()
@@ -79,10 +79,8 @@ func TestHTTPClientLeavesASilentReplicaAndStoresNoResults(t *testing.T) {
 	}
 
 	require.NoError(t, client.Delete(ctx, "/file"))
-	connection := localcell.NewConnection(other.ClientAddress, nil)
-	defer connection.Close()
-	response, err := connection.Call(ctx, &wire.Request{Operation: &wire.Request_GetUsage{GetUsage: &wire.GetUsage{}}})
+	usage, err := celltest.ConnectClient(t, other.ClientAddress).GetUsage(ctx)
 	require.NoError(t, err)
-	require.EqualValues(t, 2, response.GetUsage().GetSessionCount())
-	require.Zero(t, response.GetUsage().GetStoredBytes())
+	require.EqualValues(t, 2, usage.SessionCount)
+	require.Zero(t, usage.StoredBytes)
 }
