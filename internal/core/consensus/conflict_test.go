@@ -60,3 +60,18 @@ func TestAppendConflictsOnlyWithCommittedEntries(t *testing.T) {
 		}), name)
 	}
 }
+
+// The first heartbeat can arrive while the replica stores the primary's term, before it has replayed its log.
+func TestRestartedReplicaDetectsAConflictDuringAWrite(t *testing.T) {
+	for index, expected := range map[uint64]bool{10: true, 11: true, 12: true, 13: false} {
+		log := raftlog.NewMemoryLog()
+		require.NoError(t, log.Reset(10, 2))
+		require.NoError(t, log.Append(&raftpb.HardState{Term: new(uint64(3)), Commit: new(uint64(12))}, newEntries(11, 3, 3, 3)))
+		n := &Node{log: log}
+		require.NoError(t, n.restoreProgress(10))
+		n.progress.pendingWriteCount, n.progress.commitIndex = 1, 13 // The write replaces entry 13.
+
+		actual := n.detectHeartbeatConflict(&wire.Heartbeat{Term: 9, ColdStarts: []*wire.LogPosition{{Term: 9, Index: index}}})
+		require.Equal(t, expected, actual, "index %d", index)
+	}
+}
