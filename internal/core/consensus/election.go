@@ -131,6 +131,7 @@ func (n *Node) campaign(electors electorate) {
 	}
 	if n.configuration.voters.getSurplus(electors.selectVerified().contains) < 0 {
 		term = max(term, n.progress.last.term+coldStartTermGap)
+		n.maybeBroadcastStatus() // An unverified voter ignores a candidate that it does not know as an elector.
 	}
 	n.raiseTerm(term)
 	n.options.Logger.Info("campaigning", "term", n.progress.term+1, "attempt", n.election.attemptCount+1, "electors", len(electors))

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -162,4 +164,27 @@ func TestSnapshotInstallationSurvivesAPowerLossAtEachWrite(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The candidate finishes its replay last, so it becomes an elector and campaigns in one round. An unverified voter
+// ignores a request that precedes that status.
+func TestLastElectorWinsAColdStartAtItsFirstAttempt(t *testing.T) {
+	chosen := newSettings(3)
+	chosen.keepsMessageOrder = true
+	runScript(t, chosen, func(s *simulation, hosts []*host) {
+		candidate := hosts[0]
+		s.writeFile(candidate)
+		allowAppends := s.dropMessages(selectRaftTypes(raftpb.MsgApp), candidate)
+		s.sendOnce(candidate, s.newPutRequest("/uncommitted"))
+		s.runFor(100 * time.Millisecond)
+		cutPowerOfHosts(hosts...)
+		allowAppends()
+		resumeReplay := s.pause(&candidate.logWriter)
+		startHosts(hosts...)
+		s.runFor(time.Second)
+		previousCount := s.result.Coverage["campaigning"]
+		resumeReplay()
+		s.stopWhen("the candidate wins", candidate.isPrimary)
+		s.requireTrue(s.result.Coverage["campaigning"] == previousCount+1, "it has campaigned once")
+	})
 }

@@ -93,6 +93,8 @@ func (n *network) send(from, to *host, message *wire.PeerMessage) {
 	case rule != nil || s.drawBool(n.noise.loss):
 	case from.link.packetsPerSecond > 0:
 		from.process.appendToFrame(to.process, len(frame), deliver)
+	case s.keepsMessageOrder:
+		s.schedule(nil, s.linkLatency, deliver)
 	case isDuplicable(message) && s.drawBool(n.noise.duplication):
 		s.schedule(nil, s.drawSkewedDuration(maxMessageDelay, 12), deliver)
 		fallthrough

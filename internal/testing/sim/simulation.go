@@ -64,6 +64,8 @@ type settings struct {
 	cachesWholeLog bool
 	// omitsPeriodicScrubs leaves damage undetected until a read or a snapshot meets it.
 	omitsPeriodicScrubs bool
+	// keepsMessageOrder makes the delays between two replicas equal, so that no message overtakes another.
+	keepsMessageOrder bool
 	// usesFiles runs the production log and state store; see files.go.
 	usesFiles     bool
 	gatewayLimits gateway.Limits

@@ -228,7 +228,9 @@ func (s *simulation) rollBackDisputingPeer(primary, peer, diverged *host, keepsE
 func TestDamagedWinnerOfAColdStartIsReplacedWithoutACommit(t *testing.T) {
 	for _, damagedCount := range []int{1, 2} {
 		t.Run(fmt.Sprintf("%d damaged", damagedCount), func(t *testing.T) {
-			runScript(t, newSettingsWithoutRetention(5), func(s *simulation, hosts []*host) {
+			chosen := newSettingsWithoutRetention(5)
+			chosen.keepsMessageOrder = true // A pre-vote that overtakes its sender's status is ignored, and the next rank wins.
+			runScript(t, chosen, func(s *simulation, hosts []*host) {
 				cutPowerOfHosts(hosts[3:]...)
 				s.writeFilesFor(time.Second, hosts[0])
 				s.dropMessages(selectRaftTypes(raftpb.MsgApp), hosts[0])
