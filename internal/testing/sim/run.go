@@ -108,9 +108,16 @@ func (s *simulation) checkSessionLiveness() {
 	for _, c := range s.clients {
 		c.crash()
 	}
-	healthy, crashed := s.addClientWithSession(lease), s.addClientWithSession(lease)
-	healthyID, extensionCount := healthy.session.id, s.result.Coverage[stateLeasesExtended]
-	crashed.crash()
+	startedAt := s.now
+	healthy := s.addClientWithSession(lease)
+	if len(s.removalTargets) > 0 && s.now-startedAt > lease/2 {
+		// A gateway that has just been removed gets no result. The client can learn of its session too late to renew it.
+		healthy.crash()
+		healthy = s.addClientWithSession(lease)
+	}
+	healthyID := healthy.session.id
+	s.addClientWithSession(lease).crash()
+	extensionCount := s.result.Coverage[stateLeasesExtended]
 	s.waitUntil("the crashed clients' sessions expire", func() bool {
 		s.waitUntilHealthy()
 		primary := s.findPrimary()

@@ -44,7 +44,9 @@ func TestAbsenceOfTheSuccessorExtendsNoLease(t *testing.T) {
 		"partition": func(s *simulation, h *host) func() { return s.network.addRule(newPartition(h)) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+			chosen := newSettings(3)
+			chosen.cachesWholeLog = true // After a partial read of the log, the library offers no entry until the applier resumes.
+			runScript(t, chosen, func(s *simulation, hosts []*host) {
 				primary, successor := hosts[0], hosts[1]
 				crashed := s.addClientWithSession(wire.DefaultSessionLease)
 				// The first session of an idle cell is extended at once, and again only after a renewal.
