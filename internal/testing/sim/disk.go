@@ -37,6 +37,8 @@ type disk struct {
 	// files is nil unless the run uses files, and directory unless they are open.
 	files     *disktest.FS
 	directory *datadir.Directory
+	// survivingBlockPercent is the share of the unsynced blocks of files that a crash keeps.
+	survivingBlockPercent int
 	// unsyncedLogs holds log after each write to files since the last sync.
 	unsyncedLogs []*raftlog.MemoryLog
 	// archive is the stream of a snapshot.
@@ -80,7 +82,7 @@ func (d *disk) cloneDurable() *disk {
 	clone := *d
 	clone.log, clone.store, clone.writesUntilFailure = d.log.CloneDurable(), d.store.CloneDurable(), 0
 	if d.directory != nil {
-		clone.files, clone.directory = d.files.CloneAfterPowerLoss(survivingBlockPercent, d.log.LastIndex()), nil
+		clone.files, clone.directory = d.files.CloneAfterPowerLoss(d.survivingBlockPercent, d.log.LastIndex()), nil
 	} else if d.files != nil {
 		clone.files = d.files.CloneAfterPowerLoss(100, 0)
 	}

@@ -24,8 +24,6 @@ import (
 const (
 	// logSegmentBytes is small, so that short runs rotate and recycle segments.
 	logSegmentBytes = 8 << 10
-	// survivingBlockPercent is the share of the unsynced blocks that a crash keeps.
-	survivingBlockPercent = 50
 
 	stateFilesRecovered    = "recovered a data directory from its files"
 	stateSnapshotExtracted = "installed the files of a snapshot"
@@ -34,7 +32,7 @@ const (
 // openFiles opens the data directory of d, and checks what it has recovered.
 func (s *simulation) openFiles(d *disk) {
 	if d.files == nil {
-		d.files = disktest.NewFS()
+		d.files, d.survivingBlockPercent = disktest.NewFS(), 50
 	} else {
 		s.countState(stateFilesRecovered)
 	}

@@ -25,21 +25,21 @@ func TestMissingSyncOfFilesIsCaught(t *testing.T) {
 			chosen := newSettings(3)
 			chosen.usesFiles = true
 			s.startCell(chosen)
-			for range 20 { // A crash can keep the unsynced blocks.
-				s.waitUntilHealthy()
-				for _, h := range s.hosts {
-					h.disk.files.SetHook(func(operation disktest.Operation) error {
-						if operation.IsSync && strings.Contains(operation.Path, pathPart) {
-							return disktest.ErrSkipSync
-						}
-						return nil
-					})
-					s.writeFile(h)
-					s.requireNoError(h.disk.flushState())
-				}
-				cutPowerOfHosts(s.hosts...)
-				startHosts(s.hosts...)
+			s.waitUntilHealthy()
+			for _, h := range s.hosts {
+				h.disk.survivingBlockPercent = 0 // Any other selection of blocks depends on the order of a map.
+				h.disk.files.SetHook(func(operation disktest.Operation) error {
+					if operation.IsSync && strings.Contains(operation.Path, pathPart) {
+						return disktest.ErrSkipSync
+					}
+					return nil
+				})
+				s.writeFile(h)
+				s.requireNoError(h.disk.flushState())
 			}
+			cutPowerOfHosts(s.hosts...)
+			startHosts(s.hosts...)
+			s.waitUntilHealthy()
 		})
 		require.NotNil(t, result.Violation, pathPart)
 		require.Regexp(t, "incorrect recovery|corrupt", result.Violation.String(), pathPart)
