@@ -12,7 +12,20 @@ import (
 	"github.com/rookline/lockcell/internal/base/defect"
 )
 
-const maxSeedsPerDefect = 3000
+// maxSeedsPerDefect misses a defect that 3% of the seeds catch with a probability below 1e-13.
+const maxSeedsPerDefect = 1000
+
+// scriptByDefect has the defects that fewer than 3% of the random seeds catch.
+var scriptByDefect = map[defect.Name]func(*testing.T){
+	defect.ReadWithoutLease:        TestPrimaryThatWasPausedWithItsClockServesNoStaleRead,
+	defect.VoteDuringLease:         TestFalseCrashHintWaitsForTheMasterLease,
+	defect.VoteFromEmptyDisk:       TestEmptyDiskFormsNoMajority,
+	defect.ElectUnverifiedMajority: func(t *testing.T) { t.Helper(); runOldDiskScript(t, 3, 2) },
+	defect.SkipContinuityUpdate:    func(t *testing.T) { t.Helper(); runOldDiskScript(t, 3, 0) },
+	defect.ConfirmReadWithOldReply: TestReplyToAnEarlierReadConfirmsNoRead,
+	defect.ConfirmReadInLaterTerm:  TestVoterOfALaterTermConfirmsNoRead,
+	defect.SkipWatchOverGap:        TestWatchDeliversTheEventsThatASnapshotCovers,
+}
 
 // isSafetyViolation excludes the side effects of a defect that give no client a wrong answer.
 func isSafetyViolation(violation *Violation) bool {
@@ -30,27 +43,49 @@ func requireFailure(t *testing.T, scenario flowScenario, name defect.Name) {
 	t.Log(violation)
 }
 
-// TestRandomSchedulesCatchEachDefect tests the checks and the schedules together. Only flow control needs a scenario.
-func TestRandomSchedulesCatchEachDefect(t *testing.T) {
+func requireScriptCatches(t *testing.T, script func(*testing.T), name defect.Name) {
+	t.Helper()
+	defect.Enable(name)
+	defer defect.Enable("")
+	defer func() { checkScriptResult = requireNoViolation }()
+	var caughtCount uint64
+	checkScriptResult = func(_ *testing.T, _ uint64, result Result) {
+		if isSafetyViolation(result.Violation) && result.Violation.Check != "script" {
+			caughtCount++
+		}
+	}
+	script(t)
+	require.Positive(t, caughtCount)
+	t.Logf("%d runs of the script failed a safety check", caughtCount)
+}
+
+func requireSeedCatches(t *testing.T, name defect.Name) {
+	t.Helper()
+	var failedSeed uint64
+	var violation *Violation
+	defect.Enable(name)
+	runSeeds(maxSeedsPerDefect, RunSeed, func(seed uint64, result Result) bool {
+		if isSafetyViolation(result.Violation) && (violation == nil || seed < failedSeed) {
+			failedSeed, violation = seed, result.Violation
+		}
+		return violation == nil
+	})
+	defect.Enable("")
+	require.NotNil(t, violation, "%d seeds passed", maxSeedsPerDefect)
+	require.Nil(t, RunSeed(failedSeed, nil).Violation, "seed %d fails without the defect too", failedSeed)
+	t.Logf("seed %d: %v", failedSeed, violation)
+}
+
+func TestSimulationCatchesEachDefect(t *testing.T) {
 	for _, name := range defect.ListNames() {
 		t.Run(string(name), func(t *testing.T) {
 			if index := slices.IndexFunc(flowScenarios, func(scenario flowScenario) bool { return slices.Contains(scenario.defects, name) }); index >= 0 {
 				requireFailure(t, flowScenarios[index], name)
-				return
+			} else if script := scriptByDefect[name]; script != nil {
+				requireScriptCatches(t, script, name)
+			} else {
+				requireSeedCatches(t, name)
 			}
-			var failedSeed uint64
-			var violation *Violation
-			defect.Enable(name)
-			runSeeds(maxSeedsPerDefect, RunSeed, func(seed uint64, result Result) bool {
-				if isSafetyViolation(result.Violation) && (violation == nil || seed < failedSeed) {
-					failedSeed, violation = seed, result.Violation
-				}
-				return violation == nil
-			})
-			defect.Enable("")
-			require.NotNil(t, violation, "%d seeds passed", maxSeedsPerDefect)
-			require.Nil(t, RunSeed(failedSeed, nil).Violation, "seed %d fails without the defect too", failedSeed)
-			t.Logf("seed %d: %v", failedSeed, violation)
 		})
 	}
 }

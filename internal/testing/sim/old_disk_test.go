@@ -32,18 +32,23 @@ func TestOneOldDiskCompletesNoMajority(t *testing.T) {
 	for _, replicaCount := range []int{3, 5} {
 		for rebootCount := range replicaCount/2 + 2 {
 			t.Run(fmt.Sprintf("%d of %d rebooted", rebootCount, replicaCount), func(t *testing.T) {
-				runScript(t, newSettings(replicaCount), func(s *simulation, hosts []*host) {
-					holders, others := s.rollBackLastWrite(hosts)
-					cutPowerOfHosts(others[:rebootCount]...)
-					startHosts(others...)
-					s.runFor(10 * time.Second)
-					s.requireTrue(s.findPrimary() == nil, "no replica wins without the write")
-					holders[0].start()
-					s.requireService(others[0])
-				})
+				runOldDiskScript(t, replicaCount, rebootCount)
 			})
 		}
 	}
+}
+
+func runOldDiskScript(t *testing.T, replicaCount, rebootCount int) {
+	t.Helper()
+	runScript(t, newSettings(replicaCount), func(s *simulation, hosts []*host) {
+		holders, others := s.rollBackLastWrite(hosts)
+		cutPowerOfHosts(others[:rebootCount]...)
+		startHosts(others...)
+		s.runFor(10 * time.Second)
+		s.requireTrue(s.findPrimary() == nil, "no replica wins without the write")
+		holders[0].start()
+		s.requireService(others[0])
+	})
 }
 
 func TestOneCopyOutvotesTwoOldDisks(t *testing.T) {

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -28,6 +30,23 @@ func TestReopenedStateDeniesNoPermittedWatch(t *testing.T) {
 		resumeApplier()
 		s.writeFile(hosts[0])
 		s.requireTrue(len(c.openReads) == watchCount, "all watches are open")
+		s.checkOpenReads()
+	})
+}
+
+func TestWatchDeliversTheEventsThatASnapshotCovers(t *testing.T) {
+	runScript(t, newSettingsWithoutRetention(3), func(s *simulation, hosts []*host) {
+		primary, backup, c := hosts[0], hosts[1], s.addClient()
+		c.endpoints = []*host{backup}
+		watch := c.startCall(newWatchRequest(&wire.Watch{Path: filePaths[0]}), unlimitedTimeout, func(*operation) {})
+		s.stopWhen("the watch starts", func() bool { return watch.watchCursor != 0 })
+		allowAppends := s.dropMessages(selectRaftTypes(raftpb.MsgApp), primary, backup)
+		for primary.disk.log.FirstIndex() <= backup.disk.log.LastIndex()+1 {
+			s.writeFilesFor(maintenanceInterval, primary)
+		}
+		allowAppends()
+		s.stopWhen("a snapshot is installed", func() bool { return s.result.Coverage["installing a snapshot"] > 0 })
+		s.writeFile(backup)
 		s.checkOpenReads()
 	})
 }

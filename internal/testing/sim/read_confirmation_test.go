@@ -53,3 +53,31 @@ func TestVoterThatForgotItsTermConfirmsNoRead(t *testing.T) {
 		s.requireTrue(zombie.isPrimary() && !s.servesReadAlone(zombie), "the zombie serves no read")
 	})
 }
+
+// deposeUnnoticed leaves hosts[0] as the primary of an old term, separated from the others, which have committed a write.
+func (s *simulation) deposeUnnoticed(hosts []*host) (heal func()) {
+	resume, heal := hosts[0].pauseWithClock(), s.network.addRule(newPartition(hosts[0]))
+	s.writeFile(hosts[1])
+	resume()
+	return heal
+}
+
+func TestReplyToAnEarlierReadConfirmsNoRead(t *testing.T) {
+	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+		s.writeFile(hosts[0])
+		s.measureReadLatency(hosts[0])
+		s.deposeUnnoticed(hosts)
+		s.requireTrue(hosts[0].isPrimary() && !s.servesReadAlone(hosts[0]), "the deposed primary serves no read")
+	})
+}
+
+func TestVoterOfALaterTermConfirmsNoRead(t *testing.T) {
+	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+		s.deposeUnnoticed(hosts)()
+		s.dropMessages(func(message *wire.PeerMessage) bool { return message.ReadIndexReply == nil }, nil, hosts[0])
+		s.dropMessages(isAnyMessage, s.findPrimary(), hosts[0])
+		read := s.sendOnce(hosts[0], newGetRequest(filePaths[0]))
+		s.runFor(200 * time.Millisecond)
+		s.requireTrue(read.outcome != clientcore.Succeeded, "the deposed primary serves no read")
+	})
+}

@@ -40,18 +40,26 @@ func runScript(t *testing.T, chosen settings, script func(s *simulation, hosts [
 	})
 }
 
+// checkScriptResult is replaced while a script runs with a deliberate defect.
+var checkScriptResult = requireNoViolation
+
+func requireNoViolation(t *testing.T, seed uint64, result Result) {
+	t.Helper()
+	if result.Violation != nil {
+		t.Errorf("seed %d: %v", seed, result.Violation)
+	}
+	for name := range result.Coverage {
+		if strings.HasPrefix(name, outsideFaultModelPrefix) {
+			t.Errorf("seed %d %s", seed, name)
+		}
+	}
+}
+
 func requireScenario(t *testing.T, scenario func(*simulation)) {
 	t.Helper()
 	run := func(seed uint64, trace io.Writer) Result { return runScenario(seed, trace, scenario) }
 	runSeeds(*seedsPerScript, run, func(seed uint64, result Result) bool {
-		if result.Violation != nil {
-			t.Errorf("seed %d: %v", seed, result.Violation)
-		}
-		for name := range result.Coverage {
-			if strings.HasPrefix(name, outsideFaultModelPrefix) {
-				t.Errorf("seed %d %s", seed, name)
-			}
-		}
+		checkScriptResult(t, seed, result)
 		return !t.Failed()
 	})
 }
