@@ -57,5 +57,5 @@ at the move, and returns before the first machine reboots, it is verified.
 
 `TestConfirmedOldDiskReissuesNoSequencerAndTheLostDataIsKept` failed in 1 of 40 parallel runs: the returning replica set its data aside
 over a checksum, not as a conflict. While it was writing, it compared only the entries that it had replayed. It now also compares those up
-to the commit index that its log held at the start. The test then passed 84 of 84 runs. The cause was inferred from one log, and has no
-deterministic test yet.
+to the commit index that its log held at the start. The test then passed 84 of 84 runs. The cause was inferred from one log.
+`TestRestartedReplicaDetectsAConflictDuringAWrite` fails without the change.

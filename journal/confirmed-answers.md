@@ -90,10 +90,31 @@ By the code, one variant remains, which no seed has shown: an outdated peer whos
 index is below all of them. An operator then has to empty its data directory.
 [Two later seeds](simulation.md#two-timeouts-in-105000-seeds-on-128de50) showed it, and the rule changed.
 
+## Stored disputes
+
+A dispute existed only in memory. In seed 406501353 both of its replicas stopped, and the diverged one returned as the sole source. A
+script showed the same for a cell of five whose correct replica lost its disk, because an empty directory counted as an operator's decision.
+
+| Option | Result |
+|---|---|
+| Never be the sole source after a restart, until a peer confirms the state | A correct primary that restarts would stop a cell with an intact majority, without any divergence |
+| Wait longer for a restarted voter | In that seed it was cut off |
+| Tell the receiver of the dispute | It can restart too, and has often just lost its disk |
+| **Store the dispute with the identity** | Chosen. It costs one write when a dispute begins or ends |
+
+The record has the peer's checksum, so a replica whose replay undoes a fault in memory confirms itself against it. A restart and an empty
+directory had been the operator's two ways to decide, and faults can imitate both. `--confirm-disputed-state` replaces them.
+
+## Access rules of a watch
+
+A watch batch held only confirmed events, but the newest applied rules authorized it. A diverged replica could therefore disclose events,
+or end a permitted watch with a denial. Each output now carries its immutable rules, and the gateway uses those of the last confirmed one.
+Waiting until the newest rules are confirmed was rejected, because frequent changes of the rules would stop all watches.
+
 ## What stays open, and why
 
 A sole source that has diverged passes its state on. In a cell of three that takes, at once: replica B is behind the retained
-log; A applies an entry incorrectly; and C stops before A has seen its checksum for that entry, or stops and A then restarts.
+log; A applies an entry incorrectly; and C stops before A has seen its checksum for that entry, or A crashes before it has stored the dispute.
 
 B then sees one running replica, whose records match its digest. It would see exactly the same if A were correct and C had merely
 crashed, and P7 requires the cell to serve in that case. The entries are gone, so B cannot repeat them. No rule can tell the two apart:
@@ -107,5 +128,5 @@ No client has seen C's version of the disputed entries, since C had no confirmat
 its data is set aside, not deleted. The simulation ends a run in this case only, and fails if the sender had heard of a dispute.
 
 Seed 82003731 is this case, but fails. The correct peer is dead, and the diverged primary has restarted at index 114. The simulation
-counts the receiver's checksum for index 102 as a dispute, although the primary has none to compare it with. Storing disputes or
+counts the receiver's checksum for index 102 as a dispute, although the primary has none to compare it with. Storing
 the latest checksums would close it.

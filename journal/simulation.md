@@ -178,15 +178,34 @@ installed the diverged snapshot. The same script showed that the existing rule, 
 that fault. Both rules now apply only if the remaining voters are no majority. A cell of five instead waits for a third voter or an
 operator, even if the primary is correct. An empty data directory still ends any dispute, because it looks like an operator's decision.
 
-## Open seeds
+## Three failures in 102,000 seeds on `d6c2161`
 
-About 102,000 seeds at `d6c2161` had three failures, which are not fixed.
+| Seed | Cause | Fix |
+|---|---|---|
+| 406501353 | A diverged primary restarted, forgot its dispute and sent its snapshot unconfirmed | [Stored disputes](confirmed-answers.md#stored-disputes) |
+| 408601329 | A false report: a crash had dropped the diverged entry | A snapshot is classified by its checksum |
+| 402900877 | The check's client sent its first request to a member whose removal had just committed. It got the result after 3 s, a whole lease, so the session rightly expired | After a removal, a client whose session took over half a lease is replaced once |
 
-| Seed | Failure |
-|---|---|
-| 406501353 | A diverged primary restarts, which erases its dispute, wins a cold start and sends its snapshot unconfirmed, 0.4 s after the correct voter has restarted. Durable disputes might prevent it |
-| 408601329 | A false report: the snapshot precedes the diverged entry and has the correct checksum, but `takeSnapshot` copies `divergedIndex` |
-| 402900877 | `checkSessionLiveness` finds that its healthy client has no session. The cause was not traced |
+Four scripts failed on other seeds than their own. No assertion has changed, and each now passes 200 seeds.
 
-Three scripts also fail their expectations on other seeds than their own (`-sim.first N -sim.script-count 1`), for untraced reasons:
-`TestDamagedWinner...` on 207, `TestRequestsWaitOnlyForTheSyncsOfAMajority` on 33 and `TestAbsenceOfTheSuccessor...` on 76.
+| Script and seed | Wrong | Cause |
+|---|---|---|
+| `TestDamagedWinner...`, 207 | The product | A replica that became an elector and campaigned in one round sent its pre-vote before its status, so unverified voters ignored it and the next rank won. The first guess was a reordered message. With ordered messages, seed 23 let two damaged replicas win in turn for the whole 30 s. `TestLastElectorWinsAColdStartAtItsFirstAttempt` |
+| `TestRequestsWaitOnly...`, 33 | The script | Two appends were reordered, and the rejection waited for the paused log writer. A connection keeps their order |
+| `TestAbsenceOfTheSuccessor...`, 76 | The script | It paused the applier of a replica that had to read its log from the disk, which ends the delivery of entries. The log is now cached |
+| `TestRecoveringReplicaLeaves...`, 13 | The script | A status spread the term that no other replica was to know |
+
+## Rare defects
+
+Of the seeds 1 to 150, none caught `vote-during-lease`, `elect-unverified-majority`, `skip-continuity-update` or
+`confirm-read-in-later-term`. One caught `vote-from-empty-disk`, three `read-without-lease`, and four each `confirm-read-with-old-reply` and
+`skip-watch-over-gap`. These eight now have a script, which failed a safety check on 100 of 100 seeds. Every other defect was caught by
+at least 8 of the 150, and first by seed 31 at the latest.
+
+## Determinism
+
+Two processes, with one and with four workers, ran the whole package. All 1,166 runs without a defect, 23 of them on files, had equal
+fingerprints, end times, task counts and generator states. No loop over a map in the cores depends on its order, and no core reads a clock.
+
+Which unsynced blocks a crash keeps still depends on map order and on Pebble's background work. That changes no schedule, and can fail
+a run only by revealing a faulty recovery. `TestMissingSyncOfFilesIsCaught` did depend on that selection, and now drops every unsynced block.
