@@ -155,7 +155,6 @@ func (c *connection) handleMessage(message []byte) error {
 }
 
 func (c *connection) runTick() {
-	c.window.runTick()
 	c.isAcknowledgementDue = c.receivedCount > 0
 	if c != c.link.current || len(c.window.unacknowledged) > 0 {
 		c.silentTickCount++

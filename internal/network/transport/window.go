@@ -28,9 +28,7 @@ const (
 type sendWindow struct {
 	unacknowledged      []sentFrame
 	unacknowledgedBytes int
-	// tickBytes were unacknowledged at some time in the current tick.
-	tickBytes      int
-	acknowledgedAt time.Time
+	acknowledgedAt      time.Time
 	// frameTime is the smoothed transmission time of a full frame, or 0 if that is unknown.
 	frameTime, minRoundTrip time.Duration
 }
@@ -40,14 +38,6 @@ type sentFrame struct {
 	sizeBytes int
 	// isPaired says that the frame is full and was written together with its predecessor.
 	isPaired bool
-}
-
-// runTick discards the capacity of a nearly idle path, which can change unnoticed.
-func (w *sendWindow) runTick() {
-	if w.tickBytes < fullFrameBytes {
-		w.frameTime = 0
-	}
-	w.tickBytes = w.unacknowledgedBytes
 }
 
 // getAvailableBytes returns 0 or at least two frames, so that a window that is always full still gets samples.
@@ -65,7 +55,6 @@ func (w *sendWindow) getAvailableBytes(queueDelay time.Duration) int {
 func (w *sendWindow) recordSend(frame sentFrame) {
 	w.unacknowledged = append(w.unacknowledged, frame)
 	w.unacknowledgedBytes += frame.sizeBytes
-	w.tickBytes += frame.sizeBytes
 }
 
 // recordAcknowledgement removes frameCount > 0 frames. now excludes the time for which the peer held its answer.
