@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"encoding/base64"
 	"io"
 	"net/http"
 	"regexp"
@@ -21,6 +22,11 @@ import (
 )
 
 var getDescription = sync.OnceValue(func() *openapi3.T {
+	// Under the race detector, the default regular expression takes seconds for one large file.
+	openapi3.DefineStringFormatValidator("byte", openapi3.NewCallbackValidator(func(text string) error {
+		_, err := base64.StdEncoding.Strict().DecodeString(text)
+		return err
+	}))
 	description, err := openapi3.NewLoader().LoadFromFile("../../../api/openapi.yaml")
 	if err == nil {
 		err = description.Validate(context.Background())
