@@ -14,6 +14,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
+	"github.com/rookline/lockcell/internal/testing/iterations"
 )
 
 func TestCountersCrossIntegerBoundaries(t *testing.T) {
@@ -155,7 +156,7 @@ func TestConcurrentReadsHaveExactRevisions(t *testing.T) {
 			}
 		})
 	}
-	for range 3000 {
+	for range iterations.ScaleCount(3000) {
 		h.requireSuccess(newPutRequest("/f", nil), newRequest(&wire.CloseSession{SessionId: h.openSession("")}))
 		h.requireSuccess(newDeleteRequest("/f"))
 	}

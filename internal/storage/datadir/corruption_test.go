@@ -16,6 +16,7 @@ import (
 	"github.com/rookline/lockcell/internal/storage/kv"
 	"github.com/rookline/lockcell/internal/storage/pebblestore"
 	"github.com/rookline/lockcell/internal/testing/disktest"
+	"github.com/rookline/lockcell/internal/testing/iterations"
 )
 
 func findStateFile(t *testing.T, fs *disktest.FS, suffix string) string {
@@ -100,7 +101,7 @@ func TestFullDiskFailsCommitInsteadOfStallingIt(t *testing.T) {
 // TestBitFlipInAnyFileIsCorruptionOrHarmless has one exception: Pebble takes damage in its manifest
 // for a torn tail, and opens an older state. The log repairs that, or the replica sees the gap.
 func TestBitFlipInAnyFileIsCorruptionOrHarmless(t *testing.T) {
-	const flipsPerFile = 60
+	flipsPerFile := iterations.ScaleCount(60)
 	fs := disktest.NewFS()
 	populateDirectory(t, testPath, Options{FS: fs, LogSegmentBytes: 16 << 10})
 	detectedCount := 0

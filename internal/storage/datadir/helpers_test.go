@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strconv"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -33,10 +34,17 @@ func openDirectory(t testing.TB, path string, options Options) *Directory {
 
 func formatKey(index uint64) []byte { return fmt.Appendf(nil, "key/%08d", index) }
 
+// valueByIndex caches the results of generateValue, whose generator is very slow under the race detector.
+var valueByIndex sync.Map
+
 // generateValue returns inline values for odd indexes and separated values for even ones.
 func generateValue(index uint64) []byte {
+	if cached, found := valueByIndex.Load(index); found {
+		return []byte(cached.(string))
+	}
 	value := make([]byte, 3000-2950*(index%2))
 	_, _ = rand.NewChaCha8([32]byte{byte(index), byte(index >> 8)}).Read(value)
+	valueByIndex.Store(index, string(value))
 	return value
 }
 

@@ -18,6 +18,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/storage/kv"
 	"github.com/rookline/lockcell/internal/testing/disktest"
+	"github.com/rookline/lockcell/internal/testing/iterations"
 )
 
 const snapshotIndex = 40
@@ -176,22 +177,24 @@ func checkPowerLosses(t *testing.T, skipsSync func(path string) bool, unsyncedPe
 
 func TestPowerLossAtEveryWriteKeepsOldOrNewContent(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, checkPowerLosses(t, func(string) bool { return false }, 0, 50, 100))
+	unsyncedPercents := []int{50, 0, 100}
+	require.NoError(t, checkPowerLosses(t, func(string) bool { return false }, unsyncedPercents[:iterations.ScaleCount(len(unsyncedPercents))]...))
 }
 
 func TestPowerLossCheckDetectsEachMissingSync(t *testing.T) {
-	for name, pattern := range map[string]string{
-		"parent directory":   `^/cell$`,
-		"data directory":     `^` + testPath + `$`,
-		"metadata file":      `/metadata\.new$`,
-		"metadata rename":    `/replica-data$`,
-		"snapshot file":      `/state-\w{12}/.*\.blob$`,
-		"snapshot directory": `/state-\w{12}$`,
-		"flushed table":      `/state-initial/.*\.sst$`,
-	} {
-		err := checkPowerLosses(t, regexp.MustCompile(pattern).MatchString, 0)
-		require.Error(t, err, name)
-		t.Logf("%s: %v", name, err)
+	syncs := []struct{ name, pattern string }{
+		{"parent directory", `^/cell$`},
+		{"data directory", `^` + testPath + `$`},
+		{"metadata file", `/metadata\.new$`},
+		{"metadata rename", `/replica-data$`},
+		{"snapshot file", `/state-\w{12}/.*\.blob$`},
+		{"snapshot directory", `/state-\w{12}$`},
+		{"flushed table", `/state-initial/.*\.sst$`},
+	}
+	for _, skipped := range syncs[:iterations.ScaleCount(len(syncs))] {
+		err := checkPowerLosses(t, regexp.MustCompile(skipped.pattern).MatchString, 0)
+		require.Error(t, err, skipped.name)
+		t.Logf("%s: %v", skipped.name, err)
 	}
 }
 
@@ -219,7 +222,7 @@ func (f ioFault) checkLifecycles(t *testing.T) {
 	stream, failureCount := createSnapshotStream(t, snapshotIndex), 0
 	stride := 1
 	if testing.Short() {
-		stride = 7
+		stride = 23
 	}
 	for limit := int64(1); ; limit += int64(stride) {
 		var count atomic.Int64

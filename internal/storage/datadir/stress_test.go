@@ -18,9 +18,10 @@ import (
 
 	"github.com/rookline/lockcell/internal/storage/kv"
 	"github.com/rookline/lockcell/internal/testing/disktest"
+	"github.com/rookline/lockcell/internal/testing/iterations"
 )
 
-var restartCount = flag.Int("restart-count", 100, "number of restarts in TestFaultsDuringCompactionsKeepDurablePrefix; a third of it with -short")
+var restartCount = flag.Int("restart-count", 100, "number of restarts in TestFaultsDuringCompactionsKeepDurablePrefix; a fifth of it with -short")
 
 // ringKeyCount keys are overwritten in a scattered cycle, which keeps compactions busy.
 const ringKeyCount = 1009
@@ -42,7 +43,8 @@ func checkRing(store kv.Store) (appliedIndex uint64, err error) {
 		appliedIndex = binary.BigEndian.Uint64(value)
 		return nil
 	})
-	for index := appliedIndex; err == nil && index > 0 && index+ringKeyCount > appliedIndex; index-- {
+	checkedCount := uint64(iterations.ScaleCount(ringKeyCount)) // Under the race detector, Pebble records a stack trace in each Get.
+	for index := appliedIndex; err == nil && index > 0 && index+checkedCount > appliedIndex; index-- {
 		isEqual := false
 		if _, err = view.Get(formatRingKey(index), func(value []byte) error {
 			isEqual = bytes.Equal(value, generateValue(index))
@@ -72,11 +74,9 @@ func TestFaultsDuringCompactionsKeepDurablePrefix(t *testing.T) {
 	t.Parallel()
 	fs, random := disktest.NewFS(), rand.New(rand.NewPCG(1, 1))
 	var durableIndex uint64
-	count := *restartCount
-	if testing.Short() {
-		count /= 3
-	}
-	for restart := range count {
+	// The progress between two faults depends on how many operations the reader gets, so there can be additional restarts.
+	const minDurableIndex = 3 * ringKeyCount
+	for restart := 0; restart < iterations.ScaleCount(*restartCount) || durableIndex <= minDurableIndex && restart < 3**restartCount; restart++ {
 		directory, err := Open(testPath, Options{FS: fs, FlushInterval: time.Millisecond})
 		require.NoError(t, err)
 		state := directory.state.Load()
@@ -116,5 +116,5 @@ func TestFaultsDuringCompactionsKeepDurablePrefix(t *testing.T) {
 		_ = directory.Close()
 		reader.Wait()
 	}
-	require.Greater(t, durableIndex, uint64(3*ringKeyCount))
+	require.Greater(t, durableIndex, uint64(minDurableIndex))
 }

@@ -12,6 +12,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/testing/iterations"
 )
 
 func formatNumber(number uint64) []byte { return binary.BigEndian.AppendUint64(nil, number) }
@@ -116,7 +118,7 @@ func TestCachedReadsSeeEveryCommittedBatch(t *testing.T) {
 			}
 		})
 	}
-	for index := range uint64(commitCount) {
+	for index := range uint64(iterations.ScaleCount(commitCount)) {
 		commit(index + 1)
 		runtime.Gosched()
 	}

@@ -13,6 +13,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/testing/iterations"
 )
 
 // positionKey lies above every key of drawKey.
@@ -85,7 +87,7 @@ func readRandomly(t *testing.T, reader Reader, seed uint64) (results []string) {
 }
 
 func TestViewsStayUnchangedAcrossCommitsAndFlushes(t *testing.T) {
-	for seed := range uint64(60) {
+	for seed := range uint64(iterations.ScaleCount(60)) {
 		random, expected := rand.New(rand.NewPCG(seed, 0)), NewMemoryStore()
 		store := NewWriteBehindStore(NewMemoryStore(), NewCache(0), contextLifetime{t.Context()})
 		var views [][2]View
