@@ -14,8 +14,8 @@ var (
 	healthRefusalPattern  = regexp.MustCompile(`would lose (the|its) majority|reachable, caught-up voter`)
 )
 
-// repeatWhileMatching calls run until it succeeds, or fails with an error that pattern does not match.
-func repeatWhileMatching(t testing.TB, pattern *regexp.Regexp, run func() (string, error)) (output string, err error) {
+// RepeatWhileMatching calls run until it succeeds, or fails with an error that pattern does not match.
+func RepeatWhileMatching(t testing.TB, pattern *regexp.Regexp, run func() (string, error)) (output string, err error) {
 	t.Helper()
 	WaitUntil(t, func() error {
 		if output, err = run(); err != nil && pattern.MatchString(err.Error()) {
@@ -32,7 +32,7 @@ func repeatWhileMatching(t testing.TB, pattern *regexp.Regexp, run func() (strin
 func RunMemberCommand(t testing.TB, cell *Cell, arguments ...string) (string, error) {
 	t.Helper()
 	attemptCount := 0
-	output, err := repeatWhileMatching(t, unknownOutcomePattern, func() (string, error) {
+	output, err := RepeatWhileMatching(t, unknownOutcomePattern, func() (string, error) {
 		if attemptCount++; attemptCount == 2 { // The first attempt may have removed the replica that --endpoints selects.
 			arguments = append(slices.Clip(arguments), "--endpoints="+strings.Join(cell.Endpoints(), ","))
 		}
@@ -48,7 +48,7 @@ func RunMemberCommand(t testing.TB, cell *Cell, arguments ...string) (string, er
 // for the health of a member, which a stall of that member's process explains.
 func RequireMemberCommand(t testing.TB, cell *Cell, arguments ...string) string {
 	t.Helper()
-	output, err := repeatWhileMatching(t, healthRefusalPattern, func() (string, error) { return RunMemberCommand(t, cell, arguments...) })
+	output, err := RepeatWhileMatching(t, healthRefusalPattern, func() (string, error) { return RunMemberCommand(t, cell, arguments...) })
 	require.NoError(t, err)
 	return output
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -26,6 +27,14 @@ func removeRecords(t *testing.T, members ...*localcell.Replica) {
 	for _, member := range members {
 		require.NoError(t, continuity.RemoveFiles(continuity.DefaultDirectory, member.DataDirectory))
 	}
+}
+
+// confirmDisks runs "lockcell confirm-disks" on a running majority. It repeats the command after the refusal that a stalled replica causes.
+func confirmDisks(t *testing.T, cell *celltest.Cell, flags ...string) (string, error) {
+	t.Helper()
+	return celltest.RepeatWhileMatching(t, regexp.MustCompile("reaches no majority"), func() (string, error) {
+		return celltest.RunCommand(t, cell, append([]string{"confirm-disks"}, flags...)...)
+	})
 }
 
 // rolledBackCell is a stopped cell whose last write and lock grant are only on holders, a minority.
@@ -104,9 +113,10 @@ func TestConfirmedOldDiskReissuesNoSequencerAndTheLostDataIsKept(t *testing.T) {
 	removeRecords(t, cell.rolledBack)
 	celltest.StartReplicas(t, cell.others...)
 	celltest.WaitForProblem(t, cell.rolledBack, "lockcell confirm-disks --accept-data-loss")
-	_, err = celltest.RunCommand(t, cell.Cell, "confirm-disks")
+	_, err = confirmDisks(t, cell.Cell)
 	require.ErrorContains(t, err, "--accept-data-loss")
-	celltest.RequireCommand(t, cell.Cell, "confirm-disks", "--accept-data-loss")
+	_, err = confirmDisks(t, cell.Cell, "--accept-data-loss")
+	require.NoError(t, err)
 
 	user := celltest.ConnectClient(t, cell.Endpoints()...)
 	lock := celltest.AcquireLock(t, user, "/lock")
@@ -202,7 +212,9 @@ func TestBareMajorityServesAfterARebootOnceConfirmed(t *testing.T) {
 					}
 					return nil
 				})
-				require.Contains(t, celltest.RequireCommand(t, cell, "confirm-disks"), "The primary is")
+				output, err := confirmDisks(t, cell)
+				require.NoError(t, err)
+				require.Contains(t, output, "The primary is")
 			}
 			load.WaitForProgress()
 			load.Stop()
