@@ -22,6 +22,8 @@ again in two short runs on new machines, so the causes below come from profiles,
 | Driver, Python | One backoff for all calls, and a return to a stopped replica. The driver now has Python's 2 s timeout and order of replicas |
 | Driver | 2 calls in flight instead of 16 after a slow call. With 16, one pass over 1,500 connections takes longer than a renewal's timeout |
 
+The delay of refusals was [later removed](socket-mechanisms.md).
+
 A fixed limit on the request rate was rejected, because machines of one size differed by a factor of two. Renewals cannot be given priority in the
 replica: they share a connection with other calls, and most of a request's cost is paid before or after its handler.
 

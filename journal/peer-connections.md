@@ -41,3 +41,5 @@ margin plus three frames. It has not been timed on a real link. Above about 100 
 **A wrong guess.** A new connection first started at 512 KiB, so that a new primary could send its backlog at once. With four
 writers of 256 KiB on links of 1 MiB/s, that hid the heartbeats for 0.5 s, and the cell had two elections in that time. A new or idle
 connection now starts at 128 KiB, its first sample replaces the estimate, and each frame of an append counts as a sign of life.
+
+The reset of an idle connection was [later removed](socket-mechanisms.md).
