@@ -60,6 +60,8 @@ type apiResponse struct {
 	statusCode  int
 	header      http.Header
 	body        []byte
+	// isRepetition is set if an earlier attempt had an unknown outcome.
+	isRepetition bool
 	// err is a transport error or a violation of the OpenAPI description.
 	err error
 }
@@ -85,13 +87,17 @@ func (c *apiClient) send(requestLine, body string, headers ...string) *apiRespon
 	return c.sendWithContext(c.t.Context(), requestLine, body, headers...)
 }
 
-// sendWithContext repeats a denied request that the gateway had resent, as it does after any election. The cell
-// stores no denial, so the gateway cannot know that the first copy was denied too.
+// sendWithContext repeats a request after the two unknown outcomes that need no fault: the denial of a copy that the
+// gateway has resent after an election, and the withdrawal of a waiter that a slow sync has delayed for outageTimeout.
 func (c *apiClient) sendWithContext(ctx context.Context, requestLine, body string, headers ...string) (response *apiResponse) {
 	const maxAttemptCount = 10
-	for range maxAttemptCount {
+	for attempt := range maxAttemptCount {
+		startTime := time.Now()
 		response = c.sendRequest(c.newRequest(ctx, requestLine, strings.NewReader(body), headers...))
-		if response.statusCode != http.StatusServiceUnavailable || !bytes.Contains(response.body, []byte("may have taken effect; the last one failed")) {
+		response.isRepetition = attempt > 0
+		isDeniedCopy := bytes.Contains(response.body, []byte("may have taken effect; the last one failed"))
+		isSlowWithdrawal := bytes.Contains(response.body, []byte("may still hold or await")) && time.Since(startTime) >= outageTimeout
+		if response.statusCode != http.StatusServiceUnavailable || !isDeniedCopy && !isSlowWithdrawal {
 			break
 		}
 	}

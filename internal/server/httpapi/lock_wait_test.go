@@ -114,9 +114,12 @@ func TestTimeoutConcurrentWithGrant(t *testing.T) {
 		wait := lock.startWait(t.Context(), lock.apiClient, 10, headers...)
 		time.Sleep(time.Duration(iteration) * time.Millisecond / 3)
 		lock.release()
-		if response := <-wait; response.statusCode == http.StatusOK {
+		switch response := <-wait; {
+		case response.statusCode == http.StatusOK:
 			lock.releaseLock("/l", lock.waiterID, response.getField("sequencer"))
-		} else {
+		case response.isRepetition && headers == nil && strings.Contains(string(response.body), "already_held"):
+			lock.releaseLock("/l", lock.waiterID, fmt.Sprint(response.requireError(http.StatusConflict, "already_held").Sequencer))
+		default:
 			response.requireError(http.StatusConflict, "lock_held")
 		}
 		lock.sequencer = lock.acquireLock("/l", lock.holderID)
