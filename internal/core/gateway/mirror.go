@@ -12,10 +12,6 @@ import (
 // them, from their lowest revision. If the result is incomplete, or does not fit a client's share of the memory, the
 // batch has no update, and the mirror reads at its own rate.
 
-// maxMirrorsPerRead bounds the packets that one queue puts ahead of ordinary responses: the next read needs a message
-// to another replica, which waits behind them. See journal/mirrors.md.
-const maxMirrorsPerRead = 768
-
 type mirrorKey struct {
 	path, principal string
 	isOperator      bool
@@ -39,9 +35,11 @@ func (g *Gateway) enqueueMirror(w *watchCall, eventRevision uint64) {
 	}
 }
 
+// getFirstMirrors returns the watches that one read serves. The next read needs a message to another replica, which waits
+// behind their packets. See journal/mirrors.md.
 func (g *Gateway) getFirstMirrors(key mirrorKey) []*watchCall {
 	watches := g.mirrorQueues[key]
-	return watches[:min(len(watches), maxMirrorsPerRead)]
+	return watches[:min(len(watches), maxStepsPerRound)]
 }
 
 func (g *Gateway) readMirrorUpdate(key mirrorKey) {

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// maxStepsPerRound bounds the calls of openRead.advance for one queue in one Flush.
-	maxStepsPerRound = 1024
+	// maxStepsPerRound bounds the packets that one queue of open reads, mirrors or status pushes puts ahead of ordinary responses.
+	maxStepsPerRound = 768
 	// bucketCount spreads the progress notifications over time.
 	bucketCount = 50
 )

@@ -182,12 +182,11 @@ func (w *watchCall) sendEvents(g *Gateway, events []*wire.Event, cursor uint64) 
 
 // measureBatch returns how many events fit one frame. It splits a revision only if that revision alone is too large.
 func measureBatch(events []*wire.Event) (count, sizeBytes int) {
-	const eventHeaderBytes = 3 // field number and length in a WatchBatch
 	for index, event := range events {
 		if event.Revision != events[count].Revision {
 			count = index
 		}
-		if sizeBytes += eventHeaderBytes + event.SizeVT(); sizeBytes > maxBatchBytes {
+		if sizeBytes += (&wire.WatchBatch{Events: events[index : index+1]}).SizeVT(); sizeBytes > maxBatchBytes {
 			return cmp.Or(count, index), sizeBytes
 		}
 	}

@@ -168,7 +168,7 @@ func (c *testClient) getLastBatch() *wire.WatchBatch {
 
 func TestMirrorsShareBoundedReadsAndAllReachTheLastRevision(t *testing.T) {
 	h := newHarness(t, Limits{})
-	for range maxMirrorsPerRead + 1 {
+	for range maxStepsPerRound + 1 {
 		h.connect().send(newWatch(&wire.Watch{Path: "/a", Recursive: true, TreeUpdates: true}))
 	}
 	h.runUntilIdle()
@@ -177,7 +177,7 @@ func TestMirrorsShareBoundedReadsAndAllReachTheLastRevision(t *testing.T) {
 	for len(h.clients[0].responses) == 1 {
 		h.runRound()
 	}
-	require.Len(t, h.clients[maxMirrorsPerRead].responses, 1)
+	require.Len(t, h.clients[maxStepsPerRound].responses, 1)
 	expectedRevision := h.mutate(newPut(1, "/a/second")).Revision
 	h.runUntilIdle()
 	require.LessOrEqual(t, h.taskCount, 4)

@@ -44,7 +44,8 @@ func (r *Router) requestReadIndex() {
 		reads.fresh = nil
 		return
 	}
-	isOverdue := r.now >= reads.getRetryTime()
+	retryTime, needsRetry := reads.getRetryTime()
+	isOverdue := needsRetry && r.now >= retryTime
 	if len(reads.fresh) == 0 && !isOverdue {
 		return
 	}
@@ -79,14 +80,11 @@ func (reads *reader) findUnhedgedGroup() *readGroup {
 }
 
 // getRetryTime returns the time of the next request to all voters.
-func (reads *reader) getRetryTime() time.Duration {
+func (reads *reader) getRetryTime() (retryTime time.Duration, isNeeded bool) {
 	if group := reads.findUnhedgedGroup(); group != nil {
-		return group.answeredAt + HedgeDelay
+		return group.answeredAt + HedgeDelay, true
 	}
-	if slices.ContainsFunc(reads.groups, func(group readGroup) bool { return !group.isConfirmed }) {
-		return reads.sentAt + readRetryInterval
-	}
-	return never
+	return reads.sentAt + readRetryInterval, slices.ContainsFunc(reads.groups, func(group readGroup) bool { return !group.isConfirmed })
 }
 
 // receiveReadIndex accepts an index from the primary of any term, since the confirmation decides whether it is valid.

@@ -8,7 +8,6 @@
 package router
 
 import (
-	"math"
 	"time"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -17,14 +16,10 @@ import (
 const (
 	// CallTimeout is how long a request may wait for a primary and its result.
 	CallTimeout = 10 * time.Second
-	// TickInterval is the longest permitted time between two calls of Router.Flush.
-	TickInterval = 25 * time.Millisecond
 	// readRetryInterval spaces the requests for a read that all voters have failed to confirm, and those to a late confirmer.
 	readRetryInterval = 250 * time.Millisecond
 	// HedgeDelay is how long a replica waits for the confirmation of its preferred peer before it asks all voters.
 	HedgeDelay = 4 * time.Millisecond
-
-	never = time.Duration(math.MaxInt64)
 )
 
 // Call is a validated request and the function that receives its response, exactly once.
@@ -77,8 +72,8 @@ type Router struct {
 	nonce   uint64
 	effects Effects
 
-	now, nextTick time.Duration
-	view          View
+	now  time.Duration
+	view View
 	// target is the last view with a primary, to which the pending requests were sent.
 	target    View
 	forwarder forwarder
@@ -167,11 +162,8 @@ func (r *Router) Step(peer string, message *wire.PeerMessage) {
 
 // Flush runs due timers and sends what is pending.
 func (r *Router) Flush() {
-	if r.now >= r.nextTick {
-		r.nextTick = r.now + TickInterval/2
-		r.checkLaneTimeouts()
-		r.expireReads()
-	}
+	r.checkLaneTimeouts()
+	r.expireReads()
 	if r.view.Primary != "" {
 		r.requestReadIndex()
 		r.sendQueued()
@@ -180,14 +172,10 @@ func (r *Router) Flush() {
 
 // NextWakeup returns the time at which Flush is due without further input.
 func (r *Router) NextWakeup() time.Duration {
-	switch {
-	case len(r.forwarder.callByToken)+len(r.reader.groups)+len(r.reader.fresh) == 0:
-		return never
-	case r.view.Primary == "":
-		return r.nextTick
-	default:
-		return min(r.nextTick, r.reader.getRetryTime())
+	if retryTime, isNeeded := r.reader.getRetryTime(); isNeeded && r.view.Primary != "" {
+		return retryTime
 	}
+	return r.now + readRetryInterval // The other timeouts are seconds long.
 }
 
 func (r *Router) newUnavailableResponse() *wire.Response {

@@ -9,7 +9,10 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
-const testNonce = 7
+const (
+	testNonce = 7
+	timeStep  = 25 * time.Millisecond
+)
 
 // fixture records the effects of the router of the replica "gateway".
 type fixture struct {
@@ -59,7 +62,7 @@ func (f *fixture) submit(request *wire.Request) *Call {
 
 func (f *fixture) advanceTime(duration time.Duration) {
 	for deadline := f.now + duration; f.now < deadline; f.router.Flush() {
-		f.now = min(f.now+TickInterval, deadline)
+		f.now = min(f.now+timeStep, deadline)
 		f.router.Advance(f.now)
 	}
 }
@@ -88,7 +91,7 @@ func TestSlowPrimaryGetsNoResend(t *testing.T) {
 		f.submit(newWrite(0))
 	}
 	for _, token := range f.takeSentTokens() {
-		f.advanceTime(laneStallTimeout - TickInterval)
+		f.advanceTime(laneStallTimeout - timeStep)
 		f.router.Complete(token, &wire.Response{})
 	}
 	require.Len(t, f.responses, 4)
@@ -104,7 +107,7 @@ func TestStalledLaneResendsWithTheSameRequestID(t *testing.T) {
 	for resendCount := range 3 {
 		f.advanceTime(laneStallTimeout)
 		require.Len(t, f.commands, 1+resendCount)
-		f.advanceTime(TickInterval)
+		f.advanceTime(timeStep)
 		require.Len(t, f.commands, 2+resendCount)
 	}
 	for _, command := range f.commands {
@@ -151,9 +154,9 @@ func TestTimeoutIsRetryableOnlyIfNoMutationWasSent(t *testing.T) {
 	} {
 		f := newFixture(t, test.view)
 		call := f.submit(test.request)
-		f.advanceTime(CallTimeout - TickInterval)
+		f.advanceTime(CallTimeout - timeStep)
 		require.Empty(t, f.responses, "%+v", test)
-		f.advanceTime(TickInterval)
+		f.advanceTime(timeStep)
 		f.router.Complete(1, &wire.Response{})
 		require.Equal(t, test.expected, f.responses[call].GetError().GetCode(), "%+v", test)
 		require.Zero(t, f.router.forwarder.lanes[laneSmall].sentBytes)
@@ -252,7 +255,7 @@ func TestUnansweredCallRetainsFewFinishedOnes(t *testing.T) {
 	for range 100 {
 		f.router.Complete(f.submit(newWrite(0)).token, &wire.Response{})
 	}
-	f.advanceTime(TickInterval)
+	f.advanceTime(timeStep)
 	require.Len(t, f.router.forwarder.lanes[laneSmall].sent, 1)
 }
 
