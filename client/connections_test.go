@@ -314,8 +314,8 @@ func TestNewSkipsSilentEndpoints(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		silenceEndpoints(f, f.cell.Endpoints[1:]...)
-		// The four staggers double from at most 750 ms.
-		const maxDelay = (750 + 1500 + 3000 + 6000) * time.Millisecond
+		// Each of the four staggers is at most 750 ms.
+		const maxDelay = 4 * 750 * time.Millisecond
 		for range 20 {
 			connected, err := client.New(f.newContext(maxDelay), client.Config{Endpoints: f.cell.Endpoints, Dialer: f.network.Dial})
 			require.NoError(t, err)

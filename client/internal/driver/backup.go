@@ -10,11 +10,7 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
-const (
-	backupRetryDelay = 250 * time.Millisecond
-	// backupReadTimeout exceeds the time for which a gateway waits for a primary.
-	backupReadTimeout = 30 * time.Second
-)
+const backupRetryDelay = 250 * time.Millisecond
 
 // SaveBackup passes the chunks of one backup to consume. It uses a connection of its own, so that TCP
 // flow control paces the gateway and no renewal waits behind a chunk. It retries only before the first
@@ -80,7 +76,7 @@ func (d *Driver) transferBackup(ctx context.Context, address string, consume fun
 }
 
 func readBackupResponse(s *socket) (*wire.Response, error) {
-	timer := time.AfterFunc(backupReadTimeout, s.close)
+	timer := time.AfterFunc(clientcore.MaxSilenceTimeout, s.close)
 	defer timer.Stop()
 	response := &wire.Response{}
 	if err := s.readMessage(response); err != nil {

@@ -11,9 +11,6 @@ const (
 	dialDelay = time.Second
 	// stormDialDelay applies once every endpoint has failed, because all other clients are then dialing too.
 	stormDialDelay = 8 * time.Second
-	// failureRetention is how long other endpoints are preferred to one that failed. A failed primary thus
-	// restarts without clients, which makes it the next primary, whose failure then moves no client.
-	failureRetention = time.Minute
 )
 
 // endpoint is one configured address, with at most one connection or dial.
@@ -34,10 +31,6 @@ type endpoint struct {
 
 func (e *endpoint) isIdle() bool { return e.connection == nil && !e.isDialing }
 
-func (e *endpoint) hasFailedRecently(now time.Duration) bool {
-	return e.failureCount > 0 && now < e.retryAt+failureRetention
-}
-
 func (e *endpoint) recordDelay(delay time.Duration) { e.delay = max(e.delay/2, delay) }
 
 func (p *Pool) recordFailure(e *endpoint, now time.Duration) {
@@ -53,7 +46,6 @@ type dialReason uint8
 
 const (
 	reasonNone dialReason = iota
-	reasonUnusableStandby
 	// reasonDegraded means that calls are served, but without a standby or not by the gateway that should.
 	reasonDegraded
 	reasonAllStalled
@@ -98,8 +90,6 @@ func (p *Pool) getDialReason(now time.Duration) (reason dialReason, meanDelay ti
 		}
 		// The rate of handshakes is thus in proportion to the cell's request rate, and not to its number of clients.
 		return reasonDegraded, max(meanDelay, 2*p.dials.callInterval)
-	case p.countConnectionsBefore(rankStalled, now) < targetConnectionCount:
-		return reasonUnusableStandby, 2 * stallPenalty
 	default:
 		return reasonNone, 0
 	}
@@ -118,17 +108,12 @@ func (p *Pool) isInStorm() bool { return p.dials.failureCount > len(p.endpoints)
 func (p *Pool) maybeDial(now time.Duration) time.Duration {
 	s := &p.dials
 	if reason, meanDelay := p.getDialReason(now); reason != s.reason {
-		dialAt := now + p.addJitter(meanDelay)
-		// Gateways that alternate between two faults must not postpone the dial.
-		if min(reason, s.reason) == reasonDegraded && max(reason, s.reason) == reasonAllStalled {
-			dialAt = min(dialAt, s.dialAt)
-		}
 		// Failed dials of a standby must not delay one that calls need. A connection that was opened
 		// in a storm still does, because it probably only looks silent.
 		if s.pendingCount == 0 && (reason == reasonNoConnection || (reason > max(s.reason, reasonDegraded) && s.failureCount > 0)) {
 			s.backoffUntil = 0
 		}
-		s.reason, s.dialAt = reason, dialAt
+		s.reason, s.dialAt = reason, now+p.addJitter(meanDelay)
 	}
 	if s.reason == reasonNone {
 		return Never
@@ -148,9 +133,9 @@ func (p *Pool) maybeDial(now time.Duration) time.Duration {
 		return target.retryAt
 	}
 	// A paused replica accepts connections and never answers, so a slow dial is joined by another.
-	stagger := stormDialDelay
-	if !p.isInStorm() {
-		stagger = dialDelay / 2 << min(s.pendingCount, 3)
+	stagger := dialDelay / 2
+	if p.isInStorm() {
+		stagger = stormDialDelay
 	}
 	target.isDialing, target.dialedAt, s.backoffUntil = true, now, now+p.addJitter(stagger)
 	s.pendingCount++
@@ -159,17 +144,14 @@ func (p *Pool) maybeDial(now time.Duration) time.Duration {
 }
 
 // selectEndpoint returns the idle endpoint to dial, or nil: home if calls are being served, else a random one
-// that has not failed recently, else the one that failed longest ago.
+// that has never failed, else the one that failed longest ago. A failed primary thus restarts without clients, which
+// makes it the next primary, whose failure then moves no client.
 func (p *Pool) selectEndpoint(now time.Duration) (selected *endpoint) {
 	if p.dials.reason == reasonDegraded && p.isHomeMissing() {
 		return p.home
 	}
 	for _, index := range p.config.Random.Perm(len(p.endpoints)) {
-		switch e := &p.endpoints[index]; {
-		case !e.isIdle():
-		case !e.hasFailedRecently(now):
-			return e
-		case selected == nil || e.retryAt < selected.retryAt:
+		if e := &p.endpoints[index]; e.isIdle() && (selected == nil || e.retryAt < selected.retryAt) {
 			selected = e
 		}
 	}

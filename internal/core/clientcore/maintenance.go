@@ -16,7 +16,8 @@ const (
 	// that. It exceeds the default renewal interval, so that renewals replace those probes.
 	keepaliveInterval = 5 * time.Second
 	minSilenceTimeout = 3 * time.Second
-	maxSilenceTimeout = 30 * time.Second
+	// MaxSilenceTimeout exceeds the time for which a gateway waits for a primary.
+	MaxSilenceTimeout = 30 * time.Second
 	// extraConnectionRetention is the mean time for which connections stay open when they are no longer needed.
 	// An overloaded cell fails and recovers repeatedly, and must not pay for handshakes each time.
 	extraConnectionRetention = 20 * time.Second
@@ -73,10 +74,10 @@ func (p *Pool) applyTimeout(c *connection, now time.Duration) {
 	case !c.isSilent:
 		// With a fixed timeout, a gateway that is slower would lose every connection before its first reply. The
 		// timeout starts now, so that a client that was itself paused reads its socket first.
-		timeout := min(max(3*c.endpoint.delay, minSilenceTimeout)+4*c.getSendInterval(), maxSilenceTimeout)
+		timeout := min(max(3*c.endpoint.delay, minSilenceTimeout)+4*c.getSendInterval(), MaxSilenceTimeout)
 		c.isSilent, c.probeDeadline, c.mayHedgeAll = true, now+timeout, p.budget.allowsHedge()
 		p.wakeCalls(c, now)
-	case len(p.connections) == 1 && now < c.probedAt+maxSilenceTimeout && p.hasOtherReachableEndpoint():
+	case len(p.connections) == 1 && now < c.probedAt+MaxSilenceTimeout && p.hasOtherReachableEndpoint():
 		// A cell at its connection limit would not let the client back in.
 		c.probeDeadline, p.dials.backoffUntil = now+minSilenceTimeout, 0
 	default:

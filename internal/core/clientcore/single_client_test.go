@@ -1,0 +1,58 @@
+package clientcore
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// newSingleClient returns an idle client and the gateway of its active connection.
+func newSingleClient() (*fleet, *modelClient, *modelGateway) {
+	f := newFleet(*fleetSeed, 1, 0)
+	return f, f.clients[0], f.gateways[f.clients[0].pool.active.endpoint.index]
+}
+
+func TestGatewayThatFallsSilentAfterAProbeIsDetectedAtTheStall(t *testing.T) {
+	f, c, active := newSingleClient()
+	active.extraDelay = time.Minute
+	var last *Call
+	for range 10 * hedgeCost {
+		last = c.startCall(newRead())
+	}
+	f.runFor(4 * minProbeDelay)
+	active.pausedUntil = f.now + time.Minute
+	f.runFor(stallFactor * minProbeDelay)
+	require.NotNil(t, last.Response)
+}
+
+func TestRenewalIsHedgedWithinASecondAfterAnOverload(t *testing.T) {
+	f, c, active := newSingleClient()
+	c.pool.budget.debt, c.pool.roundTrip.mean = 10*hedgeCost*hedgeCost, maxProbeDelay
+	active.extraDelay = time.Minute
+	f.runFor(wire.DefaultSessionLease)
+	const expectedAge = wire.DefaultSessionLease/renewalsPerLease + wire.MaxRenewalDeferral + time.Second + normalLatency
+	require.LessOrEqual(t, f.takeStatistics().maxLeaseAge, expectedAge)
+}
+
+func TestIdleClientsLeaveTwoStalledGatewaysWithinTheirLease(t *testing.T) {
+	f := newFleet(*fleetSeed, fleetSize, 0)
+	f.gateways[1].extraDelay, f.gateways[2].extraDelay = time.Minute, time.Minute
+	f.runFor(2 * wire.DefaultSessionLease)
+	require.Less(t, logStatistics(t, f).maxLeaseAge, maxSafeLeaseAge)
+}
+
+func TestGatewaysThatResetEveryConnectionAreDialedWithBackoff(t *testing.T) {
+	const duration = 10 * time.Second
+	f, _, _ := newSingleClient()
+	for range duration / networkDelay {
+		for _, g := range f.gateways {
+			g.killProcess()
+			g.isDown = false
+		}
+		f.runFor(networkDelay)
+	}
+	require.Less(t, logStatistics(t, f).handshakeCount, 3*gatewayCount*int(duration/time.Second))
+}
