@@ -73,7 +73,10 @@ func (s *dialSchedule) recordCall(now time.Duration) {
 	s.calledAt = now
 }
 
-func (s *dialSchedule) recordOverload(now time.Duration) { s.overloadedUntil = now + minSilenceTimeout }
+// recordOverload also restarts the retention of extra connections, whose gateways look healthy only while they are idle.
+func (s *dialSchedule) recordOverload(now time.Duration) {
+	s.overloadedUntil, s.retainUntil = now+minSilenceTimeout, 0
+}
 
 func (p *Pool) getDialReason(now time.Duration) (reason dialReason, meanDelay time.Duration) {
 	switch {
