@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/rookline/lockcell/internal/base/defect"
@@ -196,7 +197,7 @@ func (p *Pool) checkProgress(call *Call, now time.Duration) time.Duration {
 	if _, isAwaited := c.copies[call.Request.Tag]; !isAwaited || c.getRank(now) > rankStalled {
 		return now
 	}
-	c.lateness = c.getSendInterval()
+	c.lateness, c.overdueSince = c.getSendInterval(), cmp.Or(c.overdueSince, now)
 	stallTime := call.sentAt + p.getCallStallDelay(call)
 	if now >= stallTime {
 		if now >= c.stalledUntil {
@@ -210,7 +211,7 @@ func (p *Pool) checkProgress(call *Call, now time.Duration) time.Duration {
 		return now
 	}
 	if !c.wasProbedSinceReply {
-		if probeTime := max(max(call.sentAt, c.receivedAt)+p.getProbeDelay(c), c.getFlushTime()); now < probeTime {
+		if probeTime := max(max(call.sentAt, c.receivedAt)+p.getProbeDelay(c), c.getPacedTime()); now < probeTime {
 			return min(probeTime, stallTime)
 		}
 		c.wasProbedSinceReply = true

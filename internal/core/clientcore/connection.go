@@ -50,6 +50,8 @@ type connection struct {
 	unflushedTags []uint64
 	// lateness is how far the latest reply exceeded a prompt one. An overdue call sets it to the whole send interval.
 	lateness time.Duration
+	// overdueSince is 0 unless a call has become overdue since the latest frame.
+	overdueSince time.Duration
 
 	openedAt, flushedAt, receivedAt time.Duration
 	// probeDeadline is 0 unless no frame has arrived since the probe at probedAt. When it passes, the
@@ -95,12 +97,24 @@ func (c *connection) getSendInterval() time.Duration {
 	return time.Duration(c.credit.GetSendIntervalMs()) * time.Millisecond
 }
 
-// getFlushTime returns the earliest time at which buffered frames may leave.
+// getPacedTime returns the earliest time at which the send interval allows a packet.
 //
 // A send interval says that late replies are due to the queue of the gateway's link. Each client then waits in proportion
 // to its own lateness, which keeps that queue short for consensus, and ends with the first prompt reply.
-func (c *connection) getFlushTime() time.Duration {
+func (c *connection) getPacedTime() time.Duration {
 	return min(c.flushedAt+min(latenessFactor*c.lateness, c.getSendInterval()), c.flushDeadline)
+}
+
+// getFlushTime returns the earliest time at which buffered frames may leave.
+//
+// A link that fills suddenly cannot deliver the send interval. If a call is overdue and a later packet is unanswered too,
+// further frames therefore wait in any case, until one arrives or a probe is due.
+func (c *connection) getFlushTime() time.Duration {
+	if c.overdueSince == 0 {
+		return c.getPacedTime()
+	}
+	delay := min(latenessFactor*(c.flushedAt-c.overdueSince), maxProbeDelay)
+	return max(c.getPacedTime(), min(c.flushedAt+delay, c.flushDeadline))
 }
 
 func (p *Pool) sendFrame(c *connection, request *wire.Request) {
@@ -129,7 +143,7 @@ func (p *Pool) sendProbe(c *connection, now time.Duration) {
 		return
 	}
 	p.sendFrame(c, &wire.Request{Tag: p.allocateTag(), Operation: &wire.Request_Ping{Ping: &wire.Ping{}}})
-	c.probedAt = max(now, c.getFlushTime())
+	c.probedAt = max(now, c.getPacedTime())
 	c.flushDeadline = c.probedAt
 	c.probeDeadline = c.probedAt + p.getProbeTimeout(c)
 	p.maintainAt = min(p.maintainAt, c.probeDeadline)
@@ -139,7 +153,7 @@ func (p *Pool) sendProbe(c *connection, now time.Duration) {
 func (p *Pool) HandleResponse(index int, response *wire.Response, now time.Duration) {
 	c := p.endpoints[index].connection
 	previousRank := c.getRank(now)
-	c.receivedAt = now
+	c.receivedAt, c.overdueSince = now, 0
 	if c.probeDeadline != 0 {
 		c.endpoint.recordDelay(now - c.probedAt)
 		if c.isSilent {

@@ -56,3 +56,15 @@ func TestGatewaysThatResetEveryConnectionAreDialedWithBackoff(t *testing.T) {
 	}
 	require.Less(t, logStatistics(t, f).handshakeCount, 3*gatewayCount*int(duration/time.Second))
 }
+
+func TestBusyClientSendsFewPacketsWhileNoneIsAnswered(t *testing.T) {
+	const outage = 250 * time.Millisecond
+	f := newFleet(*fleetSeed, 1, time.Millisecond)
+	f.outageUntil = f.now + outage
+	f.runFor(3 * minProbeDelay)
+	f.takeStatistics()
+	f.runFor(f.outageUntil - f.now)
+	require.LessOrEqual(t, f.packetCount, 3)
+	f.runFor(time.Second)
+	require.LessOrEqual(t, f.takeStatistics().getLatencyPercentile(100), outage+normalLatency)
+}
