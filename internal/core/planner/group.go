@@ -16,7 +16,7 @@ const (
 	external
 )
 
-// setKey names a set of shards. assignee is 0 for the surplus shards and for those without an assignee.
+// setKey names a set of shards. assignee is 0 for those without an assignee.
 type setKey struct {
 	assignee uint64
 	kind     setKind
@@ -36,8 +36,8 @@ type group struct {
 	// sets holds slices, whose order does not depend on the iteration order of a map.
 	sets map[setKey][]uint32
 	// flagged holds the shards that are revoked or failed.
-	flagged            map[uint32]struct{}
-	externalClaimCount int
+	flagged                          map[uint32]struct{}
+	externalClaimCount, surplusCount int
 	// workerBuffer is the memory of round.workers.
 	workerBuffer []worker
 }
@@ -98,12 +98,18 @@ func (g *group) classifyShard(index uint32) {
 	case index >= g.ShardCount && key.assignee == 0:
 		key = setKey{kind: unused}
 	case index >= g.ShardCount:
-		key = setKey{kind: surplus}
+		key.kind = surplus
 	case s.Sequencer != 0 && s.Owner == 0:
 		key.kind = external
 	}
 	if key == s.set {
 		return
+	}
+	if s.set.kind == surplus {
+		g.surplusCount--
+	}
+	if key.kind == surplus {
+		g.surplusCount++
 	}
 	if members := g.sets[s.set]; len(members) > 1 {
 		last := members[len(members)-1]

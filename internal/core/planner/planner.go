@@ -27,14 +27,14 @@ type Planner struct {
 	hasBacklog bool
 }
 
-// Plan returns AssignShards requests with at most wire.MaxShardsPerCommand assignments in all. The caller proposes
+// Plan returns AssignShards requests with at most wire.MaxAssignmentsPerCommand assignments in all. The caller proposes
 // them and calls Plan again once they are answered, after a pause unless HasBacklog is true.
 //
 // The first call for a machine reads every shard. Later calls take time in proportion to the workers of the changed
 // groups and to the changed shards. Plan may run concurrently with machine.Apply.
 func (p *Planner) Plan(machine *state.Machine) (requests []*wire.Request) {
 	p.updateGroups(machine)
-	now, budget := machine.Position().LeaseClock, wire.MaxShardsPerCommand
+	now, budget := machine.Position().LeaseClock, wire.MaxAssignmentsPerCommand
 	for remaining := len(p.versions); remaining > 0 && budget > 0; remaining-- {
 		p.nextIndex = (p.nextIndex + 1) % len(p.versions)
 		current := p.versions[p.nextIndex]

@@ -238,10 +238,13 @@ func (r *round) evict(index uint32, donor *worker, receivers *workerHeap) {
 	receivers.push(receiver)
 }
 
+// revokeSurplus proceeds by worker, so that one request can release all the shards of each.
 func (r *round) revokeSurplus() {
-	indexes := r.sets[setKey{kind: surplus}]
-	for _, index := range indexes[:min(len(indexes), r.budget)] {
-		r.assign(index, nil)
+	for workerIndex := 0; workerIndex < len(r.workers) && r.surplusCount > 0 && r.budget > 0; workerIndex++ {
+		indexes := r.sets[setKey{r.workers[workerIndex].SessionID, surplus}]
+		for _, index := range indexes[:min(len(indexes), r.budget)] {
+			r.assign(index, nil)
+		}
 	}
 }
 

@@ -8,9 +8,11 @@ const (
 	// MaxGroupPathBytes leaves room for the suffixes of GetShardPath and GetWorkerPath.
 	MaxGroupPathBytes = MaxPathBytes - 32
 	MaxWorkerWeight   = 10_000
-	// MaxShardsPerCommand bounds ReleaseShards and AssignShards.
+	// MaxShardsPerCommand bounds ReleaseShards.
 	MaxShardsPerCommand = 256
-	MaxGroupDelayMs     = 3_600_000
+	// MaxAssignmentsPerCommand bounds AssignShards, and thus what the planner achieves in the latency of one write.
+	MaxAssignmentsPerCommand = 1024
+	MaxGroupDelayMs          = 3_600_000
 )
 
 // ShardsDirectory follows a group's path. Its children are the locks of the shards.

@@ -16,7 +16,7 @@ func validateGroupMutation(r *Request) *Error {
 	}
 	if o := r.GetReleaseShards(); o != nil {
 		return cmp.Or(rejectUnknownFields("release_shards", o.unknownFields), validateWorker(o.Path, o.SessionId),
-			validateShardBatch("grants", o.Grants, (*ShardGrant).validate))
+			validateShardBatch("grants", o.Grants, MaxShardsPerCommand, (*ShardGrant).validate))
 	}
 	if o := r.GetReportShardFailure(); o != nil {
 		return cmp.Or(rejectUnknownFields("report_shard_failure", o.unknownFields), validateWorker(o.Path, o.SessionId),
@@ -24,7 +24,7 @@ func validateGroupMutation(r *Request) *Error {
 	}
 	if o := r.GetAssignShards(); o != nil {
 		return cmp.Or(rejectUnknownFields("assign_shards", o.unknownFields), validateGroupPath(o.Path),
-			validateShardBatch("assignments", o.Assignments, (*ShardAssignment).validate))
+			validateShardBatch("assignments", o.Assignments, MaxAssignmentsPerCommand, (*ShardAssignment).validate))
 	}
 	return newMissingArgumentsError()
 }
@@ -94,9 +94,9 @@ func requireInRange(field string, value *uint32, minimum, maximum uint32) *Error
 	return nil
 }
 
-func validateShardBatch[Item any](field string, items []*Item, validate func(*Item) *Error) *Error {
-	if len(items) == 0 || len(items) > MaxShardsPerCommand {
-		return newInvalidError("the number of %s is %d; expected 1 to %d", field, len(items), MaxShardsPerCommand)
+func validateShardBatch[Item any](field string, items []*Item, maxCount int, validate func(*Item) *Error) *Error {
+	if len(items) == 0 || len(items) > maxCount {
+		return newInvalidError("the number of %s is %d; expected 1 to %d", field, len(items), maxCount)
 	}
 	for _, item := range items {
 		if item == nil {
