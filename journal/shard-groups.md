@@ -27,7 +27,7 @@ the events of a group's locks have it.
 
 ## Planning
 
-- The planner keeps a copy of each group, and rereads the blocks of 64 shards whose version has changed. Following events instead would
+- The planner keeps a copy of each group, and rereads the shards whose version has changed. Following events instead would
   have needed a second path for gaps and snapshots. A round is linear in the workers, not in the shards.
 - Shares come from a divisor method (Sainte-Laguë). Rounding exact quotas by largest remainder can move a shard between two workers
   when a third joins.
@@ -77,6 +77,6 @@ but costs 20,000 queue changes for each of 6,000 replacements.
 - The simulation (seeds 60, 80 and 100, with a small step budget) found a release that did not grant. The last release of a leaving worker
   also deleted the worker, which counted as the step's one allowed change. The deletion now counts only in a session's removal.
 - The released `Drain` ended the handlers at once. A fast handler would then release before the planner has queued a successor, so `Drain`
-  now waits up to a second for the revocations.
+  waits for the revocations. A limit of one second on that wait [was a mistake](shard-handover.md).
 - A handler has no error result, and returning early was documented as a retry. Three early returns in a row now count as a failure. The
   report does not release the shard, so a lone worker keeps its sequencer as before.
