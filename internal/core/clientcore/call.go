@@ -295,8 +295,8 @@ func (p *Pool) handleReply(source *connection, sent sentCopy, response *wire.Res
 		source.lateness = lateness
 	}
 	source.wasProbedSinceReply = source.wasProbedSinceReply && now-sent.sentAt > maxProbeDelay
-	if defect.IsEnabled(defect.PaceAfterLateReply) && now-sent.sentAt > maxStallDelay {
-		source.credit = &wire.Credit{SendIntervalMs: uint32(maxProbeDelay.Milliseconds())}
+	if defect.IsEnabled(defect.PaceAfterLateReply) && (now-sent.sentAt > maxStallDelay || source.getSendInterval() > 0) {
+		source.credit, source.lateness = &wire.Credit{SendIntervalMs: uint32(maxProbeDelay.Milliseconds())}, maxProbeDelay
 	}
 	outcome := Pending
 	if !call.HasEnded() {
