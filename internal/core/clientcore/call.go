@@ -296,7 +296,9 @@ func (p *Pool) handleReply(source *connection, sent sentCopy, response *wire.Res
 	}
 	source.wasProbedSinceReply = source.wasProbedSinceReply && now-sent.sentAt > maxProbeDelay
 	if defect.IsEnabled(defect.PaceAfterLateReply) && (now-sent.sentAt > maxStallDelay || source.getSendInterval() > 0) {
-		source.credit, source.lateness = &wire.Credit{SendIntervalMs: uint32(maxProbeDelay.Milliseconds())}, maxProbeDelay
+		for _, c := range p.connections {
+			c.credit, c.lateness = &wire.Credit{SendIntervalMs: uint32(maxProbeDelay.Milliseconds())}, maxProbeDelay
+		}
 	}
 	outcome := Pending
 	if !call.HasEnded() {

@@ -128,7 +128,7 @@ func (p *Pool) maybeDial(now time.Duration) time.Duration {
 	if now < s.overloadedUntil && len(p.connections) >= targetConnectionCount && !p.isHomeMissing() && !p.selectReadTarget(now).status.GetStale() {
 		return s.overloadedUntil
 	}
-	target := p.selectEndpoint(now)
+	target := p.selectEndpoint()
 	if target == nil {
 		return Never
 	}
@@ -149,7 +149,7 @@ func (p *Pool) maybeDial(now time.Duration) time.Duration {
 // selectEndpoint returns the idle endpoint to dial, or nil: home if calls are being served, else a random one
 // that has never failed, else the one that failed longest ago. A failed primary thus restarts without clients, which
 // makes it the next primary, whose failure then moves no client.
-func (p *Pool) selectEndpoint(now time.Duration) (selected *endpoint) {
+func (p *Pool) selectEndpoint() (selected *endpoint) {
 	if p.dials.reason == reasonDegraded && p.isHomeMissing() {
 		return p.home
 	}
