@@ -4,16 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/client"
 )
-
-// HealthRefusalPattern matches the refusal of a change because a member seems unhealthy.
-var HealthRefusalPattern = regexp.MustCompile(`would lose (the|its) majority|reachable, caught-up voter`)
 
 // CompleteChange calls change, a request of an operator, until it succeeds. On a busy machine an election can leave its
 // outcome unknown, and a running member can seem unhealthy. Any other error fails the test.
@@ -25,7 +21,7 @@ func CompleteChange(t testing.TB, change func(ctx context.Context, mayHaveComple
 		if errors.Is(err, client.ErrOutcomeUnknown) {
 			mayHaveCompleted = true
 		} else if err != nil {
-			require.Regexp(t, HealthRefusalPattern, err.Error())
+			require.Regexp(t, healthRefusalPattern, err.Error())
 		}
 		return err
 	})
