@@ -143,6 +143,24 @@ def test_worker_joins_again_if_a_read_finds_its_session_expired(
         wait_until(lambda: worker._has_stopped or list(client.list_shards(GROUP)))
 
 
+def test_worker_opens_a_new_watch_after_an_outage(
+    client: lockcell.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    read_grants = Membership._read_grants
+    watches: list[lockcell.Watch | None] = []
+
+    def fail_first_read(membership: Membership) -> int:
+        watches.append(membership._watch)
+        if len(watches) == 1:
+            raise lockcell.UnavailableError("no replica answered")
+        return read_grants(membership)
+
+    monkeypatch.setattr(Membership, "_read_grants", fail_first_read)
+    with client.join_group(GROUP, serve_shard, shard_count=1, lease=60, **NO_DELAYS):
+        wait_until(lambda: len(watches) > 1)
+    assert watches[1] is not watches[0]
+
+
 def test_worker_opens_its_watch_before_it_joins(
     client: lockcell.Client, monkeypatch: pytest.MonkeyPatch
 ) -> None:

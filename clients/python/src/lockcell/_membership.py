@@ -68,7 +68,7 @@ class Membership:
             while not self._has_ended():
                 with contextlib.suppress(HistoryCompactedError, UnavailableError):
                     self._follow_events()
-            self._watch = None
+                self._watch = None
         except NotFoundError:
             pass  # The session is no longer a worker.
         except SessionExpiredError:  # A read can find that before a renewal does.
