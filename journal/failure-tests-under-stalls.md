@@ -15,6 +15,7 @@ Reading found more: most of these windows last milliseconds, and the script hit 
 |---|---|---|
 | A member command succeeds at its first attempt | By the script | `celltest.RequireMemberCommand`, which only one test file had |
 | A raw or HTTP watch outlasts every election. The gateway ends it after a second without a primary | By pausing two replicas | The test resumes the watch after that error only |
+| A replica in the test process can listen again at once. A child of a parallel test holds its listeners until its exec | Beside a loop that starts processes | `servertest.Replica.Stop` waits until the ports refuse connections |
 | `WaitForPrimary` and a later `WaitForBackups` return different replicas | No | `WaitForRoles` |
 | `/readyz`, the primary's metrics and the sum of all connection counts hold at one attempt | No | The test waits for them |
 | `confirm-disks` sees a majority | No | It is repeated after that refusal only |

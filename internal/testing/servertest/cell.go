@@ -112,8 +112,7 @@ func (c *Cell) Initialize() {
 func (c *Cell) Stop() {
 	if c.t.Failed() {
 		for _, replica := range c.Replicas {
-			log := replica.ReadLog()
-			c.t.Logf("end of the log of replica %s:\n%s", replica.Name, log[max(0, len(log)-logTailBytes):])
+			c.t.Logf("end of the log of replica %s:\n%s", replica.Name, celltest.FormatLogTail(replica.ReadLog()))
 		}
 	}
 	for _, replica := range c.Replicas {

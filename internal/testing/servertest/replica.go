@@ -2,6 +2,7 @@ package servertest
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"strings"
@@ -20,8 +21,6 @@ import (
 	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/internal/testing/disktest"
 )
-
-const logTailBytes = 3000
 
 // Replica is one replica of a Cell, running or not.
 type Replica struct {
@@ -74,7 +73,25 @@ func (r *Replica) Stop() {
 	case <-time.After(celltest.Timeout):
 		r.t.Errorf("replica %s did not stop within %v", r.Name, celltest.Timeout)
 	}
-	assert.NoError(r.t, r.Close())
+	assert.NoError(r.t, errors.Join(r.Close(), r.waitUntilPortsAreClosed()))
+}
+
+// waitUntilPortsAreClosed lets the next Start listen. A child process of a parallel test holds a copy of every listener
+// from its fork until its exec.
+func (r *Replica) waitUntilPortsAreClosed() error {
+	if _, usesSockets := r.Environment.(server.SystemEnvironment); !usesSockets {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), celltest.Timeout)
+	defer cancel()
+	return localcell.WaitUntil(ctx, "stop replica "+r.Name, func() error {
+		for _, address := range []string{r.PeerAddress, r.ClientAddress, r.HTTPAddress} {
+			if socket, err := r.Environment.Dial(ctx, address); err == nil {
+				return errors.Join(errors.New(address+" accepts connections"), socket.Close())
+			}
+		}
+		return nil
+	})
 }
 
 // GetTerm returns the replica's Raft term, which grows with each election.
