@@ -41,7 +41,7 @@ type engine struct {
 	workers sync.WaitGroup
 }
 
-func openEngine(ctx context.Context, s *server, directory *datadir.Directory, record continuity.Store) (*engine, error) {
+func openEngine(ctx context.Context, s *server, directory *datadir.Directory, record continuity.Store, confirmations replica.Confirmations) (*engine, error) {
 	e := &engine{
 		server: s, directory: directory,
 		logInbox:      mailbox.Mailbox[*raftpb.Message]{Ready: make(chan struct{}, 1)},
@@ -56,7 +56,7 @@ func openEngine(ctx context.Context, s *server, directory *datadir.Directory, re
 				return time.Now().Add(reading - s.config.Environment.ReadClock())
 			},
 		},
-		Continuity: record, Confirmations: s.config.Confirmations,
+		Continuity: record, Confirmations: confirmations,
 	}
 	opened, err := node.Open(directory, options, e, s.config.Environment.ReadClock)
 	if err != nil {

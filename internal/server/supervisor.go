@@ -23,13 +23,14 @@ const (
 // superviseEngine keeps an engine running until ctx ends. Each new engine is a new start in the
 // sense of consensus, and trusts only what it reads from the disk, so a failed fsync is never retried.
 func (s *server) superviseEngine(ctx context.Context) error {
-	options := s.config.Storage
+	options, confirmations := s.config.Storage, s.config.Confirmations
 	options.Logger = s.logger
 	delay, hasStarted := minRestartDelay, false
 	for ctx.Err() == nil {
 		startedAt := time.Now()
-		err := s.runEngine(ctx, options, func() {
+		err := s.runEngine(ctx, options, confirmations, func() {
 			hasStarted = true
+			confirmations.DisputedState = false // The next engine may load a dispute that the operator has not seen.
 			s.engineProblem.Store("the replica is restarting")
 		})
 		if time.Since(startedAt) > 2*maxRestartDelay {
@@ -78,13 +79,13 @@ func (s *server) setDataAside(options datadir.Options, cause error) error {
 
 // runEngine opens the data directory and runs one engine on it. It returns nil if the engine only
 // needs to start again.
-func (s *server) runEngine(ctx context.Context, options datadir.Options, onStart func()) error {
+func (s *server) runEngine(ctx context.Context, options datadir.Options, confirmations replica.Confirmations, onStart func()) error {
 	directory, err := datadir.Open(s.config.DataDirectory, options)
 	if err != nil {
 		return err
 	}
 	record := continuity.NewFile(s.config.RuntimeDirectory, s.config.DataDirectory, s.logger)
-	current, err := openEngine(ctx, s, directory, record)
+	current, err := openEngine(ctx, s, directory, record, confirmations)
 	if err == nil {
 		onStart()
 		err = replica.SaveAdoption(directory, current.run())
