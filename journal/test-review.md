@@ -138,3 +138,44 @@ This review was independent of the rewrite. It compared every deleted or changed
 | The request count of `TestTableFollowsMovesWithoutReadsAndReloadsAfterAResizeOrRestore` in `b12e918` | It still allows 10 requests besides the releases, which are now counted and must be fewer than the moves. That implies the former upper bound. `requireBalance` and `requireTable` check that the moves occurred |
 
 `e3fb5b7` is stricter than before: the connections test no longer counts a connection to the killed replica, and keeps its assertions and limits.
+
+## Stalls, stored disputes and client pacing (since `d365690`)
+
+The reviewer wrote none of these commits. A verdict comes from reading unless it names a new test.
+
+| Fault in the product | Test that failed before the fix |
+|---|---|
+| After an outage or a compaction, a Python worker reused its closed watch, and read its grants in a loop without a pause. It still got its shards, so no test noticed | `test_worker_opens_a_new_watch_after_an_outage` |
+| `--confirm-disputed-state` applied again when the process reopened its data after a storage failure, and so ended later disputes | `TestConfirmationByAnOperatorDoesNotApplyToALaterDispute` |
+
+| Lost or missing check | Correction |
+|---|---|
+| `TestOnlyARecentNoticeDelaysTheNext` was also the only test of the 250 ms before an outage notice | `TestGatewayReportsOnlyAnOutageThatOutlastsAFailover` |
+| Only the simulation stored disputes, with its own engine | `TestConfirmationByAPeerEndsAStoredDispute` |
+
+| Weaker | What is lost, and what covers it |
+|---|---|
+| A denied or over-quota mutation is repeated while its outcome is unknown | A gateway that sometimes resends without a cause would pass. `TestSlowPrimaryGetsNoResend` covers that. The final answer must still be the refusal |
+| Member changes and `confirm-disks` are repeated after specific errors | `procedures_test.go` in the simulation requires the result of a member change at its first attempt |
+| Raw and HTTP watches resume after the gateway's outage error | An outage notice without an outage would pass there. Any other end fails |
+| `--silence-timeout=5s`, or one replica, in tests of the CLI, HTTP and Python | The default timing. The failure tests keep it |
+| `TestRepeatedKillsLeaveIdenticalStates` restarts all replicas before the comparison | Nothing of the stored states, which it compares. A replica gets one more occasion to repair itself |
+| The takeover behind a packet limit may take 16 s, not 14 | The check is new in these commits, and its scenario has two failovers. The other two scenarios keep 14 s |
+| The deliberate defect `pace-after-late-reply` now lasts, on every connection | It no longer shows that the scenario would catch brief pacing |
+| Scripts catch eight deliberate defects instead of random seeds | CI no longer shows that the random schedules reach those defects. A safety check must still fail, not a step of the script |
+| The simulated operator of five replicas also uses `--confirm-disputed-state` | The product now needs that step. A cell of three must still recover without it |
+| A small write behind queued reads may take two round trips, not one | The product changed with the removal of `read_cost_bytes`. Renewals and releases still take one |
+| A fifth of the storage loops with `-short` | The plain run keeps every iteration |
+
+| As strict | Reason |
+|---|---|
+| Reads of a damaged replica continue until it logs the damage | Every one must be correct |
+| The waits for readiness, metrics, log lines and the audit's coverage | The same values are required, and the audit checks the longer history whole |
+| The example's drill | The pause is forced, and the fenced run must now show the rejected booking |
+| The longer leases and timeouts in the tests of `lock`, Python and the fencing defect | The order of the required events is the same |
+| The preconditions of simulation scripts, and `classifySnapshot` by checksum | No assertion changed, and a state with a wrong checksum is still classified |
+| The tests of the send interval, of HTTP refusal delays and of `read_cost_bytes` | They follow the new design, or went with their mechanism. `TestNewSkipsSilentEndpoints` is stricter |
+
+`Client.Execute` is in no document of `6bbbd85`, and its comment reserved it for lockcell's own commands. A dispute that cannot be
+stored stops the engine like any failed write, and the identity changes in no other way while an engine runs. `Drain` without a deadline
+ends with the revocation, a refused leave or the lease.
