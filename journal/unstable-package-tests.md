@@ -6,10 +6,10 @@ All runs shared 8 cores at a load average of 70 to 120.
 
 | Provocation | How | Failures |
 |---|---|---|
-| Stalls | SIGSTOP for 0.2 to 3 s, to the test, one replica or all | The first four below |
+| Stalls | SIGSTOP for 0.2 to 3 s, to the test, one replica or all | The first four below, and the last |
 | Slow syncs | A build overlay blocks every log sync of every process for 3.4 s of each 4 s | The fifth |
 | Stalls of one replica in the test's process | An overlay sleeps in the loop and in syncs | None in over 25 runs |
-| Other goroutine orders | An overlay yields or sleeps in a system call before locks and selects, which also works on virtual time | None in about 45,000 test runs |
+| Other goroutine orders | An overlay yields or sleeps in a system call before locks and selects, which also works on virtual time | None in about 50,000 test runs |
 | Random tails | An overlay prints each value that a test compares with a limit | The sixth |
 
 | Failure | Cause | Correction |
@@ -19,7 +19,8 @@ All runs shared 8 cores at a load average of 70 to 120.
 | `TestEveryUseOfASessionRequiresItsSecret` got 503 for 403 | So has a denied write that the gateway resent | The HTTP tests' client repeats exactly that response |
 | `TestTreeUpdatesFollowTheCursor`, 3 of 3 runs with `-race` | The OpenAPI validator's regular expression for base64 took over 10 s, so the cursor's view expired | A decoder validates: 2 s instead of 14 s |
 | Three tests of HTTP lock waits that time out | A withdrawal that takes 3 s has an unknown outcome, as documented | The client repeats that response if it took 3 s |
-| `TestSlowGatewaysCauseFewHandshakes` had 8 handshakes in 2 of about 1,600 runs, with a limit of 7 | Random dial delays | None: after 9804c5b simplified the dial rules, 1,450 runs had at most 7, once. The margin is still small |
+| `TestSlowGatewaysCauseFewHandshakes` had 8 handshakes in 2 of about 1,600 runs, with a limit of 7 | Random dial delays | The client changed in a064ea4 and 9804c5b. Then 1,900 runs had at most 7, once. The margin is still small |
+| A browser test failed with "target detached" before it loaded a page, once | Unknown, within Chromium's start | `browsertest` starts Chromium again after that error only |
 
 The first guess for the tree cursor was a request relayed to another replica. The logs of the next two failures showed no lag, but a
 test of 17 and 31 s. The test keeps its single replica, because relaying would lose the view too.

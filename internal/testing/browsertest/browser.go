@@ -4,6 +4,7 @@ package browsertest
 
 import (
 	"context"
+	"errors"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -24,6 +25,8 @@ const (
 	LoopbackAlias = "loopback.test"
 
 	actionTimeout = 2 * time.Minute
+	// maxStartCount bounds the starts of a Chromium that loses its blank first tab, as it can on a busy machine.
+	maxStartCount = 3
 	// pngQuality is the screenshot quality that selects PNG instead of JPEG.
 	pngQuality = 100
 )
@@ -46,13 +49,19 @@ func startWithOptions(t testing.TB, extraOptions ...chromedp.ExecAllocatorOption
 		chromedp.ExecPath(celltest.FindProgram(t, "chromium")), chromedp.DisableGPU, chromedp.WindowSize(1280, 800),
 		chromedp.WSURLReadTimeout(actionTimeout), chromedp.Flag("disable-component-update", true), chromedp.Flag("no-proxy-server", true),
 		chromedp.Flag("host-resolver-rules", "MAP "+LoopbackAlias+" 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE localhost"))
-	ctx, stopProcess := chromedp.NewExecAllocator(t.Context(), append(options, extraOptions...)...)
-	t.Cleanup(stopProcess)
-	ctx, closeTab := chromedp.NewContext(ctx)
-	t.Cleanup(closeTab)
-	// The process lives as long as the context of the first action.
-	require.NoError(t, chromedp.Do(ctx, chromedp.Navigate("about:blank")))
-	return &Browser{t: t, ctx: ctx}
+	for startCount := 1; ; startCount++ {
+		ctx, stopProcess := chromedp.NewExecAllocator(t.Context(), append(options, extraOptions...)...)
+		t.Cleanup(stopProcess)
+		ctx, closeTab := chromedp.NewContext(ctx)
+		t.Cleanup(closeTab)
+		// The process lives as long as the context of the first action.
+		err := chromedp.Do(ctx, chromedp.Navigate("about:blank"))
+		if !errors.Is(err, chromedp.ErrTargetDetached) || startCount == maxStartCount {
+			require.NoError(t, err)
+			return &Browser{t: t, ctx: ctx}
+		}
+		stopProcess()
+	}
 }
 
 func runAction[Result any](b *Browser, action chromedp.Action[Result]) Result {
