@@ -37,7 +37,10 @@ Three alternating runs of each commit, with `--set files=100000`. `be5e23c` has 
 | | p99 of requests | 27, 29, 107 ms | 28, 29, 31 ms |
 | | Until 200,000 new shards have owners | 18.0-19.3 s | 17.3-17.8 s |
 
-The last row still exceeded the checker's bound, which led to the fifth change.
+The last row still exceeded the checker's bound, which led to the fifth change. With it (`02cdccc`, `--set resize_faults=7`), new shards
+had owners after 8.5-8.8 s, against 17.6-20.6 s for `d365690` beside it, and all three runs passed. The larger bursts have a cost: the p99 of a
+planned move rose to 49-51 ms, and that of requests to 46-53 ms (56-64 ms during the doubling, from 25-28 ms). Both are within the
+targets. The two commits also differ in unrelated changes. Neither has been measured on separate machines.
 
 ## What the timer had hidden
 
