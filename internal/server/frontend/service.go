@@ -70,7 +70,7 @@ func NewService(config Config) *Service {
 	}
 	s.inputs.Wake = config.Wake
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	for range min(runtime.GOMAXPROCS(0), maxSocketLoopCount) {
+	for range min((runtime.GOMAXPROCS(0)+1)/2, maxSocketLoopCount) {
 		s.loops = append(s.loops, newSocketLoop(s))
 	}
 	for _, loop := range s.loops {
