@@ -125,7 +125,8 @@ func (d *Directory) loadVersions() (err error) {
 
 // Close releases the lock and leaves the files.
 func (d *Directory) Close() {
-	_, _ = d.locked.Close(), d.root.Close() // Neither was written to.
+	_ = unix.Flock(int(d.locked.Fd()), unix.LOCK_UN) // A child process shares the lock between its fork and its exec.
+	_, _ = d.locked.Close(), d.root.Close()          // Neither was written to.
 }
 
 // Publish makes snapshot the current version. If it fails before it replaces the link, it changes nothing.
