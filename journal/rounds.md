@@ -68,3 +68,20 @@ run with 100,000 files had 0.46 s. Three changes were tried on one group of mach
 
 The first halved the packets but not the CPU, and its gain is within the spread of the unchanged code. It deserves alternating runs. The
 last profile has 28% in the socket loops (including most of the 11% for reads), 18% in the applier, 13% in compactions, 12% in the node loop and 6% in flushes.
+
+## Without a tunnel
+
+`bench/namespaces.sh` on one 32-core machine separates our cost from the tunnel's. These runs had 1,000,000 files, five times the
+rates and 7 to 12 kills, and each pair alternated. With four cores a replica, the p99 was 81, 118 and 67 ms, against 387, 225 and
+136 ms for `6bbbd85`. The generators then lagged by 21-45 ms, so the comparisons below give each replica three cores.
+
+There the latency stayed at 100-250 ms between the kills too, while a gateway used about two of its cores. The first guess was compaction.
+The cause was the count of socket loops, half the cores rounded down: the single loop was saturated.
+
+| Change | p99 with it (ms) | Without it | Decision |
+|---|---|---|---|
+| Half as many compactions of level 0 | 192, 202, 183 | 446, 201, 199 | No gain; the host was contended in the first run |
+| One socket loop for each core, so three instead of one (`e454dac`) | 99, 103, 129 | 189, 194, 202 | See the next row |
+| The same with `GOMAXPROCS=4`, so four instead of two, on a contended host | 21,578, 211, 154 | 1,352, 102, 193 | No gain, and 3.9-4.1 cores instead of 3.5-3.6 at the reference load |
+
+The count is now half the cores rounded up, which leaves 4-core machines unchanged.
