@@ -166,12 +166,14 @@ The reviewer wrote none of these commits. A verdict comes from reading unless it
 | The simulated operator of five replicas also uses `--confirm-disputed-state` | The product now needs that step. A cell of three must still recover without it |
 | A small write behind queued reads may take two round trips, not one | The product changed with the removal of `read_cost_bytes`. Renewals and releases still take one |
 | A fifth of the storage loops with `-short` | The plain run keeps every iteration |
+| CI fixes `RAPID_SEED` | CI no longer tries new inputs of the property tests. A plain `go test` still does |
 
 | As strict | Reason |
 |---|---|
 | Reads of a damaged replica continue until it logs the damage | Every one must be correct |
 | The waits for readiness, metrics, log lines and the audit's coverage | The same values are required, and the audit checks the longer history whole |
 | The example's drill | The pause is forced, and the fenced run must now show the rejected booking |
+| Chromium starts again if it loses its blank tab | No page of the product has been loaded by then |
 | The longer leases and timeouts in the tests of `lock`, Python and the fencing defect | The order of the required events is the same |
 | The preconditions of simulation scripts, and `classifySnapshot` by checksum | No assertion changed, and a state with a wrong checksum is still classified |
 | The tests of the send interval, of HTTP refusal delays and of `read_cost_bytes` | They follow the new design, or went with their mechanism. `TestNewSkipsSilentEndpoints` is stricter |
