@@ -233,3 +233,56 @@ A Go worker therefore has one `ReleaseShards` in flight, like a Python worker. I
 one worker of 30,000 shards cost the cell 4.1 CPU seconds before, and 3.2 to 4.2 afterwards. It took 8 s before, and 8 to 11 s
 afterwards, which is 120 commits in sequence on that machine: **no gain in time was shown**. The planner had 37% of the primary's
 profile, because each round visits every revoked shard.
+
+## After the changes to pacing, disputes and handovers
+
+A reader who wrote none of `d365690..afabd6a` repeated the check at `afabd6a`, on six cores that other test suites also used. It found no
+product fault. One drill failed for lack of CPU, so **this check shows nothing about 40,000 sessions**.
+
+The audit has no rule for these new promises. Their tests exist, and were not part of this check.
+
+| Promise | Test |
+|---|---|
+| A draining handler runs until its shard has a next owner, or the context ends | `TestDrainingWorkerServesItsShardsUntilTheyAreRevoked`, `TestEndOfTheContextOfDrainStopsTheHandlers` |
+| A dispute outlasts restarts until an operator ends it | `dispute_restart_test.go` |
+| Only confirmed access rules authorize a watch | `TestUnconfirmedRulePermitsNoWatch` |
+| A client paces its packets only while replies are late | `TestSendIntervalBoundsPacketsOnlyWhileRepliesAreLate` |
+| Joins, cordons and pins are limited | `TestJoinScansALimitedNumberOfClaims`, `TestCordonsAndPinsOfAllGroupsAreLimited` |
+
+Each run was made once. The drills had seed 2018.
+
+| Run | Load average | Result |
+|---|---|---|
+| `test/audit/run.sh 6bbbd85` with 2018 and 2019 | 34-134 | All six audits passed: 95 replica faults, 294,112 records. All replicas were ready 6.3 and 7.3 s into the upgrades |
+| `long-round-trip`, `paused-holder`, `random`, `retries-mid-crash`, `rolling-restart`, `shards`, `takeover`, `zombie-primary` | 36-72 | Passed at their default sizes |
+| `reconnect-storm`, 6,000 workers | 53-145 | **Failed** P6: 47,027 sessions were lost, and the script did not complete |
+| `majority-loss`, 6,000 workers | 133-173 | Interrupted after 48 s, while its workers were starting, to free the machine. No verdict |
+| Those two with 300 workers | 112-153 | Passed |
+| `hundred-replicas` | | Not run |
+
+In `paused-holder` 21 operations failed, and in `random` one. Each was a lock operation of a worker that had just resumed from a pause
+longer than its lease.
+
+`reconnect-storm` was overloaded before its first fault: half of the due operations completed, and 36,000 were pending. The cell got
+0.68 cores, and needs 2.7 for that load. Its replicas logged 95 to 213 s of stalls in about 250 s, and the load generator's own lag
+had a p99 of 41 s. Both kills led to an election within 1 s, but the runner's status requests timed out, and it found no ready primary
+for 60 s. No other promise had a violation, although without the final read their verdicts are inconclusive. There was no control run of
+an earlier commit.
+
+### Python and command-line mirrors and workers
+
+A temporary script ran five replicas through 18 kills and pauses in 78 s. Two of them removed the majority for 6 s. A writer committed
+927 transactions of seven puts and deletes, and recorded the digest of each state. Python and `shards run` workers shared 48 shards,
+and were cordoned, drained, killed and replaced. `lockcell mirror` was paused once and killed once. Some Python clients had a 2 s
+timeout, so that both outages ended their watches.
+
+| Check | Result |
+|---|---|
+| A snapshot is the state at its revision, never goes back, and has every write acknowledged before its `read` or `confirmed_at` | Held in 2,359 snapshots of three Python mirrors and 1,098 reads of the mirror's directory. All ended at the last write |
+| No mirror is confirmed without a majority | None was |
+| One owner at a time, with increasing sequencers | Held in 300 ownership intervals |
+| Every shard gets an owner | At most 11.0 s after a crash, and 6.3 s across an outage. Otherwise 1.7 s, while a replica was paused |
+| No busy loop | A Python worker sent at most 15 requests in a second, and read its grants again at most once per outage. No client used over 2% of a core during an outage |
+
+Two shards moved to a worker that had crashed about 3 s before, and were unserved until its lease ended. The manual allows that in the
+first half of a lease. `test/audit` itself still has no Python or command-line mirror, and no rule for request rates.
