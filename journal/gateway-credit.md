@@ -82,7 +82,8 @@ Each cell is the range of three alternating runs on 8 cores: `go test ./test/ove
 | 100 | 69-77 | 2,050-2,930 | 755-1,003 | 5.4-8.0 |
 
 The collapse is gone, but 16 goroutines lost about a fifth. Another benchmark ran on other cores beside `d556e1e`; a second series without
-it, at `ff19435`, gave 2,130-2,760 against 2,880-3,390. The cause was not found.
+it, at `ff19435`, gave 2,130-2,760 against 2,880-3,390. The cause was not found. Three runs at `043523b` alone gave 2,930-3,500, 2,850-3,580 and
+3,060-3,710 reads a second for 16, 32 and 100 goroutines, with mean small writes of 4.3-5.2, 4.4-7.1 and 4.2-6.8 ms.
 
 In `TestSlowReadersFloodsAndPartialFramesLeaveMemoryBounded` neither commit had an election in six runs. The longest healthy write took
 93-136 ms on 8 cores (formerly 291-356) and 0.9-1.1 s on 2 (formerly 0.8-1.0). A socket loop decodes up to 32 KiB from each of 40 flooding

@@ -49,3 +49,21 @@ After a tenfold step in the load, acknowledgements alone filled the links, and t
 | **The same, 32 times as long, up to 500 ms** | 12.7-12.9 | 0 |
 
 This rule needs no grant. Its cost is that a call behind two unanswered packets waits for the first reply, also during an ordinary failover.
+
+## Behind a real packet limit
+
+`PACKET_RATE=9000 bench/namespaces.sh BINARY rookline --set files=50000 --set fault=pause --set faults=6` ran ten times on one 32-core
+machine with an uncontended host. The two commits alternated, and have the same flow control.
+
+| Commit | p99 (s), in the order of the runs | Longest takeover (s) | Runs with an extra election |
+|---|---|---|---|
+| `043523b` | 2.5, 3.1, 2.6, 2.5, 2.5 | 13.4, 19.4, 13.8, 13.3, 12.5 | The fourth |
+| `afabd6a` | 3.0, 2.7, 4.2, 2.6, 2.6 | 20.0, 13.4, 21.0, 13.7, 14.0 | None |
+
+All ten passed, with no violation, failed operation or healthy session in jeopardy. The median request took 0.8-1.0 s. Six earlier runs at
+`e5159df`, with two and four socket loops, had no jeopardy either. Their p99 was 2.5-3.0 s, their longest takeover 12.6-14.4 s and once 20.0 s,
+and two had an extra election.
+
+The old code had jeopardy in one of ten runs, a p99 of 2.4-20 s and takeovers of up to 36 s. That was on five virtual machines, so the
+comparison does not isolate the code, and ten runs cannot exclude a failure rate of one in ten. The simulator predicted the usual p99, but not the
+takeovers of 19-21 s in four of the sixteen runs. Their cause was not investigated.
