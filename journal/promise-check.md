@@ -286,3 +286,7 @@ timeout, so that both outages ended their watches.
 
 Two shards moved to a worker that had crashed about 3 s before, and were unserved until its lease ended. The manual allows that in the
 first half of a lease. `test/audit` itself still has no Python or command-line mirror, and no rule for request rates.
+
+The two large drills were then repeated at full size with the same product code. `reconnect-storm` passed on six otherwise idle cores.
+`majority-loss` passed three of three runs on 32 cores, where it uses about 24. On six cores it lost its sessions before any fault, while its
+40,000 clients connected; `d365690` and `6bbbd85` had not connected them either when they were stopped after 50 s. `soak` passed.
