@@ -17,3 +17,14 @@ The principal and host are stored once for each client, which the completion cal
 switch and two comparisons. That callback is wrapped only for a change. A variable that is reassigned and captured by a closure moves to the
 heap for every request, which is why `startAdministration` is a function of its own.
 The gateway's `BenchmarkRequests` makes 8, 8 and 6 allocations per request both before and after.
+
+## Budgets for each principal
+
+The first design assumed that only operators cause successful changes, and gave all of those one budget. Shard groups broke that: `write` on a
+path permits an uncordon. A client that sent 5,000 a second left 1 of an operator's 13 records. The same fault was in four more places: the one
+budget for unknown outcomes, the 32 hashed budgets for denials, the log queue, which dropped its oldest lines whoever had caused them, and
+journald, whose default limit is for the whole service.
+
+Budgets are now exact for each principal, and for changes also for each operation. Eviction turned out to be simple: a limiter that is full
+equals a new one. There is no limit for all principals together, because any such limit lets some displace others; the CA bounds their number.
+A full log queue drops from the principal with the most queued bytes.

@@ -63,6 +63,9 @@ func TestAuditLogNamesThePrincipal(t *testing.T) {
 	}
 	runCurl("/v1/files/secret", "-X", "DELETE", "--cert", workerFiles.Certificate, "--key", workerFiles.Key)
 	runCurl("/v1/files/anonymous")
+	runCurl("/v1/files/proxied", "-H", "Forwarded: for=192.0.2.8")
+	longHops := "X-Forwarded-For: " + strings.Repeat("198.51.100.1, ", 100) + "192.0.2.7"
+	runCurl("/v1/locks/proxied", "-H", longHops, "--cert", workerFiles.Certificate, "--key", workerFiles.Key)
 	runCurl("/v1/files/browser", "-H", "Sec-Fetch-Site: cross-site", "--cert", adminFiles.Certificate, "--key", adminFiles.Key)
 	renewal := &wire.RenewSessions{SessionIds: []uint64{uint64(session.ID())}}
 	_, err = replica.Call(ctx, &wire.Request{Operation: &wire.Request_RenewSessions{RenewSessions: renewal}})
@@ -82,6 +85,8 @@ func TestAuditLogNamesThePrincipal(t *testing.T) {
 		byWorker + "watch reason=", byWorker + "administer reason=", byWorker + "save_backup reason=", byWorker + "transaction reason=",
 		`principal="" remote_host=127.0.0.1 operation="GET /v1/files/anonymous" reason="a client certificate is required`,
 		"operation=renew_sessions reason=",
+		`remote_host=127.0.0.1 forwarded="for=192.0.2.8" operation="GET /v1/files/proxied"`,
+		`principal=worker remote_host=127.0.0.1 forwarded_for="...`, `198.51.100.1, 192.0.2.7" operation=get_lock reason=`,
 	}
 	for _, record := range waitForAuditRecords(t, cell, expectedTexts...) {
 		require.True(t, slices.ContainsFunc(expectedTexts, func(text string) bool { return strings.Contains(record, text) }), "unexpected record %s", record)

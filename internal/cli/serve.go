@@ -14,6 +14,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/network/pki"
 	"github.com/rookline/lockcell/internal/server"
+	"github.com/rookline/lockcell/internal/server/audit"
 	"github.com/rookline/lockcell/internal/server/companion"
 	"github.com/rookline/lockcell/internal/storage/continuity"
 )
@@ -92,12 +93,24 @@ func (f *serveFlags) newLogger(destination io.Writer) *slog.Logger {
 	return slog.New(handler).With("replica", f.config.Name)
 }
 
+// newAuditHandlers makes each principal a source of logQueue, so that a full queue drops the records of the busiest one.
+func (f *serveFlags) newAuditHandlers(logQueue *logqueue.Writer) *audit.Handlers {
+	return &audit.Handlers{
+		NewChangeHandler: func(principal string) slog.Handler {
+			return f.newLogger(logQueue.NewSourceWriter(logqueue.HighPriority, principal)).Handler()
+		},
+		NewDenialHandler: func(principal string) slog.Handler {
+			return f.newLogger(logQueue.NewSourceWriter(logqueue.LowPriority, principal)).Handler()
+		},
+	}
+}
+
 func (f *serveFlags) completeConfig(logQueue *logqueue.Writer) error {
 	if f.logFormat != "text" && f.logFormat != "json" {
 		return newUsageError("--log-format is %q, expected text or json", f.logFormat)
 	}
 	config := &f.config
-	config.Logger, config.ChangeLogger = f.newLogger(logQueue), f.newLogger(logQueue.PriorityWriter())
+	config.Logger, config.AuditHandlers = f.newLogger(logQueue), f.newAuditHandlers(logQueue)
 	config.CountDroppedLogLines = logQueue.DroppedCount
 	if config.Name == "" || config.DataDirectory == "" || f.peers == "" {
 		return newUsageError("--name, --data-dir and --peers are required")

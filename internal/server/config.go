@@ -12,6 +12,7 @@ import (
 	"github.com/rookline/lockcell/internal/network/pki"
 	"github.com/rookline/lockcell/internal/network/transport"
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/server/audit"
 	"github.com/rookline/lockcell/internal/server/frontend"
 	"github.com/rookline/lockcell/internal/storage/datadir"
 )
@@ -53,8 +54,8 @@ type Config struct {
 	Gateway           frontend.Config
 	// Logger must not block, because consensus uses it.
 	Logger *slog.Logger
-	// ChangeLogger, if not nil, replaces Logger for the audit records of administrative changes.
-	ChangeLogger *slog.Logger
+	// AuditHandlers, if not nil, replaces Logger for the audit records.
+	AuditHandlers *audit.Handlers
 	// CountDroppedLogLines, if not nil, returns the number of lines that Logger has discarded.
 	CountDroppedLogLines func() uint64
 }

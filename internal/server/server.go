@@ -70,7 +70,7 @@ func Run(ctx context.Context, config Config) error {
 		gatewayNonce: consensus.NewRandomID(newRandom()), loopEnded: make(chan struct{}),
 	}
 	s.engineProblem.Store("the replica is starting")
-	s.audit = audit.NewLog(cmp.Or(config.ChangeLogger, s.logger).Handler(), s.logger.Handler())
+	s.audit = audit.NewLog(cmp.Or(config.AuditHandlers, audit.ShareHandler(s.logger.Handler())))
 	s.metrics = newMetrics(s)
 	defer s.restrictLocalUsers(ports)()
 	s.startMesh(ports.peer)

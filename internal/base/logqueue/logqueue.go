@@ -11,78 +11,90 @@ import (
 
 const maxQueuedBytes = 1 << 20
 
-// Writer passes each write, which is one line, to a destination on another goroutine. When the queue is full
+// Priority selects one of the queues of a Writer. The lines of a higher Priority reach the destination first, and no
+// line is dropped for one of another Priority.
+type Priority int
+
+// The priorities, from the highest to the lowest.
+const (
+	HighPriority Priority = iota
+	NormalPriority
+	LowPriority
+	priorityCount
+)
+
+// Writer passes each write, which is one line, to a destination on another goroutine. When a queue is full
 // it drops the oldest lines, because the last ones explain an exit. It is safe for concurrent use.
 type Writer struct {
 	destination  io.Writer
 	droppedCount atomic.Uint64
 
-	mutex              sync.Mutex
-	ordinary, priority lineQueue
+	mutex  sync.Mutex
+	queues [priorityCount]*fairQueue
 	// drained is nil unless the goroutine runs, and is closed when it ends.
 	drained chan struct{}
 }
 
 // New returns a Writer to destination. An idle Writer has no goroutine.
-func New(destination io.Writer) *Writer { return &Writer{destination: destination} }
+func New(destination io.Writer) *Writer {
+	w := &Writer{destination: destination}
+	for priority := range w.queues {
+		w.queues[priority] = newFairQueue()
+	}
+	return w
+}
 
-// Write never blocks and never fails.
+// Write queues line with NormalPriority. It never blocks and never fails.
 func (w *Writer) Write(line []byte) (int, error) {
-	w.enqueueLine(&w.ordinary, line)
+	w.enqueueLine(NormalPriority, "", line)
 	return len(line), nil
 }
 
-// PriorityWriter returns a writer with a queue of its own. Its lines reach the destination before those
-// that w has queued, and are never dropped for them.
-func (w *Writer) PriorityWriter() io.Writer { return priorityWriter{w} }
+// NewSourceWriter returns a writer to the queue of priority. If that is full, it drops the lines of the source that has
+// queued the most bytes.
+func (w *Writer) NewSourceWriter(priority Priority, sourceName string) io.Writer {
+	return sourceWriter{w, priority, sourceName}
+}
 
-type priorityWriter struct{ parent *Writer }
+type sourceWriter struct {
+	parent     *Writer
+	priority   Priority
+	sourceName string
+}
 
-func (p priorityWriter) Write(line []byte) (int, error) {
-	p.parent.enqueueLine(&p.parent.priority, line)
+func (s sourceWriter) Write(line []byte) (int, error) {
+	s.parent.enqueueLine(s.priority, s.sourceName, line)
 	return len(line), nil
 }
 
-func (w *Writer) enqueueLine(queue *lineQueue, line []byte) {
+func (w *Writer) enqueueLine(priority Priority, sourceName string, line []byte) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for len(queue.lines) > 0 && queue.sizeBytes+len(line) > maxQueuedBytes {
-		queue.takeLine()
-		w.droppedCount.Add(1)
-	}
-	queue.lines = append(queue.lines, bytes.Clone(line))
-	queue.sizeBytes += len(line)
+	w.droppedCount.Add(w.queues[priority].addLine(sourceName, bytes.Clone(line)))
 	if w.drained == nil {
 		w.drained = make(chan struct{})
 		go w.writeLines()
 	}
 }
 
-type lineQueue struct {
-	lines     [][]byte
-	sizeBytes int
-}
-
-func (q *lineQueue) takeLine() []byte {
-	line := q.lines[0]
-	q.lines[0] = nil
-	q.lines = q.lines[1:]
-	q.sizeBytes -= len(line)
-	return line
-}
-
-func (w *Writer) takeLineLocked() []byte {
-	if len(w.priority.lines) > 0 {
-		return w.priority.takeLine()
+func (w *Writer) takeLineLocked() (line []byte, exists bool) {
+	for _, queue := range w.queues {
+		line, exists = queue.takeLine()
+		if exists {
+			break
+		}
 	}
-	return w.ordinary.takeLine()
+	return line, exists
 }
 
 func (w *Writer) writeLines() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for len(w.priority.lines) > 0 || len(w.ordinary.lines) > 0 {
-		line := w.takeLineLocked()
+	for {
+		line, exists := w.takeLineLocked()
+		if !exists {
+			break
+		}
 		w.mutex.Unlock()
 		if _, err := w.destination.Write(line); err != nil {
 			w.droppedCount.Add(1)

@@ -2,63 +2,47 @@
 package audit
 
 import (
-	"context"
-	"hash/maphash"
 	"log/slog"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
+// Each principal has its own budgets, so that none can displace the records of another. Those for changes are also
+// separate for each operation, so that a principal cannot hide one kind of change behind many of another.
 const (
 	changesPerSecond = 100
 	changeBurst      = 10_000
-	// Any client can cause a denial or an unknown outcome, so neither uses the budget of changes.
+	// Any client can cause a denial or an unknown outcome, so their rates are low.
 	unknownOutcomesPerSecond = 1
 	unknownOutcomeBurst      = 100
-	// A hash of the principal selects one of the denial budgets, so one principal cannot exhaust all.
-	denialBudgetCount = 32
-	denialsPerSecond  = 1
-	denialBurst       = 50
+	denialsPerSecond         = 1
+	denialBurst              = 50
 )
 
-// Client identifies the sender of a request.
-type Client struct {
-	// Principal is empty without a client certificate.
-	Principal  string
-	RemoteHost string
+// Handlers creates the handlers for the records of one principal.
+type Handlers struct {
+	NewChangeHandler, NewDenialHandler func(principal string) slog.Handler
+}
+
+// ShareHandler returns Handlers that pass all records to handler.
+func ShareHandler(handler slog.Handler) *Handlers {
+	getHandler := func(string) slog.Handler { return handler }
+	return &Handlers{NewChangeHandler: getHandler, NewDenialHandler: getHandler}
 }
 
 // Log is safe for concurrent use, and blocks only if a handler does. A nil Log records nothing.
 type Log struct {
-	changes, unknownOutcomes *budget
-	denials                  [denialBudgetCount]*budget
-	seed                     maphash.Seed
-	omittedCount             atomic.Uint64
-}
-
-// budget limits the rate of one class of records.
-type budget struct {
-	handler slog.Handler
-	limiter *rate.Limiter
-	// omittedCount is the number of records since the last one that limiter allowed.
-	omittedCount atomic.Uint64
+	changes, unknownOutcomes, denials *budgetTable
 }
 
 // NewLog returns a Log that ignores the minimum level of its handlers.
-func NewLog(changeHandler, denialHandler slog.Handler) *Log {
-	l := &Log{
-		changes:         &budget{handler: changeHandler, limiter: rate.NewLimiter(changesPerSecond, changeBurst)},
-		unknownOutcomes: &budget{handler: changeHandler, limiter: rate.NewLimiter(unknownOutcomesPerSecond, unknownOutcomeBurst)},
-		seed:            maphash.MakeSeed(),
+func NewLog(handlers *Handlers) *Log {
+	return &Log{
+		changes:         newBudgetTable(changesPerSecond, changeBurst, handlers.NewChangeHandler),
+		unknownOutcomes: newBudgetTable(unknownOutcomesPerSecond, unknownOutcomeBurst, handlers.NewChangeHandler),
+		denials:         newBudgetTable(denialsPerSecond, denialBurst, handlers.NewDenialHandler),
 	}
-	for index := range l.denials {
-		l.denials[index] = &budget{handler: denialHandler, limiter: rate.NewLimiter(denialsPerSecond, denialBurst)}
-	}
-	return l
 }
 
 // RecordChange records change unless failure, which is nil after a success, says that it had no effect.
@@ -67,11 +51,12 @@ func (l *Log) RecordChange(client Client, change *Change, revision uint64, failu
 	if l == nil || failure != nil && failure.GetCode() != wire.Code_OUTCOME_UNKNOWN {
 		return
 	}
-	limit, outcome := l.changes, "succeeded"
+	budgets, outcome := l.changes, "succeeded"
 	if failure != nil {
-		limit, outcome = l.unknownOutcomes, "unknown"
+		budgets, outcome = l.unknownOutcomes, "unknown"
 	}
-	if !l.admitRecord(limit) {
+	limit := budgets.admitRecord(budgetKey{principal: client.Principal, operation: change.operation})
+	if limit == nil {
 		return
 	}
 	record := newRecord(slog.LevelInfo, "audit: administrative change", client, change.operation)
@@ -93,7 +78,8 @@ func (l *Log) RecordDenial(client Client, operation, reason string) {
 	if l == nil {
 		return
 	}
-	if limit := l.getDenialBudget(client.Principal); l.admitRecord(limit) {
+	limit := l.denials.admitRecord(budgetKey{principal: client.Principal})
+	if limit != nil {
 		record := newRecord(slog.LevelWarn, "audit: request denied", client, operation)
 		record.Add("reason", reason)
 		limit.writeRecord(record)
@@ -101,30 +87,13 @@ func (l *Log) RecordDenial(client Client, operation, reason string) {
 }
 
 // OmittedCount returns the number of records that exceeded a rate limit.
-func (l *Log) OmittedCount() uint64 { return l.omittedCount.Load() }
-
-func (l *Log) getDenialBudget(principal string) *budget {
-	return l.denials[maphash.String(l.seed, principal)%denialBudgetCount]
-}
-
-func (l *Log) admitRecord(limit *budget) bool {
-	if limit.limiter.Allow() {
-		return true
-	}
-	limit.omittedCount.Add(1)
-	l.omittedCount.Add(1)
-	return false
+func (l *Log) OmittedCount() uint64 {
+	return l.changes.omittedCount.Load() + l.unknownOutcomes.omittedCount.Load() + l.denials.omittedCount.Load()
 }
 
 func newRecord(level slog.Level, message string, client Client, operation string) slog.Record {
 	record := slog.NewRecord(time.Now(), level, message, 0)
-	record.Add("principal", client.Principal, "remote_host", client.RemoteHost, "operation", operation)
+	record.Add(client.getAttributes()...)
+	record.Add("operation", operation)
 	return record
-}
-
-func (b *budget) writeRecord(record slog.Record) {
-	if omittedCount := b.omittedCount.Swap(0); omittedCount > 0 {
-		record.Add("omitted_records", omittedCount)
-	}
-	_ = b.handler.Handle(context.Background(), record) // The log queue counts the lines that it cannot write.
 }

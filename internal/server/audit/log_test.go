@@ -16,7 +16,7 @@ import (
 func newTestLog() (*Log, *strings.Builder) {
 	output := new(strings.Builder)
 	handler := slog.NewTextHandler(output, &slog.HandlerOptions{Level: slog.LevelError})
-	return NewLog(handler, handler), output
+	return NewLog(ShareHandler(handler)), output
 }
 
 func TestEachClassHasItsOwnRateLimit(t *testing.T) {
@@ -38,14 +38,39 @@ func TestEachClassHasItsOwnRateLimit(t *testing.T) {
 		require.EqualValues(t, 2*requestCount-denialBurst-unknownOutcomeBurst+1, log.OmittedCount())
 
 		output.Reset()
-		for log.getDenialBudget(other.Principal) == log.getDenialBudget(worker.Principal) {
-			other.Principal += "x"
-		}
 		log.RecordDenial(other, "get_file", "no permission")
 		require.Contains(t, output.String(), "principal=other")
 		time.Sleep(time.Second)
 		log.RecordDenial(worker, "get_file", "no permission")
 		require.Contains(t, output.String(), fmt.Sprint("omitted_records=", requestCount-denialBurst))
+	})
+}
+
+func TestPrincipalCannotDisplaceTheRecordsOfAnother(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		log, output := newTestLog()
+		recordEachClass := func(client Client) {
+			log.RecordChange(client, newChange("change_group"), 7, nil)
+			log.RecordChange(client, newChange("change_group"), 0, &wire.Error{Code: wire.Code_OUTCOME_UNKNOWN})
+			log.RecordDenial(client, "get_file", "no permission")
+		}
+		worker := Client{Principal: "worker"}
+		for range changeBurst {
+			recordEachClass(worker)
+		}
+		output.Reset()
+
+		// So many principals cause a sweep, which must not refill the exhausted budgets.
+		const principalCount = 2000
+		for index := range principalCount {
+			recordEachClass(Client{Principal: fmt.Sprint("operator", index)})
+			recordEachClass(worker)
+		}
+		require.Equal(t, 3*principalCount, strings.Count(output.String(), "principal=operator"))
+		require.Zero(t, strings.Count(output.String(), "principal=worker"))
+
+		log.RecordChange(worker, newChange("set_acl"), 8, nil)
+		require.Equal(t, 1, strings.Count(output.String(), "operation=set_acl"))
 	})
 }
 

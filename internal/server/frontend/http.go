@@ -9,6 +9,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/network/pki"
 	"github.com/rookline/lockcell/internal/network/transport"
+	"github.com/rookline/lockcell/internal/server/audit"
 )
 
 const (
@@ -49,6 +50,8 @@ type httpConnection struct {
 	// socket is below TLS, so that closing it never waits for the client.
 	socket     net.Conn
 	remoteHost string
+	// forwarding belongs to one request.
+	forwarding audit.Forwarding
 }
 
 // getHTTPConnection returns the zero value for a context that does not derive from withConnection.
@@ -63,7 +66,17 @@ func withConnection(ctx context.Context, socket net.Conn) context.Context {
 	if secured, usesTLS := socket.(*tls.Conn); usesTLS {
 		socket = secured.NetConn()
 	}
-	return context.WithValue(ctx, httpConnectionKey{}, httpConnection{socket, host})
+	return context.WithValue(ctx, httpConnectionKey{}, httpConnection{socket: socket, remoteHost: host})
+}
+
+// withForwarding makes the audit records of request name the client of a proxy.
+func withForwarding(request *http.Request) *http.Request {
+	origin := getHTTPConnection(request.Context())
+	origin.forwarding = audit.ParseForwarding(request.Header)
+	if origin.forwarding == (audit.Forwarding{}) {
+		return request
+	}
+	return request.WithContext(context.WithValue(request.Context(), httpConnectionKey{}, origin))
 }
 
 // trackVerification lets the Service close an HTTP connection once credentials no longer trust its client.
@@ -90,7 +103,7 @@ func (s *Service) wrapHandler(handler http.Handler) http.Handler {
 				writer = &coalescingWriter{ResponseWriter: writer, socket: socket}
 			}
 		}
-		handler.ServeHTTP(writer, request)
+		handler.ServeHTTP(writer, withForwarding(request))
 	})
 }
 

@@ -34,7 +34,8 @@ func getIdentity(client *gateway.Client) audit.Client {
 	if c, isFramed := client.Owner.(*connection); isFramed {
 		return audit.Client{Principal: client.Caller.GetPrincipal(), RemoteHost: c.remoteHost}
 	}
-	return audit.Client{Principal: client.Caller.GetPrincipal(), RemoteHost: client.Owner.(*httpCall).remoteHost}
+	c := client.Owner.(*httpCall)
+	return audit.Client{Principal: client.Caller.GetPrincipal(), RemoteHost: c.remoteHost, Forwarding: c.forwarding}
 }
 
 // observeReply records the end of a request in the metrics, the conditions and the audit log.

@@ -126,7 +126,7 @@ func (c *call) dispatch() *wire.Error {
 }
 
 func (c *call) recordDenial(failure *wire.Error) {
-	var client audit.Client
+	client := audit.Client{Forwarding: audit.ParseForwarding(c.request.Header)}
 	client.RemoteHost, _, _ = net.SplitHostPort(c.request.RemoteAddr)
 	if c.request.TLS != nil {
 		client.Principal = pki.GetCaller(*c.request.TLS).GetPrincipal()
