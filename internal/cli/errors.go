@@ -88,8 +88,7 @@ func reportError(ctx context.Context, command *cobra.Command, err error) int {
 	}
 	report := describeError(command, err)
 	// An interrupted mutation keeps its report, because the user must learn that it may take effect.
-	isCancellation := (errors.Is(err, context.Canceled) || errors.Is(err, context.Cause(ctx))) && report.exitCode != exitOutcomeUnknown
-	if interruption, ok := errors.AsType[*signalError](context.Cause(ctx)); ok && isCancellation {
+	if interruption := findInterruption(ctx, err); interruption != nil && report.exitCode != exitOutcomeUnknown {
 		report = errorReport{
 			Error:    apijson.Error{Code: "interrupted", Message: interruption.Error()},
 			exitCode: exitSignalBase + int(interruption.signal),

@@ -35,6 +35,24 @@ func newSignalContext() (context.Context, context.CancelFunc) {
 	return ctx, func() { cancel(nil) }
 }
 
+// ignoreTermination returns nil if SIGTERM caused err by cancelling ctx. That is how a service manager stops a command
+// that has no other end, and it counts any other exit code than 0 as a failure.
+func ignoreTermination(ctx context.Context, err error) error {
+	if interruption := findInterruption(ctx, err); interruption != nil && interruption.signal == syscall.SIGTERM {
+		return nil
+	}
+	return err
+}
+
+// findInterruption returns nil unless a signal caused err by cancelling ctx.
+func findInterruption(ctx context.Context, err error) *signalError {
+	interruption, isSignal := errors.AsType[*signalError](context.Cause(ctx))
+	if isSignal && (errors.Is(err, context.Canceled) || errors.Is(err, interruption)) {
+		return interruption
+	}
+	return nil
+}
+
 // wasInterruptIgnored is read before newSignalContext installs its handler.
 var wasInterruptIgnored = signal.Ignored(syscall.SIGINT)
 

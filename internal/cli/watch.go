@@ -22,7 +22,7 @@ func newWatchCommand() *cobra.Command {
 	flags.BoolVar(&options.Locks, "locks", false, "watch locks instead of files")
 	flags.Var(&afterRevision, "after-revision", "start after this revision (default: the current one)")
 	flags.Var(&eventLimit, "count", "exit after this many events (default: run until interrupted)")
-	return newClientCommand(command, func(i *invocation, arguments []string) error {
+	runWatch := func(i *invocation, arguments []string) error {
 		path := getDirectoryArgument(arguments)
 		if err := convertFailure(wire.ValidatePath(path)); err != nil {
 			return err
@@ -42,6 +42,13 @@ func newWatchCommand() *cobra.Command {
 			i.printNote("%q is a directory; changes below it are printed only with --recursive", path)
 		}
 		return printEvents(i, watcher, uint64(eventLimit))
+	}
+	return newClientCommand(command, func(i *invocation, arguments []string) error {
+		err := runWatch(i, arguments)
+		if eventLimit > 0 {
+			return err
+		}
+		return ignoreTermination(i.ctx, err)
 	})
 }
 

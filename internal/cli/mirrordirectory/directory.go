@@ -1,7 +1,8 @@
 // Package mirrordirectory publishes the snapshots of a mirror in a local directory.
 //
 // Each snapshot becomes a version: a directory that is synced before the link "current" is renamed to point to it, and
-// that never changes afterwards. Unchanged files are hard links to those of the previous version.
+// that never changes afterwards. Unchanged files are hard links to those of the previous version. Nothing on the
+// disk is trusted: a file is compared with the snapshot before it is linked, and again by each Verify.
 package mirrordirectory
 
 import (
@@ -55,28 +56,21 @@ type Directory struct {
 	locked *os.File
 	// permissions masks the mode of everything that is created.
 	permissions fs.FileMode
+	// fileMode and directoryMode are the modes that result.
+	fileMode, directoryMode fs.FileMode
 
-	// current has no snapshot if an earlier process wrote it.
-	current version
+	// current is the name of the current version, or empty if there is none.
+	current string
 	// replaced is ordered by time.
 	replaced []replacedVersion
 }
 
-type version struct {
-	name     string
-	snapshot *client.Snapshot
-}
-
-type replacedVersion struct {
-	name       string
-	replacedAt time.Time
-}
-
-// Open creates the directory if necessary and locks it. An existing link stays until the first Publish.
+// Open creates the directory if necessary, locks it and removes its expired versions.
+// An existing link stays until the first Publish.
 func Open(name string, options Options) (_ *Directory, err error) {
-	d := &Directory{options: options, permissions: 0o700}
+	d := &Directory{options: options, permissions: ownerPermissions}
 	if options.IsWorldReadable {
-		d.permissions = 0o755
+		d.permissions = worldReadablePermissions
 	}
 	if err := os.MkdirAll(name, d.permissions); err != nil {
 		return nil, err
@@ -84,15 +78,34 @@ func Open(name string, options Options) (_ *Directory, err error) {
 	if d.root, err = os.OpenRoot(name); err != nil {
 		return nil, err
 	}
-	if err := d.loadVersions(); err != nil {
+	if err := d.initialize(); err != nil {
 		d.Close()
 		return nil, fmt.Errorf("directory %q: %w", name, err)
 	}
 	return d, nil
 }
 
-// loadVersions takes the lock, and then the versions of an earlier process.
-func (d *Directory) loadVersions() (err error) {
+func (d *Directory) initialize() error {
+	if err := d.lock(); err != nil {
+		return err
+	}
+	if name := d.findForeignEntry(); name != "" {
+		return fmt.Errorf("it contains %q, which no mirror created", name)
+	}
+	if err := d.root.MkdirAll(versionsDirectory, d.permissions); err != nil {
+		return err
+	}
+	if err := d.loadVersions(); err != nil {
+		return err
+	}
+	// The expired versions may have filled the disk, so their removal precedes the creation of any file.
+	if err := d.RemoveExpiredVersions(); err != nil {
+		return err
+	}
+	return d.applyPermissions()
+}
+
+func (d *Directory) lock() (err error) {
 	if d.locked, err = d.root.Open("."); err != nil {
 		return err
 	}
@@ -101,26 +114,24 @@ func (d *Directory) loadVersions() (err error) {
 	} else if err != nil {
 		return fmt.Errorf("lock: %w", err)
 	}
-	entries, err := fs.ReadDir(d.root.FS(), versionsDirectory)
-	if errors.Is(err, fs.ErrNotExist) {
-		for _, name := range []string{linkName, statusName} {
-			if _, err := d.root.Lstat(name); err == nil {
-				return fmt.Errorf("it contains %q, which no mirror created", name)
-			}
-		}
-		return d.root.Mkdir(versionsDirectory, d.permissions)
-	} else if err != nil {
-		return err
+	return nil
+}
+
+// findForeignEntry returns the name of an entry of the user that a mirror would replace, or "" if there is none.
+func (d *Directory) findForeignEntry() string {
+	if d.hasForeignConfigMap() {
+		return configMapDirectory
 	}
-	target, _ := d.root.Readlink(linkName) // Without a link, no version is current.
-	for _, entry := range entries {
-		if name := path.Join(versionsDirectory, entry.Name()); name == target {
-			d.current.name = name
-		} else {
-			d.replaced = append(d.replaced, replacedVersion{name, time.Now()})
+	target, _ := d.root.Readlink(linkName) // The link need not exist.
+	if _, err := d.root.Lstat(versionsDirectory); err == nil || path.Dir(target) == versionsDirectory {
+		return ""
+	}
+	for _, name := range []string{linkName, statusName} {
+		if _, err := d.root.Lstat(name); err == nil {
+			return name
 		}
 	}
-	return d.root.Chmod(versionsDirectory, d.permissions)
+	return ""
 }
 
 // Close releases the lock and leaves the files.
@@ -135,27 +146,43 @@ func (d *Directory) Publish(ctx context.Context, snapshot *client.Snapshot) (Sta
 		return Status{}, err
 	}
 	// The suffix distinguishes the versions that two processes wrote at one revision.
-	next := version{fmt.Sprintf("%s/%d-%.8s", versionsDirectory, snapshot.Revision(), rand.Text()), snapshot}
-	err := d.writeVersion(ctx, next)
-	if err == nil {
-		err = d.replaceEntry(linkName, func() error { return d.root.Symlink(next.name, temporaryName) })
+	next := fmt.Sprintf("%s/%d-%.8s", versionsDirectory, snapshot.Revision(), rand.Text())
+	directories := d.groupFiles(snapshot)
+	if err := d.writeVersion(ctx, next, directories); err != nil {
+		return Status{}, errors.Join(err, d.root.RemoveAll(next))
 	}
-	if err != nil {
-		return Status{}, errors.Join(err, d.root.RemoveAll(next.name))
+	if err := d.replaceCurrentVersion(next); err != nil {
+		return Status{}, errors.Join(err, d.root.RemoveAll(next))
 	}
-	if d.current.name != "" {
-		d.replaced = append(d.replaced, replacedVersion{d.current.name, time.Now()})
+	if err := d.updateConfigMap(directories["."]); err != nil {
+		return Status{}, err
 	}
-	d.current = next
 	if err := d.locked.Sync(); err != nil {
 		return Status{}, err
 	}
 	return d.Confirm(snapshot)
 }
 
-// Confirm writes status.json for snapshot, which has the files of the current version.
+func (d *Directory) replaceCurrentVersion(next string) error {
+	if err := d.storeReplacementTime(); err != nil {
+		return err
+	}
+	if err := d.replaceLink(linkName, next); err != nil {
+		return err
+	}
+	if d.current != "" {
+		d.replaced = append(d.replaced, replacedVersion{d.current, time.Now()})
+	}
+	d.current = next
+	return nil
+}
+
+// Confirm writes status.json for snapshot, for which Verify has just succeeded.
 func (d *Directory) Confirm(snapshot *client.Snapshot) (Status, error) {
-	status := Status{d.options.Path, apijson.Uint64(snapshot.Revision()), snapshot.ConfirmedAt().UTC().Truncate(time.Second), snapshot.Len(), d.current.name}
+	status := Status{
+		Path: d.options.Path, Revision: apijson.Uint64(snapshot.Revision()), FileCount: snapshot.Len(),
+		ConfirmedAt: snapshot.ConfirmedAt().UTC().Truncate(time.Second), Directory: d.current,
+	}
 	encoded, err := json.Marshal(status)
 	if err != nil {
 		return Status{}, err
@@ -165,22 +192,19 @@ func (d *Directory) Confirm(snapshot *client.Snapshot) (Status, error) {
 	})
 }
 
+func (d *Directory) replaceLink(name, target string) error {
+	return d.replaceEntry(name, func() error { return d.root.Symlink(target, temporaryName) })
+}
+
 // replaceEntry renames temporaryName, which create creates, to name.
 func (d *Directory) replaceEntry(name string, create func() error) error {
-	_ = d.root.Remove(temporaryName) // If it remains, create fails.
-	if err := create(); err != nil {
+	if err := d.createTemporaryEntry(create); err != nil {
 		return err
 	}
 	return d.root.Rename(temporaryName, name)
 }
 
-// RemoveExpiredVersions removes the versions that were replaced at least Options.Retention ago.
-func (d *Directory) RemoveExpiredVersions() error {
-	for len(d.replaced) > 0 && time.Since(d.replaced[0].replacedAt) >= d.options.Retention {
-		if err := d.root.RemoveAll(d.replaced[0].name); err != nil {
-			return err
-		}
-		d.replaced = d.replaced[1:]
-	}
-	return nil
+func (d *Directory) createTemporaryEntry(create func() error) error {
+	_ = d.root.Remove(temporaryName) // If it remains, create fails.
+	return create()
 }

@@ -56,23 +56,41 @@ type localFile struct {
 	isLinked bool
 }
 
-// writeVersion creates and syncs the directory of next.
-func (d *Directory) writeVersion(ctx context.Context, next version) error {
-	filesByDirectory := d.groupFiles(next.snapshot)
+// localDirectory lists the entries of one directory of a version.
+type localDirectory struct {
+	files             []localFile
+	subdirectoryNames []string
+}
+
+// localDirectories has every directory of a version by its relative path, which is "." for the top one.
+type localDirectories map[string]*localDirectory
+
+// addDirectory returns the directory name, after adding it and its ancestors if necessary.
+func (l localDirectories) addDirectory(name string) *localDirectory {
+	if l[name] == nil {
+		parent := l.addDirectory(path.Dir(name))
+		parent.subdirectoryNames = append(parent.subdirectoryNames, path.Base(name))
+		l[name] = new(localDirectory)
+	}
+	return l[name]
+}
+
+// writeVersion creates and syncs the version next.
+func (d *Directory) writeVersion(ctx context.Context, next string, directories localDirectories) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentDirectories)
-	for directory, files := range filesByDirectory {
-		group.Go(func() error { return d.writeDirectory(ctx, next, directory, files) })
+	for name, directory := range directories {
+		group.Go(func() error { return d.writeDirectory(ctx, next, name, directory.files) })
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
 	createdNames := []string{versionsDirectory}
-	for directory, files := range filesByDirectory {
-		createdNames = append(createdNames, path.Join(next.name, directory))
-		for _, file := range files {
+	for name, directory := range directories {
+		createdNames = append(createdNames, path.Join(next, name))
+		for _, file := range directory.files {
 			if !file.isLinked {
-				createdNames = append(createdNames, path.Join(next.name, directory, file.name))
+				createdNames = append(createdNames, path.Join(next, name, file.name))
 			}
 		}
 		if len(createdNames) > maxSyncedEntryCount {
@@ -82,36 +100,31 @@ func (d *Directory) writeVersion(ctx context.Context, next version) error {
 	return d.syncEntries(createdNames)
 }
 
-// groupFiles has an entry for each directory of snapshot, also if that contains only directories.
-func (d *Directory) groupFiles(snapshot *client.Snapshot) map[string][]localFile {
-	filesByDirectory := map[string][]localFile{".": nil}
+func (d *Directory) groupFiles(snapshot *client.Snapshot) localDirectories {
+	directories := localDirectories{".": {}}
 	for filePath, file := range snapshot.All() {
 		name := getLocalName(d.options.Path, filePath)
-		directory, local := path.Dir(name), localFile{name: path.Base(name), content: file.Content}
-		if d.current.snapshot != nil {
-			previous, _ := d.current.snapshot.Get(filePath)
-			local.isLinked = previous.FileInfo == file.FileInfo
-		}
-		filesByDirectory[directory] = append(filesByDirectory[directory], local)
-		for parent := path.Dir(directory); filesByDirectory[parent] == nil; parent = path.Dir(parent) {
-			filesByDirectory[parent] = []localFile{}
-		}
+		directory := directories.addDirectory(path.Dir(name))
+		directory.files = append(directory.files, localFile{name: path.Base(name), content: file.Content})
 	}
-	return filesByDirectory
+	return directories
 }
 
-// writeDirectory clears isLinked of each file that it had to write instead.
-func (d *Directory) writeDirectory(ctx context.Context, next version, directory string, files []localFile) error {
-	if err := d.root.MkdirAll(path.Join(next.name, directory), d.permissions); err != nil {
+// writeDirectory links the files that the current version has, sets their isLinked, and writes the others.
+func (d *Directory) writeDirectory(ctx context.Context, next, directory string, files []localFile) error {
+	if err := d.root.MkdirAll(path.Join(next, directory), d.permissions); err != nil {
 		return err
 	}
-	parent, err := d.root.OpenRoot(path.Join(next.name, directory))
+	parent, err := d.root.OpenRoot(path.Join(next, directory))
 	if err != nil {
 		return err
 	}
 	defer parent.Close()
 	// Root.Link would open every ancestor for each file. Without these descriptors, Linkat fails.
-	source, _ := d.root.Open(path.Join(d.current.name, directory))
+	var source *os.File
+	if d.current != "" {
+		source, _ = d.root.OpenFile(path.Join(d.current, directory), os.O_RDONLY|unix.O_DIRECTORY, 0)
+	}
 	defer source.Close()
 	target, _ := parent.Open(".")
 	defer target.Close()
@@ -120,7 +133,11 @@ func (d *Directory) writeDirectory(ctx context.Context, next version, directory 
 			return err
 		}
 		file := &files[index]
-		if file.isLinked = file.isLinked && unix.Linkat(int(source.Fd()), file.name, int(target.Fd()), file.name, 0) == nil; file.isLinked {
+		if d.hasFile(source, *file) {
+			err := unix.Linkat(int(source.Fd()), file.name, int(target.Fd()), file.name, 0)
+			file.isLinked = err == nil
+		}
+		if file.isLinked {
 			continue
 		}
 		if err := d.createFile(parent, file.name, file.content); err != nil {
