@@ -157,26 +157,41 @@ func (w *Worker) Err() error {
 	}
 }
 
-// run serves one membership after another until ctx ends or an error is permanent.
+// run serves one membership after another, until ctx ends or a membership ends with a permanent error.
 func (w *Worker) run(ctx context.Context, current *membership) error {
-	err := current.serve(ctx)
-	for ctx.Err() == nil {
-		if isPermanent(err) {
-			return err
+	for {
+		err := current.serve(ctx)
+		if !isPermanent(err) {
+			current, err = w.registerAgain(ctx, err)
 		}
-		w.config.Logger.Warn("joining the shard group again", "group", w.config.Path, "error", err)
-		waitBeforeRetry(ctx)
-		if current, err = w.register(ctx); err == nil {
-			err = current.serve(ctx)
+		if err == nil {
+			continue
 		}
+		if ctx.Err() != nil {
+			return nil
+		}
+		return err
 	}
-	return nil
+}
+
+// registerAgain also repeats a join that the cell refuses. The cell has accepted the same join before, but after a
+// restore it can lack the group, its size or its access rule until an operator repeats those changes.
+func (w *Worker) registerAgain(ctx context.Context, cause error) (*membership, error) {
+	for ctx.Err() == nil {
+		w.config.Logger.Warn("joining the shard group again", "group", w.config.Path, "error", cause)
+		waitBeforeRetry(ctx)
+		next, err := w.register(ctx)
+		if err == nil || errors.Is(err, client.ErrClosed) {
+			return next, err
+		}
+		cause = err
+	}
+	return nil, ctx.Err()
 }
 
 func isPermanent(err error) bool {
 	return errors.Is(err, client.ErrClosed) || errors.Is(err, client.ErrSessionClosed) ||
-		errors.Is(err, client.ErrPermissionDenied) || errors.Is(err, client.ErrInvalidArgument) ||
-		errors.Is(err, client.ErrTooLarge)
+		errors.Is(err, client.ErrPermissionDenied)
 }
 
 func waitBeforeRetry(ctx context.Context) {

@@ -253,3 +253,24 @@ func TestLoadIsProportionalToMoves(t *testing.T) {
 		t.Logf("startup: %d moves, %d requests; one replacement: %d requests", moveCount, startupRequestCount, replacementRequestCount)
 	})
 }
+
+func TestWorkerWaitsForItsGroupAfterARestoreFromAnOlderBackupFile(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		g := newGroup(t, 0)
+		operator := g.connectOperator()
+		g.config.MaxShardsPerWorker = 8
+		require.NoError(t, operator.CreateGroup(t.Context(), groupPath, 4, client.WithMaxShardsPerWorker(8)))
+		g.addWorkers(1)
+
+		g.cell.Replace()
+		time.Sleep(5 * time.Second)
+		operator = g.connectOperator()
+		require.NoError(t, operator.CreateGroup(t.Context(), groupPath, 4, client.WithStartDelay(0)))
+		time.Sleep(5 * time.Second)
+		require.NoError(t, g.workers[0].Err(), "the group lacks a setting that the worker requires")
+		require.NoError(t, operator.ConfigureGroup(t.Context(), groupPath, client.WithMaxShardsPerWorker(8)))
+		time.Sleep(5 * time.Second)
+		g.config.ShardCount = 4
+		g.requireBalance(1)
+	})
+}

@@ -70,8 +70,8 @@ type shardJob struct {
 	revoked []*handlerCall
 
 	// leaseEnd is the last known end of session's lease, and isLeaseEnding says that owned was revoked for it.
-	leaseEnd                       time.Duration
-	isLeaseEnding, hasSessionEnded bool
+	leaseEnd      time.Duration
+	isLeaseEnding bool
 	// terminateAt is when COMMAND gets SIGTERM whatever the lease is, and failure is the reason unless the worker drained.
 	terminateAt time.Duration
 	failure     error
@@ -165,7 +165,7 @@ func (j *shardJob) maybeOfferShard(call *handlerCall) {
 	j.owned[call.Index] = call
 	if isFirst {
 		// The supervisor must have a deadline before COMMAND has a shard.
-		j.session, j.leaseEnd, j.isLeaseEnding, j.hasSessionEnded = call.Session, 0, false, false
+		j.session, j.leaseEnd, j.isLeaseEnding = call.Session, 0, false
 		if !j.updateSupervisor(0) {
 			delete(j.owned, call.Index)
 			return
@@ -261,19 +261,12 @@ func (j *shardJob) updateSupervisor(forwarded syscall.Signal) bool {
 	return j.process.Update(deadlines, forwarded)
 }
 
+// updateLeaseEnd keeps the lease of a session that has ended: neither a revocation nor a restore gives its shards to
+// another worker before then.
 func (j *shardJob) updateLeaseEnd() {
 	now := clock.Now() // It is read first, so a pause before ValidFor makes the deadline earlier.
 	if remaining := j.session.ValidFor(); remaining > 0 {
 		j.leaseEnd = now + remaining
-	} else if now < j.leaseEnd && !j.hasSessionEnded {
-		// A revoked session keeps its locks until leaseEnd, but one whose cell was replaced has lost them all.
-		j.hasSessionEnded = true
-		for _, call := range j.owned {
-			if !j.isGrantCurrent(call.Path, call.Sequencer) {
-				j.leaseEnd = now
-			}
-			break
-		}
 	}
 }
 

@@ -156,3 +156,20 @@ func TestDocumentedShardCommands(t *testing.T) {
 	celltest.FindProgram(t, "jq")
 	doctest.RunTranscripts(t, "../../docs/shards-cli.md", celltest.Start(t, celltest.Options{ReplicaCount: 1}))
 }
+
+func TestCommandThatReleasesItsShardsSurvivesAReplacedCell(t *testing.T) {
+	cell, runner := startGroup(t, 1)
+	worker := runner.startWorker(relayScript, "--lease=60s")
+	worker.readAcquired()
+	replica := cell.Replicas[0]
+	require.NoError(t, replica.Kill())
+	require.NoError(t, os.RemoveAll(replica.DataDirectory))
+	require.NoError(t, replica.Start())
+	runner.getOutput("init")
+
+	worker.readRevoke()
+	time.Sleep(10 * deadlineUpdateInterval) // COMMAND finishes its work on the shard.
+	worker.writeLines(releasedLine)
+	runner.getOutput("shards", "create", "/g", "--count=1", "--start-delay=0")
+	runner.getOutput("locks", "check", "/g/shards/0", worker.readAcquired())
+}

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import shutil
 import signal
 import socket
 import ssl
@@ -109,6 +110,16 @@ class LocalCell:
         result = self._run(*arguments, *self._client_flags)
         result.check_returncode()
         return result.stdout
+
+    def restore(self, backup_path: str) -> None:
+        """Replace the data of every replica by the backup file."""
+        for replica in self.replicas:
+            replica.kill()
+        for replica in self.replicas:
+            shutil.rmtree(self._directory / replica.name)
+            self._run("backup", "restore", backup_path, f"--data-dir={replica.name}").check_returncode()
+            replica.start()
+        self.run_command("init")
 
     def get_stored_bytes(self) -> int:
         return int(json.loads(self.run_command("quota", "show", "--json"))["stored_bytes"])

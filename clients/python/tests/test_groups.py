@@ -198,3 +198,15 @@ def test_table_omits_nested_groups_and_indexes_beyond_the_count(client: lockcell
         names_after_resize = read_owner_names()
         may_return.set()
     assert (names_before_resize, names_after_resize) == (["a", "a"], ["a", None])
+
+
+def test_worker_waits_for_its_group_after_a_restore(
+    cell: LocalCell, client: lockcell.Client, caplog: pytest.LogCaptureFixture
+) -> None:
+    cell.run_command("backup", "save", "empty.backup")
+    client.create_group(GROUP, 1, **NO_DELAYS)
+    with client.join_group(GROUP, serve_shard, lease=3) as worker:
+        cell.restore("empty.backup")
+        wait_until(lambda: "does not exist" in caplog.text)
+        cell.run_command("shards", "create", GROUP, "--count=1")
+        wait_until(lambda: worker._has_stopped or client.get_group(GROUP).workers)

@@ -3,19 +3,11 @@
 import threading
 from typing import Self
 
-from ._errors import (
-    InvalidArgumentError,
-    LockcellError,
-    NotFoundError,
-    PermissionDeniedError,
-    TooLargeError,
-)
+from ._errors import LockcellError
 from ._lease import logger
 from ._membership import Membership, WorkerConfig
 from ._shard import draw_retry_delay
 from ._transport import Transport
-
-_PERMANENT_ERRORS = (InvalidArgumentError, NotFoundError, PermissionDeniedError, TooLargeError)
 
 
 class Worker:
@@ -90,7 +82,11 @@ class Worker:
                 self._changed.notify_all()
 
     def _join_again(self) -> bool:
-        """Return False if the worker was drained first."""
+        """Return False if the worker was drained first.
+
+        A refused join is repeated too. The cell has accepted it before, but after a restore it can lack the
+        group, its size or its access rule until an operator repeats those changes.
+        """
         cause = "its membership has ended"
         while not self._is_ending():
             logger.warning("worker %r joins group %r again: %s", self._config.name, self._config.path, cause)
@@ -99,8 +95,6 @@ class Worker:
                     break
             try:
                 self._membership = Membership(self._transport, self._config)
-            except _PERMANENT_ERRORS:
-                raise
             except LockcellError as error:
                 cause = str(error)
             else:
