@@ -42,7 +42,9 @@ type Result struct {
 	ViolationCounts map[Promise]int
 	// Inconclusive says why the history cannot show that the promises held.
 	Inconclusive []string
-	Evidence     Evidence
+	// Undecided says, for single promises, why they cannot count as kept.
+	Undecided map[Promise]string
+	Evidence  Evidence
 
 	RecordCount int64
 	// CrossCheckedCount is the number of operations that Porcupine checked as well.
@@ -59,8 +61,17 @@ type Result struct {
 	ShardCount     int
 	UnownedPeriods []UnownedPeriod
 	// MajorityLoss is how long the script certainly left the cell without a majority.
-	MajorityLoss    time.Duration
-	possibleOutages intervalSet
+	MajorityLoss                    time.Duration
+	certainOutages, possibleOutages intervalSet
+}
+
+// FindMajorityLoss returns the start of the first certain loss of the majority that overlaps start to end.
+func (r *Result) FindMajorityLoss(start, end time.Duration) (lossStart time.Duration, found bool) {
+	outages := r.certainOutages.skipUntil(start)
+	if len(outages) == 0 || outages[0].start > end {
+		return 0, false
+	}
+	return outages[0].start, true
 }
 
 // MayLackMajority reports whether the script's faults may have removed the majority between start and end.
@@ -113,7 +124,8 @@ func Check(ctx context.Context, directory string, run *history.Run, options Opti
 	isComplete := a.buildOverview(ctx)
 	result := &Result{
 		RecordCount: a.recordCount, Health: a.health, SessionCount: len(a.sessions),
-		MajorityLoss: a.certainOutages.measureOverlap(interval{run.Start, run.End}), possibleOutages: a.possibleOutages,
+		MajorityLoss:   a.certainOutages.measureOverlap(interval{run.Start, run.End}),
+		certainOutages: a.certainOutages, possibleOutages: a.possibleOutages,
 	}
 	if run.System != "" {
 		a.checkSessions(result)
@@ -129,6 +141,7 @@ func Check(ctx context.Context, directory string, run *history.Run, options Opti
 	}
 	a.checkSessions(result)
 	result.Violations = a.describeViolations(ctx)
+	result.Undecided = a.findUndecidedPromises()
 	result.ViolationCounts, result.Inconclusive = a.findings.counts, a.findings.inconclusive
 	return result, ctx.Err()
 }

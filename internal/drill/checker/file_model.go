@@ -3,6 +3,7 @@ package checker
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/rookline/lockcell/internal/drill/history"
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -32,8 +33,11 @@ type fileVersion struct {
 	// The state lasted at least until confirmedRevision, as the record confirmedBy shows.
 	confirmedRevision uint64
 	confirmedBy       reference
+	confirmedAt       time.Duration
 	// confirmationPromise is the promise that confirmedBy breaks if it missed a change.
 	confirmationPromise Promise
+	// miss is the latest read that lacked this state, unless a later reply confirmed the state.
+	miss missedWrite
 }
 
 func (v *fileVersion) formatDescription() string {
@@ -45,8 +49,11 @@ func (v *fileVersion) formatDescription() string {
 
 func (v *fileVersion) recordConfirmation(e *entry) {
 	if e.revision > v.confirmedRevision && !v.isUncertain {
-		v.confirmedRevision, v.confirmedBy = e.revision, e.source
+		v.confirmedRevision, v.confirmedBy, v.confirmedAt = e.revision, e.source, e.completed
 		v.confirmationPromise = getStalenessPromise(e)
+	}
+	if e.revision >= v.miss.revision {
+		v.miss = missedWrite{}
 	}
 }
 
@@ -95,6 +102,7 @@ func (m *fileModel) finishKey() {
 	if m.audit != nil && !m.isAudited && m.version.revision <= m.audit.revision {
 		m.applyAbsence(m.audit)
 	}
+	m.reportLostWrite()
 	*m = fileModel{analysis: m.analysis, unknownWrites: m.unknownWrites[:0]}
 }
 
@@ -149,6 +157,15 @@ func (m *fileModel) applyWrite(write *entry) {
 	next := fileVersion{
 		exists: write.kind == history.KindPut, revision: write.revision, checksum: write.identity, owner: write.session,
 		counter: write.value, isCounter: write.flags.Has(history.FlagCounter), source: write.source, confirmedRevision: write.revision,
+	}
+	switch {
+	case previous.confirmedRevision >= write.revision:
+		read := occurrence{previous.confirmedAt, previous.confirmedBy}
+		next.recordMiss(previous.confirmationPromise, read, previous.confirmedRevision)
+	case previous.miss.revision >= write.revision:
+		next.miss = previous.miss // The same read lacked this write too.
+	case !previous.isShownBy(write):
+		m.reportLostWrite()
 	}
 	isPreviousKnown := isCreation || !m.mayHaveChanged(write, write.revision-1)
 	if isPreviousKnown || previous.isPast(write) {
@@ -232,6 +249,7 @@ func (m *fileModel) applyAbsence(e *entry) {
 	}
 	m.findings.add(getStalenessPromise(e), e.completed, listSources(e.source, v.source, v.confirmedBy),
 		"%v found no file at revision %d, but %s and nothing deleted it", e.kind, e.revision, v.formatDescription())
+	v.recordMiss(getStalenessPromise(e), occurrence{e.completed, e.source}, e.revision)
 }
 
 // assumeAbsence removes the file from the model, and reports whether it can be absent at revision.

@@ -52,6 +52,7 @@ type findings struct {
 	mutex        sync.Mutex
 	earliest     map[Promise][]finding
 	counts       map[Promise]int
+	latestTime   time.Duration
 	inconclusive []string
 }
 
@@ -70,6 +71,7 @@ func (f *findings) addFinding(next finding) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.counts[next.promise]++
+	f.latestTime = max(f.latestTime, next.time)
 	kept := f.earliest[next.promise]
 	index, _ := slices.BinarySearchFunc(kept, next, compareFindings)
 	kept = slices.Insert(kept, index, next)

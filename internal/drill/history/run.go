@@ -141,6 +141,9 @@ type Restart struct {
 	ReadyRevision uint64 `json:"ready_revision,string"`
 }
 
+// HasDiskFault reports whether the script changed the data directory before the restart.
+func (r *Restart) HasDiskFault() bool { return r.Disk != "" && r.Disk != "keep" }
+
 // Timer is one interval from starttimer to stoptimer. Intervals with one name are added up.
 type Timer struct {
 	Name  string        `json:"name"`

@@ -6,12 +6,8 @@ import (
 	"sort"
 	"time"
 
-	"github.com/rookline/lockcell/internal/drill/checker"
 	"github.com/rookline/lockcell/internal/drill/history"
 )
-
-// causeMajorityLoss is the cause of an election that followed faults of other replicas than the primary.
-const causeMajorityLoss = "majority_loss"
 
 // FailoverSteps splits a change of primary into consecutive steps. Outage is the sum of the first four.
 type FailoverSteps[T any] struct {
@@ -41,6 +37,7 @@ type election struct {
 	previous, next history.PrimaryChange
 	cause          string
 	fault          *history.Fault // of the previous primary
+	start          time.Duration  // of the outage
 	drainEnd       time.Duration
 }
 
@@ -49,29 +46,6 @@ func getServingTime(change *history.PrimaryChange) time.Duration {
 }
 
 type electionList []election
-
-// analyzeElections attributes each change of primary to a fault. A fault explains one change at most.
-func analyzeElections(run *history.Run, result *checker.Result) electionList {
-	var elections electionList
-	isAttributed := make([]bool, len(run.Faults))
-	for index := 1; index < len(run.Primaries); index++ {
-		e := election{previous: run.Primaries[index-1], next: run.Primaries[index]}
-		termStart, termEnd := getServingTime(&e.previous), cmp.Or(e.next.Elected, e.next.Observed)
-		if result.MayLackMajority(e.previous.Observed, termEnd) {
-			e.cause = causeMajorityLoss
-		}
-		for faultIndex := range run.Faults {
-			fault := &run.Faults[faultIndex]
-			if !isAttributed[faultIndex] && slices.Contains(fault.Replicas, e.previous.Replica) &&
-				fault.Start <= e.next.Observed && cmp.Or(fault.Repaired, run.End) >= termStart {
-				e.cause, e.fault, isAttributed[faultIndex] = string(fault.Kind), fault, true
-				break
-			}
-		}
-		elections = append(elections, e)
-	}
-	return elections
-}
 
 // findNext returns the index of the first election that ended at or after instant, or len(l).
 func (l electionList) findNext(instant time.Duration) int {
@@ -91,12 +65,7 @@ func (l electionList) findZombieSpans(run *history.Run) map[string]spanList {
 }
 
 func (e *election) describeElection(run *history.Run) Election {
-	start := e.next.LastHeartbeat
-	if e.fault != nil {
-		start = max(start, e.fault.Start)
-	}
-	start = cmp.Or(start, e.next.Suspected, e.next.Elected, e.next.Observed)
-	cursor := start
+	cursor := e.start
 	advanceTo := func(instant time.Duration) float64 {
 		elapsed := max(instant-cursor, 0)
 		cursor += elapsed
@@ -106,9 +75,9 @@ func (e *election) describeElection(run *history.Run) Election {
 		Detection: advanceTo(e.next.Suspected), LeaseWait: advanceTo(e.next.LeaseEnded),
 		Election: advanceTo(e.next.Elected), FirstCommit: advanceTo(getServingTime(&e.next)),
 	}
-	steps.Outage = history.ConvertToMs(cursor - start)
+	steps.Outage = history.ConvertToMs(cursor - e.start)
 	steps.BacklogDrain = advanceTo(e.drainEnd)
-	return Election{run.MeasureElapsedMs(start), e.previous.Replica, e.next.Replica, e.next.Term, e.cause, steps}
+	return Election{run.MeasureElapsedMs(e.start), e.previous.Replica, e.next.Replica, e.next.Term, e.cause, steps}
 }
 
 func (r *Report) setElections(run *history.Run, elections electionList) {

@@ -18,7 +18,7 @@ const workerCrash = "crash"
 // Fault is one injected fault, of either Replicas or WorkerCount workers.
 type Fault struct {
 	StartMs float64 `json:"start_ms"`
-	// DurationMs is 0 for the crash of a worker.
+	// DurationMs is 0 for the crash of a worker and for a disk fault.
 	DurationMs  float64  `json:"duration_ms"`
 	Kind        string   `json:"kind"`
 	Replicas    []string `json:"replicas,omitempty"`
@@ -56,6 +56,13 @@ func listFaults(run *history.Run, workerFaults []history.WorkerFault) []Fault {
 			StartMs: run.MeasureElapsedMs(fault.Start), DurationMs: history.ConvertToMs(cmp.Or(fault.Repaired, run.End) - fault.Start),
 			Kind: string(fault.Kind), Replicas: fault.Replicas,
 		})
+	}
+	for _, restart := range run.Restarts {
+		if restart.HasDiskFault() {
+			faults = append(faults, Fault{
+				StartMs: run.MeasureElapsedMs(restart.Start), Kind: "disk_" + restart.Disk, Replicas: []string{restart.Replica},
+			})
+		}
 	}
 	slices.SortStableFunc(faults, func(a, b Fault) int { return cmp.Compare(a.StartMs, b.StartMs) })
 	return faults

@@ -99,7 +99,11 @@ func newReport(run *history.Run, result *checker.Result) *Report {
 func (r *Report) setPromises(result *checker.Result) {
 	for _, promise := range promises {
 		promise.ViolationCount, promise.EvidenceCount = result.ViolationCounts[promise.ID], result.Evidence.GetCount(promise.ID)
-		promise.Verdict = r.decideVerdict(promise.ViolationCount > 0, r.Checked && promise.EvidenceCount == 0)
+		if promise.ViolationCount == 0 {
+			promise.Reason = result.Undecided[promise.ID]
+		}
+		lacksEvidence := r.Checked && promise.EvidenceCount == 0 || promise.Reason != ""
+		promise.Verdict = r.decideVerdict(promise.ViolationCount > 0, lacksEvidence)
 		r.Promises = append(r.Promises, promise)
 	}
 }

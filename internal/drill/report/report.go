@@ -156,6 +156,8 @@ type PromiseResult struct {
 	ViolationCount int             `json:"violation_count"`
 	EvidenceCount  int64           `json:"evidence_count"`
 	EvidenceKind   string          `json:"evidence_kind"`
+	// Reason says why the verdict is inconclusive despite the evidence.
+	Reason string `json:"reason,omitempty"`
 }
 
 var promises = []PromiseResult{

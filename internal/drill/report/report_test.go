@@ -173,7 +173,7 @@ func TestMeasuresResources(t *testing.T) {
 	r, _ := generateReport(t, run, records)
 	requireMetrics(t, r, map[string]float64{
 		"resources.cell_cpu_seconds": 6, "cell_cpu_cores": 0.6, "timers.fault.free.cell_cpu_cores": 1,
-		"resources.resident_bytes.peak": 800, "resources.resident_bytes.growth_percent": 100, "resources.goroutines.growth_percent": 0,
+		"resources.resident_bytes.peak": 800, "resources.resident_bytes.growth_percent": 114.3, "resources.goroutines.growth_percent": 0,
 		"resources.heap_bytes.peak": 150,
 	})
 	run.Timers = append(run.Timers, history.Timer{Name: warmupTimerName, Start: run.Start, End: getInstantAtMs(5500)})

@@ -50,7 +50,8 @@ func summarize(values []float64) Summary {
 		return Summary{}
 	}
 	sorted := slices.Sorted(slices.Values(values))
-	return Summary{Count: len(sorted), Min: sorted[0], P50: sorted[len(sorted)/2], Max: sorted[len(sorted)-1]}
+	median := (sorted[(len(sorted)-1)/2] + sorted[len(sorted)/2]) / 2
+	return Summary{Count: len(sorted), Min: sorted[0], P50: median, Max: sorted[len(sorted)-1]}
 }
 
 // computeRate returns amount per second of duration, to three decimals.

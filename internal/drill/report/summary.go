@@ -70,14 +70,15 @@ func (r *Report) writeFigures(output io.Writer) {
 	writeLine(len(r.Command.Exits) > 0, "command", "%d succeeded, %d failed, %d killed; their requests are not in the history",
 		r.Command.Succeeded, r.Command.Failed, r.Command.Killed)
 	writeLine(!r.ExistingCell, "elections", "%d, of which %d after an injected fault", r.Elections, r.Failovers)
+	writeLine(r.MajorityLossMs > 0, "majority", "removed by the script for %s ms", formatNumber(r.MajorityLossMs))
 	steps := &r.FailoverMs
 	writeLine(r.Failovers > 0, "outage", "median %s ms, max %s ms (medians: detection %s, lease wait %s, election %s, first commit %s; then drain %s)",
 		formatNumber(steps.Outage.P50), formatNumber(steps.Outage.Max), formatNumber(steps.Detection.P50), formatNumber(steps.LeaseWait.P50),
 		formatNumber(steps.Election.P50), formatNumber(steps.FirstCommit.P50), formatNumber(steps.BacklogDrain.P50))
-	writeLine(r.RestartMs.Count > 0, "restarts", "%d, ready after median %s ms, max %s ms",
-		r.RestartMs.Count, formatNumber(r.RestartMs.P50), formatNumber(r.RestartMs.Max))
-	writeLine(r.TakeoverMs.Count > 0, "takeovers", "%d, from %s to %s ms after the crash",
-		r.TakeoverMs.Count, formatNumber(r.TakeoverMs.Min), formatNumber(r.TakeoverMs.Max))
+	writeLine(r.RestartMs.Count+r.RestartMs.Unfinished > 0, "restarts", "%s, ready after median %s ms, max %s ms",
+		r.RestartMs.DescribeCount(), formatNumber(r.RestartMs.P50), formatNumber(r.RestartMs.Max))
+	writeLine(r.TakeoverMs.Count+r.TakeoverMs.Unfinished > 0, "takeovers", "%s, from %s to %s ms after the crash",
+		r.TakeoverMs.DescribeCount(), formatNumber(r.TakeoverMs.Min), formatNumber(r.TakeoverMs.Max))
 	shards := &r.Shards
 	writeLine(shards.Count > 0, "shards", "%d, with %s moves each; unowned for p99 %s ms in %d planned moves, and up to %s ms in %d moves after crashes",
 		shards.Count, formatNumber(shards.MovesPerShard), formatNumber(shards.PlannedMoveMs.P99), shards.PlannedMoveMs.Count,
@@ -120,6 +121,14 @@ func (r *Report) writeFailures(output io.Writer) {
 	for _, reason := range r.Inconclusive {
 		fmt.Fprintf(output, "inconclusive: %s\n", reason)
 	}
+}
+
+// DescribeCount returns the number of finished activities, and that of the others if there are any.
+func (s DurationSummary) DescribeCount() string {
+	if s.Unfinished == 0 {
+		return strconv.Itoa(s.Count)
+	}
+	return fmt.Sprintf("%d finished and %d unfinished", s.Count, s.Unfinished)
 }
 
 // DescribeCondition returns the expectation as a script spells it.
