@@ -38,7 +38,7 @@ func TestLookupsMatchPebbleDuringFlushesAndCompactions(t *testing.T) {
 			assert.Equal(t, expected, actual, "key %d", number)
 		}
 	}
-	for round := range 9 {
+	for round := range 20 {
 		roundContext, endRound := context.WithCancel(t.Context())
 		var workers sync.WaitGroup
 		for range 2 {
@@ -112,9 +112,7 @@ func TestLookupLeavesADamagedOrTruncatedFileToPebble(t *testing.T) {
 			damaged := slices.Clone(intact)
 			damaged[offset] ^= 1 << (offset % 8)
 			checkLookups(path, damaged, offset)
-			if offset%8 == 0 {
-				checkLookups(path, slices.Clone(intact[:offset]), offset)
-			}
+			checkLookups(path, slices.Clone(intact[:offset]), offset)
 		}
 		checkLookups(path, intact, 0)
 	}

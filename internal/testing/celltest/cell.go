@@ -34,8 +34,6 @@ var shortStallPattern = regexp.MustCompile(`.*consensus was stalled.*ms\n`)
 // Options configure Start. The zero value is an initialized cell of three replicas without TLS.
 type Options struct {
 	ReplicaCount int
-	// Directory holds the data and the logs. The default is a temporary directory.
-	Directory string
 	// TLS gives every replica a certificate of Cell.Authority.
 	TLS bool
 	// SkipInitialization leaves the replicas running but uninitialized.
@@ -66,7 +64,7 @@ func Start(t testing.TB, options Options) *Cell {
 	cell := &Cell{t: t}
 	config := localcell.Config{
 		Executable:   GetBinary(t),
-		Directory:    cmp.Or(options.Directory, t.TempDir()),
+		Directory:    t.TempDir(),
 		ReplicaCount: cmp.Or(options.ReplicaCount, defaultReplicaCount),
 		Environment:  options.Environment,
 		GetArguments: func(string) []string { return options.Arguments },

@@ -11,8 +11,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
-
-	"github.com/rookline/lockcell/internal/testing/celltest"
 )
 
 // smallDisk is a directory on a file system of its own.
@@ -38,7 +36,7 @@ func createTmpfsDisk(t *testing.T, sizeBytes int64) smallDisk {
 
 func createExt4Disk(t *testing.T, sizeBytes int64) smallDisk {
 	t.Helper()
-	imagePath := filepath.Join(celltest.CreateMemoryDirectory(t), "image")
+	imagePath := filepath.Join(t.TempDir(), "image")
 	runOrSkip(t, "mkfs.ext4", "-q", "-m", "0", "-b", "4096", imagePath, fmt.Sprint(sizeBytes>>10, "k"))
 	return mountDisk(t, "-o", "loop", imagePath)
 }

@@ -31,7 +31,6 @@ const outageText = "has had no primary or has been far behind"
 func startCell(t *testing.T, options celltest.Options) *celltest.Cell {
 	t.Helper()
 	options.ReplicaCount = celltest.SelectSize(3, 5)
-	options.Directory = celltest.CreateMemoryDirectory(t) // A primary resigns if an fsync takes a second.
 	return celltest.Start(t, options)
 }
 
