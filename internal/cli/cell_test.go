@@ -61,6 +61,19 @@ func TestDevCellLeavesNothingBehind(t *testing.T) {
 	require.NoDirExists(t, filepath.Dir(replicas[0].LogFile))
 }
 
+func TestDevStartsGateways(t *testing.T) {
+	dev := commandRunner{t: t}.start("dev", "--replicas=1", "--gateways=2", "--base-port=0", "--json")
+	gateways := parseOutput[struct{ Gateways []devReplica }](t, dev.readLine()).Gateways
+	require.Len(t, gateways, 2)
+	runner := commandRunner{t: t, flags: []string{"--endpoints=" + gateways[1].ClientAddress}}
+	runner.putFile("/a", "")
+	require.Regexp(t, `(?s)g1 .*gateway-only.*g2 .*gateway-only`, runner.getOutput("member", "list"))
+
+	require.NoError(t, dev.Process.Signal(syscall.SIGINT))
+	dev.wait().requireExit(exitSuccess, "")
+	require.NoError(t, checkExited([]int{gateways[0].ProcessID, gateways[1].ProcessID}))
+}
+
 func TestDevRejectsBusyPortAndChangedLayout(t *testing.T) {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)

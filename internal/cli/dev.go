@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -21,6 +22,9 @@ import (
 
 const (
 	maxDevReplicaCount = 9
+	maxDevGatewayCount = 50
+	// Gateway-only member N has the ports of replica N plus this offset.
+	devGatewayPortOffset = 10
 	// Replica N listens for HTTP and for peers on its client port plus these offsets.
 	devHTTPPortOffset = 100
 	devPeerPortOffset = 200
@@ -41,6 +45,7 @@ func getDevAddresses(basePort, replicaCount int) []localcell.Addresses {
 
 type devFlags struct {
 	replicaCount  int
+	gatewayCount  int
 	dataDirectory string
 	basePort      int
 }
@@ -59,6 +64,7 @@ func newDevCommand() *cobra.Command {
 		},
 	}
 	command.Flags().IntVar(&flags.replicaCount, "replicas", defaultDevReplicaCount, "number of replicas")
+	command.Flags().IntVar(&flags.gatewayCount, "gateways", 0, "number of gateway-only members; member N has the ports of replica N + 10")
 	command.Flags().StringVar(&flags.dataDirectory, "data-dir", "", "keep the data and the logs in this `directory` (default: temporary, deleted at exit)")
 	command.Flags().IntVar(&flags.basePort, "base-port", defaultDevBasePort,
 		"replica N listens on this `port` + N for clients, + 100 + N for HTTP and + 200 + N for peers; 0 selects free ports")
@@ -67,10 +73,15 @@ func newDevCommand() *cobra.Command {
 }
 
 func (f *devFlags) validate() error {
-	const maxBasePort = math.MaxUint16 - devPeerPortOffset - maxDevReplicaCount
+	maxBasePort := math.MaxUint16 - devPeerPortOffset - maxDevReplicaCount
+	if f.gatewayCount > 0 {
+		maxBasePort = math.MaxUint16 - devPeerPortOffset - devGatewayPortOffset - f.gatewayCount
+	}
 	switch {
 	case f.replicaCount < 1 || f.replicaCount > maxDevReplicaCount:
 		return newUsageError("--replicas is %d, expected 1 to %d", f.replicaCount, maxDevReplicaCount)
+	case f.gatewayCount < 0 || f.gatewayCount > maxDevGatewayCount:
+		return newUsageError("--gateways is %d, expected 0 to %d", f.gatewayCount, maxDevGatewayCount)
 	case f.basePort < 0 || f.basePort > maxBasePort:
 		return newUsageError("--base-port is %d, expected 0 to %d", f.basePort, maxBasePort)
 	case f.basePort == 0 && f.dataDirectory != "":
@@ -84,6 +95,9 @@ func (f *devFlags) validate() error {
 func (f *devFlags) recordLayout() error {
 	path := filepath.Join(f.dataDirectory, "dev-flags")
 	layout := fmt.Sprintf("--replicas %d --base-port %d", f.replicaCount, f.basePort)
+	if f.gatewayCount > 0 {
+		layout += fmt.Sprintf(" --gateways %d", f.gatewayCount)
+	}
 	stored, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && len(stored) == 0 {
 		return errors.Join(os.MkdirAll(f.dataDirectory, 0o700), os.WriteFile(path, []byte(layout), 0o600))
@@ -115,11 +129,13 @@ func runDevCell(ctx context.Context, output *printer, flags devFlags) (err error
 		return err
 	}
 	var addresses []localcell.Addresses
+	gatewayAddresses := make([]localcell.Addresses, flags.gatewayCount)
 	if flags.basePort != 0 {
 		addresses = getDevAddresses(flags.basePort, flags.replicaCount)
-	}
-	if err := checkPortsAreFree(addresses); err != nil {
-		return err
+		gatewayAddresses = getDevAddresses(flags.basePort+devGatewayPortOffset, flags.gatewayCount)
+		if err := checkPortsAreFree(slices.Concat(addresses, gatewayAddresses)); err != nil {
+			return err
+		}
 	}
 	if flags.dataDirectory == "" {
 		if flags.dataDirectory, err = os.MkdirTemp("", "lockcell-dev-"); err != nil {
@@ -137,6 +153,11 @@ func runDevCell(ctx context.Context, output *printer, flags devFlags) (err error
 		return err
 	}
 	defer func() { err = errors.Join(err, cell.Close()) }()
+	for _, addresses := range gatewayAddresses {
+		if _, err := cell.AddGateway(startCtx, addresses); err != nil {
+			return err
+		}
+	}
 	if err := printDevCell(output, cell, flags); err != nil {
 		return err
 	}
@@ -162,13 +183,14 @@ func describeDevReplica(replica *localcell.Replica) devReplica {
 }
 
 func printDevCell(output *printer, cell *localcell.Cell, flags devFlags) error {
-	var replicas []devReplica
-	for _, replica := range cell.Replicas {
-		replicas = append(replicas, describeDevReplica(replica))
+	var members []devReplica
+	for _, member := range cell.ListMembers() {
+		members = append(members, describeDevReplica(member))
 	}
-	return output.printResult(map[string]any{"replicas": replicas}, func() {
+	result := map[string]any{"replicas": members[:len(cell.Replicas)], "gateways": members[len(cell.Replicas):]}
+	return output.printResult(result, func() {
 		output.printRow("NAME", "PID", "CLIENT", "HTTP", "LOG")
-		for _, replica := range replicas {
+		for _, replica := range members {
 			output.printRow(replica.Name, replica.ProcessID, replica.ClientAddress, "http://"+replica.HTTPAddress, replica.LogFile)
 		}
 		output.printLine("")
@@ -182,8 +204,8 @@ func printDevCell(output *printer, cell *localcell.Cell, flags devFlags) error {
 
 // reportReplicaExits returns when ctx ends.
 func reportReplicaExits(ctx context.Context, output *printer, cell *localcell.Cell) {
-	exited := make(chan *localcell.Replica, len(cell.Replicas))
-	for _, replica := range cell.Replicas {
+	exited := make(chan *localcell.Replica, len(cell.ListMembers()))
+	for _, replica := range cell.ListMembers() {
 		go func() {
 			<-replica.Process().Exited()
 			exited <- replica

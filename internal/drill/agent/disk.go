@@ -19,6 +19,10 @@ const corruptedByteCount = 8
 func (r *replica) getSavedDirectory() string { return filepath.Join(r.directory, "saved") }
 
 func (r *replica) saveDiskLocked() error {
+	// A gateway-only member may not have started yet.
+	if err := os.MkdirAll(r.getDataDirectory(), 0o700); err != nil {
+		return err
+	}
 	return replaceDirectory(r.getSavedDirectory(), r.getDataDirectory())
 }
 

@@ -11,24 +11,27 @@ import (
 	"github.com/rookline/lockcell/internal/drill/network"
 	"github.com/rookline/lockcell/internal/drill/script"
 	"github.com/rookline/lockcell/internal/drill/system"
-	"github.com/rookline/lockcell/internal/server/localcell"
 )
 
 func (r *replica) setMembers(ctx context.Context, members []system.Member) (err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.members != nil || r.index < 0 || r.index >= len(members) {
+	localIndex := slices.IndexFunc(members, func(member system.Member) bool { return member.Name == r.listen.Name })
+	if r.members != nil || localIndex < 0 {
 		return errors.New("the members are set already, or lack a replica of this machine")
 	}
+	countByKind := map[bool]int{}
 	for index, member := range members {
-		if expected := localcell.FormatReplicaName(index); member.Name != expected {
+		expected := FormatMemberName(countByKind[member.IsGatewayOnly], member.IsGatewayOnly)
+		countByKind[member.IsGatewayOnly]++
+		if member.Name != expected {
 			return fmt.Errorf("member %d is named %q, expected %q", index, member.Name, expected)
 		}
 		if err := ValidateHost(member.Host); err != nil {
 			return err
 		}
 	}
-	r.members = members
+	r.members, r.index = members, localIndex
 	if r.run.request.Network == script.NetworkNftables {
 		r.filter, err = createFilter(ctx, members, r.index)
 	}

@@ -67,6 +67,9 @@ func (r *replica) sampleResources(ctx context.Context) history.ResourceSample {
 		CPU: time.Duration(stat.CPUTime() * float64(time.Second)), ResidentBytes: uint64(stat.ResidentMemory()),
 		DiskBytes: measureDirectoryBytes(r.getDataDirectory()),
 	}
+	if packets, err := r.packets.readCounts(proc); err == nil {
+		sample.ReceivedPackets, sample.SentPackets = packets.received, packets.sent
+	}
 	if descriptorCount, err := proc.FileDescriptorsLen(); err == nil {
 		sample.Descriptors = uint64(descriptorCount)
 	}

@@ -15,10 +15,11 @@ import (
 	"github.com/rookline/lockcell/internal/drill/workload"
 	"github.com/rookline/lockcell/internal/network/pki"
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/server/localcell"
 )
 
 // ProtocolVersion changes with every incompatible change of the methods below.
-const ProtocolVersion = 1
+const ProtocolVersion = 2
 
 // The methods of an agent. A run starts with OpenRun and ends with its connection.
 const (
@@ -84,10 +85,21 @@ type Credentials struct {
 	pki.KeyPair
 }
 
-// CreateReplicaRequest adds the replica that localcell.FormatReplicaName names after Index.
+// CreateReplicaRequest adds the member that FormatMemberName names after Index and IsGatewayOnly.
 type CreateReplicaRequest struct {
-	Index             int
+	Index         int
+	IsGatewayOnly bool
+	// HasOwnMachine is true if its machine runs no other member and no worker.
+	HasOwnMachine     bool
 	Replica, Operator Credentials
+}
+
+// FormatMemberName returns the name of the replica or of the gateway-only member at index.
+func FormatMemberName(index int, isGatewayOnly bool) string {
+	if isGatewayOnly {
+		return localcell.FormatGatewayName(index)
+	}
+	return localcell.FormatReplicaName(index)
 }
 
 // Action is an operation on one replica.

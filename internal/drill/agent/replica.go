@@ -27,19 +27,20 @@ const (
 // replica is one replica of the run, across its restarts.
 type replica struct {
 	run       *run
-	index     int
 	listen    system.Member
 	directory string
 	logPath   string
 	tls       system.TLSFiles
 	admin     system.Admin
 	proxy     *child
+	packets   packetCounter
 	// process is the latest process, or nil before the first start.
 	process atomic.Pointer[replicaProcess]
 
 	// mutex serializes the changes of the process, the disk and the fields below.
 	mutex   sync.Mutex
 	members []system.Member
+	index   int // of this replica in members
 	filter  *network.Filter
 }
 
@@ -54,11 +55,12 @@ func (r *run) createReplica(ctx context.Context, request CreateReplicaRequest) (
 	if err := r.system.ValidateOptions(r.request.ServeOptions, request.Replica.CA != nil); err != nil {
 		return advertised, err
 	}
-	name := localcell.FormatReplicaName(request.Index)
-	created := &replica{run: r, index: request.Index, directory: filepath.Join(r.directory, name)}
+	name := FormatMemberName(request.Index, request.IsGatewayOnly)
+	created := &replica{run: r, directory: filepath.Join(r.directory, name), packets: packetCounter{hasOwnMachine: request.HasOwnMachine}}
 	if advertised, err = created.assignAddresses(ctx, name); err != nil {
 		return advertised, err
 	}
+	advertised.IsGatewayOnly = request.IsGatewayOnly
 	if created.logPath, err = r.prepareResultPath(logDirectory, name+".log"); err != nil {
 		return advertised, err
 	}
@@ -130,7 +132,7 @@ func isCleanTermination(err error) bool {
 }
 
 func (r *replica) startLocked() error {
-	if r.isRunning() || r.index < 0 || r.index >= len(r.members) {
+	if r.isRunning() || r.members == nil {
 		return errors.New("the replica is running already, or is not among the members")
 	}
 	config, err := r.run.system.BuildProcess(system.Launch{

@@ -50,8 +50,9 @@ func findPossibleOutages(run *history.Run) intervalSet {
 // findOutages returns the times at which the faults in effect satisfy lacksMajority.
 func findOutages(run *history.Run, windows []faultWindow, lacksMajority func(replicaCount int, faults []*history.Fault) bool) intervalSet {
 	var boundaries []time.Duration
-	for _, window := range windows {
+	for index, window := range windows {
 		boundaries = append(boundaries, window.start, window.end)
+		windows[index].fault = restrictToVoters(run, *window.fault)
 	}
 	slices.Sort(boundaries)
 	boundaries = slices.Compact(boundaries)
@@ -69,6 +70,11 @@ func findOutages(run *history.Run, windows []faultWindow, lacksMajority func(rep
 		}
 	}
 	return outages
+}
+
+func restrictToVoters(run *history.Run, fault history.Fault) *history.Fault {
+	fault.Replicas = run.SelectVoters(fault.Replicas)
+	return &fault
 }
 
 func countAffectedReplicas(faults []*history.Fault) int {

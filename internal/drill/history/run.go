@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 )
 
@@ -41,6 +42,7 @@ type Run struct {
 	Errors []string `json:"errors,omitempty"`
 
 	Replicas     []string         `json:"replicas"`
+	Gateways     []string         `json:"gateways,omitempty"` // the gateway-only members, which are not in Replicas
 	Files        []File           `json:"files"`
 	Faults       []Fault          `json:"faults,omitempty"`
 	WorkerFaults []WorkerFault    `json:"worker_faults,omitempty"` // only those that no history file records
@@ -163,6 +165,9 @@ type ResourceSample struct {
 	Goroutines    uint64        `json:"goroutines,omitempty"`
 	DiskBytes     uint64        `json:"disk_bytes,omitempty"`
 	StoredBytes   uint64        `json:"stored_bytes,omitempty"`
+	// The TCP segments since an arbitrary time, which is the same for all samples of a process.
+	ReceivedPackets uint64 `json:"received_packets,omitempty"`
+	SentPackets     uint64 `json:"sent_packets,omitempty"`
 }
 
 // ReplicaState is a replica's status after the audit. The runner records one for each replica that
@@ -212,6 +217,11 @@ func LoadRun(directory string) (*Run, error) {
 		}
 	}
 	return run, nil
+}
+
+// SelectVoters returns names without the gateway-only members.
+func (r *Run) SelectVoters(names []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(r.Gateways, name) })
 }
 
 // MeasureElapsedMs returns the milliseconds from the start of the run to instant.

@@ -87,8 +87,9 @@ func (a *admin) Administer(ctx context.Context, action wire.Administer_Action, m
 	if isApplied[action] {
 		return nil
 	}
-	if command.Action, command.Name = action, member.Name; action == wire.Administer_ADD_MEMBER {
-		command.PeerAddress = member.FormatAddress(member.PeerPort)
+	command.Action, command.Name = action, member.Name
+	if action == wire.Administer_ADD_MEMBER {
+		command.PeerAddress, command.GatewayOnly = member.FormatAddress(member.PeerPort), member.IsGatewayOnly
 	}
 	_, err = a.sendCommand(ctx, request)
 	return err

@@ -29,8 +29,10 @@ func (System) ValidateOptions(options map[string]string, _ bool) error {
 // BuildProcess implements system.System.
 func (System) BuildProcess(launch system.Launch) (localcell.ProcessConfig, error) {
 	var peers []string
-	for _, member := range launch.Members {
-		peers = append(peers, member.Name+"="+member.FormatAddress(member.PeerPort))
+	for index, member := range launch.Members {
+		if !member.IsGatewayOnly || index == launch.Index {
+			peers = append(peers, member.Name+"="+member.FormatAddress(member.PeerPort))
+		}
 	}
 	listen := launch.Listen
 	arguments := localcell.BuildServeArguments(listen.Name, launch.DataDirectory, localcell.Addresses{

@@ -70,7 +70,7 @@ func newChart(r *Report, run *history.Run) *chart {
 	}
 	c.plotLatency()
 	c.plotThroughput()
-	for _, replica := range run.Replicas {
+	for _, replica := range slices.Concat(run.Replicas, run.Gateways) {
 		c.addLane(run, r.Faults, replica)
 	}
 	c.addWorkerLane(r.Faults)
@@ -154,14 +154,8 @@ func (c *chart) addLane(run *history.Run, faults []Fault, replica string) {
 	addSegment := func(state, label string, start, end time.Duration) {
 		next.Segments = append(next.Segments, c.newSegment(state, label, run.MeasureElapsedMs(start), run.MeasureElapsedMs(end)))
 	}
-	for index, change := range run.Primaries {
-		end := run.End
-		if index+1 < len(run.Primaries) {
-			end = getServingTime(&run.Primaries[index+1])
-		}
-		if change.Replica == replica {
-			addSegment("primary", "primary", getServingTime(&change), end)
-		}
+	for _, term := range listPrimarySpans(run, replica) {
+		addSegment("primary", "primary", term.start, term.end)
 	}
 	for _, restart := range run.Restarts {
 		if restart.Replica == replica && restart.Ready != 0 {

@@ -82,7 +82,7 @@ func deposesPrimary(run *history.Run, fault *history.Fault) bool {
 	case history.FaultLink:
 		return false
 	case history.FaultPartition, history.FaultOneWay:
-		return len(fault.Replicas) <= len(run.Replicas)/2
+		return len(run.SelectVoters(fault.Replicas)) <= len(run.Replicas)/2
 	default:
 		return true
 	}

@@ -74,7 +74,8 @@ func newReport(run *history.Run, result *checker.Result) *Report {
 		System:       cmp.Or(run.System, "lockcell"),
 		DrillVersion: run.DrillVersion, CellVersion: run.CellVersion,
 		Script: run.Script, Seed: run.Seed, Variables: run.Variables,
-		ExistingCell: run.ExternalCell, TLS: run.TLS, Network: run.Network, Machines: run.MachineCount, Replicas: len(run.Replicas),
+		ExistingCell: run.ExternalCell, TLS: run.TLS, Network: run.Network, Machines: run.MachineCount,
+		Replicas: len(run.Replicas), Gateways: len(run.Gateways),
 		StartedAt: run.StartedAt, DurationMs: run.MeasureElapsedMs(run.End),
 
 		Sessions:                  result.SessionCount,

@@ -45,10 +45,11 @@ type operationRow struct {
 
 func renderPage(r *Report, run *history.Run) ([]byte, error) {
 	pageTemplate, err := template.New("page.html").Funcs(template.FuncMap{
-		"formatNumber":     formatNumber,
-		"formatMegabytes":  func(byteCount float64) string { return formatNumber(byteCount / 1e6) },
-		"formatSeconds":    func(milliseconds float64) string { return formatNumber(milliseconds / 1000) },
-		"layOutOperations": layOutOperations,
+		"formatNumber":      formatNumber,
+		"formatMeasurement": formatMeasurement,
+		"formatMegabytes":   func(byteCount float64) string { return formatNumber(byteCount / 1e6) },
+		"formatSeconds":     func(milliseconds float64) string { return formatNumber(milliseconds / 1000) },
+		"layOutOperations":  layOutOperations,
 		"newLatencyRow": func(name string, latency Quantiles, perSecond float64) latencyRow {
 			return latencyRow{name, latency, perSecond}
 		},

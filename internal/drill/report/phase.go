@@ -28,6 +28,15 @@ func (l spanList) sumDurations() (total time.Duration) {
 	return total
 }
 
+func (l spanList) measureOverlap(other span) (total time.Duration) {
+	for _, next := range l {
+		if start, end := max(next.start, other.start), min(next.end, other.end); start < end {
+			total += end - start
+		}
+	}
+	return total
+}
+
 func groupTimers(run *history.Run) map[string]spanList {
 	spansByName := map[string]spanList{}
 	for _, timer := range slices.SortedFunc(slices.Values(run.Timers), func(a, b history.Timer) int { return cmp.Compare(a.Start, b.Start) }) {
@@ -114,6 +123,7 @@ func (p *phaseMeter) summarize(run *history.Run) Phase {
 	}
 	phase.LatencyMs = latency.computeQuantiles()
 	phase.ThroughputPerSecond = computeRate(float64(completedCount), duration)
-	phase.CellCPUCores = computeRate(measureCPUSeconds(run, p.spans), duration)
+	phase.CellCPUCores = computeRate(measureCPUSeconds(run, sortSamples(run), p.spans), duration)
+	phase.Members = summarizeMembers(run, p.spans)
 	return phase
 }

@@ -43,6 +43,7 @@ type Report struct {
 	Network      string            `json:"network,omitempty"`
 	Machines     int               `json:"machines"`
 	Replicas     int               `json:"replicas"`
+	Gateways     int               `json:"gateways"`
 	StartedAt    time.Time         `json:"started_at"`
 	DurationMs   float64           `json:"duration_ms"`
 
@@ -85,6 +86,7 @@ type Phase struct {
 	ThroughputPerSecondByClass map[string]float64   `json:"throughput_per_second_by_class"`
 	GeneratorLagMs             Quantiles            `json:"generator_lag_ms"`
 	CellCPUCores               float64              `json:"cell_cpu_cores"`
+	Members                    []MemberUsage        `json:"members"`
 	Shards                     ShardSummary         `json:"shards"`
 }
 

@@ -180,6 +180,27 @@ func TestMeasuresResources(t *testing.T) {
 	require.Equal(t, Gauge{Peak: 800, Early: 600, Late: 800, GrowthPercent: 33.3}, summarizeResources(run).ResidentBytes)
 }
 
+// The gateway-only member restarts after 5 s, which resets its counters. Its packets are read only every other second.
+func TestMeasuresEachMember(t *testing.T) {
+	run, records := newFailoverRun()
+	run.Gateways = []string{"g"}
+	run.Restarts = []history.Restart{{Replica: "g", Start: getInstantAtMs(5000), Ready: getInstantAtMs(5100)}}
+	for second := 1; second <= 10; second++ {
+		age := uint64((second-1)%5 + 1)
+		run.Samples = append(run.Samples, history.ResourceSample{Replica: "b", ProcessID: 9, Time: getInstantAtMs(second * 1000)},
+			history.ResourceSample{
+				Replica: "g", ProcessID: (second + 4) / 5, Time: getInstantAtMs(second * 1000), CPU: time.Duration(age) * time.Second / 4,
+				ReceivedPackets: age % 2 * age * 300, SentPackets: age % 2 * age * 200, ResidentBytes: age * 1e6,
+			})
+	}
+	r, _ := generateReport(t, run, records)
+	require.Equal(t, []MemberUsage{
+		{Name: "b", PrimaryPercent: 48},
+		{Name: "g", IsGatewayOnly: true, CPUCores: 0.25, ReceivedPacketsPerSecond: 300, SentPacketsPerSecond: 200, PeakResidentBytes: 5e6},
+	}, r.Members)
+	require.Regexp(t, `\ng +0% +0.25 +300 +200 +5 +-\n`, formatSummary(r))
+}
+
 func TestListsFaultsOfWorkersAndReplicas(t *testing.T) {
 	run, _ := newFailoverRun()
 	run.Faults, run.WorkerFaults = run.Faults[:1], []history.WorkerFault{{Kind: "disconnect", WorkerCount: 9, Start: getInstantAtMs(100)}}

@@ -45,7 +45,7 @@ func summarizeResources(run *history.Run) Resources {
 		}
 	}
 	return Resources{
-		CellCPUSeconds: math.Round(measureCPUSeconds(run, spanList{{run.Start, run.End}})*1000) / 1000,
+		CellCPUSeconds: math.Round(measureCPUSeconds(run, samples, spanList{{run.Start, run.End}})*1000) / 1000,
 		ResidentBytes:  summarizeGauge(samples, warmupEnd, func(s *history.ResourceSample) uint64 { return s.ResidentBytes }),
 		HeapBytes:      summarizeGauge(samples, warmupEnd, func(s *history.ResourceSample) uint64 { return s.HeapBytes }),
 		Goroutines:     summarizeGauge(samples, warmupEnd, func(s *history.ResourceSample) uint64 { return s.Goroutines }),
@@ -77,20 +77,18 @@ func summarizeGauge(samples []history.ResourceSample, warmupEnd time.Duration, g
 	return gauge
 }
 
-// measureCPUSeconds returns the CPU time of all replicas during spans. It assumes a constant rate
+// measureCPUSeconds returns the CPU time that the sorted samples show during spans. It assumes a constant rate
 // between two samples of a process, and between its start and its first sample.
-func measureCPUSeconds(run *history.Run, spans spanList) (seconds float64) {
+func measureCPUSeconds(run *history.Run, samples []history.ResourceSample, spans spanList) (seconds float64) {
 	previousByReplica := map[string]history.ResourceSample{}
-	for _, sample := range sortSamples(run) {
+	for _, sample := range samples {
 		previous, found := previousByReplica[sample.Replica]
 		previousByReplica[sample.Replica] = sample
 		if !found || previous.ProcessID != sample.ProcessID {
 			previous = history.ResourceSample{Time: findProcessStart(run, &sample)}
 		}
-		for _, next := range spans {
-			if overlap := min(next.end, sample.Time) - max(next.start, previous.Time); overlap > 0 {
-				seconds += (sample.CPU - previous.CPU).Seconds() * float64(overlap) / float64(sample.Time-previous.Time)
-			}
+		if overlap := spans.measureOverlap(span{previous.Time, sample.Time}); overlap > 0 {
+			seconds += (sample.CPU - previous.CPU).Seconds() * float64(overlap) / float64(sample.Time-previous.Time)
 		}
 	}
 	return seconds

@@ -31,6 +31,9 @@ func (r *Report) WriteSummary(output io.Writer) {
 	if r.LatencyMs.Count > 0 {
 		r.writeLatencyTable(output)
 	}
+	if r.CellCPUCores > 0 {
+		r.writeMemberTable(output)
+	}
 	r.writeFigures(output)
 	r.writeFailures(output)
 	fmt.Fprintf(output, "\n%s: %s\n", strings.ToUpper(string(r.Verdict)), r.ExplainVerdict())
@@ -88,6 +91,8 @@ func (r *Report) writeFigures(output io.Writer) {
 		r.Mirror.Publications, updates.Count, formatNumber(updates.P50), formatNumber(updates.P99), formatNumber(updates.Max), r.Mirror.MixedStates)
 	writeLine(r.Resources.ResidentBytes.Peak > 0, "cell", "%s cores; peak replica memory %s MB",
 		formatNumber(r.CellCPUCores), formatNumber(r.Resources.ResidentBytes.Peak/1e6))
+	writeLine(r.GeneratorCPU.Cores > 0, "generator", "%s cores; the busiest machine's mean %.0f%% and peak %.0f%%",
+		formatNumber(r.GeneratorCPU.Cores), r.GeneratorCPU.MeanPercent, r.GeneratorCPU.PeakPercent)
 	writeLine(r.Resources.StoredBytes.Early > 0, "stored", "%s MB early, %s MB late",
 		formatNumber(r.Resources.StoredBytes.Early/1e6), formatNumber(r.Resources.StoredBytes.Late/1e6))
 }

@@ -13,12 +13,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rookline/lockcell/internal/drill/agent"
-	"github.com/rookline/lockcell/internal/drill/history"
 	"github.com/rookline/lockcell/internal/drill/network"
 	"github.com/rookline/lockcell/internal/drill/script"
 	"github.com/rookline/lockcell/internal/drill/system"
 	"github.com/rookline/lockcell/internal/drill/workload"
-	"github.com/rookline/lockcell/internal/network/pki"
 	"github.com/rookline/lockcell/internal/server/localcell"
 )
 
@@ -39,7 +37,7 @@ type cell struct {
 	background *errgroup.Group
 	profiles   sync.WaitGroup
 
-	// replicas and machines do not change after startReplicas has created them.
+	// replicas holds the voters, and then the gateway-only members. It and machines do not change after createMembers.
 	replicas []*replica
 	machines []*machine
 	// isFormed is set once the cell was first healthy. Earlier elections are not recorded.
@@ -55,10 +53,11 @@ type cell struct {
 type replicaState string
 
 const (
-	stateRunning replicaState = "running"
-	statePaused  replicaState = "paused"
-	stateStopped replicaState = "stopped"
-	stateRemoved replicaState = "removed"
+	stateUnstarted replicaState = "not started"
+	stateRunning   replicaState = "running"
+	statePaused    replicaState = "paused"
+	stateStopped   replicaState = "stopped"
+	stateRemoved   replicaState = "removed"
 )
 
 type replica struct {
@@ -112,17 +111,12 @@ func (c *cell) selectReplicas(isSelected func(*replica) bool) []*replica {
 	return slices.DeleteFunc(slices.Clone(c.replicas), func(r *replica) bool { return !isSelected(r) })
 }
 
-func (c *cell) applyToAll(ctx context.Context, action agent.Action) error {
-	return runConcurrently(ctx, c.replicas, func(ctx context.Context, r *replica) error { return r.applyAction(ctx, action) })
-}
-
-// startReplicas assigns replicas to the replica machines in turn, and returns when all are ready.
-func (c *cell) startReplicas(ctx context.Context, machines []*machine, count int) error {
-	c.machines = slices.DeleteFunc(slices.Clone(machines), func(m *machine) bool { return !m.HasReplicas })
-	if err := c.createReplicas(ctx, count); err != nil {
+// startReplicas forms the cell with its first gatewayCount gateway-only members, and returns when all are ready.
+func (c *cell) startReplicas(ctx context.Context, machines []*machine, gatewayCount int) error {
+	if err := c.createMembers(ctx, machines); err != nil {
 		return err
 	}
-	if err := c.applyToAll(ctx, agent.ActionStart); err != nil {
+	if err := startFirstProcesses(ctx, c.replicas[:c.plan.replicaCount]); err != nil {
 		return err
 	}
 	c.startMonitors(ctx)
@@ -132,8 +126,12 @@ func (c *cell) startReplicas(ctx context.Context, machines []*machine, count int
 	if err == nil {
 		err = c.waitUntilHealthy(ctx, recoveryTimeout)
 	}
+	if err == nil {
+		err = c.startGateways(ctx, gatewayCount)
+	}
 	if err == nil && c.plan.needsSavedDisks {
-		err = c.applyToAll(ctx, agent.ActionSaveDisk) // a cell without sessions does not write
+		// A cell without sessions does not write.
+		err = runConcurrently(ctx, c.replicas, func(ctx context.Context, r *replica) error { return r.applyAction(ctx, agent.ActionSaveDisk) })
 	}
 	if err != nil {
 		return err
@@ -141,32 +139,6 @@ func (c *cell) startReplicas(ctx context.Context, machines []*machine, count int
 	c.isFormed.Store(true)
 	_, err = c.waitForPrimary(ctx, stepTimeout)
 	return err
-}
-
-func (c *cell) createReplicas(ctx context.Context, count int) (err error) {
-	var members []system.Member
-	request := agent.CreateReplicaRequest{}
-	if request.Operator, err = c.plan.issueCredentials("drill-operator", pki.RoleOperator); err != nil {
-		return err
-	}
-	for request.Index = range count {
-		machine := c.machines[request.Index%len(c.machines)]
-		name := localcell.FormatReplicaName(request.Index)
-		if request.Replica, err = c.plan.issueCredentials(name, pki.RoleReplica, machine.Host, agent.LoopbackHost); err != nil {
-			return err
-		}
-		member, err := callAgent(ctx, machine, agent.CreateReplica, request)
-		if err != nil {
-			return fmt.Errorf("create replica %s: %w", name, err)
-		}
-		members = append(members, member)
-		c.replicas = append(c.replicas, &replica{Member: member, machine: machine, state: stateRunning})
-	}
-	c.recorder.update(func(run *history.Run) { run.Replicas = listNames(c.replicas) })
-	return runConcurrently(ctx, c.machines, func(ctx context.Context, m *machine) error {
-		_, err := callAgent(ctx, m, agent.SetMembers, members)
-		return err
-	})
 }
 
 // repairAll ends every fault that the script left in effect.

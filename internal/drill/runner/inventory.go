@@ -31,8 +31,8 @@ type Inventory struct {
 // InventoryMachine is one agent and what it runs.
 type InventoryMachine struct {
 	// Address is the HOST:PORT of the agent.
-	Address, Host           string
-	HasReplicas, HasWorkers bool
+	Address, Host                        string
+	HasReplicas, HasWorkers, HasGateways bool
 }
 
 // ParseInventory reads lines of the forms "ROLE[,ROLE] ADDRESS..." and "network MECHANISM". name appears in errors.
@@ -62,7 +62,7 @@ func (i *Inventory) parseLine(words []string) error {
 		return nil
 	}
 	if len(words) == 1 {
-		return fmt.Errorf("%q is incomplete: expected replica or worker, followed by HOST[:PORT]", words[0])
+		return fmt.Errorf("%q is incomplete: expected replica, gateway or worker, followed by HOST[:PORT]", words[0])
 	}
 	for _, pattern := range words[1:] {
 		addresses, err := expandRange(pattern)
@@ -118,10 +118,11 @@ func (i *Inventory) addMachine(address string, roles []string) error {
 		i.indexByAddress[address] = index
 		i.Machines = append(i.Machines, InventoryMachine{Address: address, Host: host})
 	}
+	machine := &i.Machines[index]
 	for _, role := range roles {
-		hasRole := map[string]*bool{"replica": &i.Machines[index].HasReplicas, "worker": &i.Machines[index].HasWorkers}[role]
+		hasRole := map[string]*bool{"replica": &machine.HasReplicas, "gateway": &machine.HasGateways, "worker": &machine.HasWorkers}[role]
 		if hasRole == nil {
-			return fmt.Errorf("unknown role %q: expected replica or worker", role)
+			return fmt.Errorf("unknown role %q: expected replica, gateway or worker", role)
 		} else if *hasRole {
 			return fmt.Errorf("%s is listed twice as %s", address, role)
 		}
@@ -142,18 +143,24 @@ func (i *Inventory) countMachines(isMatch func(InventoryMachine) bool) (count in
 func (i *Inventory) checkPlan(p *plan) error {
 	replicaMachineCount := i.countMachines(func(m InventoryMachine) bool { return m.HasReplicas })
 	workerMachineCount := i.countMachines(func(m InventoryMachine) bool { return m.HasWorkers })
-	loopbackReplicaCount := i.countMachines(func(m InventoryMachine) bool { return m.HasReplicas && agent.IsLoopback(m.Host) })
+	gatewayMachineCount := i.countMachines(func(m InventoryMachine) bool { return m.HasGateways })
+	loopbackReplicaCount := i.countMachines(func(m InventoryMachine) bool { return (m.HasReplicas || m.HasGateways) && agent.IsLoopback(m.Host) })
 	remoteMachineCount := i.countMachines(func(m InventoryMachine) bool { return !agent.IsLoopback(m.Host) })
 	switch {
 	case p.replicaCount > 0 && replicaMachineCount == 0:
 		return fmt.Errorf("%s: the script starts replicas, but no machine has the role replica", i.Name)
+	case p.gatewayCount > 0 && gatewayMachineCount == 0:
+		return fmt.Errorf("%s: the script starts gateway-only members, but no machine has the role gateway", i.Name)
 	case p.peakClientCount > 0 && workerMachineCount == 0:
 		return fmt.Errorf("%s: the script runs tasks, but no machine has the role worker", i.Name)
 	case loopbackReplicaCount > 0 && remoteMachineCount > 0:
 		return fmt.Errorf("%s: a replica machine has a loopback address, which the other machines cannot reach", i.Name)
-	case p.open.Network == script.NetworkNftables &&
-		(replicaMachineCount < p.replicaCount || replicaMachineCount+workerMachineCount > len(i.Machines)):
+	case p.open.Network != script.NetworkNftables:
+		return nil
+	case replicaMachineCount < p.replicaCount || i.countMachines(func(m InventoryMachine) bool { return m.HasReplicas && m.HasWorkers }) > 0:
 		return fmt.Errorf("%s: network nftables needs %d replica machines that run no workers", i.Name, p.replicaCount)
+	case gatewayMachineCount < p.gatewayCount || replicaMachineCount+gatewayMachineCount+workerMachineCount > len(i.Machines):
+		return fmt.Errorf("%s: network nftables needs %d gateway machines that have no other role", i.Name, p.gatewayCount)
 	}
 	return nil
 }

@@ -91,7 +91,7 @@ func startLocalAgent(config *Config) *machine {
 		done <- errors.Join(err, os.RemoveAll(agentConfig.DataDirectory))
 	}()
 	return &machine{
-		InventoryMachine: InventoryMachine{Host: agent.LoopbackHost, HasReplicas: true, HasWorkers: true},
+		InventoryMachine: InventoryMachine{Host: agent.LoopbackHost, HasReplicas: true, HasWorkers: true, HasGateways: true},
 		isLocal:          true, client: rpc.NewClient(runnerEnd), waitForCleanup: func() error { return <-done },
 	}
 }

@@ -20,10 +20,15 @@ const (
 
 // startMonitors records primaries, restarts and resource use, and fails the run if a replica exits by itself.
 func (c *cell) startMonitors(ctx context.Context) {
-	statusInterval := time.Duration(max(len(c.replicas), 3)) * statusIntervalPerReplica
+	statusInterval := time.Duration(max(c.plan.replicaCount, 3)) * statusIntervalPerReplica
 	for _, r := range c.replicas {
+		interval := statusInterval
+		if r.IsGatewayOnly {
+			// Its status shows no election.
+			interval = max(interval, time.Duration(len(c.replicas))*statusIntervalPerReplica)
+		}
 		c.background.Go(func() error {
-			return runPeriodically(ctx, statusInterval, func() error {
+			return runPeriodically(ctx, interval, func() error {
 				_, err := c.observeReplica(ctx, r)
 				return err
 			})
@@ -68,11 +73,11 @@ func (c *cell) observeReplica(ctx context.Context, r *replica) (system.Status, e
 	return observation.Status, nil
 }
 
-// observeAvailableReplicas returns the current status of every replica without a fault.
-func (c *cell) observeAvailableReplicas(ctx context.Context) (map[*replica]system.Status, error) {
+// observeReplicas returns the current status of every member that isSelected accepts.
+func (c *cell) observeReplicas(ctx context.Context, isSelected func(*replica) bool) (map[*replica]system.Status, error) {
 	var mutex sync.Mutex
 	statuses := map[*replica]system.Status{}
-	err := runConcurrently(ctx, c.selectReplicas(c.isAvailable), func(ctx context.Context, r *replica) error {
+	err := runConcurrently(ctx, c.selectReplicas(isSelected), func(ctx context.Context, r *replica) error {
 		status, err := c.observeReplica(ctx, r)
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -100,7 +105,7 @@ func selectPrimary(statuses map[*replica]system.Status) (*replica, error) {
 }
 
 func (c *cell) findPrimary(ctx context.Context) (*replica, error) {
-	statuses, err := c.observeAvailableReplicas(ctx)
+	statuses, err := c.observeReplicas(ctx, func(r *replica) bool { return !r.IsGatewayOnly && c.isAvailable(r) })
 	if err != nil {
 		return nil, err
 	}
@@ -117,7 +122,7 @@ func (c *cell) waitForPrimary(ctx context.Context, timeout time.Duration) (prima
 
 func (c *cell) waitUntilHealthy(ctx context.Context, timeout time.Duration) error {
 	return waitUntil(ctx, timeout, "wait until the cell is healthy", func(ctx context.Context) error {
-		statuses, err := c.observeAvailableReplicas(ctx)
+		statuses, err := c.observeReplicas(ctx, c.isAvailable)
 		if err != nil {
 			return err
 		}
@@ -142,7 +147,7 @@ func (c *cell) recordFinalStates(ctx context.Context) error {
 	}
 	statusesByIndex := map[uint64]map[*replica]system.Status{}
 	return waitUntil(ctx, stepTimeout, "compare the states of the replicas", func(ctx context.Context) error {
-		statuses, err := c.observeAvailableReplicas(ctx)
+		statuses, err := c.observeReplicas(ctx, c.isAvailable)
 		for r, status := range statuses {
 			if statusesByIndex[status.AppliedIndex] == nil {
 				statusesByIndex[status.AppliedIndex] = map[*replica]system.Status{}

@@ -36,7 +36,8 @@ func (c *cell) injectLinkFault(ctx context.Context, kind history.FaultKind, link
 	// The links within a group stay intact. The target all puts each replica in its own group.
 	groups := [][]string{listNames(targets)}
 	if links.Targets[0] == script.TargetAll {
-		groups = slices.Collect(slices.Chunk(listNames(c.replicas), 1))
+		started := c.selectReplicas(func(r *replica) bool { return !r.hasState(stateUnstarted) })
+		groups = slices.Collect(slices.Chunk(listNames(started), 1))
 	}
 	for _, group := range groups {
 		c.linkRules = append(c.linkRules, c.buildRules(group, links, condition)...)

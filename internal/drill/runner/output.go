@@ -41,7 +41,7 @@ func prepareOutputDirectory(directory string) (lock io.Closer, err error) {
 }
 
 // generatedPathPattern matches what a run creates in the subdirectories of its output directory.
-var generatedPathPattern = regexp.MustCompile(`^(data/data-\d+|history/worker-\d+\.history|logs/(r\d+|r\d+-proxy|worker-\d+|command-\d+)\.log|profiles/\d+-r\d+\.\w+)$`)
+var generatedPathPattern = regexp.MustCompile(`^(data/data-\d+|history/worker-\d+\.history|logs/([rg]\d+(-proxy)?|worker-\d+|command-\d+)\.log|profiles/\d+-[rg]\d+\.\w+)$`)
 
 func removeEarlierResults(directory string) error {
 	_, loadErr := history.LoadRun(directory)

@@ -28,8 +28,8 @@ type plan struct {
 	taskPrefix           string
 	hasTasks, hasCommand bool
 	// authority is nil for a cell without TLS.
-	authority    *pki.KeyPair
-	replicaCount int
+	authority                  *pki.KeyPair
+	replicaCount, gatewayCount int
 	// peakClientCount is the largest number of clients at one time; 0 if the script has no load.
 	peakClientCount int
 	needsSavedDisks bool
@@ -42,6 +42,13 @@ func newPlan(config *Config) (*plan, error) {
 		ProtocolVersion: agent.ProtocolVersion, System: config.System.Name(), Prefix: defaultPrefix,
 		ServeOptions: config.Script.Settings.ServeOptions,
 	}}
+	p.gatewayCount = config.Script.GatewayCount
+	if p.gatewayCount > 0 && config.System.Name() != system.Lockcell {
+		return nil, fmt.Errorf("system %s has no gateway-only members", config.System.Name())
+	}
+	if config.Script.Settings.GatewayCount > p.gatewayCount {
+		return nil, fmt.Errorf("%s: the variable gateways needs a startnodes step", config.Script.Name)
+	}
 	for step := range config.Script.AllSteps() {
 		if err := errors.Join(p.addCommand(config, step.Command), checkExternalCommand(config.ExternalCell, step.Command)); err != nil {
 			return nil, config.Script.WrapError(step.Line, err)

@@ -78,6 +78,12 @@ func TestPlanRejectsInvalidInput(t *testing.T) {
 		{"degradelink any delay=1", "network nftables; replica a b c", "test.drill:2: network nftables cannot delay"},
 		{"partition any", "network nftables; replica a b", "needs 3 replica machines"},
 		{"partition any", "network nftables; replica a b c; worker c", "that run no workers"},
+		{"startgateways 1", "replica a", "no machine has the role gateway"},
+		{"set gateways 2; partition g1", "network nftables; replica a b c; gateway d", "needs 2 gateway machines"},
+		{"stopnode gateway", "", "the step needs 1 gateway-only members, but the cell has 0"},
+		{"startgateways 1; pausenode g2", "", "member g2 does not exist"},
+		{"set gateways 1; stopnode r4", "", "replica r4 does not exist in a cell of 3"},
+		{"repeat 1000; startgateways 1; endrepeat", "", "expected at most 255"},
 		{"do read 1", "replica a", "no machine has the role worker"},
 		{"heal", "worker a", "no machine has the role replica"},
 		{"heal", "replica localhost; worker a", "loopback address"},
@@ -93,10 +99,11 @@ func TestPlanRejectsInvalidInput(t *testing.T) {
 }
 
 func TestParseInventory(t *testing.T) {
-	inventory, err := ParseInventory("inventory", strings.NewReader("\ufeff# cell\r\nReplica,worker\tcell{09..10}\r\n\r\nworker [::1] b:9\r\n"))
+	inventory, err := ParseInventory("inventory", strings.NewReader("\ufeff# cell\r\nReplica,worker\tcell{09..10}\r\n\r\nworker [::1] b:9\r\ngateway b:9"))
 	require.NoError(t, err)
 	require.Equal(t, []InventoryMachine{
-		{"cell09:7300", "cell09", true, true}, {"cell10:7300", "cell10", true, true}, {"[::1]:7300", "::1", false, true}, {"b:9", "b", false, true},
+		{"cell09:7300", "cell09", true, true, false}, {"cell10:7300", "cell10", true, true, false},
+		{"[::1]:7300", "::1", false, true, false}, {"b:9", "b", false, true, true},
 	}, inventory.Machines)
 }
 

@@ -40,10 +40,12 @@ func (r *Runner) executeCommand(ctx context.Context, command any) error {
 		r.recorder.printEvent("timer %s: %.1f ms", timer.Name, history.ConvertToMs(timer.End-timer.Start))
 		return nil
 	case script.StartNodes:
-		err := r.cell.startReplicas(ctx, r.machines, command.Count)
-		for _, replica := range r.cell.replicas {
-			r.workers.environment.Replicas = append(r.workers.environment.Replicas, *replica.describeForWorkers())
-		}
+		err := r.cell.startReplicas(ctx, r.machines, r.config.Script.Settings.GatewayCount)
+		r.workers.environment.Replicas = r.cell.listEndpoints(r.config.Script.Settings.Endpoints)
+		return err
+	case script.StartGateways:
+		err := r.cell.startGateways(ctx, command.Count)
+		r.workers.environment.Replicas = r.cell.listEndpoints(r.config.Script.Settings.Endpoints)
 		return err
 	case script.RunTask:
 		return r.executeTask(ctx, command)

@@ -13,11 +13,13 @@ import (
 // resolveTargets returns distinct replicas, in the order of targets. It resolves the targets that
 // denote one particular replica first, so that a random choice does not take that replica.
 func (c *cell) resolveTargets(ctx context.Context, targets ...script.Target) ([]*replica, error) {
-	if targets[0] == script.TargetAll {
-		return c.selectReplicas(func(r *replica) bool { return r.hasState(stateRunning, statePaused) }), nil
+	if targets[0] == script.TargetAll || targets[0] == script.TargetGateways {
+		return c.selectReplicas(func(r *replica) bool {
+			return r.hasState(stateRunning, statePaused) && (r.IsGatewayOnly || targets[0] == script.TargetAll)
+		}), nil
 	}
 	selected := make([]*replica, len(targets))
-	passByTarget := map[script.Target]int{script.TargetBackup: 1, script.TargetAny: 2}
+	passByTarget := map[script.Target]int{script.TargetBackup: 1, script.TargetAny: 2, script.TargetGateway: 3}
 	for pass := range len(passByTarget) + 1 {
 		for index, target := range targets {
 			if passByTarget[target] != pass {
@@ -45,25 +47,26 @@ func (c *cell) resolveTarget(ctx context.Context, target script.Target, excluded
 		// Without a primary, as after the loss of a majority, every running replica qualifies.
 		primary, _ := c.findPrimary(ctx)
 		return c.selectRandomReplica(target, append(slices.Clip(excluded), primary))
-	case script.TargetAny:
+	case script.TargetAny, script.TargetGateway:
 		return c.selectRandomReplica(target, excluded)
 	case script.TargetNext:
 		c.nextTargetIndex++
-		return c.replicas[(c.nextTargetIndex-1)%len(c.replicas)], nil
+		return c.replicas[(c.nextTargetIndex-1)%c.plan.replicaCount], nil
 	case script.TargetLast:
 		if c.lastTarget == nil {
 			return nil, errors.New("target last: no earlier step selected a replica")
 		}
 		return c.lastTarget, nil
 	}
-	index, _ := target.GetReplicaIndex()
-	return c.replicas[index], nil
+	return c.selectReplicas(func(r *replica) bool { return r.Name == string(target) })[0], nil
 }
 
-// selectRandomReplica returns a running replica, if possible one that no partition cuts off.
+// selectRandomReplica returns a running voter or, for script.TargetGateway, gateway-only member: if possible one that no partition cuts off.
 func (c *cell) selectRandomReplica(target script.Target, excluded []*replica) (*replica, error) {
 	for _, isEligible := range []func(*replica) bool{c.isAvailable, func(r *replica) bool { return r.hasState(stateRunning) }} {
-		candidates := c.selectReplicas(func(r *replica) bool { return isEligible(r) && !slices.Contains(excluded, r) })
+		candidates := c.selectReplicas(func(r *replica) bool {
+			return r.IsGatewayOnly == (target == script.TargetGateway) && isEligible(r) && !slices.Contains(excluded, r)
+		})
 		if len(candidates) > 0 {
 			return candidates[c.random.IntN(len(candidates))], nil
 		}
@@ -71,11 +74,11 @@ func (c *cell) selectRandomReplica(target script.Target, excluded []*replica) (*
 	return nil, fmt.Errorf("no running replica matches the target %s", target)
 }
 
-// isAvailable reports whether r is running and the network connects it to a majority of the members.
+// isAvailable reports whether r is running and the network connects it to a majority of the voters.
 func (c *cell) isAvailable(r *replica) bool {
 	memberCount, connectedCount := 0, 0
 	for _, peer := range c.replicas {
-		if peer.hasState(stateRemoved) {
+		if peer.IsGatewayOnly || peer.hasState(stateRemoved) {
 			continue
 		}
 		memberCount++

@@ -15,9 +15,9 @@ import (
 const maxMilliseconds = 1_000_000_000
 
 var (
-	optionPattern      = regexp.MustCompile(`^([A-Za-z_]+)=(.*)$`)
-	namePattern        = regexp.MustCompile(`^[\pL\pN_-]+$`)
-	replicaNamePattern = regexp.MustCompile(`^r[1-9][0-9]{0,3}$`)
+	optionPattern     = regexp.MustCompile(`^([A-Za-z_]+)=(.*)$`)
+	namePattern       = regexp.MustCompile(`^[\pL\pN_-]+$`)
+	memberNamePattern = regexp.MustCompile(`^[rg][1-9][0-9]{0,3}$`)
 	// separatorPattern matches what joins the parts of a list, a range or an option.
 	separatorPattern = regexp.MustCompile(`\s*(,|\.\.|=)\s*`)
 	operatorPattern  = regexp.MustCompile(`[<>=!]+`)
@@ -174,21 +174,21 @@ func (a argument) parseDurationRange() DurationRange {
 
 func (a argument) parseTarget() Target {
 	target := Target(a.toLowerCase())
-	roles := []Target{TargetPrimary, TargetBackup, TargetAny, TargetNext, TargetLast}
-	if !slices.Contains(roles, target) && !replicaNamePattern.MatchString(string(target)) {
-		a.rejectValue("primary, backup, any, next, last or a replica name such as r1")
+	roles := []Target{TargetPrimary, TargetBackup, TargetAny, TargetNext, TargetLast, TargetGateway}
+	if !slices.Contains(roles, target) && !target.isName() {
+		a.rejectValue("primary, backup, any, next, last, gateway or a name such as r1 or g1")
 	}
 	return target
 }
 
 func (a argument) parseTargets() []Target {
-	if Target(a.toLowerCase()) == TargetAll {
-		return []Target{TargetAll}
+	if target := Target(a.toLowerCase()); target == TargetAll || target == TargetGateways {
+		return []Target{target}
 	}
 	var targets []Target
 	for text := range strings.SplitSeq(a.text, ",") {
 		target := a.withText(text).parseTarget()
-		if slices.Contains(targets, target) && !slices.Contains([]Target{TargetBackup, TargetAny, TargetNext}, target) {
+		if slices.Contains(targets, target) && !slices.Contains([]Target{TargetBackup, TargetAny, TargetNext, TargetGateway}, target) {
 			a.rejectValue(fmt.Sprintf("%s only once", target))
 		}
 		targets = append(targets, target)
@@ -196,8 +196,8 @@ func (a argument) parseTargets() []Target {
 	return targets
 }
 
-// GetReplicaIndex returns the index, from 0, of a target that is a replica name.
-func (t Target) GetReplicaIndex() (index int, isName bool) {
-	number, err := strconv.Atoi(strings.TrimPrefix(string(t), "r"))
-	return number - 1, err == nil
+func (t Target) isName() bool { return memberNamePattern.MatchString(string(t)) }
+
+func (t Target) selectsGateways() bool {
+	return t == TargetGateway || t == TargetGateways || t.isName() && t[0] == 'g'
 }

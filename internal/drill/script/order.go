@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 
 	"github.com/rookline/lockcell/internal/drill/workload"
 )
@@ -14,8 +15,10 @@ const maxValidatedStepCount = 5_000_000
 
 // cellCounts is the part of the state of a run that the script alone determines.
 type cellCounts struct {
-	replicaCount, stoppedCount, removedCount int
-	hasBackgroundTask, hasShardGroup         bool
+	// memberCount includes the gatewayCount gateway-only members.
+	memberCount, gatewayCount        int
+	stoppedCount, removedCount       int
+	hasBackgroundTask, hasShardGroup bool
 }
 
 // faultTargets holds the targets of all earlier steps that inject one kind of fault. TargetAny stands
@@ -24,7 +27,7 @@ type faultTargets map[Target]bool
 
 func (f faultTargets) add(targets ...Target) {
 	for _, target := range targets {
-		if _, isName := target.GetReplicaIndex(); !isName {
+		if !target.isName() {
 			target = TargetAny
 		}
 		f[target] = true
@@ -47,6 +50,7 @@ func validateOrder(script *Script) error {
 	if err := validator.validateSteps(script.Steps); err != nil {
 		return err
 	}
+	script.GatewayCount = validator.gatewayCount
 	firstUse := 0
 	for step := range script.AllSteps() {
 		switch step.Command.(type) {
@@ -118,16 +122,17 @@ func (v *orderValidator) validateCommand(command any) error {
 func (v *orderValidator) validateReplicaCommand(command any) (err error) {
 	switch command := command.(type) {
 	case StartNodes:
-		if v.replicaCount > 0 {
+		if v.memberCount > 0 {
 			return errors.New("the cell is already started: startnodes can run only once")
 		}
-		v.replicaCount = command.Count
+		v.memberCount = command.Count
+		return v.addGateways(v.script.Settings.GatewayCount)
+	case StartGateways:
+		return errors.Join(v.validateTargets(), v.addGateways(command.Count))
 	case StopNode:
 		err = v.validateTargets(command.Targets...)
 		v.stopped.add(command.Targets...)
-		if v.stoppedCount += len(command.Targets); command.Targets[0] == TargetAll {
-			v.stoppedCount = v.replicaCount - v.removedCount
-		}
+		v.stoppedCount = min(v.stoppedCount+v.countTargets(command.Targets), v.memberCount-v.removedCount)
 	case ReviveNode:
 		v.stoppedCount, err = v.validateRepair(command.Targets, "stopped", v.stopped, v.stoppedCount)
 	case PauseNode:
@@ -135,7 +140,7 @@ func (v *orderValidator) validateReplicaCommand(command any) (err error) {
 		return v.validateTargets(command.Targets...)
 	case ResumeNode:
 		// A pause can end by itself, so the script does not determine the number of paused replicas.
-		_, err = v.validateRepair(command.Targets, "paused", v.paused, min(len(v.paused), 1)*v.replicaCount)
+		_, err = v.validateRepair(command.Targets, "paused", v.paused, min(len(v.paused), 1)*v.memberCount)
 	case RemoveNode:
 		err = v.validateTargets(command.Target)
 		v.removed.add(command.Target)
@@ -163,7 +168,7 @@ func (v *orderValidator) validateRepair(targets []Target, state string, earlier 
 		return 0, fmt.Errorf("no replica is %s", state)
 	}
 	for _, target := range targets {
-		if index, isName := target.GetReplicaIndex(); isName && (index >= v.replicaCount || !earlier[target] && !earlier[TargetAny]) {
+		if target.isName() && (v.validateName(target) != nil || !earlier[target] && !earlier[TargetAny]) {
 			return 0, fmt.Errorf("replica %s is not %s", target, state)
 		}
 	}
@@ -174,19 +179,63 @@ func (v *orderValidator) validateRepair(targets []Target, state string, earlier 
 }
 
 func (v *orderValidator) validateTargets(targets ...Target) error {
-	if v.replicaCount == 0 {
+	if v.memberCount == 0 {
 		return errors.New("a startnodes step must precede this step")
 	}
-	if runningCount := v.replicaCount - v.stoppedCount - v.removedCount; len(targets) > runningCount {
-		return fmt.Errorf("the step needs %d running replicas, but %d of %d are running", len(targets), runningCount, v.replicaCount)
+	if runningCount := v.memberCount - v.stoppedCount - v.removedCount; len(targets) > runningCount {
+		return fmt.Errorf("the step needs %d running replicas, but %d of %d are running", len(targets), runningCount, v.memberCount)
 	}
-	if v.replicaCount == 1 && slices.Contains(targets, TargetBackup) {
+	if v.memberCount-v.gatewayCount == 1 && slices.Contains(targets, TargetBackup) {
 		return errors.New("a cell of one replica has no backup")
 	}
+	gatewayTargetCount := 0
 	for _, target := range targets {
-		if index, isName := target.GetReplicaIndex(); isName && index >= v.replicaCount {
-			return fmt.Errorf("replica %s does not exist in a cell of %d", target, v.replicaCount)
+		if err := v.validateName(target); err != nil {
+			return err
 		}
+		if target.selectsGateways() {
+			gatewayTargetCount++
+		}
+	}
+	if gatewayTargetCount > v.gatewayCount {
+		return fmt.Errorf("the step needs %d gateway-only members, but the cell has %d: pass --set gateways=N, or add a startgateways step",
+			gatewayTargetCount, v.gatewayCount)
+	}
+	return nil
+}
+
+// validateName rejects a target that is the name of no member.
+func (v *orderValidator) validateName(target Target) error {
+	if !target.isName() {
+		return nil
+	}
+	number, _ := strconv.Atoi(string(target[1:]))
+	replicaCount := v.memberCount - v.gatewayCount
+	switch {
+	case target.selectsGateways() && number > v.gatewayCount:
+		return fmt.Errorf("member %s does not exist in a cell with %d gateway-only members", target, v.gatewayCount)
+	case !target.selectsGateways() && number > replicaCount:
+		return fmt.Errorf("replica %s does not exist in a cell of %d", target, replicaCount)
+	}
+	return nil
+}
+
+func (v *orderValidator) countTargets(targets []Target) int {
+	switch targets[0] {
+	case TargetAll:
+		return v.memberCount
+	case TargetGateways:
+		return v.gatewayCount
+	default:
+		return len(targets)
+	}
+}
+
+func (v *orderValidator) addGateways(count int) error {
+	v.gatewayCount += count
+	v.memberCount += count
+	if v.memberCount > maxReplicaCount {
+		return fmt.Errorf("the cell would have %d members, expected at most %d", v.memberCount, maxReplicaCount)
 	}
 	return nil
 }

@@ -22,6 +22,8 @@ type Script struct {
 	// Variables holds the final value of every variable.
 	Variables map[string]string
 	Settings  Settings
+	// GatewayCount is the number of gateway-only members that the whole script starts.
+	GatewayCount int
 }
 
 // Step is one line of a script, or one block.
@@ -63,7 +65,7 @@ func (d DurationRange) Draw(random *rand.Rand) time.Duration {
 	return d.Min + time.Duration(random.Int64N(int64(d.Max-d.Min)))
 }
 
-// Target selects replicas: one of the constants, or a replica name such as "r3".
+// Target selects replicas: one of the constants, or a name such as "r3" or "g1".
 type Target string
 
 // Targets that depend on the state of the cell.
@@ -72,6 +74,9 @@ const (
 	TargetBackup  Target = "backup"
 	TargetAny     Target = "any"
 	TargetAll     Target = "all"
+	// TargetGateway selects a random gateway-only member, and TargetGateways all of them.
+	TargetGateway  Target = "gateway"
+	TargetGateways Target = "gateways"
 	// TargetNext selects r1, r2 and so on in turn.
 	TargetNext Target = "next"
 	// TargetLast selects the replica that was selected most recently, whatever its state.
@@ -115,6 +120,8 @@ type Links struct {
 type (
 	// StartNodes starts and initializes the cell.
 	StartNodes struct{ Count int }
+	// StartGateways starts Count more gateway-only members and adds them to the cell.
+	StartGateways struct{ Count int }
 	// StopNode ends replica processes.
 	StopNode struct {
 		Targets []Target

@@ -13,12 +13,23 @@ const (
 	NetworkNftables = "nftables"
 )
 
+// Values of Settings.Endpoints.
+const (
+	EndpointsGateways = "gateways"
+	EndpointsReplicas = "replicas"
+	EndpointsAll      = "all"
+)
+
 // Settings are the variables that configure the run itself. Zero values select the defaults.
 type Settings struct {
 	// UsesTLS is the variable tls.
 	UsesTLS bool
 	// Network is the variable network: the mechanism that injects network faults.
 	Network string
+	// GatewayCount is the variable gateways: the gateway-only members that startnodes adds.
+	GatewayCount int
+	// Endpoints is the variable endpoints: the members with which workers are configured.
+	Endpoints string
 	// WorkerProcessCount is the variable worker_processes: the processes on each worker machine.
 	WorkerProcessCount int
 	// ServeOptions holds the variables serve.OPTION by OPTION. The system under test validates them.
@@ -26,8 +37,12 @@ type Settings struct {
 }
 
 var settingParsers = map[string]func(*Settings, argument){
-	"tls":              func(s *Settings, a argument) { s.UsesTLS = a.parseChoice("true", "false") == "true" },
-	"network":          func(s *Settings, a argument) { s.Network = a.parseChoice(NetworkProxy, NetworkNftables) },
+	"tls":      func(s *Settings, a argument) { s.UsesTLS = a.parseChoice("true", "false") == "true" },
+	"network":  func(s *Settings, a argument) { s.Network = a.parseChoice(NetworkProxy, NetworkNftables) },
+	"gateways": func(s *Settings, a argument) { s.GatewayCount = a.parseInteger(0, maxReplicaCount) },
+	"endpoints": func(s *Settings, a argument) {
+		s.Endpoints = a.parseChoice(EndpointsGateways, EndpointsReplicas, EndpointsAll)
+	},
 	"worker_processes": func(s *Settings, a argument) { s.WorkerProcessCount = a.parseInteger(1, maxWorkerProcessCount) },
 }
 

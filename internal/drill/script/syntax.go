@@ -10,7 +10,7 @@ import (
 	"github.com/rookline/lockcell/internal/drill/workload"
 )
 
-// maxReplicaCount is the largest argument of startnodes.
+// maxReplicaCount limits the members of the cell, gateway-only ones included.
 const maxReplicaCount = 255
 
 const (
@@ -35,6 +35,9 @@ type stepSyntax struct {
 var syntaxByKeyword = map[string]stepSyntax{
 	"startnodes": {"N", func(a *arguments) any {
 		return StartNodes{Count: a.takePositional("N").parseInteger(1, maxReplicaCount)}
+	}},
+	"startgateways": {"N", func(a *arguments) any {
+		return StartGateways{Count: a.takePositional("N").parseInteger(0, maxReplicaCount)}
 	}},
 	"stopnode": {"TARGET[,TARGET...] [mode=kill|term|silent]", func(a *arguments) any {
 		return StopNode{
@@ -121,7 +124,7 @@ func takeRepairTargets(a *arguments) []Target {
 	value := a.takePositional("TARGET")
 	targets := value.parseTargets()
 	for _, target := range targets {
-		if _, isName := target.GetReplicaIndex(); !isName && target != TargetAll && target != TargetLast {
+		if !target.isName() && target != TargetAll && target != TargetLast {
 			value.rejectValue("all, last or replica names such as r1")
 		}
 	}

@@ -78,8 +78,9 @@ const WorkerPrincipal = "drill-worker"
 
 // Member is a replica and the ports at which it is reached.
 type Member struct {
-	Name string
-	Host string
+	Name          string
+	Host          string
+	IsGatewayOnly bool
 	// Faults between replicas affect PeerPort and, with nftables, AuxiliaryPort.
 	PeerPort, AuxiliaryPort int
 	// Faults that include clients affect ClientPort and HTTPPort.
@@ -96,7 +97,8 @@ type TLSFiles struct{ CA, Certificate, Key string }
 type Launch struct {
 	// Executable is the agent's --server-binary, by default the running program.
 	Executable string
-	// Members are the advertised addresses of all replicas; Members[Index] is this one.
+	// Members are the advertised addresses of all replicas, and then of any gateway-only members.
+	// Members[Index] is this one.
 	Members []Member
 	Index   int
 	// Listen holds the addresses on which this replica listens.

@@ -35,6 +35,8 @@ type Config struct {
 type Cell struct {
 	// Replicas are named by FormatReplicaName.
 	Replicas []*Replica
+	// Gateways are the gateway-only members that AddGateway started.
+	Gateways []*Replica
 
 	config Config
 	ports  PortReservations
@@ -122,11 +124,23 @@ func (c *Cell) reserveAddresses(replicaCount int) error {
 
 // startNextReplica starts a replica whose --peers flag lists the first peerCount replicas.
 func (c *Cell) startNextReplica(peerCount int) (*Replica, error) {
-	var peers []string
+	index := len(c.Replicas)
+	replica, err := c.startMember(FormatReplicaName(index), c.config.Addresses[index], c.listPeers(peerCount))
+	if err != nil {
+		return nil, err
+	}
+	c.Replicas = append(c.Replicas, replica)
+	return replica, nil
+}
+
+func (c *Cell) listPeers(peerCount int) (peers []string) {
 	for index, addresses := range c.config.Addresses[:peerCount] {
 		peers = append(peers, FormatReplicaName(index)+"="+addresses.PeerAddress)
 	}
-	name, addresses := FormatReplicaName(len(c.Replicas)), c.config.Addresses[len(c.Replicas)]
+	return peers
+}
+
+func (c *Cell) startMember(name string, addresses Addresses, peers []string) (*Replica, error) {
 	dataDirectory := filepath.Join(c.config.Directory, name)
 	arguments := BuildServeArguments(name, dataDirectory, addresses, peers)
 	if c.config.GetArguments != nil {
@@ -139,12 +153,11 @@ func (c *Cell) startNextReplica(peerCount int) (*Replica, error) {
 		},
 		connection: NewConnection(addresses.ClientAddress, c.config.TLS),
 	}
-	if err := replica.Start(); err != nil {
-		return nil, err
-	}
-	c.Replicas = append(c.Replicas, replica)
-	return replica, nil
+	return replica, replica.Start()
 }
+
+// ListMembers returns the replicas, and then the gateway-only members.
+func (c *Cell) ListMembers() []*Replica { return slices.Concat(c.Replicas, c.Gateways) }
 
 // Endpoints returns the client address of every replica.
 func (c *Cell) Endpoints() []string {
@@ -163,7 +176,7 @@ func (c *Cell) Initialize(ctx context.Context) error {
 // Close kills every replica, removes its continuity record and releases the ports. The data directories remain.
 func (c *Cell) Close() error {
 	var err error
-	for _, replica := range c.Replicas {
+	for _, replica := range c.ListMembers() {
 		err = errors.Join(err, replica.Kill(), replica.connection.Close(), continuity.RemoveFiles(continuity.DefaultDirectory, replica.DataDirectory))
 	}
 	return errors.Join(err, c.ports.Close())

@@ -87,7 +87,7 @@ func (c *Cell) findPrimary(ctx context.Context) (*Replica, error) {
 // WaitUntilHealthy waits until every running replica is ready and one of them is the primary.
 func (c *Cell) WaitUntilHealthy(ctx context.Context) error {
 	return WaitUntil(ctx, "wait until the cell is healthy", func() error {
-		for _, replica := range c.Replicas {
+		for _, replica := range c.ListMembers() {
 			if !replica.IsRunning() {
 				continue
 			}

@@ -1,0 +1,59 @@
+package runner
+
+import (
+	"context"
+
+	"github.com/rookline/lockcell/internal/drill/agent"
+	"github.com/rookline/lockcell/internal/drill/script"
+	"github.com/rookline/lockcell/internal/drill/workload"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// startGateways starts the next count gateway-only members, adds them to the cell and returns when they are ready.
+func (c *cell) startGateways(ctx context.Context, count int) error {
+	gateways := c.selectReplicas(func(r *replica) bool { return r.hasState(stateUnstarted) })[:count]
+	if count == 0 {
+		return nil
+	}
+	c.recorder.printEvent("add the gateway-only members %s", joinNames(gateways))
+	if err := startFirstProcesses(ctx, gateways); err != nil {
+		return err
+	}
+	// The cell accepts one membership change at a time.
+	for _, gateway := range gateways {
+		if err := c.administerCell(ctx, wire.Administer_ADD_MEMBER, gateway); err != nil {
+			return err
+		}
+	}
+	return c.waitUntilHealthy(ctx, recoveryTimeout)
+}
+
+func startFirstProcesses(ctx context.Context, members []*replica) error {
+	return runConcurrently(ctx, members, func(ctx context.Context, r *replica) error {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.state = stateRunning
+		return r.applyAction(ctx, agent.ActionStart)
+	})
+}
+
+// listEndpoints returns the members with which new workers are configured. selection is script.Settings.Endpoints.
+func (c *cell) listEndpoints(selection string) []workload.Replica {
+	var voters, gateways []workload.Replica
+	for _, r := range c.replicas {
+		switch {
+		case !r.IsGatewayOnly:
+			voters = append(voters, *r.describeForWorkers())
+		case !r.hasState(stateUnstarted):
+			gateways = append(gateways, *r.describeForWorkers())
+		}
+	}
+	switch {
+	case selection == script.EndpointsAll:
+		return append(voters, gateways...)
+	case selection == script.EndpointsReplicas || len(gateways) == 0:
+		return voters
+	default:
+		return gateways
+	}
+}
