@@ -66,3 +66,19 @@ prints no "Quit" after Ctrl-\\, although the status is 131 in both. And `lock` w
 
 `--lease 0` selected the cell's default lease but made the interval between SIGTERM and SIGKILL zero. The flag is now
 validated.
+
+## A restricted /proc
+
+The first version took an unreadable `/proc/PID/stat` for an exit, and assumed that `/proc` numbers processes as system calls do.
+Under `unshare --pid --fork`, or with `hidepid` and a COMMAND that has a file capability, it therefore signalled nobody, and
+COMMAND ran beside the next holder.
+
+| Option | Result |
+|---|---|
+| Refuse to start in both cases | Safe, but `ProtectProc=invisible` is ordinary hardening of a systemd unit |
+| Also kill COMMAND by the ID that `fork` returned | Misses its descendants |
+| **Translate IDs through `NSpid`, and believe a parent's `children` file** | Chosen |
+
+A `children` file lists hidden children, and a process can always read its own. Killing a hidden parent makes its children the
+supervisor's, so repeated SIGKILL reaches every generation. Only where that file is missing, or its IDs cannot be translated,
+does the command refuse to start.

@@ -127,13 +127,21 @@ type commandProcess struct {
 
 func (r commandRunner) start(arguments ...string) *commandProcess {
 	r.t.Helper()
+	return r.startWithWrapper(nil, arguments...)
+}
+
+// startWithWrapper appends the command line of lockcell to wrapper, and starts the result.
+func (r commandRunner) startWithWrapper(wrapper []string, arguments ...string) *commandProcess {
+	r.t.Helper()
+	binary := celltest.GetBinary(r.t)
+	commandLine := slices.Concat(wrapper, []string{binary}, r.flags, arguments)
 	reader, writer, err := os.Pipe()
 	require.NoError(r.t, err)
 	defer writer.Close()
 	require.NoError(r.t, reader.SetReadDeadline(time.Now().Add(celltest.Timeout)))
 	process := &commandProcess{t: r.t, stdout: bufio.NewReader(reader)}
-	process.Cmd = exec.CommandContext(celltest.NewContext(r.t), celltest.GetBinary(r.t), slices.Concat(r.flags, arguments)...)
-	process.Env = append(os.Environ(), "BINARY="+process.Path)
+	process.Cmd = exec.CommandContext(celltest.NewContext(r.t), commandLine[0], commandLine[1:]...)
+	process.Env = append(os.Environ(), "BINARY="+binary)
 	process.Stdout, process.Stderr, process.WaitDelay = writer, &process.stderr, time.Second
 	// In the process group of the test, a stopped process would get SIGHUP and SIGCONT from the kernel
 	// when the shell that started the test exits and orphans that group.

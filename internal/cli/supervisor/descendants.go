@@ -3,89 +3,83 @@ package supervisor
 import (
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
+	"sync"
 	"syscall"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
 // processIdentity names one process, even after the kernel has reused its ID.
 type processIdentity struct {
-	id        int
+	// id is the argument for system calls.
+	id       int
+	procID   procID
+	parentID procID
+	// startTime is 0 if /proc hides the process.
 	startTime uint64
 }
 
-// becomeSubreaper makes orphaned descendants children of this process.
-func becomeSubreaper() error {
-	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
-		return fmt.Errorf("become a subreaper: %w", err)
-	}
-	return nil
+func (p processIdentity) isSameProcess(other processIdentity) bool {
+	return p.id == other.id && (p.startTime == other.startTime || p.startTime == 0 || other.startTime == 0)
 }
 
-func identifyProcess(processID int) (processIdentity, error) {
-	process, err := procfs.NewProc(processID)
-	if err != nil {
-		return processIdentity{}, err
+// trackDescendants makes orphaned descendants children of this process, and returns the table that lists them.
+func trackDescendants() (*processTable, error) {
+	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
+		return nil, fmt.Errorf("become a subreaper: %w", err)
 	}
-	stat, err := process.Stat()
-	return processIdentity{id: processID, startTime: stat.Starttime}, err
+	table, err := openProcessTable()
+	if err != nil {
+		return nil, fmt.Errorf("the command was not started, because its processes could not be ended reliably: %w", err)
+	}
+	return table, nil
 }
 
 // listDescendants returns the descendants of this process, each parent before its children, without the
-// subtrees of excluded. It may miss a process that is created or reparented during the call.
-func listDescendants(excluded ...processIdentity) []processIdentity {
-	listChildren := readChildren
-	if _, err := os.Stat("/proc/thread-self/children"); err != nil { // The kernel lacks CONFIG_PROC_CHILDREN.
-		childrenByParent := scanAllProcesses()
-		listChildren = func(parentID int) []int { return childrenByParent[parentID] }
-	}
+// subtrees of excluded. It may miss a process that is created or reparented during the call. It also misses a hidden
+// child of a hidden parent, until that parent exits and this process adopts the child. A caller that kills the listed
+// processes until none is left therefore reaches all.
+func (t *processTable) listDescendants(excluded ...processIdentity) []processIdentity {
+	getChildrenByParent := sync.OnceValue(t.scanAllProcesses)
 	var descendants []processIdentity
-	for queue := listChildren(os.Getpid()); len(queue) > 0; queue = queue[1:] {
-		if process, err := identifyProcess(queue[0]); err == nil && !slices.Contains(excluded, process) {
-			descendants = append(descendants, process)
-			queue = append(queue, listChildren(process.id)...)
+	appendChildren := func(parentID procID, isParentHidden bool) {
+		childIDs := t.readChildren(parentID)
+		if isParentHidden || !t.hasChildrenFiles {
+			childIDs = getChildrenByParent()[parentID]
 		}
+		for _, childID := range childIDs {
+			stat, isReadable := t.readStat(childID)
+			child := processIdentity{id: t.getLocalID(childID), procID: childID, parentID: parentID, startTime: stat.startTime}
+			exists := child.id != 0 && (isReadable || t.hasProcess(child))
+			if exists && !slices.ContainsFunc(excluded, child.isSameProcess) {
+				descendants = append(descendants, child)
+			}
+		}
+	}
+	appendChildren(t.selfID, false)
+	for index := 0; index < len(descendants); index++ {
+		appendChildren(descendants[index].procID, descendants[index].startTime == 0)
 	}
 	return descendants
 }
 
-// readChildren ignores errors, which say that a thread of the parent has exited.
-func readChildren(parentID int) []int {
-	var childIDs []int
-	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*", parentID))
-	for _, path := range paths {
-		content, _ := os.ReadFile(path + "/children")
-		for field := range strings.FieldsSeq(string(content)) {
-			if childID, err := strconv.Atoi(field); err == nil {
-				childIDs = append(childIDs, childID)
-			}
-		}
+// hasProcess reports whether the ID of process still belongs to it.
+func (t *processTable) hasProcess(process processIdentity) bool {
+	stat, isReadable := t.readStat(process.procID)
+	if isReadable && process.startTime != 0 {
+		return stat.startTime == process.startTime
 	}
-	return childIDs
-}
-
-func scanAllProcesses() (childrenByParent map[int][]int) {
-	childrenByParent = make(map[int][]int)
-	processes, _ := procfs.AllProcs() // The supervisor is started through /proc, so it is mounted.
-	for _, process := range processes {
-		if stat, err := process.Stat(); err == nil {
-			childrenByParent[stat.PPID] = append(childrenByParent[stat.PPID], process.PID)
-		}
-	}
-	return childrenByParent
+	return slices.Contains(t.readChildren(process.parentID), process.procID) ||
+		slices.Contains(t.readChildren(t.selfID), process.procID)
 }
 
 // signalProcesses skips the processes that have exited, and reports whether the kernel denied the
 // permission to signal one.
-func signalProcesses(processes []processIdentity, signal syscall.Signal) (isDenied bool) {
+func (t *processTable) signalProcesses(processes []processIdentity, signal syscall.Signal) (isDenied bool) {
 	for _, process := range processes {
 		handle, _ := os.FindProcess(process.id) // It opens a pidfd, and never fails on Unix.
-		if current, err := identifyProcess(process.id); err == nil && current == process {
+		if t.hasProcess(process) {
 			isDenied = os.IsPermission(handle.Signal(signal)) || isDenied
 		}
 		_ = handle.Release() // It fails only on Windows.

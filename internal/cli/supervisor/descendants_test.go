@@ -1,7 +1,6 @@
 package supervisor
 
 import (
-	"os"
 	"os/exec"
 	"syscall"
 	"testing"
@@ -9,40 +8,46 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func startSleep(t *testing.T) (*exec.Cmd, processIdentity) {
+func startSleep(t *testing.T) (*processTable, *exec.Cmd, processIdentity) {
 	t.Helper()
 	command := exec.CommandContext(t.Context(), "sleep", "60")
 	require.NoError(t, command.Start())
-	process, err := identifyProcess(command.Process.Pid)
+	table, err := openProcessTable()
 	require.NoError(t, err)
-	return command, process
+	descendants := table.listDescendants()
+	require.Len(t, descendants, 1)
+	require.Equal(t, command.Process.Pid, descendants[0].id)
+	return table, command, descendants[0]
 }
 
-func requireNotKilled(t *testing.T, command *exec.Cmd, process processIdentity) {
+func requireNotKilled(t *testing.T, table *processTable, command *exec.Cmd, process processIdentity) {
 	t.Helper()
-	signalProcesses([]processIdentity{process}, syscall.SIGTERM)
+	table.signalProcesses([]processIdentity{process}, syscall.SIGTERM)
 	require.EqualError(t, command.Wait(), "signal: terminated")
 }
 
 func TestProcessWithAReusedIDGetsNoSignal(t *testing.T) {
-	command, process := startSleep(t)
-	signalProcesses([]processIdentity{{id: process.id, startTime: process.startTime - 1}}, syscall.SIGKILL)
-	requireNotKilled(t, command, process)
+	table, command, process := startSleep(t)
+	predecessor := process
+	predecessor.startTime--
+	table.signalProcesses([]processIdentity{predecessor}, syscall.SIGKILL)
+	requireNotKilled(t, table, command, process)
 }
 
 func TestProcessThatAListingMissedIsNotKilled(t *testing.T) {
-	command, process := startSleep(t)
+	table, command, process := startSleep(t)
 	killer := make(exitKiller)
 	killer.setProcesses([]processIdentity{process})
 	killer.setProcesses(nil)
 	require.Empty(t, killer)
-	requireNotKilled(t, command, process)
+	requireNotKilled(t, table, command, process)
 }
 
 func TestBothWaysOfListingFindAChild(t *testing.T) {
-	command, process := startSleep(t)
-	require.Equal(t, []processIdentity{process}, listDescendants())
-	require.Empty(t, listDescendants(process))
-	require.Equal(t, []int{process.id}, scanAllProcesses()[os.Getpid()])
-	requireNotKilled(t, command, process)
+	table, command, process := startSleep(t)
+	require.Equal(t, []processIdentity{process}, table.listDescendants())
+	require.Empty(t, table.listDescendants(process))
+	table.hasChildrenFiles = false
+	require.Equal(t, []processIdentity{process}, table.listDescendants())
+	requireNotKilled(t, table, command, process)
 }

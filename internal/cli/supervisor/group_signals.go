@@ -1,11 +1,9 @@
 package supervisor
 
 import (
-	"fmt"
-	"os"
 	"os/exec"
 	"runtime"
-	"strings"
+	"strconv"
 	"sync"
 	"syscall"
 
@@ -20,8 +18,9 @@ import (
 // in the group, in which these signals are blocked and stay pending. It runs cat(1) on an empty pipe,
 // because the Go runtime would unblock them. Without that process it detects nothing.
 type groupSignalDetector struct {
-	mutex   sync.Mutex
-	process *exec.Cmd
+	processes *processTable
+	mutex     sync.Mutex
+	process   *exec.Cmd
 	// receivedMask has bit N-1 set if an earlier process received signal N, until that is consumed.
 	receivedMask uint64
 }
@@ -42,7 +41,7 @@ func (d *groupSignalDetector) stop() {
 func (d *groupSignalDetector) consumeSignal(signal syscall.Signal) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.process != nil && readPendingMask(d.process) != 0 { // Only a new process has an empty mask.
+	if d.process != nil && d.readPendingMaskLocked() != 0 { // Only a new process has an empty mask.
 		d.replaceProcessLocked(startIdleProcess())
 	}
 	isReceived := d.receivedMask&(1<<(signal-1)) != 0
@@ -52,7 +51,7 @@ func (d *groupSignalDetector) consumeSignal(signal syscall.Signal) bool {
 
 func (d *groupSignalDetector) replaceProcessLocked(next *exec.Cmd) {
 	if d.process != nil {
-		d.receivedMask |= readPendingMask(d.process)
+		d.receivedMask |= d.readPendingMaskLocked()
 		_, _ = d.process.Process.Kill(), d.process.Wait() // Both errors say that it has exited.
 	}
 	d.process = next
@@ -82,10 +81,13 @@ func startWithBlockedSignals(command *exec.Cmd) error {
 	return command.Start()
 }
 
-// readPendingMask returns 0 after an error.
-func readPendingMask(command *exec.Cmd) (mask uint64) {
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", command.Process.Pid))
-	_, field, _ := strings.Cut(string(status), "\nShdPnd:")
-	_, _ = fmt.Sscanf(field, "%x", &mask)
-	return mask
+// readPendingMaskLocked returns the pending signals of d.process, or 0 after an error.
+func (d *groupSignalDetector) readPendingMaskLocked() uint64 {
+	for _, descendant := range d.processes.listDescendants() {
+		if descendant.id == d.process.Process.Pid {
+			mask, _ := strconv.ParseUint(d.processes.readStatusField(descendant.procID, "ShdPnd"), 16, 64)
+			return mask
+		}
+	}
+	return 0
 }

@@ -18,6 +18,7 @@ import (
 type Process struct {
 	socket     *os.File
 	supervisor *os.Process
+	processes  *processTable
 	// unrelated are the descendants that the holder had before Start, as after "job & exec lockcell".
 	unrelated    []processIdentity
 	detector     groupSignalDetector
@@ -31,7 +32,8 @@ type Process struct {
 // standard streams. The command itself starts at the first call of Update. The caller must start no
 // other process afterwards.
 func Start(command *exec.Cmd) (*Process, error) {
-	if err := becomeSubreaper(); err != nil {
+	processes, err := trackDescendants()
+	if err != nil {
 		return nil, err
 	}
 	// The supervisor inherits its end under the same number. ExtraFiles would replace a descriptor 3
@@ -42,7 +44,13 @@ func Start(command *exec.Cmd) (*Process, error) {
 	}
 	defer syscall.Close(descriptors[1]) //nolint:errcheck // nothing was written
 	syscall.CloseOnExec(descriptors[0])
-	process := &Process{socket: os.NewFile(uintptr(descriptors[0]), "supervisor"), unrelated: listDescendants(), done: make(chan struct{})}
+	process := &Process{
+		socket:    os.NewFile(uintptr(descriptors[0]), "supervisor"),
+		processes: processes,
+		unrelated: processes.listDescendants(),
+		detector:  groupSignalDetector{processes: processes},
+		done:      make(chan struct{}),
+	}
 
 	// The process name differs from the holder's, so "pkill lockcell" does not reach both.
 	supervisor := &exec.Cmd{
@@ -86,13 +94,12 @@ func (p *Process) killOrphans() {
 	for errors.Is(unix.Waitid(unix.P_PID, p.supervisor.Pid, nil, unix.WEXITED|unix.WNOWAIT, nil), syscall.EINTR) {
 		continue
 	}
-	supervisor, _ := identifyProcess(p.supervisor.Pid) // It has not been reaped, so it exists.
-	for excluded := append([]processIdentity{supervisor}, p.unrelated...); ; time.Sleep(pollInterval) {
-		orphans := listDescendants(excluded...)
+	for excluded := append([]processIdentity{{id: p.supervisor.Pid}}, p.unrelated...); ; time.Sleep(pollInterval) {
+		orphans := p.processes.listDescendants(excluded...)
 		if len(orphans) == 0 {
 			return
 		}
-		signalProcesses(orphans, syscall.SIGKILL)
+		p.processes.signalProcesses(orphans, syscall.SIGKILL)
 		for _, orphan := range orphans {
 			_, _ = syscall.Wait4(orphan.id, nil, syscall.WNOHANG|syscall.WALL, nil) // The next iteration retries.
 		}

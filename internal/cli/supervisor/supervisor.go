@@ -26,6 +26,7 @@ const (
 
 // supervisor is the state of the supervisor process.
 type supervisor struct {
+	processes *processTable
 	// instructions is closed when the holder has died.
 	instructions   <-chan instruction
 	reports        *json.Encoder
@@ -51,12 +52,18 @@ func Run(arguments []string) error {
 	}
 	syscall.CloseOnExec(descriptor)
 	socket := os.NewFile(uintptr(descriptor), "holder")
-	if err := becomeSubreaper(); err != nil {
+	processes, err := trackDescendants()
+	if err != nil {
 		return err
 	}
 	// A service manager or an outer supervisor signals every process, and this one must outlast the command.
 	CatchSignals()
-	s := &supervisor{instructions: receiveInstructions(socket), reports: json.NewEncoder(socket), exitKiller: make(exitKiller)}
+	s := &supervisor{
+		processes:    processes,
+		instructions: receiveInstructions(socket),
+		reports:      json.NewEncoder(socket),
+		exitKiller:   make(exitKiller),
+	}
 	s.runCommand(arguments[1], arguments[2:])
 	s.sendReport(report{Result: &s.result})
 	return nil
@@ -111,7 +118,7 @@ func (s *supervisor) runCommand(path string, commandLine []string) {
 }
 
 func (s *supervisor) refreshDescendants() []processIdentity {
-	descendants := listDescendants()
+	descendants := s.processes.listDescendants()
 	s.exitKiller.setProcesses(descendants)
 	return descendants
 }
@@ -134,7 +141,7 @@ func (s *supervisor) enforceDeadlines() <-chan time.Time {
 		return time.After(deadlines.TerminateAt - now)
 	default:
 		descendants := s.refreshDescendants()
-		signalAndResume(descendants, syscall.SIGTERM)
+		s.signalAndResume(descendants, syscall.SIGTERM)
 		if s.hasTerminated = true; s.exitTime != 0 {
 			s.result.OrphanCount = len(descendants)
 		}
@@ -143,7 +150,8 @@ func (s *supervisor) enforceDeadlines() <-chan time.Time {
 }
 
 func (s *supervisor) killDescendants() {
-	if signalProcesses(listDescendants(), syscall.SIGKILL) && !s.hasReportedDenial {
+	isDenied := s.processes.signalProcesses(s.processes.listDescendants(), syscall.SIGKILL)
+	if isDenied && !s.hasReportedDenial {
 		s.hasReportedDenial = true
 		signal.Ignore(syscall.SIGPIPE)
 		go fmt.Fprintln(os.Stderr, "lockcell: waiting for a process of the command that belongs to another user and cannot be killed")
@@ -159,16 +167,16 @@ func (s *supervisor) forwardSignal(received receivedSignal) {
 	if received.IsSentToGroup && commandGroupID == s.holderGroupID {
 		return
 	}
-	signalAndResume(slices.DeleteFunc(s.refreshDescendants(), func(process processIdentity) bool {
+	s.signalAndResume(slices.DeleteFunc(s.refreshDescendants(), func(process processIdentity) bool {
 		groupID, err := syscall.Getpgid(process.id)
 		return err != nil || groupID != commandGroupID
 	}), received.Number)
 }
 
 // signalAndResume also sends SIGCONT, because a stopped process cannot handle signal.
-func signalAndResume(processes []processIdentity, signal syscall.Signal) {
-	signalProcesses(processes, signal)
-	signalProcesses(processes, syscall.SIGCONT)
+func (s *supervisor) signalAndResume(processes []processIdentity, signal syscall.Signal) {
+	s.processes.signalProcesses(processes, signal)
+	s.processes.signalProcesses(processes, syscall.SIGCONT)
 }
 
 // reapChildren reaps the children that have exited and reports whether any child is left. Unlike a

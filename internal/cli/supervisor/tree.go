@@ -18,7 +18,8 @@ import (
 // command when no descendant is left. Those that outlive command are killed, unless they have had
 // SIGTERM and may be finishing their work.
 func RunTree(command *exec.Cmd, signals io.Reader) (syscall.WaitStatus, error) {
-	if err := becomeSubreaper(); err != nil {
+	processes, err := trackDescendants()
+	if err != nil {
 		return 0, err
 	}
 	childEvents := make(chan os.Signal, 1)
@@ -29,7 +30,7 @@ func RunTree(command *exec.Cmd, signals io.Reader) (syscall.WaitStatus, error) {
 	if err := command.Start(); err != nil {
 		return 0, err
 	}
-	s, received := &supervisor{commandID: command.Process.Pid}, decodeSignals(signals)
+	s, received := &supervisor{processes: processes, commandID: command.Process.Pid}, decodeSignals(signals)
 	for isKilling := false; s.reapChildren(); {
 		if isKilling || s.exitTime != 0 && !s.hasTerminated {
 			s.killDescendants()
@@ -37,7 +38,7 @@ func RunTree(command *exec.Cmd, signals io.Reader) (syscall.WaitStatus, error) {
 		select {
 		case number := <-received:
 			isKilling, s.hasTerminated = isKilling || number == syscall.SIGKILL, s.hasTerminated || number == syscall.SIGTERM
-			signalTree(number)
+			processes.signalTree(number)
 		case <-childEvents:
 		case <-time.After(pollInterval):
 		}
@@ -58,11 +59,11 @@ func decodeSignals(stream io.Reader) <-chan syscall.Signal {
 }
 
 // signalTree repeats SIGSTOP for the processes that were forked meanwhile.
-func signalTree(number syscall.Signal) {
+func (t *processTable) signalTree(number syscall.Signal) {
 	for {
-		descendants := listDescendants()
-		isDenied := signalProcesses(descendants, number)
-		if number != syscall.SIGSTOP || isDenied || slices.Equal(descendants, listDescendants()) {
+		descendants := t.listDescendants()
+		isDenied := t.signalProcesses(descendants, number)
+		if number != syscall.SIGSTOP || isDenied || slices.Equal(descendants, t.listDescendants()) {
 			return
 		}
 	}
