@@ -32,7 +32,7 @@ func (i *invocation) completeArgument(command *cobra.Command, arguments []string
 
 // readForCompletion returns nil after any error.
 func (i *invocation) readForCompletion(request *wire.Request) *wire.Response {
-	if applyEnvironment(i.command.Flags()) != nil || i.resolveFlags() != nil {
+	if applyEnvironment(i.command) != nil || i.resolveFlags() != nil {
 		return nil
 	}
 	defer i.close()

@@ -7,7 +7,40 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+)
+
+// A variable reaches every command of a script, a container or a "lockcell lock". A flag therefore has one only if it
+// is listed here, and no variable may have two meanings. Every flag of "serve" has one.
+var (
+	// commonVariableFlags have the same meaning in every command that has them.
+	commonVariableFlags = []string{"endpoints", "tls-ca", "tls-cert", "tls-key", "timeout", "json"}
+
+	variableFlagsByCommand = map[string][]string{
+		"put":            {"lock", "sequencer", "request-id", "if-revision", "if-absent", "if-exists"},
+		"rm":             {"lock", "sequencer", "request-id", "if-revision"},
+		"txn":            {"lock", "sequencer", "request-id"},
+		"import":         {"lock", "sequencer", "atomic", "dry-run"},
+		"export":         {"from-backup"},
+		"ls":             {"long", "recursive"},
+		"watch":          {"after-revision", "count", "locks"},
+		"mirror":         {"once", "retention", "world-readable"},
+		"lock":           {"lease", "value", "lock-delay", "session-name", "try"},
+		"shards run":     {"lease", "value", "weight"},
+		"init":           {"floor"},
+		"dev":            {"base-port", "replicas"},
+		"backup extract": {"data-dir"},
+		"backup restore": {"data-dir", "grant-delay"},
+		"cert create-ca": {"ca-dir"},
+		"cert issue":     {"ca-dir"},
+		"drill agent":    {"token-file", "server-binary", "listen", "replica-ports"},
+		"drill run":      {"token-file", "server-binary", "inventory", "output-dir", "script-timeout", "seed", "set"},
+	}
+
+	// guardFlagNames are the flags whose empty variable is an error, because ignoring it would make a
+	// conditional write unconditional or execute a repeated one twice.
+	guardFlagNames = []string{"if-revision", "request-id"}
 )
 
 // getVariableName returns the environment variable of a flag: LOCKCELL_DATA_DIR for "data-dir".
@@ -15,31 +48,50 @@ func getVariableName(flagName string) string {
 	return "LOCKCELL_" + strings.ToUpper(strings.ReplaceAll(flagName, "-", "_"))
 }
 
-// guardFlagNames are the flags whose empty variable is an error, because ignoring it would make a
-// conditional write unconditional or execute a repeated one twice.
-var guardFlagNames = []string{"if-revision", "request-id"}
+func hasVariable(command *cobra.Command, flagName string) bool {
+	commandName := strings.TrimPrefix(command.CommandPath(), command.Root().Name()+" ")
+	switch {
+	case commandName == "serve":
+		return flagName != "help"
+	case commandName == "lock" && flagName == "timeout": // It limits the wait for the lock, not a request.
+		return false
+	default:
+		return slices.Contains(commonVariableFlags, flagName) || slices.Contains(variableFlagsByCommand[commandName], flagName)
+	}
+}
 
-// commandLineOnlyAnnotation marks a flag that has no environment variable.
-const commandLineOnlyAnnotation = "lockcell_command_line_only"
+// describeVariables adds the variable of each flag of command to its help text.
+func describeVariables(command *cobra.Command) {
+	command.Flags().VisitAll(func(flag *pflag.Flag) {
+		if hasVariable(command, flag.Name) {
+			flag.Usage += " [$" + getVariableName(flag.Name) + "]"
+		}
+	})
+}
 
 // applyEnvironment sets each flag that is absent from the command line from its environment
-// variable. An empty variable counts as unset, except for guardFlagNames. --help and --version have no
-// variable, because container images commonly define LOCKCELL_VERSION for another purpose.
-func applyEnvironment(flags *pflag.FlagSet) error {
+// variable. An empty variable counts as unset, except for guardFlagNames.
+func applyEnvironment(command *cobra.Command) error {
 	var failures []error
-	flags.VisitAll(func(flag *pflag.Flag) {
-		variable := getVariableName(flag.Name)
-		value, isDefined := os.LookupEnv(variable)
-		// An environment file with CRLF line endings leaves a carriage return in each value.
-		value = strings.TrimSpace(value)
+	command.Flags().VisitAll(func(flag *pflag.Flag) {
+		value, isDefined := readVariable(flag)
 		isSet := value != "" || isDefined && slices.Contains(guardFlagNames, flag.Name)
-		_, isCommandLineOnly := flag.Annotations[commandLineOnlyAnnotation]
-		if flag.Changed || !isSet || isCommandLineOnly || flag.Name == "help" || flag.Name == "version" {
+		if flag.Changed || !isSet || !hasVariable(command, flag.Name) {
 			return
 		}
-		if err := flags.Set(flag.Name, value); err != nil {
-			failures = append(failures, fmt.Errorf("environment variable %s: %w", variable, err))
+		if err := command.Flags().Set(flag.Name, value); err != nil {
+			failures = append(failures, fmt.Errorf("environment variable %s: %w", getVariableName(flag.Name), err))
 		}
 	})
 	return errors.Join(failures...)
+}
+
+// readVariable keeps the spaces of a string, which may be a path or an ID. It removes only the carriage return that an
+// environment file with CRLF line endings leaves in each value.
+func readVariable(flag *pflag.Flag) (value string, isDefined bool) {
+	value, isDefined = os.LookupEnv(getVariableName(flag.Name))
+	if flag.Value.Type() == "string" {
+		return strings.TrimSuffix(value, "\r"), isDefined
+	}
+	return strings.TrimSpace(value), isDefined
 }

@@ -97,6 +97,7 @@ func newPutCommand() *cobra.Command {
 	flags.register(command.Flags())
 	command.Flags().BoolVar(&flags.ifAbsent, "if-absent", false, "fail if the file exists")
 	command.Flags().BoolVar(&flags.ifExists, "if-exists", false, "fail unless the file exists")
+	allowsEmpty := command.Flags().Bool("allow-empty", false, "let an empty standard input replace the content of the file")
 	command.MarkFlagsMutuallyExclusive("if-revision", "if-absent", "if-exists")
 	return newClientCommand(command, func(i *invocation, arguments []string) error {
 		// An invalid path is reported before the command blocks on standard input.
@@ -107,14 +108,48 @@ func newPutCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if len(content) == 0 && isStandardInput(arguments[1:]) && !*allowsEmpty && !flags.ifAbsent {
+			if err := flags.checkErasesNothing(i, arguments[0]); err != nil {
+				return err
+			}
+		}
 		return flags.changeFile(i, &wire.FileOperation{Kind: wire.FileOperation_PUT, Path: arguments[0], Content: content})
 	})
+}
+
+// checkErasesNothing keeps a command that failed before "put" in a pipeline from erasing the file at path. A condition
+// that does not hold is reported first, as it would be for any other input.
+func (f *changeFlags) checkErasesNothing(i *invocation, path string) error {
+	check, err := f.buildTransaction(&wire.FileOperation{Path: path})
+	if err != nil {
+		return err
+	}
+	check.Operations = nil
+	response, err := i.execute(newStatRequest(path))
+	switch {
+	case getErrorCode(err) == wire.Code_NOT_FOUND:
+		return nil
+	case getErrorCode(err) == wire.Code_PERMISSION_DENIED:
+		return fmt.Errorf("standard input is empty, so put without --allow-empty reads the size of the file first: %w", err)
+	case response.GetFile().GetInfo().GetSize() == 0:
+		return err
+	}
+	if len(check.GetConditions()) > 0 {
+		if _, err := i.execute(&wire.Request{Operation: &wire.Request_Transaction{Transaction: check}}); err != nil {
+			return err
+		}
+	}
+	return addHint(newUsageError("standard input is empty, so %q was not replaced", path), "To empty the file, pass --allow-empty.")
+}
+
+func isStandardInput(fileArguments []string) bool {
+	return len(fileArguments) == 0 || fileArguments[0] == "-"
 }
 
 // readInput reads the file named by fileArguments, or standard input if there is none or it is "-".
 func (i *invocation) readInput(fileArguments []string, limitBytes int) ([]byte, error) {
 	source := i.command.InOrStdin()
-	if len(fileArguments) > 0 && fileArguments[0] != "-" {
+	if !isStandardInput(fileArguments) {
 		file, err := os.Open(fileArguments[0])
 		if err != nil {
 			usage := strings.TrimSuffix(i.command.Use, " [FILE]")
@@ -150,8 +185,6 @@ func newRemoveCommand() *cobra.Command {
 	command := &cobra.Command{Use: "rm PATH", Short: "Delete a file or a directory tree", Args: cobra.ExactArgs(1)}
 	flags.register(command.Flags())
 	isRecursive := command.Flags().BoolP("recursive", "r", false, "also delete every file below PATH, in several transactions")
-	// A LOCKCELL_RECURSIVE that is set for "ls" must not widen a deletion.
-	command.Flag("recursive").Annotations = map[string][]string{commandLineOnlyAnnotation: nil}
 	isBelowOnly := command.Flags().Bool("all-below", false, "like --recursive, but keep a file at PATH itself")
 	for _, flagName := range []string{"if-revision", "request-id"} {
 		command.MarkFlagsMutuallyExclusive("recursive", flagName)

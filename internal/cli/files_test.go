@@ -53,7 +53,7 @@ func TestConditionsAndRequestIDs(t *testing.T) {
 	for _, name := range []string{"put", "rm"} {
 		runner.run(name, "/a", ifFirstRevision).requireExit(exitConditionFailed, "modify revision")
 		runner.run(name, "/a", "--lock=/l", "--sequencer=5").requireExit(exitConditionFailed, "not a current grant")
-		runner.run(name, "/a", "--request-id=create").requireExit(exitUsage, "new --request-id")
+		runner.runWithInput("other", name, "/a", "--request-id=create").requireExit(exitUsage, "new --request-id")
 	}
 	cell.RestartPrimary()
 	require.Equal(t, first, runner.putFile("/a", "first", "--if-absent", "--request-id=create"))

@@ -116,7 +116,7 @@ func TestAtomicImportLimits(t *testing.T) {
 	require.Empty(t, runner.listTree("/"))
 	runner.requireProgress(128, 0, "import", createLocalTree(t, generateFiles(128, "1")), "/c", "--atomic")
 	runner.requireProgress(128, 128, "import", createLocalTree(t, generateFiles(256, "1")), "/c", "--atomic")
-	runner.run("import", t.TempDir(), "/c", "--atomic", "--prune").requireExit(exitUsage, "256 files, the limit is 128")
+	runner.run("import", t.TempDir(), "/c", "--atomic", "--prune", "--allow-empty").requireExit(exitUsage, "256 files, the limit is 128")
 }
 
 func TestPruneInSeveralTransactions(t *testing.T) {

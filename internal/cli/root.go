@@ -18,12 +18,12 @@ func newRootCommand() *cobra.Command {
 		Use:   "lockcell",
 		Short: "A replicated lock and small-file service",
 		Long: "lockcell is a replicated lock and small-file service.\n\n" +
-			"Every flag can also be set in the environment: --data-dir is LOCKCELL_DATA_DIR.",
+			"The help of a command names the environment variables that can replace its flags.",
 		Version:       version.String(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
-			return applyEnvironment(command.Flags())
+			return applyEnvironment(command)
 		},
 	}
 	addCommandGroup(root, "Files:",
@@ -111,6 +111,7 @@ func prepareCommands(parent *cobra.Command, hasStarted *bool) {
 				return run(command, arguments)
 			}
 		}
+		describeVariables(command)
 		prepareCommands(command, hasStarted)
 	}
 }

@@ -41,6 +41,10 @@ END`,
 		if failure != nil {
 			return convertFailure(failure)
 		}
+		// With the fence as its only condition, an empty input would be a valid transaction.
+		if len(transaction.GetConditions()) == 0 && len(transaction.GetOperations()) == 0 {
+			return newUsageError("the input is empty: the transaction has no conditions and no operations")
+		}
 		transaction.Conditions = append(transaction.Conditions, fenceConditions...)
 		response, err := i.executeMutation(string(requestID), &wire.Request{Operation: &wire.Request_Transaction{Transaction: transaction}})
 		if err != nil {

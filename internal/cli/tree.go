@@ -30,7 +30,7 @@ func newImportCommand() *cobra.Command {
 	flags.BoolVar(&options.IsAtomic, "atomic", false, fmt.Sprintf("make all changes at one revision; at most %d changed files and %d MiB",
 		wire.MaxTransactionOperations, wire.MaxTransactionBytes>>20))
 	flags.BoolVar(&options.Prunes, "prune", false, "delete the files below PATH that DIRECTORY lacks, except ephemeral ones")
-	command.Flag("prune").Annotations = map[string][]string{commandLineOnlyAnnotation: nil}
+	flags.BoolVar(&options.AllowsEmpty, "allow-empty", false, "accept a DIRECTORY without files; with --prune, that deletes every file below PATH")
 	flags.BoolVar(&options.IsDryRun, "dry-run", false, "list the changes and make none")
 	return newClientCommand(command, func(i *invocation, arguments []string) error {
 		if _, err := os.Stat(arguments[0]); err != nil {
@@ -77,6 +77,8 @@ func importTree(i *invocation, tree *filetree.Tree, directory string, options fi
 
 func describeImportError(err error) error {
 	switch {
+	case errors.Is(err, filetree.ErrNoFiles):
+		return addHint(newUsageError("the local DIRECTORY has no files"), "If that is intended, pass --allow-empty.")
 	case errors.Is(err, filetree.ErrTooLarge):
 		return addHint(convertFailure(wire.NewError(wire.Code_TOO_LARGE, "%v", err)),
 			"Import into a new directory without --atomic, and then change one file that names that directory.")

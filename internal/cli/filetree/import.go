@@ -24,6 +24,8 @@ type ImportOptions struct {
 	IsAtomic bool
 	// Prunes also deletes the permanent files below Tree.Path that the local directory lacks.
 	Prunes bool
+	// AllowsEmpty accepts a local directory without files, for which Import otherwise returns ErrNoFiles.
+	AllowsEmpty bool
 	// IsDryRun reports the changes and the progress without writing.
 	IsDryRun bool
 }
@@ -38,7 +40,7 @@ func (t *Tree) Import(ctx context.Context, directory string, options ImportOptio
 		return nil, err
 	}
 	defer root.Close()
-	plan, err := t.planImport(ctx, root, options.Prunes)
+	plan, err := t.planImport(ctx, root, options)
 	if err != nil {
 		return nil, err
 	}

@@ -64,10 +64,13 @@ func (p *importPlan) listChanges() []Change {
 	return changes
 }
 
-func (t *Tree) planImport(ctx context.Context, root *os.Root, prunes bool) (*importPlan, error) {
+func (t *Tree) planImport(ctx context.Context, root *os.Root, options ImportOptions) (*importPlan, error) {
 	localFiles, err := t.findLocalFiles(ctx, root)
 	if err != nil {
 		return nil, err
+	}
+	if len(localFiles) == 0 && !options.AllowsEmpty {
+		return nil, ErrNoFiles
 	}
 	infoByPath, err := t.readMetadata(ctx)
 	if err != nil {
@@ -91,7 +94,7 @@ func (t *Tree) planImport(ctx context.Context, root *os.Root, prunes bool) (*imp
 			plan.writes = append(plan.writes, file)
 		}
 	}
-	if prunes {
+	if options.Prunes {
 		for filePath, stored := range infoByPath {
 			if stored.GetEphemeralSessionId() != 0 {
 				t.addProgress(Progress{EphemeralFiles: 1})
