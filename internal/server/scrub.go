@@ -10,7 +10,7 @@ import (
 	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/base/wakeup"
 	"github.com/rookline/lockcell/internal/core/replica"
-	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/datadir"
 )
 
@@ -37,8 +37,8 @@ func (e *engine) RequestScrub(number uint64) {
 
 // runRequestedScrubs serves a repair, which waits for the result.
 func (e *engine) runRequestedScrubs() {
-	if position := e.server.machine.Load().Position(); position.Index != 0 && position.Format < state.FormatVersion {
-		wakeup.Notify(e.scrubs.wakeups) // The previous version may have spread damage to a majority.
+	if position := e.server.machine.Load().Position(); position.Index != 0 && position.Format == wire.OldestStateFormat {
+		wakeup.Notify(e.scrubs.wakeups) // The release of that format may have spread damage to a majority.
 	}
 	for {
 		select {

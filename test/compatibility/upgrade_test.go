@@ -3,8 +3,13 @@ package compatibility
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/core/state"
@@ -27,5 +32,26 @@ func TestReleasedStateIsUpgradedWithoutAMutation(t *testing.T) {
 			}
 			return nil
 		})
+	})
+}
+
+// The replica is killed before it flushes its state, so only its log has entries of the new format.
+func TestEarlierReleasesRefuseADirectoryWithNewLogEntries(t *testing.T) {
+	const versionOfEarlierReleases = 2
+	runForEachRelease(t, func(t *testing.T, releaseDirectory string) {
+		t.Helper()
+		replica := openDataDirectory(t, releaseDirectory)
+		writer := contentWriter{t: t, replica: replica}
+		writer.applyMutation(`transaction {operations {kind: PUT path: "/new"}}`)
+		require.NoError(t, replica.Kill())
+
+		content, err := os.ReadFile(filepath.Join(replica.DataDirectory, "replica-data", "metadata"))
+		require.NoError(t, err)
+		var metadata struct {
+			Version int `json:"version"`
+		}
+		require.NoError(t, json.NewDecoder(bytes.NewReader(content)).Decode(&metadata))
+		require.Greater(t, metadata.Version, versionOfEarlierReleases)
+		require.GreaterOrEqual(t, metadata.Version, state.FormatVersion)
 	})
 }

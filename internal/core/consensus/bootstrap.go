@@ -43,9 +43,20 @@ func (n *Node) Initialize(proposal *wire.Genesis) *wire.Error {
 	}
 	n.adoptGenesis(&wire.Genesis{
 		CellId: NewRandomID(n.options.Random), Membership: membership,
-		Floor: proposal.Floor, FirstLogIndex: max(proposal.FirstLogIndex, 1), StateFormat: wire.StateFormatVersion,
+		Floor: proposal.Floor, FirstLogIndex: max(proposal.FirstLogIndex, 1), StateFormat: n.chooseFirstStateFormat(),
 	})
 	return nil
+}
+
+// chooseFirstStateFormat returns the newest format that all founding members support.
+func (n *Node) chooseFirstStateFormat() uint32 {
+	format := uint32(wire.StateFormatVersion)
+	for name := range n.options.Peers {
+		if name != n.options.Name {
+			format = min(format, n.getCurrentStatus(n.directory.peerByName[name]).GetSupportedStateFormat())
+		}
+	}
+	return max(format, wire.CommonStateFormat)
 }
 
 func (n *Node) collectFoundingMembers() (*wire.Membership, *wire.Error) {

@@ -60,7 +60,7 @@ func (n *Node) sendStatus(receiver *peer, expectsReply bool) {
 		Lagging: n.IsLagging(), ConnectionCount: n.election.connectionCount,
 		AdmissionIndex:    n.getAdmissionIndex(receiver),
 		MembershipVersion: n.directory.membership.GetVersion(),
-		BootstrapChecksum: n.bootstrapChecksum,
+		BootstrapChecksum: n.bootstrapChecksum, SupportedStateFormat: wire.StateFormatVersion,
 	}
 	if receiver.status != nil {
 		if receiver.status.MembershipVersion < status.MembershipVersion {

@@ -105,6 +105,9 @@ func (g *Gateway) Submit(call *Call) {
 func (g *Gateway) startRequest(call *Call) {
 	c, refusal := call.Client, shutdownError
 	if !g.isClosing {
+		refusal = call.routed.Request.CheckStateFormat(g.stateFormat)
+	}
+	if refusal == nil {
 		refusal = g.admit(c.account, call.lane, call.costBytes)
 	}
 	if refusal != nil {

@@ -30,11 +30,14 @@ type confirmation struct {
 	// rules are those at confirmedIndex, unless that is 0. The machine's own can be unconfirmed.
 	rules        *state.Rules
 	indexWaiters queue[indexWaiter]
+	// stateFormat is a lower bound of the cell's format.
+	stateFormat uint32
 }
 
 // SetMachine makes machine the one that serves reads. It has applied no entry since it was opened.
 func (g *Gateway) SetMachine(machine *state.Machine) {
 	g.servedState, g.rules = servedState{machine: machine}, machine.GetRules()
+	g.stateFormat = max(g.stateFormat, machine.Position().Format)
 	g.checkIndexWaiters()
 }
 
@@ -42,6 +45,7 @@ func (g *Gateway) SetMachine(machine *state.Machine) {
 // without the events up to it.
 func (g *Gateway) Publish(output *state.Output, isReset bool) {
 	g.confirmedIndex, g.confirmedRevision = output.Position.Index, output.Position.Revision
+	g.stateFormat = max(g.stateFormat, output.Position.Format)
 	g.rules = cmp.Or(output.Rules, g.rules) // The output for the state of SetMachine has none.
 	if isReset || output.OmitsEvents {
 		g.skipEvents()

@@ -109,6 +109,7 @@ func (c *Core) Step(peer string, message *wire.PeerMessage) {
 		c.diskPressure.recordReport(message.FromId, message.HeartbeatReply.DiskPressure, c.IsLogCurrent(message.FromId), c.now)
 		c.compareChecksum(message.FromId, message.HeartbeatReply.Applied)
 		c.primary.pacer.appliedIndexByID[message.FromId] = message.HeartbeatReply.AppliedIndex
+		c.primary.upgrade.supportedByName[peer] = message.HeartbeatReply.SupportedStateFormat
 		c.recordBackupDamage(message.FromId, message.HeartbeatReply)
 	}
 }
@@ -244,6 +245,7 @@ func (e nodeEffects) Send(peer string, message *wire.PeerMessage) {
 		}
 	} else if reply := message.HeartbeatReply; reply != nil {
 		reply.AppliedIndex, reply.DiskPressure = c.position.Index, c.diskPressure.own
+		reply.SupportedStateFormat = state.FormatVersion
 		reply.Applied, reply.Damaged = c.reportChecksum(), c.damage.cause != nil
 	} else if message.Status != nil && c.servedAt != 0 {
 		message.Status.OutageNs = int64(c.now - c.servedAt)

@@ -118,9 +118,10 @@ func applyGenesis(machine *state.Machine, identity *wire.Identity) error {
 	if machine.Position().Index != 0 || consensus.FindMember(genesis.GetMembership(), identity.Name).GetVoterId() != identity.RaftId {
 		return nil
 	}
+	initialize := &wire.Initialize{Floor: genesis.Floor, StateFormat: max(genesis.StateFormat, wire.OldestStateFormat)}
 	_, err := machine.Apply([]state.Entry{{
 		Index: genesis.FirstLogIndex, Term: 1, Metadata: consensus.EncodeInitialConfiguration(genesis),
-		Body: &wire.Entry{Initialize: &wire.Initialize{Floor: genesis.Floor, KeepsFormat2: genesis.StateFormat == 0}},
+		Body: &wire.Entry{Initialize: initialize},
 	}}, 0)
 	return err
 }

@@ -33,6 +33,7 @@ type primary struct {
 	clock      leaseClock
 	pacer      slicePacer
 	credit     creditGranter
+	upgrade    formatUpgrade
 	operations []*operation
 	// agreements and verified belong to the checksum comparison.
 	agreements map[uint64]agreement
@@ -51,7 +52,8 @@ func newPrimary(term uint64, now time.Duration) *primary {
 	return &primary{
 		term: term, agreements: map[uint64]agreement{}, scrubByDamagedID: map[uint64]uint64{},
 		pacer: slicePacer{appliedIndexByID: map[uint64]uint64{}}, credit: creditGranter{sampledAt: now},
-		clock: leaseClock{stampedAt: now, extendLeases: defect.IsEnabled(defect.RestartLeasesAtElection)},
+		upgrade: formatUpgrade{supportedByName: map[string]uint32{}},
+		clock:   leaseClock{stampedAt: now, extendLeases: defect.IsEnabled(defect.RestartLeasesAtElection)},
 	}
 }
 
@@ -91,9 +93,10 @@ func (c *Core) proposeEntry() bool {
 	p := c.primary
 	c.detectOutage()
 	advance := p.clock.getAdvance(c.now, c.CountUncommitted())
+	upgradeFormat := c.getUpgradeFormat()
 	p.buffer = wire.AppendMessage(consensus.AppendPayloadHeader(p.buffer[:0]), &wire.Entry{
 		ClockAdvanceNs: int64(advance), ExtendLeases: p.clock.extendLeases, TimeUnixUs: c.options.GetWallTime(c.now).UnixMicro(),
-		StateFormat: c.getUpgradeFormat(), DiskPressure: c.getCellDiskPressure(), DefersDueWork: !c.isSliceAllowed(),
+		StateFormat: upgradeFormat, DiskPressure: c.getCellDiskPressure(), DefersDueWork: !c.isSliceAllowed(),
 	})
 	batchCount, batchBytes := 0, 0
 	for ; batchCount < len(p.batches) && batchBytes < maxEntryBytes; batchCount++ {
@@ -104,6 +107,7 @@ func (c *Core) proposeEntry() bool {
 	if !c.Propose(p.buffer) {
 		return false
 	}
+	p.upgrade.proposedFormat = max(p.upgrade.proposedFormat, upgradeFormat)
 	p.batches = slices.Delete(p.batches, 0, batchCount)
 	if p.queuedBytes -= batchBytes; batchCount > 0 && len(p.batches) == 0 {
 		p.batchesDueAt = c.now + idleStampInterval

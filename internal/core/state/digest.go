@@ -133,8 +133,10 @@ func decodeRoot(encodedHeader, encodedDigest []byte) (r root, err error) {
 	r.header, r.metadata, err = decodeHeader(encodedHeader)
 	isDamaged := err == nil && !isValid && (encodedDigest != nil || r.header.Format >= digestFormatVersion)
 	if errors.Is(err, ErrUnsupportedFormat) && len(encodedHeader) > 0 {
-		// If the digest belongs to this header with the current version, the version is the damage.
-		_, isDamaged = decodeDigest(encodedDigest, append([]byte{FormatVersion}, encodedHeader[1:]...))
+		// If the digest belongs to this header with a supported version, the version is the damage.
+		for version := byte(digestFormatVersion); version <= FormatVersion && !isDamaged; version++ {
+			_, isDamaged = decodeDigest(encodedDigest, append([]byte{version}, encodedHeader[1:]...))
+		}
 	}
 	if isDamaged {
 		err = fmt.Errorf("%w: the state header and the digest do not match", kv.ErrCorrupt)

@@ -33,7 +33,11 @@ type header struct {
 	Format uint32
 	format2Fields
 	format3Fields
+	format4Fields
 }
+
+// format4Fields is zero before the upgrade to format 4.
+type format4Fields struct{}
 
 // format3Fields is zero before the upgrade to format 3.
 type format3Fields struct {
@@ -86,7 +90,7 @@ func (h *header) updateChecksum(effectHash uint64) {
 
 // getStoredFields returns pointers to the groups of fields that h.Format has.
 func (h *header) getStoredFields() []any {
-	return []any{&h.format2Fields, &h.format3Fields}[:h.Format-oldestFormatVersion+1]
+	return []any{&h.format2Fields, &h.format3Fields, &h.format4Fields}[:h.Format-oldestFormatVersion+1]
 }
 
 func appendHeader(buffer []byte, h *header, metadata []byte) []byte {

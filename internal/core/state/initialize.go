@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -36,9 +37,7 @@ func (m *Machine) initialize(entry *wire.Initialize) {
 	if h.IsInitialized {
 		return
 	}
-	if !entry.KeepsFormat2 {
-		m.upgradeFormat(FormatVersion)
-	}
+	m.upgradeFormat(cmp.Or(entry.StateFormat, FormatVersion))
 	for _, counter := range []*uint64{&h.Revision, &h.Sequencer, &h.SessionID} {
 		if h.IsRestored && floor <= *counter {
 			// The old cell counted ahead of the floor, and kept counting after the backup.

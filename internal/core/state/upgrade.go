@@ -10,7 +10,7 @@ import (
 const (
 	// FormatVersion is the version of the keys and records in the store, and of the rules that change them.
 	FormatVersion       = wire.StateFormatVersion
-	oldestFormatVersion = 2
+	oldestFormatVersion = wire.OldestStateFormat
 )
 
 // ErrUnsupportedFormat reports a store or an entry that another version of the program wrote.
@@ -24,6 +24,10 @@ func IsSupportedFormat(version uint64) bool {
 func newUnsupportedFormatError(version uint64) error {
 	return fmt.Errorf("%w: version %d, expected %d to %d", ErrUnsupportedFormat, version, oldestFormatVersion, FormatVersion)
 }
+
+// hasFormat4 reports whether the rules of format 4 apply. Until then, replicas of the previous release apply the same
+// log, so an entry must ignore the fields that they do not know, and write exactly the records that they write.
+func (m *Machine) hasFormat4() bool { return m.header.Format >= wire.StateFormat4 }
 
 // upgradeFormat converts the state to format version, unless it already has that format or a later one.
 //

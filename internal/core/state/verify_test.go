@@ -15,7 +15,7 @@ import (
 
 func newFormat2Harness(t require.TestingT) *harness {
 	h := openHarness(t, kv.NewMemoryStore(), defaultBounds)
-	h.applyLogEntry(&wire.Entry{Initialize: &wire.Initialize{Floor: 1, KeepsFormat2: true}})
+	h.applyLogEntry(&wire.Entry{Initialize: &wire.Initialize{Floor: 1, StateFormat: oldestFormatVersion}})
 	return h
 }
 

@@ -197,8 +197,8 @@ func (x *Entry) GetDiskPressure() DiskPressure {
 type Initialize struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Floor uint64                 `protobuf:"varint,1,opt,name=floor,proto3" json:"floor,omitempty"`
-	// Set for a Genesis without state_format. Otherwise the entry first upgrades the state to format 3.
-	KeepsFormat2  bool `protobuf:"varint,2,opt,name=keeps_format2,json=keepsFormat2,proto3" json:"keeps_format2,omitempty"`
+	// The entry first upgrades the state to this format, that of the Genesis. 0 stands for the newest one.
+	StateFormat   uint32 `protobuf:"varint,3,opt,name=state_format,json=stateFormat,proto3" json:"state_format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,11 +240,11 @@ func (x *Initialize) GetFloor() uint64 {
 	return 0
 }
 
-func (x *Initialize) GetKeepsFormat2() bool {
+func (x *Initialize) GetStateFormat() uint32 {
 	if x != nil {
-		return x.KeepsFormat2
+		return x.StateFormat
 	}
-	return false
+	return 0
 }
 
 // CommandBatch holds mutations from one gateway, which reads their results from its own replica.
@@ -433,11 +433,11 @@ const file_log_proto_rawDesc = "" +
 	"\x0fdefers_due_work\x18\a \x01(\bR\rdefersDueWork\x12(\n" +
 	"\x10cold_start_floor\x18\n" +
 	" \x01(\x04R\x0ecoldStartFloor\x12>\n" +
-	"\rdisk_pressure\x18\f \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\"G\n" +
+	"\rdisk_pressure\x18\f \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\"K\n" +
 	"\n" +
 	"Initialize\x12\x14\n" +
-	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12#\n" +
-	"\rkeeps_format2\x18\x02 \x01(\bR\fkeepsFormat2\"e\n" +
+	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12!\n" +
+	"\fstate_format\x18\x03 \x01(\rR\vstateFormatJ\x04\b\x02\x10\x03\"e\n" +
 	"\fCommandBatch\x12#\n" +
 	"\rgateway_nonce\x18\x01 \x01(\x06R\fgatewayNonce\x120\n" +
 	"\bcommands\x18\x02 \x03(\v2\x14.lockcell.v1.CommandR\bcommands\"|\n" +

@@ -150,15 +150,10 @@ func (m *Initialize) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.KeepsFormat2 {
+	if m.StateFormat != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StateFormat))
 		i--
-		if m.KeepsFormat2 {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x10
+		dAtA[i] = 0x18
 	}
 	if m.Floor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Floor))
@@ -377,8 +372,8 @@ func (m *Initialize) SizeVT() (n int) {
 	if m.Floor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Floor))
 	}
-	if m.KeepsFormat2 {
-		n += 2
+	if m.StateFormat != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StateFormat))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -745,11 +740,11 @@ func (m *Initialize) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 2:
+		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeepsFormat2", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StateFormat", wireType)
 			}
-			var v int
+			m.StateFormat = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -759,12 +754,11 @@ func (m *Initialize) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.StateFormat |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.KeepsFormat2 = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1431,11 +1425,11 @@ func (m *Initialize) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 2:
+		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeepsFormat2", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StateFormat", wireType)
 			}
-			var v int
+			m.StateFormat = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1445,12 +1439,11 @@ func (m *Initialize) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.StateFormat |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.KeepsFormat2 = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -778,10 +778,12 @@ type HeartbeatReply struct {
 	PeakGapNs    int64  `protobuf:"varint,7,opt,name=peak_gap_ns,json=peakGapNs,proto3" json:"peak_gap_ns,omitempty"`
 	AppliedIndex uint64 `protobuf:"varint,12,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// The sender's stored state is damaged.
-	Damaged       bool         `protobuf:"varint,40,opt,name=damaged,proto3" json:"damaged,omitempty"`
-	DiskPressure  DiskPressure `protobuf:"varint,20,opt,name=disk_pressure,json=diskPressure,proto3,enum=lockcell.v1.DiskPressure" json:"disk_pressure,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Damaged bool `protobuf:"varint,40,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	// The newest state format that the sender supports. 0 stands for 3.
+	SupportedStateFormat uint32       `protobuf:"varint,41,opt,name=supported_state_format,json=supportedStateFormat,proto3" json:"supported_state_format,omitempty"`
+	DiskPressure         DiskPressure `protobuf:"varint,20,opt,name=disk_pressure,json=diskPressure,proto3,enum=lockcell.v1.DiskPressure" json:"disk_pressure,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *HeartbeatReply) Reset() {
@@ -875,6 +877,13 @@ func (x *HeartbeatReply) GetDamaged() bool {
 		return x.Damaged
 	}
 	return false
+}
+
+func (x *HeartbeatReply) GetSupportedStateFormat() uint32 {
+	if x != nil {
+		return x.SupportedStateFormat
+	}
+	return 0
 }
 
 func (x *HeartbeatReply) GetDiskPressure() DiskPressure {
@@ -1039,8 +1048,10 @@ type PeerStatus struct {
 	Genesis *Genesis `protobuf:"bytes,16,opt,name=genesis,proto3" json:"genesis,omitempty"`
 	// Uninitialized senders: covers the configured peer names and any restored state.
 	BootstrapChecksum uint64 `protobuf:"fixed64,17,opt,name=bootstrap_checksum,json=bootstrapChecksum,proto3" json:"bootstrap_checksum,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// As in HeartbeatReply.
+	SupportedStateFormat uint32 `protobuf:"varint,40,opt,name=supported_state_format,json=supportedStateFormat,proto3" json:"supported_state_format,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *PeerStatus) Reset() {
@@ -1230,6 +1241,13 @@ func (x *PeerStatus) GetGenesis() *Genesis {
 func (x *PeerStatus) GetBootstrapChecksum() uint64 {
 	if x != nil {
 		return x.BootstrapChecksum
+	}
+	return 0
+}
+
+func (x *PeerStatus) GetSupportedStateFormat() uint32 {
+	if x != nil {
+		return x.SupportedStateFormat
 	}
 	return 0
 }
@@ -1965,7 +1983,7 @@ const file_peer_proto_rawDesc = "" +
 	"soleSource\x12\x18\n" +
 	"\adamaged\x18* \x01(\bR\adamaged\x12'\n" +
 	"\x0fpermits_discard\x18+ \x01(\bR\x0epermitsDiscard\x12>\n" +
-	"\rdisk_pressure\x18\x14 \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\"\xf1\x02\n" +
+	"\rdisk_pressure\x18\x14 \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\"\xa7\x03\n" +
 	"\x0eHeartbeatReply\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x03R\x05round\x12\x1b\n" +
@@ -1975,7 +1993,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x10connection_count\x18\x06 \x01(\rR\x0fconnectionCount\x12\x1e\n" +
 	"\vpeak_gap_ns\x18\a \x01(\x03R\tpeakGapNs\x12#\n" +
 	"\rapplied_index\x18\f \x01(\x04R\fappliedIndex\x12\x18\n" +
-	"\adamaged\x18( \x01(\bR\adamaged\x12>\n" +
+	"\adamaged\x18( \x01(\bR\adamaged\x124\n" +
+	"\x16supported_state_format\x18) \x01(\rR\x14supportedStateFormat\x12>\n" +
 	"\rdisk_pressure\x18\x14 \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\"r\n" +
 	"\x0eChecksumReport\x12\x1d\n" +
 	"\n" +
@@ -1984,7 +2003,7 @@ const file_peer_proto_rawDesc = "" +
 	"\rexpects_reply\x18\x03 \x01(\bR\fexpectsReply\"A\n" +
 	"\rStateChecksum\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xde\x06\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\x94\a\n" +
 	"\n" +
 	"PeerStatus\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1a\n" +
@@ -2015,7 +2034,8 @@ const file_peer_proto_rawDesc = "" +
 	"membership\x18\x0f \x01(\v2\x17.lockcell.v1.MembershipR\n" +
 	"membership\x12.\n" +
 	"\agenesis\x18\x10 \x01(\v2\x14.lockcell.v1.GenesisR\agenesis\x12-\n" +
-	"\x12bootstrap_checksum\x18\x11 \x01(\x06R\x11bootstrapChecksum\"\xf2\x01\n" +
+	"\x12bootstrap_checksum\x18\x11 \x01(\x06R\x11bootstrapChecksum\x124\n" +
+	"\x16supported_state_format\x18( \x01(\rR\x14supportedStateFormat\"\xf2\x01\n" +
 	"\tReadIndex\x12#\n" +
 	"\rgateway_nonce\x18\x01 \x01(\x06R\fgatewayNonce\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x17\n" +

@@ -601,6 +601,13 @@ func (m *HeartbeatReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SupportedStateFormat != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SupportedStateFormat))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.Damaged {
 		i--
 		if m.Damaged {
@@ -808,6 +815,13 @@ func (m *PeerStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SupportedStateFormat != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SupportedStateFormat))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.CommitIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitIndex))
@@ -1827,6 +1841,9 @@ func (m *HeartbeatReply) SizeVT() (n int) {
 	if m.Damaged {
 		n += 3
 	}
+	if m.SupportedStateFormat != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SupportedStateFormat))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1943,6 +1960,9 @@ func (m *PeerStatus) SizeVT() (n int) {
 	}
 	if m.CommitIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitIndex))
+	}
+	if m.SupportedStateFormat != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SupportedStateFormat))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3897,6 +3917,25 @@ func (m *HeartbeatReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Damaged = bool(v != 0)
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportedStateFormat", wireType)
+			}
+			m.SupportedStateFormat = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SupportedStateFormat |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4628,6 +4667,25 @@ func (m *PeerStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CommitIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportedStateFormat", wireType)
+			}
+			m.SupportedStateFormat = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SupportedStateFormat |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7781,6 +7839,25 @@ func (m *HeartbeatReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Damaged = bool(v != 0)
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportedStateFormat", wireType)
+			}
+			m.SupportedStateFormat = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SupportedStateFormat |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8516,6 +8593,25 @@ func (m *PeerStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CommitIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportedStateFormat", wireType)
+			}
+			m.SupportedStateFormat = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SupportedStateFormat |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

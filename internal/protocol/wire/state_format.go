@@ -1,4 +1,29 @@
 package wire
 
-// StateFormatVersion is the value that this program gives Genesis.StateFormat and Entry.StateFormat.
-const StateFormatVersion = 3
+// The formats of the replicated state.
+const (
+	OldestStateFormat = 2
+	// CommonStateFormat is supported by every replica that speaks this peer protocol.
+	CommonStateFormat = 3
+	StateFormat4      = 4
+	// StateFormatVersion is the newest format that this program supports.
+	StateFormatVersion = StateFormat4
+)
+
+// format4Predicates has one function for each feature of format 4, which reports whether a request uses it.
+var format4Predicates = []func(*Request) bool{}
+
+// CheckStateFormat returns UNAVAILABLE if r uses a feature that a state of format lacks. It keeps r out of a log
+// that replicas of the previous release still apply.
+func (r *Request) CheckStateFormat(format uint32) *Error {
+	if format >= StateFormat4 {
+		return nil
+	}
+	for _, usesFeature := range format4Predicates {
+		if usesFeature(r) {
+			return NewError(Code_UNAVAILABLE,
+				"the request needs state format %d, which the cell adopts once all its members run this release", StateFormat4)
+		}
+	}
+	return nil
+}

@@ -111,7 +111,8 @@ func (d *Directory) openData(path string) error {
 		return err
 	}
 	d.state.Store(state)
-	return d.updateMetadata(func(*metadata) {})
+	// The version is durable before the caller can write a log entry that an earlier release would misread.
+	return d.updateMetadata(func(next *metadata) { next.Version = FormatVersion })
 }
 
 func openLog(dataPath string, options Options, create bool) (raftlog.Log, error) {

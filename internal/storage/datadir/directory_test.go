@@ -2,6 +2,7 @@ package datadir
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -52,7 +53,7 @@ func TestOpenDirectoryIsLocked(t *testing.T) {
 func TestNewerFormatIsNeitherCorruptNorSetAside(t *testing.T) {
 	path := t.TempDir()
 	populateDirectory(t, path, Options{})
-	document := []byte(`{"state":{"changed":"type"},"version":3}`)
+	document := fmt.Appendf(nil, `{"state":{"changed":"type"},"version":%d}`, FormatVersion+1)
 	content := string(document) + "\n" + formatChecksumLine(document)
 	require.NoError(t, os.WriteFile(filepath.Join(path, dataName, metadataName), []byte(content), 0o600))
 	_, err := Open(path, Options{})

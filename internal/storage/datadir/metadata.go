@@ -11,11 +11,16 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/disk"
 )
 
-// FormatVersion covers the layout of a data directory, the log's format and Pebble's.
-const FormatVersion = 2
+const (
+	// FormatVersion covers everything in a data directory. It is the newest state format, because the log can hold
+	// entries of that format long before a stored state shows it.
+	FormatVersion       = wire.StateFormatVersion
+	oldestFormatVersion = 2
+)
 
 const maxMetadataBytes = 16 << 20
 
@@ -78,8 +83,9 @@ func decodeMetadata(content []byte) (metadata, error) {
 	var result metadata
 	// Unmarshal sets the version even if another field has changed its type.
 	err := json.Unmarshal(document, &result)
-	if result.Version != FormatVersion && result.Version != 0 {
-		return metadata{}, fmt.Errorf("%w: version %d, this program reads version %d", ErrUnsupportedFormat, result.Version, FormatVersion)
+	if (result.Version < oldestFormatVersion || result.Version > FormatVersion) && result.Version != 0 {
+		return metadata{}, fmt.Errorf("%w: version %d, this program reads versions %d to %d",
+			ErrUnsupportedFormat, result.Version, oldestFormatVersion, FormatVersion)
 	}
 	if err != nil {
 		return metadata{}, disk.NewCorruptionError("%w", err)
