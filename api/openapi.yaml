@@ -819,6 +819,24 @@ paths:
         4XX: { $ref: "#/components/responses/Error" }
         5XX: { $ref: "#/components/responses/Error" }
 
+  /v1/traffic:
+    get:
+      operationId: getTraffic
+      summary: Count the requests to all members, and list the busiest clients and paths
+      description: The response comes after duration_ms, or a second later if a member is silent. It needs the admin permission on /.
+      parameters:
+        - { name: duration_ms, in: query, schema: { type: integer, minimum: 1, maximum: 60000, default: 3000 } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 100, default: 10 } }
+        - { name: sort, in: query, schema: { type: string, enum: [requests, bytes], default: requests } }
+      responses:
+        "200":
+          description: Each list starts with its busiest row.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Traffic" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
   /v1/acls:
     get:
       operationId: listAcls
@@ -1592,6 +1610,32 @@ components:
         max_sessions: { type: integer, format: int64 }
         max_lock_claims: { type: integer, format: int64 }
         result_retention_seconds: { type: integer, format: int64 }
+
+    Traffic:
+      type: object
+      additionalProperties: false
+      required: [paths, clients, locks, principals, hosts, total, duration_ms, missing_members]
+      properties:
+        paths: { type: array, items: { $ref: "#/components/schemas/TrafficRow" } }
+        clients: { type: array, items: { $ref: "#/components/schemas/TrafficRow" } }
+        locks: { type: array, items: { $ref: "#/components/schemas/TrafficRow" } }
+        principals: { type: array, items: { $ref: "#/components/schemas/TrafficRow" } }
+        hosts: { type: array, items: { $ref: "#/components/schemas/TrafficRow" } }
+        total: { $ref: "#/components/schemas/TrafficRow" }
+        duration_ms: { type: integer }
+        missing_members: { type: array, items: { type: string } }
+
+    TrafficRow:
+      type: object
+      additionalProperties: false
+      required: [requests_per_second, request_bytes_per_second, response_bytes_per_second]
+      properties:
+        path: { type: string }
+        principal: { type: string }
+        host: { type: string }
+        requests_per_second: { type: number }
+        request_bytes_per_second: { type: number }
+        response_bytes_per_second: { type: number }
 
     AclList:
       type: object

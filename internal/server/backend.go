@@ -15,6 +15,7 @@ func (s *server) startFrontend() {
 	config := s.config.Gateway
 	config.Logger, config.Observe, config.Users, config.Audit = s.logger, s.metrics.observeRequest, s.users, s.audit
 	config.Wake, config.WriteBackup = s.mesh.Wake, s.writeBackup
+	config.Traffic = &s.traffic
 	s.service = frontend.NewService(config)
 }
 
@@ -24,6 +25,8 @@ func (s nodeEffects) ExecuteLocally(call *router.Call) {
 		switch operation := call.Request.Operation.(type) {
 		case *wire.Request_InitializeCell:
 			response = s.initializeCell(operation.InitializeCell)
+		case *wire.Request_GetTraffic:
+			response = s.getCellTraffic(operation.GetTraffic)
 		case *wire.Request_ConfirmDisk:
 			response = s.confirmDisk(operation.ConfirmDisk)
 		default:

@@ -27,7 +27,7 @@ func chooseLane(message *wire.PeerMessage) transport.Lane {
 		return transport.LaneCatchUp
 	case isAppend:
 		return transport.LaneLog
-	case message.CommandBatch != nil || message.RelayRequest != nil || message.RelayReply != nil:
+	case message.CommandBatch != nil || message.RelayRequest != nil || message.RelayReply != nil || message.Traffic != nil:
 		return transport.LaneGateway
 	default:
 		// Read indexes travel here too, so that reads never queue behind large files.
@@ -46,6 +46,10 @@ func (s *server) HandleMessage(peer string, encoded []byte) error {
 	message := &wire.PeerMessage{}
 	if err := message.UnmarshalVTUnsafe(encoded); err != nil {
 		return fmt.Errorf("decode a message of %d bytes: %w", len(encoded), err)
+	}
+	if message.Traffic != nil {
+		go s.receiveTrafficExchange(peer, message.CellId, message.Traffic)
+		return nil
 	}
 	s.inbox.PutWithoutWakeup(node.Message{Peer: peer, Body: message})
 	return nil

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 	"github.com/rookline/lockcell/internal/network/transport"
 	"github.com/rookline/lockcell/internal/server/audit"
 	"github.com/rookline/lockcell/internal/server/frontend"
+	"github.com/rookline/lockcell/internal/server/traffic"
 )
 
 const pollInterval = 5 * time.Millisecond
@@ -33,6 +35,9 @@ type server struct {
 	mesh    *transport.Mesh
 	service *frontend.Service
 	metrics *metrics
+	traffic traffic.Recorder
+	// trafficReplies maps the ID of each running query to its channel of memberTraffic.
+	trafficReplies sync.Map
 	// users is nil if every local user may connect.
 	users *localuser.Checker
 

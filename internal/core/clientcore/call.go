@@ -281,6 +281,7 @@ func (p *Pool) setSendTime(c *connection, sent sentCopy, sendTime time.Duration)
 	if call.sentAt = sendTime; call.Request.GetRenewSessions().GetDeferrable() {
 		call.sentAt += wire.MaxRenewalDeferral
 	}
+	call.sentAt += call.Request.GetGetTraffic().GetMaxDelay()
 	p.timers.moveCall(call, call.sentAt+p.roundTrip.getBound())
 }
 

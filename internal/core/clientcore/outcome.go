@@ -38,7 +38,7 @@ func NewCopies(request *wire.Request) Copies {
 	case wire.ClassMutation:
 		return Copies{hasEffect: true, isRepeatable: true}
 	case wire.ClassAdministration:
-		isRead := request.GetAdminister().IsReadOnly()
+		isRead := !request.IsAdministrativeChange()
 		return Copies{hasEffect: !isRead, isRepeatable: isRead}
 	default:
 		return Copies{isRepeatable: true}

@@ -5,15 +5,17 @@ import (
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // Gateway returns the part that takes the inputs of clients, during a round.
 func (n *Node) Gateway() *gateway.Gateway { return n.gateway }
 
 func (n *Node) routeCall(call *router.Call) {
-	if request := call.Request; request.GetGetStatus() != nil || request.GetInitializeCell() != nil || request.GetConfirmDisk() != nil {
+	switch call.Request.GetOperation().(type) {
+	case *wire.Request_GetStatus, *wire.Request_InitializeCell, *wire.Request_ConfirmDisk, *wire.Request_GetTraffic:
 		n.effects.ExecuteLocally(call)
-	} else {
+	default:
 		n.Submit(call)
 	}
 }

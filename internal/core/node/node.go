@@ -24,7 +24,8 @@ type Effects interface {
 	SetMachine(machine *state.Machine)
 	// Publish reports confirmed events, before any response at their revisions.
 	Publish(publication replica.Publication)
-	// ExecuteLocally answers GetStatus, InitializeCell or ConfirmDisk outside the round, and calls call.Done during one.
+	// ExecuteLocally answers GetStatus, GetTraffic, InitializeCell or ConfirmDisk outside the round,
+	// and calls call.Done during one.
 	ExecuteLocally(call *router.Call)
 	// AddConditions completes status outside the round, and then passes done to Node.Step.
 	AddConditions(status *wire.ReplicaStatus, done Input)

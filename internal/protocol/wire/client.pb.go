@@ -921,6 +921,7 @@ type Request struct {
 	//	*Request_Administer
 	//	*Request_SaveBackup
 	//	*Request_ConfirmDisk
+	//	*Request_GetTraffic
 	Operation     isRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1362,6 +1363,15 @@ func (x *Request) GetConfirmDisk() *ConfirmDisk {
 	return nil
 }
 
+func (x *Request) GetGetTraffic() *GetTraffic {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_GetTraffic); ok {
+			return x.GetTraffic
+		}
+	}
+	return nil
+}
+
 type isRequest_Operation interface {
 	isRequest_Operation()
 }
@@ -1539,6 +1549,10 @@ type Request_ConfirmDisk struct {
 	ConfirmDisk *ConfirmDisk `protobuf:"bytes,53,opt,name=confirm_disk,json=confirmDisk,proto3,oneof"`
 }
 
+type Request_GetTraffic struct {
+	GetTraffic *GetTraffic `protobuf:"bytes,66,opt,name=get_traffic,json=getTraffic,proto3,oneof"`
+}
+
 func (*Request_Transaction) isRequest_Operation() {}
 
 func (*Request_Acquire) isRequest_Operation() {}
@@ -1622,6 +1636,8 @@ func (*Request_Administer) isRequest_Operation() {}
 func (*Request_SaveBackup) isRequest_Operation() {}
 
 func (*Request_ConfirmDisk) isRequest_Operation() {}
+
+func (*Request_GetTraffic) isRequest_Operation() {}
 
 // RequestId identifies a mutation across retries. It has exactly one of three forms.
 type RequestId struct {
@@ -1752,6 +1768,7 @@ type Response struct {
 	//	*Response_Group
 	//	*Response_Shards
 	//	*Response_WorkerShards
+	//	*Response_Traffic
 	Result        isResponse_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2034,6 +2051,15 @@ func (x *Response) GetWorkerShards() *WorkerShards {
 	return nil
 }
 
+func (x *Response) GetTraffic() *Traffic {
+	if x != nil {
+		if x, ok := x.Result.(*Response_Traffic); ok {
+			return x.Traffic
+		}
+	}
+	return nil
+}
+
 type isResponse_Result interface {
 	isResponse_Result()
 }
@@ -2126,6 +2152,10 @@ type Response_WorkerShards struct {
 	WorkerShards *WorkerShards `protobuf:"bytes,43,opt,name=worker_shards,json=workerShards,proto3,oneof"`
 }
 
+type Response_Traffic struct {
+	Traffic *Traffic `protobuf:"bytes,60,opt,name=traffic,proto3,oneof"`
+}
+
 func (*Response_Transaction) isResponse_Result() {}
 
 func (*Response_Acquire) isResponse_Result() {}
@@ -2169,6 +2199,8 @@ func (*Response_Group) isResponse_Result() {}
 func (*Response_Shards) isResponse_Result() {}
 
 func (*Response_WorkerShards) isResponse_Result() {}
+
+func (*Response_Traffic) isResponse_Result() {}
 
 type Error struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -7171,6 +7203,253 @@ func (x *Administer) GetGatewayOnly() bool {
 	return false
 }
 
+// GetTraffic counts the requests to all members, and is answered after duration_ms, or a second later if a
+// member is silent. It changes nothing, and needs the admin permission on "/".
+type GetTraffic struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DurationMs    uint32                 `protobuf:"varint,1,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`         // at most 60,000; 0 selects 3,000
+	MaxRows       uint32                 `protobuf:"varint,2,opt,name=max_rows,json=maxRows,proto3" json:"max_rows,omitempty"`                  // of each list; at most 100; 0 selects 10
+	OrderByBytes  bool                   `protobuf:"varint,3,opt,name=order_by_bytes,json=orderByBytes,proto3" json:"order_by_bytes,omitempty"` // of requests and responses together, instead of by request_count
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetTraffic) Reset() {
+	*x = GetTraffic{}
+	mi := &file_client_proto_msgTypes[86]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetTraffic) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetTraffic) ProtoMessage() {}
+
+func (x *GetTraffic) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[86]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetTraffic.ProtoReflect.Descriptor instead.
+func (*GetTraffic) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{86}
+}
+
+func (x *GetTraffic) GetDurationMs() uint32 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
+}
+
+func (x *GetTraffic) GetMaxRows() uint32 {
+	if x != nil {
+		return x.MaxRows
+	}
+	return 0
+}
+
+func (x *GetTraffic) GetOrderByBytes() bool {
+	if x != nil {
+		return x.OrderByBytes
+	}
+	return false
+}
+
+// Traffic has lists that start with their busiest row. Among thousands of keys, a row's counts may be too low.
+type Traffic struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	DurationMs     uint32                 `protobuf:"varint,1,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	Total          *TrafficRow            `protobuf:"bytes,2,opt,name=total,proto3" json:"total,omitempty"`
+	Clients        []*TrafficRow          `protobuf:"bytes,3,rep,name=clients,proto3" json:"clients,omitempty"` // by principal and host
+	Principals     []*TrafficRow          `protobuf:"bytes,4,rep,name=principals,proto3" json:"principals,omitempty"`
+	Hosts          []*TrafficRow          `protobuf:"bytes,5,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	Paths          []*TrafficRow          `protobuf:"bytes,6,rep,name=paths,proto3" json:"paths,omitempty"` // of files, directories, groups and locks
+	Locks          []*TrafficRow          `protobuf:"bytes,7,rep,name=locks,proto3" json:"locks,omitempty"`
+	MissingMembers []string               `protobuf:"bytes,8,rep,name=missing_members,json=missingMembers,proto3" json:"missing_members,omitempty"` // did not answer, so their clients are not counted
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Traffic) Reset() {
+	*x = Traffic{}
+	mi := &file_client_proto_msgTypes[87]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Traffic) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Traffic) ProtoMessage() {}
+
+func (x *Traffic) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[87]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
+func (*Traffic) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{87}
+}
+
+func (x *Traffic) GetDurationMs() uint32 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
+}
+
+func (x *Traffic) GetTotal() *TrafficRow {
+	if x != nil {
+		return x.Total
+	}
+	return nil
+}
+
+func (x *Traffic) GetClients() []*TrafficRow {
+	if x != nil {
+		return x.Clients
+	}
+	return nil
+}
+
+func (x *Traffic) GetPrincipals() []*TrafficRow {
+	if x != nil {
+		return x.Principals
+	}
+	return nil
+}
+
+func (x *Traffic) GetHosts() []*TrafficRow {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+func (x *Traffic) GetPaths() []*TrafficRow {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *Traffic) GetLocks() []*TrafficRow {
+	if x != nil {
+		return x.Locks
+	}
+	return nil
+}
+
+func (x *Traffic) GetMissingMembers() []string {
+	if x != nil {
+		return x.MissingMembers
+	}
+	return nil
+}
+
+type TrafficRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Principal     string                 `protobuf:"bytes,2,opt,name=principal,proto3" json:"principal,omitempty"`
+	Host          string                 `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
+	RequestCount  uint64                 `protobuf:"varint,4,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
+	RequestBytes  uint64                 `protobuf:"varint,5,opt,name=request_bytes,json=requestBytes,proto3" json:"request_bytes,omitempty"`
+	ResponseBytes uint64                 `protobuf:"varint,6,opt,name=response_bytes,json=responseBytes,proto3" json:"response_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrafficRow) Reset() {
+	*x = TrafficRow{}
+	mi := &file_client_proto_msgTypes[88]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrafficRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrafficRow) ProtoMessage() {}
+
+func (x *TrafficRow) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[88]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrafficRow.ProtoReflect.Descriptor instead.
+func (*TrafficRow) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{88}
+}
+
+func (x *TrafficRow) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *TrafficRow) GetPrincipal() string {
+	if x != nil {
+		return x.Principal
+	}
+	return ""
+}
+
+func (x *TrafficRow) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *TrafficRow) GetRequestCount() uint64 {
+	if x != nil {
+		return x.RequestCount
+	}
+	return 0
+}
+
+func (x *TrafficRow) GetRequestBytes() uint64 {
+	if x != nil {
+		return x.RequestBytes
+	}
+	return 0
+}
+
+func (x *TrafficRow) GetResponseBytes() uint64 {
+	if x != nil {
+		return x.ResponseBytes
+	}
+	return 0
+}
+
 // SaveBackup is answered by a series of BackupChunk responses with its tag.
 type SaveBackup struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -7180,7 +7459,7 @@ type SaveBackup struct {
 
 func (x *SaveBackup) Reset() {
 	*x = SaveBackup{}
-	mi := &file_client_proto_msgTypes[86]
+	mi := &file_client_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7192,7 +7471,7 @@ func (x *SaveBackup) String() string {
 func (*SaveBackup) ProtoMessage() {}
 
 func (x *SaveBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[86]
+	mi := &file_client_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7205,7 +7484,7 @@ func (x *SaveBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveBackup.ProtoReflect.Descriptor instead.
 func (*SaveBackup) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{86}
+	return file_client_proto_rawDescGZIP(), []int{89}
 }
 
 type BackupChunk struct {
@@ -7219,7 +7498,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_client_proto_msgTypes[87]
+	mi := &file_client_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7231,7 +7510,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[87]
+	mi := &file_client_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7244,7 +7523,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{87}
+	return file_client_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *BackupChunk) GetData() []byte {
@@ -7295,7 +7574,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_client_proto_msgTypes[88]
+	mi := &file_client_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7307,7 +7586,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[88]
+	mi := &file_client_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7320,7 +7599,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{88}
+	return file_client_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *ReplicaStatus) GetName() string {
@@ -7443,7 +7722,7 @@ type HealthCondition struct {
 
 func (x *HealthCondition) Reset() {
 	*x = HealthCondition{}
-	mi := &file_client_proto_msgTypes[89]
+	mi := &file_client_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7455,7 +7734,7 @@ func (x *HealthCondition) String() string {
 func (*HealthCondition) ProtoMessage() {}
 
 func (x *HealthCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[89]
+	mi := &file_client_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7468,7 +7747,7 @@ func (x *HealthCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthCondition.ProtoReflect.Descriptor instead.
 func (*HealthCondition) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{89}
+	return file_client_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *HealthCondition) GetName() string {
@@ -7517,7 +7796,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_client_proto_msgTypes[90]
+	mi := &file_client_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7529,7 +7808,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[90]
+	mi := &file_client_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7542,7 +7821,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{90}
+	return file_client_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *MemberStatus) GetName() string {
@@ -7615,7 +7894,7 @@ type ElectionTiming struct {
 
 func (x *ElectionTiming) Reset() {
 	*x = ElectionTiming{}
-	mi := &file_client_proto_msgTypes[91]
+	mi := &file_client_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7627,7 +7906,7 @@ func (x *ElectionTiming) String() string {
 func (*ElectionTiming) ProtoMessage() {}
 
 func (x *ElectionTiming) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[91]
+	mi := &file_client_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7640,7 +7919,7 @@ func (x *ElectionTiming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ElectionTiming.ProtoReflect.Descriptor instead.
 func (*ElectionTiming) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{91}
+	return file_client_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *ElectionTiming) GetLastHeartbeatUnixNs() int64 {
@@ -7702,7 +7981,7 @@ const file_client_proto_rawDesc = "" +
 	"is_primary\x18\x04 \x01(\bR\tisPrimary\x12\x1a\n" +
 	"\brelaying\x18\x05 \x01(\bR\brelaying\x12\x1a\n" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x12\x14\n" +
-	"\x05stale\x18\a \x01(\bR\x05stale\"\xf0\x14\n" +
+	"\x05stale\x18\a \x01(\bR\x05stale\"\xac\x15\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12&\n" +
 	"\x02id\x18\x02 \x01(\v2\x16.lockcell.v1.RequestIdR\x02id\x12%\n" +
@@ -7761,7 +8040,9 @@ const file_client_proto_rawDesc = "" +
 	"administer\x12:\n" +
 	"\vsave_backup\x184 \x01(\v2\x17.lockcell.v1.SaveBackupH\x00R\n" +
 	"saveBackup\x12=\n" +
-	"\fconfirm_disk\x185 \x01(\v2\x18.lockcell.v1.ConfirmDiskH\x00R\vconfirmDiskB\v\n" +
+	"\fconfirm_disk\x185 \x01(\v2\x18.lockcell.v1.ConfirmDiskH\x00R\vconfirmDisk\x12:\n" +
+	"\vget_traffic\x18B \x01(\v2\x17.lockcell.v1.GetTrafficH\x00R\n" +
+	"getTrafficB\v\n" +
 	"\toperation\"\xcc\x01\n" +
 	"\tRequestId\x12\x1d\n" +
 	"\n" +
@@ -7770,8 +8051,7 @@ const file_client_proto_rawDesc = "" +
 	"\x12lowest_outstanding\x18\x03 \x01(\x04R\x11lowestOutstanding\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12#\n" +
 	"\rgateway_nonce\x18\x05 \x01(\x06R\fgatewayNonce\x12\"\n" +
-	"\rexpires_at_ns\x18\x06 \x01(\x03R\vexpiresAtNs\"\xee\n" +
-	"\n" +
+	"\rexpires_at_ns\x18\x06 \x01(\x03R\vexpiresAtNs\"\xa0\v\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.lockcell.v1.ErrorR\x05error\x12\x1a\n" +
@@ -7801,7 +8081,8 @@ const file_client_proto_rawDesc = "" +
 	"\x06groups\x18( \x01(\v2\x16.lockcell.v1.GroupListH\x00R\x06groups\x120\n" +
 	"\x05group\x18) \x01(\v2\x18.lockcell.v1.GroupDetailH\x00R\x05group\x120\n" +
 	"\x06shards\x18* \x01(\v2\x16.lockcell.v1.ShardListH\x00R\x06shards\x12@\n" +
-	"\rworker_shards\x18+ \x01(\v2\x19.lockcell.v1.WorkerShardsH\x00R\fworkerShardsB\b\n" +
+	"\rworker_shards\x18+ \x01(\v2\x19.lockcell.v1.WorkerShardsH\x00R\fworkerShards\x120\n" +
+	"\atraffic\x18< \x01(\v2\x14.lockcell.v1.TrafficH\x00R\atrafficB\b\n" +
 	"\x06result\"f\n" +
 	"\x05Error\x12%\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x11.lockcell.v1.CodeR\x04code\x12\x18\n" +
@@ -8268,7 +8549,33 @@ const file_client_proto_rawDesc = "" +
 	"\x0eREPLACE_MEMBER\x10\x03\x12\x14\n" +
 	"\x10TRANSFER_PRIMARY\x10\x04\x12\x0e\n" +
 	"\n" +
-	"CHECK_STOP\x10\x05\"\f\n" +
+	"CHECK_STOP\x10\x05\"n\n" +
+	"\n" +
+	"GetTraffic\x12\x1f\n" +
+	"\vduration_ms\x18\x01 \x01(\rR\n" +
+	"durationMs\x12\x19\n" +
+	"\bmax_rows\x18\x02 \x01(\rR\amaxRows\x12$\n" +
+	"\x0eorder_by_bytes\x18\x03 \x01(\bR\forderByBytes\"\xfb\x02\n" +
+	"\aTraffic\x12\x1f\n" +
+	"\vduration_ms\x18\x01 \x01(\rR\n" +
+	"durationMs\x12-\n" +
+	"\x05total\x18\x02 \x01(\v2\x17.lockcell.v1.TrafficRowR\x05total\x121\n" +
+	"\aclients\x18\x03 \x03(\v2\x17.lockcell.v1.TrafficRowR\aclients\x127\n" +
+	"\n" +
+	"principals\x18\x04 \x03(\v2\x17.lockcell.v1.TrafficRowR\n" +
+	"principals\x12-\n" +
+	"\x05hosts\x18\x05 \x03(\v2\x17.lockcell.v1.TrafficRowR\x05hosts\x12-\n" +
+	"\x05paths\x18\x06 \x03(\v2\x17.lockcell.v1.TrafficRowR\x05paths\x12-\n" +
+	"\x05locks\x18\a \x03(\v2\x17.lockcell.v1.TrafficRowR\x05locks\x12'\n" +
+	"\x0fmissing_members\x18\b \x03(\tR\x0emissingMembers\"\xc3\x01\n" +
+	"\n" +
+	"TrafficRow\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1c\n" +
+	"\tprincipal\x18\x02 \x01(\tR\tprincipal\x12\x12\n" +
+	"\x04host\x18\x03 \x01(\tR\x04host\x12#\n" +
+	"\rrequest_count\x18\x04 \x01(\x04R\frequestCount\x12#\n" +
+	"\rrequest_bytes\x18\x05 \x01(\x04R\frequestBytes\x12%\n" +
+	"\x0eresponse_bytes\x18\x06 \x01(\x04R\rresponseBytes\"\f\n" +
 	"\n" +
 	"SaveBackup\"i\n" +
 	"\vBackupChunk\x12\x12\n" +
@@ -8358,7 +8665,7 @@ func file_client_proto_rawDescGZIP() []byte {
 }
 
 var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 92)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 95)
 var file_client_proto_goTypes = []any{
 	(Code)(0),                  // 0: lockcell.v1.Code
 	(LockMode)(0),              // 1: lockcell.v1.LockMode
@@ -8455,12 +8762,15 @@ var file_client_proto_goTypes = []any{
 	(*InitializeCell)(nil),     // 92: lockcell.v1.InitializeCell
 	(*ConfirmDisk)(nil),        // 93: lockcell.v1.ConfirmDisk
 	(*Administer)(nil),         // 94: lockcell.v1.Administer
-	(*SaveBackup)(nil),         // 95: lockcell.v1.SaveBackup
-	(*BackupChunk)(nil),        // 96: lockcell.v1.BackupChunk
-	(*ReplicaStatus)(nil),      // 97: lockcell.v1.ReplicaStatus
-	(*HealthCondition)(nil),    // 98: lockcell.v1.HealthCondition
-	(*MemberStatus)(nil),       // 99: lockcell.v1.MemberStatus
-	(*ElectionTiming)(nil),     // 100: lockcell.v1.ElectionTiming
+	(*GetTraffic)(nil),         // 95: lockcell.v1.GetTraffic
+	(*Traffic)(nil),            // 96: lockcell.v1.Traffic
+	(*TrafficRow)(nil),         // 97: lockcell.v1.TrafficRow
+	(*SaveBackup)(nil),         // 98: lockcell.v1.SaveBackup
+	(*BackupChunk)(nil),        // 99: lockcell.v1.BackupChunk
+	(*ReplicaStatus)(nil),      // 100: lockcell.v1.ReplicaStatus
+	(*HealthCondition)(nil),    // 101: lockcell.v1.HealthCondition
+	(*MemberStatus)(nil),       // 102: lockcell.v1.MemberStatus
+	(*ElectionTiming)(nil),     // 103: lockcell.v1.ElectionTiming
 }
 var file_client_proto_depIdxs = []int32{
 	12,  // 0: lockcell.v1.ServerHello.status:type_name -> lockcell.v1.GatewayStatus
@@ -8507,86 +8817,94 @@ var file_client_proto_depIdxs = []int32{
 	82,  // 41: lockcell.v1.Request.batch_boundary:type_name -> lockcell.v1.BatchBoundary
 	92,  // 42: lockcell.v1.Request.initialize_cell:type_name -> lockcell.v1.InitializeCell
 	94,  // 43: lockcell.v1.Request.administer:type_name -> lockcell.v1.Administer
-	95,  // 44: lockcell.v1.Request.save_backup:type_name -> lockcell.v1.SaveBackup
+	98,  // 44: lockcell.v1.Request.save_backup:type_name -> lockcell.v1.SaveBackup
 	93,  // 45: lockcell.v1.Request.confirm_disk:type_name -> lockcell.v1.ConfirmDisk
-	16,  // 46: lockcell.v1.Response.error:type_name -> lockcell.v1.Error
-	11,  // 47: lockcell.v1.Response.credit:type_name -> lockcell.v1.Credit
-	20,  // 48: lockcell.v1.Response.transaction:type_name -> lockcell.v1.TransactionResult
-	43,  // 49: lockcell.v1.Response.acquire:type_name -> lockcell.v1.AcquireResult
-	35,  // 50: lockcell.v1.Response.renew:type_name -> lockcell.v1.RenewResult
-	40,  // 51: lockcell.v1.Response.session:type_name -> lockcell.v1.SessionInfo
-	23,  // 52: lockcell.v1.Response.file:type_name -> lockcell.v1.File
-	31,  // 53: lockcell.v1.Response.directory:type_name -> lockcell.v1.Directory
-	49,  // 54: lockcell.v1.Response.lock:type_name -> lockcell.v1.LockInfo
-	56,  // 55: lockcell.v1.Response.watch:type_name -> lockcell.v1.WatchBatch
-	12,  // 56: lockcell.v1.Response.gateway_status:type_name -> lockcell.v1.GatewayStatus
-	52,  // 57: lockcell.v1.Response.locks:type_name -> lockcell.v1.LockList
-	54,  // 58: lockcell.v1.Response.lock_history:type_name -> lockcell.v1.LockHistory
-	41,  // 59: lockcell.v1.Response.sessions:type_name -> lockcell.v1.SessionList
-	86,  // 60: lockcell.v1.Response.acls:type_name -> lockcell.v1.AclList
-	90,  // 61: lockcell.v1.Response.usage:type_name -> lockcell.v1.Usage
-	97,  // 62: lockcell.v1.Response.status:type_name -> lockcell.v1.ReplicaStatus
-	96,  // 63: lockcell.v1.Response.backup:type_name -> lockcell.v1.BackupChunk
-	25,  // 64: lockcell.v1.Response.files:type_name -> lockcell.v1.FileList
-	28,  // 65: lockcell.v1.Response.tree:type_name -> lockcell.v1.TreeUpdate
-	69,  // 66: lockcell.v1.Response.groups:type_name -> lockcell.v1.GroupList
-	72,  // 67: lockcell.v1.Response.group:type_name -> lockcell.v1.GroupDetail
-	76,  // 68: lockcell.v1.Response.shards:type_name -> lockcell.v1.ShardList
-	79,  // 69: lockcell.v1.Response.worker_shards:type_name -> lockcell.v1.WorkerShards
-	0,   // 70: lockcell.v1.Error.code:type_name -> lockcell.v1.Code
-	18,  // 71: lockcell.v1.Transaction.conditions:type_name -> lockcell.v1.Condition
-	19,  // 72: lockcell.v1.Transaction.operations:type_name -> lockcell.v1.FileOperation
-	3,   // 73: lockcell.v1.Condition.kind:type_name -> lockcell.v1.Condition.Kind
-	4,   // 74: lockcell.v1.FileOperation.kind:type_name -> lockcell.v1.FileOperation.Kind
-	21,  // 75: lockcell.v1.TransactionResult.files:type_name -> lockcell.v1.FileInfo
-	21,  // 76: lockcell.v1.File.info:type_name -> lockcell.v1.FileInfo
-	26,  // 77: lockcell.v1.FileList.files:type_name -> lockcell.v1.FileEntry
-	21,  // 78: lockcell.v1.FileEntry.info:type_name -> lockcell.v1.FileInfo
-	29,  // 79: lockcell.v1.ReadTree.cursor:type_name -> lockcell.v1.TreeCursor
-	26,  // 80: lockcell.v1.TreeUpdate.files:type_name -> lockcell.v1.FileEntry
-	29,  // 81: lockcell.v1.TreeUpdate.cursor:type_name -> lockcell.v1.TreeCursor
-	32,  // 82: lockcell.v1.Directory.entries:type_name -> lockcell.v1.DirectoryEntry
-	21,  // 83: lockcell.v1.DirectoryEntry.info:type_name -> lockcell.v1.FileInfo
-	40,  // 84: lockcell.v1.SessionList.sessions:type_name -> lockcell.v1.SessionInfo
-	1,   // 85: lockcell.v1.Acquire.mode:type_name -> lockcell.v1.LockMode
-	14,  // 86: lockcell.v1.CancelAcquire.acquire_id:type_name -> lockcell.v1.RequestId
-	50,  // 87: lockcell.v1.LockInfo.holders:type_name -> lockcell.v1.LockClaim
-	50,  // 88: lockcell.v1.LockInfo.waiters:type_name -> lockcell.v1.LockClaim
-	1,   // 89: lockcell.v1.LockClaim.mode:type_name -> lockcell.v1.LockMode
-	49,  // 90: lockcell.v1.LockList.locks:type_name -> lockcell.v1.LockInfo
-	57,  // 91: lockcell.v1.LockHistory.events:type_name -> lockcell.v1.Event
-	57,  // 92: lockcell.v1.WatchBatch.events:type_name -> lockcell.v1.Event
-	28,  // 93: lockcell.v1.WatchBatch.update:type_name -> lockcell.v1.TreeUpdate
-	5,   // 94: lockcell.v1.Event.type:type_name -> lockcell.v1.Event.Type
-	6,   // 95: lockcell.v1.Event.cause:type_name -> lockcell.v1.Event.Cause
-	1,   // 96: lockcell.v1.Event.mode:type_name -> lockcell.v1.LockMode
-	67,  // 97: lockcell.v1.Event.group:type_name -> lockcell.v1.GroupEvent
-	7,   // 98: lockcell.v1.ChangeGroup.action:type_name -> lockcell.v1.ChangeGroup.Action
-	58,  // 99: lockcell.v1.ChangeGroup.settings:type_name -> lockcell.v1.GroupSettings
-	58,  // 100: lockcell.v1.JoinGroup.settings:type_name -> lockcell.v1.GroupSettings
-	63,  // 101: lockcell.v1.ReleaseShards.grants:type_name -> lockcell.v1.ShardGrant
-	66,  // 102: lockcell.v1.AssignShards.assignments:type_name -> lockcell.v1.ShardAssignment
-	70,  // 103: lockcell.v1.GroupList.groups:type_name -> lockcell.v1.GroupInfo
-	58,  // 104: lockcell.v1.GroupInfo.settings:type_name -> lockcell.v1.GroupSettings
-	70,  // 105: lockcell.v1.GroupDetail.info:type_name -> lockcell.v1.GroupInfo
-	74,  // 106: lockcell.v1.GroupDetail.workers:type_name -> lockcell.v1.WorkerInfo
-	73,  // 107: lockcell.v1.GroupDetail.pins:type_name -> lockcell.v1.ShardPin
-	77,  // 108: lockcell.v1.ShardList.owners:type_name -> lockcell.v1.ShardOwner
-	63,  // 109: lockcell.v1.WorkerShards.grants:type_name -> lockcell.v1.ShardGrant
-	83,  // 110: lockcell.v1.SetAcl.rule:type_name -> lockcell.v1.AclRule
-	83,  // 111: lockcell.v1.AclList.rules:type_name -> lockcell.v1.AclRule
-	87,  // 112: lockcell.v1.SetLimits.limits:type_name -> lockcell.v1.Limits
-	87,  // 113: lockcell.v1.Usage.limits:type_name -> lockcell.v1.Limits
-	8,   // 114: lockcell.v1.Administer.action:type_name -> lockcell.v1.Administer.Action
-	99,  // 115: lockcell.v1.ReplicaStatus.members:type_name -> lockcell.v1.MemberStatus
-	100, // 116: lockcell.v1.ReplicaStatus.election:type_name -> lockcell.v1.ElectionTiming
-	98,  // 117: lockcell.v1.ReplicaStatus.conditions:type_name -> lockcell.v1.HealthCondition
-	2,   // 118: lockcell.v1.HealthCondition.severity:type_name -> lockcell.v1.ConditionSeverity
-	119, // [119:119] is the sub-list for method output_type
-	119, // [119:119] is the sub-list for method input_type
-	119, // [119:119] is the sub-list for extension type_name
-	119, // [119:119] is the sub-list for extension extendee
-	0,   // [0:119] is the sub-list for field type_name
+	95,  // 46: lockcell.v1.Request.get_traffic:type_name -> lockcell.v1.GetTraffic
+	16,  // 47: lockcell.v1.Response.error:type_name -> lockcell.v1.Error
+	11,  // 48: lockcell.v1.Response.credit:type_name -> lockcell.v1.Credit
+	20,  // 49: lockcell.v1.Response.transaction:type_name -> lockcell.v1.TransactionResult
+	43,  // 50: lockcell.v1.Response.acquire:type_name -> lockcell.v1.AcquireResult
+	35,  // 51: lockcell.v1.Response.renew:type_name -> lockcell.v1.RenewResult
+	40,  // 52: lockcell.v1.Response.session:type_name -> lockcell.v1.SessionInfo
+	23,  // 53: lockcell.v1.Response.file:type_name -> lockcell.v1.File
+	31,  // 54: lockcell.v1.Response.directory:type_name -> lockcell.v1.Directory
+	49,  // 55: lockcell.v1.Response.lock:type_name -> lockcell.v1.LockInfo
+	56,  // 56: lockcell.v1.Response.watch:type_name -> lockcell.v1.WatchBatch
+	12,  // 57: lockcell.v1.Response.gateway_status:type_name -> lockcell.v1.GatewayStatus
+	52,  // 58: lockcell.v1.Response.locks:type_name -> lockcell.v1.LockList
+	54,  // 59: lockcell.v1.Response.lock_history:type_name -> lockcell.v1.LockHistory
+	41,  // 60: lockcell.v1.Response.sessions:type_name -> lockcell.v1.SessionList
+	86,  // 61: lockcell.v1.Response.acls:type_name -> lockcell.v1.AclList
+	90,  // 62: lockcell.v1.Response.usage:type_name -> lockcell.v1.Usage
+	100, // 63: lockcell.v1.Response.status:type_name -> lockcell.v1.ReplicaStatus
+	99,  // 64: lockcell.v1.Response.backup:type_name -> lockcell.v1.BackupChunk
+	25,  // 65: lockcell.v1.Response.files:type_name -> lockcell.v1.FileList
+	28,  // 66: lockcell.v1.Response.tree:type_name -> lockcell.v1.TreeUpdate
+	69,  // 67: lockcell.v1.Response.groups:type_name -> lockcell.v1.GroupList
+	72,  // 68: lockcell.v1.Response.group:type_name -> lockcell.v1.GroupDetail
+	76,  // 69: lockcell.v1.Response.shards:type_name -> lockcell.v1.ShardList
+	79,  // 70: lockcell.v1.Response.worker_shards:type_name -> lockcell.v1.WorkerShards
+	96,  // 71: lockcell.v1.Response.traffic:type_name -> lockcell.v1.Traffic
+	0,   // 72: lockcell.v1.Error.code:type_name -> lockcell.v1.Code
+	18,  // 73: lockcell.v1.Transaction.conditions:type_name -> lockcell.v1.Condition
+	19,  // 74: lockcell.v1.Transaction.operations:type_name -> lockcell.v1.FileOperation
+	3,   // 75: lockcell.v1.Condition.kind:type_name -> lockcell.v1.Condition.Kind
+	4,   // 76: lockcell.v1.FileOperation.kind:type_name -> lockcell.v1.FileOperation.Kind
+	21,  // 77: lockcell.v1.TransactionResult.files:type_name -> lockcell.v1.FileInfo
+	21,  // 78: lockcell.v1.File.info:type_name -> lockcell.v1.FileInfo
+	26,  // 79: lockcell.v1.FileList.files:type_name -> lockcell.v1.FileEntry
+	21,  // 80: lockcell.v1.FileEntry.info:type_name -> lockcell.v1.FileInfo
+	29,  // 81: lockcell.v1.ReadTree.cursor:type_name -> lockcell.v1.TreeCursor
+	26,  // 82: lockcell.v1.TreeUpdate.files:type_name -> lockcell.v1.FileEntry
+	29,  // 83: lockcell.v1.TreeUpdate.cursor:type_name -> lockcell.v1.TreeCursor
+	32,  // 84: lockcell.v1.Directory.entries:type_name -> lockcell.v1.DirectoryEntry
+	21,  // 85: lockcell.v1.DirectoryEntry.info:type_name -> lockcell.v1.FileInfo
+	40,  // 86: lockcell.v1.SessionList.sessions:type_name -> lockcell.v1.SessionInfo
+	1,   // 87: lockcell.v1.Acquire.mode:type_name -> lockcell.v1.LockMode
+	14,  // 88: lockcell.v1.CancelAcquire.acquire_id:type_name -> lockcell.v1.RequestId
+	50,  // 89: lockcell.v1.LockInfo.holders:type_name -> lockcell.v1.LockClaim
+	50,  // 90: lockcell.v1.LockInfo.waiters:type_name -> lockcell.v1.LockClaim
+	1,   // 91: lockcell.v1.LockClaim.mode:type_name -> lockcell.v1.LockMode
+	49,  // 92: lockcell.v1.LockList.locks:type_name -> lockcell.v1.LockInfo
+	57,  // 93: lockcell.v1.LockHistory.events:type_name -> lockcell.v1.Event
+	57,  // 94: lockcell.v1.WatchBatch.events:type_name -> lockcell.v1.Event
+	28,  // 95: lockcell.v1.WatchBatch.update:type_name -> lockcell.v1.TreeUpdate
+	5,   // 96: lockcell.v1.Event.type:type_name -> lockcell.v1.Event.Type
+	6,   // 97: lockcell.v1.Event.cause:type_name -> lockcell.v1.Event.Cause
+	1,   // 98: lockcell.v1.Event.mode:type_name -> lockcell.v1.LockMode
+	67,  // 99: lockcell.v1.Event.group:type_name -> lockcell.v1.GroupEvent
+	7,   // 100: lockcell.v1.ChangeGroup.action:type_name -> lockcell.v1.ChangeGroup.Action
+	58,  // 101: lockcell.v1.ChangeGroup.settings:type_name -> lockcell.v1.GroupSettings
+	58,  // 102: lockcell.v1.JoinGroup.settings:type_name -> lockcell.v1.GroupSettings
+	63,  // 103: lockcell.v1.ReleaseShards.grants:type_name -> lockcell.v1.ShardGrant
+	66,  // 104: lockcell.v1.AssignShards.assignments:type_name -> lockcell.v1.ShardAssignment
+	70,  // 105: lockcell.v1.GroupList.groups:type_name -> lockcell.v1.GroupInfo
+	58,  // 106: lockcell.v1.GroupInfo.settings:type_name -> lockcell.v1.GroupSettings
+	70,  // 107: lockcell.v1.GroupDetail.info:type_name -> lockcell.v1.GroupInfo
+	74,  // 108: lockcell.v1.GroupDetail.workers:type_name -> lockcell.v1.WorkerInfo
+	73,  // 109: lockcell.v1.GroupDetail.pins:type_name -> lockcell.v1.ShardPin
+	77,  // 110: lockcell.v1.ShardList.owners:type_name -> lockcell.v1.ShardOwner
+	63,  // 111: lockcell.v1.WorkerShards.grants:type_name -> lockcell.v1.ShardGrant
+	83,  // 112: lockcell.v1.SetAcl.rule:type_name -> lockcell.v1.AclRule
+	83,  // 113: lockcell.v1.AclList.rules:type_name -> lockcell.v1.AclRule
+	87,  // 114: lockcell.v1.SetLimits.limits:type_name -> lockcell.v1.Limits
+	87,  // 115: lockcell.v1.Usage.limits:type_name -> lockcell.v1.Limits
+	8,   // 116: lockcell.v1.Administer.action:type_name -> lockcell.v1.Administer.Action
+	97,  // 117: lockcell.v1.Traffic.total:type_name -> lockcell.v1.TrafficRow
+	97,  // 118: lockcell.v1.Traffic.clients:type_name -> lockcell.v1.TrafficRow
+	97,  // 119: lockcell.v1.Traffic.principals:type_name -> lockcell.v1.TrafficRow
+	97,  // 120: lockcell.v1.Traffic.hosts:type_name -> lockcell.v1.TrafficRow
+	97,  // 121: lockcell.v1.Traffic.paths:type_name -> lockcell.v1.TrafficRow
+	97,  // 122: lockcell.v1.Traffic.locks:type_name -> lockcell.v1.TrafficRow
+	102, // 123: lockcell.v1.ReplicaStatus.members:type_name -> lockcell.v1.MemberStatus
+	103, // 124: lockcell.v1.ReplicaStatus.election:type_name -> lockcell.v1.ElectionTiming
+	101, // 125: lockcell.v1.ReplicaStatus.conditions:type_name -> lockcell.v1.HealthCondition
+	2,   // 126: lockcell.v1.HealthCondition.severity:type_name -> lockcell.v1.ConditionSeverity
+	127, // [127:127] is the sub-list for method output_type
+	127, // [127:127] is the sub-list for method input_type
+	127, // [127:127] is the sub-list for extension type_name
+	127, // [127:127] is the sub-list for extension extendee
+	0,   // [0:127] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -8637,6 +8955,7 @@ func file_client_proto_init() {
 		(*Request_Administer)(nil),
 		(*Request_SaveBackup)(nil),
 		(*Request_ConfirmDisk)(nil),
+		(*Request_GetTraffic)(nil),
 	}
 	file_client_proto_msgTypes[6].OneofWrappers = []any{
 		(*Response_Transaction)(nil),
@@ -8661,6 +8980,7 @@ func file_client_proto_init() {
 		(*Response_Group)(nil),
 		(*Response_Shards)(nil),
 		(*Response_WorkerShards)(nil),
+		(*Response_Traffic)(nil),
 	}
 	file_client_proto_msgTypes[49].OneofWrappers = []any{}
 	type x struct{}
@@ -8669,7 +8989,7 @@ func file_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   92,
+			NumMessages:   95,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -125,6 +125,8 @@ func (r *Request) Describe() Operation {
 		return Operation{"administer", ClassAdministration, LaneGeneral, CostPoint, PermissionAdmin, "/"}
 	case *Request_SaveBackup:
 		return Operation{"save_backup", ClassAdministration, LaneNone, CostScan, PermissionAdmin, "/"}
+	case *Request_GetTraffic:
+		return Operation{"get_traffic", ClassAdministration, LaneGeneral, CostPoint, PermissionAdmin, "/"}
 	case *Request_ConfirmDisk:
 		return Operation{"confirm_disk", ClassAdministration, LaneGeneral, CostPoint, PermissionAdmin, "/"}
 	default:
@@ -159,6 +161,11 @@ func (r *Request) HasPriority() bool {
 // IsReadOnly reports whether a is set and its action changes nothing.
 func (a *Administer) IsReadOnly() bool {
 	return a != nil && (a.Action == Administer_LIST_MEMBERS || a.Action == Administer_CHECK_STOP)
+}
+
+// IsAdministrativeChange reports whether r is of ClassAdministration and has an effect. A backup counts as one.
+func (r *Request) IsAdministrativeChange() bool {
+	return r.Class() == ClassAdministration && !r.GetAdminister().IsReadOnly() && r.GetGetTraffic() == nil
 }
 
 // IsLockEvent reports whether the event concerns a lock, as opposed to a file.

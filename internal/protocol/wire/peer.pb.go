@@ -153,9 +153,10 @@ type PeerMessage struct {
 	// From the primary to a gateway.
 	RelayReply *RelayReply `protobuf:"bytes,12,opt,name=relay_reply,json=relayReply,proto3" json:"relay_reply,omitempty"`
 	// Between any two replicas.
-	ReadIndexRequest *ReadIndex      `protobuf:"bytes,9,opt,name=read_index_request,json=readIndexRequest,proto3" json:"read_index_request,omitempty"`
-	ReadIndexReply   *ReadIndex      `protobuf:"bytes,11,opt,name=read_index_reply,json=readIndexReply,proto3" json:"read_index_reply,omitempty"`
-	ChecksumReport   *ChecksumReport `protobuf:"bytes,40,opt,name=checksum_report,json=checksumReport,proto3" json:"checksum_report,omitempty"`
+	ReadIndexRequest *ReadIndex       `protobuf:"bytes,9,opt,name=read_index_request,json=readIndexRequest,proto3" json:"read_index_request,omitempty"`
+	ReadIndexReply   *ReadIndex       `protobuf:"bytes,11,opt,name=read_index_reply,json=readIndexReply,proto3" json:"read_index_reply,omitempty"`
+	ChecksumReport   *ChecksumReport  `protobuf:"bytes,40,opt,name=checksum_report,json=checksumReport,proto3" json:"checksum_report,omitempty"`
+	Traffic          *TrafficExchange `protobuf:"bytes,60,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -284,6 +285,13 @@ func (x *PeerMessage) GetReadIndexReply() *ReadIndex {
 func (x *PeerMessage) GetChecksumReport() *ChecksumReport {
 	if x != nil {
 		return x.ChecksumReport
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetTraffic() *TrafficExchange {
+	if x != nil {
+		return x.Traffic
 	}
 	return nil
 }
@@ -1356,6 +1364,67 @@ func (x *ReadIndex) GetLeased() bool {
 	return false
 }
 
+// TrafficExchange has a request for a sample of the receiver's own traffic, or the report that answers it.
+type TrafficExchange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Request       *GetTraffic            `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	Report        *Traffic               `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrafficExchange) Reset() {
+	*x = TrafficExchange{}
+	mi := &file_peer_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrafficExchange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrafficExchange) ProtoMessage() {}
+
+func (x *TrafficExchange) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrafficExchange.ProtoReflect.Descriptor instead.
+func (*TrafficExchange) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *TrafficExchange) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *TrafficExchange) GetRequest() *GetTraffic {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *TrafficExchange) GetReport() *Traffic {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
 type RelayReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	GatewayNonce  uint64                 `protobuf:"fixed64,1,opt,name=gateway_nonce,json=gatewayNonce,proto3" json:"gateway_nonce,omitempty"`
@@ -1367,7 +1436,7 @@ type RelayReply struct {
 
 func (x *RelayReply) Reset() {
 	*x = RelayReply{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1448,7 @@ func (x *RelayReply) String() string {
 func (*RelayReply) ProtoMessage() {}
 
 func (x *RelayReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1461,7 @@ func (x *RelayReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayReply.ProtoReflect.Descriptor instead.
 func (*RelayReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RelayReply) GetGatewayNonce() uint64 {
@@ -1427,7 +1496,7 @@ type Admission struct {
 
 func (x *Admission) Reset() {
 	*x = Admission{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1508,7 @@ func (x *Admission) String() string {
 func (*Admission) ProtoMessage() {}
 
 func (x *Admission) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1521,7 @@ func (x *Admission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admission.ProtoReflect.Descriptor instead.
 func (*Admission) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Admission) GetName() string {
@@ -1485,7 +1554,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1566,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1579,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Member) GetName() string {
@@ -1564,7 +1633,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1645,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1658,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Membership) GetVersion() uint64 {
@@ -1641,7 +1710,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1722,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1735,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Configuration) GetMembership() *Membership {
@@ -1705,7 +1774,7 @@ type Genesis struct {
 
 func (x *Genesis) Reset() {
 	*x = Genesis{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1786,7 @@ func (x *Genesis) String() string {
 func (*Genesis) ProtoMessage() {}
 
 func (x *Genesis) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1799,7 @@ func (x *Genesis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Genesis.ProtoReflect.Descriptor instead.
 func (*Genesis) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Genesis) GetCellId() uint64 {
@@ -1782,7 +1851,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +1863,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +1876,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Identity) GetName() string {
@@ -1852,7 +1921,7 @@ type Dispute struct {
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1864,7 +1933,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +1946,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{17}
+	return file_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Dispute) GetPeer() string {
@@ -1913,7 +1982,7 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\vlockcell.v1\x1a\fclient.proto\x1a\tlog.proto\"\xee\x05\n" +
+	"peer.proto\x12\vlockcell.v1\x1a\fclient.proto\x1a\tlog.proto\"\xa6\x06\n" +
 	"\vPeerMessage\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x17\n" +
 	"\afrom_id\x18\x02 \x01(\x06R\x06fromId\x12,\n" +
@@ -1932,7 +2001,8 @@ const file_peer_proto_rawDesc = "" +
 	"relayReply\x12D\n" +
 	"\x12read_index_request\x18\t \x01(\v2\x16.lockcell.v1.ReadIndexR\x10readIndexRequest\x12@\n" +
 	"\x10read_index_reply\x18\v \x01(\v2\x16.lockcell.v1.ReadIndexR\x0ereadIndexReply\x12D\n" +
-	"\x0fchecksum_report\x18( \x01(\v2\x1b.lockcell.v1.ChecksumReportR\x0echecksumReport\"\xf3\x02\n" +
+	"\x0fchecksum_report\x18( \x01(\v2\x1b.lockcell.v1.ChecksumReportR\x0echecksumReport\x126\n" +
+	"\atraffic\x18< \x01(\v2\x1c.lockcell.v1.TrafficExchangeR\atraffic\"\xf3\x02\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x12\n" +
@@ -2044,7 +2114,11 @@ const file_peer_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1b\n" +
 	"\tvoter_ids\x18\x06 \x03(\x06R\bvoterIds\x12,\n" +
 	"\x12outgoing_voter_ids\x18\a \x03(\x06R\x10outgoingVoterIds\x12\x16\n" +
-	"\x06leased\x18\b \x01(\bR\x06leased\"z\n" +
+	"\x06leased\x18\b \x01(\bR\x06leased\"\x82\x01\n" +
+	"\x0fTrafficExchange\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x121\n" +
+	"\arequest\x18\x02 \x01(\v2\x17.lockcell.v1.GetTrafficR\arequest\x12,\n" +
+	"\x06report\x18\x03 \x01(\v2\x14.lockcell.v1.TrafficR\x06report\"z\n" +
 	"\n" +
 	"RelayReply\x12#\n" +
 	"\rgateway_nonce\x18\x01 \x01(\x06R\fgatewayNonce\x12\x14\n" +
@@ -2119,66 +2193,72 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_peer_proto_goTypes = []any{
-	(DiskTrust)(0),         // 0: lockcell.v1.DiskTrust
-	(Phase)(0),             // 1: lockcell.v1.Phase
-	(*PeerMessage)(nil),    // 2: lockcell.v1.PeerMessage
-	(*RaftMessage)(nil),    // 3: lockcell.v1.RaftMessage
-	(*LogPosition)(nil),    // 4: lockcell.v1.LogPosition
-	(*RaftEntry)(nil),      // 5: lockcell.v1.RaftEntry
-	(*Heartbeat)(nil),      // 6: lockcell.v1.Heartbeat
-	(*HeartbeatReply)(nil), // 7: lockcell.v1.HeartbeatReply
-	(*ChecksumReport)(nil), // 8: lockcell.v1.ChecksumReport
-	(*StateChecksum)(nil),  // 9: lockcell.v1.StateChecksum
-	(*PeerStatus)(nil),     // 10: lockcell.v1.PeerStatus
-	(*ReadIndex)(nil),      // 11: lockcell.v1.ReadIndex
-	(*RelayReply)(nil),     // 12: lockcell.v1.RelayReply
-	(*Admission)(nil),      // 13: lockcell.v1.Admission
-	(*Member)(nil),         // 14: lockcell.v1.Member
-	(*Membership)(nil),     // 15: lockcell.v1.Membership
-	(*Configuration)(nil),  // 16: lockcell.v1.Configuration
-	(*Genesis)(nil),        // 17: lockcell.v1.Genesis
-	(*Identity)(nil),       // 18: lockcell.v1.Identity
-	(*Dispute)(nil),        // 19: lockcell.v1.Dispute
-	(*CommandBatch)(nil),   // 20: lockcell.v1.CommandBatch
-	(DiskPressure)(0),      // 21: lockcell.v1.DiskPressure
-	(*Response)(nil),       // 22: lockcell.v1.Response
+	(DiskTrust)(0),          // 0: lockcell.v1.DiskTrust
+	(Phase)(0),              // 1: lockcell.v1.Phase
+	(*PeerMessage)(nil),     // 2: lockcell.v1.PeerMessage
+	(*RaftMessage)(nil),     // 3: lockcell.v1.RaftMessage
+	(*LogPosition)(nil),     // 4: lockcell.v1.LogPosition
+	(*RaftEntry)(nil),       // 5: lockcell.v1.RaftEntry
+	(*Heartbeat)(nil),       // 6: lockcell.v1.Heartbeat
+	(*HeartbeatReply)(nil),  // 7: lockcell.v1.HeartbeatReply
+	(*ChecksumReport)(nil),  // 8: lockcell.v1.ChecksumReport
+	(*StateChecksum)(nil),   // 9: lockcell.v1.StateChecksum
+	(*PeerStatus)(nil),      // 10: lockcell.v1.PeerStatus
+	(*ReadIndex)(nil),       // 11: lockcell.v1.ReadIndex
+	(*TrafficExchange)(nil), // 12: lockcell.v1.TrafficExchange
+	(*RelayReply)(nil),      // 13: lockcell.v1.RelayReply
+	(*Admission)(nil),       // 14: lockcell.v1.Admission
+	(*Member)(nil),          // 15: lockcell.v1.Member
+	(*Membership)(nil),      // 16: lockcell.v1.Membership
+	(*Configuration)(nil),   // 17: lockcell.v1.Configuration
+	(*Genesis)(nil),         // 18: lockcell.v1.Genesis
+	(*Identity)(nil),        // 19: lockcell.v1.Identity
+	(*Dispute)(nil),         // 20: lockcell.v1.Dispute
+	(*CommandBatch)(nil),    // 21: lockcell.v1.CommandBatch
+	(DiskPressure)(0),       // 22: lockcell.v1.DiskPressure
+	(*GetTraffic)(nil),      // 23: lockcell.v1.GetTraffic
+	(*Traffic)(nil),         // 24: lockcell.v1.Traffic
+	(*Response)(nil),        // 25: lockcell.v1.Response
 }
 var file_peer_proto_depIdxs = []int32{
 	3,  // 0: lockcell.v1.PeerMessage.raft:type_name -> lockcell.v1.RaftMessage
 	6,  // 1: lockcell.v1.PeerMessage.heartbeat:type_name -> lockcell.v1.Heartbeat
 	7,  // 2: lockcell.v1.PeerMessage.heartbeat_reply:type_name -> lockcell.v1.HeartbeatReply
 	10, // 3: lockcell.v1.PeerMessage.status:type_name -> lockcell.v1.PeerStatus
-	17, // 4: lockcell.v1.PeerMessage.initialize:type_name -> lockcell.v1.Genesis
-	20, // 5: lockcell.v1.PeerMessage.relay_request:type_name -> lockcell.v1.CommandBatch
-	12, // 6: lockcell.v1.PeerMessage.relay_reply:type_name -> lockcell.v1.RelayReply
+	18, // 4: lockcell.v1.PeerMessage.initialize:type_name -> lockcell.v1.Genesis
+	21, // 5: lockcell.v1.PeerMessage.relay_request:type_name -> lockcell.v1.CommandBatch
+	13, // 6: lockcell.v1.PeerMessage.relay_reply:type_name -> lockcell.v1.RelayReply
 	11, // 7: lockcell.v1.PeerMessage.read_index_request:type_name -> lockcell.v1.ReadIndex
 	11, // 8: lockcell.v1.PeerMessage.read_index_reply:type_name -> lockcell.v1.ReadIndex
 	8,  // 9: lockcell.v1.PeerMessage.checksum_report:type_name -> lockcell.v1.ChecksumReport
-	5,  // 10: lockcell.v1.RaftMessage.entries:type_name -> lockcell.v1.RaftEntry
-	0,  // 11: lockcell.v1.RaftMessage.disk_trust:type_name -> lockcell.v1.DiskTrust
-	4,  // 12: lockcell.v1.Heartbeat.cold_starts:type_name -> lockcell.v1.LogPosition
-	9,  // 13: lockcell.v1.Heartbeat.verified:type_name -> lockcell.v1.StateChecksum
-	21, // 14: lockcell.v1.Heartbeat.disk_pressure:type_name -> lockcell.v1.DiskPressure
-	9,  // 15: lockcell.v1.HeartbeatReply.applied:type_name -> lockcell.v1.StateChecksum
-	21, // 16: lockcell.v1.HeartbeatReply.disk_pressure:type_name -> lockcell.v1.DiskPressure
-	1,  // 17: lockcell.v1.PeerStatus.phase:type_name -> lockcell.v1.Phase
-	0,  // 18: lockcell.v1.PeerStatus.disk_trust:type_name -> lockcell.v1.DiskTrust
-	15, // 19: lockcell.v1.PeerStatus.membership:type_name -> lockcell.v1.Membership
-	17, // 20: lockcell.v1.PeerStatus.genesis:type_name -> lockcell.v1.Genesis
-	22, // 21: lockcell.v1.RelayReply.response:type_name -> lockcell.v1.Response
-	14, // 22: lockcell.v1.Membership.members:type_name -> lockcell.v1.Member
-	15, // 23: lockcell.v1.Configuration.membership:type_name -> lockcell.v1.Membership
-	4,  // 24: lockcell.v1.Configuration.cold_starts:type_name -> lockcell.v1.LogPosition
-	15, // 25: lockcell.v1.Genesis.membership:type_name -> lockcell.v1.Membership
-	17, // 26: lockcell.v1.Identity.genesis:type_name -> lockcell.v1.Genesis
-	19, // 27: lockcell.v1.Identity.disputes:type_name -> lockcell.v1.Dispute
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	12, // 10: lockcell.v1.PeerMessage.traffic:type_name -> lockcell.v1.TrafficExchange
+	5,  // 11: lockcell.v1.RaftMessage.entries:type_name -> lockcell.v1.RaftEntry
+	0,  // 12: lockcell.v1.RaftMessage.disk_trust:type_name -> lockcell.v1.DiskTrust
+	4,  // 13: lockcell.v1.Heartbeat.cold_starts:type_name -> lockcell.v1.LogPosition
+	9,  // 14: lockcell.v1.Heartbeat.verified:type_name -> lockcell.v1.StateChecksum
+	22, // 15: lockcell.v1.Heartbeat.disk_pressure:type_name -> lockcell.v1.DiskPressure
+	9,  // 16: lockcell.v1.HeartbeatReply.applied:type_name -> lockcell.v1.StateChecksum
+	22, // 17: lockcell.v1.HeartbeatReply.disk_pressure:type_name -> lockcell.v1.DiskPressure
+	1,  // 18: lockcell.v1.PeerStatus.phase:type_name -> lockcell.v1.Phase
+	0,  // 19: lockcell.v1.PeerStatus.disk_trust:type_name -> lockcell.v1.DiskTrust
+	16, // 20: lockcell.v1.PeerStatus.membership:type_name -> lockcell.v1.Membership
+	18, // 21: lockcell.v1.PeerStatus.genesis:type_name -> lockcell.v1.Genesis
+	23, // 22: lockcell.v1.TrafficExchange.request:type_name -> lockcell.v1.GetTraffic
+	24, // 23: lockcell.v1.TrafficExchange.report:type_name -> lockcell.v1.Traffic
+	25, // 24: lockcell.v1.RelayReply.response:type_name -> lockcell.v1.Response
+	15, // 25: lockcell.v1.Membership.members:type_name -> lockcell.v1.Member
+	16, // 26: lockcell.v1.Configuration.membership:type_name -> lockcell.v1.Membership
+	4,  // 27: lockcell.v1.Configuration.cold_starts:type_name -> lockcell.v1.LogPosition
+	16, // 28: lockcell.v1.Genesis.membership:type_name -> lockcell.v1.Membership
+	18, // 29: lockcell.v1.Identity.genesis:type_name -> lockcell.v1.Genesis
+	20, // 30: lockcell.v1.Identity.disputes:type_name -> lockcell.v1.Dispute
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -2194,7 +2274,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -152,6 +152,9 @@ func validateControl(r *Request) *Error {
 	if o := r.GetAdminister(); o != nil {
 		return o.validate()
 	}
+	if o := r.GetGetTraffic(); o != nil {
+		return o.validate()
+	}
 	if o := r.GetConfirmDisk(); o != nil {
 		return rejectUnknownFields("confirm_disk", o.unknownFields)
 	}

@@ -88,7 +88,7 @@ func TestEveryAdministrationRequestIsDescribed(t *testing.T) {
 	for index := range fields.Len() {
 		message.Mutable(fields.Get(index))
 		if class := request.Class(); class != wire.ClassMutation {
-			isChange := class == wire.ClassAdministration && !request.GetAdminister().IsReadOnly()
+			isChange := request.IsAdministrativeChange()
 			require.Equal(t, isChange, DescribeChange(&request) != nil, fields.Get(index).Name())
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/rookline/lockcell/internal/network/localuser"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/server/audit"
+	"github.com/rookline/lockcell/internal/server/traffic"
 )
 
 // Config configures a Service. Only Wake and WriteBackup are required.
@@ -36,12 +37,15 @@ type Config struct {
 	Observe func(operation string, code wire.Code, duration time.Duration)
 	// Audit records administrative changes and denied requests.
 	Audit *audit.Log
+	// Traffic counts the requests and responses.
+	Traffic *traffic.Recorder
 	// Users decides which local users reach data through a framed connection.
 	Users *localuser.Checker
 }
 
 func (c *Config) applyDefaults() {
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	c.Traffic = cmp.Or(c.Traffic, new(traffic.Recorder))
 	supported := descriptors.GetBudget().ConnectionCount
 	if c.MaxConnections > supported {
 		c.Logger.Warn("connection limit lowered to fit the descriptor limit", "configured", c.MaxConnections, "effective", supported)

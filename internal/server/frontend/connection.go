@@ -71,7 +71,7 @@ func (c *connection) handleFrame(frame []byte) {
 	if c.userDenial != nil && request.GetGetStatus() == nil && request.GetPing() == nil {
 		err = c.userDenial
 	} else if err = checkRequest(request, c.client.Caller); err == nil {
-		call := newCall(&c.client, request, l.now)
+		call := l.service.newCall(&c.client, request, l.now)
 		c.batch.AddRequest(call)
 		l.addInput(input{request: call}, true)
 		return

@@ -31,7 +31,7 @@ func (s *Service) startHTTPCall(ctx context.Context, request *wire.Request, call
 			s.Send(gateway.Reply{Origin: origin, Response: &wire.Response{Error: err}, IsLast: true})
 		})
 	} else {
-		s.inputs.Put(input{request: newCall(&c.client, request, s.readClock())})
+		s.inputs.Put(input{request: s.newCall(&c.client, request, s.readClock())})
 	}
 	return c
 }

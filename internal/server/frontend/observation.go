@@ -7,6 +7,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/gateway"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/server/audit"
+	"github.com/rookline/lockcell/internal/server/traffic"
 )
 
 // readClock is monotonic and positive.
@@ -20,10 +21,13 @@ func checkRequest(request *wire.Request, caller *wire.Caller) *wire.Error {
 }
 
 // newCall takes a request that has passed checkRequest.
-func newCall(client *gateway.Client, request *wire.Request, now time.Duration) *gateway.Call {
+func (s *Service) newCall(client *gateway.Client, request *wire.Request, now time.Duration) *gateway.Call {
 	request.HashSecrets()
 	call := gateway.NewCall(client, request)
 	call.ArrivedAt = now
+	if s.config.Traffic.IsActive() {
+		call.Annotation = s.config.Traffic.RecordRequest(getTrafficClient(client), request)
+	}
 	if change := audit.DescribeChange(request); change != nil {
 		call.Annotation = change
 	}
@@ -38,8 +42,17 @@ func getIdentity(client *gateway.Client) audit.Client {
 	return audit.Client{Principal: client.Caller.GetPrincipal(), RemoteHost: c.remoteHost, Forwarding: c.forwarding}
 }
 
-// observeReply records the end of a request in the metrics, the conditions and the audit log.
+func getTrafficClient(client *gateway.Client) traffic.Client {
+	identity := getIdentity(client)
+	return traffic.Client{Principal: identity.Principal, Host: identity.RemoteHost}
+}
+
+// observeReply counts reply as traffic, and records the end of a request in the metrics, the conditions and the audit log.
 func (s *Service) observeReply(reply gateway.Reply) {
+	if s.config.Traffic.IsActive() && reply.Operation != "" {
+		target, _ := reply.Annotation.(*traffic.Target)
+		s.config.Traffic.RecordResponse(getTrafficClient(reply.Client), target, reply.Response)
+	}
 	if !reply.IsLast || reply.Operation == "" {
 		return
 	}

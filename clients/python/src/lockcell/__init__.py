@@ -29,6 +29,7 @@ from ._session import Lock, Session
 from ._shard import Shard
 from ._shard_table import ShardTable
 from ._snapshot import Snapshot
+from ._traffic import Traffic, TrafficRow
 from ._transaction import Transaction
 from ._watch import Watch
 from ._worker import Worker
@@ -71,6 +72,8 @@ __all__ = [
     "Snapshot",
     "StaleSequencerError",
     "TooLargeError",
+    "Traffic",
+    "TrafficRow",
     "Transaction",
     "UnauthenticatedError",
     "UnavailableError",

@@ -17,6 +17,7 @@ from ._mirror import Mirror
 from ._models import Fence, File, Listing, LockState, parse_directory_entry, parse_lock_claim
 from ._session import Session
 from ._snapshot import Snapshot, apply_entries
+from ._traffic import TrafficMethods
 from ._transaction import Transaction, encode_content
 from ._transport import Request, Transport, build_target
 from ._watch import Watch
@@ -31,7 +32,7 @@ class _Default(enum.Enum):
     NO_FENCE = enum.auto()
 
 
-class Client(GroupMethods):
+class Client(GroupMethods, TrafficMethods):
     """A client of one cell. Safe for concurrent use by threads; create a new one after a fork.
 
     `endpoints` has the HTTP address of each replica, as a sequence or a comma-separated string. Every

@@ -58,6 +58,8 @@ class Request:
     request_id: KeyedId | NumberedId | None = None
     # Until this time the request may wait for a lock. Each copy sends the remainder as wait_ms.
     wait_deadline: float | None = None
+    # A healthy replica may take this many seconds to answer, which no timeout counts.
+    response_delay: float = 0.0
 
 
 @dataclass(frozen=True)
@@ -237,7 +239,7 @@ def _send_copy(request: Request, copies: Copies, endpoint: Endpoint, timeout: fl
         target += f"&wait_ms={wait_ms}"
     headers, body = _encode_request(request)
     try:
-        with endpoint.borrow_connection(timeout, wait_ms / 1000) as connection:
+        with endpoint.borrow_connection(timeout, wait_ms / 1000 + request.response_delay) as connection:
             copies.is_in_doubt = True
             connection.request(request.method, target, body, headers)
             with connection.getresponse() as response:
