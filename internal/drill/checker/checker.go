@@ -74,6 +74,14 @@ func (r *Result) FindMajorityLoss(start, end time.Duration) (lossStart time.Dura
 	return outages[0].start, true
 }
 
+// ListMajorityRepairs returns the end of each certain loss of the majority.
+func (r *Result) ListMajorityRepairs() (ends []time.Duration) {
+	for _, outage := range r.certainOutages {
+		ends = append(ends, outage.end)
+	}
+	return ends
+}
+
 // MayLackMajority reports whether the script's faults may have removed the majority between start and end.
 func (r *Result) MayLackMajority(start, end time.Duration) bool {
 	return len(r.possibleOutages.clip(interval{start, end})) > 0

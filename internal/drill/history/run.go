@@ -58,6 +58,8 @@ type Run struct {
 type File struct {
 	Path    string `json:"path"` // relative to the output directory
 	Machine string `json:"machine,omitempty"`
+	// IsBystander marks the process of the tasks with bystander=true.
+	IsBystander bool `json:"bystander,omitempty"`
 	// Throughout the run, a time in the file plus ClockOffset is within ClockUncertainty of the
 	// runner's clock. Both are 0 on the runner's machine.
 	ClockOffset      time.Duration `json:"clock_offset_ns"`

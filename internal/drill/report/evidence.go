@@ -64,6 +64,7 @@ func (t metricTable) markMissingEvidence(r *Report, run *history.Run) {
 	t.markDurations("takeover_ms", "takeovers", r.TakeoverMs.DurationSummary)
 	t.markUnknown(r.TakeoverMs.Count == 0, "no takeovers finished", "takeover_ms.min_after_lease_end")
 	t.markDurations("restart_ms", "restarts", r.RestartMs)
+	t.markDurations("recovery_ms", "recoveries from an outage", r.RecoveryMs)
 	t.markUnknown(r.Failovers == 0, "no failover was observed", "failover_ms")
 	t.markUnknown(len(run.Primaries) == 0, "the runner did not observe the replicas",
 		"elections", "election_details", "failovers", "majority_loss_ms", "zombie_requests")
@@ -85,6 +86,7 @@ func (t metricTable) markPhase(prefix string, phase *Phase) {
 	t.markUnknown(phase.Shards.CrashMoveMs.Count == 0, "no owner of a shard crashed", prefix+"shards.crash_move_ms")
 	t.markUnknown(phase.Shards.FirstOwnerMs.Count == 0, "no shard was added", prefix+"shards.first_owner_ms")
 	t.markVacuous(phase.Shards.Count == 0, "no shard group was observed", prefix+"shards.moves", prefix+"shards.moves_per_shard")
+	t.markUnknown(phase.Bystander.LatencyMs.Count == 0, "no operation of a bystander was measured", prefix+"bystander")
 	t.markUnknown(phase.CellCPUCores == 0, "no CPU use was sampled in this interval", prefix+"cell_cpu_cores")
 }
 

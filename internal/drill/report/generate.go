@@ -49,7 +49,7 @@ func analyzeRun(ctx context.Context, directory string, run *history.Run, options
 	}
 	r := newReport(run, result)
 	elections := analyzeElections(run, result)
-	if err := r.measureOperations(ctx, directory, run, result.Health, elections); err != nil {
+	if err := r.measureOperations(ctx, directory, run, result, elections); err != nil {
 		return nil, err
 	}
 	r.setShardSummaries(run, result)

@@ -28,17 +28,20 @@ type meter struct {
 	counts       EventCounts
 	workerFaults []history.WorkerFault
 	mirrors      mirrorMeter
+	recoveries   recoveryMeter
 	// drainEnds has, for each election, the last completion of an operation that waited for it.
 	drainEnds []time.Duration
 }
 
-func (r *Report) measureOperations(ctx context.Context, directory string, run *history.Run, health checker.Health, elections electionList) error {
+func (r *Report) measureOperations(ctx context.Context, directory string, run *history.Run, result *checker.Result, elections electionList) error {
+	health, outages := result.Health, listOutages(run, result, elections)
 	spansByTimer := groupTimers(run)
 	timerNames := slices.Sorted(maps.Keys(spansByTimer))
 	shared := meter{run: run, health: health, elections: elections, zombieSpans: elections.findZombieSpans(run), timeline: newTimeline(run)}
 	// The checker has reported the files that cannot be read.
 	meters, _ := history.Scan(ctx, directory, run, func() *meter {
 		m := shared
+		m.recoveries = newRecoveryMeter(outages)
 		m.load, m.drainEnds = span{start: math.MaxInt64}, make([]time.Duration, len(elections))
 		m.phases = []*phaseMeter{newPhaseMeter(spanList{{math.MinInt64, math.MaxInt64}})}
 		for _, name := range timerNames {
@@ -57,6 +60,7 @@ func (r *Report) measureOperations(ctx context.Context, directory string, run *h
 			r.WorkerCrashes += int64(fault.WorkerCount)
 		}
 	}
+	r.RecoveryMs = total.recoveries.summarize()
 	r.Mirror = total.mirrors.summarize(health)
 	r.Faults = listFaults(run, append(total.workerFaults, run.WorkerFaults...))
 	r.Timers, r.TimersMs = map[string]Phase{}, map[string]float64{}
@@ -71,7 +75,7 @@ func (r *Report) measureOperations(ctx context.Context, directory string, run *h
 }
 
 // Visit implements history.Visitor.
-func (m *meter) Visit(_, _ int, record *history.Record) {
+func (m *meter) Visit(fileIndex, _ int, record *history.Record) {
 	m.countEvents(record)
 	m.collectWorkerFault(record)
 	m.mirrors.add(record)
@@ -79,6 +83,7 @@ func (m *meter) Visit(_, _ int, record *history.Record) {
 		return
 	}
 	operation := m.measureRecord(record)
+	operation.isBystander = m.run.Files[fileIndex].IsBystander
 	for _, phase := range m.phases {
 		phase.add(&operation)
 	}
@@ -86,6 +91,7 @@ func (m *meter) Visit(_, _ int, record *history.Record) {
 	if !operation.isHealthy {
 		return
 	}
+	m.recoveries.add(record.Worker, &operation)
 	m.load = span{min(m.load.start, operation.intended), max(m.load.end, operation.intended)}
 	if operation.outcome == history.OutcomeCompleted {
 		m.load.end = max(m.load.end, operation.completed)
@@ -141,6 +147,7 @@ func (m *meter) merge(other *meter) {
 	m.load = span{min(m.load.start, other.load.start), max(m.load.end, other.load.end)}
 	m.workerFaults = append(m.workerFaults, other.workerFaults...)
 	m.mirrors.merge(&other.mirrors)
+	m.recoveries.merge(&other.recoveries)
 	m.counts.Reconnects += other.counts.Reconnects
 	m.counts.ZombieRequests += other.counts.ZombieRequests
 	m.counts.DeduplicatedRetries += other.counts.DeduplicatedRetries

@@ -50,6 +50,7 @@ type measurement struct {
 	class               history.Class
 	outcome             history.Outcome
 	isHealthy           bool
+	isBystander         bool
 	intended, completed time.Duration
 	latency, lag        time.Duration
 }
@@ -57,15 +58,17 @@ type measurement struct {
 // phaseMeter accumulates one Phase. An operation counts toward the latency of the phase in which it
 // was due, and toward the throughput of the phase in which it completed.
 type phaseMeter struct {
-	spans            spanList
-	operations       OperationCounts
-	completedByClass [history.ClassLimit]int64
-	latencyByClass   [history.ClassLimit]histogram
-	lag              histogram
+	spans                          spanList
+	operations                     OperationCounts
+	completedByClass               [history.ClassLimit]int64
+	latencyByClass                 [history.ClassLimit]histogram
+	lag                            histogram
+	bystanderLatency, bystanderLag histogram
 }
 
 func newPhaseMeter(spans spanList) *phaseMeter {
 	p := &phaseMeter{spans: spans, lag: newHistogram(reportSignificantDigits)}
+	p.bystanderLatency, p.bystanderLag = newHistogram(reportSignificantDigits), newHistogram(reportSignificantDigits)
 	for _, class := range timedClasses {
 		p.latencyByClass[class] = newHistogram(reportSignificantDigits)
 	}
@@ -91,6 +94,10 @@ func (p *phaseMeter) add(m *measurement) {
 	}
 	p.latencyByClass[m.class].add(m.latency)
 	p.lag.add(m.lag)
+	if m.isBystander {
+		p.bystanderLatency.add(m.latency)
+		p.bystanderLag.add(m.lag)
+	}
 }
 
 func (p *phaseMeter) merge(other *phaseMeter) {
@@ -99,6 +106,8 @@ func (p *phaseMeter) merge(other *phaseMeter) {
 	p.operations.Unfinished += other.operations.Unfinished
 	p.operations.Excluded += other.operations.Excluded
 	p.lag.Merge(other.lag.Histogram)
+	p.bystanderLatency.Merge(other.bystanderLatency.Histogram)
+	p.bystanderLag.Merge(other.bystanderLag.Histogram)
 	for _, class := range timedClasses {
 		p.completedByClass[class] += other.completedByClass[class]
 		p.latencyByClass[class].Merge(other.latencyByClass[class].Histogram)
@@ -108,6 +117,7 @@ func (p *phaseMeter) merge(other *phaseMeter) {
 func (p *phaseMeter) summarize(run *history.Run) Phase {
 	phase := Phase{
 		Operations: p.operations, GeneratorLagMs: p.lag.computeQuantiles(),
+		Bystander:        BystanderSummary{p.bystanderLatency.computeQuantiles(), p.bystanderLag.computeQuantiles()},
 		LatencyMsByClass: map[string]Quantiles{}, ThroughputPerSecondByClass: map[string]float64{},
 	}
 	duration := p.spans.sumDurations()

@@ -65,6 +65,7 @@ type Report struct {
 	FailoverMs         FailoverSteps[Summary] `json:"failover_ms"`
 	RestartMs          DurationSummary        `json:"restart_ms"`
 	MajorityLossMs     float64                `json:"majority_loss_ms"`
+	RecoveryMs         DurationSummary        `json:"recovery_ms"`
 	Resources          Resources              `json:"resources"`
 	GeneratorCPU       GeneratorCPU           `json:"generator_cpu"`
 	ClockUncertaintyMs float64                `json:"clock_uncertainty_ms"`
@@ -85,9 +86,16 @@ type Phase struct {
 	ThroughputPerSecond        float64              `json:"throughput_per_second"`
 	ThroughputPerSecondByClass map[string]float64   `json:"throughput_per_second_by_class"`
 	GeneratorLagMs             Quantiles            `json:"generator_lag_ms"`
+	Bystander                  BystanderSummary     `json:"bystander"`
 	CellCPUCores               float64              `json:"cell_cpu_cores"`
 	Members                    []MemberUsage        `json:"members"`
 	Shards                     ShardSummary         `json:"shards"`
+}
+
+// BystanderSummary describes the operations of the tasks with bystander=true. The other figures include them too.
+type BystanderSummary struct {
+	LatencyMs      Quantiles `json:"latency_ms"`
+	GeneratorLagMs Quantiles `json:"generator_lag_ms"`
 }
 
 // OperationCounts counts timed operations. Those that overlap a fault of their own worker are only in Excluded.

@@ -42,19 +42,25 @@ func (r *Report) WriteSummary(output io.Writer) {
 func (r *Report) writeLatencyTable(output io.Writer) {
 	table := tabwriter.NewWriter(output, 0, 0, 3, ' ', 0)
 	fmt.Fprintln(table, "latency (ms)\toperations\tper second\tp50\tp99\tp99.9\tmax")
-	writeRow := func(name string, latency Quantiles, throughput float64) {
-		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\t%s\n", name, latency.Count, formatNumber(throughput),
+	writeRow := func(name string, latency Quantiles, throughput string) {
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\t%s\n", name, latency.Count, throughput,
 			formatNumber(latency.P50), formatNumber(latency.P99), formatNumber(latency.P999), formatNumber(latency.Max))
+	}
+	writePhase := func(name string, phase *Phase) {
+		writeRow(name, phase.LatencyMs, formatNumber(phase.ThroughputPerSecond))
+		if phase.Bystander.LatencyMs.Count > 0 {
+			writeRow("  bystanders", phase.Bystander.LatencyMs, "")
+		}
 	}
 	for _, class := range timedClasses {
 		if latency := r.LatencyMsByClass[class.String()]; latency.Count > 0 {
-			writeRow(class.String(), latency, r.ThroughputPerSecondByClass[class.String()])
+			writeRow(class.String(), latency, formatNumber(r.ThroughputPerSecondByClass[class.String()]))
 		}
 	}
-	writeRow("all", r.LatencyMs, r.ThroughputPerSecond)
+	writePhase("all", &r.Phase)
 	for _, name := range slices.Sorted(maps.Keys(r.Timers)) {
 		if phase := r.Timers[name]; phase.LatencyMs.Count > 0 {
-			writeRow("timer "+name, phase.LatencyMs, phase.ThroughputPerSecond)
+			writePhase("timer "+name, &phase)
 		}
 	}
 	fmt.Fprintln(table)
@@ -74,6 +80,9 @@ func (r *Report) writeFigures(output io.Writer) {
 		r.Command.Succeeded, r.Command.Failed, r.Command.Killed)
 	writeLine(!r.ExistingCell, "elections", "%d, of which %d after an injected fault", r.Elections, r.Failovers)
 	writeLine(r.MajorityLossMs > 0, "majority", "removed by the script for %s ms", formatNumber(r.MajorityLossMs))
+	writeLine(r.RecoveryMs.Count+r.RecoveryMs.Unfinished > 0, "recoveries",
+		"%s, with every waiting worker served a median %s ms, max %s ms after the cell's return",
+		r.RecoveryMs.DescribeCount(), formatNumber(r.RecoveryMs.P50), formatNumber(r.RecoveryMs.Max))
 	steps := &r.FailoverMs
 	writeLine(r.Failovers > 0, "outage", "median %s ms, max %s ms (medians: detection %s, lease wait %s, election %s, first commit %s; then drain %s)",
 		formatNumber(steps.Outage.P50), formatNumber(steps.Outage.Max), formatNumber(steps.Detection.P50), formatNumber(steps.LeaseWait.P50),

@@ -27,6 +27,7 @@ type plan struct {
 	// taskPrefix is the directory of the emulated workers. open.Prefix, to which workers get access, contains it.
 	taskPrefix           string
 	hasTasks, hasCommand bool
+	hasBystander         bool
 	// authority is nil for a cell without TLS.
 	authority                  *pki.KeyPair
 	replicaCount, gatewayCount int
@@ -79,6 +80,7 @@ func (p *plan) addCommand(config *Config, command any) error {
 		p.replicaCount = command.Count
 	case script.RunTask:
 		p.hasTasks = true
+		p.hasBystander = p.hasBystander || command.Task.IsBystander
 	case script.RunCommand:
 		p.hasCommand, p.open.Prefix = true, "/"
 	case script.StartTimer:
@@ -148,7 +150,7 @@ func checkExternalCommand(cell *ExternalCell, command any) error {
 		if command.Task.Protocol == workload.ProtocolHTTP && cell.Replicas[0].HTTPAddress == "" {
 			return errors.New("protocol=http on an existing cell needs --http-endpoints")
 		}
-	case script.RunCommand, script.Join, script.PreloadFiles, script.FaultWorkers, script.ChangeGroups,
+	case script.RunCommand, script.Join, script.PreloadFiles, script.FaultWorkers, script.ChangeGroups, script.Burst,
 		script.Repeat, script.Choose, script.Wait, script.StartTimer, script.StopTimer:
 	default:
 		return errors.New("this step acts on replicas, which a drill with --existing-cell does not control")

@@ -57,6 +57,8 @@ func (r *Runner) executeCommand(ctx context.Context, command any) error {
 		return r.workers.preloadFiles(ctx, command.Count)
 	case script.ChangeGroups:
 		return r.workers.executeOnAll(ctx, func(*workerProcess) workload.Operation { return workload.Operation{GroupChange: &command.GroupChange} })
+	case script.Burst:
+		return r.workers.executeOnAll(ctx, func(*workerProcess) workload.Operation { return workload.Operation{Burst: &command.Burst} })
 	case script.FaultWorkers:
 		return r.workers.injectFault(ctx, command, command.Duration.Draw(r.random))
 	}

@@ -7,35 +7,41 @@ import (
 	"github.com/rookline/lockcell/internal/drill/workload"
 )
 
+// startedTask is a task and the processes that execute it.
+type startedTask struct {
+	id        uint32
+	processes []*workerProcess
+}
+
 // runTask returns when a background task has started, or a foreground task has ended.
 func (w *workerPool) runTask(ctx context.Context, command script.RunTask, pinned *workload.Replica) error {
 	w.lastTaskID++
-	taskID := w.lastTaskID
-	err := w.executeOnAll(ctx, func(p *workerProcess) workload.Operation {
+	task := startedTask{w.lastTaskID, w.selectProcesses(command.Task.IsBystander)}
+	err := executeOnEach(ctx, task.processes, func(p *workerProcess) workload.Operation {
 		return workload.Operation{Prepare: &workload.Prepare{
-			TaskID: taskID, Task: command.Task, Slice: p.slice, Environment: w.environment, PinnedReplica: pinned,
+			TaskID: task.id, Task: command.Task, Slice: p.slice, Environment: w.environment, PinnedReplica: pinned,
 		}}
 	})
 	if err == nil {
 		// Each process starts on receipt. With a common start time, a late receipt would count as latency of the cell.
-		err = w.executeOnAll(ctx, func(*workerProcess) workload.Operation {
-			return workload.Operation{Start: &workload.Start{TaskID: taskID}}
+		err = executeOnEach(ctx, task.processes, func(*workerProcess) workload.Operation {
+			return workload.Operation{Start: &workload.Start{TaskID: task.id}}
 		})
 	}
 	if err != nil {
 		return err
 	}
 	if command.IsBackground {
-		w.backgroundTaskIDs = append(w.backgroundTaskIDs, taskID)
+		w.backgroundTasks = append(w.backgroundTasks, task)
 		return nil
 	}
-	return w.finishTask(ctx, taskID)
+	return finishTask(ctx, task)
 }
 
 // finishTask closes no session before every process has finished its operations.
-func (w *workerPool) finishTask(ctx context.Context, taskID uint32) error {
-	for _, operation := range []workload.Operation{{Join: &workload.Join{TaskID: taskID}}, {Close: &workload.Close{TaskID: taskID}}} {
-		if err := w.executeOnAll(ctx, func(*workerProcess) workload.Operation { return operation }); err != nil {
+func finishTask(ctx context.Context, task startedTask) error {
+	for _, operation := range []workload.Operation{{Join: &workload.Join{TaskID: task.id}}, {Close: &workload.Close{TaskID: task.id}}} {
+		if err := executeOnEach(ctx, task.processes, func(*workerProcess) workload.Operation { return operation }); err != nil {
 			return err
 		}
 	}
@@ -43,9 +49,9 @@ func (w *workerPool) finishTask(ctx context.Context, taskID uint32) error {
 }
 
 func (w *workerPool) joinTasks(ctx context.Context) error {
-	taskIDs := w.backgroundTaskIDs
-	w.backgroundTaskIDs = nil
-	if err := runConcurrently(ctx, taskIDs, w.finishTask); err != nil {
+	tasks := w.backgroundTasks
+	w.backgroundTasks = nil
+	if err := runConcurrently(ctx, tasks, finishTask); err != nil {
 		return err
 	}
 	return w.copies.joinCopies(ctx)
@@ -66,7 +72,7 @@ func (w *workerPool) preloadFiles(ctx context.Context, count int) error {
 	firstIndex := w.environment.PreloadedFileCount
 	w.environment.PreloadedFileCount += count
 	w.requestedFileCount.Add(int64(count))
-	return w.executeOnAll(ctx, func(p *workerProcess) workload.Operation {
+	return executeOnEach(ctx, w.selectProcesses(false), func(p *workerProcess) workload.Operation {
 		return workload.Operation{Preload: &workload.Preload{Environment: w.environment, Slice: p.slice, FirstIndex: firstIndex}}
 	})
 }
@@ -75,7 +81,7 @@ func (w *workerPool) auditCell(ctx context.Context) error {
 	if len(w.processes) > 0 {
 		w.recorder.printEvent("reading the final state")
 	}
-	return w.executeOnAll(ctx, func(p *workerProcess) workload.Operation {
+	return executeOnEach(ctx, w.selectProcesses(false), func(p *workerProcess) workload.Operation {
 		return workload.Operation{Audit: &workload.Audit{Environment: w.environment, Slice: p.slice}}
 	})
 }

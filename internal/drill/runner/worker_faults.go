@@ -55,7 +55,7 @@ func (w *workerPool) injectFault(ctx context.Context, command script.FaultWorker
 // selectWorkers selects command.Count of the live workers uniformly, or all for workload.AllWorkers.
 func (w *workerPool) selectWorkers(ctx context.Context, command script.FaultWorkers) (workerSelection, error) {
 	selection := workerSelection{countByProcess: map[*workerProcess]int{}}
-	processes, copies := w.processes, w.copies.listFaultTargets(command.Kind)
+	processes, copies := w.selectProcesses(false), w.copies.listFaultTargets(command.Kind)
 	if command.SelectsOnlyCopies {
 		processes = nil
 	}

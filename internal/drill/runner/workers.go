@@ -29,24 +29,27 @@ const (
 	minCPUMeasurementInterval = time.Second
 )
 
-// workerPool is the worker processes of all machines. Each executes an equal slice of every task.
+// workerPool is the worker processes of all machines.
 type workerPool struct {
-	config      *Config
-	plan        *plan
-	recorder    *recorder
-	random      *rand.Rand
+	config   *Config
+	plan     *plan
+	recorder *recorder
+	random   *rand.Rand
+	// processes holds sliceCount that each execute an equal slice of every task, and then that of the bystanders, if any.
 	processes   []*workerProcess
+	sliceCount  int
 	copies      *copyPool
 	environment workload.Environment
 
-	lastTaskID        uint32
-	backgroundTaskIDs []uint32
+	lastTaskID      uint32
+	backgroundTasks []startedTask
 	// requestedFileCount is environment.PreloadedFileCount, for the goroutine of reportProgress.
 	requestedFileCount atomic.Int64
 }
 
 type workerProcess struct {
 	machine *machine
+	index   int // in workerPool.processes
 	slice   workload.Slice
 
 	mutex sync.Mutex
@@ -66,18 +69,35 @@ func newWorkerPool(config *Config, p *plan, recorder *recorder, machines []*mach
 		recorder.printEvent("the drill uses the directory %s of the existing cell, and leaves its files there", p.taskPrefix)
 	}
 	machines = slices.DeleteFunc(slices.Clone(machines), func(m *machine) bool { return !m.HasWorkers || p.peakClientCount == 0 })
+	sliceMachines := machines
+	if p.hasBystander && len(machines) > 1 {
+		sliceMachines = machines[:len(machines)-1] // The load must not delay the bystanders on their own machine.
+	}
 	// Consecutive slices are on different machines, so that a small task is spread too.
 	for round := range maxProcessesPerMachine {
-		for _, m := range machines {
-			if round < pool.countProcesses(m, len(machines)) {
+		for _, m := range sliceMachines {
+			if round < pool.countProcesses(m, len(sliceMachines)) {
 				pool.processes = append(pool.processes, &workerProcess{machine: m})
 			}
 		}
 	}
 	for index, process := range pool.processes {
-		process.slice = workload.Slice{Index: index, Count: len(pool.processes)}
+		process.index, process.slice = index, workload.Slice{Index: index, Count: len(pool.processes)}
+	}
+	pool.sliceCount = len(pool.processes)
+	if p.hasBystander && len(machines) > 0 {
+		bystander := &workerProcess{machine: machines[len(machines)-1], index: pool.sliceCount, slice: workload.Slice{Count: 1}}
+		pool.processes = append(pool.processes, bystander)
 	}
 	return pool
+}
+
+// selectProcesses returns the processes that share a task.
+func (w *workerPool) selectProcesses(isBystander bool) []*workerProcess {
+	if isBystander {
+		return w.processes[w.sliceCount:]
+	}
+	return w.processes[:w.sliceCount]
 }
 
 func (w *workerPool) countProcesses(m *machine, machineCount int) int {
@@ -110,7 +130,7 @@ func (w *workerPool) startProcesses(ctx context.Context, background *errgroup.Gr
 	}
 	w.recorder.update(func(run *history.Run) { run.Files = w.describeFiles() })
 	err = runConcurrently(ctx, w.processes, func(ctx context.Context, p *workerProcess) error {
-		_, err := callAgent(ctx, p.machine, agent.StartWorkerProcess, agent.StartWorkerRequest{Index: p.slice.Index, Credentials: credentials})
+		_, err := callAgent(ctx, p.machine, agent.StartWorkerProcess, agent.StartWorkerRequest{Index: p.index, Credentials: credentials})
 		return err
 	})
 	if err == nil {
@@ -158,14 +178,18 @@ func (w *workerPool) queryProgress(ctx context.Context) (total workload.Result, 
 }
 
 func (w *workerPool) executeOnAll(ctx context.Context, buildOperation func(*workerProcess) workload.Operation) error {
-	return runConcurrently(ctx, w.processes, func(ctx context.Context, p *workerProcess) error {
+	return executeOnEach(ctx, w.processes, buildOperation)
+}
+
+func executeOnEach(ctx context.Context, processes []*workerProcess, buildOperation func(*workerProcess) workload.Operation) error {
+	return runConcurrently(ctx, processes, func(ctx context.Context, p *workerProcess) error {
 		_, err := p.executeOperation(ctx, buildOperation(p))
 		return err
 	})
 }
 
 func (p *workerProcess) executeOperation(ctx context.Context, operation workload.Operation) (workload.Result, error) {
-	result, err := callAgent(ctx, p.machine, agent.Execute, agent.ExecuteRequest{Index: p.slice.Index, Operation: operation})
+	result, err := callAgent(ctx, p.machine, agent.Execute, agent.ExecuteRequest{Index: p.index, Operation: operation})
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if result.Time > p.latest.Time {
@@ -189,7 +213,7 @@ func (p *workerProcess) getLatestResult() workload.Result {
 
 func (w *workerPool) stopProcesses(ctx context.Context) error {
 	return runOnAll(w.processes, func(p *workerProcess) error {
-		_, err := callAgent(ctx, p.machine, agent.StopWorkerProcess, p.slice.Index)
+		_, err := callAgent(ctx, p.machine, agent.StopWorkerProcess, p.index)
 		return err
 	})
 }
@@ -198,6 +222,7 @@ func (w *workerPool) describeFiles() []history.File {
 	files := make([]history.File, len(w.processes))
 	for index, process := range w.processes {
 		files[index] = process.describeFile()
+		files[index].IsBystander = index >= w.sliceCount
 	}
 	return files
 }
@@ -206,7 +231,7 @@ func (p *workerProcess) describeFile() history.File {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	file := history.File{
-		Path: agent.FormatHistoryPath(p.slice.Index), Machine: p.machine.Address, MachineCores: p.machine.CoreCount,
+		Path: agent.FormatHistoryPath(p.index), Machine: p.machine.Address, MachineCores: p.machine.CoreCount,
 		MeanCPUCores: p.loadedCPUTime.Seconds() / max(p.loadedTime, minCPUMeasurementInterval).Seconds(), MaxCPUCores: p.maxCPUCores,
 	}
 	file.ClockOffset, file.ClockUncertainty = p.machine.clock.estimateOffset()

@@ -16,9 +16,9 @@ const maxValidatedStepCount = 5_000_000
 // cellCounts is the part of the state of a run that the script alone determines.
 type cellCounts struct {
 	// memberCount includes the gatewayCount gateway-only members.
-	memberCount, gatewayCount        int
-	stoppedCount, removedCount       int
-	hasBackgroundTask, hasShardGroup bool
+	memberCount, gatewayCount                  int
+	stoppedCount, removedCount                 int
+	hasBackgroundTask, hasShardGroup, hasFleet bool
 }
 
 // faultTargets holds the targets of all earlier steps that inject one kind of fault. TargetAny stands
@@ -98,6 +98,7 @@ func (v *orderValidator) validateCommand(command any) error {
 	case RunTask:
 		v.hasBackgroundTask = v.hasBackgroundTask || command.IsBackground
 		v.hasShardGroup = v.hasShardGroup || command.IsBackground && command.Task.Name == workload.TaskShards
+		v.hasFleet = v.hasFleet || command.IsBackground && command.Task.Name == workload.TaskFleet
 		if command.Task.Pin != "" {
 			return v.validateTargets(Target(command.Task.Pin))
 		}
@@ -109,6 +110,11 @@ func (v *orderValidator) validateCommand(command any) error {
 		}
 		v.hasBackgroundTask = command != Join{}
 		v.hasShardGroup = v.hasShardGroup && v.hasBackgroundTask
+		v.hasFleet = v.hasFleet && v.hasBackgroundTask
+	case Burst:
+		if !v.hasFleet {
+			return errors.New(`no fleet is running: a "spawn fleet" step must precede this step`)
+		}
 	case ChangeGroups:
 		if !v.hasShardGroup {
 			return errors.New(`no group exists: a "spawn shards" step must precede this step`)

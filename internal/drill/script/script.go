@@ -200,6 +200,8 @@ type (
 		// SelectsOnlyCopies limits the fault to the copies of RunCommand.
 		SelectsOnlyCopies bool
 	}
+	// Burst applies to every running fleet task.
+	Burst struct{ workload.Burst }
 	// ChangeGroups applies to the group of every running shards task.
 	ChangeGroups struct{ workload.GroupChange }
 )

@@ -27,6 +27,8 @@ const (
 // ProfileKinds lists the values of ProfileNode.Kind.
 var ProfileKinds = []string{"cpu", "heap", "allocs", "trace"}
 
+var burstKinds = []string{"read", "write", "acquire", "contend", "watch", "reconnect", "stop", "start"}
+
 type stepSyntax struct {
 	usage string
 	parse func(*arguments) any
@@ -92,6 +94,9 @@ var syntaxByKeyword = map[string]stepSyntax{
 	}},
 	"disconnectworkers": {"N|all [MS]", func(a *arguments) any {
 		return FaultWorkers{Kind: workload.FaultDisconnect, Count: takeWorkerCount(a), Duration: takeFaultDuration(a)}
+	}},
+	"burst": {strings.Join(burstKinds, "|"), func(a *arguments) any {
+		return Burst{workload.Burst{Kind: workload.BurstKind(a.takePositional("the kind").parseChoice(burstKinds...))}}
 	}},
 	"replaceshardworkers": {"MS [first=start|stop]", func(a *arguments) any {
 		return ChangeGroups{workload.GroupChange{

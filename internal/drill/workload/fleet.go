@@ -14,21 +14,24 @@ import (
 
 // The methods in this file add, select, replace and close the workers of a taskRun.
 
-// addWorker sets up a worker and publishes it in r.workers.
 func (r *taskRun) addWorker(ctx context.Context, index, generation int) error {
-	w := newWorker(r.TaskID, index, generation, r.host.history)
+	return r.publishWorker(ctx, newWorker(r.TaskID, index, generation, r.host.history))
+}
+
+// publishWorker sets up w and publishes it in r.workers.
+func (r *taskRun) publishWorker(ctx context.Context, w *worker) error {
 	err := r.behavior.setUpWorker(ctx, w)
 	r.mutex.Lock()
 	isPublished := err == nil && !r.isClosing
 	if isPublished {
-		r.workers[index/r.Slice.Count].Store(w)
+		r.workers[w.index/r.Slice.Count].Store(w)
 	}
 	r.mutex.Unlock()
 	if !isPublished {
 		r.closeWorkers(context.WithoutCancel(ctx), []*worker{w})
 	}
 	if err != nil {
-		return fmt.Errorf("set up worker %d: %w", index, err)
+		return fmt.Errorf("set up worker %d: %w", w.index, err)
 	}
 	return nil
 }

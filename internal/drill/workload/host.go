@@ -80,6 +80,8 @@ func (h *Host) Execute(ctx context.Context, operation Operation) (Result, error)
 				err = errors.Join(err, task.changeGroup(ctx, operation.GroupChange))
 			}
 		}
+	case operation.Burst != nil:
+		err = h.executeBurst(ctx, operation.Burst.Kind)
 	case operation.Preload != nil:
 		err = h.preloadFiles(ctx, operation.Preload)
 	case operation.Audit != nil:

@@ -20,6 +20,7 @@ type Operation struct {
 	Progress *ProgressQuery `json:"progress,omitempty"`
 
 	GroupChange *GroupChange `json:"group_change,omitempty"`
+	Burst       *Burst       `json:"burst,omitempty"`
 }
 
 // Replica holds the addresses at which workers reach one replica.
@@ -123,6 +124,11 @@ type GroupChange struct {
 	// StopsFirst is set, a worker drains after its replacement has joined.
 	ReplacementDuration time.Duration `json:"replacement_duration,omitempty"`
 	StopsFirst          bool          `json:"stops_first,omitempty"`
+}
+
+// Burst makes all workers of every fleet task act at once, and returns when they have finished.
+type Burst struct {
+	Kind BurstKind `json:"kind"`
 }
 
 // Preload creates the slice's share of the files from FirstIndex to Environment.PreloadedFileCount.

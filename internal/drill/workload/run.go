@@ -95,6 +95,8 @@ func newTaskRun(host *Host, prepare *Prepare) (*taskRun, error) {
 		r.behavior = &simpleTask{taskRun: r}
 	case TaskDispatch:
 		r.behavior = newDispatchTask(r)
+	case TaskFleet:
+		r.behavior = &fleetTask{taskRun: r}
 	case TaskMirror:
 		r.behavior = &mirrorTask{taskRun: r}
 	case TaskShards:

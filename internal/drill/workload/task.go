@@ -29,6 +29,7 @@ const (
 	TaskDispatch   = "dispatch"
 	TaskShards     = "shards"
 	TaskMirror     = "mirror"
+	TaskFleet      = "fleet"
 )
 
 // Values of Task.Protocol.
@@ -46,9 +47,10 @@ const (
 	minFileBytes   = 16
 	maxFileBytes   = 256 << 10
 
-	defaultRatePerWorker = 5
-	defaultFileBytes     = 128
-	defaultFleetDuration = 10 * time.Second
+	defaultRatePerWorker  = 5
+	defaultFileBytes      = 128
+	defaultFleetFileBytes = 1024
+	defaultFleetDuration  = 10 * time.Second
 )
 
 // Task is a validated do or spawn step, with its defaults filled in.
@@ -72,6 +74,8 @@ type Task struct {
 	Pin            string        `json:"pin,omitempty"`
 	DisableHedging bool          `json:"disable_hedging,omitempty"`
 	SessionLease   time.Duration `json:"session_lease,omitempty"`
+	// IsBystander runs the task in a separate process, which worker faults do not affect and the report times by itself.
+	IsBystander bool `json:"bystander,omitempty"`
 
 	// KeyCount is the number of files, locks or counters that the workers share.
 	KeyCount  int `json:"key_count,omitempty"`
@@ -85,13 +89,13 @@ type Task struct {
 	// ShardCount applies to shards.
 	ShardCount int `json:"shard_count,omitempty"`
 
-	// The remaining fields apply to dispatch, which has one shard for every two sessions.
+	// The remaining fields apply to dispatch, which has one shard for every two sessions. SessionCount also applies to fleet.
 	SessionCount     int     `json:"session_count,omitempty"`
 	RateScale        float64 `json:"rate_scale,omitempty"`
 	ClientPerSession bool    `json:"client_per_session,omitempty"`
 }
 
-var commonOptions = []string{"duration", "warmup", "drain", "protocol", "pin", "hedging", "lease"}
+var commonOptions = []string{"duration", "warmup", "drain", "protocol", "pin", "hedging", "lease", "bystander"}
 
 var optionsByTask = map[string][]string{
 	TaskCreateFile: {"count", "rate", "size"},
@@ -101,6 +105,7 @@ var optionsByTask = map[string][]string{
 	TaskCounter:    {"count", "rate", "keys", "hold"},
 	TaskDispatch:   {"sessions", "load", "crash_interval", "client_per_session"},
 	TaskShards:     {"shards", "rate", "crash_interval", "handover_interval"},
+	TaskFleet:      {"rate", "size", "sessions"},
 	TaskMirror:     {"rate", "size", "keys"},
 }
 
@@ -142,6 +147,9 @@ func newDefaultTask(name string, workerCount int) Task {
 		task.RateScale = 1
 		task.SessionCount = workerCount * fullSessionCount / fullWorkerCount
 		task.CrashInterval = crashInterval
+	case TaskFleet:
+		task.Rate, task.FileBytes = float64(workerCount)/2, defaultFleetFileBytes
+		task.SessionCount = workerCount * fullSessionCount / fullWorkerCount
 	case TaskMirror:
 		task.Rate, task.FileBytes, task.KeyCount = 1, defaultFileBytes, 4
 	case TaskShards:
@@ -184,6 +192,8 @@ func (t *Task) setOption(key, value string) (err error) {
 		t.RateScale, err = parsePositiveNumber(value, 10_000)
 	case "client_per_session":
 		t.ClientPerSession, err = parseBoolean(value)
+	case "bystander":
+		t.IsBystander, err = parseBoolean(value)
 	case "hedging":
 		var isEnabled bool
 		isEnabled, err = parseBoolean(value)
@@ -217,7 +227,10 @@ func (t *Task) resolveBounds(isBackground bool) error {
 	if minimum := (t.WorkerCount + 1) &^ 1; t.Name == TaskDispatch && t.SessionCount < minimum {
 		return fmt.Errorf("sessions=%d is too small: %d workers need at least %d", t.SessionCount, t.WorkerCount, minimum)
 	}
-	if (t.Name == TaskShards || t.Name == TaskMirror) && t.Protocol != ProtocolNative {
+	if t.Name == TaskFleet && t.SessionCount < t.WorkerCount {
+		return fmt.Errorf("sessions=%d is too small: each of %d workers needs one", t.SessionCount, t.WorkerCount)
+	}
+	if (t.Name == TaskShards || t.Name == TaskMirror || t.Name == TaskFleet) && t.Protocol != ProtocolNative {
 		return fmt.Errorf("task %s requires protocol=native", t.Name)
 	}
 	if t.Name == TaskMirror && (t.KeyCount > wire.MaxTransactionOperations || t.KeyCount*t.FileBytes > wire.MaxTransactionBytes) {

@@ -40,6 +40,9 @@ type worker struct {
 	// shards belongs to the task dispatch, and member to the task shards.
 	shards []*shardSession
 	member *groupMember
+	// changes receives the watch events of the task fleet. Its occasional reads hold stopMutex for reading.
+	changes   chan struct{}
+	stopMutex sync.RWMutex
 	// mirroredNumber is the newest publication that the worker of a mirror task has.
 	mirroredNumber atomic.Uint64
 

@@ -127,6 +127,10 @@ func (c *nativeClient) ListLocks(ctx context.Context, directory string) (heldCou
 }
 
 func (c *nativeClient) Watch(ctx context.Context, path string) error {
+	return c.WatchChanges(ctx, path, func() {})
+}
+
+func (c *nativeClient) WatchChanges(ctx context.Context, path string, onChange func()) error {
 	watcher, err := c.client.Watch(ctx, path, client.WatchOptions{})
 	if err != nil {
 		return err
@@ -146,6 +150,7 @@ func (c *nativeClient) Watch(ctx context.Context, path string) error {
 			}
 			for _, event := range events {
 				c.observer.recordWatchEvent(watchID, event.Path, wire.Event_Type(event.Type), uint64(event.Revision))
+				onChange()
 			}
 		}
 	})
