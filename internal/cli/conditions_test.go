@@ -15,6 +15,7 @@ import (
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/network/pki"
 	"github.com/rookline/lockcell/internal/protocol/apijson"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/testing/celltest"
 )
 
@@ -25,7 +26,9 @@ func (r commandRunner) waitForConditions(expectedCode int, expectedNames ...stri
 		result := r.run("status", "--json")
 		var actualNames []string
 		for _, condition := range parseOutput[cellStatus](r.t, result.stdout).Conditions {
-			actualNames = append(actualNames, condition.Name)
+			if !strings.HasPrefix(condition.Name, wire.SlowConditionPrefix) { // Those depend on the load of the machine.
+				actualNames = append(actualNames, condition.Name)
+			}
 		}
 		if result.exitCode != expectedCode || !slices.Equal(actualNames, expectedNames) {
 			return fmt.Errorf("expected exit code %d and conditions %q, got exit code %d and %s", expectedCode, expectedNames, result.exitCode, result.stdout)
@@ -74,16 +77,16 @@ func TestStorageQuotaIsReportedEverywhere(t *testing.T) {
 	waitForSingleLogLine(t, replica.LogPath, firstLogLine)
 	require.Contains(t, cell.FetchPage(replica, "/metrics"), `lockcell_condition{name="storage_quota_reached",severity="refusing"} 1`)
 	conditions := parseOutput[apijson.ReplicaStatus](t, cell.FetchPage(replica, "/v1/status")).Conditions
-	require.Len(t, conditions, 1)
+	require.NotEmpty(t, conditions)
 	status, err := celltest.NewClient(t, client.Config{Endpoints: []string{replica.ClientAddress}}).GetStatus(celltest.NewContext(t))
 	require.NoError(t, err)
-	require.Equal(t, []client.HealthCondition{{Name: "storage_quota_reached", Message: conditions[0].Message, IsRefusing: true, IsCellWide: true}}, status.Conditions)
+	require.Equal(t, []client.HealthCondition{{Name: "storage_quota_reached", Message: conditions[0].Message, IsRefusing: true, IsCellWide: true}}, status.Conditions[:1])
 
 	runner.getOutput("rm", "-r", "/large")
 	runner.waitForConditions(exitSuccess)
 	waitForSingleLogLine(t, replica.LogPath, "name=storage_quota_reached\n")
 	waitForSingleLogLine(t, replica.LogPath, firstLogLine)
-	require.NotContains(t, cell.FetchPage(replica, "/metrics"), "lockcell_condition")
+	require.NotContains(t, cell.FetchPage(replica, "/metrics"), `lockcell_condition{name="storage`)
 }
 
 func TestStatusReportsSessionAndLockQuotas(t *testing.T) {

@@ -9,12 +9,14 @@ import (
 	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/server/frontend"
+	"github.com/rookline/lockcell/internal/server/latency"
 )
 
 func (s *server) startFrontend() {
 	config := s.config.Gateway
 	config.Logger, config.Observe, config.Users, config.Audit = s.logger, s.metrics.observeRequest, s.users, s.audit
 	config.Wake, config.WriteBackup = s.mesh.Wake, s.writeBackup
+	config.ObserveQueueDelay = func(delay time.Duration) { s.metrics.latency.RecordStage(latency.StageQueue, delay) }
 	config.Traffic = &s.traffic
 	s.service = frontend.NewService(config)
 }

@@ -23,6 +23,7 @@ func (s *server) addConditions(status *wire.ReplicaStatus) {
 	s.service.AddConditions(status)
 	s.addDiskCondition(status)
 	s.addConflictCondition(status)
+	s.metrics.latency.AddConditions(status)
 	if credentials := s.config.Credentials; credentials != nil {
 		addCertificateCondition(status, credentials.Certificate().NotAfter)
 	}

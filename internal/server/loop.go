@@ -30,6 +30,7 @@ func (s *server) startLoop() (stop func()) {
 func (s *server) runLoop(ctx context.Context) {
 	n, readClock := node.New(s.config.Name, s.gatewayNonce, nodeEffects{s}, s.config.Gateway.Limits, s.service), s.config.Environment.ReadClock
 	var inputs []node.Input
+	commits := commitTimer{monitor: s.metrics.latency}
 	for wakeup := readClock(); ctx.Err() == nil; wakeup = n.NextWakeup() {
 		s.mesh.Wait(wakeup - readClock())
 		inputs = s.inbox.TakeAll(inputs)
@@ -47,6 +48,7 @@ func (s *server) runLoop(ctx context.Context) {
 		n.Flush()
 		s.mesh.Flush()
 		s.service.Flush(n.Gateway())
+		commits.observeRound(n)
 		s.mesh.Sleep(n.NextRound(min(s.config.Gateway.RoundInterval, s.config.Timing.HeartbeatInterval)) - readClock())
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/server/latency"
 )
 
 const maxConcurrentScrapes = 4
@@ -20,6 +21,7 @@ type metrics struct {
 	handler                                         http.Handler
 	dataLosses, storageFailures, snapshotsInstalled prometheus.Counter
 	requestSeconds                                  *prometheus.HistogramVec
+	latency                                         *latency.Monitor
 	// observerByOutcome saves the hashing of label values for each request.
 	observerByOutcome sync.Map
 }
@@ -43,6 +45,7 @@ func newMetrics(s *server) *metrics {
 	}
 	return &metrics{
 		handler:            promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes, DisableCompression: true}),
+		latency:            latency.NewMonitor(factory, s.config.Environment.ReadClock),
 		dataLosses:         newCounter("data_losses_total", "Times this process set its data aside to rejoin the cell."),
 		storageFailures:    newCounter("storage_failures_total", "Storage errors after which the replica started again, and failed scrubs."),
 		snapshotsInstalled: newCounter("snapshots_installed_total", "Snapshots received from a primary."),
@@ -103,6 +106,9 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	load := c.server.service.Statistics()
 	sink.addGauge("connections", "Open client and HTTP connections.", float64(load.Connections))
 	sink.addGauge("max_connections", "Limit of lockcell_connections.", float64(load.MaxConnections))
+	sink.addGauge("client_send_interval_seconds", "Longest wait of a paced client between two packets.",
+		c.server.service.GetSendInterval().Seconds())
+	sink.addGauge("request_bytes_in_flight", "Unanswered requests, each with 2 KiB added to its size.", float64(load.BytesInFlight))
 	sink.addGauge("watches", "Open watches.", float64(load.Watches))
 	sink.addGauge("lock_waits", "Open waits for a lock.", float64(load.LockWaits))
 	sink.add(prometheus.CounterValue, "refused_connections_total", "Connections refused at the limit.", float64(load.RefusedConnections), nil)

@@ -3,6 +3,7 @@ package server
 import (
 	"fmt"
 	"net"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -46,6 +47,9 @@ func (s *server) HandleMessage(peer string, encoded []byte) error {
 	message := &wire.PeerMessage{}
 	if err := message.UnmarshalVTUnsafe(encoded); err != nil {
 		return fmt.Errorf("decode a message of %d bytes: %w", len(encoded), err)
+	}
+	if round := message.HeartbeatReply.GetRound(); round != 0 {
+		s.metrics.latency.RecordHeartbeatReply(peer, time.Duration(round))
 	}
 	if message.Traffic != nil {
 		go s.receiveTrafficExchange(peer, message.CellId, message.Traffic)

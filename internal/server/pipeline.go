@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -8,6 +9,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/core/replica"
+	"github.com/rookline/lockcell/internal/server/latency"
 )
 
 // maintenance is what the log writer needs to know from the core.
@@ -55,10 +57,14 @@ func (e *engine) runLogWriter() error {
 }
 
 func (e *engine) persistMessages(messages []*raftpb.Message) error {
+	timer := e.server.metrics.latency.StartStage(latency.StageFsync)
 	if err := replica.Persist(e.replica.Core.Log(), messages, e.awaitInstallation); err != nil {
 		return err
 	}
 	e.server.inbox.Put(node.Persisted{Replica: e.replica, Messages: messages})
+	if slices.ContainsFunc(messages, func(message *raftpb.Message) bool { return len(message.Entries) > 0 }) {
+		timer.Finish()
+	}
 	return nil
 }
 
@@ -104,6 +110,7 @@ func (e *engine) applyQueued() error {
 	if len(batches) == 0 {
 		return nil
 	}
+	defer e.server.metrics.latency.StartStage(latency.StageApply).Finish()
 	output, err := replica.ApplyBatches(e.machine, batches, e.server.gatewayNonce)
 	if err != nil {
 		return err

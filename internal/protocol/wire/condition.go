@@ -8,6 +8,9 @@ import (
 // ConnectionLimitText starts the error of a replica that refuses a connection, and therefore cannot report its conditions.
 const ConnectionLimitText = "this replica is at its limit of"
 
+// SlowConditionPrefix starts the name of each condition that delays requests.
+const SlowConditionPrefix = "slow_"
+
 // AddCondition reports a condition of this replica. The message names the values and the remedy.
 func (s *ReplicaStatus) AddCondition(severity ConditionSeverity, name, format string, arguments ...any) {
 	s.Conditions = append(s.Conditions, &HealthCondition{Name: name, Severity: severity, Message: fmt.Sprintf(format, arguments...)})

@@ -35,6 +35,8 @@ type Config struct {
 	// Observe is called when a request ends, with an operation such as "get_file", and code 0
 	// after a success. It is not called for a valid Ping, CancelCall or BatchBoundary. It must not block.
 	Observe func(operation string, code wire.Code, duration time.Duration)
+	// ObserveQueueDelay is called in each round with requests, with the time for which the first has waited for it.
+	ObserveQueueDelay func(time.Duration)
 	// Audit records administrative changes and denied requests.
 	Audit *audit.Log
 	// Traffic counts the requests and responses.

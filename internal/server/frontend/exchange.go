@@ -65,6 +65,7 @@ func (s *Service) Collect() {
 
 // Deliver passes the collected inputs to core, during a round.
 func (s *Service) Deliver(core *gateway.Gateway) {
+	s.observeQueueDelay(s.collected)
 	for _, next := range s.collected {
 		switch {
 		case next.request != nil:

@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/rookline/lockcell/internal/core/gateway"
@@ -71,5 +72,12 @@ func (s *Service) observeReply(reply gateway.Reply) {
 	}
 	if s.config.Observe != nil {
 		s.config.Observe(reply.Operation, failure.GetCode(), s.readClock()-reply.ArrivedAt)
+	}
+}
+
+func (s *Service) observeQueueDelay(inputs []input) {
+	index := slices.IndexFunc(inputs, func(next input) bool { return next.request != nil })
+	if index >= 0 && s.config.ObserveQueueDelay != nil {
+		s.config.ObserveQueueDelay(s.readClock() - inputs[index].request.ArrivedAt)
 	}
 }

@@ -1,5 +1,7 @@
 package frontend
 
+import "time"
+
 // Statistics describes the load of a Service.
 type Statistics struct {
 	// Current values.
@@ -28,4 +30,9 @@ func (s *Service) Statistics() Statistics {
 		Watches: int64(load.Watches), LockWaits: int64(load.LockWaits), BytesInFlight: int64(load.BytesInFlight), BufferedBytes: bufferedBytes,
 		RefusedConnections: s.refusedConnectionCount.Load(), EvictedConnections: s.evictedConnectionCount.Load(), FailedHandshakes: s.failedHandshakeCount.Load(),
 	}
+}
+
+// GetSendInterval returns the send interval in the clients' credit.
+func (s *Service) GetSendInterval() time.Duration {
+	return time.Duration(s.getSnapshot().hello.GetCredit().GetSendIntervalMs()) * time.Millisecond
 }
