@@ -65,9 +65,14 @@ func (a *admin) Initialize(ctx context.Context, prefix string) error {
 	if err := a.commandConnection.InitializeCell(ctx); err != nil || !a.usesTLS {
 		return err
 	}
-	rule := &wire.AclRule{Path: prefix, Principal: system.WorkerPrincipal, Permissions: wire.PermissionRead | wire.PermissionWrite | wire.PermissionLock}
-	_, err := a.sendCommand(ctx, &wire.Request{Operation: &wire.Request_SetAcl{SetAcl: &wire.SetAcl{Rule: rule}}})
-	return err
+	const permissions = wire.PermissionRead | wire.PermissionWrite | wire.PermissionLock
+	for _, principal := range []string{system.WorkerPrincipal, system.BystanderPrincipal} {
+		change := &wire.SetAcl{Rule: &wire.AclRule{Path: prefix, Principal: principal, Permissions: permissions}}
+		if _, err := a.sendCommand(ctx, &wire.Request{Operation: &wire.Request_SetAcl{SetAcl: change}}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (a *admin) Administer(ctx context.Context, action wire.Administer_Action, member system.Member) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/rookline/lockcell/internal/drill/script"
+	"github.com/rookline/lockcell/internal/drill/system"
 	"github.com/rookline/lockcell/internal/drill/workload"
 )
 
@@ -58,7 +59,7 @@ func (w *workerPool) joinTasks(ctx context.Context) error {
 }
 
 func (w *workerPool) runCommand(ctx context.Context, command script.RunCommand) error {
-	credentials, err := w.issueCredentials()
+	credentials, err := w.issueCredentials(system.WorkerPrincipal)
 	if err == nil {
 		err = w.copies.prepareEnvironment(w.environment.Replicas, credentials)
 	}

@@ -113,24 +113,32 @@ func (w *workerPool) countProcesses(m *machine, machineCount int) int {
 	)
 }
 
-func (w *workerPool) issueCredentials() (agent.Credentials, error) {
+func (w *workerPool) issueCredentials(principal string) (agent.Credentials, error) {
 	if w.config.ExternalCell != nil {
 		return w.config.ExternalCell.Credentials, nil
 	}
-	return w.plan.issueCredentials(system.WorkerPrincipal, pki.RoleClient)
+	return w.plan.issueCredentials(principal, pki.RoleClient)
 }
 
 func (w *workerPool) startProcesses(ctx context.Context, background *errgroup.Group) error {
 	if len(w.processes) == 0 {
 		return nil
 	}
-	credentials, err := w.issueCredentials()
+	credentials, err := w.issueCredentials(system.WorkerPrincipal)
+	if err != nil {
+		return err
+	}
+	bystanderCredentials, err := w.issueCredentials(system.BystanderPrincipal)
 	if err != nil {
 		return err
 	}
 	w.recorder.update(func(run *history.Run) { run.Files = w.describeFiles() })
 	err = runConcurrently(ctx, w.processes, func(ctx context.Context, p *workerProcess) error {
-		_, err := callAgent(ctx, p.machine, agent.StartWorkerProcess, agent.StartWorkerRequest{Index: p.index, Credentials: credentials})
+		request := agent.StartWorkerRequest{Index: p.index, Credentials: credentials}
+		if p.index >= w.sliceCount {
+			request.Credentials = bystanderCredentials
+		}
+		_, err := callAgent(ctx, p.machine, agent.StartWorkerProcess, request)
 		return err
 	})
 	if err == nil {

@@ -42,7 +42,7 @@ type PeerIdentifier interface {
 type Admin interface {
 	GetStatus(ctx context.Context) (Status, error)
 	// Initialize is called on the first replica, after all were started, until it succeeds. It forms
-	// the cell and lets WorkerPrincipal use the directory prefix.
+	// the cell and lets WorkerPrincipal and BystanderPrincipal use the directory prefix.
 	Initialize(ctx context.Context, prefix string) error
 	Close() error
 }
@@ -73,8 +73,11 @@ type ProfilingAdmin interface {
 // Lockcell is the name of the only system whose history is checked. Runs of other systems are timed.
 const Lockcell = "lockcell"
 
-// WorkerPrincipal is the name in the certificate of the workers.
-const WorkerPrincipal = "drill-worker"
+// The names in the certificates of the workers, and of the tasks with bystander=true.
+const (
+	WorkerPrincipal    = "drill-worker"
+	BystanderPrincipal = "drill-bystander"
+)
 
 // Member is a replica and the ports at which it is reached.
 type Member struct {
