@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/rookline/lockcell/internal/base/shellword"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -43,7 +44,7 @@ func (i *invocation) readForCompletion(request *wire.Request) *wire.Response {
 
 // isCompletion excludes a name such as $(COMMAND), because Bash expands the candidates.
 func isCompletion(candidate, prefix string) bool {
-	return strings.HasPrefix(candidate, prefix) && quoteForShell(candidate) == candidate
+	return strings.HasPrefix(candidate, prefix) && shellword.Quote(candidate) == candidate
 }
 
 func (i *invocation) completeGroup(prefix string) (candidates []string) {

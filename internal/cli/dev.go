@@ -17,6 +17,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/rookline/lockcell/internal/base/shellword"
 	"github.com/rookline/lockcell/internal/server/localcell"
 )
 
@@ -214,11 +215,7 @@ func reportReplicaExits(ctx context.Context, output *printer, cell *localcell.Ce
 	for {
 		select {
 		case replica := <-exited:
-			words := describeDevReplica(replica).Command
-			for index, word := range words {
-				words[index] = quoteForShell(word)
-			}
-			output.printNote("replica %s exited; to restart it, run: %s", replica.Name, strings.Join(words, " "))
+			output.printNote("replica %s exited; to restart it, run: %s", replica.Name, shellword.Join(describeDevReplica(replica).Command))
 		case <-ctx.Done():
 			return
 		}

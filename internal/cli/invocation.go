@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/internal/base/shellword"
 	"github.com/rookline/lockcell/internal/protocol/apijson"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/rawclient"
@@ -155,7 +156,7 @@ func (i *invocation) executeMutation(requestID string, request *wire.Request) (*
 	request.Id = &wire.RequestId{Key: requestID}
 	response, err := i.execute(request)
 	if errors.Is(err, client.ErrOutcomeUnknown) && i.command.Flags().Lookup("request-id") != nil {
-		err = addHint(err, fmt.Sprintf("Repeat the command with --request-id %s to make it take effect exactly once.", quoteForShell(requestID)))
+		err = addHint(err, fmt.Sprintf("Repeat the command with --request-id %s to make it take effect exactly once.", shellword.Quote(requestID)))
 	}
 	return response, err
 }

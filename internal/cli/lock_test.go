@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/base/shellword"
 	"github.com/rookline/lockcell/internal/network/pki"
 	"github.com/rookline/lockcell/internal/testing/celltest"
 )
@@ -186,7 +187,7 @@ func TestCommandEndsWhenItsSessionIsRevoked(t *testing.T) {
 
 func TestCommandCanUseTheTerminal(t *testing.T) {
 	_, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
-	commandLine := quoteForShell(celltest.GetBinary(t)) + " lock /l " + runner.flags[0] +
+	commandLine := shellword.Quote(celltest.GetBinary(t)) + " lock /l " + runner.flags[0] +
 		` -- sh -c 'read line; echo "command read $line"'; read line; echo "shell read $line"`
 	// script(1) runs commandLine on a new pseudoterminal.
 	terminal := exec.CommandContext(celltest.NewContext(t), celltest.FindProgram(t, "script"), "-qec", commandLine, os.DevNull)

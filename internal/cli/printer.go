@@ -104,14 +104,3 @@ func formatJSON(value any) []byte {
 	}
 	return escaped
 }
-
-// quoteForShell returns word as one literal word of a POSIX shell.
-func quoteForShell(word string) string {
-	isSpecial := func(character rune) bool {
-		return !unicode.IsLetter(character) && !unicode.IsDigit(character) && !strings.ContainsRune("+,-./:=@_", character)
-	}
-	if word != "" && !strings.ContainsFunc(word, isSpecial) {
-		return word
-	}
-	return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
-}

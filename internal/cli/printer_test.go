@@ -7,6 +7,8 @@ import (
 	"unicode"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/base/shellword"
 )
 
 var specialTexts = []string{"\x1b]0;title\a", "a\r\nb\tc", "\u009b31m", "\u202egnp.exe", "\x7f", "\U000e0001", `'$(echo x)' "a" \ *`, ""}
@@ -28,7 +30,7 @@ func TestOutputHasNoControlCharacters(t *testing.T) {
 
 func TestQuotedWordsAreLiteral(t *testing.T) {
 	for _, text := range specialTexts {
-		output, err := exec.Command("sh", "-c", "printf '[%s]' "+quoteForShell(text)).Output()
+		output, err := exec.Command("sh", "-c", "printf '[%s]' "+shellword.Quote(text)).Output()
 		require.NoError(t, err)
 		require.Equal(t, "["+text+"]", string(output))
 	}

@@ -120,6 +120,8 @@ type CommandExit struct {
 	Outcome CommandOutcome `json:"outcome"`
 	Status  string         `json:"status"`
 	Log     string         `json:"log"` // relative to the output directory
+	// Output is the end of Log, if the process failed.
+	Output string `json:"output,omitempty"`
 }
 
 // PrimaryChange is the start of one primary's term.

@@ -23,6 +23,8 @@ type Fault struct {
 	Kind        string   `json:"kind"`
 	Replicas    []string `json:"replicas,omitempty"`
 	WorkerCount int      `json:"worker_count,omitempty"`
+	// OutageMs is that of the election that the fault caused, if any.
+	OutageMs float64 `json:"outage_ms,omitempty"`
 }
 
 // DescribeTargets names what the fault affected.
@@ -38,7 +40,7 @@ func (f Fault) DescribeTargets() string {
 }
 
 // listFaults returns the faults of the replicas and workerFaults in the order of their start.
-func listFaults(run *history.Run, workerFaults []history.WorkerFault) []Fault {
+func listFaults(run *history.Run, elections electionList, workerFaults []history.WorkerFault) []Fault {
 	faults := []Fault{}
 	slices.SortFunc(workerFaults, func(a, b history.WorkerFault) int {
 		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Duration, b.Duration), cmp.Compare(a.Start, b.Start))
@@ -51,10 +53,14 @@ func listFaults(run *history.Run, workerFaults []history.WorkerFault) []Fault {
 		}
 		faults[len(faults)-1].WorkerCount += next.WorkerCount
 	}
-	for _, fault := range run.Faults {
+	outageByFault := map[*history.Fault]float64{}
+	for _, e := range elections {
+		outageByFault[e.fault] = e.describeElection(run).StepsMs.Outage
+	}
+	for index, fault := range run.Faults {
 		faults = append(faults, Fault{
 			StartMs: run.MeasureElapsedMs(fault.Start), DurationMs: history.ConvertToMs(cmp.Or(fault.Repaired, run.End) - fault.Start),
-			Kind: string(fault.Kind), Replicas: fault.Replicas,
+			Kind: string(fault.Kind), Replicas: fault.Replicas, OutageMs: outageByFault[&run.Faults[index]],
 		})
 	}
 	for _, restart := range run.Restarts {

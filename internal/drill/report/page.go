@@ -24,6 +24,21 @@ type page struct {
 	ElectionRows []electionRow
 }
 
+// GroupViolations returns the violations of each promise, in the order of their first ones.
+func (p page) GroupViolations() (groups [][]checker.Violation) {
+	indexByPromise := map[checker.Promise]int{}
+	for _, violation := range p.Violations {
+		index, exists := indexByPromise[violation.Promise]
+		if !exists {
+			index = len(groups)
+			indexByPromise[violation.Promise] = index
+			groups = append(groups, nil)
+		}
+		groups[index] = append(groups[index], violation)
+	}
+	return groups
+}
+
 // electionRow has the widths of the steps as percentages of the slowest election.
 type electionRow struct {
 	Election

@@ -210,7 +210,8 @@ func TestListsFaultsOfWorkersAndReplicas(t *testing.T) {
 	}
 	r, _ := generateReport(t, run, append(records, history.Record{Kind: history.KindWorkerCrash, Completed: getInstantAtMs(950)}))
 	require.Equal(t, []Fault{
-		{100, 0, "disconnect", nil, 9}, {900, 100, "pause", nil, 2}, {950, 0, "crash", nil, 1}, {3000, 1000, "pause", []string{"a"}, 0}, {4000, 100, "pause", nil, 1},
+		{100, 0, "disconnect", nil, 9, 0}, {900, 100, "pause", nil, 2, 0}, {950, 0, "crash", nil, 1, 0},
+		{3000, 1000, "pause", []string{"a"}, 0, 200}, {4000, 100, "pause", nil, 1, 0},
 	}, r.Faults)
 }
 

@@ -99,7 +99,7 @@ func (r *Report) writeFigures(output io.Writer) {
 	writeLine(r.Mirror.Publications > 0, "mirrors", "%d publications, %d updates after median %s ms, p99 %s ms, max %s ms; %d mixed states",
 		r.Mirror.Publications, updates.Count, formatNumber(updates.P50), formatNumber(updates.P99), formatNumber(updates.Max), r.Mirror.MixedStates)
 	writeLine(r.Resources.ResidentBytes.Peak > 0, "cell", "%s cores; peak replica memory %s MB",
-		formatNumber(r.CellCPUCores), formatNumber(r.Resources.ResidentBytes.Peak/1e6))
+		formatMeasurement(r.CellCPUCores), formatNumber(r.Resources.ResidentBytes.Peak/1e6))
 	writeLine(r.GeneratorCPU.Cores > 0, "generator", "%s cores; the busiest machine's mean %.0f%% and peak %.0f%%",
 		formatNumber(r.GeneratorCPU.Cores), r.GeneratorCPU.MeanPercent, r.GeneratorCPU.PeakPercent)
 	writeLine(r.Resources.StoredBytes.Early > 0, "stored", "%s MB early, %s MB late",
@@ -129,9 +129,7 @@ func (r *Report) writeFailures(output io.Writer) {
 			fmt.Fprintf(output, "%s: expected %s, %s\n", result.Location, result.DescribeCondition(), result.DescribeActual())
 		}
 	}
-	for _, failure := range r.Command.listFailures() {
-		fmt.Fprintln(output, failure)
-	}
+	r.Command.writeFailures(output)
 	for _, reason := range r.Inconclusive {
 		fmt.Fprintf(output, "inconclusive: %s\n", reason)
 	}

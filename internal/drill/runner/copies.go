@@ -17,6 +17,7 @@ import (
 	"github.com/rookline/lockcell/internal/drill/launcher"
 	"github.com/rookline/lockcell/internal/drill/script"
 	"github.com/rookline/lockcell/internal/drill/workload"
+	"github.com/rookline/lockcell/internal/server/localcell"
 )
 
 const (
@@ -109,6 +110,9 @@ func (p *copyPool) superviseCopy(c *commandCopy, process *launcher.Process) {
 	for process != nil {
 		status, err := process.Wait()
 		exit := p.classifyExit(c, status, err)
+		if exit.Outcome == history.CommandFailed {
+			exit.Output = localcell.ReadLogTail(filepath.Join(p.config.OutputDirectory, exit.Log))
+		}
 		p.recorder.recordCommandExit(exit)
 		if exit.Outcome == history.CommandFailed && c.step.IsBackground && c.stopping.Err() == nil {
 			p.abortScript(fmt.Errorf("copy %d of the command exited before join", c.index))
