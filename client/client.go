@@ -33,6 +33,9 @@ type Config struct {
 	Endpoints []string
 	// Credentials enables mutual TLS.
 	Credentials *Credentials
+	// Insecure lets a client without Credentials use replicas that another user of this machine runs. By default it
+	// uses only those of its own user and of root, because any user can listen on the port of a stopped replica.
+	Insecure bool
 	// Name is the default name of the client's sessions, which operators see beside its locks.
 	Name string
 	// FailFast makes New fail once every endpoint has failed, instead of retrying until its context ends.
@@ -104,7 +107,7 @@ func New(ctx context.Context, config Config) (*Client, error) {
 }
 
 func newPoolConfig(config Config) (driver.Config, error) {
-	poolConfig := driver.Config{Dial: config.Dialer, PoolConfig: clientcore.PoolConfig{
+	poolConfig := driver.Config{Dial: config.Dialer, Insecure: config.Insecure, PoolConfig: clientcore.PoolConfig{
 		Endpoints:      slices.Compact(slices.Sorted(slices.Values(config.Endpoints))),
 		DisableHedging: config.DisableHedging,
 	}}

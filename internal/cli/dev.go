@@ -18,6 +18,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rookline/lockcell/internal/base/shellword"
+	"github.com/rookline/lockcell/internal/network/localuser"
 	"github.com/rookline/lockcell/internal/server/localcell"
 )
 
@@ -146,6 +147,9 @@ func runDevCell(ctx context.Context, output *printer, flags devFlags) (err error
 	}
 	if err := flags.recordLayout(); err != nil {
 		return err
+	}
+	if err := localuser.CheckSupport(); err != nil {
+		output.printNote("the replicas run with --insecure, so every user of this machine has access to the cell: %v", err)
 	}
 	startCtx, cancel := context.WithTimeout(ctx, devStartTimeout)
 	defer cancel()

@@ -15,7 +15,7 @@ import (
 // is listed here, and no variable may have two meanings. Every flag of "serve" has one.
 var (
 	// commonVariableFlags have the same meaning in every command that has them.
-	commonVariableFlags = []string{"endpoints", "tls-ca", "tls-cert", "tls-key", "timeout", "json"}
+	commonVariableFlags = []string{"endpoints", "tls-ca", "tls-cert", "tls-key", "insecure", "timeout", "json"}
 
 	variableFlagsByCommand = map[string][]string{
 		"put":            {"lock", "sequencer", "request-id", "if-revision", "if-absent", "if-exists"},

@@ -117,7 +117,7 @@ func describeError(command *cobra.Command, err error) errorReport {
 		report.Code, report.Retryable = code.Name(), code.IsRetryable()
 		report.exitCode, report.Hint = cmp.Or(kind.exitCode, exitFailure), kind.hint
 		if flag := command.Flag("tls-cert"); code == wire.Code_PERMISSION_DENIED && flag != nil && !flag.Changed {
-			report.Hint = "Run the command as the cell's user, or give the cell TLS with 'lockcell cert'."
+			report.Hint = "Run the command as the cell's user, give the cell TLS with 'lockcell cert', or pass --insecure to both."
 		}
 	}
 	if exit, ok := errors.AsType[*exitError](err); ok {

@@ -35,6 +35,8 @@ type commandRunner struct {
 	t *testing.T
 	// flags precede the arguments of every command.
 	flags []string
+	// attributes apply to the processes of start.
+	attributes syscall.SysProcAttr
 }
 
 func startTestCell(t *testing.T, options celltest.Options) (*celltest.Cell, commandRunner) {
@@ -145,7 +147,8 @@ func (r commandRunner) startWithWrapper(wrapper []string, arguments ...string) *
 	process.Stdout, process.Stderr, process.WaitDelay = writer, &process.stderr, time.Second
 	// In the process group of the test, a stopped process would get SIGHUP and SIGCONT from the kernel
 	// when the shell that started the test exits and orphans that group.
-	process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	process.SysProcAttr = &r.attributes
+	process.SysProcAttr.Setpgid = true
 	require.NoError(r.t, process.Start())
 	r.t.Cleanup(func() {
 		_ = process.Wait() // The end of the test has killed it, unless wait was called.

@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"runtime"
 	"slices"
 	"syscall"
@@ -76,14 +77,87 @@ func denyNetlinkSockets(t *testing.T) {
 	}
 }
 
-func TestCellServesWhereTheKernelIdentifiesNoUser(t *testing.T) {
-	cell, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
-	replica := cell.Replicas[0]
-	require.NoError(t, replica.Kill())
-	denyNetlinkSockets(t)
-	server := commandRunner{t: t}.start(replica.Arguments...)
-	runner.putFile("/a", "content", "--timeout="+celltest.Timeout.String())
-	require.Equal(t, "content", cell.FetchPage(replica, "/v1/files/a"))
-	require.NoError(t, server.Process.Signal(syscall.SIGTERM))
-	server.wait().requireExit(exitSuccess, "every local user has access")
+// sandboxes run a command where the kernel cannot tell its user from the others.
+var sandboxes = map[string]func(*testing.T) commandRunner{
+	"without netlink": func(t *testing.T) commandRunner {
+		t.Helper()
+		denyNetlinkSockets(t)
+		return commandRunner{t: t}
+	},
+	"as the overflow user": func(t *testing.T) commandRunner {
+		t.Helper()
+		attributes := syscall.SysProcAttr{
+			Cloneflags:  syscall.CLONE_NEWUSER,
+			UidMappings: []syscall.SysProcIDMap{{ContainerID: 65534, HostID: os.Geteuid(), Size: 1}},
+		}
+		probe := exec.CommandContext(t.Context(), "true")
+		probe.SysProcAttr = &attributes
+		if err := probe.Run(); err != nil {
+			t.Skipf("user namespaces are unavailable: %v", err)
+		}
+		return commandRunner{t: t, attributes: attributes}
+	},
+}
+
+func TestReplicaRequiresInsecureWhereTheKernelIdentifiesNoUser(t *testing.T) {
+	for name, enterSandbox := range sandboxes {
+		t.Run(name, func(t *testing.T) {
+			cell, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
+			replica := cell.Replicas[0]
+			require.NoError(t, replica.Kill())
+			sandbox := enterSandbox(t)
+			sandbox.start(replica.Arguments...).wait().requireExit(exitFailure, "accept that with --insecure")
+
+			server := sandbox.start(append(replica.Arguments, "--insecure")...)
+			runner.putFile("/a", "content", "--timeout="+celltest.Timeout.String())
+			require.NoError(t, server.Process.Signal(syscall.SIGTERM))
+			server.wait().requireExit(exitSuccess, "")
+		})
+	}
+}
+
+func TestDevWorksWhereTheKernelIdentifiesNoUser(t *testing.T) {
+	for name, enterSandbox := range sandboxes {
+		t.Run(name, func(t *testing.T) {
+			sandbox := enterSandbox(t)
+			dev := sandbox.start("dev", "--replicas=1", "--base-port=0", "--json")
+			replicas := parseOutput[map[string][]devReplica](t, dev.readLine())["replicas"]
+			sandbox.start("put", "/a", "--endpoints="+replicas[0].ClientAddress, "/proc/version").wait().requireExit(exitSuccess, "")
+			require.NoError(t, dev.Process.Signal(syscall.SIGTERM))
+			require.Contains(t, dev.wait().stderr, "the replicas run with --insecure")
+		})
+	}
+}
+
+// startCellOfOtherUser starts a cell of one replica that serves every user on clientAddress.
+func startCellOfOtherUser(t *testing.T, clientAddress string) {
+	t.Helper()
+	directory, err := os.MkdirTemp("/dev/shm", "lockcell-test-") //nolint:usetesting // The other user may not search t.TempDir.
+	require.NoError(t, err)
+	require.NoError(t, os.Chmod(directory, 0o777))
+	server := celltest.NewCommandOfOtherUser(t, celltest.GetBinary(t), "serve", "--insecure", "--name=other",
+		"--data-dir="+directory+"/data", "--runtime-dir="+directory,
+		"--peers=other="+reserveAddress(t), "--listen-client="+clientAddress, "--listen-http="+reserveAddress(t))
+	require.NoError(t, server.Start())
+	t.Cleanup(func() {
+		_ = server.Wait() // The end of the test has killed it.
+		require.NoError(t, os.RemoveAll(directory))
+	})
+	commandRunner{t: t}.getOutput("init", "--insecure", "--endpoints="+clientAddress)
+}
+
+func TestClientNeverWritesToTheCellOfAnotherUser(t *testing.T) {
+	celltest.SkipUnlessRoot(t)
+	cell, runner := startTestCell(t, celltest.Options{})
+	stopped := cell.WaitForBackups()[0]
+	require.NoError(t, stopped.Kill())
+	startCellOfOtherUser(t, stopped.ClientAddress)
+
+	for index := range 30 {
+		runner.putFile(fmt.Sprint("/file", index), "content")
+	}
+	other := commandRunner{t: t, flags: []string{"--endpoints=" + stopped.ClientAddress}}
+	require.Empty(t, other.getOutput("ls", "/", "--insecure"))
+	other.runWithInput("content", "put", "/file").requireExit(exitAccessDenied, "belongs to another user (ID 54321)")
+	require.Contains(t, other.getOutput("status"), "healthy")
 }

@@ -31,6 +31,7 @@ func newStatusCommand() *cobra.Command {
 		if err := i.setTimeout(*timeout); err != nil {
 			return err
 		}
+		i.config.Insecure = true // The status of any user's replica may be shown, since the command sends no data.
 		endpoints, err := queryEndpoints(i.ctx, i)
 		if err != nil {
 			return err

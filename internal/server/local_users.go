@@ -1,20 +1,22 @@
 package server
 
 import (
+	"fmt"
 	"net"
 
 	"github.com/rookline/lockcell/internal/network/localuser"
 )
 
 // restrictLocalUsers keeps other users of this machine from every port that has no TLS.
-func (s *server) restrictLocalUsers(ports *listeners) (release func()) {
+func (s *server) restrictLocalUsers(ports *listeners) (release func(), err error) {
 	usesTLS := s.config.Credentials != nil
 	if s.config.Insecure || usesTLS && ports.debug == nil {
-		return func() {}
+		return func() {}, nil
 	}
 	users, err := localuser.NewChecker()
 	if err != nil {
-		s.logger.Warn("the kernel cannot identify the user of a connection, so every local user has access to the ports without TLS", "cause", err)
+		return nil, fmt.Errorf("the kernel cannot identify the user of a connection, so every local user could use the ports without TLS; "+
+			"set up TLS (see `lockcell cert`) and omit --listen-debug, or accept that with --insecure: %w", err)
 	}
 	if ports.debug != nil {
 		ports.debug = users.RestrictListener(ports.debug)
@@ -22,7 +24,7 @@ func (s *server) restrictLocalUsers(ports *listeners) (release func()) {
 	if !usesTLS {
 		s.users = users
 	}
-	return users.Close
+	return users.Close, nil
 }
 
 // checkPeerUser also applies to dialed connections, because any user can listen on the port of a stopped replica.

@@ -77,7 +77,11 @@ func Run(ctx context.Context, config Config) error {
 	s.engineProblem.Store("the replica is starting")
 	s.audit = audit.NewLog(cmp.Or(config.AuditHandlers, audit.ShareHandler(s.logger.Handler())))
 	s.metrics = newMetrics(s)
-	defer s.restrictLocalUsers(ports)()
+	releaseUsers, err := s.restrictLocalUsers(ports)
+	if err != nil {
+		return err
+	}
+	defer releaseUsers()
 	s.startMesh(ports.peer)
 	s.startFrontend()
 	s.logger.Info("serving", "peer_address", ports.peer.Addr().String(), "client_address", ports.client.Addr().String(),

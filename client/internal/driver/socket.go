@@ -13,6 +13,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/core/clientcore"
 	"github.com/rookline/lockcell/internal/network/framing"
+	"github.com/rookline/lockcell/internal/network/localuser"
 	"github.com/rookline/lockcell/internal/network/nonblocking"
 	"github.com/rookline/lockcell/internal/network/pki"
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -91,6 +92,9 @@ func (d *Driver) connect(ctx context.Context, address string) (*socket, *wire.Se
 	hello := &wire.ServerHello{}
 	_ = framing.Write(stream, &wire.ClientHello{ProtocolVersion: wire.ProtocolVersion}) // After an error, the read returns the gateway's reason for closing.
 	err = s.readMessage(hello)
+	if err == nil && hello.Error == nil && d.config.TLS == nil && !d.config.Insecure {
+		err = localuser.CheckServer(plain)
+	}
 	if !stopClosing() {
 		err = ctx.Err()
 	}
@@ -106,6 +110,8 @@ func describeHandshakeError(address string, err error) error {
 	switch {
 	case pki.IsCredentialError(err):
 		return clientcore.RejectionError{Reply: wire.NewError(wire.Code_UNAUTHENTICATED, "TLS handshake with %s: %v", address, err)}
+	case errors.Is(err, localuser.ErrOtherUser):
+		return clientcore.RejectionError{Reply: wire.NewError(wire.Code_PERMISSION_DENIED, "%v", err)}
 	case errors.Is(err, framing.ErrTooLarge):
 		// The first bytes of any text reply, such as "HTTP", are a length above the limit.
 		return fmt.Errorf("%s answered in another protocol, expected the --listen-client address of a replica", address)

@@ -70,7 +70,7 @@ func (p *proxyService) Open(config ProxyConfig, _ *control.Empty) error {
 	// The replica sees only the proxy's user, so the proxy checks users as the replica would.
 	var users *localuser.Checker
 	if IsLoopback(listen.Host) {
-		users, _ = localuser.NewChecker() // The replica logs the same error.
+		users, _ = localuser.NewChecker() // After an error the replica runs with --insecure too.
 	}
 	backendPorts := map[int]int{listen.PeerPort: backend.PeerPort, listen.ClientPort: backend.ClientPort, listen.HTTPPort: backend.HTTPPort}
 	for port, backendPort := range backendPorts {

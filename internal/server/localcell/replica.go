@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/rookline/lockcell/internal/network/localuser"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -25,11 +26,16 @@ type Addresses struct {
 }
 
 // BuildServeArguments returns the command line of a replica. peers holds NAME=HOST:PORT entries.
+// The replica gets --insecure if it could not start on this machine otherwise.
 func BuildServeArguments(name, dataDirectory string, listen Addresses, peers []string) []string {
-	return []string{
+	arguments := []string{
 		"serve", "--name=" + name, "--data-dir=" + dataDirectory, "--peers=" + strings.Join(peers, ","),
 		"--listen-peer=" + listen.PeerAddress, "--listen-client=" + listen.ClientAddress, "--listen-http=" + listen.HTTPAddress,
 	}
+	if localuser.CheckSupport() != nil {
+		arguments = append(arguments, "--insecure")
+	}
+	return arguments
 }
 
 // Replica is one replica of a local cell, running or not. Its methods are safe for concurrent use,

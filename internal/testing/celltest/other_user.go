@@ -23,16 +23,24 @@ func SkipUnlessRoot(t *testing.T) {
 	}
 }
 
-// RunAsOtherUser returns the combined output and the exit code of program.
-func RunAsOtherUser(t *testing.T, input []byte, program string, arguments ...string) (string, int) {
+// NewCommandOfOtherUser returns a command that runs program as user 54321.
+func NewCommandOfOtherUser(t *testing.T, program string, arguments ...string) *exec.Cmd {
 	t.Helper()
 	const otherUserID = 54321
 	executable, err := os.Open(program) // The other user may not search its directory.
 	require.NoError(t, err)
-	defer executable.Close()
+	t.Cleanup(func() { _ = executable.Close() })
 	command := exec.CommandContext(NewContext(t), "/proc/self/fd/3", arguments...)
-	command.Dir, command.Env, command.Stdin, command.ExtraFiles = "/", []string{"PATH=/usr/bin:/bin"}, bytes.NewReader(input), []*os.File{executable}
+	command.Dir, command.Env, command.ExtraFiles = "/", []string{"PATH=/usr/bin:/bin"}, []*os.File{executable}
 	command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: otherUserID, Gid: otherUserID}}
+	return command
+}
+
+// RunAsOtherUser returns the combined output and the exit code of program.
+func RunAsOtherUser(t *testing.T, input []byte, program string, arguments ...string) (string, int) {
+	t.Helper()
+	command := NewCommandOfOtherUser(t, program, arguments...)
+	command.Stdin = bytes.NewReader(input)
 	output, err := command.CombinedOutput()
 	require.NotNil(t, command.ProcessState, "%v", err)
 	return string(output), command.ProcessState.ExitCode()

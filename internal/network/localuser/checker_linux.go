@@ -1,15 +1,13 @@
-// Package localuser restricts loopback TCP connections to this process's user and root, as the mode of a
-// Unix socket would. It asks the kernel who owns the other end of a connection.
 package localuser
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
 	"sync"
 
-	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
 )
 
@@ -17,24 +15,44 @@ const rootUserID = 0
 
 // Checker checks the users of connections. It is safe for concurrent use. A nil Checker permits every user.
 type Checker struct {
-	diagnostics *netlink.Conn
-	ownUserID   uint32
+	ownUserID uint32
+	// mutex pairs each query on diagnostics, a sock_diag socket, with its reply.
+	mutex       sync.Mutex
+	diagnostics *os.File
 }
 
-// NewChecker returns nil and an error if the kernel cannot identify the user of a connection, as in a
+// NewChecker returns nil and an error if the kernel cannot tell other users from the permitted ones, as in a
 // sandbox without sock_diag(7).
 func NewChecker() (*Checker, error) {
-	diagnostics, err := netlink.Dial(unix.NETLINK_SOCK_DIAG, nil)
+	c, err := openChecker()
 	if err != nil {
-		return nil, fmt.Errorf("open a sock_diag socket: %w", err)
+		return nil, err
 	}
-	c := &Checker{diagnostics: diagnostics, ownUserID: uint32(os.Geteuid())}
 	// A kernel without TCP diagnostics answers as for a closed socket, so only a known connection tells.
-	if err := c.checkOwnConnection(); err != nil {
+	if err := errors.Join(c.checkUserNamespace(), c.checkOwnConnection()); err != nil {
 		c.Close()
 		return nil, err
 	}
 	return c, nil
+}
+
+// CheckSupport returns the error that NewChecker would return.
+func CheckSupport() error {
+	checker, err := NewChecker()
+	checker.Close()
+	return err
+}
+
+func openChecker() (*Checker, error) {
+	descriptor, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG)
+	if err != nil {
+		return nil, fmt.Errorf("open a sock_diag socket: %w", err)
+	}
+	return &Checker{diagnostics: os.NewFile(uintptr(descriptor), "sock_diag"), ownUserID: uint32(os.Geteuid())}, nil
+}
+
+func (c *Checker) isPermitted(userID uint32) bool {
+	return userID == c.ownUserID || userID == rootUserID
 }
 
 func (c *Checker) checkOwnConnection() error {
@@ -67,7 +85,7 @@ func (c *Checker) CheckPeer(socket net.Conn) error {
 	switch userID, err := c.findSocketOwner(socket.RemoteAddr(), socket.LocalAddr()); {
 	case err != nil:
 		return fmt.Errorf("identify the user at %s: %w", socket.RemoteAddr(), err)
-	case userID != c.ownUserID && userID != rootUserID:
+	case !c.isPermitted(userID):
 		return fmt.Errorf("user ID %d has no access: without TLS or --insecure, a replica accepts only its own user (ID %d) and root",
 			userID, c.ownUserID)
 	}
