@@ -819,6 +819,48 @@ paths:
         4XX: { $ref: "#/components/responses/Error" }
         5XX: { $ref: "#/components/responses/Error" }
 
+  /v1/quotas:
+    get:
+      operationId: listQuotas
+      summary: List the quotas of subtrees and principals, with their use
+      responses:
+        "200":
+          description: The quotas that the caller may see. A limit of 0 does not apply.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/QuotaList" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+    patch:
+      operationId: setQuota
+      summary: Change the quota of a subtree or a principal
+      description: An absent limit keeps its value, and 0 removes it. It needs the admin permission on /.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/RequestId"
+        - $ref: "#/components/parameters/SessionSecret"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                path: { type: string }
+                principal: { type: string }
+                max_stored_bytes: { type: integer, format: int64, description: Only with path. }
+                max_sessions: { type: integer, format: int64, description: Only with principal. }
+                max_lock_claims: { type: integer, format: int64, description: Only with principal. }
+      responses:
+        "200":
+          description: The revision of the cell.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Revision" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
   /v1/traffic:
     get:
       operationId: getTraffic
@@ -1435,6 +1477,9 @@ components:
         held_locks: { type: array, items: { type: string } }
         awaited_locks: { type: array, items: { type: string } }
         ephemeral_files: { type: array, items: { type: string } }
+        # Each of those lists has at most 1,000 paths.
+        awaited_lock_count: { type: integer }
+        ephemeral_file_count: { type: integer }
 
     SessionList:
       type: object
@@ -1610,6 +1655,35 @@ components:
         max_sessions: { type: integer, format: int64 }
         max_lock_claims: { type: integer, format: int64 }
         result_retention_seconds: { type: integer, format: int64 }
+
+    QuotaList:
+      type: object
+      additionalProperties: false
+      required: [paths, principals]
+      properties:
+        paths: { type: array, items: { $ref: "#/components/schemas/PathQuota" } }
+        principals: { type: array, items: { $ref: "#/components/schemas/PrincipalQuota" } }
+
+    PathQuota:
+      type: object
+      additionalProperties: false
+      required: [path, max_stored_bytes, stored_bytes, counting]
+      properties:
+        path: { type: string }
+        max_stored_bytes: { type: integer, format: int64 }
+        stored_bytes: { type: integer, format: int64 }
+        counting: { type: boolean, description: stored_bytes does not yet include all files that preceded the quota. }
+
+    PrincipalQuota:
+      type: object
+      additionalProperties: false
+      required: [principal, max_sessions, max_lock_claims, session_count, lock_claim_count]
+      properties:
+        principal: { type: string }
+        max_sessions: { type: integer, format: int64 }
+        max_lock_claims: { type: integer, format: int64 }
+        session_count: { type: integer, format: int64 }
+        lock_claim_count: { type: integer, format: int64 }
 
     Traffic:
       type: object

@@ -43,8 +43,9 @@ type SessionInfo struct {
 	IsRevoked     bool
 	CreatedAt     time.Time
 	HeldLockCount int
-	// Only GetSession sets these lists of paths, each truncated to 1,000.
+	// Only GetSession sets these lists of paths, each truncated to 1,000, and the last two counts.
 	HeldLocks, AwaitedLocks, EphemeralFiles []string
+	AwaitedLockCount, EphemeralFileCount    int
 }
 
 // CheckSequencer returns nil if sequencer is a current grant of the lock, else [ErrStaleSequencer].
@@ -141,16 +142,18 @@ func convertLockClaim(claim *wire.LockClaim) LockClaim {
 
 func convertSessionInfo(session *wire.SessionInfo) SessionInfo {
 	return SessionInfo{
-		ID:             SessionID(session.GetId()),
-		Name:           session.GetName(),
-		Principal:      session.GetPrincipal(),
-		Lease:          time.Duration(session.GetLeaseMs()) * time.Millisecond,
-		Remaining:      time.Duration(session.GetRemainingMs()) * time.Millisecond,
-		IsRevoked:      session.GetRevoked(),
-		CreatedAt:      convertUnixMicroseconds(session.GetCreatedAtUnixUs()),
-		HeldLockCount:  int(session.GetHeldLockCount()),
-		HeldLocks:      session.GetHeldLocks(),
-		AwaitedLocks:   session.GetAwaitedLocks(),
-		EphemeralFiles: session.GetEphemeralFiles(),
+		ID:                 SessionID(session.GetId()),
+		Name:               session.GetName(),
+		Principal:          session.GetPrincipal(),
+		Lease:              time.Duration(session.GetLeaseMs()) * time.Millisecond,
+		Remaining:          time.Duration(session.GetRemainingMs()) * time.Millisecond,
+		IsRevoked:          session.GetRevoked(),
+		CreatedAt:          convertUnixMicroseconds(session.GetCreatedAtUnixUs()),
+		HeldLockCount:      int(session.GetHeldLockCount()),
+		HeldLocks:          session.GetHeldLocks(),
+		AwaitedLocks:       session.GetAwaitedLocks(),
+		EphemeralFiles:     session.GetEphemeralFiles(),
+		AwaitedLockCount:   int(session.GetAwaitedLockCount()),
+		EphemeralFileCount: int(session.GetEphemeralFileCount()),
 	}
 }

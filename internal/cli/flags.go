@@ -47,6 +47,21 @@ func (f *positiveFlag) Set(text string) error {
 	return nil
 }
 
+// decimalFlag is an unsigned integer. pflag's own would read "010" as 8.
+type decimalFlag uint64
+
+func (f *decimalFlag) Type() string   { return "uint" }
+func (f *decimalFlag) String() string { return strconv.FormatUint(uint64(*f), 10) }
+
+func (f *decimalFlag) Set(text string) error {
+	value, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return errors.New("expected an unsigned decimal integer")
+	}
+	*f = decimalFlag(value)
+	return nil
+}
+
 // nonEmptyFlag is a string for which "" means that the flag is absent.
 type nonEmptyFlag string
 

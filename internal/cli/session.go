@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -61,14 +62,17 @@ func printSession(p *printer, session apijson.Session) {
 	p.printRow("lease:", time.Duration(session.LeaseMs)*time.Millisecond)
 	p.printRow("remaining:", formatRemainingLease(session.SessionSummary))
 	p.printRow("held locks:", session.HeldLockCount)
-	for _, path := range session.HeldLocks {
-		p.printRow("holds:", path)
+	printSessionPaths(p, "holds:", session.HeldLocks, session.HeldLockCount)
+	printSessionPaths(p, "awaits:", session.AwaitedLocks, session.AwaitedLockCount)
+	printSessionPaths(p, "ephemeral file:", session.EphemeralFiles, session.EphemeralFileCount)
+}
+
+func printSessionPaths(p *printer, label string, paths []string, totalCount uint32) {
+	for _, path := range paths {
+		p.printRow(label, path)
 	}
-	for _, path := range session.AwaitedLocks {
-		p.printRow("awaits:", path)
-	}
-	for _, path := range session.EphemeralFiles {
-		p.printRow("ephemeral file:", path)
+	if omittedCount := int(totalCount) - len(paths); omittedCount > 0 {
+		p.printRow(label, fmt.Sprintf("(%d more are not listed)", omittedCount))
 	}
 }
 

@@ -62,6 +62,8 @@ func (m *Machine) execute(request *wire.Request, caller *wire.Caller) *wire.Erro
 		return m.revokeSession(operation.RevokeSession.SessionId)
 	case *wire.Request_SetAcl:
 		return m.setACLRule(operation.SetAcl.Rule)
+	case *wire.Request_SetQuota:
+		return m.setQuota(operation.SetQuota)
 	case *wire.Request_SetLimits:
 		m.setLimits(operation.SetLimits.Limits)
 		return nil

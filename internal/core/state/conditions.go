@@ -55,6 +55,7 @@ func (m *Machine) AddConditions(status *wire.ReplicaStatus) {
 	} {
 		use.addCondition(status)
 	}
+	m.addScopedQuotaCondition(status)
 	m.addGroupConditions(status)
 }
 

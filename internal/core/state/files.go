@@ -130,6 +130,9 @@ func (m *Machine) checkOperations(operations []*wire.FileOperation, replaced []f
 			}
 		}
 	}
+	if err := m.checkPathQuotas(operations, replaced); err != nil {
+		return err
+	}
 	if addedBytes <= freedBytes {
 		return nil
 	}
@@ -169,6 +172,7 @@ func (m *Machine) putFile(operation *wire.FileOperation, replaced fileInfo) file
 		m.header.FileCount++
 	}
 	m.header.StoredBytes += getChargedFileBytes(path, info.size)
+	m.chargePathQuotas(path, replaced, info)
 
 	m.key, m.value = buildPathKey(m.key, kindFileInfo, path), info.appendTo(m.value[:0])
 	m.appendRecordChecksum()
@@ -183,6 +187,7 @@ func (m *Machine) deleteFile(path string, info fileInfo, cause wire.Event_Cause)
 	m.emitFileEvent(wire.Event_FILE_DELETED, path, cause)
 	m.header.StoredBytes -= getChargedFileBytes(path, info.size)
 	m.header.FileCount--
+	m.chargePathQuotas(path, info, fileInfo{})
 	m.key = buildPathKey(m.key, kindFileInfo, path)
 	m.writes.delete(m.key)
 	m.key[0] = kindFileContent

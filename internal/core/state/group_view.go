@@ -150,7 +150,7 @@ func (m *Machine) fillGroupView(g *group, view *GroupView) {
 		}
 		view.Workers = append(view.Workers, WorkerView{
 			SessionID: w.sessionID, Name: w.name, Weight: int(w.weight), JoinedAt: w.joinedAt, Lease: s.getLease(), LeaseRemaining: remaining,
-			ClaimCount: int(w.claimCount), FreeClaimCount: int(m.bounds.maxClaimsPerSession) - int(s.claimCount),
+			ClaimCount: int(w.claimCount), FreeClaimCount: m.getFreeClaimCount(s),
 			IsLeaving: w.isLeaving, IsCordoned: isCordoned(w), IsFailing: h.LeaseClock < w.failingUntil,
 		})
 	}

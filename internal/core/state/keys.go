@@ -22,6 +22,7 @@ const (
 	kindLock          = 'l' // path 0 position: a claim, or with position 0 the lock-delay
 	kindHeader        = 'm'
 	kindGroup         = 'n' // path 0 tag: see group_records.go
+	kindQuota         = 'o' // path 0 principal, of which one is empty; from format 4 on
 	kindResultRun     = 'p' // end index: the head of a run that was split from the queue of caller results
 	kindResultQueue   = 'q' // queue, index: when a retained result expires
 	kindSessionResult = 'r' // session ID, slot

@@ -84,6 +84,7 @@ func (m *Machine) deleteClaim(r reference, cause wire.Event_Cause) {
 	}
 	m.key = buildLockKey(m.key, m.locks.getPath(c.lock), c.position)
 	m.writes.remove(m.key, c.hash)
+	m.chargePrincipalClaims(m.sessions.get(c.session), -1)
 	m.locks.removeClaim(r, m.sessions.get(c.session))
 	m.header.ClaimCount--
 }

@@ -31,7 +31,8 @@ func (m *Machine) acquireLock(request *wire.Acquire, id *wire.RequestId, caller 
 
 func (m *Machine) checkClaimQuota(owner *session) *wire.Error {
 	return cmp.Or(checkQuota("max_lock_claims", m.header.ClaimCount+1, m.header.Limits.MaxLockClaims),
-		checkQuota("the limit of locks per session", uint64(owner.claimCount)+1, uint64(m.bounds.maxClaimsPerSession)))
+		checkQuota("the limit of locks per session", uint64(owner.claimCount)+1, uint64(m.bounds.maxClaimsPerSession)),
+		m.checkPrincipalClaimQuota(owner))
 }
 
 // addClaim grants a lock to a session that has no claim on it, or else queues the session. lockReference may be none.
@@ -42,6 +43,7 @@ func (m *Machine) addClaim(lockReference, sessionReference reference, request *w
 	}
 	h.LockSerial++
 	h.ClaimCount++
+	m.chargePrincipalClaims(owner, 1)
 	c := m.locks.appendWaiter(claim{
 		claimFields: claimFields{
 			requestHash: requestHash, sinceUnixUs: m.timeUnixUs, lockDelayMs: request.LockDelayMs, mode: request.Mode,

@@ -70,12 +70,13 @@ type Machine struct {
 	changes     changeIndex
 	pinnedViews pinnedViews
 
-	// mutex guards header, sessions, locks and groups. Apply holds it for one entry at a time.
+	// mutex guards header, sessions, locks, groups and quotas. Apply holds it for one entry at a time.
 	mutex    sync.RWMutex
 	header   header
 	sessions sessionTable
 	locks    lockTable
 	groups   groupTable
+	quotas   quotaTable
 
 	// The remaining fields belong to the goroutine that calls Apply.
 	metadata   []byte

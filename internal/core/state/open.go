@@ -70,6 +70,9 @@ func (m *Machine) loadRecords() error {
 	}); err != nil {
 		return err
 	}
+	if err := l.loadQuotas(); err != nil {
+		return err
+	}
 	return l.loadGroups()
 }
 

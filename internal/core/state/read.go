@@ -55,7 +55,7 @@ func (m *Machine) read(r *wire.Request, caller *wire.Caller, holdsMutex bool) *w
 func readsLoadedRecords(r *wire.Request) bool {
 	switch r.GetOperation().(type) {
 	case *wire.Request_CheckSequencer, *wire.Request_GetLock, *wire.Request_WaitLock, *wire.Request_ListLocks,
-		*wire.Request_GetSession, *wire.Request_ListSessions, *wire.Request_ListAcls,
+		*wire.Request_GetSession, *wire.Request_ListSessions, *wire.Request_ListAcls, *wire.Request_ListQuotas,
 		*wire.Request_ListGroups, *wire.Request_GetGroup, *wire.Request_ListShards, *wire.Request_GetWorkerShards:
 		return true
 	default:
@@ -86,6 +86,8 @@ func (m *Machine) dispatchRead(r *wire.Request, caller *wire.Caller, holdsMutex 
 		return m.getSession(operation.GetSession.SessionId, caller)
 	case *wire.Request_ListAcls:
 		return &wire.Response{Revision: m.Position().Revision, Result: &wire.Response_Acls{Acls: m.acl.Load().listRules(caller)}}, nil
+	case *wire.Request_ListQuotas:
+		return m.listQuotas(caller), nil
 	case *wire.Request_GetUsage:
 		h := &m.committed.Load().header
 		return &wire.Response{Revision: h.Revision, Result: &wire.Response_Usage{Usage: h.getUsage()}}, nil

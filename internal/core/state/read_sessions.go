@@ -42,6 +42,7 @@ func (m *Machine) describeSessionWithLocks(id uint64, viewer *wire.Caller) *wire
 		return &wire.Response{Revision: m.header.Revision, Error: err}
 	}
 	info := m.describeSession(s)
+	info.AwaitedLockCount, info.EphemeralFileCount = s.claimCount-s.heldCount, uint32(s.ephemeralFileCount)
 	for _, owned := range m.appendClaimsInOrder(nil, s) {
 		c, paths := m.locks.claims.get(owned), &info.HeldLocks
 		if c.sequencer == 0 {

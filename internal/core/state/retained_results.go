@@ -74,6 +74,8 @@ func (m *Machine) retainResult(id *wire.RequestId, caller *wire.Caller, result s
 
 	now := m.header.LeaseClock
 	isOverQuota := m.header.StoredBytes > m.header.Limits.MaxStoredBytes || m.diskPressure != wire.DiskPressure_DISK_PRESSURE_NONE
+	// The refusals of a client at its own quota must not fill that of the cell.
+	isOverQuota = isOverQuota || result.code == wire.Code_QUOTA_EXCEEDED && m.quotas.getCount() > 0
 	switch {
 	case id.Key == "":
 		m.enqueueResult(gatewayQueue, m.key, time.Duration(id.ExpiresAtNs), 0)

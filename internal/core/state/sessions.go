@@ -171,6 +171,9 @@ func (m *Machine) createSession(request *wire.CreateSession, caller *wire.Caller
 	if err := checkQuota("max_sessions", h.SessionCount+1, h.Limits.MaxSessions); err != nil {
 		return err
 	}
+	if err := m.checkPrincipalSessionQuota(caller.GetPrincipal()); err != nil {
+		return err
+	}
 	h.SessionID++
 	h.SessionCount++
 	h.LongestLease = max(h.LongestLease, lease)

@@ -57,6 +57,9 @@ func (m *Machine) performDueWork(commandCount int, hasSlice bool) {
 	m.performSteps(budget, hasSlice, m.findDueLock, m.endLockDelay, func(r reference) int { return int(m.locks.get(r).waiterCount) })
 	// A command retains at most two results, so removal keeps up with any load.
 	m.expireResultRuns(m.expireQueuedResults(budget/changeWork + commandCount + 1))
+	if hasSlice {
+		m.continueCountingFiles()
+	}
 }
 
 // performSteps lets its last step exceed budget, so an entry without a slice begins no large step.
@@ -73,5 +76,5 @@ func (m *Machine) performSteps(budget int, hasSlice bool, findDue func() referen
 }
 
 func (m *Machine) hasDueWork() bool {
-	return m.findRemovableSession() != none || m.findDueLock() != none || m.hasDueRetainedResult()
+	return m.findRemovableSession() != none || m.findDueLock() != none || m.hasDueRetainedResult() || len(m.quotas.counting) > 0
 }

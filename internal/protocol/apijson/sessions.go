@@ -31,19 +31,23 @@ func newSessionSummary(session *wire.SessionInfo) SessionSummary {
 // Session is a session with the first page of the paths that it holds, awaits and owns.
 type Session struct {
 	SessionSummary
-	HeldLocks      []string `json:"held_locks"`
-	AwaitedLocks   []string `json:"awaited_locks"`
-	EphemeralFiles []string `json:"ephemeral_files"`
+	HeldLocks          []string `json:"held_locks"`
+	AwaitedLocks       []string `json:"awaited_locks"`
+	EphemeralFiles     []string `json:"ephemeral_files"`
+	AwaitedLockCount   uint32   `json:"awaited_lock_count"`
+	EphemeralFileCount uint32   `json:"ephemeral_file_count"`
 }
 
 // NewSession converts the response to GetSession.
 func NewSession(response *wire.Response) Session {
 	session := response.GetSession()
 	return Session{
-		SessionSummary: newSessionSummary(session),
-		HeldLocks:      append([]string{}, session.GetHeldLocks()...),
-		AwaitedLocks:   append([]string{}, session.GetAwaitedLocks()...),
-		EphemeralFiles: append([]string{}, session.GetEphemeralFiles()...),
+		SessionSummary:     newSessionSummary(session),
+		HeldLocks:          append([]string{}, session.GetHeldLocks()...),
+		AwaitedLocks:       append([]string{}, session.GetAwaitedLocks()...),
+		EphemeralFiles:     append([]string{}, session.GetEphemeralFiles()...),
+		AwaitedLockCount:   session.GetAwaitedLockCount(),
+		EphemeralFileCount: session.GetEphemeralFileCount(),
 	}
 }
 

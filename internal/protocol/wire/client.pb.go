@@ -585,7 +585,7 @@ func (x Administer_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Administer_Action.Descriptor instead.
 func (Administer_Action) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{85, 0}
+	return file_client_proto_rawDescGZIP(), []int{89, 0}
 }
 
 type ClientHello struct {
@@ -895,6 +895,7 @@ type Request struct {
 	//	*Request_ReleaseShards
 	//	*Request_ReportShardFailure
 	//	*Request_AssignShards
+	//	*Request_SetQuota
 	//	*Request_GetFile
 	//	*Request_ListDirectory
 	//	*Request_GetLock
@@ -911,6 +912,7 @@ type Request struct {
 	//	*Request_GetGroup
 	//	*Request_ListShards
 	//	*Request_GetWorkerShards
+	//	*Request_ListQuotas
 	//	*Request_WaitLock
 	//	*Request_Watch
 	//	*Request_Ping
@@ -1129,6 +1131,15 @@ func (x *Request) GetAssignShards() *AssignShards {
 	return nil
 }
 
+func (x *Request) GetSetQuota() *SetQuota {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_SetQuota); ok {
+			return x.SetQuota
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetGetFile() *GetFile {
 	if x != nil {
 		if x, ok := x.Operation.(*Request_GetFile); ok {
@@ -1268,6 +1279,15 @@ func (x *Request) GetGetWorkerShards() *GetWorkerShards {
 	if x != nil {
 		if x, ok := x.Operation.(*Request_GetWorkerShards); ok {
 			return x.GetWorkerShards
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetListQuotas() *ListQuotas {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_ListQuotas); ok {
+			return x.ListQuotas
 		}
 	}
 	return nil
@@ -1441,6 +1461,10 @@ type Request_AssignShards struct {
 	AssignShards *AssignShards `protobuf:"bytes,65,opt,name=assign_shards,json=assignShards,proto3,oneof"`
 }
 
+type Request_SetQuota struct {
+	SetQuota *SetQuota `protobuf:"bytes,67,opt,name=set_quota,json=setQuota,proto3,oneof"`
+}
+
 type Request_GetFile struct {
 	// Linearizable reads.
 	GetFile *GetFile `protobuf:"bytes,10,opt,name=get_file,json=getFile,proto3,oneof"`
@@ -1504,6 +1528,10 @@ type Request_ListShards struct {
 
 type Request_GetWorkerShards struct {
 	GetWorkerShards *GetWorkerShards `protobuf:"bytes,73,opt,name=get_worker_shards,json=getWorkerShards,proto3,oneof"`
+}
+
+type Request_ListQuotas struct {
+	ListQuotas *ListQuotas `protobuf:"bytes,68,opt,name=list_quotas,json=listQuotas,proto3,oneof"`
 }
 
 type Request_WaitLock struct {
@@ -1585,6 +1613,8 @@ func (*Request_ReportShardFailure) isRequest_Operation() {}
 
 func (*Request_AssignShards) isRequest_Operation() {}
 
+func (*Request_SetQuota) isRequest_Operation() {}
+
 func (*Request_GetFile) isRequest_Operation() {}
 
 func (*Request_ListDirectory) isRequest_Operation() {}
@@ -1616,6 +1646,8 @@ func (*Request_GetGroup) isRequest_Operation() {}
 func (*Request_ListShards) isRequest_Operation() {}
 
 func (*Request_GetWorkerShards) isRequest_Operation() {}
+
+func (*Request_ListQuotas) isRequest_Operation() {}
 
 func (*Request_WaitLock) isRequest_Operation() {}
 
@@ -1769,6 +1801,7 @@ type Response struct {
 	//	*Response_Shards
 	//	*Response_WorkerShards
 	//	*Response_Traffic
+	//	*Response_Quotas
 	Result        isResponse_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2060,6 +2093,15 @@ func (x *Response) GetTraffic() *Traffic {
 	return nil
 }
 
+func (x *Response) GetQuotas() *QuotaList {
+	if x != nil {
+		if x, ok := x.Result.(*Response_Quotas); ok {
+			return x.Quotas
+		}
+	}
+	return nil
+}
+
 type isResponse_Result interface {
 	isResponse_Result()
 }
@@ -2156,6 +2198,10 @@ type Response_Traffic struct {
 	Traffic *Traffic `protobuf:"bytes,60,opt,name=traffic,proto3,oneof"`
 }
 
+type Response_Quotas struct {
+	Quotas *QuotaList `protobuf:"bytes,61,opt,name=quotas,proto3,oneof"`
+}
+
 func (*Response_Transaction) isResponse_Result() {}
 
 func (*Response_Acquire) isResponse_Result() {}
@@ -2201,6 +2247,8 @@ func (*Response_Shards) isResponse_Result() {}
 func (*Response_WorkerShards) isResponse_Result() {}
 
 func (*Response_Traffic) isResponse_Result() {}
+
+func (*Response_Quotas) isResponse_Result() {}
 
 type Error struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -3592,11 +3640,13 @@ type SessionInfo struct {
 	CreatedAtUnixUs int64                  `protobuf:"varint,7,opt,name=created_at_unix_us,json=createdAtUnixUs,proto3" json:"created_at_unix_us,omitempty"`
 	HeldLockCount   uint32                 `protobuf:"varint,8,opt,name=held_lock_count,json=heldLockCount,proto3" json:"held_lock_count,omitempty"`
 	// GetSession only; each list is truncated to one page.
-	HeldLocks      []string `protobuf:"bytes,9,rep,name=held_locks,json=heldLocks,proto3" json:"held_locks,omitempty"`
-	AwaitedLocks   []string `protobuf:"bytes,10,rep,name=awaited_locks,json=awaitedLocks,proto3" json:"awaited_locks,omitempty"`
-	EphemeralFiles []string `protobuf:"bytes,11,rep,name=ephemeral_files,json=ephemeralFiles,proto3" json:"ephemeral_files,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	HeldLocks          []string `protobuf:"bytes,9,rep,name=held_locks,json=heldLocks,proto3" json:"held_locks,omitempty"`
+	AwaitedLocks       []string `protobuf:"bytes,10,rep,name=awaited_locks,json=awaitedLocks,proto3" json:"awaited_locks,omitempty"`
+	EphemeralFiles     []string `protobuf:"bytes,11,rep,name=ephemeral_files,json=ephemeralFiles,proto3" json:"ephemeral_files,omitempty"`
+	AwaitedLockCount   uint32   `protobuf:"varint,60,opt,name=awaited_lock_count,json=awaitedLockCount,proto3" json:"awaited_lock_count,omitempty"`
+	EphemeralFileCount uint32   `protobuf:"varint,61,opt,name=ephemeral_file_count,json=ephemeralFileCount,proto3" json:"ephemeral_file_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SessionInfo) Reset() {
@@ -3704,6 +3754,20 @@ func (x *SessionInfo) GetEphemeralFiles() []string {
 		return x.EphemeralFiles
 	}
 	return nil
+}
+
+func (x *SessionInfo) GetAwaitedLockCount() uint32 {
+	if x != nil {
+		return x.AwaitedLockCount
+	}
+	return 0
+}
+
+func (x *SessionInfo) GetEphemeralFileCount() uint32 {
+	if x != nil {
+		return x.EphemeralFileCount
+	}
+	return 0
 }
 
 type SessionList struct {
@@ -6864,6 +6928,276 @@ func (x *SetLimits) GetLimits() *Limits {
 	return nil
 }
 
+// SetQuota changes the quota of either a subtree or a principal, which applies in addition to Limits. An unset limit
+// keeps its value, and 0 removes it. A cell has at most 1,000 quotas. It needs the admin permission on "/".
+type SetQuota struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Path           string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Principal      string                 `protobuf:"bytes,2,opt,name=principal,proto3" json:"principal,omitempty"`
+	MaxStoredBytes *uint64                `protobuf:"varint,3,opt,name=max_stored_bytes,json=maxStoredBytes,proto3,oneof" json:"max_stored_bytes,omitempty"` // with path: of the file at path and all below it
+	MaxSessions    *uint64                `protobuf:"varint,4,opt,name=max_sessions,json=maxSessions,proto3,oneof" json:"max_sessions,omitempty"`            // with principal
+	MaxLockClaims  *uint64                `protobuf:"varint,5,opt,name=max_lock_claims,json=maxLockClaims,proto3,oneof" json:"max_lock_claims,omitempty"`    // with principal
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *SetQuota) Reset() {
+	*x = SetQuota{}
+	mi := &file_client_proto_msgTypes[80]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetQuota) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetQuota) ProtoMessage() {}
+
+func (x *SetQuota) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[80]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetQuota.ProtoReflect.Descriptor instead.
+func (*SetQuota) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{80}
+}
+
+func (x *SetQuota) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *SetQuota) GetPrincipal() string {
+	if x != nil {
+		return x.Principal
+	}
+	return ""
+}
+
+func (x *SetQuota) GetMaxStoredBytes() uint64 {
+	if x != nil && x.MaxStoredBytes != nil {
+		return *x.MaxStoredBytes
+	}
+	return 0
+}
+
+func (x *SetQuota) GetMaxSessions() uint64 {
+	if x != nil && x.MaxSessions != nil {
+		return *x.MaxSessions
+	}
+	return 0
+}
+
+func (x *SetQuota) GetMaxLockClaims() uint64 {
+	if x != nil && x.MaxLockClaims != nil {
+		return *x.MaxLockClaims
+	}
+	return 0
+}
+
+// ListQuotas returns all quotas to an administrator. Others get their own, and those of the paths that they may
+// read or write.
+type ListQuotas struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListQuotas) Reset() {
+	*x = ListQuotas{}
+	mi := &file_client_proto_msgTypes[81]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListQuotas) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListQuotas) ProtoMessage() {}
+
+func (x *ListQuotas) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[81]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListQuotas.ProtoReflect.Descriptor instead.
+func (*ListQuotas) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{81}
+}
+
+type QuotaList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Quotas        []*Quota               `protobuf:"bytes,1,rep,name=quotas,proto3" json:"quotas,omitempty"` // in order of principal and path
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuotaList) Reset() {
+	*x = QuotaList{}
+	mi := &file_client_proto_msgTypes[82]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuotaList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuotaList) ProtoMessage() {}
+
+func (x *QuotaList) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[82]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuotaList.ProtoReflect.Descriptor instead.
+func (*QuotaList) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{82}
+}
+
+func (x *QuotaList) GetQuotas() []*Quota {
+	if x != nil {
+		return x.Quotas
+	}
+	return nil
+}
+
+// Quota has a path or a principal. A limit of 0 does not apply.
+type Quota struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Path           string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Principal      string                 `protobuf:"bytes,2,opt,name=principal,proto3" json:"principal,omitempty"`
+	MaxStoredBytes uint64                 `protobuf:"varint,3,opt,name=max_stored_bytes,json=maxStoredBytes,proto3" json:"max_stored_bytes,omitempty"`
+	MaxSessions    uint64                 `protobuf:"varint,4,opt,name=max_sessions,json=maxSessions,proto3" json:"max_sessions,omitempty"`
+	MaxLockClaims  uint64                 `protobuf:"varint,5,opt,name=max_lock_claims,json=maxLockClaims,proto3" json:"max_lock_claims,omitempty"`
+	StoredBytes    uint64                 `protobuf:"varint,6,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	SessionCount   uint64                 `protobuf:"varint,7,opt,name=session_count,json=sessionCount,proto3" json:"session_count,omitempty"`
+	LockClaimCount uint64                 `protobuf:"varint,8,opt,name=lock_claim_count,json=lockClaimCount,proto3" json:"lock_claim_count,omitempty"`
+	// stored_bytes does not yet include all files that preceded the quota.
+	Counting      bool `protobuf:"varint,9,opt,name=counting,proto3" json:"counting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Quota) Reset() {
+	*x = Quota{}
+	mi := &file_client_proto_msgTypes[83]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Quota) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Quota) ProtoMessage() {}
+
+func (x *Quota) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[83]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Quota.ProtoReflect.Descriptor instead.
+func (*Quota) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{83}
+}
+
+func (x *Quota) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *Quota) GetPrincipal() string {
+	if x != nil {
+		return x.Principal
+	}
+	return ""
+}
+
+func (x *Quota) GetMaxStoredBytes() uint64 {
+	if x != nil {
+		return x.MaxStoredBytes
+	}
+	return 0
+}
+
+func (x *Quota) GetMaxSessions() uint64 {
+	if x != nil {
+		return x.MaxSessions
+	}
+	return 0
+}
+
+func (x *Quota) GetMaxLockClaims() uint64 {
+	if x != nil {
+		return x.MaxLockClaims
+	}
+	return 0
+}
+
+func (x *Quota) GetStoredBytes() uint64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
+func (x *Quota) GetSessionCount() uint64 {
+	if x != nil {
+		return x.SessionCount
+	}
+	return 0
+}
+
+func (x *Quota) GetLockClaimCount() uint64 {
+	if x != nil {
+		return x.LockClaimCount
+	}
+	return 0
+}
+
+func (x *Quota) GetCounting() bool {
+	if x != nil {
+		return x.Counting
+	}
+	return false
+}
+
 type GetUsage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Fails with PERMISSION_DENIED unless the caller has the admin permission on "/".
@@ -6874,7 +7208,7 @@ type GetUsage struct {
 
 func (x *GetUsage) Reset() {
 	*x = GetUsage{}
-	mi := &file_client_proto_msgTypes[80]
+	mi := &file_client_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6886,7 +7220,7 @@ func (x *GetUsage) String() string {
 func (*GetUsage) ProtoMessage() {}
 
 func (x *GetUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[80]
+	mi := &file_client_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6899,7 +7233,7 @@ func (x *GetUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsage.ProtoReflect.Descriptor instead.
 func (*GetUsage) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{80}
+	return file_client_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *GetUsage) GetRequireAdmin() bool {
@@ -6925,7 +7259,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_client_proto_msgTypes[81]
+	mi := &file_client_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6937,7 +7271,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[81]
+	mi := &file_client_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6950,7 +7284,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{81}
+	return file_client_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Usage) GetLimits() *Limits {
@@ -7003,7 +7337,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_client_proto_msgTypes[82]
+	mi := &file_client_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7015,7 +7349,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[82]
+	mi := &file_client_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7028,7 +7362,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{82}
+	return file_client_proto_rawDescGZIP(), []int{86}
 }
 
 type InitializeCell struct {
@@ -7042,7 +7376,7 @@ type InitializeCell struct {
 
 func (x *InitializeCell) Reset() {
 	*x = InitializeCell{}
-	mi := &file_client_proto_msgTypes[83]
+	mi := &file_client_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7054,7 +7388,7 @@ func (x *InitializeCell) String() string {
 func (*InitializeCell) ProtoMessage() {}
 
 func (x *InitializeCell) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[83]
+	mi := &file_client_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7067,7 +7401,7 @@ func (x *InitializeCell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitializeCell.ProtoReflect.Descriptor instead.
 func (*InitializeCell) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{83}
+	return file_client_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *InitializeCell) GetFloor() uint64 {
@@ -7089,7 +7423,7 @@ type ConfirmDisk struct {
 
 func (x *ConfirmDisk) Reset() {
 	*x = ConfirmDisk{}
-	mi := &file_client_proto_msgTypes[84]
+	mi := &file_client_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7101,7 +7435,7 @@ func (x *ConfirmDisk) String() string {
 func (*ConfirmDisk) ProtoMessage() {}
 
 func (x *ConfirmDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[84]
+	mi := &file_client_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7114,7 +7448,7 @@ func (x *ConfirmDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDisk.ProtoReflect.Descriptor instead.
 func (*ConfirmDisk) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{84}
+	return file_client_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ConfirmDisk) GetAcceptDataLoss() bool {
@@ -7140,7 +7474,7 @@ type Administer struct {
 
 func (x *Administer) Reset() {
 	*x = Administer{}
-	mi := &file_client_proto_msgTypes[85]
+	mi := &file_client_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7152,7 +7486,7 @@ func (x *Administer) String() string {
 func (*Administer) ProtoMessage() {}
 
 func (x *Administer) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[85]
+	mi := &file_client_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7165,7 +7499,7 @@ func (x *Administer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Administer.ProtoReflect.Descriptor instead.
 func (*Administer) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{85}
+	return file_client_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *Administer) GetAction() Administer_Action {
@@ -7216,7 +7550,7 @@ type GetTraffic struct {
 
 func (x *GetTraffic) Reset() {
 	*x = GetTraffic{}
-	mi := &file_client_proto_msgTypes[86]
+	mi := &file_client_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7228,7 +7562,7 @@ func (x *GetTraffic) String() string {
 func (*GetTraffic) ProtoMessage() {}
 
 func (x *GetTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[86]
+	mi := &file_client_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7241,7 +7575,7 @@ func (x *GetTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTraffic.ProtoReflect.Descriptor instead.
 func (*GetTraffic) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{86}
+	return file_client_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *GetTraffic) GetDurationMs() uint32 {
@@ -7282,7 +7616,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_client_proto_msgTypes[87]
+	mi := &file_client_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7294,7 +7628,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[87]
+	mi := &file_client_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7307,7 +7641,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{87}
+	return file_client_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *Traffic) GetDurationMs() uint32 {
@@ -7380,7 +7714,7 @@ type TrafficRow struct {
 
 func (x *TrafficRow) Reset() {
 	*x = TrafficRow{}
-	mi := &file_client_proto_msgTypes[88]
+	mi := &file_client_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7392,7 +7726,7 @@ func (x *TrafficRow) String() string {
 func (*TrafficRow) ProtoMessage() {}
 
 func (x *TrafficRow) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[88]
+	mi := &file_client_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7405,7 +7739,7 @@ func (x *TrafficRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficRow.ProtoReflect.Descriptor instead.
 func (*TrafficRow) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{88}
+	return file_client_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *TrafficRow) GetPath() string {
@@ -7459,7 +7793,7 @@ type SaveBackup struct {
 
 func (x *SaveBackup) Reset() {
 	*x = SaveBackup{}
-	mi := &file_client_proto_msgTypes[89]
+	mi := &file_client_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7471,7 +7805,7 @@ func (x *SaveBackup) String() string {
 func (*SaveBackup) ProtoMessage() {}
 
 func (x *SaveBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[89]
+	mi := &file_client_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7484,7 +7818,7 @@ func (x *SaveBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveBackup.ProtoReflect.Descriptor instead.
 func (*SaveBackup) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{89}
+	return file_client_proto_rawDescGZIP(), []int{93}
 }
 
 type BackupChunk struct {
@@ -7498,7 +7832,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_client_proto_msgTypes[90]
+	mi := &file_client_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7510,7 +7844,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[90]
+	mi := &file_client_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7523,7 +7857,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{90}
+	return file_client_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *BackupChunk) GetData() []byte {
@@ -7574,7 +7908,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_client_proto_msgTypes[91]
+	mi := &file_client_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7586,7 +7920,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[91]
+	mi := &file_client_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7599,7 +7933,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{91}
+	return file_client_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *ReplicaStatus) GetName() string {
@@ -7722,7 +8056,7 @@ type HealthCondition struct {
 
 func (x *HealthCondition) Reset() {
 	*x = HealthCondition{}
-	mi := &file_client_proto_msgTypes[92]
+	mi := &file_client_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7734,7 +8068,7 @@ func (x *HealthCondition) String() string {
 func (*HealthCondition) ProtoMessage() {}
 
 func (x *HealthCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[92]
+	mi := &file_client_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7747,7 +8081,7 @@ func (x *HealthCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthCondition.ProtoReflect.Descriptor instead.
 func (*HealthCondition) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{92}
+	return file_client_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *HealthCondition) GetName() string {
@@ -7796,7 +8130,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_client_proto_msgTypes[93]
+	mi := &file_client_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7808,7 +8142,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[93]
+	mi := &file_client_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7821,7 +8155,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{93}
+	return file_client_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *MemberStatus) GetName() string {
@@ -7894,7 +8228,7 @@ type ElectionTiming struct {
 
 func (x *ElectionTiming) Reset() {
 	*x = ElectionTiming{}
-	mi := &file_client_proto_msgTypes[94]
+	mi := &file_client_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7906,7 +8240,7 @@ func (x *ElectionTiming) String() string {
 func (*ElectionTiming) ProtoMessage() {}
 
 func (x *ElectionTiming) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[94]
+	mi := &file_client_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7919,7 +8253,7 @@ func (x *ElectionTiming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ElectionTiming.ProtoReflect.Descriptor instead.
 func (*ElectionTiming) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{94}
+	return file_client_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *ElectionTiming) GetLastHeartbeatUnixNs() int64 {
@@ -7981,7 +8315,7 @@ const file_client_proto_rawDesc = "" +
 	"is_primary\x18\x04 \x01(\bR\tisPrimary\x12\x1a\n" +
 	"\brelaying\x18\x05 \x01(\bR\brelaying\x12\x1a\n" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x12\x14\n" +
-	"\x05stale\x18\a \x01(\bR\x05stale\"\xac\x15\n" +
+	"\x05stale\x18\a \x01(\bR\x05stale\"\x9e\x16\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12&\n" +
 	"\x02id\x18\x02 \x01(\v2\x16.lockcell.v1.RequestIdR\x02id\x12%\n" +
@@ -8004,7 +8338,8 @@ const file_client_proto_rawDesc = "" +
 	"leaveGroup\x12C\n" +
 	"\x0erelease_shards\x18? \x01(\v2\x1a.lockcell.v1.ReleaseShardsH\x00R\rreleaseShards\x12S\n" +
 	"\x14report_shard_failure\x18@ \x01(\v2\x1f.lockcell.v1.ReportShardFailureH\x00R\x12reportShardFailure\x12@\n" +
-	"\rassign_shards\x18A \x01(\v2\x19.lockcell.v1.AssignShardsH\x00R\fassignShards\x121\n" +
+	"\rassign_shards\x18A \x01(\v2\x19.lockcell.v1.AssignShardsH\x00R\fassignShards\x124\n" +
+	"\tset_quota\x18C \x01(\v2\x15.lockcell.v1.SetQuotaH\x00R\bsetQuota\x121\n" +
 	"\bget_file\x18\n" +
 	" \x01(\v2\x14.lockcell.v1.GetFileH\x00R\agetFile\x12C\n" +
 	"\x0elist_directory\x18\v \x01(\v2\x1a.lockcell.v1.ListDirectoryH\x00R\rlistDirectory\x121\n" +
@@ -8025,7 +8360,9 @@ const file_client_proto_rawDesc = "" +
 	"\tget_group\x18G \x01(\v2\x15.lockcell.v1.GetGroupH\x00R\bgetGroup\x12:\n" +
 	"\vlist_shards\x18H \x01(\v2\x17.lockcell.v1.ListShardsH\x00R\n" +
 	"listShards\x12J\n" +
-	"\x11get_worker_shards\x18I \x01(\v2\x1c.lockcell.v1.GetWorkerShardsH\x00R\x0fgetWorkerShards\x124\n" +
+	"\x11get_worker_shards\x18I \x01(\v2\x1c.lockcell.v1.GetWorkerShardsH\x00R\x0fgetWorkerShards\x12:\n" +
+	"\vlist_quotas\x18D \x01(\v2\x17.lockcell.v1.ListQuotasH\x00R\n" +
+	"listQuotas\x124\n" +
 	"\twait_lock\x18\x0e \x01(\v2\x15.lockcell.v1.WaitLockH\x00R\bwaitLock\x12*\n" +
 	"\x05watch\x18\x0f \x01(\v2\x12.lockcell.v1.WatchH\x00R\x05watch\x12'\n" +
 	"\x04ping\x18( \x01(\v2\x11.lockcell.v1.PingH\x00R\x04ping\x12:\n" +
@@ -8051,7 +8388,7 @@ const file_client_proto_rawDesc = "" +
 	"\x12lowest_outstanding\x18\x03 \x01(\x04R\x11lowestOutstanding\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12#\n" +
 	"\rgateway_nonce\x18\x05 \x01(\x06R\fgatewayNonce\x12\"\n" +
-	"\rexpires_at_ns\x18\x06 \x01(\x03R\vexpiresAtNs\"\xa0\v\n" +
+	"\rexpires_at_ns\x18\x06 \x01(\x03R\vexpiresAtNs\"\xd2\v\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.lockcell.v1.ErrorR\x05error\x12\x1a\n" +
@@ -8082,7 +8419,8 @@ const file_client_proto_rawDesc = "" +
 	"\x05group\x18) \x01(\v2\x18.lockcell.v1.GroupDetailH\x00R\x05group\x120\n" +
 	"\x06shards\x18* \x01(\v2\x16.lockcell.v1.ShardListH\x00R\x06shards\x12@\n" +
 	"\rworker_shards\x18+ \x01(\v2\x19.lockcell.v1.WorkerShardsH\x00R\fworkerShards\x120\n" +
-	"\atraffic\x18< \x01(\v2\x14.lockcell.v1.TrafficH\x00R\atrafficB\b\n" +
+	"\atraffic\x18< \x01(\v2\x14.lockcell.v1.TrafficH\x00R\atraffic\x120\n" +
+	"\x06quotas\x18= \x01(\v2\x16.lockcell.v1.QuotaListH\x00R\x06quotasB\b\n" +
 	"\x06result\"f\n" +
 	"\x05Error\x12%\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x11.lockcell.v1.CodeR\x04code\x12\x18\n" +
@@ -8197,7 +8535,7 @@ const file_client_proto_rawDesc = "" +
 	"\fListSessions\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x01 \x01(\tR\tpageToken\x12\x1b\n" +
-	"\tpage_size\x18\x02 \x01(\rR\bpageSize\"\xe9\x02\n" +
+	"\tpage_size\x18\x02 \x01(\rR\bpageSize\"\xc9\x03\n" +
 	"\vSessionInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\blease_ms\x18\x02 \x01(\rR\aleaseMs\x12\x12\n" +
@@ -8211,7 +8549,9 @@ const file_client_proto_rawDesc = "" +
 	"held_locks\x18\t \x03(\tR\theldLocks\x12#\n" +
 	"\rawaited_locks\x18\n" +
 	" \x03(\tR\fawaitedLocks\x12'\n" +
-	"\x0fephemeral_files\x18\v \x03(\tR\x0eephemeralFiles\"k\n" +
+	"\x0fephemeral_files\x18\v \x03(\tR\x0eephemeralFiles\x12,\n" +
+	"\x12awaited_lock_count\x18< \x01(\rR\x10awaitedLockCount\x120\n" +
+	"\x14ephemeral_file_count\x18= \x01(\rR\x12ephemeralFileCount\"k\n" +
 	"\vSessionList\x124\n" +
 	"\bsessions\x18\x01 \x03(\v2\x18.lockcell.v1.SessionInfoR\bsessions\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xb5\x01\n" +
@@ -8517,7 +8857,30 @@ const file_client_proto_rawDesc = "" +
 	"\x18result_retention_seconds\x18\x03 \x01(\x04R\x16resultRetentionSeconds\x12&\n" +
 	"\x0fmax_lock_claims\x18\x04 \x01(\x04R\rmaxLockClaims\"8\n" +
 	"\tSetLimits\x12+\n" +
-	"\x06limits\x18\x01 \x01(\v2\x13.lockcell.v1.LimitsR\x06limits\"/\n" +
+	"\x06limits\x18\x01 \x01(\v2\x13.lockcell.v1.LimitsR\x06limits\"\xfa\x01\n" +
+	"\bSetQuota\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1c\n" +
+	"\tprincipal\x18\x02 \x01(\tR\tprincipal\x12-\n" +
+	"\x10max_stored_bytes\x18\x03 \x01(\x04H\x00R\x0emaxStoredBytes\x88\x01\x01\x12&\n" +
+	"\fmax_sessions\x18\x04 \x01(\x04H\x01R\vmaxSessions\x88\x01\x01\x12+\n" +
+	"\x0fmax_lock_claims\x18\x05 \x01(\x04H\x02R\rmaxLockClaims\x88\x01\x01B\x13\n" +
+	"\x11_max_stored_bytesB\x0f\n" +
+	"\r_max_sessionsB\x12\n" +
+	"\x10_max_lock_claims\"\f\n" +
+	"\n" +
+	"ListQuotas\"7\n" +
+	"\tQuotaList\x12*\n" +
+	"\x06quotas\x18\x01 \x03(\v2\x12.lockcell.v1.QuotaR\x06quotas\"\xbc\x02\n" +
+	"\x05Quota\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1c\n" +
+	"\tprincipal\x18\x02 \x01(\tR\tprincipal\x12(\n" +
+	"\x10max_stored_bytes\x18\x03 \x01(\x04R\x0emaxStoredBytes\x12!\n" +
+	"\fmax_sessions\x18\x04 \x01(\x04R\vmaxSessions\x12&\n" +
+	"\x0fmax_lock_claims\x18\x05 \x01(\x04R\rmaxLockClaims\x12!\n" +
+	"\fstored_bytes\x18\x06 \x01(\x04R\vstoredBytes\x12#\n" +
+	"\rsession_count\x18\a \x01(\x04R\fsessionCount\x12(\n" +
+	"\x10lock_claim_count\x18\b \x01(\x04R\x0elockClaimCount\x12\x1a\n" +
+	"\bcounting\x18\t \x01(\bR\bcounting\"/\n" +
 	"\bGetUsage\x12#\n" +
 	"\rrequire_admin\x18\x01 \x01(\bR\frequireAdmin\"\xe4\x01\n" +
 	"\x05Usage\x12+\n" +
@@ -8665,7 +9028,7 @@ func file_client_proto_rawDescGZIP() []byte {
 }
 
 var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 95)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 99)
 var file_client_proto_goTypes = []any{
 	(Code)(0),                  // 0: lockcell.v1.Code
 	(LockMode)(0),              // 1: lockcell.v1.LockMode
@@ -8756,21 +9119,25 @@ var file_client_proto_goTypes = []any{
 	(*AclList)(nil),            // 86: lockcell.v1.AclList
 	(*Limits)(nil),             // 87: lockcell.v1.Limits
 	(*SetLimits)(nil),          // 88: lockcell.v1.SetLimits
-	(*GetUsage)(nil),           // 89: lockcell.v1.GetUsage
-	(*Usage)(nil),              // 90: lockcell.v1.Usage
-	(*GetStatus)(nil),          // 91: lockcell.v1.GetStatus
-	(*InitializeCell)(nil),     // 92: lockcell.v1.InitializeCell
-	(*ConfirmDisk)(nil),        // 93: lockcell.v1.ConfirmDisk
-	(*Administer)(nil),         // 94: lockcell.v1.Administer
-	(*GetTraffic)(nil),         // 95: lockcell.v1.GetTraffic
-	(*Traffic)(nil),            // 96: lockcell.v1.Traffic
-	(*TrafficRow)(nil),         // 97: lockcell.v1.TrafficRow
-	(*SaveBackup)(nil),         // 98: lockcell.v1.SaveBackup
-	(*BackupChunk)(nil),        // 99: lockcell.v1.BackupChunk
-	(*ReplicaStatus)(nil),      // 100: lockcell.v1.ReplicaStatus
-	(*HealthCondition)(nil),    // 101: lockcell.v1.HealthCondition
-	(*MemberStatus)(nil),       // 102: lockcell.v1.MemberStatus
-	(*ElectionTiming)(nil),     // 103: lockcell.v1.ElectionTiming
+	(*SetQuota)(nil),           // 89: lockcell.v1.SetQuota
+	(*ListQuotas)(nil),         // 90: lockcell.v1.ListQuotas
+	(*QuotaList)(nil),          // 91: lockcell.v1.QuotaList
+	(*Quota)(nil),              // 92: lockcell.v1.Quota
+	(*GetUsage)(nil),           // 93: lockcell.v1.GetUsage
+	(*Usage)(nil),              // 94: lockcell.v1.Usage
+	(*GetStatus)(nil),          // 95: lockcell.v1.GetStatus
+	(*InitializeCell)(nil),     // 96: lockcell.v1.InitializeCell
+	(*ConfirmDisk)(nil),        // 97: lockcell.v1.ConfirmDisk
+	(*Administer)(nil),         // 98: lockcell.v1.Administer
+	(*GetTraffic)(nil),         // 99: lockcell.v1.GetTraffic
+	(*Traffic)(nil),            // 100: lockcell.v1.Traffic
+	(*TrafficRow)(nil),         // 101: lockcell.v1.TrafficRow
+	(*SaveBackup)(nil),         // 102: lockcell.v1.SaveBackup
+	(*BackupChunk)(nil),        // 103: lockcell.v1.BackupChunk
+	(*ReplicaStatus)(nil),      // 104: lockcell.v1.ReplicaStatus
+	(*HealthCondition)(nil),    // 105: lockcell.v1.HealthCondition
+	(*MemberStatus)(nil),       // 106: lockcell.v1.MemberStatus
+	(*ElectionTiming)(nil),     // 107: lockcell.v1.ElectionTiming
 }
 var file_client_proto_depIdxs = []int32{
 	12,  // 0: lockcell.v1.ServerHello.status:type_name -> lockcell.v1.GatewayStatus
@@ -8793,118 +9160,122 @@ var file_client_proto_depIdxs = []int32{
 	62,  // 17: lockcell.v1.Request.release_shards:type_name -> lockcell.v1.ReleaseShards
 	64,  // 18: lockcell.v1.Request.report_shard_failure:type_name -> lockcell.v1.ReportShardFailure
 	65,  // 19: lockcell.v1.Request.assign_shards:type_name -> lockcell.v1.AssignShards
-	22,  // 20: lockcell.v1.Request.get_file:type_name -> lockcell.v1.GetFile
-	30,  // 21: lockcell.v1.Request.list_directory:type_name -> lockcell.v1.ListDirectory
-	47,  // 22: lockcell.v1.Request.get_lock:type_name -> lockcell.v1.GetLock
-	48,  // 23: lockcell.v1.Request.check_sequencer:type_name -> lockcell.v1.CheckSequencer
-	51,  // 24: lockcell.v1.Request.list_locks:type_name -> lockcell.v1.ListLocks
-	53,  // 25: lockcell.v1.Request.get_lock_history:type_name -> lockcell.v1.GetLockHistory
-	39,  // 26: lockcell.v1.Request.list_sessions:type_name -> lockcell.v1.ListSessions
-	38,  // 27: lockcell.v1.Request.get_session:type_name -> lockcell.v1.GetSession
-	85,  // 28: lockcell.v1.Request.list_acls:type_name -> lockcell.v1.ListAcls
-	89,  // 29: lockcell.v1.Request.get_usage:type_name -> lockcell.v1.GetUsage
-	24,  // 30: lockcell.v1.Request.get_files:type_name -> lockcell.v1.GetFiles
-	27,  // 31: lockcell.v1.Request.read_tree:type_name -> lockcell.v1.ReadTree
-	68,  // 32: lockcell.v1.Request.list_groups:type_name -> lockcell.v1.ListGroups
-	71,  // 33: lockcell.v1.Request.get_group:type_name -> lockcell.v1.GetGroup
-	75,  // 34: lockcell.v1.Request.list_shards:type_name -> lockcell.v1.ListShards
-	78,  // 35: lockcell.v1.Request.get_worker_shards:type_name -> lockcell.v1.GetWorkerShards
-	44,  // 36: lockcell.v1.Request.wait_lock:type_name -> lockcell.v1.WaitLock
-	55,  // 37: lockcell.v1.Request.watch:type_name -> lockcell.v1.Watch
-	80,  // 38: lockcell.v1.Request.ping:type_name -> lockcell.v1.Ping
-	81,  // 39: lockcell.v1.Request.cancel_call:type_name -> lockcell.v1.CancelCall
-	91,  // 40: lockcell.v1.Request.get_status:type_name -> lockcell.v1.GetStatus
-	82,  // 41: lockcell.v1.Request.batch_boundary:type_name -> lockcell.v1.BatchBoundary
-	92,  // 42: lockcell.v1.Request.initialize_cell:type_name -> lockcell.v1.InitializeCell
-	94,  // 43: lockcell.v1.Request.administer:type_name -> lockcell.v1.Administer
-	98,  // 44: lockcell.v1.Request.save_backup:type_name -> lockcell.v1.SaveBackup
-	93,  // 45: lockcell.v1.Request.confirm_disk:type_name -> lockcell.v1.ConfirmDisk
-	95,  // 46: lockcell.v1.Request.get_traffic:type_name -> lockcell.v1.GetTraffic
-	16,  // 47: lockcell.v1.Response.error:type_name -> lockcell.v1.Error
-	11,  // 48: lockcell.v1.Response.credit:type_name -> lockcell.v1.Credit
-	20,  // 49: lockcell.v1.Response.transaction:type_name -> lockcell.v1.TransactionResult
-	43,  // 50: lockcell.v1.Response.acquire:type_name -> lockcell.v1.AcquireResult
-	35,  // 51: lockcell.v1.Response.renew:type_name -> lockcell.v1.RenewResult
-	40,  // 52: lockcell.v1.Response.session:type_name -> lockcell.v1.SessionInfo
-	23,  // 53: lockcell.v1.Response.file:type_name -> lockcell.v1.File
-	31,  // 54: lockcell.v1.Response.directory:type_name -> lockcell.v1.Directory
-	49,  // 55: lockcell.v1.Response.lock:type_name -> lockcell.v1.LockInfo
-	56,  // 56: lockcell.v1.Response.watch:type_name -> lockcell.v1.WatchBatch
-	12,  // 57: lockcell.v1.Response.gateway_status:type_name -> lockcell.v1.GatewayStatus
-	52,  // 58: lockcell.v1.Response.locks:type_name -> lockcell.v1.LockList
-	54,  // 59: lockcell.v1.Response.lock_history:type_name -> lockcell.v1.LockHistory
-	41,  // 60: lockcell.v1.Response.sessions:type_name -> lockcell.v1.SessionList
-	86,  // 61: lockcell.v1.Response.acls:type_name -> lockcell.v1.AclList
-	90,  // 62: lockcell.v1.Response.usage:type_name -> lockcell.v1.Usage
-	100, // 63: lockcell.v1.Response.status:type_name -> lockcell.v1.ReplicaStatus
-	99,  // 64: lockcell.v1.Response.backup:type_name -> lockcell.v1.BackupChunk
-	25,  // 65: lockcell.v1.Response.files:type_name -> lockcell.v1.FileList
-	28,  // 66: lockcell.v1.Response.tree:type_name -> lockcell.v1.TreeUpdate
-	69,  // 67: lockcell.v1.Response.groups:type_name -> lockcell.v1.GroupList
-	72,  // 68: lockcell.v1.Response.group:type_name -> lockcell.v1.GroupDetail
-	76,  // 69: lockcell.v1.Response.shards:type_name -> lockcell.v1.ShardList
-	79,  // 70: lockcell.v1.Response.worker_shards:type_name -> lockcell.v1.WorkerShards
-	96,  // 71: lockcell.v1.Response.traffic:type_name -> lockcell.v1.Traffic
-	0,   // 72: lockcell.v1.Error.code:type_name -> lockcell.v1.Code
-	18,  // 73: lockcell.v1.Transaction.conditions:type_name -> lockcell.v1.Condition
-	19,  // 74: lockcell.v1.Transaction.operations:type_name -> lockcell.v1.FileOperation
-	3,   // 75: lockcell.v1.Condition.kind:type_name -> lockcell.v1.Condition.Kind
-	4,   // 76: lockcell.v1.FileOperation.kind:type_name -> lockcell.v1.FileOperation.Kind
-	21,  // 77: lockcell.v1.TransactionResult.files:type_name -> lockcell.v1.FileInfo
-	21,  // 78: lockcell.v1.File.info:type_name -> lockcell.v1.FileInfo
-	26,  // 79: lockcell.v1.FileList.files:type_name -> lockcell.v1.FileEntry
-	21,  // 80: lockcell.v1.FileEntry.info:type_name -> lockcell.v1.FileInfo
-	29,  // 81: lockcell.v1.ReadTree.cursor:type_name -> lockcell.v1.TreeCursor
-	26,  // 82: lockcell.v1.TreeUpdate.files:type_name -> lockcell.v1.FileEntry
-	29,  // 83: lockcell.v1.TreeUpdate.cursor:type_name -> lockcell.v1.TreeCursor
-	32,  // 84: lockcell.v1.Directory.entries:type_name -> lockcell.v1.DirectoryEntry
-	21,  // 85: lockcell.v1.DirectoryEntry.info:type_name -> lockcell.v1.FileInfo
-	40,  // 86: lockcell.v1.SessionList.sessions:type_name -> lockcell.v1.SessionInfo
-	1,   // 87: lockcell.v1.Acquire.mode:type_name -> lockcell.v1.LockMode
-	14,  // 88: lockcell.v1.CancelAcquire.acquire_id:type_name -> lockcell.v1.RequestId
-	50,  // 89: lockcell.v1.LockInfo.holders:type_name -> lockcell.v1.LockClaim
-	50,  // 90: lockcell.v1.LockInfo.waiters:type_name -> lockcell.v1.LockClaim
-	1,   // 91: lockcell.v1.LockClaim.mode:type_name -> lockcell.v1.LockMode
-	49,  // 92: lockcell.v1.LockList.locks:type_name -> lockcell.v1.LockInfo
-	57,  // 93: lockcell.v1.LockHistory.events:type_name -> lockcell.v1.Event
-	57,  // 94: lockcell.v1.WatchBatch.events:type_name -> lockcell.v1.Event
-	28,  // 95: lockcell.v1.WatchBatch.update:type_name -> lockcell.v1.TreeUpdate
-	5,   // 96: lockcell.v1.Event.type:type_name -> lockcell.v1.Event.Type
-	6,   // 97: lockcell.v1.Event.cause:type_name -> lockcell.v1.Event.Cause
-	1,   // 98: lockcell.v1.Event.mode:type_name -> lockcell.v1.LockMode
-	67,  // 99: lockcell.v1.Event.group:type_name -> lockcell.v1.GroupEvent
-	7,   // 100: lockcell.v1.ChangeGroup.action:type_name -> lockcell.v1.ChangeGroup.Action
-	58,  // 101: lockcell.v1.ChangeGroup.settings:type_name -> lockcell.v1.GroupSettings
-	58,  // 102: lockcell.v1.JoinGroup.settings:type_name -> lockcell.v1.GroupSettings
-	63,  // 103: lockcell.v1.ReleaseShards.grants:type_name -> lockcell.v1.ShardGrant
-	66,  // 104: lockcell.v1.AssignShards.assignments:type_name -> lockcell.v1.ShardAssignment
-	70,  // 105: lockcell.v1.GroupList.groups:type_name -> lockcell.v1.GroupInfo
-	58,  // 106: lockcell.v1.GroupInfo.settings:type_name -> lockcell.v1.GroupSettings
-	70,  // 107: lockcell.v1.GroupDetail.info:type_name -> lockcell.v1.GroupInfo
-	74,  // 108: lockcell.v1.GroupDetail.workers:type_name -> lockcell.v1.WorkerInfo
-	73,  // 109: lockcell.v1.GroupDetail.pins:type_name -> lockcell.v1.ShardPin
-	77,  // 110: lockcell.v1.ShardList.owners:type_name -> lockcell.v1.ShardOwner
-	63,  // 111: lockcell.v1.WorkerShards.grants:type_name -> lockcell.v1.ShardGrant
-	83,  // 112: lockcell.v1.SetAcl.rule:type_name -> lockcell.v1.AclRule
-	83,  // 113: lockcell.v1.AclList.rules:type_name -> lockcell.v1.AclRule
-	87,  // 114: lockcell.v1.SetLimits.limits:type_name -> lockcell.v1.Limits
-	87,  // 115: lockcell.v1.Usage.limits:type_name -> lockcell.v1.Limits
-	8,   // 116: lockcell.v1.Administer.action:type_name -> lockcell.v1.Administer.Action
-	97,  // 117: lockcell.v1.Traffic.total:type_name -> lockcell.v1.TrafficRow
-	97,  // 118: lockcell.v1.Traffic.clients:type_name -> lockcell.v1.TrafficRow
-	97,  // 119: lockcell.v1.Traffic.principals:type_name -> lockcell.v1.TrafficRow
-	97,  // 120: lockcell.v1.Traffic.hosts:type_name -> lockcell.v1.TrafficRow
-	97,  // 121: lockcell.v1.Traffic.paths:type_name -> lockcell.v1.TrafficRow
-	97,  // 122: lockcell.v1.Traffic.locks:type_name -> lockcell.v1.TrafficRow
-	102, // 123: lockcell.v1.ReplicaStatus.members:type_name -> lockcell.v1.MemberStatus
-	103, // 124: lockcell.v1.ReplicaStatus.election:type_name -> lockcell.v1.ElectionTiming
-	101, // 125: lockcell.v1.ReplicaStatus.conditions:type_name -> lockcell.v1.HealthCondition
-	2,   // 126: lockcell.v1.HealthCondition.severity:type_name -> lockcell.v1.ConditionSeverity
-	127, // [127:127] is the sub-list for method output_type
-	127, // [127:127] is the sub-list for method input_type
-	127, // [127:127] is the sub-list for extension type_name
-	127, // [127:127] is the sub-list for extension extendee
-	0,   // [0:127] is the sub-list for field type_name
+	89,  // 20: lockcell.v1.Request.set_quota:type_name -> lockcell.v1.SetQuota
+	22,  // 21: lockcell.v1.Request.get_file:type_name -> lockcell.v1.GetFile
+	30,  // 22: lockcell.v1.Request.list_directory:type_name -> lockcell.v1.ListDirectory
+	47,  // 23: lockcell.v1.Request.get_lock:type_name -> lockcell.v1.GetLock
+	48,  // 24: lockcell.v1.Request.check_sequencer:type_name -> lockcell.v1.CheckSequencer
+	51,  // 25: lockcell.v1.Request.list_locks:type_name -> lockcell.v1.ListLocks
+	53,  // 26: lockcell.v1.Request.get_lock_history:type_name -> lockcell.v1.GetLockHistory
+	39,  // 27: lockcell.v1.Request.list_sessions:type_name -> lockcell.v1.ListSessions
+	38,  // 28: lockcell.v1.Request.get_session:type_name -> lockcell.v1.GetSession
+	85,  // 29: lockcell.v1.Request.list_acls:type_name -> lockcell.v1.ListAcls
+	93,  // 30: lockcell.v1.Request.get_usage:type_name -> lockcell.v1.GetUsage
+	24,  // 31: lockcell.v1.Request.get_files:type_name -> lockcell.v1.GetFiles
+	27,  // 32: lockcell.v1.Request.read_tree:type_name -> lockcell.v1.ReadTree
+	68,  // 33: lockcell.v1.Request.list_groups:type_name -> lockcell.v1.ListGroups
+	71,  // 34: lockcell.v1.Request.get_group:type_name -> lockcell.v1.GetGroup
+	75,  // 35: lockcell.v1.Request.list_shards:type_name -> lockcell.v1.ListShards
+	78,  // 36: lockcell.v1.Request.get_worker_shards:type_name -> lockcell.v1.GetWorkerShards
+	90,  // 37: lockcell.v1.Request.list_quotas:type_name -> lockcell.v1.ListQuotas
+	44,  // 38: lockcell.v1.Request.wait_lock:type_name -> lockcell.v1.WaitLock
+	55,  // 39: lockcell.v1.Request.watch:type_name -> lockcell.v1.Watch
+	80,  // 40: lockcell.v1.Request.ping:type_name -> lockcell.v1.Ping
+	81,  // 41: lockcell.v1.Request.cancel_call:type_name -> lockcell.v1.CancelCall
+	95,  // 42: lockcell.v1.Request.get_status:type_name -> lockcell.v1.GetStatus
+	82,  // 43: lockcell.v1.Request.batch_boundary:type_name -> lockcell.v1.BatchBoundary
+	96,  // 44: lockcell.v1.Request.initialize_cell:type_name -> lockcell.v1.InitializeCell
+	98,  // 45: lockcell.v1.Request.administer:type_name -> lockcell.v1.Administer
+	102, // 46: lockcell.v1.Request.save_backup:type_name -> lockcell.v1.SaveBackup
+	97,  // 47: lockcell.v1.Request.confirm_disk:type_name -> lockcell.v1.ConfirmDisk
+	99,  // 48: lockcell.v1.Request.get_traffic:type_name -> lockcell.v1.GetTraffic
+	16,  // 49: lockcell.v1.Response.error:type_name -> lockcell.v1.Error
+	11,  // 50: lockcell.v1.Response.credit:type_name -> lockcell.v1.Credit
+	20,  // 51: lockcell.v1.Response.transaction:type_name -> lockcell.v1.TransactionResult
+	43,  // 52: lockcell.v1.Response.acquire:type_name -> lockcell.v1.AcquireResult
+	35,  // 53: lockcell.v1.Response.renew:type_name -> lockcell.v1.RenewResult
+	40,  // 54: lockcell.v1.Response.session:type_name -> lockcell.v1.SessionInfo
+	23,  // 55: lockcell.v1.Response.file:type_name -> lockcell.v1.File
+	31,  // 56: lockcell.v1.Response.directory:type_name -> lockcell.v1.Directory
+	49,  // 57: lockcell.v1.Response.lock:type_name -> lockcell.v1.LockInfo
+	56,  // 58: lockcell.v1.Response.watch:type_name -> lockcell.v1.WatchBatch
+	12,  // 59: lockcell.v1.Response.gateway_status:type_name -> lockcell.v1.GatewayStatus
+	52,  // 60: lockcell.v1.Response.locks:type_name -> lockcell.v1.LockList
+	54,  // 61: lockcell.v1.Response.lock_history:type_name -> lockcell.v1.LockHistory
+	41,  // 62: lockcell.v1.Response.sessions:type_name -> lockcell.v1.SessionList
+	86,  // 63: lockcell.v1.Response.acls:type_name -> lockcell.v1.AclList
+	94,  // 64: lockcell.v1.Response.usage:type_name -> lockcell.v1.Usage
+	104, // 65: lockcell.v1.Response.status:type_name -> lockcell.v1.ReplicaStatus
+	103, // 66: lockcell.v1.Response.backup:type_name -> lockcell.v1.BackupChunk
+	25,  // 67: lockcell.v1.Response.files:type_name -> lockcell.v1.FileList
+	28,  // 68: lockcell.v1.Response.tree:type_name -> lockcell.v1.TreeUpdate
+	69,  // 69: lockcell.v1.Response.groups:type_name -> lockcell.v1.GroupList
+	72,  // 70: lockcell.v1.Response.group:type_name -> lockcell.v1.GroupDetail
+	76,  // 71: lockcell.v1.Response.shards:type_name -> lockcell.v1.ShardList
+	79,  // 72: lockcell.v1.Response.worker_shards:type_name -> lockcell.v1.WorkerShards
+	100, // 73: lockcell.v1.Response.traffic:type_name -> lockcell.v1.Traffic
+	91,  // 74: lockcell.v1.Response.quotas:type_name -> lockcell.v1.QuotaList
+	0,   // 75: lockcell.v1.Error.code:type_name -> lockcell.v1.Code
+	18,  // 76: lockcell.v1.Transaction.conditions:type_name -> lockcell.v1.Condition
+	19,  // 77: lockcell.v1.Transaction.operations:type_name -> lockcell.v1.FileOperation
+	3,   // 78: lockcell.v1.Condition.kind:type_name -> lockcell.v1.Condition.Kind
+	4,   // 79: lockcell.v1.FileOperation.kind:type_name -> lockcell.v1.FileOperation.Kind
+	21,  // 80: lockcell.v1.TransactionResult.files:type_name -> lockcell.v1.FileInfo
+	21,  // 81: lockcell.v1.File.info:type_name -> lockcell.v1.FileInfo
+	26,  // 82: lockcell.v1.FileList.files:type_name -> lockcell.v1.FileEntry
+	21,  // 83: lockcell.v1.FileEntry.info:type_name -> lockcell.v1.FileInfo
+	29,  // 84: lockcell.v1.ReadTree.cursor:type_name -> lockcell.v1.TreeCursor
+	26,  // 85: lockcell.v1.TreeUpdate.files:type_name -> lockcell.v1.FileEntry
+	29,  // 86: lockcell.v1.TreeUpdate.cursor:type_name -> lockcell.v1.TreeCursor
+	32,  // 87: lockcell.v1.Directory.entries:type_name -> lockcell.v1.DirectoryEntry
+	21,  // 88: lockcell.v1.DirectoryEntry.info:type_name -> lockcell.v1.FileInfo
+	40,  // 89: lockcell.v1.SessionList.sessions:type_name -> lockcell.v1.SessionInfo
+	1,   // 90: lockcell.v1.Acquire.mode:type_name -> lockcell.v1.LockMode
+	14,  // 91: lockcell.v1.CancelAcquire.acquire_id:type_name -> lockcell.v1.RequestId
+	50,  // 92: lockcell.v1.LockInfo.holders:type_name -> lockcell.v1.LockClaim
+	50,  // 93: lockcell.v1.LockInfo.waiters:type_name -> lockcell.v1.LockClaim
+	1,   // 94: lockcell.v1.LockClaim.mode:type_name -> lockcell.v1.LockMode
+	49,  // 95: lockcell.v1.LockList.locks:type_name -> lockcell.v1.LockInfo
+	57,  // 96: lockcell.v1.LockHistory.events:type_name -> lockcell.v1.Event
+	57,  // 97: lockcell.v1.WatchBatch.events:type_name -> lockcell.v1.Event
+	28,  // 98: lockcell.v1.WatchBatch.update:type_name -> lockcell.v1.TreeUpdate
+	5,   // 99: lockcell.v1.Event.type:type_name -> lockcell.v1.Event.Type
+	6,   // 100: lockcell.v1.Event.cause:type_name -> lockcell.v1.Event.Cause
+	1,   // 101: lockcell.v1.Event.mode:type_name -> lockcell.v1.LockMode
+	67,  // 102: lockcell.v1.Event.group:type_name -> lockcell.v1.GroupEvent
+	7,   // 103: lockcell.v1.ChangeGroup.action:type_name -> lockcell.v1.ChangeGroup.Action
+	58,  // 104: lockcell.v1.ChangeGroup.settings:type_name -> lockcell.v1.GroupSettings
+	58,  // 105: lockcell.v1.JoinGroup.settings:type_name -> lockcell.v1.GroupSettings
+	63,  // 106: lockcell.v1.ReleaseShards.grants:type_name -> lockcell.v1.ShardGrant
+	66,  // 107: lockcell.v1.AssignShards.assignments:type_name -> lockcell.v1.ShardAssignment
+	70,  // 108: lockcell.v1.GroupList.groups:type_name -> lockcell.v1.GroupInfo
+	58,  // 109: lockcell.v1.GroupInfo.settings:type_name -> lockcell.v1.GroupSettings
+	70,  // 110: lockcell.v1.GroupDetail.info:type_name -> lockcell.v1.GroupInfo
+	74,  // 111: lockcell.v1.GroupDetail.workers:type_name -> lockcell.v1.WorkerInfo
+	73,  // 112: lockcell.v1.GroupDetail.pins:type_name -> lockcell.v1.ShardPin
+	77,  // 113: lockcell.v1.ShardList.owners:type_name -> lockcell.v1.ShardOwner
+	63,  // 114: lockcell.v1.WorkerShards.grants:type_name -> lockcell.v1.ShardGrant
+	83,  // 115: lockcell.v1.SetAcl.rule:type_name -> lockcell.v1.AclRule
+	83,  // 116: lockcell.v1.AclList.rules:type_name -> lockcell.v1.AclRule
+	87,  // 117: lockcell.v1.SetLimits.limits:type_name -> lockcell.v1.Limits
+	92,  // 118: lockcell.v1.QuotaList.quotas:type_name -> lockcell.v1.Quota
+	87,  // 119: lockcell.v1.Usage.limits:type_name -> lockcell.v1.Limits
+	8,   // 120: lockcell.v1.Administer.action:type_name -> lockcell.v1.Administer.Action
+	101, // 121: lockcell.v1.Traffic.total:type_name -> lockcell.v1.TrafficRow
+	101, // 122: lockcell.v1.Traffic.clients:type_name -> lockcell.v1.TrafficRow
+	101, // 123: lockcell.v1.Traffic.principals:type_name -> lockcell.v1.TrafficRow
+	101, // 124: lockcell.v1.Traffic.hosts:type_name -> lockcell.v1.TrafficRow
+	101, // 125: lockcell.v1.Traffic.paths:type_name -> lockcell.v1.TrafficRow
+	101, // 126: lockcell.v1.Traffic.locks:type_name -> lockcell.v1.TrafficRow
+	106, // 127: lockcell.v1.ReplicaStatus.members:type_name -> lockcell.v1.MemberStatus
+	107, // 128: lockcell.v1.ReplicaStatus.election:type_name -> lockcell.v1.ElectionTiming
+	105, // 129: lockcell.v1.ReplicaStatus.conditions:type_name -> lockcell.v1.HealthCondition
+	2,   // 130: lockcell.v1.HealthCondition.severity:type_name -> lockcell.v1.ConditionSeverity
+	131, // [131:131] is the sub-list for method output_type
+	131, // [131:131] is the sub-list for method input_type
+	131, // [131:131] is the sub-list for extension type_name
+	131, // [131:131] is the sub-list for extension extendee
+	0,   // [0:131] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -8929,6 +9300,7 @@ func file_client_proto_init() {
 		(*Request_ReleaseShards)(nil),
 		(*Request_ReportShardFailure)(nil),
 		(*Request_AssignShards)(nil),
+		(*Request_SetQuota)(nil),
 		(*Request_GetFile)(nil),
 		(*Request_ListDirectory)(nil),
 		(*Request_GetLock)(nil),
@@ -8945,6 +9317,7 @@ func file_client_proto_init() {
 		(*Request_GetGroup)(nil),
 		(*Request_ListShards)(nil),
 		(*Request_GetWorkerShards)(nil),
+		(*Request_ListQuotas)(nil),
 		(*Request_WaitLock)(nil),
 		(*Request_Watch)(nil),
 		(*Request_Ping)(nil),
@@ -8981,15 +9354,17 @@ func file_client_proto_init() {
 		(*Response_Shards)(nil),
 		(*Response_WorkerShards)(nil),
 		(*Response_Traffic)(nil),
+		(*Response_Quotas)(nil),
 	}
 	file_client_proto_msgTypes[49].OneofWrappers = []any{}
+	file_client_proto_msgTypes[80].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   95,
+			NumMessages:   99,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -63,6 +63,8 @@ func (r *Request) Describe() Operation {
 		return Operation{"set_acl", ClassMutation, LaneGeneral, CostPoint, PermissionAdmin, o.SetAcl.GetRule().GetPath()}
 	case *Request_SetLimits:
 		return Operation{"set_limits", ClassMutation, LaneGeneral, CostPoint, PermissionAdmin, "/"}
+	case *Request_SetQuota:
+		return Operation{"set_quota", ClassMutation, LaneGeneral, CostPoint, PermissionAdmin, "/"}
 	case *Request_ChangeGroup:
 		return Operation{"change_group", ClassMutation, LaneGeneral, CostPoint, PermissionWrite, o.ChangeGroup.GetPath()}
 	case *Request_JoinGroup:
@@ -97,6 +99,8 @@ func (r *Request) Describe() Operation {
 		return Operation{"get_session", ClassRead, LaneGeneral, CostScan, 0, ""}
 	case *Request_ListAcls:
 		return Operation{"list_acls", ClassRead, LaneGeneral, CostScan, 0, ""}
+	case *Request_ListQuotas:
+		return Operation{"list_quotas", ClassRead, LaneGeneral, CostScan, 0, ""}
 	case *Request_GetUsage:
 		return Operation{"get_usage", ClassRead, LaneGeneral, CostLookup, o.GetUsage.getPermission(), "/"}
 	case *Request_ListGroups:

@@ -11,7 +11,7 @@ const (
 )
 
 // format4Predicates has one function for each feature of format 4, which reports whether a request uses it.
-var format4Predicates = []func(*Request) bool{}
+var format4Predicates = []func(*Request) bool{isQuotaChange}
 
 // CheckStateFormat returns UNAVAILABLE if r uses a feature that a state of format lacks. It keeps r out of a log
 // that replicas of the previous release still apply.

@@ -67,6 +67,9 @@ func validateMutation(r *Request) *Error {
 			rejectUnknownFields("limits", o.Limits.unknownFields),
 			validateResultRetention(o.Limits.ResultRetentionSeconds))
 	}
+	if o := r.GetSetQuota(); o != nil {
+		return o.validate()
+	}
 	return validateGroupMutation(r)
 }
 
@@ -120,6 +123,9 @@ func validateListing(r *Request) *Error {
 	}
 	if o := r.GetListAcls(); o != nil {
 		return rejectUnknownFields("list_acls", o.unknownFields)
+	}
+	if o := r.GetListQuotas(); o != nil {
+		return rejectUnknownFields("list_quotas", o.unknownFields)
 	}
 	return validateGroupRead(r)
 }

@@ -26,6 +26,8 @@ func DescribeChange(request *wire.Request) *Change {
 		return newChange("set_acl", "path", rule.Path, "rule_principal", rule.Principal, "permissions", strings.Join(rule.Permissions, ","))
 	case *wire.Request_SetLimits:
 		return newChange("set_limits").addSetFields(operation.SetLimits.GetLimits().ProtoReflect())
+	case *wire.Request_SetQuota:
+		return newChange("set_quota").addSetFields(operation.SetQuota.ProtoReflect())
 	case *wire.Request_ChangeGroup:
 		return describeGroupChange(operation.ChangeGroup)
 	case *wire.Request_RevokeSession:

@@ -82,6 +82,8 @@ var routes = []route{
 	{method: http.MethodGet, pattern: "/v1/health", serve: getHealth},
 	{method: http.MethodGet, pattern: "/v1/members", serve: listMembers},
 	{method: http.MethodGet, pattern: "/v1/usage", serve: getUsage},
+	{method: http.MethodGet, pattern: "/v1/quotas", serve: listQuotas},
+	{method: http.MethodPatch, pattern: "/v1/quotas", serve: setQuota, headers: mutationHeaders, hasBody: true},
 	{method: http.MethodGet, pattern: "/v1/traffic", serve: getTraffic, parameters: []string{"duration_ms", "limit", "sort"}},
 	{method: http.MethodGet, pattern: "/v1/acls", serve: listACLs},
 	{method: http.MethodGet, pattern: "/metrics", serve: getMetrics},

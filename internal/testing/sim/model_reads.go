@@ -168,5 +168,6 @@ func (ms *modelState) describeSession(id uint64, caller *wire.Caller) *wire.Resp
 			info.AwaitedLocks = append(info.AwaitedLocks, path)
 		}
 	}
+	info.AwaitedLockCount, info.EphemeralFileCount = uint32(len(info.AwaitedLocks)), uint32(len(info.EphemeralFiles))
 	return &wire.Response{Result: &wire.Response_Session{Session: info}}
 }

@@ -25,6 +25,7 @@ from ._group_models import Group, GroupInfo, GroupSettings, ShardOwner, WorkerIn
 from ._lease import SessionState
 from ._mirror import Mirror
 from ._models import DirectoryEntry, Event, Fence, File, FileInfo, Grant, Listing, LockClaim, LockState
+from ._quotas import Quota
 from ._session import Lock, Session
 from ._shard import Shard
 from ._shard_table import ShardTable
@@ -59,6 +60,7 @@ __all__ = [
     "NotFoundError",
     "OutcomeUnknownError",
     "PermissionDeniedError",
+    "Quota",
     "QuotaExceededError",
     "RejectedError",
     "RequestIdReusedError",

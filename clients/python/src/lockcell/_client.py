@@ -15,6 +15,7 @@ from ._groups import GroupMethods
 from ._lease import Lease, SessionState
 from ._mirror import Mirror
 from ._models import Fence, File, Listing, LockState, parse_directory_entry, parse_lock_claim
+from ._quotas import QuotaMethods
 from ._session import Session
 from ._snapshot import Snapshot, apply_entries
 from ._traffic import TrafficMethods
@@ -32,7 +33,7 @@ class _Default(enum.Enum):
     NO_FENCE = enum.auto()
 
 
-class Client(GroupMethods, TrafficMethods):
+class Client(GroupMethods, QuotaMethods, TrafficMethods):
     """A client of one cell. Safe for concurrent use by threads; create a new one after a fork.
 
     `endpoints` has the HTTP address of each replica, as a sequence or a comma-separated string. Every

@@ -1,0 +1,57 @@
+"""The quotas of subtrees and principals."""
+
+import secrets
+from dataclasses import dataclass, fields
+
+from ._models import Json
+from ._transport import Request, Transport
+from ._writer import Writer
+
+
+@dataclass(frozen=True)
+class Quota:
+    """The quota of either `path` or `principal`, with its use. A limit of 0 does not apply.
+
+    While `counting` is set, `stored_bytes` does not yet include all files that preceded the quota.
+    """
+
+    path: str = ""
+    principal: str = ""
+    max_stored_bytes: int = 0
+    max_sessions: int = 0
+    max_lock_claims: int = 0
+    stored_bytes: int = 0
+    session_count: int = 0
+    lock_claim_count: int = 0
+    counting: bool = False
+
+
+class QuotaMethods:
+    """A base class of Client. A change needs the admin permission on /."""
+
+    _transport: Transport
+    _writer: Writer
+
+    def set_path_quota(self, path: str, *, max_stored_bytes: int) -> None:
+        """Limit the files at and below `path`. 0 removes the limit."""
+        self._change_quota({"path": path, "max_stored_bytes": max_stored_bytes})
+
+    def set_principal_quota(
+        self, principal: str, *, max_sessions: int | None = None, max_lock_claims: int | None = None
+    ) -> None:
+        """Change the given limits of `principal`. 0 removes a limit."""
+        self._change_quota(
+            {"principal": principal, "max_sessions": max_sessions, "max_lock_claims": max_lock_claims}
+        )
+
+    def list_quotas(self) -> list[Quota]:
+        """Return the quotas that this client may see."""
+        body = self._transport.send(Request("GET", "/v1/quotas")).parse_json()
+        return [
+            Quota(**{field.name: quota[field.name] for field in fields(Quota) if field.name in quota})
+            for quota in body["paths"] + body["principals"]
+        ]
+
+    def _change_quota(self, change: Json) -> None:
+        # A keyed request needs no session, which the quota that it raises may refuse.
+        self._writer.send(Request("PATCH", "/v1/quotas", change), secrets.token_hex(16))
