@@ -46,9 +46,7 @@ func (c *Client) RemoveQuota(ctx context.Context, scope QuotaScope) error {
 }
 
 func (c *Client) changeQuota(ctx context.Context, change *wire.SetQuota) error {
-	// With a key, the request needs no session, which the quota that it raises may refuse.
-	id := &wire.RequestId{Key: NewRequestID()}
-	_, err := c.execute(ctx, &wire.Request{Id: id, Operation: &wire.Request_SetQuota{SetQuota: change}})
+	_, err := c.execute(ctx, &wire.Request{Operation: &wire.Request_SetQuota{SetQuota: change}})
 	return err
 }
 

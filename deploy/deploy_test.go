@@ -2,6 +2,8 @@
 package deploy_test
 
 import (
+	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -40,14 +42,20 @@ func runProgram(t *testing.T, path string, arguments ...string) string {
 }
 
 func TestAlertsAndManualNameRealMetrics(t *testing.T) {
-	cell := celltest.Start(t, celltest.Options{ReplicaCount: 1, TLS: true})
-	runProgram(t, celltest.GetBinary(t), append(celltest.BuildTLSArguments(cell.OperatorFiles), "put", "/file", "--endpoints", cell.Endpoints()[0])...)
+	// Some metrics exist only on a primary with a backup. The silence timeout keeps a stall from causing an election.
+	cell := celltest.Start(t, celltest.Options{TLS: true, Arguments: []string{"--silence-timeout=5s"}})
+	primary := cell.WaitForPrimary()
+	runAsOperator := func(arguments ...string) {
+		flags := append(celltest.BuildTLSArguments(cell.OperatorFiles), "--endpoints="+primary.ClientAddress)
+		runProgram(t, celltest.GetBinary(t), append(flags, arguments...)...)
+	}
+	runAsOperator("put", "/file")
 	// lockcell_condition exists only during a condition.
-	runProgram(t, celltest.GetBinary(t), append(celltest.BuildTLSArguments(cell.OperatorFiles), "quota", "set", "--max-stored-bytes=1", "--endpoints", cell.Endpoints()[0])...)
+	runAsOperator("quota", "set", "--max-stored-bytes=1")
 	credentials, err := pki.Load(cell.Authority.Issue("prometheus", pki.RoleClient))
 	require.NoError(t, err)
 	scraper := &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.ClientConfig()}}
-	response, err := scraper.Get(cell.URL(cell.Replicas[0]) + "/metrics")
+	response, err := scraper.Get(cell.URL(primary) + "/metrics")
 	require.NoError(t, err)
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
@@ -57,8 +65,9 @@ func TestAlertsAndManualNameRealMetrics(t *testing.T) {
 	for _, match := range regexp.MustCompile(`# TYPE (\w+)`).FindAllStringSubmatch(string(body), -1) {
 		actualNames = append(actualNames, match[1])
 	}
-	const namePattern = `\b((?:lockcell|process)_\w+?)(?:_bucket|_count)?\b`
-	require.Subset(t, actualNames, findMatches(t, namePattern, "prometheus/alerts.yml", "../docs/operations.md"))
+	const namePattern = `\b((?:lockcell|process)_\w+?)(?:_bucket|_count|_sum)?\b`
+	require.Subset(t, actualNames, findMatches(t, namePattern,
+		"prometheus/alerts.yml", "grafana/lockcell.json", "../docs/operations.md", "../docs/diagnosis.md"))
 	for _, selector := range findMatches(t, `(operation="\w+")`, "prometheus/alerts.yml") {
 		require.Contains(t, string(body), selector)
 	}
@@ -87,6 +96,20 @@ func TestAlertsFireOnlyOnTheirFaults(t *testing.T) {
 	runProgram(t, promtool, "check", "config", "--syntax-only", "prometheus/prometheus.yml")
 	runProgram(t, promtool, "test", "rules", "prometheus/alerts_test.yml")
 	require.Equal(t, findMatches(t, `alert: (\w+)`, "prometheus/alerts.yml"), findMatches(t, `alertname="(\w+)"`, "prometheus/alerts_test.yml"))
+}
+
+func TestDashboardQueriesAreValid(t *testing.T) {
+	promtool := celltest.FindProgram(t, "promtool")
+	encoded, err := os.ReadFile("grafana/lockcell.json")
+	require.NoError(t, err)
+	require.True(t, json.Valid(encoded))
+	rules := []string{"groups:", "- name: dashboard", "  rules:"}
+	for index, query := range findMatches(t, `"expr": (".*?[^\\]")`, "grafana/lockcell.json") {
+		rules = append(rules, fmt.Sprintf("  - {record: query%d, expr: %s}", index, strings.ReplaceAll(query, "$__rate_interval", "1m")))
+	}
+	path := filepath.Join(t.TempDir(), "rules.yml")
+	require.NoError(t, os.WriteFile(path, []byte(strings.Join(rules, "\n")), 0o600))
+	runProgram(t, promtool, "check", "rules", path)
 }
 
 func TestBuildContextHasOnlyTheCopiedSources(t *testing.T) {

@@ -48,6 +48,30 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The p99 write latency is over 250 ms. Check the disks and the CPU.
+      - alert: LockcellSlowDisk
+        expr: histogram_quantile(0.9, rate(lockcell_stage_duration_seconds_bucket{stage="fsync"}[5m])) > 0.032
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 10% of the log syncs take longer than 32 ms. Check the disk.
+      - alert: LockcellSlowLink
+        expr: histogram_quantile(0.9, rate(lockcell_peer_round_trip_seconds_bucket[5m])) > 0.128
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 10% of the round trips to {{ $labels.member }} take longer than 128 ms. Run "lockcell status".
+      - alert: LockcellReplicaStalls
+        expr: rate(lockcell_stall_duration_seconds_sum[5m]) > 0.05
+        for: 6m
+        labels: {severity: warning}
+        annotations:
+          summary: The process is stalled for over 5% of the time. Check its CPU quota, swapping and steal time.
+      - alert: LockcellClientsPaced
+        expr: rate(lockcell_client_pacing_seconds_total[5m]) > 0.1
+        for: 6m
+        labels: {severity: warning}
+        annotations:
+          summary: The link to the clients is full, so they delay their requests. Run "lockcell top".
       - alert: LockcellShardsUnowned
         expr: min by (job) (lockcell_shards_unowned and lockcell_ready == 1) > 0
         for: 1m

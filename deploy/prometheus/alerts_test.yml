@@ -70,6 +70,38 @@ tests:
     promql_expr_test:
       - {expr: ALERTS, eval_time: 14m}
       - {expr: 'count(ALERTS{alertname="LockcellSlowWrites",alertstate="firing"})', eval_time: 40m, exp_samples: [{value: 1}]}
+  - name: SlowDisk
+    interval: 1m
+    input_series:
+      - {series: 'lockcell_stage_duration_seconds_bucket{job="lockcell",instance="r1",stage="fsync",le="0.004"}', values: 0+100x15 1500x24}
+      - {series: 'lockcell_stage_duration_seconds_bucket{job="lockcell",instance="r1",stage="fsync",le="0.256"}', values: 0+100x40}
+      - {series: 'lockcell_stage_duration_seconds_bucket{job="lockcell",instance="r1",stage="fsync",le="+Inf"}', values: 0+100x40}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 14m}
+      - {expr: 'count(ALERTS{alertname="LockcellSlowDisk",alertstate="firing"})', eval_time: 40m, exp_samples: [{value: 1}]}
+  - name: SlowLink
+    interval: 1m
+    input_series:
+      - {series: 'lockcell_peer_round_trip_seconds_bucket{job="lockcell",instance="r1",member="r2",le="0.004"}', values: 0+100x15 1500x24}
+      - {series: 'lockcell_peer_round_trip_seconds_bucket{job="lockcell",instance="r1",member="r2",le="0.256"}', values: 0+100x40}
+      - {series: 'lockcell_peer_round_trip_seconds_bucket{job="lockcell",instance="r1",member="r2",le="+Inf"}', values: 0+100x40}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 14m}
+      - {expr: 'count(ALERTS{alertname="LockcellSlowLink",alertstate="firing"})', eval_time: 40m, exp_samples: [{value: 1}]}
+  - name: ReplicaStalls
+    interval: 1m
+    input_series:
+      - {series: 'lockcell_stall_duration_seconds_sum{job="lockcell",instance="r1"}', values: 0+1x15 35+20x24}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 14m}
+      - {expr: 'count(ALERTS{alertname="LockcellReplicaStalls",alertstate="firing"})', eval_time: 40m, exp_samples: [{value: 1}]}
+  - name: ClientsPaced
+    interval: 1m
+    input_series:
+      - {series: 'lockcell_client_pacing_seconds_total{job="lockcell",instance="r1"}', values: 0x15 30+30x24}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 14m}
+      - {expr: 'count(ALERTS{alertname="LockcellClientsPaced",alertstate="firing"})', eval_time: 40m, exp_samples: [{value: 1}]}
   - name: ShardsUnowned
     interval: 1m
     input_series:

@@ -1,17 +1,14 @@
 package server
 
-import (
-	"github.com/prometheus/client_golang/prometheus"
+import "github.com/rookline/lockcell/internal/protocol/wire"
 
-	"github.com/rookline/lockcell/internal/protocol/wire"
-)
-
+// collectQuotaMetrics names no path or principal, because access rules do not apply to the metrics.
 func collectQuotaMetrics(sink metricSink, quotas []*wire.Quota) {
+	var maxRatio float64
 	for _, quota := range quotas {
 		for _, use := range quota.ListUses() {
-			labels := prometheus.Labels{"path": quota.Path, "principal": quota.Principal, "resource": use.Resource}
-			sink.add(prometheus.GaugeValue, "quota_used", "Use of the quota of a subtree or a principal.", float64(use.Used), labels)
-			sink.add(prometheus.GaugeValue, "quota_limit", "Limit of lockcell_quota_used.", float64(use.Limit), labels)
+			maxRatio = max(maxRatio, float64(use.Used)/float64(use.Limit))
 		}
 	}
+	sink.addGauge("scoped_quota_max_use_ratio", "Used fraction of the fullest quota of a subtree or a principal.", maxRatio)
 }

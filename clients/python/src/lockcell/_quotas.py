@@ -1,6 +1,5 @@
 """The quotas of subtrees and principals."""
 
-import secrets
 from dataclasses import dataclass, fields
 
 from ._models import Json
@@ -53,5 +52,4 @@ class QuotaMethods:
         ]
 
     def _change_quota(self, change: Json) -> None:
-        # A keyed request needs no session, which the quota that it raises may refuse.
-        self._writer.send(Request("PATCH", "/v1/quotas", change), secrets.token_hex(16))
+        self._writer.send(Request("PATCH", "/v1/quotas", change), None)

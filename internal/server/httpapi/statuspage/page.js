@@ -6,6 +6,8 @@ const requestTimeoutMs = 3000;
 // Data of this age was not refreshed, as in a hidden tab or on a suspended machine.
 const maxDataAgeMs = 10_000;
 const pageSize = 200;
+// The sample, and the second for which a replica waits for a silent member, must fit in requestTimeoutMs.
+const trafficDurationMs = 1000;
 const maxDumpBytes = 4096;
 const dumpLineBytes = 16;
 
@@ -64,6 +66,10 @@ function createHeading(...children) {
 
 function createNote(text) {
   return createElement("p", { className: "note" }, text);
+}
+
+function createTruncationNote(items, totalCount) {
+  return items.length < totalCount ? createNote(`Only the first ${formatCount(items.length)} of ${formatCount(totalCount)} are listed.`) : "";
 }
 
 function createBadge(severity, text) {
@@ -179,6 +185,7 @@ function formatBytes(byteCount) {
 async function renderMembers(_, health) {
   const status = health.replica;
   const usage = status.ready ? await fetchJSON("usage").then(createUsage, (error) => createNote(`Usage is not shown: ${error.message}`)) : "";
+  const quotas = status.ready ? await fetchJSON("quotas").then(createQuotas, (error) => createNote(`Quotas are not shown: ${error.message}`)) : "";
   return [
     createHeading("Cell"),
     createFields({
@@ -201,6 +208,7 @@ async function renderMembers(_, health) {
       createNote("This page has the conditions of the cell, the primary and this replica. 'lockcell status' also has those of the other replicas."),
     ),
     usage,
+    quotas,
   ];
 }
 
@@ -253,6 +261,53 @@ function createUsage(usage) {
   }));
 }
 
+function createQuotas({ paths, principals }) {
+  const rows = [
+    ...paths.map((quota) => ({ ...quota, resource: "Stored", used: quota.stored_bytes, limit: quota.max_stored_bytes })),
+    ...principals.flatMap((quota) => [
+      { ...quota, resource: "Sessions", used: quota.session_count, limit: quota.max_sessions },
+      { ...quota, resource: "Lock holders and waiters", used: quota.lock_claim_count, limit: quota.max_lock_claims },
+    ]),
+  ].filter((row) => row.limit > 0);
+  const formatAmount = (row, amount) => (row.path ? formatBytes(amount) : formatCount(amount));
+  return rows.length === 0 ? "" : createSection("Quotas", createTable(rows, {
+    "Scope": (row) => (row.path ? createLink(formatName(row.path), { view: "file-search", path: row.path }) : formatName(row.principal)),
+    "Resource": (row) => row.resource,
+    "Used": (row) => `${formatAmount(row, row.used)} (${row.counting ? "counting" : `${Math.floor((100 * row.used) / row.limit)}%`})`,
+    "Limit": (row) => formatAmount(row, row.limit),
+  }));
+}
+
+async function renderTraffic(target) {
+  const [sort, otherSort] = target.sort === "bytes" ? ["bytes", "requests"] : ["requests", "bytes"];
+  const traffic = await fetchJSON("traffic", "", { duration_ms: trafficDurationMs, sort }).catch((error) => {
+    throw new Error(error.message); // Without the code, a denial suggests no other path.
+  });
+  const rateColumns = {
+    "Requests/s": (row) => formatCount(row.requests_per_second),
+    "In/s": (row) => formatBytes(row.request_bytes_per_second),
+    "Out/s": (row) => formatBytes(row.response_bytes_per_second),
+  };
+  const lockPaths = new Set(traffic.locks.map((row) => row.path));
+  const pathColumn = { "Path": ({ path }) => createLink(formatName(path), { view: lockPaths.has(path) ? "lock" : "file-search", path }) };
+  const principalColumn = { "Principal": (row) => formatName(row.principal) || "(no TLS)" };
+  const hostColumn = { "Host": (row) => row.host };
+  const createList = (title, rows, nameColumns) => createSection(title, createTable(rows, { ...nameColumns, ...rateColumns }));
+  return [
+    createHeading(`Top by ${sort}`),
+    createFields(Object.fromEntries(Object.entries(rateColumns).map(([label, getCell]) => [label, getCell(traffic.total)]))),
+    traffic.missing_members.length > 0
+      ? createNotice("warning", `Not counted, because they did not answer: ${traffic.missing_members.join(", ")}`)
+      : "",
+    createElement("p", {}, createLink(`Sort by ${otherSort}`, { view: "top", sort: otherSort })),
+    createList("Clients", traffic.clients, { ...principalColumn, ...hostColumn }),
+    createList("Paths", traffic.paths, pathColumn),
+    createList("Locks", traffic.locks, pathColumn),
+    createList("Principals", traffic.principals, principalColumn),
+    createList("Hosts", traffic.hosts, hostColumn),
+  ];
+}
+
 const claimColumns = {
   "Session name": (claim) => claim.session_name,
   "Session": (claim) => createSessionLink(claim.session_id),
@@ -301,7 +356,7 @@ async function renderLock(target) {
     hasLocksBelow ? createElement("p", {}, createLink("Locks below this path", listTarget)) : "",
     lock.delay_remaining_ms > 0 ? createNote(`Not granted for another ${formatSeconds(lock.delay_remaining_ms)} (lock-delay or restore).`) : "",
     createSection("Holders", createTable(lock.holders, { ...holderColumns, "Value": formatLockValue })),
-    createSection(`Waiters (${lock.waiter_count})`, createTable(lock.waiters, {
+    createSection(`Waiters (${lock.waiter_count})`, createTruncationNote(lock.waiters, lock.waiter_count), createTable(lock.waiters, {
       ...claimColumns,
       "Waiting since": (waiter) => formatTime(waiter.waiting_since),
     })),
@@ -446,7 +501,11 @@ function formatRemainingLease(session) {
 
 async function renderSession(target) {
   const session = await fetchJSON("sessions", `/${target.id}`);
-  const createPathTable = (paths, view) => createTable(paths, { "Path": (path) => createLink(formatName(path), { view, path }) });
+  const createPathList = (title, paths, totalCount, view) => createSection(
+    `${title} (${formatCount(totalCount)})`,
+    createTruncationNote(paths, totalCount),
+    createTable(paths, { "Path": (path) => createLink(formatName(path), { view, path }) }),
+  );
   return [
     createHeading(createLink("Sessions", { view: "sessions" }), " / ", session.session_id),
     createFields({
@@ -455,9 +514,9 @@ async function renderSession(target) {
       "Remaining lease": formatRemainingLease(session),
       "Created": formatTime(session.created_at),
     }),
-    createSection(`Held locks (${session.held_lock_count})`, createPathTable(session.held_locks, "lock")),
-    createSection("Awaited locks", createPathTable(session.awaited_locks, "lock")),
-    createSection("Ephemeral files", createPathTable(session.ephemeral_files, "file")),
+    createPathList("Held locks", session.held_locks, session.held_lock_count, "lock"),
+    createPathList("Awaited locks", session.awaited_locks, session.awaited_lock_count, "lock"),
+    createPathList("Ephemeral files", session.ephemeral_files, session.ephemeral_file_count, "file"),
   ];
 }
 
@@ -534,6 +593,7 @@ const views = new Map([
   ["session", { render: renderSession, section: "sessions" }],
   ["files", { render: renderFiles, section: "files" }],
   ["file", { render: renderFile, section: "files" }],
+  ["top", { render: renderTraffic, section: "top" }],
   ["file-search", { render: renderFileSearch, section: "files" }],
 ]);
 

@@ -23,3 +23,18 @@ func TestQuotaRoutes(t *testing.T) {
 		Principals: []apijson.PrincipalQuota{{Principal: "billing", MaxSessions: 2}},
 	}, decodeResponse[apijson.QuotaList](api.send("GET /v1/quotas", "")))
 }
+
+func TestTrafficRoute(t *testing.T) {
+	t.Parallel()
+	api := startSingleReplica(t)
+	api.send("GET /v1/traffic?sort=size", "").requireError(http.StatusBadRequest, "invalid_argument")
+	for sample := api.start(t.Context(), "GET /v1/traffic?limit=1&sort=bytes", ""); ; {
+		select {
+		case response := <-sample:
+			require.Equal(t, "/a", decodeResponse[apijson.Traffic](response).Paths[0].Path)
+			return
+		default:
+			api.send("GET /v1/files/a", "").requireError(http.StatusNotFound, "not_found")
+		}
+	}
+}
