@@ -140,8 +140,10 @@ func (l *loader) loadQuotas() error {
 		q := &quota{path: string(path), principal: string(principal)}
 		q.maxStoredBytes, q.maxSessions, q.maxLockClaims = record.readNumber(), record.readNumber(), record.readNumber()
 		q.storedBytes, q.uncountedPath = record.readNumber(), string(record.readBytes())
-		l.quotas.insert(q)
-		return record.getError("quota")
+		if !record.isTruncated { // Otherwise scanKind finds the damage by the digest.
+			l.quotas.insert(q)
+		}
+		return nil
 	})
 	l.countPrincipalClaims()
 	return err

@@ -22,6 +22,7 @@ var validRequests = []string{
 	`close_session{session_id:1}`, `revoke_session{session_id:1}`, `set_acl{rule{path:"/" principal:"*"}}`, `set_limits{limits{}}`,
 	`get_file{path:"/é/a b/..."}`, `list_directory{path:"/" page_size:1000}`, `get_lock{path:"/l"}`,
 	`check_sequencer{path:"/l" sequencer:1}`, `list_locks{path:"/"}`, `get_lock_history{path:"/l"}`, `list_sessions{}`,
+	`set_quota{path:"/a" max_stored_bytes:0}`, `list_quotas{}`, `get_traffic{}`,
 	`get_session{session_id:1}`, `list_acls{}`, `get_usage{}`, `wait_lock{path:"/l" session_id:1}`, `watch{path:"/"}`,
 	`get_files{paths:"/a" paths:"/b"}`, `read_tree{path:"/" cursor{revision:1 target_revision:2 next_path:"/a"}}`,
 	`ping{}`, `batch_boundary{max_hold_ms:10}`, `cancel_call{tag:1}`, `get_status{}`, `initialize_cell{}`, `save_backup{}`, `confirm_disk{}`,
