@@ -32,6 +32,8 @@ type leaseClock struct {
 	// advances belong to the latest entries, which may be uncommitted.
 	advances     []time.Duration
 	extendLeases bool
+	// outage is the duration by which the next entry extends the leases, if extendLeases is set.
+	outage time.Duration
 }
 
 func (l *leaseClock) getAdvance(now time.Duration, uncommittedCount uint64) time.Duration {
@@ -48,8 +50,20 @@ func (l *leaseClock) getAdvance(now time.Duration, uncommittedCount uint64) time
 }
 
 func (l *leaseClock) recordStamp(now, advance time.Duration, appliedIndex uint64) {
-	l.stampedAt, l.stampedAtIndex, l.extendLeases = now, appliedIndex, false
+	l.stampedAt, l.stampedAtIndex = now, appliedIndex
+	l.extendLeases, l.outage = false, 0
 	l.advances = append(l.advances, advance)
+}
+
+// recordOutage schedules an extension as long as the outage since servedAt, which is 0 if it is unknown. The backoffs
+// of clients and of TCP at most double, so no client waits longer for its next attempt than it has waited so far.
+func (l *leaseClock) recordOutage(servedAt, now time.Duration) {
+	outage := wire.MaxSessionLease
+	if servedAt != 0 {
+		outage = min(outage, now-servedAt)
+	}
+	l.extendLeases = true
+	l.outage = max(l.outage, outage)
 }
 
 func (c *Core) isStampDue() bool {
@@ -63,7 +77,7 @@ func (c *Core) isStampDue() bool {
 func (c *Core) detectOutage() {
 	servedAt := cmp.Or(c.servedAt, c.reportedServedAt)
 	if c.primary != nil && (servedAt == 0 || c.now-servedAt > longOutage) {
-		c.primary.clock.extendLeases = true
+		c.primary.clock.recordOutage(servedAt, c.now)
 	}
 }
 

@@ -95,7 +95,8 @@ func (c *Core) proposeEntry() bool {
 	advance := p.clock.getAdvance(c.now, c.CountUncommitted())
 	upgradeFormat := c.getUpgradeFormat()
 	p.buffer = wire.AppendMessage(consensus.AppendPayloadHeader(p.buffer[:0]), &wire.Entry{
-		ClockAdvanceNs: int64(advance), ExtendLeases: p.clock.extendLeases, TimeUnixUs: c.options.GetWallTime(c.now).UnixMicro(),
+		ClockAdvanceNs: int64(advance), TimeUnixUs: c.options.GetWallTime(c.now).UnixMicro(),
+		ExtendLeases: p.clock.extendLeases, OutageMs: uint32(p.clock.outage.Milliseconds()),
 		StateFormat: upgradeFormat, DiskPressure: c.getCellDiskPressure(), DefersDueWork: !c.isSliceAllowed(),
 	})
 	batchCount, batchBytes := 0, 0
@@ -116,7 +117,7 @@ func (c *Core) proposeEntry() bool {
 		p.pacer.recordSlice(c.now, c.CommitIndex()+c.CountUncommitted())
 	}
 	if p.clock.extendLeases {
-		// The next entry must not extend too: it would use up the extension of a session created in this one.
+		// The next entry must not compensate the same outage again.
 		c.servedAt = c.now
 	}
 	p.clock.recordStamp(c.now, advance, c.position.Index)

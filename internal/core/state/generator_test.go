@@ -52,6 +52,7 @@ func (g *logGenerator) drawEntry() *wire.Entry {
 	entry := newLogEntry(nil, requests...)
 	entry.ClockAdvanceNs = int64(drawValue(g.t, "advance", 0, 0, 0, time.Second/2, time.Second, 2*time.Second))
 	entry.ExtendLeases = drawValue(g.t, "extend", false, false, false, true)
+	entry.OutageMs = drawValue[uint32](g.t, "outage", 0, 250, 500, 2000)
 	entry.DefersDueWork = g.defersDueWork && rapid.Bool().Draw(g.t, "defer due work")
 	return entry
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
@@ -27,7 +26,7 @@ func (l *loader) scanSessionRecords(kind byte, decode func(s *session, id uint64
 func (l *loader) loadSessions() (err error) {
 	l.sessionIDs, err = l.scanSessionRecords(kindSession, func(s *session, id uint64, value []byte) error {
 		record, err := decodeSession(value)
-		s.id, s.leaseMs, s.createdAtUnixUs = id, uint32(record.lease.Milliseconds()), record.createdAtUnixUs
+		s.id, s.leaseMs, s.createdAtUnixUs = id, uint16(record.lease.Milliseconds()), record.createdAtUnixUs
 		s.name, s.principal = storeInArena(&l.sessions.text, record.name), l.sessions.retainPrincipal(record.principal)
 		s.nonce, s.secret = l.sessions.storeNonce(record.nonce), record.secret
 		return err
@@ -57,15 +56,7 @@ func (l *loader) scheduleExpiries() error {
 	if err := l.loadRenewals(); err != nil {
 		return err
 	}
-	clockByEpoch := make(map[uint64]time.Duration)
-	err := l.scanKind(kindExtension, func(key, value []byte, _ recordHash) error {
-		record := decoder{data: value}
-		clockByEpoch[parseKeyNumber(key, 0)] = time.Duration(record.readNumber())
-		return record.getError("lease extension")
-	})
-	for index := range l.sessionIDs {
-		l.sessions.get(reference(index + 1)).replayExtensions(clockByEpoch)
-	}
+	err := l.loadExtensions()
 	l.sessions.buildTimers()
 	return err
 }

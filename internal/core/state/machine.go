@@ -168,7 +168,7 @@ func (m *Machine) applyBody(body *wire.Entry, gatewayNonce uint64, output *Outpu
 		m.raiseCounters(body.ColdStartFloor)
 	}
 	if body.ExtendLeases {
-		m.extendLeases()
+		m.extendLeases(time.Duration(body.OutageMs) * time.Millisecond)
 	}
 	m.header.LeaseClock += time.Duration(max(body.ClockAdvanceNs, 0))
 	m.work.done, m.work.defersLargeSteps = 0, body.DefersDueWork && m.header.Format != oldestFormatVersion

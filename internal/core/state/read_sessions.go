@@ -18,7 +18,7 @@ func (m *Machine) getSessionViewer(caller *wire.Caller) *wire.Caller {
 // describeSession requires m.mutex.
 func (m *Machine) describeSession(s *session) *wire.SessionInfo {
 	return &wire.SessionInfo{
-		Id: s.id, LeaseMs: s.leaseMs, RemainingMs: (s.deadline - m.header.LeaseClock).Milliseconds(),
+		Id: s.id, LeaseMs: uint32(s.leaseMs), RemainingMs: (s.deadline - m.header.LeaseClock).Milliseconds(),
 		Name: string(m.sessions.text.get(s.name)), Principal: string(m.sessions.text.get(s.principal)),
 		Revoked: s.isRevoked, CreatedAtUnixUs: s.createdAtUnixUs, HeldLockCount: s.heldCount,
 	}

@@ -33,7 +33,8 @@ type referenceModel struct {
 type modelSession struct {
 	lease, deadline                  time.Duration
 	renewalNumber, lowestOutstanding uint64
-	isExtended, isRevoked            bool
+	extension                        time.Duration // since the last renewal
+	isRevoked                        bool
 }
 
 type modelClaim struct {
@@ -78,8 +79,13 @@ func (r *referenceModel) isAlive(id uint64) bool {
 
 func (r *referenceModel) applyLogEntry(entry *wire.Entry) (responses []*wire.Response) {
 	for id, s := range r.sessions {
-		if entry.ExtendLeases && r.isAlive(id) && !s.isExtended && !s.isRevoked {
-			s.deadline, s.isExtended = r.clock+s.lease, true
+		if entry.ExtendLeases && r.isAlive(id) && !s.isRevoked {
+			gain := min(r.clock+s.lease-s.deadline, s.lease-s.extension)
+			if entry.OutageMs != 0 {
+				gain = min(gain, time.Duration(entry.OutageMs)*time.Millisecond)
+			}
+			s.deadline += gain
+			s.extension += gain
 		}
 	}
 	r.clock += time.Duration(entry.ClockAdvanceNs)
@@ -232,7 +238,7 @@ func (r *referenceModel) renewSessions(request *wire.RenewSessions) *wire.Respon
 		}
 		result.LeaseMs = min(cmp.Or(result.LeaseMs, 1<<30), uint32(s.lease.Milliseconds()))
 		if request.Number == 0 || request.Number > s.renewalNumber {
-			s.deadline, s.isExtended, s.renewalNumber = r.clock+s.lease, false, max(s.renewalNumber, request.Number)
+			s.deadline, s.extension, s.renewalNumber = r.clock+s.lease, 0, max(s.renewalNumber, request.Number)
 		}
 	}
 	return &wire.Response{Result: &wire.Response_Renew{Renew: result}}

@@ -56,7 +56,9 @@ func runScriptStep(t *testing.T, h *harness, step *datadriven.TestData) (lines [
 	switch step.Cmd {
 	case "apply":
 		entry := newLogEntry(caller, requests...)
-		var advance time.Duration
+		var advance, outage time.Duration
+		step.MaybeScanArgs(t, "outage", &outage)
+		entry.OutageMs = uint32(outage.Milliseconds())
 		step.MaybeScanArgs(t, "advance", &advance)
 		entry.ClockAdvanceNs, entry.ExtendLeases = int64(advance), step.HasArg("extend")
 		responses = h.applyLogEntry(entry)

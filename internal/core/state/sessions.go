@@ -17,8 +17,7 @@ type session struct {
 	// The record of kindSessionLease, and the latest renewal.
 	deadline      time.Duration
 	renewalNumber uint64
-	// extensionEpoch is header.ExtensionCount at the last renewal. Only the extension with this
-	// epoch applies to the session.
+	// extensionEpoch is header.ExtensionCount at the last renewal. Earlier extensions do not apply to the session.
 	extensionEpoch uint32
 	// latestRenewal is in Machine.renewals, or none.
 	latestRenewal      reference
@@ -28,8 +27,11 @@ type session struct {
 	// endCause is the wire.Event_Cause of a close, a restore or a record of kindEndedSession, and otherwise 0.
 	endCause uint8
 
+	// extendedMs is the part of deadline that is derived from the extensions of format 4.
+	extendedMs uint16
+
 	// The record of kindSession. id is 0 in a released slab record.
-	leaseMs uint32
+	leaseMs uint16
 	id      uint64
 	secret  secretDigest
 	// nonce is a nonceDigest, or empty if that is zero.
@@ -46,6 +48,9 @@ type session struct {
 	resultCursor      reference
 	resultCount       uint32
 }
+
+// The longest lease must fit session.leaseMs.
+const _ = uint16(wire.MaxSessionLease / time.Millisecond)
 
 func (s *session) getLease() time.Duration { return time.Duration(s.leaseMs) * time.Millisecond }
 
@@ -178,7 +183,7 @@ func (m *Machine) createSession(request *wire.CreateSession, caller *wire.Caller
 	h.SessionCount++
 	h.LongestLease = max(h.LongestLease, lease)
 	created, s := m.sessions.insert(session{
-		id: h.SessionID, leaseMs: uint32(lease.Milliseconds()), createdAtUnixUs: m.timeUnixUs, secret: m.secret,
+		id: h.SessionID, leaseMs: uint16(lease.Milliseconds()), createdAtUnixUs: m.timeUnixUs, secret: m.secret,
 		nonce:     m.sessions.storeNonce(nonce),
 		name:      storeInArena(&m.sessions.text, request.Name),
 		principal: m.sessions.retainPrincipal([]byte(caller.GetPrincipal())),

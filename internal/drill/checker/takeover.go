@@ -22,7 +22,7 @@ func (a *analysis) isOverdue(crash workerFault, lease, instant time.Duration) bo
 	if instant-crash.start <= allowed {
 		return false
 	}
-	// Deadlines are raised at most once between two renewals, however many outages follow.
+	// Deadlines are raised by at most one lease between two renewals, however many outages follow.
 	mayExtend := len(a.possibleOutages.clip(window)) > 0 || slices.ContainsFunc(a.stalls.skipUntil(crash.start), func(stall interval) bool {
 		return stall.start < instant && stall.end-stall.start >= leaseExtensionStall
 	})

@@ -81,9 +81,13 @@ type Entry struct {
 	ClockAdvanceNs int64 `protobuf:"varint,1,opt,name=clock_advance_ns,json=clockAdvanceNs,proto3" json:"clock_advance_ns,omitempty"`
 	// The primary's wall clock. It is shown to operators and decides nothing.
 	TimeUnixUs int64 `protobuf:"varint,2,opt,name=time_unix_us,json=timeUnixUs,proto3" json:"time_unix_us,omitempty"`
-	// Raises session deadlines to one full lease, at most once between two renewals of a session.
-	ExtendLeases bool            `protobuf:"varint,3,opt,name=extend_leases,json=extendLeases,proto3" json:"extend_leases,omitempty"`
-	Batches      []*CommandBatch `protobuf:"bytes,4,rep,name=batches,proto3" json:"batches,omitempty"`
+	// Postpones each session's deadline by outage_ms, to at most one lease from now. The extensions between two
+	// renewals of a session add up to at most one lease. Before state format 4, only the first of them applies,
+	// and it always gives a full lease.
+	ExtendLeases bool `protobuf:"varint,3,opt,name=extend_leases,json=extendLeases,proto3" json:"extend_leases,omitempty"`
+	// The duration of the outage that extend_leases compensates. 0 means unknown, and gives a full lease.
+	OutageMs uint32          `protobuf:"varint,80,opt,name=outage_ms,json=outageMs,proto3" json:"outage_ms,omitempty"`
+	Batches  []*CommandBatch `protobuf:"bytes,4,rep,name=batches,proto3" json:"batches,omitempty"`
 	// Only in the first entry of a cell.
 	Initialize *Initialize `protobuf:"bytes,5,opt,name=initialize,proto3" json:"initialize,omitempty"`
 	// If not 0, upgrades an older state to this format, whose rules apply from this entry on.
@@ -148,6 +152,13 @@ func (x *Entry) GetExtendLeases() bool {
 		return x.ExtendLeases
 	}
 	return false
+}
+
+func (x *Entry) GetOutageMs() uint32 {
+	if x != nil {
+		return x.OutageMs
+	}
+	return 0
 }
 
 func (x *Entry) GetBatches() []*CommandBatch {
@@ -419,12 +430,13 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\vlockcell.v1\x1a\fclient.proto\"\x9b\x03\n" +
+	"\tlog.proto\x12\vlockcell.v1\x1a\fclient.proto\"\xb8\x03\n" +
 	"\x05Entry\x12(\n" +
 	"\x10clock_advance_ns\x18\x01 \x01(\x03R\x0eclockAdvanceNs\x12 \n" +
 	"\ftime_unix_us\x18\x02 \x01(\x03R\n" +
 	"timeUnixUs\x12#\n" +
-	"\rextend_leases\x18\x03 \x01(\bR\fextendLeases\x123\n" +
+	"\rextend_leases\x18\x03 \x01(\bR\fextendLeases\x12\x1b\n" +
+	"\toutage_ms\x18P \x01(\rR\boutageMs\x123\n" +
 	"\abatches\x18\x04 \x03(\v2\x19.lockcell.v1.CommandBatchR\abatches\x127\n" +
 	"\n" +
 	"initialize\x18\x05 \x01(\v2\x17.lockcell.v1.InitializeR\n" +

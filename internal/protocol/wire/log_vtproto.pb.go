@@ -50,6 +50,13 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OutageMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutageMs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.DiskPressure != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskPressure))
 		i--
@@ -359,6 +366,9 @@ func (m *Entry) SizeVT() (n int) {
 	if m.DiskPressure != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskPressure))
 	}
+	if m.OutageMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OutageMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -666,6 +676,25 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DiskPressure |= DiskPressure(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutageMs", wireType)
+			}
+			m.OutageMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutageMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1351,6 +1380,25 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DiskPressure |= DiskPressure(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutageMs", wireType)
+			}
+			m.OutageMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutageMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -15,8 +15,9 @@ type sessionRecord struct {
 	lease             time.Duration
 	// requestedAt is the true time of the request's invocation. deadline is on the lease clock.
 	requestedAt, deadline time.Duration
-	// isExtended is true if the leases were extended since that request.
-	isExtended, isRevoked bool
+	// extension is what outages have added to the deadline since that request.
+	extension time.Duration
+	isRevoked bool
 }
 
 // findSession returns nil if the session has ended in the committed log.
@@ -49,7 +50,7 @@ func (ms *modelState) checkSessionUse(id uint64, op *operation) (rejection *wire
 }
 
 func (m *model) startLease(session *sessionRecord, op *operation) {
-	session.requestedAt, session.deadline, session.isExtended = op.invokedAt, m.leaseClock+session.lease, false
+	session.requestedAt, session.deadline, session.extension = op.invokedAt, m.leaseClock+session.lease, 0
 }
 
 // createSession keeps the latest session of c's nonce in c.storedResult.
@@ -116,13 +117,18 @@ func (m *model) endSession(id uint64, cause wire.Event_Cause) {
 	m.endCauseBySession[id] = cause
 }
 
-// advanceLeaseClock gives a session at most two leases on the lease clock: its own and one extension.
+// advanceLeaseClock gives a session at most two leases on the lease clock: its own and one of extensions.
 func (m *model) advanceLeaseClock(body *wire.Entry) {
 	previousClock := m.leaseClock
 	m.leaseClock += time.Duration(body.GetClockAdvanceNs())
 	for _, session := range slices.Clone(m.sessions) {
-		if body.GetExtendLeases() && !session.isExtended && !session.isRevoked {
-			session.deadline, session.isExtended = previousClock+session.lease, true
+		if body.GetExtendLeases() && !session.isRevoked {
+			gain := min(previousClock+session.lease-session.deadline, session.lease-session.extension).Truncate(time.Millisecond)
+			if body.OutageMs != 0 {
+				gain = min(gain, time.Duration(body.OutageMs)*time.Millisecond)
+			}
+			session.deadline += gain
+			session.extension += gain
 		}
 		if session.deadline <= m.leaseClock {
 			m.expireSession(session)

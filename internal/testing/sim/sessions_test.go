@@ -101,13 +101,16 @@ func TestPrimaryWithASlowDiskHandsOver(t *testing.T) {
 	})
 }
 
+// outageByName holds the faults that cause an outage if they begin on every host.
+var outageByName = map[string]func(*simulation, *host) (end func()){
+	"power loss":   func(_ *simulation, h *host) func() { h.cutPower(); return h.start },
+	"pause":        func(s *simulation, h *host) func() { return s.pause(&h.process.tasks) },
+	"stalled disk": func(s *simulation, h *host) func() { return s.pause(&h.logWriter) },
+	"partition":    func(s *simulation, h *host) func() { return s.network.addRule(newPartition(h)) },
+}
+
 func TestSessionSurvivesAnOutageWithinTheGracePeriod(t *testing.T) {
-	for name, beginOutage := range map[string]func(*simulation, *host) (end func()){
-		"power loss":   func(_ *simulation, h *host) func() { h.cutPower(); return h.start },
-		"pause":        func(s *simulation, h *host) func() { return s.pause(&h.process.tasks) },
-		"stalled disk": func(s *simulation, h *host) func() { return s.pause(&h.logWriter) },
-		"partition":    func(s *simulation, h *host) func() { return s.network.addRule(newPartition(h)) },
-	} {
+	for name, beginOutage := range outageByName {
 		for _, replicaCount := range []int{1, 3} {
 			t.Run(fmt.Sprint(name, " of ", replicaCount), func(t *testing.T) {
 				runScript(t, newSettings(replicaCount), func(s *simulation, hosts []*host) {

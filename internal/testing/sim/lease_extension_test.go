@@ -1,0 +1,58 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// The outage begins just before the crashed client's lease ends, where an extension delays the expiry most.
+func TestExtensionGrowsWithTheOutage(t *testing.T) {
+	const lease, tolerance = wire.DefaultSessionLease, time.Second
+	for outage, expectedExtension := range map[time.Duration]time.Duration{
+		1300 * time.Millisecond: 0, // With the election that follows, it stays below 2 s.
+		2200 * time.Millisecond: 2200 * time.Millisecond,
+		6 * time.Second:         6 * time.Second,
+		30 * time.Second:        lease - time.Second,
+	} {
+		t.Run(outage.String(), func(t *testing.T) {
+			runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+				s.addClientWithSession(lease)
+				crashed := s.addClientWithSession(lease)
+				crashed.crash()
+				s.runFor(lease - time.Second)
+				for _, backup := range hosts[1:] {
+					s.schedule(nil, outage, s.pause(&backup.process.tasks))
+				}
+				s.runFor(time.Second + outage + expectedExtension - tolerance)
+				s.requireTrue(s.model.findSession(crashed.session.id) != nil, "the session has been extended")
+				s.runFor(2 * tolerance)
+				s.requireTrue(s.model.findSession(crashed.session.id) == nil, "the session has expired")
+			})
+		})
+	}
+}
+
+// The clients' renewals are spread over their interval, so one session meets the outage with its least remaining time.
+func TestExtensionCoversTheReconnectsOfShortLeases(t *testing.T) {
+	const lease, clientCount = wire.MinSessionLease, 4
+	for name, beginOutage := range outageByName {
+		for _, outage := range []time.Duration{800 * time.Millisecond, 1500 * time.Millisecond, 2200 * time.Millisecond} {
+			t.Run(fmt.Sprint(name, " of ", outage), func(t *testing.T) {
+				runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+					for range clientCount {
+						s.addClientWithSession(lease)
+						s.runFor(lease / 3 / clientCount)
+					}
+					for _, h := range hosts {
+						s.schedule(nil, outage, beginOutage(s, h))
+					}
+					s.runFor(outage + 3*lease)
+					s.requireNever("expired a session")
+				})
+			})
+		}
+	}
+}
