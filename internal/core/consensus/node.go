@@ -82,6 +82,7 @@ type Node struct {
 	awake         awakeTime
 
 	progress      logProgress
+	early         earlyAppends
 	delivery      delivery
 	lag           lagMonitor
 	configuration configuration
@@ -181,8 +182,8 @@ func (n *Node) receiveRaftMessage(message *raftpb.Message, encoded *wire.RaftMes
 		n.recordAppend(message.GetTerm())
 		if message.GetType() == raftpb.MsgAppResp {
 			n.receiveAcknowledgement(message, encoded.DiskTrust)
-		} else if !n.detectAppendConflict(message) {
-			n.stepRaft(message)
+		} else {
+			n.receiveAppend(message)
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		n.receiveVoteRequest(message, encoded.CandidateNonce)
@@ -214,6 +215,7 @@ func (n *Node) raiseTerm(term uint64) {
 
 // Flush runs due timers and emits all pending effects.
 func (n *Node) Flush() {
+	n.releaseEarlyAppends()
 	if n.stopReason != nil {
 		return
 	}

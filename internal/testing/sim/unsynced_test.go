@@ -6,9 +6,7 @@ import (
 )
 
 func TestRequestsWaitOnlyForTheSyncsOfAMajority(t *testing.T) {
-	chosen := newSettings(5)
-	chosen.keepsMessageOrder = true // The rejection of an early append would wait for the gateway's log writer.
-	runScript(t, chosen, func(s *simulation, hosts []*host) {
+	runScript(t, newSettings(5), func(s *simulation, hosts []*host) {
 		primary, gateway := hosts[0], hosts[1]
 		s.writeFile(gateway)
 		s.runFor(100 * time.Millisecond)
