@@ -265,12 +265,10 @@ func TestRenewalsReleasesAndWritesDoNotWaitForQueuedReads(t *testing.T) {
 	release := c.startCall(&wire.Request{Operation: &wire.Request_Release{}})
 	renewal := c.startCall(Renewal{}.NewRequest())
 	f.runFor(normalLatency)
-	require.True(t, release.HasEnded() && renewal.HasEnded())
-	f.runFor(normalLatency)
-	require.True(t, write.HasEnded(), "it takes the first free part of the window")
+	require.True(t, write.HasEnded() && release.HasEnded() && renewal.HasEnded())
 	require.False(t, lastRead.HasEnded())
-	f.runFor(8 * normalLatency)
-	require.NotNil(t, lastRead.Response, "16 reads fit the window")
+	f.runFor(9 * normalLatency)
+	require.NotNil(t, lastRead.Response, "15 reads fit the window")
 	require.Zero(t, f.creditExcessCount)
 }
 

@@ -20,6 +20,8 @@ const (
 const (
 	maxQueueingDelay = 400 * time.Millisecond
 	minWindowBytes   = 32 * wire.RequestOverheadBytes
+	// smallWriteBytes is the part of a window that reads leave free, so that a small write waits for none of them.
+	smallWriteBytes = wire.RequestOverheadBytes + 1<<10
 )
 
 // callHeap is a heap.Interface that orders calls by wake time and then by age.
@@ -112,6 +114,9 @@ func (p *Pool) dispatchCall(now time.Duration) bool {
 // hasCredit reports whether a copy of call may be sent on c.
 func (p *Pool) hasCredit(c *connection, call *Call) bool {
 	lane, costBytes := call.Request.ComputeCost()
+	if call.queueIndex == readQueue {
+		costBytes += smallWriteBytes
+	}
 	if lane == wire.LaneGeneral && c.heldBytes[lane] > 0 && p.sumGeneralBytes()+costBytes > p.windowBytes {
 		return false
 	}
