@@ -63,22 +63,22 @@ func (s *simulation) requireWithin(limit, actual time.Duration, subject string) 
 	s.requireTrue(actual <= limit, fmt.Sprintf("%s is at most %v, not %v", subject, limit, actual))
 }
 
-// startTakeover crashes the holder of a lock for which waiter is queued, and checks the grant after limit.
-func (s *simulation) startTakeover(waiter *client, limit time.Duration) {
+// startTakeover crashes the holder of a lock for which waiter is queued, and checks the grant after maxTakeoverTime.
+func (s *simulation) startTakeover(waiter *client) {
 	holder := s.addClientWithSession(wire.DefaultSessionLease)
 	for _, c := range []*client{holder, waiter} {
 		s.requireSuccess(c.startSessionCall(newAcquireRequest(c.session.id, lockPaths[0], true), progressTimeout, func(*operation) {}))
 	}
 	wait := waiter.startCall(newWaitRequest(waiter.session.id, lockPaths[0]), unlimitedTimeout, func(*operation) {})
 	holder.crash()
-	s.schedule(nil, limit, func() { s.requireTrue(wait.response.GetAcquire() != nil, "the waiter has taken the lock over") })
+	s.schedule(nil, maxTakeoverTime, func() { s.requireTrue(wait.response.GetAcquire() != nil, "the waiter has taken the lock over") })
 }
 
 // The pauses leave two gateways, whose links are too slow for the clients even without a fault.
 func runPausesBehindAPacketLimit(s *simulation) {
 	s.startHealthyCell(newFleetSettings(9000, 300))
 	f := s.startFleet(workerInterval)
-	s.startTakeover(f.clients[0], maxTakeoverTime+2*time.Second) // The lease clock stops during both failovers.
+	s.startTakeover(f.clients[0])
 	for range 2 {
 		s.runFor(time.Second)
 		s.schedule(nil, 10*time.Second, s.pause(&s.findPrimary().process.tasks))
@@ -97,7 +97,7 @@ func runPausesBehindAPacketLimit(s *simulation) {
 func runTenfoldLoad(s *simulation) {
 	s.startHealthyCell(newFleetSettings(14000, 200))
 	f := s.startFleet(workerInterval)
-	s.startTakeover(f.clients[0], maxTakeoverTime)
+	s.startTakeover(f.clients[0])
 	f.meanInterval /= 10
 	completedCount, _ := f.measure(maxTakeoverTime)
 	offeredCount := len(f.clients) * int(maxTakeoverTime/f.meanInterval)
@@ -114,7 +114,7 @@ func runMassRelease(s *simulation) {
 	chosen.writeLatency, chosen.gatewayLimits.MaxBytesInFlight = 20*time.Millisecond, 128<<10
 	s.startHealthyCell(chosen)
 	clients := []*client{s.addClientWithSession(wire.DefaultSessionLease), s.addClientWithSession(wire.DefaultSessionLease)}
-	s.startTakeover(clients[0], maxTakeoverTime)
+	s.startTakeover(clients[0])
 	var last *operation
 	for _, c := range clients {
 		for range 1000 {
