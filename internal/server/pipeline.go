@@ -71,6 +71,7 @@ func (e *engine) persistMessages(messages []*raftpb.Message) error {
 func (e *engine) maintainDirectory(request maintenance) error {
 	connectionCount := uint32(e.server.service.Statistics().Connections)
 	e.postToCore(func(core *replica.Core) { core.SetConnectionCount(connectionCount) })
+	e.replica.Core.Log().RestoreRecord()
 	if err := e.manageSpace(request.limits); err != nil {
 		return err
 	}

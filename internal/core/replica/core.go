@@ -59,6 +59,8 @@ type Core struct {
 
 	log              *RecordedLog
 	isRecordComplete bool
+	// isDiskCopied reads the mark that the log writer clears once the recovery is durable.
+	isDiskCopied func() bool
 
 	// primaryLeaseClock and primaryCreditBytes are from the latest heartbeat.
 	primaryCreditBytes int
@@ -207,6 +209,9 @@ func (c *Core) Status() *wire.ReplicaStatus {
 	if status.Problem == "" && !c.isRecordComplete {
 		// A replica can win an election as soon as its log has caught up, and a primary's view never lags.
 		status.Problem = "the replica is applying the log from before its start"
+	}
+	if status.Problem == "" && c.isDiskCopied() {
+		status.Problem = "the replica has caught up, and is clearing the mark of its copied data directory"
 	}
 	c.addDiskCondition(status)
 	c.addDamageCondition(status)

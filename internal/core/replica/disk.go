@@ -64,6 +64,7 @@ func Open(disk MarkedDisk, options Options, effects Effects, getTime func() time
 	}
 	core := &Core{options: options, effects: effects, now: getTime(), identity: identity, log: log, primaryCreditBytes: router.MaxCreditBytes}
 	core.startedAt = core.now
+	core.isDiskCopied = disk.IsCopied
 	core.ResetState(position)
 	core.restoreDisputes()
 	if core.Node, err = consensus.NewNode(options.Options, stored, nodeEffects{effects, core}, core.now); err != nil {

@@ -57,6 +57,13 @@ func (l *RecordedLog) markComplete() {
 	l.updateRecord(func(record *continuity.Record) { record.IsComplete = true })
 }
 
+// RestoreRecord creates the record again if it was deleted. It may run concurrently with the writer.
+func (l *RecordedLog) RestoreRecord() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.store.Restore()
+}
+
 // Append implements raftlog.Log.
 func (l *RecordedLog) Append(hardState *raftpb.HardState, entries []*raftpb.Entry) error {
 	if len(entries) > 0 {

@@ -21,6 +21,8 @@ type memoryRecordStore struct {
 
 func (m *memoryRecordStore) Load(uint64) (continuity.Record, bool) { return m.record, m.exists }
 
+func (m *memoryRecordStore) Restore() {}
+
 func (m *memoryRecordStore) Save(record continuity.Record) {
 	if m.beforeSave != nil {
 		m.beforeSave()

@@ -27,6 +27,9 @@ type File struct {
 	file     *os.File
 	mapping  []byte
 	sequence uint64
+	self     owner
+	// hasRestoreFailed limits the log to one warning for each removal.
+	hasRestoreFailed bool
 }
 
 // NewFile returns the store of dataDirectory in directory. It does no I/O.
@@ -54,8 +57,50 @@ func (f *File) Save(record Record) {
 	}
 }
 
+// Restore implements Store. logind's RemoveIPC deletes a user's files in /dev/shm when that user logs out.
+func (f *File) Restore() {
+	if f.mapping == nil {
+		return
+	}
+	_, err := os.Lstat(f.file.Name())
+	if !errors.Is(err, os.ErrNotExist) {
+		return
+	}
+	err = f.replaceFile()
+	if err == nil {
+		f.logger.Warn("the continuity record was deleted, and has been created again", "path", f.file.Name())
+	} else if !f.hasRestoreFailed {
+		f.logger.Warn("the continuity record was deleted, so the disk is unverified after a restart", "error", err)
+	}
+	f.hasRestoreFailed = err != nil
+}
+
+func (f *File) replaceFile() error {
+	if err := checkTmpfs(f.directory); err != nil {
+		return err
+	}
+	file, err := createFile(f.directory, f.self)
+	if err != nil {
+		return err
+	}
+	mapping, err := lockAndMapFile(file)
+	if err != nil {
+		return errors.Join(err, file.Close(), os.Remove(file.Name()))
+	}
+	copy(mapping, f.mapping)
+	clear(f.mapping) // The old file may only have been renamed, and would later verify an old disk.
+	err = f.releaseFile()
+	f.file, f.mapping = file, mapping
+	return err
+}
+
 // Close unmaps and unlocks the file, which remains for the next start.
-func (f *File) Close() (err error) {
+func (f *File) Close() error {
+	f.Restore()
+	return f.releaseFile()
+}
+
+func (f *File) releaseFile() (err error) {
 	if f.mapping != nil {
 		err = unix.Munmap(f.mapping)
 	}
@@ -67,25 +112,39 @@ func (f *File) Close() (err error) {
 }
 
 func (f *File) mapFile(raftID uint64) error {
-	var fileSystem unix.Statfs_t
-	if err := unix.Statfs(f.directory, &fileSystem); err != nil {
-		return &os.PathError{Op: "statfs", Path: f.directory, Err: err}
-	}
-	if !isTmpfs(&fileSystem) {
-		return fmt.Errorf("%s is not on tmpfs, so it could be reverted together with the data", f.directory)
+	if err := checkTmpfs(f.directory); err != nil {
+		return err
 	}
 	dataDirectory, err := filepath.Abs(f.dataDirectory)
 	if err != nil {
 		return err
 	}
-	if f.file, err = openFile(f.directory, owner{raftID, dataDirectory}); err != nil {
+	f.self = owner{raftID, dataDirectory}
+	f.file, err = openFile(f.directory, f.self)
+	if err != nil {
 		return err
 	}
-	if err := unix.FcntlFlock(f.file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}); err != nil {
-		return &os.PathError{Op: "lock", Path: f.file.Name(), Err: err}
+	f.mapping, err = lockAndMapFile(f.file)
+	return err
+}
+
+func checkTmpfs(directory string) error {
+	var fileSystem unix.Statfs_t
+	if err := unix.Statfs(directory, &fileSystem); err != nil {
+		return &os.PathError{Op: "statfs", Path: directory, Err: err}
 	}
-	f.mapping, err = unix.Mmap(int(f.file.Fd()), 0, raftIDOffset, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-	return os.NewSyscallError("mmap", err)
+	if !isTmpfs(&fileSystem) {
+		return fmt.Errorf("%s is not on tmpfs, so it could be reverted together with the data", directory)
+	}
+	return nil
+}
+
+func lockAndMapFile(file *os.File) ([]byte, error) {
+	if err := unix.FcntlFlock(file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}); err != nil {
+		return nil, &os.PathError{Op: "lock", Path: file.Name(), Err: err}
+	}
+	mapping, err := unix.Mmap(int(file.Fd()), 0, raftIDOffset, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	return mapping, os.NewSyscallError("mmap", err)
 }
 
 // openFile opens or creates the file of self. It removes the files that this start makes obsolete, and those

@@ -19,4 +19,6 @@ type Store interface {
 	Load(raftID uint64) (record Record, found bool)
 	// Save replaces the record atomically, and does not block.
 	Save(record Record)
+	// Restore stores the latest record again if something has removed it.
+	Restore()
 }

@@ -50,3 +50,6 @@ func (s *simulation) mayLackUnverifiedQuorum() bool {
 	intactCount := len(slices.DeleteFunc(voters, func(h *host) bool { return h.hasLostData }))
 	return intactCount < min(voterCount, voterCount-(voterCount/2+1)+2)
 }
+
+// Restore has nothing to do, because only a reboot removes the record.
+func (c *continuityStore) Restore() {}
