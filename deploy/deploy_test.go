@@ -78,7 +78,10 @@ func TestAlertsAndManualNameRealMetrics(t *testing.T) {
 
 func TestVariablesNameRealFlags(t *testing.T) {
 	help := runProgram(t, celltest.GetBinary(t), "serve", "--help") + runProgram(t, celltest.GetBinary(t), "status", "--help")
-	for _, name := range findMatches(t, `LOCKCELL_(\w+)`, "Dockerfile", "systemd/lockcell.env", "kubernetes/lockcell.yaml", "../docs/operations.md") {
+	paths := []string{
+		"Dockerfile", "systemd/lockcell.env", "systemd/gateway.env", "kubernetes/lockcell.yaml", "kubernetes/gateways.yaml", "../docs/operations.md",
+	}
+	for _, name := range findMatches(t, `LOCKCELL_(\w+)`, paths...) {
 		require.Contains(t, help, "--"+strings.ToLower(strings.ReplaceAll(name, "_", "-"))+" ")
 	}
 }

@@ -12,3 +12,6 @@ The files in `deploy/` were checked in parts, without running systemd, Docker or
 
 The checks of `systemd/`, `Dockerfile` and `kubernetes/` precede release `6bbbd85`. The unit and the StatefulSet have since
 gained a runtime directory, and the unit `AF_NETLINK`.
+
+`kubernetes/gateways.yaml` and `systemd/gateway.env` are copies of those files with other names, peers and affinity. No API server has
+validated that manifest.
