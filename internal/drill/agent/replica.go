@@ -42,6 +42,8 @@ type replica struct {
 	members []system.Member
 	index   int // of this replica in members
 	filter  *network.Filter
+	// cpuGroup is nil without a CPU limit.
+	cpuGroup *cpuGroup
 }
 
 type replicaProcess struct {
@@ -147,6 +149,7 @@ func (r *replica) startLocked() error {
 	process, err := localcell.StartProcess(config)
 	if err == nil {
 		r.process.Store(&replicaProcess{Process: process})
+		err = r.applyCPULimitLocked()
 	}
 	return err
 }
@@ -168,6 +171,7 @@ func (r *replica) close() (err error) {
 		process.isStopRequested.Store(true)
 		err = process.Kill()
 	}
+	err = errors.Join(err, r.removeCPULimitLocked())
 	if r.filter != nil {
 		err = errors.Join(err, r.filter.Close())
 	}

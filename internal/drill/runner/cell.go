@@ -42,6 +42,8 @@ type cell struct {
 	machines []*machine
 	// isFormed is set once the cell was first healthy. Earlier elections are not recorded.
 	isFormed atomic.Bool
+	// isCPULimited slows the status requests down, which would otherwise be most of an idle replica's work.
+	isCPULimited atomic.Bool
 
 	linkRules        network.Rules
 	linkFaultIndexes []int

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/drill/agent"
 	"github.com/rookline/lockcell/internal/drill/history"
 	"github.com/rookline/lockcell/internal/drill/system"
@@ -29,6 +30,9 @@ func (c *cell) startMonitors(ctx context.Context) {
 		}
 		c.background.Go(func() error {
 			return runPeriodically(ctx, interval, func() error {
+				if c.isCPULimited.Load() {
+					_ = clock.Sleep(ctx, limitedStatusInterval) // The request fails too if ctx has ended.
+				}
 				_, err := c.observeReplica(ctx, r)
 				return err
 			})

@@ -89,6 +89,8 @@ func (r *Runner) executeCellCommand(ctx context.Context, command any) error {
 		return r.cell.transferPrimary(ctx)
 	case script.ProfileNode:
 		return r.cell.startProfiles(ctx, command)
+	case script.LimitCPU:
+		return r.cell.limitCPU(ctx, command)
 	case script.WaitPrimary:
 		_, err := r.cell.waitForPrimary(ctx, command.Timeout)
 		return err

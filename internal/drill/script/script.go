@@ -151,6 +151,11 @@ type (
 		Duration time.Duration
 		Kind     string
 	}
+	// LimitCPU limits each replica to Percent of the CPU that it uses during MeasurementTime. Percent 0 removes the limits.
+	LimitCPU struct {
+		Percent         int
+		MeasurementTime time.Duration
+	}
 	// WaitPrimary waits until the cell has a primary.
 	WaitPrimary struct{ Timeout time.Duration }
 	// WaitHealthy waits until every replica without a fault is ready.

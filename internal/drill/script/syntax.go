@@ -67,6 +67,13 @@ var syntaxByKeyword = map[string]stepSyntax{
 			Kind:     a.takeOption("kind", "cpu").parseChoice(ProfileKinds...),
 		}
 	}},
+	"limitcpu": {"PERCENT [measure=MS]", func(a *arguments) any {
+		return LimitCPU{
+			Percent:         a.takePositional("PERCENT").parseInteger(1, 10_000),
+			MeasurementTime: a.takeOption("measure", "10000").parseDuration(),
+		}
+	}},
+	"unlimitcpu": {"", func(*arguments) any { return LimitCPU{} }},
 	"waitprimary": {"[timeout=MS]", func(a *arguments) any {
 		return WaitPrimary{Timeout: a.takeOption("timeout", defaultWaitTimeoutMS).parseDuration()}
 	}},
