@@ -18,6 +18,7 @@ func (s *server) startFrontend() {
 	config.Wake, config.WriteBackup = s.mesh.Wake, s.writeBackup
 	config.ObserveQueueDelay = func(delay time.Duration) { s.metrics.latency.RecordStage(latency.StageQueue, delay) }
 	config.Traffic = &s.traffic
+	config.ReportBacklog = func() { s.inbox.Put(node.Func((*node.Node).ReportConnectionBacklog)) }
 	s.service = frontend.NewService(config)
 }
 

@@ -48,7 +48,7 @@ func (d *Driver) transferBackup(ctx context.Context, address string, consume fun
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(d.lifetime, cancel)()
-	s, hello, err := d.connect(ctx, address)
+	s, hello, err := d.connect(ctx, address, clientcore.HandshakeTimeout)
 	if err == nil {
 		context.AfterFunc(ctx, s.close)
 		err = clientcore.CheckHello(address, hello)

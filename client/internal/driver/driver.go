@@ -43,8 +43,10 @@ type Driver struct {
 	pool  *clientcore.Pool
 	// sockets holds the connection to each endpoint, or nil.
 	sockets []*socket
-	timer   *time.Timer
-	wakeAt  time.Duration
+	// cancelDials cancels the latest dial of each endpoint, by its index.
+	cancelDials map[int]context.CancelFunc
+	timer       *time.Timer
+	wakeAt      time.Duration
 	// While mayCallerWrite is set, a socket that needs a writer becomes callerSocket instead of getting a goroutine.
 	mayCallerWrite bool
 	callerSocket   *socket
@@ -58,6 +60,7 @@ type Driver struct {
 // New returns a Driver that connects in the background.
 func New(config Config) *Driver {
 	d := &Driver{config: config, startTime: time.Now(), sockets: make([]*socket, len(config.Endpoints)), dialEnded: make(chan struct{})}
+	d.cancelDials = make(map[int]context.CancelFunc)
 	d.lifetime, d.endLifetime = context.WithCancelCause(context.Background())
 	d.cell, d.replaceCell = context.WithCancelCause(d.lifetime)
 	config.Host, config.Random = host{d}, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))

@@ -2,16 +2,27 @@ package driver
 
 import (
 	"bytes"
+	"context"
+	"time"
 
 	"github.com/rookline/lockcell/internal/base/wakeup"
 	"github.com/rookline/lockcell/internal/core/clientcore"
+	"github.com/rookline/lockcell/internal/network/tcpstate"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // host is the clientcore.Host of a Driver. Its methods run with the mutex held.
 type host struct{ *Driver }
 
-func (h host) Dial(index int) { h.goroutines.Go(func() { h.runDial(index) }) }
+func (h host) Dial(index int) {
+	ctx, cancel := context.WithCancel(h.lifetime)
+	h.cancelDials[index] = cancel
+	timeout := h.pool.GetDialTimeout()
+	h.goroutines.Go(func() {
+		defer cancel()
+		h.runDial(ctx, index, timeout)
+	})
+}
 
 func (h host) Send(index int, request *wire.Request) { h.sockets[index].appendFrame(request) }
 
@@ -31,8 +42,16 @@ func (h host) Flush(index int) {
 }
 
 func (h host) Close(index int) {
+	if h.sockets[index] == nil {
+		h.cancelDials[index]()
+		return
+	}
 	h.sockets[index].close()
 	h.sockets[index] = nil
+}
+
+func (h host) IsAcknowledged(index int) bool {
+	return tcpstate.Read(h.sockets[index].plain).IsAcknowledged
 }
 
 func (host) Complete(call *clientcore.Call) {
@@ -40,16 +59,17 @@ func (host) Complete(call *clientcore.Call) {
 	wakeup.Notify(signal)
 }
 
-func (d *Driver) runDial(index int) {
-	s, hello, err := d.connect(d.lifetime, d.config.Endpoints[index])
+func (d *Driver) runDial(ctx context.Context, index int, timeout time.Duration) {
+	s, hello, err := d.connect(ctx, d.config.Endpoints[index], timeout)
 	now := d.lock()
 	defer d.unlock()
 	close(d.dialEnded)
 	d.dialEnded = make(chan struct{})
-	switch isClosed := d.lifetime.Err() != nil; {
-	case isClosed && err == nil:
+	isCancelled := ctx.Err() != nil
+	switch {
+	case isCancelled && err == nil:
 		s.close()
-	case isClosed:
+	case isCancelled:
 	case err != nil:
 		d.pool.HandleDialError(index, err, now)
 	default:

@@ -73,8 +73,8 @@ func (r *recordSink) Write(data []byte) (int, error) {
 }
 
 // connect dials address, and completes the TLS handshake and the exchange of hellos.
-func (d *Driver) connect(ctx context.Context, address string) (*socket, *wire.ServerHello, error) {
-	ctx, cancel := context.WithTimeout(ctx, clientcore.HandshakeTimeout)
+func (d *Driver) connect(ctx context.Context, address string, timeout time.Duration) (*socket, *wire.ServerHello, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	connectContext, cancelConnect := context.WithTimeout(ctx, connectTimeout)
 	defer cancelConnect()

@@ -54,6 +54,8 @@ const (
 	OmitClientWindow          Name = "omit-client-window"
 	QueueRenewalsWithReleases Name = "queue-renewals-with-releases"
 	PaceAfterLateReply        Name = "pace-after-late-reply"
+	AdmitAllConnections       Name = "admit-all-connections"
+	IgnoreConnectionBacklog   Name = "ignore-connection-backlog"
 )
 
 // ListNames returns all deliberate bugs.
@@ -68,5 +70,6 @@ func ListNames() []Name {
 		TakeRevokedShard,
 		SkipWatchOverGap, ResumeWatchFromStart, KeepCancelledWait, IgnoreCancelCall, ForgetCancelledCopy,
 		OmitSendInterval, SplitReplyBatch, QueueWritesBehindReads, IgnoreCredit, OmitClientWindow, QueueRenewalsWithReleases, PaceAfterLateReply,
+		AdmitAllConnections, IgnoreConnectionBacklog,
 	}
 }

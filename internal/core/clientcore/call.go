@@ -93,6 +93,8 @@ func (p *Pool) Cancel(call *Call, cause error, now time.Duration) {
 		return
 	case p.active == nil:
 		call.lastError = p.describeDialErrors()
+	case p.active.isDormant:
+		call.lastError = wire.NewError(wire.Code_UNAVAILABLE, "%s: %v", p.active.endpoint.address, errSilent)
 	case call.heap != &p.timers && call.connection == nil:
 		call.lastError = wire.NewError(wire.Code_OVERLOADED, "the request waited behind %d that the cell has not answered", len(p.active.copies))
 	}
@@ -153,6 +155,8 @@ func (p *Pool) planCall(call *Call, now time.Duration) {
 // planCopy returns the connection on which to send a copy of call now, or else when to plan again.
 func (p *Pool) planCopy(call *Call, now time.Duration) (target *connection, wakeTime time.Duration) {
 	switch {
+	case p.isSupersededRenewal(call):
+		return nil, Never
 	case now < call.retryAt:
 		return nil, call.retryAt
 	case call.copies.InFlightCount() > 0:
@@ -235,6 +239,12 @@ func (p *Pool) getCallStallDelay(call *Call) time.Duration {
 func (p *Pool) isLatestRenewal(call *Call) bool {
 	renewal := call.Request.GetRenewSessions()
 	return renewal != nil && renewal.GetNumber() == p.renewalNumber
+}
+
+// isSupersededRenewal reports whether a later renewal covers the sessions of call. An outage leaves several of those.
+func (p *Pool) isSupersededRenewal(call *Call) bool {
+	number := call.Request.GetRenewSessions().GetNumber()
+	return number != 0 && number < p.renewalNumber
 }
 
 // isExemptFromBudget reports whether call is the latest renewal, and has no hedge yet or its last gateway has failed.

@@ -55,9 +55,9 @@ type connection struct {
 
 	openedAt, flushedAt, receivedAt time.Duration
 	// probeDeadline is 0 unless no frame has arrived since the probe at probedAt. When it passes, the
-	// connection becomes silent, or is closed if it already is.
+	// connection enters the next state of silence.go.
 	probedAt, probeDeadline time.Duration
-	isSilent                bool
+	isSilent, isDormant     bool
 	// wasProbedSinceReply limits the probes that late calls cause to one for each reply within maxProbeDelay.
 	wasProbedSinceReply bool
 	// stalledUntil is 0 unless the connection has stalled since its last completed request.
@@ -159,7 +159,7 @@ func (p *Pool) HandleResponse(index int, response *wire.Response, now time.Durat
 		if c.isSilent {
 			p.dials.recordOverload(now)
 		}
-		c.probeDeadline, c.isSilent, p.maintainAt = 0, false, now
+		c.probeDeadline, c.isSilent, c.isDormant, p.maintainAt = 0, false, false, now
 	}
 	if credit := response.GetCredit(); credit != nil {
 		c.credit = credit

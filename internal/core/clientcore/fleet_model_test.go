@@ -305,6 +305,8 @@ type modelClient struct {
 	pool              *Pool
 	connections       [gatewayCount]*modelConnection
 	wakeAt, renewedAt time.Duration
+	// closeCounts identifies the dial of each gateway that has not been cancelled.
+	closeCounts [gatewayCount]int
 }
 
 func (c *modelClient) setTimer() {
@@ -354,8 +356,10 @@ func (c *modelClient) Dial(index int) {
 		f.handshakeCount++
 		delay += g.handshakes.enqueueItem(f.now)
 	}
+	closeCount := c.closeCounts[index]
 	f.schedule(min(delay, HandshakeTimeout), func() {
 		switch {
+		case c.closeCounts[index] != closeCount:
 		case g.isDown:
 			c.pool.HandleDialError(index, UnreachableError{errModelFault}, f.now)
 		case !isAdmitted:
@@ -388,7 +392,10 @@ func (c *modelClient) Close(index int) {
 	g := c.fleet.gateways[index]
 	g.connections = slices.DeleteFunc(g.connections, func(other *modelConnection) bool { return other.client == c })
 	c.connections[index] = nil
+	c.closeCounts[index]++
 }
+
+func (c *modelClient) IsAcknowledged(index int) bool { return !c.fleet.gateways[index].isLinkFull() }
 
 func (c *modelClient) Complete(call *Call) {
 	switch f, startTime := c.fleet, call.Owner.(time.Duration); {

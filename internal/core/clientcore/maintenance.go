@@ -12,12 +12,6 @@ const (
 	targetConnectionCount = 2
 	// moveDelay is the mean delay before calls leave a gateway that still works, and before open reads follow them.
 	moveDelay = 500 * time.Millisecond
-	// A connection with open reads is probed after keepaliveInterval without a frame, and any other after twice
-	// that. It exceeds the default renewal interval, so that renewals replace those probes.
-	keepaliveInterval = 5 * time.Second
-	minSilenceTimeout = 3 * time.Second
-	// MaxSilenceTimeout exceeds the time for which a gateway waits for a primary.
-	MaxSilenceTimeout = 30 * time.Second
 	// extraConnectionRetention is the mean time for which connections stay open when they are no longer needed.
 	// An overloaded cell fails and recovers repeatedly, and must not pay for handshakes each time.
 	extraConnectionRetention = 20 * time.Second
@@ -25,10 +19,7 @@ const (
 	rebalanceInterval = 5 * time.Minute
 )
 
-var (
-	errSilent  = errors.New("no reply to a probe within the silence timeout")
-	errRetired = errors.New("replaced by a connection to another replica")
-)
+var errRetired = errors.New("replaced by a connection to another replica")
 
 // maintainConnections applies timeouts, selects the active connection, dials, and sets maintainAt. It runs after
 // every event that can change a rank, and not for an ordinary call.
@@ -50,40 +41,6 @@ func (p *Pool) maintainConnections(now time.Duration) {
 		}
 	}
 	p.maintainAt = wakeTime
-}
-
-// getTimeoutTime returns when applyTimeout next changes c, if no frame arrives.
-func (p *Pool) getTimeoutTime(c *connection) time.Duration {
-	switch {
-	case p.config.DisableProbes:
-		return Never
-	case c.probeDeadline != 0:
-		return c.probeDeadline
-	case len(c.reads) > 0:
-		return c.receivedAt + keepaliveInterval
-	default:
-		return c.receivedAt + 2*keepaliveInterval
-	}
-}
-
-func (p *Pool) applyTimeout(c *connection, now time.Duration) {
-	switch {
-	case now < p.getTimeoutTime(c):
-	case c.probeDeadline == 0:
-		p.sendProbe(c, now)
-	case !c.isSilent:
-		// With a fixed timeout, a gateway that is slower would lose every connection before its first reply. The
-		// timeout starts now, so that a client that was itself paused reads its socket first.
-		timeout := min(max(3*c.endpoint.delay, minSilenceTimeout)+4*c.getSendInterval(), MaxSilenceTimeout)
-		c.isSilent, c.probeDeadline, c.mayHedgeAll = true, now+timeout, p.budget.allowsHedge()
-		p.wakeCalls(c, now)
-	case len(p.connections) == 1 && now < c.probedAt+MaxSilenceTimeout && p.hasOtherReachableEndpoint():
-		// A cell at its connection limit would not let the client back in.
-		c.probeDeadline, p.dials.backoffUntil = now+minSilenceTimeout, 0
-	default:
-		c.endpoint.recordDelay(now - c.probedAt)
-		p.abandonConnection(c, ConnectionLost, errSilent, now)
-	}
 }
 
 // abandonConnection closes a connection to which the pool does not want to return.
@@ -156,7 +113,7 @@ func (p *Pool) selectActive(now time.Duration) time.Duration {
 // fewer are usable all stay open: their gateways report when they serve again, so an outage costs one handshake
 // for each endpoint instead of one a second.
 func (p *Pool) closeExtraConnections(now time.Duration) time.Duration {
-	if len(p.connections) <= targetConnectionCount || p.dials.reason != reasonNone {
+	if len(p.connections) <= targetConnectionCount || p.dials.dueAt != 0 {
 		p.dials.retainUntil = 0
 		return Never
 	}

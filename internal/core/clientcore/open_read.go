@@ -144,7 +144,7 @@ func (p *Pool) scheduleMoves(c *connection, now time.Duration) {
 
 func (p *Pool) getMoveTime(call *Call, meanDelay, now time.Duration) time.Duration {
 	meanDelay = min(meanDelay, (now-call.openRead.startedAt)/moveAgeDivisor)
-	return now + time.Duration(float64(meanDelay)*(0.5+p.phase))
+	return now + p.addPhase(meanDelay)
 }
 
 // cancelRead ends the read at its gateway, if it is open.

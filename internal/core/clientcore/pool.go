@@ -19,14 +19,16 @@ var (
 // Host performs the effects of a Pool. Its methods must not call the Pool. An endpoint has at most one
 // dial or connection, so its index in PoolConfig.Endpoints identifies both.
 type Host interface {
-	// Dial is answered by one HandleHello or HandleDialError within HandshakeTimeout.
+	// Dial is answered by one HandleHello or HandleDialError within Pool.GetDialTimeout.
 	Dial(index int)
 	// Send appends request to the connection's buffer.
 	Send(index int, request *wire.Request)
 	// Flush transmits that buffer.
 	Flush(index int)
-	// Close ends the connection, of which the host then reports nothing more.
+	// Close ends the connection or the dial, of which the host then reports nothing more.
 	Close(index int)
+	// IsAcknowledged reports whether the kernel at the other end is known to acknowledge the connection's packets.
+	IsAcknowledged(index int) bool
 	// Complete reports that call has a Response, a Failure or a batch for TakeBatch.
 	Complete(call *Call)
 }

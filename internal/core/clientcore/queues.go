@@ -86,7 +86,7 @@ func (p *Pool) enqueueCall(call *Call, now time.Duration) {
 
 // dispatchCall plans one queued call for which the active connection has credit, and reports whether there was one.
 func (p *Pool) dispatchCall(now time.Duration) bool {
-	if p.active == nil {
+	if p.active == nil || p.active.isDormant {
 		return false
 	}
 	// The other general queue must wait even if its call is cheaper, or it could starve this one.
@@ -125,7 +125,9 @@ func (p *Pool) hasCredit(c *connection, call *Call) bool {
 
 func (p *Pool) sumGeneralBytes() (heldBytes int) {
 	for _, c := range p.connections {
-		heldBytes += c.heldBytes[wire.LaneGeneral]
+		if !c.isDormant {
+			heldBytes += c.heldBytes[wire.LaneGeneral]
+		}
 	}
 	return heldBytes
 }

@@ -31,9 +31,10 @@ func (h *fullLinkHost) Send(index int, request *wire.Request) {
 	}
 }
 
-func (*fullLinkHost) Flush(int)             {}
-func (*fullLinkHost) Close(int)             {}
-func (h *fullLinkHost) Complete(call *Call) { h.onComplete(call) }
+func (*fullLinkHost) Flush(int)               {}
+func (*fullLinkHost) IsAcknowledged(int) bool { return false }
+func (*fullLinkHost) Close(int)               {}
+func (h *fullLinkHost) Complete(call *Call)   { h.onComplete(call) }
 
 func TestShortLeaseSurvivesASilentGatewayOnAFullLink(t *testing.T) {
 	for _, lease := range []time.Duration{wire.MinSessionLease, 3 * time.Second, 6 * time.Second, wire.DefaultSessionLease} {

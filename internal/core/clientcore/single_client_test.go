@@ -68,3 +68,29 @@ func TestBusyClientSendsFewPacketsWhileNoneIsAnswered(t *testing.T) {
 	f.runFor(time.Second)
 	require.LessOrEqual(t, f.takeStatistics().getLatencyPercentile(100), outage+normalLatency)
 }
+
+func TestPauseOfTheCellClosesNoConnectionAndLeavesFewRenewals(t *testing.T) {
+	const pause = 30 * time.Second
+	f, c, _ := newSingleClient()
+	expectedConnections := c.connections
+	for _, g := range f.gateways {
+		g.pausedUntil = f.now + pause
+	}
+	f.runFor(pause + normalLatency + 2*networkDelay)
+	for index, expected := range expectedConnections {
+		require.Same(t, expected, c.connections[index])
+	}
+	require.Less(t, f.now-c.renewedAt, wire.DefaultSessionLease/2)
+	require.LessOrEqual(t, f.packetCount-f.probeCount, 3, "a renewal and its hedge before the silence timeout, and the latest renewal")
+}
+
+func TestCallsBeyondTheHedgeBudgetLeaveAPausedGatewayAtTheSilenceTimeout(t *testing.T) {
+	f, c, active := newSingleClient()
+	c.pool.budget.debt = 100 * hedgeCost * hedgeCost
+	active.pausedUntil = f.now + time.Hour
+	read := c.startCall(newRead())
+	f.runFor(minSilenceTimeout + 3*minProbeDelay)
+	require.NotNil(t, read.Response)
+	f.runFor(maxDormancy)
+	require.Empty(t, active.connections)
+}

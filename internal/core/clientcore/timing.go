@@ -77,6 +77,11 @@ func (p *Pool) getRetryTime(failureCount int, now time.Duration) time.Duration {
 	return now + spacing - (now+offset)%spacing
 }
 
+// addPhase is addJitter with a factor that is constant for this pool.
+func (p *Pool) addPhase(mean time.Duration) time.Duration {
+	return time.Duration(float64(mean) * (0.5 + p.phase))
+}
+
 // addJitter returns a uniformly random duration from half to one and a half times mean.
 func (p *Pool) addJitter(mean time.Duration) time.Duration {
 	return mean/2 + time.Duration(p.config.Random.Int64N(int64(mean)+1))

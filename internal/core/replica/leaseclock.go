@@ -34,6 +34,10 @@ type leaseClock struct {
 	extendLeases bool
 	// outage is the duration by which the next entry extends the leases, if extendLeases is set.
 	outage time.Duration
+	// resumedAt is the time of this primary's election, or of the end of a later outage.
+	resumedAt time.Duration
+	// The clock runs slowly until slowUntil; see reconnection.go.
+	slowUntil time.Duration
 }
 
 func (l *leaseClock) getAdvance(now time.Duration, uncommittedCount uint64) time.Duration {
@@ -45,6 +49,9 @@ func (l *leaseClock) getAdvance(now time.Duration, uncommittedCount uint64) time
 	elapsed := min(now-l.stampedAt, allowance)
 	if elapsed < 0 {
 		invariant.Fail("the lease clock would run backward: time %v, previous stamp %v, allowance %v", now, l.stampedAt, allowance)
+	}
+	if l.stampedAt < l.slowUntil {
+		elapsed /= backlogClockDivisor
 	}
 	return elapsed - elapsed*clock.MaxDriftPercent/100
 }
@@ -78,6 +85,7 @@ func (c *Core) detectOutage() {
 	servedAt := cmp.Or(c.servedAt, c.reportedServedAt)
 	if c.primary != nil && (servedAt == 0 || c.now-servedAt > longOutage) {
 		c.primary.clock.recordOutage(servedAt, c.now)
+		c.primary.clock.resumedAt = c.now
 	}
 }
 

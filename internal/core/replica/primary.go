@@ -53,7 +53,7 @@ func newPrimary(term uint64, now time.Duration) *primary {
 		term: term, agreements: map[uint64]agreement{}, scrubByDamagedID: map[uint64]uint64{},
 		pacer: slicePacer{appliedIndexByID: map[uint64]uint64{}}, credit: creditGranter{sampledAt: now},
 		upgrade: formatUpgrade{supportedByName: map[string]uint32{}},
-		clock:   leaseClock{stampedAt: now, extendLeases: defect.IsEnabled(defect.RestartLeasesAtElection)},
+		clock:   leaseClock{stampedAt: now, resumedAt: now, extendLeases: defect.IsEnabled(defect.RestartLeasesAtElection)},
 	}
 }
 

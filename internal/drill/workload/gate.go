@@ -7,6 +7,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/rookline/lockcell/internal/base/clock"
@@ -96,6 +97,11 @@ func (c *gatedConnection) TryWrite(buffer []byte) int {
 		return 0
 	}
 	return c.writer.TryWrite(buffer)
+}
+
+// SyscallConn lets the client read the state of the TCP connection.
+func (c *gatedConnection) SyscallConn() (syscall.RawConn, error) {
+	return c.Conn.(syscall.Conn).SyscallConn()
 }
 
 func (c *gatedConnection) Close() error {

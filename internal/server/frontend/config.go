@@ -28,6 +28,8 @@ type Config struct {
 
 	// Wake makes the loop that owns the gateway.Gateway start a round. It must not block.
 	Wake func()
+	// ReportBacklog is called for each connection that has waited for replica.MinBacklogDelay. It must not block.
+	ReportBacklog func()
 	// WriteBackup writes a backup of the local state, or fails if that has not applied minIndex.
 	WriteBackup func(ctx context.Context, output io.Writer, minIndex uint64) error
 

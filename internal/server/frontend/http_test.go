@@ -76,8 +76,7 @@ func TestHTTPHandshakesHaveTheirOwnRateLimit(t *testing.T) {
 	admitted, err := tls.Dial("tcp", address, alice.ClientConfig())
 	require.NoError(t, err)
 	require.NoError(t, admitted.Close())
-	_, err = tls.Dial("tcp", address, alice.ClientConfig())
-	require.Error(t, err)
-	require.False(t, pki.IsCredentialError(err), "the refusal must be retryable: %v", err)
+	_, err = tls.DialWithDialer(&net.Dialer{Timeout: 200 * time.Millisecond}, "tcp", address, alice.ClientConfig())
+	require.ErrorIs(t, err, context.DeadlineExceeded)
 	require.Nil(t, connect(t, g.address, alice).call(newPing()).Error)
 }

@@ -27,11 +27,12 @@ func (s *Service) Serve(listener net.Listener, credentials *pki.Credentials) err
 	stop := context.AfterFunc(s.ctx, closeListener)
 	defer stop()
 	var tlsConfig *tls.Config
+	admitting := s.newAdmittingListener(listener)
 	if credentials != nil {
-		tlsConfig = credentials.GatewayConfig()
+		tlsConfig, admitting.handshakes = credentials.GatewayConfig(), s.handshakes.starts
 	}
 	for {
-		socket, err := s.acceptCounted(listener)
+		socket, err := s.acceptCounted(admitting)
 		if err != nil {
 			if s.ctx.Err() != nil {
 				return nil
@@ -42,14 +43,17 @@ func (s *Service) Serve(listener net.Listener, credentials *pki.Credentials) err
 	}
 }
 
-// LimitListener makes the connections of the HTTP listener count toward Config.MaxConnections.
-// Unless credentials is nil it adds TLS, with a limit on the rate of handshakes.
+// LimitListener admits the connections of the HTTP listener like framed ones, and makes them count toward
+// Config.MaxConnections. Unless credentials is nil it adds TLS.
 func (s *Service) LimitListener(listener net.Listener, credentials *pki.Credentials) net.Listener {
-	listener = &httpListener{Listener: listener, service: s}
+	admitting := s.newAdmittingListener(listener)
+	admitting.servesHalfClosed = credentials == nil
+	listener = &httpListener{Listener: admitting, service: s}
 	if credentials == nil {
 		return listener
 	}
-	return tls.NewListener(listener, s.httpHandshakes.limitConfig(credentials.HTTPConfig()))
+	admitting.handshakes = s.httpHandshakes.starts
+	return tls.NewListener(listener, credentials.HTTPConfig())
 }
 
 func (s *Service) acceptCounted(listener net.Listener) (*countedSocket, error) {

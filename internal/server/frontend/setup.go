@@ -51,10 +51,7 @@ func (s *Service) authenticate(c *connection, accepted net.Conn, credentials *pk
 		return true
 	}
 	secured := c.socket.StartTLS(tls.Server, config)
-	err := s.handshakes.waitForAdmission(s.ctx)
-	if err == nil {
-		err = secured.Handshake()
-	}
+	err := secured.Handshake()
 	if err == nil {
 		state := secured.ConnectionState()
 		c.client.Caller = pki.GetCaller(state)

@@ -3,18 +3,14 @@ package frontend
 import (
 	"crypto/tls"
 	"maps"
-	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/time/rate"
 
 	"github.com/rookline/lockcell/internal/network/framing"
 	"github.com/rookline/lockcell/internal/network/pki"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/testing/pkitest"
-	"github.com/rookline/lockcell/internal/testing/virtualtime"
 )
 
 func TestBadCredentialsAreNotRetryable(t *testing.T) {
@@ -83,25 +79,4 @@ func TestRemovingAnAuthorityClosesItsConnections(t *testing.T) {
 	_ = framing.Write(withoutHello, &wire.ClientHello{ProtocolVersion: wire.ProtocolVersion}) // It fails after transport.SetupTimeout.
 	waitUntil(t, "one connection remains", func() bool { return g.service.Statistics().Connections == 1 })
 	require.Nil(t, bob.call(newPing()).Error)
-}
-
-func TestHandshakeStormIsPacedAndItsExcessRefusedAtOnce(t *testing.T) {
-	virtualtime.RunTest(t, func(t *testing.T) {
-		limiter, start := handshakeLimiter{rate.NewLimiter(100, 1)}, time.Now()
-		var admittedCount, refusedCount atomic.Int64
-		for range 1000 {
-			go func() {
-				if limiter.waitForAdmission(t.Context()) == nil {
-					admittedCount.Add(1)
-				} else if time.Since(start) == 0 {
-					refusedCount.Add(1)
-				}
-			}()
-		}
-		time.Sleep(time.Second)
-		require.InDelta(t, 100, admittedCount.Load(), 1)
-		time.Sleep(maxHandshakeQueueDelay)
-		require.InDelta(t, 100*maxHandshakeQueueDelay.Seconds(), admittedCount.Load(), 1)
-		require.EqualValues(t, 1000, admittedCount.Load()+refusedCount.Load())
-	})
 }

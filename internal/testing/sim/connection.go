@@ -42,6 +42,9 @@ func (p *process) postToGateway(run func(*gateway.Gateway)) {
 
 // submit passes the encoded request of op to the gateway.
 func (c *connection) submit(frame []byte, op *operation) {
+	if c.isClosed {
+		return
+	}
 	s, request := c.process.simulation, &wire.Request{}
 	s.requireNoError(request.UnmarshalVT(frame))
 	if failure := wire.ValidateRequest(request); failure != nil {
@@ -103,6 +106,7 @@ func (c *connection) flush() {
 		s.schedule(&p.tasks, writeTime-s.now, c.flush)
 		return
 	}
+	p.useCPUForClient(packetCost, func() {})
 	c.responses.write(c.unsentBytes, func() {
 		if c.receive(responses); chargedBytes > 0 {
 			c.process.postToGateway(func(g *gateway.Gateway) { g.ReportSent(&c.Client, chargedBytes) })

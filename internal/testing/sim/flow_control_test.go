@@ -29,6 +29,9 @@ var flowScenarios = []flowScenario{
 	{"slow uplink", runSlowUplink, []defect.Name{defect.OmitClientWindow}},
 	{"large reads", runLargeReads, []defect.Name{defect.QueueWritesBehindReads}},
 	{"reads after an outage", runReadsAfterAnOutage, []defect.Name{defect.PaceAfterLateReply}},
+	{"pause with little CPU", runPauseWithLittleCPU(false), nil},
+	{"pause with little CPU and TLS", runPauseWithLittleCPU(true), []defect.Name{defect.AdmitAllConnections}},
+	{"restart with little CPU and TLS", runRestartWithLittleCPU, []defect.Name{defect.IgnoreConnectionBacklog}},
 }
 
 func TestFlowControl(t *testing.T) {

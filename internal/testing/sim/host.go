@@ -20,6 +20,7 @@ type host struct {
 	clock      driftingClock
 	disk       *disk
 	link       link
+	cpu        cpu
 	continuity continuityStore
 	// confirmsDisputedState is the --confirm-disputed-state flag of the next start.
 	confirmsDisputedState bool
@@ -122,7 +123,7 @@ func (h *host) endProcess() {
 	for _, c := range h.process.peerConnections {
 		c.tasks.hasEnded = true
 	}
-	h.process = nil
+	h.process, h.cpu.idleAt = nil, 0
 	h.dropUnsyncedWrites()
 }
 

@@ -77,7 +77,7 @@ func (p *clientPool) Dial(index int) {
 		finishDial(s.network.drawDelay(), nil, clientcore.UnreachableError{Err: errConnectionReset})
 		return
 	}
-	finishDial(clientcore.HandshakeTimeout, nil, errTimeout)
+	finishDial(p.GetDialTimeout(), nil, errTimeout)
 	accepted := &connection{Client: gateway.Client{Caller: c.caller}, process: target}
 	accepted.Owner, accepted.receive = accepted, func(responses []*wire.Response) {
 		dialed.received, dialed.isReset = append(dialed.received, responses...), responses == nil
@@ -87,11 +87,7 @@ func (p *clientPool) Dial(index int) {
 	accepted.responses.weight, dialed.connection = max(s.clientWeight, 1), accepted
 	target.connections = append(target.connections, accepted)
 	accepted.requests.write(handshakeBytes, func() {
-		target.postToGateway(func(g *gateway.Gateway) {
-			hello := g.GetHello()
-			g.Connect(&accepted.Client, hello)
-			accepted.responses.write(handshakeBytes, func() { finishDial(0, hello, nil) })
-		})
+		target.enqueueConnection(waitingConnection{accepted, s.now, func(hello *wire.ServerHello) { finishDial(0, hello, nil) }})
 	})
 }
 
@@ -137,7 +133,9 @@ func (p *clientPool) Flush(index int) {
 		s.countState("reset a client connection")
 		s.schedule(nil, s.drawDuration(0, s.getCommitLatency()), target.reset)
 	}
-	target.requests.write(target.bufferedBytes, func() { callAll(submissions) })
+	target.requests.write(target.bufferedBytes, func() {
+		target.process.useCPUForClient(packetCost, func() { callAll(submissions) })
+	})
 	target.buffered, target.bufferedBytes = nil, 0
 }
 
@@ -146,6 +144,11 @@ func (p *clientPool) Close(index int) {
 		closed.requests.write(0, closed.close)
 	}
 	p.sockets[index] = nil
+}
+
+func (p *clientPool) IsAcknowledged(index int) bool {
+	c := p.sockets[index].connection
+	return !c.tasks.hasEnded && c.requests.timeoutCount == 0
 }
 
 func (p *clientPool) Complete(completed *clientcore.Call) {

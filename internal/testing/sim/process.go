@@ -41,6 +41,7 @@ type process struct {
 	nextRoundAt time.Duration
 
 	connections     []*connection
+	acceptQueue     []waitingConnection
 	peerConnections []*peerConnection
 	nextProbeAt     time.Duration
 }
@@ -65,8 +66,13 @@ func (p *process) wakeLoop() {
 }
 
 func (p *process) beginRound() {
+	p.isRunnable = true
+	p.useCPU(roundCost, p.collectInputs)
+}
+
+func (p *process) collectInputs() {
 	inputs, now := p.inbox, p.host.readClock()
-	p.inbox, p.isRunnable = nil, true
+	p.inbox = nil
 	if stall := p.simulation.drawGoroutineStall(); stall > 0 {
 		p.simulation.countState("loop stalled after reading the clock")
 		p.simulation.schedule(&p.tasks, stall, func() { p.runRound(inputs, now) })

@@ -70,8 +70,10 @@ type settings struct {
 	usesFiles     bool
 	gatewayLimits gateway.Limits
 	replicaLink   linkLimit
-	// clientWeight, if not 0, is the number of clients that each one stands for on the links of the replicas.
+	// clientWeight, if not 0, is the number of clients that each one stands for on the links and CPUs of the replicas.
 	clientWeight int
+	// usesTLS selects the CPU time of a handshake.
+	usesTLS bool
 }
 
 type simulation struct {

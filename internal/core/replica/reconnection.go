@@ -1,0 +1,30 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/rookline/lockcell/internal/base/defect"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// With little spare CPU, the handshakes of all clients can take longer than a lease, and for the clients that still
+// wait the outage has not ended. The lease clock therefore runs slowly while the primary has a backlog of connections.
+// A waiting client dials every endpoint in turn, so the primary needs no report from the other members.
+const (
+	// MinBacklogDelay is the time in a listener's queue from which a connection counts as a backlog.
+	MinBacklogDelay = time.Second
+	// backlogClockDivisor makes a default lease last about as long as a client's grace period.
+	backlogClockDivisor = 4
+)
+
+// ReportConnectionBacklog reports that a client has waited for MinBacklogDelay until this replica accepted its
+// connection. It has an effect only within the grace period after an election or an outage, so that a flood of
+// connections does not by itself delay any expiry.
+func (c *Core) ReportConnectionBacklog() {
+	if c.primary == nil || defect.IsEnabled(defect.IgnoreConnectionBacklog) {
+		return
+	}
+	if l := &c.primary.clock; c.now < l.resumedAt+wire.GracePeriod {
+		l.slowUntil = c.now + MinBacklogDelay
+	}
+}

@@ -1,0 +1,123 @@
+package frontend
+
+import (
+	"context"
+	"net"
+	"runtime"
+
+	"golang.org/x/time/rate"
+
+	"github.com/rookline/lockcell/internal/core/gateway"
+	"github.com/rookline/lockcell/internal/core/replica"
+	"github.com/rookline/lockcell/internal/network/tcpstate"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+const (
+	// A full handshake costs a server about 0.4 ms, so this rate takes about a fifth of each core.
+	handshakesPerCoreSecond = 500
+	// The primary takes fewer, since a stall there starts an election, and so does a replica that has none.
+	primaryHandshakesPerCoreSecond = 125
+	handshakeBurstPerCore          = 4
+	// admissionsPerLoopRound connections are admitted for each socket loop between two rounds.
+	admissionsPerLoopRound = 4
+)
+
+// handshakeLimiter bounds the share of an unlimited CPU that TLS handshakes take, which keeps the latency of requests low.
+type handshakeLimiter struct{ starts *rate.Limiter }
+
+func newHandshakeLimiter() handshakeLimiter {
+	coreCount := runtime.GOMAXPROCS(0)
+	return handshakeLimiter{rate.NewLimiter(rate.Limit(coreCount*handshakesPerCoreSecond), coreCount*handshakeBurstPerCore)}
+}
+
+func (l handshakeLimiter) setStatus(status *wire.GatewayStatus) {
+	perCoreSecond := handshakesPerCoreSecond
+	if status.IsPrimary || !status.Serving {
+		perCoreSecond = primaryHandshakesPerCoreSecond
+	}
+	l.starts.SetLimit(rate.Limit(runtime.GOMAXPROCS(0) * perCoreSecond))
+}
+
+// admittingListener puts new connections behind the work of the established ones, however little CPU the process gets.
+// It admits a few, and then waits until the requests that have arrived meanwhile have reached the Gateway. The other
+// connections wait in the kernel's queue, where they cost nothing. See journal/recovery-from-overload.md.
+//
+// Only one goroutine may call Accept.
+type admittingListener struct {
+	net.Listener
+	service *Service
+	// ctx ends when the listener or the Service is closed.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// handshakes is nil without TLS.
+	handshakes *rate.Limiter
+	// servesHalfClosed is set for a protocol whose client may close its side before it has read the first response.
+	servesHalfClosed bool
+	admittedCount    int
+}
+
+func (s *Service) newAdmittingListener(listener net.Listener) *admittingListener {
+	ctx, cancel := context.WithCancel(s.ctx)
+	return &admittingListener{Listener: listener, service: s, ctx: ctx, cancel: cancel}
+}
+
+func (l *admittingListener) Close() error {
+	l.cancel()
+	return l.Listener.Close()
+}
+
+func (l *admittingListener) Accept() (net.Conn, error) {
+	if err := l.waitForTurn(); err != nil {
+		return nil, net.ErrClosed
+	}
+	for {
+		socket, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		state := tcpstate.Read(socket)
+		if state.IsClosedByPeer && !l.servesHalfClosed {
+			_ = socket.Close() // Its client has stopped waiting.
+			continue
+		}
+		if report := l.service.config.ReportBacklog; report != nil && state.InputAge >= replica.MinBacklogDelay {
+			report()
+		}
+		l.admittedCount++
+		return socket, nil
+	}
+}
+
+// waitForTurn fails if l.ctx ends.
+func (l *admittingListener) waitForTurn() error {
+	s := l.service
+	runtime.Gosched() // The setups that have begun run first.
+	if l.admittedCount >= admissionsPerLoopRound*len(s.loops) {
+		l.admittedCount = 0
+		if err := s.waitForRounds(l.ctx); err != nil {
+			return err
+		}
+	}
+	if l.handshakes == nil {
+		return nil
+	}
+	return l.handshakes.Wait(l.ctx)
+}
+
+// waitForRounds waits for a round of each socket loop, and for the round of the Gateway that takes its inputs.
+func (s *Service) waitForRounds(ctx context.Context) error {
+	finished := make(chan struct{}, len(s.loops))
+	finish := input{run: func(*gateway.Gateway) { finished <- struct{}{} }}
+	for _, loop := range s.loops {
+		loop.outputs.Put(output{run: func() { loop.addInput(finish, true) }})
+	}
+	for range s.loops {
+		select {
+		case <-finished:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}

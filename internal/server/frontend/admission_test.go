@@ -1,0 +1,70 @@
+package frontend
+
+import (
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+
+	"github.com/rookline/lockcell/internal/core/gateway"
+	"github.com/rookline/lockcell/internal/testing/virtualtime"
+)
+
+// floodedListener always has a connection.
+type floodedListener struct{ net.Listener }
+
+func (floodedListener) Accept() (net.Conn, error) { return struct{ net.Conn }{}, nil }
+
+func TestHandshakeStormIsPaced(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		listener := (&Service{ctx: t.Context()}).newAdmittingListener(floodedListener{})
+		listener.handshakes = rate.NewLimiter(100, 1)
+		startTime := time.Now()
+		for range 1001 {
+			_, err := listener.Accept()
+			require.NoError(t, err)
+		}
+		require.InDelta(t, 10*time.Second, time.Since(startTime), float64(10*time.Millisecond))
+	})
+}
+
+func TestConnectionsWaitWhileTheGatewayIsBehind(t *testing.T) {
+	g := startGateway(t, Config{}, nil)
+	listener := g.service.newAdmittingListener(floodedListener{})
+	mayContinue := make(chan struct{})
+	g.service.Post(func(*gateway.Gateway) { <-mayContinue })
+	for range admissionsPerLoopRound * len(g.service.loops) {
+		_, err := listener.Accept()
+		require.NoError(t, err)
+	}
+
+	resumption := time.AfterFunc(50*time.Millisecond, func() { close(mayContinue) })
+	_, err := listener.Accept()
+	require.NoError(t, err)
+	if resumption.Stop() {
+		close(mayContinue)
+		require.Fail(t, "a further connection was admitted before the Gateway's next round")
+	}
+}
+
+func TestConnectionThatItsClientHasClosedGetsNoSetup(t *testing.T) {
+	raw, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer raw.Close()
+	abandoned, err := net.Dial("tcp", raw.Addr().String())
+	require.NoError(t, err)
+	// With a linger time, Close returns once the other kernel has acknowledged it.
+	require.NoError(t, abandoned.(*net.TCPConn).SetLinger(int(testTimeout.Seconds())))
+	require.NoError(t, abandoned.Close())
+	waiting, err := net.Dial("tcp", raw.Addr().String())
+	require.NoError(t, err)
+	defer waiting.Close()
+
+	listener := (&Service{ctx: t.Context()}).newAdmittingListener(raw)
+	accepted, err := listener.Accept()
+	require.NoError(t, err)
+	defer accepted.Close()
+	require.Equal(t, waiting.LocalAddr().String(), accepted.RemoteAddr().String())
+}
