@@ -1626,6 +1626,8 @@ components:
       properties:
         name: { type: string }
         peer_address: { type: string }
+        client_address: { type: string } # once the member has advertised it
+        http_address: { type: string } # likewise
         voter: { type: boolean }
         gateway_only: { type: boolean } # serves clients and never votes
         state: { type: string, enum: [caught_up, catching_up, running, unreachable, unknown] } # in Health.members

@@ -62,6 +62,10 @@ func (f *serveFlags) register(command *cobra.Command) {
 	flags.StringVar(&config.ClientAddress, "listen-client", "127.0.0.1:7401", "`address` for the Go client and the CLI")
 	flags.StringVar(&config.HTTPAddress, "listen-http", "127.0.0.1:7501", "`address` of the HTTP API, metrics and status page")
 	flags.StringVar(&config.PeerAddress, "listen-peer", "", "`address` for other replicas (default: this replica's address in --peers)")
+	flags.StringVar(&config.AdvertisedClientAddress, "advertise-client", "",
+		"`address` at which clients reach --listen-client (default: that address, with the host in --peers instead of a wildcard)")
+	flags.StringVar(&config.AdvertisedHTTPAddress, "advertise-http", "",
+		"`address` at which clients reach --listen-http (default: that address, with the host in --peers instead of a wildcard)")
 	flags.StringVar(&config.DebugAddress, "listen-debug", "", "loopback `address` that serves Go profiles under /debug/pprof/")
 	f.tls.register(flags)
 	flags.BoolVar(&config.Insecure, "insecure", false, "without TLS, allow other local users and addresses other than loopback; anyone who connects has every permission")

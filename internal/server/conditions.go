@@ -15,11 +15,12 @@ const (
 	certificateWarningPeriod = 30 * 24 * time.Hour
 )
 
-// addConditions adds the conditions that the core does not know.
+// addConditions adds the conditions and addresses that the core does not know.
 func (s *server) addConditions(status *wire.ReplicaStatus) {
 	if machine := s.machine.Load(); machine != nil {
 		machine.AddConditions(status)
 	}
+	s.directory.addAddresses(status)
 	s.service.AddConditions(status)
 	s.addDiskCondition(status)
 	s.addConflictCondition(status)

@@ -3,6 +3,7 @@ package server
 import (
 	"fmt"
 	"log/slog"
+	"net"
 	"strconv"
 	"strings"
 	"time"
@@ -29,6 +30,8 @@ type Config struct {
 	Peers map[string]string
 	// PeerAddress, if empty, is this replica's address in Peers.
 	PeerAddress, ClientAddress, HTTPAddress string
+	// The advertised addresses are where clients reach this replica. Empty ones follow from the listeners and Peers.
+	AdvertisedClientAddress, AdvertisedHTTPAddress string
 	// DebugAddress, if not empty, serves net/http/pprof. It must be a loopback address.
 	DebugAddress string
 	// Credentials are nil without TLS, which Insecure must permit off loopback.
@@ -91,11 +94,26 @@ func (c *Config) Validate() error {
 	if _, isListed := c.Peers[c.Name]; !isListed {
 		return fmt.Errorf("--peers does not list this replica's name %s", strconv.Quote(c.Name))
 	}
+	if err := validateAdvertisedAddress("--advertise-client", c.AdvertisedClientAddress); err != nil {
+		return err
+	}
+	if err := validateAdvertisedAddress("--advertise-http", c.AdvertisedHTTPAddress); err != nil {
+		return err
+	}
 	if err := c.Timing.Validate(); err != nil {
 		return err
 	}
 	if c.Gateway.RoundInterval < 0 {
 		return fmt.Errorf("round interval %v is negative", c.Gateway.RoundInterval)
+	}
+	return nil
+}
+
+func validateAdvertisedAddress(flagName, address string) error {
+	host, portText, _ := net.SplitHostPort(address)
+	port, err := strconv.ParseUint(portText, 10, 16)
+	if address != "" && (err != nil || port == 0 || host == "" || strings.ContainsAny(host, "/@ ") || net.ParseIP(host).IsUnspecified()) {
+		return fmt.Errorf("%s is %q, expected a HOST:PORT that clients can dial", flagName, address)
 	}
 	return nil
 }

@@ -55,6 +55,10 @@ func (s *server) HandleMessage(peer string, encoded []byte) error {
 		go s.receiveTrafficExchange(peer, message.CellId, message.Traffic)
 		return nil
 	}
+	if message.Advertisement != nil || message.MemberDirectory != nil {
+		s.inbox.PutWithoutWakeup(node.Func(func(n *node.Node) { s.directory.receive(n, peer, message) }))
+		return nil
+	}
 	s.inbox.PutWithoutWakeup(node.Message{Peer: peer, Body: message})
 	return nil
 }

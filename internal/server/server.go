@@ -29,13 +29,14 @@ const pollInterval = 5 * time.Millisecond
 // server is the part of a replica that lives as long as the process. The engine, which holds the
 // data directory and consensus, is replaced after a disk error or data loss while clients stay connected.
 type server struct {
-	config  Config
-	logger  *slog.Logger
-	audit   *audit.Log
-	mesh    *transport.Mesh
-	service *frontend.Service
-	metrics *metrics
-	traffic traffic.Recorder
+	config    Config
+	logger    *slog.Logger
+	audit     *audit.Log
+	mesh      *transport.Mesh
+	service   *frontend.Service
+	metrics   *metrics
+	directory *directoryExchange
+	traffic   traffic.Recorder
 	// trafficReplies maps the ID of each running query to its channel of memberTraffic.
 	trafficReplies sync.Map
 	// users is nil if every local user may connect.
@@ -82,6 +83,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer releaseUsers()
+	s.directory = s.newDirectoryExchange(ports)
 	s.startMesh(ports.peer)
 	s.startFrontend()
 	s.logger.Info("serving", "peer_address", ports.peer.Addr().String(), "client_address", ports.client.Addr().String(),
@@ -94,6 +96,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return s.superviseEngine(running) })
 	group.Go(func() error { s.runPeriodicChecks(running); return nil })
 	group.Go(func() error { s.metrics.latency.RunProbes(running, s.service.GetSendInterval); return nil })
+	group.Go(func() error { s.runAdvertisements(running); return nil })
 	group.Go(func() error { s.runPlanner(running); return nil })
 	group.Go(func() error { return s.service.Serve(ports.client, config.Credentials) })
 	group.Go(func() error { return s.serveAPI(running, ports.http) })

@@ -12,6 +12,9 @@ import (
 // Membership returns the newest known membership, or nil. It must not be modified.
 func (n *Node) Membership() *wire.Membership { return n.directory.membership }
 
+// RaftID returns the Raft ID of this replica.
+func (n *Node) RaftID() uint64 { return n.identity.GetRaftId() }
+
 // IsVoter reports whether raftID is a voter of the current configuration.
 func (n *Node) IsVoter(raftID uint64) bool { return n.configuration.isVoter(raftID) }
 

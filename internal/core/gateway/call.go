@@ -33,6 +33,7 @@ type Client struct {
 	blockedReads   queue[*Call]
 	blockedStreams queue[openRead]
 
+	sentDirectoryChecksum uint64
 	sentStatus            *wire.GatewayStatus
 	sentCredit            *wire.Credit
 	connectionIndex       int

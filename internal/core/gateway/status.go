@@ -25,7 +25,11 @@ var (
 type statusPublisher struct {
 	// status is immutable.
 	status *wire.GatewayStatus
-	// The first unpushedCount connections may lack the status.
+	// directory is immutable, and nil before the first.
+	directory *wire.MemberDirectory
+	// isPushSlow is set while only the directory is being pushed.
+	isPushSlow bool
+	// The first unpushedCount connections may lack the status or the directory.
 	connections   []*Client
 	unpushedCount int
 	nextPushAt    time.Duration
@@ -39,8 +43,8 @@ type statusPublisher struct {
 
 // GetHello returns the current ServerHello, which is immutable.
 func (g *Gateway) GetHello() *wire.ServerHello {
-	if g.hello.GetStatus() != g.status || g.hello.Credit != g.credit {
-		g.hello = &wire.ServerHello{ProtocolVersion: wire.ProtocolVersion, Status: g.status, Credit: g.credit}
+	if g.hello.GetStatus() != g.status || g.hello.Credit != g.credit || g.hello.MemberDirectory != g.directory {
+		g.hello = &wire.ServerHello{ProtocolVersion: wire.ProtocolVersion, Status: g.status, Credit: g.credit, MemberDirectory: g.directory}
 	}
 	return g.hello
 }
@@ -51,6 +55,7 @@ func (g *Gateway) Connect(c *Client, hello *wire.ServerHello) {
 	g.connections = append(g.connections, c)
 	if hello == g.GetHello() {
 		c.sentStatus, c.sentCredit = g.status, g.credit
+		c.sentDirectoryChecksum = g.directory.GetChecksum()
 	} else {
 		g.sendStatus(Origin{Client: c})
 	}
@@ -66,6 +71,7 @@ func (g *Gateway) SetStatus(status *wire.GatewayStatus) {
 	status = proto.CloneOf(status)
 	if status.Serving = status.Serving && !g.isClosing; !proto.Equal(status, g.status) {
 		g.status, g.unpushedCount, g.nextPushAt = status, len(g.connections), g.now
+		g.isPushSlow = false
 		g.trackOutage()
 	}
 }
@@ -92,9 +98,13 @@ func (g *Gateway) trackOutage() {
 func (g *Gateway) pushStatus() {
 	connectionCount := time.Duration(len(g.connections))
 	for stepCount := 0; stepCount < maxStepsPerRound && g.unpushedCount > 0 && g.nextPushAt <= g.now; stepCount++ {
-		g.nextPushAt += min(statusPushDuration/connectionCount, time.Millisecond) + g.link.sendInterval/connectionCount
+		spacing := min(statusPushDuration/connectionCount, time.Millisecond) + g.link.sendInterval/connectionCount
+		if g.isPushSlow {
+			spacing *= directoryPushSlowdown
+		}
+		g.nextPushAt += spacing
 		g.unpushedCount--
-		if c := g.connections[g.unpushedCount]; !proto.Equal(c.sentStatus, g.status) {
+		if c := g.connections[g.unpushedCount]; !proto.Equal(c.sentStatus, g.status) || g.hasOutdatedDirectory(c) {
 			g.sendStatus(Origin{Client: c})
 		}
 	}
@@ -103,5 +113,7 @@ func (g *Gateway) pushStatus() {
 // sendStatus answers a Ping or, with tag 0, pushes the status and the credit.
 func (g *Gateway) sendStatus(origin Origin) {
 	origin.Client.sentStatus = g.status
-	g.send(Reply{Origin: origin, Response: &wire.Response{Result: &wire.Response_GatewayStatus{GatewayStatus: g.status}}})
+	response := &wire.Response{Result: &wire.Response_GatewayStatus{GatewayStatus: g.status}}
+	response.MemberDirectory = g.takeUnsentDirectory(origin.Client)
+	g.send(Reply{Origin: origin, Response: response})
 }

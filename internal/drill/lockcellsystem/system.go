@@ -49,6 +49,10 @@ func (System) BuildProcess(launch system.Launch) (localcell.ProcessConfig, error
 		arguments = append(arguments, "--listen-debug="+formatDebugAddress(listen))
 	}
 	config := localcell.ProcessConfig{Executable: launch.Executable, Arguments: arguments}
+	// Workers must reach the member through its proxy. Unlike flags, these variables do not stop an earlier release from starting.
+	member := launch.Members[launch.Index]
+	config.Environment = append(config.Environment,
+		"LOCKCELL_ADVERTISE_CLIENT="+member.FormatAddress(member.ClientPort), "LOCKCELL_ADVERTISE_HTTP="+member.FormatAddress(member.HTTPPort))
 	err := applyOptions(&config, launch.Options)
 	return config, err
 }

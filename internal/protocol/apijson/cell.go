@@ -8,6 +8,9 @@ type Member struct {
 	PeerAddress string `json:"peer_address"`
 	Voter       bool   `json:"voter"`
 	GatewayOnly bool   `json:"gateway_only"`
+	// ClientAddress and HTTPAddress are empty until the member has advertised them.
+	ClientAddress string `json:"client_address,omitempty"`
+	HTTPAddress   string `json:"http_address,omitempty"`
 	// Answers is set only by a replica without a primary.
 	Answers bool `json:"answers,omitempty"`
 	*MemberProgress
@@ -78,6 +81,7 @@ func NewReplicaStatus(response *wire.Response) ReplicaStatus {
 
 func newMember(member *wire.MemberStatus, hasProgress bool) Member {
 	converted := Member{Name: member.GetName(), PeerAddress: member.GetPeerAddress(), Voter: member.GetVoter(), GatewayOnly: member.GetGatewayOnly()}
+	converted.ClientAddress, converted.HTTPAddress = member.GetClientAddress(), member.GetHttpAddress()
 	converted.Answers = member.GetAnswers()
 	if hasProgress {
 		converted.MemberProgress = &MemberProgress{

@@ -269,7 +269,7 @@ func (x Condition_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Condition_Kind.Descriptor instead.
 func (Condition_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{9, 0}
+	return file_client_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type FileOperation_Kind int32
@@ -318,7 +318,7 @@ func (x FileOperation_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FileOperation_Kind.Descriptor instead.
 func (FileOperation_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{10, 0}
+	return file_client_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type Event_Type int32
@@ -399,7 +399,7 @@ func (x Event_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Type.Descriptor instead.
 func (Event_Type) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{48, 0}
+	return file_client_proto_rawDescGZIP(), []int{50, 0}
 }
 
 type Event_Cause int32
@@ -460,7 +460,7 @@ func (x Event_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Cause.Descriptor instead.
 func (Event_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{48, 1}
+	return file_client_proto_rawDescGZIP(), []int{50, 1}
 }
 
 type ChangeGroup_Action int32
@@ -527,7 +527,7 @@ func (x ChangeGroup_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeGroup_Action.Descriptor instead.
 func (ChangeGroup_Action) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{50, 0}
+	return file_client_proto_rawDescGZIP(), []int{52, 0}
 }
 
 type Administer_Action int32
@@ -585,7 +585,7 @@ func (x Administer_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Administer_Action.Descriptor instead.
 func (Administer_Action) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{89, 0}
+	return file_client_proto_rawDescGZIP(), []int{91, 0}
 }
 
 type ClientHello struct {
@@ -637,10 +637,12 @@ type ServerHello struct {
 	ProtocolVersion uint32                 `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	Status          *GatewayStatus         `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
 	// If set, the gateway closes the connection.
-	Error         *Error  `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
-	Credit        *Credit `protobuf:"bytes,4,opt,name=credit,proto3" json:"credit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Error  *Error  `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	Credit *Credit `protobuf:"bytes,4,opt,name=credit,proto3" json:"credit,omitempty"`
+	// Unset until the gateway has one.
+	MemberDirectory *MemberDirectory `protobuf:"bytes,70,opt,name=member_directory,json=memberDirectory,proto3" json:"member_directory,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ServerHello) Reset() {
@@ -701,6 +703,146 @@ func (x *ServerHello) GetCredit() *Credit {
 	return nil
 }
 
+func (x *ServerHello) GetMemberDirectory() *MemberDirectory {
+	if x != nil {
+		return x.MemberDirectory
+	}
+	return nil
+}
+
+// MemberDirectory tells clients where the members of the cell listen. It is a hint: a client checks the
+// certificate and the cell ID at an address before it sends a request there.
+type MemberDirectory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Rises with each change of the membership. A client ignores a directory with a lower value than it has seen.
+	MembershipVersion uint64             `protobuf:"varint,1,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
+	Members           []*MemberAddresses `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	// Differs between directories with different content.
+	Checksum      uint64 `protobuf:"fixed64,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberDirectory) Reset() {
+	*x = MemberDirectory{}
+	mi := &file_client_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberDirectory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberDirectory) ProtoMessage() {}
+
+func (x *MemberDirectory) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberDirectory.ProtoReflect.Descriptor instead.
+func (*MemberDirectory) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *MemberDirectory) GetMembershipVersion() uint64 {
+	if x != nil {
+		return x.MembershipVersion
+	}
+	return 0
+}
+
+func (x *MemberDirectory) GetMembers() []*MemberAddresses {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *MemberDirectory) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
+type MemberAddresses struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// HOST:PORT, or empty until the member has advertised it.
+	ClientAddress string `protobuf:"bytes,2,opt,name=client_address,json=clientAddress,proto3" json:"client_address,omitempty"`
+	HttpAddress   string `protobuf:"bytes,3,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
+	GatewayOnly   bool   `protobuf:"varint,4,opt,name=gateway_only,json=gatewayOnly,proto3" json:"gateway_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberAddresses) Reset() {
+	*x = MemberAddresses{}
+	mi := &file_client_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberAddresses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberAddresses) ProtoMessage() {}
+
+func (x *MemberAddresses) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberAddresses.ProtoReflect.Descriptor instead.
+func (*MemberAddresses) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *MemberAddresses) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *MemberAddresses) GetClientAddress() string {
+	if x != nil {
+		return x.ClientAddress
+	}
+	return ""
+}
+
+func (x *MemberAddresses) GetHttpAddress() string {
+	if x != nil {
+		return x.HttpAddress
+	}
+	return ""
+}
+
+func (x *MemberAddresses) GetGatewayOnly() bool {
+	if x != nil {
+		return x.GatewayOnly
+	}
+	return false
+}
+
 // Credit limits the unanswered requests of a connection. It is sent in ServerHello, and on any Response
 // when it has changed. A request costs its encoded size plus 2,048 bytes.
 // One request in each lane is always allowed. The excess can get OVERLOADED. WaitLock,
@@ -719,7 +861,7 @@ type Credit struct {
 
 func (x *Credit) Reset() {
 	*x = Credit{}
-	mi := &file_client_proto_msgTypes[2]
+	mi := &file_client_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +873,7 @@ func (x *Credit) String() string {
 func (*Credit) ProtoMessage() {}
 
 func (x *Credit) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[2]
+	mi := &file_client_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +886,7 @@ func (x *Credit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credit.ProtoReflect.Descriptor instead.
 func (*Credit) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{2}
+	return file_client_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Credit) GetWindowBytes() uint32 {
@@ -790,7 +932,7 @@ type GatewayStatus struct {
 
 func (x *GatewayStatus) Reset() {
 	*x = GatewayStatus{}
-	mi := &file_client_proto_msgTypes[3]
+	mi := &file_client_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +944,7 @@ func (x *GatewayStatus) String() string {
 func (*GatewayStatus) ProtoMessage() {}
 
 func (x *GatewayStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[3]
+	mi := &file_client_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +957,7 @@ func (x *GatewayStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayStatus.ProtoReflect.Descriptor instead.
 func (*GatewayStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{3}
+	return file_client_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GatewayStatus) GetName() string {
@@ -931,7 +1073,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_client_proto_msgTypes[4]
+	mi := &file_client_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1085,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[4]
+	mi := &file_client_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1098,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{4}
+	return file_client_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Request) GetTag() uint64 {
@@ -1690,7 +1832,7 @@ type RequestId struct {
 
 func (x *RequestId) Reset() {
 	*x = RequestId{}
-	mi := &file_client_proto_msgTypes[5]
+	mi := &file_client_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1702,7 +1844,7 @@ func (x *RequestId) String() string {
 func (*RequestId) ProtoMessage() {}
 
 func (x *RequestId) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[5]
+	mi := &file_client_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1715,7 +1857,7 @@ func (x *RequestId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestId.ProtoReflect.Descriptor instead.
 func (*RequestId) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{5}
+	return file_client_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RequestId) GetSessionId() uint64 {
@@ -1774,6 +1916,8 @@ type Response struct {
 	RemovalDeferred bool `protobuf:"varint,16,opt,name=removal_deferred,json=removalDeferred,proto3" json:"removal_deferred,omitempty"`
 	// Replaces the connection's credit. A response with tag 0 that carries it also has a GatewayStatus.
 	Credit *Credit `protobuf:"bytes,17,opt,name=credit,proto3" json:"credit,omitempty"`
+	// Beside a GatewayStatus: replaces the directory of the ServerHello.
+	MemberDirectory *MemberDirectory `protobuf:"bytes,70,opt,name=member_directory,json=memberDirectory,proto3" json:"member_directory,omitempty"`
 	// Unset for operations that return nothing.
 	//
 	// Types that are valid to be assigned to Result:
@@ -1809,7 +1953,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_client_proto_msgTypes[6]
+	mi := &file_client_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1821,7 +1965,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[6]
+	mi := &file_client_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1834,7 +1978,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{6}
+	return file_client_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -1875,6 +2019,13 @@ func (x *Response) GetRemovalDeferred() bool {
 func (x *Response) GetCredit() *Credit {
 	if x != nil {
 		return x.Credit
+	}
+	return nil
+}
+
+func (x *Response) GetMemberDirectory() *MemberDirectory {
+	if x != nil {
+		return x.MemberDirectory
 	}
 	return nil
 }
@@ -2262,7 +2413,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_client_proto_msgTypes[7]
+	mi := &file_client_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2274,7 +2425,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[7]
+	mi := &file_client_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2287,7 +2438,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{7}
+	return file_client_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Error) GetCode() Code {
@@ -2323,7 +2474,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_client_proto_msgTypes[8]
+	mi := &file_client_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +2486,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[8]
+	mi := &file_client_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,7 +2499,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{8}
+	return file_client_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Transaction) GetConditions() []*Condition {
@@ -2376,7 +2527,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_client_proto_msgTypes[9]
+	mi := &file_client_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2388,7 +2539,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[9]
+	mi := &file_client_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2401,7 +2552,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{9}
+	return file_client_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Condition) GetKind() Condition_Kind {
@@ -2440,7 +2591,7 @@ type FileOperation struct {
 
 func (x *FileOperation) Reset() {
 	*x = FileOperation{}
-	mi := &file_client_proto_msgTypes[10]
+	mi := &file_client_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2452,7 +2603,7 @@ func (x *FileOperation) String() string {
 func (*FileOperation) ProtoMessage() {}
 
 func (x *FileOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[10]
+	mi := &file_client_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2465,7 +2616,7 @@ func (x *FileOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileOperation.ProtoReflect.Descriptor instead.
 func (*FileOperation) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{10}
+	return file_client_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FileOperation) GetKind() FileOperation_Kind {
@@ -2513,7 +2664,7 @@ type TransactionResult struct {
 
 func (x *TransactionResult) Reset() {
 	*x = TransactionResult{}
-	mi := &file_client_proto_msgTypes[11]
+	mi := &file_client_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2525,7 +2676,7 @@ func (x *TransactionResult) String() string {
 func (*TransactionResult) ProtoMessage() {}
 
 func (x *TransactionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[11]
+	mi := &file_client_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2538,7 +2689,7 @@ func (x *TransactionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionResult.ProtoReflect.Descriptor instead.
 func (*TransactionResult) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{11}
+	return file_client_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TransactionResult) GetFiles() []*FileInfo {
@@ -2562,7 +2713,7 @@ type FileInfo struct {
 
 func (x *FileInfo) Reset() {
 	*x = FileInfo{}
-	mi := &file_client_proto_msgTypes[12]
+	mi := &file_client_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2574,7 +2725,7 @@ func (x *FileInfo) String() string {
 func (*FileInfo) ProtoMessage() {}
 
 func (x *FileInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[12]
+	mi := &file_client_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2587,7 +2738,7 @@ func (x *FileInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileInfo.ProtoReflect.Descriptor instead.
 func (*FileInfo) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{12}
+	return file_client_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FileInfo) GetSize() uint64 {
@@ -2637,7 +2788,7 @@ type GetFile struct {
 
 func (x *GetFile) Reset() {
 	*x = GetFile{}
-	mi := &file_client_proto_msgTypes[13]
+	mi := &file_client_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2649,7 +2800,7 @@ func (x *GetFile) String() string {
 func (*GetFile) ProtoMessage() {}
 
 func (x *GetFile) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[13]
+	mi := &file_client_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2662,7 +2813,7 @@ func (x *GetFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFile.ProtoReflect.Descriptor instead.
 func (*GetFile) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{13}
+	return file_client_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetFile) GetPath() string {
@@ -2697,7 +2848,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_client_proto_msgTypes[14]
+	mi := &file_client_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2709,7 +2860,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[14]
+	mi := &file_client_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2722,7 +2873,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{14}
+	return file_client_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *File) GetInfo() *FileInfo {
@@ -2756,7 +2907,7 @@ type GetFiles struct {
 
 func (x *GetFiles) Reset() {
 	*x = GetFiles{}
-	mi := &file_client_proto_msgTypes[15]
+	mi := &file_client_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2768,7 +2919,7 @@ func (x *GetFiles) String() string {
 func (*GetFiles) ProtoMessage() {}
 
 func (x *GetFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[15]
+	mi := &file_client_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2781,7 +2932,7 @@ func (x *GetFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFiles.ProtoReflect.Descriptor instead.
 func (*GetFiles) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{15}
+	return file_client_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetFiles) GetPaths() []string {
@@ -2801,7 +2952,7 @@ type FileList struct {
 
 func (x *FileList) Reset() {
 	*x = FileList{}
-	mi := &file_client_proto_msgTypes[16]
+	mi := &file_client_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2813,7 +2964,7 @@ func (x *FileList) String() string {
 func (*FileList) ProtoMessage() {}
 
 func (x *FileList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[16]
+	mi := &file_client_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2826,7 +2977,7 @@ func (x *FileList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileList.ProtoReflect.Descriptor instead.
 func (*FileList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{16}
+	return file_client_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FileList) GetFiles() []*FileEntry {
@@ -2847,7 +2998,7 @@ type FileEntry struct {
 
 func (x *FileEntry) Reset() {
 	*x = FileEntry{}
-	mi := &file_client_proto_msgTypes[17]
+	mi := &file_client_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2859,7 +3010,7 @@ func (x *FileEntry) String() string {
 func (*FileEntry) ProtoMessage() {}
 
 func (x *FileEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[17]
+	mi := &file_client_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2872,7 +3023,7 @@ func (x *FileEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileEntry.ProtoReflect.Descriptor instead.
 func (*FileEntry) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{17}
+	return file_client_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FileEntry) GetPath() string {
@@ -2908,7 +3059,7 @@ type ReadTree struct {
 
 func (x *ReadTree) Reset() {
 	*x = ReadTree{}
-	mi := &file_client_proto_msgTypes[18]
+	mi := &file_client_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2920,7 +3071,7 @@ func (x *ReadTree) String() string {
 func (*ReadTree) ProtoMessage() {}
 
 func (x *ReadTree) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[18]
+	mi := &file_client_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2933,7 +3084,7 @@ func (x *ReadTree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadTree.ProtoReflect.Descriptor instead.
 func (*ReadTree) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{18}
+	return file_client_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadTree) GetPath() string {
@@ -2963,7 +3114,7 @@ type TreeUpdate struct {
 
 func (x *TreeUpdate) Reset() {
 	*x = TreeUpdate{}
-	mi := &file_client_proto_msgTypes[19]
+	mi := &file_client_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2975,7 +3126,7 @@ func (x *TreeUpdate) String() string {
 func (*TreeUpdate) ProtoMessage() {}
 
 func (x *TreeUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[19]
+	mi := &file_client_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2988,7 +3139,7 @@ func (x *TreeUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeUpdate.ProtoReflect.Descriptor instead.
 func (*TreeUpdate) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{19}
+	return file_client_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TreeUpdate) GetClearsCopy() bool {
@@ -3027,7 +3178,7 @@ type TreeCursor struct {
 
 func (x *TreeCursor) Reset() {
 	*x = TreeCursor{}
-	mi := &file_client_proto_msgTypes[20]
+	mi := &file_client_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3039,7 +3190,7 @@ func (x *TreeCursor) String() string {
 func (*TreeCursor) ProtoMessage() {}
 
 func (x *TreeCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[20]
+	mi := &file_client_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3052,7 +3203,7 @@ func (x *TreeCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeCursor.ProtoReflect.Descriptor instead.
 func (*TreeCursor) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{20}
+	return file_client_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TreeCursor) GetRevision() uint64 {
@@ -3089,7 +3240,7 @@ type ListDirectory struct {
 
 func (x *ListDirectory) Reset() {
 	*x = ListDirectory{}
-	mi := &file_client_proto_msgTypes[21]
+	mi := &file_client_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3101,7 +3252,7 @@ func (x *ListDirectory) String() string {
 func (*ListDirectory) ProtoMessage() {}
 
 func (x *ListDirectory) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[21]
+	mi := &file_client_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3114,7 +3265,7 @@ func (x *ListDirectory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDirectory.ProtoReflect.Descriptor instead.
 func (*ListDirectory) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{21}
+	return file_client_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListDirectory) GetPath() string {
@@ -3155,7 +3306,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_client_proto_msgTypes[22]
+	mi := &file_client_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3167,7 +3318,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[22]
+	mi := &file_client_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3180,7 +3331,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{22}
+	return file_client_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Directory) GetEntries() []*DirectoryEntry {
@@ -3208,7 +3359,7 @@ type DirectoryEntry struct {
 
 func (x *DirectoryEntry) Reset() {
 	*x = DirectoryEntry{}
-	mi := &file_client_proto_msgTypes[23]
+	mi := &file_client_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3220,7 +3371,7 @@ func (x *DirectoryEntry) String() string {
 func (*DirectoryEntry) ProtoMessage() {}
 
 func (x *DirectoryEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[23]
+	mi := &file_client_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3233,7 +3384,7 @@ func (x *DirectoryEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryEntry.ProtoReflect.Descriptor instead.
 func (*DirectoryEntry) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{23}
+	return file_client_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DirectoryEntry) GetName() string {
@@ -3269,7 +3420,7 @@ type CreateSession struct {
 
 func (x *CreateSession) Reset() {
 	*x = CreateSession{}
-	mi := &file_client_proto_msgTypes[24]
+	mi := &file_client_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3281,7 +3432,7 @@ func (x *CreateSession) String() string {
 func (*CreateSession) ProtoMessage() {}
 
 func (x *CreateSession) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[24]
+	mi := &file_client_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3294,7 +3445,7 @@ func (x *CreateSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSession.ProtoReflect.Descriptor instead.
 func (*CreateSession) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{24}
+	return file_client_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CreateSession) GetNonce() []byte {
@@ -3333,7 +3484,7 @@ type RenewSessions struct {
 
 func (x *RenewSessions) Reset() {
 	*x = RenewSessions{}
-	mi := &file_client_proto_msgTypes[25]
+	mi := &file_client_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3345,7 +3496,7 @@ func (x *RenewSessions) String() string {
 func (*RenewSessions) ProtoMessage() {}
 
 func (x *RenewSessions) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[25]
+	mi := &file_client_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3358,7 +3509,7 @@ func (x *RenewSessions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewSessions.ProtoReflect.Descriptor instead.
 func (*RenewSessions) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{25}
+	return file_client_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RenewSessions) GetSessionIds() []uint64 {
@@ -3396,7 +3547,7 @@ type RenewResult struct {
 
 func (x *RenewResult) Reset() {
 	*x = RenewResult{}
-	mi := &file_client_proto_msgTypes[26]
+	mi := &file_client_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3408,7 +3559,7 @@ func (x *RenewResult) String() string {
 func (*RenewResult) ProtoMessage() {}
 
 func (x *RenewResult) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[26]
+	mi := &file_client_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3421,7 +3572,7 @@ func (x *RenewResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewResult.ProtoReflect.Descriptor instead.
 func (*RenewResult) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{26}
+	return file_client_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RenewResult) GetEndedSessionIds() []uint64 {
@@ -3454,7 +3605,7 @@ type CloseSession struct {
 
 func (x *CloseSession) Reset() {
 	*x = CloseSession{}
-	mi := &file_client_proto_msgTypes[27]
+	mi := &file_client_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3466,7 +3617,7 @@ func (x *CloseSession) String() string {
 func (*CloseSession) ProtoMessage() {}
 
 func (x *CloseSession) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[27]
+	mi := &file_client_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3479,7 +3630,7 @@ func (x *CloseSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSession.ProtoReflect.Descriptor instead.
 func (*CloseSession) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{27}
+	return file_client_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CloseSession) GetSessionId() uint64 {
@@ -3498,7 +3649,7 @@ type RevokeSession struct {
 
 func (x *RevokeSession) Reset() {
 	*x = RevokeSession{}
-	mi := &file_client_proto_msgTypes[28]
+	mi := &file_client_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3510,7 +3661,7 @@ func (x *RevokeSession) String() string {
 func (*RevokeSession) ProtoMessage() {}
 
 func (x *RevokeSession) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[28]
+	mi := &file_client_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3523,7 +3674,7 @@ func (x *RevokeSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeSession.ProtoReflect.Descriptor instead.
 func (*RevokeSession) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{28}
+	return file_client_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RevokeSession) GetSessionId() uint64 {
@@ -3542,7 +3693,7 @@ type GetSession struct {
 
 func (x *GetSession) Reset() {
 	*x = GetSession{}
-	mi := &file_client_proto_msgTypes[29]
+	mi := &file_client_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3554,7 +3705,7 @@ func (x *GetSession) String() string {
 func (*GetSession) ProtoMessage() {}
 
 func (x *GetSession) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[29]
+	mi := &file_client_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3567,7 +3718,7 @@ func (x *GetSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSession.ProtoReflect.Descriptor instead.
 func (*GetSession) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{29}
+	return file_client_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetSession) GetSessionId() uint64 {
@@ -3587,7 +3738,7 @@ type ListSessions struct {
 
 func (x *ListSessions) Reset() {
 	*x = ListSessions{}
-	mi := &file_client_proto_msgTypes[30]
+	mi := &file_client_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3599,7 +3750,7 @@ func (x *ListSessions) String() string {
 func (*ListSessions) ProtoMessage() {}
 
 func (x *ListSessions) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[30]
+	mi := &file_client_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3612,7 +3763,7 @@ func (x *ListSessions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSessions.ProtoReflect.Descriptor instead.
 func (*ListSessions) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{30}
+	return file_client_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListSessions) GetPageToken() string {
@@ -3651,7 +3802,7 @@ type SessionInfo struct {
 
 func (x *SessionInfo) Reset() {
 	*x = SessionInfo{}
-	mi := &file_client_proto_msgTypes[31]
+	mi := &file_client_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3663,7 +3814,7 @@ func (x *SessionInfo) String() string {
 func (*SessionInfo) ProtoMessage() {}
 
 func (x *SessionInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[31]
+	mi := &file_client_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3676,7 +3827,7 @@ func (x *SessionInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionInfo.ProtoReflect.Descriptor instead.
 func (*SessionInfo) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{31}
+	return file_client_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SessionInfo) GetId() uint64 {
@@ -3780,7 +3931,7 @@ type SessionList struct {
 
 func (x *SessionList) Reset() {
 	*x = SessionList{}
-	mi := &file_client_proto_msgTypes[32]
+	mi := &file_client_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3792,7 +3943,7 @@ func (x *SessionList) String() string {
 func (*SessionList) ProtoMessage() {}
 
 func (x *SessionList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[32]
+	mi := &file_client_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3805,7 +3956,7 @@ func (x *SessionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionList.ProtoReflect.Descriptor instead.
 func (*SessionList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{32}
+	return file_client_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SessionList) GetSessions() []*SessionInfo {
@@ -3838,7 +3989,7 @@ type Acquire struct {
 
 func (x *Acquire) Reset() {
 	*x = Acquire{}
-	mi := &file_client_proto_msgTypes[33]
+	mi := &file_client_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3850,7 +4001,7 @@ func (x *Acquire) String() string {
 func (*Acquire) ProtoMessage() {}
 
 func (x *Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[33]
+	mi := &file_client_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3863,7 +4014,7 @@ func (x *Acquire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acquire.ProtoReflect.Descriptor instead.
 func (*Acquire) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{33}
+	return file_client_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Acquire) GetPath() string {
@@ -3918,7 +4069,7 @@ type AcquireResult struct {
 
 func (x *AcquireResult) Reset() {
 	*x = AcquireResult{}
-	mi := &file_client_proto_msgTypes[34]
+	mi := &file_client_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3930,7 +4081,7 @@ func (x *AcquireResult) String() string {
 func (*AcquireResult) ProtoMessage() {}
 
 func (x *AcquireResult) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[34]
+	mi := &file_client_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3943,7 +4094,7 @@ func (x *AcquireResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireResult.ProtoReflect.Descriptor instead.
 func (*AcquireResult) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{34}
+	return file_client_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AcquireResult) GetSequencer() uint64 {
@@ -3965,7 +4116,7 @@ type WaitLock struct {
 
 func (x *WaitLock) Reset() {
 	*x = WaitLock{}
-	mi := &file_client_proto_msgTypes[35]
+	mi := &file_client_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3977,7 +4128,7 @@ func (x *WaitLock) String() string {
 func (*WaitLock) ProtoMessage() {}
 
 func (x *WaitLock) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[35]
+	mi := &file_client_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3990,7 +4141,7 @@ func (x *WaitLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitLock.ProtoReflect.Descriptor instead.
 func (*WaitLock) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{35}
+	return file_client_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *WaitLock) GetPath() string {
@@ -4018,7 +4169,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_client_proto_msgTypes[36]
+	mi := &file_client_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4030,7 +4181,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[36]
+	mi := &file_client_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4043,7 +4194,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{36}
+	return file_client_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Release) GetPath() string {
@@ -4083,7 +4234,7 @@ type CancelAcquire struct {
 
 func (x *CancelAcquire) Reset() {
 	*x = CancelAcquire{}
-	mi := &file_client_proto_msgTypes[37]
+	mi := &file_client_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4095,7 +4246,7 @@ func (x *CancelAcquire) String() string {
 func (*CancelAcquire) ProtoMessage() {}
 
 func (x *CancelAcquire) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[37]
+	mi := &file_client_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4108,7 +4259,7 @@ func (x *CancelAcquire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelAcquire.ProtoReflect.Descriptor instead.
 func (*CancelAcquire) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{37}
+	return file_client_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CancelAcquire) GetPath() string {
@@ -4148,7 +4299,7 @@ type GetLock struct {
 
 func (x *GetLock) Reset() {
 	*x = GetLock{}
-	mi := &file_client_proto_msgTypes[38]
+	mi := &file_client_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4160,7 +4311,7 @@ func (x *GetLock) String() string {
 func (*GetLock) ProtoMessage() {}
 
 func (x *GetLock) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[38]
+	mi := &file_client_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4173,7 +4324,7 @@ func (x *GetLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLock.ProtoReflect.Descriptor instead.
 func (*GetLock) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{38}
+	return file_client_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetLock) GetPath() string {
@@ -4194,7 +4345,7 @@ type CheckSequencer struct {
 
 func (x *CheckSequencer) Reset() {
 	*x = CheckSequencer{}
-	mi := &file_client_proto_msgTypes[39]
+	mi := &file_client_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4206,7 +4357,7 @@ func (x *CheckSequencer) String() string {
 func (*CheckSequencer) ProtoMessage() {}
 
 func (x *CheckSequencer) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[39]
+	mi := &file_client_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4219,7 +4370,7 @@ func (x *CheckSequencer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckSequencer.ProtoReflect.Descriptor instead.
 func (*CheckSequencer) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{39}
+	return file_client_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CheckSequencer) GetPath() string {
@@ -4250,7 +4401,7 @@ type LockInfo struct {
 
 func (x *LockInfo) Reset() {
 	*x = LockInfo{}
-	mi := &file_client_proto_msgTypes[40]
+	mi := &file_client_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4262,7 +4413,7 @@ func (x *LockInfo) String() string {
 func (*LockInfo) ProtoMessage() {}
 
 func (x *LockInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[40]
+	mi := &file_client_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4275,7 +4426,7 @@ func (x *LockInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockInfo.ProtoReflect.Descriptor instead.
 func (*LockInfo) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{40}
+	return file_client_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *LockInfo) GetPath() string {
@@ -4328,7 +4479,7 @@ type LockClaim struct {
 
 func (x *LockClaim) Reset() {
 	*x = LockClaim{}
-	mi := &file_client_proto_msgTypes[41]
+	mi := &file_client_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4340,7 +4491,7 @@ func (x *LockClaim) String() string {
 func (*LockClaim) ProtoMessage() {}
 
 func (x *LockClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[41]
+	mi := &file_client_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4353,7 +4504,7 @@ func (x *LockClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockClaim.ProtoReflect.Descriptor instead.
 func (*LockClaim) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{41}
+	return file_client_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *LockClaim) GetSessionId() uint64 {
@@ -4409,7 +4560,7 @@ type ListLocks struct {
 
 func (x *ListLocks) Reset() {
 	*x = ListLocks{}
-	mi := &file_client_proto_msgTypes[42]
+	mi := &file_client_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4421,7 +4572,7 @@ func (x *ListLocks) String() string {
 func (*ListLocks) ProtoMessage() {}
 
 func (x *ListLocks) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[42]
+	mi := &file_client_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4434,7 +4585,7 @@ func (x *ListLocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocks.ProtoReflect.Descriptor instead.
 func (*ListLocks) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{42}
+	return file_client_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListLocks) GetPath() string {
@@ -4468,7 +4619,7 @@ type LockList struct {
 
 func (x *LockList) Reset() {
 	*x = LockList{}
-	mi := &file_client_proto_msgTypes[43]
+	mi := &file_client_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4480,7 +4631,7 @@ func (x *LockList) String() string {
 func (*LockList) ProtoMessage() {}
 
 func (x *LockList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[43]
+	mi := &file_client_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4493,7 +4644,7 @@ func (x *LockList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockList.ProtoReflect.Descriptor instead.
 func (*LockList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{43}
+	return file_client_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *LockList) GetLocks() []*LockInfo {
@@ -4521,7 +4672,7 @@ type GetLockHistory struct {
 
 func (x *GetLockHistory) Reset() {
 	*x = GetLockHistory{}
-	mi := &file_client_proto_msgTypes[44]
+	mi := &file_client_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4533,7 +4684,7 @@ func (x *GetLockHistory) String() string {
 func (*GetLockHistory) ProtoMessage() {}
 
 func (x *GetLockHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[44]
+	mi := &file_client_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4546,7 +4697,7 @@ func (x *GetLockHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLockHistory.ProtoReflect.Descriptor instead.
 func (*GetLockHistory) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{44}
+	return file_client_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetLockHistory) GetPath() string {
@@ -4580,7 +4731,7 @@ type LockHistory struct {
 
 func (x *LockHistory) Reset() {
 	*x = LockHistory{}
-	mi := &file_client_proto_msgTypes[45]
+	mi := &file_client_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4592,7 +4743,7 @@ func (x *LockHistory) String() string {
 func (*LockHistory) ProtoMessage() {}
 
 func (x *LockHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[45]
+	mi := &file_client_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4605,7 +4756,7 @@ func (x *LockHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockHistory.ProtoReflect.Descriptor instead.
 func (*LockHistory) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{45}
+	return file_client_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *LockHistory) GetEvents() []*Event {
@@ -4641,7 +4792,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_client_proto_msgTypes[46]
+	mi := &file_client_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4653,7 +4804,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[46]
+	mi := &file_client_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4666,7 +4817,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{46}
+	return file_client_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Watch) GetPath() string {
@@ -4720,7 +4871,7 @@ type WatchBatch struct {
 
 func (x *WatchBatch) Reset() {
 	*x = WatchBatch{}
-	mi := &file_client_proto_msgTypes[47]
+	mi := &file_client_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4732,7 +4883,7 @@ func (x *WatchBatch) String() string {
 func (*WatchBatch) ProtoMessage() {}
 
 func (x *WatchBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[47]
+	mi := &file_client_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4745,7 +4896,7 @@ func (x *WatchBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBatch.ProtoReflect.Descriptor instead.
 func (*WatchBatch) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{47}
+	return file_client_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *WatchBatch) GetEvents() []*Event {
@@ -4797,7 +4948,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_client_proto_msgTypes[48]
+	mi := &file_client_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4809,7 +4960,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[48]
+	mi := &file_client_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4822,7 +4973,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{48}
+	return file_client_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Event) GetType() Event_Type {
@@ -4921,7 +5072,7 @@ type GroupSettings struct {
 
 func (x *GroupSettings) Reset() {
 	*x = GroupSettings{}
-	mi := &file_client_proto_msgTypes[49]
+	mi := &file_client_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4933,7 +5084,7 @@ func (x *GroupSettings) String() string {
 func (*GroupSettings) ProtoMessage() {}
 
 func (x *GroupSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[49]
+	mi := &file_client_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4946,7 +5097,7 @@ func (x *GroupSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSettings.ProtoReflect.Descriptor instead.
 func (*GroupSettings) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{49}
+	return file_client_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GroupSettings) GetShardCount() uint32 {
@@ -5005,7 +5156,7 @@ type ChangeGroup struct {
 
 func (x *ChangeGroup) Reset() {
 	*x = ChangeGroup{}
-	mi := &file_client_proto_msgTypes[50]
+	mi := &file_client_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5017,7 +5168,7 @@ func (x *ChangeGroup) String() string {
 func (*ChangeGroup) ProtoMessage() {}
 
 func (x *ChangeGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[50]
+	mi := &file_client_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5030,7 +5181,7 @@ func (x *ChangeGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeGroup.ProtoReflect.Descriptor instead.
 func (*ChangeGroup) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{50}
+	return file_client_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ChangeGroup) GetAction() ChangeGroup_Action {
@@ -5088,7 +5239,7 @@ type JoinGroup struct {
 
 func (x *JoinGroup) Reset() {
 	*x = JoinGroup{}
-	mi := &file_client_proto_msgTypes[51]
+	mi := &file_client_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5100,7 +5251,7 @@ func (x *JoinGroup) String() string {
 func (*JoinGroup) ProtoMessage() {}
 
 func (x *JoinGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[51]
+	mi := &file_client_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5113,7 +5264,7 @@ func (x *JoinGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinGroup.ProtoReflect.Descriptor instead.
 func (*JoinGroup) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{51}
+	return file_client_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *JoinGroup) GetPath() string {
@@ -5170,7 +5321,7 @@ type LeaveGroup struct {
 
 func (x *LeaveGroup) Reset() {
 	*x = LeaveGroup{}
-	mi := &file_client_proto_msgTypes[52]
+	mi := &file_client_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5182,7 +5333,7 @@ func (x *LeaveGroup) String() string {
 func (*LeaveGroup) ProtoMessage() {}
 
 func (x *LeaveGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[52]
+	mi := &file_client_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5195,7 +5346,7 @@ func (x *LeaveGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveGroup.ProtoReflect.Descriptor instead.
 func (*LeaveGroup) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{52}
+	return file_client_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *LeaveGroup) GetPath() string {
@@ -5225,7 +5376,7 @@ type ReleaseShards struct {
 
 func (x *ReleaseShards) Reset() {
 	*x = ReleaseShards{}
-	mi := &file_client_proto_msgTypes[53]
+	mi := &file_client_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5237,7 +5388,7 @@ func (x *ReleaseShards) String() string {
 func (*ReleaseShards) ProtoMessage() {}
 
 func (x *ReleaseShards) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[53]
+	mi := &file_client_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5250,7 +5401,7 @@ func (x *ReleaseShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseShards.ProtoReflect.Descriptor instead.
 func (*ReleaseShards) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{53}
+	return file_client_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ReleaseShards) GetPath() string {
@@ -5285,7 +5436,7 @@ type ShardGrant struct {
 
 func (x *ShardGrant) Reset() {
 	*x = ShardGrant{}
-	mi := &file_client_proto_msgTypes[54]
+	mi := &file_client_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5297,7 +5448,7 @@ func (x *ShardGrant) String() string {
 func (*ShardGrant) ProtoMessage() {}
 
 func (x *ShardGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[54]
+	mi := &file_client_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5310,7 +5461,7 @@ func (x *ShardGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardGrant.ProtoReflect.Descriptor instead.
 func (*ShardGrant) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{54}
+	return file_client_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ShardGrant) GetIndex() uint32 {
@@ -5351,7 +5502,7 @@ type ReportShardFailure struct {
 
 func (x *ReportShardFailure) Reset() {
 	*x = ReportShardFailure{}
-	mi := &file_client_proto_msgTypes[55]
+	mi := &file_client_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5363,7 +5514,7 @@ func (x *ReportShardFailure) String() string {
 func (*ReportShardFailure) ProtoMessage() {}
 
 func (x *ReportShardFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[55]
+	mi := &file_client_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5376,7 +5527,7 @@ func (x *ReportShardFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportShardFailure.ProtoReflect.Descriptor instead.
 func (*ReportShardFailure) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{55}
+	return file_client_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ReportShardFailure) GetPath() string {
@@ -5428,7 +5579,7 @@ type AssignShards struct {
 
 func (x *AssignShards) Reset() {
 	*x = AssignShards{}
-	mi := &file_client_proto_msgTypes[56]
+	mi := &file_client_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5440,7 +5591,7 @@ func (x *AssignShards) String() string {
 func (*AssignShards) ProtoMessage() {}
 
 func (x *AssignShards) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[56]
+	mi := &file_client_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5453,7 +5604,7 @@ func (x *AssignShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignShards.ProtoReflect.Descriptor instead.
 func (*AssignShards) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{56}
+	return file_client_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *AssignShards) GetPath() string {
@@ -5489,7 +5640,7 @@ type ShardAssignment struct {
 
 func (x *ShardAssignment) Reset() {
 	*x = ShardAssignment{}
-	mi := &file_client_proto_msgTypes[57]
+	mi := &file_client_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5501,7 +5652,7 @@ func (x *ShardAssignment) String() string {
 func (*ShardAssignment) ProtoMessage() {}
 
 func (x *ShardAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[57]
+	mi := &file_client_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5514,7 +5665,7 @@ func (x *ShardAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAssignment.ProtoReflect.Descriptor instead.
 func (*ShardAssignment) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{57}
+	return file_client_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ShardAssignment) GetIndex() uint32 {
@@ -5551,7 +5702,7 @@ type GroupEvent struct {
 
 func (x *GroupEvent) Reset() {
 	*x = GroupEvent{}
-	mi := &file_client_proto_msgTypes[58]
+	mi := &file_client_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5563,7 +5714,7 @@ func (x *GroupEvent) String() string {
 func (*GroupEvent) ProtoMessage() {}
 
 func (x *GroupEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[58]
+	mi := &file_client_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5576,7 +5727,7 @@ func (x *GroupEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupEvent.ProtoReflect.Descriptor instead.
 func (*GroupEvent) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{58}
+	return file_client_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *GroupEvent) GetIndex() uint32 {
@@ -5618,7 +5769,7 @@ type ListGroups struct {
 
 func (x *ListGroups) Reset() {
 	*x = ListGroups{}
-	mi := &file_client_proto_msgTypes[59]
+	mi := &file_client_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5630,7 +5781,7 @@ func (x *ListGroups) String() string {
 func (*ListGroups) ProtoMessage() {}
 
 func (x *ListGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[59]
+	mi := &file_client_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5643,7 +5794,7 @@ func (x *ListGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGroups.ProtoReflect.Descriptor instead.
 func (*ListGroups) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{59}
+	return file_client_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ListGroups) GetPath() string {
@@ -5677,7 +5828,7 @@ type GroupList struct {
 
 func (x *GroupList) Reset() {
 	*x = GroupList{}
-	mi := &file_client_proto_msgTypes[60]
+	mi := &file_client_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5689,7 +5840,7 @@ func (x *GroupList) String() string {
 func (*GroupList) ProtoMessage() {}
 
 func (x *GroupList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[60]
+	mi := &file_client_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5702,7 +5853,7 @@ func (x *GroupList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupList.ProtoReflect.Descriptor instead.
 func (*GroupList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{60}
+	return file_client_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *GroupList) GetGroups() []*GroupInfo {
@@ -5740,7 +5891,7 @@ type GroupInfo struct {
 
 func (x *GroupInfo) Reset() {
 	*x = GroupInfo{}
-	mi := &file_client_proto_msgTypes[61]
+	mi := &file_client_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5752,7 +5903,7 @@ func (x *GroupInfo) String() string {
 func (*GroupInfo) ProtoMessage() {}
 
 func (x *GroupInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[61]
+	mi := &file_client_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5765,7 +5916,7 @@ func (x *GroupInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupInfo.ProtoReflect.Descriptor instead.
 func (*GroupInfo) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{61}
+	return file_client_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *GroupInfo) GetPath() string {
@@ -5857,7 +6008,7 @@ type GetGroup struct {
 
 func (x *GetGroup) Reset() {
 	*x = GetGroup{}
-	mi := &file_client_proto_msgTypes[62]
+	mi := &file_client_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5869,7 +6020,7 @@ func (x *GetGroup) String() string {
 func (*GetGroup) ProtoMessage() {}
 
 func (x *GetGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[62]
+	mi := &file_client_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5882,7 +6033,7 @@ func (x *GetGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroup.ProtoReflect.Descriptor instead.
 func (*GetGroup) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{62}
+	return file_client_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *GetGroup) GetPath() string {
@@ -5920,7 +6071,7 @@ type GroupDetail struct {
 
 func (x *GroupDetail) Reset() {
 	*x = GroupDetail{}
-	mi := &file_client_proto_msgTypes[63]
+	mi := &file_client_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5932,7 +6083,7 @@ func (x *GroupDetail) String() string {
 func (*GroupDetail) ProtoMessage() {}
 
 func (x *GroupDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[63]
+	mi := &file_client_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5945,7 +6096,7 @@ func (x *GroupDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupDetail.ProtoReflect.Descriptor instead.
 func (*GroupDetail) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{63}
+	return file_client_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *GroupDetail) GetInfo() *GroupInfo {
@@ -5993,7 +6144,7 @@ type ShardPin struct {
 
 func (x *ShardPin) Reset() {
 	*x = ShardPin{}
-	mi := &file_client_proto_msgTypes[64]
+	mi := &file_client_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6005,7 +6156,7 @@ func (x *ShardPin) String() string {
 func (*ShardPin) ProtoMessage() {}
 
 func (x *ShardPin) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[64]
+	mi := &file_client_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6018,7 +6169,7 @@ func (x *ShardPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPin.ProtoReflect.Descriptor instead.
 func (*ShardPin) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{64}
+	return file_client_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ShardPin) GetIndex() uint32 {
@@ -6056,7 +6207,7 @@ type WorkerInfo struct {
 
 func (x *WorkerInfo) Reset() {
 	*x = WorkerInfo{}
-	mi := &file_client_proto_msgTypes[65]
+	mi := &file_client_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6068,7 +6219,7 @@ func (x *WorkerInfo) String() string {
 func (*WorkerInfo) ProtoMessage() {}
 
 func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[65]
+	mi := &file_client_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6081,7 +6232,7 @@ func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerInfo.ProtoReflect.Descriptor instead.
 func (*WorkerInfo) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{65}
+	return file_client_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *WorkerInfo) GetSessionId() uint64 {
@@ -6187,7 +6338,7 @@ type ListShards struct {
 
 func (x *ListShards) Reset() {
 	*x = ListShards{}
-	mi := &file_client_proto_msgTypes[66]
+	mi := &file_client_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6199,7 +6350,7 @@ func (x *ListShards) String() string {
 func (*ListShards) ProtoMessage() {}
 
 func (x *ListShards) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[66]
+	mi := &file_client_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6212,7 +6363,7 @@ func (x *ListShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShards.ProtoReflect.Descriptor instead.
 func (*ListShards) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{66}
+	return file_client_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ListShards) GetPath() string {
@@ -6247,7 +6398,7 @@ type ShardList struct {
 
 func (x *ShardList) Reset() {
 	*x = ShardList{}
-	mi := &file_client_proto_msgTypes[67]
+	mi := &file_client_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6259,7 +6410,7 @@ func (x *ShardList) String() string {
 func (*ShardList) ProtoMessage() {}
 
 func (x *ShardList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[67]
+	mi := &file_client_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6272,7 +6423,7 @@ func (x *ShardList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardList.ProtoReflect.Descriptor instead.
 func (*ShardList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{67}
+	return file_client_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ShardList) GetShardCount() uint32 {
@@ -6311,7 +6462,7 @@ type ShardOwner struct {
 
 func (x *ShardOwner) Reset() {
 	*x = ShardOwner{}
-	mi := &file_client_proto_msgTypes[68]
+	mi := &file_client_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6323,7 +6474,7 @@ func (x *ShardOwner) String() string {
 func (*ShardOwner) ProtoMessage() {}
 
 func (x *ShardOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[68]
+	mi := &file_client_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6336,7 +6487,7 @@ func (x *ShardOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardOwner.ProtoReflect.Descriptor instead.
 func (*ShardOwner) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{68}
+	return file_client_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ShardOwner) GetIndex() uint32 {
@@ -6399,7 +6550,7 @@ type GetWorkerShards struct {
 
 func (x *GetWorkerShards) Reset() {
 	*x = GetWorkerShards{}
-	mi := &file_client_proto_msgTypes[69]
+	mi := &file_client_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6411,7 +6562,7 @@ func (x *GetWorkerShards) String() string {
 func (*GetWorkerShards) ProtoMessage() {}
 
 func (x *GetWorkerShards) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[69]
+	mi := &file_client_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6424,7 +6575,7 @@ func (x *GetWorkerShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWorkerShards.ProtoReflect.Descriptor instead.
 func (*GetWorkerShards) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{69}
+	return file_client_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *GetWorkerShards) GetPath() string {
@@ -6452,7 +6603,7 @@ type WorkerShards struct {
 
 func (x *WorkerShards) Reset() {
 	*x = WorkerShards{}
-	mi := &file_client_proto_msgTypes[70]
+	mi := &file_client_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6464,7 +6615,7 @@ func (x *WorkerShards) String() string {
 func (*WorkerShards) ProtoMessage() {}
 
 func (x *WorkerShards) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[70]
+	mi := &file_client_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6477,7 +6628,7 @@ func (x *WorkerShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerShards.ProtoReflect.Descriptor instead.
 func (*WorkerShards) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{70}
+	return file_client_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *WorkerShards) GetShardCount() uint32 {
@@ -6509,7 +6660,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_client_proto_msgTypes[71]
+	mi := &file_client_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6521,7 +6672,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[71]
+	mi := &file_client_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6534,7 +6685,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{71}
+	return file_client_proto_rawDescGZIP(), []int{73}
 }
 
 // CancelCall ends an open WaitLock, Watch or SaveBackup. It has no reply.
@@ -6547,7 +6698,7 @@ type CancelCall struct {
 
 func (x *CancelCall) Reset() {
 	*x = CancelCall{}
-	mi := &file_client_proto_msgTypes[72]
+	mi := &file_client_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6559,7 +6710,7 @@ func (x *CancelCall) String() string {
 func (*CancelCall) ProtoMessage() {}
 
 func (x *CancelCall) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[72]
+	mi := &file_client_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6572,7 +6723,7 @@ func (x *CancelCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelCall.ProtoReflect.Descriptor instead.
 func (*CancelCall) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{72}
+	return file_client_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *CancelCall) GetTag() uint64 {
@@ -6595,7 +6746,7 @@ type BatchBoundary struct {
 
 func (x *BatchBoundary) Reset() {
 	*x = BatchBoundary{}
-	mi := &file_client_proto_msgTypes[73]
+	mi := &file_client_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6607,7 +6758,7 @@ func (x *BatchBoundary) String() string {
 func (*BatchBoundary) ProtoMessage() {}
 
 func (x *BatchBoundary) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[73]
+	mi := &file_client_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6620,7 +6771,7 @@ func (x *BatchBoundary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchBoundary.ProtoReflect.Descriptor instead.
 func (*BatchBoundary) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{73}
+	return file_client_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *BatchBoundary) GetMaxHoldMs() uint32 {
@@ -6641,7 +6792,7 @@ type AclRule struct {
 
 func (x *AclRule) Reset() {
 	*x = AclRule{}
-	mi := &file_client_proto_msgTypes[74]
+	mi := &file_client_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6653,7 +6804,7 @@ func (x *AclRule) String() string {
 func (*AclRule) ProtoMessage() {}
 
 func (x *AclRule) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[74]
+	mi := &file_client_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6666,7 +6817,7 @@ func (x *AclRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AclRule.ProtoReflect.Descriptor instead.
 func (*AclRule) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{74}
+	return file_client_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *AclRule) GetPath() string {
@@ -6700,7 +6851,7 @@ type SetAcl struct {
 
 func (x *SetAcl) Reset() {
 	*x = SetAcl{}
-	mi := &file_client_proto_msgTypes[75]
+	mi := &file_client_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6712,7 +6863,7 @@ func (x *SetAcl) String() string {
 func (*SetAcl) ProtoMessage() {}
 
 func (x *SetAcl) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[75]
+	mi := &file_client_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6725,7 +6876,7 @@ func (x *SetAcl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAcl.ProtoReflect.Descriptor instead.
 func (*SetAcl) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{75}
+	return file_client_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *SetAcl) GetRule() *AclRule {
@@ -6743,7 +6894,7 @@ type ListAcls struct {
 
 func (x *ListAcls) Reset() {
 	*x = ListAcls{}
-	mi := &file_client_proto_msgTypes[76]
+	mi := &file_client_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6755,7 +6906,7 @@ func (x *ListAcls) String() string {
 func (*ListAcls) ProtoMessage() {}
 
 func (x *ListAcls) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[76]
+	mi := &file_client_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6768,7 +6919,7 @@ func (x *ListAcls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAcls.ProtoReflect.Descriptor instead.
 func (*ListAcls) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{76}
+	return file_client_proto_rawDescGZIP(), []int{78}
 }
 
 type AclList struct {
@@ -6780,7 +6931,7 @@ type AclList struct {
 
 func (x *AclList) Reset() {
 	*x = AclList{}
-	mi := &file_client_proto_msgTypes[77]
+	mi := &file_client_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6792,7 +6943,7 @@ func (x *AclList) String() string {
 func (*AclList) ProtoMessage() {}
 
 func (x *AclList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[77]
+	mi := &file_client_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6805,7 +6956,7 @@ func (x *AclList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AclList.ProtoReflect.Descriptor instead.
 func (*AclList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{77}
+	return file_client_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *AclList) GetRules() []*AclRule {
@@ -6827,7 +6978,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_client_proto_msgTypes[78]
+	mi := &file_client_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6839,7 +6990,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[78]
+	mi := &file_client_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6852,7 +7003,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{78}
+	return file_client_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Limits) GetMaxStoredBytes() uint64 {
@@ -6893,7 +7044,7 @@ type SetLimits struct {
 
 func (x *SetLimits) Reset() {
 	*x = SetLimits{}
-	mi := &file_client_proto_msgTypes[79]
+	mi := &file_client_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6905,7 +7056,7 @@ func (x *SetLimits) String() string {
 func (*SetLimits) ProtoMessage() {}
 
 func (x *SetLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[79]
+	mi := &file_client_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6918,7 +7069,7 @@ func (x *SetLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimits.ProtoReflect.Descriptor instead.
 func (*SetLimits) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{79}
+	return file_client_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *SetLimits) GetLimits() *Limits {
@@ -6943,7 +7094,7 @@ type SetQuota struct {
 
 func (x *SetQuota) Reset() {
 	*x = SetQuota{}
-	mi := &file_client_proto_msgTypes[80]
+	mi := &file_client_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6955,7 +7106,7 @@ func (x *SetQuota) String() string {
 func (*SetQuota) ProtoMessage() {}
 
 func (x *SetQuota) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[80]
+	mi := &file_client_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6968,7 +7119,7 @@ func (x *SetQuota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuota.ProtoReflect.Descriptor instead.
 func (*SetQuota) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{80}
+	return file_client_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *SetQuota) GetPath() string {
@@ -7016,7 +7167,7 @@ type ListQuotas struct {
 
 func (x *ListQuotas) Reset() {
 	*x = ListQuotas{}
-	mi := &file_client_proto_msgTypes[81]
+	mi := &file_client_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7028,7 +7179,7 @@ func (x *ListQuotas) String() string {
 func (*ListQuotas) ProtoMessage() {}
 
 func (x *ListQuotas) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[81]
+	mi := &file_client_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7041,7 +7192,7 @@ func (x *ListQuotas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQuotas.ProtoReflect.Descriptor instead.
 func (*ListQuotas) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{81}
+	return file_client_proto_rawDescGZIP(), []int{83}
 }
 
 type QuotaList struct {
@@ -7053,7 +7204,7 @@ type QuotaList struct {
 
 func (x *QuotaList) Reset() {
 	*x = QuotaList{}
-	mi := &file_client_proto_msgTypes[82]
+	mi := &file_client_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7065,7 +7216,7 @@ func (x *QuotaList) String() string {
 func (*QuotaList) ProtoMessage() {}
 
 func (x *QuotaList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[82]
+	mi := &file_client_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7078,7 +7229,7 @@ func (x *QuotaList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaList.ProtoReflect.Descriptor instead.
 func (*QuotaList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{82}
+	return file_client_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *QuotaList) GetQuotas() []*Quota {
@@ -7107,7 +7258,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_client_proto_msgTypes[83]
+	mi := &file_client_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7119,7 +7270,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[83]
+	mi := &file_client_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7132,7 +7283,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{83}
+	return file_client_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Quota) GetPath() string {
@@ -7208,7 +7359,7 @@ type GetUsage struct {
 
 func (x *GetUsage) Reset() {
 	*x = GetUsage{}
-	mi := &file_client_proto_msgTypes[84]
+	mi := &file_client_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7220,7 +7371,7 @@ func (x *GetUsage) String() string {
 func (*GetUsage) ProtoMessage() {}
 
 func (x *GetUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[84]
+	mi := &file_client_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7233,7 +7384,7 @@ func (x *GetUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsage.ProtoReflect.Descriptor instead.
 func (*GetUsage) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{84}
+	return file_client_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *GetUsage) GetRequireAdmin() bool {
@@ -7259,7 +7410,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_client_proto_msgTypes[85]
+	mi := &file_client_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7271,7 +7422,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[85]
+	mi := &file_client_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7284,7 +7435,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{85}
+	return file_client_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Usage) GetLimits() *Limits {
@@ -7337,7 +7488,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_client_proto_msgTypes[86]
+	mi := &file_client_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7349,7 +7500,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[86]
+	mi := &file_client_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7362,7 +7513,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{86}
+	return file_client_proto_rawDescGZIP(), []int{88}
 }
 
 type InitializeCell struct {
@@ -7376,7 +7527,7 @@ type InitializeCell struct {
 
 func (x *InitializeCell) Reset() {
 	*x = InitializeCell{}
-	mi := &file_client_proto_msgTypes[87]
+	mi := &file_client_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7388,7 +7539,7 @@ func (x *InitializeCell) String() string {
 func (*InitializeCell) ProtoMessage() {}
 
 func (x *InitializeCell) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[87]
+	mi := &file_client_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7401,7 +7552,7 @@ func (x *InitializeCell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitializeCell.ProtoReflect.Descriptor instead.
 func (*InitializeCell) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{87}
+	return file_client_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *InitializeCell) GetFloor() uint64 {
@@ -7423,7 +7574,7 @@ type ConfirmDisk struct {
 
 func (x *ConfirmDisk) Reset() {
 	*x = ConfirmDisk{}
-	mi := &file_client_proto_msgTypes[88]
+	mi := &file_client_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7435,7 +7586,7 @@ func (x *ConfirmDisk) String() string {
 func (*ConfirmDisk) ProtoMessage() {}
 
 func (x *ConfirmDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[88]
+	mi := &file_client_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7448,7 +7599,7 @@ func (x *ConfirmDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDisk.ProtoReflect.Descriptor instead.
 func (*ConfirmDisk) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{88}
+	return file_client_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *ConfirmDisk) GetAcceptDataLoss() bool {
@@ -7474,7 +7625,7 @@ type Administer struct {
 
 func (x *Administer) Reset() {
 	*x = Administer{}
-	mi := &file_client_proto_msgTypes[89]
+	mi := &file_client_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7486,7 +7637,7 @@ func (x *Administer) String() string {
 func (*Administer) ProtoMessage() {}
 
 func (x *Administer) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[89]
+	mi := &file_client_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7499,7 +7650,7 @@ func (x *Administer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Administer.ProtoReflect.Descriptor instead.
 func (*Administer) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{89}
+	return file_client_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *Administer) GetAction() Administer_Action {
@@ -7550,7 +7701,7 @@ type GetTraffic struct {
 
 func (x *GetTraffic) Reset() {
 	*x = GetTraffic{}
-	mi := &file_client_proto_msgTypes[90]
+	mi := &file_client_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7562,7 +7713,7 @@ func (x *GetTraffic) String() string {
 func (*GetTraffic) ProtoMessage() {}
 
 func (x *GetTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[90]
+	mi := &file_client_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7575,7 +7726,7 @@ func (x *GetTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTraffic.ProtoReflect.Descriptor instead.
 func (*GetTraffic) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{90}
+	return file_client_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *GetTraffic) GetDurationMs() uint32 {
@@ -7616,7 +7767,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_client_proto_msgTypes[91]
+	mi := &file_client_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7628,7 +7779,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[91]
+	mi := &file_client_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7641,7 +7792,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{91}
+	return file_client_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *Traffic) GetDurationMs() uint32 {
@@ -7714,7 +7865,7 @@ type TrafficRow struct {
 
 func (x *TrafficRow) Reset() {
 	*x = TrafficRow{}
-	mi := &file_client_proto_msgTypes[92]
+	mi := &file_client_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7726,7 +7877,7 @@ func (x *TrafficRow) String() string {
 func (*TrafficRow) ProtoMessage() {}
 
 func (x *TrafficRow) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[92]
+	mi := &file_client_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7739,7 +7890,7 @@ func (x *TrafficRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficRow.ProtoReflect.Descriptor instead.
 func (*TrafficRow) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{92}
+	return file_client_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *TrafficRow) GetPath() string {
@@ -7793,7 +7944,7 @@ type SaveBackup struct {
 
 func (x *SaveBackup) Reset() {
 	*x = SaveBackup{}
-	mi := &file_client_proto_msgTypes[93]
+	mi := &file_client_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7805,7 +7956,7 @@ func (x *SaveBackup) String() string {
 func (*SaveBackup) ProtoMessage() {}
 
 func (x *SaveBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[93]
+	mi := &file_client_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7818,7 +7969,7 @@ func (x *SaveBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveBackup.ProtoReflect.Descriptor instead.
 func (*SaveBackup) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{93}
+	return file_client_proto_rawDescGZIP(), []int{95}
 }
 
 type BackupChunk struct {
@@ -7832,7 +7983,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_client_proto_msgTypes[94]
+	mi := &file_client_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7844,7 +7995,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[94]
+	mi := &file_client_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7857,7 +8008,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{94}
+	return file_client_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *BackupChunk) GetData() []byte {
@@ -7908,7 +8059,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_client_proto_msgTypes[95]
+	mi := &file_client_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7920,7 +8071,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[95]
+	mi := &file_client_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7933,7 +8084,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{95}
+	return file_client_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *ReplicaStatus) GetName() string {
@@ -8056,7 +8207,7 @@ type HealthCondition struct {
 
 func (x *HealthCondition) Reset() {
 	*x = HealthCondition{}
-	mi := &file_client_proto_msgTypes[96]
+	mi := &file_client_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8068,7 +8219,7 @@ func (x *HealthCondition) String() string {
 func (*HealthCondition) ProtoMessage() {}
 
 func (x *HealthCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[96]
+	mi := &file_client_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8081,7 +8232,7 @@ func (x *HealthCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthCondition.ProtoReflect.Descriptor instead.
 func (*HealthCondition) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{96}
+	return file_client_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *HealthCondition) GetName() string {
@@ -8118,6 +8269,9 @@ type MemberStatus struct {
 	PeerAddress string                 `protobuf:"bytes,2,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
 	Voter       bool                   `protobuf:"varint,3,opt,name=voter,proto3" json:"voter,omitempty"`
 	GatewayOnly bool                   `protobuf:"varint,7,opt,name=gateway_only,json=gatewayOnly,proto3" json:"gateway_only,omitempty"`
+	// As in MemberAddresses.
+	ClientAddress string `protobuf:"bytes,70,opt,name=client_address,json=clientAddress,proto3" json:"client_address,omitempty"`
+	HttpAddress   string `protobuf:"bytes,71,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
 	// Set by a replica without a primary: this other member answers it and belongs to the cell.
 	Answers bool `protobuf:"varint,8,opt,name=answers,proto3" json:"answers,omitempty"`
 	// The remaining fields are set by the primary only.
@@ -8130,7 +8284,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_client_proto_msgTypes[97]
+	mi := &file_client_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8142,7 +8296,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[97]
+	mi := &file_client_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8155,7 +8309,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{97}
+	return file_client_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *MemberStatus) GetName() string {
@@ -8184,6 +8338,20 @@ func (x *MemberStatus) GetGatewayOnly() bool {
 		return x.GatewayOnly
 	}
 	return false
+}
+
+func (x *MemberStatus) GetClientAddress() string {
+	if x != nil {
+		return x.ClientAddress
+	}
+	return ""
+}
+
+func (x *MemberStatus) GetHttpAddress() string {
+	if x != nil {
+		return x.HttpAddress
+	}
+	return ""
 }
 
 func (x *MemberStatus) GetAnswers() bool {
@@ -8228,7 +8396,7 @@ type ElectionTiming struct {
 
 func (x *ElectionTiming) Reset() {
 	*x = ElectionTiming{}
-	mi := &file_client_proto_msgTypes[98]
+	mi := &file_client_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8240,7 +8408,7 @@ func (x *ElectionTiming) String() string {
 func (*ElectionTiming) ProtoMessage() {}
 
 func (x *ElectionTiming) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[98]
+	mi := &file_client_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8253,7 +8421,7 @@ func (x *ElectionTiming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ElectionTiming.ProtoReflect.Descriptor instead.
 func (*ElectionTiming) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{98}
+	return file_client_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *ElectionTiming) GetLastHeartbeatUnixNs() int64 {
@@ -8297,12 +8465,22 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\vlockcell.v1\"8\n" +
 	"\vClientHello\x12)\n" +
-	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\"\xc3\x01\n" +
+	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\"\x8c\x02\n" +
 	"\vServerHello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x122\n" +
 	"\x06status\x18\x02 \x01(\v2\x1a.lockcell.v1.GatewayStatusR\x06status\x12(\n" +
 	"\x05error\x18\x03 \x01(\v2\x12.lockcell.v1.ErrorR\x05error\x12+\n" +
-	"\x06credit\x18\x04 \x01(\v2\x13.lockcell.v1.CreditR\x06credit\"\x89\x01\n" +
+	"\x06credit\x18\x04 \x01(\v2\x13.lockcell.v1.CreditR\x06credit\x12G\n" +
+	"\x10member_directory\x18F \x01(\v2\x1c.lockcell.v1.MemberDirectoryR\x0fmemberDirectory\"\x94\x01\n" +
+	"\x0fMemberDirectory\x12-\n" +
+	"\x12membership_version\x18\x01 \x01(\x04R\x11membershipVersion\x126\n" +
+	"\amembers\x18\x02 \x03(\v2\x1c.lockcell.v1.MemberAddressesR\amembers\x12\x1a\n" +
+	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\"\x92\x01\n" +
+	"\x0fMemberAddresses\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
+	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\x12!\n" +
+	"\fhttp_address\x18\x03 \x01(\tR\vhttpAddress\x12!\n" +
+	"\fgateway_only\x18\x04 \x01(\bR\vgatewayOnly\"\x89\x01\n" +
 	"\x06Credit\x12!\n" +
 	"\fwindow_bytes\x18\x01 \x01(\rR\vwindowBytes\x122\n" +
 	"\x15reserved_window_bytes\x18\x02 \x01(\rR\x13reservedWindowBytes\x12(\n" +
@@ -8388,14 +8566,15 @@ const file_client_proto_rawDesc = "" +
 	"\x12lowest_outstanding\x18\x03 \x01(\x04R\x11lowestOutstanding\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12#\n" +
 	"\rgateway_nonce\x18\x05 \x01(\x06R\fgatewayNonce\x12\"\n" +
-	"\rexpires_at_ns\x18\x06 \x01(\x03R\vexpiresAtNs\"\xd2\v\n" +
+	"\rexpires_at_ns\x18\x06 \x01(\x03R\vexpiresAtNs\"\x9b\f\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.lockcell.v1.ErrorR\x05error\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12\"\n" +
 	"\fdeduplicated\x18\x04 \x01(\bR\fdeduplicated\x12)\n" +
 	"\x10removal_deferred\x18\x10 \x01(\bR\x0fremovalDeferred\x12+\n" +
-	"\x06credit\x18\x11 \x01(\v2\x13.lockcell.v1.CreditR\x06credit\x12B\n" +
+	"\x06credit\x18\x11 \x01(\v2\x13.lockcell.v1.CreditR\x06credit\x12G\n" +
+	"\x10member_directory\x18F \x01(\v2\x1c.lockcell.v1.MemberDirectoryR\x0fmemberDirectory\x12B\n" +
 	"\vtransaction\x18\x05 \x01(\v2\x1e.lockcell.v1.TransactionResultH\x00R\vtransaction\x126\n" +
 	"\aacquire\x18\x06 \x01(\v2\x1a.lockcell.v1.AcquireResultH\x00R\aacquire\x120\n" +
 	"\x05renew\x18\a \x01(\v2\x18.lockcell.v1.RenewResultH\x00R\x05renew\x124\n" +
@@ -8968,12 +9147,14 @@ const file_client_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12:\n" +
 	"\bseverity\x18\x02 \x01(\x0e2\x1e.lockcell.v1.ConditionSeverityR\bseverity\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x1b\n" +
-	"\tcell_wide\x18\x04 \x01(\bR\bcellWide\"\xf4\x01\n" +
+	"\tcell_wide\x18\x04 \x01(\bR\bcellWide\"\xbe\x02\n" +
 	"\fMemberStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x14\n" +
 	"\x05voter\x18\x03 \x01(\bR\x05voter\x12!\n" +
-	"\fgateway_only\x18\a \x01(\bR\vgatewayOnly\x12\x18\n" +
+	"\fgateway_only\x18\a \x01(\bR\vgatewayOnly\x12%\n" +
+	"\x0eclient_address\x18F \x01(\tR\rclientAddress\x12!\n" +
+	"\fhttp_address\x18G \x01(\tR\vhttpAddress\x12\x18\n" +
 	"\aanswers\x18\b \x01(\bR\aanswers\x12\x1c\n" +
 	"\treachable\x18\x04 \x01(\bR\treachable\x12\x1b\n" +
 	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\x12\x1f\n" +
@@ -9028,7 +9209,7 @@ func file_client_proto_rawDescGZIP() []byte {
 }
 
 var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 99)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 101)
 var file_client_proto_goTypes = []any{
 	(Code)(0),                  // 0: lockcell.v1.Code
 	(LockMode)(0),              // 1: lockcell.v1.LockMode
@@ -9041,241 +9222,246 @@ var file_client_proto_goTypes = []any{
 	(Administer_Action)(0),     // 8: lockcell.v1.Administer.Action
 	(*ClientHello)(nil),        // 9: lockcell.v1.ClientHello
 	(*ServerHello)(nil),        // 10: lockcell.v1.ServerHello
-	(*Credit)(nil),             // 11: lockcell.v1.Credit
-	(*GatewayStatus)(nil),      // 12: lockcell.v1.GatewayStatus
-	(*Request)(nil),            // 13: lockcell.v1.Request
-	(*RequestId)(nil),          // 14: lockcell.v1.RequestId
-	(*Response)(nil),           // 15: lockcell.v1.Response
-	(*Error)(nil),              // 16: lockcell.v1.Error
-	(*Transaction)(nil),        // 17: lockcell.v1.Transaction
-	(*Condition)(nil),          // 18: lockcell.v1.Condition
-	(*FileOperation)(nil),      // 19: lockcell.v1.FileOperation
-	(*TransactionResult)(nil),  // 20: lockcell.v1.TransactionResult
-	(*FileInfo)(nil),           // 21: lockcell.v1.FileInfo
-	(*GetFile)(nil),            // 22: lockcell.v1.GetFile
-	(*File)(nil),               // 23: lockcell.v1.File
-	(*GetFiles)(nil),           // 24: lockcell.v1.GetFiles
-	(*FileList)(nil),           // 25: lockcell.v1.FileList
-	(*FileEntry)(nil),          // 26: lockcell.v1.FileEntry
-	(*ReadTree)(nil),           // 27: lockcell.v1.ReadTree
-	(*TreeUpdate)(nil),         // 28: lockcell.v1.TreeUpdate
-	(*TreeCursor)(nil),         // 29: lockcell.v1.TreeCursor
-	(*ListDirectory)(nil),      // 30: lockcell.v1.ListDirectory
-	(*Directory)(nil),          // 31: lockcell.v1.Directory
-	(*DirectoryEntry)(nil),     // 32: lockcell.v1.DirectoryEntry
-	(*CreateSession)(nil),      // 33: lockcell.v1.CreateSession
-	(*RenewSessions)(nil),      // 34: lockcell.v1.RenewSessions
-	(*RenewResult)(nil),        // 35: lockcell.v1.RenewResult
-	(*CloseSession)(nil),       // 36: lockcell.v1.CloseSession
-	(*RevokeSession)(nil),      // 37: lockcell.v1.RevokeSession
-	(*GetSession)(nil),         // 38: lockcell.v1.GetSession
-	(*ListSessions)(nil),       // 39: lockcell.v1.ListSessions
-	(*SessionInfo)(nil),        // 40: lockcell.v1.SessionInfo
-	(*SessionList)(nil),        // 41: lockcell.v1.SessionList
-	(*Acquire)(nil),            // 42: lockcell.v1.Acquire
-	(*AcquireResult)(nil),      // 43: lockcell.v1.AcquireResult
-	(*WaitLock)(nil),           // 44: lockcell.v1.WaitLock
-	(*Release)(nil),            // 45: lockcell.v1.Release
-	(*CancelAcquire)(nil),      // 46: lockcell.v1.CancelAcquire
-	(*GetLock)(nil),            // 47: lockcell.v1.GetLock
-	(*CheckSequencer)(nil),     // 48: lockcell.v1.CheckSequencer
-	(*LockInfo)(nil),           // 49: lockcell.v1.LockInfo
-	(*LockClaim)(nil),          // 50: lockcell.v1.LockClaim
-	(*ListLocks)(nil),          // 51: lockcell.v1.ListLocks
-	(*LockList)(nil),           // 52: lockcell.v1.LockList
-	(*GetLockHistory)(nil),     // 53: lockcell.v1.GetLockHistory
-	(*LockHistory)(nil),        // 54: lockcell.v1.LockHistory
-	(*Watch)(nil),              // 55: lockcell.v1.Watch
-	(*WatchBatch)(nil),         // 56: lockcell.v1.WatchBatch
-	(*Event)(nil),              // 57: lockcell.v1.Event
-	(*GroupSettings)(nil),      // 58: lockcell.v1.GroupSettings
-	(*ChangeGroup)(nil),        // 59: lockcell.v1.ChangeGroup
-	(*JoinGroup)(nil),          // 60: lockcell.v1.JoinGroup
-	(*LeaveGroup)(nil),         // 61: lockcell.v1.LeaveGroup
-	(*ReleaseShards)(nil),      // 62: lockcell.v1.ReleaseShards
-	(*ShardGrant)(nil),         // 63: lockcell.v1.ShardGrant
-	(*ReportShardFailure)(nil), // 64: lockcell.v1.ReportShardFailure
-	(*AssignShards)(nil),       // 65: lockcell.v1.AssignShards
-	(*ShardAssignment)(nil),    // 66: lockcell.v1.ShardAssignment
-	(*GroupEvent)(nil),         // 67: lockcell.v1.GroupEvent
-	(*ListGroups)(nil),         // 68: lockcell.v1.ListGroups
-	(*GroupList)(nil),          // 69: lockcell.v1.GroupList
-	(*GroupInfo)(nil),          // 70: lockcell.v1.GroupInfo
-	(*GetGroup)(nil),           // 71: lockcell.v1.GetGroup
-	(*GroupDetail)(nil),        // 72: lockcell.v1.GroupDetail
-	(*ShardPin)(nil),           // 73: lockcell.v1.ShardPin
-	(*WorkerInfo)(nil),         // 74: lockcell.v1.WorkerInfo
-	(*ListShards)(nil),         // 75: lockcell.v1.ListShards
-	(*ShardList)(nil),          // 76: lockcell.v1.ShardList
-	(*ShardOwner)(nil),         // 77: lockcell.v1.ShardOwner
-	(*GetWorkerShards)(nil),    // 78: lockcell.v1.GetWorkerShards
-	(*WorkerShards)(nil),       // 79: lockcell.v1.WorkerShards
-	(*Ping)(nil),               // 80: lockcell.v1.Ping
-	(*CancelCall)(nil),         // 81: lockcell.v1.CancelCall
-	(*BatchBoundary)(nil),      // 82: lockcell.v1.BatchBoundary
-	(*AclRule)(nil),            // 83: lockcell.v1.AclRule
-	(*SetAcl)(nil),             // 84: lockcell.v1.SetAcl
-	(*ListAcls)(nil),           // 85: lockcell.v1.ListAcls
-	(*AclList)(nil),            // 86: lockcell.v1.AclList
-	(*Limits)(nil),             // 87: lockcell.v1.Limits
-	(*SetLimits)(nil),          // 88: lockcell.v1.SetLimits
-	(*SetQuota)(nil),           // 89: lockcell.v1.SetQuota
-	(*ListQuotas)(nil),         // 90: lockcell.v1.ListQuotas
-	(*QuotaList)(nil),          // 91: lockcell.v1.QuotaList
-	(*Quota)(nil),              // 92: lockcell.v1.Quota
-	(*GetUsage)(nil),           // 93: lockcell.v1.GetUsage
-	(*Usage)(nil),              // 94: lockcell.v1.Usage
-	(*GetStatus)(nil),          // 95: lockcell.v1.GetStatus
-	(*InitializeCell)(nil),     // 96: lockcell.v1.InitializeCell
-	(*ConfirmDisk)(nil),        // 97: lockcell.v1.ConfirmDisk
-	(*Administer)(nil),         // 98: lockcell.v1.Administer
-	(*GetTraffic)(nil),         // 99: lockcell.v1.GetTraffic
-	(*Traffic)(nil),            // 100: lockcell.v1.Traffic
-	(*TrafficRow)(nil),         // 101: lockcell.v1.TrafficRow
-	(*SaveBackup)(nil),         // 102: lockcell.v1.SaveBackup
-	(*BackupChunk)(nil),        // 103: lockcell.v1.BackupChunk
-	(*ReplicaStatus)(nil),      // 104: lockcell.v1.ReplicaStatus
-	(*HealthCondition)(nil),    // 105: lockcell.v1.HealthCondition
-	(*MemberStatus)(nil),       // 106: lockcell.v1.MemberStatus
-	(*ElectionTiming)(nil),     // 107: lockcell.v1.ElectionTiming
+	(*MemberDirectory)(nil),    // 11: lockcell.v1.MemberDirectory
+	(*MemberAddresses)(nil),    // 12: lockcell.v1.MemberAddresses
+	(*Credit)(nil),             // 13: lockcell.v1.Credit
+	(*GatewayStatus)(nil),      // 14: lockcell.v1.GatewayStatus
+	(*Request)(nil),            // 15: lockcell.v1.Request
+	(*RequestId)(nil),          // 16: lockcell.v1.RequestId
+	(*Response)(nil),           // 17: lockcell.v1.Response
+	(*Error)(nil),              // 18: lockcell.v1.Error
+	(*Transaction)(nil),        // 19: lockcell.v1.Transaction
+	(*Condition)(nil),          // 20: lockcell.v1.Condition
+	(*FileOperation)(nil),      // 21: lockcell.v1.FileOperation
+	(*TransactionResult)(nil),  // 22: lockcell.v1.TransactionResult
+	(*FileInfo)(nil),           // 23: lockcell.v1.FileInfo
+	(*GetFile)(nil),            // 24: lockcell.v1.GetFile
+	(*File)(nil),               // 25: lockcell.v1.File
+	(*GetFiles)(nil),           // 26: lockcell.v1.GetFiles
+	(*FileList)(nil),           // 27: lockcell.v1.FileList
+	(*FileEntry)(nil),          // 28: lockcell.v1.FileEntry
+	(*ReadTree)(nil),           // 29: lockcell.v1.ReadTree
+	(*TreeUpdate)(nil),         // 30: lockcell.v1.TreeUpdate
+	(*TreeCursor)(nil),         // 31: lockcell.v1.TreeCursor
+	(*ListDirectory)(nil),      // 32: lockcell.v1.ListDirectory
+	(*Directory)(nil),          // 33: lockcell.v1.Directory
+	(*DirectoryEntry)(nil),     // 34: lockcell.v1.DirectoryEntry
+	(*CreateSession)(nil),      // 35: lockcell.v1.CreateSession
+	(*RenewSessions)(nil),      // 36: lockcell.v1.RenewSessions
+	(*RenewResult)(nil),        // 37: lockcell.v1.RenewResult
+	(*CloseSession)(nil),       // 38: lockcell.v1.CloseSession
+	(*RevokeSession)(nil),      // 39: lockcell.v1.RevokeSession
+	(*GetSession)(nil),         // 40: lockcell.v1.GetSession
+	(*ListSessions)(nil),       // 41: lockcell.v1.ListSessions
+	(*SessionInfo)(nil),        // 42: lockcell.v1.SessionInfo
+	(*SessionList)(nil),        // 43: lockcell.v1.SessionList
+	(*Acquire)(nil),            // 44: lockcell.v1.Acquire
+	(*AcquireResult)(nil),      // 45: lockcell.v1.AcquireResult
+	(*WaitLock)(nil),           // 46: lockcell.v1.WaitLock
+	(*Release)(nil),            // 47: lockcell.v1.Release
+	(*CancelAcquire)(nil),      // 48: lockcell.v1.CancelAcquire
+	(*GetLock)(nil),            // 49: lockcell.v1.GetLock
+	(*CheckSequencer)(nil),     // 50: lockcell.v1.CheckSequencer
+	(*LockInfo)(nil),           // 51: lockcell.v1.LockInfo
+	(*LockClaim)(nil),          // 52: lockcell.v1.LockClaim
+	(*ListLocks)(nil),          // 53: lockcell.v1.ListLocks
+	(*LockList)(nil),           // 54: lockcell.v1.LockList
+	(*GetLockHistory)(nil),     // 55: lockcell.v1.GetLockHistory
+	(*LockHistory)(nil),        // 56: lockcell.v1.LockHistory
+	(*Watch)(nil),              // 57: lockcell.v1.Watch
+	(*WatchBatch)(nil),         // 58: lockcell.v1.WatchBatch
+	(*Event)(nil),              // 59: lockcell.v1.Event
+	(*GroupSettings)(nil),      // 60: lockcell.v1.GroupSettings
+	(*ChangeGroup)(nil),        // 61: lockcell.v1.ChangeGroup
+	(*JoinGroup)(nil),          // 62: lockcell.v1.JoinGroup
+	(*LeaveGroup)(nil),         // 63: lockcell.v1.LeaveGroup
+	(*ReleaseShards)(nil),      // 64: lockcell.v1.ReleaseShards
+	(*ShardGrant)(nil),         // 65: lockcell.v1.ShardGrant
+	(*ReportShardFailure)(nil), // 66: lockcell.v1.ReportShardFailure
+	(*AssignShards)(nil),       // 67: lockcell.v1.AssignShards
+	(*ShardAssignment)(nil),    // 68: lockcell.v1.ShardAssignment
+	(*GroupEvent)(nil),         // 69: lockcell.v1.GroupEvent
+	(*ListGroups)(nil),         // 70: lockcell.v1.ListGroups
+	(*GroupList)(nil),          // 71: lockcell.v1.GroupList
+	(*GroupInfo)(nil),          // 72: lockcell.v1.GroupInfo
+	(*GetGroup)(nil),           // 73: lockcell.v1.GetGroup
+	(*GroupDetail)(nil),        // 74: lockcell.v1.GroupDetail
+	(*ShardPin)(nil),           // 75: lockcell.v1.ShardPin
+	(*WorkerInfo)(nil),         // 76: lockcell.v1.WorkerInfo
+	(*ListShards)(nil),         // 77: lockcell.v1.ListShards
+	(*ShardList)(nil),          // 78: lockcell.v1.ShardList
+	(*ShardOwner)(nil),         // 79: lockcell.v1.ShardOwner
+	(*GetWorkerShards)(nil),    // 80: lockcell.v1.GetWorkerShards
+	(*WorkerShards)(nil),       // 81: lockcell.v1.WorkerShards
+	(*Ping)(nil),               // 82: lockcell.v1.Ping
+	(*CancelCall)(nil),         // 83: lockcell.v1.CancelCall
+	(*BatchBoundary)(nil),      // 84: lockcell.v1.BatchBoundary
+	(*AclRule)(nil),            // 85: lockcell.v1.AclRule
+	(*SetAcl)(nil),             // 86: lockcell.v1.SetAcl
+	(*ListAcls)(nil),           // 87: lockcell.v1.ListAcls
+	(*AclList)(nil),            // 88: lockcell.v1.AclList
+	(*Limits)(nil),             // 89: lockcell.v1.Limits
+	(*SetLimits)(nil),          // 90: lockcell.v1.SetLimits
+	(*SetQuota)(nil),           // 91: lockcell.v1.SetQuota
+	(*ListQuotas)(nil),         // 92: lockcell.v1.ListQuotas
+	(*QuotaList)(nil),          // 93: lockcell.v1.QuotaList
+	(*Quota)(nil),              // 94: lockcell.v1.Quota
+	(*GetUsage)(nil),           // 95: lockcell.v1.GetUsage
+	(*Usage)(nil),              // 96: lockcell.v1.Usage
+	(*GetStatus)(nil),          // 97: lockcell.v1.GetStatus
+	(*InitializeCell)(nil),     // 98: lockcell.v1.InitializeCell
+	(*ConfirmDisk)(nil),        // 99: lockcell.v1.ConfirmDisk
+	(*Administer)(nil),         // 100: lockcell.v1.Administer
+	(*GetTraffic)(nil),         // 101: lockcell.v1.GetTraffic
+	(*Traffic)(nil),            // 102: lockcell.v1.Traffic
+	(*TrafficRow)(nil),         // 103: lockcell.v1.TrafficRow
+	(*SaveBackup)(nil),         // 104: lockcell.v1.SaveBackup
+	(*BackupChunk)(nil),        // 105: lockcell.v1.BackupChunk
+	(*ReplicaStatus)(nil),      // 106: lockcell.v1.ReplicaStatus
+	(*HealthCondition)(nil),    // 107: lockcell.v1.HealthCondition
+	(*MemberStatus)(nil),       // 108: lockcell.v1.MemberStatus
+	(*ElectionTiming)(nil),     // 109: lockcell.v1.ElectionTiming
 }
 var file_client_proto_depIdxs = []int32{
-	12,  // 0: lockcell.v1.ServerHello.status:type_name -> lockcell.v1.GatewayStatus
-	16,  // 1: lockcell.v1.ServerHello.error:type_name -> lockcell.v1.Error
-	11,  // 2: lockcell.v1.ServerHello.credit:type_name -> lockcell.v1.Credit
-	14,  // 3: lockcell.v1.Request.id:type_name -> lockcell.v1.RequestId
-	17,  // 4: lockcell.v1.Request.transaction:type_name -> lockcell.v1.Transaction
-	42,  // 5: lockcell.v1.Request.acquire:type_name -> lockcell.v1.Acquire
-	45,  // 6: lockcell.v1.Request.release:type_name -> lockcell.v1.Release
-	34,  // 7: lockcell.v1.Request.renew_sessions:type_name -> lockcell.v1.RenewSessions
-	46,  // 8: lockcell.v1.Request.cancel_acquire:type_name -> lockcell.v1.CancelAcquire
-	33,  // 9: lockcell.v1.Request.create_session:type_name -> lockcell.v1.CreateSession
-	36,  // 10: lockcell.v1.Request.close_session:type_name -> lockcell.v1.CloseSession
-	37,  // 11: lockcell.v1.Request.revoke_session:type_name -> lockcell.v1.RevokeSession
-	84,  // 12: lockcell.v1.Request.set_acl:type_name -> lockcell.v1.SetAcl
-	88,  // 13: lockcell.v1.Request.set_limits:type_name -> lockcell.v1.SetLimits
-	59,  // 14: lockcell.v1.Request.change_group:type_name -> lockcell.v1.ChangeGroup
-	60,  // 15: lockcell.v1.Request.join_group:type_name -> lockcell.v1.JoinGroup
-	61,  // 16: lockcell.v1.Request.leave_group:type_name -> lockcell.v1.LeaveGroup
-	62,  // 17: lockcell.v1.Request.release_shards:type_name -> lockcell.v1.ReleaseShards
-	64,  // 18: lockcell.v1.Request.report_shard_failure:type_name -> lockcell.v1.ReportShardFailure
-	65,  // 19: lockcell.v1.Request.assign_shards:type_name -> lockcell.v1.AssignShards
-	89,  // 20: lockcell.v1.Request.set_quota:type_name -> lockcell.v1.SetQuota
-	22,  // 21: lockcell.v1.Request.get_file:type_name -> lockcell.v1.GetFile
-	30,  // 22: lockcell.v1.Request.list_directory:type_name -> lockcell.v1.ListDirectory
-	47,  // 23: lockcell.v1.Request.get_lock:type_name -> lockcell.v1.GetLock
-	48,  // 24: lockcell.v1.Request.check_sequencer:type_name -> lockcell.v1.CheckSequencer
-	51,  // 25: lockcell.v1.Request.list_locks:type_name -> lockcell.v1.ListLocks
-	53,  // 26: lockcell.v1.Request.get_lock_history:type_name -> lockcell.v1.GetLockHistory
-	39,  // 27: lockcell.v1.Request.list_sessions:type_name -> lockcell.v1.ListSessions
-	38,  // 28: lockcell.v1.Request.get_session:type_name -> lockcell.v1.GetSession
-	85,  // 29: lockcell.v1.Request.list_acls:type_name -> lockcell.v1.ListAcls
-	93,  // 30: lockcell.v1.Request.get_usage:type_name -> lockcell.v1.GetUsage
-	24,  // 31: lockcell.v1.Request.get_files:type_name -> lockcell.v1.GetFiles
-	27,  // 32: lockcell.v1.Request.read_tree:type_name -> lockcell.v1.ReadTree
-	68,  // 33: lockcell.v1.Request.list_groups:type_name -> lockcell.v1.ListGroups
-	71,  // 34: lockcell.v1.Request.get_group:type_name -> lockcell.v1.GetGroup
-	75,  // 35: lockcell.v1.Request.list_shards:type_name -> lockcell.v1.ListShards
-	78,  // 36: lockcell.v1.Request.get_worker_shards:type_name -> lockcell.v1.GetWorkerShards
-	90,  // 37: lockcell.v1.Request.list_quotas:type_name -> lockcell.v1.ListQuotas
-	44,  // 38: lockcell.v1.Request.wait_lock:type_name -> lockcell.v1.WaitLock
-	55,  // 39: lockcell.v1.Request.watch:type_name -> lockcell.v1.Watch
-	80,  // 40: lockcell.v1.Request.ping:type_name -> lockcell.v1.Ping
-	81,  // 41: lockcell.v1.Request.cancel_call:type_name -> lockcell.v1.CancelCall
-	95,  // 42: lockcell.v1.Request.get_status:type_name -> lockcell.v1.GetStatus
-	82,  // 43: lockcell.v1.Request.batch_boundary:type_name -> lockcell.v1.BatchBoundary
-	96,  // 44: lockcell.v1.Request.initialize_cell:type_name -> lockcell.v1.InitializeCell
-	98,  // 45: lockcell.v1.Request.administer:type_name -> lockcell.v1.Administer
-	102, // 46: lockcell.v1.Request.save_backup:type_name -> lockcell.v1.SaveBackup
-	97,  // 47: lockcell.v1.Request.confirm_disk:type_name -> lockcell.v1.ConfirmDisk
-	99,  // 48: lockcell.v1.Request.get_traffic:type_name -> lockcell.v1.GetTraffic
-	16,  // 49: lockcell.v1.Response.error:type_name -> lockcell.v1.Error
-	11,  // 50: lockcell.v1.Response.credit:type_name -> lockcell.v1.Credit
-	20,  // 51: lockcell.v1.Response.transaction:type_name -> lockcell.v1.TransactionResult
-	43,  // 52: lockcell.v1.Response.acquire:type_name -> lockcell.v1.AcquireResult
-	35,  // 53: lockcell.v1.Response.renew:type_name -> lockcell.v1.RenewResult
-	40,  // 54: lockcell.v1.Response.session:type_name -> lockcell.v1.SessionInfo
-	23,  // 55: lockcell.v1.Response.file:type_name -> lockcell.v1.File
-	31,  // 56: lockcell.v1.Response.directory:type_name -> lockcell.v1.Directory
-	49,  // 57: lockcell.v1.Response.lock:type_name -> lockcell.v1.LockInfo
-	56,  // 58: lockcell.v1.Response.watch:type_name -> lockcell.v1.WatchBatch
-	12,  // 59: lockcell.v1.Response.gateway_status:type_name -> lockcell.v1.GatewayStatus
-	52,  // 60: lockcell.v1.Response.locks:type_name -> lockcell.v1.LockList
-	54,  // 61: lockcell.v1.Response.lock_history:type_name -> lockcell.v1.LockHistory
-	41,  // 62: lockcell.v1.Response.sessions:type_name -> lockcell.v1.SessionList
-	86,  // 63: lockcell.v1.Response.acls:type_name -> lockcell.v1.AclList
-	94,  // 64: lockcell.v1.Response.usage:type_name -> lockcell.v1.Usage
-	104, // 65: lockcell.v1.Response.status:type_name -> lockcell.v1.ReplicaStatus
-	103, // 66: lockcell.v1.Response.backup:type_name -> lockcell.v1.BackupChunk
-	25,  // 67: lockcell.v1.Response.files:type_name -> lockcell.v1.FileList
-	28,  // 68: lockcell.v1.Response.tree:type_name -> lockcell.v1.TreeUpdate
-	69,  // 69: lockcell.v1.Response.groups:type_name -> lockcell.v1.GroupList
-	72,  // 70: lockcell.v1.Response.group:type_name -> lockcell.v1.GroupDetail
-	76,  // 71: lockcell.v1.Response.shards:type_name -> lockcell.v1.ShardList
-	79,  // 72: lockcell.v1.Response.worker_shards:type_name -> lockcell.v1.WorkerShards
-	100, // 73: lockcell.v1.Response.traffic:type_name -> lockcell.v1.Traffic
-	91,  // 74: lockcell.v1.Response.quotas:type_name -> lockcell.v1.QuotaList
-	0,   // 75: lockcell.v1.Error.code:type_name -> lockcell.v1.Code
-	18,  // 76: lockcell.v1.Transaction.conditions:type_name -> lockcell.v1.Condition
-	19,  // 77: lockcell.v1.Transaction.operations:type_name -> lockcell.v1.FileOperation
-	3,   // 78: lockcell.v1.Condition.kind:type_name -> lockcell.v1.Condition.Kind
-	4,   // 79: lockcell.v1.FileOperation.kind:type_name -> lockcell.v1.FileOperation.Kind
-	21,  // 80: lockcell.v1.TransactionResult.files:type_name -> lockcell.v1.FileInfo
-	21,  // 81: lockcell.v1.File.info:type_name -> lockcell.v1.FileInfo
-	26,  // 82: lockcell.v1.FileList.files:type_name -> lockcell.v1.FileEntry
-	21,  // 83: lockcell.v1.FileEntry.info:type_name -> lockcell.v1.FileInfo
-	29,  // 84: lockcell.v1.ReadTree.cursor:type_name -> lockcell.v1.TreeCursor
-	26,  // 85: lockcell.v1.TreeUpdate.files:type_name -> lockcell.v1.FileEntry
-	29,  // 86: lockcell.v1.TreeUpdate.cursor:type_name -> lockcell.v1.TreeCursor
-	32,  // 87: lockcell.v1.Directory.entries:type_name -> lockcell.v1.DirectoryEntry
-	21,  // 88: lockcell.v1.DirectoryEntry.info:type_name -> lockcell.v1.FileInfo
-	40,  // 89: lockcell.v1.SessionList.sessions:type_name -> lockcell.v1.SessionInfo
-	1,   // 90: lockcell.v1.Acquire.mode:type_name -> lockcell.v1.LockMode
-	14,  // 91: lockcell.v1.CancelAcquire.acquire_id:type_name -> lockcell.v1.RequestId
-	50,  // 92: lockcell.v1.LockInfo.holders:type_name -> lockcell.v1.LockClaim
-	50,  // 93: lockcell.v1.LockInfo.waiters:type_name -> lockcell.v1.LockClaim
-	1,   // 94: lockcell.v1.LockClaim.mode:type_name -> lockcell.v1.LockMode
-	49,  // 95: lockcell.v1.LockList.locks:type_name -> lockcell.v1.LockInfo
-	57,  // 96: lockcell.v1.LockHistory.events:type_name -> lockcell.v1.Event
-	57,  // 97: lockcell.v1.WatchBatch.events:type_name -> lockcell.v1.Event
-	28,  // 98: lockcell.v1.WatchBatch.update:type_name -> lockcell.v1.TreeUpdate
-	5,   // 99: lockcell.v1.Event.type:type_name -> lockcell.v1.Event.Type
-	6,   // 100: lockcell.v1.Event.cause:type_name -> lockcell.v1.Event.Cause
-	1,   // 101: lockcell.v1.Event.mode:type_name -> lockcell.v1.LockMode
-	67,  // 102: lockcell.v1.Event.group:type_name -> lockcell.v1.GroupEvent
-	7,   // 103: lockcell.v1.ChangeGroup.action:type_name -> lockcell.v1.ChangeGroup.Action
-	58,  // 104: lockcell.v1.ChangeGroup.settings:type_name -> lockcell.v1.GroupSettings
-	58,  // 105: lockcell.v1.JoinGroup.settings:type_name -> lockcell.v1.GroupSettings
-	63,  // 106: lockcell.v1.ReleaseShards.grants:type_name -> lockcell.v1.ShardGrant
-	66,  // 107: lockcell.v1.AssignShards.assignments:type_name -> lockcell.v1.ShardAssignment
-	70,  // 108: lockcell.v1.GroupList.groups:type_name -> lockcell.v1.GroupInfo
-	58,  // 109: lockcell.v1.GroupInfo.settings:type_name -> lockcell.v1.GroupSettings
-	70,  // 110: lockcell.v1.GroupDetail.info:type_name -> lockcell.v1.GroupInfo
-	74,  // 111: lockcell.v1.GroupDetail.workers:type_name -> lockcell.v1.WorkerInfo
-	73,  // 112: lockcell.v1.GroupDetail.pins:type_name -> lockcell.v1.ShardPin
-	77,  // 113: lockcell.v1.ShardList.owners:type_name -> lockcell.v1.ShardOwner
-	63,  // 114: lockcell.v1.WorkerShards.grants:type_name -> lockcell.v1.ShardGrant
-	83,  // 115: lockcell.v1.SetAcl.rule:type_name -> lockcell.v1.AclRule
-	83,  // 116: lockcell.v1.AclList.rules:type_name -> lockcell.v1.AclRule
-	87,  // 117: lockcell.v1.SetLimits.limits:type_name -> lockcell.v1.Limits
-	92,  // 118: lockcell.v1.QuotaList.quotas:type_name -> lockcell.v1.Quota
-	87,  // 119: lockcell.v1.Usage.limits:type_name -> lockcell.v1.Limits
-	8,   // 120: lockcell.v1.Administer.action:type_name -> lockcell.v1.Administer.Action
-	101, // 121: lockcell.v1.Traffic.total:type_name -> lockcell.v1.TrafficRow
-	101, // 122: lockcell.v1.Traffic.clients:type_name -> lockcell.v1.TrafficRow
-	101, // 123: lockcell.v1.Traffic.principals:type_name -> lockcell.v1.TrafficRow
-	101, // 124: lockcell.v1.Traffic.hosts:type_name -> lockcell.v1.TrafficRow
-	101, // 125: lockcell.v1.Traffic.paths:type_name -> lockcell.v1.TrafficRow
-	101, // 126: lockcell.v1.Traffic.locks:type_name -> lockcell.v1.TrafficRow
-	106, // 127: lockcell.v1.ReplicaStatus.members:type_name -> lockcell.v1.MemberStatus
-	107, // 128: lockcell.v1.ReplicaStatus.election:type_name -> lockcell.v1.ElectionTiming
-	105, // 129: lockcell.v1.ReplicaStatus.conditions:type_name -> lockcell.v1.HealthCondition
-	2,   // 130: lockcell.v1.HealthCondition.severity:type_name -> lockcell.v1.ConditionSeverity
-	131, // [131:131] is the sub-list for method output_type
-	131, // [131:131] is the sub-list for method input_type
-	131, // [131:131] is the sub-list for extension type_name
-	131, // [131:131] is the sub-list for extension extendee
-	0,   // [0:131] is the sub-list for field type_name
+	14,  // 0: lockcell.v1.ServerHello.status:type_name -> lockcell.v1.GatewayStatus
+	18,  // 1: lockcell.v1.ServerHello.error:type_name -> lockcell.v1.Error
+	13,  // 2: lockcell.v1.ServerHello.credit:type_name -> lockcell.v1.Credit
+	11,  // 3: lockcell.v1.ServerHello.member_directory:type_name -> lockcell.v1.MemberDirectory
+	12,  // 4: lockcell.v1.MemberDirectory.members:type_name -> lockcell.v1.MemberAddresses
+	16,  // 5: lockcell.v1.Request.id:type_name -> lockcell.v1.RequestId
+	19,  // 6: lockcell.v1.Request.transaction:type_name -> lockcell.v1.Transaction
+	44,  // 7: lockcell.v1.Request.acquire:type_name -> lockcell.v1.Acquire
+	47,  // 8: lockcell.v1.Request.release:type_name -> lockcell.v1.Release
+	36,  // 9: lockcell.v1.Request.renew_sessions:type_name -> lockcell.v1.RenewSessions
+	48,  // 10: lockcell.v1.Request.cancel_acquire:type_name -> lockcell.v1.CancelAcquire
+	35,  // 11: lockcell.v1.Request.create_session:type_name -> lockcell.v1.CreateSession
+	38,  // 12: lockcell.v1.Request.close_session:type_name -> lockcell.v1.CloseSession
+	39,  // 13: lockcell.v1.Request.revoke_session:type_name -> lockcell.v1.RevokeSession
+	86,  // 14: lockcell.v1.Request.set_acl:type_name -> lockcell.v1.SetAcl
+	90,  // 15: lockcell.v1.Request.set_limits:type_name -> lockcell.v1.SetLimits
+	61,  // 16: lockcell.v1.Request.change_group:type_name -> lockcell.v1.ChangeGroup
+	62,  // 17: lockcell.v1.Request.join_group:type_name -> lockcell.v1.JoinGroup
+	63,  // 18: lockcell.v1.Request.leave_group:type_name -> lockcell.v1.LeaveGroup
+	64,  // 19: lockcell.v1.Request.release_shards:type_name -> lockcell.v1.ReleaseShards
+	66,  // 20: lockcell.v1.Request.report_shard_failure:type_name -> lockcell.v1.ReportShardFailure
+	67,  // 21: lockcell.v1.Request.assign_shards:type_name -> lockcell.v1.AssignShards
+	91,  // 22: lockcell.v1.Request.set_quota:type_name -> lockcell.v1.SetQuota
+	24,  // 23: lockcell.v1.Request.get_file:type_name -> lockcell.v1.GetFile
+	32,  // 24: lockcell.v1.Request.list_directory:type_name -> lockcell.v1.ListDirectory
+	49,  // 25: lockcell.v1.Request.get_lock:type_name -> lockcell.v1.GetLock
+	50,  // 26: lockcell.v1.Request.check_sequencer:type_name -> lockcell.v1.CheckSequencer
+	53,  // 27: lockcell.v1.Request.list_locks:type_name -> lockcell.v1.ListLocks
+	55,  // 28: lockcell.v1.Request.get_lock_history:type_name -> lockcell.v1.GetLockHistory
+	41,  // 29: lockcell.v1.Request.list_sessions:type_name -> lockcell.v1.ListSessions
+	40,  // 30: lockcell.v1.Request.get_session:type_name -> lockcell.v1.GetSession
+	87,  // 31: lockcell.v1.Request.list_acls:type_name -> lockcell.v1.ListAcls
+	95,  // 32: lockcell.v1.Request.get_usage:type_name -> lockcell.v1.GetUsage
+	26,  // 33: lockcell.v1.Request.get_files:type_name -> lockcell.v1.GetFiles
+	29,  // 34: lockcell.v1.Request.read_tree:type_name -> lockcell.v1.ReadTree
+	70,  // 35: lockcell.v1.Request.list_groups:type_name -> lockcell.v1.ListGroups
+	73,  // 36: lockcell.v1.Request.get_group:type_name -> lockcell.v1.GetGroup
+	77,  // 37: lockcell.v1.Request.list_shards:type_name -> lockcell.v1.ListShards
+	80,  // 38: lockcell.v1.Request.get_worker_shards:type_name -> lockcell.v1.GetWorkerShards
+	92,  // 39: lockcell.v1.Request.list_quotas:type_name -> lockcell.v1.ListQuotas
+	46,  // 40: lockcell.v1.Request.wait_lock:type_name -> lockcell.v1.WaitLock
+	57,  // 41: lockcell.v1.Request.watch:type_name -> lockcell.v1.Watch
+	82,  // 42: lockcell.v1.Request.ping:type_name -> lockcell.v1.Ping
+	83,  // 43: lockcell.v1.Request.cancel_call:type_name -> lockcell.v1.CancelCall
+	97,  // 44: lockcell.v1.Request.get_status:type_name -> lockcell.v1.GetStatus
+	84,  // 45: lockcell.v1.Request.batch_boundary:type_name -> lockcell.v1.BatchBoundary
+	98,  // 46: lockcell.v1.Request.initialize_cell:type_name -> lockcell.v1.InitializeCell
+	100, // 47: lockcell.v1.Request.administer:type_name -> lockcell.v1.Administer
+	104, // 48: lockcell.v1.Request.save_backup:type_name -> lockcell.v1.SaveBackup
+	99,  // 49: lockcell.v1.Request.confirm_disk:type_name -> lockcell.v1.ConfirmDisk
+	101, // 50: lockcell.v1.Request.get_traffic:type_name -> lockcell.v1.GetTraffic
+	18,  // 51: lockcell.v1.Response.error:type_name -> lockcell.v1.Error
+	13,  // 52: lockcell.v1.Response.credit:type_name -> lockcell.v1.Credit
+	11,  // 53: lockcell.v1.Response.member_directory:type_name -> lockcell.v1.MemberDirectory
+	22,  // 54: lockcell.v1.Response.transaction:type_name -> lockcell.v1.TransactionResult
+	45,  // 55: lockcell.v1.Response.acquire:type_name -> lockcell.v1.AcquireResult
+	37,  // 56: lockcell.v1.Response.renew:type_name -> lockcell.v1.RenewResult
+	42,  // 57: lockcell.v1.Response.session:type_name -> lockcell.v1.SessionInfo
+	25,  // 58: lockcell.v1.Response.file:type_name -> lockcell.v1.File
+	33,  // 59: lockcell.v1.Response.directory:type_name -> lockcell.v1.Directory
+	51,  // 60: lockcell.v1.Response.lock:type_name -> lockcell.v1.LockInfo
+	58,  // 61: lockcell.v1.Response.watch:type_name -> lockcell.v1.WatchBatch
+	14,  // 62: lockcell.v1.Response.gateway_status:type_name -> lockcell.v1.GatewayStatus
+	54,  // 63: lockcell.v1.Response.locks:type_name -> lockcell.v1.LockList
+	56,  // 64: lockcell.v1.Response.lock_history:type_name -> lockcell.v1.LockHistory
+	43,  // 65: lockcell.v1.Response.sessions:type_name -> lockcell.v1.SessionList
+	88,  // 66: lockcell.v1.Response.acls:type_name -> lockcell.v1.AclList
+	96,  // 67: lockcell.v1.Response.usage:type_name -> lockcell.v1.Usage
+	106, // 68: lockcell.v1.Response.status:type_name -> lockcell.v1.ReplicaStatus
+	105, // 69: lockcell.v1.Response.backup:type_name -> lockcell.v1.BackupChunk
+	27,  // 70: lockcell.v1.Response.files:type_name -> lockcell.v1.FileList
+	30,  // 71: lockcell.v1.Response.tree:type_name -> lockcell.v1.TreeUpdate
+	71,  // 72: lockcell.v1.Response.groups:type_name -> lockcell.v1.GroupList
+	74,  // 73: lockcell.v1.Response.group:type_name -> lockcell.v1.GroupDetail
+	78,  // 74: lockcell.v1.Response.shards:type_name -> lockcell.v1.ShardList
+	81,  // 75: lockcell.v1.Response.worker_shards:type_name -> lockcell.v1.WorkerShards
+	102, // 76: lockcell.v1.Response.traffic:type_name -> lockcell.v1.Traffic
+	93,  // 77: lockcell.v1.Response.quotas:type_name -> lockcell.v1.QuotaList
+	0,   // 78: lockcell.v1.Error.code:type_name -> lockcell.v1.Code
+	20,  // 79: lockcell.v1.Transaction.conditions:type_name -> lockcell.v1.Condition
+	21,  // 80: lockcell.v1.Transaction.operations:type_name -> lockcell.v1.FileOperation
+	3,   // 81: lockcell.v1.Condition.kind:type_name -> lockcell.v1.Condition.Kind
+	4,   // 82: lockcell.v1.FileOperation.kind:type_name -> lockcell.v1.FileOperation.Kind
+	23,  // 83: lockcell.v1.TransactionResult.files:type_name -> lockcell.v1.FileInfo
+	23,  // 84: lockcell.v1.File.info:type_name -> lockcell.v1.FileInfo
+	28,  // 85: lockcell.v1.FileList.files:type_name -> lockcell.v1.FileEntry
+	23,  // 86: lockcell.v1.FileEntry.info:type_name -> lockcell.v1.FileInfo
+	31,  // 87: lockcell.v1.ReadTree.cursor:type_name -> lockcell.v1.TreeCursor
+	28,  // 88: lockcell.v1.TreeUpdate.files:type_name -> lockcell.v1.FileEntry
+	31,  // 89: lockcell.v1.TreeUpdate.cursor:type_name -> lockcell.v1.TreeCursor
+	34,  // 90: lockcell.v1.Directory.entries:type_name -> lockcell.v1.DirectoryEntry
+	23,  // 91: lockcell.v1.DirectoryEntry.info:type_name -> lockcell.v1.FileInfo
+	42,  // 92: lockcell.v1.SessionList.sessions:type_name -> lockcell.v1.SessionInfo
+	1,   // 93: lockcell.v1.Acquire.mode:type_name -> lockcell.v1.LockMode
+	16,  // 94: lockcell.v1.CancelAcquire.acquire_id:type_name -> lockcell.v1.RequestId
+	52,  // 95: lockcell.v1.LockInfo.holders:type_name -> lockcell.v1.LockClaim
+	52,  // 96: lockcell.v1.LockInfo.waiters:type_name -> lockcell.v1.LockClaim
+	1,   // 97: lockcell.v1.LockClaim.mode:type_name -> lockcell.v1.LockMode
+	51,  // 98: lockcell.v1.LockList.locks:type_name -> lockcell.v1.LockInfo
+	59,  // 99: lockcell.v1.LockHistory.events:type_name -> lockcell.v1.Event
+	59,  // 100: lockcell.v1.WatchBatch.events:type_name -> lockcell.v1.Event
+	30,  // 101: lockcell.v1.WatchBatch.update:type_name -> lockcell.v1.TreeUpdate
+	5,   // 102: lockcell.v1.Event.type:type_name -> lockcell.v1.Event.Type
+	6,   // 103: lockcell.v1.Event.cause:type_name -> lockcell.v1.Event.Cause
+	1,   // 104: lockcell.v1.Event.mode:type_name -> lockcell.v1.LockMode
+	69,  // 105: lockcell.v1.Event.group:type_name -> lockcell.v1.GroupEvent
+	7,   // 106: lockcell.v1.ChangeGroup.action:type_name -> lockcell.v1.ChangeGroup.Action
+	60,  // 107: lockcell.v1.ChangeGroup.settings:type_name -> lockcell.v1.GroupSettings
+	60,  // 108: lockcell.v1.JoinGroup.settings:type_name -> lockcell.v1.GroupSettings
+	65,  // 109: lockcell.v1.ReleaseShards.grants:type_name -> lockcell.v1.ShardGrant
+	68,  // 110: lockcell.v1.AssignShards.assignments:type_name -> lockcell.v1.ShardAssignment
+	72,  // 111: lockcell.v1.GroupList.groups:type_name -> lockcell.v1.GroupInfo
+	60,  // 112: lockcell.v1.GroupInfo.settings:type_name -> lockcell.v1.GroupSettings
+	72,  // 113: lockcell.v1.GroupDetail.info:type_name -> lockcell.v1.GroupInfo
+	76,  // 114: lockcell.v1.GroupDetail.workers:type_name -> lockcell.v1.WorkerInfo
+	75,  // 115: lockcell.v1.GroupDetail.pins:type_name -> lockcell.v1.ShardPin
+	79,  // 116: lockcell.v1.ShardList.owners:type_name -> lockcell.v1.ShardOwner
+	65,  // 117: lockcell.v1.WorkerShards.grants:type_name -> lockcell.v1.ShardGrant
+	85,  // 118: lockcell.v1.SetAcl.rule:type_name -> lockcell.v1.AclRule
+	85,  // 119: lockcell.v1.AclList.rules:type_name -> lockcell.v1.AclRule
+	89,  // 120: lockcell.v1.SetLimits.limits:type_name -> lockcell.v1.Limits
+	94,  // 121: lockcell.v1.QuotaList.quotas:type_name -> lockcell.v1.Quota
+	89,  // 122: lockcell.v1.Usage.limits:type_name -> lockcell.v1.Limits
+	8,   // 123: lockcell.v1.Administer.action:type_name -> lockcell.v1.Administer.Action
+	103, // 124: lockcell.v1.Traffic.total:type_name -> lockcell.v1.TrafficRow
+	103, // 125: lockcell.v1.Traffic.clients:type_name -> lockcell.v1.TrafficRow
+	103, // 126: lockcell.v1.Traffic.principals:type_name -> lockcell.v1.TrafficRow
+	103, // 127: lockcell.v1.Traffic.hosts:type_name -> lockcell.v1.TrafficRow
+	103, // 128: lockcell.v1.Traffic.paths:type_name -> lockcell.v1.TrafficRow
+	103, // 129: lockcell.v1.Traffic.locks:type_name -> lockcell.v1.TrafficRow
+	108, // 130: lockcell.v1.ReplicaStatus.members:type_name -> lockcell.v1.MemberStatus
+	109, // 131: lockcell.v1.ReplicaStatus.election:type_name -> lockcell.v1.ElectionTiming
+	107, // 132: lockcell.v1.ReplicaStatus.conditions:type_name -> lockcell.v1.HealthCondition
+	2,   // 133: lockcell.v1.HealthCondition.severity:type_name -> lockcell.v1.ConditionSeverity
+	134, // [134:134] is the sub-list for method output_type
+	134, // [134:134] is the sub-list for method input_type
+	134, // [134:134] is the sub-list for extension type_name
+	134, // [134:134] is the sub-list for extension extendee
+	0,   // [0:134] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -9283,7 +9469,7 @@ func file_client_proto_init() {
 	if File_client_proto != nil {
 		return
 	}
-	file_client_proto_msgTypes[4].OneofWrappers = []any{
+	file_client_proto_msgTypes[6].OneofWrappers = []any{
 		(*Request_Transaction)(nil),
 		(*Request_Acquire)(nil),
 		(*Request_Release)(nil),
@@ -9330,7 +9516,7 @@ func file_client_proto_init() {
 		(*Request_ConfirmDisk)(nil),
 		(*Request_GetTraffic)(nil),
 	}
-	file_client_proto_msgTypes[6].OneofWrappers = []any{
+	file_client_proto_msgTypes[8].OneofWrappers = []any{
 		(*Response_Transaction)(nil),
 		(*Response_Acquire)(nil),
 		(*Response_Renew)(nil),
@@ -9356,15 +9542,15 @@ func file_client_proto_init() {
 		(*Response_Traffic)(nil),
 		(*Response_Quotas)(nil),
 	}
-	file_client_proto_msgTypes[49].OneofWrappers = []any{}
-	file_client_proto_msgTypes[80].OneofWrappers = []any{}
+	file_client_proto_msgTypes[51].OneofWrappers = []any{}
+	file_client_proto_msgTypes[82].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   99,
+			NumMessages:   101,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -147,11 +147,13 @@ type PeerMessage struct {
 	// Asks the coordinator to form the cell.
 	Initialize *Genesis `protobuf:"bytes,7,opt,name=initialize,proto3" json:"initialize,omitempty"`
 	// From a gateway to the primary.
-	CommandBatch       []byte        `protobuf:"bytes,8,opt,name=command_batch,json=commandBatch,proto3" json:"command_batch,omitempty"`                     // an encoded CommandBatch, which the primary does not decode
-	CommandsDeferrable bool          `protobuf:"varint,13,opt,name=commands_deferrable,json=commandsDeferrable,proto3" json:"commands_deferrable,omitempty"` // beside command_batch: it has only deferrable renewals
-	RelayRequest       *CommandBatch `protobuf:"bytes,10,opt,name=relay_request,json=relayRequest,proto3" json:"relay_request,omitempty"`
+	CommandBatch       []byte         `protobuf:"bytes,8,opt,name=command_batch,json=commandBatch,proto3" json:"command_batch,omitempty"`                     // an encoded CommandBatch, which the primary does not decode
+	CommandsDeferrable bool           `protobuf:"varint,13,opt,name=commands_deferrable,json=commandsDeferrable,proto3" json:"commands_deferrable,omitempty"` // beside command_batch: it has only deferrable renewals
+	RelayRequest       *CommandBatch  `protobuf:"bytes,10,opt,name=relay_request,json=relayRequest,proto3" json:"relay_request,omitempty"`
+	Advertisement      *Advertisement `protobuf:"bytes,70,opt,name=advertisement,proto3" json:"advertisement,omitempty"`
 	// From the primary to a gateway.
-	RelayReply *RelayReply `protobuf:"bytes,12,opt,name=relay_reply,json=relayReply,proto3" json:"relay_reply,omitempty"`
+	RelayReply      *RelayReply      `protobuf:"bytes,12,opt,name=relay_reply,json=relayReply,proto3" json:"relay_reply,omitempty"`
+	MemberDirectory *MemberDirectory `protobuf:"bytes,71,opt,name=member_directory,json=memberDirectory,proto3" json:"member_directory,omitempty"`
 	// Between any two replicas.
 	ReadIndexRequest *ReadIndex       `protobuf:"bytes,9,opt,name=read_index_request,json=readIndexRequest,proto3" json:"read_index_request,omitempty"`
 	ReadIndexReply   *ReadIndex       `protobuf:"bytes,11,opt,name=read_index_reply,json=readIndexReply,proto3" json:"read_index_reply,omitempty"`
@@ -261,9 +263,23 @@ func (x *PeerMessage) GetRelayRequest() *CommandBatch {
 	return nil
 }
 
+func (x *PeerMessage) GetAdvertisement() *Advertisement {
+	if x != nil {
+		return x.Advertisement
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetRelayReply() *RelayReply {
 	if x != nil {
 		return x.RelayReply
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetMemberDirectory() *MemberDirectory {
+	if x != nil {
+		return x.MemberDirectory
 	}
 	return nil
 }
@@ -1425,6 +1441,60 @@ func (x *TrafficExchange) GetReport() *Traffic {
 	return nil
 }
 
+// Advertisement tells the primary where a member serves clients.
+type Advertisement struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Member *MemberAddresses       `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	// That of the sender's MemberDirectory. The primary answers with its own if that differs.
+	DirectoryChecksum uint64 `protobuf:"fixed64,2,opt,name=directory_checksum,json=directoryChecksum,proto3" json:"directory_checksum,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Advertisement) Reset() {
+	*x = Advertisement{}
+	mi := &file_peer_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Advertisement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Advertisement) ProtoMessage() {}
+
+func (x *Advertisement) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Advertisement.ProtoReflect.Descriptor instead.
+func (*Advertisement) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Advertisement) GetMember() *MemberAddresses {
+	if x != nil {
+		return x.Member
+	}
+	return nil
+}
+
+func (x *Advertisement) GetDirectoryChecksum() uint64 {
+	if x != nil {
+		return x.DirectoryChecksum
+	}
+	return 0
+}
+
 type RelayReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	GatewayNonce  uint64                 `protobuf:"fixed64,1,opt,name=gateway_nonce,json=gatewayNonce,proto3" json:"gateway_nonce,omitempty"`
@@ -1436,7 +1506,7 @@ type RelayReply struct {
 
 func (x *RelayReply) Reset() {
 	*x = RelayReply{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1518,7 @@ func (x *RelayReply) String() string {
 func (*RelayReply) ProtoMessage() {}
 
 func (x *RelayReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1531,7 @@ func (x *RelayReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayReply.ProtoReflect.Descriptor instead.
 func (*RelayReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RelayReply) GetGatewayNonce() uint64 {
@@ -1496,7 +1566,7 @@ type Admission struct {
 
 func (x *Admission) Reset() {
 	*x = Admission{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1578,7 @@ func (x *Admission) String() string {
 func (*Admission) ProtoMessage() {}
 
 func (x *Admission) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1591,7 @@ func (x *Admission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admission.ProtoReflect.Descriptor instead.
 func (*Admission) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Admission) GetName() string {
@@ -1554,7 +1624,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1636,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1649,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Member) GetName() string {
@@ -1633,7 +1703,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1715,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1728,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Membership) GetVersion() uint64 {
@@ -1710,7 +1780,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1792,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +1805,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Configuration) GetMembership() *Membership {
@@ -1774,7 +1844,7 @@ type Genesis struct {
 
 func (x *Genesis) Reset() {
 	*x = Genesis{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1856,7 @@ func (x *Genesis) String() string {
 func (*Genesis) ProtoMessage() {}
 
 func (x *Genesis) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1869,7 @@ func (x *Genesis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Genesis.ProtoReflect.Descriptor instead.
 func (*Genesis) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Genesis) GetCellId() uint64 {
@@ -1851,7 +1921,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +1933,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +1946,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{17}
+	return file_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Identity) GetName() string {
@@ -1921,7 +1991,7 @@ type Dispute struct {
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1933,7 +2003,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1946,7 +2016,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{18}
+	return file_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Dispute) GetPeer() string {
@@ -1982,7 +2052,7 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\vlockcell.v1\x1a\fclient.proto\x1a\tlog.proto\"\xa6\x06\n" +
+	"peer.proto\x12\vlockcell.v1\x1a\fclient.proto\x1a\tlog.proto\"\xb1\a\n" +
 	"\vPeerMessage\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x17\n" +
 	"\afrom_id\x18\x02 \x01(\x06R\x06fromId\x12,\n" +
@@ -1996,9 +2066,11 @@ const file_peer_proto_rawDesc = "" +
 	"\rcommand_batch\x18\b \x01(\fR\fcommandBatch\x12/\n" +
 	"\x13commands_deferrable\x18\r \x01(\bR\x12commandsDeferrable\x12>\n" +
 	"\rrelay_request\x18\n" +
-	" \x01(\v2\x19.lockcell.v1.CommandBatchR\frelayRequest\x128\n" +
+	" \x01(\v2\x19.lockcell.v1.CommandBatchR\frelayRequest\x12@\n" +
+	"\radvertisement\x18F \x01(\v2\x1a.lockcell.v1.AdvertisementR\radvertisement\x128\n" +
 	"\vrelay_reply\x18\f \x01(\v2\x17.lockcell.v1.RelayReplyR\n" +
-	"relayReply\x12D\n" +
+	"relayReply\x12G\n" +
+	"\x10member_directory\x18G \x01(\v2\x1c.lockcell.v1.MemberDirectoryR\x0fmemberDirectory\x12D\n" +
 	"\x12read_index_request\x18\t \x01(\v2\x16.lockcell.v1.ReadIndexR\x10readIndexRequest\x12@\n" +
 	"\x10read_index_reply\x18\v \x01(\v2\x16.lockcell.v1.ReadIndexR\x0ereadIndexReply\x12D\n" +
 	"\x0fchecksum_report\x18( \x01(\v2\x1b.lockcell.v1.ChecksumReportR\x0echecksumReport\x126\n" +
@@ -2118,7 +2190,10 @@ const file_peer_proto_rawDesc = "" +
 	"\x0fTrafficExchange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x121\n" +
 	"\arequest\x18\x02 \x01(\v2\x17.lockcell.v1.GetTrafficR\arequest\x12,\n" +
-	"\x06report\x18\x03 \x01(\v2\x14.lockcell.v1.TrafficR\x06report\"z\n" +
+	"\x06report\x18\x03 \x01(\v2\x14.lockcell.v1.TrafficR\x06report\"t\n" +
+	"\rAdvertisement\x124\n" +
+	"\x06member\x18\x01 \x01(\v2\x1c.lockcell.v1.MemberAddressesR\x06member\x12-\n" +
+	"\x12directory_checksum\x18\x02 \x01(\x06R\x11directoryChecksum\"z\n" +
 	"\n" +
 	"RelayReply\x12#\n" +
 	"\rgateway_nonce\x18\x01 \x01(\x06R\fgatewayNonce\x12\x14\n" +
@@ -2193,7 +2268,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_peer_proto_goTypes = []any{
 	(DiskTrust)(0),          // 0: lockcell.v1.DiskTrust
 	(Phase)(0),              // 1: lockcell.v1.Phase
@@ -2208,57 +2283,63 @@ var file_peer_proto_goTypes = []any{
 	(*PeerStatus)(nil),      // 10: lockcell.v1.PeerStatus
 	(*ReadIndex)(nil),       // 11: lockcell.v1.ReadIndex
 	(*TrafficExchange)(nil), // 12: lockcell.v1.TrafficExchange
-	(*RelayReply)(nil),      // 13: lockcell.v1.RelayReply
-	(*Admission)(nil),       // 14: lockcell.v1.Admission
-	(*Member)(nil),          // 15: lockcell.v1.Member
-	(*Membership)(nil),      // 16: lockcell.v1.Membership
-	(*Configuration)(nil),   // 17: lockcell.v1.Configuration
-	(*Genesis)(nil),         // 18: lockcell.v1.Genesis
-	(*Identity)(nil),        // 19: lockcell.v1.Identity
-	(*Dispute)(nil),         // 20: lockcell.v1.Dispute
-	(*CommandBatch)(nil),    // 21: lockcell.v1.CommandBatch
-	(DiskPressure)(0),       // 22: lockcell.v1.DiskPressure
-	(*GetTraffic)(nil),      // 23: lockcell.v1.GetTraffic
-	(*Traffic)(nil),         // 24: lockcell.v1.Traffic
-	(*Response)(nil),        // 25: lockcell.v1.Response
+	(*Advertisement)(nil),   // 13: lockcell.v1.Advertisement
+	(*RelayReply)(nil),      // 14: lockcell.v1.RelayReply
+	(*Admission)(nil),       // 15: lockcell.v1.Admission
+	(*Member)(nil),          // 16: lockcell.v1.Member
+	(*Membership)(nil),      // 17: lockcell.v1.Membership
+	(*Configuration)(nil),   // 18: lockcell.v1.Configuration
+	(*Genesis)(nil),         // 19: lockcell.v1.Genesis
+	(*Identity)(nil),        // 20: lockcell.v1.Identity
+	(*Dispute)(nil),         // 21: lockcell.v1.Dispute
+	(*CommandBatch)(nil),    // 22: lockcell.v1.CommandBatch
+	(*MemberDirectory)(nil), // 23: lockcell.v1.MemberDirectory
+	(DiskPressure)(0),       // 24: lockcell.v1.DiskPressure
+	(*GetTraffic)(nil),      // 25: lockcell.v1.GetTraffic
+	(*Traffic)(nil),         // 26: lockcell.v1.Traffic
+	(*MemberAddresses)(nil), // 27: lockcell.v1.MemberAddresses
+	(*Response)(nil),        // 28: lockcell.v1.Response
 }
 var file_peer_proto_depIdxs = []int32{
 	3,  // 0: lockcell.v1.PeerMessage.raft:type_name -> lockcell.v1.RaftMessage
 	6,  // 1: lockcell.v1.PeerMessage.heartbeat:type_name -> lockcell.v1.Heartbeat
 	7,  // 2: lockcell.v1.PeerMessage.heartbeat_reply:type_name -> lockcell.v1.HeartbeatReply
 	10, // 3: lockcell.v1.PeerMessage.status:type_name -> lockcell.v1.PeerStatus
-	18, // 4: lockcell.v1.PeerMessage.initialize:type_name -> lockcell.v1.Genesis
-	21, // 5: lockcell.v1.PeerMessage.relay_request:type_name -> lockcell.v1.CommandBatch
-	13, // 6: lockcell.v1.PeerMessage.relay_reply:type_name -> lockcell.v1.RelayReply
-	11, // 7: lockcell.v1.PeerMessage.read_index_request:type_name -> lockcell.v1.ReadIndex
-	11, // 8: lockcell.v1.PeerMessage.read_index_reply:type_name -> lockcell.v1.ReadIndex
-	8,  // 9: lockcell.v1.PeerMessage.checksum_report:type_name -> lockcell.v1.ChecksumReport
-	12, // 10: lockcell.v1.PeerMessage.traffic:type_name -> lockcell.v1.TrafficExchange
-	5,  // 11: lockcell.v1.RaftMessage.entries:type_name -> lockcell.v1.RaftEntry
-	0,  // 12: lockcell.v1.RaftMessage.disk_trust:type_name -> lockcell.v1.DiskTrust
-	4,  // 13: lockcell.v1.Heartbeat.cold_starts:type_name -> lockcell.v1.LogPosition
-	9,  // 14: lockcell.v1.Heartbeat.verified:type_name -> lockcell.v1.StateChecksum
-	22, // 15: lockcell.v1.Heartbeat.disk_pressure:type_name -> lockcell.v1.DiskPressure
-	9,  // 16: lockcell.v1.HeartbeatReply.applied:type_name -> lockcell.v1.StateChecksum
-	22, // 17: lockcell.v1.HeartbeatReply.disk_pressure:type_name -> lockcell.v1.DiskPressure
-	1,  // 18: lockcell.v1.PeerStatus.phase:type_name -> lockcell.v1.Phase
-	0,  // 19: lockcell.v1.PeerStatus.disk_trust:type_name -> lockcell.v1.DiskTrust
-	16, // 20: lockcell.v1.PeerStatus.membership:type_name -> lockcell.v1.Membership
-	18, // 21: lockcell.v1.PeerStatus.genesis:type_name -> lockcell.v1.Genesis
-	23, // 22: lockcell.v1.TrafficExchange.request:type_name -> lockcell.v1.GetTraffic
-	24, // 23: lockcell.v1.TrafficExchange.report:type_name -> lockcell.v1.Traffic
-	25, // 24: lockcell.v1.RelayReply.response:type_name -> lockcell.v1.Response
-	15, // 25: lockcell.v1.Membership.members:type_name -> lockcell.v1.Member
-	16, // 26: lockcell.v1.Configuration.membership:type_name -> lockcell.v1.Membership
-	4,  // 27: lockcell.v1.Configuration.cold_starts:type_name -> lockcell.v1.LogPosition
-	16, // 28: lockcell.v1.Genesis.membership:type_name -> lockcell.v1.Membership
-	18, // 29: lockcell.v1.Identity.genesis:type_name -> lockcell.v1.Genesis
-	20, // 30: lockcell.v1.Identity.disputes:type_name -> lockcell.v1.Dispute
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	19, // 4: lockcell.v1.PeerMessage.initialize:type_name -> lockcell.v1.Genesis
+	22, // 5: lockcell.v1.PeerMessage.relay_request:type_name -> lockcell.v1.CommandBatch
+	13, // 6: lockcell.v1.PeerMessage.advertisement:type_name -> lockcell.v1.Advertisement
+	14, // 7: lockcell.v1.PeerMessage.relay_reply:type_name -> lockcell.v1.RelayReply
+	23, // 8: lockcell.v1.PeerMessage.member_directory:type_name -> lockcell.v1.MemberDirectory
+	11, // 9: lockcell.v1.PeerMessage.read_index_request:type_name -> lockcell.v1.ReadIndex
+	11, // 10: lockcell.v1.PeerMessage.read_index_reply:type_name -> lockcell.v1.ReadIndex
+	8,  // 11: lockcell.v1.PeerMessage.checksum_report:type_name -> lockcell.v1.ChecksumReport
+	12, // 12: lockcell.v1.PeerMessage.traffic:type_name -> lockcell.v1.TrafficExchange
+	5,  // 13: lockcell.v1.RaftMessage.entries:type_name -> lockcell.v1.RaftEntry
+	0,  // 14: lockcell.v1.RaftMessage.disk_trust:type_name -> lockcell.v1.DiskTrust
+	4,  // 15: lockcell.v1.Heartbeat.cold_starts:type_name -> lockcell.v1.LogPosition
+	9,  // 16: lockcell.v1.Heartbeat.verified:type_name -> lockcell.v1.StateChecksum
+	24, // 17: lockcell.v1.Heartbeat.disk_pressure:type_name -> lockcell.v1.DiskPressure
+	9,  // 18: lockcell.v1.HeartbeatReply.applied:type_name -> lockcell.v1.StateChecksum
+	24, // 19: lockcell.v1.HeartbeatReply.disk_pressure:type_name -> lockcell.v1.DiskPressure
+	1,  // 20: lockcell.v1.PeerStatus.phase:type_name -> lockcell.v1.Phase
+	0,  // 21: lockcell.v1.PeerStatus.disk_trust:type_name -> lockcell.v1.DiskTrust
+	17, // 22: lockcell.v1.PeerStatus.membership:type_name -> lockcell.v1.Membership
+	19, // 23: lockcell.v1.PeerStatus.genesis:type_name -> lockcell.v1.Genesis
+	25, // 24: lockcell.v1.TrafficExchange.request:type_name -> lockcell.v1.GetTraffic
+	26, // 25: lockcell.v1.TrafficExchange.report:type_name -> lockcell.v1.Traffic
+	27, // 26: lockcell.v1.Advertisement.member:type_name -> lockcell.v1.MemberAddresses
+	28, // 27: lockcell.v1.RelayReply.response:type_name -> lockcell.v1.Response
+	16, // 28: lockcell.v1.Membership.members:type_name -> lockcell.v1.Member
+	17, // 29: lockcell.v1.Configuration.membership:type_name -> lockcell.v1.Membership
+	4,  // 30: lockcell.v1.Configuration.cold_starts:type_name -> lockcell.v1.LogPosition
+	17, // 31: lockcell.v1.Genesis.membership:type_name -> lockcell.v1.Membership
+	19, // 32: lockcell.v1.Identity.genesis:type_name -> lockcell.v1.Genesis
+	21, // 33: lockcell.v1.Identity.disputes:type_name -> lockcell.v1.Dispute
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -2274,7 +2355,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
