@@ -575,12 +575,13 @@ paths:
       - $ref: "#/components/parameters/Path"
     put:
       operationId: cordonWorker
-      summary: Move every shard away from the present and future workers with a name
+      summary: Move every shard away from the present and future workers with a name or a label
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/RequestId"
         - $ref: "#/components/parameters/SessionSecret"
-        - $ref: "#/components/parameters/WorkerName"
+        - $ref: "#/components/parameters/CordonedName"
+        - $ref: "#/components/parameters/CordonedLabel"
       responses:
         "200":
           description: The revision of the change.
@@ -596,7 +597,8 @@ paths:
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/RequestId"
         - $ref: "#/components/parameters/SessionSecret"
-        - $ref: "#/components/parameters/WorkerName"
+        - $ref: "#/components/parameters/CordonedName"
+        - $ref: "#/components/parameters/CordonedLabel"
       responses:
         "200":
           description: The revision of the change.
@@ -634,6 +636,66 @@ paths:
         - $ref: "#/components/parameters/RequestId"
         - $ref: "#/components/parameters/SessionSecret"
         - $ref: "#/components/parameters/ShardIndex"
+      responses:
+        "200":
+          description: The revision of the change.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Revision" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
+  /v1/disabled-shards/{path}:
+    parameters:
+      - $ref: "#/components/parameters/Path"
+    put:
+      operationId: disableShard
+      summary: Leave a shard without an owner
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/RequestId"
+        - $ref: "#/components/parameters/SessionSecret"
+        - $ref: "#/components/parameters/ShardIndex"
+      responses:
+        "200":
+          description: The revision of the change.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Revision" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: enableShard
+      summary: Assign a disabled shard again
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/RequestId"
+        - $ref: "#/components/parameters/SessionSecret"
+        - $ref: "#/components/parameters/ShardIndex"
+      responses:
+        "200":
+          description: The revision of the change.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Revision" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
+  /v1/shard-costs/{path}:
+    parameters:
+      - $ref: "#/components/parameters/Path"
+    patch:
+      operationId: setShardCosts
+      summary: Set the costs of shards
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/RequestId"
+        - $ref: "#/components/parameters/SessionSecret"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/ShardCosts" }
       responses:
         "200":
           description: The revision of the change.
@@ -704,8 +766,10 @@ paths:
       - $ref: "#/components/parameters/Path"
     get:
       operationId: listShards
-      summary: List one page of the shards of a group that have an owner
+      summary: List one page of the shards of a group
       parameters:
+        - { name: filter, in: query, schema: { type: string, enum: [owned, all, unserved], default: owned } }
+        - { name: first_index, in: query, schema: { $ref: "#/components/schemas/ShardIndex" } }
         - $ref: "#/components/parameters/PageToken"
         - $ref: "#/components/parameters/PageSize"
       responses:
@@ -714,6 +778,30 @@ paths:
           content:
             application/json:
               schema: { $ref: "#/components/schemas/ShardList" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
+  /v1/shard-preparations/{path}:
+    parameters:
+      - $ref: "#/components/parameters/Path"
+    post:
+      operationId: reportPreparations
+      summary: Answer shard_prepare events. A preparation that has ended is skipped
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/RequestId"
+        - $ref: "#/components/parameters/SessionSecret"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/PreparationReport" }
+      responses:
+        "200":
+          description: The revision of the change.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Revision" }
         4XX: { $ref: "#/components/responses/Error" }
         5XX: { $ref: "#/components/responses/Error" }
 
@@ -986,6 +1074,16 @@ components:
       in: query
       required: true
       schema: { $ref: "#/components/schemas/Uint64" }
+    CordonedName:
+      name: worker_name
+      in: query
+      description: Required unless label is given.
+      schema: { type: string, minLength: 1, maxLength: 256 }
+    CordonedLabel:
+      name: label
+      in: query
+      description: KEY=VALUE.
+      schema: { type: string, minLength: 3, maxLength: 128 }
     WorkerName:
       name: worker_name
       in: query
@@ -1204,12 +1302,14 @@ components:
         type:
           type: string
           enum: [file_created, file_modified, file_deleted, lock_acquired, lock_released, waiter_added, waiter_removed,
-            worker_joined, shard_granted, shard_revoked, worker_left, group_changed]
+            worker_joined, shard_granted, shard_revoked, worker_left, group_changed, shard_prepare, shard_prepare_cancelled]
         path: { type: string }
         revision: { $ref: "#/components/schemas/Uint64" }
         cause:
           type: string
-          enum: [requested, queue_advanced, session_closed, session_expired, session_revoked, acquire_cancelled, cell_restored]
+          enum: [requested, queue_advanced, session_closed, session_expired, session_revoked, acquire_cancelled, cell_restored,
+            shard_unowned, rebalance, worker_leaving, worker_cordoned, worker_unresponsive, worker_limit, shard_pinned,
+            shard_failed, shard_retried, shard_disabled, group_resized]
         # Lock events only.
         sequencer: { $ref: "#/components/schemas/Uint64" }
         session_id: { $ref: "#/components/schemas/Uint64" }
@@ -1240,12 +1340,14 @@ components:
         start_delay_ms: { type: integer, minimum: 0, maximum: 3600000 } # initially 3000
         rebalance_delay_ms: { type: integer, minimum: 0, maximum: 3600000 } # initially 5000
         release_timeout_ms: { type: integer, minimum: 1, maximum: 3600000 } # initially 30000
+        prepare_timeout_ms: { type: integer, minimum: 1, maximum: 3600000 } # initially 30000
 
     GroupSummary:
       type: object
       additionalProperties: false
       required: [path, shard_count, max_shards_per_worker, max_concurrent_moves, start_delay_ms, rebalance_delay_ms,
         release_timeout_ms, worker_count, unowned_count, moving_count, stuck_count, failing_worker_count, external_count,
+        prepare_timeout_ms, unserved_count, failing_shard_count, disabled_count, preparing_count,
         starting, move_count, failure_count]
       properties:
         path: { type: string }
@@ -1255,8 +1357,13 @@ components:
         start_delay_ms: { type: integer }
         rebalance_delay_ms: { type: integer }
         release_timeout_ms: { type: integer }
+        prepare_timeout_ms: { type: integer }
         worker_count: { type: integer }
+        unserved_count: { type: integer } # in the states unowned, failing and unresponsive
         unowned_count: { type: integer }
+        failing_shard_count: { type: integer }
+        disabled_count: { type: integer }
+        preparing_count: { type: integer } # with a next owner, and not yet revoked
         moving_count: { type: integer } # revoked and not yet released
         stuck_count: { type: integer } # moving for longer than release_timeout_ms
         failing_worker_count: { type: integer }
@@ -1279,7 +1386,8 @@ components:
       additionalProperties: false
       required: [path, shard_count, max_shards_per_worker, max_concurrent_moves, start_delay_ms, rebalance_delay_ms,
         release_timeout_ms, worker_count, unowned_count, moving_count, stuck_count, failing_worker_count, external_count,
-        starting, move_count, failure_count, workers, cordoned_names, pins, next_page_token]
+        prepare_timeout_ms, unserved_count, failing_shard_count, disabled_count, preparing_count,
+        starting, move_count, failure_count, workers, cordoned_names, cordoned_labels, pins, next_page_token]
       properties:
         path: { type: string }
         shard_count: { type: integer }
@@ -1288,8 +1396,13 @@ components:
         start_delay_ms: { type: integer }
         rebalance_delay_ms: { type: integer }
         release_timeout_ms: { type: integer }
+        prepare_timeout_ms: { type: integer }
         worker_count: { type: integer }
+        unserved_count: { type: integer } # in the states unowned, failing and unresponsive
         unowned_count: { type: integer }
+        failing_shard_count: { type: integer }
+        disabled_count: { type: integer }
+        preparing_count: { type: integer } # with a next owner, and not yet revoked
         moving_count: { type: integer }
         stuck_count: { type: integer }
         failing_worker_count: { type: integer }
@@ -1299,6 +1412,7 @@ components:
         failure_count: { type: integer }
         workers: { type: array, items: { $ref: "#/components/schemas/Worker" } }
         cordoned_names: { type: array, items: { type: string } }
+        cordoned_labels: { type: array, items: { type: string } } # KEY=VALUE
         pins: { type: array, items: { $ref: "#/components/schemas/ShardPin" } }
         next_page_token: { $ref: "#/components/schemas/NextPageToken" }
 
@@ -1306,8 +1420,13 @@ components:
       type: object
       additionalProperties: false
       required: [name, session_id, weight, value, shard_count, moving_count, stuck_count, cordoned, leaving, failing,
-        failure_count, last_failure, joined_at]
+        failure_count, last_failure, joined_at, host, labels, cost, preparing_count, unresponsive]
       properties:
+        host: { type: string }
+        labels: { $ref: "#/components/schemas/Labels" }
+        cost: { type: integer } # the sum over its shards
+        preparing_count: { type: integer }
+        unresponsive: { type: boolean } # past half of its lease
         name: { type: string }
         session_id: { $ref: "#/components/schemas/Uint64" }
         weight: { type: integer }
@@ -1322,6 +1441,45 @@ components:
         failure_count: { type: integer }
         last_failure: { type: string }
         joined_at: { type: string, format: date-time }
+
+    Labels:
+      type: object
+      maxProperties: 16
+      additionalProperties: { type: string, minLength: 1 }
+
+    ShardCosts:
+      type: object
+      additionalProperties: false
+      required: [costs]
+      properties:
+        costs:
+          type: array
+          minItems: 1
+          maxItems: 1024
+          items:
+            type: object
+            additionalProperties: false
+            required: [index, cost]
+            properties:
+              index: { $ref: "#/components/schemas/ShardIndex" }
+              cost: { type: integer, minimum: 1, maximum: 1000000 }
+
+    ShardPreparation:
+      type: object
+      additionalProperties: false
+      required: [index, revision]
+      properties:
+        index: { $ref: "#/components/schemas/ShardIndex" }
+        revision: { $ref: "#/components/schemas/Uint64" } # of the shard_prepare event
+        failure: { type: string, maxLength: 256 } # in a request, why the worker cannot take the shard
+
+    PreparationReport:
+      type: object
+      additionalProperties: false
+      required: [session_id, preparations]
+      properties:
+        session_id: { $ref: "#/components/schemas/Uint64" }
+        preparations: { type: array, minItems: 1, maxItems: 256, items: { $ref: "#/components/schemas/ShardPreparation" } }
 
     ShardPin:
       type: object
@@ -1341,22 +1499,28 @@ components:
         name: { type: string, maxLength: 256 } # by default that of the session, or its ID
         weight: { type: integer, minimum: 1, maximum: 10000, default: 1 }
         value: { type: string } # what routers see, such as an address
+        host: { type: string, maxLength: 256 } # after a crash, new workers with the same name or host are avoided
+        labels: { $ref: "#/components/schemas/Labels" }
+        prepares: { type: boolean, default: false } # the worker answers shard_prepare events
         shard_count: { type: integer, minimum: 1, maximum: 1000000 }
         max_shards_per_worker: { type: integer, minimum: 0 } # 0 selects 32768
         max_concurrent_moves: { type: integer, minimum: 1, maximum: 1000000 } # initially 256
         start_delay_ms: { type: integer, minimum: 0, maximum: 3600000 } # initially 3000
         rebalance_delay_ms: { type: integer, minimum: 0, maximum: 3600000 } # initially 5000
         release_timeout_ms: { type: integer, minimum: 1, maximum: 3600000 } # initially 30000
+        prepare_timeout_ms: { type: integer, minimum: 1, maximum: 3600000 } # initially 30000
 
     WorkerShards:
       type: object
       additionalProperties: false
-      required: [revision, shard_count, leaving, grants]
+      required: [revision, shard_count, leaving, grants, preparations, prepare_timeout_ms]
       properties:
         revision: { $ref: "#/components/schemas/Uint64" }
         shard_count: { type: integer }
         leaving: { type: boolean }
         grants: { type: array, items: { $ref: "#/components/schemas/ShardGrant" } }
+        preparations: { type: array, items: { $ref: "#/components/schemas/ShardPreparation" } }
+        prepare_timeout_ms: { type: integer }
 
     ShardGrant:
       type: object
@@ -1406,8 +1570,14 @@ components:
     ShardOwner:
       type: object
       additionalProperties: false
-      required: [index, sequencer, revoked, stuck, session_id, worker_name, value]
+      required: [index, sequencer, revoked, stuck, session_id, worker_name, value, state, cost]
+      description: Without an owner, session_id and sequencer are "0".
       properties:
+        state: { type: string, enum: [served, unowned, failing, unresponsive, disabled] }
+        cost: { type: integer }
+        move_reason: { type: string } # during a move, like next_worker_name: a cause of an Event
+        next_worker_name: { type: string }
+        last_failure: { type: string }
         index: { $ref: "#/components/schemas/ShardIndex" }
         sequencer: { $ref: "#/components/schemas/Uint64" }
         revoked: { type: boolean }

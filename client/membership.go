@@ -6,7 +6,8 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"sync"
+	"sync/atomic"
+	"time"
 	"unicode"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -20,6 +21,13 @@ type JoinOptions struct {
 	Weight int
 	// Value is attached to the worker's shard locks.
 	Value []byte
+	// Labels, such as a zone, let one cordon apply to many workers. A worker has at most 16.
+	Labels map[string]string
+	// Host names the worker's machine. After a crash, the cell avoids the new workers with the same name or host.
+	Host string
+	// Prepare, unless it is nil, is called by [Membership.Follow] before a shard moves to the worker. It must not block,
+	// and must arrange for a call of [ShardPreparation.Finish]. A grant can also come without a preparation.
+	Prepare func(*ShardPreparation)
 	// GroupOptions create an absent group, if they include [WithShardCount]. An existing group must have,
 	// or have had, the shard count and the maximum per worker that they name.
 	GroupOptions []GroupOption
@@ -30,14 +38,17 @@ type JoinOptions struct {
 type Membership struct {
 	session *Session
 	path    string
+	prepare func(*ShardPreparation)
 
-	// releaseMutex guards openBatch, which is nil or not yet sent.
-	releaseMutex sync.Mutex
-	openBatch    *releaseBatch
+	releases           shardBatcher[*wire.ShardGrant]
+	preparationReports shardBatcher[*wire.ShardPreparation]
+	prepareTimeoutMs   atomic.Uint32
 
 	// Only Follow uses the remaining fields. grants holds those that are not revoked, by index.
 	grants          map[uint32]*ShardGrant
 	newestSequencer uint64
+	// preparations holds those that have not ended, by index.
+	preparations map[uint32]*ShardPreparation
 	// watcher is nil, or reports the worker's events until closeWatcher is called or the session ends.
 	watcher      *Watcher
 	closeWatcher context.CancelFunc
@@ -47,6 +58,8 @@ type Membership struct {
 type ShardGrant struct {
 	Index int
 	Lock  *Lock
+	// Preparation is the one that the grant ends, finished or not, or nil.
+	Preparation *ShardPreparation
 
 	membership *Membership
 	revoked    chan struct{}
@@ -59,29 +72,65 @@ func (g *ShardGrant) Revoked() <-chan struct{} { return g.revoked }
 // ReportFailure tells the cell and its operators that the worker cannot serve the shard. The cell revokes the shard
 // if a worker that is not failing can take it. message is shortened to 256 bytes.
 func (g *ShardGrant) ReportFailure(ctx context.Context, message string) error {
-	message = strings.Join(strings.FieldsFunc(message, unicode.IsControl), " ")
 	m := g.membership
 	return m.mutate(ctx, &wire.Request{Operation: &wire.Request_ReportShardFailure{ReportShardFailure: &wire.ReportShardFailure{
 		Path: m.path, SessionId: m.session.id, Index: uint32(g.Index), Sequencer: uint64(g.Lock.Sequencer()),
-		Message: strings.ToValidUTF8(message[:min(len(message), wire.MaxNameBytes)], ""),
+		Message: sanitizeFailure(message),
 	}}})
+}
+
+func sanitizeFailure(message string) string {
+	message = strings.Join(strings.FieldsFunc(message, unicode.IsControl), " ")
+	return strings.ToValidUTF8(message[:min(len(message), wire.MaxNameBytes)], "")
+}
+
+func (m *Membership) releaseShard(ctx context.Context, grant *ShardGrant) error {
+	released := &wire.ShardGrant{Index: uint32(grant.Index), Sequencer: uint64(grant.Lock.Sequencer())}
+	return m.releases.submitItem(released, func(grants []*wire.ShardGrant) error {
+		return m.mutate(ctx, &wire.Request{Operation: &wire.Request_ReleaseShards{
+			ReleaseShards: &wire.ReleaseShards{Path: m.path, SessionId: m.session.id, Grants: grants},
+		}})
+	})
+}
+
+// PrepareTimeout returns the group's setting as Follow has read it, or 0 if the cell has none.
+func (m *Membership) PrepareTimeout() time.Duration {
+	return time.Duration(m.prepareTimeoutMs.Load()) * time.Millisecond
 }
 
 // JoinGroup makes the session a worker of the group at path. The caller must call [Membership.Follow], or
 // after an error of unknown outcome close the session, because the cell may grant it shards.
 func (s *Session) JoinGroup(ctx context.Context, path string, options JoinOptions) (*Membership, error) {
-	m := &Membership{session: s, path: path, grants: map[uint32]*ShardGrant{}}
+	m := &Membership{
+		session: s, path: path, prepare: options.Prepare,
+		grants: map[uint32]*ShardGrant{}, preparations: map[uint32]*ShardPreparation{},
+	}
 	// A shard that the cell granted before the watch is open would be unserved until then. The join or Follow
 	// reports the cause of an error.
 	_ = m.openWatcher(ctx)
-	if err := m.mutate(ctx, &wire.Request{Operation: &wire.Request_JoinGroup{JoinGroup: &wire.JoinGroup{
-		Path: path, SessionId: s.id, Name: options.Name, Weight: convertCount(options.Weight), Value: options.Value,
-		Settings: newGroupSettings(options.GroupOptions),
-	}}}); err != nil {
+	if err := m.sendJoin(ctx, options); err != nil {
 		m.closeWatcher()
 		return nil, err
 	}
 	return m, nil
+}
+
+func (m *Membership) sendJoin(ctx context.Context, options JoinOptions) error {
+	labels, invalid := wire.FormatLabels(options.Labels)
+	if invalid != nil {
+		return newRejection(invalid)
+	}
+	err := m.mutate(ctx, &wire.Request{Operation: &wire.Request_JoinGroup{JoinGroup: &wire.JoinGroup{
+		Path: m.path, SessionId: m.session.id, Name: options.Name, Weight: convertCount(options.Weight), Value: options.Value,
+		Labels: labels, Host: options.Host, Prepares: options.Prepare != nil, Settings: newGroupSettings(options.GroupOptions),
+	}}})
+	// During an upgrade, a replica of the previous release refuses these two fields. The worker can do without them.
+	hasUnknownField := errors.Is(err, ErrInvalidArgument) && strings.Contains(err.Error(), "does not define")
+	if hasUnknownField && (options.Host != "" || options.Prepare != nil) {
+		options.Host, options.Prepare = "", nil
+		return m.sendJoin(ctx, options)
+	}
+	return err
 }
 
 func (m *Membership) openWatcher(ctx context.Context) (err error) {
@@ -147,6 +196,7 @@ func (m *Membership) followFromRead(ctx context.Context, accept func(*ShardGrant
 	} else if err != nil {
 		return err
 	}
+	m.prepareTimeoutMs.Store(response.GetWorkerShards().GetPrepareTimeoutMs())
 	grants := response.GetWorkerShards().GetGrants()
 	slices.SortFunc(grants, func(a, b *wire.ShardGrant) int { return cmp.Compare(a.GetSequencer(), b.GetSequencer()) })
 	for _, grant := range grants {
@@ -154,6 +204,7 @@ func (m *Membership) followFromRead(ctx context.Context, accept func(*ShardGrant
 			return err
 		}
 	}
+	m.replacePreparations(response.GetWorkerShards().GetPreparations())
 	return m.applyEvents(ctx, Revision(response.GetRevision()), accept)
 }
 
@@ -166,6 +217,10 @@ func (m *Membership) applyEvents(ctx context.Context, afterRevision Revision, ac
 			case event.Type == ShardGranted || event.Type == ShardRevoked:
 				grant := &wire.ShardGrant{Index: uint32(event.ShardIndex), Sequencer: uint64(event.Sequencer), Revoked: event.Type == ShardRevoked}
 				err = m.applyGrant(ctx, grant, accept)
+			case event.Type == ShardPrepare:
+				m.applyPreparation(uint32(event.ShardIndex), uint64(event.Revision))
+			case event.Type == ShardPrepareCancelled:
+				m.cancelPreparation(uint32(event.ShardIndex))
 			case event.Type != WorkerLeft:
 			case event.Cause == CauseRequested || event.Cause == CauseAcquireCancelled:
 				return nil
@@ -189,7 +244,10 @@ func (m *Membership) applyGrant(ctx context.Context, grant *wire.ShardGrant, acc
 		}
 		m.newestSequencer = grant.GetSequencer()
 		lock.sequencer.Store(m.newestSequencer)
-		lock.shard = &ShardGrant{Index: int(index), Lock: lock, membership: m, revoked: make(chan struct{})}
+		lock.shard = &ShardGrant{
+			Index: int(index), Lock: lock, Preparation: m.preparations[index], membership: m, revoked: make(chan struct{}),
+		}
+		delete(m.preparations, index)
 		m.grants[index] = lock.shard
 		defer accept(lock.shard)
 	}

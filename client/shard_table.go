@@ -16,7 +16,7 @@ import (
 // again only after a resize or a gap in the events. It is safe for concurrent use.
 //
 // The table lags behind the cell, without a bound while the cell is unreachable. Send the sequencer with a routed
-// request, so that a former owner can refuse it, and then wait for a change.
+// request, so that a former owner can refuse it. [ShardTable.Route] repeats a refused request.
 type ShardTable struct {
 	client   *Client
 	path     string
@@ -153,7 +153,7 @@ func (t *ShardTable) load(ctx context.Context, cursor Revision) error {
 	owners, shardCount := map[int]ShardOwner{}, 0
 	t.pages = nil
 	for pageToken := ""; pageToken != "" || t.pages == nil; {
-		page, pageShardCount, err := t.client.readShardPage(ctx, t.path, pageToken)
+		page, pageShardCount, err := t.client.readShardPage(ctx, &wire.ListShards{Path: t.path, PageToken: pageToken})
 		if errors.Is(err, ErrNotFound) {
 			owners, t.pages, page.Revision = map[int]ShardOwner{}, nil, cursor
 		} else if err != nil {

@@ -27,10 +27,12 @@ const (
 	WaiterRemoved = EventType(wire.Event_WAITER_REMOVED)
 
 	// The events of a shard group are lock events. These have the path GROUP/workers/SESSION_ID.
-	WorkerJoined = EventType(wire.Event_WORKER_JOINED)
-	ShardGranted = EventType(wire.Event_SHARD_GRANTED)
-	ShardRevoked = EventType(wire.Event_SHARD_REVOKED)
-	WorkerLeft   = EventType(wire.Event_WORKER_LEFT)
+	WorkerJoined          = EventType(wire.Event_WORKER_JOINED)
+	ShardGranted          = EventType(wire.Event_SHARD_GRANTED)
+	ShardRevoked          = EventType(wire.Event_SHARD_REVOKED)
+	ShardPrepare          = EventType(wire.Event_SHARD_PREPARE)
+	ShardPrepareCancelled = EventType(wire.Event_SHARD_PREPARE_CANCELLED)
+	WorkerLeft            = EventType(wire.Event_WORKER_LEFT)
 	// GroupChanged has the path GROUP/shards.
 	GroupChanged = EventType(wire.Event_GROUP_CHANGED)
 )
@@ -49,6 +51,19 @@ const (
 	CauseSessionRevoked   = EventCause(wire.Event_SESSION_REVOKED)
 	CauseAcquireCancelled = EventCause(wire.Event_ACQUIRE_CANCELLED)
 	CauseCellRestored     = EventCause(wire.Event_CELL_RESTORED)
+
+	// These are the reasons for the move of a shard.
+	CauseShardUnowned       = EventCause(wire.Event_SHARD_UNOWNED)
+	CauseRebalance          = EventCause(wire.Event_REBALANCE)
+	CauseWorkerLeaving      = EventCause(wire.Event_WORKER_LEAVING)
+	CauseWorkerCordoned     = EventCause(wire.Event_WORKER_CORDONED)
+	CauseWorkerUnresponsive = EventCause(wire.Event_WORKER_UNRESPONSIVE)
+	CauseWorkerLimit        = EventCause(wire.Event_WORKER_LIMIT)
+	CauseShardPinned        = EventCause(wire.Event_SHARD_PINNED)
+	CauseShardFailed        = EventCause(wire.Event_SHARD_FAILED)
+	CauseShardRetried       = EventCause(wire.Event_SHARD_RETRIED)
+	CauseShardDisabled      = EventCause(wire.Event_SHARD_DISABLED)
+	CauseGroupResized       = EventCause(wire.Event_GROUP_RESIZED)
 )
 
 func (c EventCause) String() string { return strings.ToLower(wire.Event_Cause(c).String()) }

@@ -153,7 +153,8 @@ func TestAdministration(t *testing.T) {
 		}
 		actual := g.readGroup()
 		require.Equal(t, client.Group{Pins: map[int]string{}, GroupInfo: client.GroupInfo{
-			Path: groupPath, ShardCount: 4, MaxShardsPerWorker: 3, MaxConcurrentMoves: 2, ReleaseTimeout: time.Second, UnownedCount: 4, MoveCount: actual.MoveCount,
+			Path: groupPath, ShardCount: 4, MaxShardsPerWorker: 3, MaxConcurrentMoves: 2, ReleaseTimeout: time.Second,
+			PrepareTimeout: 30 * time.Second, UnservedCount: 4, UnownedCount: 4, MoveCount: actual.MoveCount,
 		}}, actual)
 		require.NoError(t, operator.CreateGroup(ctx, "/other", 1))
 		require.NoError(t, operator.DeleteGroup(ctx, groupPath))

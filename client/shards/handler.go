@@ -32,6 +32,8 @@ type Shard struct {
 	Sequencer client.Sequencer
 	// Session holds the lock. Its ValidFor method says how long the ownership lasts without another renewal.
 	Session *client.Session
+	// Prepared is the result of Config.Prepare.
+	Prepared any
 
 	grant  *client.ShardGrant
 	worker *Worker
@@ -41,7 +43,8 @@ type Shard struct {
 func (s Shard) Fence() client.WriteOption { return client.IfSequencer(s.Path, s.Sequencer) }
 
 // ReportFailure logs cause and shows it to the cell's operators. The cell moves the shard if a worker that is not
-// failing can take it, and prefers other workers to this one for at least a minute.
+// failing can take it, and prefers other workers to this one for at least a minute. A shard that fails on three
+// workers counts against none of them, and is retried with a backoff.
 func (s Shard) ReportFailure(ctx context.Context, cause error) error {
 	s.worker.config.Logger.Warn("a shard handler is failing", "group", s.worker.config.Path, "shard", s.Index, "error", cause)
 	return s.grant.ReportFailure(ctx, fmt.Sprint(cause))
@@ -68,10 +71,18 @@ func (m *membership) serveShard(ctx context.Context, grant *client.ShardGrant) e
 	go m.superviseHandler(ctx, cancel, grant, returned)
 	lock := grant.Lock
 	shard := Shard{Index: grant.Index, Path: lock.Path(), Sequencer: lock.Sequencer(), Session: m.session, grant: grant, worker: m.Worker}
+	task := m.takePreparation(grant)
 	err := lock.RunWhileValid(ctx, func(ctx context.Context) error {
-		m.repeatHandler(ctx, shard)
+		task = m.completePreparation(ctx, shard, task)
+		if ctx.Err() == nil {
+			shard.Prepared = task.prepared
+			m.repeatHandler(ctx, shard)
+		}
 		return nil
 	})
+	if task != nil {
+		task.cancel()
+	}
 	close(returned)
 	if ctx.Err() != nil {
 		err = nil

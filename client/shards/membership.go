@@ -18,6 +18,10 @@ type membership struct {
 	*Worker
 	*client.Membership
 	session *client.Session
+	// lifetime is set by serve, and ends after every handler has returned.
+	lifetime context.Context
+	// preparations has the *preparationTask of each *client.ShardPreparation that has not ended.
+	preparations sync.Map
 }
 
 // register creates a session and adds it to the group.
@@ -27,7 +31,11 @@ func (w *Worker) register(ctx context.Context) (*membership, error) {
 		return nil, err
 	}
 	m := &membership{Worker: w, session: session}
-	if m.Membership, err = session.JoinGroup(ctx, w.config.Path, w.config.getJoinOptions()); err != nil {
+	options := w.config.getJoinOptions()
+	// A worker without Config.Prepare answers too, which shows that it is alive before a shard is revoked for it.
+	options.Prepare = m.acceptPreparation
+	m.Membership, err = session.JoinGroup(ctx, w.config.Path, options)
+	if err != nil {
 		m.closeSession(ctx, closeTimeout)
 		return nil, err
 	}
@@ -56,6 +64,7 @@ func (m *membership) serve(ctx context.Context) (firstError error) {
 	defer m.closeSession(ctx, closeTimeout)
 	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
+	m.lifetime = serving
 	handling, stopHandlers := context.WithCancel(serving)
 	defer stopHandlers()
 	defer context.AfterFunc(m.aborted, stopHandlers)()

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"slices"
 	"time"
 
@@ -47,6 +48,13 @@ type Config struct {
 	Weight int
 	// Value is attached to the worker's shard locks, such as its address. See [client.ShardTable].
 	Value []byte
+	// Labels, such as a zone, let [client.Client.CordonLabel] drain many workers at once.
+	Labels map[string]string
+	// Host names the worker's machine. After a crash, the cell avoids the new workers with the same Name or Host for
+	// a backoff. The default is the host name.
+	Host string
+	// Prepare, unless it is nil, loads a shard before its handler is called.
+	Prepare PrepareFunc
 	// ReleaseTimeout, unless it is 0, limits how long a handler may run after the end of its context. The worker
 	// then ends all handlers and stops renewing its session, so that its shards move after the lease, although
 	// that handler may still run. It joins again once every handler has returned.
@@ -82,7 +90,9 @@ func (c Config) getJoinOptions() client.JoinOptions {
 	if c.MaxShardsPerWorker != 0 {
 		options = append(options, client.WithMaxShardsPerWorker(min(c.MaxShardsPerWorker, MaxShardCount)))
 	}
-	return client.JoinOptions{Name: c.Name, Weight: c.Weight, Value: c.Value, GroupOptions: options}
+	return client.JoinOptions{
+		Name: c.Name, Weight: c.Weight, Value: c.Value, Labels: c.Labels, Host: c.Host, GroupOptions: options,
+	}
 }
 
 // LockPath returns the lock of a shard of the group at groupPath. Client.GetLock on it returns the
@@ -111,6 +121,9 @@ type Worker struct {
 func Join(ctx context.Context, cell *client.Client, config Config, handler Handler) (*Worker, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
+	}
+	if config.Host == "" {
+		config.Host, _ = os.Hostname() // Without one, only the name identifies a restart.
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	w := &Worker{cell: cell, config: config, handler: handler, done: make(chan struct{})}

@@ -67,7 +67,8 @@ func (g *group) addWorkers(workerCount int) {
 	for range workerCount {
 		w, config, handler := &worker{}, g.config, g.handler
 		w.client, w.network = g.cell.Connect(client.Config{})
-		config.Value = []byte(strconv.Itoa(len(g.workers)))
+		config.Host = strconv.Itoa(len(g.workers))
+		config.Value = []byte(config.Host)
 		var err error
 		w.Worker, err = shards.Join(g.t.Context(), w.client, config, func(ctx context.Context, shard shards.Shard) {
 			g.recordOwnership(shard.Index, ownership{ctx, w, shard.Sequencer})

@@ -78,6 +78,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: '{{ $value }} shards have no owner. "lockcell shards ls" names their groups.'
+      # A shard can count as failing for a minute after a single failure.
+      - alert: LockcellShardsUnserved
+        expr: min by (job) ((lockcell_shards_unserved - lockcell_shards_unowned) and lockcell_ready == 1) > 0
+        for: 90s
+        labels: {severity: critical}
+        annotations:
+          summary: '{{ $value }} shards fail or have an unresponsive owner. "lockcell shards owners GROUP --unserved" lists them.'
       - alert: LockcellShardMovesStuck
         expr: min by (job) (lockcell_shards_stuck and lockcell_ready == 1) > 0
         for: 1m

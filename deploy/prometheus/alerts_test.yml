@@ -112,6 +112,16 @@ tests:
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 14m}
       - {expr: count(ALERTS), eval_time: 40m, exp_samples: [{value: 1}]}
       - {expr: 'count(ALERTS{alertname="LockcellShardsUnowned",alertstate="firing"})', eval_time: 40m, exp_samples: [{value: 1}]}
+  - name: ShardsUnserved
+    interval: 1m
+    input_series:
+      - {series: 'lockcell_ready{job="lockcell",instance="r1"}', values: 1x40}
+      - {series: 'lockcell_shards_unowned{job="lockcell",instance="r1"}', values: 0x40}
+      - {series: 'lockcell_shards_unserved{job="lockcell",instance="r1"}', values: 0x13 3 0 3x24}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 14m}
+      - {expr: count(ALERTS), eval_time: 40m, exp_samples: [{value: 1}]}
+      - {expr: 'count(ALERTS{alertname="LockcellShardsUnserved",alertstate="firing"})', eval_time: 40m, exp_samples: [{value: 1}]}
   - name: ShardMovesStuck
     interval: 1m
     input_series:

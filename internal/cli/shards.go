@@ -15,7 +15,7 @@ func newShardsCommand() *cobra.Command {
 	return newCommandGroup("shards", "Divide shards among workers",
 		newCreateGroupCommand(), newListGroupsCommand(), newShowGroupCommand(), newListOwnersCommand(), newRemoveGroupCommand(),
 		newResizeGroupCommand(), newConfigureGroupCommand(), newCordonCommand(), newUncordonCommand(), newPinCommand(), newUnpinCommand(),
-		newRunShardsCommand())
+		newSetCostCommand(), newDisableShardCommand(), newEnableShardCommand(), newRunShardsCommand())
 }
 
 func addGroupHint(err error) error {
@@ -37,32 +37,51 @@ func newListGroupsCommand() *cobra.Command {
 			convertPage: func(response *wire.Response) ([]apijson.GroupSummary, string) {
 				return apijson.NewGroupList(response).Groups, response.GetGroups().GetNextPageToken()
 			},
-			header: []any{"GROUP", "SHARDS", "UNOWNED", "MOVING", "STUCK", "WORKERS", "FAILING"},
+			header: []any{"GROUP", "SHARDS", "UNSERVED", "UNOWNED", "MOVING", "STUCK", "WORKERS", "FAILING"},
 			printItem: func(p *printer, group apijson.GroupSummary) {
-				p.printRow(group.Path, *group.ShardCount, group.UnownedCount, group.MovingCount, group.StuckCount, group.WorkerCount, group.FailingWorkerCount)
+				p.printRow(group.Path, *group.ShardCount, group.UnservedCount, group.UnownedCount, group.MovingCount, group.StuckCount,
+					group.WorkerCount, group.FailingWorkerCount)
 			},
 		}.printAll(i)
 	})
 }
 
 func newListOwnersCommand() *cobra.Command {
-	command := &cobra.Command{Use: "owners GROUP", Short: "List the owner of each shard that has one", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "owners GROUP", Short: "List the shards that have an owner", Args: cobra.ExactArgs(1)}
+	listsAll := command.Flags().Bool("all", false, "also list the shards without an owner")
+	listsUnserved := command.Flags().Bool("unserved", false, "list the shards that are unowned or failing, or whose owner is unresponsive")
 	return newClientCommand(command, func(i *invocation, arguments []string) error {
+		filter := wire.ListShards_OWNED
+		switch {
+		case *listsAll && *listsUnserved:
+			return newUsageError("--all and --unserved exclude each other")
+		case *listsAll:
+			filter = wire.ListShards_ALL
+		case *listsUnserved:
+			filter = wire.ListShards_UNSERVED
+		}
 		return addGroupHint(listing[apijson.ShardOwner]{
 			field: "owners",
 			buildRequest: func(pageToken string) *wire.Request {
-				return &wire.Request{Operation: &wire.Request_ListShards{ListShards: &wire.ListShards{Path: arguments[0], PageToken: pageToken}}}
+				list := &wire.ListShards{Path: arguments[0], PageToken: pageToken, Filter: filter}
+				return &wire.Request{Operation: &wire.Request_ListShards{ListShards: list}}
 			},
 			convertPage: func(response *wire.Response) ([]apijson.ShardOwner, string) {
 				return apijson.NewShardList(response).Owners, response.GetShards().GetNextPageToken()
 			},
-			header: []any{"INDEX", "WORKER", "SESSION", "SEQUENCER", "STATE", "VALUE"},
-			printItem: func(p *printer, owner apijson.ShardOwner) {
-				state := formatStates("owned", namedState{"moving", owner.Revoked}, namedState{"stuck", owner.Stuck})
-				p.printRow(owner.Index, owner.WorkerName, owner.SessionID, owner.Sequencer, state, owner.Value)
-			},
+			header:    []any{"INDEX", "WORKER", "SESSION", "SEQUENCER", "COST", "STATE", "VALUE", "MOVE", "LAST FAILURE"},
+			printItem: printShard,
 		}.printAll(i))
 	})
+}
+
+func printShard(p *printer, shard apijson.ShardOwner) {
+	state := formatStates("", namedState{shard.State, true}, namedState{"moving", shard.Revoked}, namedState{"stuck", shard.Stuck})
+	move := shard.MoveReason
+	if shard.NextWorkerName != "" {
+		move = strings.TrimSpace(move + " to " + shard.NextWorkerName)
+	}
+	p.printRow(shard.Index, shard.WorkerName, shard.SessionID, shard.Sequencer, shard.Cost, state, shard.Value, move, shard.LastFailure)
 }
 
 func newShowGroupCommand() *cobra.Command {
@@ -96,7 +115,12 @@ func (i *invocation) readGroup(path string) (group *apijson.Group, err error) {
 func printGroup(p *printer, group *apijson.Group) {
 	p.printRow("group:", group.Path)
 	p.printRow("shards:", *group.ShardCount)
+	p.printRow("unserved:", describeUnservedShards(group))
 	p.printRow("unowned:", describeUnownedShards(group))
+	if group.DisabledCount > 0 {
+		p.printRow("disabled:", group.DisabledCount)
+	}
+	p.printRow("preparing:", group.PreparingCount)
 	p.printRow("moving:", fmt.Sprintf("%d (%d stuck)", group.MovingCount, group.StuckCount))
 	if group.ExternalCount > 0 {
 		p.printRow("claimed by other sessions:", group.ExternalCount)
@@ -109,6 +133,10 @@ func printGroup(p *printer, group *apijson.Group) {
 	p.printRow("start delay:", time.Duration(*group.StartDelayMs)*time.Millisecond)
 	p.printRow("rebalance delay:", time.Duration(*group.RebalanceDelayMs)*time.Millisecond)
 	p.printRow("release timeout:", time.Duration(*group.ReleaseTimeoutMs)*time.Millisecond)
+	p.printRow("prepare timeout:", time.Duration(*group.PrepareTimeoutMs)*time.Millisecond)
+	for _, label := range group.CordonedLabels {
+		p.printRow("cordoned label:", label)
+	}
 	for _, name := range group.CordonedNames {
 		p.printRow("cordoned:", name)
 	}
@@ -117,13 +145,24 @@ func printGroup(p *printer, group *apijson.Group) {
 	}
 	if len(group.Workers) > 0 {
 		p.printLine("")
-		p.printRow("WORKER", "SESSION", "WEIGHT", "SHARDS", "MOVING", "STATE", "VALUE", "LAST FAILURE")
+		p.printRow("WORKER", "SESSION", "WEIGHT", "SHARDS", "COST", "MOVING", "STATE", "LABELS", "VALUE", "LAST FAILURE")
 	}
 	for _, worker := range group.Workers {
 		state := formatStates("active", namedState{"cordoned", worker.Cordoned}, namedState{"leaving", worker.Leaving},
-			namedState{"stuck", worker.StuckCount > 0}, namedState{"failing", worker.Failing})
-		p.printRow(worker.Name, worker.SessionID, worker.Weight, worker.ShardCount, worker.MovingCount, state, worker.Value, worker.LastFailure)
+			namedState{"stuck", worker.StuckCount > 0}, namedState{"failing", worker.Failing}, namedState{"unresponsive", worker.Unresponsive})
+		labels, _ := wire.FormatLabels(worker.Labels) // The cell has validated them.
+		p.printRow(worker.Name, worker.SessionID, worker.Weight, worker.ShardCount, worker.Cost, worker.MovingCount, state,
+			strings.Join(labels, ","), worker.Value, worker.LastFailure)
 	}
+}
+
+func describeUnservedShards(group *apijson.Group) string {
+	if group.UnservedCount <= group.UnownedCount {
+		return fmt.Sprint(group.UnownedCount)
+	}
+	unresponsiveCount := group.UnservedCount - group.UnownedCount - group.FailingShardCount
+	return fmt.Sprintf("%d (%d failing, %d with an unresponsive owner; 'lockcell shards owners --unserved' lists them)",
+		group.UnservedCount, group.FailingShardCount, unresponsiveCount)
 }
 
 // describeUnownedShards returns their number and, if the group shows one, the reason.

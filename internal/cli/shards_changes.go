@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -49,6 +50,7 @@ func registerGroupSettingFlags(flags *pflag.FlagSet) *apijson.GroupSettings {
 	registerDelayFlag(flags, &settings.StartDelayMs, "start-delay", "a starting fleet gets shards once no worker has joined for this `duration` (initially 3s)")
 	registerDelayFlag(flags, &settings.RebalanceDelayMs, "rebalance-delay", "shards move for balance once no worker has joined or left for this `duration` (initially 5s)")
 	registerDelayFlag(flags, &settings.ReleaseTimeoutMs, "release-timeout", "a move is reported as stuck after this `duration` (initially 30s)")
+	registerDelayFlag(flags, &settings.PrepareTimeoutMs, "prepare-timeout", "the next owner of a shard must prepare within this `duration` (initially 30s)")
 	return settings
 }
 
@@ -105,19 +107,32 @@ func newRemoveGroupCommand() *cobra.Command {
 }
 
 func newCordonCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use: "cordon GROUP WORKER", Short: "Move every shard away from the workers with a name", Args: cobra.ExactArgs(2),
-		Long: "Move every shard away from the workers with the name WORKER. The cordon also applies to those that join later.",
-	}
-	return newClientCommand(command, func(i *invocation, arguments []string) error {
-		return i.changeWorkerRule(&wire.ChangeGroup{Action: wire.ChangeGroup_CORDON, Path: arguments[0], WorkerName: arguments[1]})
+	return newCordonChangeCommand(wire.ChangeGroup_CORDON, &cobra.Command{
+		Use: "cordon GROUP {WORKER | --label KEY=VALUE}", Short: "Move every shard away from the workers with a name or a label",
+		Long:    "Move every shard away from the workers with a name or a label. The cordon also applies to those that join later.",
+		Example: "  lockcell shards cordon /dispatch --label zone=a",
 	})
 }
 
 func newUncordonCommand() *cobra.Command {
-	command := &cobra.Command{Use: "uncordon GROUP WORKER", Short: "Remove a cordon", Args: cobra.ExactArgs(2)}
+	command := &cobra.Command{Use: "uncordon GROUP {WORKER | --label KEY=VALUE}", Short: "Remove a cordon"}
+	return newCordonChangeCommand(wire.ChangeGroup_UNCORDON, command)
+}
+
+func newCordonChangeCommand(action wire.ChangeGroup_Action, command *cobra.Command) *cobra.Command {
+	command.Args = cobra.RangeArgs(1, 2)
+	labels := command.Flags().StringArray("label", nil, "select the workers with the label `KEY=VALUE`")
 	return newClientCommand(command, func(i *invocation, arguments []string) error {
-		return i.changeWorkerRule(&wire.ChangeGroup{Action: wire.ChangeGroup_UNCORDON, Path: arguments[0], WorkerName: arguments[1]})
+		change, workerNames := &wire.ChangeGroup{Action: action, Path: arguments[0]}, arguments[1:]
+		switch {
+		case len(workerNames)+len(*labels) != 1:
+			return newUsageError("expected either WORKER or one --label")
+		case len(workerNames) == 1:
+			change.WorkerName = workerNames[0]
+		default:
+			change.Label = (*labels)[0]
+		}
+		return i.changeWorkerRule(change)
 	})
 }
 
@@ -136,13 +151,52 @@ func newPinCommand() *cobra.Command {
 }
 
 func newUnpinCommand() *cobra.Command {
-	command := &cobra.Command{Use: "unpin GROUP INDEX", Short: "Remove a pin", Args: cobra.ExactArgs(2)}
+	return newShardIndexCommand(wire.ChangeGroup_UNPIN, &cobra.Command{Use: "unpin GROUP INDEX", Short: "Remove a pin"})
+}
+
+func newDisableShardCommand() *cobra.Command {
+	command := &cobra.Command{Use: "disable GROUP INDEX", Short: "Leave a shard without an owner, and raise no alert for it"}
+	return newShardIndexCommand(wire.ChangeGroup_DISABLE, command)
+}
+
+func newEnableShardCommand() *cobra.Command {
+	return newShardIndexCommand(wire.ChangeGroup_ENABLE, &cobra.Command{Use: "enable GROUP INDEX", Short: "Assign a disabled shard again"})
+}
+
+func newShardIndexCommand(action wire.ChangeGroup_Action, command *cobra.Command) *cobra.Command {
+	command.Args = cobra.ExactArgs(2)
 	return newClientCommand(command, func(i *invocation, arguments []string) error {
 		index, err := parseShardIndex(arguments[1])
 		if err != nil {
 			return err
 		}
-		return i.changeGroup(&wire.ChangeGroup{Action: wire.ChangeGroup_UNPIN, Path: arguments[0], Index: index})
+		return i.changeGroup(&wire.ChangeGroup{Action: action, Path: arguments[0], Index: index})
+	})
+}
+
+func newSetCostCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "set-cost GROUP INDEX COST [INDEX COST]...", Short: "Set the work of shards, relative to the others", Args: cobra.MinimumNArgs(3),
+		Long:    "Set the work of shards, relative to the others. The default cost is 1, and the shares of the workers are sums of costs.",
+		Example: "  lockcell shards set-cost /dispatch 7 50",
+	}
+	return newClientCommand(command, func(i *invocation, arguments []string) error {
+		change := &wire.ChangeGroup{Action: wire.ChangeGroup_SET_COSTS, Path: arguments[0]}
+		for pair := range slices.Chunk(arguments[1:], 2) {
+			if len(pair) == 1 {
+				return newUsageError("INDEX %q has no COST", pair[0])
+			}
+			index, err := parseShardIndex(pair[0])
+			if err != nil {
+				return err
+			}
+			cost, failure := apijson.ParseInteger("COST", pair[1], 1, wire.MaxShardCost)
+			if failure != nil {
+				return convertFailure(failure)
+			}
+			change.Costs = append(change.Costs, &wire.ShardCost{Index: index, Cost: uint32(cost)})
+		}
+		return i.changeGroup(change)
 	})
 }
 
@@ -151,18 +205,24 @@ func parseShardIndex(text string) (uint32, error) {
 	return uint32(index), convertFailure(failure)
 }
 
-// changeWorkerRule executes change, and prints a note if no worker has its WorkerName, which may be misspelled.
+// changeWorkerRule executes change, and prints a note if no worker has its name or label, which may be misspelled.
 func (i *invocation) changeWorkerRule(change *wire.ChangeGroup) error {
-	path, name := change.Path, change.WorkerName
-	if name == "" {
+	path, name, label := change.Path, change.WorkerName, change.Label
+	if name == "" && label == "" {
 		return newUsageError("WORKER is empty")
 	}
 	if err := i.changeGroup(change); err != nil || i.isJSON {
 		return err
 	}
+	selection := fmt.Sprintf("named %q", name)
+	isSelected := func(worker apijson.Worker) bool { return worker.Name == name }
+	if key, value, isLabel := strings.Cut(label, "="); isLabel {
+		selection = fmt.Sprintf("with the label %q", label)
+		isSelected = func(worker apijson.Worker) bool { return worker.Labels[key] == value }
+	}
 	group, err := i.readGroup(path)
-	if err == nil && !slices.ContainsFunc(group.Workers, func(worker apijson.Worker) bool { return worker.Name == name }) {
-		i.printNote("group %q has no worker named %q now; the change applies when one joins", path, name)
+	if err == nil && !slices.ContainsFunc(group.Workers, isSelected) {
+		i.printNote("group %q has no worker %s now; the change applies when one joins", path, selection)
 	}
 	return nil
 }

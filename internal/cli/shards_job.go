@@ -3,9 +3,7 @@
 package cli
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"os/exec"
@@ -58,9 +56,13 @@ type shardJob struct {
 
 	// A handlerCall is sent to started, and then to cancelled when its context has ended.
 	started, cancelled chan *handlerCall
+	// The same applies to a prepareCall.
+	startedPreparations, endedPreparations chan *prepareCall
 	// exited is closed when no process of COMMAND remains.
 	exited chan struct{}
 
+	// preparations is by shard index.
+	preparations map[int]*commandPreparation
 	// waiting has the calls of which COMMAND has not been told.
 	waiting map[*handlerCall]bool
 	// owned has each call, by shard index, from "acquired" until "released". All belong to session.
@@ -76,13 +78,24 @@ type shardJob struct {
 	terminateAt time.Duration
 	failure     error
 	isDraining  bool
+	// isHandingOver is true from the signal that starts the drain until a further signal.
+	isHandingOver bool
 }
 
 func newShardJob(i *invocation, lease, releaseTimeout time.Duration) *shardJob {
 	return &shardJob{
 		invocation: i, lease: lease, releaseTimeout: releaseTimeout, terminateAt: noDeadline - exitTimeout,
 		started: make(chan *handlerCall), cancelled: make(chan *handlerCall), exited: make(chan struct{}),
-		waiting: map[*handlerCall]bool{}, owned: map[int]*handlerCall{},
+		startedPreparations: make(chan *prepareCall), endedPreparations: make(chan *prepareCall),
+		waiting: map[*handlerCall]bool{}, owned: map[int]*handlerCall{}, preparations: map[int]*commandPreparation{},
+	}
+}
+
+// sendUnlessExited passes call to the goroutine of run.
+func sendUnlessExited[Call any](j *shardJob, calls chan<- Call, call Call) {
+	select {
+	case calls <- call:
+	case <-j.exited:
 	}
 }
 
@@ -102,14 +115,8 @@ func (j *shardJob) serveShard(ctx context.Context, shard shards.Shard) {
 // delegateShard returns only when COMMAND cannot be working on shard, with the failure that it reported, if any.
 func (j *shardJob) delegateShard(ctx context.Context, shard shards.Shard) error {
 	call := &handlerCall{Shard: shard, ctx: ctx, finished: make(chan struct{})}
-	sendCall := func(calls chan<- *handlerCall) {
-		select {
-		case calls <- call:
-		case <-j.exited:
-		}
-	}
-	sendCall(j.started)
-	defer context.AfterFunc(ctx, func() { sendCall(j.cancelled) })()
+	sendUnlessExited(j, j.started, call)
+	defer context.AfterFunc(ctx, func() { sendUnlessExited(j, j.cancelled, call) })()
 	select {
 	case <-call.finished:
 		return call.failure
@@ -135,6 +142,10 @@ func (j *shardJob) run(command *exec.Cmd) (err error) {
 			j.maybeOfferShard(call)
 		case call := <-j.cancelled:
 			j.cancelCall(call)
+		case call := <-j.startedPreparations:
+			j.startPreparation(call)
+		case call := <-j.endedPreparations:
+			j.endPreparation(call)
 		case message := <-j.pipes.received:
 			j.handleMessage(message)
 		case <-ticks:
@@ -172,6 +183,7 @@ func (j *shardJob) maybeOfferShard(call *handlerCall) {
 		}
 	}
 	delete(j.waiting, call)
+	delete(j.preparations, call.Index)
 	j.pipes.sendMessage(shardMessage{Type: messageAcquired, Index: call.Index, Lock: call.Path, Sequencer: apijson.Uint64(call.Sequencer)})
 }
 
@@ -195,8 +207,12 @@ func (j *shardJob) revokeShard(call *handlerCall) {
 // the answer to that revoke would end a later ownership of which COMMAND is still making use.
 func (j *shardJob) handleMessage(message shardMessage) {
 	switch call := j.owned[message.Index]; {
-	case call != nil && message.Type == messageFailed:
-		call.failure = errors.New(cmp.Or(message.Message, "the command reported a failure"))
+	case message.Type == messagePrepared:
+		j.answerPreparation(message.Index, nil)
+	case message.Type == messageFailed && j.preparations[message.Index] != nil:
+		j.answerPreparation(message.Index, message.getFailure())
+	case message.Type == messageFailed && call != nil:
+		call.failure = message.getFailure()
 		j.revokeShard(call)
 	case call != nil && call.revokedAt != 0:
 		delete(j.owned, message.Index)
@@ -237,10 +253,11 @@ func (j *shardJob) handleTick() {
 
 func (j *shardJob) handleSignal(received syscall.Signal) {
 	if j.isDraining || received != syscall.SIGTERM && received != syscall.SIGINT {
+		j.isHandingOver = false
 		j.updateSupervisor(received)
 		return
 	}
-	j.isDraining = true
+	j.isDraining, j.isHandingOver = true, true
 	go j.worker.Drain(context.Background()) //nolint:errcheck // run receives the result from Worker.Done.
 }
 
@@ -252,7 +269,7 @@ func (j *shardJob) scheduleTermination(delay time.Duration, failure error) {
 
 // updateSupervisor reports whether it has sent the deadlines. The lease does not limit a COMMAND without shards.
 func (j *shardJob) updateSupervisor(forwarded syscall.Signal) bool {
-	deadlines := supervisor.Deadlines{TerminateAt: j.terminateAt, KillAt: j.terminateAt + exitTimeout}
+	deadlines := supervisor.Deadlines{TerminateAt: j.terminateAt, KillAt: j.terminateAt + exitTimeout, SparesOrphans: j.isHandingOver}
 	if len(j.owned) > 0 {
 		j.updateLeaseEnd()
 		deadlines.TerminateAt = min(deadlines.TerminateAt, j.leaseEnd-j.lease/shardTerminationDivisor)
@@ -276,6 +293,8 @@ func (j *shardJob) convertResult(result *supervisor.Result, err error) error {
 		return err
 	case j.failure != nil:
 		return j.failure
+	case j.isHandingOver && len(j.owned) == 0 && result.IsEndedByStopSignal():
+		return nil // The signal ended a wrapper, such as a shell, and its children have released every shard.
 	case result.MissedDeadline && clock.Now() >= j.terminateAt:
 		return nil // COMMAND released every shard, but did not exit at the end of its input.
 	case result.MissedDeadline:

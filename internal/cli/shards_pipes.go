@@ -5,10 +5,12 @@ package cli
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"os"
 	"os/exec"
+	"slices"
 
 	"github.com/rookline/lockcell/internal/cli/supervisor"
 	"github.com/rookline/lockcell/internal/protocol/apijson"
@@ -20,6 +22,9 @@ const (
 	messageRevoke   = "revoke"
 	messageReleased = "released"
 	messageFailed   = "failed"
+	messagePrepare  = "prepare"
+	messagePrepared = "prepared"
+	messageCancel   = "cancel"
 )
 
 const maxShardMessageBytes = 64 << 10
@@ -33,11 +38,15 @@ type shardMessage struct {
 	Message   string         `json:"message,omitempty"`
 }
 
+func (m shardMessage) getFailure() error {
+	return errors.New(cmp.Or(m.Message, "the command reported a failure"))
+}
+
 // shardPipes are the standard input and output of COMMAND. No method waits for COMMAND.
 type shardPipes struct {
-	// unsent has at most one element: the lines that wait for COMMAND to read, at most two for each shard.
+	// unsent has at most one element: the lines that wait for COMMAND to read.
 	unsent chan []byte
-	// received has the messages of type messageReleased and messageFailed.
+	// received has the messages of type messageReleased, messagePrepared and messageFailed.
 	received      chan shardMessage
 	isInputClosed bool
 }
@@ -119,6 +128,7 @@ func parseShardMessage(line []byte) (message shardMessage, isValid bool) {
 		Type, Message string
 		Index         int
 	}{Index: -1}
-	isValid = json.Unmarshal(line, &fields) == nil && fields.Index >= 0 && (fields.Type == messageReleased || fields.Type == messageFailed)
+	isValid = json.Unmarshal(line, &fields) == nil && fields.Index >= 0 &&
+		slices.Contains([]string{messageReleased, messagePrepared, messageFailed}, fields.Type)
 	return shardMessage{Type: fields.Type, Index: fields.Index, Message: fields.Message}, isValid
 }

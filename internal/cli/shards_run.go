@@ -25,6 +25,13 @@ its standard error:
   from COMMAND  {"type":"released","index":7}    answers a revoke, after all work on the shard has ended
   from COMMAND  {"type":"failed","index":7}      reports a failure, with an optional "message"; a revoke follows
 
+With --prepare, a shard stays with its previous owner until COMMAND has loaded it. "acquired" can also come
+without a preparation, or before its answer.
+
+  to COMMAND    {"type":"prepare","index":7}
+  from COMMAND  {"type":"prepared","index":7}    or "failed"
+  to COMMAND    {"type":"cancel","index":7}      the shard does not come after all
+
 Neither COMMAND nor any process that it starts outlives its ownership. If the session cannot be renewed, every
 shard is revoked when a quarter of the lease is left. Unless COMMAND releases them all, its processes get
 SIGTERM when a twelfth is left and SIGKILL at the end of the lease, even if lockcell is stopped. They get
@@ -36,6 +43,8 @@ of COMMAND. A second signal is passed to COMMAND.`
 type runShardsFlags struct {
 	name, value           string
 	weight                int
+	labels                []string
+	prepares              bool
 	lease, releaseTimeout time.Duration
 }
 
@@ -57,6 +66,8 @@ func newRunShardsCommand() *cobra.Command {
 	flags.StringVar(&f.name, "name", "", "name of the worker, to which cordons and pins refer (default: HOST:PID)")
 	flags.IntVar(&f.weight, "weight", 1, "the worker's share of the shards, relative to the other workers")
 	flags.StringVar(&f.value, "value", "", "text that routers see for each shard of the worker, such as an address")
+	flags.StringArrayVar(&f.labels, "label", nil, "a label `KEY=VALUE` of the worker, to which cordons refer; can be repeated")
+	flags.BoolVar(&f.prepares, "prepare", false, "let COMMAND load a shard before its previous owner gives it up")
 	flags.DurationVar(&f.lease, "lease", wire.DefaultSessionLease, "how long the shards stay owned after this process dies")
 	flags.DurationVar(&f.releaseTimeout, "release-timeout", 30*time.Second, "end COMMAND if it has not answered a revoke in this time")
 	return newClientCommand(command, f.run)
@@ -69,7 +80,7 @@ func (f *runShardsFlags) validate() error {
 	case f.releaseTimeout <= 0:
 		return newUsageError("--release-timeout is %v, expected a positive duration", f.releaseTimeout)
 	}
-	return validateLeaseFlag(f.lease)
+	return cmp.Or(validateLeaseFlag(f.lease), convertFailure(wire.ValidateLabels(f.labels...)))
 }
 
 func (f *runShardsFlags) run(i *invocation, arguments []string) error {
@@ -92,12 +103,16 @@ func (f *runShardsFlags) run(i *invocation, arguments []string) error {
 	defer close(job.exited)
 	ctx, cancel := i.newRequestContext()
 	defer cancel()
-	// Closing the client ends the session, which hands over the shards that COMMAND owned at its exit.
-	job.worker, err = shards.Join(ctx, i.cell, shards.Config{
-		Path: arguments[0], Name: name, Weight: f.weight, Value: []byte(f.value),
+	config := shards.Config{
+		Path: arguments[0], Name: name, Weight: f.weight, Value: []byte(f.value), Labels: wire.ParseLabels(f.labels),
 		SessionOptions: []client.SessionOption{client.WithName(name), client.WithLease(f.lease)},
 		Logger:         slog.New(slog.NewTextHandler(i.stderr, nil)),
-	}, job.serveShard)
+	}
+	if f.prepares {
+		config.Prepare = job.prepareShard
+	}
+	// Closing the client ends the session, which hands over the shards that COMMAND owned at its exit.
+	job.worker, err = shards.Join(ctx, i.cell, config, job.serveShard)
 	if rejection, isRejected := errors.AsType[*client.Error](err); isRejected && errors.Is(err, client.ErrNotFound) {
 		return addGroupHint(rejection)
 	} else if err != nil {

@@ -88,10 +88,10 @@ func TestShardMovesOnlyAfterTheAnswerToItsRevoke(t *testing.T) {
 	first.writeLines("starting\x1b[2J", "", `{"type": "released"}`, `{"type": "released", "index": "0"}`, `{"type": "released", "index": 1}`,
 		strings.Repeat(" ", 2*maxShardMessageBytes)+releasedLine)
 	runner.getOutput("locks", "check", "/g/shards/0", sequencer)
-	require.Regexp(t, `\n0 +a +\d+ +`+sequencer+` +owned +10.0.0.1:80\n$`, runner.getOutput("shards", "owners", "/g"))
+	require.Regexp(t, `\n0 +a +\d+ +`+sequencer+` +1 +served +10.0.0.1:80 +- +-\n$`, runner.getOutput("shards", "owners", "/g"))
 	first.writeLines("\ufeff" + `{"index": 0, "type": "released", "extra": true}` + "\r")
 	require.Greater(t, second.readAcquired(), sequencer)
-	require.Regexp(t, `\na +\d+ +1 +0 +0 +failing +10.0.0.1:80 +shard 0: no database\n`, runner.getOutput("shards", "show", "/g"))
+	require.Regexp(t, `\na +\d+ +1 +0 +0 +0 +failing +- +10.0.0.1:80 +shard 0: no database\n`, runner.getOutput("shards", "show", "/g"))
 	runner.run("shards", "rm", "/g").requireExit(exitFailure, "Stop the workers first")
 
 	require.NoError(t, first.Process.Signal(syscall.SIGTERM))
@@ -172,4 +172,44 @@ func TestCommandThatReleasesItsShardsSurvivesAReplacedCell(t *testing.T) {
 	worker.writeLines(releasedLine)
 	runner.getOutput("shards", "create", "/g", "--count=1", "--start-delay=0")
 	runner.getOutput("locks", "check", "/g/shards/0", worker.readAcquired())
+}
+
+func TestShardMovesOnlyAfterTheCommandHasPrepared(t *testing.T) {
+	_, runner := startGroup(t, 1)
+	first := runner.startWorker(relayScript, "--label=zone=a", "--label=rack=1")
+	first.readAcquired()
+	second := runner.startWorker(relayScript, "--name=b", "--prepare")
+	runner.waitForOutput(`"name":"b"`, "shards", "show", "/g", "--json")
+	for _, step := range []struct{ command, expectedType string }{{"cordon", "prepare"}, {"uncordon", "cancel"}, {"cordon", "prepare"}} {
+		runner.getOutput("shards", step.command, "/g", "--label", "zone=a")
+		require.JSONEq(t, `{"type": "`+step.expectedType+`", "index": 0}`, second.readLine())
+	}
+	require.Regexp(t, `served +- +worker_cordoned to b`, runner.getOutput("shards", "owners", "/g"))
+
+	second.writeLines(`{"type": "prepared", "index": 0}`)
+	first.readRevoke()
+	first.writeLines(releasedLine)
+	second.readAcquired()
+	require.Regexp(t, `lock_released +worker_cordoned`, runner.getOutput("locks", "history", "/g/shards/0"))
+
+	runner.getOutput("shards", "disable", "/g", "0")
+	second.readRevoke()
+	second.writeLines(releasedLine)
+	runner.getOutput("shards", "enable", "/g", "0")
+	second.readAcquired()
+}
+
+func TestHandoverOutlastsAShellThatTheStopSignalHasEnded(t *testing.T) {
+	_, runner := startGroup(t, 1)
+	worker := runner.startWorker(`echo $$ >&4; (` + relayScript + `); exit $?`)
+	shellID := parseOutput[int](t, worker.readLine())
+	sequencer := worker.readAcquired()
+	require.NoError(t, worker.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, syscall.Kill(shellID, syscall.SIGTERM))
+
+	worker.readRevoke()
+	time.Sleep(1500 * time.Millisecond) // The supervisor ends orphans after 1 s.
+	runner.getOutput("locks", "check", "/g/shards/0", sequencer)
+	worker.writeLines(releasedLine)
+	worker.wait().requireExit(exitSuccess, "")
 }

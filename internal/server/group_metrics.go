@@ -13,7 +13,11 @@ func collectGroupMetrics(sink metricSink, groups []*wire.GroupInfo) {
 	}
 	sink.addGauge("shard_groups", "Shard groups in the cell.", float64(len(groups)))
 	addTotal("shards", "Shards of all groups.", func(group *wire.GroupInfo) uint32 { return group.GetSettings().GetShardCount() })
-	addTotal("shards_unowned", "Shards without an owner.", (*wire.GroupInfo).GetUnownedCount)
+	addTotal("shards_unserved", "Shards that are unowned or failing, or whose owner has stopped renewing.", (*wire.GroupInfo).GetUnservedCount)
+	addTotal("shards_failing", "Shards that have recently failed on their owner, or on several workers.", (*wire.GroupInfo).GetFailingShardCount)
+	addTotal("shards_disabled", "Shards that an operator has disabled.", (*wire.GroupInfo).GetDisabledCount)
+	addTotal("shards_preparing", "Shards that have a next owner and are not yet revoked.", (*wire.GroupInfo).GetPreparingCount)
+	addTotal("shards_unowned", "Shards that wait for an owner.", (*wire.GroupInfo).GetUnownedCount)
 	addTotal("shards_moving", "Shards that are revoked and not yet released.", (*wire.GroupInfo).GetMovingCount)
 	addTotal("shards_stuck", "Moving shards that are past their group's release timeout.", (*wire.GroupInfo).GetStuckCount)
 	addTotal("shard_workers", "Workers of all groups.", (*wire.GroupInfo).GetWorkerCount)

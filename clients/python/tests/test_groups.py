@@ -210,3 +210,75 @@ def test_worker_waits_for_its_group_after_a_restore(
         wait_until(lambda: "does not exist" in caplog.text)
         cell.run_command("shards", "create", GROUP, "--count=1")
         wait_until(lambda: worker._has_stopped or client.get_group(GROUP).workers)
+
+
+def test_shard_moves_only_after_its_preparation(client: lockcell.Client) -> None:
+    preparations: queue.Queue[lockcell.Preparation] = queue.Queue()
+    served_states: queue.Queue[str] = queue.Queue()
+    is_loaded = threading.Event()
+
+    def load_state(preparation: lockcell.Preparation) -> str:
+        preparations.put(preparation)
+        is_loaded.wait(TIMEOUT_SECONDS)
+        return f"state {preparation.index}"
+
+    def serve_state(shard: lockcell.Shard) -> None:
+        served_states.put(shard.prepared)
+        shard.wait_until_stopped()
+
+    with client.join_group(GROUP, serve_shard, labels={"zone": "a"}, shard_count=1, lease=60, **NO_DELAYS):
+        wait_until(lambda: list(client.list_shards(GROUP)))
+        with client.join_group(GROUP, serve_state, prepare=load_state, lease=60):
+            client.cordon_label(GROUP, "zone", "a")
+            preparation = preparations.get(timeout=TIMEOUT_SECONDS)
+            client.uncordon_label(GROUP, "zone", "a")
+            assert preparation.wait_until_cancelled(TIMEOUT_SECONDS)
+
+            client.cordon_label(GROUP, "zone", "a")
+            preparation = preparations.get(timeout=TIMEOUT_SECONDS)
+            group = client.get_group(GROUP)
+            assert (group.preparing_count, group.move_count, group.cordoned_labels) == (1, 0, ["zone=a"])
+            is_loaded.set()
+            assert served_states.get(timeout=TIMEOUT_SECONDS) == "state 0"
+            assert preparations.empty()
+            client.set_shard_costs(GROUP, {0: 50})
+            assert [worker.cost for worker in client.get_group(GROUP).workers] == [0, 50]
+
+            client.disable_shard(GROUP, 0)
+            assert preparation.wait_until_cancelled(TIMEOUT_SECONDS)
+            client.enable_shard(GROUP, 0)
+            assert served_states.get(timeout=TIMEOUT_SECONDS) == "state 0"
+
+
+def test_preparation_that_fails_or_times_out_is_reported(client: lockcell.Client) -> None:
+    def raise_error(_: lockcell.Preparation) -> None:
+        raise ValueError("no database")
+
+    client.create_group(GROUP, 2, start_delay=0, rebalance_delay=0, prepare_timeout=0.1)
+    with client.join_group(GROUP, serve_shard, prepare=lockcell.Preparation.wait_until_cancelled, lease=60):
+        wait_until(lambda: [shard.state for shard in client.list_unserved_shards(GROUP)] == ["failing"] * 2)
+    client.delete_group(GROUP)
+
+    with client.join_group(GROUP, serve_shard, shard_count=2, lease=60, **NO_DELAYS):
+        wait_until(lambda: client.get_group(GROUP).unserved_count == 0)
+        with client.join_group(GROUP, serve_shard, prepare=raise_error, lease=60):
+            wait_until(lambda: "no database" in client.get_group(GROUP).workers[1].last_failure)
+            assert client.get_group(GROUP).move_count == 0
+
+
+def test_route_repeats_a_refused_request_without_a_change_of_the_owner(client: lockcell.Client) -> None:
+    refusals = [lockcell.ShardNotServedError()] * 3
+
+    def send_request(owner: lockcell.ShardOwner) -> bytes:
+        if refusals:
+            raise refusals.pop()
+        return owner.value
+
+    client.create_group(GROUP, 1, **NO_DELAYS)
+    with client.open_shard_table(GROUP) as table:
+        with pytest.raises(TimeoutError):
+            table.route(0, send_request, timeout=0.05)
+        with pytest.raises(IndexError):
+            table.route(1, send_request)
+        with client.join_group(GROUP, serve_shard, value="a", lease=60):
+            assert table.route(0, send_request, TIMEOUT_SECONDS) == b"a"

@@ -43,6 +43,9 @@ type Deadlines struct {
 	TerminateAt time.Duration
 	// KillAt is when they get SIGKILL.
 	KillAt time.Duration
+	// SparesOrphans lets the other processes run until these deadlines after a stop signal has ended the command. A
+	// service manager sends that signal to every process, and it ends a shell whose child handles it.
+	SparesOrphans bool
 }
 
 // Result says how the command ended.
@@ -74,4 +77,9 @@ type receivedSignal struct {
 type report struct {
 	HasStarted bool
 	Result     *Result
+}
+
+// IsEndedByStopSignal reports whether SIGTERM or SIGINT has ended the command.
+func (r *Result) IsEndedByStopSignal() bool {
+	return r.Status.Signal() == syscall.SIGTERM || r.Status.Signal() == syscall.SIGINT
 }

@@ -126,7 +126,8 @@ func (s *supervisor) refreshDescendants() []processIdentity {
 // enforceDeadlines sends the signals that are due, and returns the timer of the next deadline or nil.
 func (s *supervisor) enforceDeadlines() <-chan time.Time {
 	now, deadlines := clock.Now(), s.leaseDeadlines
-	if s.exitTime != 0 {
+	areOrphansSpared := deadlines.SparesOrphans && s.result.IsEndedByStopSignal()
+	if s.exitTime != 0 && !areOrphansSpared {
 		deadlines.TerminateAt = min(deadlines.TerminateAt, s.exitTime+orphanTerminateDelay)
 		deadlines.KillAt = min(deadlines.KillAt, s.exitTime+orphanKillDelay)
 	} else if now >= min(deadlines.TerminateAt, deadlines.KillAt) {

@@ -1,6 +1,7 @@
 package planner_test
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strconv"
@@ -38,6 +39,8 @@ type fleet struct {
 	// grantCounts and unownedReleaseCount count the grants of each shard, and the releases whose revision granted nothing.
 	grantCounts                       map[uint32]int
 	unownedReleaseCount, refusalCount int
+	// releaseCauses holds the cause of the last release of each shard.
+	releaseCauses map[uint32]wire.Event_Cause
 }
 
 type worker struct {
@@ -45,14 +48,33 @@ type worker struct {
 	isCrashed, isStuck bool
 	shardCount         int
 	revoked            []*wire.ShardGrant
+	// The worker answers each of its preparations after prepareTime. They are by index, with their start.
+	prepareTime  time.Duration
+	preparations map[uint32]preparation
+	// The worker reports a failure for each of its new grants for which fails is true.
+	fails        func(index uint32) bool
+	failedGrants []*wire.ShardGrant
+}
+
+type preparation struct {
+	revision  uint64
+	startedAt time.Duration
 }
 
 // newFleet creates a group with settings, a wire.GroupSettings in text format.
 func newFleet(tb testing.TB, settings string) *fleet {
 	tb.Helper()
-	f := &fleet{tb: tb, store: kv.NewMemoryStore(), workers: map[uint64]*worker{}, owners: map[uint32]uint64{}, grantCounts: map[uint32]int{}}
+	return newFleetWithFormat(tb, settings, state.FormatVersion)
+}
+
+func newFleetWithFormat(tb testing.TB, settings string, format uint32) *fleet {
+	tb.Helper()
+	f := &fleet{
+		tb: tb, store: kv.NewMemoryStore(), workers: map[uint64]*worker{}, owners: map[uint32]uint64{},
+		grantCounts: map[uint32]int{}, releaseCauses: map[uint32]wire.Event_Cause{},
+	}
 	f.reopen()
-	f.apply(&wire.Entry{Initialize: &wire.Initialize{Floor: 1}})
+	f.apply(&wire.Entry{Initialize: &wire.Initialize{Floor: 1, StateFormat: format}})
 	f.changeGroup("CREATE settings{" + settings + "}")
 	return f
 }
@@ -76,14 +98,22 @@ func (f *fleet) apply(body *wire.Entry) state.Output {
 			f.owners[index] = event.SessionId
 			f.grantCounts[index]++
 			w.shardCount++
+			if w.fails != nil && w.fails(index) {
+				w.failedGrants = append(w.failedGrants, &wire.ShardGrant{Index: index, Sequencer: event.Sequencer})
+			}
 		case wire.Event_LOCK_RELEASED:
 			delete(f.owners, index)
 			w.shardCount--
+			f.releaseCauses[index] = event.Cause
 			if !slices.ContainsFunc(output.Events[position+1:], func(next *wire.Event) bool { return next.Path == event.Path && next.Sequencer != 0 }) {
 				f.unownedReleaseCount++
 			}
 		case wire.Event_SHARD_REVOKED:
 			w.revoked = append(w.revoked, &wire.ShardGrant{Index: index, Sequencer: event.Sequencer})
+		case wire.Event_SHARD_PREPARE:
+			w.preparations[index] = preparation{event.Revision, output.Position.LeaseClock}
+		case wire.Event_SHARD_PREPARE_CANCELLED, wire.Event_SHARD_GRANTED:
+			delete(w.preparations, index)
 		default:
 		}
 	}
@@ -117,7 +147,7 @@ func (f *fleet) changeGroup(text string) { f.execute(`change_group{path:"/g" act
 func (f *fleet) getInfo() *wire.GroupInfo { return f.machine.DescribeGroups()[0] }
 
 func (f *fleet) addSession() *worker {
-	w := &worker{id: f.execute("create_session{}").GetSession().Id}
+	w := &worker{id: f.execute("create_session{}").GetSession().Id, preparations: map[uint32]preparation{}}
 	f.workers[w.id] = w
 	return w
 }
@@ -169,6 +199,26 @@ func (f *fleet) settle() {
 		}
 		if f.getInfo().MovingCount > 0 {
 			f.releaseRevokedShards()
+		}
+		for _, id := range slices.Sorted(maps.Keys(f.workers)) {
+			if w := f.workers[id]; !w.isCrashed {
+				f.sendReports(w)
+			}
+		}
+	}
+}
+
+// sendReports reports the failures and the complete preparations of w.
+func (f *fleet) sendReports(w *worker) {
+	failed := w.failedGrants
+	w.failedGrants = nil
+	for _, grant := range failed {
+		f.executeAs(w, "report_shard_failure", prototext.Format(grant))
+	}
+	for _, index := range slices.Sorted(maps.Keys(w.preparations)) {
+		if p := w.preparations[index]; f.machine.Position().LeaseClock >= p.startedAt+w.prepareTime {
+			delete(w.preparations, index)
+			f.executeAs(w, "report_preparations", fmt.Sprintf("preparations{index:%d revision:%d}", index, p.revision))
 		}
 	}
 }

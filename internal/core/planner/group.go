@@ -6,14 +6,13 @@ import "github.com/rookline/lockcell/internal/core/state"
 type setKind uint64
 
 const (
-	// unused shards have an index beyond the shard count and no assignee. They are in no set.
+	// unused shards have no assignee and need none: they are disabled, beyond the shard count, or held by a session
+	// that is not a worker. They are in no set.
 	unused setKind = iota
-	// surplus shards have such an index and an assignee.
+	// surplus shards are disabled or beyond the shard count, and have an assignee.
 	surplus
-	// active shards are held by a worker or by nobody.
+	// active shards are all others.
 	active
-	// external shards are held by a session that is not a worker, so their assignee may wait indefinitely.
-	external
 )
 
 // setKey names a set of shards. assignee is 0 for those without an assignee.
@@ -35,15 +34,18 @@ type group struct {
 	shards []shard
 	// sets holds slices, whose order does not depend on the iteration order of a map.
 	sets map[setKey][]uint32
-	// flagged holds the shards that are revoked or failed.
-	flagged                          map[uint32]struct{}
-	externalClaimCount, surplusCount int
+	// flagged holds the shards that are revoked or being prepared, or that have failed.
+	flagged      map[uint32]struct{}
+	surplusCount int
+	// extraCosts holds the sum of ExtraCost over the active shards of each assignee, unless that is 0.
+	extraCosts     map[uint64]int
+	totalExtraCost int
 	// workerBuffer is the memory of round.workers.
 	workerBuffer []worker
 }
 
 func newGroup(path string) *group {
-	g := &group{sets: map[setKey][]uint32{}, flagged: map[uint32]struct{}{}}
+	g := &group{sets: map[setKey][]uint32{}, flagged: map[uint32]struct{}{}, extraCosts: map[uint64]int{}}
 	g.Path = path
 	return g
 }
@@ -66,19 +68,34 @@ func (g *group) setShard(index uint32, view state.ShardView) {
 	if s.ShardView == view {
 		return
 	}
-	if s.HasExternalClaim {
-		g.externalClaimCount--
-	}
-	if s.ShardView = view; s.HasExternalClaim {
-		g.externalClaimCount++
-	}
-	if s.IsRevoked || s.IsFailed {
+	g.addExtraCost(s.set, int(view.ExtraCost)-int(s.ExtraCost))
+	s.ShardView = view
+	if s.IsRevoked || s.IsFailed || s.isPreparing() || s.Failure.ExpiresAt != 0 {
 		g.flagged[index] = struct{}{}
 	} else {
 		delete(g.flagged, index)
 	}
 	g.classifyShard(index)
 }
+
+func (g *group) addExtraCost(set setKey, extraCost int) {
+	if set.kind != active || extraCost == 0 {
+		return
+	}
+	g.totalExtraCost += extraCost
+	g.extraCosts[set.assignee] += extraCost
+	if g.extraCosts[set.assignee] == 0 {
+		delete(g.extraCosts, set.assignee)
+	}
+}
+
+func (s *shard) getCost() int { return 1 + int(s.ExtraCost) }
+
+// isPreparing reports whether s has a successor, and an owner that has not been asked to release it.
+func (s *shard) isPreparing() bool { return s.Preparation.Revision != 0 && s.needsRevocation() }
+
+// isFailing reports whether the failures of s count against itself, and not against workers.
+func (s *shard) isFailing() bool { return s.Failure.Backoff != 0 }
 
 func (s *shard) getAssignee() uint64 {
 	if s.Successor != 0 || s.IsRevoked {
@@ -94,17 +111,18 @@ func (s *shard) needsRevocation() bool { return s.Owner != 0 && !s.IsRevoked }
 func (g *group) classifyShard(index uint32) {
 	s := &g.shards[index]
 	key := setKey{s.getAssignee(), active}
+	isRemoved, isHeldExternally := index >= g.ShardCount || s.IsDisabled, s.Sequencer != 0 && s.Owner == 0
 	switch {
-	case index >= g.ShardCount && key.assignee == 0:
-		key = setKey{kind: unused}
-	case index >= g.ShardCount:
+	case key.assignee == 0 && (isRemoved || isHeldExternally):
+		key.kind = unused
+	case isRemoved:
 		key.kind = surplus
-	case s.Sequencer != 0 && s.Owner == 0:
-		key.kind = external
 	}
 	if key == s.set {
 		return
 	}
+	g.addExtraCost(s.set, -int(s.ExtraCost))
+	g.addExtraCost(key, int(s.ExtraCost))
 	if s.set.kind == surplus {
 		g.surplusCount--
 	}
@@ -118,7 +136,8 @@ func (g *group) classifyShard(index uint32) {
 	} else {
 		delete(g.sets, s.set)
 	}
-	if s.set, s.position = key, len(g.sets[key]); key.kind != unused {
+	s.set, s.position = key, len(g.sets[key])
+	if key.kind != unused {
 		g.sets[key] = append(g.sets[key], index)
 	}
 }

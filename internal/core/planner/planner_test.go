@@ -220,7 +220,7 @@ func TestLastHealthyWorkerDoesNotGetEveryShard(t *testing.T) {
 	require.Len(t, f.owners, 100)
 }
 
-func TestWorkersQueueBehindExternalHolders(t *testing.T) {
+func TestWorkersGetTheShardsThatAnExternalHolderReleases(t *testing.T) {
 	f := newFleet(t, "shard_count:12")
 	external := f.addSession()
 	for index := range uint32(12) {
@@ -232,8 +232,9 @@ func TestWorkersQueueBehindExternalHolders(t *testing.T) {
 	f.settle()
 	require.Equal(t, uint32(12), f.getInfo().ExternalCount)
 	f.execute(fmt.Sprintf("close_session{session_id:%d}", external.id))
+	f.runFor(settleTime)
 	f.requireBalance(workers...)
-	require.Zero(t, f.unownedReleaseCount)
+	require.Zero(t, f.refusalCount)
 }
 
 func TestClaimQuotaCausesNoRefusedCommands(t *testing.T) {
@@ -311,10 +312,12 @@ func TestViewReadsOnlyTheChangedShards(t *testing.T) {
 func (f *fleet) changeAtRandom(random *rand.Rand, workers []*worker) []*worker {
 	name, index := fmt.Sprintf(`"w%d"`, random.IntN(4)), random.Uint32N(f.getInfo().Settings.GetShardCount())
 	if len(workers) == 0 || random.IntN(5) == 0 {
-		return append(workers, f.join("name:"+name))
+		w := f.join(fmt.Sprintf("name:%s prepares:%t labels:\"zone=%d\"", name, random.IntN(4) > 0, random.IntN(2)))
+		w.prepareTime = time.Duration(random.IntN(4)) * time.Second
+		return append(workers, w)
 	}
 	position := random.IntN(len(workers))
-	switch w := workers[position]; random.IntN(10) {
+	switch w := workers[position]; random.IntN(11) {
 	case 0:
 		w.isStuck = false
 		f.executeAs(w, "leave_group", "")
@@ -338,6 +341,10 @@ func (f *fleet) changeAtRandom(random *rand.Rand, workers []*worker) []*worker {
 		for offset := range uint32(15) {
 			f.execute(fmt.Sprintf("acquire{path:%q session_id:%d wait:true}", wire.GetShardPath(groupPath, index+offset), external.id))
 		}
+	case 8:
+		f.changeGroup(fmt.Sprint("DISABLE index:", index))
+		f.runFor(time.Second)
+		f.changeGroup(fmt.Sprint("ENABLE index:", index))
 	default:
 		expected := f.execute(`get_group{path:"/g"}`).String() + f.execute(`list_shards{path:"/g"}`).String()
 		f.reopen()
@@ -371,7 +378,7 @@ func TestRandomChangesEndInBalanceAndInEqualReplicas(t *testing.T) {
 			w.isStuck = false
 		}
 		workers = append(workers, f.join(""))
-		for f.runFor(settleTime); f.getInfo().FailingWorkerCount > 0; {
+		for f.runFor(settleTime); f.getInfo().FailingWorkerCount+f.getInfo().PreparingCount > 0; {
 			f.runFor(settleTime)
 		}
 		f.runFor(settleTime)

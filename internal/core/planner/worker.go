@@ -12,7 +12,7 @@ type health uint8
 
 const (
 	healthy health = iota
-	// failing workers have reported a failure.
+	// failing workers have reported a failure, or follow a crashed worker with their name or host.
 	failing
 	// unresponsive workers have a stuck move or an overdue renewal. Asking them to release would only start a stuck move.
 	unresponsive
@@ -27,28 +27,41 @@ const maxPreferredShares = 4
 type worker struct {
 	*state.WorkerView
 	health health
-	// load counts the active shards of which the worker is the assignee, and at the end of a round the external ones too.
-	load int
+	// The worker is the assignee of shardCount active shards, whose costs sum to load. Of these, unprovenCount have
+	// failed on it or are not yet its own.
+	shardCount, load, unprovenCount int
+	// generation is the number of rebalance delays by which the worker joined before the newest.
+	generation int
 	// maxPreferredLoad is maxPreferredShares times the worker's share.
 	maxPreferredLoad int
 	// capacity is how many more claims the worker can have.
 	capacity int
-	// active and external hold the worker's shards that the round has not yet considered giving away.
-	active, external []uint32
+	// candidates holds the worker's active shards that the round has not yet considered giving away.
+	candidates []uint32
 }
 
 var absentWorker state.WorkerView
 
-// isOverdue is true once half of the lease has passed, because clients renew after a third. The worker has probably crashed.
-func (w *worker) isOverdue() bool { return w.LeaseRemaining < w.Lease/2 }
+func (w *worker) addShard(s *shard) {
+	w.shardCount++
+	w.load += s.getCost()
+}
+
+func (w *worker) removeShard(s *shard) {
+	w.shardCount--
+	w.load -= s.getCost()
+}
+
+// isProven reports whether the worker owns a shard that has not failed on it.
+func (w *worker) isProven() bool { return w.shardCount > w.unprovenCount }
 
 func (w *worker) classifyHealth() health {
 	switch {
-	case w.IsLeaving || w.IsCordoned || w.LeaseRemaining <= 0:
+	case w.IsLeaving || w.IsCordoned || w.IsEnding:
 		return ineligible
-	case w.isOverdue():
+	case w.IsUnresponsive:
 		return unresponsive
-	case w.IsFailing:
+	case w.IsFailing || w.IsInCrashBackoff:
 		return failing
 	default:
 		return healthy
@@ -70,18 +83,45 @@ func compareLoads(a *worker, aHalves int, b *worker, bHalves int) int {
 	return cmp.Compare((2*a.load+aHalves)*b.Weight, (2*b.load+bHalves)*a.Weight)
 }
 
-// compareReceivers prefers the newest worker and compareDonors the oldest. During a deployment, shards therefore
+func compareNeeds(a, b *worker) int {
+	return cmp.Or(cmp.Compare(a.getRank(), b.getRank()), compareLoads(a, 1, b, 1))
+}
+
+// compareTies orders the same workers differently in each group, so that the shards of many small groups are spread.
+func compareTies(a, b *worker) int {
+	// For equal names, the product is a permutation of the session IDs that depends on the group.
+	return cmp.Or(cmp.Compare(a.NameHash, b.NameHash), cmp.Compare(a.SessionID*(a.NameHash|1), b.SessionID*(b.NameHash|1)))
+}
+
+func compareReceivers(a, b *worker) int { return cmp.Or(compareNeeds(a, b), compareTies(a, b)) }
+
+// compareDrainReceivers prefers the newest workers, and compareDonors the oldest. During a deployment, shards therefore
 // move from the old workers to the new ones, and not to a worker that is about to leave.
-func compareReceivers(a, b *worker) int {
-	return cmp.Or(cmp.Compare(a.getRank(), b.getRank()), compareLoads(a, 1, b, 1), cmp.Compare(b.SessionID, a.SessionID))
+func compareDrainReceivers(a, b *worker) int {
+	return cmp.Or(compareNeeds(a, b), cmp.Compare(a.generation, b.generation), compareTies(a, b))
+}
+
+// compareFailureReceivers prefers proven workers, because only a failure on one of those shows that the shard is at fault.
+func compareFailureReceivers(a, b *worker) int {
+	switch {
+	case a.getRank() != b.getRank() || a.isProven() == b.isProven():
+		return compareReceivers(a, b)
+	case a.isProven():
+		return -1
+	default:
+		return 1
+	}
 }
 
 func compareDonors(a, b *worker) int {
 	return cmp.Or(compareLoads(b, -1, a, -1), cmp.Compare(a.SessionID, b.SessionID))
 }
 
-// improvesBalance reports whether a shard should move from donor to receiver.
-func improvesBalance(donor, receiver *worker) bool { return compareLoads(donor, -1, receiver, 1) > 0 }
+// improvesBalance reports whether a shard with cost should move from donor to receiver. Each such move lowers the sum
+// of load² / Weight, so balancing ends.
+func improvesBalance(donor, receiver *worker, cost int) bool {
+	return compareLoads(donor, -cost, receiver, cost) > 0
+}
 
 // workerHeap has the least worker first. A worker's load must not change while it is in the heap.
 type workerHeap struct {
@@ -100,17 +140,24 @@ func newWorkerHeap(workers []worker, compare func(a, b *worker) int, isIncluded 
 	return h
 }
 
-// popExcept removes the least worker whose session is not excludedID. It returns nil if there is none.
-func (h *workerHeap) popExcept(excludedID uint64) *worker {
+// pop removes the least worker. It returns nil if there is none.
+func (h *workerHeap) pop() *worker {
 	if len(h.workers) == 0 {
 		return nil
 	}
 	least := h.workers[0]
-	if heap.Pop(h); least.SessionID != excludedID {
+	heap.Pop(h)
+	return least
+}
+
+// popExcept is pop for the workers that are not excluded.
+func (h *workerHeap) popExcept(isExcluded func(*worker) bool) *worker {
+	least := h.pop()
+	if least == nil || !isExcluded(least) {
 		return least
 	}
 	defer h.push(least)
-	return h.popExcept(0)
+	return h.popExcept(isExcluded)
 }
 
 // push ignores nil.
@@ -125,7 +172,7 @@ func (h *workerHeap) Less(i, j int) bool { return h.compare(h.workers[i], h.work
 func (h *workerHeap) Swap(i, j int)      { h.workers[i], h.workers[j] = h.workers[j], h.workers[i] }
 func (h *workerHeap) Push(w any)         { h.workers = append(h.workers, w.(*worker)) }
 
-// Pop discards the worker, which popExcept has already read.
+// Pop discards the worker, which pop has already read.
 func (h *workerHeap) Pop() any {
 	h.workers = h.workers[:len(h.workers)-1]
 	return nil

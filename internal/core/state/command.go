@@ -37,7 +37,7 @@ func (m *Machine) completeReply(err *wire.Error) {
 
 // execute performs a mutation. If it returns an error, it has changed nothing.
 func (m *Machine) execute(request *wire.Request, caller *wire.Caller) *wire.Error {
-	if err := m.pendingACL.authorize(request, caller); err != nil {
+	if err := m.authorizeMutation(request, caller); err != nil {
 		return err
 	}
 	if err := m.checkDiskPressure(request); err != nil {

@@ -53,6 +53,9 @@ func (m *Machine) emitFileEvent(eventType wire.Event_Type, path string, cause wi
 }
 
 func (m *Machine) emitLockEvent(eventType wire.Event_Type, c *claim, cause wire.Event_Cause) {
+	if cause == wire.Event_REQUESTED && len(m.groups.sorted) > 0 {
+		cause = m.findMoveReason(eventType, c)
+	}
 	start := len(m.events.data)
 	m.beginEvent(eventType, cause)
 	m.events.data = appendBytes(m.events.data, m.locks.getPath(c.lock))

@@ -10,8 +10,15 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
+const (
+	defaultPrepareTimeout = 30 * time.Second
+	// labelCordonPrefix is a control character, which no worker name contains.
+	labelCordonPrefix = "\x01"
+)
+
 var defaultGroupSettings = GroupSettings{
 	MaxConcurrentMoves: 256, StartDelay: 3 * time.Second, RebalanceDelay: 5 * time.Second, ReleaseTimeout: 30 * time.Second,
+	PrepareTimeout: defaultPrepareTimeout,
 }
 
 // executeGroupMutation is the part of execute for shard groups.
@@ -27,11 +34,23 @@ func (m *Machine) executeGroupMutation(request *wire.Request, caller *wire.Calle
 		return m.releaseShards(operation.ReleaseShards, caller)
 	case *wire.Request_ReportShardFailure:
 		return m.reportShardFailure(operation.ReportShardFailure, caller)
+	case *wire.Request_ReportPreparations:
+		return m.reportPreparations(operation.ReportPreparations, caller)
 	case *wire.Request_AssignShards:
 		return m.assignShards(operation.AssignShards)
 	default:
 		return wire.NewError(wire.Code_INVALID_ARGUMENT, "the operation is not a mutation")
 	}
+}
+
+// authorizeMutation requires the admin permission for the change of a group, because its workers usually have the write
+// permission for the files below it. In format 3 that was enough.
+func (m *Machine) authorizeMutation(request *wire.Request, caller *wire.Caller) *wire.Error {
+	change := request.GetChangeGroup()
+	if change != nil && change.Action != wire.ChangeGroup_CREATE && m.hasFormat4() {
+		return m.pendingACL.require(caller, change.Path, wire.PermissionAdmin)
+	}
+	return m.pendingACL.authorize(request, caller)
 }
 
 func (m *Machine) changeGroup(request *wire.ChangeGroup) *wire.Error {
@@ -48,13 +67,17 @@ func (m *Machine) changeGroup(request *wire.ChangeGroup) *wire.Error {
 	case wire.ChangeGroup_CONFIGURE:
 		err = m.configureGroup(g, request.Settings)
 	case wire.ChangeGroup_CORDON:
-		err = m.addCordon(g, request.WorkerName)
+		err = m.addCordon(g, cmp.Or(request.WorkerName, labelCordonPrefix+request.Label))
 	case wire.ChangeGroup_UNCORDON:
-		m.removeCordon(g, request.WorkerName)
+		m.removeCordon(g, cmp.Or(request.WorkerName, labelCordonPrefix+request.Label))
 	case wire.ChangeGroup_PIN:
 		err = m.addPin(g, request.Index, request.WorkerName)
 	case wire.ChangeGroup_UNPIN:
 		m.removePin(g, request.Index)
+	case wire.ChangeGroup_DISABLE, wire.ChangeGroup_ENABLE:
+		err = m.setShardDisabled(g, request.Index, request.Action == wire.ChangeGroup_DISABLE)
+	case wire.ChangeGroup_SET_COSTS:
+		err = m.setShardCosts(g, request.Costs)
 	}
 	if err == nil {
 		m.finishGroupChange(g)
@@ -77,12 +100,12 @@ func (m *Machine) createGroup(path string, requested *wire.GroupSettings) *wire.
 	}
 	g, settings := newGroup(strings.Clone(path)), defaultGroupSettings.merge(requested)
 	if err := cmp.Or(checkQuota("the limit of shard groups", uint64(len(m.groups.sorted))+1, maxGroupCount),
-		m.checkShardQuota(g, settings.ShardCount), m.checkGroupStorage(g, "")); err != nil {
+		m.checkShardQuota(g, settings.ShardCount), m.checkGroupStorage(g.getChargedBytes(""))); err != nil {
 		return err
 	}
 	m.header.StoredBytes += g.getChargedBytes("")
 	m.groups.insertGroup(g)
-	m.groups.applySettings(g, settings)
+	m.applyGroupSettings(g, settings)
 	m.finishGroupChange(g)
 	return nil
 }
@@ -97,7 +120,7 @@ func (m *Machine) configureGroup(g *group, requested *wire.GroupSettings) *wire.
 		g.formerSizes = g.formerSizes[max(len(g.formerSizes)-maxFormerSizeCount, 0):]
 	}
 	m.removePinsFrom(g, settings.ShardCount)
-	m.groups.applySettings(g, settings)
+	m.applyGroupSettings(g, settings)
 	return nil
 }
 
@@ -113,6 +136,7 @@ func (s GroupSettings) merge(requested *wire.GroupSettings) GroupSettings {
 		StartDelay:         getDuration(requested.StartDelayMs, current.StartDelayMs),
 		RebalanceDelay:     getDuration(requested.RebalanceDelayMs, current.RebalanceDelayMs),
 		ReleaseTimeout:     getDuration(requested.ReleaseTimeoutMs, current.ReleaseTimeoutMs),
+		PrepareTimeout:     getDuration(requested.PrepareTimeoutMs, current.PrepareTimeoutMs),
 	}
 }
 
@@ -122,10 +146,13 @@ func (s GroupSettings) describe() *wire.GroupSettings {
 		StartDelayMs:     new(uint32(s.StartDelay.Milliseconds())),
 		RebalanceDelayMs: new(uint32(s.RebalanceDelay.Milliseconds())),
 		ReleaseTimeoutMs: new(uint32(s.ReleaseTimeout.Milliseconds())),
+		PrepareTimeoutMs: new(uint32(s.PrepareTimeout.Milliseconds())),
 	}
 }
 
-func (t *groupTable) applySettings(g *group, settings GroupSettings) {
+func (m *Machine) applyGroupSettings(g *group, settings GroupSettings) {
+	m.writePrepareTimeout(g, settings.PrepareTimeout)
+	t := &m.groups
 	t.shardCount += uint64(settings.ShardCount) - uint64(g.ShardCount)
 	g.GroupSettings = settings
 	if g.scannedCount < g.ShardCount && !slices.Contains(t.unscanned, g) {
@@ -151,11 +178,11 @@ func (t *groupTable) checkCordonAndPinQuota(addedCount uint64) *wire.Error {
 	return checkQuota("the limit of cordons and pins of all groups", t.cordonAndPinCount+addedCount, maxCordonAndPinCount)
 }
 
-func (m *Machine) checkGroupStorage(g *group, workerName string) *wire.Error {
+func (m *Machine) checkGroupStorage(addedBytes uint64) *wire.Error {
 	if m.diskPressure >= wire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES {
 		return newDiskPressureError()
 	}
-	return m.checkStorageQuota(g.getChargedBytes(workerName))
+	return m.checkStorageQuota(addedBytes)
 }
 
 func (m *Machine) deleteGroup(g *group) *wire.Error {
@@ -167,20 +194,34 @@ func (m *Machine) deleteGroup(g *group) *wire.Error {
 		m.removeCordon(g, name)
 	}
 	m.removePinsFrom(g, 0)
+	for _, index := range slices.Sorted(maps.Keys(g.shardSettings)) {
+		m.setShardSettings(g, index, shardSettings{})
+	}
+	for _, index := range slices.Sorted(maps.Keys(g.shardFailures)) {
+		m.setShardFailure(g, index, shardFailure{})
+	}
 	m.writes.delete(m.buildGroupKey(g, tagGroup))
 	m.header.StoredBytes -= g.getChargedBytes("")
-	m.groups.applySettings(g, GroupSettings{})
+	m.applyGroupSettings(g, GroupSettings{PrepareTimeout: defaultPrepareTimeout})
 	m.groups.removeGroup(g)
 	m.emitGroupChange(g)
 	return nil
 }
 
+func (g *group) hasCordonOf(w *worker) bool {
+	if len(g.cordons) == 0 {
+		return false
+	}
+	return g.cordons[w.name] || slices.ContainsFunc(w.labels, func(label string) bool { return g.cordons[labelCordonPrefix+label] })
+}
+
+// addCordon and removeCordon also take labelCordonPrefix and a label as workerName.
 func (m *Machine) addCordon(g *group, workerName string) *wire.Error {
 	if g.cordons[workerName] {
 		return nil
 	}
 	if err := cmp.Or(checkQuota("the limit of cordons per group", uint64(len(g.cordons))+1, maxCordonsPerGroup),
-		m.groups.checkCordonAndPinQuota(1), m.checkGroupStorage(g, workerName)); err != nil {
+		m.groups.checkCordonAndPinQuota(1), m.checkGroupStorage(g.getChargedBytes(workerName))); err != nil {
 		return err
 	}
 	g.cordons[strings.Clone(workerName)] = true
@@ -201,12 +242,12 @@ func (m *Machine) removeCordon(g *group, workerName string) {
 }
 
 func (m *Machine) addPin(g *group, index uint32, workerName string) *wire.Error {
-	if index >= g.ShardCount {
-		return wire.NewError(wire.Code_INVALID_ARGUMENT, "the shard index is %d; shard group %q has indexes 0 to %d", index, g.path, g.ShardCount-1)
+	if err := g.checkShardIndex(index); err != nil {
+		return err
 	}
 	addedCount := encodeBool(g.pins[index] == "")
 	if err := cmp.Or(checkQuota("the limit of pins per group", uint64(len(g.pins))+addedCount, maxPinsPerGroup),
-		m.groups.checkCordonAndPinQuota(addedCount), m.checkGroupStorage(g, workerName)); err != nil {
+		m.groups.checkCordonAndPinQuota(addedCount), m.checkGroupStorage(g.getChargedBytes(workerName))); err != nil {
 		return err
 	}
 	m.removePin(g, index)

@@ -33,9 +33,23 @@ func (m *Machine) trackShardClaim(eventStart int, eventType wire.Event_Type, c *
 	}
 	if m.refreshShard(g, index, c.lock, nil); w != nil {
 		if w.addClaim(index, c); c.sequencer != 0 {
+			m.setPreparation(g, index, preparation{})
 			m.announceGrant(w, index, c.sequencer, cause)
 		}
 	}
+}
+
+// findMoveReason returns the cause of a requested lock event of c, which is the reason of a move if c belongs to one.
+func (m *Machine) findMoveReason(eventType wire.Event_Type, c *claim) wire.Event_Cause {
+	switch eventType { //nolint:exhaustive // Only these events are in the history of a lock.
+	case wire.Event_LOCK_ACQUIRED:
+		return m.groups.grantReason
+	case wire.Event_LOCK_RELEASED:
+		if g, index := m.groups.findShard(m.locks.getPath(c.lock)); g != nil {
+			return g.grants[index].RevocationReason
+		}
+	}
+	return wire.Event_REQUESTED
 }
 
 // announceGrant only revokes a shard that a resize has removed since w was queued for it, so that w never serves it.
@@ -44,7 +58,7 @@ func (m *Machine) announceGrant(w *worker, index uint32, sequencer uint64, cause
 		m.emitWorkerEvent(wire.Event_SHARD_GRANTED, cause, w, index, sequencer)
 		return
 	}
-	m.recordRevocation(w, index, sequencer)
+	m.recordRevocation(w, index, sequencer, wire.Event_GROUP_RESIZED)
 	m.writeGroup(w.group)
 }
 
@@ -78,11 +92,16 @@ func (w *worker) addClaim(index uint32, c *claim) {
 func (m *Machine) removeWorkerClaim(w *worker, index uint32, c *claim, cause wire.Event_Cause) {
 	if c.sequencer == 0 {
 		delete(w.group.successors, index)
+		m.cancelPreparation(w, index, cause)
 	} else {
 		w.heldCount--
 		m.setGrantStatus(w.group, index, grantStatus{})
 	}
-	if w.claimCount--; w.claimCount == 0 && w.isLeaving {
+	w.claimCount--
+	if w.claimCount == 0 && w.isLeaving {
+		if cause.IsMoveReason() {
+			cause = wire.Event_REQUESTED
+		}
 		m.deleteWorker(w, cause)
 	}
 }

@@ -12,11 +12,16 @@ import (
 
 // A key of kindGroup continues with the group's path, 0 and one of these tags.
 const (
-	tagGroup  = 0
-	tagCordon = 'c' // worker name: empty
-	tagGrant  = 'g' // shard index: the grantStatus
-	tagPin    = 'p' // shard index: the worker name
-	tagWorker = 'w' // session ID
+	tagGroup          = 0
+	tagCordon         = 'c' // a key of group.cordons: empty
+	tagShardFailure   = 'f' // shard index: the shardFailure
+	tagGrant          = 'g' // shard index: the grantStatus
+	tagPreparation    = 'n' // shard index: the preparation
+	tagPin            = 'p' // shard index: the worker name
+	tagShardSettings  = 's' // shard index: the shardSettings
+	tagPrepareTimeout = 't' // nothing: PrepareTimeout, unless it is the default
+	tagWorker         = 'w' // session ID
+	tagCrash          = 'x' // slot: the crashRecord. The path is empty, because all groups share the crash table
 )
 
 // buildGroupKey and the two functions after it overwrite and return m.key.
@@ -70,6 +75,15 @@ func (m *Machine) writeWorker(w *worker) {
 	m.value = appendNumbers(m.value[:0], uint64(w.weight), encodeBool(w.isPrivileged), encodeBool(w.isLeaving),
 		uint64(w.joinedAt), uint64(w.joinedAtUnixUs), uint64(w.failingUntil), uint64(w.failureBackoff), w.failureCount)
 	m.value = appendBytes(appendBytes(appendBytes(m.value, w.name), w.value), w.lastFailure)
+	if m.hasFormat4() {
+		m.value = appendNumbers(appendBytes(m.value, w.host), encodeBool(w.prepares), uint64(len(w.labels)))
+		for _, label := range w.labels {
+			m.value = appendBytes(m.value, label)
+		}
+		for _, index := range w.failedShards {
+			m.value = appendNumbers(m.value, uint64(index))
+		}
+	}
 	m.writes.set(m.buildGroupNumberKey(w.group, tagWorker, w.sessionID), m.value)
 	m.groups.markChanged(w.group)
 }
@@ -79,36 +93,90 @@ func (w *worker) decode(record *decoder) {
 	w.joinedAt, w.joinedAtUnixUs = time.Duration(record.readNumber()), int64(record.readNumber())
 	w.failingUntil, w.failureBackoff, w.failureCount = time.Duration(record.readNumber()), time.Duration(record.readNumber()), record.readNumber()
 	w.name, w.value, w.lastFailure = string(record.readBytes()), string(record.readBytes()), string(record.readBytes())
-}
-
-// setGrantStatus encodes the previous record again, which is far cheaper than its lookup.
-func (m *Machine) setGrantStatus(g *group, index uint32, status grantStatus) {
-	previous, isStored := g.grants[index]
-	if previous == status {
+	if len(record.data) == 0 {
 		return
 	}
-	key, previousHash := m.buildGroupNumberKey(g, tagGrant, uint64(index)), absentRecord
-	if isStored {
-		previousHash = hashRecord(key, m.encodeGrantStatus(previous))
+	w.host, w.prepares = string(record.readBytes()), record.readNumber() != 0
+	for range min(record.readNumber(), wire.MaxLabelsPerWorker) {
+		w.labels = append(w.labels, string(record.readBytes()))
 	}
-	if status == (grantStatus{}) {
-		delete(g.grants, index)
-		m.writes.remove(key, previousHash)
-	} else {
-		g.grants[index] = status
-		m.writes.replace(key, m.encodeGrantStatus(status), previousHash)
+	for len(record.data) > 0 {
+		w.failedShards = append(w.failedShards, uint32(record.readNumber()))
 	}
-	m.groups.markShardChanged(g, index)
 }
 
-func (m *Machine) encodeGrantStatus(status grantStatus) []byte {
-	m.value = appendNumbers(m.value[:0], encodeBool(status.IsRevoked), encodeBool(status.IsFailed), uint64(status.RevokedAt))
-	return m.value
+// indexedRecord is the value of a map by shard index or by slot. The zero value is not stored.
+type indexedRecord interface {
+	comparable
+	appendEncoded(buffer []byte) []byte
+}
+
+// storeIndexedRecord sets records[index] and its record at key, and returns by how much len(records) has changed. It
+// encodes the previous record again, which is far cheaper than its lookup.
+func storeIndexedRecord[Record indexedRecord](m *Machine, records map[uint32]Record, index uint32, key []byte, record Record) int {
+	var zero Record
+	previous, previousHash, previousCount := records[index], absentRecord, len(records)
+	if previous == record {
+		return 0
+	}
+	if previous != zero {
+		m.value = previous.appendEncoded(m.value[:0])
+		previousHash = hashRecord(key, m.value)
+	}
+	if record == zero {
+		delete(records, index)
+		m.writes.remove(key, previousHash)
+	} else {
+		records[index] = record
+		m.value = record.appendEncoded(m.value[:0])
+		m.writes.replace(key, m.value, previousHash)
+	}
+	return len(records) - previousCount
+}
+
+// storeShardRecord is storeIndexedRecord for the map of g whose records have tag.
+func storeShardRecord[Record indexedRecord](m *Machine, g *group, tag byte, records map[uint32]Record, index uint32, record Record) int {
+	if records[index] != record && index < g.getIndexLimit() {
+		m.groups.markShardChanged(g, index)
+	}
+	return storeIndexedRecord(m, records, index, m.buildGroupNumberKey(g, tag, uint64(index)), record)
+}
+
+func (m *Machine) setGrantStatus(g *group, index uint32, status grantStatus) {
+	storeShardRecord(m, g, tagGrant, g.grants, index, status)
+}
+
+func (s grantStatus) appendEncoded(buffer []byte) []byte {
+	buffer = appendNumbers(buffer, encodeBool(s.IsRevoked), encodeBool(s.IsFailed), uint64(s.RevokedAt))
+	if s.RevocationReason == wire.Event_REQUESTED && s.FailedUntil == 0 {
+		return buffer // This is the record of format 3.
+	}
+	return appendNumbers(buffer, uint64(s.RevocationReason), uint64(s.FailedUntil))
+}
+
+func decodeGrantStatus(record *decoder) (s grantStatus) {
+	s.IsRevoked, s.IsFailed, s.RevokedAt = record.readNumber() != 0, record.readNumber() != 0, time.Duration(record.readNumber())
+	if len(record.data) > 0 {
+		s.RevocationReason, s.FailedUntil = wire.Event_Cause(record.readNumber()), time.Duration(record.readNumber())
+	}
+	return s
+}
+
+// writePrepareTimeout precedes the change of g.PrepareTimeout to timeout.
+func (m *Machine) writePrepareTimeout(g *group, timeout time.Duration) {
+	switch timeout {
+	case g.PrepareTimeout:
+	case defaultPrepareTimeout:
+		m.writes.delete(m.buildGroupKey(g, tagPrepareTimeout))
+	default:
+		m.value = appendNumbers(m.value[:0], uint64(timeout))
+		m.writes.set(m.buildGroupKey(g, tagPrepareTimeout), m.value)
+	}
 }
 
 // loadGroups requires the sessions and the linked claims.
 func (l *loader) loadGroups() error {
-	l.groups = groupTable{byPath: map[string]*group{}, workersBySession: map[uint64][]*worker{}}
+	l.groups = groupTable{byPath: map[string]*group{}, workersBySession: map[uint64][]*worker{}, crashes: map[uint32]crashRecord{}}
 	err := l.scanKind(kindGroup, func(key, value []byte, _ recordHash) error { return l.loadGroupRecord(key, value) })
 	if err != nil || len(l.groups.sorted) == 0 {
 		return err
@@ -130,6 +198,10 @@ func (l *loader) loadGroups() error {
 func (l *loader) loadGroupRecord(key, value []byte) error {
 	path, suffix, _ := bytes.Cut(key[1:], []byte{0})
 	g, record := l.groups.byPath[string(path)], decoder{data: value}
+	if len(path) == 0 && len(suffix) > 0 && suffix[0] == tagCrash {
+		l.groups.crashes[uint32(parseKeyNumber(suffix, 0))] = decodeCrashRecord(&record)
+		return record.getError("crash record")
+	}
 	if len(suffix) == 0 || (g == nil) != (suffix[0] == tagGroup) {
 		return fmt.Errorf("%w: unexpected key %.100q", kv.ErrCorrupt, key)
 	}
@@ -147,7 +219,17 @@ func (l *loader) loadGroupRecord(key, value []byte) error {
 		g.cordons[string(suffix[1:])] = true
 		l.groups.cordonAndPinCount++
 	case tagGrant:
-		g.grants[uint32(number)] = grantStatus{record.readNumber() != 0, record.readNumber() != 0, time.Duration(record.readNumber())}
+		g.grants[uint32(number)] = decodeGrantStatus(&record)
+	case tagPreparation:
+		g.preparations[uint32(number)] = decodePreparation(&record)
+	case tagShardSettings:
+		g.shardSettings[uint32(number)] = decodeShardSettings(&record)
+		l.groups.shardSettingsCount++
+	case tagShardFailure:
+		g.shardFailures[uint32(number)] = decodeShardFailure(&record)
+		l.groups.shardFailureCount++
+	case tagPrepareTimeout:
+		g.PrepareTimeout = time.Duration(record.readNumber())
 	case tagPin:
 		g.pins[uint32(number)] = string(value)
 		l.groups.cordonAndPinCount++

@@ -12,7 +12,7 @@ import (
 
 // A shard group stores no assignment. The owner of a shard is the holder of its lock, and its next owner is a
 // waiter that AssignShards has queued for a worker. A release, the end of a session, a restore and the quota of
-// claims therefore treat shards like all other locks, and a worker can queue behind a session that is not one.
+// claims therefore treat shards like all other locks.
 //
 // Only AssignShards gives a worker a claim on a lock of its group, and at most one worker waits for a lock.
 
@@ -35,10 +35,15 @@ type groupTable struct {
 	sorted           []*group
 	workersBySession map[uint64][]*worker
 	// These counts are sums over all groups.
-	shardCount, cordonAndPinCount uint64
-	workerCount                   atomic.Int64
+	shardCount, cordonAndPinCount         uint64
+	shardSettingsCount, shardFailureCount uint64
+	workerCount                           atomic.Int64
 	// unscanned holds the groups whose scannedCount may be below their shard count.
 	unscanned []*group
+	// crashes holds the slots of the crash table that are in use.
+	crashes map[uint32]crashRecord
+	// grantReason is the reason of the assignment that is adding a claim, and otherwise wire.Event_REQUESTED.
+	grantReason wire.Event_Cause
 	// version counts the changes since Open. It is not replicated.
 	version uint64
 }
@@ -51,6 +56,8 @@ type GroupSettings struct {
 	GroupSize
 	MaxConcurrentMoves                         uint32
 	StartDelay, RebalanceDelay, ReleaseTimeout time.Duration
+	// PrepareTimeout has a record of its own.
+	PrepareTimeout time.Duration
 }
 
 // GroupTimes holds instants on the lease clock.
@@ -73,9 +80,13 @@ type group struct {
 
 	// workers is in order of session ID.
 	workers []*worker
-	cordons map[string]bool
-	pins    map[uint32]string
-	grants  map[uint32]grantStatus
+	// cordons holds worker names, and labels after labelCordonPrefix.
+	cordons       map[string]bool
+	pins          map[uint32]string
+	grants        map[uint32]grantStatus
+	preparations  map[uint32]preparation
+	shardSettings map[uint32]shardSettings
+	shardFailures map[uint32]shardFailure
 
 	// successors holds the worker that waits for a shard. It is derived from the claims.
 	successors map[uint32]*worker
@@ -99,6 +110,9 @@ type shardBlock struct {
 type grantStatus struct {
 	IsRevoked, IsFailed bool
 	RevokedAt           time.Duration
+	// The remaining fields are zero in format 3. FailedUntil is when the last report of a failure becomes outdated.
+	RevocationReason wire.Event_Cause
+	FailedUntil      time.Duration
 }
 
 type worker struct {
@@ -117,14 +131,24 @@ type worker struct {
 	failingUntil, failureBackoff time.Duration
 	failureCount                 uint64
 	lastFailure                  string
+	// The rest of the record is absent in format 3.
+	host     string
+	labels   []string
+	prepares bool
+	// failedShards holds the shards for whose failures the worker is failing.
+	failedShards []uint32
 
+	// crashKeys is derived from name and host.
+	crashKeys crashKeys
 	// Derived from the claims.
 	claimCount, heldCount uint32
 }
 
 func newGroup(path string) *group {
 	return &group{
-		path: path, cordons: map[string]bool{}, pins: map[uint32]string{}, grants: map[uint32]grantStatus{}, successors: map[uint32]*worker{},
+		path: path, cordons: map[string]bool{}, pins: map[uint32]string{}, grants: map[uint32]grantStatus{},
+		preparations: map[uint32]preparation{}, shardSettings: map[uint32]shardSettings{}, shardFailures: map[uint32]shardFailure{},
+		successors: map[uint32]*worker{}, GroupSettings: GroupSettings{PrepareTimeout: defaultPrepareTimeout},
 	}
 }
 
@@ -144,6 +168,7 @@ func (t *groupTable) removeGroup(g *group) {
 }
 
 func (t *groupTable) insertWorker(w *worker) {
+	w.crashKeys = newCrashKeys(w)
 	index, _ := w.group.searchWorker(w.sessionID)
 	w.group.workers = slices.Insert(w.group.workers, index, w)
 	memberships := append(t.workersBySession[w.sessionID], w) //nolint:gocritic // It is stored after the sort.
@@ -243,11 +268,18 @@ func (m *Machine) newCordonCheck(g *group, acl *aclTable) func(*worker) bool {
 			principal = &s.principal
 			isPermitted = acl.isPermitted(&wire.Caller{Principal: string(m.sessions.text.get(s.principal))}, g.path, wire.PermissionLock)
 		}
-		return g.cordons[w.name] || !w.isPrivileged && !isPermitted
+		return g.hasCordonOf(w) || !w.isPrivileged && !isPermitted
 	}
 }
 
 // getShardLimit returns how many claims a worker of g may have, apart from pinned shards.
 func (m *Machine) getShardLimit(g *group) uint32 {
 	return min(cmp.Or(g.MaxShardsPerWorker, m.bounds.maxClaimsPerSession), m.bounds.maxClaimsPerSession)
+}
+
+// isUnresponsive is true once half of the lease of w has passed, because clients renew after a third. The worker has
+// probably crashed.
+func (m *Machine) isUnresponsive(w *worker) bool {
+	s := m.sessions.get(w.session)
+	return s.isRevoked || s.deadline-m.header.LeaseClock < s.getLease()/2
 }

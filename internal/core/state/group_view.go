@@ -28,6 +28,8 @@ type GroupView struct {
 	ShardLimit int
 	// FreeClaimCount is the rest of max_lock_claims, or 0 while the disks have no space for a claim.
 	FreeClaimCount int
+	// HasFormat4 says that assignments may have an action and a reason.
+	HasFormat4 bool
 	// Workers is in order of session ID, and thus of the creation of their sessions.
 	Workers []WorkerView
 	Pins    map[uint32]string
@@ -39,22 +41,32 @@ type GroupView struct {
 type WorkerView struct {
 	SessionID uint64
 	Name      string
-	Weight    int
+	// NameHash is a hash of Name that differs between groups.
+	NameHash uint64
+	Weight   int
 	// ClaimCount counts the shards that the worker holds or waits for. Its session can have FreeClaimCount more.
 	ClaimCount, FreeClaimCount int
 	JoinedAt                   time.Duration
-	// LeaseRemaining is not positive if the session has ended or cannot be renewed.
-	Lease, LeaseRemaining            time.Duration
-	IsLeaving, IsCordoned, IsFailing bool
+	// IsUnresponsive says that half of the lease has passed, and IsEnding that the session cannot be renewed.
+	IsUnresponsive, IsEnding bool
+	IsLeaving, IsCordoned    bool
+	// IsFailing follows the worker's own failures, and IsInCrashBackoff the expiries of its name and host.
+	IsFailing, IsInCrashBackoff bool
+	// Prepares says that the worker answers SHARD_PREPARE.
+	Prepares bool
 }
 
-// ShardView is the state of one shard. It is zero if the shard's lock has no claim.
+// ShardView is the state of one shard.
 type ShardView struct {
 	// Owner and Successor are the session IDs of the workers that hold and wait for the lock, or 0.
 	Owner, Successor uint64
 	// Sequencer is that of the holder, also if that is not a worker.
 	Sequencer uint64
 	grantStatus
+	shardSettings
+	// Preparation and Failure are zero if the shard has none.
+	Preparation preparation
+	Failure     shardFailure
 	// HasExternalClaim says that a session which is not a worker holds or waits for the lock.
 	HasExternalClaim bool
 }
@@ -120,7 +132,10 @@ func (m *Machine) stepGroupView(view *GroupView, setShard func(uint32, ShardView
 
 func (m *Machine) getShardView(g *group, index uint32, block shardBlock) ShardView {
 	bit := uint64(1) << (index % shardsPerBlock)
-	shard := ShardView{grantStatus: g.grants[index], HasExternalClaim: block.external&bit != 0}
+	shard := ShardView{
+		grantStatus: g.grants[index], shardSettings: g.shardSettings[index], Preparation: g.preparations[index],
+		Failure: g.shardFailures[index], HasExternalClaim: block.external&bit != 0,
+	}
 	if successor := g.successors[index]; successor != nil {
 		shard.Successor = successor.sessionID
 	}
@@ -141,17 +156,15 @@ func (m *Machine) fillGroupView(g *group, view *GroupView) {
 	if m.diskPressure >= wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES {
 		view.FreeClaimCount = 0
 	}
-	view.Workers = view.Workers[:0]
+	view.HasFormat4, view.Workers = m.hasFormat4(), view.Workers[:0]
 	for _, w := range g.workers {
 		s := m.sessions.get(w.session)
-		remaining := s.deadline - h.LeaseClock
-		if s.isRevoked {
-			remaining = 0
-		}
 		view.Workers = append(view.Workers, WorkerView{
-			SessionID: w.sessionID, Name: w.name, Weight: int(w.weight), JoinedAt: w.joinedAt, Lease: s.getLease(), LeaseRemaining: remaining,
+			SessionID: w.sessionID, Name: w.name, NameHash: w.crashKeys[0], Weight: int(w.weight), JoinedAt: w.joinedAt,
 			ClaimCount: int(w.claimCount), FreeClaimCount: m.getFreeClaimCount(s),
-			IsLeaving: w.isLeaving, IsCordoned: isCordoned(w), IsFailing: h.LeaseClock < w.failingUntil,
+			IsLeaving: w.isLeaving, IsCordoned: isCordoned(w), Prepares: w.prepares,
+			IsUnresponsive: m.isUnresponsive(w), IsEnding: s.isRevoked || s.deadline <= h.LeaseClock,
+			IsFailing: h.LeaseClock < w.failingUntil, IsInCrashBackoff: m.isInCrashBackoff(w),
 		})
 	}
 }

@@ -2,21 +2,15 @@ package state
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
-const (
-	// startPeriodCount is the length of a group's start, in units of its StartDelay.
-	startPeriodCount  = 5
-	minFailureBackoff = time.Minute
-	maxFailureBackoff = time.Hour
-)
+// startPeriodCount is the length of a group's start, in units of its StartDelay.
+const startPeriodCount = 5
 
 func (m *Machine) joinGroup(request *wire.JoinGroup, caller *wire.Caller) *wire.Error {
 	sessionReference, owner, err := m.authenticateSession(request.SessionId, caller, m.secret)
@@ -27,6 +21,13 @@ func (m *Machine) joinGroup(request *wire.JoinGroup, caller *wire.Caller) *wire.
 		sessionID: owner.id, session: sessionReference, value: string(request.Value), weight: cmp.Or(request.Weight, 1),
 		name:         cmp.Or(strings.Clone(request.Name), string(m.sessions.text.get(owner.name)), strconv.FormatUint(owner.id, 10)),
 		isPrivileged: caller == nil || caller.Operator, joinedAt: m.header.LeaseClock, joinedAtUnixUs: m.timeUnixUs,
+	}
+	if m.hasFormat4() {
+		w.host = cmp.Or(strings.Clone(request.Host), parseHost(w.name), parseHost(string(m.sessions.text.get(owner.name))))
+		w.prepares = request.Prepares
+		for _, label := range slices.Sorted(slices.Values(request.Labels)) {
+			w.labels = append(w.labels, strings.Clone(label))
+		}
 	}
 	if g := m.groups.byPath[request.Path]; g != nil {
 		if err := g.checkSize(request.Settings); err != nil {
@@ -66,8 +67,9 @@ func (g *group) checkSize(requested *wire.GroupSettings) *wire.Error {
 }
 
 func (m *Machine) repeatJoin(existing, requested *worker) *wire.Error {
-	if existing.isLeaving || existing.name != requested.name || existing.value != requested.value {
-		return wire.NewError(wire.Code_FAILED_PRECONDITION, "session %d is leaving shard group %q, or has joined it with another name or value",
+	if existing.isLeaving || existing.name != requested.name || existing.value != requested.value ||
+		!slices.Equal(existing.labels, requested.labels) {
+		return wire.NewError(wire.Code_FAILED_PRECONDITION, "session %d is leaving shard group %q, or has joined it with another name, value or label",
 			existing.sessionID, existing.group.path)
 	}
 	if existing.weight != requested.weight {
@@ -157,6 +159,9 @@ func (m *Machine) leaveGroup(request *wire.LeaveGroup, caller *wire.Caller) *wir
 func (m *Machine) deleteSessionWorkers(s *session) {
 	for len(m.groups.workersBySession[s.id]) > 0 {
 		w := m.groups.workersBySession[s.id][0]
+		if s.getEndCause() == wire.Event_SESSION_EXPIRED && m.hasFormat4() {
+			m.recordCrash(w)
+		}
 		m.deleteWorker(w, s.getEndCause())
 		m.work.addChange(len(w.group.path))
 	}
@@ -191,31 +196,5 @@ func (m *Machine) releaseShards(request *wire.ReleaseShards, caller *wire.Caller
 			m.removeClaim(holder, wire.Event_REQUESTED)
 		}
 	}
-	return nil
-}
-
-func (m *Machine) reportShardFailure(request *wire.ReportShardFailure, caller *wire.Caller) *wire.Error {
-	w, err := m.authenticateWorker(request.Path, request.SessionId, caller)
-	if err != nil {
-		return err
-	}
-	if _, err := m.findWorkerGrant(w, request.Index, request.Sequencer); err != nil {
-		return err
-	}
-	now := m.header.LeaseClock
-	if now >= w.failingUntil+w.failureBackoff {
-		w.failureBackoff = minFailureBackoff
-	} else if now >= w.failingUntil {
-		w.failureBackoff = min(2*w.failureBackoff, maxFailureBackoff)
-	}
-	w.failingUntil, w.lastFailure = now+w.failureBackoff, fmt.Sprintf("shard %d: %s", request.Index, request.Message)
-	w.failureCount++
-	m.writeWorker(w)
-
-	g, status := w.group, w.group.grants[request.Index]
-	status.IsFailed = true
-	m.setGrantStatus(g, request.Index, status)
-	g.failureCount++
-	m.writeGroup(g)
 	return nil
 }

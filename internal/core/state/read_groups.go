@@ -1,10 +1,8 @@
 package state
 
 import (
-	"bytes"
 	"cmp"
 	"maps"
-	"math/bits"
 	"slices"
 	"strconv"
 	"strings"
@@ -55,21 +53,19 @@ func (m *Machine) listGroups(request *wire.ListGroups, caller *wire.Caller) *wir
 func (m *Machine) describeGroup(g *group) *wire.GroupInfo {
 	now := m.header.LeaseClock
 	info := &wire.GroupInfo{
-		Path: g.path, Settings: g.describe(), WorkerCount: uint32(len(g.workers)), UnownedCount: g.ShardCount,
-		MoveCount: g.moveCount, FailureCount: g.failureCount,
+		Path: g.path, Settings: g.describe(), WorkerCount: uint32(len(g.workers)), MoveCount: g.moveCount, FailureCount: g.failureCount,
 	}
-	for start := uint32(0); start < g.ShardCount; start += shardsPerBlock {
-		block, mask := g.blocks[start/shardsPerBlock], uint64(1)<<(g.ShardCount-start)-1
-		info.UnownedCount -= uint32(bits.OnesCount64(block.held & mask))
-		info.ExternalCount += uint32(bits.OnesCount64(block.external & mask))
-	}
+	m.countShardStates(g, info)
 	info.Starting = len(g.workers) > 0 && now < g.StartEndsAt && info.UnownedCount > 0
 	for _, status := range g.grants {
 		info.MovingCount += uint32(encodeBool(status.IsRevoked))
 		info.StuckCount += uint32(encodeBool(status.IsStuck(now, g.ReleaseTimeout)))
 	}
+	for index := range g.preparations {
+		info.PreparingCount += uint32(encodeBool(!g.grants[index].IsRevoked))
+	}
 	for _, w := range g.workers {
-		info.FailingWorkerCount += uint32(encodeBool(now < w.failingUntil))
+		info.FailingWorkerCount += uint32(encodeBool(now < w.failingUntil || m.isInCrashBackoff(w)))
 	}
 	return info
 }
@@ -97,7 +93,13 @@ func (m *Machine) getGroup(request *wire.GetGroup, response *wire.Response) *wir
 	}
 	detail.Workers = m.describeWorkers(g, workers)
 	if request.PageToken == "" {
-		detail.CordonedNames = slices.Sorted(maps.Keys(g.cordons))
+		for _, cordon := range slices.Sorted(maps.Keys(g.cordons)) {
+			if label, isLabel := strings.CutPrefix(cordon, labelCordonPrefix); isLabel {
+				detail.CordonedLabels = append(detail.CordonedLabels, label)
+			} else {
+				detail.CordonedNames = append(detail.CordonedNames, cordon)
+			}
+		}
 		for _, index := range slices.Sorted(maps.Keys(g.pins)) {
 			detail.Pins = append(detail.Pins, &wire.ShardPin{Index: index, WorkerName: g.pins[index]})
 		}
@@ -107,84 +109,37 @@ func (m *Machine) getGroup(request *wire.GetGroup, response *wire.Response) *wir
 }
 
 func (m *Machine) describeWorkers(g *group, workers []*worker) []*wire.WorkerInfo {
-	now, isCordoned := m.header.LeaseClock, m.newCordonCheck(g, m.acl.Load())
-	infos, infoByWorker := make([]*wire.WorkerInfo, len(workers)), make(map[*worker]*wire.WorkerInfo, len(workers))
+	infos, isCordoned := make([]*wire.WorkerInfo, len(workers)), m.newCordonCheck(g, m.acl.Load())
 	for index, w := range workers {
-		infos[index] = &wire.WorkerInfo{
-			SessionId: w.sessionID, Name: w.name, Weight: w.weight, Value: []byte(w.value), ShardCount: w.heldCount,
-			Cordoned: isCordoned(w), Leaving: w.isLeaving, Failing: now < w.failingUntil,
-			FailureCount: w.failureCount, LastFailure: w.lastFailure, JoinedAtUnixUs: w.joinedAtUnixUs,
+		info := &wire.WorkerInfo{
+			SessionId: w.sessionID, Name: w.name, Host: w.host, Labels: slices.Clone(w.labels), Weight: w.weight, Value: []byte(w.value),
+			ShardCount: w.heldCount, Cost: uint64(w.heldCount), JoinedAtUnixUs: w.joinedAtUnixUs,
+			Cordoned: isCordoned(w), Leaving: w.isLeaving, Unresponsive: m.isUnresponsive(w),
+			Failing: m.header.LeaseClock < w.failingUntil, FailureCount: w.failureCount, LastFailure: w.lastFailure,
 		}
-		infoByWorker[w] = infos[index]
-	}
-	for index, status := range g.grants {
-		if owner, _ := m.findShardOwner(g, index); infoByWorker[owner] != nil {
-			infoByWorker[owner].MovingCount += uint32(encodeBool(status.IsRevoked))
-			infoByWorker[owner].StuckCount += uint32(encodeBool(status.IsStuck(now, g.ReleaseTimeout)))
+		if !info.Failing && m.isInCrashBackoff(w) {
+			info.Failing, info.LastFailure = true, "the session of an earlier worker with this name or host has expired"
 		}
+		if len(g.grants)+len(g.preparations)+len(g.shardSettings) > 0 {
+			m.countWorkerClaims(w, info)
+		}
+		infos[index] = info
 	}
 	return infos
 }
 
-func (m *Machine) listShards(request *wire.ListShards, response *wire.Response) *wire.Error {
-	g, firstIndex, err := m.findGroupPage(request.Path, request.PageToken)
-	if err != nil {
-		return err
-	}
-	page, pageSize := &wire.ShardList{ShardCount: g.ShardCount}, getPageSize(request.PageSize)
-	for index, lookupCount := uint32(min(firstIndex, wire.MaxShardCount)), 0; index < g.getIndexLimit(); index++ {
-		isUnscanned := g.scannedCount <= index && index < g.ShardCount
-		if g.blocks[index/shardsPerBlock].held&(1<<(index%shardsPerBlock)) == 0 && !isUnscanned {
+func (m *Machine) countWorkerClaims(w *worker, info *wire.WorkerInfo) {
+	g := w.group
+	for index, c := range m.iterateWorkerClaims(w) {
+		status := g.grants[index]
+		if c.sequencer == 0 {
+			info.PreparingCount += uint32(encodeBool(g.preparations[index].Revision != 0 && !status.IsRevoked))
 			continue
 		}
-		if lookupCount++; lookupCount > pageSize {
-			page.NextPageToken = strconv.FormatUint(uint64(index), 10)
-			break
-		}
-		if owner := m.describeShardOwner(g, index); owner != nil {
-			page.Owners = append(page.Owners, owner)
-		}
+		info.Cost += uint64(g.shardSettings[index].ExtraCost)
+		info.MovingCount += uint32(encodeBool(status.IsRevoked))
+		info.StuckCount += uint32(encodeBool(status.IsStuck(m.header.LeaseClock, g.ReleaseTimeout)))
 	}
-	response.Result = &wire.Response_Shards{Shards: page}
-	return nil
-}
-
-// describeShardOwner returns nil without a holder, and from ShardCount on unless the holder is a worker.
-func (m *Machine) describeShardOwner(g *group, index uint32) *wire.ShardOwner {
-	holder := m.findShardHolder(g, index)
-	if holder == nil {
-		return nil
-	}
-	w, status := m.findClaimant(g, holder), g.grants[index]
-	if w == nil && index >= g.ShardCount {
-		return nil
-	}
-	return &wire.ShardOwner{
-		Index: index, SessionId: m.sessions.get(holder.session).id, WorkerName: m.getClaimantName(w, holder),
-		Value: bytes.Clone(m.locks.text.get(holder.value)), Sequencer: holder.sequencer,
-		Revoked: status.IsRevoked, Stuck: status.IsStuck(m.header.LeaseClock, g.ReleaseTimeout),
-	}
-}
-
-func (m *Machine) getWorkerShards(request *wire.GetWorkerShards, response *wire.Response) *wire.Error {
-	_, owner, err := m.findOwnedSession(request.SessionId, nil)
-	if err != nil {
-		return err
-	}
-	w, err := m.findGroupWorker(request.Path, request.SessionId)
-	if err != nil {
-		return err
-	}
-	result := &wire.WorkerShards{ShardCount: w.group.ShardCount, Leaving: w.isLeaving}
-	for owned := owner.claims.first; owned != none; owned = m.locks.getSessionLinks(owned).next {
-		c := m.locks.claims.get(owned)
-		if g, index := m.groups.findShard(m.locks.getPath(c.lock)); g == w.group && c.sequencer != 0 {
-			result.Grants = append(result.Grants, &wire.ShardGrant{Index: index, Sequencer: c.sequencer, Revoked: g.grants[index].IsRevoked})
-		}
-	}
-	slices.SortFunc(result.Grants, func(a, b *wire.ShardGrant) int { return cmp.Compare(a.Index, b.Index) })
-	response.Result = &wire.Response_WorkerShards{WorkerShards: result}
-	return nil
 }
 
 // addGroupConditions names no group, because every client may read the status.
@@ -202,7 +157,11 @@ func (m *Machine) addGroupConditions(status *wire.ReplicaStatus) {
 			"shard_moves_stuck", "revoked shards that were not released in time", "cordon the worker, and restart it or revoke its session",
 			(*wire.GroupInfo).GetStuckCount,
 		},
-		{"shard_handlers_failing", "workers whose handlers fail", "repair or cordon them", (*wire.GroupInfo).GetFailingWorkerCount},
+		{
+			"shards_unserved", "shards that fail, or whose owner has stopped renewing", "'lockcell shards owners GROUP --unserved'",
+			func(info *wire.GroupInfo) uint32 { return info.UnservedCount - info.UnownedCount },
+		},
+		{"shard_handlers_failing", "workers that fail or crash", "repair or cordon them", (*wire.GroupInfo).GetFailingWorkerCount},
 	} {
 		var total uint32
 		for _, info := range groups {

@@ -49,7 +49,7 @@ func describeJSONType(goType reflect.Type) string {
 		return "a string"
 	case reflect.Slice:
 		return "an array"
-	case reflect.Struct:
+	case reflect.Struct, reflect.Map:
 		return "an object"
 	default:
 		return "an unsigned 32-bit integer"

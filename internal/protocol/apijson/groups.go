@@ -1,6 +1,10 @@
 package apijson
 
-import "github.com/rookline/lockcell/internal/protocol/wire"
+import (
+	"strings"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
 
 // GroupSettings has every field in a result. In a request, an absent field keeps its value or default.
 type GroupSettings struct {
@@ -10,6 +14,7 @@ type GroupSettings struct {
 	StartDelayMs       *uint32 `json:"start_delay_ms"`
 	RebalanceDelayMs   *uint32 `json:"rebalance_delay_ms"`
 	ReleaseTimeoutMs   *uint32 `json:"release_timeout_ms"`
+	PrepareTimeoutMs   *uint32 `json:"prepare_timeout_ms"`
 }
 
 // BuildMessage returns nil if no field is set.
@@ -20,6 +25,7 @@ func (s GroupSettings) BuildMessage() *wire.GroupSettings {
 	return &wire.GroupSettings{
 		ShardCount: s.ShardCount, MaxShardsPerWorker: s.MaxShardsPerWorker, MaxConcurrentMoves: s.MaxConcurrentMoves,
 		StartDelayMs: s.StartDelayMs, RebalanceDelayMs: s.RebalanceDelayMs, ReleaseTimeoutMs: s.ReleaseTimeoutMs,
+		PrepareTimeoutMs: s.PrepareTimeoutMs,
 	}
 }
 
@@ -28,7 +34,11 @@ type GroupSummary struct {
 	Path string `json:"path"`
 	GroupSettings
 	WorkerCount        uint32 `json:"worker_count"`
+	UnservedCount      uint32 `json:"unserved_count"`
 	UnownedCount       uint32 `json:"unowned_count"`
+	FailingShardCount  uint32 `json:"failing_shard_count"`
+	DisabledCount      uint32 `json:"disabled_count"`
+	PreparingCount     uint32 `json:"preparing_count"`
 	MovingCount        uint32 `json:"moving_count"`
 	StuckCount         uint32 `json:"stuck_count"`
 	FailingWorkerCount uint32 `json:"failing_worker_count"`
@@ -49,9 +59,14 @@ func newGroupSummary(info *wire.GroupInfo) GroupSummary {
 			StartDelayMs:       new(settings.GetStartDelayMs()),
 			RebalanceDelayMs:   new(settings.GetRebalanceDelayMs()),
 			ReleaseTimeoutMs:   new(settings.GetReleaseTimeoutMs()),
+			PrepareTimeoutMs:   new(settings.GetPrepareTimeoutMs()),
 		},
 		WorkerCount:        info.GetWorkerCount(),
+		UnservedCount:      info.GetUnservedCount(),
 		UnownedCount:       info.GetUnownedCount(),
+		FailingShardCount:  info.GetFailingShardCount(),
+		DisabledCount:      info.GetDisabledCount(),
+		PreparingCount:     info.GetPreparingCount(),
 		MovingCount:        info.GetMovingCount(),
 		StuckCount:         info.GetStuckCount(),
 		FailingWorkerCount: info.GetFailingWorkerCount(),
@@ -76,36 +91,46 @@ func NewGroupList(response *wire.Response) GroupList {
 
 // Worker is a member of a group.
 type Worker struct {
-	Name      string `json:"name"`
-	SessionID Uint64 `json:"session_id"`
-	Weight    uint32 `json:"weight"`
+	Name      string            `json:"name"`
+	SessionID Uint64            `json:"session_id"`
+	Host      string            `json:"host"`
+	Labels    map[string]string `json:"labels"`
+	Weight    uint32            `json:"weight"`
 	LockValue
-	ShardCount   uint32 `json:"shard_count"`
-	MovingCount  uint32 `json:"moving_count"`
-	StuckCount   uint32 `json:"stuck_count"`
-	Cordoned     bool   `json:"cordoned"`
-	Leaving      bool   `json:"leaving"`
-	Failing      bool   `json:"failing"`
-	FailureCount uint64 `json:"failure_count"`
-	LastFailure  string `json:"last_failure"`
-	JoinedAt     string `json:"joined_at"`
+	ShardCount     uint32 `json:"shard_count"`
+	Cost           uint64 `json:"cost"`
+	PreparingCount uint32 `json:"preparing_count"`
+	MovingCount    uint32 `json:"moving_count"`
+	StuckCount     uint32 `json:"stuck_count"`
+	Cordoned       bool   `json:"cordoned"`
+	Leaving        bool   `json:"leaving"`
+	Unresponsive   bool   `json:"unresponsive"`
+	Failing        bool   `json:"failing"`
+	FailureCount   uint64 `json:"failure_count"`
+	LastFailure    string `json:"last_failure"`
+	JoinedAt       string `json:"joined_at"`
 }
 
 func newWorker(worker *wire.WorkerInfo) Worker {
 	return Worker{
-		Name:         worker.GetName(),
-		SessionID:    Uint64(worker.GetSessionId()),
-		Weight:       worker.GetWeight(),
-		LockValue:    newLockValue(worker.GetValue()),
-		ShardCount:   worker.GetShardCount(),
-		MovingCount:  worker.GetMovingCount(),
-		StuckCount:   worker.GetStuckCount(),
-		Cordoned:     worker.GetCordoned(),
-		Leaving:      worker.GetLeaving(),
-		Failing:      worker.GetFailing(),
-		FailureCount: worker.GetFailureCount(),
-		LastFailure:  worker.GetLastFailure(),
-		JoinedAt:     formatTime(worker.GetJoinedAtUnixUs()),
+		Name:           worker.GetName(),
+		SessionID:      Uint64(worker.GetSessionId()),
+		Host:           worker.GetHost(),
+		Labels:         wire.ParseLabels(worker.GetLabels()),
+		Weight:         worker.GetWeight(),
+		LockValue:      newLockValue(worker.GetValue()),
+		ShardCount:     worker.GetShardCount(),
+		Cost:           worker.GetCost(),
+		PreparingCount: worker.GetPreparingCount(),
+		MovingCount:    worker.GetMovingCount(),
+		StuckCount:     worker.GetStuckCount(),
+		Cordoned:       worker.GetCordoned(),
+		Leaving:        worker.GetLeaving(),
+		Unresponsive:   worker.GetUnresponsive(),
+		Failing:        worker.GetFailing(),
+		FailureCount:   worker.GetFailureCount(),
+		LastFailure:    worker.GetLastFailure(),
+		JoinedAt:       formatTime(worker.GetJoinedAtUnixUs()),
 	}
 }
 
@@ -118,9 +143,10 @@ type ShardPin struct {
 // Group is a group with its workers.
 type Group struct {
 	GroupSummary
-	Workers       []Worker   `json:"workers"`
-	CordonedNames []string   `json:"cordoned_names"`
-	Pins          []ShardPin `json:"pins"`
+	Workers        []Worker   `json:"workers"`
+	CordonedNames  []string   `json:"cordoned_names"`
+	CordonedLabels []string   `json:"cordoned_labels"`
+	Pins           []ShardPin `json:"pins"`
 }
 
 // GroupPage has one page of a group's workers. Only the first has its cordons and pins.
@@ -133,10 +159,11 @@ type GroupPage struct {
 func NewGroupPage(response *wire.Response) GroupPage {
 	detail := response.GetGroup()
 	return GroupPage{NextPageToken: encodePageToken(detail.GetNextPageToken()), Group: Group{
-		GroupSummary:  newGroupSummary(detail.GetInfo()),
-		Workers:       convertAll(detail.GetWorkers(), newWorker),
-		CordonedNames: append([]string{}, detail.GetCordonedNames()...),
-		Pins:          convertAll(detail.GetPins(), func(pin *wire.ShardPin) ShardPin { return ShardPin{pin.GetIndex(), pin.GetWorkerName()} }),
+		GroupSummary:   newGroupSummary(detail.GetInfo()),
+		Workers:        convertAll(detail.GetWorkers(), newWorker),
+		CordonedNames:  append([]string{}, detail.GetCordonedNames()...),
+		CordonedLabels: append([]string{}, detail.GetCordonedLabels()...),
+		Pins:           convertAll(detail.GetPins(), func(pin *wire.ShardPin) ShardPin { return ShardPin{pin.GetIndex(), pin.GetWorkerName()} }),
 	}}
 }
 
@@ -147,16 +174,39 @@ type ShardGrant struct {
 	Revoked   bool   `json:"revoked"`
 }
 
-// ShardOwner is the holder of a shard's lock.
+// ShardOwner is a shard with the holder of its lock. Without one, SessionID and Sequencer are 0.
 type ShardOwner struct {
 	ShardGrant
 	Stuck      bool   `json:"stuck"`
 	SessionID  Uint64 `json:"session_id"`
 	WorkerName string `json:"worker_name"`
 	LockValue
+	State          string `json:"state"`
+	Cost           uint32 `json:"cost"`
+	MoveReason     string `json:"move_reason,omitempty"`
+	NextWorkerName string `json:"next_worker_name,omitempty"`
+	LastFailure    string `json:"last_failure,omitempty"`
 }
 
-// ShardList is one page of the shards that have an owner.
+func newShardOwner(owner *wire.ShardOwner) ShardOwner {
+	converted := ShardOwner{
+		ShardGrant:     ShardGrant{owner.GetIndex(), Uint64(owner.GetSequencer()), owner.GetRevoked()},
+		Stuck:          owner.GetStuck(),
+		SessionID:      Uint64(owner.GetSessionId()),
+		WorkerName:     owner.GetWorkerName(),
+		LockValue:      newLockValue(owner.GetValue()),
+		State:          strings.ToLower(owner.GetState().String()),
+		Cost:           owner.GetCost(),
+		NextWorkerName: owner.GetNextWorkerName(),
+		LastFailure:    owner.GetLastFailure(),
+	}
+	if owner.GetMoveReason().IsMoveReason() {
+		converted.MoveReason = strings.ToLower(owner.GetMoveReason().String())
+	}
+	return converted
+}
+
+// ShardList is one page of shards.
 type ShardList struct {
 	Revision      Uint64       `json:"revision"`
 	ShardCount    uint32       `json:"shard_count"`
@@ -167,21 +217,24 @@ type ShardList struct {
 // NewShardList converts the response to ListShards.
 func NewShardList(response *wire.Response) ShardList {
 	list := response.GetShards()
-	owners := convertAll(list.GetOwners(), func(owner *wire.ShardOwner) ShardOwner {
-		return ShardOwner{
-			ShardGrant: ShardGrant{owner.GetIndex(), Uint64(owner.GetSequencer()), owner.GetRevoked()},
-			Stuck:      owner.GetStuck(), SessionID: Uint64(owner.GetSessionId()), WorkerName: owner.GetWorkerName(), LockValue: newLockValue(owner.GetValue()),
-		}
-	})
+	owners := convertAll(list.GetOwners(), newShardOwner)
 	return ShardList{Uint64(response.GetRevision()), list.GetShardCount(), owners, encodePageToken(list.GetNextPageToken())}
+}
+
+// ShardPreparation is a shard of which a worker is to be the next owner. Revision is that of its shard_prepare event.
+type ShardPreparation struct {
+	Index    uint32 `json:"index"`
+	Revision Uint64 `json:"revision"`
 }
 
 // WorkerShards has all shards of one worker.
 type WorkerShards struct {
-	Revision   Uint64       `json:"revision"`
-	ShardCount uint32       `json:"shard_count"`
-	Leaving    bool         `json:"leaving"`
-	Grants     []ShardGrant `json:"grants"`
+	Revision         Uint64             `json:"revision"`
+	ShardCount       uint32             `json:"shard_count"`
+	Leaving          bool               `json:"leaving"`
+	Grants           []ShardGrant       `json:"grants"`
+	Preparations     []ShardPreparation `json:"preparations"`
+	PrepareTimeoutMs uint32             `json:"prepare_timeout_ms"`
 }
 
 // NewWorkerShards converts the response to GetWorkerShards.
@@ -190,7 +243,13 @@ func NewWorkerShards(response *wire.Response) WorkerShards {
 	grants := convertAll(shards.GetGrants(), func(grant *wire.ShardGrant) ShardGrant {
 		return ShardGrant{grant.GetIndex(), Uint64(grant.GetSequencer()), grant.GetRevoked()}
 	})
-	return WorkerShards{Uint64(response.GetRevision()), shards.GetShardCount(), shards.GetLeaving(), grants}
+	preparations := convertAll(shards.GetPreparations(), func(preparation *wire.ShardPreparation) ShardPreparation {
+		return ShardPreparation{preparation.GetIndex(), Uint64(preparation.GetRevision())}
+	})
+	return WorkerShards{
+		Revision: Uint64(response.GetRevision()), ShardCount: shards.GetShardCount(), Leaving: shards.GetLeaving(),
+		Grants: grants, Preparations: preparations, PrepareTimeoutMs: shards.GetPrepareTimeoutMs(),
+	}
 }
 
 // GroupEvent has the fields that an Event has if it concerns a group.

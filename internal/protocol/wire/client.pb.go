@@ -339,6 +339,9 @@ const (
 	Event_SHARD_REVOKED Event_Type = 10 // asks for the release, at most once; replaces SHARD_GRANTED if a resize removed the shard
 	Event_WORKER_LEFT   Event_Type = 11 // the last event of a membership
 	Event_GROUP_CHANGED Event_Type = 12 // has the path GROUP/shards: the group was created, changed or deleted
+	// These two have the path of a worker too. Only a worker that has joined with `prepares` gets them.
+	Event_SHARD_PREPARE           Event_Type = 13 // the worker is to be the shard's next owner, and answers with ReportPreparations
+	Event_SHARD_PREPARE_CANCELLED Event_Type = 14 // it no longer is. Otherwise the shard's grant ends the preparation
 )
 
 // Enum value maps for Event_Type.
@@ -357,21 +360,25 @@ var (
 		10: "SHARD_REVOKED",
 		11: "WORKER_LEFT",
 		12: "GROUP_CHANGED",
+		13: "SHARD_PREPARE",
+		14: "SHARD_PREPARE_CANCELLED",
 	}
 	Event_Type_value = map[string]int32{
-		"TYPE_UNSPECIFIED": 0,
-		"FILE_CREATED":     1,
-		"FILE_MODIFIED":    2,
-		"FILE_DELETED":     3,
-		"LOCK_ACQUIRED":    4,
-		"LOCK_RELEASED":    5,
-		"WAITER_ADDED":     6,
-		"WAITER_REMOVED":   7,
-		"WORKER_JOINED":    8,
-		"SHARD_GRANTED":    9,
-		"SHARD_REVOKED":    10,
-		"WORKER_LEFT":      11,
-		"GROUP_CHANGED":    12,
+		"TYPE_UNSPECIFIED":        0,
+		"FILE_CREATED":            1,
+		"FILE_MODIFIED":           2,
+		"FILE_DELETED":            3,
+		"LOCK_ACQUIRED":           4,
+		"LOCK_RELEASED":           5,
+		"WAITER_ADDED":            6,
+		"WAITER_REMOVED":          7,
+		"WORKER_JOINED":           8,
+		"SHARD_GRANTED":           9,
+		"SHARD_REVOKED":           10,
+		"WORKER_LEFT":             11,
+		"GROUP_CHANGED":           12,
+		"SHARD_PREPARE":           13,
+		"SHARD_PREPARE_CANCELLED": 14,
 	}
 )
 
@@ -412,27 +419,62 @@ const (
 	Event_SESSION_REVOKED   Event_Cause = 4
 	Event_ACQUIRE_CANCELLED Event_Cause = 5
 	Event_CELL_RESTORED     Event_Cause = 6
+	// The reasons for the move of a shard. They replace REQUESTED in SHARD_PREPARE, in SHARD_REVOKED, in the
+	// LOCK_RELEASED that answers it, and in the grant of a shard that had no owner.
+	Event_SHARD_UNOWNED       Event_Cause = 45
+	Event_REBALANCE           Event_Cause = 46
+	Event_WORKER_LEAVING      Event_Cause = 47
+	Event_WORKER_CORDONED     Event_Cause = 48
+	Event_WORKER_UNRESPONSIVE Event_Cause = 49 // the owner is past half of its lease
+	Event_WORKER_LIMIT        Event_Cause = 50 // the owner exceeds max_shards_per_worker
+	Event_SHARD_PINNED        Event_Cause = 51
+	Event_SHARD_FAILED        Event_Cause = 52
+	Event_SHARD_RETRIED       Event_Cause = 53 // the backoff of a failing shard has ended
+	Event_SHARD_DISABLED      Event_Cause = 54
+	Event_GROUP_RESIZED       Event_Cause = 55
 )
 
 // Enum value maps for Event_Cause.
 var (
 	Event_Cause_name = map[int32]string{
-		0: "REQUESTED",
-		1: "QUEUE_ADVANCED",
-		2: "SESSION_CLOSED",
-		3: "SESSION_EXPIRED",
-		4: "SESSION_REVOKED",
-		5: "ACQUIRE_CANCELLED",
-		6: "CELL_RESTORED",
+		0:  "REQUESTED",
+		1:  "QUEUE_ADVANCED",
+		2:  "SESSION_CLOSED",
+		3:  "SESSION_EXPIRED",
+		4:  "SESSION_REVOKED",
+		5:  "ACQUIRE_CANCELLED",
+		6:  "CELL_RESTORED",
+		45: "SHARD_UNOWNED",
+		46: "REBALANCE",
+		47: "WORKER_LEAVING",
+		48: "WORKER_CORDONED",
+		49: "WORKER_UNRESPONSIVE",
+		50: "WORKER_LIMIT",
+		51: "SHARD_PINNED",
+		52: "SHARD_FAILED",
+		53: "SHARD_RETRIED",
+		54: "SHARD_DISABLED",
+		55: "GROUP_RESIZED",
 	}
 	Event_Cause_value = map[string]int32{
-		"REQUESTED":         0,
-		"QUEUE_ADVANCED":    1,
-		"SESSION_CLOSED":    2,
-		"SESSION_EXPIRED":   3,
-		"SESSION_REVOKED":   4,
-		"ACQUIRE_CANCELLED": 5,
-		"CELL_RESTORED":     6,
+		"REQUESTED":           0,
+		"QUEUE_ADVANCED":      1,
+		"SESSION_CLOSED":      2,
+		"SESSION_EXPIRED":     3,
+		"SESSION_REVOKED":     4,
+		"ACQUIRE_CANCELLED":   5,
+		"CELL_RESTORED":       6,
+		"SHARD_UNOWNED":       45,
+		"REBALANCE":           46,
+		"WORKER_LEAVING":      47,
+		"WORKER_CORDONED":     48,
+		"WORKER_UNRESPONSIVE": 49,
+		"WORKER_LIMIT":        50,
+		"SHARD_PINNED":        51,
+		"SHARD_FAILED":        52,
+		"SHARD_RETRIED":       53,
+		"SHARD_DISABLED":      54,
+		"GROUP_RESIZED":       55,
 	}
 )
 
@@ -470,26 +512,33 @@ const (
 	ChangeGroup_CREATE             ChangeGroup_Action = 1 // takes settings; FAILED_PRECONDITION if the group exists
 	ChangeGroup_CONFIGURE          ChangeGroup_Action = 2 // takes settings; a resize sets only shard_count
 	ChangeGroup_DELETE             ChangeGroup_Action = 3 // FAILED_PRECONDITION while the group has a worker
-	// These two take worker_name. Workers with a cordoned name, present or future, give up all their shards.
+	// These two take worker_name or label. Workers with that name or label, present or future, give up all shards.
 	ChangeGroup_CORDON   ChangeGroup_Action = 4
 	ChangeGroup_UNCORDON ChangeGroup_Action = 5
 	// Takes index and worker_name. The shard belongs to the newest worker with that name, whenever one is
 	// present and is neither cordoned nor leaving. Otherwise it is assigned like any other.
 	ChangeGroup_PIN   ChangeGroup_Action = 6
 	ChangeGroup_UNPIN ChangeGroup_Action = 7 // takes index
+	// These two take index. A disabled shard is revoked, and counts neither as unowned nor as unserved.
+	ChangeGroup_DISABLE   ChangeGroup_Action = 8
+	ChangeGroup_ENABLE    ChangeGroup_Action = 9
+	ChangeGroup_SET_COSTS ChangeGroup_Action = 10 // takes costs
 )
 
 // Enum value maps for ChangeGroup_Action.
 var (
 	ChangeGroup_Action_name = map[int32]string{
-		0: "ACTION_UNSPECIFIED",
-		1: "CREATE",
-		2: "CONFIGURE",
-		3: "DELETE",
-		4: "CORDON",
-		5: "UNCORDON",
-		6: "PIN",
-		7: "UNPIN",
+		0:  "ACTION_UNSPECIFIED",
+		1:  "CREATE",
+		2:  "CONFIGURE",
+		3:  "DELETE",
+		4:  "CORDON",
+		5:  "UNCORDON",
+		6:  "PIN",
+		7:  "UNPIN",
+		8:  "DISABLE",
+		9:  "ENABLE",
+		10: "SET_COSTS",
 	}
 	ChangeGroup_Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED": 0,
@@ -500,6 +549,9 @@ var (
 		"UNCORDON":           5,
 		"PIN":                6,
 		"UNPIN":              7,
+		"DISABLE":            8,
+		"ENABLE":             9,
+		"SET_COSTS":          10,
 	}
 )
 
@@ -528,6 +580,170 @@ func (x ChangeGroup_Action) Number() protoreflect.EnumNumber {
 // Deprecated: Use ChangeGroup_Action.Descriptor instead.
 func (ChangeGroup_Action) EnumDescriptor() ([]byte, []int) {
 	return file_client_proto_rawDescGZIP(), []int{52, 0}
+}
+
+type ShardAssignment_Action int32
+
+const (
+	ShardAssignment_MOVE    ShardAssignment_Action = 0 // queues the worker on the shard's lock in place of any other, and revokes another worker's grant
+	ShardAssignment_PREPARE ShardAssignment_Action = 1 // is MOVE without the revocation, for a shard whose owner is a worker that is not revoked
+	// These three name the worker that PREPARE has queued.
+	ShardAssignment_REVOKE          ShardAssignment_Action = 2 // revokes the owner, if the worker is prepared
+	ShardAssignment_CANCEL          ShardAssignment_Action = 3
+	ShardAssignment_TIME_OUT        ShardAssignment_Action = 4 // is CANCEL, and counts as a failure
+	ShardAssignment_FORGET_FAILURES ShardAssignment_Action = 5 // removes the record of the shard's failures, if the last one is old enough
+)
+
+// Enum value maps for ShardAssignment_Action.
+var (
+	ShardAssignment_Action_name = map[int32]string{
+		0: "MOVE",
+		1: "PREPARE",
+		2: "REVOKE",
+		3: "CANCEL",
+		4: "TIME_OUT",
+		5: "FORGET_FAILURES",
+	}
+	ShardAssignment_Action_value = map[string]int32{
+		"MOVE":            0,
+		"PREPARE":         1,
+		"REVOKE":          2,
+		"CANCEL":          3,
+		"TIME_OUT":        4,
+		"FORGET_FAILURES": 5,
+	}
+)
+
+func (x ShardAssignment_Action) Enum() *ShardAssignment_Action {
+	p := new(ShardAssignment_Action)
+	*p = x
+	return p
+}
+
+func (x ShardAssignment_Action) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ShardAssignment_Action) Descriptor() protoreflect.EnumDescriptor {
+	return file_client_proto_enumTypes[8].Descriptor()
+}
+
+func (ShardAssignment_Action) Type() protoreflect.EnumType {
+	return &file_client_proto_enumTypes[8]
+}
+
+func (x ShardAssignment_Action) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ShardAssignment_Action.Descriptor instead.
+func (ShardAssignment_Action) EnumDescriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{62, 0}
+}
+
+type ListShards_Filter int32
+
+const (
+	ListShards_OWNED    ListShards_Filter = 0
+	ListShards_ALL      ListShards_Filter = 1
+	ListShards_UNSERVED ListShards_Filter = 2
+)
+
+// Enum value maps for ListShards_Filter.
+var (
+	ListShards_Filter_name = map[int32]string{
+		0: "OWNED",
+		1: "ALL",
+		2: "UNSERVED",
+	}
+	ListShards_Filter_value = map[string]int32{
+		"OWNED":    0,
+		"ALL":      1,
+		"UNSERVED": 2,
+	}
+)
+
+func (x ListShards_Filter) Enum() *ListShards_Filter {
+	p := new(ListShards_Filter)
+	*p = x
+	return p
+}
+
+func (x ListShards_Filter) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ListShards_Filter) Descriptor() protoreflect.EnumDescriptor {
+	return file_client_proto_enumTypes[9].Descriptor()
+}
+
+func (ListShards_Filter) Type() protoreflect.EnumType {
+	return &file_client_proto_enumTypes[9]
+}
+
+func (x ListShards_Filter) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ListShards_Filter.Descriptor instead.
+func (ListShards_Filter) EnumDescriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{71, 0}
+}
+
+// A shard has the last of these states that applies.
+type ShardOwner_State int32
+
+const (
+	ShardOwner_SERVED       ShardOwner_State = 0
+	ShardOwner_UNOWNED      ShardOwner_State = 1
+	ShardOwner_FAILING      ShardOwner_State = 2 // its owner has reported a failure in the last minute, or it has failed on several workers
+	ShardOwner_UNRESPONSIVE ShardOwner_State = 3 // its owner is past half of its lease
+	ShardOwner_DISABLED     ShardOwner_State = 4
+)
+
+// Enum value maps for ShardOwner_State.
+var (
+	ShardOwner_State_name = map[int32]string{
+		0: "SERVED",
+		1: "UNOWNED",
+		2: "FAILING",
+		3: "UNRESPONSIVE",
+		4: "DISABLED",
+	}
+	ShardOwner_State_value = map[string]int32{
+		"SERVED":       0,
+		"UNOWNED":      1,
+		"FAILING":      2,
+		"UNRESPONSIVE": 3,
+		"DISABLED":     4,
+	}
+)
+
+func (x ShardOwner_State) Enum() *ShardOwner_State {
+	p := new(ShardOwner_State)
+	*p = x
+	return p
+}
+
+func (x ShardOwner_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ShardOwner_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_client_proto_enumTypes[10].Descriptor()
+}
+
+func (ShardOwner_State) Type() protoreflect.EnumType {
+	return &file_client_proto_enumTypes[10]
+}
+
+func (x ShardOwner_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ShardOwner_State.Descriptor instead.
+func (ShardOwner_State) EnumDescriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{73, 0}
 }
 
 type Administer_Action int32
@@ -572,11 +788,11 @@ func (x Administer_Action) String() string {
 }
 
 func (Administer_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_client_proto_enumTypes[8].Descriptor()
+	return file_client_proto_enumTypes[11].Descriptor()
 }
 
 func (Administer_Action) Type() protoreflect.EnumType {
-	return &file_client_proto_enumTypes[8]
+	return &file_client_proto_enumTypes[11]
 }
 
 func (x Administer_Action) Number() protoreflect.EnumNumber {
@@ -585,7 +801,7 @@ func (x Administer_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Administer_Action.Descriptor instead.
 func (Administer_Action) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{91, 0}
+	return file_client_proto_rawDescGZIP(), []int{94, 0}
 }
 
 type ClientHello struct {
@@ -1037,6 +1253,7 @@ type Request struct {
 	//	*Request_ReleaseShards
 	//	*Request_ReportShardFailure
 	//	*Request_AssignShards
+	//	*Request_ReportPreparations
 	//	*Request_SetQuota
 	//	*Request_GetFile
 	//	*Request_ListDirectory
@@ -1268,6 +1485,15 @@ func (x *Request) GetAssignShards() *AssignShards {
 	if x != nil {
 		if x, ok := x.Operation.(*Request_AssignShards); ok {
 			return x.AssignShards
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetReportPreparations() *ReportPreparations {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_ReportPreparations); ok {
+			return x.ReportPreparations
 		}
 	}
 	return nil
@@ -1603,6 +1829,10 @@ type Request_AssignShards struct {
 	AssignShards *AssignShards `protobuf:"bytes,65,opt,name=assign_shards,json=assignShards,proto3,oneof"`
 }
 
+type Request_ReportPreparations struct {
+	ReportPreparations *ReportPreparations `protobuf:"bytes,59,opt,name=report_preparations,json=reportPreparations,proto3,oneof"`
+}
+
 type Request_SetQuota struct {
 	SetQuota *SetQuota `protobuf:"bytes,67,opt,name=set_quota,json=setQuota,proto3,oneof"`
 }
@@ -1754,6 +1984,8 @@ func (*Request_ReleaseShards) isRequest_Operation() {}
 func (*Request_ReportShardFailure) isRequest_Operation() {}
 
 func (*Request_AssignShards) isRequest_Operation() {}
+
+func (*Request_ReportPreparations) isRequest_Operation() {}
 
 func (*Request_SetQuota) isRequest_Operation() {}
 
@@ -5066,6 +5298,8 @@ type GroupSettings struct {
 	RebalanceDelayMs *uint32 `protobuf:"varint,5,opt,name=rebalance_delay_ms,json=rebalanceDelayMs,proto3,oneof" json:"rebalance_delay_ms,omitempty"`
 	// A move counts as stuck this long after its SHARD_REVOKED. At least 1; default 30,000.
 	ReleaseTimeoutMs *uint32 `protobuf:"varint,6,opt,name=release_timeout_ms,json=releaseTimeoutMs,proto3,oneof" json:"release_timeout_ms,omitempty"`
+	// A preparation fails this long after its SHARD_PREPARE. At least 1; default 30,000.
+	PrepareTimeoutMs *uint32 `protobuf:"varint,7,opt,name=prepare_timeout_ms,json=prepareTimeoutMs,proto3,oneof" json:"prepare_timeout_ms,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -5142,14 +5376,23 @@ func (x *GroupSettings) GetReleaseTimeoutMs() uint32 {
 	return 0
 }
 
+func (x *GroupSettings) GetPrepareTimeoutMs() uint32 {
+	if x != nil && x.PrepareTimeoutMs != nil {
+		return *x.PrepareTimeoutMs
+	}
+	return 0
+}
+
 type ChangeGroup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The last four actions succeed if there is nothing to change.
+	// The actions from CORDON on succeed if there is nothing to change.
 	Action        ChangeGroup_Action `protobuf:"varint,1,opt,name=action,proto3,enum=lockcell.v1.ChangeGroup_Action" json:"action,omitempty"`
 	Path          string             `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"` // at most 992 bytes
 	Settings      *GroupSettings     `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
 	WorkerName    string             `protobuf:"bytes,4,opt,name=worker_name,json=workerName,proto3" json:"worker_name,omitempty"`
 	Index         uint32             `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
+	Label         string             `protobuf:"bytes,6,opt,name=label,proto3" json:"label,omitempty"` // as in JoinGroup
+	Costs         []*ShardCost       `protobuf:"bytes,7,rep,name=costs,proto3" json:"costs,omitempty"` // 1 to 1,024
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5219,8 +5462,75 @@ func (x *ChangeGroup) GetIndex() uint32 {
 	return 0
 }
 
+func (x *ChangeGroup) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
+}
+
+func (x *ChangeGroup) GetCosts() []*ShardCost {
+	if x != nil {
+		return x.Costs
+	}
+	return nil
+}
+
+// ShardCost is the work of a shard, relative to the others. The shares of the workers are sums of costs.
+type ShardCost struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Cost          uint32                 `protobuf:"varint,2,opt,name=cost,proto3" json:"cost,omitempty"` // 1, the default, to 1,000,000
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardCost) Reset() {
+	*x = ShardCost{}
+	mi := &file_client_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardCost) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardCost) ProtoMessage() {}
+
+func (x *ShardCost) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardCost.ProtoReflect.Descriptor instead.
+func (*ShardCost) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *ShardCost) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ShardCost) GetCost() uint32 {
+	if x != nil {
+		return x.Cost
+	}
+	return 0
+}
+
 // JoinGroup makes the session a worker. Repeating it changes the weight, and fails with FAILED_PRECONDITION if
-// the name or the value differs or the worker is leaving.
+// the name, the value or a label differs or the worker is leaving.
 type JoinGroup struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Path      string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
@@ -5232,14 +5542,21 @@ type JoinGroup struct {
 	// With shard_count, an absent group is created. For an existing group, shard_count and max_shards_per_worker
 	// must each be unset, the current value or one of the last 16 before it, else INVALID_ARGUMENT. The other
 	// fields are then ignored.
-	Settings      *GroupSettings `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
+	Settings *GroupSettings `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
+	Labels   []string       `protobuf:"bytes,7,rep,name=labels,proto3" json:"labels,omitempty"` // up to 16 of the form KEY=VALUE, with different keys, of at most 128 bytes each
+	// If the session expires, the workers that joined later with the same name or host count as failing: for 5 s,
+	// and 4 times as long, up to 10 minutes, each time that recurs soon after. Empty selects HOST if the name of the
+	// worker or of its session is HOST:PID.
+	Host string `protobuf:"bytes,8,opt,name=host,proto3" json:"host,omitempty"`
+	// The worker answers SHARD_PREPARE. Without it, the worker counts as prepared for every shard.
+	Prepares      bool `protobuf:"varint,9,opt,name=prepares,proto3" json:"prepares,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JoinGroup) Reset() {
 	*x = JoinGroup{}
-	mi := &file_client_proto_msgTypes[53]
+	mi := &file_client_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5251,7 +5568,7 @@ func (x *JoinGroup) String() string {
 func (*JoinGroup) ProtoMessage() {}
 
 func (x *JoinGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[53]
+	mi := &file_client_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5264,7 +5581,7 @@ func (x *JoinGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinGroup.ProtoReflect.Descriptor instead.
 func (*JoinGroup) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{53}
+	return file_client_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *JoinGroup) GetPath() string {
@@ -5309,6 +5626,27 @@ func (x *JoinGroup) GetSettings() *GroupSettings {
 	return nil
 }
 
+func (x *JoinGroup) GetLabels() []string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *JoinGroup) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *JoinGroup) GetPrepares() bool {
+	if x != nil {
+		return x.Prepares
+	}
+	return false
+}
+
 // LeaveGroup makes the cell queue the next owner of each of the worker's shards, and then revoke it. The
 // membership ends when the worker has none left. It also ends with the session, without this request.
 type LeaveGroup struct {
@@ -5321,7 +5659,7 @@ type LeaveGroup struct {
 
 func (x *LeaveGroup) Reset() {
 	*x = LeaveGroup{}
-	mi := &file_client_proto_msgTypes[54]
+	mi := &file_client_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5333,7 +5671,7 @@ func (x *LeaveGroup) String() string {
 func (*LeaveGroup) ProtoMessage() {}
 
 func (x *LeaveGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[54]
+	mi := &file_client_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5346,7 +5684,7 @@ func (x *LeaveGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveGroup.ProtoReflect.Descriptor instead.
 func (*LeaveGroup) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{54}
+	return file_client_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *LeaveGroup) GetPath() string {
@@ -5376,7 +5714,7 @@ type ReleaseShards struct {
 
 func (x *ReleaseShards) Reset() {
 	*x = ReleaseShards{}
-	mi := &file_client_proto_msgTypes[55]
+	mi := &file_client_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5388,7 +5726,7 @@ func (x *ReleaseShards) String() string {
 func (*ReleaseShards) ProtoMessage() {}
 
 func (x *ReleaseShards) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[55]
+	mi := &file_client_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5401,7 +5739,7 @@ func (x *ReleaseShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseShards.ProtoReflect.Descriptor instead.
 func (*ReleaseShards) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{55}
+	return file_client_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ReleaseShards) GetPath() string {
@@ -5436,7 +5774,7 @@ type ShardGrant struct {
 
 func (x *ShardGrant) Reset() {
 	*x = ShardGrant{}
-	mi := &file_client_proto_msgTypes[56]
+	mi := &file_client_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5448,7 +5786,7 @@ func (x *ShardGrant) String() string {
 func (*ShardGrant) ProtoMessage() {}
 
 func (x *ShardGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[56]
+	mi := &file_client_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5461,7 +5799,7 @@ func (x *ShardGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardGrant.ProtoReflect.Descriptor instead.
 func (*ShardGrant) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{56}
+	return file_client_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ShardGrant) GetIndex() uint32 {
@@ -5489,6 +5827,9 @@ func (x *ShardGrant) GetRevoked() bool {
 // counts as failing for a minute, and for twice as long, up to an hour, each time it fails again soon after.
 // Meanwhile it gets only shards that no other worker can take, and the reported shard is revoked if a worker
 // that is not failing can take it. Until then the worker keeps the shard, and repeats the report about twice a minute.
+//
+// A shard that has failed on three workers, or on both of two, is failing itself and counts against none of them. It
+// has no owner for 5 s, and for twice as long, up to a minute, after each further failure.
 type ReportShardFailure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
@@ -5502,7 +5843,7 @@ type ReportShardFailure struct {
 
 func (x *ReportShardFailure) Reset() {
 	*x = ReportShardFailure{}
-	mi := &file_client_proto_msgTypes[57]
+	mi := &file_client_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5514,7 +5855,7 @@ func (x *ReportShardFailure) String() string {
 func (*ReportShardFailure) ProtoMessage() {}
 
 func (x *ReportShardFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[57]
+	mi := &file_client_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5527,7 +5868,7 @@ func (x *ReportShardFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportShardFailure.ProtoReflect.Descriptor instead.
 func (*ReportShardFailure) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{57}
+	return file_client_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ReportShardFailure) GetPath() string {
@@ -5565,6 +5906,129 @@ func (x *ReportShardFailure) GetMessage() string {
 	return ""
 }
 
+// ReportPreparations answers 1 to 256 SHARD_PREPARE events. It skips a preparation that has ended, also if the group
+// or the membership has. The current owner is revoked only after a report without a failure.
+type ReportPreparations struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	SessionId     uint64                 `protobuf:"varint,2,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	Preparations  []*ShardPreparation    `protobuf:"bytes,3,rep,name=preparations,proto3" json:"preparations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportPreparations) Reset() {
+	*x = ReportPreparations{}
+	mi := &file_client_proto_msgTypes[59]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportPreparations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportPreparations) ProtoMessage() {}
+
+func (x *ReportPreparations) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[59]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportPreparations.ProtoReflect.Descriptor instead.
+func (*ReportPreparations) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{59}
+}
+
+func (x *ReportPreparations) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *ReportPreparations) GetSessionId() uint64 {
+	if x != nil {
+		return x.SessionId
+	}
+	return 0
+}
+
+func (x *ReportPreparations) GetPreparations() []*ShardPreparation {
+	if x != nil {
+		return x.Preparations
+	}
+	return nil
+}
+
+type ShardPreparation struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Index    uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Revision uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"` // of its SHARD_PREPARE
+	// In a request, the message of a failure as in ReportShardFailure. The preparation is then cancelled.
+	Failure       string `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardPreparation) Reset() {
+	*x = ShardPreparation{}
+	mi := &file_client_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardPreparation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardPreparation) ProtoMessage() {}
+
+func (x *ShardPreparation) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardPreparation.ProtoReflect.Descriptor instead.
+func (*ShardPreparation) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{60}
+}
+
+func (x *ShardPreparation) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ShardPreparation) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *ShardPreparation) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
 // AssignShards is the command of the primary's planner. It needs the admin permission on "/".
 type AssignShards struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -5579,7 +6043,7 @@ type AssignShards struct {
 
 func (x *AssignShards) Reset() {
 	*x = AssignShards{}
-	mi := &file_client_proto_msgTypes[58]
+	mi := &file_client_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5591,7 +6055,7 @@ func (x *AssignShards) String() string {
 func (*AssignShards) ProtoMessage() {}
 
 func (x *AssignShards) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[58]
+	mi := &file_client_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5604,7 +6068,7 @@ func (x *AssignShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignShards.ProtoReflect.Descriptor instead.
 func (*AssignShards) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{58}
+	return file_client_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *AssignShards) GetPath() string {
@@ -5628,19 +6092,20 @@ func (x *AssignShards) GetAssignments() []*ShardAssignment {
 	return nil
 }
 
-// ShardAssignment queues a worker on a shard's lock in place of any other, and revokes another worker's grant.
 type ShardAssignment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	SessionId     uint64                 `protobuf:"varint,2,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"` // 0 assigns the shard to nobody
 	Sequencer     uint64                 `protobuf:"varint,3,opt,name=sequencer,proto3" json:"sequencer,omitempty"`                  // of the lock's current holder, or 0 if it has none
+	Action        ShardAssignment_Action `protobuf:"varint,4,opt,name=action,proto3,enum=lockcell.v1.ShardAssignment_Action" json:"action,omitempty"`
+	Reason        Event_Cause            `protobuf:"varint,5,opt,name=reason,proto3,enum=lockcell.v1.Event_Cause" json:"reason,omitempty"` // of MOVE and PREPARE
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardAssignment) Reset() {
 	*x = ShardAssignment{}
-	mi := &file_client_proto_msgTypes[59]
+	mi := &file_client_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5652,7 +6117,7 @@ func (x *ShardAssignment) String() string {
 func (*ShardAssignment) ProtoMessage() {}
 
 func (x *ShardAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[59]
+	mi := &file_client_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5665,7 +6130,7 @@ func (x *ShardAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAssignment.ProtoReflect.Descriptor instead.
 func (*ShardAssignment) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{59}
+	return file_client_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ShardAssignment) GetIndex() uint32 {
@@ -5689,6 +6154,20 @@ func (x *ShardAssignment) GetSequencer() uint64 {
 	return 0
 }
 
+func (x *ShardAssignment) GetAction() ShardAssignment_Action {
+	if x != nil {
+		return x.Action
+	}
+	return ShardAssignment_MOVE
+}
+
+func (x *ShardAssignment) GetReason() Event_Cause {
+	if x != nil {
+		return x.Reason
+	}
+	return Event_REQUESTED
+}
+
 type GroupEvent struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Index      uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`                             // the events of one shard
@@ -5702,7 +6181,7 @@ type GroupEvent struct {
 
 func (x *GroupEvent) Reset() {
 	*x = GroupEvent{}
-	mi := &file_client_proto_msgTypes[60]
+	mi := &file_client_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5714,7 +6193,7 @@ func (x *GroupEvent) String() string {
 func (*GroupEvent) ProtoMessage() {}
 
 func (x *GroupEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[60]
+	mi := &file_client_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5727,7 +6206,7 @@ func (x *GroupEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupEvent.ProtoReflect.Descriptor instead.
 func (*GroupEvent) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{60}
+	return file_client_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *GroupEvent) GetIndex() uint32 {
@@ -5769,7 +6248,7 @@ type ListGroups struct {
 
 func (x *ListGroups) Reset() {
 	*x = ListGroups{}
-	mi := &file_client_proto_msgTypes[61]
+	mi := &file_client_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5781,7 +6260,7 @@ func (x *ListGroups) String() string {
 func (*ListGroups) ProtoMessage() {}
 
 func (x *ListGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[61]
+	mi := &file_client_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5794,7 +6273,7 @@ func (x *ListGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGroups.ProtoReflect.Descriptor instead.
 func (*ListGroups) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{61}
+	return file_client_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ListGroups) GetPath() string {
@@ -5828,7 +6307,7 @@ type GroupList struct {
 
 func (x *GroupList) Reset() {
 	*x = GroupList{}
-	mi := &file_client_proto_msgTypes[62]
+	mi := &file_client_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5840,7 +6319,7 @@ func (x *GroupList) String() string {
 func (*GroupList) ProtoMessage() {}
 
 func (x *GroupList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[62]
+	mi := &file_client_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5853,7 +6332,7 @@ func (x *GroupList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupList.ProtoReflect.Descriptor instead.
 func (*GroupList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{62}
+	return file_client_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *GroupList) GetGroups() []*GroupInfo {
@@ -5875,23 +6354,26 @@ type GroupInfo struct {
 	Path               string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	Settings           *GroupSettings         `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
 	WorkerCount        uint32                 `protobuf:"varint,3,opt,name=worker_count,json=workerCount,proto3" json:"worker_count,omitempty"`
-	UnownedCount       uint32                 `protobuf:"varint,4,opt,name=unowned_count,json=unownedCount,proto3" json:"unowned_count,omitempty"` // shards below shard_count whose lock has no holder
+	UnownedCount       uint32                 `protobuf:"varint,4,opt,name=unowned_count,json=unownedCount,proto3" json:"unowned_count,omitempty"` // shards below shard_count in the state UNOWNED
 	MovingCount        uint32                 `protobuf:"varint,5,opt,name=moving_count,json=movingCount,proto3" json:"moving_count,omitempty"`    // revoked and not yet released
 	StuckCount         uint32                 `protobuf:"varint,6,opt,name=stuck_count,json=stuckCount,proto3" json:"stuck_count,omitempty"`       // those of moving_count that are past release_timeout_ms
 	FailingWorkerCount uint32                 `protobuf:"varint,7,opt,name=failing_worker_count,json=failingWorkerCount,proto3" json:"failing_worker_count,omitempty"`
-	// Shards that a session which is not a worker holds or waits for. A worker queues for each that it holds, and
-	// they move only when their owner leaves.
-	ExternalCount uint32 `protobuf:"varint,8,opt,name=external_count,json=externalCount,proto3" json:"external_count,omitempty"`
-	Starting      bool   `protobuf:"varint,9,opt,name=starting,proto3" json:"starting,omitempty"`                              // start_delay_ms may be withholding shards
-	MoveCount     uint64 `protobuf:"varint,10,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`          // SHARD_REVOKED events since the group was created
-	FailureCount  uint64 `protobuf:"varint,11,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"` // ReportShardFailure requests since then
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Shards that a session which is not a worker holds or waits for. A worker gets each after its release.
+	ExternalCount     uint32 `protobuf:"varint,8,opt,name=external_count,json=externalCount,proto3" json:"external_count,omitempty"`
+	Starting          bool   `protobuf:"varint,9,opt,name=starting,proto3" json:"starting,omitempty"`                                 // start_delay_ms may be withholding shards
+	MoveCount         uint64 `protobuf:"varint,10,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`             // SHARD_REVOKED events since the group was created
+	FailureCount      uint64 `protobuf:"varint,11,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`    // failures of handlers and preparations since then
+	UnservedCount     uint32 `protobuf:"varint,12,opt,name=unserved_count,json=unservedCount,proto3" json:"unserved_count,omitempty"` // shards in the states UNOWNED, UNRESPONSIVE and FAILING
+	FailingShardCount uint32 `protobuf:"varint,13,opt,name=failing_shard_count,json=failingShardCount,proto3" json:"failing_shard_count,omitempty"`
+	DisabledCount     uint32 `protobuf:"varint,14,opt,name=disabled_count,json=disabledCount,proto3" json:"disabled_count,omitempty"`
+	PreparingCount    uint32 `protobuf:"varint,15,opt,name=preparing_count,json=preparingCount,proto3" json:"preparing_count,omitempty"` // shards that have a next owner, and whose owner is not yet revoked
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GroupInfo) Reset() {
 	*x = GroupInfo{}
-	mi := &file_client_proto_msgTypes[63]
+	mi := &file_client_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5903,7 +6385,7 @@ func (x *GroupInfo) String() string {
 func (*GroupInfo) ProtoMessage() {}
 
 func (x *GroupInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[63]
+	mi := &file_client_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5916,7 +6398,7 @@ func (x *GroupInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupInfo.ProtoReflect.Descriptor instead.
 func (*GroupInfo) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{63}
+	return file_client_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *GroupInfo) GetPath() string {
@@ -5996,6 +6478,34 @@ func (x *GroupInfo) GetFailureCount() uint64 {
 	return 0
 }
 
+func (x *GroupInfo) GetUnservedCount() uint32 {
+	if x != nil {
+		return x.UnservedCount
+	}
+	return 0
+}
+
+func (x *GroupInfo) GetFailingShardCount() uint32 {
+	if x != nil {
+		return x.FailingShardCount
+	}
+	return 0
+}
+
+func (x *GroupInfo) GetDisabledCount() uint32 {
+	if x != nil {
+		return x.DisabledCount
+	}
+	return 0
+}
+
+func (x *GroupInfo) GetPreparingCount() uint32 {
+	if x != nil {
+		return x.PreparingCount
+	}
+	return 0
+}
+
 // GetGroup returns a group with one page of its workers.
 type GetGroup struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -6008,7 +6518,7 @@ type GetGroup struct {
 
 func (x *GetGroup) Reset() {
 	*x = GetGroup{}
-	mi := &file_client_proto_msgTypes[64]
+	mi := &file_client_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6020,7 +6530,7 @@ func (x *GetGroup) String() string {
 func (*GetGroup) ProtoMessage() {}
 
 func (x *GetGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[64]
+	mi := &file_client_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6033,7 +6543,7 @@ func (x *GetGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroup.ProtoReflect.Descriptor instead.
 func (*GetGroup) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{64}
+	return file_client_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *GetGroup) GetPath() string {
@@ -6063,15 +6573,16 @@ type GroupDetail struct {
 	Workers       []*WorkerInfo          `protobuf:"bytes,2,rep,name=workers,proto3" json:"workers,omitempty"` // in order of session ID
 	NextPageToken string                 `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	// On the first page only, in order. A group has at most 4,096 cordons and 1,024 pins.
-	CordonedNames []string    `protobuf:"bytes,4,rep,name=cordoned_names,json=cordonedNames,proto3" json:"cordoned_names,omitempty"`
-	Pins          []*ShardPin `protobuf:"bytes,5,rep,name=pins,proto3" json:"pins,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CordonedNames  []string    `protobuf:"bytes,4,rep,name=cordoned_names,json=cordonedNames,proto3" json:"cordoned_names,omitempty"`
+	Pins           []*ShardPin `protobuf:"bytes,5,rep,name=pins,proto3" json:"pins,omitempty"`
+	CordonedLabels []string    `protobuf:"bytes,6,rep,name=cordoned_labels,json=cordonedLabels,proto3" json:"cordoned_labels,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GroupDetail) Reset() {
 	*x = GroupDetail{}
-	mi := &file_client_proto_msgTypes[65]
+	mi := &file_client_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6083,7 +6594,7 @@ func (x *GroupDetail) String() string {
 func (*GroupDetail) ProtoMessage() {}
 
 func (x *GroupDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[65]
+	mi := &file_client_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6096,7 +6607,7 @@ func (x *GroupDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupDetail.ProtoReflect.Descriptor instead.
 func (*GroupDetail) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{65}
+	return file_client_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *GroupDetail) GetInfo() *GroupInfo {
@@ -6134,6 +6645,13 @@ func (x *GroupDetail) GetPins() []*ShardPin {
 	return nil
 }
 
+func (x *GroupDetail) GetCordonedLabels() []string {
+	if x != nil {
+		return x.CordonedLabels
+	}
+	return nil
+}
+
 type ShardPin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -6144,7 +6662,7 @@ type ShardPin struct {
 
 func (x *ShardPin) Reset() {
 	*x = ShardPin{}
-	mi := &file_client_proto_msgTypes[66]
+	mi := &file_client_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6156,7 +6674,7 @@ func (x *ShardPin) String() string {
 func (*ShardPin) ProtoMessage() {}
 
 func (x *ShardPin) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[66]
+	mi := &file_client_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6169,7 +6687,7 @@ func (x *ShardPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPin.ProtoReflect.Descriptor instead.
 func (*ShardPin) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{66}
+	return file_client_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ShardPin) GetIndex() uint32 {
@@ -6201,13 +6719,18 @@ type WorkerInfo struct {
 	FailureCount   uint64                 `protobuf:"varint,11,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
 	LastFailure    string                 `protobuf:"bytes,12,opt,name=last_failure,json=lastFailure,proto3" json:"last_failure,omitempty"` // "shard INDEX: MESSAGE"
 	JoinedAtUnixUs int64                  `protobuf:"varint,13,opt,name=joined_at_unix_us,json=joinedAtUnixUs,proto3" json:"joined_at_unix_us,omitempty"`
+	Labels         []string               `protobuf:"bytes,14,rep,name=labels,proto3" json:"labels,omitempty"`
+	Host           string                 `protobuf:"bytes,15,opt,name=host,proto3" json:"host,omitempty"`
+	Cost           uint64                 `protobuf:"varint,16,opt,name=cost,proto3" json:"cost,omitempty"`                 // the sum over the shards of shard_count
+	Unresponsive   bool                   `protobuf:"varint,17,opt,name=unresponsive,proto3" json:"unresponsive,omitempty"` // past half of its lease
+	PreparingCount uint32                 `protobuf:"varint,18,opt,name=preparing_count,json=preparingCount,proto3" json:"preparing_count,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WorkerInfo) Reset() {
 	*x = WorkerInfo{}
-	mi := &file_client_proto_msgTypes[67]
+	mi := &file_client_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6219,7 +6742,7 @@ func (x *WorkerInfo) String() string {
 func (*WorkerInfo) ProtoMessage() {}
 
 func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[67]
+	mi := &file_client_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6232,7 +6755,7 @@ func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerInfo.ProtoReflect.Descriptor instead.
 func (*WorkerInfo) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{67}
+	return file_client_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *WorkerInfo) GetSessionId() uint64 {
@@ -6326,19 +6849,55 @@ func (x *WorkerInfo) GetJoinedAtUnixUs() int64 {
 	return 0
 }
 
-// ListShards returns one page of a group's shards, in order of index. It omits those without a holder.
+func (x *WorkerInfo) GetLabels() []string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *WorkerInfo) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *WorkerInfo) GetCost() uint64 {
+	if x != nil {
+		return x.Cost
+	}
+	return 0
+}
+
+func (x *WorkerInfo) GetUnresponsive() bool {
+	if x != nil {
+		return x.Unresponsive
+	}
+	return false
+}
+
+func (x *WorkerInfo) GetPreparingCount() uint32 {
+	if x != nil {
+		return x.PreparingCount
+	}
+	return 0
+}
+
+// ListShards returns one page of a group's shards, in order of index.
 type ListShards struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	PageToken     string                 `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	PageSize      uint32                 `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	Filter        ListShards_Filter      `protobuf:"varint,4,opt,name=filter,proto3,enum=lockcell.v1.ListShards_Filter" json:"filter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListShards) Reset() {
 	*x = ListShards{}
-	mi := &file_client_proto_msgTypes[68]
+	mi := &file_client_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6350,7 +6909,7 @@ func (x *ListShards) String() string {
 func (*ListShards) ProtoMessage() {}
 
 func (x *ListShards) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[68]
+	mi := &file_client_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6363,7 +6922,7 @@ func (x *ListShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShards.ProtoReflect.Descriptor instead.
 func (*ListShards) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{68}
+	return file_client_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ListShards) GetPath() string {
@@ -6387,6 +6946,13 @@ func (x *ListShards) GetPageSize() uint32 {
 	return 0
 }
 
+func (x *ListShards) GetFilter() ListShards_Filter {
+	if x != nil {
+		return x.Filter
+	}
+	return ListShards_OWNED
+}
+
 type ShardList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ShardCount    uint32                 `protobuf:"varint,1,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
@@ -6398,7 +6964,7 @@ type ShardList struct {
 
 func (x *ShardList) Reset() {
 	*x = ShardList{}
-	mi := &file_client_proto_msgTypes[69]
+	mi := &file_client_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6410,7 +6976,7 @@ func (x *ShardList) String() string {
 func (*ShardList) ProtoMessage() {}
 
 func (x *ShardList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[69]
+	mi := &file_client_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6423,7 +6989,7 @@ func (x *ShardList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardList.ProtoReflect.Descriptor instead.
 func (*ShardList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{69}
+	return file_client_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ShardList) GetShardCount() uint32 {
@@ -6447,22 +7013,29 @@ func (x *ShardList) GetNextPageToken() string {
 	return ""
 }
 
+// ShardOwner is a shard with its holder. Without one, session_id and sequencer are 0.
 type ShardOwner struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	SessionId     uint64                 `protobuf:"varint,2,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
-	WorkerName    string                 `protobuf:"bytes,3,opt,name=worker_name,json=workerName,proto3" json:"worker_name,omitempty"` // as in GroupEvent
-	Value         []byte                 `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
-	Sequencer     uint64                 `protobuf:"varint,5,opt,name=sequencer,proto3" json:"sequencer,omitempty"`
-	Revoked       bool                   `protobuf:"varint,6,opt,name=revoked,proto3" json:"revoked,omitempty"`
-	Stuck         bool                   `protobuf:"varint,7,opt,name=stuck,proto3" json:"stuck,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Index      uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	SessionId  uint64                 `protobuf:"varint,2,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	WorkerName string                 `protobuf:"bytes,3,opt,name=worker_name,json=workerName,proto3" json:"worker_name,omitempty"` // as in GroupEvent
+	Value      []byte                 `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
+	Sequencer  uint64                 `protobuf:"varint,5,opt,name=sequencer,proto3" json:"sequencer,omitempty"`
+	Revoked    bool                   `protobuf:"varint,6,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	Stuck      bool                   `protobuf:"varint,7,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	State      ShardOwner_State       `protobuf:"varint,8,opt,name=state,proto3,enum=lockcell.v1.ShardOwner_State" json:"state,omitempty"`
+	Cost       uint32                 `protobuf:"varint,9,opt,name=cost,proto3" json:"cost,omitempty"`
+	// These two describe the move that is in progress, if any. The history of the shard's lock has the earlier ones.
+	MoveReason     Event_Cause `protobuf:"varint,10,opt,name=move_reason,json=moveReason,proto3,enum=lockcell.v1.Event_Cause" json:"move_reason,omitempty"`
+	NextWorkerName string      `protobuf:"bytes,11,opt,name=next_worker_name,json=nextWorkerName,proto3" json:"next_worker_name,omitempty"`
+	LastFailure    string      `protobuf:"bytes,12,opt,name=last_failure,json=lastFailure,proto3" json:"last_failure,omitempty"` // "WORKER: MESSAGE", for about five minutes
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardOwner) Reset() {
 	*x = ShardOwner{}
-	mi := &file_client_proto_msgTypes[70]
+	mi := &file_client_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6474,7 +7047,7 @@ func (x *ShardOwner) String() string {
 func (*ShardOwner) ProtoMessage() {}
 
 func (x *ShardOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[70]
+	mi := &file_client_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6487,7 +7060,7 @@ func (x *ShardOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardOwner.ProtoReflect.Descriptor instead.
 func (*ShardOwner) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{70}
+	return file_client_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ShardOwner) GetIndex() uint32 {
@@ -6539,6 +7112,41 @@ func (x *ShardOwner) GetStuck() bool {
 	return false
 }
 
+func (x *ShardOwner) GetState() ShardOwner_State {
+	if x != nil {
+		return x.State
+	}
+	return ShardOwner_SERVED
+}
+
+func (x *ShardOwner) GetCost() uint32 {
+	if x != nil {
+		return x.Cost
+	}
+	return 0
+}
+
+func (x *ShardOwner) GetMoveReason() Event_Cause {
+	if x != nil {
+		return x.MoveReason
+	}
+	return Event_REQUESTED
+}
+
+func (x *ShardOwner) GetNextWorkerName() string {
+	if x != nil {
+		return x.NextWorkerName
+	}
+	return ""
+}
+
+func (x *ShardOwner) GetLastFailure() string {
+	if x != nil {
+		return x.LastFailure
+	}
+	return ""
+}
+
 // GetWorkerShards returns all shards that a worker holds, at one revision.
 type GetWorkerShards struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -6550,7 +7158,7 @@ type GetWorkerShards struct {
 
 func (x *GetWorkerShards) Reset() {
 	*x = GetWorkerShards{}
-	mi := &file_client_proto_msgTypes[71]
+	mi := &file_client_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6562,7 +7170,7 @@ func (x *GetWorkerShards) String() string {
 func (*GetWorkerShards) ProtoMessage() {}
 
 func (x *GetWorkerShards) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[71]
+	mi := &file_client_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6575,7 +7183,7 @@ func (x *GetWorkerShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWorkerShards.ProtoReflect.Descriptor instead.
 func (*GetWorkerShards) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{71}
+	return file_client_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *GetWorkerShards) GetPath() string {
@@ -6593,17 +7201,19 @@ func (x *GetWorkerShards) GetSessionId() uint64 {
 }
 
 type WorkerShards struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ShardCount    uint32                 `protobuf:"varint,1,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
-	Grants        []*ShardGrant          `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"` // in order of index
-	Leaving       bool                   `protobuf:"varint,3,opt,name=leaving,proto3" json:"leaving,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	ShardCount       uint32                 `protobuf:"varint,1,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	Grants           []*ShardGrant          `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"` // in order of index
+	Leaving          bool                   `protobuf:"varint,3,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Preparations     []*ShardPreparation    `protobuf:"bytes,4,rep,name=preparations,proto3" json:"preparations,omitempty"` // those that have not ended, answered or not, in order of index
+	PrepareTimeoutMs uint32                 `protobuf:"varint,5,opt,name=prepare_timeout_ms,json=prepareTimeoutMs,proto3" json:"prepare_timeout_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *WorkerShards) Reset() {
 	*x = WorkerShards{}
-	mi := &file_client_proto_msgTypes[72]
+	mi := &file_client_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6615,7 +7225,7 @@ func (x *WorkerShards) String() string {
 func (*WorkerShards) ProtoMessage() {}
 
 func (x *WorkerShards) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[72]
+	mi := &file_client_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6628,7 +7238,7 @@ func (x *WorkerShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerShards.ProtoReflect.Descriptor instead.
 func (*WorkerShards) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{72}
+	return file_client_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *WorkerShards) GetShardCount() uint32 {
@@ -6652,6 +7262,20 @@ func (x *WorkerShards) GetLeaving() bool {
 	return false
 }
 
+func (x *WorkerShards) GetPreparations() []*ShardPreparation {
+	if x != nil {
+		return x.Preparations
+	}
+	return nil
+}
+
+func (x *WorkerShards) GetPrepareTimeoutMs() uint32 {
+	if x != nil {
+		return x.PrepareTimeoutMs
+	}
+	return 0
+}
+
 type Ping struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -6660,7 +7284,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_client_proto_msgTypes[73]
+	mi := &file_client_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6672,7 +7296,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[73]
+	mi := &file_client_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6685,7 +7309,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{73}
+	return file_client_proto_rawDescGZIP(), []int{76}
 }
 
 // CancelCall ends an open WaitLock, Watch or SaveBackup. It has no reply.
@@ -6698,7 +7322,7 @@ type CancelCall struct {
 
 func (x *CancelCall) Reset() {
 	*x = CancelCall{}
-	mi := &file_client_proto_msgTypes[74]
+	mi := &file_client_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6710,7 +7334,7 @@ func (x *CancelCall) String() string {
 func (*CancelCall) ProtoMessage() {}
 
 func (x *CancelCall) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[74]
+	mi := &file_client_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6723,7 +7347,7 @@ func (x *CancelCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelCall.ProtoReflect.Descriptor instead.
 func (*CancelCall) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{74}
+	return file_client_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *CancelCall) GetTag() uint64 {
@@ -6746,7 +7370,7 @@ type BatchBoundary struct {
 
 func (x *BatchBoundary) Reset() {
 	*x = BatchBoundary{}
-	mi := &file_client_proto_msgTypes[75]
+	mi := &file_client_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6758,7 +7382,7 @@ func (x *BatchBoundary) String() string {
 func (*BatchBoundary) ProtoMessage() {}
 
 func (x *BatchBoundary) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[75]
+	mi := &file_client_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6771,7 +7395,7 @@ func (x *BatchBoundary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchBoundary.ProtoReflect.Descriptor instead.
 func (*BatchBoundary) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{75}
+	return file_client_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *BatchBoundary) GetMaxHoldMs() uint32 {
@@ -6792,7 +7416,7 @@ type AclRule struct {
 
 func (x *AclRule) Reset() {
 	*x = AclRule{}
-	mi := &file_client_proto_msgTypes[76]
+	mi := &file_client_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6804,7 +7428,7 @@ func (x *AclRule) String() string {
 func (*AclRule) ProtoMessage() {}
 
 func (x *AclRule) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[76]
+	mi := &file_client_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6817,7 +7441,7 @@ func (x *AclRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AclRule.ProtoReflect.Descriptor instead.
 func (*AclRule) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{76}
+	return file_client_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *AclRule) GetPath() string {
@@ -6851,7 +7475,7 @@ type SetAcl struct {
 
 func (x *SetAcl) Reset() {
 	*x = SetAcl{}
-	mi := &file_client_proto_msgTypes[77]
+	mi := &file_client_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6863,7 +7487,7 @@ func (x *SetAcl) String() string {
 func (*SetAcl) ProtoMessage() {}
 
 func (x *SetAcl) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[77]
+	mi := &file_client_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6876,7 +7500,7 @@ func (x *SetAcl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAcl.ProtoReflect.Descriptor instead.
 func (*SetAcl) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{77}
+	return file_client_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *SetAcl) GetRule() *AclRule {
@@ -6894,7 +7518,7 @@ type ListAcls struct {
 
 func (x *ListAcls) Reset() {
 	*x = ListAcls{}
-	mi := &file_client_proto_msgTypes[78]
+	mi := &file_client_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6906,7 +7530,7 @@ func (x *ListAcls) String() string {
 func (*ListAcls) ProtoMessage() {}
 
 func (x *ListAcls) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[78]
+	mi := &file_client_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6919,7 +7543,7 @@ func (x *ListAcls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAcls.ProtoReflect.Descriptor instead.
 func (*ListAcls) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{78}
+	return file_client_proto_rawDescGZIP(), []int{81}
 }
 
 type AclList struct {
@@ -6931,7 +7555,7 @@ type AclList struct {
 
 func (x *AclList) Reset() {
 	*x = AclList{}
-	mi := &file_client_proto_msgTypes[79]
+	mi := &file_client_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6943,7 +7567,7 @@ func (x *AclList) String() string {
 func (*AclList) ProtoMessage() {}
 
 func (x *AclList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[79]
+	mi := &file_client_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6956,7 +7580,7 @@ func (x *AclList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AclList.ProtoReflect.Descriptor instead.
 func (*AclList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{79}
+	return file_client_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *AclList) GetRules() []*AclRule {
@@ -6978,7 +7602,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_client_proto_msgTypes[80]
+	mi := &file_client_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6990,7 +7614,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[80]
+	mi := &file_client_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7003,7 +7627,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{80}
+	return file_client_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Limits) GetMaxStoredBytes() uint64 {
@@ -7044,7 +7668,7 @@ type SetLimits struct {
 
 func (x *SetLimits) Reset() {
 	*x = SetLimits{}
-	mi := &file_client_proto_msgTypes[81]
+	mi := &file_client_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7056,7 +7680,7 @@ func (x *SetLimits) String() string {
 func (*SetLimits) ProtoMessage() {}
 
 func (x *SetLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[81]
+	mi := &file_client_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7069,7 +7693,7 @@ func (x *SetLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimits.ProtoReflect.Descriptor instead.
 func (*SetLimits) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{81}
+	return file_client_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *SetLimits) GetLimits() *Limits {
@@ -7094,7 +7718,7 @@ type SetQuota struct {
 
 func (x *SetQuota) Reset() {
 	*x = SetQuota{}
-	mi := &file_client_proto_msgTypes[82]
+	mi := &file_client_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7106,7 +7730,7 @@ func (x *SetQuota) String() string {
 func (*SetQuota) ProtoMessage() {}
 
 func (x *SetQuota) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[82]
+	mi := &file_client_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7119,7 +7743,7 @@ func (x *SetQuota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuota.ProtoReflect.Descriptor instead.
 func (*SetQuota) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{82}
+	return file_client_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *SetQuota) GetPath() string {
@@ -7167,7 +7791,7 @@ type ListQuotas struct {
 
 func (x *ListQuotas) Reset() {
 	*x = ListQuotas{}
-	mi := &file_client_proto_msgTypes[83]
+	mi := &file_client_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7179,7 +7803,7 @@ func (x *ListQuotas) String() string {
 func (*ListQuotas) ProtoMessage() {}
 
 func (x *ListQuotas) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[83]
+	mi := &file_client_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7192,7 +7816,7 @@ func (x *ListQuotas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQuotas.ProtoReflect.Descriptor instead.
 func (*ListQuotas) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{83}
+	return file_client_proto_rawDescGZIP(), []int{86}
 }
 
 type QuotaList struct {
@@ -7204,7 +7828,7 @@ type QuotaList struct {
 
 func (x *QuotaList) Reset() {
 	*x = QuotaList{}
-	mi := &file_client_proto_msgTypes[84]
+	mi := &file_client_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7216,7 +7840,7 @@ func (x *QuotaList) String() string {
 func (*QuotaList) ProtoMessage() {}
 
 func (x *QuotaList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[84]
+	mi := &file_client_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7229,7 +7853,7 @@ func (x *QuotaList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaList.ProtoReflect.Descriptor instead.
 func (*QuotaList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{84}
+	return file_client_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *QuotaList) GetQuotas() []*Quota {
@@ -7258,7 +7882,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_client_proto_msgTypes[85]
+	mi := &file_client_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7270,7 +7894,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[85]
+	mi := &file_client_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7283,7 +7907,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{85}
+	return file_client_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Quota) GetPath() string {
@@ -7359,7 +7983,7 @@ type GetUsage struct {
 
 func (x *GetUsage) Reset() {
 	*x = GetUsage{}
-	mi := &file_client_proto_msgTypes[86]
+	mi := &file_client_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7371,7 +7995,7 @@ func (x *GetUsage) String() string {
 func (*GetUsage) ProtoMessage() {}
 
 func (x *GetUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[86]
+	mi := &file_client_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7384,7 +8008,7 @@ func (x *GetUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsage.ProtoReflect.Descriptor instead.
 func (*GetUsage) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{86}
+	return file_client_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *GetUsage) GetRequireAdmin() bool {
@@ -7410,7 +8034,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_client_proto_msgTypes[87]
+	mi := &file_client_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7422,7 +8046,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[87]
+	mi := &file_client_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7435,7 +8059,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{87}
+	return file_client_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *Usage) GetLimits() *Limits {
@@ -7488,7 +8112,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_client_proto_msgTypes[88]
+	mi := &file_client_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7500,7 +8124,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[88]
+	mi := &file_client_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7513,7 +8137,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{88}
+	return file_client_proto_rawDescGZIP(), []int{91}
 }
 
 type InitializeCell struct {
@@ -7527,7 +8151,7 @@ type InitializeCell struct {
 
 func (x *InitializeCell) Reset() {
 	*x = InitializeCell{}
-	mi := &file_client_proto_msgTypes[89]
+	mi := &file_client_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7539,7 +8163,7 @@ func (x *InitializeCell) String() string {
 func (*InitializeCell) ProtoMessage() {}
 
 func (x *InitializeCell) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[89]
+	mi := &file_client_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7552,7 +8176,7 @@ func (x *InitializeCell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitializeCell.ProtoReflect.Descriptor instead.
 func (*InitializeCell) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{89}
+	return file_client_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *InitializeCell) GetFloor() uint64 {
@@ -7574,7 +8198,7 @@ type ConfirmDisk struct {
 
 func (x *ConfirmDisk) Reset() {
 	*x = ConfirmDisk{}
-	mi := &file_client_proto_msgTypes[90]
+	mi := &file_client_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7586,7 +8210,7 @@ func (x *ConfirmDisk) String() string {
 func (*ConfirmDisk) ProtoMessage() {}
 
 func (x *ConfirmDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[90]
+	mi := &file_client_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7599,7 +8223,7 @@ func (x *ConfirmDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDisk.ProtoReflect.Descriptor instead.
 func (*ConfirmDisk) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{90}
+	return file_client_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *ConfirmDisk) GetAcceptDataLoss() bool {
@@ -7625,7 +8249,7 @@ type Administer struct {
 
 func (x *Administer) Reset() {
 	*x = Administer{}
-	mi := &file_client_proto_msgTypes[91]
+	mi := &file_client_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7637,7 +8261,7 @@ func (x *Administer) String() string {
 func (*Administer) ProtoMessage() {}
 
 func (x *Administer) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[91]
+	mi := &file_client_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7650,7 +8274,7 @@ func (x *Administer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Administer.ProtoReflect.Descriptor instead.
 func (*Administer) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{91}
+	return file_client_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *Administer) GetAction() Administer_Action {
@@ -7701,7 +8325,7 @@ type GetTraffic struct {
 
 func (x *GetTraffic) Reset() {
 	*x = GetTraffic{}
-	mi := &file_client_proto_msgTypes[92]
+	mi := &file_client_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7713,7 +8337,7 @@ func (x *GetTraffic) String() string {
 func (*GetTraffic) ProtoMessage() {}
 
 func (x *GetTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[92]
+	mi := &file_client_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7726,7 +8350,7 @@ func (x *GetTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTraffic.ProtoReflect.Descriptor instead.
 func (*GetTraffic) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{92}
+	return file_client_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *GetTraffic) GetDurationMs() uint32 {
@@ -7767,7 +8391,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_client_proto_msgTypes[93]
+	mi := &file_client_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7779,7 +8403,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[93]
+	mi := &file_client_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7792,7 +8416,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{93}
+	return file_client_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *Traffic) GetDurationMs() uint32 {
@@ -7865,7 +8489,7 @@ type TrafficRow struct {
 
 func (x *TrafficRow) Reset() {
 	*x = TrafficRow{}
-	mi := &file_client_proto_msgTypes[94]
+	mi := &file_client_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7877,7 +8501,7 @@ func (x *TrafficRow) String() string {
 func (*TrafficRow) ProtoMessage() {}
 
 func (x *TrafficRow) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[94]
+	mi := &file_client_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7890,7 +8514,7 @@ func (x *TrafficRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficRow.ProtoReflect.Descriptor instead.
 func (*TrafficRow) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{94}
+	return file_client_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *TrafficRow) GetPath() string {
@@ -7944,7 +8568,7 @@ type SaveBackup struct {
 
 func (x *SaveBackup) Reset() {
 	*x = SaveBackup{}
-	mi := &file_client_proto_msgTypes[95]
+	mi := &file_client_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7956,7 +8580,7 @@ func (x *SaveBackup) String() string {
 func (*SaveBackup) ProtoMessage() {}
 
 func (x *SaveBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[95]
+	mi := &file_client_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7969,7 +8593,7 @@ func (x *SaveBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveBackup.ProtoReflect.Descriptor instead.
 func (*SaveBackup) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{95}
+	return file_client_proto_rawDescGZIP(), []int{98}
 }
 
 type BackupChunk struct {
@@ -7983,7 +8607,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_client_proto_msgTypes[96]
+	mi := &file_client_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7995,7 +8619,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[96]
+	mi := &file_client_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8008,7 +8632,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{96}
+	return file_client_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *BackupChunk) GetData() []byte {
@@ -8059,7 +8683,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_client_proto_msgTypes[97]
+	mi := &file_client_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8071,7 +8695,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[97]
+	mi := &file_client_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8084,7 +8708,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{97}
+	return file_client_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *ReplicaStatus) GetName() string {
@@ -8207,7 +8831,7 @@ type HealthCondition struct {
 
 func (x *HealthCondition) Reset() {
 	*x = HealthCondition{}
-	mi := &file_client_proto_msgTypes[98]
+	mi := &file_client_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8219,7 +8843,7 @@ func (x *HealthCondition) String() string {
 func (*HealthCondition) ProtoMessage() {}
 
 func (x *HealthCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[98]
+	mi := &file_client_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8232,7 +8856,7 @@ func (x *HealthCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthCondition.ProtoReflect.Descriptor instead.
 func (*HealthCondition) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{98}
+	return file_client_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *HealthCondition) GetName() string {
@@ -8284,7 +8908,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_client_proto_msgTypes[99]
+	mi := &file_client_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8296,7 +8920,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[99]
+	mi := &file_client_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8309,7 +8933,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{99}
+	return file_client_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *MemberStatus) GetName() string {
@@ -8396,7 +9020,7 @@ type ElectionTiming struct {
 
 func (x *ElectionTiming) Reset() {
 	*x = ElectionTiming{}
-	mi := &file_client_proto_msgTypes[100]
+	mi := &file_client_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8408,7 +9032,7 @@ func (x *ElectionTiming) String() string {
 func (*ElectionTiming) ProtoMessage() {}
 
 func (x *ElectionTiming) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[100]
+	mi := &file_client_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8421,7 +9045,7 @@ func (x *ElectionTiming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ElectionTiming.ProtoReflect.Descriptor instead.
 func (*ElectionTiming) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{100}
+	return file_client_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *ElectionTiming) GetLastHeartbeatUnixNs() int64 {
@@ -8493,7 +9117,7 @@ const file_client_proto_rawDesc = "" +
 	"is_primary\x18\x04 \x01(\bR\tisPrimary\x12\x1a\n" +
 	"\brelaying\x18\x05 \x01(\bR\brelaying\x12\x1a\n" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x12\x14\n" +
-	"\x05stale\x18\a \x01(\bR\x05stale\"\x9e\x16\n" +
+	"\x05stale\x18\a \x01(\bR\x05stale\"\xf2\x16\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12&\n" +
 	"\x02id\x18\x02 \x01(\v2\x16.lockcell.v1.RequestIdR\x02id\x12%\n" +
@@ -8516,7 +9140,8 @@ const file_client_proto_rawDesc = "" +
 	"leaveGroup\x12C\n" +
 	"\x0erelease_shards\x18? \x01(\v2\x1a.lockcell.v1.ReleaseShardsH\x00R\rreleaseShards\x12S\n" +
 	"\x14report_shard_failure\x18@ \x01(\v2\x1f.lockcell.v1.ReportShardFailureH\x00R\x12reportShardFailure\x12@\n" +
-	"\rassign_shards\x18A \x01(\v2\x19.lockcell.v1.AssignShardsH\x00R\fassignShards\x124\n" +
+	"\rassign_shards\x18A \x01(\v2\x19.lockcell.v1.AssignShardsH\x00R\fassignShards\x12R\n" +
+	"\x13report_preparations\x18; \x01(\v2\x1f.lockcell.v1.ReportPreparationsH\x00R\x12reportPreparations\x124\n" +
 	"\tset_quota\x18C \x01(\v2\x15.lockcell.v1.SetQuotaH\x00R\bsetQuota\x121\n" +
 	"\bget_file\x18\n" +
 	" \x01(\v2\x14.lockcell.v1.GetFileH\x00R\agetFile\x12C\n" +
@@ -8807,7 +9432,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x12.lockcell.v1.EventR\x06events\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12/\n" +
 	"\x06update\x18\x03 \x01(\v2\x17.lockcell.v1.TreeUpdateR\x06update\x122\n" +
-	"\x15update_after_revision\x18\x04 \x01(\x04R\x13updateAfterRevision\"\x84\x06\n" +
+	"\x15update_after_revision\x18\x04 \x01(\x04R\x13updateAfterRevision\"\x88\b\n" +
 	"\x05Event\x12+\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x17.lockcell.v1.Event.TypeR\x04type\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x1a\n" +
@@ -8821,7 +9446,7 @@ const file_client_proto_rawDesc = "" +
 	"\ftime_unix_us\x18\t \x01(\x03R\n" +
 	"timeUnixUs\x12-\n" +
 	"\x05group\x18\n" +
-	" \x01(\v2\x17.lockcell.v1.GroupEventR\x05group\"\xfc\x01\n" +
+	" \x01(\v2\x17.lockcell.v1.GroupEventR\x05group\"\xac\x02\n" +
 	"\x04Type\x12\x14\n" +
 	"\x10TYPE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fFILE_CREATED\x10\x01\x12\x11\n" +
@@ -8836,7 +9461,9 @@ const file_client_proto_rawDesc = "" +
 	"\rSHARD_REVOKED\x10\n" +
 	"\x12\x0f\n" +
 	"\vWORKER_LEFT\x10\v\x12\x11\n" +
-	"\rGROUP_CHANGED\x10\f\"\x92\x01\n" +
+	"\rGROUP_CHANGED\x10\f\x12\x11\n" +
+	"\rSHARD_PREPARE\x10\r\x12\x1b\n" +
+	"\x17SHARD_PREPARE_CANCELLED\x10\x0e\"\xe6\x02\n" +
 	"\x05Cause\x12\r\n" +
 	"\tREQUESTED\x10\x00\x12\x12\n" +
 	"\x0eQUEUE_ADVANCED\x10\x01\x12\x12\n" +
@@ -8844,7 +9471,18 @@ const file_client_proto_rawDesc = "" +
 	"\x0fSESSION_EXPIRED\x10\x03\x12\x13\n" +
 	"\x0fSESSION_REVOKED\x10\x04\x12\x15\n" +
 	"\x11ACQUIRE_CANCELLED\x10\x05\x12\x11\n" +
-	"\rCELL_RESTORED\x10\x06\"\xb9\x03\n" +
+	"\rCELL_RESTORED\x10\x06\x12\x11\n" +
+	"\rSHARD_UNOWNED\x10-\x12\r\n" +
+	"\tREBALANCE\x10.\x12\x12\n" +
+	"\x0eWORKER_LEAVING\x10/\x12\x13\n" +
+	"\x0fWORKER_CORDONED\x100\x12\x17\n" +
+	"\x13WORKER_UNRESPONSIVE\x101\x12\x10\n" +
+	"\fWORKER_LIMIT\x102\x12\x10\n" +
+	"\fSHARD_PINNED\x103\x12\x10\n" +
+	"\fSHARD_FAILED\x104\x12\x11\n" +
+	"\rSHARD_RETRIED\x105\x12\x12\n" +
+	"\x0eSHARD_DISABLED\x106\x12\x11\n" +
+	"\rGROUP_RESIZED\x107\"\x83\x04\n" +
 	"\rGroupSettings\x12$\n" +
 	"\vshard_count\x18\x01 \x01(\rH\x00R\n" +
 	"shardCount\x88\x01\x01\x126\n" +
@@ -8852,20 +9490,24 @@ const file_client_proto_rawDesc = "" +
 	"\x14max_concurrent_moves\x18\x03 \x01(\rH\x02R\x12maxConcurrentMoves\x88\x01\x01\x12)\n" +
 	"\x0estart_delay_ms\x18\x04 \x01(\rH\x03R\fstartDelayMs\x88\x01\x01\x121\n" +
 	"\x12rebalance_delay_ms\x18\x05 \x01(\rH\x04R\x10rebalanceDelayMs\x88\x01\x01\x121\n" +
-	"\x12release_timeout_ms\x18\x06 \x01(\rH\x05R\x10releaseTimeoutMs\x88\x01\x01B\x0e\n" +
+	"\x12release_timeout_ms\x18\x06 \x01(\rH\x05R\x10releaseTimeoutMs\x88\x01\x01\x121\n" +
+	"\x12prepare_timeout_ms\x18\a \x01(\rH\x06R\x10prepareTimeoutMs\x88\x01\x01B\x0e\n" +
 	"\f_shard_countB\x18\n" +
 	"\x16_max_shards_per_workerB\x17\n" +
 	"\x15_max_concurrent_movesB\x11\n" +
 	"\x0f_start_delay_msB\x15\n" +
 	"\x13_rebalance_delay_msB\x15\n" +
-	"\x13_release_timeout_ms\"\xc0\x02\n" +
+	"\x13_release_timeout_msB\x15\n" +
+	"\x13_prepare_timeout_ms\"\xad\x03\n" +
 	"\vChangeGroup\x127\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1f.lockcell.v1.ChangeGroup.ActionR\x06action\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x126\n" +
 	"\bsettings\x18\x03 \x01(\v2\x1a.lockcell.v1.GroupSettingsR\bsettings\x12\x1f\n" +
 	"\vworker_name\x18\x04 \x01(\tR\n" +
 	"workerName\x12\x14\n" +
-	"\x05index\x18\x05 \x01(\rR\x05index\"u\n" +
+	"\x05index\x18\x05 \x01(\rR\x05index\x12\x14\n" +
+	"\x05label\x18\x06 \x01(\tR\x05label\x12,\n" +
+	"\x05costs\x18\a \x03(\v2\x16.lockcell.v1.ShardCostR\x05costs\"\x9d\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -8877,7 +9519,15 @@ const file_client_proto_rawDesc = "" +
 	"\x06CORDON\x10\x04\x12\f\n" +
 	"\bUNCORDON\x10\x05\x12\a\n" +
 	"\x03PIN\x10\x06\x12\t\n" +
-	"\x05UNPIN\x10\a\"\xb8\x01\n" +
+	"\x05UNPIN\x10\a\x12\v\n" +
+	"\aDISABLE\x10\b\x12\n" +
+	"\n" +
+	"\x06ENABLE\x10\t\x12\r\n" +
+	"\tSET_COSTS\x10\n" +
+	"\"5\n" +
+	"\tShardCost\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
+	"\x04cost\x18\x02 \x01(\rR\x04cost\"\x80\x02\n" +
 	"\tJoinGroup\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1d\n" +
 	"\n" +
@@ -8885,7 +9535,10 @@ const file_client_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x16\n" +
 	"\x06weight\x18\x04 \x01(\rR\x06weight\x12\x14\n" +
 	"\x05value\x18\x05 \x01(\fR\x05value\x126\n" +
-	"\bsettings\x18\x06 \x01(\v2\x1a.lockcell.v1.GroupSettingsR\bsettings\"?\n" +
+	"\bsettings\x18\x06 \x01(\v2\x1a.lockcell.v1.GroupSettingsR\bsettings\x12\x16\n" +
+	"\x06labels\x18\a \x03(\tR\x06labels\x12\x12\n" +
+	"\x04host\x18\b \x01(\tR\x04host\x12\x1a\n" +
+	"\bprepares\x18\t \x01(\bR\bprepares\"?\n" +
 	"\n" +
 	"LeaveGroup\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1d\n" +
@@ -8907,16 +9560,36 @@ const file_client_proto_rawDesc = "" +
 	"session_id\x18\x02 \x01(\x04R\tsessionId\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\rR\x05index\x12\x1c\n" +
 	"\tsequencer\x18\x04 \x01(\x04R\tsequencer\x12\x18\n" +
-	"\amessage\x18\x05 \x01(\tR\amessage\"x\n" +
+	"\amessage\x18\x05 \x01(\tR\amessage\"\x8a\x01\n" +
+	"\x12ReportPreparations\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\x02 \x01(\x04R\tsessionId\x12A\n" +
+	"\fpreparations\x18\x03 \x03(\v2\x1d.lockcell.v1.ShardPreparationR\fpreparations\"^\n" +
+	"\x10ShardPreparation\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x18\n" +
+	"\afailure\x18\x03 \x01(\tR\afailure\"x\n" +
 	"\fAssignShards\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12>\n" +
-	"\vassignments\x18\x03 \x03(\v2\x1c.lockcell.v1.ShardAssignmentR\vassignments\"d\n" +
+	"\vassignments\x18\x03 \x03(\v2\x1c.lockcell.v1.ShardAssignmentR\vassignments\"\xaf\x02\n" +
 	"\x0fShardAssignment\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x02 \x01(\x04R\tsessionId\x12\x1c\n" +
-	"\tsequencer\x18\x03 \x01(\x04R\tsequencer\"z\n" +
+	"\tsequencer\x18\x03 \x01(\x04R\tsequencer\x12;\n" +
+	"\x06action\x18\x04 \x01(\x0e2#.lockcell.v1.ShardAssignment.ActionR\x06action\x120\n" +
+	"\x06reason\x18\x05 \x01(\x0e2\x18.lockcell.v1.Event.CauseR\x06reason\"Z\n" +
+	"\x06Action\x12\b\n" +
+	"\x04MOVE\x10\x00\x12\v\n" +
+	"\aPREPARE\x10\x01\x12\n" +
+	"\n" +
+	"\x06REVOKE\x10\x02\x12\n" +
+	"\n" +
+	"\x06CANCEL\x10\x03\x12\f\n" +
+	"\bTIME_OUT\x10\x04\x12\x13\n" +
+	"\x0fFORGET_FAILURES\x10\x05\"z\n" +
 	"\n" +
 	"GroupEvent\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1f\n" +
@@ -8933,7 +9606,7 @@ const file_client_proto_rawDesc = "" +
 	"\tpage_size\x18\x03 \x01(\rR\bpageSize\"c\n" +
 	"\tGroupList\x12.\n" +
 	"\x06groups\x18\x01 \x03(\v2\x16.lockcell.v1.GroupInfoR\x06groups\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x9c\x03\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xc3\x04\n" +
 	"\tGroupInfo\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x126\n" +
 	"\bsettings\x18\x02 \x01(\v2\x1a.lockcell.v1.GroupSettingsR\bsettings\x12!\n" +
@@ -8948,22 +9621,27 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"move_count\x18\n" +
 	" \x01(\x04R\tmoveCount\x12#\n" +
-	"\rfailure_count\x18\v \x01(\x04R\ffailureCount\"Z\n" +
+	"\rfailure_count\x18\v \x01(\x04R\ffailureCount\x12%\n" +
+	"\x0eunserved_count\x18\f \x01(\rR\runservedCount\x12.\n" +
+	"\x13failing_shard_count\x18\r \x01(\rR\x11failingShardCount\x12%\n" +
+	"\x0edisabled_count\x18\x0e \x01(\rR\rdisabledCount\x12'\n" +
+	"\x0fpreparing_count\x18\x0f \x01(\rR\x0epreparingCount\"Z\n" +
 	"\bGetGroup\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x02 \x01(\tR\tpageToken\x12\x1b\n" +
-	"\tpage_size\x18\x03 \x01(\rR\bpageSize\"\xe6\x01\n" +
+	"\tpage_size\x18\x03 \x01(\rR\bpageSize\"\x8f\x02\n" +
 	"\vGroupDetail\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.lockcell.v1.GroupInfoR\x04info\x121\n" +
 	"\aworkers\x18\x02 \x03(\v2\x17.lockcell.v1.WorkerInfoR\aworkers\x12&\n" +
 	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\x12%\n" +
 	"\x0ecordoned_names\x18\x04 \x03(\tR\rcordonedNames\x12)\n" +
-	"\x04pins\x18\x05 \x03(\v2\x15.lockcell.v1.ShardPinR\x04pins\"A\n" +
+	"\x04pins\x18\x05 \x03(\v2\x15.lockcell.v1.ShardPinR\x04pins\x12'\n" +
+	"\x0fcordoned_labels\x18\x06 \x03(\tR\x0ecordonedLabels\"A\n" +
 	"\bShardPin\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1f\n" +
 	"\vworker_name\x18\x02 \x01(\tR\n" +
-	"workerName\"\x95\x03\n" +
+	"workerName\"\xa2\x04\n" +
 	"\n" +
 	"WorkerInfo\x12\x1d\n" +
 	"\n" +
@@ -8982,18 +9660,28 @@ const file_client_proto_rawDesc = "" +
 	" \x01(\bR\afailing\x12#\n" +
 	"\rfailure_count\x18\v \x01(\x04R\ffailureCount\x12!\n" +
 	"\flast_failure\x18\f \x01(\tR\vlastFailure\x12)\n" +
-	"\x11joined_at_unix_us\x18\r \x01(\x03R\x0ejoinedAtUnixUs\"\\\n" +
+	"\x11joined_at_unix_us\x18\r \x01(\x03R\x0ejoinedAtUnixUs\x12\x16\n" +
+	"\x06labels\x18\x0e \x03(\tR\x06labels\x12\x12\n" +
+	"\x04host\x18\x0f \x01(\tR\x04host\x12\x12\n" +
+	"\x04cost\x18\x10 \x01(\x04R\x04cost\x12\"\n" +
+	"\funresponsive\x18\x11 \x01(\bR\funresponsive\x12'\n" +
+	"\x0fpreparing_count\x18\x12 \x01(\rR\x0epreparingCount\"\xc0\x01\n" +
 	"\n" +
 	"ListShards\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x02 \x01(\tR\tpageToken\x12\x1b\n" +
-	"\tpage_size\x18\x03 \x01(\rR\bpageSize\"\x85\x01\n" +
+	"\tpage_size\x18\x03 \x01(\rR\bpageSize\x126\n" +
+	"\x06filter\x18\x04 \x01(\x0e2\x1e.lockcell.v1.ListShards.FilterR\x06filter\"*\n" +
+	"\x06Filter\x12\t\n" +
+	"\x05OWNED\x10\x00\x12\a\n" +
+	"\x03ALL\x10\x01\x12\f\n" +
+	"\bUNSERVED\x10\x02\"\x85\x01\n" +
 	"\tShardList\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12/\n" +
 	"\x06owners\x18\x02 \x03(\v2\x17.lockcell.v1.ShardOwnerR\x06owners\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xc6\x01\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xe6\x03\n" +
 	"\n" +
 	"ShardOwner\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1d\n" +
@@ -9004,16 +9692,32 @@ const file_client_proto_rawDesc = "" +
 	"\x05value\x18\x04 \x01(\fR\x05value\x12\x1c\n" +
 	"\tsequencer\x18\x05 \x01(\x04R\tsequencer\x12\x18\n" +
 	"\arevoked\x18\x06 \x01(\bR\arevoked\x12\x14\n" +
-	"\x05stuck\x18\a \x01(\bR\x05stuck\"D\n" +
+	"\x05stuck\x18\a \x01(\bR\x05stuck\x123\n" +
+	"\x05state\x18\b \x01(\x0e2\x1d.lockcell.v1.ShardOwner.StateR\x05state\x12\x12\n" +
+	"\x04cost\x18\t \x01(\rR\x04cost\x129\n" +
+	"\vmove_reason\x18\n" +
+	" \x01(\x0e2\x18.lockcell.v1.Event.CauseR\n" +
+	"moveReason\x12(\n" +
+	"\x10next_worker_name\x18\v \x01(\tR\x0enextWorkerName\x12!\n" +
+	"\flast_failure\x18\f \x01(\tR\vlastFailure\"M\n" +
+	"\x05State\x12\n" +
+	"\n" +
+	"\x06SERVED\x10\x00\x12\v\n" +
+	"\aUNOWNED\x10\x01\x12\v\n" +
+	"\aFAILING\x10\x02\x12\x10\n" +
+	"\fUNRESPONSIVE\x10\x03\x12\f\n" +
+	"\bDISABLED\x10\x04\"D\n" +
 	"\x0fGetWorkerShards\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1d\n" +
 	"\n" +
-	"session_id\x18\x02 \x01(\x04R\tsessionId\"z\n" +
+	"session_id\x18\x02 \x01(\x04R\tsessionId\"\xeb\x01\n" +
 	"\fWorkerShards\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12/\n" +
 	"\x06grants\x18\x02 \x03(\v2\x17.lockcell.v1.ShardGrantR\x06grants\x12\x18\n" +
-	"\aleaving\x18\x03 \x01(\bR\aleaving\"\x06\n" +
+	"\aleaving\x18\x03 \x01(\bR\aleaving\x12A\n" +
+	"\fpreparations\x18\x04 \x03(\v2\x1d.lockcell.v1.ShardPreparationR\fpreparations\x12,\n" +
+	"\x12prepare_timeout_ms\x18\x05 \x01(\rR\x10prepareTimeoutMs\"\x06\n" +
 	"\x04Ping\"\x1e\n" +
 	"\n" +
 	"CancelCall\x12\x10\n" +
@@ -9208,260 +9912,275 @@ func file_client_proto_rawDescGZIP() []byte {
 	return file_client_proto_rawDescData
 }
 
-var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 101)
+var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 12)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 104)
 var file_client_proto_goTypes = []any{
-	(Code)(0),                  // 0: lockcell.v1.Code
-	(LockMode)(0),              // 1: lockcell.v1.LockMode
-	(ConditionSeverity)(0),     // 2: lockcell.v1.ConditionSeverity
-	(Condition_Kind)(0),        // 3: lockcell.v1.Condition.Kind
-	(FileOperation_Kind)(0),    // 4: lockcell.v1.FileOperation.Kind
-	(Event_Type)(0),            // 5: lockcell.v1.Event.Type
-	(Event_Cause)(0),           // 6: lockcell.v1.Event.Cause
-	(ChangeGroup_Action)(0),    // 7: lockcell.v1.ChangeGroup.Action
-	(Administer_Action)(0),     // 8: lockcell.v1.Administer.Action
-	(*ClientHello)(nil),        // 9: lockcell.v1.ClientHello
-	(*ServerHello)(nil),        // 10: lockcell.v1.ServerHello
-	(*MemberDirectory)(nil),    // 11: lockcell.v1.MemberDirectory
-	(*MemberAddresses)(nil),    // 12: lockcell.v1.MemberAddresses
-	(*Credit)(nil),             // 13: lockcell.v1.Credit
-	(*GatewayStatus)(nil),      // 14: lockcell.v1.GatewayStatus
-	(*Request)(nil),            // 15: lockcell.v1.Request
-	(*RequestId)(nil),          // 16: lockcell.v1.RequestId
-	(*Response)(nil),           // 17: lockcell.v1.Response
-	(*Error)(nil),              // 18: lockcell.v1.Error
-	(*Transaction)(nil),        // 19: lockcell.v1.Transaction
-	(*Condition)(nil),          // 20: lockcell.v1.Condition
-	(*FileOperation)(nil),      // 21: lockcell.v1.FileOperation
-	(*TransactionResult)(nil),  // 22: lockcell.v1.TransactionResult
-	(*FileInfo)(nil),           // 23: lockcell.v1.FileInfo
-	(*GetFile)(nil),            // 24: lockcell.v1.GetFile
-	(*File)(nil),               // 25: lockcell.v1.File
-	(*GetFiles)(nil),           // 26: lockcell.v1.GetFiles
-	(*FileList)(nil),           // 27: lockcell.v1.FileList
-	(*FileEntry)(nil),          // 28: lockcell.v1.FileEntry
-	(*ReadTree)(nil),           // 29: lockcell.v1.ReadTree
-	(*TreeUpdate)(nil),         // 30: lockcell.v1.TreeUpdate
-	(*TreeCursor)(nil),         // 31: lockcell.v1.TreeCursor
-	(*ListDirectory)(nil),      // 32: lockcell.v1.ListDirectory
-	(*Directory)(nil),          // 33: lockcell.v1.Directory
-	(*DirectoryEntry)(nil),     // 34: lockcell.v1.DirectoryEntry
-	(*CreateSession)(nil),      // 35: lockcell.v1.CreateSession
-	(*RenewSessions)(nil),      // 36: lockcell.v1.RenewSessions
-	(*RenewResult)(nil),        // 37: lockcell.v1.RenewResult
-	(*CloseSession)(nil),       // 38: lockcell.v1.CloseSession
-	(*RevokeSession)(nil),      // 39: lockcell.v1.RevokeSession
-	(*GetSession)(nil),         // 40: lockcell.v1.GetSession
-	(*ListSessions)(nil),       // 41: lockcell.v1.ListSessions
-	(*SessionInfo)(nil),        // 42: lockcell.v1.SessionInfo
-	(*SessionList)(nil),        // 43: lockcell.v1.SessionList
-	(*Acquire)(nil),            // 44: lockcell.v1.Acquire
-	(*AcquireResult)(nil),      // 45: lockcell.v1.AcquireResult
-	(*WaitLock)(nil),           // 46: lockcell.v1.WaitLock
-	(*Release)(nil),            // 47: lockcell.v1.Release
-	(*CancelAcquire)(nil),      // 48: lockcell.v1.CancelAcquire
-	(*GetLock)(nil),            // 49: lockcell.v1.GetLock
-	(*CheckSequencer)(nil),     // 50: lockcell.v1.CheckSequencer
-	(*LockInfo)(nil),           // 51: lockcell.v1.LockInfo
-	(*LockClaim)(nil),          // 52: lockcell.v1.LockClaim
-	(*ListLocks)(nil),          // 53: lockcell.v1.ListLocks
-	(*LockList)(nil),           // 54: lockcell.v1.LockList
-	(*GetLockHistory)(nil),     // 55: lockcell.v1.GetLockHistory
-	(*LockHistory)(nil),        // 56: lockcell.v1.LockHistory
-	(*Watch)(nil),              // 57: lockcell.v1.Watch
-	(*WatchBatch)(nil),         // 58: lockcell.v1.WatchBatch
-	(*Event)(nil),              // 59: lockcell.v1.Event
-	(*GroupSettings)(nil),      // 60: lockcell.v1.GroupSettings
-	(*ChangeGroup)(nil),        // 61: lockcell.v1.ChangeGroup
-	(*JoinGroup)(nil),          // 62: lockcell.v1.JoinGroup
-	(*LeaveGroup)(nil),         // 63: lockcell.v1.LeaveGroup
-	(*ReleaseShards)(nil),      // 64: lockcell.v1.ReleaseShards
-	(*ShardGrant)(nil),         // 65: lockcell.v1.ShardGrant
-	(*ReportShardFailure)(nil), // 66: lockcell.v1.ReportShardFailure
-	(*AssignShards)(nil),       // 67: lockcell.v1.AssignShards
-	(*ShardAssignment)(nil),    // 68: lockcell.v1.ShardAssignment
-	(*GroupEvent)(nil),         // 69: lockcell.v1.GroupEvent
-	(*ListGroups)(nil),         // 70: lockcell.v1.ListGroups
-	(*GroupList)(nil),          // 71: lockcell.v1.GroupList
-	(*GroupInfo)(nil),          // 72: lockcell.v1.GroupInfo
-	(*GetGroup)(nil),           // 73: lockcell.v1.GetGroup
-	(*GroupDetail)(nil),        // 74: lockcell.v1.GroupDetail
-	(*ShardPin)(nil),           // 75: lockcell.v1.ShardPin
-	(*WorkerInfo)(nil),         // 76: lockcell.v1.WorkerInfo
-	(*ListShards)(nil),         // 77: lockcell.v1.ListShards
-	(*ShardList)(nil),          // 78: lockcell.v1.ShardList
-	(*ShardOwner)(nil),         // 79: lockcell.v1.ShardOwner
-	(*GetWorkerShards)(nil),    // 80: lockcell.v1.GetWorkerShards
-	(*WorkerShards)(nil),       // 81: lockcell.v1.WorkerShards
-	(*Ping)(nil),               // 82: lockcell.v1.Ping
-	(*CancelCall)(nil),         // 83: lockcell.v1.CancelCall
-	(*BatchBoundary)(nil),      // 84: lockcell.v1.BatchBoundary
-	(*AclRule)(nil),            // 85: lockcell.v1.AclRule
-	(*SetAcl)(nil),             // 86: lockcell.v1.SetAcl
-	(*ListAcls)(nil),           // 87: lockcell.v1.ListAcls
-	(*AclList)(nil),            // 88: lockcell.v1.AclList
-	(*Limits)(nil),             // 89: lockcell.v1.Limits
-	(*SetLimits)(nil),          // 90: lockcell.v1.SetLimits
-	(*SetQuota)(nil),           // 91: lockcell.v1.SetQuota
-	(*ListQuotas)(nil),         // 92: lockcell.v1.ListQuotas
-	(*QuotaList)(nil),          // 93: lockcell.v1.QuotaList
-	(*Quota)(nil),              // 94: lockcell.v1.Quota
-	(*GetUsage)(nil),           // 95: lockcell.v1.GetUsage
-	(*Usage)(nil),              // 96: lockcell.v1.Usage
-	(*GetStatus)(nil),          // 97: lockcell.v1.GetStatus
-	(*InitializeCell)(nil),     // 98: lockcell.v1.InitializeCell
-	(*ConfirmDisk)(nil),        // 99: lockcell.v1.ConfirmDisk
-	(*Administer)(nil),         // 100: lockcell.v1.Administer
-	(*GetTraffic)(nil),         // 101: lockcell.v1.GetTraffic
-	(*Traffic)(nil),            // 102: lockcell.v1.Traffic
-	(*TrafficRow)(nil),         // 103: lockcell.v1.TrafficRow
-	(*SaveBackup)(nil),         // 104: lockcell.v1.SaveBackup
-	(*BackupChunk)(nil),        // 105: lockcell.v1.BackupChunk
-	(*ReplicaStatus)(nil),      // 106: lockcell.v1.ReplicaStatus
-	(*HealthCondition)(nil),    // 107: lockcell.v1.HealthCondition
-	(*MemberStatus)(nil),       // 108: lockcell.v1.MemberStatus
-	(*ElectionTiming)(nil),     // 109: lockcell.v1.ElectionTiming
+	(Code)(0),                   // 0: lockcell.v1.Code
+	(LockMode)(0),               // 1: lockcell.v1.LockMode
+	(ConditionSeverity)(0),      // 2: lockcell.v1.ConditionSeverity
+	(Condition_Kind)(0),         // 3: lockcell.v1.Condition.Kind
+	(FileOperation_Kind)(0),     // 4: lockcell.v1.FileOperation.Kind
+	(Event_Type)(0),             // 5: lockcell.v1.Event.Type
+	(Event_Cause)(0),            // 6: lockcell.v1.Event.Cause
+	(ChangeGroup_Action)(0),     // 7: lockcell.v1.ChangeGroup.Action
+	(ShardAssignment_Action)(0), // 8: lockcell.v1.ShardAssignment.Action
+	(ListShards_Filter)(0),      // 9: lockcell.v1.ListShards.Filter
+	(ShardOwner_State)(0),       // 10: lockcell.v1.ShardOwner.State
+	(Administer_Action)(0),      // 11: lockcell.v1.Administer.Action
+	(*ClientHello)(nil),         // 12: lockcell.v1.ClientHello
+	(*ServerHello)(nil),         // 13: lockcell.v1.ServerHello
+	(*MemberDirectory)(nil),     // 14: lockcell.v1.MemberDirectory
+	(*MemberAddresses)(nil),     // 15: lockcell.v1.MemberAddresses
+	(*Credit)(nil),              // 16: lockcell.v1.Credit
+	(*GatewayStatus)(nil),       // 17: lockcell.v1.GatewayStatus
+	(*Request)(nil),             // 18: lockcell.v1.Request
+	(*RequestId)(nil),           // 19: lockcell.v1.RequestId
+	(*Response)(nil),            // 20: lockcell.v1.Response
+	(*Error)(nil),               // 21: lockcell.v1.Error
+	(*Transaction)(nil),         // 22: lockcell.v1.Transaction
+	(*Condition)(nil),           // 23: lockcell.v1.Condition
+	(*FileOperation)(nil),       // 24: lockcell.v1.FileOperation
+	(*TransactionResult)(nil),   // 25: lockcell.v1.TransactionResult
+	(*FileInfo)(nil),            // 26: lockcell.v1.FileInfo
+	(*GetFile)(nil),             // 27: lockcell.v1.GetFile
+	(*File)(nil),                // 28: lockcell.v1.File
+	(*GetFiles)(nil),            // 29: lockcell.v1.GetFiles
+	(*FileList)(nil),            // 30: lockcell.v1.FileList
+	(*FileEntry)(nil),           // 31: lockcell.v1.FileEntry
+	(*ReadTree)(nil),            // 32: lockcell.v1.ReadTree
+	(*TreeUpdate)(nil),          // 33: lockcell.v1.TreeUpdate
+	(*TreeCursor)(nil),          // 34: lockcell.v1.TreeCursor
+	(*ListDirectory)(nil),       // 35: lockcell.v1.ListDirectory
+	(*Directory)(nil),           // 36: lockcell.v1.Directory
+	(*DirectoryEntry)(nil),      // 37: lockcell.v1.DirectoryEntry
+	(*CreateSession)(nil),       // 38: lockcell.v1.CreateSession
+	(*RenewSessions)(nil),       // 39: lockcell.v1.RenewSessions
+	(*RenewResult)(nil),         // 40: lockcell.v1.RenewResult
+	(*CloseSession)(nil),        // 41: lockcell.v1.CloseSession
+	(*RevokeSession)(nil),       // 42: lockcell.v1.RevokeSession
+	(*GetSession)(nil),          // 43: lockcell.v1.GetSession
+	(*ListSessions)(nil),        // 44: lockcell.v1.ListSessions
+	(*SessionInfo)(nil),         // 45: lockcell.v1.SessionInfo
+	(*SessionList)(nil),         // 46: lockcell.v1.SessionList
+	(*Acquire)(nil),             // 47: lockcell.v1.Acquire
+	(*AcquireResult)(nil),       // 48: lockcell.v1.AcquireResult
+	(*WaitLock)(nil),            // 49: lockcell.v1.WaitLock
+	(*Release)(nil),             // 50: lockcell.v1.Release
+	(*CancelAcquire)(nil),       // 51: lockcell.v1.CancelAcquire
+	(*GetLock)(nil),             // 52: lockcell.v1.GetLock
+	(*CheckSequencer)(nil),      // 53: lockcell.v1.CheckSequencer
+	(*LockInfo)(nil),            // 54: lockcell.v1.LockInfo
+	(*LockClaim)(nil),           // 55: lockcell.v1.LockClaim
+	(*ListLocks)(nil),           // 56: lockcell.v1.ListLocks
+	(*LockList)(nil),            // 57: lockcell.v1.LockList
+	(*GetLockHistory)(nil),      // 58: lockcell.v1.GetLockHistory
+	(*LockHistory)(nil),         // 59: lockcell.v1.LockHistory
+	(*Watch)(nil),               // 60: lockcell.v1.Watch
+	(*WatchBatch)(nil),          // 61: lockcell.v1.WatchBatch
+	(*Event)(nil),               // 62: lockcell.v1.Event
+	(*GroupSettings)(nil),       // 63: lockcell.v1.GroupSettings
+	(*ChangeGroup)(nil),         // 64: lockcell.v1.ChangeGroup
+	(*ShardCost)(nil),           // 65: lockcell.v1.ShardCost
+	(*JoinGroup)(nil),           // 66: lockcell.v1.JoinGroup
+	(*LeaveGroup)(nil),          // 67: lockcell.v1.LeaveGroup
+	(*ReleaseShards)(nil),       // 68: lockcell.v1.ReleaseShards
+	(*ShardGrant)(nil),          // 69: lockcell.v1.ShardGrant
+	(*ReportShardFailure)(nil),  // 70: lockcell.v1.ReportShardFailure
+	(*ReportPreparations)(nil),  // 71: lockcell.v1.ReportPreparations
+	(*ShardPreparation)(nil),    // 72: lockcell.v1.ShardPreparation
+	(*AssignShards)(nil),        // 73: lockcell.v1.AssignShards
+	(*ShardAssignment)(nil),     // 74: lockcell.v1.ShardAssignment
+	(*GroupEvent)(nil),          // 75: lockcell.v1.GroupEvent
+	(*ListGroups)(nil),          // 76: lockcell.v1.ListGroups
+	(*GroupList)(nil),           // 77: lockcell.v1.GroupList
+	(*GroupInfo)(nil),           // 78: lockcell.v1.GroupInfo
+	(*GetGroup)(nil),            // 79: lockcell.v1.GetGroup
+	(*GroupDetail)(nil),         // 80: lockcell.v1.GroupDetail
+	(*ShardPin)(nil),            // 81: lockcell.v1.ShardPin
+	(*WorkerInfo)(nil),          // 82: lockcell.v1.WorkerInfo
+	(*ListShards)(nil),          // 83: lockcell.v1.ListShards
+	(*ShardList)(nil),           // 84: lockcell.v1.ShardList
+	(*ShardOwner)(nil),          // 85: lockcell.v1.ShardOwner
+	(*GetWorkerShards)(nil),     // 86: lockcell.v1.GetWorkerShards
+	(*WorkerShards)(nil),        // 87: lockcell.v1.WorkerShards
+	(*Ping)(nil),                // 88: lockcell.v1.Ping
+	(*CancelCall)(nil),          // 89: lockcell.v1.CancelCall
+	(*BatchBoundary)(nil),       // 90: lockcell.v1.BatchBoundary
+	(*AclRule)(nil),             // 91: lockcell.v1.AclRule
+	(*SetAcl)(nil),              // 92: lockcell.v1.SetAcl
+	(*ListAcls)(nil),            // 93: lockcell.v1.ListAcls
+	(*AclList)(nil),             // 94: lockcell.v1.AclList
+	(*Limits)(nil),              // 95: lockcell.v1.Limits
+	(*SetLimits)(nil),           // 96: lockcell.v1.SetLimits
+	(*SetQuota)(nil),            // 97: lockcell.v1.SetQuota
+	(*ListQuotas)(nil),          // 98: lockcell.v1.ListQuotas
+	(*QuotaList)(nil),           // 99: lockcell.v1.QuotaList
+	(*Quota)(nil),               // 100: lockcell.v1.Quota
+	(*GetUsage)(nil),            // 101: lockcell.v1.GetUsage
+	(*Usage)(nil),               // 102: lockcell.v1.Usage
+	(*GetStatus)(nil),           // 103: lockcell.v1.GetStatus
+	(*InitializeCell)(nil),      // 104: lockcell.v1.InitializeCell
+	(*ConfirmDisk)(nil),         // 105: lockcell.v1.ConfirmDisk
+	(*Administer)(nil),          // 106: lockcell.v1.Administer
+	(*GetTraffic)(nil),          // 107: lockcell.v1.GetTraffic
+	(*Traffic)(nil),             // 108: lockcell.v1.Traffic
+	(*TrafficRow)(nil),          // 109: lockcell.v1.TrafficRow
+	(*SaveBackup)(nil),          // 110: lockcell.v1.SaveBackup
+	(*BackupChunk)(nil),         // 111: lockcell.v1.BackupChunk
+	(*ReplicaStatus)(nil),       // 112: lockcell.v1.ReplicaStatus
+	(*HealthCondition)(nil),     // 113: lockcell.v1.HealthCondition
+	(*MemberStatus)(nil),        // 114: lockcell.v1.MemberStatus
+	(*ElectionTiming)(nil),      // 115: lockcell.v1.ElectionTiming
 }
 var file_client_proto_depIdxs = []int32{
-	14,  // 0: lockcell.v1.ServerHello.status:type_name -> lockcell.v1.GatewayStatus
-	18,  // 1: lockcell.v1.ServerHello.error:type_name -> lockcell.v1.Error
-	13,  // 2: lockcell.v1.ServerHello.credit:type_name -> lockcell.v1.Credit
-	11,  // 3: lockcell.v1.ServerHello.member_directory:type_name -> lockcell.v1.MemberDirectory
-	12,  // 4: lockcell.v1.MemberDirectory.members:type_name -> lockcell.v1.MemberAddresses
-	16,  // 5: lockcell.v1.Request.id:type_name -> lockcell.v1.RequestId
-	19,  // 6: lockcell.v1.Request.transaction:type_name -> lockcell.v1.Transaction
-	44,  // 7: lockcell.v1.Request.acquire:type_name -> lockcell.v1.Acquire
-	47,  // 8: lockcell.v1.Request.release:type_name -> lockcell.v1.Release
-	36,  // 9: lockcell.v1.Request.renew_sessions:type_name -> lockcell.v1.RenewSessions
-	48,  // 10: lockcell.v1.Request.cancel_acquire:type_name -> lockcell.v1.CancelAcquire
-	35,  // 11: lockcell.v1.Request.create_session:type_name -> lockcell.v1.CreateSession
-	38,  // 12: lockcell.v1.Request.close_session:type_name -> lockcell.v1.CloseSession
-	39,  // 13: lockcell.v1.Request.revoke_session:type_name -> lockcell.v1.RevokeSession
-	86,  // 14: lockcell.v1.Request.set_acl:type_name -> lockcell.v1.SetAcl
-	90,  // 15: lockcell.v1.Request.set_limits:type_name -> lockcell.v1.SetLimits
-	61,  // 16: lockcell.v1.Request.change_group:type_name -> lockcell.v1.ChangeGroup
-	62,  // 17: lockcell.v1.Request.join_group:type_name -> lockcell.v1.JoinGroup
-	63,  // 18: lockcell.v1.Request.leave_group:type_name -> lockcell.v1.LeaveGroup
-	64,  // 19: lockcell.v1.Request.release_shards:type_name -> lockcell.v1.ReleaseShards
-	66,  // 20: lockcell.v1.Request.report_shard_failure:type_name -> lockcell.v1.ReportShardFailure
-	67,  // 21: lockcell.v1.Request.assign_shards:type_name -> lockcell.v1.AssignShards
-	91,  // 22: lockcell.v1.Request.set_quota:type_name -> lockcell.v1.SetQuota
-	24,  // 23: lockcell.v1.Request.get_file:type_name -> lockcell.v1.GetFile
-	32,  // 24: lockcell.v1.Request.list_directory:type_name -> lockcell.v1.ListDirectory
-	49,  // 25: lockcell.v1.Request.get_lock:type_name -> lockcell.v1.GetLock
-	50,  // 26: lockcell.v1.Request.check_sequencer:type_name -> lockcell.v1.CheckSequencer
-	53,  // 27: lockcell.v1.Request.list_locks:type_name -> lockcell.v1.ListLocks
-	55,  // 28: lockcell.v1.Request.get_lock_history:type_name -> lockcell.v1.GetLockHistory
-	41,  // 29: lockcell.v1.Request.list_sessions:type_name -> lockcell.v1.ListSessions
-	40,  // 30: lockcell.v1.Request.get_session:type_name -> lockcell.v1.GetSession
-	87,  // 31: lockcell.v1.Request.list_acls:type_name -> lockcell.v1.ListAcls
-	95,  // 32: lockcell.v1.Request.get_usage:type_name -> lockcell.v1.GetUsage
-	26,  // 33: lockcell.v1.Request.get_files:type_name -> lockcell.v1.GetFiles
-	29,  // 34: lockcell.v1.Request.read_tree:type_name -> lockcell.v1.ReadTree
-	70,  // 35: lockcell.v1.Request.list_groups:type_name -> lockcell.v1.ListGroups
-	73,  // 36: lockcell.v1.Request.get_group:type_name -> lockcell.v1.GetGroup
-	77,  // 37: lockcell.v1.Request.list_shards:type_name -> lockcell.v1.ListShards
-	80,  // 38: lockcell.v1.Request.get_worker_shards:type_name -> lockcell.v1.GetWorkerShards
-	92,  // 39: lockcell.v1.Request.list_quotas:type_name -> lockcell.v1.ListQuotas
-	46,  // 40: lockcell.v1.Request.wait_lock:type_name -> lockcell.v1.WaitLock
-	57,  // 41: lockcell.v1.Request.watch:type_name -> lockcell.v1.Watch
-	82,  // 42: lockcell.v1.Request.ping:type_name -> lockcell.v1.Ping
-	83,  // 43: lockcell.v1.Request.cancel_call:type_name -> lockcell.v1.CancelCall
-	97,  // 44: lockcell.v1.Request.get_status:type_name -> lockcell.v1.GetStatus
-	84,  // 45: lockcell.v1.Request.batch_boundary:type_name -> lockcell.v1.BatchBoundary
-	98,  // 46: lockcell.v1.Request.initialize_cell:type_name -> lockcell.v1.InitializeCell
-	100, // 47: lockcell.v1.Request.administer:type_name -> lockcell.v1.Administer
-	104, // 48: lockcell.v1.Request.save_backup:type_name -> lockcell.v1.SaveBackup
-	99,  // 49: lockcell.v1.Request.confirm_disk:type_name -> lockcell.v1.ConfirmDisk
-	101, // 50: lockcell.v1.Request.get_traffic:type_name -> lockcell.v1.GetTraffic
-	18,  // 51: lockcell.v1.Response.error:type_name -> lockcell.v1.Error
-	13,  // 52: lockcell.v1.Response.credit:type_name -> lockcell.v1.Credit
-	11,  // 53: lockcell.v1.Response.member_directory:type_name -> lockcell.v1.MemberDirectory
-	22,  // 54: lockcell.v1.Response.transaction:type_name -> lockcell.v1.TransactionResult
-	45,  // 55: lockcell.v1.Response.acquire:type_name -> lockcell.v1.AcquireResult
-	37,  // 56: lockcell.v1.Response.renew:type_name -> lockcell.v1.RenewResult
-	42,  // 57: lockcell.v1.Response.session:type_name -> lockcell.v1.SessionInfo
-	25,  // 58: lockcell.v1.Response.file:type_name -> lockcell.v1.File
-	33,  // 59: lockcell.v1.Response.directory:type_name -> lockcell.v1.Directory
-	51,  // 60: lockcell.v1.Response.lock:type_name -> lockcell.v1.LockInfo
-	58,  // 61: lockcell.v1.Response.watch:type_name -> lockcell.v1.WatchBatch
-	14,  // 62: lockcell.v1.Response.gateway_status:type_name -> lockcell.v1.GatewayStatus
-	54,  // 63: lockcell.v1.Response.locks:type_name -> lockcell.v1.LockList
-	56,  // 64: lockcell.v1.Response.lock_history:type_name -> lockcell.v1.LockHistory
-	43,  // 65: lockcell.v1.Response.sessions:type_name -> lockcell.v1.SessionList
-	88,  // 66: lockcell.v1.Response.acls:type_name -> lockcell.v1.AclList
-	96,  // 67: lockcell.v1.Response.usage:type_name -> lockcell.v1.Usage
-	106, // 68: lockcell.v1.Response.status:type_name -> lockcell.v1.ReplicaStatus
-	105, // 69: lockcell.v1.Response.backup:type_name -> lockcell.v1.BackupChunk
-	27,  // 70: lockcell.v1.Response.files:type_name -> lockcell.v1.FileList
-	30,  // 71: lockcell.v1.Response.tree:type_name -> lockcell.v1.TreeUpdate
-	71,  // 72: lockcell.v1.Response.groups:type_name -> lockcell.v1.GroupList
-	74,  // 73: lockcell.v1.Response.group:type_name -> lockcell.v1.GroupDetail
-	78,  // 74: lockcell.v1.Response.shards:type_name -> lockcell.v1.ShardList
-	81,  // 75: lockcell.v1.Response.worker_shards:type_name -> lockcell.v1.WorkerShards
-	102, // 76: lockcell.v1.Response.traffic:type_name -> lockcell.v1.Traffic
-	93,  // 77: lockcell.v1.Response.quotas:type_name -> lockcell.v1.QuotaList
-	0,   // 78: lockcell.v1.Error.code:type_name -> lockcell.v1.Code
-	20,  // 79: lockcell.v1.Transaction.conditions:type_name -> lockcell.v1.Condition
-	21,  // 80: lockcell.v1.Transaction.operations:type_name -> lockcell.v1.FileOperation
-	3,   // 81: lockcell.v1.Condition.kind:type_name -> lockcell.v1.Condition.Kind
-	4,   // 82: lockcell.v1.FileOperation.kind:type_name -> lockcell.v1.FileOperation.Kind
-	23,  // 83: lockcell.v1.TransactionResult.files:type_name -> lockcell.v1.FileInfo
-	23,  // 84: lockcell.v1.File.info:type_name -> lockcell.v1.FileInfo
-	28,  // 85: lockcell.v1.FileList.files:type_name -> lockcell.v1.FileEntry
-	23,  // 86: lockcell.v1.FileEntry.info:type_name -> lockcell.v1.FileInfo
-	31,  // 87: lockcell.v1.ReadTree.cursor:type_name -> lockcell.v1.TreeCursor
-	28,  // 88: lockcell.v1.TreeUpdate.files:type_name -> lockcell.v1.FileEntry
-	31,  // 89: lockcell.v1.TreeUpdate.cursor:type_name -> lockcell.v1.TreeCursor
-	34,  // 90: lockcell.v1.Directory.entries:type_name -> lockcell.v1.DirectoryEntry
-	23,  // 91: lockcell.v1.DirectoryEntry.info:type_name -> lockcell.v1.FileInfo
-	42,  // 92: lockcell.v1.SessionList.sessions:type_name -> lockcell.v1.SessionInfo
-	1,   // 93: lockcell.v1.Acquire.mode:type_name -> lockcell.v1.LockMode
-	16,  // 94: lockcell.v1.CancelAcquire.acquire_id:type_name -> lockcell.v1.RequestId
-	52,  // 95: lockcell.v1.LockInfo.holders:type_name -> lockcell.v1.LockClaim
-	52,  // 96: lockcell.v1.LockInfo.waiters:type_name -> lockcell.v1.LockClaim
-	1,   // 97: lockcell.v1.LockClaim.mode:type_name -> lockcell.v1.LockMode
-	51,  // 98: lockcell.v1.LockList.locks:type_name -> lockcell.v1.LockInfo
-	59,  // 99: lockcell.v1.LockHistory.events:type_name -> lockcell.v1.Event
-	59,  // 100: lockcell.v1.WatchBatch.events:type_name -> lockcell.v1.Event
-	30,  // 101: lockcell.v1.WatchBatch.update:type_name -> lockcell.v1.TreeUpdate
-	5,   // 102: lockcell.v1.Event.type:type_name -> lockcell.v1.Event.Type
-	6,   // 103: lockcell.v1.Event.cause:type_name -> lockcell.v1.Event.Cause
-	1,   // 104: lockcell.v1.Event.mode:type_name -> lockcell.v1.LockMode
-	69,  // 105: lockcell.v1.Event.group:type_name -> lockcell.v1.GroupEvent
-	7,   // 106: lockcell.v1.ChangeGroup.action:type_name -> lockcell.v1.ChangeGroup.Action
-	60,  // 107: lockcell.v1.ChangeGroup.settings:type_name -> lockcell.v1.GroupSettings
-	60,  // 108: lockcell.v1.JoinGroup.settings:type_name -> lockcell.v1.GroupSettings
-	65,  // 109: lockcell.v1.ReleaseShards.grants:type_name -> lockcell.v1.ShardGrant
-	68,  // 110: lockcell.v1.AssignShards.assignments:type_name -> lockcell.v1.ShardAssignment
-	72,  // 111: lockcell.v1.GroupList.groups:type_name -> lockcell.v1.GroupInfo
-	60,  // 112: lockcell.v1.GroupInfo.settings:type_name -> lockcell.v1.GroupSettings
-	72,  // 113: lockcell.v1.GroupDetail.info:type_name -> lockcell.v1.GroupInfo
-	76,  // 114: lockcell.v1.GroupDetail.workers:type_name -> lockcell.v1.WorkerInfo
-	75,  // 115: lockcell.v1.GroupDetail.pins:type_name -> lockcell.v1.ShardPin
-	79,  // 116: lockcell.v1.ShardList.owners:type_name -> lockcell.v1.ShardOwner
-	65,  // 117: lockcell.v1.WorkerShards.grants:type_name -> lockcell.v1.ShardGrant
-	85,  // 118: lockcell.v1.SetAcl.rule:type_name -> lockcell.v1.AclRule
-	85,  // 119: lockcell.v1.AclList.rules:type_name -> lockcell.v1.AclRule
-	89,  // 120: lockcell.v1.SetLimits.limits:type_name -> lockcell.v1.Limits
-	94,  // 121: lockcell.v1.QuotaList.quotas:type_name -> lockcell.v1.Quota
-	89,  // 122: lockcell.v1.Usage.limits:type_name -> lockcell.v1.Limits
-	8,   // 123: lockcell.v1.Administer.action:type_name -> lockcell.v1.Administer.Action
-	103, // 124: lockcell.v1.Traffic.total:type_name -> lockcell.v1.TrafficRow
-	103, // 125: lockcell.v1.Traffic.clients:type_name -> lockcell.v1.TrafficRow
-	103, // 126: lockcell.v1.Traffic.principals:type_name -> lockcell.v1.TrafficRow
-	103, // 127: lockcell.v1.Traffic.hosts:type_name -> lockcell.v1.TrafficRow
-	103, // 128: lockcell.v1.Traffic.paths:type_name -> lockcell.v1.TrafficRow
-	103, // 129: lockcell.v1.Traffic.locks:type_name -> lockcell.v1.TrafficRow
-	108, // 130: lockcell.v1.ReplicaStatus.members:type_name -> lockcell.v1.MemberStatus
-	109, // 131: lockcell.v1.ReplicaStatus.election:type_name -> lockcell.v1.ElectionTiming
-	107, // 132: lockcell.v1.ReplicaStatus.conditions:type_name -> lockcell.v1.HealthCondition
-	2,   // 133: lockcell.v1.HealthCondition.severity:type_name -> lockcell.v1.ConditionSeverity
-	134, // [134:134] is the sub-list for method output_type
-	134, // [134:134] is the sub-list for method input_type
-	134, // [134:134] is the sub-list for extension type_name
-	134, // [134:134] is the sub-list for extension extendee
-	0,   // [0:134] is the sub-list for field type_name
+	17,  // 0: lockcell.v1.ServerHello.status:type_name -> lockcell.v1.GatewayStatus
+	21,  // 1: lockcell.v1.ServerHello.error:type_name -> lockcell.v1.Error
+	16,  // 2: lockcell.v1.ServerHello.credit:type_name -> lockcell.v1.Credit
+	14,  // 3: lockcell.v1.ServerHello.member_directory:type_name -> lockcell.v1.MemberDirectory
+	15,  // 4: lockcell.v1.MemberDirectory.members:type_name -> lockcell.v1.MemberAddresses
+	19,  // 5: lockcell.v1.Request.id:type_name -> lockcell.v1.RequestId
+	22,  // 6: lockcell.v1.Request.transaction:type_name -> lockcell.v1.Transaction
+	47,  // 7: lockcell.v1.Request.acquire:type_name -> lockcell.v1.Acquire
+	50,  // 8: lockcell.v1.Request.release:type_name -> lockcell.v1.Release
+	39,  // 9: lockcell.v1.Request.renew_sessions:type_name -> lockcell.v1.RenewSessions
+	51,  // 10: lockcell.v1.Request.cancel_acquire:type_name -> lockcell.v1.CancelAcquire
+	38,  // 11: lockcell.v1.Request.create_session:type_name -> lockcell.v1.CreateSession
+	41,  // 12: lockcell.v1.Request.close_session:type_name -> lockcell.v1.CloseSession
+	42,  // 13: lockcell.v1.Request.revoke_session:type_name -> lockcell.v1.RevokeSession
+	92,  // 14: lockcell.v1.Request.set_acl:type_name -> lockcell.v1.SetAcl
+	96,  // 15: lockcell.v1.Request.set_limits:type_name -> lockcell.v1.SetLimits
+	64,  // 16: lockcell.v1.Request.change_group:type_name -> lockcell.v1.ChangeGroup
+	66,  // 17: lockcell.v1.Request.join_group:type_name -> lockcell.v1.JoinGroup
+	67,  // 18: lockcell.v1.Request.leave_group:type_name -> lockcell.v1.LeaveGroup
+	68,  // 19: lockcell.v1.Request.release_shards:type_name -> lockcell.v1.ReleaseShards
+	70,  // 20: lockcell.v1.Request.report_shard_failure:type_name -> lockcell.v1.ReportShardFailure
+	73,  // 21: lockcell.v1.Request.assign_shards:type_name -> lockcell.v1.AssignShards
+	71,  // 22: lockcell.v1.Request.report_preparations:type_name -> lockcell.v1.ReportPreparations
+	97,  // 23: lockcell.v1.Request.set_quota:type_name -> lockcell.v1.SetQuota
+	27,  // 24: lockcell.v1.Request.get_file:type_name -> lockcell.v1.GetFile
+	35,  // 25: lockcell.v1.Request.list_directory:type_name -> lockcell.v1.ListDirectory
+	52,  // 26: lockcell.v1.Request.get_lock:type_name -> lockcell.v1.GetLock
+	53,  // 27: lockcell.v1.Request.check_sequencer:type_name -> lockcell.v1.CheckSequencer
+	56,  // 28: lockcell.v1.Request.list_locks:type_name -> lockcell.v1.ListLocks
+	58,  // 29: lockcell.v1.Request.get_lock_history:type_name -> lockcell.v1.GetLockHistory
+	44,  // 30: lockcell.v1.Request.list_sessions:type_name -> lockcell.v1.ListSessions
+	43,  // 31: lockcell.v1.Request.get_session:type_name -> lockcell.v1.GetSession
+	93,  // 32: lockcell.v1.Request.list_acls:type_name -> lockcell.v1.ListAcls
+	101, // 33: lockcell.v1.Request.get_usage:type_name -> lockcell.v1.GetUsage
+	29,  // 34: lockcell.v1.Request.get_files:type_name -> lockcell.v1.GetFiles
+	32,  // 35: lockcell.v1.Request.read_tree:type_name -> lockcell.v1.ReadTree
+	76,  // 36: lockcell.v1.Request.list_groups:type_name -> lockcell.v1.ListGroups
+	79,  // 37: lockcell.v1.Request.get_group:type_name -> lockcell.v1.GetGroup
+	83,  // 38: lockcell.v1.Request.list_shards:type_name -> lockcell.v1.ListShards
+	86,  // 39: lockcell.v1.Request.get_worker_shards:type_name -> lockcell.v1.GetWorkerShards
+	98,  // 40: lockcell.v1.Request.list_quotas:type_name -> lockcell.v1.ListQuotas
+	49,  // 41: lockcell.v1.Request.wait_lock:type_name -> lockcell.v1.WaitLock
+	60,  // 42: lockcell.v1.Request.watch:type_name -> lockcell.v1.Watch
+	88,  // 43: lockcell.v1.Request.ping:type_name -> lockcell.v1.Ping
+	89,  // 44: lockcell.v1.Request.cancel_call:type_name -> lockcell.v1.CancelCall
+	103, // 45: lockcell.v1.Request.get_status:type_name -> lockcell.v1.GetStatus
+	90,  // 46: lockcell.v1.Request.batch_boundary:type_name -> lockcell.v1.BatchBoundary
+	104, // 47: lockcell.v1.Request.initialize_cell:type_name -> lockcell.v1.InitializeCell
+	106, // 48: lockcell.v1.Request.administer:type_name -> lockcell.v1.Administer
+	110, // 49: lockcell.v1.Request.save_backup:type_name -> lockcell.v1.SaveBackup
+	105, // 50: lockcell.v1.Request.confirm_disk:type_name -> lockcell.v1.ConfirmDisk
+	107, // 51: lockcell.v1.Request.get_traffic:type_name -> lockcell.v1.GetTraffic
+	21,  // 52: lockcell.v1.Response.error:type_name -> lockcell.v1.Error
+	16,  // 53: lockcell.v1.Response.credit:type_name -> lockcell.v1.Credit
+	14,  // 54: lockcell.v1.Response.member_directory:type_name -> lockcell.v1.MemberDirectory
+	25,  // 55: lockcell.v1.Response.transaction:type_name -> lockcell.v1.TransactionResult
+	48,  // 56: lockcell.v1.Response.acquire:type_name -> lockcell.v1.AcquireResult
+	40,  // 57: lockcell.v1.Response.renew:type_name -> lockcell.v1.RenewResult
+	45,  // 58: lockcell.v1.Response.session:type_name -> lockcell.v1.SessionInfo
+	28,  // 59: lockcell.v1.Response.file:type_name -> lockcell.v1.File
+	36,  // 60: lockcell.v1.Response.directory:type_name -> lockcell.v1.Directory
+	54,  // 61: lockcell.v1.Response.lock:type_name -> lockcell.v1.LockInfo
+	61,  // 62: lockcell.v1.Response.watch:type_name -> lockcell.v1.WatchBatch
+	17,  // 63: lockcell.v1.Response.gateway_status:type_name -> lockcell.v1.GatewayStatus
+	57,  // 64: lockcell.v1.Response.locks:type_name -> lockcell.v1.LockList
+	59,  // 65: lockcell.v1.Response.lock_history:type_name -> lockcell.v1.LockHistory
+	46,  // 66: lockcell.v1.Response.sessions:type_name -> lockcell.v1.SessionList
+	94,  // 67: lockcell.v1.Response.acls:type_name -> lockcell.v1.AclList
+	102, // 68: lockcell.v1.Response.usage:type_name -> lockcell.v1.Usage
+	112, // 69: lockcell.v1.Response.status:type_name -> lockcell.v1.ReplicaStatus
+	111, // 70: lockcell.v1.Response.backup:type_name -> lockcell.v1.BackupChunk
+	30,  // 71: lockcell.v1.Response.files:type_name -> lockcell.v1.FileList
+	33,  // 72: lockcell.v1.Response.tree:type_name -> lockcell.v1.TreeUpdate
+	77,  // 73: lockcell.v1.Response.groups:type_name -> lockcell.v1.GroupList
+	80,  // 74: lockcell.v1.Response.group:type_name -> lockcell.v1.GroupDetail
+	84,  // 75: lockcell.v1.Response.shards:type_name -> lockcell.v1.ShardList
+	87,  // 76: lockcell.v1.Response.worker_shards:type_name -> lockcell.v1.WorkerShards
+	108, // 77: lockcell.v1.Response.traffic:type_name -> lockcell.v1.Traffic
+	99,  // 78: lockcell.v1.Response.quotas:type_name -> lockcell.v1.QuotaList
+	0,   // 79: lockcell.v1.Error.code:type_name -> lockcell.v1.Code
+	23,  // 80: lockcell.v1.Transaction.conditions:type_name -> lockcell.v1.Condition
+	24,  // 81: lockcell.v1.Transaction.operations:type_name -> lockcell.v1.FileOperation
+	3,   // 82: lockcell.v1.Condition.kind:type_name -> lockcell.v1.Condition.Kind
+	4,   // 83: lockcell.v1.FileOperation.kind:type_name -> lockcell.v1.FileOperation.Kind
+	26,  // 84: lockcell.v1.TransactionResult.files:type_name -> lockcell.v1.FileInfo
+	26,  // 85: lockcell.v1.File.info:type_name -> lockcell.v1.FileInfo
+	31,  // 86: lockcell.v1.FileList.files:type_name -> lockcell.v1.FileEntry
+	26,  // 87: lockcell.v1.FileEntry.info:type_name -> lockcell.v1.FileInfo
+	34,  // 88: lockcell.v1.ReadTree.cursor:type_name -> lockcell.v1.TreeCursor
+	31,  // 89: lockcell.v1.TreeUpdate.files:type_name -> lockcell.v1.FileEntry
+	34,  // 90: lockcell.v1.TreeUpdate.cursor:type_name -> lockcell.v1.TreeCursor
+	37,  // 91: lockcell.v1.Directory.entries:type_name -> lockcell.v1.DirectoryEntry
+	26,  // 92: lockcell.v1.DirectoryEntry.info:type_name -> lockcell.v1.FileInfo
+	45,  // 93: lockcell.v1.SessionList.sessions:type_name -> lockcell.v1.SessionInfo
+	1,   // 94: lockcell.v1.Acquire.mode:type_name -> lockcell.v1.LockMode
+	19,  // 95: lockcell.v1.CancelAcquire.acquire_id:type_name -> lockcell.v1.RequestId
+	55,  // 96: lockcell.v1.LockInfo.holders:type_name -> lockcell.v1.LockClaim
+	55,  // 97: lockcell.v1.LockInfo.waiters:type_name -> lockcell.v1.LockClaim
+	1,   // 98: lockcell.v1.LockClaim.mode:type_name -> lockcell.v1.LockMode
+	54,  // 99: lockcell.v1.LockList.locks:type_name -> lockcell.v1.LockInfo
+	62,  // 100: lockcell.v1.LockHistory.events:type_name -> lockcell.v1.Event
+	62,  // 101: lockcell.v1.WatchBatch.events:type_name -> lockcell.v1.Event
+	33,  // 102: lockcell.v1.WatchBatch.update:type_name -> lockcell.v1.TreeUpdate
+	5,   // 103: lockcell.v1.Event.type:type_name -> lockcell.v1.Event.Type
+	6,   // 104: lockcell.v1.Event.cause:type_name -> lockcell.v1.Event.Cause
+	1,   // 105: lockcell.v1.Event.mode:type_name -> lockcell.v1.LockMode
+	75,  // 106: lockcell.v1.Event.group:type_name -> lockcell.v1.GroupEvent
+	7,   // 107: lockcell.v1.ChangeGroup.action:type_name -> lockcell.v1.ChangeGroup.Action
+	63,  // 108: lockcell.v1.ChangeGroup.settings:type_name -> lockcell.v1.GroupSettings
+	65,  // 109: lockcell.v1.ChangeGroup.costs:type_name -> lockcell.v1.ShardCost
+	63,  // 110: lockcell.v1.JoinGroup.settings:type_name -> lockcell.v1.GroupSettings
+	69,  // 111: lockcell.v1.ReleaseShards.grants:type_name -> lockcell.v1.ShardGrant
+	72,  // 112: lockcell.v1.ReportPreparations.preparations:type_name -> lockcell.v1.ShardPreparation
+	74,  // 113: lockcell.v1.AssignShards.assignments:type_name -> lockcell.v1.ShardAssignment
+	8,   // 114: lockcell.v1.ShardAssignment.action:type_name -> lockcell.v1.ShardAssignment.Action
+	6,   // 115: lockcell.v1.ShardAssignment.reason:type_name -> lockcell.v1.Event.Cause
+	78,  // 116: lockcell.v1.GroupList.groups:type_name -> lockcell.v1.GroupInfo
+	63,  // 117: lockcell.v1.GroupInfo.settings:type_name -> lockcell.v1.GroupSettings
+	78,  // 118: lockcell.v1.GroupDetail.info:type_name -> lockcell.v1.GroupInfo
+	82,  // 119: lockcell.v1.GroupDetail.workers:type_name -> lockcell.v1.WorkerInfo
+	81,  // 120: lockcell.v1.GroupDetail.pins:type_name -> lockcell.v1.ShardPin
+	9,   // 121: lockcell.v1.ListShards.filter:type_name -> lockcell.v1.ListShards.Filter
+	85,  // 122: lockcell.v1.ShardList.owners:type_name -> lockcell.v1.ShardOwner
+	10,  // 123: lockcell.v1.ShardOwner.state:type_name -> lockcell.v1.ShardOwner.State
+	6,   // 124: lockcell.v1.ShardOwner.move_reason:type_name -> lockcell.v1.Event.Cause
+	69,  // 125: lockcell.v1.WorkerShards.grants:type_name -> lockcell.v1.ShardGrant
+	72,  // 126: lockcell.v1.WorkerShards.preparations:type_name -> lockcell.v1.ShardPreparation
+	91,  // 127: lockcell.v1.SetAcl.rule:type_name -> lockcell.v1.AclRule
+	91,  // 128: lockcell.v1.AclList.rules:type_name -> lockcell.v1.AclRule
+	95,  // 129: lockcell.v1.SetLimits.limits:type_name -> lockcell.v1.Limits
+	100, // 130: lockcell.v1.QuotaList.quotas:type_name -> lockcell.v1.Quota
+	95,  // 131: lockcell.v1.Usage.limits:type_name -> lockcell.v1.Limits
+	11,  // 132: lockcell.v1.Administer.action:type_name -> lockcell.v1.Administer.Action
+	109, // 133: lockcell.v1.Traffic.total:type_name -> lockcell.v1.TrafficRow
+	109, // 134: lockcell.v1.Traffic.clients:type_name -> lockcell.v1.TrafficRow
+	109, // 135: lockcell.v1.Traffic.principals:type_name -> lockcell.v1.TrafficRow
+	109, // 136: lockcell.v1.Traffic.hosts:type_name -> lockcell.v1.TrafficRow
+	109, // 137: lockcell.v1.Traffic.paths:type_name -> lockcell.v1.TrafficRow
+	109, // 138: lockcell.v1.Traffic.locks:type_name -> lockcell.v1.TrafficRow
+	114, // 139: lockcell.v1.ReplicaStatus.members:type_name -> lockcell.v1.MemberStatus
+	115, // 140: lockcell.v1.ReplicaStatus.election:type_name -> lockcell.v1.ElectionTiming
+	113, // 141: lockcell.v1.ReplicaStatus.conditions:type_name -> lockcell.v1.HealthCondition
+	2,   // 142: lockcell.v1.HealthCondition.severity:type_name -> lockcell.v1.ConditionSeverity
+	143, // [143:143] is the sub-list for method output_type
+	143, // [143:143] is the sub-list for method input_type
+	143, // [143:143] is the sub-list for extension type_name
+	143, // [143:143] is the sub-list for extension extendee
+	0,   // [0:143] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -9486,6 +10205,7 @@ func file_client_proto_init() {
 		(*Request_ReleaseShards)(nil),
 		(*Request_ReportShardFailure)(nil),
 		(*Request_AssignShards)(nil),
+		(*Request_ReportPreparations)(nil),
 		(*Request_SetQuota)(nil),
 		(*Request_GetFile)(nil),
 		(*Request_ListDirectory)(nil),
@@ -9543,14 +10263,14 @@ func file_client_proto_init() {
 		(*Response_Quotas)(nil),
 	}
 	file_client_proto_msgTypes[51].OneofWrappers = []any{}
-	file_client_proto_msgTypes[82].OneofWrappers = []any{}
+	file_client_proto_msgTypes[85].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
-			NumEnums:      9,
-			NumMessages:   101,
+			NumEnums:      12,
+			NumMessages:   104,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

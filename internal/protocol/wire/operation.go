@@ -75,6 +75,8 @@ func (r *Request) Describe() Operation {
 		return Operation{"release_shards", ClassMutation, LaneReleases, CostPoint, 0, ""}
 	case *Request_ReportShardFailure:
 		return Operation{"report_shard_failure", ClassMutation, LaneGeneral, CostPoint, 0, ""}
+	case *Request_ReportPreparations:
+		return Operation{"report_preparations", ClassMutation, LaneGeneral, CostPoint, 0, ""}
 	case *Request_AssignShards:
 		return Operation{"assign_shards", ClassMutation, LaneReleases, CostPoint, PermissionAdmin, "/"}
 	case *Request_GetFile:

@@ -11,7 +11,10 @@ const (
 )
 
 // format4Predicates has one function for each feature of format 4, which reports whether a request uses it.
-var format4Predicates = []func(*Request) bool{isQuotaChange}
+var format4Predicates = []func(*Request) bool{
+	(*Request).usesFormat4Groups,
+	isQuotaChange,
+}
 
 // CheckStateFormat returns UNAVAILABLE if r uses a feature that a state of format lacks. It keeps r out of a log
 // that replicas of the previous release still apply.

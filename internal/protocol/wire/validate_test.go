@@ -30,6 +30,7 @@ var validRequests = []string{
 	`change_group{action:CREATE path:"/g" settings{shard_count:1}}`, `join_group{path:"/g" session_id:1 settings{}}`,
 	`leave_group{path:"/g" session_id:1}`, `release_shards{path:"/g" session_id:1 grants{sequencer:1}}`,
 	`report_shard_failure{path:"/g" session_id:1 sequencer:1}`, `assign_shards{path:"/g" assignments{}}`,
+	`report_preparations{path:"/g" session_id:1 preparations{revision:1}}`,
 	`list_groups{path:"/"}`, `get_group{path:"/g"}`, `list_shards{path:"/g"}`, `get_worker_shards{path:"/g" session_id:1}`,
 }
 

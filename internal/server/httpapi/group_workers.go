@@ -5,8 +5,8 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
-// maxReleaseBodyBytes fits wire.MaxShardsPerCommand indented grants.
-const maxReleaseBodyBytes = 4 * maxSmallBodyBytes
+// maxShardBatchBodyBytes fits the largest batch of grants, preparations or costs, with indentation.
+const maxShardBatchBodyBytes = 512 << 10
 
 // grantBody names one ownership of a shard.
 type grantBody struct {
@@ -21,20 +21,27 @@ func (c *call) parseIdentifierField(name, text string) uint64 {
 	return identifier
 }
 
-func (c *call) parseGrant(body grantBody) *wire.ShardGrant {
-	if body.Index == nil {
+func (c *call) requireIndexField(index *uint32) uint32 {
+	if index == nil {
 		c.parameters.recordFailure(newInvalidError("field index is missing"))
-		return nil
+		return 0
 	}
-	return &wire.ShardGrant{Index: *body.Index, Sequencer: c.parseIdentifierField("sequencer", body.Sequencer)}
+	return *index
+}
+
+func (c *call) parseGrant(body grantBody) *wire.ShardGrant {
+	return &wire.ShardGrant{Index: c.requireIndexField(body.Index), Sequencer: c.parseIdentifierField("sequencer", body.Sequencer)}
 }
 
 func joinGroup(c *call) *wire.Error {
 	var body struct {
-		SessionID string `json:"session_id"`
-		Name      string `json:"name"`
-		Weight    uint32 `json:"weight"`
-		Value     string `json:"value"`
+		SessionID string            `json:"session_id"`
+		Name      string            `json:"name"`
+		Weight    uint32            `json:"weight"`
+		Value     string            `json:"value"`
+		Host      string            `json:"host"`
+		Labels    map[string]string `json:"labels"`
+		Prepares  bool              `json:"prepares"`
 		apijson.GroupSettings
 	}
 	body.Weight = 1
@@ -44,9 +51,14 @@ func joinGroup(c *call) *wire.Error {
 	if body.Weight == 0 {
 		return newInvalidError("field weight is 0, expected 1 to %d", wire.MaxWorkerWeight)
 	}
+	labels, failure := wire.FormatLabels(body.Labels)
+	if failure != nil {
+		return failure
+	}
 	join := &wire.JoinGroup{
 		Path: c.getPath(), SessionId: c.parseIdentifierField("session_id", body.SessionID),
 		Name: body.Name, Weight: body.Weight, Value: []byte(body.Value), Settings: body.BuildMessage(),
+		Host: body.Host, Labels: labels, Prepares: body.Prepares,
 	}
 	return respond(c, &wire.Request{Id: c.id, Operation: &wire.Request_JoinGroup{JoinGroup: join}}, apijson.NewRevision)
 }
@@ -69,7 +81,7 @@ func releaseShards(c *call) *wire.Error {
 		SessionID string      `json:"session_id"`
 		Grants    []grantBody `json:"grants"`
 	}
-	if failure := c.decodeBody(&body, maxReleaseBodyBytes); failure != nil {
+	if failure := c.decodeBody(&body, maxShardBatchBodyBytes); failure != nil {
 		return failure
 	}
 	release := &wire.ReleaseShards{Path: c.getPath(), SessionId: c.parseIdentifierField("session_id", body.SessionID)}
@@ -94,4 +106,29 @@ func reportShardFailure(c *call) *wire.Error {
 		Index: failed.GetIndex(), Sequencer: failed.GetSequencer(), Message: body.Message,
 	}
 	return respond(c, &wire.Request{Id: c.id, Operation: &wire.Request_ReportShardFailure{ReportShardFailure: report}}, apijson.NewRevision)
+}
+
+func reportPreparations(c *call) *wire.Error {
+	c.isIdempotent = true
+	var body struct {
+		SessionID    string `json:"session_id"`
+		Preparations []struct {
+			Index    *uint32 `json:"index"`
+			Revision string  `json:"revision"`
+			Failure  string  `json:"failure"`
+		} `json:"preparations"`
+	}
+	if failure := c.decodeBody(&body, maxShardBatchBodyBytes); failure != nil {
+		return failure
+	}
+	report := &wire.ReportPreparations{Path: c.getPath(), SessionId: c.parseIdentifierField("session_id", body.SessionID)}
+	for _, preparation := range body.Preparations {
+		report.Preparations = append(report.Preparations, &wire.ShardPreparation{
+			Index:    c.requireIndexField(preparation.Index),
+			Revision: c.parseIdentifierField("revision", preparation.Revision),
+			Failure:  preparation.Failure,
+		})
+	}
+	request := &wire.Request{Id: c.id, Operation: &wire.Request_ReportPreparations{ReportPreparations: report}}
+	return respond(c, request, apijson.NewRevision)
 }

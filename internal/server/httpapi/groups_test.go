@@ -47,7 +47,8 @@ func TestGroupIsReportedAndRepairedOverHTTP(t *testing.T) {
 	celltest.WaitUntil(t, func() error {
 		metrics := cell.FetchPage(cell.Replicas[0], "/metrics")
 		for _, expected := range []string{
-			"shard_groups 1", "shards 20000", "shards_unowned 19999", "shards_moving 1", "shards_stuck 1", "shard_workers 1", "shard_workers_failing 1",
+			"shard_groups 1", "shards 20000", "shards_unserved 20000", "shards_failing 1", "shards_unowned 19999",
+			"shards_moving 1", "shards_stuck 1", "shard_workers 1", "shard_workers_failing 1",
 			`condition{name="shard_moves_stuck",severity="warning"} 1`, `condition{name="shard_handlers_failing",severity="warning"} 1`,
 		} {
 			if !strings.Contains(metrics, "\nlockcell_"+expected+"\n") {
@@ -89,6 +90,15 @@ func TestInvalidGroupRequestsChangeNothing(t *testing.T) {
 		{"PUT /v1/group-pins/g?worker_name=a", "", `"index" is missing`},
 		{"PUT /v1/group-pins/g?worker_name=a&index=4294967296", "", "index"},
 		{"DELETE /v1/group-cordons/g", "", `"worker_name" is missing`},
+		{"PUT /v1/group-cordons/g?label=zone", "", "KEY=VALUE"},
+		{"PUT /v1/group-cordons/g?label=zone%3Da&worker_name=a", "", "either worker_name or label"},
+		{"PUT /v1/disabled-shards/g?index=4", "", "indexes 0 to 3"},
+		{"DELETE /v1/disabled-shards/g", "", `"index" is missing`},
+		{"PATCH /v1/shard-costs/g", `{"costs": [{"index": 0, "cost": 0}]}`, "cost is 0"},
+		{"PATCH /v1/shard-costs/g", `{"costs": []}`, "number of costs is 0"},
+		{"GET /v1/shards/g?filter=failing", "", "expected owned, all or unserved"},
+		{"POST /v1/group-workers/g", `{"session_id": "1", "labels": {"a=b": "c"}}`, "label key"},
+		{"POST /v1/shard-preparations/g", `{"session_id": "1", "preparations": [{"index": 0}]}`, "revision"},
 		{"POST /v1/group-workers/g", `{"name": "a"}`, "session_id"},
 		{"POST /v1/group-workers/g", `{"session_id": "1", "weight": 0}`, "weight is 0"},
 		{"POST /v1/shard-releases/g", `{"session_id": "1", "grants": [{"sequencer": "1"}]}`, "index is missing"},
@@ -108,27 +118,70 @@ func TestStatusPageShowsWhatAGroupLacks(t *testing.T) {
 	_, sequencer := api.createUnhealthyGroup()
 	page.Navigate(api.baseURL)
 	page.clickLink("Shards")
-	page.waitForText("/team/dispatch\t20,000\t19,999\t1\t1\t1\t1")
+	page.waitForText("/team/dispatch\t20,000\t20,000\t19,999\t1\t1\t1\t1")
 	page.SaveScreenshot("groups")
 
 	page.clickLink("/team/dispatch")
 	page.waitForText("Shards without an owner: 19,999. No worker can take them.", "Shards not released within 0.1 s: 1.",
-		markupName+"\tcordoned stuck failing", "shard 0: no database", "0\tsuccessor")
+		markupName+"\tfailing stuck cordoned", "shard 0: no database", "0\tsuccessor")
 	require.Equal(t, "0", page.Evaluate("document.images.length"))
 	page.SaveScreenshot("group")
 	page.SetViewport(390, 700)
 	require.Equal(t, "true", page.Evaluate("document.documentElement.scrollWidth <= innerWidth"))
 	page.SaveScreenshot("narrow")
 
-	page.clickLink("Owner of each shard")
-	page.waitForText("0\t"+markupName+"\tmoving stuck", sequencer+"\t10.0.0.7:80")
+	page.clickLink("All shards")
+	page.waitForText("0\t"+markupName+"\tfailing moving stuck", "worker cordoned", "1\t\tunowned", sequencer+"\t10.0.0.7:80")
 	page.clickLink("0")
-	page.waitForText("Locks / team / dispatch / shards / 0", sequencer)
+	page.waitForText("Shard 0 of /team/dispatch", "acquired\tshard unowned", sequencer)
 	page.clickLink("Shards")
 	page.searchPath(" team/dispatch/ ")
 	page.waitForText("This group needs attention")
 	page.searchPath("/team")
 	page.waitForText("/team/dispatch\t20,000")
+}
+
+func TestStatusPageFindsShardsAndSortsWorkers(t *testing.T) {
+	t.Parallel()
+	page := startBrowser(t)
+	cell := celltest.Start(t, celltest.Options{ReplicaCount: 1})
+	api := connectToReplica(t, cell.Replicas[0])
+	api.send("POST /v1/groups/team/dispatch", `{"shard_count": 20000, "start_delay_ms": 0, "max_shards_per_worker": 1}`).requireSuccess()
+	api.send("PUT /v1/disabled-shards/team/dispatch?index=19999", "").requireSuccess()
+	var sessionID string
+	var grant map[string]any
+	for _, name := range []string{"w10", "w9", "w11"} {
+		var events *eventReader
+		sessionID, events = api.joinGroup(name)
+		grant = events.readEvent().data
+	}
+	api.send("PATCH /v1/shard-costs/team/dispatch", fmt.Sprintf(`{"costs": [{"index": %v, "cost": 50}]}`, grant["shard_index"])).requireSuccess()
+	celltest.RequireCommand(t, cell, "session", "revoke", sessionID)
+	listWorkers := func() string {
+		return page.Evaluate(`[...document.querySelectorAll("td:first-child")].map(cell => cell.textContent).filter(name => name[0] == "w").join()`)
+	}
+
+	page.Navigate(api.baseURL + "/#view=group&path=/team/dispatch")
+	page.waitForText("Shards whose owner has stopped renewing: 1.", "w11\tunresponsive", "The first 10 unserved shards")
+	require.Equal(t, "w11,w10,w9", listWorkers())
+	page.SaveScreenshot("workers")
+	page.clickLink("Name")
+	page.waitForText("Name ▾")
+	require.Equal(t, "w9,w10,w11", listWorkers())
+	page.clickLink("Name ▾")
+	page.waitForText("Name ▴")
+	require.Equal(t, "w11,w10,w9", listWorkers())
+	page.searchPath("w1")
+	page.waitForText(`Workers that match "w1"`)
+	require.Equal(t, "w11,w10", listWorkers())
+
+	page.searchPath("19999")
+	page.waitForText("Shard 19999 of /team/dispatch", "disabled")
+	page.searchPath("20000")
+	page.waitForText("The group has the shards 0 to 19999.")
+	page.searchPath(fmt.Sprint("/team/dispatch/shards/", grant["shard_index"]))
+	page.waitForText("w11", "unresponsive", "Cost\n50")
+	page.SaveScreenshot("shard")
 }
 
 func TestDocumentedGroupCommands(t *testing.T) {

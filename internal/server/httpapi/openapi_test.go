@@ -65,7 +65,7 @@ func validateResponse(request *http.Request, response *http.Response, body io.Re
 }
 
 func TestDescriptionMatchesRoutes(t *testing.T) {
-	apiRoutes := slices.DeleteFunc(slices.Clone(routes), func(r route) bool { return r.pattern == "/" || strings.HasPrefix(r.pattern, "/page.") })
+	apiRoutes := slices.DeleteFunc(slices.Clone(routes), func(r route) bool { return r.pattern == "/" || strings.Contains(r.pattern, ".") })
 	require.Len(t, getDescribedRoutes(), len(apiRoutes))
 	for _, served := range apiRoutes {
 		name := served.method + " " + served.pattern

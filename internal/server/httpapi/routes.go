@@ -60,14 +60,18 @@ var routes = []route{
 	newGroupChangeRoute(http.MethodPost, "/v1/groups/*", wire.ChangeGroup_CREATE),
 	newGroupChangeRoute(http.MethodPatch, "/v1/groups/*", wire.ChangeGroup_CONFIGURE),
 	newGroupChangeRoute(http.MethodDelete, "/v1/groups/*", wire.ChangeGroup_DELETE),
-	newGroupChangeRoute(http.MethodPut, "/v1/group-cordons/*", wire.ChangeGroup_CORDON, "worker_name"),
-	newGroupChangeRoute(http.MethodDelete, "/v1/group-cordons/*", wire.ChangeGroup_UNCORDON, "worker_name"),
+	newCordonRoute(http.MethodPut, wire.ChangeGroup_CORDON),
+	newCordonRoute(http.MethodDelete, wire.ChangeGroup_UNCORDON),
+	newGroupChangeRoute(http.MethodPut, "/v1/disabled-shards/*", wire.ChangeGroup_DISABLE, "index"),
+	newGroupChangeRoute(http.MethodDelete, "/v1/disabled-shards/*", wire.ChangeGroup_ENABLE, "index"),
+	{method: http.MethodPatch, pattern: "/v1/shard-costs/*", serve: setShardCosts, headers: mutationHeaders, hasBody: true},
 	newGroupChangeRoute(http.MethodPut, "/v1/group-pins/*", wire.ChangeGroup_PIN, "index", "worker_name"),
 	newGroupChangeRoute(http.MethodDelete, "/v1/group-pins/*", wire.ChangeGroup_UNPIN, "index"),
 	{method: http.MethodPost, pattern: "/v1/group-workers/*", serve: joinGroup, headers: mutationHeaders, hasBody: true},
 	{method: http.MethodGet, pattern: "/v1/group-workers/*", serve: getWorkerShards, parameters: []string{"session_id"}},
 	{method: http.MethodDelete, pattern: "/v1/group-workers/*", serve: leaveGroup, headers: mutationHeaders, parameters: []string{"session_id"}},
-	{method: http.MethodGet, pattern: "/v1/shards/*", serve: listShards, parameters: pageParameters},
+	{method: http.MethodGet, pattern: "/v1/shards/*", serve: listShards, parameters: listShardsParameters},
+	{method: http.MethodPost, pattern: "/v1/shard-preparations/*", serve: reportPreparations, headers: mutationHeaders, hasBody: true},
 	{method: http.MethodPost, pattern: "/v1/shard-releases/*", serve: releaseShards, headers: mutationHeaders, hasBody: true},
 	{method: http.MethodPost, pattern: "/v1/shard-failures/*", serve: reportShardFailure, headers: mutationHeaders, hasBody: true},
 
@@ -92,6 +96,8 @@ var routes = []route{
 
 	{method: http.MethodGet, pattern: "/", serve: serveAsset("text/html", statusPageHTML)},
 	{method: http.MethodGet, pattern: "/page.js", serve: serveAsset("text/javascript", statusPageScript)},
+	{method: http.MethodGet, pattern: "/common.js", serve: serveAsset("text/javascript", statusPageCommonScript)},
+	{method: http.MethodGet, pattern: "/groups.js", serve: serveAsset("text/javascript", statusPageGroupsScript)},
 	{method: http.MethodGet, pattern: "/page.css", serve: serveAsset("text/css", statusPageStyle)},
 }
 

@@ -73,7 +73,9 @@ func authenticate(request *http.Request) (*wire.Caller, *wire.Error) {
 }
 
 // pathsWithoutData report the health of a replica, or are the static parts of its status page.
-var pathsWithoutData = []string{"/livez", "/readyz", "/metrics", "/v1/status", "/v1/health", "/", "/page.js", "/page.css"}
+var pathsWithoutData = []string{
+	"/livez", "/readyz", "/metrics", "/v1/status", "/v1/health", "/", "/page.js", "/common.js", "/groups.js", "/page.css",
+}
 
 func checkLocalUser(request *http.Request) *wire.Error {
 	if err := localuser.CheckContext(request.Context()); err != nil && !slices.Contains(pathsWithoutData, request.URL.Path) {

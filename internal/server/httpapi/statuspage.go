@@ -18,6 +18,10 @@ var (
 	statusPageHTML []byte
 	//go:embed statuspage/page.js
 	statusPageScript []byte
+	//go:embed statuspage/common.js
+	statusPageCommonScript []byte
+	//go:embed statuspage/groups.js
+	statusPageGroupsScript []byte
 	//go:embed statuspage/page.css
 	statusPageStyle []byte
 )

@@ -83,8 +83,8 @@ type model struct {
 	cancelledSequencers []uint64
 	// historyStartRevision is the oldest cursor that the watch history has ever covered.
 	historyStartRevision uint64
-	// expectedShardGrant, unless it is nil, must be the next event.
-	expectedShardGrant *wire.Event
+	// expectedWorkerEvent, unless it is nil, must be the next event.
+	expectedWorkerEvent *wire.Event
 }
 
 func newModel(s *simulation) model {

@@ -61,7 +61,8 @@ func (m *model) applyDerivedEvents(events []*wire.Event) {
 			m.applyGrantToWaiter(event)
 		case wire.Event_LOCK_RELEASED, wire.Event_WAITER_REMOVED:
 			m.applyClaimRemoval(event)
-		case wire.Event_SHARD_GRANTED, wire.Event_SHARD_REVOKED, wire.Event_WORKER_LEFT:
+		case wire.Event_SHARD_GRANTED, wire.Event_SHARD_REVOKED, wire.Event_WORKER_LEFT,
+			wire.Event_SHARD_PREPARE, wire.Event_SHARD_PREPARE_CANCELLED:
 			m.applyWorkerEvent(event)
 		case wire.Event_FILE_DELETED:
 			m.requireEndedSession(m.files[event.Path].GetInfo().GetEphemeralSessionId(), event)

@@ -19,9 +19,13 @@ const (
 type modelGroup struct {
 	shardCount, maxShardsPerWorker uint32
 	workers                        []modelWorker
-	cordonedNames                  []string
-	pins                           [maxShardCount]string
-	revokedSequencers              []uint64
+	// cordons holds names and labels.
+	cordons    []string
+	pins       [maxShardCount]string
+	isDisabled [maxShardCount]bool
+	// revocations holds the last SHARD_REVOKED of each shard.
+	revocations  [maxShardCount]*wire.Event
+	preparations [maxShardCount]modelPreparation
 }
 
 type modelWorker struct {
@@ -71,7 +75,7 @@ func (m *model) executeGroupCommand(c *command) *wire.Response {
 		return m.assignShards(c, r.GetAssignShards())
 	}
 	sessionID := cmp.Or(r.GetJoinGroup().GetSessionId(), r.GetLeaveGroup().GetSessionId(),
-		r.GetReleaseShards().GetSessionId(), r.GetReportShardFailure().GetSessionId())
+		r.GetReleaseShards().GetSessionId(), r.GetReportShardFailure().GetSessionId(), r.GetReportPreparations().GetSessionId())
 	if sessionID == 0 {
 		m.simulation.failf("unexpected error", "the model does not implement %v", r)
 	}
@@ -81,6 +85,8 @@ func (m *model) executeGroupCommand(c *command) *wire.Response {
 	switch index, w := m.group.findWorker(sessionID); {
 	case r.GetReleaseShards() != nil:
 		m.releaseShards(c, r.GetReleaseShards())
+	case r.GetReportPreparations() != nil:
+		m.reportPreparations(c, r.GetReportPreparations())
 	case m.group.shardCount == 0 || index < 0 && r.GetJoinGroup() == nil:
 		return newRejection(wire.Code_NOT_FOUND)
 	case index < 0:
@@ -116,7 +122,8 @@ func (m *model) changeGroup(c *command, request *wire.ChangeGroup) *wire.Respons
 		return newRejection(wire.Code_NOT_FOUND)
 	case g.shardCount != 0 && action == wire.ChangeGroup_CREATE, len(g.workers) > 0 && action == wire.ChangeGroup_DELETE:
 		return newRejection(wire.Code_FAILED_PRECONDITION)
-	case action == wire.ChangeGroup_PIN && request.Index >= g.shardCount:
+	case (action == wire.ChangeGroup_PIN || action >= wire.ChangeGroup_DISABLE) && request.Index >= g.shardCount,
+		slices.ContainsFunc(request.Costs, func(cost *wire.ShardCost) bool { return cost.Index >= g.shardCount }):
 		return newRejection(wire.Code_INVALID_ARGUMENT)
 	}
 	g.applyChange(request)
@@ -132,11 +139,14 @@ func (g *modelGroup) applyChange(request *wire.ChangeGroup) {
 		g.shardCount, g.maxShardsPerWorker = request.Settings.GetShardCount(), request.Settings.GetMaxShardsPerWorker()
 		clear(g.pins[g.shardCount:])
 	case wire.ChangeGroup_CORDON:
-		g.cordonedNames = append(slices.Clip(g.cordonedNames), request.WorkerName)
+		g.cordons = append(slices.Clip(g.cordons), request.WorkerName+request.Label)
 	case wire.ChangeGroup_UNCORDON:
-		g.cordonedNames = slices.DeleteFunc(slices.Clone(g.cordonedNames), func(name string) bool { return name == request.WorkerName })
+		g.cordons = slices.DeleteFunc(slices.Clone(g.cordons), func(cordon string) bool { return cordon == request.WorkerName+request.Label })
 	case wire.ChangeGroup_PIN, wire.ChangeGroup_UNPIN:
 		g.pins[request.Index] = request.WorkerName
+	case wire.ChangeGroup_DISABLE, wire.ChangeGroup_ENABLE:
+		g.isDisabled[request.Index] = request.Action == wire.ChangeGroup_DISABLE
+	case wire.ChangeGroup_SET_COSTS: // Costs change only the cell's choice.
 	default:
 		*g = modelGroup{}
 	}
@@ -151,7 +161,7 @@ func (m *model) releaseShards(c *command, request *wire.ReleaseShards) {
 			continue
 		}
 		m.replaceClaims(path, index, index+1)
-		m.expectEvent(c, claim.newRemovalEvent(wire.Event_REQUESTED, revision))
+		m.expectEvent(c, claim.newRemovalEvent(m.group.findRevocation(grant.Index, grant.Sequencer).GetCause(), revision))
 		waiters := m.locks[path].claims
 		for ; len(c.events) > 0 && c.events[0].Type != wire.Event_LOCK_RELEASED; c.events = c.events[1:] {
 			m.applyDerivedEvents(c.events[:1])
@@ -175,7 +185,7 @@ func (m *model) assignShards(c *command, request *wire.AssignShards) *wire.Respo
 	}
 	for revision := m.revision + 1; len(c.events) > 0; {
 		event := c.events[0]
-		if event.Type == wire.Event_SHARD_GRANTED || event.Type == wire.Event_WORKER_LEFT || event.Cause != wire.Event_REQUESTED && event.Cause != wire.Event_ACQUIRE_CANCELLED {
+		if !isAssignmentEvent(event) {
 			m.applyDerivedEvents(c.events[:1])
 			c.events = c.events[1:]
 			continue
@@ -189,6 +199,22 @@ func (m *model) assignShards(c *command, request *wire.AssignShards) *wire.Respo
 		m.expectEvent(c, m.applyAssignmentEvent(request.Assignments[index], event, revision))
 	}
 	return &wire.Response{}
+}
+
+// isAssignmentEvent reports whether event is the direct effect of an assignment, and not derived from another event.
+func isAssignmentEvent(event *wire.Event) bool {
+	if event.Type >= wire.Event_WORKER_JOINED {
+		return event.Type == wire.Event_SHARD_REVOKED
+	}
+	return event.Cause == wire.Event_REQUESTED || event.Cause == wire.Event_ACQUIRE_CANCELLED || event.Cause.IsMoveReason()
+}
+
+// findRevocation returns nil unless the grant of a shard with sequencer is revoked.
+func (g *modelGroup) findRevocation(index uint32, sequencer uint64) *wire.Event {
+	if revocation := g.revocations[index]; revocation.GetSequencer() == sequencer {
+		return revocation
+	}
+	return nil
 }
 
 // applyAssignmentEvent returns the expected form of event.
@@ -205,10 +231,11 @@ func (m *model) applyAssignmentEvent(assignment *wire.ShardAssignment, event *wi
 		return claim.newRemovalEvent(wire.Event_ACQUIRE_CANCELLED, revision)
 	case event.Type == wire.Event_LOCK_RELEASED:
 		s.failf("shard taken from a live session", "%v follows %v", event, assignment)
-	case claim.sequencer == assignment.Sequencer && !slices.Contains(m.group.revokedSequencers, claim.sequencer):
-		m.group.revokedSequencers = append(m.group.revokedSequencers, claim.sequencer)
+	case claim.sequencer == assignment.Sequencer && m.group.findRevocation(assignment.Index, claim.sequencer) == nil:
 		expected := m.newWorkerEvent(wire.Event_SHARD_REVOKED, w.SessionId, revision)
 		expected.Sequencer, expected.Group.Index = claim.sequencer, assignment.Index
+		expected.Cause = m.checkRevocation(assignment)
+		m.group.revocations[assignment.Index] = expected
 		return expected
 	}
 	s.failf("incorrect event", "%v does not allow %v", assignment, event)
@@ -218,24 +245,28 @@ func (m *model) applyAssignmentEvent(assignment *wire.ShardAssignment, event *wi
 func (m *model) addShardClaim(assignment *wire.ShardAssignment, w modelWorker, sequencer, revision uint64) *wire.Event {
 	s, g, path := m.simulation, &m.group, shardPaths[assignment.Index]
 	isFull := m.countShardClaims(w.SessionId) >= cmp.Or(g.maxShardsPerWorker, maxShardCount) && g.pins[assignment.Index] != w.Name
+	isCordoned := slices.ContainsFunc(g.cordons, func(cordon string) bool { return cordon == w.Name || slices.Contains(w.Labels, cordon) })
 	if w.SessionId != assignment.SessionId || assignment.Index >= g.shardCount || m.findSession(w.SessionId) == nil ||
-		w.isLeaving || slices.Contains(g.cordonedNames, w.Name) || isFull {
+		w.isLeaving || isCordoned || isFull || g.isDisabled[assignment.Index] {
 		s.failf("incorrect grant", "%v took effect for the worker %v of %+v", assignment, w, *g)
 	}
 	lock, claim := m.locks[path], modelClaim{Acquire: &wire.Acquire{Path: path, SessionId: w.SessionId, Value: w.Value}}
 	m.replaceClaims(path, len(lock.claims), len(lock.claims), claim)
-	if sequencer == 0 {
+	if assignment.Action == wire.ShardAssignment_PREPARE {
+		m.beginPreparation(assignment, w, revision)
+	}
+	if sequencer == 0 || assignment.Action == wire.ShardAssignment_PREPARE {
 		return claim.newEvent(wire.Event_WAITER_ADDED, wire.Event_REQUESTED, revision)
 	}
 	if len(lock.claims) > 0 || m.leaseClock < lock.delayedUntil {
 		s.failf("two lock holders", "%v was granted despite %v", assignment, lock)
 	}
-	return m.grantClaim(path, 0, sequencer).newEvent(wire.Event_LOCK_ACQUIRED, wire.Event_REQUESTED, revision)
+	return m.grantClaim(path, 0, sequencer).newEvent(wire.Event_LOCK_ACQUIRED, assignment.Reason, revision)
 }
 
 // applyWorkerEvent takes the derived events of workers. checkGroupFields checks the one that follows a grant.
 func (m *model) applyWorkerEvent(event *wire.Event) {
-	if event.Type == wire.Event_SHARD_REVOKED && m.expectedShardGrant == nil {
+	if event.Type == wire.Event_SHARD_REVOKED && m.expectedWorkerEvent == nil {
 		m.simulation.failf("incorrect event", "%v follows no assignment or grant", event)
 	}
 	if event.Type != wire.Event_WORKER_LEFT {
@@ -253,10 +284,12 @@ func (m *model) applyWorkerEvent(event *wire.Event) {
 
 // checkGroupFields takes every event. It checks what routers and workers learn of the grants of shards.
 func (m *model) checkGroupFields(event *wire.Event) {
-	s, expected := m.simulation, m.expectedShardGrant
-	if m.expectedShardGrant = nil; (expected != nil || event.Type == wire.Event_SHARD_GRANTED) && !proto.Equal(event, expected) {
+	s, expected := m.simulation, m.expectedWorkerEvent
+	followsLockEvent := event.Type == wire.Event_SHARD_GRANTED || event.Type >= wire.Event_SHARD_PREPARE
+	if (expected != nil || followsLockEvent) && !proto.Equal(event, expected) {
 		s.failf("incorrect event", "%v, expected %v", event, expected)
 	}
+	m.expectedWorkerEvent = m.trackPreparation(event)
 	if event.Type != wire.Event_LOCK_ACQUIRED && event.Type != wire.Event_LOCK_RELEASED {
 		return
 	}
@@ -270,10 +303,10 @@ func (m *model) checkGroupFields(event *wire.Event) {
 		_, w := m.group.findWorker(event.SessionId)
 		if fields.WorkerName, fields.Value = w.GetName(), claim.Value; w.JoinGroup != nil {
 			grant := m.newWorkerEvent(wire.Event_SHARD_GRANTED, w.SessionId, event.Revision)
-			grant.Cause, grant.Sequencer, grant.Group.Index, m.expectedShardGrant = event.Cause, event.Sequencer, fields.Index, grant
+			grant.Cause, grant.Sequencer, grant.Group.Index, m.expectedWorkerEvent = event.Cause, event.Sequencer, fields.Index, grant
 			if fields.Index >= fields.ShardCount {
-				grant.Type, grant.Cause = wire.Event_SHARD_REVOKED, wire.Event_REQUESTED
-				m.group.revokedSequencers = append(m.group.revokedSequencers, event.Sequencer)
+				grant.Type, grant.Cause = wire.Event_SHARD_REVOKED, wire.Event_GROUP_RESIZED
+				m.group.revocations[fields.Index] = grant
 			}
 		}
 	}
@@ -290,11 +323,14 @@ func (ms *modelState) getWorkerShards(sessionID uint64) *wire.Response {
 	if index < 0 {
 		return newRejection(wire.Code_NOT_FOUND)
 	}
-	result := &wire.WorkerShards{ShardCount: ms.group.shardCount, Leaving: w.isLeaving}
+	result := &wire.WorkerShards{ShardCount: ms.group.shardCount, Leaving: w.isLeaving, PrepareTimeoutMs: prepareTimeoutMs}
 	for index, path := range &shardPaths {
 		if _, claim := ms.locks[path].findClaim(sessionID); claim.sequencer != 0 {
-			isRevoked := slices.Contains(ms.group.revokedSequencers, claim.sequencer)
+			isRevoked := ms.group.findRevocation(uint32(index), claim.sequencer) != nil
 			result.Grants = append(result.Grants, &wire.ShardGrant{Index: uint32(index), Sequencer: claim.sequencer, Revoked: isRevoked})
+		}
+		if p := ms.group.preparations[index]; p.sessionID == sessionID && w.Prepares {
+			result.Preparations = append(result.Preparations, &wire.ShardPreparation{Index: uint32(index), Revision: p.revision})
 		}
 	}
 	return &wire.Response{Result: &wire.Response_WorkerShards{WorkerShards: result}}

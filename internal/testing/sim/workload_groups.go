@@ -14,12 +14,15 @@ const (
 	planInterval      = 20 * time.Millisecond
 	workerThinkTime   = 100 * time.Millisecond
 	workerLease       = 2 * time.Second
+	prepareTimeoutMs  = 600
 	// maxUnownedTime, on the lease clock, covers an extended lease of a crashed worker, a lock-delay and a group's start.
 	maxUnownedTime = 8 * time.Second
 )
 
 // workerNames are those that the operator cordons and pins.
 var workerNames = [...]string{"a", "b", "c"}
+
+func formatZoneLabel(workerName string) string { return "zone=" + workerName }
 
 // shardWorker is a worker that polls for its shards. It joins again with a new session when it has left.
 type shardWorker struct {
@@ -88,12 +91,18 @@ func (w *workload) newGroupChange(action wire.ChangeGroup_Action) *wire.Request 
 			ShardCount: new(1 + s.random.Uint32N(maxShardCount)), MaxShardsPerWorker: new(drawElement[uint32](s.random, 0, maxShardCount/2)),
 			MaxConcurrentMoves: new(1 + s.random.Uint32N(4)), StartDelayMs: new(s.random.Uint32N(200)),
 			RebalanceDelayMs: new(s.random.Uint32N(200)), ReleaseTimeoutMs: new(drawElement[uint32](s.random, 100, 30_000)),
+			PrepareTimeoutMs: new(uint32(prepareTimeoutMs)),
 		}
 	}
 	if action == wire.ChangeGroup_CORDON || action == wire.ChangeGroup_UNCORDON || action == wire.ChangeGroup_PIN {
 		change.WorkerName = drawElement(s.random, workerNames[:]...)
 	}
-	if action == wire.ChangeGroup_PIN || action == wire.ChangeGroup_UNPIN {
+	if action != wire.ChangeGroup_PIN && change.WorkerName != "" && s.drawBool(0.5) {
+		change.Label, change.WorkerName = formatZoneLabel(change.WorkerName), ""
+	}
+	if action == wire.ChangeGroup_SET_COSTS {
+		change.Costs = []*wire.ShardCost{{Index: s.random.Uint32N(maxShardCount), Cost: 1 + s.random.Uint32N(5)}}
+	} else if action >= wire.ChangeGroup_PIN {
 		change.Index = s.random.Uint32N(maxShardCount)
 	}
 	return &wire.Request{Operation: &wire.Request_ChangeGroup{ChangeGroup: change}}
@@ -101,7 +110,7 @@ func (w *workload) newGroupChange(action wire.ChangeGroup_Action) *wire.Request 
 
 func (w *workload) operateGroup(action wire.ChangeGroup_Action) {
 	w.startMutation(w.newGroupChange(action), w.continueWith(time.Second, func() {
-		w.operateGroup(wire.ChangeGroup_CREATE + wire.ChangeGroup_Action(w.simulation.random.Int32N(int32(wire.ChangeGroup_UNPIN))))
+		w.operateGroup(wire.ChangeGroup_CREATE + wire.ChangeGroup_Action(w.simulation.random.Int32N(int32(wire.ChangeGroup_SET_COSTS))))
 	}))
 }
 
@@ -144,7 +153,10 @@ func (w *shardWorker) startStep() {
 	}
 	switch index := s.random.Uint32N(maxShardCount); {
 	case !w.hasJoined:
-		join := &wire.JoinGroup{Path: groupPath, SessionId: w.sessionID, Name: w.workerName, Weight: uint32(w.sessionID % 3), Value: []byte(w.name)}
+		join := &wire.JoinGroup{
+			Path: groupPath, SessionId: w.sessionID, Name: w.workerName, Weight: uint32(w.sessionID % 3), Value: []byte(w.name),
+			Labels: []string{formatZoneLabel(w.workerName)}, Prepares: w.sessionID%4 != 0,
+		}
 		w.startMutation(&wire.Request{Operation: &wire.Request_JoinGroup{JoinGroup: join}}, func(op *operation) {
 			w.hasJoined = op.outcome == clientcore.Succeeded
 			next(op)
@@ -175,9 +187,24 @@ func (w *shardWorker) applyShards(response *wire.Response, next func(*operation)
 		w.closeGroupSession(next)
 	case w.session != nil && len(release.Grants) > 0:
 		w.startMutation(&wire.Request{Operation: &wire.Request_ReleaseShards{ReleaseShards: release}}, next)
+	case w.session != nil && len(response.GetWorkerShards().GetPreparations()) > 0:
+		w.reportPreparations(response.GetWorkerShards().GetPreparations(), next)
 	default:
 		next(nil)
 	}
+}
+
+// reportPreparations also repeats the reports that it has sent before, with or without a failure.
+func (w *shardWorker) reportPreparations(preparations []*wire.ShardPreparation, next func(*operation)) {
+	request := &wire.ReportPreparations{Path: groupPath, SessionId: w.sessionID}
+	for _, preparation := range preparations {
+		report := &wire.ShardPreparation{Index: preparation.Index, Revision: preparation.Revision}
+		if !w.isSteady && w.simulation.drawBool(0.1) {
+			report.Failure = "failed"
+		}
+		request.Preparations = append(request.Preparations, report)
+	}
+	w.startMutation(&wire.Request{Operation: &wire.Request_ReportPreparations{ReportPreparations: request}}, next)
 }
 
 func (s *simulation) findServingWorker(index uint32) *shardWorker {
@@ -196,7 +223,7 @@ func (s *simulation) checkShardIsUnused(index uint32) {
 	}
 }
 
-// checkGroupLiveness crashes every client, and checks that two new workers serve all shards in bounded time while the
+// checkGroupLiveness crashes every client, and checks that two new workers serve all enabled shards in bounded time while the
 // primary keeps restarting.
 func (s *simulation) checkGroupLiveness() {
 	for _, c := range s.clients {
@@ -208,7 +235,7 @@ func (s *simulation) checkGroupLiveness() {
 	operator, deadline := s.addGroupClient(), s.model.leaseClock+maxUnownedTime
 	isServed := func() bool {
 		for index := range s.model.group.shardCount {
-			if s.findServingWorker(index) == nil {
+			if (s.findServingWorker(index) == nil) != s.model.group.isDisabled[index] {
 				return false
 			}
 		}

@@ -16,15 +16,17 @@ from ._errors import (
     RequestIdReusedError,
     RevisionMismatchError,
     SessionExpiredError,
+    ShardNotServedError,
     StaleSequencerError,
     TooLargeError,
     UnauthenticatedError,
     UnavailableError,
 )
-from ._group_models import Group, GroupInfo, GroupSettings, ShardOwner, WorkerInfo
+from ._group_models import Group, GroupInfo, GroupSettings, ShardOwner, UnservedShard, WorkerInfo
 from ._lease import SessionState
 from ._mirror import Mirror
 from ._models import DirectoryEntry, Event, Fence, File, FileInfo, Grant, Listing, LockClaim, LockState
+from ._preparation import Preparation
 from ._quotas import Quota
 from ._session import Lock, Session
 from ._shard import Shard
@@ -60,6 +62,7 @@ __all__ = [
     "NotFoundError",
     "OutcomeUnknownError",
     "PermissionDeniedError",
+    "Preparation",
     "Quota",
     "QuotaExceededError",
     "RejectedError",
@@ -69,6 +72,7 @@ __all__ = [
     "SessionExpiredError",
     "SessionState",
     "Shard",
+    "ShardNotServedError",
     "ShardOwner",
     "ShardTable",
     "Snapshot",
@@ -79,6 +83,7 @@ __all__ = [
     "Transaction",
     "UnauthenticatedError",
     "UnavailableError",
+    "UnservedShard",
     "Watch",
     "Worker",
     "WorkerInfo",

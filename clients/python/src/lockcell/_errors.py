@@ -127,3 +127,7 @@ def parse_error(body: dict[str, Any]) -> LockcellError:
     error = _ERROR_TYPES.get(body["code"], RejectedError)(body["message"])
     error.code = body["code"]
     return error
+
+
+class ShardNotServedError(Exception):
+    """Tells ShardTable.route() that a worker has not executed a request, so that it can be sent again."""

@@ -6,7 +6,7 @@ from typing import TypedDict
 
 from ._models import Json, parse_lock_value
 
-_DURATION_SETTINGS = ("start_delay", "rebalance_delay", "release_timeout")
+_DURATION_SETTINGS = ("start_delay", "rebalance_delay", "release_timeout", "prepare_timeout")
 
 
 class GroupSettings(TypedDict, total=False):
@@ -17,6 +17,7 @@ class GroupSettings(TypedDict, total=False):
     start_delay: float
     rebalance_delay: float
     release_timeout: float
+    prepare_timeout: float
 
 
 @dataclass(frozen=True)
@@ -27,7 +28,13 @@ class GroupInfo:
     shard_count: int
     settings: GroupSettings
     worker_count: int
+    # Shards that are unowned or failing, or whose owner is unresponsive.
+    unserved_count: int
     unowned_count: int
+    failing_shard_count: int
+    disabled_count: int
+    # Shards that have a next owner and are not yet revoked.
+    preparing_count: int
     # Shards that are revoked and not yet released, and those of them that are past `release_timeout`.
     moving_count: int
     stuck_count: int
@@ -57,6 +64,13 @@ class WorkerInfo:
     failure_count: int
     last_failure: str
     joined_at: datetime
+    host: str
+    labels: dict[str, str]
+    # The sum of the costs of its shards.
+    cost: int
+    preparing_count: int
+    # Half of its lease has passed without a renewal.
+    is_unresponsive: bool
 
 
 @dataclass(frozen=True)
@@ -65,6 +79,7 @@ class Group(GroupInfo):
 
     workers: list[WorkerInfo]
     cordoned_names: list[str]
+    cordoned_labels: list[str]
     pins: dict[int, str]
 
 
@@ -79,6 +94,16 @@ class ShardOwner:
     sequencer: int
 
 
+@dataclass(frozen=True, slots=True)
+class UnservedShard:
+    """`state` is "unowned", "failing" or "unresponsive". `worker_name` is empty without an owner."""
+
+    index: int
+    state: str
+    worker_name: str
+    last_failure: str
+
+
 def encode_settings(settings: GroupSettings) -> Json:
     body: Json = dict(settings)
     for name in _DURATION_SETTINGS:
@@ -88,6 +113,7 @@ def encode_settings(settings: GroupSettings) -> Json:
 
 
 def parse_group_info(body: Json) -> GroupInfo:
+    """The fields with a default are absent from the responses of the previous release."""
     return GroupInfo(
         path=body["path"],
         shard_count=body["shard_count"],
@@ -97,9 +123,14 @@ def parse_group_info(body: Json) -> GroupInfo:
             start_delay=body["start_delay_ms"] / 1000,
             rebalance_delay=body["rebalance_delay_ms"] / 1000,
             release_timeout=body["release_timeout_ms"] / 1000,
+            prepare_timeout=body.get("prepare_timeout_ms", 0) / 1000,
         ),
         worker_count=body["worker_count"],
+        unserved_count=body.get("unserved_count") or body["unowned_count"],
         unowned_count=body["unowned_count"],
+        failing_shard_count=body.get("failing_shard_count", 0),
+        disabled_count=body.get("disabled_count", 0),
+        preparing_count=body.get("preparing_count", 0),
         moving_count=body["moving_count"],
         stuck_count=body["stuck_count"],
         failing_worker_count=body["failing_worker_count"],
@@ -115,6 +146,7 @@ def parse_group(pages: list[Json]) -> Group:
         **vars(parse_group_info(pages[0])),
         workers=[_parse_worker_info(worker) for page in pages for worker in page["workers"]],
         cordoned_names=pages[0]["cordoned_names"],
+        cordoned_labels=pages[0].get("cordoned_labels", []),
         pins={pin["index"]: pin["worker_name"] for pin in pages[0]["pins"]},
     )
 
@@ -134,6 +166,11 @@ def _parse_worker_info(body: Json) -> WorkerInfo:
         failure_count=body["failure_count"],
         last_failure=body["last_failure"],
         joined_at=datetime.fromisoformat(body["joined_at"]),
+        host=body.get("host", ""),
+        labels=body.get("labels", {}),
+        cost=body.get("cost") or body["shard_count"],
+        preparing_count=body.get("preparing_count", 0),
+        is_unresponsive=body.get("unresponsive", False),
     )
 
 
@@ -145,3 +182,7 @@ def parse_shard_owner(body: Json) -> ShardOwner:
         session_id=int(body["session_id"]),
         sequencer=int(body["sequencer"]),
     )
+
+
+def parse_unserved_shard(body: Json) -> UnservedShard:
+    return UnservedShard(body["index"], body["state"], body["worker_name"], body.get("last_failure", ""))

@@ -4,6 +4,7 @@ import contextlib
 import threading
 from collections import deque
 from dataclasses import dataclass
+from typing import TypeVar
 
 from ._errors import (
     HistoryCompactedError,
@@ -17,12 +18,16 @@ from ._errors import (
 )
 from ._lease import Lease, SessionState, logger
 from ._models import Json
-from ._shard import Handler, ShardTask
+from ._preparation import PreparationTask, Preparer
+from ._shard import Handler, ShardSteps, ShardTask
 from ._transport import Request, Transport, build_target
 from ._watch import Watch
 
-_MAX_RELEASES_PER_REQUEST = 256
+_MAX_SHARDS_PER_REQUEST = 256
+_DEFAULT_PREPARE_TIMEOUT_MS = 30_000
 _MAX_FAILURE_BYTES = 256
+
+_Item = TypeVar("_Item")
 
 
 @dataclass(frozen=True)
@@ -33,6 +38,8 @@ class WorkerConfig:
     # The body of the request that joins the group, without the session.
     join_fields: Json
     handler: Handler
+    prepare: Preparer | None
+    host: str
 
 
 class Membership:
@@ -47,15 +54,18 @@ class Membership:
         self._unsent_releases: deque[ShardTask] = deque()
         # The tasks for which no thread could be started, by sequencer.
         self._unstarted_tasks: dict[int, ShardTask] = {}
+        # By index, each preparation from its event until its grant or its cancellation.
+        self._preparations: dict[int, PreparationTask] = {}
+        self._unsent_preparations: deque[PreparationTask] = deque()
+        self._prepare_timeout_ms = _DEFAULT_PREPARE_TIMEOUT_MS
         self._is_leaving = self._is_stopped = False
         self._watch: Watch | None = None
-        target = build_target("group-workers", config.path)
         self._lease = Lease(transport, config.name, config.lease, on_change=self._apply_lease_state)
         try:
             # A shard that the cell granted before the watch is open would be unserved until then.
             with contextlib.suppress(InvalidArgumentError, PermissionDeniedError):  # The join reports these.
                 self._watch = self._open_watch()
-            self._send("POST", target, config.join_fields)
+            self._send_join()
         except BaseException:
             self.stop()
             self._lease.close(transport.attempt_timeout)
@@ -92,6 +102,8 @@ class Membership:
             self._is_stopped = True
             for task in self._tasks.values():
                 task.revoke()
+            for index in list(self._preparations):
+                self._cancel_preparation(index)
             self._changed.notify_all()
         if watch := self._watch:
             watch.close()
@@ -111,18 +123,36 @@ class Membership:
         with self._lease.numbers.allocate_id() as request_id:
             self._transport.send(Request(method, target, body, request_id=request_id))
 
+    def _send_join(self) -> None:
+        target, fields = build_target("group-workers", self._config.path), self._config.join_fields
+        try:
+            # A worker without `prepare` answers too, which shows that it is alive before a shard is revoked.
+            self._send("POST", target, {**fields, "host": self._config.host, "prepares": True})
+        except InvalidArgumentError as error:
+            # During an upgrade, a replica of the previous release refuses these two fields.
+            if "unknown" not in str(error):
+                raise
+            self._send("POST", target, fields)
+
     def _build_worker_target(self) -> str:
         return build_target("group-workers", self._config.path, session_id=self._lease.session_id)
 
     def _read_grants(self) -> int:
-        """Apply the worker's current grants, and return their revision."""
+        """Apply the worker's current grants and preparations, and return their revision."""
         body = self._transport.send(Request("GET", self._build_worker_target())).parse_json()
+        self._prepare_timeout_ms = body.get("prepare_timeout_ms") or _DEFAULT_PREPARE_TIMEOUT_MS
         grants = {int(grant["sequencer"]): grant for grant in body["grants"]}
         with self._changed:
             for sequencer in self._tasks.keys() - grants.keys():
                 self._tasks[sequencer].revoke()
         for sequencer, grant in grants.items():
             self._apply_grant(grant["index"], sequencer, grant["revoked"])
+        revisions = {item["index"]: int(item["revision"]) for item in body.get("preparations", [])}
+        with self._changed:
+            for index in self._preparations.keys() - revisions.keys():
+                self._cancel_preparation(index)
+        for index, revision in revisions.items():
+            self._apply_preparation(index, revision)
         return int(body["revision"])
 
     def _open_watch(self) -> Watch:
@@ -138,8 +168,39 @@ class Membership:
                     continue
                 if event.type == "worker_left":
                     self.stop()
-                elif event.shard_index is not None and event.sequencer is not None:
+                elif event.shard_index is None:
+                    continue
+                elif event.type == "shard_prepare":
+                    self._apply_preparation(event.shard_index, event.revision)
+                elif event.type == "shard_prepare_cancelled":
+                    self._cancel_preparation(event.shard_index)
+                elif event.type in ("shard_granted", "shard_revoked") and event.sequencer is not None:
                     self._apply_grant(event.shard_index, event.sequencer, event.type == "shard_revoked")
+
+    def _apply_preparation(self, index: int, revision: int) -> None:
+        with self._changed:
+            known = self._preparations.get(index)
+            if self._is_stopped or (known and known.revision == revision):
+                return
+            self._cancel_preparation(index)
+            preparation = PreparationTask(index, revision, self._apply_preparation_result)
+            self._preparations[index] = preparation
+        preparation.start(self._config.prepare)
+
+    def _cancel_preparation(self, index: int) -> None:
+        with self._changed:
+            preparation = self._preparations.pop(index, None)
+        if preparation:
+            preparation.cancel()
+
+    def _apply_preparation_result(self, preparation: PreparationTask) -> None:
+        """Tell the cell or, if the shard has been granted meanwhile, its task."""
+        with self._changed:
+            if self._preparations.get(preparation.index) is preparation:
+                self._unsent_preparations.append(preparation)
+                self._changed.notify_all()
+            elif task := self._tasks.get(preparation.sequencer):
+                task.apply_preparation_result()
 
     def _apply_grant(self, index: int, sequencer: int, is_revoked: bool) -> None:
         with self._changed:
@@ -149,6 +210,9 @@ class Membership:
             if is_new:
                 task = ShardTask(index, f"{self._config.path}/shards/{index}", sequencer, self._lease)
                 self._tasks[sequencer] = self._unstarted_tasks[sequencer] = task
+                task.preparation = self._preparations.pop(index, None)
+                if task.preparation:
+                    task.preparation.sequencer = sequencer
             task = self._tasks[sequencer]
             if is_revoked:
                 task.revoke()
@@ -170,45 +234,57 @@ class Membership:
         self._report_failure(task, failure)
 
     def _run_task(self, task: ShardTask) -> None:
+        config = self._config
         try:
-            task.run(self._config.handler, self._report_failure)
+            task.run(
+                ShardSteps(
+                    config.prepare, self._prepare_timeout_ms / 1000, config.handler, self._report_failure
+                )
+            )
         finally:
             with self._changed:
                 self._running_count -= 1
                 self._queue_release(task)
 
     def _queue_release(self, task: ShardTask) -> None:
+        if task.preparation:
+            task.preparation.cancel()
         self._unsent_releases.append(task)
         self._changed.notify_all()
 
     def _report_failure(self, task: ShardTask, message: str) -> None:
-        message = message.encode(errors="replace")[:_MAX_FAILURE_BYTES].decode(errors="ignore")
-        message = "".join(character if character.isprintable() else " " for character in message)
         with contextlib.suppress(LockcellError):  # A handler that keeps failing is reported again.
             self._send(
                 "POST",
                 build_target("shard-failures", self._config.path),
-                {**_encode_grant(task), "message": message},
+                {**_encode_grant(task), "message": _sanitize_failure(message)},
             )
 
     def _run_requests(self) -> None:
-        """Send the request to leave, and the releases in batches."""
+        """Send the request to leave, and the releases and the results of preparations in batches."""
         has_left = False
 
         def has_work() -> bool:
-            return self._is_stopped or bool(self._unsent_releases) or self._is_leaving != has_left
+            has_batch = bool(self._unsent_releases or self._unsent_preparations)
+            return self._is_stopped or has_batch or self._is_leaving != has_left
 
         while not self._has_ended():
             with self._changed:
                 self._changed.wait_for(has_work)
-                batch_size = min(len(self._unsent_releases), _MAX_RELEASES_PER_REQUEST)
-                batch = [self._unsent_releases.popleft() for _ in range(batch_size)]
+                batch = _take_batch(self._unsent_releases)
+                # A shard is unserved while its release waits, but not while its preparation does.
+                preparations = [] if batch else _take_batch(self._unsent_preparations)
             if self._is_leaving and not has_left:
                 has_left = True
                 self._send_until_answered("DELETE", self._build_worker_target())
             if batch:
                 target = build_target("shard-releases", self._config.path)
                 self._send_until_answered("POST", target, {"grants": [_encode_grant(task) for task in batch]})
+            if preparations:
+                target = build_target("shard-preparations", self._config.path)
+                self._send_until_answered(
+                    "POST", target, {"preparations": list(map(_encode_preparation, preparations))}
+                )
             with self._changed:
                 for task in batch:
                     del self._tasks[task.sequencer]
@@ -228,3 +304,17 @@ class Membership:
 
 def _encode_grant(task: ShardTask) -> Json:
     return {"index": task.index, "sequencer": str(task.sequencer)}
+
+
+def _encode_preparation(preparation: PreparationTask) -> Json:
+    failure = _sanitize_failure(preparation.failure or "")
+    return {"index": preparation.index, "revision": str(preparation.revision), "failure": failure}
+
+
+def _sanitize_failure(message: str) -> str:
+    message = message.encode(errors="replace")[:_MAX_FAILURE_BYTES].decode(errors="ignore")
+    return "".join(character if character.isprintable() else " " for character in message)
+
+
+def _take_batch(items: deque[_Item]) -> list[_Item]:
+    return [items.popleft() for _ in range(min(len(items), _MAX_SHARDS_PER_REQUEST))]

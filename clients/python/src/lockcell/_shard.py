@@ -3,9 +3,12 @@
 import random
 import threading
 from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any
 
 from ._clock import read_clock
 from ._lease import Lease, logger
+from ._preparation import PreparationTask, Preparer, describe_failure
 
 # A worker that is still failing must repeat its report within a minute.
 _REPORT_INTERVAL_SECONDS = 30.0
@@ -20,13 +23,14 @@ def draw_retry_delay() -> float:
 class Shard:
     """One period of ownership of a shard. Pass it as `fence` to mutations, and `sequencer` to other services.
 
-    `path` is the shard's lock.
+    `path` is the shard's lock, and `prepared` is the result of the worker's `prepare`.
     """
 
     def __init__(self, index: int, path: str, sequencer: int, lease: Lease) -> None:
         self.index = index
         self.path = path
         self.sequencer = sequencer
+        self.prepared: Any = None
         self._lease = lease
         self._stopped = threading.Event()
 
@@ -54,6 +58,16 @@ class Shard:
 Handler = Callable[[Shard], object]
 
 
+@dataclass(frozen=True)
+class ShardSteps:
+    """What a worker does for each of its shards."""
+
+    prepare: Preparer | None
+    prepare_timeout: float
+    handler: Handler
+    report_failure: Callable[["ShardTask", str], None]
+
+
 class ShardTask:
     """Calls a handler in each period in which one grant is valid."""
 
@@ -64,6 +78,8 @@ class ShardTask:
         self._is_revoked = False
         self._shard: Shard | None = None
         self._next_report_at = 0.0
+        # Set before run() if a preparation has preceded the grant.
+        self.preparation: PreparationTask | None = None
 
     def revoke(self) -> None:
         """Make run() return as soon as the handler has."""
@@ -78,26 +94,62 @@ class ShardTask:
                 self._shard._stopped.set()
             self._changed.notify()
 
-    def run(self, handler: Handler, report_failure: Callable[["ShardTask", str], None]) -> None:
+    def apply_preparation_result(self) -> None:
+        with self._changed:
+            self._changed.notify()
+
+    def run(self, steps: ShardSteps) -> None:
         early_return_count = 0
         while shard := self._wait_for_period():
+            preparation = self._wait_for_preparation(steps)
+            if not shard.is_active:
+                continue
+            if preparation.failure:
+                self.preparation = None
+                self._maybe_report_failure(steps, preparation.failure)
+                self._wait_before_retry()
+                continue
+            shard.prepared = preparation.result
             failure = None
             try:
-                handler(shard)
+                steps.handler(shard)
             except (Exception, SystemExit) as error:
                 logger.exception("the handler of shard %r failed", self._path)
-                failure = f"{type(error).__name__}: {error}"
+                failure = describe_failure(error)
             if not shard.is_active:
                 early_return_count = 0
                 continue
             early_return_count += 1
-            if (
-                failure or early_return_count >= _EARLY_RETURNS_PER_REPORT
-            ) and read_clock() >= self._next_report_at:
-                self._next_report_at = read_clock() + _REPORT_INTERVAL_SECONDS
-                report_failure(self, failure or f"the handler returned early {early_return_count} times")
+            if failure or early_return_count >= _EARLY_RETURNS_PER_REPORT:
+                self._maybe_report_failure(
+                    steps, failure or f"the handler returned early {early_return_count} times"
+                )
+            self._wait_before_retry()
+
+    def _wait_for_preparation(self, steps: ShardSteps) -> PreparationTask:
+        """Return when the preparation is done or the grant is revoked.
+
+        Meanwhile the cell considers the shard served, so the worker itself reports a timeout.
+        """
+        if self.preparation is None:
+            self.preparation = PreparationTask(self.index, 0, lambda _: self.apply_preparation_result())
+            self.preparation.start(steps.prepare)
+        preparation, timeout = self.preparation, steps.prepare_timeout
+        while True:
             with self._changed:
-                self._changed.wait_for(lambda: self._is_revoked, draw_retry_delay())
+                if self._changed.wait_for(lambda: preparation.is_done or self._is_revoked, timeout):
+                    return preparation
+            steps.report_failure(self, f"not prepared within the prepare timeout of {steps.prepare_timeout}s")
+            timeout = _REPORT_INTERVAL_SECONDS
+
+    def _maybe_report_failure(self, steps: ShardSteps, message: str) -> None:
+        if read_clock() >= self._next_report_at:
+            self._next_report_at = read_clock() + _REPORT_INTERVAL_SECONDS
+            steps.report_failure(self, message)
+
+    def _wait_before_retry(self) -> None:
+        with self._changed:
+            self._changed.wait_for(lambda: self._is_revoked, draw_retry_delay())
 
     def _wait_for_period(self) -> Shard | None:
         """Return None once the grant is revoked."""

@@ -1,15 +1,30 @@
 """A router's copy of the owners of a group's shards."""
 
 import itertools
+import math
 import threading
-from typing import Self
+from collections.abc import Callable
+from typing import Self, TypeVar
 
-from ._errors import HistoryCompactedError, LockcellError, NotFoundError, UnavailableError
+from ._clock import read_clock
+from ._errors import (
+    HistoryCompactedError,
+    LockcellError,
+    NotFoundError,
+    ShardNotServedError,
+    UnavailableError,
+)
 from ._group_models import ShardOwner, parse_shard_owner
 from ._models import Event
 from ._shard import draw_retry_delay
 from ._transport import Transport
 from ._watch import Watch
+
+# The delay before route() sends a refused request to the same owner again doubles between these bounds.
+_MIN_RETRY_DELAY_SECONDS = 0.005
+_MAX_RETRY_DELAY_SECONDS = 0.25
+
+_Result = TypeVar("_Result")
 
 
 class ShardTable:
@@ -52,6 +67,33 @@ class ShardTable:
         with self._changed:
             return self._owners.get(index) if index < self._shard_count else None
 
+    def route(
+        self, index: int, send: Callable[[ShardOwner], _Result], timeout: float | None = None
+    ) -> _Result:
+        """Call `send` with the owner of shard `index`, and return its result. Without an owner, wait for one.
+
+        `send` raises ShardNotServedError if the worker has refused the request or could not be dialed. It is
+        then called again: at once when the owner changes, and otherwise after a short delay, because a new
+        owner can still be starting. After `timeout` seconds, raise TimeoutError instead.
+        """
+        deadline = math.inf if timeout is None else read_clock() + timeout
+        delay, refusal = _MIN_RETRY_DELAY_SECONDS, None
+        while not self._has_ended():
+            if index < 0 or 0 < self._shard_count <= index:
+                raise IndexError(f"index is {index}, but group {self._path!r} has {self._shard_count} shards")
+            owner = self.get_owner(index)
+            try:
+                if owner:
+                    return send(owner)
+            except ShardNotServedError as error:
+                refusal = error
+            self._wait_for_next_owner(index, owner, min(delay, deadline - read_clock()))
+            if read_clock() >= deadline:
+                message = f"shard {index} of group {self._path!r} was not served within {timeout} seconds"
+                raise TimeoutError(message) from refusal
+            delay = min(2 * delay, _MAX_RETRY_DELAY_SECONDS)
+        raise UnavailableError("the shard table or the client is closed")
+
     def wait_for_change(self, revision: int, timeout: float | None = None) -> int:
         """Return the table's revision once it differs from `revision`, or raise TimeoutError."""
         self._transport.check_not_inherited()
@@ -80,6 +122,10 @@ class ShardTable:
 
     def _has_ended(self) -> bool:
         return self._is_closed or self._transport.is_closed
+
+    def _wait_for_next_owner(self, index: int, known: ShardOwner | None, timeout: float) -> None:
+        with self._changed:
+            self._changed.wait_for(lambda: self._has_ended() or self.get_owner(index) != known, timeout)
 
     def _replace_owners(self, owners: dict[int, ShardOwner], shard_count: int, revision: int) -> None:
         with self._changed:

@@ -1,183 +1,25 @@
 // The read-only status page. It sends only GET requests to the public API, with the visitor's own
-// permissions. Data enters the document only as text nodes and as URL-encoded fragments.
+// permissions.
+
+import {
+  addPagers, createBadge, createElement, createFields, createHeading, createLink, createNote, createNotice,
+  createPathHeading, createSection, createSessionLink, createTable, decodeText, fetchJSON, fetchPage, fetchResponse,
+  formatBytes, formatCount, formatHexadecimal, formatLockValue, formatName, formatSeconds, formatTime, normalizePath,
+} from "./common.js";
+import {
+  getGroupSearchTarget, renderGroup, renderGroups, renderShard, renderShards,
+} from "./groups.js";
 
 const refreshIntervalMs = 2000;
-const requestTimeoutMs = 3000;
 // Data of this age was not refreshed, as in a hidden tab or on a suspended machine.
 const maxDataAgeMs = 10_000;
-const pageSize = 200;
 // The sample, and the second for which a replica waits for a silent member, must fit in requestTimeoutMs.
 const trafficDurationMs = 1000;
 const maxDumpBytes = 4096;
 const dumpLineBytes = 16;
 
-// Requests
-
-async function fetchResponse(route, path = "", parameters = {}) {
-  const query = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value));
-  const url = `v1/${route}${encodePath(path)}?${query}`;
-  const response = await fetch(url, { signal: AbortSignal.timeout(requestTimeoutMs) }).catch((error) => {
-    throw new Error(error.name === "TimeoutError" ? `no response within ${formatSeconds(requestTimeoutMs)}` : "the connection failed");
-  });
-  if (!response.ok) {
-    const { code, message } = await response.json().catch(() => ({ message: `HTTP status ${response.status}` }));
-    throw Object.assign(new Error(message), { code });
-  }
-  return response;
-}
-
-// encodePath rejects the components that a browser would resolve to a different route.
-function encodePath(path) {
-  const components = path.split("/");
-  if (components[0] !== "" || components.includes(".") || components.includes("..")) {
-    throw new Error(`${JSON.stringify(path)} is not a valid path`);
-  }
-  return components.map(encodeURIComponent).join("/");
-}
-
-// normalizePath removes the spaces and slashes that typing or pasting adds. A listing leads to a name that really has them.
-function normalizePath(path) {
-  return `/${path.split("/").map((component) => component.trim()).filter(Boolean).join("/")}`;
-}
-
-async function fetchJSON(route, path, parameters) {
-  return (await fetchResponse(route, path, parameters)).json();
-}
-
-function fetchPage(route, path, pageToken) {
-  return fetchJSON(route, path, { page_size: pageSize, page_token: pageToken });
-}
-
-// Elements
-
-function createElement(tag, properties, ...children) {
-  const element = Object.assign(document.createElement(tag), properties);
-  element.append(...children);
-  return element;
-}
-
-function createLink(text, target) {
-  return createElement("a", { href: `#${new URLSearchParams(target)}` }, text);
-}
-
-function createHeading(...children) {
-  return createElement("h2", {}, ...children);
-}
-
-function createNote(text) {
-  return createElement("p", { className: "note" }, text);
-}
-
 function createTruncationNote(items, totalCount) {
   return items.length < totalCount ? createNote(`Only the first ${formatCount(items.length)} of ${formatCount(totalCount)} are listed.`) : "";
-}
-
-function createBadge(severity, text) {
-  return createElement("span", { className: `badge ${severity}` }, text);
-}
-
-function createFields(valueByLabel) {
-  const createField = ([label, value]) =>
-    createElement("div", {}, createElement("dt", {}, label), createElement("dd", {}, value));
-  const fields = Object.entries(valueByLabel).filter(([, value]) => value !== undefined && value !== "");
-  return createElement("dl", {}, ...fields.map(createField));
-}
-
-// createTable has one column for each property of columns, a function from an item to its cell.
-function createTable(items, columns) {
-  if (items.length === 0) {
-    return createNote("None.");
-  }
-  const createRow = (tag, cells) => createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell ?? "")));
-  const head = createElement("thead", {}, createRow("th", Object.keys(columns)));
-  const rows = items.map((item) => createRow("td", Object.values(columns).map((getCell) => getCell(item))));
-  for (const row of rows) {
-    row.dataset.key = [row.firstChild.textContent, ...[...row.querySelectorAll("a")].map((link) => link.hash)].join();
-  }
-  return createElement("div", { className: "table" }, createElement("table", {}, head, createElement("tbody", {}, ...rows)));
-}
-
-function createSection(title, ...children) {
-  return createElement("section", {}, createElement("h3", {}, title), ...children);
-}
-
-// previousPageTokens maps a page that this tab has linked to the token of the page before it.
-const previousPageTokens = new Map();
-
-// addPagers returns table between two rows of links to the other pages.
-function addPagers(table, page, target) {
-  const { page_token: token = "", ...firstPage } = target;
-  const getPageKey = (pageToken) => JSON.stringify([target.view, target.path, pageToken]);
-  if (page.next_page_token) {
-    previousPageTokens.set(getPageKey(page.next_page_token), token);
-  } else if (!token) {
-    return ["", table, ""];
-  }
-  const previousToken = previousPageTokens.get(getPageKey(token));
-  const createPager = () => createElement(
-    "p",
-    { className: "pager" },
-    token ? createLink("First page", firstPage) : "",
-    previousToken === undefined ? "" : createLink("Previous page", { ...firstPage, page_token: previousToken }),
-    page.next_page_token ? createLink("Next page", { ...firstPage, page_token: page.next_page_token }) : "",
-  );
-  return [createPager(), table, createPager()];
-}
-
-function createSessionLink(sessionID) {
-  return sessionID && createLink(sessionID, { view: "session", id: sessionID });
-}
-
-// createPathHeading links each directory above path to its listing in view.
-function createPathHeading(title, view, path) {
-  const components = path.split("/").filter(Boolean);
-  const children = components.flatMap((component, index) => {
-    const directory = `/${components.slice(0, index + 1).join("/")}`;
-    const name = formatName(component);
-    return [" / ", index + 1 < components.length ? createLink(name, { view, path: directory }) : name];
-  });
-  return createHeading(components.length > 0 ? createLink(title, { view }) : title, ...children);
-}
-
-// formatName quotes a name that would otherwise look like a different one.
-function formatName(name) {
-  const escaped = name.replace(/\p{Cf}|[^\S ]|(?<= ) /gu, (character) => `\\u{${character.codePointAt(0).toString(16)}}`);
-  return escaped !== name || /(^|\/) | (\/|$)/.test(name) ? `"${escaped}"` : name;
-}
-
-// decodeText returns undefined for binary data. That can be valid UTF-8, as a small integer is.
-function decodeText(bytes) {
-  const text = new TextDecoder().decode(bytes);
-  return /\uFFFD|(?![\t\n\r])\p{Cc}/u.test(text) ? undefined : text;
-}
-
-function formatHexadecimal(bytes) {
-  return Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join(" ");
-}
-
-function formatLockValue(holder) {
-  const bytes = holder.value_base64
-    ? Uint8Array.from(atob(holder.value_base64), (character) => character.charCodeAt(0))
-    : new TextEncoder().encode(holder.value);
-  return decodeText(bytes) ?? `binary: ${formatHexadecimal(bytes)}`;
-}
-
-function formatTime(time) {
-  return time && `${time.slice(0, 10)} ${time.slice(11, 23)} UTC`;
-}
-
-function formatCount(count) {
-  return count.toLocaleString("en");
-}
-
-function formatSeconds(milliseconds) {
-  return `${(milliseconds / 1000).toFixed(1)} s`;
-}
-
-function formatBytes(byteCount) {
-  const units = ["B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"];
-  const exponent = Math.floor(Math.log2(byteCount || 1) / 10);
-  return `${Number((byteCount / 1024 ** exponent).toFixed(1))} ${units[exponent]}`;
 }
 
 // Views
@@ -221,13 +63,6 @@ const severityByState = {
   running: "good",
   unreachable: "bad",
   unknown: "note",
-  active: "good",
-  owned: "good",
-  cordoned: "warning",
-  leaving: "warning",
-  moving: "warning",
-  stuck: "bad",
-  failing: "bad",
 };
 
 function getMemberRole(member, primaryName) {
@@ -238,11 +73,6 @@ function getMemberRole(member, primaryName) {
     return member.gateway_only ? "gateway-only" : "learner";
   }
   return primaryName ? "backup" : "voter";
-}
-
-function createNotice(severity, headline, details = []) {
-  const list = createElement("ul", {}, ...details.map((detail) => createElement("li", {}, detail)));
-  return createElement("div", { className: `notice ${severity}` }, createElement("p", {}, headline), list);
 }
 
 function createHealthNotice(health) {
@@ -370,116 +200,6 @@ async function renderLock(target) {
   ];
 }
 
-// createCount marks a count above 0 with severity.
-function createCount(count, severity) {
-  return count > 0 ? createBadge(severity, formatCount(count)) : "0";
-}
-
-// createStateBadges has one badge for each state that applies, or else one for defaultState.
-function createStateBadges(defaultState, appliesByState) {
-  const states = Object.keys(appliesByState).filter((state) => appliesByState[state]);
-  const badges = (states.length > 0 ? states : [defaultState]).flatMap((state) => [createBadge(severityByState[state], state), " "]);
-  return createElement("span", {}, ...badges);
-}
-
-const groupColumns = {
-  "Shards": (group) => formatCount(group.shard_count),
-  "Unowned": (group) => createCount(group.unowned_count, group.starting ? "warning" : "bad"),
-  "Moving": (group) => formatCount(group.moving_count),
-  "Stuck": (group) => createCount(group.stuck_count, "bad"),
-  "Workers": (group) => formatCount(group.worker_count),
-  "Failing workers": (group) => createCount(group.failing_worker_count, "bad"),
-};
-
-async function renderGroups(target) {
-  const page = await fetchPage("group-list", target.path, target.page_token);
-  return [
-    createPathHeading("Shard groups", "groups", target.path),
-    ...addPagers(createTable(page.groups, {
-      "Group": ({ path }) => createLink(formatName(path), { view: "group", path }),
-      ...groupColumns,
-    }), page, target),
-  ];
-}
-
-function explainUnownedShards(group) {
-  if (!group.next_page_token && group.workers.length === group.worker_count && group.workers.every((worker) => worker.cordoned || worker.leaving)) {
-    return "No worker can take them.";
-  }
-  if (group.max_shards_per_worker > 0 && group.worker_count * group.max_shards_per_worker < group.shard_count) {
-    return `Each worker takes at most ${formatCount(group.max_shards_per_worker)}.`;
-  }
-  return group.starting ? "The group is starting." : "";
-}
-
-function createGroupNotice(group) {
-  const details = [
-    group.unowned_count > 0 && `Shards without an owner: ${formatCount(group.unowned_count)}. ${explainUnownedShards(group)}`,
-    group.stuck_count > 0 && `Shards not released within ${formatSeconds(group.release_timeout_ms)}: ${formatCount(group.stuck_count)}. ` +
-      "Restart the stuck workers, or use 'lockcell session revoke'.",
-    group.failing_worker_count > 0 && `Workers whose handlers fail: ${formatCount(group.failing_worker_count)}. 'lockcell shards cordon' takes one out.`,
-    group.external_count > 0 && `Shards that a session outside the group holds or awaits: ${formatCount(group.external_count)}.`,
-  ].filter(Boolean);
-  return details.length > 0 ? createNotice("warning", "This group needs attention.", details) : "";
-}
-
-// renderGroup shows the groups below target.path if that is not a group.
-async function renderGroup(target) {
-  const { groups } = await fetchJSON("group-list", target.path, { page_size: 1 });
-  if (groups[0]?.path !== target.path) {
-    return renderGroups({ view: "groups", path: target.path });
-  }
-  const group = await fetchPage("groups", target.path, target.page_token);
-  return [
-    createPathHeading("Shard groups", "groups", target.path),
-    createFields(Object.fromEntries(Object.entries(groupColumns).map(([label, getCell]) => [label, getCell(group)]))),
-    createGroupNotice(group),
-    createElement("p", {}, createLink("Owner of each shard", { view: "owners", path: target.path })),
-    createSection("Workers", ...addPagers(createTable(group.workers, {
-      "Name": (worker) => formatName(worker.name),
-      "State": ({ cordoned, leaving, failing, stuck_count: stuck }) => createStateBadges("active", { cordoned, leaving, stuck, failing }),
-      "Shards": (worker) => formatCount(worker.shard_count),
-      "Moving": (worker) => formatCount(worker.moving_count),
-      "Weight": (worker) => worker.weight,
-      "Session": (worker) => createSessionLink(worker.session_id),
-      "Value": formatLockValue,
-      "Last failure": (worker) => worker.last_failure,
-    }), group, target)),
-    group.cordoned_names.length > 0 ? createSection("Cordons", createTable(group.cordoned_names, { "Worker": formatName })) : "",
-    group.pins.length > 0 ? createSection("Pins", createTable(group.pins, {
-      "Shard": (pin) => createShardLink(target.path, pin.index),
-      "Worker": (pin) => formatName(pin.worker_name),
-    })) : "",
-    createSection("Settings", createFields({
-      "Max shards per worker": group.max_shards_per_worker > 0 ? formatCount(group.max_shards_per_worker) : "",
-      "Max concurrent moves": formatCount(group.max_concurrent_moves),
-      "Start delay": formatSeconds(group.start_delay_ms),
-      "Rebalance delay": formatSeconds(group.rebalance_delay_ms),
-      "Release timeout": formatSeconds(group.release_timeout_ms),
-    })),
-  ];
-}
-
-function createShardLink(groupPath, index) {
-  return createLink(index, { view: "lock", path: `${groupPath}/shards/${index}` });
-}
-
-async function renderOwners(target) {
-  const page = await fetchPage("shards", target.path, target.page_token);
-  return [
-    createHeading("Owners of ", createLink(formatName(target.path), { view: "group", path: target.path })),
-    createNote(`The group has ${formatCount(page.shard_count)} shards. Those without an owner are not listed.`),
-    ...addPagers(createTable(page.owners, {
-      "Shard": (owner) => createShardLink(target.path, owner.index),
-      "Worker": (owner) => formatName(owner.worker_name),
-      "State": ({ revoked: moving, stuck }) => createStateBadges("owned", { moving, stuck }),
-      "Session": (owner) => createSessionLink(owner.session_id),
-      "Sequencer": (owner) => owner.sequencer,
-      "Value": formatLockValue,
-    }), page, target),
-  ];
-}
-
 async function renderSessions(target) {
   const page = await fetchPage("sessions", "", target.page_token);
   return [
@@ -588,7 +308,8 @@ const views = new Map([
   ["lock", { render: renderLock, section: "locks" }],
   ["groups", { render: renderGroups, section: "groups" }],
   ["group", { render: renderGroup, section: "groups" }],
-  ["owners", { render: renderOwners, section: "groups" }],
+  ["owners", { render: renderShards, section: "groups" }],
+  ["shard", { render: renderShard, section: "groups" }],
   ["sessions", { render: renderSessions, section: "sessions" }],
   ["session", { render: renderSession, section: "sessions" }],
   ["files", { render: renderFiles, section: "files" }],
@@ -599,7 +320,7 @@ const views = new Map([
 
 const searchBySection = {
   locks: { view: "lock", placeholder: "Find a lock: /shards/7" },
-  groups: { view: "group", placeholder: "Find a group: /dispatch" },
+  groups: { view: "group", placeholder: "Find /group, shard, worker" },
   files: { view: "file-search", placeholder: "Find a file: /config/app" },
 };
 
@@ -707,7 +428,9 @@ async function refreshPage() {
 
 searchForm.addEventListener("submit", (event) => {
   event.preventDefault();
-  location.hash = new URLSearchParams({ view: getSearch().view, path: normalizePath(searchForm.elements.path.value) });
+  const text = searchForm.elements.path.value.trim();
+  const target = getGroupSearchTarget(getTarget().target, text) ?? { view: getSearch().view, path: normalizePath(text) };
+  location.hash = new URLSearchParams(target);
 });
 addEventListener("hashchange", refreshPage);
 document.addEventListener("visibilitychange", () => {

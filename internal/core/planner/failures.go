@@ -1,0 +1,77 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// hasFailed reports whether the owner of s has reported that it cannot serve s, and has not been asked to release it.
+func (r *round) hasFailed(s *shard) bool {
+	return s.IsFailed && s.needsRevocation() && (r.LeaseClock < s.FailedUntil || r.findWorker(s.Owner).IsFailing)
+}
+
+// isInBackoff reports whether s is failing, and must stay without an owner for now.
+func (r *round) isInBackoff(s *shard) bool {
+	return r.LeaseClock < s.Failure.RetryAt && s.getAssignee() == 0
+}
+
+// suspendFailing takes the shards that are failing themselves from the owners on which they have failed.
+func (r *round) suspendFailing() {
+	for _, index := range r.flaggedIndexes {
+		s := &r.shards[index]
+		if s.isFailing() && r.hasFailed(s) && s.set.kind == active && r.canDecide(index) {
+			r.move(index, r.findWorker(s.getAssignee()), nil, wire.Event_SHARD_FAILED)
+		}
+	}
+}
+
+// moveFailed tries each failed shard on another worker.
+//
+// In a small group, a few bad shards can make every worker failing. A failing worker that serves another shard is
+// therefore tried too, once the rebalance delay has given it time to report all its failures. Nothing moves while every
+// worker fails all its shards, as during the outage of a service that they all need.
+func (r *round) moveFailed() {
+	var receivers *workerHeap
+	var moved []*shard
+	for _, index := range r.flaggedIndexes {
+		s := &r.shards[index]
+		if !r.hasFailed(s) || s.HasExternalClaim || s.isPreparing() || !r.canMove(index) {
+			continue
+		}
+		if receivers == nil {
+			receivers = newWorkerHeap(r.workers, compareFailureReceivers, func(w *worker) bool {
+				return w.health == healthy || w.health == failing && w.isProven()
+			})
+		}
+		receiver := r.popReceiverExcept(receivers, func(w *worker) bool {
+			return w.SessionID == s.Owner || w.IsFailing && slices.Contains(s.Failure.Suspects[:], w.SessionID)
+		})
+		if r.canTakeFailedShard(receiver, s) {
+			moved = append(moved, s)
+			r.assign(index, receiver, wire.Event_SHARD_FAILED)
+		}
+		receivers.push(receiver)
+	}
+	// An owner may be in receivers, so its load changes only after the last use of that heap.
+	for _, s := range moved {
+		r.findWorker(s.Owner).removeShard(s)
+	}
+}
+
+func (r *round) canTakeFailedShard(receiver *worker, s *shard) bool {
+	worstRank := healthy
+	if s.Failure.ExpiresAt != 0 && r.LeaseClock >= s.Failure.StartedAt+r.RebalanceDelay {
+		worstRank = failing
+	}
+	return receiver != nil && receiver.getRank() <= worstRank
+}
+
+func (r *round) forgetFailures() {
+	for _, index := range r.flaggedIndexes {
+		expiresAt := r.shards[index].Failure.ExpiresAt
+		if expiresAt != 0 && r.LeaseClock >= expiresAt && r.budget > 0 {
+			r.addAssignment(&wire.ShardAssignment{Index: index, Action: wire.ShardAssignment_FORGET_FAILURES})
+		}
+	}
+}

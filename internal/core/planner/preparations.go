@@ -1,0 +1,68 @@
+package planner
+
+import "github.com/rookline/lockcell/internal/protocol/wire"
+
+// needsPreparation reports whether the owner of s is to keep it until receiver has prepared. It need not if it does
+// not serve s. It must not if the preparation is expected to fail, because the move may be one that cannot be omitted.
+func (r *round) needsPreparation(s *shard, receiver *worker) bool {
+	return receiver.Prepares && s.needsRevocation() && !r.hasFailed(s) && receiver.health == healthy && !s.isFailing()
+}
+
+// resolvePreparations ends the preparations that are complete, overdue or no longer useful. A later round decides
+// anew on a shard whose preparation was cancelled.
+func (r *round) resolvePreparations() {
+	for _, index := range r.flaggedIndexes {
+		s := &r.shards[index]
+		if !s.isPreparing() || s.set.kind != active || !r.canDecide(index) {
+			continue
+		}
+		owner, successor := r.findWorker(s.Owner), r.findWorker(s.Successor)
+		reason := s.Preparation.Reason
+		awaitsExpiry := reason == wire.Event_WORKER_UNRESPONSIVE
+		isObsolete := awaitsExpiry && !owner.IsUnresponsive || reason == wire.Event_WORKER_CORDONED && !owner.IsCordoned
+		switch {
+		case isObsolete || successor.health != healthy:
+			r.abandonPreparation(index, wire.ShardAssignment_CANCEL)
+		case s.Preparation.IsPrepared && !awaitsExpiry:
+			r.addAssignment(&wire.ShardAssignment{Index: index, SessionId: s.Successor, Action: wire.ShardAssignment_REVOKE})
+		case !s.Preparation.IsPrepared && r.LeaseClock >= s.Preparation.StartedAt+r.PrepareTimeout:
+			r.abandonPreparation(index, wire.ShardAssignment_TIME_OUT)
+			successor.health = failing
+		}
+	}
+}
+
+// abandonPreparation leaves a shard with its owner. Neither that nor the successor may be in a heap.
+func (r *round) abandonPreparation(index uint32, action wire.ShardAssignment_Action) {
+	s := &r.shards[index]
+	r.findWorker(s.Successor).removeShard(s)
+	r.findWorker(s.Owner).addShard(s)
+	r.addAssignment(&wire.ShardAssignment{Index: index, SessionId: s.Successor, Action: action})
+}
+
+// prepareForCrashes gives the shards of each worker that has stopped renewing their next owners, which then have half
+// a lease in which to prepare. It revokes nothing, because the worker may yet renew.
+func (r *round) prepareForCrashes() {
+	var receivers *workerHeap
+	for workerIndex := range r.workers {
+		owner := &r.workers[workerIndex]
+		if !owner.IsUnresponsive || owner.shardCount == 0 || !r.HasFormat4 {
+			continue
+		}
+		if receivers == nil {
+			receivers = r.newReceiverHeap(compareReceivers, healthy)
+		}
+		for _, index := range owner.candidates {
+			s := &r.shards[index]
+			if !s.needsRevocation() || s.isPreparing() || s.isFailing() || !r.canDecide(index) {
+				continue
+			}
+			receiver := r.popReceiver(receivers, index)
+			if receiver == nil {
+				return
+			}
+			r.move(index, owner, receiver, wire.Event_WORKER_UNRESPONSIVE)
+			receivers.push(receiver)
+		}
+	}
+}

@@ -1,0 +1,125 @@
+package planner_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+const prepareTime = 3 * time.Second
+
+// joinPreparing adds a worker that takes prepareTime for each shard.
+func (f *fleet) joinPreparing(fields string) *worker {
+	w := f.join("prepares:true " + fields)
+	w.prepareTime = prepareTime
+	return w
+}
+
+// startPreparing is start for such workers, which all have one host.
+func (f *fleet) startPreparing(workerCount int) (workers []*worker) {
+	for index := range workerCount {
+		workers = append(workers, f.joinPreparing(fmt.Sprintf(`name:"w%d" host:"h"`, index)))
+	}
+	f.runFor(settleTime)
+	f.takeGrantCount()
+	return workers
+}
+
+func TestOwnerIsRevokedOnlyWhenItsSuccessorHasPrepared(t *testing.T) {
+	f := newFleet(t, "shard_count:10")
+	workers := f.startPreparing(2)
+	f.executeAs(workers[0], "leave_group", "")
+	f.runFor(prepareTime - clockStep)
+	f.reopen()
+	require.Equal(t, []int{5, 5}, countShards(workers...))
+	require.EqualValues(t, 5, f.getInfo().PreparingCount)
+	require.Zero(t, f.getInfo().MoveCount)
+
+	f.runFor(clockStep)
+	f.requireBalance(workers[1])
+	require.Zero(t, f.unownedReleaseCount)
+	for _, cause := range f.releaseCauses {
+		require.Equal(t, wire.Event_WORKER_LEAVING, cause)
+	}
+}
+
+func TestPreparationIsCancelledWhenItsReasonEnds(t *testing.T) {
+	f := newFleet(t, "shard_count:10")
+	workers := f.startPreparing(2)
+	f.changeGroup(`CORDON worker_name:"w0"`)
+	f.runFor(time.Second)
+	require.Len(t, workers[1].preparations, 5)
+	f.changeGroup(`UNCORDON worker_name:"w0"`)
+	f.settle()
+	require.Empty(t, workers[1].preparations)
+
+	workers[0].isCrashed = true
+	f.runFor(wire.DefaultSessionLease - 2*time.Second)
+	require.EqualValues(t, 5, f.getInfo().PreparingCount)
+	workers[0].isCrashed = false
+	f.runFor(settleTime)
+	require.Zero(t, f.getInfo().PreparingCount)
+	require.Zero(t, f.getInfo().MoveCount)
+}
+
+func TestShardsOfACrashedWorkerAreUnservedAndPreparedBeforeItsExpiry(t *testing.T) {
+	f := newFleet(t, "shard_count:10 max_concurrent_moves:1")
+	workers := f.startPreparing(2)
+	workers[0].isCrashed = true
+	f.runFor(wire.DefaultSessionLease / 2)
+	require.EqualValues(t, 5, f.getInfo().UnservedCount)
+	require.Equal(t, []string{"shards_unserved"}, f.listConditions())
+	require.Len(t, workers[1].preparations, 5)
+
+	f.runFor(prepareTime)
+	require.Empty(t, workers[1].preparations)
+	require.Equal(t, []int{5, 5}, countShards(workers...))
+	f.runFor(wire.DefaultSessionLease/2 - prepareTime)
+	f.requireBalance(workers[1])
+	require.Zero(t, f.unownedReleaseCount)
+	require.Empty(t, f.listConditions())
+}
+
+func TestPreparationThatTimesOutCountsAgainstItsWorker(t *testing.T) {
+	f := newFleet(t, "shard_count:12 prepare_timeout_ms:4000")
+	workers := f.startPreparing(2)
+	hanging := f.joinPreparing("")
+	hanging.prepareTime = time.Hour
+	f.executeAs(workers[0], "leave_group", "")
+	f.runFor(4*time.Second + prepareTime)
+	f.requireBalance(workers[1])
+	require.Equal(t, []string{"shard_handlers_failing"}, f.listConditions())
+
+	f.executeAs(workers[1], "leave_group", "")
+	f.settle()
+	f.requireBalance(hanging)
+}
+
+func TestDrainEndsAlthoughEveryPreparationTimesOut(t *testing.T) {
+	f := newFleet(t, "shard_count:20 prepare_timeout_ms:1000")
+	workers := f.startPreparing(20)
+	f.executeAs(workers[0], "leave_group", "")
+	f.runFor(3 * time.Second)
+	f.requireBalance(workers[1:]...)
+	require.Empty(t, f.listConditions())
+}
+
+// Replicas of the previous release apply the same commands until the upgrade.
+func TestNothingIsPreparedInStateFormat3(t *testing.T) {
+	f := newFleetWithFormat(t, "shard_count:12", wire.CommonStateFormat)
+	workers := f.startPreparing(4)
+	f.executeAs(workers[0], "leave_group", "")
+	f.reportFailures(workers[1])
+	workers[2].isCrashed = true
+	f.runFor(settleTime)
+	f.requireBalance(workers[3])
+	for _, entry := range f.log {
+		for _, batch := range entry.Body.Batches {
+			require.Nil(t, batch.Commands[0].Request.CheckStateFormat(wire.CommonStateFormat))
+		}
+	}
+}

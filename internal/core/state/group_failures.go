@@ -1,0 +1,190 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// One failure does not show whether the worker or the shard is at fault. It counts against the worker, and the shard
+// goes to another. If the shard fails on several workers, it is failing itself, and its failures are withdrawn from them.
+
+const (
+	// failureReportLifetime is twice the interval at which a worker repeats the report of a failure.
+	failureReportLifetime = time.Minute
+	minFailureBackoff     = failureReportLifetime
+	maxFailureBackoff     = time.Hour
+	// maxFailedShardsPerWorker bounds worker.failedShards. A worker that reaches it stays failing for its whole backoff.
+	maxFailedShardsPerWorker = 64
+
+	// A shard is failing itself when it has failed on one worker more than maxSuspectCount, or on every worker.
+	maxSuspectCount = 2
+	minShardBackoff = 5 * time.Second
+	maxShardBackoff = time.Minute
+	// shardRetryWindow is for how long after its backoff a failing shard must not fail again to count as served.
+	shardRetryWindow = 10 * time.Second
+	// shardFailureRetention is for how long after its last failure a shardFailure has an effect.
+	shardFailureRetention = 5 * time.Minute
+	// maxShardFailureCount applies to all groups together, because one entry can delete them all. Further failures
+	// count only against their workers.
+	maxShardFailureCount = 32768
+)
+
+// shardFailure records the recent failures of a shard.
+type shardFailure struct {
+	// Suspects holds the session IDs of the workers against which the failures count, followed by zeros.
+	Suspects [maxSuspectCount]uint64
+	// Backoff is not 0 once the shard is failing itself. It gets no new owner before RetryAt.
+	Backoff, RetryAt time.Duration
+	// The record was created at StartedAt, and has no effect from ExpiresAt on.
+	StartedAt, ExpiresAt time.Duration
+	// unservedUntil is set only by the failure of an owner, because an owner can serve a shard that others fail to prepare.
+	unservedUntil time.Duration
+	message       string
+}
+
+func (f *shardFailure) listDurations() []*time.Duration {
+	return []*time.Duration{&f.Backoff, &f.RetryAt, &f.StartedAt, &f.ExpiresAt, &f.unservedUntil}
+}
+
+func (f shardFailure) appendEncoded(buffer []byte) []byte {
+	buffer = appendNumbers(buffer, f.Suspects[:]...)
+	for _, field := range f.listDurations() {
+		buffer = appendNumbers(buffer, uint64(*field))
+	}
+	return appendBytes(buffer, f.message)
+}
+
+func decodeShardFailure(record *decoder) (f shardFailure) {
+	for index := range f.Suspects {
+		f.Suspects[index] = record.readNumber()
+	}
+	for _, field := range f.listDurations() {
+		*field = time.Duration(record.readNumber())
+	}
+	f.message = string(record.readBytes())
+	return f
+}
+
+func (m *Machine) setShardFailure(g *group, index uint32, failure shardFailure) {
+	m.groups.shardFailureCount += uint64(storeShardRecord(m, g, tagShardFailure, g.shardFailures, index, failure))
+}
+
+func (m *Machine) reportShardFailure(request *wire.ReportShardFailure, caller *wire.Caller) *wire.Error {
+	w, err := m.authenticateWorker(request.Path, request.SessionId, caller)
+	if err != nil {
+		return err
+	}
+	if _, err := m.findWorkerGrant(w, request.Index, request.Sequencer); err != nil {
+		return err
+	}
+	m.attributeFailure(w, request.Index, request.Message, true)
+	return nil
+}
+
+// attributeFailure takes the failure of a shard on w, which is either its owner or its successor.
+func (m *Machine) attributeFailure(w *worker, index uint32, message string, isOwner bool) {
+	g := w.group
+	isShardAtFault := m.recordShardFailure(w, index, message, isOwner)
+	if !isShardAtFault {
+		m.recordWorkerFailure(w, index, message)
+	}
+	if isOwner {
+		status := g.grants[index]
+		status.IsFailed = true
+		if m.hasFormat4() {
+			status.FailedUntil = m.header.LeaseClock + failureReportLifetime
+		}
+		m.setGrantStatus(g, index, status)
+	}
+	g.failureCount++
+	m.writeGroup(g)
+}
+
+func (m *Machine) recordShardFailure(w *worker, index uint32, message string, isOwner bool) (isShardAtFault bool) {
+	g, now := w.group, m.header.LeaseClock
+	failure, isStored := g.shardFailures[index]
+	if !m.hasFormat4() || !isStored && m.groups.shardFailureCount >= maxShardFailureCount {
+		return false
+	}
+	if now >= failure.ExpiresAt {
+		failure = shardFailure{StartedAt: now}
+	}
+	isShardAtFault = failure.Backoff != 0
+	if !isShardAtFault {
+		isShardAtFault = m.addSuspect(&failure, w, index)
+	}
+	if isShardAtFault && now >= failure.RetryAt {
+		failure.Backoff = min(max(2*failure.Backoff, minShardBackoff), maxShardBackoff)
+		failure.RetryAt = now + failure.Backoff
+	}
+	if isShardAtFault && isOwner {
+		failure.unservedUntil = failure.RetryAt + shardRetryWindow
+	}
+	failure.ExpiresAt, failure.message = now+shardFailureRetention, w.name+": "+message
+	m.setShardFailure(g, index, failure)
+	return isShardAtFault
+}
+
+// addSuspect adds w to failure.Suspects or, if the shard has now failed on enough workers, withdraws it from them all.
+func (m *Machine) addSuspect(failure *shardFailure, w *worker, index uint32) (isShardAtFault bool) {
+	if slices.Contains(failure.Suspects[:], w.sessionID) {
+		return false
+	}
+	suspectCount := slices.Index(failure.Suspects[:], 0)
+	hasFailedOnAllWorkers := suspectCount > 0 && suspectCount+1 >= len(w.group.workers)
+	if suspectCount >= 0 && !hasFailedOnAllWorkers {
+		failure.Suspects[suspectCount] = w.sessionID
+		return false
+	}
+	for _, sessionID := range failure.Suspects {
+		if suspect := w.group.findWorker(sessionID); suspect != nil {
+			m.withdrawWorkerFailure(suspect, index)
+		}
+	}
+	clear(failure.Suspects[:])
+	return true
+}
+
+func (m *Machine) recordWorkerFailure(w *worker, index uint32, message string) {
+	now := m.header.LeaseClock
+	if now >= w.failingUntil+w.failureBackoff {
+		w.failureBackoff, w.failedShards = minFailureBackoff, nil
+	} else if now >= w.failingUntil {
+		w.failureBackoff, w.failedShards = min(2*w.failureBackoff, maxFailureBackoff), nil
+	}
+	if m.hasFormat4() && len(w.failedShards) < maxFailedShardsPerWorker && !slices.Contains(w.failedShards, index) {
+		w.failedShards = append(w.failedShards, index)
+	}
+	w.failingUntil, w.lastFailure = now+w.failureBackoff, fmt.Sprintf("shard %d: %s", index, message)
+	w.failureCount++
+	m.writeWorker(w)
+}
+
+func (m *Machine) withdrawWorkerFailure(w *worker, index uint32) {
+	if len(w.failedShards) == maxFailedShardsPerWorker || !slices.Contains(w.failedShards, index) {
+		return
+	}
+	w.failedShards = deleteElement(w.failedShards, index)
+	if len(w.failedShards) == 0 {
+		w.failingUntil, w.failureBackoff, w.lastFailure = 0, 0, ""
+	}
+	m.writeWorker(w)
+}
+
+// forgetShardFailure executes the action FORGET_FAILURES.
+func (m *Machine) forgetShardFailure(g *group, index uint32) (hasEffect bool) {
+	failure, isStored := g.shardFailures[index]
+	if !isStored || m.header.LeaseClock < failure.ExpiresAt {
+		return false
+	}
+	m.setShardFailure(g, index, shardFailure{})
+	return true
+}
+
+// isShardFailing reports whether a shard is unserved because of a failure.
+func (m *Machine) isShardFailing(g *group, index uint32) bool {
+	return m.header.LeaseClock < max(g.grants[index].FailedUntil, g.shardFailures[index].unservedUntil)
+}

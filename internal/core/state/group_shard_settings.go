@@ -1,0 +1,79 @@
+package state
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// maxShardSettingsCount applies to all groups together, because one entry can delete them all.
+const maxShardSettingsCount = 65536
+
+// shardSettings outlasts a resize, and has no effect while its index is beyond the shard count.
+type shardSettings struct {
+	// ExtraCost is the cost minus the default of 1.
+	ExtraCost  uint32
+	IsDisabled bool
+}
+
+func (s shardSettings) appendEncoded(buffer []byte) []byte {
+	return appendNumbers(buffer, uint64(s.ExtraCost), encodeBool(s.IsDisabled))
+}
+
+func decodeShardSettings(record *decoder) shardSettings {
+	return shardSettings{uint32(record.readNumber()), record.readNumber() != 0}
+}
+
+func (m *Machine) setShardSettings(g *group, index uint32, settings shardSettings) {
+	addedCount := uint64(storeShardRecord(m, g, tagShardSettings, g.shardSettings, index, settings))
+	m.groups.shardSettingsCount += addedCount
+	m.header.StoredBytes += addedCount * g.getChargedBytes("")
+}
+
+func (m *Machine) setShardCosts(g *group, costs []*wire.ShardCost) *wire.Error {
+	changes := make(map[uint32]shardSettings, len(costs))
+	for _, cost := range costs {
+		changes[cost.Index] = shardSettings{ExtraCost: cost.Cost - 1, IsDisabled: g.shardSettings[cost.Index].IsDisabled}
+	}
+	return m.changeShardSettings(g, changes)
+}
+
+func (m *Machine) setShardDisabled(g *group, index uint32, isDisabled bool) *wire.Error {
+	settings := shardSettings{ExtraCost: g.shardSettings[index].ExtraCost, IsDisabled: isDisabled}
+	return m.changeShardSettings(g, map[uint32]shardSettings{index: settings})
+}
+
+// changeShardSettings makes all of changes, or none.
+func (m *Machine) changeShardSettings(g *group, changes map[uint32]shardSettings) *wire.Error {
+	indexes := slices.Sorted(maps.Keys(changes))
+	if err := g.checkShardIndex(indexes[len(indexes)-1]); err != nil {
+		return err
+	}
+	var addedCount uint64
+	for index, settings := range changes {
+		_, isStored := g.shardSettings[index]
+		addedCount += encodeBool(!isStored && settings != shardSettings{})
+	}
+	if addedCount > 0 {
+		newCount := m.groups.shardSettingsCount + addedCount
+		err := cmp.Or(checkQuota("the limit of disabled shards and costs of all groups", newCount, maxShardSettingsCount),
+			m.checkGroupStorage(addedCount*g.getChargedBytes("")))
+		if err != nil {
+			return err
+		}
+	}
+	for _, index := range indexes {
+		m.setShardSettings(g, index, changes[index])
+	}
+	return nil
+}
+
+func (g *group) checkShardIndex(index uint32) *wire.Error {
+	if index < g.ShardCount {
+		return nil
+	}
+	return wire.NewError(wire.Code_INVALID_ARGUMENT, "the shard index is %d; shard group %q has indexes 0 to %d",
+		index, g.path, g.ShardCount-1)
+}
