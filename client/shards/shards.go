@@ -143,7 +143,7 @@ func Join(ctx context.Context, cell *client.Client, config Config, handler Handl
 	return w, nil
 }
 
-// Drain leaves the group. It ends the context of each handler once the cell has chosen the shard's next owner,
+// Drain leaves the group. It ends the context of each handler once the shard's next owner has prepared,
 // and hands the shard over as soon as its handler has returned. If ctx or the session's lease ends first,
 // so do the contexts of all handlers. After the end of ctx, the handover continues in the background.
 func (w *Worker) Drain(ctx context.Context) error {

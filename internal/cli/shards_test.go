@@ -178,7 +178,7 @@ func TestShardMovesOnlyAfterTheCommandHasPrepared(t *testing.T) {
 	_, runner := startGroup(t, 1)
 	first := runner.startWorker(relayScript, "--label=zone=a", "--label=rack=1")
 	first.readAcquired()
-	second := runner.startWorker(relayScript, "--name=b", "--prepare")
+	second := runner.startWorker(relayScript, "--name=b", "--prepare=true")
 	runner.waitForOutput(`"name":"b"`, "shards", "show", "/g", "--json")
 	for _, step := range []struct{ command, expectedType string }{{"cordon", "prepare"}, {"uncordon", "cancel"}, {"cordon", "prepare"}} {
 		runner.getOutput("shards", step.command, "/g", "--label", "zone=a")

@@ -58,8 +58,9 @@ type Result struct {
 	HealthySessionsInJeopardy int
 	Takeovers                 []Takeover
 	// ShardCount is the sum of the initial shard counts of all groups.
-	ShardCount     int
-	UnownedPeriods []UnownedPeriod
+	ShardCount           int
+	UnownedPeriods       []UnownedPeriod
+	ShardCountByLifetime map[ShardLifetime]int
 	// MajorityLoss is how long the script certainly left the cell without a majority.
 	MajorityLoss                    time.Duration
 	certainOutages, possibleOutages intervalSet

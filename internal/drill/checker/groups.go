@@ -36,6 +36,9 @@ type UnownedPeriod struct {
 	IsMove bool
 }
 
+// ShardLifetime is a time in which a shard should have been served.
+type ShardLifetime struct{ Start, End time.Duration }
+
 // ownership is one call of a shard handler. The zero value means none.
 type ownership struct {
 	interval
@@ -53,6 +56,8 @@ type group struct {
 	workers           map[uint64]bool
 	changes           []shardCountChange
 	ownershipsByIndex map[int][]ownership
+	// breakages says from when the drill made the shards below a count fail on every worker.
+	breakages []shardCountChange
 }
 
 type groupTable map[string]*group
@@ -80,6 +85,8 @@ func (t groupTable) observeRecord(record *history.Record, e *entry) {
 		g.workers[record.Worker] = true
 	case history.KindShardCount:
 		g.changes = append(g.changes, shardCountChange{interval{e.sent, e.completed}, int(record.Value)})
+	case history.KindShardsBroken:
+		g.breakages = append(g.breakages, shardCountChange{interval{record.Completed, never}, int(record.Value)})
 	default:
 		call := ownership{interval{record.Sent, max(record.Sent, record.Completed)}, record.Worker, record.Session, record.Sequencer, e.source}
 		g.ownershipsByIndex[int(record.Value)] = append(g.ownershipsByIndex[int(record.Value)], call)
@@ -91,18 +98,24 @@ func (t groupTable) merge(other groupTable) {
 		g := t.getOrAdd(path)
 		maps.Copy(g.workers, part.workers)
 		g.changes = append(g.changes, part.changes...)
+		g.breakages = append(g.breakages, part.breakages...)
 		for index, ownerships := range part.ownershipsByIndex {
 			g.ownershipsByIndex[index] = append(g.ownershipsByIndex[index], ownerships...)
 		}
 	}
 }
 
-// listLifetimes returns the intervals from each request that added shard index to the one that removed it.
-// g.changes must be sorted.
+// listLifetimes returns the intervals from each request that added shard index to the one that removed it,
+// or until the drill broke it. g.changes must be sorted.
 func (g *group) listLifetimes(index int) (lifetimes intervalSet) {
 	for next := 1; next < len(g.changes); next++ {
 		if change := g.changes[next-1]; index < change.shardCount {
 			lifetimes = lifetimes.add(interval{change.start, g.changes[next].start})
+		}
+	}
+	for _, breakage := range g.breakages {
+		if index < breakage.shardCount {
+			lifetimes = lifetimes.subtract(intervalSet{breakage.interval})
 		}
 	}
 	return lifetimes
@@ -122,6 +135,7 @@ type groupCheck struct {
 }
 
 func (a *analysis) checkGroups(result *Result) {
+	result.ShardCountByLifetime = map[ShardLifetime]int{}
 	for path, g := range a.groups {
 		if len(g.changes) == 0 {
 			continue
@@ -135,6 +149,7 @@ func (a *analysis) checkGroups(result *Result) {
 			slices.SortFunc(g.ownershipsByIndex[index], func(a, b ownership) int { return cmp.Compare(a.start, b.start) })
 			for _, lifetime := range g.listLifetimes(index) {
 				check.checkLifetime(index, lifetime)
+				result.ShardCountByLifetime[ShardLifetime{lifetime.start, lifetime.end}]++
 			}
 		}
 	}
@@ -186,7 +201,7 @@ func (c *groupCheck) checkUnownedPeriod(index int, previous, next ownership, uno
 		period.Cause = CauseInterruption
 	}
 	// The set-up ends when every shard is granted, so the last handlers can start after it.
-	if unowned.start > c.changes[0].start {
+	if unowned.start > c.changes[0].start || next.source == 0 {
 		c.result.UnownedPeriods = append(c.result.UnownedPeriods, period)
 	}
 	// The shard may have been given to any worker that then had a fault, so each fault restarts the allowed time.

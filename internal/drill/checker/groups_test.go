@@ -77,3 +77,13 @@ func TestOnlyAWorkerOfAGroupIsGrantedALockWithoutARequest(t *testing.T) {
 	requirePass(t, checkGroupSteps(t, newOwnership(10, 1000, 1, 1), newRelease(1001, 2, 1, 1), release, newOwnership(1030, 61_000, 3, 3)))
 	requireViolation(t, checkSteps(t, []step{release}, nil), MutualExclusion, []int{0})
 }
+
+func TestOnlyTheShardsThatTheDrillHasBrokenMayStayUnserved(t *testing.T) {
+	broken := step{Kind: history.KindShardsBroken, Path: groupPath, Value: 1, Completed: getInstantAtMs(1000)}
+	result := checkGroupSteps(t, newOwnership(10, 1001, 1, 1), broken)
+	requirePass(t, result)
+	require.Equal(t, map[ShardLifetime]int{{getInstantAtMs(100), getInstantAtMs(1000)}: 1}, result.ShardCountByLifetime)
+
+	result = checkGroupSteps(t, newOwnership(10, 1001, 1, 1), broken, newShardCount(2000, 2))
+	require.Equal(t, 1, result.ViolationCounts[LeaseExpiry])
+}

@@ -114,7 +114,7 @@ func (s *overviewBuilder) Visit(fileIndex, recordIndex int, record *history.Reco
 		s.health[record.Worker] = append(s.health[record.Worker], workerFault{interval{e.sent, e.completed}, e.source})
 	case history.KindWatchStart, history.KindWatchEvent, history.KindWatchEnd:
 		s.observeWatch(fileIndex, record, &e)
-	case history.KindGroupJoin, history.KindShardCount, history.KindShardOwned:
+	case history.KindGroupJoin, history.KindShardCount, history.KindShardOwned, history.KindShardsBroken:
 		s.groups.observeRecord(record, &e)
 	case history.KindAudit:
 		s.addAudit(e, 1, record.Value)

@@ -91,6 +91,8 @@ const (
 	// KindShardOwned is one call of a shard handler, and has the fields and the meaning of KindLockValid.
 	// LockPath is the group, and Value the shard's index.
 	KindShardOwned
+	// KindShardsBroken says that the shards below Value of the group Path fail on every worker from Completed on.
+	KindShardsBroken
 
 	kindLimit
 )
@@ -100,7 +102,7 @@ var kindNames = [kindLimit]string{
 	"check_sequencer", "get_lock", "create_session", "renew_session", "close_session", "lock_valid",
 	"session_jeopardy", "session_expired", "watch_start", "watch_event", "watch_end", "worker_crash",
 	"worker_pause", "reconnect", "audit", "publication", "mirror_update", "group_join", "shard_count",
-	"shard_owned",
+	"shard_owned", "shards_broken",
 }
 
 func (k Kind) String() string {

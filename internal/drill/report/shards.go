@@ -18,6 +18,9 @@ type ShardSummary struct {
 	PlannedMoveMs Quantiles `json:"planned_move_ms"`
 	CrashMoveMs   Quantiles `json:"crash_move_ms"`
 	FirstOwnerMs  Quantiles `json:"first_owner_ms"`
+	// ServedPercent is the part of the phase in which a shard's handler was running, averaged over the shards that
+	// the drill has not broken.
+	ServedPercent float64 `json:"served_percent"`
 }
 
 func (r *Report) setShardSummaries(run *history.Run, result *checker.Result) {
@@ -30,7 +33,7 @@ func (r *Report) setShardSummaries(run *history.Run, result *checker.Result) {
 }
 
 func summarizeShards(result *checker.Result, spans spanList) ShardSummary {
-	summary := ShardSummary{Count: result.ShardCount}
+	summary := ShardSummary{Count: result.ShardCount, ServedPercent: computeServedPercent(result, spans)}
 	var durationsByCause [checker.CauseInterruption + 1]histogram
 	for cause := range durationsByCause {
 		durationsByCause[cause] = newHistogram(reportSignificantDigits)
@@ -49,4 +52,18 @@ func summarizeShards(result *checker.Result, spans spanList) ShardSummary {
 	summary.CrashMoveMs = durationsByCause[checker.CauseCrash].computeQuantiles()
 	summary.FirstOwnerMs = durationsByCause[checker.CauseResize].computeQuantiles()
 	return summary
+}
+
+func computeServedPercent(result *checker.Result, spans spanList) float64 {
+	var totalSeconds, unservedSeconds float64
+	for lifetime, shardCount := range result.ShardCountByLifetime {
+		totalSeconds += float64(shardCount) * spans.measureOverlap(span{lifetime.Start, lifetime.End}).Seconds()
+	}
+	if totalSeconds == 0 {
+		return 0
+	}
+	for _, period := range result.UnownedPeriods {
+		unservedSeconds += spans.measureOverlap(span{period.Start, period.End}).Seconds()
+	}
+	return 100 * (1 - unservedSeconds/totalSeconds)
 }

@@ -92,8 +92,9 @@ func (r *Report) writeFigures(output io.Writer) {
 	writeLine(r.TakeoverMs.Count+r.TakeoverMs.Unfinished > 0, "takeovers", "%s, from %s to %s ms after the crash",
 		r.TakeoverMs.DescribeCount(), formatNumber(r.TakeoverMs.Min), formatNumber(r.TakeoverMs.Max))
 	shards := &r.Shards
-	writeLine(shards.Count > 0, "shards", "%d, with %s moves each; unowned for p99 %s ms in %d planned moves, and up to %s ms in %d moves after crashes",
-		shards.Count, formatNumber(shards.MovesPerShard), formatNumber(shards.PlannedMoveMs.P99), shards.PlannedMoveMs.Count,
+	writeLine(shards.Count > 0, "shards",
+		"%d, served for %.3f%% of the time, with %s moves each; unserved for p99 %s ms in %d planned moves, and up to %s ms in %d moves after crashes",
+		shards.Count, shards.ServedPercent, formatNumber(shards.MovesPerShard), formatNumber(shards.PlannedMoveMs.P99), shards.PlannedMoveMs.Count,
 		formatNumber(shards.CrashMoveMs.Max), shards.CrashMoveMs.Count)
 	updates := r.Mirror.UpdateMs
 	writeLine(r.Mirror.Publications > 0, "mirrors", "%d publications, %d updates after median %s ms, p99 %s ms, max %s ms; %d mixed states",

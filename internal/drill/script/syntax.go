@@ -114,6 +114,15 @@ var syntaxByKeyword = map[string]stepSyntax{
 	"stopshardworkers": {"N", func(a *arguments) any {
 		return ChangeGroups{workload.GroupChange{CrashCount: a.takePositional("N").parseInteger(1, maxFaultedWorkerCount)}}
 	}},
+	"breakshardworkers": {"N", func(a *arguments) any {
+		return ChangeGroups{workload.GroupChange{MisbehavingCount: a.takePositional("N").parseInteger(1, maxFaultedWorkerCount)}}
+	}},
+	"breakshards": {"N", func(a *arguments) any {
+		return ChangeGroups{workload.GroupChange{FailingShardCount: a.takePositional("N").parseInteger(1, workload.MaxShardCount)}}
+	}},
+	"skewshardcosts":  {"", func(*arguments) any { return ChangeGroups{workload.GroupChange{SkewsCosts: true}} }},
+	"cordonshardzone": {"", func(*arguments) any { return ChangeGroups{workload.GroupChange{CordonsZone: true}} }},
+	"waitshards":      {"", func(*arguments) any { return ChangeGroups{workload.GroupChange{AwaitsConvergence: true}} }},
 	"resizeshards": {"N", func(a *arguments) any {
 		return ChangeGroups{workload.GroupChange{ShardCount: a.takePositional("N").parseInteger(1, workload.MaxShardCount)}}
 	}},

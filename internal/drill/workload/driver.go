@@ -72,16 +72,29 @@ type Auditor interface {
 // GroupClient is implemented by the clients that support package client/shards.
 type GroupClient interface {
 	// JoinGroup returns the function that hands the member's shards over and leaves the group.
-	JoinGroup(ctx context.Context, group Group, serve ShardHandler) (drain func(context.Context) error, err error)
-	// CountOwnedShards does not count a shard that is moving.
-	CountOwnedShards(ctx context.Context, group Group) (int, error)
+	JoinGroup(ctx context.Context, group Group, worker GroupWorker) (drain func(context.Context) error, err error)
+	// CountSettledShards counts the shards that are served and not moving.
+	CountSettledShards(ctx context.Context, group Group) (int, error)
 	ResizeGroup(ctx context.Context, group Group) error
+	SetShardCosts(ctx context.Context, group Group, costs map[int]int) error
+	CordonZone(ctx context.Context, group Group, zone int) error
 }
 
-// Group holds the fields of shards.Config that a task sets.
+// Group is a shard group.
 type Group struct {
 	Path       string
 	ShardCount int
+}
+
+// GroupWorker is the identity and the behavior of one worker of a group.
+type GroupWorker struct {
+	Name, Host string
+	Zone       int
+	// Prepare is a shards.PrepareFunc.
+	Prepare func(ctx context.Context, shardIndex int) error
+	// Start precedes each call of Serve. The worker reports its error as a failure, and does not serve the shard.
+	Start func(shardIndex int) error
+	Serve ShardHandler
 }
 
 // ShardHandler is a shards.Handler. It must not release fence.

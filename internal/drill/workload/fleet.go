@@ -126,11 +126,14 @@ func (r *taskRun) scheduleArrivals(start time.Duration, ratePerSecond float64, a
 
 // scheduleCrashes crashes and replaces one even worker of the task in each Task.CrashInterval.
 func (r *taskRun) scheduleCrashes(start time.Duration) {
-	r.scheduleReplacements(start, r.Task.CrashInterval, 0, func(w *worker) {
-		if w.crash() {
-			r.replaceWorker(w)
-		}
-	})
+	r.scheduleReplacements(start, r.Task.CrashInterval, 0, r.crashAndReplaceWorker)
+}
+
+func (r *taskRun) crashAndReplaceWorker(w *worker) {
+	wasRunning := w.crash()
+	if wasRunning {
+		r.replaceWorker(w)
+	}
 }
 
 // scheduleReplacements calls remove in the background, in each interval, for one worker whose index has the

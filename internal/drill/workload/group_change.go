@@ -9,27 +9,45 @@ import (
 
 // changeGroup executes the slice's part of change.
 func (t *shardsTask) changeGroup(ctx context.Context, change *GroupChange) error {
-	if change.CrashCount > 0 {
-		t.crashWorkers(change.CrashCount)
-	}
-	if change.ReplacementDuration > 0 {
+	switch {
+	case change.CrashCount > 0:
+		for _, w := range t.selectFaultedWorkers(change.CrashCount) {
+			w.crash()
+		}
+	case change.MisbehavingCount > 0:
+		t.breakWorkers(change.MisbehavingCount)
+	case change.FailingShardCount > 0:
+		t.breakShards(change.FailingShardCount)
+	case change.ReplacementDuration > 0:
 		t.startReplacement(change.ReplacementDuration, change.StopsFirst)
-	}
-	if change.ShardCount > 0 {
+	case change.ShardCount > 0:
 		return t.resizeGroup(ctx, change.ShardCount)
+	case change.SkewsCosts:
+		return t.skewCosts(ctx)
+	case change.CordonsZone:
+		return t.cordonZone(ctx)
+	case change.AwaitsConvergence:
+		return t.waitForConvergence(ctx, convergenceTimeout)
 	}
 	return nil
 }
 
-// crashWorkers crashes the next workerCount workers of a permutation that every slice computes.
-func (t *shardsTask) crashWorkers(workerCount int) {
-	indexes := newRandom(t.Environment.Seed, uint64(t.TaskID)).Perm(t.Task.WorkerCount)
-	end := int(t.crashCount.Add(int64(workerCount)))
-	for _, index := range indexes[min(end-workerCount, len(indexes)):min(end, len(indexes))] {
-		if index%t.Slice.Count == t.Slice.Index {
-			t.workers[index/t.Slice.Count].Load().crash()
+// listFaultOrder returns a permutation of the worker indexes, which every slice computes.
+func (t *shardsTask) listFaultOrder() []int {
+	return newRandom(t.Environment.Seed, uint64(t.TaskID)).Perm(t.Task.WorkerCount)
+}
+
+// selectFaultedWorkers takes the next workerCount workers of listFaultOrder, and returns those of this slice by
+// their position in it.
+func (t *shardsTask) selectFaultedWorkers(workerCount int) map[int]*worker {
+	indexes, selected := t.listFaultOrder(), map[int]*worker{}
+	end := int(t.faultedCount.Add(int64(workerCount)))
+	for position := end - workerCount; position < min(end, len(indexes)); position++ {
+		if index := indexes[position]; index%t.Slice.Count == t.Slice.Index {
+			selected[position] = t.workers[index/t.Slice.Count].Load()
 		}
 	}
+	return selected
 }
 
 // startReplacement replaces the live workers at a constant rate, whether or not the cell keeps up with it.
@@ -52,17 +70,40 @@ func (t *shardsTask) startReplacement(duration time.Duration, stopsFirst bool) {
 
 func (t *shardsTask) resizeGroup(ctx context.Context, shardCount int) error {
 	t.shardCount.Store(int64(shardCount))
-	if t.Slice.Index != 0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
-	defer cancel()
-	return t.host.useClient(ctx, &t.Environment, t.Slice, 0, func(client Client) error {
+	return t.administerGroup(ctx, func(ctx context.Context, client GroupClient) error {
 		sent := clock.Now()
-		err := client.(GroupClient).ResizeGroup(ctx, t.getGroup())
+		err := client.ResizeGroup(ctx, t.getGroup())
 		if err == nil {
 			t.recordShardCount(sent, shardCount)
 		}
 		return err
 	})
+}
+
+func (t *shardsTask) skewCosts(ctx context.Context) error {
+	t.hasSkewedCosts.Store(true)
+	return t.administerGroup(ctx, func(ctx context.Context, client GroupClient) error {
+		group, costs := t.getGroup(), map[int]int{}
+		for index := range group.ShardCount {
+			costs[index] = getSkewedCost(index)
+		}
+		return client.SetShardCosts(ctx, group, costs)
+	})
+}
+
+func (t *shardsTask) cordonZone(ctx context.Context) error {
+	t.hasCordonedZone.Store(true)
+	return t.administerGroup(ctx, func(ctx context.Context, client GroupClient) error {
+		return client.CordonZone(ctx, t.getGroup(), 0)
+	})
+}
+
+// administerGroup calls change only in the first slice.
+func (t *shardsTask) administerGroup(ctx context.Context, change func(context.Context, GroupClient) error) error {
+	if t.Slice.Index != 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
+	defer cancel()
+	return t.host.useClient(ctx, &t.Environment, t.Slice, 0, func(client Client) error { return change(ctx, client.(GroupClient)) })
 }

@@ -124,6 +124,15 @@ type GroupChange struct {
 	// StopsFirst is set, a worker drains after its replacement has joined.
 	ReplacementDuration time.Duration `json:"replacement_duration,omitempty"`
 	StopsFirst          bool          `json:"stops_first,omitempty"`
+	// MisbehavingCount is the number of workers that crash, and are replaced by misbehaving ones from then on.
+	MisbehavingCount int `json:"misbehaving_count,omitempty"`
+	// FailingShardCount makes the shards below that index fail on every worker.
+	FailingShardCount int  `json:"failing_shard_count,omitempty"`
+	SkewsCosts        bool `json:"skews_costs,omitempty"`
+	// CordonsZone cordons the first of the workers' zones.
+	CordonsZone bool `json:"cordons_zone,omitempty"`
+	// AwaitsConvergence waits until every shard is served and every worker has its share.
+	AwaitsConvergence bool `json:"awaits_convergence,omitempty"`
 }
 
 // Burst makes all workers of every fleet task act at once, and returns when they have finished.

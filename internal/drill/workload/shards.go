@@ -3,8 +3,8 @@ package workload
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,15 +13,21 @@ import (
 	"github.com/rookline/lockcell/internal/drill/history"
 )
 
-const convergencePollInterval = 100 * time.Millisecond
+// zoneCount is the number of zones. A worker's zone is its index modulo this.
+const zoneCount = 3
 
 // shardsTask runs its workers in one group of package client/shards. Each iteration increments the
 // fenced counter of an owned shard. Workers crash, drain and join on a schedule.
 type shardsTask struct {
 	*taskRun
 	shardCount atomic.Int64
-	// crashCount is the number of workers that GroupChange.CrashCount has selected in all slices.
-	crashCount atomic.Int64
+	// faultedCount is the number of workers, in all slices, that a GroupChange has crashed or made misbehave.
+	faultedCount atomic.Int64
+	// misbehaviors has the misbehavior of each such worker of the slice, by index.
+	misbehaviors sync.Map
+	// The shards below failingShardCount fail on every worker.
+	failingShardCount               atomic.Int64
+	hasSkewedCosts, hasCordonedZone atomic.Bool
 	// replacementEnd is when the last worker of a GroupChange.ReplacementDuration is due.
 	replacementEnd atomic.Int64
 }
@@ -44,6 +50,8 @@ type groupMember struct {
 
 type ownedShard struct {
 	index int
+	// stop makes the handler return.
+	stop context.CancelFunc
 	// position is the index in groupMember.shards, whose mutex guards it.
 	position int
 	// mutex is held during each iteration, and so delays the handover until the iteration ends.
@@ -70,12 +78,17 @@ func (t *shardsTask) setUpWorker(ctx context.Context, w *worker) error {
 	}
 	t.host.history.Write(&history.Record{Kind: history.KindGroupJoin, Worker: w.id, Path: t.getGroup().Path, Completed: clock.Now()})
 	w.member = new(groupMember)
-	w.member.drain, err = groupClient.JoinGroup(ctx, t.getGroup(), w.member.serveShard)
+	w.member.drain, err = groupClient.JoinGroup(ctx, t.getGroup(), t.describeWorker(w))
+	if err == nil {
+		t.scheduleMisbehavingCrash(w)
+	}
 	return err
 }
 
 func (m *groupMember) serveShard(ctx context.Context, shardIndex int, fence Lock) {
-	shard := &ownedShard{index: shardIndex, fence: fence}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	shard := &ownedShard{index: shardIndex, stop: stop, fence: fence}
 	m.mutex.Lock()
 	shard.position, m.shards = len(m.shards), append(m.shards, shard)
 	m.mutex.Unlock()
@@ -91,10 +104,10 @@ func (m *groupMember) serveShard(ctx context.Context, shardIndex int, fence Lock
 	shard.fence = nil
 }
 
-func (m *groupMember) countShards() int {
+func (m *groupMember) listShards() []*ownedShard {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return len(m.shards)
+	return slices.Clone(m.shards)
 }
 
 // drawShard returns nil if the member has no shard.
@@ -108,7 +121,7 @@ func (m *groupMember) drawShard(random *rand.Rand) *ownedShard {
 }
 
 func (t *shardsTask) finishSetup(ctx context.Context) error {
-	err := t.waitForConvergence(ctx)
+	err := t.waitForConvergence(ctx, setupTimeout)
 	t.recordShardCount(clock.Now(), t.Task.ShardCount)
 	return err
 }
@@ -118,49 +131,13 @@ func (t *shardsTask) verifyState(ctx context.Context) error {
 	if err := clock.Sleep(ctx, time.Duration(t.replacementEnd.Load())-clock.Now()); err != nil {
 		return err
 	}
-	return t.waitForConvergence(ctx)
+	return t.waitForConvergence(ctx, setupTimeout)
 }
 
 func (t *shardsTask) recordShardCount(sent time.Duration, shardCount int) {
 	if t.Slice.Index == 0 {
 		t.host.history.Write(&history.Record{Kind: history.KindShardCount, Path: t.getGroup().Path, Value: uint64(shardCount), Sent: sent, Completed: clock.Now()})
 	}
-}
-
-// waitForConvergence waits until every live worker has its share and every shard has an owner.
-func (t *shardsTask) waitForConvergence(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
-	defer cancel()
-	for {
-		err := t.checkOwnership(ctx)
-		if err == nil {
-			return nil
-		}
-		if clock.Sleep(ctx, convergencePollInterval) != nil {
-			return fmt.Errorf("the group did not converge: %w", err)
-		}
-	}
-}
-
-func (t *shardsTask) checkOwnership(ctx context.Context) error {
-	group := t.getGroup()
-	workers, minimum := t.listLiveWorkers(), group.ShardCount/t.Task.WorkerCount
-	for _, w := range workers {
-		if w.member.awaitsReplacement.Load() {
-			return fmt.Errorf("worker %d has not been replaced", w.id)
-		}
-		if count := w.member.countShards(); count < minimum {
-			return fmt.Errorf("worker %d owns %d shards, expected at least %d", w.id, count, minimum)
-		}
-	}
-	if t.Slice.Index != 0 || len(workers) == 0 {
-		return nil
-	}
-	count, err := workers[0].clients[0].(GroupClient).CountOwnedShards(ctx, group)
-	if err == nil && count != group.ShardCount {
-		return fmt.Errorf("%d of %d shards have an owner", count, group.ShardCount)
-	}
-	return err
 }
 
 func (t *shardsTask) scheduleLoad(start time.Duration) {

@@ -86,8 +86,9 @@ type Task struct {
 	// CrashInterval and HandoverInterval separate the scheduled crashes and drains of workers. 0 means none.
 	CrashInterval    time.Duration `json:"crash_interval,omitempty"`
 	HandoverInterval time.Duration `json:"handover_interval,omitempty"`
-	// ShardCount applies to shards.
-	ShardCount int `json:"shard_count,omitempty"`
+	// ShardCount and PreloadTime apply to shards. A worker loads each shard for PreloadTime before it serves it.
+	ShardCount  int           `json:"shard_count,omitempty"`
+	PreloadTime time.Duration `json:"preload_time,omitempty"`
 
 	// The remaining fields apply to dispatch, which has one shard for every two sessions. SessionCount also applies to fleet.
 	SessionCount     int     `json:"session_count,omitempty"`
@@ -104,7 +105,7 @@ var optionsByTask = map[string][]string{
 	TaskLock:       {"count", "rate", "keys", "hold"},
 	TaskCounter:    {"count", "rate", "keys", "hold"},
 	TaskDispatch:   {"sessions", "load", "crash_interval", "client_per_session"},
-	TaskShards:     {"shards", "rate", "crash_interval", "handover_interval"},
+	TaskShards:     {"shards", "preload", "rate", "crash_interval", "handover_interval"},
 	TaskFleet:      {"rate", "size", "sessions"},
 	TaskMirror:     {"rate", "size", "keys"},
 }
@@ -176,6 +177,8 @@ func (t *Task) setOption(key, value string) (err error) {
 		t.CrashInterval, err = textfile.ParseDuration(value, 0, maxOptionValue)
 	case "handover_interval":
 		t.HandoverInterval, err = textfile.ParseDuration(value, 0, maxOptionValue)
+	case "preload":
+		t.PreloadTime, err = textfile.ParseDuration(value, 0, maxOptionValue)
 	case "shards":
 		t.ShardCount, err = parseInteger(value, 1, MaxShardCount)
 	case "count":

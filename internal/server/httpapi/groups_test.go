@@ -95,7 +95,7 @@ func TestInvalidGroupRequestsChangeNothing(t *testing.T) {
 		{"PUT /v1/disabled-shards/g?index=4", "", "indexes 0 to 3"},
 		{"DELETE /v1/disabled-shards/g", "", `"index" is missing`},
 		{"PATCH /v1/shard-costs/g", `{"costs": [{"index": 0, "cost": 0}]}`, "cost is 0"},
-		{"PATCH /v1/shard-costs/g", `{"costs": []}`, "number of costs is 0"},
+		{"PATCH /v1/shard-costs/g", `{"costs": []}`, "requires costs"},
 		{"GET /v1/shards/g?filter=failing", "", "expected owned, all or unserved"},
 		{"POST /v1/group-workers/g", `{"session_id": "1", "labels": {"a=b": "c"}}`, "label key"},
 		{"POST /v1/shard-preparations/g", `{"session_id": "1", "preparations": [{"index": 0}]}`, "revision"},

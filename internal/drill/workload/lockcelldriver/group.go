@@ -3,6 +3,7 @@ package lockcelldriver
 import (
 	"context"
 	"errors"
+	"strconv"
 
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/client/shards"
@@ -10,6 +11,8 @@ import (
 	"github.com/rookline/lockcell/internal/drill/history"
 	"github.com/rookline/lockcell/internal/drill/workload"
 )
+
+const zoneLabelKey = "zone"
 
 // nativeFence is a workload.Lock that can fence a write of a nativeClient.
 type nativeFence interface {
@@ -31,14 +34,22 @@ func (l *shardLock) Check(ctx context.Context) error { return l.client.checkGran
 // Release is not supported, because package shards releases the lock.
 func (l *shardLock) Release(context.Context) error { return errors.ErrUnsupported }
 
-func (c *nativeClient) JoinGroup(ctx context.Context, group workload.Group, serve workload.ShardHandler) (func(context.Context) error, error) {
+func (c *nativeClient) JoinGroup(ctx context.Context, group workload.Group, worker workload.GroupWorker) (func(context.Context) error, error) {
 	config := shards.Config{
 		Path: group.Path, ShardCount: group.ShardCount,
+		Name: worker.Name, Host: worker.Host, Labels: map[string]string{zoneLabelKey: strconv.Itoa(worker.Zone)},
+		Prepare: func(ctx context.Context, preparation shards.Preparation) (any, error) {
+			return nil, worker.Prepare(ctx, preparation.Index)
+		},
 		SessionOptions: []client.SessionOption{client.WithLease(c.sessionLease)},
 	}
 	member, err := shards.Join(ctx, c.client, config, func(ownership context.Context, shard shards.Shard) {
+		if err := worker.Start(shard.Index); err != nil {
+			_ = shard.ReportFailure(ownership, err) // The next call of the handler repeats the report.
+			return
+		}
 		start := clock.Now()
-		serve(ownership, shard.Index, &shardLock{grant{shard.Path, uint64(shard.Sequencer)}, c})
+		worker.Serve(ownership, shard.Index, &shardLock{grant{shard.Path, uint64(shard.Sequencer)}, c})
 		c.observer.recordEvent(history.Record{
 			Kind: history.KindShardOwned, Path: shard.Path, LockPath: group.Path, Value: uint64(shard.Index),
 			Session: uint64(shard.Session.ID()), Sequencer: uint64(shard.Sequencer),
@@ -53,13 +64,21 @@ func (c *nativeClient) JoinGroup(ctx context.Context, group workload.Group, serv
 	return member.Drain, nil
 }
 
-func (c *nativeClient) CountOwnedShards(ctx context.Context, group workload.Group) (int, error) {
+func (c *nativeClient) CountSettledShards(ctx context.Context, group workload.Group) (int, error) {
 	for info, err := range c.client.ListGroups(ctx, group.Path) {
-		return info.ShardCount - info.UnownedCount - info.MovingCount, err
+		return info.ShardCount - max(info.UnservedCount, info.UnownedCount) - info.PreparingCount - info.MovingCount, err
 	}
 	return 0, workload.ErrNotFound
 }
 
 func (c *nativeClient) ResizeGroup(ctx context.Context, group workload.Group) error {
 	return c.client.ResizeGroup(ctx, group.Path, group.ShardCount)
+}
+
+func (c *nativeClient) SetShardCosts(ctx context.Context, group workload.Group, costs map[int]int) error {
+	return c.client.SetShardCosts(ctx, group.Path, costs)
+}
+
+func (c *nativeClient) CordonZone(ctx context.Context, group workload.Group, zone int) error {
+	return c.client.CordonLabel(ctx, group.Path, zoneLabelKey, strconv.Itoa(zone))
 }
