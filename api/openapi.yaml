@@ -10,6 +10,7 @@ info:
 
     A response from the state machine has the header Lockcell-Revision, the revision that the request
     produced or observed. The stored result of an earlier copy of a request also has Lockcell-Deduplicated.
+    Every response of the primary has "Lockcell-Primary: true".
 servers:
   - url: http://127.0.0.1:7501
     description: The first replica of `lockcell dev`

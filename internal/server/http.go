@@ -6,7 +6,9 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"time"
 
+	"github.com/rookline/lockcell/internal/network/transport"
 	"github.com/rookline/lockcell/internal/server/httpapi"
 )
 
@@ -14,11 +16,11 @@ func (s *server) serveAPI(ctx context.Context, listener net.Listener) error {
 	handler := httpapi.NewHandler(httpapi.Config{
 		Service: s.service, Metrics: s.metrics.handler, Logger: s.logger, Audit: s.audit, Loopback: isLoopback(listener.Addr()),
 	})
-	return s.serveHTTP(ctx, s.service.LimitListener(listener, s.config.Credentials), handler)
+	return s.service.ServeAPI(ctx, listener, s.config.Credentials, handler)
 }
 
-func (s *server) serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler) error {
-	httpServer := s.service.NewHTTPServer(handler, s.config.Credentials)
+func serveDebugHandler(ctx context.Context, listener net.Listener) error {
+	httpServer := &http.Server{Handler: newDebugHandler(), ReadHeaderTimeout: transport.SetupTimeout, IdleTimeout: time.Minute}
 	defer httpServer.Close()
 	defer context.AfterFunc(ctx, func() { _ = httpServer.Close() })()
 	if err := httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) && !errors.Is(err, net.ErrClosed) {

@@ -101,7 +101,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return s.service.Serve(ports.client, config.Credentials) })
 	group.Go(func() error { return s.serveAPI(running, ports.http) })
 	if ports.debug != nil {
-		group.Go(func() error { return s.serveHTTP(running, ports.debug, newDebugHandler()) })
+		group.Go(func() error { return serveDebugHandler(running, ports.debug) })
 	}
 	select {
 	case <-ctx.Done():

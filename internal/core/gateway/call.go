@@ -22,6 +22,8 @@ type Client struct {
 	Caller *wire.Caller
 	// AccountName, if not empty, makes HTTP requests share their credit.
 	AccountName string
+	// ExecutesReads makes the point reads of an HTTP request go to Effects.ExecuteRead, like those of a connection.
+	ExecutesReads bool
 	// Owner is the driver's state.
 	Owner any
 

@@ -38,7 +38,7 @@ func (l Limits) WithDefaults() Limits {
 type Effects interface {
 	// Send passes reply to its client, in order, and later passes reply.ChargedBytes to ReportSent.
 	Send(reply Reply)
-	// ExecuteRead passes call, which is from a connected client, to RunReads outside the round. It then sends the
+	// ExecuteRead passes call, whose client is connected or has ExecutesReads, to RunReads outside the round. It then sends the
 	// result of call.GetReply, if there is one, and passes call to FinishRead.
 	ExecuteRead(call *Call)
 	// RunTask calls work outside the round, and then done during one.

@@ -92,7 +92,8 @@ func (g *Gateway) scheduleRead(call *Call) {
 	case call.routed.Request.Describe().Cost == wire.CostLookup && (c == &g.internalClient || g.canReceive(c)):
 		g.lookups.push(call) // The limits of open reads bound those of the internal client.
 	case !call.isLarge && g.canReceive(c):
-		if g.dispatchRead(call); c.isConnected {
+		g.dispatchRead(call)
+		if c.isConnected || c.ExecutesReads {
 			g.maybePushCredit(c)
 			g.effects.ExecuteRead(call)
 		} else {

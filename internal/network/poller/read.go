@@ -21,26 +21,44 @@ var errUnreadKeyUpdates = errors.New("the other side requests TLS key updates an
 //
 // An error is final, and the caller must call Close. It is io.EOF only between frames.
 func (s *Socket) ReadFrames(handle func(message []byte)) error {
-	if s.readError != nil {
-		return s.readError
-	}
-	p := s.poller
-	p.received = slices.Grow(p.received[:0], s.BudgetBytes)
-	count, err := s.driver.read(p.received[:s.BudgetBytes])
-	if s.raw.unread = p.received[:count]; s.secured != nil {
-		s.decryptFrames(handle)
-	} else {
-		s.splitFrames(s.raw.unread, handle)
-	}
-	s.raw.unread = nil
-	if s.readError = cmp.Or(s.readError, err); len(s.partialFrame) > 0 && errors.Is(s.readError, io.EOF) {
+	s.read(func(data []byte) { s.splitFrames(data, handle) })
+	if len(s.partialFrame) > 0 && errors.Is(s.readError, io.EOF) {
 		s.readError = io.ErrUnexpectedEOF
 	}
 	return s.readError
 }
 
-// decryptFrames leaves no complete record inside crypto/tls, where epoll would not report it.
-func (s *Socket) decryptFrames(handle func([]byte)) {
+// ReadBytes is ReadFrames for a protocol with its own framing. It also returns the error of handle.
+func (s *Socket) ReadBytes(handle func(data []byte) error) error {
+	s.read(func(data []byte) {
+		if len(data) > 0 {
+			err := handle(data)
+			s.readError = cmp.Or(s.readError, err)
+		}
+	})
+	return s.readError
+}
+
+// read reads once, and passes the plain text to handle. It sets readError after a failure.
+func (s *Socket) read(handle func(data []byte)) {
+	if s.readError != nil {
+		return
+	}
+	p := s.poller
+	p.received = slices.Grow(p.received[:0], s.BudgetBytes)
+	count, err := s.driver.read(p.received[:s.BudgetBytes])
+	s.raw.unread = p.received[:count]
+	if s.secured != nil {
+		s.decrypt(handle)
+	} else {
+		handle(s.raw.unread)
+	}
+	s.raw.unread = nil
+	s.readError = cmp.Or(s.readError, err)
+}
+
+// decrypt leaves no complete record inside crypto/tls, where epoll would not report it.
+func (s *Socket) decrypt(handle func(data []byte)) {
 	p := s.poller
 	p.decrypted = slices.Grow(p.decrypted[:0], s.BudgetBytes)[:s.BudgetBytes]
 	for s.readError == nil {
@@ -56,7 +74,7 @@ func (s *Socket) decryptFrames(handle func([]byte)) {
 				err = errUnreadKeyUpdates
 			}
 		}
-		s.splitFrames(p.decrypted[:totalBytes], handle)
+		handle(p.decrypted[:totalBytes])
 		if errors.Is(err, os.ErrDeadlineExceeded) {
 			return
 		}

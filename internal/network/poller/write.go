@@ -37,17 +37,26 @@ func (s *Socket) Append(message wire.Message) {
 
 // AppendFrame queues a frame, and returns its messageBytes for the caller to fill before its next call.
 func (s *Socket) AppendFrame(messageBytes int) []byte {
-	frameBytes := framing.HeaderBytes + messageBytes
+	frame := s.extendAppended(framing.HeaderBytes + messageBytes)
+	binary.BigEndian.PutUint32(frame, uint32(messageBytes))
+	return frame[framing.HeaderBytes:]
+}
+
+// AppendBytes is Append for a protocol with its own framing.
+func (s *Socket) AppendBytes(data []byte) { copy(s.extendAppended(len(data)), data) }
+
+// extendAppended returns the sizeBytes that it has added to s.appended.
+func (s *Socket) extendAppended(sizeBytes int) []byte {
 	if previous := s.appended; previous == nil {
-		s.appended = acquireBuffer(frameBytes)
-	} else if required := len(*previous) + frameBytes; required > cap(*previous) {
+		s.appended = acquireBuffer(sizeBytes)
+	} else if required := len(*previous) + sizeBytes; required > cap(*previous) {
 		s.appended = acquireBuffer(required)
 		*s.appended = append(*s.appended, *previous...)
 		releaseBuffer(previous)
 	}
-	data := binary.BigEndian.AppendUint32(*s.appended, uint32(messageBytes))
-	*s.appended = data[:len(data)+messageBytes]
-	return (*s.appended)[len(data):]
+	start := len(*s.appended)
+	*s.appended = (*s.appended)[:start+sizeBytes]
+	return (*s.appended)[start:]
 }
 
 // Flush encrypts the appended frames and writes them with at most one system call. Wait writes any remainder.

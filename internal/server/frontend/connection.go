@@ -16,12 +16,14 @@ const (
 	writeBudgetBytes = 1 << 20
 )
 
-// connection is one client connection of the framed protocol. After its setup it belongs to its loop.
+// connection is one client connection of the framed protocol or of HTTP/2. After its setup it belongs to its loop.
 type connection struct {
 	client     gateway.Client
 	remoteHost string
 	loop       *socketLoop
 	socket     *poller.Socket
+	// http2 is nil for the framed protocol.
+	http2 *http2Connection
 	// hello is what the client has received. It is nil once the loop has the connection.
 	hello *wire.ServerHello
 	// userDenial, if not nil, answers every request that does not ask for the replica's health.
@@ -45,7 +47,7 @@ func (c *connection) readRequests() {
 		c.loop.addInput(input{run: func(core *gateway.Gateway) { core.Connect(&c.client, hello) }}, true)
 	}
 	c.socket.BudgetBytes = min(readBudgetBytes+c.socket.BufferedBytes()-c.socket.QueuedBytes(), writeBudgetBytes)
-	err := c.socket.ReadFrames(c.handleFrame)
+	err := c.readSocket()
 	c.socket.BudgetBytes = writeBudgetBytes
 	if errors.Is(err, framing.ErrTooLarge) {
 		c.sendError(gateway.Origin{}, wire.NewError(wire.Code_TOO_LARGE, "%v", err))
@@ -56,13 +58,26 @@ func (c *connection) readRequests() {
 	c.updateMemory()
 }
 
-func (c *connection) handleFrame(frame []byte) {
+func (c *connection) readSocket() error {
+	if c.http2 != nil {
+		return c.http2.readFrames()
+	}
+	return c.socket.ReadFrames(c.handleFrame)
+}
+
+// recordInput notes that the client is active and has sent sizeBytes.
+func (c *connection) recordInput(sizeBytes int) {
 	l := c.loop
 	if c.lastFrameAt < l.periodEnd-gateway.ProbePeriod {
 		l.activeCount++
 	}
 	c.lastFrameAt, c.idleDuration = l.now, 0
-	c.stalledBytes -= len(frame)
+	c.stalledBytes -= sizeBytes
+}
+
+func (c *connection) handleFrame(frame []byte) {
+	l := c.loop
+	c.recordInput(len(frame))
 	request, err := decodeRequest(frame)
 	if err != nil {
 		c.sendError(gateway.Origin{Tag: request.Tag}, err)
@@ -102,7 +117,13 @@ func (c *connection) sendReply(reply gateway.Reply) {
 	if reply.Tag == 0 && reply.Response.Error != nil {
 		c.socket.Flush()
 		c.close()
-	} else if !c.isUnflushed {
+	} else {
+		c.markUnflushed()
+	}
+}
+
+func (c *connection) markUnflushed() {
+	if !c.isUnflushed {
 		c.isUnflushed, c.loop.unflushed = true, append(c.loop.unflushed, c)
 	}
 }
@@ -136,6 +157,9 @@ func (c *connection) close() {
 	c.isClosed, c.chargedBytes = true, 0
 	c.socket.Close()
 	c.release()
+	if c.http2 != nil {
+		c.http2.cancelRequests()
+	}
 	c.updateMemory()
 	delete(c.loop.connections, c)
 	c.loop.addInput(input{closed: &c.client}, true)

@@ -35,7 +35,11 @@ func (c *connection) updateMemory() {
 		c.chargedBytes, c.stalledBytes = queuedBytes, c.stalledBytes-sentBytes
 		c.loop.addInput(input{sender: &c.client, sentBytes: sentBytes}, sentBytes > gateway.SmallMessageBytes)
 	}
-	if unchargedBytes := c.socket.BufferedBytes() - c.chargedBytes; unchargedBytes != c.unchargedBytes {
+	unchargedBytes := c.socket.BufferedBytes() - c.chargedBytes
+	if c.http2 != nil {
+		unchargedBytes += c.http2.protocol.BufferedBytes()
+	}
+	if unchargedBytes != c.unchargedBytes {
 		c.loop.unchargedBytes.Add(int64(unchargedBytes - c.unchargedBytes))
 		c.unchargedBytes = unchargedBytes
 		// Otherwise a client that reads nothing would accumulate refusals.
@@ -70,9 +74,13 @@ func (l *socketLoop) maybeSweep() {
 		if c.stalledSweepCount++; !isExhausted || bufferedBytes <= gateway.SmallMessageBytes || c.stalledBytes <= 0 {
 			c.stalledSweepCount, c.stalledBytes = 0, bufferedBytes
 		}
-		if c.idleDuration += interval; c.idleDuration > idleTimeout {
+		c.idleDuration += interval
+		switch {
+		case c.idleDuration > idleTimeout && c.http2 != nil:
+			c.http2.closeIfIdle()
+		case c.idleDuration > idleTimeout:
 			c.evict("idle timeout")
-		} else if c.stalledSweepCount >= maxStalledSweeps {
+		case c.stalledSweepCount >= maxStalledSweeps:
 			c.evict(stallReason)
 		}
 	}
@@ -83,7 +91,7 @@ func (s *Service) evictStalledHTTPCalls() {
 	for key := range s.unsentHTTPCalls.Range {
 		if call := key.(*httpCall); call.stalledSweepCount.Add(1) > maxStalledSweeps && isExhausted {
 			s.unsentHTTPCalls.Delete(call)
-			_ = call.socket.Close() // It ends the handler's write.
+			call.origin.connection.abort() // It ends the handler's write.
 			s.recordEviction(&call.client, stallReason)
 		}
 	}

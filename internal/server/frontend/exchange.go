@@ -103,17 +103,16 @@ func (s *Service) Flush(core *gateway.Gateway) {
 
 // Send implements gateway.Effects.
 func (s *Service) Send(reply gateway.Reply) {
-	if c, isFramed := reply.Client.Owner.(*connection); isFramed {
-		c.loop.unpostedOutputs = append(c.loop.unpostedOutputs, output{reply: reply})
+	if loop := getLoop(reply.Client); loop != nil {
+		loop.unpostedOutputs = append(loop.unpostedOutputs, output{reply: reply})
 	} else {
-		s.observeReply(reply)
-		reply.Client.Owner.(*httpCall).replies.Put(reply)
+		s.deliverHTTPReply(reply)
 	}
 }
 
 // ExecuteRead implements gateway.Effects.
 func (*Service) ExecuteRead(call *gateway.Call) {
-	loop := call.Client.Owner.(*connection).loop
+	loop := getLoop(call.Client)
 	loop.unpostedOutputs = append(loop.unpostedOutputs, output{read: call})
 }
 

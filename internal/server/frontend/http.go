@@ -2,125 +2,75 @@ package frontend
 
 import (
 	"context"
-	"crypto/tls"
-	"log/slog"
-	"net"
 	"net/http"
+	"sync/atomic"
+	"time"
 
-	"github.com/rookline/lockcell/internal/network/pki"
-	"github.com/rookline/lockcell/internal/network/transport"
+	"github.com/rookline/lockcell/internal/protocol/apijson"
 	"github.com/rookline/lockcell/internal/server/audit"
 )
 
-const (
-	maxHTTPHeaderBytes = 32 << 10
-
-	maxHTTP2Streams         = 250
-	maxHTTP2FrameBytes      = 16 << 10
-	http2ReceiveBufferBytes = 256 << 10
-	// http2HeaderTableBytes holds no header; 0 would select the default. With thousands of connections,
-	// the cache misses of a table lookup cost more than the encoding that it saves.
-	http2HeaderTableBytes = 1
-)
-
-// NewHTTPServer returns a server for handler, with the timeouts of a framed connection. credentials are those of its listener.
-func (s *Service) NewHTTPServer(handler http.Handler, credentials *pki.Credentials) *http.Server {
-	server := &http.Server{
-		Handler: s.wrapHandler(handler), ReadHeaderTimeout: transport.SetupTimeout, IdleTimeout: s.config.IdleTimeout, MaxHeaderBytes: maxHTTPHeaderBytes,
-		ErrorLog: slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
-		ConnContext: func(ctx context.Context, socket net.Conn) context.Context {
-			return withConnection(s.config.Users.WithConnection(ctx, socket), socket)
-		},
-		ConnState: func(socket net.Conn, state http.ConnState) { s.trackVerification(socket, state, credentials) },
-		Protocols: new(http.Protocols),
-		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams: maxHTTP2Streams, MaxReadFrameSize: maxHTTP2FrameBytes, MaxReceiveBufferPerConnection: http2ReceiveBufferBytes,
-			MaxEncoderHeaderTableSize: http2HeaderTableBytes,
-		},
-	}
-	server.Protocols.SetHTTP1(true)
-	server.Protocols.SetHTTP2(true)
-	server.Protocols.SetUnencryptedHTTP2(true)
-	return server
-}
-
-type httpConnectionKey struct{}
-
+// httpConnection is one connection of either HTTP version. Its loop serves it only if that is HTTP/2.
 type httpConnection struct {
-	// socket is below TLS, so that closing it never waits for the client.
-	socket     net.Conn
-	remoteHost string
-	// forwarding belongs to one request.
-	forwarding audit.Forwarding
+	*connection
+	accepted *countedSocket
+	handler  http.Handler
+	// ctx has the values of the connection, and never ends.
+	ctx context.Context
+	// replaceableAt is set only in the connectionReserve.
+	replaceableAt atomic.Pointer[time.Time]
 }
 
-// getHTTPConnection returns the zero value for a context that does not derive from withConnection.
-func getHTTPConnection(ctx context.Context) httpConnection {
-	found, _ := ctx.Value(httpConnectionKey{}).(httpConnection)
-	return found
-}
-
-// withConnection lets admission tell the HTTP clients of one principal apart by their hosts.
-func withConnection(ctx context.Context, socket net.Conn) context.Context {
-	host, _, _ := net.SplitHostPort(socket.RemoteAddr().String())
-	if secured, usesTLS := socket.(*tls.Conn); usesTLS {
-		socket = secured.NetConn()
-	}
-	return context.WithValue(ctx, httpConnectionKey{}, httpConnection{socket: socket, remoteHost: host})
-}
-
-// withForwarding makes the audit records of request name the client of a proxy.
-func withForwarding(request *http.Request) *http.Request {
-	origin := getHTTPConnection(request.Context())
-	origin.forwarding = audit.ParseForwarding(request.Header)
-	if origin.forwarding == (audit.Forwarding{}) {
-		return request
-	}
-	return request.WithContext(context.WithValue(request.Context(), httpConnectionKey{}, origin))
-}
-
-// trackVerification lets the Service close an HTTP connection once credentials no longer trust its client.
-func (s *Service) trackVerification(socket net.Conn, state http.ConnState, credentials *pki.Credentials) {
-	secured, usesTLS := socket.(*tls.Conn)
-	switch {
-	case usesTLS && state == http.StateActive:
-		s.verifications.Store(secured, verification{credentials, secured.ConnectionState().VerifiedChains, func() { _ = secured.NetConn().Close() }})
-	case usesTLS && state == http.StateClosed:
-		s.verifications.Delete(secured)
-	}
-}
-
-// wrapHandler passes to handler only the probes among the requests beyond Config.MaxConnections, and coalesces HTTP/2 responses.
-func (s *Service) wrapHandler(handler http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		switch socket := getHTTPConnection(request.Context()).socket.(type) {
-		case *overflowSocket:
-			if s.maybeRefuseOverflow(socket, writer, request) {
-				return
-			}
-		case *httpSocket:
-			if request.ProtoMajor == 2 && request.Method != http.MethodHead {
-				writer = &coalescingWriter{ResponseWriter: writer, socket: socket}
-			}
+// abort closes c from any goroutine, and never waits for the client.
+func (c *httpConnection) abort() {
+	_ = c.accepted.Close() // If the loop has the connection, that has a descriptor of its own.
+	c.loop.outputs.Put(output{run: func() {
+		if _, isServed := c.loop.connections[c.connection]; isServed {
+			c.close()
 		}
-		handler.ServeHTTP(writer, withForwarding(request))
-	})
+	}})
 }
 
-// coalescingWriter sends the header of an HTTP/2 response in one packet with the start of its body.
-type coalescingWriter struct {
-	http.ResponseWriter
-	socket  *httpSocket
-	hasBody bool
+// discard ends the setup of c.
+func (c *httpConnection) discard() {
+	_ = c.accepted.Close() // Nothing remains to be written.
+	c.release()
 }
 
-func (w *coalescingWriter) Write(data []byte) (int, error) {
-	if !w.hasBody && len(data) > 0 {
-		w.hasBody = true
-		w.socket.DeferNextWrite()
+// httpOrigin says where one HTTP request came from.
+type httpOrigin struct {
+	connection *httpConnection
+	forwarding audit.Forwarding
+	// exchange is nil for HTTP/1.
+	exchange      *http2Exchange
+	isHealthCheck bool
+}
+
+type httpOriginKey struct{}
+
+// internalOrigin is that of a call whose context does not derive from a request.
+var internalOrigin = &httpOrigin{connection: &httpConnection{connection: new(connection)}}
+
+func getHTTPOrigin(ctx context.Context) *httpOrigin {
+	if origin, exists := ctx.Value(httpOriginKey{}).(*httpOrigin); exists {
+		return origin
 	}
-	return w.ResponseWriter.Write(data)
+	return internalOrigin
 }
 
-// Unwrap serves http.ResponseController.
-func (w *coalescingWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+// isOnLoop reports whether the request's handler, which is the caller, is a coroutine of a socket loop.
+func (o *httpOrigin) isOnLoop() bool { return o.exchange != nil && o.exchange.isOnLoop }
+
+// serveRequest takes a request whose context has o.
+func (o *httpOrigin) serveRequest(writer http.ResponseWriter, request *http.Request) {
+	c := o.connection
+	o.forwarding, o.isHealthCheck = audit.ParseForwarding(request.Header), isHealthCheck(request)
+	if c.loop.service.getSnapshot().hello.Status.GetIsPrimary() {
+		writer.Header().Set(apijson.HeaderPrimary, "true")
+	}
+	if c.accepted.isOverLimit {
+		c.serveExcessRequest(writer, request)
+	} else {
+		c.handler.ServeHTTP(writer, request)
+	}
+}

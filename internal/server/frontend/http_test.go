@@ -22,11 +22,13 @@ import (
 func (g *testGateway) serveHTTP(handler http.HandlerFunc, credentials *pki.Credentials) (address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(g.t, err)
-	server := g.service.NewHTTPServer(handler, credentials)
-	go func() { _ = server.Serve(g.service.LimitListener(listener, credentials)) }()
-	g.t.Cleanup(func() { _ = server.Close() })
+	served := make(chan error)
+	go func() { served <- g.service.ServeAPI(g.t.Context(), listener, credentials, handler) }()
+	g.t.Cleanup(func() { require.NoError(g.t, <-served) })
 	return listener.Addr().String()
 }
+
+func ignoreResponse(*wire.Response) error { return nil }
 
 func TestUnreadHTTPResponseCannotDenyLargeResponsesForLong(t *testing.T) {
 	t.Parallel()
@@ -45,6 +47,12 @@ func TestUnreadHTTPResponseCannotDenyLargeResponsesForLong(t *testing.T) {
 	require.NoError(t, err)
 	waitUntil(t, "the connection is evicted", func() bool { return g.service.Statistics().EvictedConnections == 1 })
 	require.Nil(t, g.connect().call(newGet("/large")).Error)
+
+	unread, err := newHTTP2Client(t).Get("http://" + address)
+	require.NoError(t, err)
+	defer unread.Body.Close()
+	waitUntil(t, "the HTTP/2 connection is evicted", func() bool { return g.service.Statistics().EvictedConnections == 2 })
+	require.Nil(t, g.connect().call(newGet("/large")).Error)
 }
 
 func TestWatchBatchIsChargedWhileItIsSent(t *testing.T) {
@@ -55,7 +63,7 @@ func TestWatchBatchIsChargedWhileItIsSent(t *testing.T) {
 		transaction.Operations = append(transaction.Operations, &wire.FileOperation{Kind: wire.FileOperation_PUT, Path: fmt.Sprintf("/%01000d", index)})
 	}
 	g.mutate(&wire.Request{Operation: &wire.Request_Transaction{Transaction: transaction}})
-	err := g.service.Stream(t.Context(), watch, nil, func(response *wire.Response) error {
+	err := g.service.Stream(t.Context(), watch, nil, time.Hour, func(response *wire.Response) error {
 		if len(response.GetWatch().GetEvents()) == 0 {
 			return nil
 		}

@@ -43,19 +43,6 @@ func (s *Service) Serve(listener net.Listener, credentials *pki.Credentials) err
 	}
 }
 
-// LimitListener admits the connections of the HTTP listener like framed ones, and makes them count toward
-// Config.MaxConnections. Unless credentials is nil it adds TLS.
-func (s *Service) LimitListener(listener net.Listener, credentials *pki.Credentials) net.Listener {
-	admitting := s.newAdmittingListener(listener)
-	admitting.servesHalfClosed = credentials == nil
-	listener = &httpListener{Listener: admitting, service: s}
-	if credentials == nil {
-		return listener
-	}
-	admitting.handshakes = s.httpHandshakes.starts
-	return tls.NewListener(listener, credentials.HTTPConfig())
-}
-
 func (s *Service) acceptCounted(listener net.Listener) (*countedSocket, error) {
 	for {
 		accepted, err := transport.AcceptWithRetry(listener)

@@ -39,8 +39,8 @@ func getIdentity(client *gateway.Client) audit.Client {
 	if c, isFramed := client.Owner.(*connection); isFramed {
 		return audit.Client{Principal: client.Caller.GetPrincipal(), RemoteHost: c.remoteHost}
 	}
-	c := client.Owner.(*httpCall)
-	return audit.Client{Principal: client.Caller.GetPrincipal(), RemoteHost: c.remoteHost, Forwarding: c.forwarding}
+	origin := client.Owner.(*httpCall).origin
+	return audit.Client{Principal: client.Caller.GetPrincipal(), RemoteHost: origin.connection.remoteHost, Forwarding: origin.forwarding}
 }
 
 func getTrafficClient(client *gateway.Client) traffic.Client {

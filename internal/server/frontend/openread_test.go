@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -165,7 +166,7 @@ func TestStreamEndsWhenThePermissionIsRemoved(t *testing.T) {
 	g.mutate(newSetACL("/a", "alice", wire.PermissionRead))
 	streamUntilError := func(path string, afterStart func()) (responseCount int) {
 		var last *wire.Response
-		require.NoError(t, g.service.Stream(t.Context(), newWatch(path, 0), &wire.Caller{Principal: "alice"}, func(response *wire.Response) error {
+		require.NoError(t, g.service.Stream(t.Context(), newWatch(path, 0), &wire.Caller{Principal: "alice"}, time.Hour, func(response *wire.Response) error {
 			if responseCount++; responseCount == 1 {
 				afterStart()
 			}

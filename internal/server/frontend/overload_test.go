@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"io"
 	"net"
+	"net/http"
 	"runtime"
 	"slices"
 	"testing"
@@ -247,14 +248,9 @@ func FuzzDecodeRequest(f *testing.F) {
 func TestConnectionLimitCountsBothProtocols(t *testing.T) {
 	g := startGateway(t, Config{MaxConnections: 2}, nil)
 	admitted := g.connect()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	httpSocket, err := net.Dial("tcp", g.serveHTTP(http.NotFound, nil))
 	require.NoError(t, err)
-	defer listener.Close()
-	httpClientSocket, err := net.Dial("tcp", listener.Addr().String())
-	require.NoError(t, err)
-	defer httpClientSocket.Close()
-	httpSocket, err := g.service.LimitListener(listener, nil).Accept()
-	require.NoError(t, err)
+	waitUntil(t, "the HTTP connection is accepted", func() bool { return g.service.Statistics().Connections == 2 })
 
 	refused, hello, err := dialGateway(t, g.address, nil)
 	require.NoError(t, err)

@@ -1,5 +1,6 @@
 // Package frontend connects the clients of a replica to its gateway.Gateway. A few socket loops serve the framed
-// connections, and Execute and Stream serve the HTTP adapter. Each exchanges batches with the loop that owns the Gateway.
+// and HTTP/2 connections, and Execute and Stream serve the HTTP adapter. Each exchanges batches with the loop that owns
+// the Gateway.
 package frontend
 
 import (
@@ -9,9 +10,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/rookline/lockcell/internal/base/clock"
+	"github.com/rookline/lockcell/internal/base/coroutine"
 	"github.com/rookline/lockcell/internal/base/mailbox"
 	"github.com/rookline/lockcell/internal/core/gateway"
 	"github.com/rookline/lockcell/internal/network/transport"
@@ -38,7 +41,10 @@ type Service struct {
 
 	// httpHandshakes is separate from handshakes, so that a reconnect storm delays no health check.
 	handshakes, httpHandshakes handshakeLimiter
-	httpReads                  *readPacer
+	// http1Requests enforces maxHTTP1RequestsPerCore.
+	http1Requests *semaphore.Weighted
+	// coroutines run the handlers of HTTP/2 requests.
+	coroutines coroutine.Pool
 	// verifications maps each connection with a client certificate to its verification.
 	verifications sync.Map
 	// unsentHTTPCalls has a key for each httpCall whose handler is writing a charged response.
@@ -66,7 +72,8 @@ func NewService(config Config) *Service {
 	config.applyDefaults()
 	s := &Service{
 		config: config, startedAt: time.Now(), warnings: rate.Sometimes{Interval: transport.WarningInterval}, snapshot: newSnapshot(),
-		handshakes: newHandshakeLimiter(), httpHandshakes: newHandshakeLimiter(), httpReads: newReadPacer(),
+		handshakes: newHandshakeLimiter(), httpHandshakes: newHandshakeLimiter(),
+		http1Requests: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0) * maxHTTP1RequestsPerCore)),
 	}
 	s.inputs.Wake = config.Wake
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -109,4 +116,5 @@ func (s *Service) Close() {
 		loop.poller.Wake()
 	}
 	s.tasks.Wait()
+	s.coroutines.Close()
 }

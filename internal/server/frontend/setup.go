@@ -22,17 +22,23 @@ const (
 	maxHelloBytes = 256
 )
 
-// setUpConnection runs the handshakes of an accepted connection, and passes it to a loop.
-func (s *Service) setUpConnection(accepted *countedSocket, credentials *pki.Credentials, tlsConfig *tls.Config) {
+// newConnection selects the loop of an accepted connection.
+func (s *Service) newConnection(accepted *countedSocket) *connection {
 	c := &connection{loop: s.loops[s.acceptedCount.Add(1)%uint64(len(s.loops))], socket: poller.NewSocket(accepted.Conn, wire.MaxClientFrameBytes)}
 	c.client.Owner = c
 	c.remoteHost, _, _ = net.SplitHostPort(accepted.RemoteAddr().String())
-	stopClosing := context.AfterFunc(s.ctx, func() { _ = accepted.Close() })
-	defer stopClosing()
 	c.release = func() {
 		s.verifications.Delete(c)
 		accepted.release()
 	}
+	return c
+}
+
+// setUpConnection runs the handshakes of an accepted connection, and passes it to a loop.
+func (s *Service) setUpConnection(accepted *countedSocket, credentials *pki.Credentials, tlsConfig *tls.Config) {
+	c := s.newConnection(accepted)
+	stopClosing := context.AfterFunc(s.ctx, func() { _ = accepted.Close() })
+	defer stopClosing()
 	if accepted.SetDeadline(time.Now().Add(transport.SetupTimeout)) != nil || !s.authenticate(c, accepted, credentials, tlsConfig) || !s.exchangeHellos(c, accepted.isOverLimit) {
 		closeGracefully(accepted)
 		c.release()

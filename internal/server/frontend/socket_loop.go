@@ -127,16 +127,21 @@ func (l *socketLoop) takeOutputs() {
 		case next.run != nil:
 			next.run()
 		default:
-			queueReply(next.reply)
+			l.queueReply(next.reply)
 		}
 	}
 	l.spareOutputs = truncate(l.spareOutputs)
 }
 
 // queueReply does not hold many packets until the end of the round, because all connections would need large buffers at once.
-func queueReply(reply gateway.Reply) {
-	c := reply.Client.Owner.(*connection)
-	if c.sendReply(reply); c.socket.QueuedBytes() > readBudgetBytes {
+func (l *socketLoop) queueReply(reply gateway.Reply) {
+	c, isFramed := reply.Client.Owner.(*connection)
+	if !isFramed {
+		l.service.deliverHTTPReply(reply)
+		return
+	}
+	c.sendReply(reply)
+	if c.socket.QueuedBytes() > readBudgetBytes {
 		c.socket.Flush()
 	}
 }
@@ -182,7 +187,7 @@ func (l *socketLoop) finishReads(calls []*gateway.Call) {
 	for _, call := range calls {
 		reply, isReady := call.GetReply()
 		if isReady {
-			queueReply(reply)
+			l.queueReply(reply)
 		}
 		l.addInput(input{executedRead: call}, !isReady || len(calls) == gateway.MaxReadsPerBatch || call.HasLargeReservation())
 	}

@@ -31,6 +31,11 @@ type apiClient struct {
 func newAPIClient(t *testing.T, baseURL string, tlsConfig *tls.Config) *apiClient {
 	t.Helper()
 	transport := &http.Transport{TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: 64}
+	if strings.HasPrefix(t.Name(), "TestOverHTTP2/") {
+		transport.TLSClientConfig, transport.Protocols = tlsConfig.Clone(), new(http.Protocols)
+		transport.Protocols.SetHTTP2(true)
+		transport.Protocols.SetUnencryptedHTTP2(true)
+	}
 	t.Cleanup(transport.CloseIdleConnections)
 	refuseRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	return &apiClient{t: t, baseURL: baseURL, client: &http.Client{Transport: transport, CheckRedirect: refuseRedirect, Timeout: celltest.Timeout}}
@@ -75,8 +80,10 @@ func (c *apiClient) newRequest(ctx context.Context, requestLine string, body io.
 	}
 	for _, header := range headers {
 		name, value, _ := strings.Cut(header, ":")
-		if request.Header.Add(name, value); name == "Host" {
-			request.Host = strings.TrimSpace(value)
+		value = strings.TrimSpace(value)
+		request.Header.Add(name, value)
+		if name == "Host" {
+			request.Host = value
 		}
 	}
 	return request

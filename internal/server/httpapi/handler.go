@@ -7,9 +7,11 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"github.com/rookline/lockcell/internal/network/pki"
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -20,8 +22,11 @@ import (
 type Service interface {
 	// Execute returns the response to request, or an error response when ctx ends.
 	Execute(ctx context.Context, request *wire.Request, caller *wire.Caller) *wire.Response
-	// Stream passes each response of a watch to send, until ctx ends, send fails or the watch fails.
-	Stream(ctx context.Context, request *wire.Request, caller *wire.Caller, send func(*wire.Response) error) error
+	// Stream passes each response of a watch to send, and nil after each heartbeatInterval, until ctx ends, send fails
+	// or the watch fails.
+	Stream(ctx context.Context, request *wire.Request, caller *wire.Caller, heartbeatInterval time.Duration, send func(*wire.Response) error) error
+	// LeaveLoop moves the calling handler, whose request has ctx, from a socket loop to a goroutine of its own.
+	LeaveLoop(ctx context.Context)
 }
 
 // Config configures NewHandler.
@@ -79,7 +84,7 @@ type call struct {
 func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	c := &call{handler: h, writer: writer, request: request}
 	defer func() { h.bufferedBodyBytes.Add(-c.bodyBytes) }()
-	setSecurityHeaders(writer.Header())
+	maps.Copy(writer.Header(), securityHeaders)
 	c.startBodyTimeout()
 	if failure := c.dispatch(); failure != nil {
 		c.writeError(getStatusCode(failure.GetCode()), failure)
@@ -122,6 +127,9 @@ func (c *call) dispatch() *wire.Error {
 	}
 	c.sessionSecret = []byte(c.request.Header.Get(headerSessionSecret))
 	c.isIdempotent = c.id != nil || matched.method == http.MethodGet
+	if !matched.staysOnLoop && c.request.ProtoMajor == 2 {
+		c.handler.Service.LeaveLoop(c.request.Context())
+	}
 	return matched.serve(c)
 }
 

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"crypto/tls"
+	"fmt"
 	"net/http"
 	"testing"
 
@@ -37,4 +38,32 @@ func TestHTTP2IsOptionalAndAuthenticated(t *testing.T) {
 		transport.Protocols.SetUnencryptedHTTP2(true)
 		require.Contains(t, api.send("PUT /v1/files/a", "").requireError(http.StatusForbidden, "permission_denied").Message, `"worker"`)
 	}
+}
+
+// newAPIClient selects HTTP/2 by the name of this test.
+func TestOverHTTP2(t *testing.T) {
+	t.Run("files", TestFilesRoundTripOnEveryReplica)
+	t.Run("conditions", TestConditionalRequests)
+	t.Run("invalid requests", TestInvalidRequestsChangeNothing)
+	t.Run("transactions", TestTransactionIsAtomic)
+	t.Run("locks", TestFencingAndDiagnosis)
+	t.Run("polls", TestQueuePositionOutlastsPollsAndReplicas)
+	t.Run("disconnect", TestDisconnectLeavesNoWaiter)
+	t.Run("watches", TestWatchResumesAfterWholeRevisions)
+	t.Run("origins", TestOtherOriginsAreRefused)
+	t.Run("certificates", TestCertificatesAndAccessRules)
+}
+
+func TestOnlyThePrimaryMarksItsResponses(t *testing.T) {
+	cell := celltest.Start(t, celltest.Options{})
+	celltest.WaitUntil(t, func() error {
+		primary := cell.WaitForPrimary()
+		for _, replica := range cell.Replicas {
+			value := connectToReplica(t, replica).send("GET /livez", "").header.Get("Lockcell-Primary")
+			if (value == "true") != (replica == primary) {
+				return fmt.Errorf("%s has Lockcell-Primary %q, and %s is the primary", replica.Name, value, primary.Name)
+			}
+		}
+		return nil
+	})
 }

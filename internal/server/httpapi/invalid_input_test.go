@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -115,7 +116,9 @@ func (f serviceFunc) Execute(ctx context.Context, request *wire.Request, _ *wire
 	return f(ctx, request)
 }
 
-func (serviceFunc) Stream(context.Context, *wire.Request, *wire.Caller, func(*wire.Response) error) error {
+func (serviceFunc) LeaveLoop(context.Context) {}
+
+func (serviceFunc) Stream(context.Context, *wire.Request, *wire.Caller, time.Duration, func(*wire.Response) error) error {
 	panic("unexpected watch")
 }
 

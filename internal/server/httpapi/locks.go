@@ -58,6 +58,7 @@ func acquireLock(c *call) *wire.Error {
 	}
 	var response *wire.Response
 	if acquire.GetWait() {
+		c.handler.Service.LeaveLoop(c.request.Context())
 		response = newLockWait(c, acquire).run(c.request.Context(), time.Duration(body.WaitMs)*time.Millisecond)
 		c.setResultHeaders(response)
 	} else {

@@ -20,6 +20,9 @@ type route struct {
 	hasBody    bool
 	// isProbe marks the health checks, which need no client certificate.
 	isProbe bool
+	// staysOnLoop marks the frequent routes, whose serve can be a coroutine of a socket loop: it takes only microseconds,
+	// starts no goroutine, and waits only for the Service and the client, under the context of the request.
+	staysOnLoop bool
 }
 
 var (
@@ -31,26 +34,26 @@ var (
 )
 
 var routes = []route{
-	{method: http.MethodGet, pattern: "/v1/files/*", serve: getFile, headers: fileReadHeaders},
-	{method: http.MethodPut, pattern: "/v1/files/*", serve: putFile, headers: fileWriteHeaders, hasBody: true,
+	{method: http.MethodGet, pattern: "/v1/files/*", serve: getFile, staysOnLoop: true, headers: fileReadHeaders},
+	{method: http.MethodPut, pattern: "/v1/files/*", serve: putFile, staysOnLoop: true, headers: fileWriteHeaders, hasBody: true,
 		parameters: []string{"lock", "sequencer", "ephemeral_session_id"}},
-	{method: http.MethodDelete, pattern: "/v1/files/*", serve: deleteFile, headers: fileChangeHeaders,
+	{method: http.MethodDelete, pattern: "/v1/files/*", serve: deleteFile, staysOnLoop: true, headers: fileChangeHeaders,
 		parameters: []string{"lock", "sequencer"}},
 	{method: http.MethodGet, pattern: "/v1/directories/*", serve: listDirectory,
 		parameters: []string{"page_token", "page_size", "recursive"}},
 	{method: http.MethodPost, pattern: "/v1/reads", serve: getFiles, hasBody: true},
-	{method: http.MethodGet, pattern: "/v1/trees/*", serve: readTree, parameters: []string{"cursor"}},
-	{method: http.MethodGet, pattern: "/v1/watch/*", serve: watchPath, headers: []string{headerLastEventID},
+	{method: http.MethodGet, pattern: "/v1/trees/*", serve: readTree, staysOnLoop: true, parameters: []string{"cursor"}},
+	{method: http.MethodGet, pattern: "/v1/watch/*", serve: watchPath, staysOnLoop: true, headers: []string{headerLastEventID},
 		parameters: []string{"after_revision", "recursive", "locks"}},
 	{method: http.MethodPost, pattern: "/v1/transactions", serve: commitTransaction, headers: mutationHeaders, hasBody: true},
 
-	{method: http.MethodGet, pattern: "/v1/locks/*", serve: getLock, parameters: []string{"sequencer"}},
-	{method: http.MethodPost, pattern: "/v1/locks/*", serve: acquireLock, headers: mutationHeaders, hasBody: true},
-	{method: http.MethodDelete, pattern: "/v1/locks/*", serve: releaseLock, headers: mutationHeaders,
+	{method: http.MethodGet, pattern: "/v1/locks/*", serve: getLock, staysOnLoop: true, parameters: []string{"sequencer"}},
+	{method: http.MethodPost, pattern: "/v1/locks/*", serve: acquireLock, staysOnLoop: true, headers: mutationHeaders, hasBody: true},
+	{method: http.MethodDelete, pattern: "/v1/locks/*", serve: releaseLock, staysOnLoop: true, headers: mutationHeaders,
 		parameters: []string{"session_id", "sequencer"}},
-	{method: http.MethodPost, pattern: "/v1/lock-queue/*", serve: joinLockQueue, headers: mutationHeaders, hasBody: true},
-	{method: http.MethodGet, pattern: "/v1/lock-queue/*", serve: pollLockQueue, parameters: []string{"session_id", "wait_ms"}},
-	{method: http.MethodDelete, pattern: "/v1/lock-queue/*", serve: leaveLockQueue, headers: mutationHeaders,
+	{method: http.MethodPost, pattern: "/v1/lock-queue/*", serve: joinLockQueue, staysOnLoop: true, headers: mutationHeaders, hasBody: true},
+	{method: http.MethodGet, pattern: "/v1/lock-queue/*", serve: pollLockQueue, staysOnLoop: true, parameters: []string{"session_id", "wait_ms"}},
+	{method: http.MethodDelete, pattern: "/v1/lock-queue/*", serve: leaveLockQueue, staysOnLoop: true, headers: mutationHeaders,
 		parameters: []string{"session_id", "acquire_number", "release"}},
 	{method: http.MethodGet, pattern: "/v1/lock-list/*", serve: listLocks, parameters: pageParameters},
 	{method: http.MethodGet, pattern: "/v1/lock-history/*", serve: getLockHistory, parameters: pageParameters},
@@ -68,17 +71,17 @@ var routes = []route{
 	newGroupChangeRoute(http.MethodPut, "/v1/group-pins/*", wire.ChangeGroup_PIN, "index", "worker_name"),
 	newGroupChangeRoute(http.MethodDelete, "/v1/group-pins/*", wire.ChangeGroup_UNPIN, "index"),
 	{method: http.MethodPost, pattern: "/v1/group-workers/*", serve: joinGroup, headers: mutationHeaders, hasBody: true},
-	{method: http.MethodGet, pattern: "/v1/group-workers/*", serve: getWorkerShards, parameters: []string{"session_id"}},
+	{method: http.MethodGet, pattern: "/v1/group-workers/*", serve: getWorkerShards, staysOnLoop: true, parameters: []string{"session_id"}},
 	{method: http.MethodDelete, pattern: "/v1/group-workers/*", serve: leaveGroup, headers: mutationHeaders, parameters: []string{"session_id"}},
 	{method: http.MethodGet, pattern: "/v1/shards/*", serve: listShards, parameters: listShardsParameters},
 	{method: http.MethodPost, pattern: "/v1/shard-preparations/*", serve: reportPreparations, headers: mutationHeaders, hasBody: true},
 	{method: http.MethodPost, pattern: "/v1/shard-releases/*", serve: releaseShards, headers: mutationHeaders, hasBody: true},
 	{method: http.MethodPost, pattern: "/v1/shard-failures/*", serve: reportShardFailure, headers: mutationHeaders, hasBody: true},
 
-	{method: http.MethodPost, pattern: "/v1/sessions", serve: createSession, headers: mutationHeaders, hasBody: true},
-	{method: http.MethodPost, pattern: "/v1/sessions/*/renew", serve: renewSession, headers: mutationHeaders, hasBody: true},
-	{method: http.MethodPost, pattern: "/v1/renewals", serve: renewSessions, headers: mutationHeaders, hasBody: true},
-	{method: http.MethodDelete, pattern: "/v1/sessions/*", serve: closeSession, headers: mutationHeaders},
+	{method: http.MethodPost, pattern: "/v1/sessions", serve: createSession, staysOnLoop: true, headers: mutationHeaders, hasBody: true},
+	{method: http.MethodPost, pattern: "/v1/sessions/*/renew", serve: renewSession, staysOnLoop: true, headers: mutationHeaders, hasBody: true},
+	{method: http.MethodPost, pattern: "/v1/renewals", serve: renewSessions, staysOnLoop: true, headers: mutationHeaders, hasBody: true},
+	{method: http.MethodDelete, pattern: "/v1/sessions/*", serve: closeSession, staysOnLoop: true, headers: mutationHeaders},
 	{method: http.MethodGet, pattern: "/v1/sessions", serve: listSessions, parameters: pageParameters},
 	{method: http.MethodGet, pattern: "/v1/sessions/*", serve: getSession},
 

@@ -12,13 +12,13 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
-// setSecurityHeaders forbids a browser to render, execute, embed or cache a response. The status page
-// replaces the Content-Security-Policy.
-func setSecurityHeaders(header http.Header) {
-	header.Set("Cache-Control", "no-store")
-	header.Set("Content-Security-Policy", "default-src 'none'; frame-ancestors 'none'; sandbox")
-	header.Set("Cross-Origin-Resource-Policy", "same-origin")
-	header.Set("X-Content-Type-Options", "nosniff")
+// securityHeaders forbid a browser to render, execute, embed or cache a response. The status page
+// replaces the Content-Security-Policy. All responses share the values.
+var securityHeaders = http.Header{
+	"Cache-Control":                {"no-store"},
+	"Content-Security-Policy":      {"default-src 'none'; frame-ancestors 'none'; sandbox"},
+	"Cross-Origin-Resource-Policy": {"same-origin"},
+	"X-Content-Type-Options":       {"nosniff"},
 }
 
 // checkOrigin rejects a request that a browser sent for a page of another origin. Such a request

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"net/http"
-	"sync"
 	"time"
 
 	"github.com/rookline/lockcell/internal/protocol/apijson"
@@ -29,10 +28,6 @@ type eventStream struct {
 	hasStarted bool
 	cursor     uint64
 	failure    *wire.Error
-	// writerMutex serializes events and heartbeats.
-	writerMutex sync.Mutex
-	heartbeats  sync.WaitGroup
-	ended       chan struct{}
 }
 
 func watchPath(c *call) *wire.Error {
@@ -55,10 +50,8 @@ func watchPath(c *call) *wire.Error {
 		return c.parameters.failure
 	}
 
-	stream := &eventStream{call: c, ended: make(chan struct{})}
-	err := c.handler.Service.Stream(c.request.Context(), &wire.Request{Operation: &wire.Request_Watch{Watch: watch}}, c.caller, stream.send)
-	close(stream.ended)
-	stream.heartbeats.Wait()
+	stream, request := &eventStream{call: c}, &wire.Request{Operation: &wire.Request_Watch{Watch: watch}}
+	err := c.handler.Service.Stream(c.request.Context(), request, c.caller, heartbeatInterval, stream.send)
 	if stream.failure == nil {
 		stream.failure = wire.NewError(wire.Code_UNAVAILABLE, "the watch ended: %v", err)
 	}
@@ -70,7 +63,11 @@ func watchPath(c *call) *wire.Error {
 	return nil
 }
 
+// send writes a heartbeat if response is nil.
 func (s *eventStream) send(response *wire.Response) error {
+	if response == nil {
+		return s.sendHeartbeat()
+	}
 	if response.GetError() != nil {
 		s.failure = response.GetError()
 		return nil
@@ -79,21 +76,16 @@ func (s *eventStream) send(response *wire.Response) error {
 		s.hasStarted = true
 		s.call.writer.Header().Set("Content-Type", "text/event-stream")
 		s.call.writer.Header().Set("X-Accel-Buffering", "no")
-		s.heartbeats.Go(s.sendHeartbeats)
 	}
 	s.cursor = response.GetWatch().GetCursor()
 	return s.write(encodeBatch(response.GetWatch()))
 }
 
-func (s *eventStream) sendHeartbeats() {
-	for ticks := time.Tick(heartbeatInterval); ; {
-		select {
-		case <-ticks:
-			_ = s.write([]byte(": heartbeat\n\n")) // A failed write cancels the request, which ends the watch.
-		case <-s.ended:
-			return
-		}
+func (s *eventStream) sendHeartbeat() error {
+	if !s.hasStarted {
+		return nil // The status of the response is not yet known.
 	}
+	return s.write([]byte(": heartbeat\n\n"))
 }
 
 func encodeBatch(batch *wire.WatchBatch) []byte {
@@ -115,17 +107,10 @@ func encodeBatch(batch *wire.WatchBatch) []byte {
 }
 
 func (s *eventStream) write(encoded []byte) error {
-	s.writerMutex.Lock()
-	defer s.writerMutex.Unlock()
 	controller := http.NewResponseController(s.call.writer)
 	_ = controller.SetWriteDeadline(time.Now().Add(writeTimeout))
 	if _, err := s.call.writer.Write(encoded); err != nil {
 		return err
 	}
-	if err := controller.Flush(); err != nil {
-		return err
-	}
-	// HTTP/2 resets a stream at its write deadline even when no write is in progress.
-	_ = controller.SetWriteDeadline(time.Time{})
-	return nil
+	return controller.Flush()
 }
