@@ -37,6 +37,7 @@ type ClientConfig struct {
 	IsPinned       bool
 	Protocol       string
 	DisableHedging bool
+	StaysOnPrimary bool
 	SessionLease   time.Duration
 	// Dial must open every connection of the Client, so that worker faults apply to it.
 	Dial func(ctx context.Context, address string) (net.Conn, error)

@@ -44,6 +44,7 @@ func (r *taskRun) connectClient(ctx context.Context, w *worker) (Client, error) 
 		Replicas:       r.Environment.Replicas,
 		Protocol:       r.Task.Protocol,
 		DisableHedging: r.Task.DisableHedging,
+		StaysOnPrimary: r.Task.StaysOnPrimary,
 		SessionLease:   cmp.Or(r.Task.SessionLease, wire.DefaultSessionLease),
 		Dial:           w.gate.dial,
 	}

@@ -74,6 +74,8 @@ type Task struct {
 	Pin            string        `json:"pin,omitempty"`
 	DisableHedging bool          `json:"disable_hedging,omitempty"`
 	SessionLease   time.Duration `json:"session_lease,omitempty"`
+	// StaysOnPrimary makes HTTP workers keep using a replica that is the primary, so that its faults reach them.
+	StaysOnPrimary bool `json:"stay_on_primary,omitempty"`
 	// IsBystander runs the task in a separate process, which worker faults do not affect and the report times by itself.
 	IsBystander bool `json:"bystander,omitempty"`
 
@@ -96,7 +98,7 @@ type Task struct {
 	ClientPerSession bool    `json:"client_per_session,omitempty"`
 }
 
-var commonOptions = []string{"duration", "warmup", "drain", "protocol", "pin", "hedging", "lease", "bystander"}
+var commonOptions = []string{"duration", "warmup", "drain", "protocol", "pin", "hedging", "stay_on_primary", "lease", "bystander"}
 
 var optionsByTask = map[string][]string{
 	TaskCreateFile: {"count", "rate", "size"},
@@ -201,6 +203,8 @@ func (t *Task) setOption(key, value string) (err error) {
 		var isEnabled bool
 		isEnabled, err = parseBoolean(value)
 		t.DisableHedging = !isEnabled
+	case "stay_on_primary":
+		t.StaysOnPrimary, err = parseBoolean(value)
 	case "pin":
 		t.Pin = value
 	case "protocol":

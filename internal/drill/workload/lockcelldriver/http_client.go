@@ -103,9 +103,36 @@ func newHTTPClient(config workload.ClientConfig, tlsConfig *tls.Config) *httpCli
 	if !config.IsPinned {
 		c.transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout}
 	}
-	c.replicas = newReplicaOrder(config.Replicas, config.WorkerID)
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
+	c.replicas = newReplicaOrder(c.lifetime, config.Replicas, config.WorkerID, c.connectToBackup)
 	return c
+}
+
+// connectToBackup opens the connection to replica, and fails unless that is ready and is not the primary.
+func (c *httpClient) connectToBackup(replica *workload.Replica) error {
+	ctx, cancel := context.WithTimeout(c.lifetime, attemptTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodHead, c.scheme+replica.HTTPAddress+"/readyz", nil)
+	if err != nil {
+		return err
+	}
+	reply, err := c.transport.RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	defer reply.Body.Close()
+	switch {
+	case reply.StatusCode != http.StatusOK:
+		return errNotReady
+	case isFromPrimary(reply):
+		return errIsPrimary
+	default:
+		return nil
+	}
+}
+
+func isFromPrimary(reply *http.Response) bool {
+	return reply.Header.Get(apijson.HeaderPrimary) == "true"
 }
 
 // httpCall is one request of the HTTP API.
@@ -238,6 +265,9 @@ func (c *httpClient) sendAttempt(ctx context.Context, replica *workload.Replica,
 		return nil, err
 	}
 	defer reply.Body.Close()
+	if isFromPrimary(reply) && !c.config.StaysOnPrimary {
+		c.replicas.reportPrimary(replica)
+	}
 	body, err := io.ReadAll(reply.Body)
 	if err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package lockcelldriver
 
 import (
+	"context"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -13,22 +14,37 @@ import (
 	"github.com/rookline/lockcell/internal/drill/workload"
 )
 
-// meanReturnDelay is the time after which a client tries a stopped replica again. Otherwise each restart
-// would leave the fleet on fewer replicas.
-const meanReturnDelay = 2 * time.Second
+const (
+	// meanReturnDelay is the time after which a client tries a stopped replica again. Otherwise each restart
+	// would leave the fleet on fewer replicas.
+	meanReturnDelay = 2 * time.Second
+	// maxLeaveDelay spreads the handshakes of the clients of a new primary.
+	maxLeaveDelay = time.Second
+)
 
-// replicaOrder selects the replica of a client, by the rules of the Python client.
+var (
+	errNotReady  = errors.New("the replica is not ready")
+	errIsPrimary = errors.New("the replica is the primary")
+)
+
+// replicaOrder selects the replica of a client, by the rules of docs/http-api.md.
 type replicaOrder struct {
+	// lifetime ends a planned move.
+	lifetime context.Context
+	// connect returns nil once the client has a connection to replica, and that is a ready backup.
+	connect func(replica *workload.Replica) error
+
 	mutex sync.Mutex
 	// replicas starts with the one in use. The others are shuffled, so that the clients of a failed replica spread.
 	replicas []*workload.Replica
-	// stopped, if not nil, is used again from returnAt.
-	stopped  *workload.Replica
-	returnAt time.Time
+	// These two are set while that move is planned.
+	isReturning, isLeavingPrimary bool
 }
 
-func newReplicaOrder(replicas []workload.Replica, workerID uint64) *replicaOrder {
-	o := &replicaOrder{}
+func newReplicaOrder(
+	lifetime context.Context, replicas []workload.Replica, workerID uint64, connect func(*workload.Replica) error,
+) *replicaOrder {
+	o := &replicaOrder{lifetime: lifetime, connect: connect}
 	for _, index := range rand.Perm(len(replicas)) {
 		o.replicas = append(o.replicas, &replicas[index])
 	}
@@ -44,10 +60,6 @@ func (o *replicaOrder) moveLocked(replica *workload.Replica, newIndex int) {
 func (o *replicaOrder) getCurrent() *workload.Replica {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if o.stopped != nil && time.Now().After(o.returnAt) {
-		o.moveLocked(o.stopped, 0)
-		o.stopped = nil
-	}
 	return o.replicas[0]
 }
 
@@ -55,10 +67,60 @@ func (o *replicaOrder) getCurrent() *workload.Replica {
 func (o *replicaOrder) reportFailure(replica *workload.Replica, err error) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if o.stopped == nil && replica == o.replicas[0] && isClosedByPeer(err) {
-		o.stopped, o.returnAt = replica, time.Now().Add(clock.AddJitter(meanReturnDelay))
+	if !o.isReturning && replica == o.replicas[0] && isClosedByPeer(err) && len(o.replicas) > 1 {
+		o.isReturning = true
+		go o.returnTo(replica)
 	}
 	o.moveLocked(replica, len(o.replicas)-1)
+}
+
+// reportPrimary plans a move if the client uses replica, whose failure would cost it a handshake beside the election.
+func (o *replicaOrder) reportPrimary(replica *workload.Replica) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if !o.isLeavingPrimary && replica == o.replicas[0] && len(o.replicas) > 1 {
+		o.isLeavingPrimary = true
+		go o.leavePrimary(slices.Clone(o.replicas[1:]))
+	}
+}
+
+func (o *replicaOrder) returnTo(stopped *workload.Replica) {
+	for clock.Sleep(o.lifetime, clock.AddJitter(meanReturnDelay)) == nil {
+		err := o.moveTo(stopped)
+		if !isClosedByPeer(err) && !errors.Is(err, errNotReady) {
+			break
+		}
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.isReturning = false
+}
+
+func (o *replicaOrder) leavePrimary(candidates []*workload.Replica) {
+	if clock.Sleep(o.lifetime, rand.N(maxLeaveDelay)) != nil {
+		return
+	}
+	for _, candidate := range candidates {
+		err := o.moveTo(candidate)
+		if err == nil {
+			break
+		}
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.isLeavingPrimary = false
+}
+
+// moveTo connects before it moves, so that no call waits for the handshake.
+func (o *replicaOrder) moveTo(replica *workload.Replica) error {
+	if err := o.connect(replica); err != nil {
+		return err
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.moveLocked(o.replicas[0], len(o.replicas)-1)
+	o.moveLocked(replica, 0)
+	return nil
 }
 
 func isClosedByPeer(err error) bool {
