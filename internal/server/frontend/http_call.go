@@ -20,6 +20,7 @@ var (
 // httpCall is a gateway.Client with one request. It passes the replies to the goroutine in Execute or Stream.
 type httpCall struct {
 	origin            *httpOrigin
+	class             wire.Class
 	client            gateway.Client
 	replies           mailbox.Mailbox[gateway.Reply]
 	stalledSweepCount atomic.Int64
@@ -30,7 +31,7 @@ type httpCall struct {
 // startHTTPCall charges the requests of one principal and host together. The workers of a fleet commonly share a
 // principal, so that alone is too coarse.
 func (s *Service) startHTTPCall(origin *httpOrigin, request *wire.Request, caller *wire.Caller) *httpCall {
-	c := &httpCall{origin: origin, isServedByLoop: origin.isOnLoop()}
+	c := &httpCall{origin: origin, class: request.Class(), isServedByLoop: origin.isOnLoop()}
 	c.replies.Ready = make(chan struct{}, 1)
 	c.client = gateway.Client{
 		Caller: caller, AccountName: origin.connection.remoteHost + " " + caller.GetPrincipal(),
@@ -117,28 +118,56 @@ func (s *Service) startSending(c *httpCall) {
 // If ctx ends first, the response is OUTCOME_UNKNOWN for a request that may have an effect and UNAVAILABLE for any
 // other. A large response keeps its memory until the HTTP handler returns, which ends ctx.
 func (s *Service) Execute(ctx context.Context, request *wire.Request, caller *wire.Caller) *wire.Response {
-	operation, interruptedCode := request.Describe(), wire.Code_UNAVAILABLE
-	if operation.Lane == wire.LaneNone && request.GetWaitLock() == nil {
-		return wire.NewErrorResponse(wire.Code_INVALID_ARGUMENT, "the operation requires a stream or a framed connection")
-	}
-	if operation.Class == wire.ClassMutation || operation.Class == wire.ClassAdministration {
-		interruptedCode = wire.Code_OUTCOME_UNKNOWN
-	}
+	var responses [1]*wire.Response
+	s.ExecuteAll(ctx, []*wire.Request{request}, caller, responses[:])
+	return responses[0]
+}
+
+// ExecuteAll is Execute for a few requests of one wire.Lane, which run concurrently. It fills responses, in their order.
+func (s *Service) ExecuteAll(ctx context.Context, requests []*wire.Request, caller *wire.Caller, responses []*wire.Response) {
 	origin := getHTTPOrigin(ctx)
-	if origin.isLimited(request) {
+	refuseAll := func(code wire.Code, reason string) {
+		for index := range responses {
+			responses[index] = wire.NewErrorResponse(code, "%s", reason)
+		}
+	}
+	if slices.ContainsFunc(requests, needsConnection) {
+		refuseAll(wire.Code_INVALID_ARGUMENT, "the operation requires a stream or a framed connection")
+		return
+	}
+	if origin.isLimited(requests[0]) {
 		if err := s.http1Requests.Acquire(ctx, 1); err != nil {
-			return wire.NewErrorResponse(wire.Code_UNAVAILABLE, "the request ended before it was admitted: %v", err)
+			refuseAll(wire.Code_UNAVAILABLE, "the request ended before it was admitted")
+			return
 		}
 		defer s.http1Requests.Release(1)
 	}
-	c := s.startHTTPCall(origin, request, caller)
+	calls := make([]*httpCall, len(requests))
+	for index, request := range requests {
+		calls[index] = s.startHTTPCall(origin, request, caller)
+	}
+	for index, c := range calls {
+		responses[index] = s.waitForResponse(ctx, c)
+	}
+}
+
+func needsConnection(request *wire.Request) bool {
+	return request.Describe().Lane == wire.LaneNone && request.GetWaitLock() == nil
+}
+
+// waitForResponse ends c, which has one response.
+func (s *Service) waitForResponse(ctx context.Context, c *httpCall) *wire.Response {
+	interruptedCode := wire.Code_UNAVAILABLE
+	if c.class == wire.ClassMutation || c.class == wire.ClassAdministration {
+		interruptedCode = wire.Code_OUTCOME_UNKNOWN
+	}
 	replies, err := s.receiveReplies(ctx, c)
 	closed := input{closed: &c.client}
 	switch {
 	case err != nil:
 		s.postHTTPInput(c, closed, true)
 		return wire.NewErrorResponse(interruptedCode, "the request ended without a result: %v", err)
-	case replies[0].ChargedBytes > gateway.SmallMessageBytes && origin != internalOrigin && ctx.Done() != nil:
+	case replies[0].ChargedBytes > gateway.SmallMessageBytes && c.origin != internalOrigin && ctx.Done() != nil:
 		s.startSending(c)
 		context.AfterFunc(ctx, func() {
 			s.unsentHTTPCalls.Delete(c)

@@ -22,6 +22,8 @@ import (
 type Service interface {
 	// Execute returns the response to request, or an error response when ctx ends.
 	Execute(ctx context.Context, request *wire.Request, caller *wire.Caller) *wire.Response
+	// ExecuteAll runs requests concurrently, and fills responses in their order.
+	ExecuteAll(ctx context.Context, requests []*wire.Request, caller *wire.Caller, responses []*wire.Response)
 	// Stream passes each response of a watch to send, and nil after each heartbeatInterval, until ctx ends, send fails
 	// or the watch fails.
 	Stream(ctx context.Context, request *wire.Request, caller *wire.Caller, heartbeatInterval time.Duration, send func(*wire.Response) error) error

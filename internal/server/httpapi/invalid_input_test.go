@@ -116,6 +116,12 @@ func (f serviceFunc) Execute(ctx context.Context, request *wire.Request, _ *wire
 	return f(ctx, request)
 }
 
+func (f serviceFunc) ExecuteAll(ctx context.Context, requests []*wire.Request, _ *wire.Caller, responses []*wire.Response) {
+	for index, request := range requests {
+		responses[index] = f(ctx, request)
+	}
+}
+
 func (serviceFunc) LeaveLoop(context.Context) {}
 
 func (serviceFunc) Stream(context.Context, *wire.Request, *wire.Caller, time.Duration, func(*wire.Response) error) error {

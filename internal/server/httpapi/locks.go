@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"net/http"
 	"time"
 
@@ -79,18 +80,29 @@ func releaseLock(c *call) *wire.Error {
 
 func getLock(c *call) *wire.Error {
 	sequencer := c.parameters.getIdentifier("sequencer")
-	response, failure := c.execute(&wire.Request{Operation: &wire.Request_GetLock{GetLock: &wire.GetLock{Path: c.getPath()}}})
-	if failure != nil {
+	read := &wire.Request{Operation: &wire.Request_GetLock{GetLock: &wire.GetLock{Path: c.getPath()}}}
+	if sequencer == 0 {
+		return respond(c, read, func(response *wire.Response) apijson.Lock { return apijson.NewLock(response.GetLock()) })
+	}
+	// The list of holders cannot replace the check: it can be truncated, and can have an expired session that awaits its removal.
+	newCheck := func() *wire.Request {
+		check := &wire.CheckSequencer{Path: c.getPath(), Sequencer: sequencer}
+		return &wire.Request{Operation: &wire.Request_CheckSequencer{CheckSequencer: check}}
+	}
+	responses := make([]*wire.Response, 2)
+	c.handler.Service.ExecuteAll(c.request.Context(), []*wire.Request{read, newCheck()}, c.caller, responses)
+	lock, check := responses[0], responses[1]
+	c.setResultHeaders(check)
+	if failure := cmp.Or(lock.GetError(), check.GetError()); failure != nil {
 		return failure
 	}
-	if sequencer != 0 {
-		// The list of holders can be truncated, and can have an expired session that awaits its removal.
-		check := &wire.CheckSequencer{Path: c.getPath(), Sequencer: sequencer}
-		if _, failure := c.execute(&wire.Request{Operation: &wire.Request_CheckSequencer{CheckSequencer: check}}); failure != nil {
+	// Otherwise the grant could have ended before the holders were listed.
+	if check.GetRevision() < lock.GetRevision() {
+		if _, failure := c.execute(newCheck()); failure != nil {
 			return failure
 		}
 	}
-	c.writeJSON(http.StatusOK, apijson.NewLock(response.GetLock()))
+	c.writeJSON(http.StatusOK, apijson.NewLock(lock.GetLock()))
 	return nil
 }
 

@@ -47,3 +47,17 @@ func TestMetricsHaveAWriteTimeout(t *testing.T) {
 	NewHandler(Config{}).ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/metrics", nil))
 	require.NotZero(t, recorder.writeDeadline)
 }
+
+func TestSequencerCheckThatPrecededTheListingIsRepeated(t *testing.T) {
+	checks := []*wire.Response{{Revision: 1}, wire.NewErrorResponse(wire.Code_STALE_SEQUENCER, "released at revision 2")}
+	handler := NewHandler(Config{Service: serviceFunc(func(_ context.Context, request *wire.Request) *wire.Response {
+		if request.GetGetLock() != nil {
+			return &wire.Response{Revision: 2}
+		}
+		response := checks[0]
+		checks = checks[1:]
+		return response
+	})})
+	request := httptest.NewRequest(http.MethodGet, "/v1/locks/a?sequencer=7", nil)
+	require.Equal(t, http.StatusPreconditionFailed, recordStatusCode(handler, request))
+}
