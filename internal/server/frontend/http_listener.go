@@ -35,13 +35,13 @@ type httpListener struct {
 // request's body and for its ResponseWriter, and must not let another goroutine use those. Before it does anything else
 // that waits or takes long, it must call LeaveLoop.
 func (s *Service) ServeAPI(ctx context.Context, listener net.Listener, credentials *pki.Credentials, handler http.Handler) error {
-	closeListener := sync.OnceFunc(func() { _ = listener.Close() })
+	admitting := s.newAdmittingListener(listener)
+	admitting.servesHalfClosed = credentials == nil
+	closeListener := sync.OnceFunc(func() { _ = admitting.Close() })
 	defer closeListener()
 	defer context.AfterFunc(ctx, closeListener)()
 	l := &httpListener{service: s, handler: handler, credentials: credentials, http1: s.startHTTP1Server(listener.Addr())}
 	defer l.http1.stop()
-	admitting := s.newAdmittingListener(listener)
-	admitting.servesHalfClosed = credentials == nil
 	if credentials != nil {
 		l.tlsConfig, admitting.handshakes = credentials.HTTPConfig(), s.httpHandshakes.starts
 	}
