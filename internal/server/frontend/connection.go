@@ -18,7 +18,6 @@ const (
 
 // connection is one client connection of the framed protocol or of HTTP/2. After its setup it belongs to its loop.
 type connection struct {
-	proxyState
 	client     gateway.Client
 	remoteHost string
 	loop       *socketLoop
@@ -46,10 +45,6 @@ func (c *connection) readRequests() {
 	if hello := c.hello; hello != nil {
 		c.hello, c.loop.connections[c] = nil, struct{}{}
 		c.loop.addInput(input{run: func(core *gateway.Gateway) { core.Connect(&c.client, hello) }}, true)
-	}
-	if c.isProxyLink() {
-		c.readLinkFrames()
-		return
 	}
 	c.socket.BudgetBytes = min(readBudgetBytes+c.socket.BufferedBytes()-c.socket.QueuedBytes(), writeBudgetBytes)
 	err := c.readSocket()
@@ -107,10 +102,6 @@ func (c *connection) sendError(origin gateway.Origin, failure *wire.Error) {
 func (c *connection) sendReply(reply gateway.Reply) {
 	c.loop.service.observeReply(reply)
 	if c.isClosed || reply.IsCancelled {
-		return
-	}
-	if c.link != nil {
-		c.sendStreamReply(reply)
 		return
 	}
 	if reply.ChargedBytes > wire.MaxClientFrameBytes {
