@@ -51,6 +51,7 @@ linters:
             - {pkg: github.com/rookline/lockcell/internal/storage/backup, desc: the driver performs all I/O}
             - {pkg: github.com/rookline/lockcell/internal/storage/datadir, desc: the driver performs all I/O}
             - {pkg: github.com/rookline/lockcell/internal/storage/disk, desc: the driver performs all I/O}
+            - {pkg: github.com/rookline/lockcell/internal/storage/filestore, desc: the driver performs all I/O}
             - {pkg: github.com/rookline/lockcell/internal/storage/pebblestore, desc: the driver performs all I/O}
         core-has-one-goroutine:
           files: ["**/internal/core/**", "!**/core/state/*", "!**/core/replica/recorded_log.go", "!$test"]

@@ -39,7 +39,7 @@ func TestSnapshotTransferSurvivesASlowSyncOfTheReceiver(t *testing.T) {
 	primary, backups := cell.WaitUntilHealthy()
 	celltest.PutFile(t, celltest.ConnectClient(t, primary.ClientAddress), "/file", "content")
 	receiver := backups[0]
-	restartWithEmptyDisk(receiver, ".sst", sync.OnceFunc(func() { time.Sleep(syncDelay) }))
+	restartWithEmptyDisk(receiver, ".records", sync.OnceFunc(func() { time.Sleep(syncDelay) }))
 	waitForMetrics(t, receiver, "lockcell_snapshots_installed_total 1", "lockcell_ready 1")
 	celltest.RequireContent(t, celltest.ConnectClient(t, receiver.ClientAddress), "/file", "content")
 	for _, replica := range cell.Replicas {

@@ -98,17 +98,11 @@ func (e *engine) truncateLog(limits consensus.TruncationLimits) error {
 	return e.directory.Log().ReleaseSpace()
 }
 
-// runCompactor also compacts after the deletion of most files, which Pebble would do only after many more flushes.
+// runCompactor cleans the state beyond what its flushes do: while the cell is idle, or space is low.
 func (e *engine) runCompactor() {
-	var peakBytes uint64
 	for delay := maintenanceInterval; clock.Sleep(e.ctx, delay) == nil; {
-		startedAt, machine := time.Now(), e.server.machine.Load()
-		space, storedBytes := *e.space.latest.Load(), machine.Usage().StoredBytes
-		hasShrunk := peakBytes > storedBytes+max(storedBytes, space.ReserveBytes()/4)
-		if peakBytes = max(peakBytes, storedBytes); hasShrunk {
-			peakBytes = storedBytes
-		}
-		e.directory.CompactState(e.ctx, space, hasShrunk)
+		startedAt := time.Now()
+		e.directory.CompactState(e.ctx, *e.space.latest.Load())
 		delay = maintenanceInterval + compactionPauseFactor*time.Since(startedAt)
 	}
 }

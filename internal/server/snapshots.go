@@ -90,7 +90,11 @@ func (e *engine) sendSnapshot(peer string, header *wire.PeerMessage) error {
 	if err := framing.Write(connection, header); err != nil {
 		return err
 	}
-	err = streamState(e.ctx, connection, e.directory.WriteSnapshot)
+	writeSnapshot := e.directory.WriteSnapshot
+	if e.server.machine.Load().Position().Format < wire.StateFormat4 { // The receiver may run the previous release.
+		writeSnapshot = e.directory.WritePebbleSnapshot
+	}
+	err = streamState(e.ctx, connection, writeSnapshot)
 	if errors.Is(err, datadir.ErrSenderCorrupt) {
 		wakeup.Notify(e.scrubs.wakeups)
 	}

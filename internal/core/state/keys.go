@@ -3,7 +3,6 @@ package state
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
@@ -79,22 +78,8 @@ func getPrefixEnd(prefix []byte) []byte {
 }
 
 // scanRange calls visit for the keys in [lower, upper), until visit returns false or an error.
-func scanRange(reader kv.Reader, lower, upper []byte, visit func(key, value []byte) (bool, error)) (err error) {
-	iterator, err := reader.NewIterator(lower, upper)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, iterator.Close()) }()
-	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
-		value, err := iterator.Value()
-		if err != nil {
-			return err
-		}
-		if proceed, err := visit(iterator.Key(), value); !proceed || err != nil {
-			return err
-		}
-	}
-	return nil
+func scanRange(reader kv.Reader, lower, upper []byte, visit func(key, value []byte) (bool, error)) error {
+	return kv.ScanRange(reader, lower, upper, visit)
 }
 
 // scanPrefix calls visit for every key that starts with prefix.

@@ -90,11 +90,11 @@ func prepareDirectory(b *testing.B, load *dispatchLoad) (path string, appliedInd
 		r := openSteadyReplica(b, preloaded)
 		r.applyLogEntry(&wire.Entry{Initialize: &wire.Initialize{Floor: 1 << 50}})
 		r.createFiles(load, load.fileCount, formatDatasetPath)
-		time.Sleep(5 * time.Second) // Compactions finish, as during the set-up of a drill.
 		require.NoError(b, r.directory.Close())
 	}
 	if preloaded != path {
-		require.NoError(b, exec.Command("cp", "--archive", "--link", preloaded, path).Run())
+		require.NoError(b, exec.Command("cp", "--archive", preloaded, path).Run())
+		require.NoError(b, exec.Command("sync", "--file-system", path).Run())
 		require.NoError(b, os.Remove(filepath.Join(path, "lockcell.lock")))
 	}
 	r := openSteadyReplica(b, path)

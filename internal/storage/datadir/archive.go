@@ -12,45 +12,47 @@ import (
 	"io"
 	"regexp"
 	"slices"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/rookline/lockcell/internal/storage/disk"
-	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
-// A snapshot stream is snapshotHeader, a tar archive of a checkpoint's files, and the CRC-32C of both.
-const snapshotHeader = "lockcell snapshot 0001\n"
+// A snapshot stream is a header, a tar archive of the files of a state, and the CRC-32C of both.
+const (
+	snapshotHeader = "lockcell snapshot 0002\n"
+	// pebbleSnapshotHeader precedes the files of a Pebble database.
+	pebbleSnapshotHeader = "lockcell snapshot 0001\n"
+)
 
 // snapshotChunkBytes is the unit of reads, writes and rate limiting.
 const snapshotChunkBytes = 128 << 10
 
-// maxUnfinishedFiles bounds the received files that are being synced and verified.
+// maxUnfinishedFiles bounds the received files that are being synced.
 const maxUnfinishedFiles = 4
 
-// fileNamePattern matches the names of Pebble's files, none of which leaves its directory.
+// fileNamePattern matches the names of a state's files, none of which leaves its directory.
 var fileNamePattern = regexp.MustCompile(`^[0-9A-Za-z][0-9A-Za-z._-]{0,99}$`)
 
-func writeArchive(w io.Writer, fs vfs.FS, path string) error {
-	names, err := fs.List(path)
-	if err != nil {
-		return err
-	}
-	slices.Sort(names)
+func writeArchive(w io.Writer, header string, exportFiles func(disk.FileVisitor) error) error {
 	checksum := crc32.New(disk.CastagnoliTable)
 	// The buffer keeps its first error, and Flush returns it.
 	buffered := bufio.NewWriterSize(w, snapshotChunkBytes)
 	output := io.MultiWriter(checksum, buffered)
-	_, _ = io.WriteString(output, snapshotHeader)
+	_, _ = io.WriteString(output, header)
 	archive := tar.NewWriter(output)
 	buffer := make([]byte, snapshotChunkBytes)
-	for _, name := range names {
-		if err := archiveFile(archive, fs, fs.PathJoin(path, name), buffer); err != nil {
+	err := exportFiles(func(name string, sizeBytes int64, content io.Reader) error {
+		if err := archive.WriteHeader(&tar.Header{Name: name, Size: sizeBytes, Mode: 0o600}); err != nil {
 			return err
 		}
+		_, err := io.CopyBuffer(archive, content, buffer)
+		return err
+	})
+	if err != nil {
+		return err
 	}
 	if err := archive.Close(); err != nil {
 		return err
@@ -59,59 +61,37 @@ func writeArchive(w io.Writer, fs vfs.FS, path string) error {
 	return buffered.Flush()
 }
 
-func archiveFile(archive *tar.Writer, fs vfs.FS, path string, buffer []byte) error {
-	file, err := fs.Open(path)
-	if err != nil {
-		return err
+// readArchiveHeader returns snapshotHeader or pebbleSnapshotHeader.
+func readArchiveHeader(r io.Reader) (string, error) {
+	header := make([]byte, len(snapshotHeader))
+	if _, err := io.ReadFull(r, header); err != nil {
+		return "", fmt.Errorf("read header: %w", err)
 	}
-	defer file.Close()
-	status, err := file.Stat()
-	if err != nil {
-		return err
+	if string(header) != snapshotHeader && string(header) != pebbleSnapshotHeader {
+		return "", fmt.Errorf("%w: header is %q, expected %q", ErrInvalidSnapshot, header, snapshotHeader)
 	}
-	if err := archive.WriteHeader(&tar.Header{Name: fs.PathBase(path), Size: status.Size(), Mode: 0o600}); err != nil {
-		return err
-	}
-	_, err = io.CopyBuffer(archive, io.LimitReader(file, status.Size()), buffer)
-	return err
+	return string(header), nil
 }
 
-// extractArchive durably stores the files of a snapshot stream in the directory at path. It syncs
-// each file and passes it to verifyFile while the next ones arrive.
-func extractArchive(ctx context.Context, r io.Reader, fs vfs.FS, path string, verifyFile func(path string) error) error {
+// extractArchive durably stores the files that follow header in the directory at path. It syncs each file while the
+// next ones arrive.
+func extractArchive(ctx context.Context, header string, r io.Reader, fs vfs.FS, path string) error {
 	finishers, ctx := errgroup.WithContext(ctx)
 	finishers.SetLimit(maxUnfinishedFiles)
-	// Damage does not end the transfer: only the stream's checksum tells whether the sender has it too.
-	var damage atomic.Pointer[error]
-	err := extractFiles(&cancellableReader{ctx, r}, fs, path, func(file vfs.File, filePath string) {
-		finishers.Go(func() error {
-			err := errors.Join(file.Sync(), file.Close())
-			if err == nil {
-				err = verifyFile(filePath)
-			}
-			if errors.Is(err, kv.ErrCorrupt) {
-				damage.Store(&err)
-				return nil
-			}
-			return err
-		})
+	err := extractFiles(header, &cancellableReader{ctx, r}, fs, path, func(file vfs.File) {
+		finishers.Go(func() error { return errors.Join(file.Sync(), file.Close()) })
 	})
 	if err := cmp.Or(finishers.Wait(), err); err != nil {
 		return err
-	}
-	if err := damage.Load(); err != nil {
-		return *err
 	}
 	return disk.SyncDirectory(fs, path)
 }
 
 // extractFiles passes each written file to finishFile, which must close it.
-func extractFiles(r io.Reader, fs vfs.FS, path string, finishFile func(file vfs.File, path string)) error {
+func extractFiles(streamHeader string, r io.Reader, fs vfs.FS, path string, finishFile func(vfs.File)) error {
 	checksum := crc32.New(disk.CastagnoliTable)
+	_, _ = io.WriteString(checksum, streamHeader)
 	input := io.TeeReader(r, checksum)
-	if err := expectBytes(input, "header", []byte(snapshotHeader)); err != nil {
-		return err
-	}
 	archive := tar.NewReader(input)
 	buffer := make([]byte, snapshotChunkBytes)
 	for {
@@ -129,18 +109,18 @@ func extractFiles(r io.Reader, fs vfs.FS, path string, finishFile func(file vfs.
 		if err != nil {
 			return err
 		}
-		finishFile(file, filePath)
+		finishFile(file)
 	}
-	return expectBytes(r, "checksum", checksum.Sum(nil))
+	return readChecksum(r, checksum.Sum(nil))
 }
 
-func expectBytes(r io.Reader, description string, expected []byte) error {
+func readChecksum(r io.Reader, expected []byte) error {
 	actual := make([]byte, len(expected))
 	if _, err := io.ReadFull(r, actual); err != nil {
-		return fmt.Errorf("read %s: %w", description, err)
+		return fmt.Errorf("read checksum: %w", err)
 	}
 	if !bytes.Equal(actual, expected) {
-		return fmt.Errorf("%w: %s is %q, expected %q", ErrInvalidSnapshot, description, actual, expected)
+		return fmt.Errorf("%w: checksum is %x, expected %x", ErrInvalidSnapshot, actual, expected)
 	}
 	return nil
 }

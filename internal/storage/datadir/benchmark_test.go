@@ -17,14 +17,14 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/rookline/lockcell/internal/storage/pebblestore"
+	"github.com/rookline/lockcell/internal/storage/filestore"
 )
 
 var benchmarkFileCount = flag.Uint64("file-count", 1_000_000, "number of files in BenchmarkState")
 
 // fileWriter writes files with the sizes of the reference load and the keys of the state machine.
 type fileWriter struct {
-	state        *pebblestore.Store
+	state        *filestore.Store
 	random       *rand.Rand
 	content      []byte
 	index        uint64
@@ -110,25 +110,19 @@ func BenchmarkState(b *testing.B) {
 			}
 			require.NoError(b, writer.state.Flush())
 			b.ReportMetric(float64(fileCount)/b.Elapsed().Seconds(), "files/s")
-			for writer.state.Pebble.Metrics().Compact.NumInProgress > 0 {
-				time.Sleep(100 * time.Millisecond)
-			}
 		})
 	})
 	b.Run("reference-writes-for-20s", func(b *testing.B) {
 		writer.reportCosts(b, func() { writer.runReferenceLoad(b, 20*time.Second, zipf) })
 	})
 	b.Run("crash-every-2s", func(phase *testing.B) {
-		var maxDepth int32
 		for range 15 {
 			writer.runReferenceLoad(phase, 2*time.Second, zipf)
-			maxDepth = max(maxDepth, writer.state.Pebble.Metrics().Levels[0].Sublevels)
-			writer.state.Close() // Like SIGKILL, this abandons the memtables and the running compactions.
+			writer.state.Close() // Like SIGKILL, this abandons the unflushed writes and any rewrite.
 			require.NoError(phase, directory.Close())
 			directory = openDirectory(b, path, Options{})
 			writer.state = directory.state.Load()
 		}
-		phase.ReportMetric(float64(maxDepth), "max-level0-depth")
 	})
 	benchmarkGet := func(drawNumber func() uint64) func(*testing.B) {
 		return func(b *testing.B) {

@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/storage/kv"
-	"github.com/rookline/lockcell/internal/storage/pebblestore"
 	"github.com/rookline/lockcell/internal/testing/disktest"
 	"github.com/rookline/lockcell/internal/testing/iterations"
 )
@@ -25,21 +24,24 @@ func findStateFile(t *testing.T, fs *disktest.FS, suffix string) string {
 	return paths[slices.IndexFunc(paths, func(path string) bool { return strings.HasSuffix(path, suffix) })]
 }
 
-// damageValue flips a bit of the value of index in the state's file with the given suffix.
-func damageValue(t *testing.T, fs *disktest.FS, suffix string, index uint64) {
+// valuesFileSuffix selects the file with the keys of formatKey.
+const valuesFileSuffix = "1.records"
+
+// damageValue flips a bit of the value of index.
+func damageValue(t *testing.T, fs *disktest.FS, index uint64) {
 	t.Helper()
-	path := findStateFile(t, fs, suffix)
+	path := findStateFile(t, fs, valuesFileSuffix)
 	disktest.FlipBit(t, fs, path, bytes.Index(disktest.ReadFile(t, fs, path), generateValue(index)))
 }
 
 func TestDamagedValueIsCorruptAndStopsTheStore(t *testing.T) {
-	for suffix, index := range map[string]uint64{".sst": 1, ".blob": 2} {
+	for valueKind, index := range map[string]uint64{"inline": 1, "separated": 2} {
 		fs := disktest.NewFS()
 		populateDirectory(t, testPath, Options{FS: fs})
-		damageValue(t, fs, suffix, index)
+		damageValue(t, fs, index)
 		directory := openDirectory(t, testPath, Options{FS: fs})
 		_, err := directory.Store().Get(formatKey(index), func(value []byte) error {
-			t.Errorf("Get returned %d bytes from a damaged %s file", len(value), suffix)
+			t.Errorf("Get returned %d bytes from a damaged %s value", len(value), valueKind)
 			return nil
 		})
 		require.ErrorIs(t, err, kv.ErrCorrupt)
@@ -50,9 +52,9 @@ func TestDamagedValueIsCorruptAndStopsTheStore(t *testing.T) {
 }
 
 func TestDamageFoundByCompactionIsCorruption(t *testing.T) {
-	for suffix, index := range map[string]uint64{".sst": 1, ".blob": 2} {
+	for valueKind, index := range map[string]uint64{"inline": 1, "separated": 2} {
 		for name, damage := range map[string]func(fs *disktest.FS, path string){
-			"value": func(fs *disktest.FS, _ string) { damageValue(t, fs, suffix, index) },
+			"value": func(fs *disktest.FS, _ string) { damageValue(t, fs, index) },
 			"footer": func(fs *disktest.FS, path string) {
 				disktest.FlipBit(t, fs, path, len(disktest.ReadFile(t, fs, path))-1)
 			},
@@ -61,16 +63,16 @@ func TestDamageFoundByCompactionIsCorruption(t *testing.T) {
 		} {
 			fs := disktest.NewFS()
 			populateDirectory(t, testPath, Options{FS: fs})
-			damage(fs, findStateFile(t, fs, suffix))
+			damage(fs, findStateFile(t, fs, valuesFileSuffix))
 			directory, err := Open(testPath, Options{FS: fs})
-			// Enough overlapping flushes make a compaction rewrite the values. Nothing else reads them.
-			for round := uint64(0); err == nil && round < 100*pebblestore.MaxBlobReferenceDepth; round++ {
+			// Enough overwrites make the cleaning copy the values. Nothing else reads them.
+			for round := uint64(0); err == nil && round < 100; round++ {
 				batch := directory.Store().NewBatch()
-				batch.Set(append(formatKey(1), formatKey(round)...), generateValue(2))
+				batch.Set(append(formatKey(1), 0), make([]byte, 256<<10))
 				batch.Set([]byte(indexKey), nil)
 				err = errors.Join(batch.Commit(round), directory.state.Load().Flush())
 			}
-			require.ErrorIs(t, err, kv.ErrCorrupt, "%s %s", suffix, name)
+			require.ErrorIs(t, err, kv.ErrCorrupt, "%s %s", valueKind, name)
 			if directory != nil {
 				require.NoError(t, directory.Close())
 			}
@@ -98,8 +100,6 @@ func TestFullDiskFailsCommitInsteadOfStallingIt(t *testing.T) {
 	require.NoError(t, directory.Close())
 }
 
-// TestBitFlipInAnyFileIsCorruptionOrHarmless has one exception: Pebble takes damage in its manifest
-// for a torn tail, and opens an older state. The log repairs that, or the replica sees the gap.
 func TestBitFlipInAnyFileIsCorruptionOrHarmless(t *testing.T) {
 	flipsPerFile := iterations.ScaleCount(60)
 	fs := disktest.NewFS()
@@ -120,9 +120,6 @@ func TestBitFlipInAnyFileIsCorruptionOrHarmless(t *testing.T) {
 			}
 			require.NoError(t, err, "%s, offset %d", path, offset)
 			expected := content{identity: "identity", lastIndex: 10, appliedIndex: 10}
-			if strings.Contains(path, "MANIFEST") {
-				expected.appliedIndex = actual.appliedIndex
-			}
 			require.Equal(t, expected, actual, "%s, offset %d", path, offset)
 		}
 	}
@@ -164,7 +161,7 @@ func TestAlteredOrTruncatedSnapshotIsRejectedAndRemoved(t *testing.T) {
 func TestDamagedSenderDoesNotSpreadItsDamage(t *testing.T) {
 	fs := disktest.NewFS()
 	populateDirectory(t, testPath, Options{FS: fs})
-	damageValue(t, fs, ".blob", 2)
+	damageValue(t, fs, 2)
 	sender, receiver := openDirectory(t, testPath, Options{FS: fs}), openDirectory(t, "/receiver", Options{FS: fs})
 	var stream bytes.Buffer
 	require.NoError(t, sender.WriteSnapshot(t.Context(), &stream))
@@ -178,15 +175,15 @@ func TestDamagedSenderDoesNotSpreadItsDamage(t *testing.T) {
 
 func TestReceiverFindsDamageInAnyBlockOfTheSender(t *testing.T) {
 	const flipsPerFile = 40
-	for _, suffix := range []string{".sst", ".blob"} {
+	for _, suffix := range []string{valuesFileSuffix, "2.records"} {
 		fs := disktest.NewFS()
 		populateDirectory(t, testPath, Options{FS: fs})
 		receiver, path := openDirectory(t, "/receiver", Options{FS: fs}), findStateFile(t, fs, suffix)
-		size := len(disktest.ReadFile(t, fs, path))
+		sender, size := openDirectory(t, testPath, Options{FS: fs}), len(disktest.ReadFile(t, fs, path))
 		for offset := size - 1; offset >= 0; offset -= size/flipsPerFile + 1 {
 			var stream bytes.Buffer
 			disktest.FlipBit(t, fs, path, offset)
-			require.NoError(t, writeArchive(&stream, fs, fs.PathDir(path)))
+			require.NoError(t, sender.WriteSnapshot(t.Context(), &stream))
 			disktest.FlipBit(t, fs, path, offset)
 			_, err := receiver.ReceiveSnapshot(t.Context(), &stream)
 			require.ErrorIs(t, err, ErrSenderCorrupt, "%s, offset %d of %d", path, offset, size)

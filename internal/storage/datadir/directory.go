@@ -1,4 +1,4 @@
-// Package datadir manages a replica's data directory: its identity, its Raft log, the Pebble store
+// Package datadir manages a replica's data directory: its identity, its Raft log, the store
 // under its state machine, and snapshots of that store.
 //
 // No storage failure ends the process. The log and the store each stop at their first failure and
@@ -22,8 +22,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/rookline/lockcell/internal/storage/disk"
+	"github.com/rookline/lockcell/internal/storage/filestore"
 	"github.com/rookline/lockcell/internal/storage/kv"
-	"github.com/rookline/lockcell/internal/storage/pebblestore"
 	"github.com/rookline/lockcell/internal/storage/raftlog"
 )
 
@@ -35,7 +35,7 @@ var (
 	// ErrNotEmpty is returned by CreateWithState.
 	ErrNotEmpty = errors.New("data directory is not empty")
 	// ErrClosed is returned by a closed Directory, and by a store that was closed or replaced.
-	ErrClosed = pebblestore.ErrClosed
+	ErrClosed = filestore.ErrClosed
 )
 
 // Directory is an open, locked data directory. Its methods are safe for concurrent use.
@@ -43,9 +43,8 @@ type Directory struct {
 	options         Options
 	dataPath        string
 	lock            io.Closer
-	caches          pebblestore.Caches
 	log             raftlog.Log
-	state           atomic.Pointer[pebblestore.Store]
+	state           atomic.Pointer[filestore.Store]
 	metadata        atomic.Pointer[metadata]
 	conflictPaths   atomic.Pointer[[]string]
 	snapshotLimiter *rate.Limiter
@@ -72,7 +71,6 @@ func Open(path string, options Options) (*Directory, error) {
 		options:         options,
 		dataPath:        options.FS.PathJoin(path, dataName),
 		lock:            lock,
-		caches:          pebblestore.NewCaches(options.CacheBytes),
 		snapshotLimiter: rate.NewLimiter(rate.Limit(options.SnapshotBytesPerSecond), snapshotChunkBytes),
 		staged:          map[*Snapshot]struct{}{},
 	}
@@ -106,7 +104,10 @@ func (d *Directory) openData(path string) error {
 	if d.log, err = openLog(d.dataPath, d.options, false); err != nil {
 		return err
 	}
-	state, err := pebblestore.Open(d.joinPath(stored.StateName), d.options.getStoreOptions(d.caches), false)
+	if stored.Version == pebbleFormatVersion {
+		return d.convertDirectory()
+	}
+	state, err := filestore.Open(d.joinPath(stored.StateName), d.options.getStoreOptions())
 	if err != nil {
 		return err
 	}
@@ -252,6 +253,5 @@ func (d *Directory) Close() (err error) {
 		err = errors.Join(err, d.log.Close())
 	}
 	d.removals.Wait()
-	d.caches.Release()
 	return errors.Join(err, d.lock.Close())
 }

@@ -64,7 +64,7 @@ func TestNewerFormatIsNeitherCorruptNorSetAside(t *testing.T) {
 
 func TestNewerPebbleFormatIsNotCorrupt(t *testing.T) {
 	path := t.TempDir()
-	populateDirectory(t, path, Options{})
+	populatePebbleDirectory(t, vfs.Default, path)
 	require.NoError(t, os.WriteFile(filepath.Join(path, dataName, initialStateName, "marker.format-version.000099.099"), nil, 0o600))
 	_, err := Open(path, Options{})
 	require.ErrorContains(t, err, "format major version")

@@ -12,8 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rookline/lockcell/internal/storage/disk"
+	"github.com/rookline/lockcell/internal/storage/filestore"
 	"github.com/rookline/lockcell/internal/storage/kv"
-	"github.com/rookline/lockcell/internal/storage/pebblestore"
 )
 
 // Names in a data directory. The subdirectory dataName appears and disappears only by a rename, so
@@ -116,9 +116,7 @@ func stageData(stagingPath string, options Options, fill func(kv.Store) error) e
 	if err := log.Close(); err != nil {
 		return err
 	}
-	caches := pebblestore.NewCaches(options.CacheBytes)
-	defer caches.Release()
-	state, err := pebblestore.Open(options.FS.PathJoin(stagingPath, initialStateName), options.getStoreOptions(caches), true)
+	state, err := filestore.Create(options.FS.PathJoin(stagingPath, initialStateName), options.getStoreOptions())
 	if err != nil {
 		return err
 	}

@@ -18,8 +18,9 @@ import (
 const (
 	// FormatVersion covers everything in a data directory. It is the newest state format, because the log can hold
 	// entries of that format long before a stored state shows it.
-	FormatVersion       = wire.StateFormatVersion
-	oldestFormatVersion = 2
+	FormatVersion = wire.StateFormatVersion
+	// The state of pebbleFormatVersion is a Pebble database.
+	pebbleFormatVersion = 2
 )
 
 const maxMetadataBytes = 16 << 20
@@ -83,9 +84,9 @@ func decodeMetadata(content []byte) (metadata, error) {
 	var result metadata
 	// Unmarshal sets the version even if another field has changed its type.
 	err := json.Unmarshal(document, &result)
-	if (result.Version < oldestFormatVersion || result.Version > FormatVersion) && result.Version != 0 {
+	if (result.Version < pebbleFormatVersion || result.Version > FormatVersion) && result.Version != 0 {
 		return metadata{}, fmt.Errorf("%w: version %d, this program reads versions %d to %d",
-			ErrUnsupportedFormat, result.Version, oldestFormatVersion, FormatVersion)
+			ErrUnsupportedFormat, result.Version, pebbleFormatVersion, FormatVersion)
 	}
 	if err != nil {
 		return metadata{}, disk.NewCorruptionError("%w", err)
@@ -96,17 +97,7 @@ func decodeMetadata(content []byte) (metadata, error) {
 // writeMetadata atomically and durably replaces the metadata in dataPath.
 func writeMetadata(fs vfs.FS, dataPath string, content metadata) error {
 	path := fs.PathJoin(dataPath, metadataName)
-	file, err := fs.Create(path+stagingSuffix, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(fillMetadataFile(file, content), file.Close()); err != nil {
-		return err
-	}
-	if err := fs.Rename(path+stagingSuffix, path); err != nil {
-		return err
-	}
-	return disk.SyncDirectory(fs, dataPath)
+	return disk.ReplaceFile(fs, path, func(file vfs.File) error { return fillMetadataFile(file, content) })
 }
 
 func fillMetadataFile(file vfs.File, content metadata) (err error) {
@@ -117,8 +108,6 @@ func fillMetadataFile(file vfs.File, content metadata) (err error) {
 	if err != nil {
 		return err
 	}
-	if _, err := fmt.Fprintf(file, "%s\n%s", document, formatChecksumLine(document)); err != nil {
-		return err
-	}
-	return file.Sync()
+	_, err = fmt.Fprintf(file, "%s\n%s", document, formatChecksumLine(document))
+	return err
 }

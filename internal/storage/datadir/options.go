@@ -7,12 +7,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/rookline/lockcell/internal/storage/pebblestore"
+	"github.com/rookline/lockcell/internal/storage/filestore"
 )
 
 const (
-	defaultCacheBytes             = 8 << 20
-	defaultValueCacheBytes        = 64 << 20
+	defaultIndexCacheBytes        = 128 << 20
 	defaultFlushInterval          = 10 * time.Second
 	defaultSnapshotBytesPerSecond = 256 << 20
 	defaultScrubBytesPerSecond    = 4 << 20
@@ -23,10 +22,8 @@ const (
 type Options struct {
 	FS     vfs.FS
 	Logger *slog.Logger
-	// CacheBytes bounds the block cache of the state's iterators, which grows on demand.
-	CacheBytes int64
-	// ValueCacheBytes bounds the cache of single values above it, which grows on demand too.
-	ValueCacheBytes int
+	// IndexCacheBytes bounds the state's hash indexes in memory, which are loaded on demand.
+	IndexCacheBytes int64
 	// FlushInterval bounds the age of committed state that is not durable. A busy state is flushed earlier.
 	FlushInterval time.Duration
 	// SnapshotBytesPerSecond limits all concurrent WriteSnapshot calls together.
@@ -42,14 +39,13 @@ func (o Options) withDefaults() Options {
 		o.FS = vfs.Default
 	}
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
-	o.CacheBytes = cmp.Or(o.CacheBytes, defaultCacheBytes)
-	o.ValueCacheBytes = cmp.Or(o.ValueCacheBytes, defaultValueCacheBytes)
+	o.IndexCacheBytes = cmp.Or(o.IndexCacheBytes, defaultIndexCacheBytes)
 	o.FlushInterval = cmp.Or(o.FlushInterval, defaultFlushInterval)
 	o.SnapshotBytesPerSecond = cmp.Or(o.SnapshotBytesPerSecond, defaultSnapshotBytesPerSecond)
 	o.ScrubBytesPerSecond = cmp.Or(o.ScrubBytesPerSecond, defaultScrubBytesPerSecond)
 	return o
 }
 
-func (o Options) getStoreOptions(caches pebblestore.Caches) pebblestore.Options {
-	return pebblestore.Options{FS: o.FS, Logger: o.Logger, Caches: caches, ValueCacheBytes: o.ValueCacheBytes, FlushInterval: o.FlushInterval}
+func (o Options) getStoreOptions() filestore.Options {
+	return filestore.Options{FS: o.FS, IndexCacheBytes: o.IndexCacheBytes, FlushInterval: o.FlushInterval}
 }

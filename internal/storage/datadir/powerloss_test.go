@@ -128,6 +128,7 @@ func (l *lifecycle) runSteps() error {
 	l.runStep(content{"a", 4, 5, 5}, func() error { return l.directory.Log().Truncate(4, 0) }, syncLog)
 	l.runStep(content{"b", 4, 5, 5}, func() error { return l.directory.SaveIdentity([]byte("b")) })
 	l.runStep(content{"b", 4, 5, 5}, closeDirectory, open, func() error { return l.directory.WriteSnapshot(context.Background(), &bytes.Buffer{}) })
+	l.runStep(content{"b", 4, 5, 5}, func() error { return l.directory.WritePebbleSnapshot(context.Background(), &bytes.Buffer{}) })
 	l.runStep(content{"b", 4, 5, snapshotIndex}, l.installSnapshot)
 	l.runStep(content{"b", snapshotIndex, snapshotIndex, snapshotIndex}, func() error { return l.directory.Log().Reset(snapshotIndex, 1) })
 	addEntry("b", snapshotIndex, snapshotIndex+1)
@@ -187,9 +188,11 @@ func TestPowerLossCheckDetectsEachMissingSync(t *testing.T) {
 		{"data directory", `^` + testPath + `$`},
 		{"metadata file", `/metadata\.new$`},
 		{"metadata rename", `/replica-data$`},
-		{"snapshot file", `/state-\w{12}/.*\.blob$`},
+		{"snapshot file", `/state-\w{12}/.*\.records$`},
 		{"snapshot directory", `/state-\w{12}$`},
-		{"flushed table", `/state-initial/.*\.sst$`},
+		{"flushed table", `/state-initial/.*\.records$`},
+		{"state manifest", `/state-initial/manifest\.new$`},
+		{"state directory", `/state-initial$`},
 	}
 	for _, skipped := range syncs[:iterations.ScaleCount(len(syncs))] {
 		err := checkPowerLosses(t, regexp.MustCompile(skipped.pattern).MatchString, 0)

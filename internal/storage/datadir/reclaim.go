@@ -6,18 +6,19 @@ import (
 	"fmt"
 
 	"github.com/rookline/lockcell/internal/storage/disk"
+	"github.com/rookline/lockcell/internal/storage/filestore"
 	"github.com/rookline/lockcell/internal/storage/kv"
 	"github.com/rookline/lockcell/internal/storage/pebblestore"
 	"github.com/rookline/lockcell/internal/storage/raftlog"
 )
 
 // ReclaimSpace deletes what the closed directory at path does not need, without writing to any file: unused states,
-// the outputs of failed compactions, and the log up to the index that readAppliedIndex finds in the state.
+// the new files of failed writes, and the log up to the index that readAppliedIndex finds in the state.
 func ReclaimSpace(path string, options Options, readAppliedIndex func(kv.Reader) (uint64, error)) error {
 	options = options.withDefaults()
 	lock, err := lockDirectory(options.FS, path)
 	if err == nil {
-		d := &Directory{options: options, dataPath: options.FS.PathJoin(path, dataName), lock: lock, caches: pebblestore.NewCaches(options.CacheBytes)}
+		d := &Directory{options: options, dataPath: options.FS.PathJoin(path, dataName), lock: lock}
 		err = errors.Join(d.removeUnneededFiles(readAppliedIndex), d.Close())
 	}
 	if err != nil {
@@ -34,11 +35,29 @@ func (d *Directory) removeUnneededFiles(readAppliedIndex func(kv.Reader) (uint64
 	if err := d.removeObsoleteFiles(stored.StateName); err != nil {
 		return err
 	}
-	appliedIndex, err := pebblestore.RemoveUnusedFiles(d.joinPath(stored.StateName), d.options.getStoreOptions(d.caches), readAppliedIndex)
+	var appliedIndex uint64
+	err = d.readClosedState(stored, func(state kv.Reader) (err error) {
+		appliedIndex, err = readAppliedIndex(state)
+		return err
+	})
 	if err != nil {
 		return err
 	}
 	return raftlog.DropSegments(d.joinPath(logName), raftlog.Options{FS: d.options.FS}, appliedIndex)
+}
+
+// readClosedState calls read with the durable state that stored names.
+func (d *Directory) readClosedState(stored metadata, read func(kv.Reader) error) error {
+	path := d.joinPath(stored.StateName)
+	if stored.Version == pebbleFormatVersion {
+		return pebblestore.Read(d.options.FS, path, read)
+	}
+	state, err := filestore.Open(path, d.options.getStoreOptions())
+	if err != nil {
+		return err
+	}
+	defer state.Close()
+	return read(state)
 }
 
 // SetOpenedIndex declares the applied index of the state that Open found, so that the log up to it can be
@@ -50,10 +69,10 @@ func (d *Directory) SetOpenedIndex(appliedIndex uint64) {
 // RequestFlush starts a flush of the state in the background.
 func (d *Directory) RequestFlush() { d.state.Load().Buffered().RequestFlush() }
 
-// CompactState frees the space of deleted and overwritten records if space needs that or isForced is set.
+// CompactState frees the space of deleted and overwritten records, the more thoroughly the less space there is.
 // Err reports a failure.
-func (d *Directory) CompactState(ctx context.Context, space Space, isForced bool) {
-	d.state.Load().Compact(ctx, space, isForced)
+func (d *Directory) CompactState(ctx context.Context, space Space) {
+	d.state.Load().Compact(ctx, space)
 }
 
 // Space is one measurement of a data directory and its file system.
@@ -71,9 +90,6 @@ func (d *Directory) MeasureSpace() Space {
 	unflushedBytes := d.log.SizeBytesAfter(d.Store().DurableIndex()) + keyBytes
 	space := MeasureFileSystem(d.dataPath, d.options)
 	space.LogBytes, space.UnflushedBytes = d.log.SizeBytes(), unflushedBytes
-	space.CompactionBytes = disk.MaxCompactionBytes
-	if space.IsLow() { // Otherwise the bound is good enough, and the log need not wait for Pebble's mutex.
-		space.CompactionBytes = d.state.Load().EstimateCompactionBytes() + keyBytes
-	}
+	space.CompactionBytes = d.state.Load().EstimateCompactionBytes() + keyBytes
 	return space
 }

@@ -14,19 +14,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/storage/kv"
-	"github.com/rookline/lockcell/internal/storage/pebblestore"
 	"github.com/rookline/lockcell/internal/testing/disktest"
 )
 
 func TestReclaimSpaceRemovesOnlyTheOutputsOfFailedCompactions(t *testing.T) {
 	const path, statePath = "/data", "/data/" + dataName + "/" + initialStateName
-	fs, expected := disktest.NewFS(), strings.Repeat("value in a blob file", 100)
+	fs, expected := disktest.NewFS(), strings.Repeat("a separated value", 100)
 	directory, err := Open(path, Options{FS: fs})
 	require.NoError(t, err)
 	writes := directory.Store().NewBatch()
 	writes.Set([]byte("key"), []byte(expected))
 	require.NoError(t, errors.Join(writes.Commit(1), directory.Close()))
-	unusedPaths := []string{statePath + "/000900.sst", statePath + "/000901.blob"}
+	unusedPaths := []string{statePath + "/000900.records", statePath + "/000901.records"}
 	for _, unusedPath := range unusedPaths {
 		disktest.WriteFile(t, fs, unusedPath, []byte("partial"))
 	}
@@ -43,11 +42,11 @@ func TestReclaimSpaceRemovesOnlyTheOutputsOfFailedCompactions(t *testing.T) {
 	require.Equal(t, expected, actual)
 }
 
-// fullFS reports a small file system without free space.
+// fullFS reports a small file system whose free space is less than three quarters of its reserve.
 type fullFS struct{ vfs.FS }
 
 func (fullFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{TotalBytes: 8 << 20}, nil
+	return vfs.DiskUsage{TotalBytes: 8 << 20, AvailBytes: 512 << 10}, nil
 }
 
 // Small files take several times their size in the log, which is empty here.
@@ -64,17 +63,17 @@ func TestSpaceForAFlushAndItsCompactionIsCountedBeforeTheFlush(t *testing.T) {
 	require.Zero(t, directory.MeasureSpace().UnflushedBytes)
 }
 
-const blobValueCount, blobValueBytes = 400, 16 << 10
+const largeValueCount, largeValueBytes = 400, 16 << 10
 
-// openWithScatteredDeletions returns a restarted directory in which a fifth of the values of a blob file are deleted.
+// openWithScatteredDeletions returns a restarted directory in which a fifth of the values are deleted.
 func openWithScatteredDeletions(t *testing.T, fs vfs.FS) *Directory {
 	t.Helper()
 	options := Options{FS: fullFS{fs}}
 	directory, err := Open("/data", options)
 	require.NoError(t, err)
 	writes := directory.Store().NewBatch()
-	for index := range blobValueCount {
-		writes.Set(fmt.Append(nil, "key", index), make([]byte, blobValueBytes))
+	for index := range largeValueCount {
+		writes.Set(fmt.Append(nil, "key", index), make([]byte, largeValueBytes))
 	}
 	require.NoError(t, errors.Join(writes.Commit(1), directory.Close()))
 
@@ -82,7 +81,7 @@ func openWithScatteredDeletions(t *testing.T, fs vfs.FS) *Directory {
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = directory.Close() })
 	writes = directory.Store().NewBatch()
-	for index := 0; index < blobValueCount; index += 5 {
+	for index := 0; index < largeValueCount; index += 5 {
 		writes.Delete(fmt.Append(nil, "key", index))
 	}
 	require.NoError(t, errors.Join(writes.Commit(2), directory.state.Load().Flush()))
@@ -92,34 +91,38 @@ func openWithScatteredDeletions(t *testing.T, fs vfs.FS) *Directory {
 func compactUntil(t *testing.T, directory *Directory, isDone func() bool) {
 	t.Helper()
 	require.Eventually(t, func() bool {
-		directory.CompactState(t.Context(), directory.MeasureSpace(), false)
+		directory.CompactState(t.Context(), directory.MeasureSpace())
 		return isDone()
 	}, 30*time.Second, 10*time.Millisecond)
 }
 
 func TestCompactStateFreesScatteredDeletionsOnceNoSnapshotHoldsThem(t *testing.T) {
-	directory := openWithScatteredDeletions(t, disktest.NewFS())
+	fs := disktest.NewFS()
+	directory := openWithScatteredDeletions(t, fs)
 	isRewritten := func() bool {
-		return directory.state.Load().Pebble.Metrics().BlobFiles.LiveSize < blobValueCount*blobValueBytes*85/100
+		stateBytes := 0
+		for _, path := range disktest.ListFiles(t, fs, "/data/"+dataName+"/"+initialStateName) {
+			stateBytes += len(disktest.ReadFile(t, fs, path))
+		}
+		return stateBytes < largeValueCount*largeValueBytes*85/100
 	}
 	receiver, sender := io.Pipe()
 	go func() { _ = directory.WriteSnapshot(t.Context(), sender) }()
 	_, err := receiver.Read(make([]byte, 1))
 	require.NoError(t, err)
-	deadline := time.Now().Add(2 * pebblestore.SmallDiskBlobRewriteAge)
-	compactUntil(t, directory, func() bool { return time.Now().After(deadline) })
+	directory.CompactState(t.Context(), directory.MeasureSpace())
 	wasRewritten := isRewritten()
 	require.NoError(t, receiver.Close())
 	require.False(t, wasRewritten)
 	compactUntil(t, directory, isRewritten)
 }
 
-func TestFullDiskDuringABlobRewriteIsAnError(t *testing.T) {
+func TestFullDiskDuringARewriteIsAnError(t *testing.T) {
 	fs := disktest.NewFS()
 	directory := openWithScatteredDeletions(t, fs)
 	var writeCount atomic.Int64
 	fs.SetHook(func(operation disktest.Operation) error {
-		if operation.IsWrite && strings.HasSuffix(operation.Path, ".blob") && writeCount.Add(1) > 3 {
+		if operation.IsWrite && strings.HasSuffix(operation.Path, ".records") && writeCount.Add(1) > 3 {
 			return syscall.ENOSPC
 		}
 		return nil

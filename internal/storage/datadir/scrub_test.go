@@ -14,22 +14,14 @@ import (
 )
 
 func TestScrubFindsDamageInCachedBlocksWithoutStoppingTheStore(t *testing.T) {
-	const flipsPerFile = 100
-	for _, suffix := range []string{".sst", ".blob"} {
+	for _, suffix := range []string{"1.records", "2.records"} {
 		fs := disktest.NewFS()
 		populateDirectory(t, testPath, Options{FS: fs})
 		directory := openDirectory(t, testPath, Options{FS: fs, ScrubBytesPerSecond: math.MaxInt})
 		requireState(t, directory.Store(), 10)
-		// After Open, Pebble reads each file's properties in the background. Damage there would stop the store.
-		require.Eventually(t, func() bool {
-			return directory.state.Load().Pebble.Metrics().Table.InitialStatsCollectionComplete
-		}, time.Minute, time.Millisecond)
 		path := findStateFile(t, fs, suffix)
 		size := len(disktest.ReadFile(t, fs, path))
 		for offset := range size {
-			if offset%(size/flipsPerFile+1) != 0 && offset < size-flipsPerFile { // Footers get a flip in every byte.
-				continue
-			}
 			disktest.FlipBit(t, fs, path, offset)
 			require.ErrorIs(t, directory.ScrubState(t.Context()), kv.ErrCorrupt, "%s, offset %d of %d", path, offset, size)
 			disktest.FlipBit(t, fs, path, offset)

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/rookline/lockcell/internal/storage/disk"
+	"github.com/rookline/lockcell/internal/storage/filestore"
 	"github.com/rookline/lockcell/internal/storage/kv"
 	"github.com/rookline/lockcell/internal/storage/pebblestore"
 )
@@ -22,19 +24,28 @@ var (
 type Snapshot struct {
 	directory *Directory
 	name      string
-	state     *pebblestore.Store
+	state     *filestore.Store
 }
 
-// WriteSnapshot streams a checkpoint of the state that holds at least every batch committed before
+// WriteSnapshot streams a copy of the state that holds at least every batch committed before
 // the call. Cancelling ctx does not interrupt a blocked write to w.
 func (d *Directory) WriteSnapshot(ctx context.Context, w io.Writer) error {
-	defer d.state.Load().RetainCheckpoint()()
-	name := generateName(checkpointPrefix)
-	defer d.scheduleRemoval(name)
-	if err := d.state.Load().CreateCheckpoint(d.joinPath(name)); err != nil {
-		return fmt.Errorf("create checkpoint: %w", err)
-	}
-	if err := writeArchive(&limitedWriter{ctx, d.snapshotLimiter, w}, d.options.FS, d.joinPath(name)); err != nil {
+	return d.writeSnapshot(ctx, w, snapshotHeader, d.state.Load().ExportFiles)
+}
+
+// WritePebbleSnapshot is WriteSnapshot in the format of the previous release, which is slower on both sides.
+func (d *Directory) WritePebbleSnapshot(ctx context.Context, w io.Writer) error {
+	state := d.state.Load()
+	return d.writeSnapshot(ctx, w, pebbleSnapshotHeader, func(visit disk.FileVisitor) error {
+		if err := state.Flush(); err != nil {
+			return err
+		}
+		return pebblestore.ExportFiles(state, visit)
+	})
+}
+
+func (d *Directory) writeSnapshot(ctx context.Context, w io.Writer, header string, exportFiles func(disk.FileVisitor) error) error {
+	if err := writeArchive(&limitedWriter{ctx, d.snapshotLimiter, w}, header, exportFiles); err != nil {
 		return fmt.Errorf("write snapshot: %w", err)
 	}
 	return nil
@@ -81,16 +92,48 @@ func (d *Directory) runWhileOpen(operation func() error) error {
 
 func (s *Snapshot) receiveState(ctx context.Context, r io.Reader) error {
 	d, path := s.directory, s.directory.joinPath(s.name)
+	header, err := readArchiveHeader(&cancellableReader{ctx, r})
+	if err != nil {
+		return err
+	}
 	if err := d.runWhileOpen(func() error { return createDirectory(d.options.FS, path) }); err != nil {
 		return err
 	}
-	verifyFile := func(filePath string) error { return d.state.Load().VerifyFile(ctx, filePath) }
-	if err := extractArchive(ctx, r, d.options.FS, path, verifyFile); err != nil {
+	if err := extractArchive(ctx, header, r, d.options.FS, path); err != nil {
 		return err
 	}
-	return d.runWhileOpen(func() (err error) {
-		if s.state, err = pebblestore.Open(path, d.options.getStoreOptions(d.caches), false); err == nil {
-			d.staged[s] = struct{}{}
+	if header == pebbleSnapshotHeader {
+		return s.convertFiles(ctx)
+	}
+	err = s.stageState(func() (*filestore.Store, error) { return filestore.Open(path, d.options.getStoreOptions()) })
+	if err != nil {
+		return err
+	}
+	return s.state.VerifyFiles(ctx)
+}
+
+// convertFiles replaces the received Pebble database by a state.
+func (s *Snapshot) convertFiles(ctx context.Context) error {
+	receivedName := s.name
+	defer s.directory.scheduleRemoval(receivedName)
+	s.name = generateName(statePrefix)
+	converted, err := s.directory.convertState(ctx, receivedName, s.name)
+	if err != nil {
+		return err
+	}
+	err = s.stageState(func() (*filestore.Store, error) { return converted, nil })
+	if err != nil {
+		converted.Close()
+	}
+	return err
+}
+
+// stageState makes the directory responsible for closing the result of open.
+func (s *Snapshot) stageState(open func() (*filestore.Store, error)) error {
+	return s.directory.runWhileOpen(func() (err error) {
+		s.state, err = open()
+		if err == nil {
+			s.directory.staged[s] = struct{}{}
 		}
 		return err
 	})

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -38,3 +39,26 @@ var CastagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // IsFull reports whether err was caused by a full file system or an exhausted disk quota.
 func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
+// FileVisitor receives one file of a snapshot.
+type FileVisitor func(name string, sizeBytes int64, content io.Reader) error
+
+// ReplaceFile atomically and durably replaces the file at path by one that fill writes.
+func ReplaceFile(fs vfs.FS, path string, fill func(vfs.File) error) error {
+	stagingPath := path + ".new"
+	file, err := fs.Create(stagingPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	err = fill(file)
+	if err == nil {
+		err = file.Sync()
+	}
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	if err := fs.Rename(stagingPath, path); err != nil {
+		return err
+	}
+	return SyncDirectory(fs, fs.PathDir(path))
+}

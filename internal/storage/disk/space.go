@@ -19,7 +19,7 @@ const (
 	// Without any retained log, every snapshot would be out of date before its transfer ends.
 	minLogShareDivisor = 4
 	maxLogSegmentBytes = 16 << 20
-	// MaxCompactionBytes covers the deepest permitted level 0 and a concurrent compaction of the deepest tables.
+	// MaxCompactionBytes is enough for a state of any size, because cleaning keeps up with the deletions.
 	MaxCompactionBytes = 2 << 30
 	// unknownSpaceBytes stands for the size and the free space of a file system that reports neither.
 	unknownSpaceBytes = math.MaxInt64

@@ -58,3 +58,28 @@ type Store interface {
 	// DurableIndex returns a lower bound of the appliedIndex that survives a power loss.
 	DurableIndex() uint64
 }
+
+// VisitRecords passes all records of source to visit, in key order, until that returns an error.
+func VisitRecords(source Reader, visit func(key, value []byte) error) error {
+	return ScanRange(source, nil, nil, func(key, value []byte) (bool, error) { return true, visit(key, value) })
+}
+
+// ScanRange calls visit for the keys in [lower, upper), until visit returns false or an error.
+func ScanRange(reader Reader, lower, upper []byte, visit func(key, value []byte) (bool, error)) (err error) {
+	iterator, err := reader.NewIterator(lower, upper)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		value, err := iterator.Value()
+		if err != nil {
+			return err
+		}
+		proceed, err := visit(iterator.Key(), value)
+		if !proceed || err != nil {
+			return err
+		}
+	}
+	return nil
+}

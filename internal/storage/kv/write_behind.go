@@ -29,6 +29,7 @@ type BaseStore interface {
 	NewView() View
 	DurableIndex() uint64
 	// Write atomically and durably performs the writes of copyWrites, the effects of the log up to appliedIndex.
+	// copyWrites passes any range deletions first, and then distinct keys in ascending order.
 	Write(appliedIndex uint64, copyWrites func(Writer)) error
 }
 
@@ -37,13 +38,9 @@ type BaseStore interface {
 //
 // Readers see every committed batch, and wait neither for the writer nor for a flush. A flush is one
 // write of the base store, so a crash keeps a prefix of the batches.
-//
-// Get also keeps what it read from the base store in a cache. A flush updates the cache after the
-// base store, while the flushed writes still hide both, so readers never see the two differ.
 type WriteBehindStore struct {
 	base     BaseStore
 	lifetime Lifetime
-	cache    *Cache
 	batch    writeBehindBatch
 
 	flushRequests chan struct{}
@@ -60,11 +57,10 @@ type WriteBehindStore struct {
 	flushCount atomic.Uint64
 }
 
-// NewWriteBehindStore returns a store that is the only writer of base and the only user of cache.
-// The caller starts Run.
-func NewWriteBehindStore(base BaseStore, cache *Cache, lifetime Lifetime) *WriteBehindStore {
+// NewWriteBehindStore returns a store that is the only writer of base. The caller starts Run.
+func NewWriteBehindStore(base BaseStore, lifetime Lifetime) *WriteBehindStore {
 	return &WriteBehindStore{
-		base: base, cache: cache, lifetime: lifetime, active: newDelta(0),
+		base: base, lifetime: lifetime, active: newDelta(0),
 		flushRequests: make(chan struct{}, 1), flushStarted: make(chan struct{}),
 	}
 }
@@ -94,7 +90,7 @@ func (s *WriteBehindStore) RequestFlush() {
 func (s *WriteBehindStore) UnflushedKeyBytes() uint64 {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	// A flush is durable before it updates the cache, and the log can be truncated from then on.
+	// A flush is durable before the base store's Write returns, and the log can be truncated from then on.
 	if s.flushing == nil || s.flushing.appliedIndex <= s.base.DurableIndex() {
 		return s.active.committedKeyBytes.Load()
 	}
@@ -111,10 +107,7 @@ func (s *WriteBehindStore) Flush() error {
 		return err
 	}
 	defer flushed.release()
-	copyWrites := flushed.sortWrites()
-	if err = s.base.Write(flushed.appliedIndex, copyWrites); err == nil {
-		copyWrites(s.cache)
-	}
+	err = s.base.Write(flushed.appliedIndex, flushed.sortWrites())
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.flushing, s.flushError = nil, err
@@ -142,9 +135,6 @@ func (s *WriteBehindStore) beginFlush() (*delta, error) {
 // getFailureLocked requires s.mutex.
 func (s *WriteBehindStore) getFailureLocked() error { return cmp.Or(s.flushError, s.lifetime.Err()) }
 
-// valueBuffers holds the copies of values that Get passes to visit.
-var valueBuffers = sync.Pool{New: func() any { return new(make([]byte, 0, maxCachedRecordBytes)) }}
-
 // Get implements Reader. It holds no lock during visit.
 func (s *WriteBehindStore) Get(key []byte, visit func(value []byte) error) (bool, error) {
 	return s.getExcept(nil, key, hashKey(key), visit)
@@ -158,13 +148,7 @@ func (s *WriteBehindStore) getExcept(searched *delta, key []byte, keyHash uint32
 		defer source.release()
 		return r.visitValue(visit)
 	}
-	buffer := valueBuffers.Get().(*[]byte)
-	defer valueBuffers.Put(buffer)
-	lookup := s.cache.Get(key, *buffer)
-	if !lookup.IsKnown {
-		return s.getStored(lookup, key, visit)
-	}
-	return record{key, lookup.Value, lookup.Exists}.visitValue(visit)
+	return s.base.Get(key, visit)
 }
 
 // getBuffered returns a reference to the delta, if any, that determines key.
@@ -180,17 +164,6 @@ func (s *WriteBehindStore) getBuffered(searched *delta, key []byte, keyHash uint
 		}
 	}
 	return record{}, nil, err
-}
-
-func (s *WriteBehindStore) getStored(miss CacheLookup, key []byte, visit func(value []byte) error) (bool, error) {
-	found, err := s.base.Get(key, func(value []byte) error {
-		s.cache.Fill(miss, key, value, true)
-		return visit(value)
-	})
-	if !found && err == nil {
-		s.cache.Fill(miss, key, nil, false)
-	}
-	return found, err
 }
 
 func (r record) visitValue(visit func(value []byte) error) (bool, error) {

@@ -32,7 +32,7 @@ func TestWriteBehindStoreMatchesDirectWrites(t *testing.T) {
 	keyGenerator := rapid.SliceOfN(rapid.ByteRange(0, 99), 1, 1)
 	rapid.Check(t, func(r *rapid.T) {
 		base, expected := NewMemoryStore(), NewMemoryStore()
-		store := NewWriteBehindStore(base, NewCache(0), contextLifetime{t.Context()})
+		store := NewWriteBehindStore(base, contextLifetime{t.Context()})
 		viewByIndex := []View{expected.NewView()}
 		for index := range uint64(20) {
 			batches := []Batch{store.NewBatch(), expected.NewBatch()}
@@ -70,7 +70,7 @@ func addWrite(batch Batch, kind int, key, value []byte) {
 
 func TestWriteBehindReadsNeverGoBack(t *testing.T) {
 	lifetime, stop := context.WithCancel(t.Context())
-	store, key := NewWriteBehindStore(NewMemoryStore(), NewCache(0), contextLifetime{lifetime}), []byte("counter")
+	store, key := NewWriteBehindStore(NewMemoryStore(), contextLifetime{lifetime}), []byte("counter")
 	commit := func(index uint64) {
 		batch := store.NewBatch()
 		batch.Set(key, binary.BigEndian.AppendUint64(nil, index))
@@ -124,7 +124,7 @@ func TestUnflushedKeyBytesExcludeADurableFlushInProgress(t *testing.T) {
 	var store *WriteBehindStore
 	var isCounted []bool
 	base := observedStore{NewMemoryStore(), func() { isCounted = append(isCounted, store.UnflushedKeyBytes() > 0) }}
-	store = NewWriteBehindStore(base, NewCache(0), contextLifetime{t.Context()})
+	store = NewWriteBehindStore(base, contextLifetime{t.Context()})
 	batch := store.NewBatch()
 	batch.Set([]byte("key"), []byte("value"))
 	require.NoError(t, errors.Join(batch.Commit(1), store.Flush()))
@@ -136,7 +136,7 @@ type failingStore struct{ BaseStore }
 func (failingStore) Write(uint64, func(Writer)) error { return ErrCorrupt }
 
 func TestFailedFlushFailsLaterReadsAndCommits(t *testing.T) {
-	store := NewWriteBehindStore(failingStore{NewMemoryStore()}, NewCache(0), contextLifetime{t.Context()})
+	store := NewWriteBehindStore(failingStore{NewMemoryStore()}, contextLifetime{t.Context()})
 	require.NoError(t, store.NewBatch().Commit(1))
 	require.ErrorIs(t, store.Flush(), ErrCorrupt)
 	for _, reader := range []Reader{store.NewView(), store} {
@@ -147,3 +147,5 @@ func TestFailedFlushFailsLaterReadsAndCommits(t *testing.T) {
 	}
 	require.ErrorIs(t, store.NewBatch().Commit(2), ErrCorrupt)
 }
+
+func formatNumber(number uint64) []byte { return binary.BigEndian.AppendUint64(nil, number) }

@@ -89,7 +89,7 @@ func readRandomly(t *testing.T, reader Reader, seed uint64) (results []string) {
 func TestViewsStayUnchangedAcrossCommitsAndFlushes(t *testing.T) {
 	for seed := range uint64(iterations.ScaleCount(60)) {
 		random, expected := rand.New(rand.NewPCG(seed, 0)), NewMemoryStore()
-		store := NewWriteBehindStore(NewMemoryStore(), NewCache(0), contextLifetime{t.Context()})
+		store := NewWriteBehindStore(NewMemoryStore(), contextLifetime{t.Context()})
 		var views [][2]View
 		for index := range uint64(200) {
 			switch action := random.IntN(10); {
@@ -113,7 +113,7 @@ func TestViewsStayUnchangedAcrossCommitsAndFlushes(t *testing.T) {
 }
 
 func TestRepeatedScansSortTheKeysAndStayCorrect(t *testing.T) {
-	expected, store := NewMemoryStore(), NewWriteBehindStore(NewMemoryStore(), NewCache(0), contextLifetime{t.Context()})
+	expected, store := NewMemoryStore(), NewWriteBehindStore(NewMemoryStore(), contextLifetime{t.Context()})
 	for index := range uint64(20) {
 		if index%4 == 0 {
 			require.NoError(t, store.Flush())
@@ -125,6 +125,8 @@ func TestRepeatedScansSortTheKeysAndStayCorrect(t *testing.T) {
 		require.NotNil(t, store.active.partitions[positionKey[0]].sorted.Load())
 	}
 }
+
+type yieldingStore struct{ BaseStore }
 
 // NewView lets flushes happen before the view is used.
 func (s yieldingStore) NewView() View {
@@ -138,7 +140,7 @@ func (s yieldingStore) NewView() View {
 func TestConcurrentViewShowsOneCommittedState(t *testing.T) {
 	const commitCount, readerCount = 5000, 3
 	expected, expectedViews := NewMemoryStore(), make([]View, commitCount)
-	store := NewWriteBehindStore(yieldingStore{NewMemoryStore()}, NewCache(0), contextLifetime{t.Context()})
+	store := NewWriteBehindStore(yieldingStore{NewMemoryStore()}, contextLifetime{t.Context()})
 	commit := func(index uint64) {
 		require.NoError(t, commitRandomBatch(expected, 0, index))
 		expectedViews[index] = expected.NewView()
@@ -174,7 +176,7 @@ func TestConcurrentViewShowsOneCommittedState(t *testing.T) {
 
 func TestOnlyABatchSeesItsWritesBeforeTheCommit(t *testing.T) {
 	random, expected := rand.New(rand.NewPCG(0, 0)), NewMemoryStore()
-	store := NewWriteBehindStore(NewMemoryStore(), NewCache(0), contextLifetime{t.Context()})
+	store := NewWriteBehindStore(NewMemoryStore(), contextLifetime{t.Context()})
 	for index := range uint64(150) {
 		expectedBatch, batch := expected.NewBatch(), store.NewBatch()
 		for step := range random.Uint64N(4) {
@@ -193,7 +195,7 @@ func TestOnlyABatchSeesItsWritesBeforeTheCommit(t *testing.T) {
 }
 
 func TestValuesAroundTheChunkSize(t *testing.T) {
-	store := NewWriteBehindStore(NewMemoryStore(), NewCache(0), contextLifetime{t.Context()})
+	store := NewWriteBehindStore(NewMemoryStore(), contextLifetime{t.Context()})
 	generateValue := func(key byte) []byte { return bytes.Repeat([]byte{key}, chunkBytes-30+int(key)) }
 	batch := store.NewBatch()
 	for key := range byte(30) {
@@ -210,7 +212,7 @@ func TestValuesAroundTheChunkSize(t *testing.T) {
 }
 
 func TestAbandonedBatchIsNeverPublished(t *testing.T) {
-	store := NewWriteBehindStore(NewMemoryStore(), NewCache(0), contextLifetime{t.Context()})
+	store := NewWriteBehindStore(NewMemoryStore(), contextLifetime{t.Context()})
 	require.NoError(t, store.NewBatch().Commit(1))
 	store.NewBatch().Set(positionKey, nil)
 	require.ErrorIs(t, store.NewBatch().Commit(2), errAbandonedBatch)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
 
@@ -41,6 +42,20 @@ func corruptFiles(t *testing.T, member *localcell.Replica, pattern string) {
 	}
 }
 
+// corruptContent inverts one byte of each long hexadecimal string in the files that match pattern.
+func corruptContent(t *testing.T, member *localcell.Replica, pattern string) {
+	t.Helper()
+	hexadecimal := regexp.MustCompile(`[0-9a-f]{100,}`)
+	for _, path := range findFiles(t, member, pattern) {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		for _, match := range hexadecimal.FindAllIndex(content, -1) {
+			content[(match[0]+match[1])/2] ^= 0xff
+		}
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+	}
+}
+
 func removeFiles(t *testing.T, member *localcell.Replica, pattern string) {
 	t.Helper()
 	for _, path := range findFiles(t, member, pattern) {
@@ -72,8 +87,9 @@ func TestDamagedReplicaRepairsItself(t *testing.T) {
 		{"missing identity", removeFiles, "metadata"},
 		{"corrupt log segments", corruptFiles, "log/*"},
 		{"missing log", removeFiles, "log"},
-		{"corrupt state tables", corruptFiles, "state-*/*.sst"},
-		{"corrupt file content", corruptFiles, "state-*/*.blob"},
+		{"corrupt state tables", corruptFiles, "state-*/*.records"},
+		{"corrupt state manifest", corruptFiles, "state-*/manifest"},
+		{"corrupt file content", corruptContent, "state-*/*.records"},
 		{"missing state", removeFiles, "state-*"},
 	} {
 		t.Run(test.name, func(t *testing.T) {

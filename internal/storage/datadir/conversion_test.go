@@ -1,0 +1,147 @@
+package datadir
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/storage/kv"
+	"github.com/rookline/lockcell/internal/storage/pebblestore"
+	"github.com/rookline/lockcell/internal/testing/disktest"
+	"github.com/rookline/lockcell/internal/testing/iterations"
+)
+
+var populatedContent = content{identity: "identity", lastIndex: 10, appliedIndex: 10}
+
+// populatePebbleDirectory is populateDirectory in the format of the earlier releases.
+func populatePebbleDirectory(t *testing.T, fs vfs.FS, path string) {
+	t.Helper()
+	populateDirectory(t, path, Options{FS: fs, LogSegmentBytes: 16 << 10})
+	statePath, records := fs.PathJoin(path, dataName, initialStateName), kv.NewMemoryStore()
+	require.NoError(t, errors.Join(fs.RemoveAll(statePath), createDirectory(fs, statePath), commitRange(records, 1, 10)))
+	require.NoError(t, pebblestore.ExportFiles(records, func(name string, _ int64, file io.Reader) error {
+		data, err := io.ReadAll(file)
+		disktest.WriteFile(t, fs, fs.PathJoin(statePath, name), data)
+		return err
+	}))
+	stored := metadata{Version: pebbleFormatVersion, StateName: initialStateName, Identity: []byte("identity")}
+	require.NoError(t, writeMetadata(fs, fs.PathJoin(path, dataName), stored))
+}
+
+// requireConversion requires that the directory opens whole, and then holds only one state.
+func requireConversion(t *testing.T, fs vfs.FS) {
+	t.Helper()
+	actual, err := recoverContent(fs, testPath)
+	require.NoError(t, err)
+	require.Equal(t, populatedContent, actual)
+	stored, err := readMetadata(fs, fs.PathJoin(testPath, dataName))
+	require.NoError(t, err)
+	require.Equal(t, FormatVersion, stored.Version)
+	names, err := fs.List(fs.PathJoin(testPath, dataName))
+	require.NoError(t, err)
+	require.ElementsMatch(t, []string{metadataName, logName, stored.StateName}, names)
+}
+
+func TestConversionSurvivesAPowerLossAtEveryWrite(t *testing.T) {
+	fs := disktest.NewFS()
+	populatePebbleDirectory(t, fs, testPath)
+	var mutex sync.Mutex
+	var crashes []*disktest.FS
+	fs.SetHook(func(operation disktest.Operation) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		for unsyncedPercent := 0; unsyncedPercent <= 100 && operation.IsWrite; unsyncedPercent += 50 {
+			crashes = append(crashes, fs.CloneAfterPowerLoss(unsyncedPercent, uint64(len(crashes))))
+		}
+		return nil
+	})
+	requireConversion(t, fs)
+	require.Greater(t, len(crashes), 60)
+	for _, crashed := range crashes {
+		requireConversion(t, crashed)
+	}
+}
+
+func TestConversionSurvivesAnIOErrorAtEveryOperation(t *testing.T) {
+	original := disktest.NewFS()
+	populatePebbleDirectory(t, original, testPath)
+	for _, fault := range []ioFault{{syscall.ENOSPC, true, true}, {syscall.EIO, true, false}, {syscall.EIO, false, false}} {
+		var count atomic.Int64
+		for limit := int64(1); limit <= count.Load()+1; limit++ {
+			count.Store(0)
+			fs := original.CloneAfterPowerLoss(100, 0)
+			fs.SetHook(fault.newHook(&count, limit))
+			if _, err := recoverContent(fs, testPath); err != nil {
+				require.ErrorIs(t, err, fault.errno, "operation %d", limit)
+				require.NotErrorIs(t, err, kv.ErrCorrupt, "operation %d", limit)
+			}
+			fs.SetHook(nil)
+			requireConversion(t, fs)
+		}
+	}
+}
+
+// Pebble takes damage in its manifest for a torn tail, and opens an older state. The log repairs that, or the replica
+// sees the gap.
+func TestConversionCopiesNoDamage(t *testing.T) {
+	fs := disktest.NewFS()
+	populatePebbleDirectory(t, fs, testPath)
+	flipsPerFile, detectedCount := iterations.ScaleCount(60), 0
+	for _, path := range disktest.ListFiles(t, fs, fs.PathJoin(testPath, dataName, initialStateName)) {
+		size := len(disktest.ReadFile(t, fs, path))
+		for offset := range size {
+			if offset%(size/flipsPerFile+1) != 0 && offset < size-flipsPerFile {
+				continue
+			}
+			damaged := fs.CloneAfterPowerLoss(100, 0)
+			disktest.FlipBit(t, damaged, path, offset)
+			actual, err := recoverContent(damaged, testPath)
+			if err != nil {
+				require.ErrorIs(t, err, kv.ErrCorrupt, "%s, offset %d", path, offset)
+				detectedCount++
+			} else if !strings.Contains(path, "MANIFEST") {
+				require.Equal(t, populatedContent, actual, "%s, offset %d", path, offset)
+			}
+		}
+	}
+	require.Greater(t, detectedCount, 2*flipsPerFile)
+	for _, suffix := range []string{".sst", ".blob"} {
+		damaged := fs.CloneAfterPowerLoss(100, 0)
+		require.NoError(t, damaged.Remove(findStateFile(t, damaged, suffix)))
+		_, err := recoverContent(damaged, testPath)
+		require.ErrorIs(t, err, kv.ErrCorrupt, suffix)
+	}
+}
+
+func TestPebbleSnapshotOfSeveralTablesInstalls(t *testing.T) {
+	const lastIndex = 7000
+	options := Options{FS: vfs.NewMem()}
+	sender, receiver := openDirectory(t, "/sender", options), openDirectory(t, "/receiver", options)
+	require.NoError(t, commitRange(sender.Store(), 1, lastIndex))
+	var stream bytes.Buffer
+	require.NoError(t, sender.WritePebbleSnapshot(t.Context(), &stream))
+	snapshot, err := receiver.ReceiveSnapshot(t.Context(), &stream)
+	require.NoError(t, err)
+	require.NoError(t, snapshot.Install())
+	requireState(t, receiver.Store(), lastIndex)
+}
+
+func TestLogOfAnUnconvertedDirectoryIsReclaimed(t *testing.T) {
+	fs := disktest.NewFS()
+	populatePebbleDirectory(t, fs, testPath)
+	var appliedIndex uint64
+	require.NoError(t, ReclaimSpace(testPath, Options{FS: fs}, func(state kv.Reader) (_ uint64, err error) {
+		appliedIndex, err = checkState(state)
+		return appliedIndex, err
+	}))
+	require.Equal(t, populatedContent.appliedIndex, appliedIndex)
+	requireState(t, openDirectory(t, testPath, Options{FS: fs}).Store(), appliedIndex)
+}

@@ -1,0 +1,192 @@
+package filestore
+
+import (
+	"bytes"
+	"context"
+	"math"
+	"slices"
+
+	"github.com/rookline/lockcell/internal/storage/disk"
+)
+
+const (
+	// The store is cleaned while its garbage exceeds 1/liveBytesPerGarbageByte of its live data. The partition with the
+	// largest share of garbage is then about half garbage, so cleaning copies one byte for each that is overwritten.
+	liveBytesPerGarbageByte = 2
+	// A partition with this many times more garbage than live data is cheap to rewrite, whatever the total.
+	cheapGarbageRatio = 4
+	// Less garbage than this is not worth the syncs of a rewrite, unless space is low.
+	minGarbageBytes = 4 << 20
+	// If space is low, the store is cleaned until the reserve is this many times its garbage.
+	reserveBytesPerGarbageByte = 8
+
+	splitFillRatio = 2
+	// A rewrite includes neighbors while the result stays below this size.
+	joinFillRatio = 0.5
+	// Each flush may rewrite this many times its own size, so that cleaning keeps up and never comes in a burst.
+	rewrittenBytesPerFlushedByte = 4
+	// A file that has outgrown maxFileBytes is rewritten before the next flush, because offsets have 32 bits.
+	maxFileBytes = 1 << 30
+)
+
+// keyRange is [lower, upper).
+type keyRange struct{ lower, upper []byte }
+
+func (r keyRange) contains(key []byte) bool {
+	return bytes.Compare(r.lower, key) <= 0 && bytes.Compare(key, r.upper) < 0
+}
+
+// DeleteRange implements kv.Writer. It is rare, so it rewrites partitions instead of giving every read a tombstone to check.
+func (e *edit) DeleteRange(lower, upper []byte) {
+	for _, p := range slices.Clone(e.partitions) {
+		if bytes.Compare(p.lower, upper) < 0 && bytes.Compare(lower, p.largest) <= 0 {
+			e.rewritePartitions([]*partition{p}, keyRange{lower, upper})
+		}
+	}
+}
+
+func (e *edit) rewriteOversizedFiles() {
+	for _, p := range slices.Clone(e.partitions) {
+		if p.Length > maxFileBytes {
+			e.rewritePartitions([]*partition{p}, keyRange{})
+		}
+	}
+}
+
+// rewritePartitions copies the values of adjacent partitions, except for those in deleted, into new ones of equal size.
+func (e *edit) rewritePartitions(inputs []*partition, deleted keyRange) {
+	var totalFillRatio float64
+	for _, input := range inputs {
+		totalFillRatio += e.getFillRatio(input)
+	}
+	remainingCount := max(int(totalFillRatio), 1)
+	outputFillRatio := totalFillRatio / float64(remainingCount)
+	e.partitions = slices.DeleteFunc(e.partitions, func(p *partition) bool { return slices.Contains(inputs, p) })
+	copyValue := func(key, value []byte) {
+		if e.writer.partition == nil {
+			e.createPartition(inputs[0].lower)
+		} else if remainingCount > 1 && e.getFillRatio(e.writer.partition) >= outputFillRatio {
+			remainingCount--
+			e.createPartition(key)
+		}
+		if e.store.Err() == nil {
+			e.addValue(key, e.store.hashKey(key), value)
+		}
+	}
+	for _, input := range inputs {
+		e.visitValues(input, deleted, copyValue)
+	}
+	e.finishPartition()
+}
+
+// visitValues passes the values of p outside skipped to visit, until the store stops.
+func (e *edit) visitValues(p *partition, skipped keyRange, visit func(key, value []byte)) {
+	if skipped.contains(p.lower) && skipped.contains(p.largest) {
+		return
+	}
+	err := e.cursor.seek(p.tables, nil)
+	for ; err == nil && e.cursor.isValid() && e.store.Err() == nil; err = e.cursor.advance() {
+		r := e.cursor.getRecord()
+		if r.kind == kindDeletion || skipped.contains(r.key) {
+			continue
+		}
+		value, err := e.cursor.readValue()
+		if err != nil {
+			return
+		}
+		visit(r.key, value)
+	}
+}
+
+// hasSpaceToRewrite leaves some space to the log. During an export, a rewrite frees nothing, so it leaves more.
+func (e *edit) hasSpaceToRewrite(liveBytes int64) bool {
+	marginBytes := min(uint64(liveBytes), e.space.ReserveBytes()/8)
+	if e.store.exportCount.Load() > 0 {
+		marginBytes = e.space.ReserveBytes() / 4 * 3
+	}
+	return uint64(liveBytes)+marginBytes <= e.space.FreeBytes
+}
+
+// selectPartitionToClean returns the partition with the largest share of garbage among those that are due, or nil.
+func (e *edit) selectPartitionToClean(maxGarbageBytes int64) (selected *partition) {
+	total := measureUsage(e.partitions)
+	maxGarbageBytes = min(maxGarbageBytes, max(total.liveBytes/liveBytesPerGarbageByte, minPartitionBytes))
+	largestShare := -1.0
+	for _, p := range e.partitions {
+		garbageBytes := p.getGarbageBytes()
+		isCheap := garbageBytes > max(cheapGarbageRatio*p.LiveBytes, minGarbageBytes)
+		isDue := isCheap || garbageBytes > 0 && total.garbageBytes > maxGarbageBytes || e.getFillRatio(p) >= splitFillRatio
+		share := float64(garbageBytes) / float64(p.Length)
+		if isDue && share > largestShare && e.hasSpaceToRewrite(p.LiveBytes) {
+			selected, largestShare = p, share
+		}
+	}
+	return selected
+}
+
+// addSmallNeighbors returns p and the adjacent partitions that should be joined with it, in key order.
+func (e *edit) addSmallNeighbors(p *partition) []*partition {
+	fillRatio, liveBytes := e.getFillRatio(p), p.LiveBytes
+	first := slices.Index(e.partitions, p)
+	last := first
+	for _, index := range []int{first - 1, first + 1} {
+		if index < 0 || index == len(e.partitions) || !haveSameFirstByte(e.partitions[index].lower, p.lower) {
+			continue
+		}
+		neighbor := e.partitions[index]
+		if fillRatio+e.getFillRatio(neighbor) < joinFillRatio && e.hasSpaceToRewrite(liveBytes+neighbor.LiveBytes) {
+			fillRatio += e.getFillRatio(neighbor)
+			liveBytes += neighbor.LiveBytes
+			first, last = min(first, index), max(last, index)
+		}
+	}
+	return slices.Clone(e.partitions[first : last+1])
+}
+
+// cleanPartition rewrites one partition if that is due, and returns the size of what it has copied.
+func (s *Store) cleanPartition(maxGarbageBytes int64) (copiedBytes int64, wasDue bool, err error) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if err := s.Err(); err != nil {
+		return 0, false, err
+	}
+	e := s.newEdit()
+	selected := e.selectPartitionToClean(maxGarbageBytes)
+	if selected == nil {
+		return 0, false, nil
+	}
+	inputs := e.addSmallNeighbors(selected)
+	e.rewritePartitions(inputs, keyRange{})
+	return measureUsage(inputs).liveBytes, true, e.commit()
+}
+
+// cleanPartitions rewrites partitions until none is due, ctx ends, or it has copied budgetBytes.
+func (s *Store) cleanPartitions(ctx context.Context, maxGarbageBytes, budgetBytes int64) error {
+	for budgetBytes >= 0 && ctx.Err() == nil {
+		copiedBytes, wasDue, err := s.cleanPartition(maxGarbageBytes)
+		if !wasDue || err != nil {
+			return err
+		}
+		budgetBytes -= copiedBytes
+	}
+	return nil
+}
+
+// Compact rewrites one partition that the flushes have left to clean. If space needs a compaction, it flushes and
+// frees nearly all garbage. Err reports a failure.
+func (s *Store) Compact(ctx context.Context, space disk.Space) {
+	if !space.NeedsCompaction() {
+		_ = s.cleanPartitions(ctx, math.MaxInt64, 0)
+	} else if s.Flush() == nil {
+		_ = s.cleanPartitions(ctx, int64(space.ReserveBytes()/reserveBytesPerGarbageByte), s.measureUsage().liveBytes)
+	}
+}
+
+// EstimateCompactionBytes returns the space for one rewrite, and twice that of the tables: for a deletion of every
+// key, and for the merges that follow.
+func (s *Store) EstimateCompactionBytes() uint64 {
+	total := s.measureUsage()
+	return uint64(min(total.maxLiveBytes+2*total.tableBytes, disk.MaxCompactionBytes))
+}
+
+func (s *Store) measureUsage() usage { return measureUsage(s.current.Load().partitions) }

@@ -1,0 +1,149 @@
+package filestore
+
+import (
+	"bytes"
+	"slices"
+)
+
+// tableCursor visits the records of a table in key order.
+type tableCursor struct {
+	table  *table
+	blocks *blockIndex
+	// block holds the block with blockNumber, which starts at blockOffset in the file. remaining is its unread part.
+	block, remaining []byte
+	blockNumber      int
+	blockOffset      uint32
+
+	isValid bool
+	current record
+}
+
+// seek moves to the first record at or after key.
+func (c *tableCursor) seek(target *table, key []byte) error {
+	blocks, err := target.getBlockIndex()
+	if err != nil {
+		return err
+	}
+	blockNumber := blocks.findBlock(key)
+	if c.table != target || c.blockNumber != blockNumber {
+		c.table, c.blocks = target, blocks
+		if err := c.loadBlock(blockNumber); err != nil {
+			return err
+		}
+	}
+	c.remaining = c.block
+	for {
+		err := c.advance()
+		if err != nil || !c.isValid || bytes.Compare(c.current.key, key) >= 0 {
+			return err
+		}
+	}
+}
+
+func (c *tableCursor) loadBlock(blockNumber int) (err error) {
+	start, end := c.blocks.getTableOffset(blockNumber), c.blocks.getTableOffset(blockNumber+1)
+	c.blockNumber, c.blockOffset = blockNumber, c.table.RecordsOffset+start
+	c.remaining, err = c.table.file.readBytes(extent{c.blockOffset, end - start}, &c.block)
+	return err
+}
+
+func (c *tableCursor) advance() error {
+	c.isValid = false
+	if len(c.remaining) == 0 {
+		if c.blockNumber+1 == c.blocks.countBlocks() {
+			return nil
+		}
+		if err := c.loadBlock(c.blockNumber + 1); err != nil {
+			return err
+		}
+	}
+	if !c.current.decode(c.remaining) {
+		return c.table.file.reportDamage("checksum mismatch of a record in the block", c.blockOffset)
+	}
+	c.isValid, c.remaining = true, c.remaining[len(c.current.encoded):]
+	return nil
+}
+
+// mergingCursor visits the newest record of each key in some tables of one partition, deletions included.
+// It is unusable after an error.
+type mergingCursor struct {
+	// inputs are ordered from the oldest table to the newest.
+	inputs []tableCursor
+	// atCurrentKey lists the inputs that are at the smallest key, in the same order. It is empty at the end.
+	atCurrentKey []*tableCursor
+	valueBuffer  []byte
+}
+
+// reset keeps only the buffers.
+func (c *mergingCursor) reset() {
+	c.inputs, c.atCurrentKey = c.inputs[:cap(c.inputs)], c.atCurrentKey[:0]
+	for index := range c.inputs {
+		c.inputs[index] = tableCursor{block: c.inputs[index].block}
+	}
+}
+
+func (c *mergingCursor) isValid() bool { return len(c.atCurrentKey) > 0 }
+
+func (c *mergingCursor) getNewestInput() *tableCursor { return c.atCurrentKey[len(c.atCurrentKey)-1] }
+
+// getRecord returns a record that is valid until the cursor moves.
+func (c *mergingCursor) getRecord() *record { return &c.getNewestInput().current }
+
+func (c *mergingCursor) seek(tables []*table, key []byte) error {
+	c.inputs = slices.Grow(c.inputs[:0], len(tables))[:len(tables)]
+	for index, table := range tables {
+		if err := c.inputs[index].seek(table, key); err != nil {
+			return err
+		}
+	}
+	c.selectSmallestKey()
+	return nil
+}
+
+func (c *mergingCursor) advance() error {
+	for _, input := range c.atCurrentKey {
+		if err := input.advance(); err != nil {
+			return err
+		}
+	}
+	c.selectSmallestKey()
+	return nil
+}
+
+func (c *mergingCursor) selectSmallestKey() {
+	smallest := c.atCurrentKey[:0]
+	for index := range c.inputs {
+		input := &c.inputs[index]
+		if !input.isValid {
+			continue
+		}
+		order := 0
+		if len(smallest) > 0 {
+			order = bytes.Compare(input.current.key, smallest[0].current.key)
+		}
+		if order < 0 {
+			smallest = smallest[:0]
+		}
+		if order <= 0 {
+			smallest = append(smallest, input)
+		}
+	}
+	c.atCurrentKey = smallest
+}
+
+// readValue returns the value of the current record, which is valid until the next call.
+func (c *mergingCursor) readValue() ([]byte, error) {
+	input := c.getNewestInput()
+	if input.current.kind != kindReference {
+		return input.current.value, nil
+	}
+	var target record
+	file, source := input.table.file, decodeExtent(input.current.value)
+	if err := file.readRecord(&target, source, source.offset+source.length, &c.valueBuffer); err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(target.key, input.current.key) {
+		return nil, file.reportDamage("record of another key", source.offset)
+	}
+	return target.value, nil
+}

@@ -1,0 +1,42 @@
+package filestore
+
+import (
+	"bytes"
+	"io"
+
+	"github.com/rookline/lockcell/internal/storage/disk"
+)
+
+// ExportFiles flushes, and passes each file of the resulting state to visit.
+// Together they are a store that Open accepts. Writes continue meanwhile, and the content is not verified.
+func (s *Store) ExportFiles(visit disk.FileVisitor) error {
+	if err := s.Flush(); err != nil {
+		return err
+	}
+	exported, err := s.acquireVersion()
+	if err != nil {
+		return err
+	}
+	s.exportCount.Add(1)
+	defer s.exportCount.Add(-1)
+	defer exported.release()
+	for _, p := range exported.partitions {
+		content := io.NewSectionReader(stoppableReader{p.file}, 0, int64(p.Length))
+		if err := visit(formatFileName(p.FileNumber), content.Size(), content); err != nil {
+			return err
+		}
+	}
+	manifest := s.encodeManifest(exported.partitions)
+	return visit(manifestName, int64(len(manifest)), bytes.NewReader(manifest))
+}
+
+// stoppableReader reads committed bytes until the store stops.
+type stoppableReader struct{ file *dataFile }
+
+func (r stoppableReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	if err := r.file.store.Err(); err != nil {
+		return 0, err
+	}
+	data, err := r.file.readBytes(extent{uint32(offset), uint32(len(buffer))}, &buffer)
+	return len(data), err
+}
