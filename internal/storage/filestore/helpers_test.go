@@ -80,7 +80,7 @@ func (f *fixture) commitRandomBatch() {
 
 // removeGarbage cleans as if the disk were full.
 func (f *fixture) removeGarbage() error {
-	f.Compact(f.t.Context(), disk.Space{})
+	f.Compact(f.t.Context(), disk.Space{TotalBytes: 8})
 	return f.Err()
 }
 
