@@ -28,6 +28,7 @@ func sendRequest(t *testing.T, replica *localcell.Replica, request *wire.Request
 	switch result := response.Result.(type) {
 	case *wire.Response_Session:
 		result.Session.RemainingMs = min(result.Session.RemainingMs, 1)
+		result.Session.EphemeralFileCount, result.Session.AwaitedLockCount = 0, 0 // No transcript has these fields.
 	case *wire.Response_Lock:
 		result.Lock.DelayRemainingMs = min(result.Lock.DelayRemainingMs, 1)
 	case *wire.Response_Usage:

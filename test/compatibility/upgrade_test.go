@@ -16,22 +16,25 @@ import (
 	"github.com/rookline/lockcell/internal/testing/celltest"
 )
 
-func TestReleasedStateIsUpgradedWithoutAMutation(t *testing.T) {
+// checkStateFormat returns an error unless a backup file of the cell has the expected state version.
+func checkStateFormat(t *testing.T, connected *client.Client, expected uint32) error {
+	t.Helper()
 	const stateVersionOffset = len("lockcell backup\n") + 4
+	var saved bytes.Buffer
+	if err := connected.SaveBackup(celltest.NewContext(t), &saved, nil); err != nil {
+		return err
+	}
+	if actual := binary.BigEndian.Uint32(saved.Bytes()[stateVersionOffset:]); actual != expected {
+		return fmt.Errorf("the backup file has state version %d, expected %d", actual, expected)
+	}
+	return nil
+}
+
+func TestReleasedStateIsUpgradedWithoutAMutation(t *testing.T) {
 	runForEachRelease(t, func(t *testing.T, releaseDirectory string) {
 		t.Helper()
-		replica := openDataDirectory(t, releaseDirectory)
-		ctx, connected := celltest.NewContext(t), celltest.NewClient(t, client.Config{Endpoints: []string{replica.ClientAddress}})
-		celltest.WaitUntil(t, func() error {
-			var saved bytes.Buffer
-			if err := connected.SaveBackup(ctx, &saved, nil); err != nil {
-				return err
-			}
-			if actual := binary.BigEndian.Uint32(saved.Bytes()[stateVersionOffset:]); actual != state.FormatVersion {
-				return fmt.Errorf("the backup has state version %d, expected %d", actual, state.FormatVersion)
-			}
-			return nil
-		})
+		connected := celltest.ConnectClient(t, openDataDirectory(t, releaseDirectory).ClientAddress)
+		celltest.WaitUntil(t, func() error { return checkStateFormat(t, connected, state.FormatVersion) })
 	})
 }
 

@@ -34,6 +34,8 @@ var shortStallPattern = regexp.MustCompile(`.*consensus was stalled.*ms\n`)
 // Options configure Start. The zero value is an initialized cell of three replicas without TLS.
 type Options struct {
 	ReplicaCount int
+	// Executable replaces the binary of the current source.
+	Executable string
 	// TLS gives every replica a certificate of Cell.Authority.
 	TLS bool
 	// SkipInitialization leaves the replicas running but uninitialized.
@@ -63,7 +65,7 @@ func Start(t testing.TB, options Options) *Cell {
 	t.Helper()
 	cell := &Cell{t: t}
 	config := localcell.Config{
-		Executable:   GetBinary(t),
+		Executable:   cmp.Or(options.Executable, GetBinary(t)),
 		Directory:    t.TempDir(),
 		ReplicaCount: cmp.Or(options.ReplicaCount, defaultReplicaCount),
 		Environment:  options.Environment,

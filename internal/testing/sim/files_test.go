@@ -20,7 +20,7 @@ func TestFilesSurviveASnapshotAndAPowerLoss(t *testing.T) {
 }
 
 func TestMissingSyncOfFilesIsCaught(t *testing.T) {
-	for _, pathPart := range []string{"/log/", ".sst"} {
+	for _, pathPart := range []string{"/log/", ".records"} {
 		result := runScenario(*firstSeed, nil, func(s *simulation) {
 			chosen := newSettings(3)
 			chosen.usesFiles = true

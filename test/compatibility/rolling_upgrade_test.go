@@ -1,0 +1,127 @@
+package compatibility
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/server/localcell"
+	"github.com/rookline/lockcell/internal/testing/celltest"
+	"github.com/rookline/lockcell/internal/testing/servertest"
+)
+
+const previousRelease = "1753e31"
+
+var previousBinary = flag.String("previous-binary", "", "a binary of "+previousRelease+"; by default it is built from the Git history")
+
+func buildPreviousRelease(t *testing.T) string {
+	t.Helper()
+	if *previousBinary != "" {
+		return *previousBinary
+	}
+	archive, err := exec.CommandContext(t.Context(), "git", "-C", "../..", "archive", previousRelease).Output()
+	if err != nil {
+		t.Skipf("the source has no Git history with commit %s: %v", previousRelease, err)
+	}
+	directory := t.TempDir()
+	extract := exec.CommandContext(t.Context(), "tar", "-x", "-C", directory)
+	extract.Stdin = bytes.NewReader(archive)
+	build := exec.CommandContext(t.Context(), "go", "-C", directory, "build", "-trimpath", "-buildvcs=false", "./cmd/lockcell")
+	for _, command := range []*exec.Cmd{extract, build} {
+		output, err := command.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	}
+	return filepath.Join(directory, "lockcell")
+}
+
+// rollingUpgrade is a cell under a load that fails the test at any failed operation.
+type rollingUpgrade struct {
+	*celltest.Cell
+	t                  *testing.T
+	load               *celltest.Load
+	user               *client.Client
+	previousExecutable string
+	stepCount          int
+}
+
+func (u *rollingUpgrade) restartReplica(replica *localcell.Replica, whileStopped func()) {
+	u.t.Helper()
+	require.NoError(u.t, replica.Terminate())
+	whileStopped()
+	celltest.StartReplicas(u.t, replica)
+	u.WaitUntilHealthy()
+	u.load.WaitForProgress()
+}
+
+// writeEveryKindOfRecord makes all replicas apply each kind of command, and compare their checksums.
+func (u *rollingUpgrade) writeEveryKindOfRecord() {
+	u.t.Helper()
+	u.stepCount++
+	root := fmt.Sprint("/step", u.stepCount)
+	writer := contentWriter{t: u.t, replica: u.WaitForPrimary()}
+	writer.writeContent(root)
+	for _, arguments := range [][]string{{"create", root + "/group", "--count", "4"}, {"cordon", root + "/group", "worker"}} {
+		arguments = append([]string{"shards", "--endpoints", strings.Join(u.Endpoints(), ",")}, arguments...)
+		output, err := exec.CommandContext(celltest.NewContext(u.t), u.previousExecutable, arguments...).CombinedOutput()
+		require.NoError(u.t, err, "%s", output)
+	}
+	celltest.WaitForCurrentIndex(u.t, u.Replicas)
+	u.load.WaitForProgress()
+}
+
+func (u *rollingUpgrade) sendSnapshot(sender, receiver *localcell.Replica) {
+	u.t.Helper()
+	celltest.TransferPrimary(u.t, u.user, sender.Name)
+	u.WaitUntilHealthy()
+	u.writeEveryKindOfRecord()
+	u.restartReplica(receiver, func() { require.NoError(u.t, os.RemoveAll(receiver.DataDirectory)) })
+	u.WaitForLogMessage(receiver, "installing a snapshot")
+}
+
+func TestRollingUpgradeFailsNoOperation(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the test builds the previous release")
+	}
+	previousExecutable := buildPreviousRelease(t)
+	cell := celltest.Start(t, celltest.Options{ReplicaCount: 3, Executable: previousExecutable})
+	u := &rollingUpgrade{
+		Cell: cell, t: t, previousExecutable: previousExecutable,
+		load: celltest.StartLoad(t, cell.Endpoints(), 1000), user: celltest.ConnectClient(t, cell.Endpoints()...),
+	}
+	const largeFileCount = 40 // The snapshots have several tables.
+	largeContent := string(celltest.GenerateContent(wire.MaxFileSizeBytes))
+	for index := range largeFileCount {
+		celltest.PutFile(t, u.user, fmt.Sprint("/large/", index), largeContent)
+	}
+
+	for index, replica := range cell.Replicas {
+		require.NoError(t, checkStateFormat(t, u.user, wire.CommonStateFormat))
+		u.restartReplica(replica, func() { replica.Executable = celltest.GetBinary(t) })
+		if index == 0 {
+			u.sendSnapshot(cell.Replicas[1], replica)
+			u.sendSnapshot(replica, cell.Replicas[2])
+		}
+		u.writeEveryKindOfRecord()
+	}
+	celltest.WaitUntil(t, func() error { return checkStateFormat(t, u.user, state.FormatVersion) })
+	u.writeEveryKindOfRecord()
+	u.load.Stop()
+
+	for index := range largeFileCount {
+		celltest.RequireContent(t, u.user, fmt.Sprint("/large/", index), largeContent)
+	}
+	for _, replica := range cell.Replicas {
+		require.NotRegexp(t, "checksum|data aside|storage failed", cell.ReadLog(replica))
+	}
+	servertest.RequireEqualStates(t, cell, len(cell.Replicas))
+}
