@@ -60,6 +60,6 @@ func (a admin) checkPort(ctx context.Context, port int) error {
 	return connection.Close()
 }
 
-func (admin) Initialize(context.Context, string) error { return nil }
+func (admin) Initialize(context.Context, string, []string) error { return nil }
 
 func (admin) Close() error { return nil }

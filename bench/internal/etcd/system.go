@@ -164,6 +164,6 @@ func (a *admin) GetStatus(ctx context.Context) (system.Status, error) {
 }
 
 // Initialize has nothing to do: the members form the cluster from --initial-cluster.
-func (a *admin) Initialize(context.Context, string) error { return nil }
+func (a *admin) Initialize(context.Context, string, []string) error { return nil }
 
 func (a *admin) Close() error { return a.connection.Close() }

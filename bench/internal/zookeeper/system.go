@@ -196,6 +196,6 @@ func parseStatus(reply string) system.Status {
 }
 
 // Initialize has nothing to do: the servers form the ensemble from their configuration.
-func (admin) Initialize(context.Context, string) error { return nil }
+func (admin) Initialize(context.Context, string, []string) error { return nil }
 
 func (admin) Close() error { return nil }

@@ -53,6 +53,7 @@ const (
 	IgnoreCredit              Name = "ignore-credit"
 	OmitClientWindow          Name = "omit-client-window"
 	QueueRenewalsWithReleases Name = "queue-renewals-with-releases"
+	OmitPrincipalShares       Name = "omit-principal-shares"
 	PaceAfterLateReply        Name = "pace-after-late-reply"
 	AdmitAllConnections       Name = "admit-all-connections"
 	IgnoreConnectionBacklog   Name = "ignore-connection-backlog"
@@ -71,5 +72,6 @@ func ListNames() []Name {
 		SkipWatchOverGap, ResumeWatchFromStart, KeepCancelledWait, IgnoreCancelCall, ForgetCancelledCopy,
 		OmitSendInterval, SplitReplyBatch, QueueWritesBehindReads, IgnoreCredit, OmitClientWindow, QueueRenewalsWithReleases, PaceAfterLateReply,
 		AdmitAllConnections, IgnoreConnectionBacklog,
+		OmitPrincipalShares,
 	}
 }

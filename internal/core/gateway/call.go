@@ -72,6 +72,7 @@ type Call struct {
 	lane      wire.Lane
 	costBytes int
 	readState
+	shareUse
 }
 
 // NewCall takes ownership of request, which has passed wire.ValidateRequest and HashSecrets. Any goroutine may call it.
@@ -129,7 +130,7 @@ func (g *Gateway) startRequest(call *Call) {
 	if call.class == wire.ClassAdministration && c.Caller != nil && !c.Caller.Operator {
 		g.submitIfAdministrator(&call.routed)
 	} else {
-		g.submit(&call.routed)
+		g.submitWithinShare(call)
 	}
 }
 
@@ -156,6 +157,7 @@ func (g *Gateway) answerCall(call *Call, response *wire.Response, chargedBytes i
 		return
 	}
 	g.charge(call.Client.account, call.lane, -call.costBytes)
+	g.releaseShare(call, response.Error == nil)
 	g.send(Reply{Origin: call.Origin, Response: response, ChargedBytes: chargedBytes, IsLast: true})
 }
 
@@ -204,7 +206,8 @@ func (g *Gateway) send(reply Reply) {
 	c := reply.Client
 	reply.Response.Tag = reply.Tag
 	if g.hasOutdatedCredit(c) && !reply.IsCancelled {
-		c.sentCredit, reply.Response.Credit = g.credit, g.credit
+		c.sentCredit = g.getCredit(c)
+		reply.Response.Credit = c.sentCredit
 	}
 	g.addDelivered(c, reply.ChargedBytes)
 	g.effects.Send(reply)

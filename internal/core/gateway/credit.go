@@ -6,6 +6,8 @@ import (
 	"math/bits"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -21,6 +23,8 @@ const (
 	shareDivisor   = 7
 	windowDivisor  = 16
 	backlogDivisor = 8
+	// A principal is light while it holds at most 1/lightShareDivisor of an equal share of that backlog.
+	lightShareDivisor = 4
 	// SmallMessageBytes bounds the requests and responses of which an account may have one even if nothing is free.
 	SmallMessageBytes    = 8 << 10
 	maxConcurrentBackups = 2
@@ -60,8 +64,9 @@ type admission struct {
 	accountByName map[string]*account
 	// activeCount accounts hold a part of wire.LaneGeneral.
 	activeCount int
-	// credit is immutable, and the same for all clients.
-	credit *wire.Credit
+	// credit is immutable. The clients of a principal whose requests all fit in lightCredit's window get that instead, so
+	// that the connections of another principal do not shrink their windows.
+	credit, lightCredit *wire.Credit
 }
 
 func newAdmission(limits Limits) admission {
@@ -137,9 +142,35 @@ func (g *Gateway) updateCredit(isNewPeriod bool) {
 	if windowBytes != g.credit.GetWindowBytes() || reservedBytes != g.credit.ReservedWindowBytes || intervalMs != g.credit.SendIntervalMs {
 		g.credit = &wire.Credit{WindowBytes: windowBytes, ReservedWindowBytes: reservedBytes, SendIntervalMs: intervalMs}
 	}
+	if principalCount := len(g.shares.loadByPrincipal); principalCount > 0 {
+		shareBytes := g.limit[wire.LaneGeneral] / backlogDivisor / principalCount
+		windowBytes = max(windowBytes, min(roundDown(shareBytes/lightShareDivisor), computeWindow(g.getFree(wire.LaneGeneral))))
+	}
+	g.updateLightCredit(windowBytes)
 }
 
-func (g *Gateway) hasOutdatedCredit(c *Client) bool { return c.isConnected && c.sentCredit != g.credit }
+func (g *Gateway) updateLightCredit(windowBytes uint32) {
+	common, light := g.credit, g.lightCredit
+	switch {
+	case windowBytes == common.WindowBytes:
+		g.lightCredit = common
+	case windowBytes != light.WindowBytes, common.ReservedWindowBytes != light.ReservedWindowBytes,
+		common.SendIntervalMs != light.SendIntervalMs:
+		g.lightCredit = proto.CloneOf(common)
+		g.lightCredit.WindowBytes = windowBytes
+	}
+}
+
+func (g *Gateway) getCredit(c *Client) *wire.Credit {
+	if g.lightCredit == g.credit || g.shares.loadByPrincipal[c.Caller.GetPrincipal()].getHeldBytes() > int(g.lightCredit.WindowBytes) {
+		return g.credit
+	}
+	return g.lightCredit
+}
+
+func (g *Gateway) hasOutdatedCredit(c *Client) bool {
+	return c.isConnected && c.sentCredit != g.getCredit(c)
+}
 
 // maybePushCredit sends a changed credit that no response of this round carries.
 func (g *Gateway) maybePushCredit(c *Client) {

@@ -60,7 +60,8 @@ type Gateway struct {
 	openReadTable
 	watchTable
 	statusPublisher
-	link linkMonitor
+	link   linkMonitor
+	shares shareTable
 }
 
 // New returns a Gateway that is not serving until SetStatus. submit queues a call for the router, also from inside
@@ -68,6 +69,7 @@ type Gateway struct {
 func New(limits Limits, submit func(*router.Call), effects Effects) *Gateway {
 	g := &Gateway{effects: effects, submit: submit, admission: newAdmission(limits.WithDefaults()), watchTable: newWatchTable()}
 	g.status, g.lockWaits = new(wire.GatewayStatus), map[claim][]*lockWait{}
+	g.shares = newShareTable()
 	g.internalClient.account = new(account)
 	g.updateCredit(false)
 	return g
@@ -79,6 +81,7 @@ func (g *Gateway) Advance(now time.Duration) {
 	isNewPeriod := g.link.advance(now)
 	if isNewPeriod {
 		g.removeIdleAccounts()
+		g.shares.removeIdlePrincipals()
 		g.stepEventCount = max(g.stepEventCount, progressStepEventCount) // A progress step is due.
 	}
 	g.updateCredit(isNewPeriod)
@@ -89,6 +92,7 @@ func (g *Gateway) Flush() {
 	g.expireConfirmations()
 	g.expireReads()
 	g.startReadTasks()
+	g.startWaitingCalls()
 	g.trackOutage()
 	g.pushStatus()
 	g.requestProgress()
@@ -100,6 +104,8 @@ func (g *Gateway) Flush() {
 func (g *Gateway) NextWakeup() time.Duration {
 	switch {
 	case len(g.due)+len(g.dueLockWaits)+len(g.taskReads)+len(g.lookups) > 0 || g.canStartLargeReads():
+		return g.now
+	case g.shares.canStartWaitingCall():
 		return g.now
 	case g.unpushedCount > 0:
 		return max(g.nextPushAt, g.now+time.Millisecond)

@@ -102,6 +102,7 @@ func (g *Gateway) scheduleRead(call *Call) {
 	case call.queueDeadline != 0 && g.now >= call.queueDeadline:
 		g.answerCall(call, &wire.Response{Error: g.refusals[budgetUnsent]}, 0)
 	default:
+		g.releaseShare(call, false) // A client that does not read must not block the others of its principal.
 		if call.isQueued = true; call.queueDeadline == 0 {
 			call.queueDeadline = g.now + readQueueTimeout
 			g.readsByDeadline.push(call)
@@ -229,6 +230,7 @@ func (g *Gateway) finishRead(call *Call, isSent bool) {
 	chargedBytes := c.computeCharge(response, call.sizeBytes)
 	if isSent {
 		g.charge(c.account, call.lane, -call.costBytes)
+		g.releaseShare(call, true)
 		g.addDelivered(c, chargedBytes)
 		return
 	}

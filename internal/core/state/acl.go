@@ -52,6 +52,11 @@ func (r *Rules) IsPermitted(caller *wire.Caller, path string, permission uint32)
 	return (*aclTable)(r).isPermitted(caller, path, permission)
 }
 
+// AdmitsSeveralPrincipals reports whether more than one principal, besides the operators, has a permission.
+func (r *Rules) AdmitsSeveralPrincipals() bool {
+	return len(r.ruleCounts) > 1 || r.ruleCounts[anyPrincipal] > 0
+}
+
 func (t *aclTable) isPermitted(caller *wire.Caller, path string, mask uint32) bool {
 	if caller == nil || caller.Operator {
 		return true

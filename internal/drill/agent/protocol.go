@@ -71,6 +71,8 @@ type OpenRequest struct {
 	// HasClientFaults is true if a network fault affects the traffic of workers.
 	HasClientFaults bool
 	NeedsProfiling  bool
+	// HasBystander gives a second principal access, so that the cell limits each to its share.
+	HasBystander bool
 }
 
 // OpenReply describes the machine.

@@ -91,7 +91,11 @@ func (r *replica) isRunning() bool {
 
 func (r *replica) applyAction(ctx context.Context, action Action) error {
 	if action == ActionInitialize {
-		return r.admin.Initialize(ctx, r.run.request.Prefix)
+		principals := []string{system.WorkerPrincipal}
+		if r.run.request.HasBystander {
+			principals = append(principals, system.BystanderPrincipal)
+		}
+		return r.admin.Initialize(ctx, r.run.request.Prefix, principals)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -61,12 +61,12 @@ func (a *admin) sendCommand(ctx context.Context, request *wire.Request) (*wire.R
 	return response, localcell.ConvertError(response.GetError())
 }
 
-func (a *admin) Initialize(ctx context.Context, prefix string) error {
+func (a *admin) Initialize(ctx context.Context, prefix string, principals []string) error {
 	if err := a.commandConnection.InitializeCell(ctx); err != nil || !a.usesTLS {
 		return err
 	}
 	const permissions = wire.PermissionRead | wire.PermissionWrite | wire.PermissionLock
-	for _, principal := range []string{system.WorkerPrincipal, system.BystanderPrincipal} {
+	for _, principal := range principals {
 		change := &wire.SetAcl{Rule: &wire.AclRule{Path: prefix, Principal: principal, Permissions: permissions}}
 		if _, err := a.sendCommand(ctx, &wire.Request{Operation: &wire.Request_SetAcl{SetAcl: change}}); err != nil {
 			return err

@@ -27,7 +27,6 @@ type plan struct {
 	// taskPrefix is the directory of the emulated workers. open.Prefix, to which workers get access, contains it.
 	taskPrefix           string
 	hasTasks, hasCommand bool
-	hasBystander         bool
 	// authority is nil for a cell without TLS.
 	authority                  *pki.KeyPair
 	replicaCount, gatewayCount int
@@ -80,7 +79,7 @@ func (p *plan) addCommand(config *Config, command any) error {
 		p.replicaCount = command.Count
 	case script.RunTask:
 		p.hasTasks = true
-		p.hasBystander = p.hasBystander || command.Task.IsBystander
+		p.open.HasBystander = p.open.HasBystander || command.Task.IsBystander
 	case script.RunCommand:
 		p.hasCommand, p.open.Prefix = true, "/"
 	case script.StartTimer:

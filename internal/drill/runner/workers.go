@@ -70,7 +70,7 @@ func newWorkerPool(config *Config, p *plan, recorder *recorder, machines []*mach
 	}
 	machines = slices.DeleteFunc(slices.Clone(machines), func(m *machine) bool { return !m.HasWorkers || p.peakClientCount == 0 })
 	sliceMachines := machines
-	if p.hasBystander && len(machines) > 1 {
+	if p.open.HasBystander && len(machines) > 1 {
 		sliceMachines = machines[:len(machines)-1] // The load must not delay the bystanders on their own machine.
 	}
 	// Consecutive slices are on different machines, so that a small task is spread too.
@@ -85,7 +85,7 @@ func newWorkerPool(config *Config, p *plan, recorder *recorder, machines []*mach
 		process.index, process.slice = index, workload.Slice{Index: index, Count: len(pool.processes)}
 	}
 	pool.sliceCount = len(pool.processes)
-	if p.hasBystander && len(machines) > 0 {
+	if p.open.HasBystander && len(machines) > 0 {
 		bystander := &workerProcess{machine: machines[len(machines)-1], index: pool.sliceCount, slice: workload.Slice{Count: 1}}
 		pool.processes = append(pool.processes, bystander)
 	}

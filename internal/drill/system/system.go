@@ -42,8 +42,8 @@ type PeerIdentifier interface {
 type Admin interface {
 	GetStatus(ctx context.Context) (Status, error)
 	// Initialize is called on the first replica, after all were started, until it succeeds. It forms
-	// the cell and lets WorkerPrincipal and BystanderPrincipal use the directory prefix.
-	Initialize(ctx context.Context, prefix string) error
+	// the cell and lets principals use the directory prefix.
+	Initialize(ctx context.Context, prefix string, principals []string) error
 	Close() error
 }
 

@@ -157,6 +157,10 @@ type gatewayEffects struct{ *process }
 func (gatewayEffects) Send(reply gateway.Reply) { reply.Client.Owner.(*connection).sendReply(reply) }
 
 func (p gatewayEffects) ExecuteRead(call *gateway.Call) {
+	p.finishAfterWork(&p.reader, 1, func() { p.runRead(call) })
+}
+
+func (p gatewayEffects) runRead(call *gateway.Call) {
 	p.RunTask(func() {
 		gateway.RunReads([]*gateway.Call{call})
 		if reply, isReady := call.GetReply(); isReady {

@@ -182,7 +182,9 @@ func (e *engine) applyQueued() {
 	output, err := replica.ApplyBatches(e.machine, batches, p.gatewayNonce)
 	e.simulation.requireNoError(err)
 	e.simulation.log.checkState(e, output.Position)
-	p.post(node.Applied{Replica: e.replica, Batches: batches, Output: output})
+	p.finishAfterWork(&p.applier, e.simulation.countTimedCommands(batches), func() {
+		p.post(node.Applied{Replica: e.replica, Batches: batches, Output: output})
+	})
 }
 
 // corruptEntry adds a few nanoseconds, another number on each host, to the lease clock.

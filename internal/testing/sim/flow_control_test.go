@@ -27,6 +27,8 @@ var flowScenarios = []flowScenario{
 	{"tenfold load", runTenfoldLoad, []defect.Name{defect.SplitReplyBatch}},
 	{"mass release", runMassRelease, []defect.Name{defect.IgnoreCredit, defect.QueueRenewalsWithReleases}},
 	{"slow uplink", runSlowUplink, []defect.Name{defect.OmitClientWindow}},
+	{"write flood of one principal", runFloodOfOnePrincipal(wire.ClassMutation), []defect.Name{defect.OmitPrincipalShares}},
+	{"read flood of one principal", runFloodOfOnePrincipal(wire.ClassRead), nil},
 	{"large reads", runLargeReads, []defect.Name{defect.QueueWritesBehindReads}},
 	{"reads after an outage", runReadsAfterAnOutage, []defect.Name{defect.PaceAfterLateReply}},
 	{"pause with little CPU", runPauseWithLittleCPU(false), nil},

@@ -40,6 +40,8 @@ type process struct {
 	// nextRoundAt is a true time.
 	nextRoundAt time.Duration
 
+	applier, reader serialWorker
+
 	connections     []*connection
 	acceptQueue     []waitingConnection
 	peerConnections []*peerConnection

@@ -48,6 +48,8 @@ type settings struct {
 	timing       consensus.Timing
 	// linkLatency, writeLatency and applyLatency are the typical times without a fault.
 	linkLatency, writeLatency, applyLatency time.Duration
+	// requestTime is the time that the applier spends on one command, and the reader on one read.
+	requestTime time.Duration
 	// flushInterval is the mean time between two flushes of a state store.
 	flushInterval     time.Duration
 	logRetentionBytes uint64

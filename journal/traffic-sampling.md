@@ -1,0 +1,19 @@
+# Finding the busiest clients and paths
+
+## Problem
+
+One client read one file 640 times a second, and nothing named either. Reads never reach the log, so no replica sees the whole load.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Metrics with a label for each client or path | Unbounded, and readable without `admin` |
+| A sketch that always runs | It has an answer at once, but hashes a path and a client for every request, forever |
+| The command asks each endpoint | The status page and a client behind a proxy reach one replica, and an endpoint list may omit gateway-only members |
+| **One replica makes all members count for a few seconds** | Chosen. Otherwise a request and its response each cost one atomic load. It cannot look into the past |
+
+The members exchange a new optional peer message. The previous release ignores it, and is then listed as missing.
+
+A table that reaches 4,096 rows keeps the 512 with the most requests and the 512 with the most bytes. The Space-Saving algorithm has an
+error bound, but overestimates, and ranks by one measure only. A diagnosis should not accuse a client of requests that it never sent.
