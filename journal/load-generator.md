@@ -28,6 +28,20 @@ first figure to 0.40-0.49 cores, but the p99 lag was 0.9-22 ms against 1.1-4.5 m
 second that single process lagged by 0.9-2.1 s at p99, with a load average of 29-50 on the 8 cores. Its limit on an idle
 machine has not been measured.
 
+A later profile of 375 clients at 6,400 operations a second confirmed the wake-ups: system calls on sockets took a quarter of the CPU, the Go
+scheduler another quarter, and allocation 4%. Fewer threads for each process did not help. At 10,000 operations a second, three runs each on a busy
+8-core VM:
+
+| Processes × threads | Cores | p99 lag in ms |
+|---|---|---|
+| 1 × 8 (kept) | 1.95, 2.19, 1.47 | 9.3, 0.6, 9.8 |
+| 4 × 2 | 2.60, 2.45, 2.55 | 0.6, 0.9, 0.6 |
+| 8 × 1 | 2.47, 2.38, 2.34 | 0.6, 0.7, 0.6 |
+| 8 × 1 with `GOGC=400` | 2.32, 1.83, 2.47 | 0.5, 4.7, 0.7 |
+
+The cheap runs are those that lagged, because a late scheduler starts several operations in one wake-up. Doing that on purpose would add its delay
+to every measured latency.
+
 ## Where calls are recorded
 
 | Option | Result |

@@ -45,6 +45,16 @@ func TestElectionCauseAndOutage(t *testing.T) {
 	}
 }
 
+func TestTimeBeforeTheWinnerRestartsIsNoLeaseWait(t *testing.T) {
+	run, _ := newFailoverRun()
+	run.Faults = []history.Fault{newFault(history.FaultKill, 1000, 3100, "a", "b", "c")}
+	run.Restarts = []history.Restart{{Replica: "b", Start: getInstantAtMs(3100), Ready: getInstantAtMs(3200)}}
+	run.Primaries[1].LastHeartbeat, run.Primaries[1].Suspected = 0, 0
+	r, _ := generateReport(t, run, nil)
+	expected := FailoverSteps[float64]{Detection: 2100, LeaseWait: 70, Election: 25, FirstCommit: 5, Outage: 2200}
+	require.Equal(t, expected, r.ElectionDetails[0].StepsMs)
+}
+
 func getPromiseVerdicts(r *Report) map[checker.Promise]Verdict {
 	verdicts := map[checker.Promise]Verdict{}
 	for _, promise := range r.Promises {

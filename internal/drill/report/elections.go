@@ -64,6 +64,17 @@ func (l electionList) findZombieSpans(run *history.Run) map[string]spanList {
 	return spansByReplica
 }
 
+// findDetectionEnd returns when the winner suspected the previous primary or, if that is later, restarted.
+func (e *election) findDetectionEnd(run *history.Run) time.Duration {
+	end := e.next.Suspected
+	for _, restart := range run.Restarts {
+		if restart.Replica == e.next.Replica && restart.Start < e.next.Elected {
+			end = max(end, restart.Start)
+		}
+	}
+	return end
+}
+
 func (e *election) describeElection(run *history.Run) Election {
 	cursor := e.start
 	advanceTo := func(instant time.Duration) float64 {
@@ -72,7 +83,7 @@ func (e *election) describeElection(run *history.Run) Election {
 		return history.ConvertToMs(elapsed)
 	}
 	steps := FailoverSteps[float64]{
-		Detection: advanceTo(e.next.Suspected), LeaseWait: advanceTo(e.next.LeaseEnded),
+		Detection: advanceTo(e.findDetectionEnd(run)), LeaseWait: advanceTo(e.next.LeaseEnded),
 		Election: advanceTo(e.next.Elected), FirstCommit: advanceTo(getServingTime(&e.next)),
 	}
 	steps.Outage = history.ConvertToMs(cursor - e.start)
