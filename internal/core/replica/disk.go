@@ -211,14 +211,9 @@ func ApplyBatches(machine *state.Machine, batches []*consensus.ApplyBatch, gatew
 	var entries []state.Entry
 	for _, batch := range batches {
 		for _, committed := range batch.Entries {
-			entry := state.Entry{Index: committed.Index, Term: committed.Term, Metadata: committed.Configuration}
-			if committed.Payload != nil {
-				entry.Body = &wire.Entry{}
-				if err := entry.Body.UnmarshalVTUnsafe(committed.Payload); err != nil {
-					return nil, fmt.Errorf("decode the entry at index %d: %w", committed.Index, err)
-				}
-			}
-			entries = append(entries, entry)
+			entries = append(entries, state.Entry{
+				Index: committed.Index, Term: committed.Term, EncodedBody: committed.Payload, Metadata: committed.Configuration,
+			})
 		}
 	}
 	output, err := machine.Apply(entries, gatewayNonce)

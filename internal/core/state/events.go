@@ -3,6 +3,7 @@ package state
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/rookline/lockcell/internal/base/defect"
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -113,6 +114,7 @@ func (m *Machine) dropWatchHistory() {
 func appendDecodedEvents(events []*wire.Event, key, value []byte) ([]*wire.Event, error) {
 	record, text := decoder{data: value}, string(value)
 	decoded := make([]wire.Event, min(record.readNumber(), uint64(len(value))))
+	events = slices.Grow(events, len(decoded))
 	for index := range decoded {
 		event := &decoded[index]
 		event.Type, event.Cause = wire.Event_Type(record.readNumber()), wire.Event_Cause(record.readNumber())

@@ -55,7 +55,7 @@ func (m *Machine) getFileInfo(path string) fileInfo {
 			m.writes.recordError(err)
 			m.key[0] = kindFileInfo
 			// The digest covers the intact record. A later write would otherwise subtract the hash of the damaged one.
-			m.writes.batch.Set(m.key, record.metadata)
+			m.writes.beginWrite().Set(m.key, record.metadata)
 		}
 	}
 	return record.info

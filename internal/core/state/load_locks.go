@@ -54,7 +54,7 @@ func (l *loader) indexLocks() {
 
 // linkClaims adds the loaded claims, in key order, to their locks and sessions.
 func (l *loader) linkClaims() error {
-	var prefetcher sessionPrefetcher
+	var prefetcher recordPrefetcher
 	linked := none
 	for ownerIDs := range slices.Chunk(l.claimOwnerIDs, sessionsPerPrefetch) {
 		prefetcher.prefetch(&l.sessions, ownerIDs, func(s *session) uint64 { return s.id + uint64(s.claimCount) })

@@ -10,6 +10,7 @@ package state
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,8 @@ type Entry struct {
 	// Body may be nil. Its requests have passed wire.ValidateRequest. Apply neither modifies nor
 	// retains any part of it.
 	Body *wire.Entry
+	// EncodedBody, if not nil, takes the place of Body.
+	EncodedBody []byte
 	// Metadata, if not nil, replaces Position.Metadata.
 	Metadata []byte
 }
@@ -82,6 +85,7 @@ type Machine struct {
 	metadata   []byte
 	bounds     bounds
 	writes     writeBuffer
+	decoder    wire.EntryDecoder
 	prefetcher prefetcher
 	results    slab[sessionResult]
 	renewals   renewalLog
@@ -135,6 +139,16 @@ func (m *Machine) Position() Position { return m.committed.Load().position }
 func (m *Machine) NewestIndex() uint64 { return m.newestIndex.Load() }
 
 func (m *Machine) applyEntry(entry *Entry, gatewayNonce uint64, output *Output) {
+	body := entry.Body
+	if entry.EncodedBody != nil {
+		defer m.decoder.Reset()
+		var err error
+		body, err = m.decoder.Decode(entry.EncodedBody)
+		if err != nil {
+			m.recordFailure(fmt.Errorf("decode entry %d: %w", entry.Index, err))
+			return
+		}
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if entry.Index <= m.header.Index {
@@ -146,8 +160,8 @@ func (m *Machine) applyEntry(entry *Entry, gatewayNonce uint64, output *Output) 
 	if entry.Metadata != nil {
 		m.metadata = bytes.Clone(entry.Metadata)
 	}
-	if entry.Body != nil {
-		m.applyBody(entry.Body, gatewayNonce, output)
+	if body != nil {
+		m.applyBody(body, gatewayNonce, output)
 		m.acl.Store(m.pendingACL)
 		m.flushRenewals()
 		m.flushEventsTo(output)
@@ -187,10 +201,14 @@ func (m *Machine) applyBody(body *wire.Entry, gatewayNonce uint64, output *Outpu
 }
 
 func (m *Machine) applyCommands(commands []*wire.Command, needsResults bool, output *Output) {
+	if needsResults {
+		output.Results = slices.Grow(output.Results, len(commands))
+	}
 	prefetchedCount := 0
 	for index, command := range commands {
 		if index == prefetchedCount {
 			prefetchedCount += m.prefetchSessions(commands[index:])
+			m.prefetchLocks(commands[index:prefetchedCount])
 		}
 		m.applyCommand(command.Request, command.Caller)
 		if needsResults {
@@ -205,7 +223,7 @@ func (m *Machine) applyCommands(commands []*wire.Command, needsResults bool, out
 
 func (m *Machine) commit() {
 	batch := m.writes.batch
-	m.value = writeRoot(batch, m.value, &m.header, m.metadata, &m.writes.digest)
+	m.value = writeRoot(m.writes.beginWrite(), m.value, &m.header, m.metadata, &m.writes.digest)
 	m.commitMutex.Lock()
 	defer m.commitMutex.Unlock()
 	m.newestRevision.Store(m.header.Revision)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"strings"
+	"sync"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
@@ -39,39 +40,56 @@ type fileResponse struct {
 	result   wire.Response_File
 	file     wire.File
 	info     wire.FileInfo
+}
 
+// fileLookup is the reusable state of readFile.
+type fileLookup struct {
 	// stored is from the record at key, or zero if that is absent.
 	key                 []byte
 	stored              fileInfo
 	hasMetadataChecksum bool
+	content             []byte
+	// visitValue is decodeRecord, bound once.
+	visitValue func([]byte) error
 }
 
+var spareFileLookups = sync.Pool{New: func() any {
+	lookup := new(fileLookup)
+	lookup.visitValue = lookup.decodeRecord
+	return lookup
+}}
+
+// readFile allocates only the response and the content, if the file exists.
 func readFile(reader kv.Reader, _ *header, request *wire.GetFile) (*wire.Response, error) {
-	r := &fileResponse{key: buildPathKey(make([]byte, 0, 1+len(request.Path)), kindFileInfo, request.Path)}
-	r.response.Result, r.result.File, r.file.Info = &r.result, &r.file, &r.info
-	needsContent := true
+	lookup := spareFileLookups.Get().(*fileLookup)
+	defer spareFileLookups.Put(lookup)
+	lookup.key, lookup.content = buildPathKey(lookup.key, kindFileInfo, request.Path), nil
+	needsContent, isNotModified := true, false
 	var err error
 	if request.MetadataOnly || request.CachedRevision != 0 {
-		err = r.readRecord(reader, kindFileInfo)
-		r.file.NotModified = r.stored.modifyRevision == request.CachedRevision
-		needsContent = r.stored.exists() && !request.MetadataOnly && !r.file.NotModified
+		err = lookup.readRecord(reader, kindFileInfo)
+		isNotModified = lookup.stored.modifyRevision == request.CachedRevision
+		needsContent = lookup.stored.exists() && !request.MetadataOnly && !isNotModified
 	}
 	if needsContent && err == nil {
-		err = r.readRecord(reader, kindFileContent)
+		err = lookup.readRecord(reader, kindFileContent)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if r.stored.copyTo(&r.info); !r.stored.exists() {
-		r.response.Result, r.response.Error = nil, newFileNotFoundError(request.Path)
+	if !lookup.stored.exists() {
+		return &wire.Response{Error: newFileNotFoundError(request.Path)}, nil
 	}
+	r := new(fileResponse)
+	r.response.Result, r.result.File = &r.result, &r.file
+	r.file.Info, r.file.Content, r.file.NotModified = lookup.stored.copyTo(&r.info), lookup.content, isNotModified
 	return &r.response, nil
 }
 
 // readRecord compares the record of kind with the file's other one, if it is absent or has no metadata checksum.
-func (r *fileResponse) readRecord(reader kv.Reader, kind byte) error {
+func (r *fileLookup) readRecord(reader kv.Reader, kind byte) error {
 	r.key[0], r.stored, r.hasMetadataChecksum = kind, fileInfo{}, false
-	if _, err := reader.Get(r.key, r.decodeRecord); err != nil || r.hasMetadataChecksum {
+	if _, err := reader.Get(r.key, r.visitValue); err != nil || r.hasMetadataChecksum {
 		return err
 	}
 	r.key[0] = getOtherFileKind(kind)
@@ -82,10 +100,10 @@ func (r *fileResponse) readRecord(reader kv.Reader, kind byte) error {
 	return err
 }
 
-func (r *fileResponse) decodeRecord(value []byte) error {
+func (r *fileLookup) decodeRecord(value []byte) error {
 	record, err := decodeFileRecord(r.key, value)
 	if r.stored, r.hasMetadataChecksum = record.info, record.hasMetadataChecksum; r.key[0] == kindFileContent {
-		r.file.Content = bytes.Clone(record.content)
+		r.content = bytes.Clone(record.content)
 	}
 	return err
 }

@@ -70,9 +70,47 @@ func (r *reply) encode() []byte {
 
 // newResponse returns a copy that shares no memory with the reply.
 func (r *reply) newResponse() (*wire.Response, error) {
+	if response := r.copyCommonResponse(); response != nil {
+		return response, nil
+	}
 	response := &wire.Response{Deduplicated: r.isDeduplicated}
 	if err := response.UnmarshalVT(r.encode()); err != nil {
 		return nil, fmt.Errorf("%w: stored result: %w", kv.ErrCorrupt, err)
 	}
 	return response, nil
+}
+
+// copyCommonResponse copies the success of an acquire or of a single write with one allocation. It returns nil for
+// any other response.
+func (r *reply) copyCommonResponse() *wire.Response {
+	switch {
+	case r.isDeduplicated || r.response.Error != nil:
+		return nil
+	case r.response.GetAcquire() == &r.acquire:
+		copied := new(struct {
+			response wire.Response
+			result   wire.Response_Acquire
+			acquire  wire.AcquireResult
+		})
+		copied.acquire.Sequencer = r.acquire.Sequencer
+		copied.result.Acquire = &copied.acquire
+		copied.response.Result, copied.response.Revision = &copied.result, r.response.Revision
+		return &copied.response
+	case r.response.GetTransaction() == &r.transaction && len(r.transaction.Files) == 1:
+		copied := new(struct {
+			response    wire.Response
+			result      wire.Response_Transaction
+			transaction wire.TransactionResult
+			files       [1]*wire.FileInfo
+			info        wire.FileInfo
+		})
+		file := r.transaction.Files[0]
+		info := fileInfo{file.Size, file.Checksum, file.CreateRevision, file.ModifyRevision, file.EphemeralSessionId}
+		copied.files[0] = info.copyTo(&copied.info)
+		copied.transaction.Files, copied.result.Transaction = copied.files[:], &copied.transaction
+		copied.response.Result, copied.response.Revision = &copied.result, r.response.Revision
+		return &copied.response
+	default:
+		return nil
+	}
 }

@@ -108,9 +108,9 @@ func prepareDirectory(b *testing.B, load *dispatchLoad) (path string, appliedInd
 
 // roundFile holds the encoded rounds of a load, so that their generation costs the measurement no CPU time or memory.
 type roundFile struct {
-	file       *os.File
-	reader     *bufio.Reader
-	roundCount int
+	file                     *os.File
+	reader                   *bufio.Reader
+	roundCount, commandCount int
 	// firstIndex is the log index of the first round.
 	firstIndex uint64
 }
@@ -123,6 +123,7 @@ func writeRounds(b *testing.B, load *dispatchLoad, firstIndex uint64) *roundFile
 	rounds := &roundFile{file: file, roundCount: int(*steadyDuration / *roundInterval), firstIndex: firstIndex}
 	for range rounds.roundCount {
 		entry, reads := load.generateRound(*steadyRateFactor)
+		rounds.commandCount += len(entry.Batches[0].Commands)
 		for _, message := range []wire.Message{entry, reads} {
 			_, err := file.Write(wire.AppendMessage(binary.AppendUvarint(nil, uint64(message.SizeVT())), message))
 			require.NoError(b, err)
@@ -145,28 +146,21 @@ func (f *roundFile) readMessage(b *testing.B) []byte { //nolint:thelper // Helpe
 }
 
 // applyRound decodes and applies an entry, and checks the results of one gateway.
-func (r *steadyReplica) applyRound(index uint64, encoded []byte) (commandCount int, err error) {
-	body := new(wire.Entry)
-	if err := body.UnmarshalVTUnsafe(encoded); err != nil {
-		return 0, err
-	}
-	output, err := r.Apply([]Entry{{Index: index, Term: 1, Body: body}}, testGatewayNonce)
+func (r *steadyReplica) applyRound(index uint64, encoded []byte) error {
+	output, err := r.Apply([]Entry{{Index: index, Term: 1, EncodedBody: encoded}}, testGatewayNonce)
 	for _, result := range output.Results {
 		if getOutcome(result.Response) != result.Token {
-			return 0, fmt.Errorf("entry %d has result %v, expected outcome %d", index, result.Response, result.Token)
+			return fmt.Errorf("entry %d has result %v, expected outcome %d", index, result.Response, result.Token)
 		}
 	}
-	for _, batch := range body.Batches {
-		commandCount += len(batch.Commands)
-	}
-	return commandCount, err
+	return err
 }
 
 func (r *steadyReplica) runLoad(b *testing.B, rounds *roundFile) {
 	b.Helper()
 	applyTimes := make([]time.Duration, 0, rounds.roundCount)
 	var applyTime, readTime time.Duration
-	var commandCount, readCount int
+	var readCount int
 	rounds.rewind()
 	loadStart := time.Now()
 	for roundIndex := range rounds.roundCount {
@@ -174,7 +168,7 @@ func (r *steadyReplica) runLoad(b *testing.B, rounds *roundFile) {
 		decodeErr := reads.UnmarshalVTUnsafe(rounds.readMessage(b))
 		time.Sleep(time.Duration(roundIndex)**roundInterval - time.Since(loadStart))
 		applyStart := time.Now()
-		appliedCount, err := r.applyRound(rounds.firstIndex+uint64(roundIndex), entry)
+		err := r.applyRound(rounds.firstIndex+uint64(roundIndex), entry)
 		readStart := time.Now()
 		for _, read := range reads.Commands {
 			if response := r.Read(read.Request, nil); getOutcome(response) != read.Token {
@@ -185,12 +179,12 @@ func (r *steadyReplica) runLoad(b *testing.B, rounds *roundFile) {
 			b.Fatal(errors.Join(decodeErr, err))
 		}
 		readTime, applyTime = readTime+time.Since(readStart), applyTime+readStart.Sub(applyStart)
-		readCount, commandCount = readCount+len(reads.Commands), commandCount+appliedCount
+		readCount += len(reads.Commands)
 		applyTimes = append(applyTimes, readStart.Sub(applyStart))
 	}
 	slices.Sort(applyTimes)
 	b.ReportMetric(time.Since(loadStart).Seconds(), "load-s")
-	b.ReportMetric(applyTime.Seconds()*1e6/float64(commandCount), "us/command")
+	b.ReportMetric(applyTime.Seconds()*1e6/float64(rounds.commandCount), "us/command")
 	b.ReportMetric(readTime.Seconds()*1e6/float64(max(readCount, rounds.roundCount)), "us/read")
 	b.ReportMetric(applyTimes[len(applyTimes)-1].Seconds()*1e3, "max-apply-ms")
 }
@@ -257,7 +251,7 @@ func BenchmarkSteadyState(b *testing.B) {
 	for index := rounds.firstIndex; index <= expected.Index; index++ {
 		if entry, _ := rounds.readMessage(b), rounds.readMessage(b); index > r.Position().Index {
 			start = time.Now()
-			_, err := r.applyRound(index, entry)
+			err := r.applyRound(index, entry)
 			replayTime += time.Since(start)
 			require.NoError(b, err)
 		}

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"bytes"
+
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/rookline/lockcell/internal/storage/kv"
@@ -14,19 +16,17 @@ type writeBuffer struct {
 	effectHash uint64
 	digest     recordDigest
 
-	// copyValue and hashValue are bound once, so that a lookup allocates nothing. They set value and valueHash.
-	copyValue, hashValue func([]byte) error
-	value                []byte
-	valueHash            uint64
+	// copyValue sets value. It is bound once, so that a lookup allocates nothing.
+	copyValue func([]byte) error
+	// value and isFound are the result of get for lastKey, which every write empties. A conditional overwrite
+	// looks at its file's metadata three times.
+	lastKey, value []byte
+	isFound        bool
 }
 
 func (b *writeBuffer) initialize() {
 	b.copyValue = func(value []byte) error {
 		b.value = append(b.value[:0], value...)
-		return nil
-	}
-	b.hashValue = func(value []byte) error {
-		b.valueHash = xxhash.Sum64(value)
 		return nil
 	}
 }
@@ -37,12 +37,21 @@ func (b *writeBuffer) recordError(err error) {
 	}
 }
 
-// get returns the value of key, which is valid until its next call.
+// get returns the value of key, which is valid until the next lookup.
 func (b *writeBuffer) get(key []byte) (value []byte, found bool) {
-	b.value = b.value[:0]
-	found, err := b.batch.Get(key, b.copyValue)
-	b.recordError(err)
-	return b.value, found
+	if !bytes.Equal(key, b.lastKey) || len(key) == 0 {
+		b.lastKey, b.value = append(b.lastKey[:0], key...), b.value[:0]
+		var err error
+		b.isFound, err = b.batch.Get(key, b.copyValue)
+		b.recordError(err)
+	}
+	return b.value, b.isFound
+}
+
+// beginWrite returns the destination of the next write.
+func (b *writeBuffer) beginWrite() kv.Writer {
+	b.lastKey = b.lastKey[:0]
+	return b.batch
 }
 
 // set and delete look up the record that they replace. A caller that knows its hash saves that lookup
@@ -53,11 +62,11 @@ func (b *writeBuffer) delete(key []byte) { b.remove(key, b.findHash(key)) }
 
 // findHash returns what the record of key contributes to the digest.
 func (b *writeBuffer) findHash(key []byte) recordHash {
-	found, err := b.batch.Get(key, b.hashValue)
-	if b.recordError(err); !found {
+	value, found := b.get(key)
+	if !found {
 		return absentRecord
 	}
-	return combineRecordHash(key, b.valueHash)
+	return hashRecord(key, value)
 }
 
 // replace returns the hash of the new record.
@@ -69,7 +78,8 @@ func (b *writeBuffer) replace(key, value []byte, previous recordHash) recordHash
 func (b *writeBuffer) replaceWithPayload(key, value []byte, payloadStart int, previous recordHash) recordHash {
 	valueHash := xxhash.Sum64(value[:payloadStart])
 	b.hashEffect(key, valueHash)
-	if b.batch.Set(key, value); key[0] == kindFileContent {
+	b.beginWrite().Set(key, value)
+	if key[0] == kindFileContent {
 		return absentRecord
 	}
 	if payloadStart < len(value) {
@@ -83,14 +93,14 @@ func (b *writeBuffer) replaceWithPayload(key, value []byte, payloadStart int, pr
 func (b *writeBuffer) remove(key []byte, previous recordHash) {
 	b.hashEffect(key, 0)
 	b.digest.replaceRecord(key[0], previous, absentRecord)
-	b.batch.Delete(key)
+	b.beginWrite().Delete(key)
 }
 
 // deleteRange deletes [lower, upper), which holds all but the newest records of a history.
 func (b *writeBuffer) deleteRange(lower, upper []byte) {
 	b.hashEffect(lower, ^xxhash.Sum64(upper))
 	b.digest.rotateHistory(lower[0])
-	b.batch.DeleteRange(lower, upper)
+	b.beginWrite().DeleteRange(lower, upper)
 }
 
 func (b *writeBuffer) hashEffect(key []byte, valueHash uint64) {

@@ -2,6 +2,7 @@ package filestore
 
 import (
 	"bytes"
+	"runtime"
 	"slices"
 	"sort"
 )
@@ -44,8 +45,22 @@ func findPartition(partitions []*partition, key []byte) *partition {
 
 func (p *partition) getGarbageBytes() int64 { return max(int64(p.Length)-p.LiveBytes, 0) }
 
+// prefetchBuckets loads the bucket of keyHash in each table. The cache misses of this short loop overlap, while those
+// of the searches would follow each other.
+func (p *partition) prefetchBuckets(keyHash uint64) {
+	var loadedSum byte
+	for _, table := range p.tables {
+		offset := selectBucket(keyHash, table.BucketCount) * bucketBytes
+		if page := table.indexPages[offset/indexPageBytes].Load(); page != nil {
+			loadedSum += page[offset%indexPageBytes]
+		}
+	}
+	runtime.KeepAlive(loadedSum)
+}
+
 // readValue returns a slice of buffer.
 func (p *partition) readValue(key []byte, keyHash uint64, buffer *[]byte) (value []byte, found bool, err error) {
+	p.prefetchBuckets(keyHash)
 	var newest record
 	for _, table := range slices.Backward(p.tables) {
 		found, err := table.findRecord(&newest, key, keyHash, buffer)
@@ -59,6 +74,7 @@ func (p *partition) readValue(key []byte, keyHash uint64, buffer *[]byte) (value
 // estimateRecord searches only the hash indexes. If mayExist is false, no table has a record with keyHash. Otherwise
 // recordBytes is the rounded length of the newest one, or 0 for a deletion, unless two hashes collide.
 func (p *partition) estimateRecord(keyHash uint64) (recordBytes uint32, mayExist bool, err error) {
+	p.prefetchBuckets(keyHash)
 	for _, table := range slices.Backward(p.tables) {
 		mayExist, err = table.searchIndex(keyHash, func(estimate extent) (bool, error) {
 			recordBytes = estimate.length
