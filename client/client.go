@@ -29,7 +29,8 @@ const maxConcurrentSessionCloses = 256
 
 // Config configures a Client. Only Endpoints is required.
 type Config struct {
-	// Endpoints lists the client addresses of the cell's replicas as HOST:PORT. List all of them.
+	// Endpoints lists the client addresses of the cell's replicas as HOST:PORT. List all voters. The client
+	// learns the addresses of the other members from the cell, and prefers gateway-only members.
 	Endpoints []string
 	// Credentials enables mutual TLS.
 	Credentials *Credentials
@@ -44,6 +45,9 @@ type Config struct {
 	// error. That saves at most 10% of the requests during a fault, but a silent gateway then delays
 	// requests for up to 3 s instead of 50 ms. Set it only to measure hedging; see journal/client-hedging.md.
 	DisableHedging bool
+	// DisableDiscovery limits the client to Endpoints. It then uses no gateway-only member that is not listed there.
+	// Set it if all requests must pass a proxy although the members are reachable; see journal/discovery.md.
+	DisableDiscovery bool
 	// PinnedEndpoint replaces Endpoints with one address, whose connection is kept even while it is
 	// silent. It is for diagnosing one replica: the client does not survive that replica's failure.
 	PinnedEndpoint string
@@ -78,7 +82,7 @@ type Client struct {
 }
 
 // New connects to a cell. It returns when one replica has accepted a connection, even if the cell has
-// no primary. ctx limits only that wait.
+// no primary. ctx limits only that wait. New fails if the endpoints belong to different cells.
 func New(ctx context.Context, config Config) (*Client, error) {
 	poolConfig, err := newPoolConfig(config)
 	if err != nil {
@@ -108,8 +112,10 @@ func New(ctx context.Context, config Config) (*Client, error) {
 
 func newPoolConfig(config Config) (driver.Config, error) {
 	poolConfig := driver.Config{Dial: config.Dialer, Insecure: config.Insecure, PoolConfig: clientcore.PoolConfig{
-		Endpoints:      slices.Compact(slices.Sorted(slices.Values(config.Endpoints))),
-		DisableHedging: config.DisableHedging,
+		Endpoints:        slices.Compact(slices.Sorted(slices.Values(config.Endpoints))),
+		DisableHedging:   config.DisableHedging,
+		DisableDiscovery: config.DisableDiscovery || config.PinnedEndpoint != "",
+		UsesTLS:          config.Credentials != nil,
 	}}
 	if config.PinnedEndpoint != "" {
 		poolConfig.Endpoints, poolConfig.DisableProbes = []string{config.PinnedEndpoint}, true

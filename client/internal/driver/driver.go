@@ -42,7 +42,7 @@ type Driver struct {
 	mutex sync.Mutex
 	pool  *clientcore.Pool
 	// sockets holds the connection to each endpoint, or nil.
-	sockets []*socket
+	sockets map[int]*socket
 	// cancelDials cancels the latest dial of each endpoint, by its index.
 	cancelDials map[int]context.CancelFunc
 	timer       *time.Timer
@@ -59,7 +59,7 @@ type Driver struct {
 
 // New returns a Driver that connects in the background.
 func New(config Config) *Driver {
-	d := &Driver{config: config, startTime: time.Now(), sockets: make([]*socket, len(config.Endpoints)), dialEnded: make(chan struct{})}
+	d := &Driver{config: config, startTime: time.Now(), sockets: make(map[int]*socket), dialEnded: make(chan struct{})}
 	d.cancelDials = make(map[int]context.CancelFunc)
 	d.lifetime, d.endLifetime = context.WithCancelCause(context.Background())
 	d.cell, d.replaceCell = context.WithCancelCause(d.lifetime)
@@ -88,12 +88,18 @@ func (d *Driver) unlock() {
 			d.cell, d.replaceCell = context.WithCancelCause(d.lifetime)
 		}
 		d.cellID = cellID
+		d.signalDialEnd()
 	}
 	if wakeAt := d.pool.WakeTime(); wakeAt != d.wakeAt {
 		d.wakeAt = wakeAt
 		d.timer.Reset(wakeAt - time.Since(d.startTime))
 	}
 	d.mutex.Unlock()
+}
+
+func (d *Driver) signalDialEnd() {
+	close(d.dialEnded)
+	d.dialEnded = make(chan struct{})
 }
 
 // Close closes all connections, fails all requests and waits for the Driver's goroutines.

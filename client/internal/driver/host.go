@@ -14,13 +14,13 @@ import (
 // host is the clientcore.Host of a Driver. Its methods run with the mutex held.
 type host struct{ *Driver }
 
-func (h host) Dial(index int) {
+func (h host) Dial(index int, address string) {
 	ctx, cancel := context.WithCancel(h.lifetime)
 	h.cancelDials[index] = cancel
 	timeout := h.pool.GetDialTimeout()
 	h.goroutines.Go(func() {
 		defer cancel()
-		h.runDial(ctx, index, timeout)
+		h.runDial(ctx, index, address, timeout)
 	})
 }
 
@@ -59,12 +59,11 @@ func (host) Complete(call *clientcore.Call) {
 	wakeup.Notify(signal)
 }
 
-func (d *Driver) runDial(ctx context.Context, index int, timeout time.Duration) {
-	s, hello, err := d.connect(ctx, d.config.Endpoints[index], timeout)
+func (d *Driver) runDial(ctx context.Context, index int, address string, timeout time.Duration) {
+	s, hello, err := d.connect(ctx, address, timeout)
 	now := d.lock()
 	defer d.unlock()
-	close(d.dialEnded)
-	d.dialEnded = make(chan struct{})
+	d.signalDialEnd()
 	isCancelled := ctx.Err() != nil
 	switch {
 	case isCancelled && err == nil:

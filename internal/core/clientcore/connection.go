@@ -1,7 +1,6 @@
 package clientcore
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -151,7 +150,11 @@ func (p *Pool) sendProbe(c *connection, now time.Duration) {
 
 // HandleResponse processes a frame from the connection to the endpoint at index.
 func (p *Pool) HandleResponse(index int, response *wire.Response, now time.Duration) {
-	c := p.endpoints[index].connection
+	c := p.slots[index].connection
+	if c == nil {
+		p.slots[index].updateHeldHello(response)
+		return
+	}
 	previousRank := c.getRank(now)
 	c.receivedAt, c.overdueSince = now, 0
 	if c.probeDeadline != 0 {
@@ -169,8 +172,10 @@ func (p *Pool) HandleResponse(index int, response *wire.Response, now time.Durat
 	} else if call, found := c.reads[response.GetTag()]; found {
 		p.handleReadResponse(call, response, now)
 	} else if status := response.GetGatewayStatus(); status != nil {
-		if err := p.checkCell(status, now); err != nil {
+		if err := p.checkStatusChange(status); err != nil {
 			p.removeConnection(c, ConnectionLost, err, now)
+		} else if response.MemberDirectory != nil {
+			p.learnDirectory(response.MemberDirectory, now)
 		}
 		c.status, p.maintainAt = status, now
 	}
@@ -182,7 +187,11 @@ func (p *Pool) HandleResponse(index int, response *wire.Response, now time.Durat
 
 // HandleLoss processes the end, with cause, of the connection to the endpoint at index.
 func (p *Pool) HandleLoss(index int, cause error, now time.Duration) {
-	p.removeConnection(p.endpoints[index].connection, ConnectionLost, cause, now)
+	if e := p.slots[index]; e.connection == nil {
+		p.rejectCandidate(e, cause, now)
+	} else {
+		p.removeConnection(e.connection, ConnectionLost, cause, now)
+	}
 	p.Advance(now)
 }
 
@@ -212,28 +221,6 @@ func (p *Pool) removeConnection(c *connection, kind ConnectionEventKind, cause e
 		p.handleLostRead(call, loss, readDelay, now)
 	}
 	c.copies = nil
-}
-
-// checkCell returns an error if the pool must not use a gateway with status. It adopts another
-// cell only while no gateway of the current one is usable, so one wrong endpoint changes nothing.
-func (p *Pool) checkCell(status *wire.GatewayStatus, now time.Duration) error {
-	cellID := status.GetCellId()
-	switch {
-	case cellID == 0 || cellID == p.cellID || (p.cellID == 0 && !status.GetServing()):
-		return nil
-	case p.cellID == 0:
-	case !status.GetServing() || p.countConnectionsBefore(rankStalled, now) > 0:
-		return fmt.Errorf("replica %q belongs to cell %016x, expected cell %016x", status.GetName(), cellID, p.cellID)
-	default:
-		p.failCalls(ErrCellReplaced, nil)
-	}
-	p.cellID = cellID
-	for _, c := range slices.Backward(p.connections) {
-		if c.status.GetCellId() != 0 && c.status.GetCellId() != cellID {
-			p.removeConnection(c, ConnectionLost, ErrCellReplaced, now)
-		}
-	}
-	return nil
 }
 
 // countConnectionsBefore counts the connections whose rank is better than limit.

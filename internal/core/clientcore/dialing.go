@@ -3,13 +3,15 @@ package clientcore
 import (
 	"slices"
 	"time"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // dialDelay is the unit of the delays before dials. They keep the handshakes of thousands of clients out of
 // the failover that caused them, and spread them.
 const dialDelay = time.Second
 
-// endpoint is one configured address, with at most one connection or dial.
+// endpoint is one configured or learned address, with at most one connection or dial.
 type endpoint struct {
 	index      int
 	address    string
@@ -23,6 +25,10 @@ type endpoint struct {
 	retryAt      time.Duration
 	// delay is the longest recent wait for a probe or a handshake.
 	delay time.Duration
+	// heldHello is not nil while the dial has an open socket and waits for the survey.
+	heldHello *wire.ServerHello
+	memberInfo
+	endpointPlacement
 }
 
 func (e *endpoint) isIdle() bool { return e.connection == nil && !e.isDialing }
@@ -100,7 +106,7 @@ func (p *Pool) maybeDial(now time.Duration) time.Duration {
 	s := &p.dials
 	p.updateUrgency(now)
 	meanDelay := p.getDialDelay(now)
-	if meanDelay == Never {
+	if meanDelay == Never || len(p.survey.candidates) > 0 || (p.placement.isDialExpected && !s.isUrgent) {
 		s.dueAt = 0
 		return Never
 	}
@@ -119,11 +125,18 @@ func (p *Pool) maybeDial(now time.Duration) time.Duration {
 	if now < target.retryAt {
 		return target.retryAt
 	}
-	target.isDialing, target.dialedAt, s.dialedAt = true, now, now
-	s.pendingCount++
 	s.budget.spendDial(p.phase, now)
-	p.config.Host.Dial(target.index)
+	p.startDial(target, now)
 	return now + stagger
+}
+
+func (p *Pool) startDial(target *endpoint, now time.Duration) {
+	target.isDialing, target.dialedAt = true, now
+	if !target.isPlacementDial {
+		p.dials.dialedAt = now
+		p.dials.pendingCount++
+	}
+	p.config.Host.Dial(target.index, target.address)
 }
 
 // updateUrgency cancels the dials that calls no longer wait for, which spares their gateways the handshakes.
@@ -136,12 +149,12 @@ func (p *Pool) updateUrgency(now time.Duration) {
 	}
 	s.dueAt = 0
 	// Gateways that fail and recover repeatedly would otherwise be dialed again each time.
-	if now < s.nextCancelAt || s.pendingCount == 0 {
+	if now < s.nextCancelAt || s.pendingCount == 0 || len(p.survey.candidates) > 0 {
 		return
 	}
 	s.pendingCount, s.nextCancelAt = 0, now+extraConnectionRetention
-	for index := range p.endpoints {
-		if e := &p.endpoints[index]; e.isDialing {
+	for index, e := range p.slots {
+		if e.isDialing && !e.isPlacementDial {
 			e.isDialing, e.retryAt = false, now
 			p.config.Host.Close(index)
 		}
@@ -172,7 +185,7 @@ func (p *Pool) selectEndpoint() (selected *endpoint) {
 		return p.home
 	}
 	for _, index := range p.config.Random.Perm(len(p.endpoints)) {
-		if e := &p.endpoints[index]; e.isIdle() && (selected == nil || e.retryAt < selected.retryAt) {
+		if e := p.endpoints[index]; e.isIdle() && (selected == nil || e.retryAt < selected.retryAt) {
 			selected = e
 		}
 	}
@@ -181,8 +194,12 @@ func (p *Pool) selectEndpoint() (selected *endpoint) {
 
 // finishDial records that the dial of target ended with err, which may be nil.
 func (p *Pool) finishDial(target *endpoint, err error, now time.Duration) {
-	p.dials.pendingCount--
 	target.isDialing, target.dialError, p.maintainAt = false, err, now
+	if target.isPlacementDial {
+		p.finishPlacementDial(target, err, now)
+		return
+	}
+	p.dials.pendingCount--
 	if err == nil {
 		p.dials.dueAt = 0 // A need that remains gets a new delay.
 	}

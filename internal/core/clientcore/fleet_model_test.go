@@ -348,7 +348,7 @@ func (c *modelClient) runReads(interval time.Duration) {
 	c.fleet.schedule(time.Duration(c.fleet.random.ExpFloat64()*float64(interval)), func() { c.runReads(interval) })
 }
 
-func (c *modelClient) Dial(index int) {
+func (c *modelClient) Dial(index int, _ string) {
 	f, g := c.fleet, c.fleet.gateways[index]
 	delay := max(g.pausedUntil-f.now, 0) + 4*networkDelay
 	isAdmitted := !g.isDown && delay < HandshakeTimeout && g.handshakes.busyUntil-f.now < maxHandshakeQueueDelay

@@ -54,18 +54,26 @@ func CheckHello(address string, hello *wire.ServerHello) error {
 // HandleHello ends the dial of the endpoint at index with the gateway's first frame. If the pool does not accept
 // the connection, it calls Host.Close.
 func (p *Pool) HandleHello(index int, hello *wire.ServerHello, now time.Duration) {
-	target := &p.endpoints[index]
+	target := p.slots[index]
 	err := CheckHello(target.address, hello)
 	if err == nil {
-		err = p.checkCell(hello.GetStatus(), now)
+		target.recordDelay(now - target.dialedAt)
+		err = p.checkCell(target, hello.GetStatus(), now)
 	}
-	if err != nil {
+	switch {
+	case err != nil:
 		p.config.Host.Close(index)
-		p.HandleDialError(index, err, now)
-		return
+		p.failDial(target, err, now)
+	case p.isOtherCell(hello.GetStatus()):
+		p.holdHello(target, hello, now)
+	default:
+		p.addConnection(target, hello, now)
 	}
+	p.Advance(now)
+}
+
+func (p *Pool) addConnection(target *endpoint, hello *wire.ServerHello, now time.Duration) {
 	p.finishDial(target, nil, now)
-	target.recordDelay(now - target.dialedAt)
 	target.connection = &connection{
 		endpoint: target, status: hello.GetStatus(), credit: hello.GetCredit(),
 		copies: make(map[uint64]sentCopy), reads: make(map[uint64]*Call), openedAt: now, receivedAt: now,
@@ -73,12 +81,16 @@ func (p *Pool) HandleHello(index int, hello *wire.ServerHello, now time.Duration
 	p.connections = append(p.connections, target.connection)
 	p.observeConnection(target, ConnectionEvent{Kind: ConnectionOpened, Replica: hello.GetStatus().GetName(), IsReconnect: p.isReconnecting()})
 	p.dials.lostCount = max(p.dials.lostCount-1, 0)
-	p.Advance(now)
+	p.learnFromHello(target, hello, now)
 }
 
 // HandleDialError ends the dial of the endpoint at index with err, which may be a RejectionError or an UnreachableError.
 func (p *Pool) HandleDialError(index int, err error, now time.Duration) {
-	target := &p.endpoints[index]
+	p.failDial(p.slots[index], err, now)
+	p.Advance(now)
+}
+
+func (p *Pool) failDial(target *endpoint, err error, now time.Duration) {
 	p.finishDial(target, err, now)
 	p.recordFailure(target, now)
 	if p.home == target {
@@ -86,7 +98,6 @@ func (p *Pool) HandleDialError(index int, err error, now time.Duration) {
 	}
 	p.observeConnection(target, ConnectionEvent{Kind: ConnectionDialFailed, Err: err})
 	p.failCallsIfRejected()
-	p.Advance(now)
 }
 
 // DescribeDialFailure explains why the pool has no connection. The outcome is Rejected if the cell refuses the client.
@@ -99,7 +110,7 @@ func (p *Pool) DescribeDialFailure() *Failure {
 
 // HaveAllDialsFailed reports whether the last dial of every endpoint failed.
 func (p *Pool) HaveAllDialsFailed() bool {
-	return !slices.ContainsFunc(p.endpoints, func(e endpoint) bool { return e.dialError == nil })
+	return !slices.ContainsFunc(p.endpoints, func(e *endpoint) bool { return e.dialError == nil })
 }
 
 func (p *Pool) failCallsIfRejected() {
@@ -114,10 +125,13 @@ func (p *Pool) failCallsIfRejected() {
 // getDialRejection returns the error for a client that the cell refuses, or nil. One refusal is not
 // enough while other endpoints may accept: replicas reload their CA files at different times.
 func (p *Pool) getDialRejection() *wire.Error {
+	if p.survey.conflict != nil {
+		return p.survey.conflict
+	}
 	var rejection RejectionError
 	rejectionCount := 0
-	for index := range p.endpoints {
-		if errors.As(p.endpoints[index].dialError, &rejection) {
+	for _, e := range p.getConfiguredEndpoints() {
+		if errors.As(e.dialError, &rejection) {
 			rejectionCount++
 		}
 	}
@@ -129,7 +143,7 @@ func (p *Pool) getDialRejection() *wire.Error {
 
 // hasOtherReachableEndpoint reports whether an endpoint without a connection may accept a dial.
 func (p *Pool) hasOtherReachableEndpoint() bool {
-	return slices.ContainsFunc(p.endpoints, func(e endpoint) bool {
+	return slices.ContainsFunc(p.endpoints, func(e *endpoint) bool {
 		_, isUnreachable := errors.AsType[UnreachableError](e.dialError)
 		return e.connection == nil && !isUnreachable
 	})

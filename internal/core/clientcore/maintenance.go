@@ -28,9 +28,12 @@ func (p *Pool) maintainConnections(now time.Duration) {
 		p.applyTimeout(c, now)
 	}
 	if now >= p.dials.rebalanceAt {
-		p.home, p.dials.rebalanceAt = &p.endpoints[p.config.Random.IntN(len(p.endpoints))], now+p.addJitter(rebalanceInterval)
+		p.home, p.dials.rebalanceAt = p.endpoints[p.config.Random.IntN(len(p.endpoints))], now+p.addJitter(rebalanceInterval)
 	}
-	wakeTime := min(p.dials.rebalanceAt, p.selectActive(now), p.maybeDial(now), p.closeExtraConnections(now))
+	wakeTime := p.advanceSurvey(now)
+	wakeTime = min(wakeTime, p.selectActive(now))
+	wakeTime = min(wakeTime, p.maintainPlacement(now))
+	wakeTime = min(wakeTime, p.dials.rebalanceAt, p.maybeDial(now), p.closeExtraConnections(now))
 	for _, c := range p.connections {
 		if p.shouldReadsLeave(c, now) {
 			p.scheduleMoves(c, now)
@@ -73,7 +76,12 @@ func (p *Pool) sortConnections(now time.Duration) {
 	}
 	// Among stalled connections the one that failed longest ago is first, so retries visit all of them.
 	slices.SortStableFunc(p.connections, func(a, b *connection) int {
-		return cmp.Or(cmp.Compare(a.getRank(now), b.getRank(now)), cmp.Compare(a.stalledUntil, b.stalledUntil), getAffinity(b)-getAffinity(a))
+		return cmp.Or(
+			cmp.Compare(a.getRank(now), b.getRank(now)),
+			cmp.Compare(a.stalledUntil, b.stalledUntil),
+			cmp.Compare(b.endpoint.gatewayScore, a.endpoint.gatewayScore),
+			getAffinity(b)-getAffinity(a),
+		)
 	})
 }
 

@@ -17,10 +17,10 @@ var (
 )
 
 // Host performs the effects of a Pool. Its methods must not call the Pool. An endpoint has at most one
-// dial or connection, so its index in PoolConfig.Endpoints identifies both.
+// dial or connection, so its index identifies both. The indexes after those of PoolConfig.Endpoints are for learned addresses.
 type Host interface {
 	// Dial is answered by one HandleHello or HandleDialError within Pool.GetDialTimeout.
-	Dial(index int)
+	Dial(index int, address string)
 	// Send appends request to the connection's buffer.
 	Send(index int, request *wire.Request)
 	// Flush transmits that buffer.
@@ -45,6 +45,10 @@ type PoolConfig struct {
 	DisableHedging bool
 	// DisableProbes keeps a connection however long it is silent.
 	DisableProbes bool
+	// DisableDiscovery limits the pool to Endpoints.
+	DisableDiscovery bool
+	// UsesTLS says that Host verifies the certificate and the role of each gateway before HandleHello.
+	UsesTLS bool
 }
 
 // Pool delivers the requests of one client to a cell. Its clock must be monotonic and not negative, and no
@@ -58,8 +62,14 @@ type PoolConfig struct {
 // once. Everything else (dials, moves of open reads, leaving a new primary) follows after a random delay,
 // and only if its reason still holds. journal/client-pool.md has the scenario behind each rule.
 type Pool struct {
-	config    PoolConfig
-	endpoints []endpoint
+	config PoolConfig
+	// slots holds every endpoint at its index. endpoints holds those that are known to be worth a dial:
+	// the configured ones, and the learned ones that a dial has reached.
+	slots, endpoints []*endpoint
+	// directory is nil until the cell has sent one.
+	directory *wire.MemberDirectory
+	placement placement
+	survey    survey
 	// connections is ordered from the best to the worst.
 	connections []*connection
 	// active is nil only if connections is empty. It is replaced at switchAt, unless that is 0.
@@ -68,7 +78,7 @@ type Pool struct {
 	// home, if not nil, is active whenever no other gateway is better. Clients thus return to a backup that
 	// was briefly unusable, and stay evenly distributed.
 	home *endpoint
-	// cellID is 0 until a gateway is serving.
+	// cellID is 0 until the first survey has ended.
 	cellID     uint64
 	dials      dialSchedule
 	maintainAt time.Duration
@@ -101,8 +111,10 @@ func NewPool(config PoolConfig, now time.Duration) *Pool {
 	p := &Pool{config: config, maintainAt: now, windowBytes: math.MaxInt, minLease: wire.DefaultSessionLease, phase: config.Random.Float64()}
 	p.roundTrip.minimum = maxProbeDelay
 	for index, address := range config.Endpoints {
-		p.endpoints = append(p.endpoints, endpoint{index: index, address: address})
+		p.slots = append(p.slots, &endpoint{index: index, address: address})
 	}
+	p.placement = placement{seed: math.Float64bits(p.phase), createdAt: now}
+	p.updateEndpoints(now)
 	p.dials.calledAt, p.dials.rebalanceAt = now, now+p.addJitter(rebalanceInterval)
 	return p
 }
@@ -136,13 +148,14 @@ func (p *Pool) Advance(now time.Duration) {
 // Close fails all calls with ErrClosed and closes all connections. No input may follow.
 func (p *Pool) Close(now time.Duration) {
 	p.failCalls(ErrClosed, nil)
+	p.rejectCandidates(ErrClosed, now)
 	for len(p.connections) > 0 {
 		p.removeConnection(p.connections[0], ConnectionClosed, ErrClosed, now)
 	}
 	p.maintainAt = Never
 }
 
-// CellID returns the ID of the cell that the pool uses, or 0 until a gateway has been serving.
+// CellID returns the ID of the cell that the pool uses, or 0 until it has adopted one.
 func (p *Pool) CellID() uint64 { return p.cellID }
 
 // ActiveAddress returns the address of the active connection, or "" without a connection.

@@ -18,7 +18,7 @@ type fullLinkHost struct {
 	onComplete    func(*Call)
 }
 
-func (h *fullLinkHost) Dial(index int) {
+func (h *fullLinkHost) Dial(index int, _ string) {
 	hello := &wire.ServerHello{
 		ProtocolVersion: wire.ProtocolVersion, Status: &wire.GatewayStatus{Serving: true}, Credit: &wire.Credit{ReservedWindowBytes: 1 << 20, SendIntervalMs: 2400},
 	}

@@ -66,7 +66,7 @@ func (p *clientPool) resetTimer() {
 	})
 }
 
-func (p *clientPool) Dial(index int) {
+func (p *clientPool) Dial(index int, _ string) {
 	c, s, target, dialed := p.client, p.client.simulation, p.client.endpoints[index].process, &socket{}
 	s.countState(stateDialed)
 	p.sockets[index] = dialed

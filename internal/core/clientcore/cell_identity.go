@@ -1,0 +1,202 @@
+package clientcore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+const (
+	// surveyTimeout is how long a silent endpoint delays the adoption of a cell.
+	surveyTimeout = time.Second
+	// memberSurveyTimeout replaces it for an endpoint that the cell lists as the address of a member.
+	memberSurveyTimeout = 100 * time.Millisecond
+)
+
+var errCellUnverified = errors.New("the replica has joined a cell that the client has not verified")
+
+// survey precedes the adoption of a cell, at the start and after a restore: the pool asks its configured endpoints for their
+// cell IDs, and adopts a cell only if none contradicts it. Otherwise the first answer would decide which cell gets the writes.
+type survey struct {
+	// candidates have a heldHello, and are in the order of its arrival. No survey is in progress without one.
+	candidates []*endpoint
+	startedAt  time.Duration
+	// asked holds the configured endpoints whose dial is part of this survey.
+	asked []*endpoint
+	// conflict is the result of the last survey, while the pool has never had a cell.
+	conflict *wire.Error
+}
+
+// checkCell returns an error if the gateway at target, which has status, belongs to a cell that the pool must not even consider.
+// It considers another cell only while no gateway of the current one is usable, so one wrong endpoint changes nothing.
+func (p *Pool) checkCell(target *endpoint, status *wire.GatewayStatus, now time.Duration) error {
+	cellID := status.GetCellId()
+	mayReplace := status.GetServing() && p.countConnectionsBefore(rankStalled, now) == 0
+	if cellID == p.cellID || (!target.isLearned && (cellID == 0 || p.cellID == 0 || mayReplace)) {
+		return nil
+	}
+	return fmt.Errorf("replica %q belongs to cell %016x, expected cell %016x", status.GetName(), cellID, p.cellID)
+}
+
+func (p *Pool) isOtherCell(status *wire.GatewayStatus) bool {
+	return status.GetCellId() != 0 && status.GetCellId() != p.cellID
+}
+
+// checkStatusChange returns an error if an established connection, whose gateway now has status, must be closed.
+// The next dial then starts a survey.
+func (p *Pool) checkStatusChange(status *wire.GatewayStatus) error {
+	if p.cellID == 0 && len(p.config.Endpoints) == 1 {
+		p.cellID = status.GetCellId() // The connection on which a cell is initialized stays open.
+	}
+	if p.isOtherCell(status) {
+		return errCellUnverified
+	}
+	return nil
+}
+
+// holdHello makes the dial of target, which has received hello from another cell than the pool's, wait for the survey.
+func (p *Pool) holdHello(target *endpoint, hello *wire.ServerHello, now time.Duration) {
+	if len(p.survey.candidates) == 0 {
+		p.survey.startedAt, p.survey.asked = now, nil
+	}
+	target.heldHello = &wire.ServerHello{Status: hello.Status, Credit: hello.Credit, MemberDirectory: hello.MemberDirectory}
+	p.survey.candidates, p.maintainAt = append(p.survey.candidates, target), now
+}
+
+// updateHeldHello applies a frame that the gateway has pushed during the survey.
+func (e *endpoint) updateHeldHello(response *wire.Response) {
+	if status := response.GetGatewayStatus(); status.GetCellId() != 0 {
+		e.heldHello.Status = status
+	}
+	if response.Credit != nil {
+		e.heldHello.Credit = response.Credit
+	}
+	if response.MemberDirectory != nil {
+		e.heldHello.MemberDirectory = response.MemberDirectory
+	}
+}
+
+func (p *Pool) takeHeldHello(candidate *endpoint) *wire.ServerHello {
+	hello := candidate.heldHello
+	candidate.heldHello = nil
+	p.survey.candidates = slices.DeleteFunc(p.survey.candidates, func(other *endpoint) bool { return other == candidate })
+	return hello
+}
+
+func (p *Pool) rejectCandidate(candidate *endpoint, cause error, now time.Duration) {
+	p.takeHeldHello(candidate)
+	p.config.Host.Close(candidate.index)
+	p.failDial(candidate, cause, now)
+}
+
+// advanceSurvey ends the survey if it has a result, and otherwise dials the remaining endpoints. It returns when to check again.
+func (p *Pool) advanceSurvey(now time.Duration) time.Duration {
+	if len(p.survey.candidates) == 0 {
+		return Never
+	}
+	first := p.survey.candidates[0]
+	if err := p.checkCell(first, first.heldHello.Status, now); err != nil {
+		p.rejectCandidates(err, now)
+		return Never
+	}
+	if conflict := p.findConflict(first); conflict != nil {
+		p.reportConflict(conflict, now)
+		return Never
+	}
+	deadline := now
+	for _, index := range p.config.Random.Perm(len(p.config.Endpoints)) {
+		target := p.slots[index]
+		timeout := p.getSurveyTimeout(target, first.heldHello)
+		if timeout > 0 && !slices.Contains(p.survey.asked, target) {
+			p.survey.asked = append(p.survey.asked, target)
+			if target.isIdle() {
+				p.startDial(target, now)
+			}
+		}
+		if target.isDialing && target.heldHello == nil {
+			deadline = max(deadline, p.survey.startedAt+timeout)
+		}
+	}
+	if now < deadline {
+		return deadline
+	}
+	p.adoptCell(first.heldHello.Status.CellId, now)
+	return Never
+}
+
+// getSurveyTimeout returns how long the adoption of the cell of hello waits for target, or 0 if target need not be asked.
+// Under TLS only a holder of the cell's certificates can answer at a member's address, so a fleet saves those handshakes.
+func (p *Pool) getSurveyTimeout(target *endpoint, hello *wire.ServerHello) time.Duration {
+	isMember := slices.ContainsFunc(hello.MemberDirectory.GetMembers(), func(member *wire.MemberAddresses) bool {
+		return member.ClientAddress == target.address
+	})
+	switch {
+	case !isMember || !hello.Status.Serving:
+		return surveyTimeout
+	case p.config.UsesTLS:
+		return 0
+	default:
+		return memberSurveyTimeout
+	}
+}
+
+// getCellID returns the cell ID that the gateway at e reports, or 0 without an open socket.
+func (e *endpoint) getCellID() uint64 {
+	if e.connection != nil {
+		return e.connection.status.GetCellId()
+	}
+	return e.heldHello.GetStatus().GetCellId()
+}
+
+// findConflict returns nil unless a configured endpoint belongs to another cell than candidate.
+func (p *Pool) findConflict(candidate *endpoint) *wire.Error {
+	for _, other := range p.getConfiguredEndpoints() {
+		if other.getCellID() != 0 && other.getCellID() != candidate.getCellID() {
+			return wire.NewError(wire.Code_FAILED_PRECONDITION,
+				"the endpoints belong to different cells: %s to %016x and %s to %016x; list the endpoints of only one",
+				candidate.address, candidate.getCellID(), other.address, other.getCellID())
+		}
+	}
+	return nil
+}
+
+func (p *Pool) reportConflict(conflict *wire.Error, now time.Duration) {
+	if p.cellID == 0 {
+		p.survey.conflict = conflict
+	}
+	p.rejectCandidates(errors.New(conflict.Message), now)
+}
+
+func (p *Pool) rejectCandidates(cause error, now time.Duration) {
+	for len(p.survey.candidates) > 0 {
+		p.rejectCandidate(p.survey.candidates[0], cause, now)
+	}
+}
+
+// adoptCell ends the survey in favor of cellID. The pool forgets everything that it has learned from an earlier cell.
+func (p *Pool) adoptCell(cellID uint64, now time.Duration) {
+	if p.cellID != 0 {
+		p.failCalls(ErrCellReplaced, nil)
+	}
+	p.cellID, p.survey.conflict = cellID, nil
+	for _, c := range slices.Backward(p.connections) {
+		if p.isOtherCell(c.status) {
+			p.removeConnection(c, ConnectionLost, ErrCellReplaced, now)
+		}
+	}
+	p.forgetDirectory(now)
+	for len(p.survey.candidates) > 0 {
+		candidate := p.survey.candidates[0]
+		hello := p.takeHeldHello(candidate)
+		if p.countConnectionsBefore(rankStalled, now) < targetConnectionCount {
+			p.addConnection(candidate, hello, now)
+			continue
+		}
+		p.config.Host.Close(candidate.index)
+		p.finishDial(candidate, nil, now)
+		p.learnFromHello(candidate, hello, now)
+	}
+}
