@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// surveyTimeout is how long a silent endpoint delays the adoption of a cell.
-	surveyTimeout = time.Second
+	// surveyTimeout is how long a dial may be unanswered before the adoption of a cell stops waiting for it.
+	surveyTimeout = 700 * time.Millisecond
 	// memberSurveyTimeout replaces it for an endpoint that the cell lists as the address of a member.
 	memberSurveyTimeout = 100 * time.Millisecond
 )
@@ -23,7 +23,6 @@ var errCellUnverified = errors.New("the replica has joined a cell that the clien
 type survey struct {
 	// candidates have a heldHello, and are in the order of its arrival. No survey is in progress without one.
 	candidates []*endpoint
-	startedAt  time.Duration
 	// asked holds the configured endpoints whose dial is part of this survey.
 	asked []*endpoint
 	// conflict is the result of the last survey, while the pool has never had a cell.
@@ -45,11 +44,11 @@ func (p *Pool) isOtherCell(status *wire.GatewayStatus) bool {
 	return status.GetCellId() != 0 && status.GetCellId() != p.cellID
 }
 
-// checkStatusChange returns an error if an established connection, whose gateway now has status, must be closed.
-// The next dial then starts a survey.
-func (p *Pool) checkStatusChange(status *wire.GatewayStatus) error {
-	if p.cellID == 0 && len(p.config.Endpoints) == 1 {
-		p.cellID = status.GetCellId() // The connection on which a cell is initialized stays open.
+// checkStatusChange returns an error if c, whose gateway now has status, must be closed. The next dial then starts a survey.
+// A cell that the pool initializes itself needs none.
+func (p *Pool) checkStatusChange(c *connection, status *wire.GatewayStatus) error {
+	if p.cellID == 0 && (len(p.config.Endpoints) == 1 || c.isInitializingCell()) {
+		p.cellID = status.GetCellId()
 	}
 	if p.isOtherCell(status) {
 		return errCellUnverified
@@ -57,10 +56,19 @@ func (p *Pool) checkStatusChange(status *wire.GatewayStatus) error {
 	return nil
 }
 
+func (c *connection) isInitializingCell() bool {
+	for _, sent := range c.copies {
+		if sent.call.Request.GetInitializeCell() != nil {
+			return true
+		}
+	}
+	return false
+}
+
 // holdHello makes the dial of target, which has received hello from another cell than the pool's, wait for the survey.
 func (p *Pool) holdHello(target *endpoint, hello *wire.ServerHello, now time.Duration) {
 	if len(p.survey.candidates) == 0 {
-		p.survey.startedAt, p.survey.asked = now, nil
+		p.survey.asked = nil
 	}
 	target.heldHello = &wire.ServerHello{Status: hello.Status, Credit: hello.Credit, MemberDirectory: hello.MemberDirectory}
 	p.survey.candidates, p.maintainAt = append(p.survey.candidates, target), now
@@ -117,7 +125,7 @@ func (p *Pool) advanceSurvey(now time.Duration) time.Duration {
 			}
 		}
 		if target.isDialing && target.heldHello == nil {
-			deadline = max(deadline, p.survey.startedAt+timeout)
+			deadline = max(deadline, target.dialedAt+timeout)
 		}
 	}
 	if now < deadline {

@@ -172,7 +172,7 @@ func (p *Pool) HandleResponse(index int, response *wire.Response, now time.Durat
 	} else if call, found := c.reads[response.GetTag()]; found {
 		p.handleReadResponse(call, response, now)
 	} else if status := response.GetGatewayStatus(); status != nil {
-		if err := p.checkStatusChange(status); err != nil {
+		if err := p.checkStatusChange(c, status); err != nil {
 			p.removeConnection(c, ConnectionLost, err, now)
 		} else if response.MemberDirectory != nil {
 			p.learnDirectory(response.MemberDirectory, now)

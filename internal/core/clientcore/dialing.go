@@ -41,6 +41,7 @@ func (p *Pool) recordFailure(e *endpoint, now time.Duration) {
 	}
 	e.failureCount++
 	e.retryAt = p.getRetryTime(e.failureCount, now)
+	e.eligibleAt = max(e.eligibleAt, now+p.addPhase(returnDelay))
 }
 
 // dialSchedule decides when the pool dials. A dial is urgent if no connection can serve calls. Any other only

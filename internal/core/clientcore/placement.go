@@ -11,6 +11,8 @@ import (
 const (
 	// maxJoinDuration is the time over which a fleet moves to a new gateway-only member.
 	maxJoinDuration = 20 * time.Second
+	// returnDelay is the mean time before the placement dials a failed member again. The next member is dialed first.
+	returnDelay = 4 * time.Second
 	// maxPlacementDoublings limits the backoff of placement dials to a mean of 16 s.
 	maxPlacementDoublings = 4
 	// maxPlacementSockets bounds the connections and dials for one list of a placement. An outage of the cell
