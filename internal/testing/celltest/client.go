@@ -17,10 +17,10 @@ func NewClient(t testing.TB, config client.Config) *client.Client {
 	return connected
 }
 
-// ConnectClient is NewClient with the default configuration.
+// ConnectClient is NewClient with the default configuration. A client of one endpoint uses only that replica.
 func ConnectClient(t testing.TB, endpoints ...string) *client.Client {
 	t.Helper()
-	return NewClient(t, client.Config{Endpoints: endpoints})
+	return NewClient(t, client.Config{Endpoints: endpoints, DisableDiscovery: len(endpoints) == 1})
 }
 
 // AcquireLock acquires the lock at path in a new session of owner.
