@@ -75,9 +75,9 @@ func printHealth(i *invocation, report cellStatus) {
 	}
 	i.printLine("")
 	if report.Primary == "" {
-		i.printLine("The cell is %s.", report.State)
+		i.printLine("The cell is %s.", report.DescribeState())
 	} else {
-		i.printLine("The cell is %s. The primary is %s.", report.State, report.Primary)
+		i.printLine("The cell is %s. The primary is %s.", report.DescribeState(), report.Primary)
 	}
 	for _, problem := range report.Problems {
 		i.printLine("- %s", problem)

@@ -28,7 +28,7 @@ func (s *server) getCellTraffic(request *wire.GetTraffic) *wire.Response {
 	if len(status.Members) == 0 {
 		return wire.NewErrorResponse(wire.Code_UNAVAILABLE, "replica %q does not know the members: %s", status.Name, status.Problem)
 	}
-	query := &wire.TrafficExchange{Id: rand.Uint64(), Request: request}
+	query := &wire.TrafficExchange{Id: rand.Uint64(), CellId: status.CellId, Request: request}
 	replies := make(chan memberTraffic, len(missingNames))
 	s.trafficReplies.Store(query.Id, replies)
 	defer s.trafficReplies.Delete(query.Id)
@@ -66,14 +66,14 @@ func (s *server) sleep(duration time.Duration) {
 }
 
 func (s *server) sendTrafficExchange(peer string, exchange *wire.TrafficExchange) {
-	s.inbox.Put(node.Func(func(n *node.Node) {
-		nodeEffects{s}.Send(peer, &wire.PeerMessage{CellId: n.CellID(), Traffic: exchange})
+	s.inbox.Put(node.Func(func(*node.Node) {
+		nodeEffects{s}.Send(peer, &wire.PeerMessage{Traffic: exchange})
 	}))
 }
 
 // receiveTrafficExchange blocks for the duration of a requested sample.
-func (s *server) receiveTrafficExchange(peer string, cellID uint64, exchange *wire.TrafficExchange) {
-	if cellID != callNode(s, (*node.Node).CellID) {
+func (s *server) receiveTrafficExchange(peer string, exchange *wire.TrafficExchange) {
+	if exchange.CellId != callNode(s, (*node.Node).CellID) {
 		return
 	}
 	if request := exchange.Request; request != nil {
@@ -81,7 +81,7 @@ func (s *server) receiveTrafficExchange(peer string, cellID uint64, exchange *wi
 		if failure == nil {
 			// A row can be among the busiest of the cell without being so on any member.
 			report := sample.BuildReport(2*wire.MaxTrafficRows, request.OrderByBytes)
-			s.sendTrafficExchange(peer, &wire.TrafficExchange{Id: exchange.Id, Report: report})
+			s.sendTrafficExchange(peer, &wire.TrafficExchange{Id: exchange.Id, CellId: exchange.CellId, Report: report})
 		}
 		return
 	}

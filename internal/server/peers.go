@@ -52,7 +52,7 @@ func (s *server) HandleMessage(peer string, encoded []byte) error {
 		s.metrics.latency.RecordHeartbeatReply(peer, time.Duration(round))
 	}
 	if message.Traffic != nil {
-		go s.receiveTrafficExchange(peer, message.CellId, message.Traffic)
+		go s.receiveTrafficExchange(peer, message.Traffic)
 		return nil
 	}
 	if message.Advertisement != nil || message.MemberDirectory != nil {

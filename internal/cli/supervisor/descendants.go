@@ -58,7 +58,7 @@ func (t *processTable) listDescendants(excluded ...processIdentity) []processIde
 		}
 	}
 	appendChildren(t.selfID, false)
-	for index := 0; index < len(descendants); index++ {
+	for index := 0; index < len(descendants); index++ { //nolint:intrange // The loop appends to descendants.
 		appendChildren(descendants[index].procID, descendants[index].startTime == 0)
 	}
 	return descendants

@@ -1382,10 +1382,13 @@ func (x *ReadIndex) GetLeased() bool {
 
 // TrafficExchange has a request for a sample of the receiver's own traffic, or the report that answers it.
 type TrafficExchange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Request       *GetTraffic            `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
-	Report        *Traffic               `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Request *GetTraffic            `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	Report  *Traffic               `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
+	// Replaces PeerMessage.cell_id, which stays 0. The previous release would otherwise take the message for one of
+	// consensus, and forget the sender's Raft ID.
+	CellId        uint64 `protobuf:"fixed64,4,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1439,6 +1442,13 @@ func (x *TrafficExchange) GetReport() *Traffic {
 		return x.Report
 	}
 	return nil
+}
+
+func (x *TrafficExchange) GetCellId() uint64 {
+	if x != nil {
+		return x.CellId
+	}
+	return 0
 }
 
 // Advertisement tells the primary where a member serves clients.
@@ -2186,11 +2196,12 @@ const file_peer_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1b\n" +
 	"\tvoter_ids\x18\x06 \x03(\x06R\bvoterIds\x12,\n" +
 	"\x12outgoing_voter_ids\x18\a \x03(\x06R\x10outgoingVoterIds\x12\x16\n" +
-	"\x06leased\x18\b \x01(\bR\x06leased\"\x82\x01\n" +
+	"\x06leased\x18\b \x01(\bR\x06leased\"\x9b\x01\n" +
 	"\x0fTrafficExchange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x121\n" +
 	"\arequest\x18\x02 \x01(\v2\x17.lockcell.v1.GetTrafficR\arequest\x12,\n" +
-	"\x06report\x18\x03 \x01(\v2\x14.lockcell.v1.TrafficR\x06report\"t\n" +
+	"\x06report\x18\x03 \x01(\v2\x14.lockcell.v1.TrafficR\x06report\x12\x17\n" +
+	"\acell_id\x18\x04 \x01(\x06R\x06cellId\"t\n" +
 	"\rAdvertisement\x124\n" +
 	"\x06member\x18\x01 \x01(\v2\x1c.lockcell.v1.MemberAddressesR\x06member\x12-\n" +
 	"\x12directory_checksum\x18\x02 \x01(\x06R\x11directoryChecksum\"z\n" +
