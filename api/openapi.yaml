@@ -1773,6 +1773,7 @@ components:
       properties:
         state: { type: string, enum: [healthy, degraded, unavailable] }
         primary: { type: string } # empty if there is none
+        next_step: { type: string } # the first problem or else the first warning, with its remedy
         problems: { type: array, items: { type: string } }
         warnings: { type: array, items: { type: string } }
         conditions: { type: array, items: { $ref: "#/components/schemas/HealthCondition" } }
@@ -1803,6 +1804,8 @@ components:
         gateway_only: { type: boolean } # serves clients and never votes
         state: { type: string, enum: [caught_up, catching_up, running, unreachable, unknown] } # in Health.members
         answers: { type: boolean } # it answers the reporting replica, which has no primary
+        lost_data: { type: boolean } # it runs on an empty data directory, and there is no primary to fill it
+        new_peer_address: { type: string } # it runs at this address, and receives nothing at peer_address
         # Only the primary reports the following.
         reachable: { type: boolean }
         caught_up: { type: boolean }

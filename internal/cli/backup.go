@@ -135,7 +135,11 @@ func newBackupRestoreCommand() *cobra.Command {
 				heading += fmt.Sprintf(" from %s, the most current of %d files", path, len(arguments))
 			}
 			err := processBackupFile(command, path, heading, func(input io.Reader) (backup.Summary, error) {
-				return backup.Restore(input, dataDirectory, grantDelay)
+				summary, err := backup.Restore(input, dataDirectory, grantDelay)
+				if err == nil && summary.GrantDelayMs > grantDelay.Milliseconds() {
+					printRaisedGrantDelay(newPrinter(command), grantDelay, summary)
+				}
+				return summary, err
 			})
 			if errors.Is(err, datadir.ErrNotEmpty) {
 				return addHint(err, "Choose another --data-dir, or stop its replica and move the directory away.")
@@ -145,9 +149,16 @@ func newBackupRestoreCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&dataDirectory, "data-dir", "", "the `directory` to create; it must be absent or empty")
 	command.Flags().DurationVar(&grantDelay, "grant-delay", backup.SafeGrantDelay,
-		"how long the new cell grants no lock; lower it only if the old cell's leases have ended, and equally on every replica")
+		"the minimum time for which the new cell grants no lock; lower it only if the old cell's leases have ended, and equally on every replica")
 	registerJSONFlag(command)
 	return command
+}
+
+func printRaisedGrantDelay(output *printer, requestedDelay time.Duration, summary backup.Summary) {
+	if !output.isJSON {
+		output.printNote("--grant-delay is raised from %v to %v, the longest lease plus the longest lock-delay in the backup file",
+			requestedDelay, time.Duration(summary.GrantDelayMs)*time.Millisecond)
+	}
 }
 
 // chooseBackupFile verifies the files at paths and returns the most current one.
@@ -208,5 +219,8 @@ func printBackupSummary(output *printer, heading string, summary backup.Summary)
 		output.printRow("Records:", summary.RecordCount)
 		output.printRow("Size:", fmt.Sprintf("%d bytes", summary.SizeBytes))
 		output.printRow("Checksum:", summary.Checksum)
+		if summary.GrantDelayMs != 0 {
+			output.printRow("Grant delay:", time.Duration(summary.GrantDelayMs)*time.Millisecond)
+		}
 	})
 }

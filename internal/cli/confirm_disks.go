@@ -15,6 +15,7 @@ import (
 
 const (
 	defaultConfirmationTimeout = time.Minute
+	confirmedElectionTimeout   = 5 * time.Second
 	primaryPollInterval        = 100 * time.Millisecond
 )
 
@@ -41,7 +42,7 @@ func newConfirmDisksCommand() *cobra.Command {
 		if err := confirmDisks(ctx, i, *acceptsDataLoss); err != nil {
 			return err
 		}
-		status, err := waitForPrimary(ctx, i)
+		status, err := waitForEndpoint(ctx, i, func(answer health.Endpoint) bool { return answer.Ready })
 		if err != nil {
 			return err
 		}
@@ -59,27 +60,45 @@ func confirmDisks(ctx context.Context, i *invocation, acceptsDataLoss bool) erro
 	if len(answers) == 0 {
 		return endpoints[0].Cause
 	}
-	if slices.ContainsFunc(answers, func(answer health.Endpoint) bool { return answer.Primary != "" }) {
+	if slices.ContainsFunc(answers, hasPrimary) {
 		return nil
 	}
+	var refusals []error
 	for _, answer := range answers {
 		request := &wire.Request{Operation: &wire.Request_ConfirmDisk{ConfirmDisk: &wire.ConfirmDisk{AcceptDataLoss: acceptsDataLoss}}}
 		if _, err := i.executeAt(ctx, answer.Endpoint, request); err != nil {
-			return err
+			refusals = append(refusals, err)
 		}
 	}
-	return nil
+	if len(refusals) == 0 {
+		return nil
+	}
+	// The replicas that have accepted may be a majority without those that have refused.
+	if len(refusals) < len(answers) && isElectionPossible(ctx, i) {
+		return nil
+	}
+	return refusals[0]
 }
 
-// waitForPrimary returns the status of the first endpoint that is ready.
-func waitForPrimary(ctx context.Context, i *invocation) (*apijson.ReplicaStatus, error) {
+// isElectionPossible reports whether a replica learns of a primary within confirmedElectionTimeout.
+func isElectionPossible(ctx context.Context, i *invocation) bool {
+	ctx, cancel := context.WithTimeout(ctx, confirmedElectionTimeout)
+	defer cancel()
+	_, err := waitForEndpoint(ctx, i, hasPrimary)
+	return err == nil
+}
+
+func hasPrimary(answer health.Endpoint) bool { return answer.Primary != "" }
+
+// waitForEndpoint returns the status of the first endpoint that matches.
+func waitForEndpoint(ctx context.Context, i *invocation, matches func(health.Endpoint) bool) (*apijson.ReplicaStatus, error) {
 	for {
 		endpoints, err := queryEndpoints(ctx, i)
 		if err != nil {
 			return nil, err
 		}
 		for _, answer := range health.GetAnswers(endpoints) {
-			if answer.Ready {
+			if matches(answer) {
 				return answer.ReplicaStatus, nil
 			}
 		}

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -87,6 +88,9 @@ func (z *initializer) attemptInitialization(ctx context.Context) (*apijson.Repli
 		return nil, endpoints[0].Cause
 	case current.CellID == "" && answers[0].Role != wire.RoleUninitialized:
 		// The replica is still opening its data directory.
+	case current.CellID == "" && strings.Contains(answers[0].Problem, wire.SilentPeerText):
+		// The replica would hold the request without a reply, and could form the cell after this command has failed.
+		return nil, convertFailure(wire.NewError(wire.Code_UNAVAILABLE, "%s reports that %s", answers[0].Name, answers[0].Problem))
 	case current.CellID == "":
 		z.hasRequested = true
 		request := &wire.Request{Operation: &wire.Request_InitializeCell{InitializeCell: &wire.InitializeCell{Floor: z.floor}}}

@@ -22,7 +22,7 @@ func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show each replica's role, and why the cell is unhealthy",
-		Long: "Ask every endpoint for its status and name each problem.\n\n" +
+		Long: "Ask every endpoint for its status and name each problem. The first line has the most urgent one, with its remedy.\n\n" +
 			"The exit code is 0 if the cell is healthy, even with warnings, 1 if it serves with a problem, and 6 if it does not serve.",
 		Args: cobra.NoArgs,
 	}
@@ -65,6 +65,10 @@ func findPrimaryStatus(i *invocation, endpoints []health.Endpoint) *apijson.Repl
 }
 
 func printHealth(i *invocation, report cellStatus) {
+	if report.NextStep != "" {
+		i.printLine("Next step: %s", report.NextStep)
+		i.printLine("")
+	}
 	i.printRow("ENDPOINT", "NAME", "ROLE", "TERM", "APPLIED", "VERSION")
 	for _, replica := range report.Replicas {
 		if replica.ReplicaStatus == nil {

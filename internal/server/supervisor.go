@@ -9,6 +9,7 @@ import (
 	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/replica"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/continuity"
 	"github.com/rookline/lockcell/internal/storage/datadir"
 	"github.com/rookline/lockcell/internal/storage/disk"
@@ -49,7 +50,7 @@ func (s *server) superviseEngine(ctx context.Context) error {
 			}
 			s.logger.Error("storage failed; the replica starts again", "cause", err, "delay", delay)
 			s.metrics.storageFailures.Inc()
-			s.engineProblem.Store("storage failed: " + err.Error())
+			s.engineProblem.Store(wire.StorageFailedText + ": " + err.Error())
 			if disk.IsFull(err) {
 				s.reclaimSpace(options)
 			}

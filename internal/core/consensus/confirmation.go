@@ -34,13 +34,21 @@ func (n *Node) NeedsConfirmation() bool {
 		(!voters.hasTrustedQuorum(electors.getTrust) || !n.configuration.voters.hasTrustedQuorum(electors.getTrust))
 }
 
+// describeConfirmationNeed gives the same remedy on every replica, whichever finding its own disk has.
 func (n *Node) describeConfirmationNeed() string {
-	remedy := "and no running replica's disk was restored or reverted, run `lockcell confirm-disks`"
-	if n.getDiskTrust() >= wire.DiskTrust_DISK_COPIED {
-		remedy = "`lockcell confirm-disks --accept-data-loss` starts the cell without the writes that only they have"
+	electors := n.collectElectorate()
+	mayBeCurrent := func(raftID uint64) bool { return electors.getTrust(raftID) <= wire.DiskTrust_DISK_UNVERIFIED }
+	remedy := "make sure that no unverified disk was restored or reverted, and run `lockcell confirm-disks`"
+	if n.getElectionVoters().getSurplus(mayBeCurrent) < 0 {
+		remedy = "run `lockcell confirm-disks --accept-data-loss`, which gives up any write that the running replicas lack"
 	}
-	return fmt.Sprintf("no primary: %s, and a bare majority could lose writes%s. Start the other voters. If you cannot, %s",
-		n.describeDisk(), n.describePeers(), remedy)
+	silentPeers := n.describePeers()
+	if silentPeers != "" {
+		remedy = "Start the other voters. If you cannot, " + remedy
+	} else {
+		remedy = "Every voter is running, so " + remedy
+	}
+	return fmt.Sprintf("no primary: %s, and a bare majority could lose writes%s. %s", n.describeDisk(), silentPeers, remedy)
 }
 
 // describeDisk says why a disk that is neither verified nor confirmed is in doubt.

@@ -120,10 +120,13 @@ func (n *Node) receiveStatus(name string, message *wire.PeerMessage) {
 	}
 }
 
+func (n *Node) hasRecentStatus(source *peer) bool {
+	return source != nil && source.status != nil && n.now-source.statusAt <= statusLifetimeIntervals*n.getStatusInterval()
+}
+
 // getCurrentStatus returns the status of source if it is recent and was sent after this start, or nil.
 func (n *Node) getCurrentStatus(source *peer) *wire.PeerStatus {
-	if source == nil || source.status.GetEchoNonce() != n.nonce ||
-		n.now-source.statusAt > statusLifetimeIntervals*n.getStatusInterval() {
+	if !n.hasRecentStatus(source) || source.status.EchoNonce != n.nonce {
 		return nil
 	}
 	if source.statusRaftID != source.raftID {

@@ -22,6 +22,8 @@ func (n *Node) Status() *wire.ReplicaStatus {
 			Name: member.Name, PeerAddress: member.PeerAddress, Voter: member.VoterId != 0 && member.LearnerId == 0, GatewayOnly: member.GatewayOnly,
 		}
 		status.Members = append(status.Members, entry)
+		entry.LostData = status.Primary == "" && n.hasLostData(member)
+		entry.NewPeerAddress = n.findNewAddress(member)
 		if peerStatus := n.getCurrentStatus(n.directory.peerByName[member.Name]); peerStatus != nil && status.Primary == "" {
 			entry.Answers = peerStatus.Phase != wire.Phase_PHASE_UNINITIALIZED
 		}
@@ -39,6 +41,24 @@ func (n *Node) Status() *wire.ReplicaStatus {
 		}
 	}
 	return status
+}
+
+// hasLostData reports whether member runs under a Raft ID that the membership lacks, as it does on an empty disk.
+func (n *Node) hasLostData(member *wire.Member) bool {
+	if member.Name == n.options.Name {
+		return !hasRaftID(member, n.identity.RaftId)
+	}
+	source := n.directory.peerByName[member.Name]
+	return n.hasRecentStatus(source) && !hasRaftID(member, source.statusRaftID)
+}
+
+// findNewAddress returns the address that member reports, if it differs from the one at which member receives nothing.
+func (n *Node) findNewAddress(member *wire.Member) string {
+	source := n.directory.peerByName[member.Name]
+	if !n.hasRecentStatus(source) || source.status.EchoNonce != 0 || source.status.PeerAddress == member.PeerAddress {
+		return ""
+	}
+	return source.status.PeerAddress
 }
 
 // ElectionTimes returns the timing of the election that made this replica the primary.
@@ -70,11 +90,11 @@ func (n *Node) getRole() string {
 func (n *Node) describeProblem() string {
 	switch {
 	case n.recovery.phase == wire.Phase_PHASE_UNINITIALIZED:
-		return "the replica belongs to no cell: run `lockcell init` to form one, or `lockcell member add` to join one" + n.describePeers()
+		return n.describeMissingCell()
 	case n.directory.membership != nil && FindMember(n.directory.membership, n.options.Name) == nil:
 		return "the replica was removed from the cell: stop it, or run `lockcell member add`"
 	case n.isDiskStalled():
-		return "the disk is stalled"
+		return wire.DiskStalledText
 	case n.leadership != nil && n.Primary() == "":
 		return "no majority answers this primary"
 	case n.progress.last.index == 0:
@@ -99,6 +119,15 @@ func (n *Node) describeProblem() string {
 	}
 }
 
+func (n *Node) describeMissingCell() string {
+	silentPeers := n.describePeers()
+	if silentPeers == "" {
+		return "the replica belongs to no cell: run `lockcell init` to form one, or `lockcell member add` to join one"
+	}
+	return "the replica belongs to no cell" + silentPeers + ". For a new cell, start them and run `lockcell init`. " +
+		"If they are a running cell, give it this replica's address with `lockcell member add` or `lockcell member replace`"
+}
+
 // describePeers names the peers that do not answer this replica's status, except gateway-only members.
 func (n *Node) describePeers() string {
 	var description strings.Builder
@@ -106,7 +135,7 @@ func (n *Node) describePeers() string {
 		if known.foreignCellID != 0 {
 			fmt.Fprintf(&description, "; %s (%s) belongs to another cell", known.name, known.address)
 		} else if n.getCurrentStatus(known) == nil && !known.isGatewayOnly {
-			fmt.Fprintf(&description, "; %s (%s) does not answer", known.name, known.address)
+			fmt.Fprintf(&description, "; %s (%s) %s", known.name, known.address, wire.SilentPeerText)
 		}
 	}
 	return description.String()

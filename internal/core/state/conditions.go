@@ -30,7 +30,7 @@ func (m *Machine) AddConditions(status *wire.ReplicaStatus) {
 	}
 	if remaining := h.GrantsResumeAt - h.LeaseClock; remaining > 0 {
 		status.AddCellCondition(wire.ConditionSeverity_REFUSING, "grants_suspended",
-			"no lock is granted for another %v, because holders from before the restore may still rely on their locks",
+			"no lock is granted for another %v, because holders from before the restore may still rely on their locks; wait until then",
 			max(remaining.Round(time.Second), time.Second))
 	}
 	for _, use := range []quotaUse{
@@ -56,7 +56,9 @@ func (m *Machine) AddConditions(status *wire.ReplicaStatus) {
 		use.addCondition(status)
 	}
 	m.addScopedQuotaCondition(status)
-	m.addGroupConditions(status)
+	if h.GrantsResumeAt <= h.LeaseClock { // Until then no shard can have an owner, and the only remedy is to wait.
+		m.addGroupConditions(status)
+	}
 }
 
 func (u *quotaUse) addCondition(status *wire.ReplicaStatus) {

@@ -16,8 +16,17 @@ func PrepareRestore(store kv.Store) error {
 
 // DelayGrants follows PrepareRestore. The new cell then grants no lock for at least delay, because
 // a holder of the old cell may have a longer lease or lock-delay than any that the backup knows.
-func DelayGrants(store kv.Store, delay time.Duration) error {
-	return rewriteHeader(store, func(h *header) { h.GrantsResumeAt = h.LeaseClock + delay })
+// effectiveDelay exceeds delay if the leases and lock-delays that the backup knows require it.
+func DelayGrants(store kv.Store, delay time.Duration) (effectiveDelay time.Duration, err error) {
+	err = rewriteHeader(store, func(h *header) {
+		h.GrantsResumeAt = h.LeaseClock + delay
+		effectiveDelay = max(delay, h.getMinGrantDelay())
+	})
+	return effectiveDelay, err
+}
+
+func (h *header) getMinGrantDelay() time.Duration {
+	return max(h.LongestLease, wire.DefaultSessionLease) + h.LongestLockDelay
 }
 
 func rewriteHeader(store kv.Store, change func(*header)) error {
@@ -46,7 +55,7 @@ func (m *Machine) initialize(entry *wire.Initialize) {
 		*counter = max(*counter, floor)
 	}
 	if h.IsRestored {
-		h.GrantsResumeAt = max(h.GrantsResumeAt, h.LeaseClock+max(h.LongestLease, wire.DefaultSessionLease)+h.LongestLockDelay)
+		h.GrantsResumeAt = max(h.GrantsResumeAt, h.LeaseClock+h.getMinGrantDelay())
 		// The cell does not serve yet, and must then show no ephemeral file of the old one.
 		m.work.beginStep(unlimitedWork)
 		for _, ended := range m.sessions.listInOrder() {

@@ -11,8 +11,11 @@ type Member struct {
 	// ClientAddress and HTTPAddress are empty until the member has advertised them.
 	ClientAddress string `json:"client_address,omitempty"`
 	HTTPAddress   string `json:"http_address,omitempty"`
-	// Answers is set only by a replica without a primary.
-	Answers bool `json:"answers,omitempty"`
+	// Answers and LostData are set only by a replica without a primary.
+	Answers  bool `json:"answers,omitempty"`
+	LostData bool `json:"lost_data,omitempty"`
+	// NewPeerAddress is set if the member has moved away from PeerAddress.
+	NewPeerAddress string `json:"new_peer_address,omitempty"`
 	*MemberProgress
 }
 
@@ -83,6 +86,8 @@ func newMember(member *wire.MemberStatus, hasProgress bool) Member {
 	converted := Member{Name: member.GetName(), PeerAddress: member.GetPeerAddress(), Voter: member.GetVoter(), GatewayOnly: member.GetGatewayOnly()}
 	converted.ClientAddress, converted.HTTPAddress = member.GetClientAddress(), member.GetHttpAddress()
 	converted.Answers = member.GetAnswers()
+	converted.LostData = member.GetLostData()
+	converted.NewPeerAddress = member.GetNewPeerAddress()
 	if hasProgress {
 		converted.MemberProgress = &MemberProgress{
 			Reachable:  member.GetReachable(),

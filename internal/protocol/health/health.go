@@ -40,20 +40,40 @@ type Condition struct {
 type Report struct {
 	State   string `json:"state"`
 	Primary string `json:"primary"`
-	// Problems starts with the cause, if the cell is unavailable.
+	// NextStep is the first problem, or else the first warning.
+	NextStep string `json:"next_step,omitempty"`
+	// Problems starts with the one that an operator should solve first.
 	Problems []string `json:"problems"`
 	Warnings []string `json:"warnings"`
 	// Each of Conditions is also described in Problems or in Warnings.
 	Conditions []Condition `json:"conditions"`
+
+	// ranks has the rank of each of Problems.
+	ranks []problemRank
 }
 
-func (r *Report) addProblem(format string, arguments ...any) {
-	r.Problems = append(r.Problems, fmt.Sprintf(format, arguments...))
+// problemRank orders causes before their symptoms.
+type problemRank int
+
+const (
+	rankWrongAddress problemRank = iota
+	rankOutage
+	rankRefusal
+	rankAbsentMember
+	// rankSymptom is for a problem that another one explains, or that ends by itself.
+	rankSymptom
+)
+
+func (r *Report) addProblem(rank problemRank, format string, arguments ...any) {
+	index, _ := slices.BinarySearch(r.ranks, rank+1)
+	r.ranks = slices.Insert(r.ranks, index, rank)
+	r.Problems = slices.Insert(r.Problems, index, fmt.Sprintf(format, arguments...))
+	r.NextStep = r.Problems[0]
 }
 
 // DiagnoseCell derives the health of a cell from the answers of its endpoints. primary may be nil, and need not be among them.
 func DiagnoseCell(endpoints []Endpoint, primary *apijson.ReplicaStatus) Report {
-	if primary != nil && !slices.ContainsFunc(GetAnswers(endpoints), func(answer Endpoint) bool { return answer.Name == primary.Name }) {
+	if primary != nil && findAnswer(GetAnswers(endpoints), primary.Name) == nil {
 		endpoints = append(slices.Clip(endpoints), Endpoint{Endpoint: primary.Name, ReplicaStatus: primary})
 	}
 	report := Report{State: StateHealthy, Problems: []string{}, Warnings: []string{}, Conditions: []Condition{}}
@@ -63,7 +83,7 @@ func DiagnoseCell(endpoints []Endpoint, primary *apijson.ReplicaStatus) Report {
 		report.Primary = current.Primary
 	} else {
 		report.State = StateUnavailable
-		report.addProblem("%s", explainOutage(current, endpoints))
+		report.addProblem(rankOutage, "%s", explainOutage(current, endpoints))
 	}
 	for _, endpoint := range endpoints {
 		switch {
@@ -73,16 +93,16 @@ func DiagnoseCell(endpoints []Endpoint, primary *apijson.ReplicaStatus) Report {
 				Message: "it refused the connection of this query; raise --max-connections and the descriptor limit, or add gateway-only members",
 			}})
 		case endpoint.ReplicaStatus == nil:
-			report.addProblem("endpoint %s does not answer: %s", endpoint.Endpoint, endpoint.Error)
+			report.addProblem(rankSymptom, "endpoint %s does not answer: %s", endpoint.Endpoint, endpoint.Error)
 		case endpoint.CellID != "" && endpoint.CellID != current.CellID:
-			report.addProblem("endpoint %s belongs to cell %s, but replica %s to cell %s; correct --endpoints",
+			report.addProblem(rankWrongAddress, "endpoint %s belongs to cell %s, but replica %s to cell %s; correct --endpoints",
 				endpoint.Endpoint, endpoint.CellID, current.Name, current.CellID)
 		default:
 			report.addReplica(endpoint.ReplicaStatus, current)
 		}
 	}
 	if primary != nil {
-		report.addMemberProblems(primary.Members)
+		report.addMemberProblems(primary.Members, answers)
 	}
 	if report.State == StateHealthy && len(report.Problems) > 0 {
 		report.State = StateDegraded
@@ -93,8 +113,16 @@ func DiagnoseCell(endpoints []Endpoint, primary *apijson.ReplicaStatus) Report {
 // addReplica takes the conditions of the cell only from current, because any other state may be out of date.
 func (r *Report) addReplica(replica, current *apijson.ReplicaStatus) {
 	describesProblem := func(condition apijson.HealthCondition) bool { return condition.Message == replica.Problem }
-	if !replica.Ready && current.CellID != "" && !slices.ContainsFunc(replica.Conditions, describesProblem) {
-		r.addProblem("replica %s is not ready: %s", replica.Name, replica.Problem)
+	isMember := slices.ContainsFunc(current.Members, func(member apijson.Member) bool { return member.Name == replica.Name })
+	switch {
+	case replica.Ready || current.CellID == "" || slices.ContainsFunc(replica.Conditions, describesProblem):
+	case replica.Role == wire.RoleUninitialized && !isMember:
+		r.addProblem(rankAbsentMember, "replica %s is no member of the cell; run 'lockcell member add %[1]s PEER_ADDRESS', or stop it",
+			replica.Name)
+	case replica.Role == wire.RoleUninitialized:
+		r.addProblem(rankSymptom, "replica %s is not ready: it has no data, and has not heard from the cell", replica.Name)
+	default:
+		r.addProblem(rankSymptom, "replica %s is not ready: %s", replica.Name, replica.Problem)
 	}
 	for _, condition := range replica.Conditions {
 		if !condition.CellWide {
@@ -111,57 +139,47 @@ func (r *Report) addCondition(condition Condition) {
 	if condition.Replica != "" {
 		subject += " on replica " + condition.Replica
 	}
-	if description := subject + ": " + condition.Message; condition.Severity == wire.ConditionSeverity_WARNING.Name() {
-		r.Warnings = append(r.Warnings, description)
-	} else {
-		r.Problems = append(r.Problems, description)
-	}
-}
-
-func (r *Report) addMemberProblems(members []apijson.Member) {
-	for _, member := range members {
-		switch getProgressState(member) {
-		case memberUnreachable:
-			r.addProblem("the primary cannot reach replica %s at %s; start it, or use 'lockcell member replace' if it has moved",
-				member.Name, member.PeerAddress)
-		case memberCatchingUp:
-			r.addProblem("replica %s is catching up, %d entries behind the primary", member.Name, member.LagEntries)
-		}
-	}
-}
-
-// explainOutage names the reason why no replica is ready. current is nil if none answered.
-func explainOutage(current *apijson.ReplicaStatus, endpoints []Endpoint) string {
-	answers := GetAnswers(endpoints)
+	description := subject + ": " + condition.Message
 	switch {
-	case slices.ContainsFunc(endpoints, Endpoint.isAtConnectionLimit):
-		return "no ready replica accepts a new connection; clients that are connected may still be served"
-	case current == nil:
-		return "no endpoint answers; check --endpoints and the TLS flags, or start a local cell with 'lockcell dev'"
-	case current.CellID == "" && current.Role != wire.RoleUninitialized:
-		return fmt.Sprintf("replica %s is not ready: %s", current.Name, current.Problem)
-	case current.CellID == "":
-		return "the replicas that answer belong to no cell; if the cell is new, run 'lockcell init'"
-	case current.Primary != "":
-		return fmt.Sprintf("no replica that answers is ready, although replica %s reports %s as the primary", current.Name, current.Primary)
+	case condition.Severity == wire.ConditionSeverity_WARNING.Name():
+		r.Warnings = append(r.Warnings, description)
+		r.NextStep = cmp.Or(r.NextStep, description)
+	case condition.Name == "grants_suspended":
+		r.addProblem(rankSymptom, "%s", description)
+	default:
+		r.addProblem(rankRefusal, "%s", description)
 	}
-	var missingNames []string
-	voterCount := 0
-	for _, member := range current.Members {
-		if !member.Voter {
-			continue
+}
+
+func (r *Report) addMemberProblems(members []apijson.Member, answers []Endpoint) {
+	for _, member := range members {
+		state, own := getProgressState(member), findAnswer(answers, member.Name)
+		switch {
+		case member.NewPeerAddress != "" && state == memberUnreachable:
+			r.addProblem(rankWrongAddress, "replica %s has moved from %s to %s; run 'lockcell member replace %[1]s %[3]s'",
+				member.Name, member.PeerAddress, member.NewPeerAddress)
+		case state != memberCaughtUp && hasDiskProblem(own):
+			r.addProblem(rankAbsentMember, "%s", describeDiskProblem(own))
+		case state == memberUnreachable && own != nil:
+			r.addProblem(rankAbsentMember, "the primary cannot reach replica %s at %s, although it runs; "+
+				"check the network, its --peers and its certificate", member.Name, member.PeerAddress)
+		case state == memberUnreachable:
+			r.addProblem(rankAbsentMember, "the primary cannot reach replica %s at %s; "+
+				"start it, or use 'lockcell member replace' if it has moved", member.Name, member.PeerAddress)
+		case state == memberCatchingUp:
+			r.addProblem(rankSymptom, "replica %s is catching up, %d entries behind the primary", member.Name, member.LagEntries)
 		}
-		voterCount++
-		hasAnswered := func(answer Endpoint) bool { return answer.Name == member.Name && answer.CellID == current.CellID }
-		if !isAnswering(member) && !slices.ContainsFunc(answers, hasAnswered) {
-			missingNames = append(missingNames, member.Name)
+	}
+}
+
+// findAnswer returns the status of the replica called name, or nil.
+func findAnswer(answers []Endpoint, name string) *apijson.ReplicaStatus {
+	for _, answer := range answers {
+		if answer.Name == name {
+			return answer.ReplicaStatus
 		}
 	}
-	if presentCount, majority := voterCount-len(missingNames), voterCount/2+1; presentCount < majority && voterCount > 0 {
-		return fmt.Sprintf("no majority: %d of %d voters answer with their data, and %d are required; start or reconnect %s",
-			presentCount, voterCount, majority, strings.Join(missingNames, ", "))
-	}
-	return "a majority of the voters answers but has no primary; if this persists, check their disks and the network between their peer addresses"
+	return nil
 }
 
 // GetAnswers returns the endpoints that have a status.

@@ -36,7 +36,7 @@ func DiagnoseFromReplica(own apijson.ReplicaStatus, primary *apijson.ReplicaStat
 	}
 	if view.State != StateUnavailable {
 		view.State = StateDegraded
-		view.addProblem("the primary %s does not answer replica %s", own.Primary, own.Name)
+		view.addProblem(rankAbsentMember, "the primary %s does not answer replica %s", own.Primary, own.Name)
 	}
 	for _, member := range own.Members {
 		state := memberUnknown

@@ -8898,6 +8898,10 @@ type MemberStatus struct {
 	HttpAddress   string `protobuf:"bytes,71,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
 	// Set by a replica without a primary: this other member answers it and belongs to the cell.
 	Answers bool `protobuf:"varint,8,opt,name=answers,proto3" json:"answers,omitempty"`
+	// Set by a replica without a primary: the member runs, but not on the data directory that the cell knows.
+	LostData bool `protobuf:"varint,80,opt,name=lost_data,json=lostData,proto3" json:"lost_data,omitempty"`
+	// The member sends from this other peer address, and receives nothing at peer_address.
+	NewPeerAddress string `protobuf:"bytes,81,opt,name=new_peer_address,json=newPeerAddress,proto3" json:"new_peer_address,omitempty"`
 	// The remaining fields are set by the primary only.
 	Reachable     bool   `protobuf:"varint,4,opt,name=reachable,proto3" json:"reachable,omitempty"`
 	CaughtUp      bool   `protobuf:"varint,5,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
@@ -8983,6 +8987,20 @@ func (x *MemberStatus) GetAnswers() bool {
 		return x.Answers
 	}
 	return false
+}
+
+func (x *MemberStatus) GetLostData() bool {
+	if x != nil {
+		return x.LostData
+	}
+	return false
+}
+
+func (x *MemberStatus) GetNewPeerAddress() string {
+	if x != nil {
+		return x.NewPeerAddress
+	}
+	return ""
 }
 
 func (x *MemberStatus) GetReachable() bool {
@@ -9851,7 +9869,7 @@ const file_client_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12:\n" +
 	"\bseverity\x18\x02 \x01(\x0e2\x1e.lockcell.v1.ConditionSeverityR\bseverity\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x1b\n" +
-	"\tcell_wide\x18\x04 \x01(\bR\bcellWide\"\xbe\x02\n" +
+	"\tcell_wide\x18\x04 \x01(\bR\bcellWide\"\x85\x03\n" +
 	"\fMemberStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x14\n" +
@@ -9859,7 +9877,9 @@ const file_client_proto_rawDesc = "" +
 	"\fgateway_only\x18\a \x01(\bR\vgatewayOnly\x12%\n" +
 	"\x0eclient_address\x18F \x01(\tR\rclientAddress\x12!\n" +
 	"\fhttp_address\x18G \x01(\tR\vhttpAddress\x12\x18\n" +
-	"\aanswers\x18\b \x01(\bR\aanswers\x12\x1c\n" +
+	"\aanswers\x18\b \x01(\bR\aanswers\x12\x1b\n" +
+	"\tlost_data\x18P \x01(\bR\blostData\x12(\n" +
+	"\x10new_peer_address\x18Q \x01(\tR\x0enewPeerAddress\x12\x1c\n" +
 	"\treachable\x18\x04 \x01(\bR\treachable\x12\x1b\n" +
 	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\x12\x1f\n" +
 	"\vlag_entries\x18\x06 \x01(\x04R\n" +

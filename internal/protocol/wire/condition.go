@@ -24,3 +24,12 @@ func (s *ReplicaStatus) AddCellCondition(severity ConditionSeverity, name, forma
 
 // Name returns the severity as it appears in JSON and in metrics.
 func (s ConditionSeverity) Name() string { return strings.ToLower(s.String()) }
+
+// These parts of ReplicaStatus.Problem identify a replica that cannot use its disk.
+const (
+	DiskStalledText   = "the disk is stalled"
+	StorageFailedText = "storage failed"
+)
+
+// SilentPeerText follows the name and address of an unreachable peer in ReplicaStatus.Problem.
+const SilentPeerText = "does not answer"

@@ -65,6 +65,7 @@ func TestRestoreReproducesEveryRecord(t *testing.T) {
 	require.EqualValues(t, len(file), verified.SizeBytes)
 	restored, err := Restore(bytes.NewReader(file), path, SafeGrantDelay)
 	require.NoError(t, err)
+	verified.GrantDelayMs = SafeGrantDelay.Milliseconds()
 	require.Equal(t, verified, restored)
 
 	directory, err := datadir.Open(path, datadir.Options{})

@@ -44,6 +44,8 @@ type Summary struct {
 	SizeBytes   uint64 `json:"size_bytes"`
 	// Checksum is the file's final SHA-256, in hexadecimal.
 	Checksum string `json:"checksum"`
+	// GrantDelayMs is how long the restored cell grants no lock. Only Restore sets it.
+	GrantDelayMs int64 `json:"grant_delay_ms,omitempty"`
 
 	voterIDs []uint64
 }

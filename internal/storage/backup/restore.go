@@ -28,9 +28,11 @@ func Restore(r io.Reader, dataDirectory string, grantDelay time.Duration) (Summa
 		if err := state.PrepareRestore(store); err != nil {
 			return err
 		}
-		if err := state.DelayGrants(store, grantDelay); err != nil {
+		effectiveDelay, err := state.DelayGrants(store, grantDelay)
+		if err != nil {
 			return err
 		}
+		summary.GrantDelayMs = effectiveDelay.Milliseconds()
 		if _, err := state.Open(store); err != nil {
 			return fmt.Errorf("open the restored state: %w", err)
 		}
