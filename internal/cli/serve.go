@@ -78,7 +78,7 @@ func (f *serveFlags) register(command *cobra.Command) {
 	flags.IntVar(&config.Gateway.MaxConnections, "max-connections", 0, "limit of client and HTTP connections (default: the descriptor limit less a reserve)")
 	flags.IntVar(&config.Gateway.MaxWatches, "max-watches", gateway.DefaultMaxWatches, "limit of open watches")
 	flags.Uint64Var(&config.LogRetentionBytes, "log-retention-bytes", server.DefaultLogRetentionBytes, "applied log to keep for backups that return after a failure")
-	flags.DurationVar(&config.Gateway.RoundInterval, "round-interval", node.DefaultRoundInterval, "shortest time between two rounds of work under load; 0 reacts to each packet")
+	flags.DurationVar(&config.PollInterval, "round-interval", node.DefaultPollInterval, "time between two polls of the clients under load; 0 reacts to each packet")
 	flags.DurationVar(&config.Timing.HeartbeatInterval, "heartbeat-interval", timing.HeartbeatInterval, "period of the primary's heartbeats")
 	flags.DurationVar(&config.Timing.MasterLease, "master-lease", timing.MasterLease,
 		"serve reads without a quorum round for this long after one; a machine that is paused with its clock can then serve stale reads")

@@ -15,7 +15,7 @@ import (
 func (s *server) startFrontend() {
 	config := s.config.Gateway
 	config.Logger, config.Observe, config.Users, config.Audit = s.logger, s.metrics.observeRequest, s.users, s.audit
-	config.Wake, config.WriteBackup = s.mesh.Wake, s.writeBackup
+	config.Poller, config.Scheduler, config.WriteBackup = s.mesh.GetPoller(), s.scheduler, s.writeBackup
 	config.ObserveQueueDelay = func(delay time.Duration) { s.metrics.latency.RecordStage(latency.StageQueue, delay) }
 	config.Traffic = &s.traffic
 	config.ReportBacklog = func() { s.inbox.Put(node.Func((*node.Node).ReportConnectionBacklog)) }

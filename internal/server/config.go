@@ -55,6 +55,8 @@ type Config struct {
 	LogRetentionBytes uint64
 	Storage           datadir.Options
 	Gateway           frontend.Config
+	// PollInterval is node.Node.PollInterval. The heartbeat interval bounds it.
+	PollInterval time.Duration
 	// Logger must not block, because consensus uses it.
 	Logger *slog.Logger
 	// AuditHandlers, if not nil, replaces Logger for the audit records.
@@ -103,8 +105,8 @@ func (c *Config) Validate() error {
 	if err := c.Timing.Validate(); err != nil {
 		return err
 	}
-	if c.Gateway.RoundInterval < 0 {
-		return fmt.Errorf("round interval %v is negative", c.Gateway.RoundInterval)
+	if c.PollInterval < 0 {
+		return fmt.Errorf("round interval %v is negative", c.PollInterval)
 	}
 	return nil
 }

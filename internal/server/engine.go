@@ -19,8 +19,8 @@ import (
 // maintenanceInterval is the period of log truncation.
 const maintenanceInterval = 500 * time.Millisecond
 
-// engine is one start of the replica on an open data directory. It implements node.Workers: the log writer and the
-// applier run beside the loop, so that heartbeats never wait for the disk.
+// engine is one start of the replica on an open data directory. It implements node.Workers. The log writer runs beside
+// the loop, and so does an applier that is slow, so that heartbeats do not wait for the disk.
 type engine struct {
 	server    *server
 	directory *datadir.Directory
@@ -33,10 +33,10 @@ type engine struct {
 	identityInbox mailbox.Mailbox[[]byte]
 	space         spaceMonitor
 	// machine belongs to the applier.
-	machine    *state.Machine
-	applyInbox mailbox.Mailbox[*consensus.ApplyBatch]
-	snapshots  snapshotTransfers
-	scrubs     scrubRequests
+	machine   *state.Machine
+	applier   applier
+	snapshots snapshotTransfers
+	scrubs    scrubRequests
 
 	workers sync.WaitGroup
 }
@@ -46,9 +46,10 @@ func openEngine(ctx context.Context, s *server, directory *datadir.Directory, re
 		server: s, directory: directory,
 		logInbox:      mailbox.Mailbox[*raftpb.Message]{Ready: make(chan struct{}, 1)},
 		identityInbox: mailbox.Mailbox[[]byte]{Ready: make(chan struct{}, 1)},
-		applyInbox:    mailbox.Mailbox[*consensus.ApplyBatch]{Ready: make(chan struct{}, 1)}, snapshots: newSnapshotTransfers(),
-		scrubs: scrubRequests{wakeups: make(chan struct{}, 1)},
+		snapshots:     newSnapshotTransfers(),
+		scrubs:        scrubRequests{wakeups: make(chan struct{}, 1)},
 	}
+	e.applier.task.Run, e.applier.semaphore = e.runApplyTask, make(chan struct{}, 1)
 	options := replica.Options{
 		Options: consensus.Options{
 			Name: s.config.Name, Peers: s.config.Peers, Timing: s.config.Timing, Random: newRandom(), Logger: s.logger,
@@ -74,7 +75,7 @@ func (e *engine) run() error {
 	e.startSpaceMonitor()
 	s.engine.Store(e)
 	e.workers.Go(func() { e.stop(e.runLogWriter()) })
-	e.workers.Go(func() { e.stop(e.runApplier()) })
+	e.workers.Go(e.runSnapshotInstaller)
 	e.workers.Go(e.runPeriodicScrubs)
 	e.workers.Go(e.runRequestedScrubs)
 	<-e.ctx.Done()
@@ -116,9 +117,6 @@ func (e *engine) Persist(messages []*raftpb.Message) { e.logInbox.Put(messages..
 
 // SaveIdentity implements node.Workers.
 func (e *engine) SaveIdentity(identity []byte) { e.identityInbox.Put(identity) }
-
-// Apply implements node.Workers.
-func (e *engine) Apply(batches []*consensus.ApplyBatch) { e.applyInbox.Put(batches...) }
 
 // Stop implements node.Workers.
 func (e *engine) Stop(cause error) { e.stop(cause) }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/rookline/lockcell/internal/core/node"
@@ -12,45 +13,74 @@ import (
 
 const stallWarningThreshold = 30 * time.Millisecond
 
-// startLoop starts the goroutine that owns the node. It must outlive every caller of callNode.
+// nodeLoop owns the node and the peer sockets, and starts the tasks of the applier and of the client sockets.
+// It moves to a new goroutine whenever such a task stalls on the current one.
+type nodeLoop struct {
+	server  *server
+	node    *node.Node
+	inputs  []node.Input
+	commits commitTimer
+	// wakeup is the time at which the next round is due.
+	wakeup time.Duration
+}
+
+// startLoop starts the loop, which must outlive every caller of callNode.
 func (s *server) startLoop() (stop func()) {
+	l := &nodeLoop{server: s, commits: commitTimer{monitor: s.metrics.latency}, wakeup: s.config.Environment.ReadClock()}
+	l.node = node.New(s.config.Name, s.gatewayNonce, nodeEffects{s}, s.config.Gateway.Limits, s.service)
+	l.node.PollInterval = min(s.config.PollInterval, s.config.Timing.HeartbeatInterval)
 	ctx, cancel := context.WithCancel(context.Background())
-	go func() {
-		defer close(s.loopEnded)
-		s.runLoop(ctx)
-	}()
+	go l.run(ctx)
+	var watchdog sync.WaitGroup
+	watchdog.Go(func() { s.scheduler.WatchForStalls(ctx, func() { l.run(ctx) }) })
 	return func() {
 		cancel()
 		s.mesh.Wake()
+		watchdog.Wait()
 		<-s.loopEnded
 	}
 }
 
-// runLoop blocks only between two rounds.
-func (s *server) runLoop(ctx context.Context) {
-	n, readClock := node.New(s.config.Name, s.gatewayNonce, nodeEffects{s}, s.config.Gateway.Limits, s.service), s.config.Environment.ReadClock
-	var inputs []node.Input
-	commits := commitTimer{monitor: s.metrics.latency}
-	for wakeup := readClock(); ctx.Err() == nil; wakeup = n.NextWakeup() {
-		s.mesh.Wait(wakeup - readClock())
-		inputs = s.inbox.TakeAll(inputs)
-		s.service.Collect()
-		// A read index is valid only if the lease is checked at a time after the request arrived.
-		now := readClock()
-		if delay := now - wakeup; delay > stallWarningThreshold {
-			s.logger.Warn("consensus was stalled: the process was paused or short of CPU", "delay", delay)
+// run does not return if another goroutine has continued the loop.
+func (l *nodeLoop) run(ctx context.Context) {
+	s, n, readClock := l.server, l.node, l.server.config.Environment.ReadClock
+	for timeout := time.Duration(0); ctx.Err() == nil; {
+		s.mesh.Wait(timeout)
+		if n.BeginPoll(readClock()) {
+			s.service.Poll(n.IsPaced())
+			s.scheduler.RunInline()
 		}
-		n.Advance(now)
-		for _, input := range inputs {
-			n.Step(input)
+		l.runRound()
+		// The results of an inline applier share the frames of the round that has started it.
+		hasApplied := s.scheduler.RunInline()
+		if hasApplied {
+			l.runRound()
 		}
-		s.service.Deliver(n.Gateway())
-		n.Flush()
 		s.mesh.Flush()
 		s.service.Flush(n.Gateway())
-		commits.observeRound(n)
-		s.mesh.Sleep(n.NextRound(min(s.config.Gateway.RoundInterval, s.config.Timing.HeartbeatInterval)) - readClock())
+		timeout = s.service.FinishRound(n.IsPaced())
+		timeout = min(timeout, l.wakeup-readClock())
 	}
+	close(s.loopEnded)
+}
+
+func (l *nodeLoop) runRound() {
+	s, n := l.server, l.node
+	l.inputs = s.inbox.TakeAll(l.inputs)
+	s.service.Collect()
+	// A read index is valid only if the lease is checked at a time after the request arrived.
+	now := s.config.Environment.ReadClock()
+	if delay := now - l.wakeup; delay > stallWarningThreshold {
+		s.logger.Warn("consensus was stalled: the process was paused or short of CPU", "delay", delay)
+	}
+	n.Advance(now)
+	for _, input := range l.inputs {
+		n.Step(input)
+	}
+	s.service.Deliver(n.Gateway())
+	n.Flush()
+	l.commits.observeRound(n)
+	l.wakeup = n.NextWakeup()
 }
 
 // callNode runs query in the next round. It returns the zero value if the loop has ended.

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rookline/lockcell/internal/base/handoff"
 	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/network/transport"
@@ -19,7 +20,7 @@ func (s *server) startMesh(listener net.Listener) {
 		Name: config.Name, Address: config.Peers[config.Name], Listener: listener, Dial: config.Environment.Dial,
 		Credentials: config.Credentials, Handler: s, Logger: s.logger, CrashNotifier: config.CrashNotifier, CheckSocket: s.checkPeerUser,
 	})
-	s.inbox.Wake = s.mesh.Wake
+	s.inbox.Wake, s.scheduler = s.mesh.Wake, handoff.NewScheduler(s.mesh.Wake)
 }
 
 func chooseLane(message *wire.PeerMessage) transport.Lane {

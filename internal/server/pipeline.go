@@ -85,37 +85,3 @@ func (e *engine) maintainDirectory(request maintenance) error {
 	// An idle replica applies nothing, and would not notice a failed read or compaction otherwise.
 	return e.directory.Err()
 }
-
-func (e *engine) runApplier() error {
-	for {
-		var err error
-		select {
-		case <-e.applyInbox.Ready:
-			err = e.applyQueued()
-		case installed := <-e.snapshots.installations:
-			if err = e.applyQueued(); err == nil {
-				err = e.installSnapshot()
-			}
-			installed <- err
-		case <-e.ctx.Done():
-			return nil
-		}
-		if err != nil {
-			return err
-		}
-	}
-}
-
-func (e *engine) applyQueued() error {
-	batches := e.applyInbox.TakeAll(nil)
-	if len(batches) == 0 {
-		return nil
-	}
-	defer e.server.metrics.latency.StartStage(latency.StageApply).Finish()
-	output, err := replica.ApplyBatches(e.machine, batches, e.server.gatewayNonce)
-	if err != nil {
-		return err
-	}
-	e.server.inbox.Put(node.Applied{Replica: e.replica, Batches: batches, Output: output})
-	return nil
-}

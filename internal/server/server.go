@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rookline/lockcell/internal/base/handoff"
 	"github.com/rookline/lockcell/internal/base/mailbox"
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/node"
@@ -46,6 +47,7 @@ type server struct {
 	// inbox holds the inputs of the next round.
 	inbox     mailbox.Mailbox[node.Input]
 	loopEnded chan struct{}
+	scheduler *handoff.Scheduler
 	// retiring is set at the start of a planned stop.
 	retiring atomic.Bool
 

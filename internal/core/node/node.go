@@ -36,6 +36,8 @@ type Effects interface {
 type Node struct {
 	// ObserveReads, if set, sees the reads that the router releases.
 	ObserveReads func(machine *state.Machine, calls []*router.Call, minIndex uint64)
+	// PollInterval is the mean time between two polls of the clients under load. With 0 they never wait.
+	PollInterval time.Duration
 
 	name    string
 	effects Effects
@@ -57,7 +59,15 @@ type Node struct {
 	servingUntil time.Duration
 	status       gatewayStatus
 	isRetiring   bool
-	load         loadMeter
+
+	load    loadMeter
+	isPaced bool
+	// hasPolled is set from BeginPoll, which was at polledAt, until the end of the next round.
+	hasPolled bool
+	polledAt  time.Duration
+	deferred  []deferredMessage
+	// contactedPeers get a frame in this round.
+	contactedPeers []string
 }
 
 // New returns the node of the replica called name. gatewayNonce is random, and not 0.
@@ -92,6 +102,7 @@ func (n *Node) Advance(now time.Duration) {
 	n.router.Advance(now)
 	if core := n.Core(); core != nil {
 		core.Advance(now)
+		core.SetLoaded(n.isPaced)
 		core.SetDamage(n.machine.Damage())
 	}
 }
@@ -112,6 +123,8 @@ func (n *Node) Flush() {
 	if n.replica != nil {
 		n.replica.dispatchBatches()
 	}
+	n.updatePacing()
+	n.sendDeferred()
 	n.waits = slices.DeleteFunc(n.waits, func(isDone Wait) bool { return isDone(n) })
 }
 
@@ -152,6 +165,9 @@ func (n *Node) flushCore() {
 // NextWakeup returns the time at which a round is due without further input.
 func (n *Node) NextWakeup() time.Duration {
 	wakeup := min(n.router.NextWakeup(), n.gateway.NextWakeup())
+	if n.isPaced {
+		wakeup = min(wakeup, n.getPollDeadline())
+	}
 	if core := n.Core(); core != nil {
 		return min(wakeup, core.NextWakeup())
 	}
@@ -168,7 +184,7 @@ func (n *Node) send(peer string, message *wire.PeerMessage) {
 	if peer == n.name {
 		n.internal = append(n.internal, Message{peer, message})
 	} else {
-		n.effects.Send(peer, message)
+		n.sendToPeer(peer, message)
 	}
 }
 

@@ -1,16 +1,22 @@
 package node
 
-import "time"
+import (
+	"slices"
+	"time"
 
-// A wake-up and a packet cost more than the request that they carry. Under load the driver therefore starts at most one
-// round per interval, which serves all that has arrived meanwhile. Two conditions define load, and keep the delay away
-// from the clients whose throughput it would bound. See journal/rounds.md.
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// A wake-up and a packet cost more than the request that they carry. Under load the driver therefore polls its clients
+// once per interval, and takes all that they have sent meanwhile. That is the only timer that a request waits for: a
+// peer's message and a completion start a round at once. Two conditions define load, and keep the delay away from the
+// clients whose throughput it would bound. See journal/one-loop-one-timer.md.
 const (
-	// DefaultRoundInterval is the default argument of NextRound.
-	DefaultRoundInterval = 2 * time.Millisecond
+	// DefaultPollInterval is the default of Node.PollInterval.
+	DefaultPollInterval = 2 * time.Millisecond
 	// minPacedConnectionCount applies to the busiest gateway. Fewer clients probably wait for each reply before the next request.
 	minPacedConnectionCount = 128
-	// Rounds are paced while requests have arrived in len(requestTimes) rounds within loadWindow.
+	// Polls are paced while requests have arrived in len(requestTimes) rounds within loadWindow.
 	loadWindow = 64 * time.Millisecond
 )
 
@@ -28,11 +34,54 @@ func (m *loadMeter) recordRequest(now time.Duration) {
 	}
 }
 
-// NextRound returns the earliest time for the next round. An election is never delayed.
-func (n *Node) NextRound(interval time.Duration) time.Duration {
+// deferredMessage is a message that no request waits for. Under load it shares the frame of the next other message to
+// its peer, or leaves after the next poll.
+type deferredMessage struct {
+	peer string
+	body *wire.PeerMessage
+}
+
+// IsPaced reports whether the clients wait for BeginPoll. Otherwise their input starts a round. An election is never delayed.
+func (n *Node) IsPaced() bool { return n.isPaced }
+
+func (n *Node) updatePacing() {
 	oldest := n.load.requestTimes[n.load.nextIndex]
-	if oldest == 0 || n.now-oldest > loadWindow || n.view.Primary == "" || n.Core().MaxConnectionCount() < minPacedConnectionCount {
-		return n.now
+	hasRequests := oldest != 0 && n.now-oldest <= loadWindow
+	n.isPaced = n.PollInterval > 0 && hasRequests && n.view.Primary != "" &&
+		n.Core().MaxConnectionCount() >= minPacedConnectionCount
+}
+
+// BeginPoll reports whether the driver takes the input of its clients before the next round. A poll may be a quarter
+// of the interval early or late, so that it usually shares the wake-up and the frames of another input.
+func (n *Node) BeginPoll(now time.Duration) bool {
+	if n.isPaced && now < n.polledAt+n.PollInterval*3/4 {
+		return false
 	}
-	return n.now + interval
+	n.polledAt, n.hasPolled = now, true
+	return true
+}
+
+func (n *Node) getPollDeadline() time.Duration { return n.polledAt + n.PollInterval*5/4 }
+
+func (n *Node) sendToPeer(peer string, message *wire.PeerMessage) {
+	if n.isPaced && n.replica != nil && n.Core().IsDeferrable(message) {
+		n.deferred = append(n.deferred, deferredMessage{peer, message})
+		return
+	}
+	n.effects.Send(peer, message)
+	if !slices.Contains(n.contactedPeers, peer) {
+		n.contactedPeers = append(n.contactedPeers, peer)
+	}
+}
+
+// sendDeferred ends a round.
+func (n *Node) sendDeferred() {
+	n.deferred = slices.DeleteFunc(n.deferred, func(message deferredMessage) bool {
+		isDue := n.hasPolled || !n.isPaced || slices.Contains(n.contactedPeers, message.peer)
+		if isDue {
+			n.effects.Send(message.peer, message.body)
+		}
+		return isDue
+	})
+	n.hasPolled, n.contactedPeers = false, n.contactedPeers[:0]
 }

@@ -40,9 +40,10 @@ type Options struct {
 // Core is one start of a replica. It is driven like the consensus.Node that it embeds.
 type Core struct {
 	*consensus.Node
-	options Options
-	effects Effects
-	now     time.Duration
+	options  Options
+	effects  Effects
+	now      time.Duration
+	isLoaded bool
 
 	position     state.Position
 	checksums    checksumHistory

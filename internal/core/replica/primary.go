@@ -15,6 +15,8 @@ const (
 	maxEntryBytes = 1 << 20
 	// maxDeferredBytes keeps the entry of deferred renewals small, and their wait from exhausting a gateway's credit.
 	maxDeferredBytes = 32 << 10
+	// maxWaitingBytes bounds the batches that wait for the commit of the previous entry.
+	maxWaitingBytes = 128 << 10
 	// Credit bounds the queue while entries commit. maxQueuedBytes is for a sole voter with a stalled disk, which cannot resign.
 	maxQueuedBytes = 64 << 20
 	// entryBatchesField is the field number of wire.Entry.Batches.
@@ -29,6 +31,7 @@ type primary struct {
 	batchesDueAt time.Duration
 	queuedBytes  int
 	buffer       []byte
+	proposedAt   time.Duration
 
 	clock      leaseClock
 	pacer      slicePacer
@@ -70,8 +73,19 @@ func (c *Core) enqueueBatch(batch []byte, isDeferrable bool) {
 	}
 }
 
-// proposeEntries is the group commit: everything that arrived in one round goes into one entry, whose append also
-// announces the latest commit. The driver's pace of rounds and the log writer's batches bound the rate of syncs.
+// SetLoaded says whether many clients send requests, so that an entry is worth more than its latency.
+func (c *Core) SetLoaded(isLoaded bool) { c.isLoaded = isLoaded }
+
+// awaitsCommit reports whether the queued batches wait for the entry in flight. An entry costs every member a sync and
+// two frames, so a loaded cell makes one for each round trip, and its append also announces the commit of the previous one.
+// A long round trip has one entry for each heartbeat interval, and bulk data never waits.
+func (c *Core) awaitsCommit() bool {
+	p := c.primary
+	return c.isLoaded && p.queuedBytes < maxWaitingBytes && c.now < p.proposedAt+c.options.Timing.HeartbeatInterval &&
+		c.CountUncommitted() > 0
+}
+
+// proposeEntries is the group commit: all queued batches go into one entry.
 func (c *Core) proposeEntries() {
 	p := c.primary
 	p.pacer.recordProgress(c.now, c.CommitIndex(), c.position.Index, c.GetMajorityValue(c.getAppliedIndex), c.getSlowestAppliedIndex())
@@ -81,7 +95,7 @@ func (c *Core) proposeEntries() {
 	if c.position.HasDueWork {
 		c.RecordActivity() // The heartbeat replies pace the slices.
 	}
-	areBatchesDue := c.now >= p.batchesDueAt
+	areBatchesDue := c.now >= p.batchesDueAt && !c.awaitsCommit()
 	for len(p.batches) > 0 && areBatchesDue || (c.isStampDue() || c.isUpgradeDue()) && c.CountUncommitted() == 0 {
 		if !c.proposeEntry() {
 			return
@@ -109,6 +123,7 @@ func (c *Core) proposeEntry() bool {
 		return false
 	}
 	p.upgrade.proposedFormat = max(p.upgrade.proposedFormat, upgradeFormat)
+	p.proposedAt = c.now
 	p.batches = slices.Delete(p.batches, 0, batchCount)
 	if p.queuedBytes -= batchBytes; batchCount > 0 && len(p.batches) == 0 {
 		p.batchesDueAt = c.now + idleStampInterval

@@ -147,7 +147,7 @@ func (e echoServer) start(b *testing.B, config *tls.Config) (address string) {
 				}
 				socket.Flush()
 			}
-			p.Sleep(e.roundInterval - time.Since(start))
+			time.Sleep(e.roundInterval - time.Since(start))
 		}
 	})
 	b.Cleanup(func() {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -16,27 +17,46 @@ import (
 // maxEventCount bounds the sockets of one Wait. The kernel returns the others first in the next.
 const maxEventCount = 1024
 
-// epoll makes blocking system calls through the Go scheduler, which can then collect garbage and reuse the
-// processor. Calls that cannot block bypass the scheduler, which would wake its monitor thread for them.
+// epoll makes a long wait through the Go scheduler, which can then reuse the processor. All other system calls bypass
+// the scheduler, which would wake its monitor thread for them.
 type epoll struct {
 	descriptor, wakeDescriptor int
 	socketByDescriptor         map[int32]*Socket
 	// lacksPwait2 is true before Linux 5.11, and under a seccomp filter that refuses epoll_pwait2.
-	lacksPwait2 bool
-	events      [maxEventCount]unix.EpollEvent
+	lacksPwait2       bool
+	events            [maxEventCount]unix.EpollEvent
+	timeout           unix.Timespec
+	childByDescriptor map[int32]*watchedChild
+}
+
+// watchedChild is the epoll instance of a child, which is registered for one event at a time.
+type watchedChild struct {
+	isArmed bool
+	isReady *atomic.Bool
 }
 
 // newEpoll returns nil if the process is out of descriptors or memory.
 func newEpoll() *epoll {
 	descriptor, createError := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	wakeDescriptor, eventError := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
-	e := &epoll{descriptor: descriptor, wakeDescriptor: wakeDescriptor, socketByDescriptor: map[int32]*Socket{}}
+	e := &epoll{descriptor: descriptor, wakeDescriptor: wakeDescriptor}
+	e.socketByDescriptor, e.childByDescriptor = map[int32]*Socket{}, map[int32]*watchedChild{}
 	// Each write to an eventfd is an edge, so its counter is never read.
 	if errors.Join(createError, eventError, e.control(unix.EPOLL_CTL_ADD, wakeDescriptor, unix.EPOLLIN|unix.EPOLLET)) != nil {
 		e.close()
 		return nil
 	}
 	return e
+}
+
+// ensureEpoll creates the epoll instance if there is none, and reports whether there is one.
+func (p *Poller) ensureEpoll() bool {
+	if p.epoll == nil {
+		p.mutex.Lock()
+		p.epoll = newEpoll()
+		p.mutex.Unlock()
+	}
+	return p.epoll != nil
 }
 
 func (e *epoll) control(operation, descriptor int, events uint32) error {
@@ -47,23 +67,38 @@ func (e *epoll) wait(timeout time.Duration, markReady func(*Socket)) {
 	for _, event := range e.events[:e.readEvents(timeout)] {
 		if socket := e.socketByDescriptor[event.Fd]; socket != nil {
 			markReady(socket)
+		} else if child := e.childByDescriptor[event.Fd]; child != nil {
+			child.isArmed = false
+			child.isReady.Store(true)
 		}
 	}
 }
 
+// watchChild makes a later wait set isReady, once other has an event.
+func (e *epoll) watchChild(other *epoll, isReady *atomic.Bool) (isWatched bool) {
+	child, operation := e.childByDescriptor[int32(other.descriptor)], unix.EPOLL_CTL_MOD
+	if child == nil || child.isReady != isReady { // The descriptor of a closed child can be reused.
+		child, operation = &watchedChild{isReady: isReady}, unix.EPOLL_CTL_ADD
+	}
+	if !child.isArmed && e.control(operation, other.descriptor, unix.EPOLLIN|unix.EPOLLONESHOT) == nil {
+		child.isArmed = true
+		e.childByDescriptor[int32(other.descriptor)] = child
+	}
+	return child.isArmed
+}
+
 func (e *epoll) readEvents(timeout time.Duration) (eventCount int) {
-	timespec := unix.NsecToTimespec(int64(timeout))
+	e.timeout = unix.NsecToTimespec(int64(timeout))
 	// epoll_pwait2 takes a 64-bit timespec on every architecture.
-	if timeout > 0 && !e.lacksPwait2 && unsafe.Sizeof(timespec.Sec) == 8 {
-		count, _, errno := unix.Syscall6(unix.SYS_EPOLL_PWAIT2, uintptr(e.descriptor), uintptr(unsafe.Pointer(&e.events)), maxEventCount,
-			uintptr(unsafe.Pointer(&timespec)), 0, 0)
+	if timeout > 0 && !e.lacksPwait2 && unsafe.Sizeof(e.timeout.Sec) == 8 {
+		count, errno := e.callPwait2(timeout)
 		if errno == 0 || errno == unix.EINTR {
 			return max(int(count), 0)
 		}
 		e.lacksPwait2 = true
 	}
 	if timeout > 0 {
-		_, _ = unix.Ppoll([]unix.PollFd{{Fd: int32(e.descriptor), Events: unix.POLLIN}}, &timespec, nil) // Wait may return early.
+		_, _ = unix.Ppoll([]unix.PollFd{{Fd: int32(e.descriptor), Events: unix.POLLIN}}, &e.timeout, nil) // Wait may return early.
 	}
 	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(e.descriptor), uintptr(unsafe.Pointer(&e.events)), maxEventCount, 0, 0, 0)
 	if errno != 0 && errno != unix.EINTR {
@@ -72,17 +107,21 @@ func (e *epoll) readEvents(timeout time.Duration) (eventCount int) {
 	return max(int(count), 0)
 }
 
+func (e *epoll) callPwait2(timeout time.Duration) (count uintptr, errno unix.Errno) {
+	descriptor, events, timespec := uintptr(e.descriptor), unsafe.Pointer(&e.events), unsafe.Pointer(&e.timeout)
+	if tryKeepProcessor(timeout) {
+		defer releaseProcessor()
+		count, _, errno = unix.RawSyscall6(unix.SYS_EPOLL_PWAIT2, descriptor, uintptr(events), maxEventCount, uintptr(timespec), 0, 0)
+	} else {
+		count, _, errno = unix.Syscall6(unix.SYS_EPOLL_PWAIT2, descriptor, uintptr(events), maxEventCount, uintptr(timespec), 0, 0)
+	}
+	return count, errno
+}
+
 func (e *epoll) wake() {
 	var increment [8]byte
 	binary.NativeEndian.PutUint64(increment[:], 1)
 	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(e.wakeDescriptor), uintptr(unsafe.Pointer(&increment)), uintptr(len(increment)))
-}
-
-func (*epoll) sleep(duration time.Duration) {
-	remaining := unix.NsecToTimespec(int64(duration))
-	for errors.Is(unix.Nanosleep(&remaining, &remaining), unix.EINTR) {
-		continue
-	}
 }
 
 func (e *epoll) close() {
@@ -102,13 +141,8 @@ func (p *Poller) newEpollDriver(socket *Socket) driver {
 	if !ok {
 		return nil
 	}
-	if p.epoll == nil {
-		p.mutex.Lock()
-		p.epoll = newEpoll()
-		p.mutex.Unlock()
-	}
 	raw, err := conn.SyscallConn()
-	if err != nil || p.epoll == nil {
+	if err != nil || !p.ensureEpoll() {
 		return nil
 	}
 	d := &epollDriver{epoll: p.epoll}

@@ -9,6 +9,7 @@ package poller
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rookline/lockcell/internal/base/wakeup"
@@ -23,6 +24,9 @@ type Poller struct {
 	wakeups chan struct{}
 	// All sockets share these buffers, so that an idle one holds none.
 	received, decrypted, encrypted []byte
+	// parent and hasReadySocket belong to a result of NewChild.
+	parent         *Poller
+	hasReadySocket atomic.Bool
 
 	mutex sync.Mutex
 	// epoll is nil until the first TCP connection arrives. Only the loop writes it.
@@ -64,9 +68,12 @@ func (p *Poller) post(socket *Socket) (isOpen bool) {
 		p.posted = append(p.posted, socket)
 	}
 	if p.isWaiting && !p.isWoken {
-		if p.epoll != nil {
+		switch {
+		case p.parent != nil:
+			p.notifyParent()
+		case p.epoll != nil:
 			p.epoll.wake()
-		} else {
+		default:
 			wakeup.Notify(p.wakeups)
 		}
 	}
@@ -79,13 +86,7 @@ func (p *Poller) post(socket *Socket) (isOpen bool) {
 // has failed or has made progress with such a flush. The caller calls ReadFrames on each. The result is
 // valid until the next Wait.
 func (p *Poller) Wait(timeout time.Duration) []*Socket {
-	for _, socket := range p.ready {
-		if _, usesGoroutines := socket.driver.(*goroutineDriver); usesGoroutines {
-			socket.updateInterest() // Posts a socket that is still ready, as level-triggered epoll would.
-		}
-	}
-	clear(p.ready)
-	p.ready = p.ready[:0]
+	p.repostReadySockets()
 	p.mutex.Lock()
 	if p.isWoken || timeout < 0 {
 		timeout = 0
@@ -108,6 +109,18 @@ func (p *Poller) Wait(timeout time.Duration) []*Socket {
 		socket.writeBacklog()
 	}
 	return p.ready
+}
+
+// repostReadySockets ends the use of the latest result of Wait. It posts the sockets with goroutines that are still ready,
+// as level-triggered epoll would.
+func (p *Poller) repostReadySockets() {
+	for _, socket := range p.ready {
+		if _, usesGoroutines := socket.driver.(*goroutineDriver); usesGoroutines {
+			socket.updateInterest()
+		}
+	}
+	clear(p.ready)
+	p.ready = p.ready[:0]
 }
 
 func (p *Poller) collectPosted() {
@@ -134,16 +147,6 @@ func (p *Poller) markReady(socket *Socket) {
 	if !socket.isReady && !socket.isClosed {
 		socket.isReady = true
 		p.ready = append(p.ready, socket)
-	}
-}
-
-// Sleep paces rounds: neither input nor Wake ends it. With epoll it is exact, whereas time.Sleep in an idle
-// process rounds duration up to a millisecond.
-func (p *Poller) Sleep(duration time.Duration) {
-	if p.epoll != nil && duration > 0 {
-		p.epoll.sleep(duration)
-	} else {
-		time.Sleep(duration)
 	}
 }
 

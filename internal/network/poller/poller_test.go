@@ -293,7 +293,7 @@ func TestVirtualTime(t *testing.T) {
 		time.AfterFunc(time.Second, c.poller.Wake)
 		require.Equal(t, time.Second, measureWait(time.Hour))
 		c.poller.Wake()
-		c.poller.Sleep(time.Second)
+		time.Sleep(time.Second)
 		require.Zero(t, measureWait(time.Hour))
 
 		c.socket.SetPaused(true)

@@ -184,8 +184,8 @@ func (m *Mesh) Wait(timeout time.Duration) {
 // Wake ends the current Wait, or else the next.
 func (m *Mesh) Wake() { m.poller.Wake() }
 
-// Sleep is poller.Poller.Sleep.
-func (m *Mesh) Sleep(duration time.Duration) { m.poller.Sleep(duration) }
+// GetPoller returns the poller in which Wait blocks. The loop may give it children.
+func (m *Mesh) GetPoller() *poller.Poller { return m.poller }
 
 func (m *Mesh) runTick() {
 	for c := range m.connections {

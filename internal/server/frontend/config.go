@@ -8,14 +8,16 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/base/descriptors"
+	"github.com/rookline/lockcell/internal/base/handoff"
 	"github.com/rookline/lockcell/internal/core/gateway"
 	"github.com/rookline/lockcell/internal/network/localuser"
+	"github.com/rookline/lockcell/internal/network/poller"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/server/audit"
 	"github.com/rookline/lockcell/internal/server/traffic"
 )
 
-// Config configures a Service. Only Wake and WriteBackup are required.
+// Config configures a Service. Only Poller, Scheduler and WriteBackup are required.
 type Config struct {
 	gateway.Limits
 	// MaxConnections counts framed and HTTP connections. It is lowered to what the descriptor
@@ -23,13 +25,12 @@ type Config struct {
 	MaxConnections int
 	// IdleTimeout closes a framed connection that has neither sent a complete frame nor read a part of a backup for this long.
 	IdleTimeout time.Duration
-	// RoundInterval is the shortest time between two rounds under load.
-	RoundInterval time.Duration
 
-	// Wake makes the loop that owns the gateway.Gateway start a round. It must not block.
-	Wake func()
 	// ReportBacklog is called for each connection that has waited for replica.MinBacklogDelay. It must not block.
 	ReportBacklog func()
+	// Poller and Scheduler are those of the loop that owns the gateway.Gateway.
+	Poller    *poller.Poller
+	Scheduler *handoff.Scheduler
 	// WriteBackup writes a backup of the local state, or fails if that has not applied minIndex.
 	WriteBackup func(ctx context.Context, output io.Writer, minIndex uint64) error
 

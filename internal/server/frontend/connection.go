@@ -68,9 +68,6 @@ func (c *connection) readSocket() error {
 // recordInput notes that the client is active and has sent sizeBytes.
 func (c *connection) recordInput(sizeBytes int) {
 	l := c.loop
-	if c.lastFrameAt < l.periodEnd-gateway.ProbePeriod {
-		l.activeCount++
-	}
 	c.lastFrameAt, c.idleDuration = l.now, 0
 	c.stalledBytes -= sizeBytes
 }

@@ -3,6 +3,7 @@ package frontend
 import (
 	"context"
 	"io"
+	"time"
 
 	"github.com/rookline/lockcell/internal/core/gateway"
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -54,12 +55,54 @@ func (s *Service) Post(run func(*gateway.Gateway)) {
 	s.inputs.Put(input{run: run})
 }
 
+// Poll starts a round of each socket loop that may have input. With isPaced that is every one.
+func (s *Service) Poll(isPaced bool) {
+	s.isPaced.Store(isPaced)
+	now := s.readClock()
+	for _, loop := range s.loops {
+		isReady := loop.poller.TakeReadiness()
+		if isReady || isPaced || now >= time.Duration(loop.dueAt.Load()) {
+			loop.needsPoll.Store(true)
+			s.config.Scheduler.Start(&loop.task)
+		}
+	}
+}
+
+// FinishRound runs the inline tasks, and returns the longest time for which the Gateway's loop may then block in
+// Config.Poller. Unless isPaced, the input of a client ends that wait.
+func (s *Service) FinishRound(isPaced bool) (timeout time.Duration) {
+	needsRound := s.config.Scheduler.RunInline()
+	if !needsRound {
+		timeout = sweepInterval
+	}
+	if isPaced {
+		return timeout
+	}
+	now := s.readClock()
+	for _, loop := range s.loops {
+		switch {
+		case !loop.task.IsIdle():
+			timeout = min(timeout, maxReadStall)
+		case loop.isClosed:
+		case len(loop.unread) == 0 && loop.poller.Watch():
+			timeout = min(timeout, time.Duration(loop.dueAt.Load())-now)
+		default:
+			loop.dueAt.Store(0)
+			timeout = min(timeout, pollInterval)
+		}
+	}
+	return timeout
+}
+
 // Collect takes the pending inputs. It precedes the clock reading of a round, which a master lease relies on.
 func (s *Service) Collect() {
 	s.collected = s.inputs.TakeAll(s.collected)
 	for _, loop := range s.loops {
 		s.spareInputs = loop.inputs.TakeAll(s.spareInputs)
 		s.collected = append(s.collected, s.spareInputs...)
+		if len(s.spareInputs) >= maxInputsPerRound {
+			s.config.Scheduler.Start(&loop.task) // It has stopped reading.
+		}
 	}
 }
 
@@ -85,11 +128,12 @@ func (s *Service) Deliver(core *gateway.Gateway) {
 // Flush passes the outputs of a round of core to the socket loops.
 func (s *Service) Flush(core *gateway.Gateway) {
 	for _, loop := range s.loops {
-		if len(loop.unpostedOutputs) > 0 {
-			loop.outputs.Put(loop.unpostedOutputs...)
-			loop.unpostedOutputs = truncate(loop.unpostedOutputs)
+		loop.maybeAbandonReads()
+		waitingCount := loop.outputs.PutWithoutWakeup(loop.unpostedOutputs...)
+		loop.unpostedOutputs = truncate(loop.unpostedOutputs)
+		if waitingCount > 0 {
+			s.config.Scheduler.Start(&loop.task)
 		}
-		loop.maybeReplaceGoroutine()
 	}
 	hello := core.GetHello()
 	if hello.Status != s.snapshot.hello.Status {

@@ -15,12 +15,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
-	"github.com/rookline/lockcell/internal/base/wakeup"
+	"github.com/rookline/lockcell/internal/base/handoff"
 	"github.com/rookline/lockcell/internal/core/gateway"
 	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/network/frameconn"
 	"github.com/rookline/lockcell/internal/network/pki"
+	"github.com/rookline/lockcell/internal/network/poller"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
@@ -54,8 +55,8 @@ func startGateway(t testing.TB, config Config, credentials *pki.Credentials) *te
 	g := &testGateway{Machine: machine, t: t, store: store, backup: io.MultiReader()}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	wakeups := make(chan struct{}, 1)
-	config.Wake, config.WriteBackup = func() { wakeup.Notify(wakeups) }, g.writeBackup
+	config.Poller, config.WriteBackup = poller.New(), g.writeBackup
+	config.Scheduler = handoff.NewScheduler(config.Poller.Wake)
 	g.service, g.address = NewService(config), listener.Addr().String()
 	core := gateway.New(config.Limits, g.submit, g.service)
 	core.SetMachine(machine)
@@ -64,7 +65,13 @@ func startGateway(t testing.TB, config Config, credentials *pki.Credentials) *te
 	g.service.Flush(core)
 	ctx, stop := context.WithCancel(context.Background())
 	var goroutines sync.WaitGroup
-	goroutines.Go(func() { g.runLoop(ctx, core, wakeups) })
+	runLoop := func() {
+		g.runLoop(ctx, core)
+		goroutines.Done()
+	}
+	goroutines.Add(1)
+	go runLoop()
+	goroutines.Go(func() { config.Scheduler.WatchForStalls(ctx, runLoop) })
 	goroutines.Go(func() { assert.NoError(t, g.service.Serve(listener, credentials)) })
 	t.Cleanup(func() {
 		defer goroutines.Wait()
@@ -79,8 +86,10 @@ func startGateway(t testing.TB, config Config, credentials *pki.Credentials) *te
 	return g
 }
 
-func (g *testGateway) runLoop(ctx context.Context, core *gateway.Gateway, wakeups <-chan struct{}) {
+func (g *testGateway) runLoop(ctx context.Context, core *gateway.Gateway) {
 	for s := g.service; ctx.Err() == nil; {
+		s.Poll(false)
+		s.config.Scheduler.RunInline()
 		s.Collect()
 		core.Advance(s.readClock())
 		s.Deliver(core)
@@ -89,12 +98,9 @@ func (g *testGateway) runLoop(ctx context.Context, core *gateway.Gateway, wakeup
 		}
 		core.Flush()
 		s.Flush(core)
-		select {
-		case <-wakeups:
-		case <-ctx.Done():
-		case <-time.After(core.NextWakeup() - s.readClock()):
-		}
+		s.config.Poller.Wait(min(s.FinishRound(false), core.NextWakeup()-s.readClock()))
 	}
+	g.service.config.Poller.Close()
 }
 
 // runOnLoop returns after the round that has called run.

@@ -23,7 +23,7 @@ func (l *socketLoop) maybeStartProbe(c *connection) {
 	if !l.isPaced && l.service.getSnapshot().hello.Credit.GetSendIntervalMs() == 0 {
 		return
 	}
-	l.nextProbeAt = max(l.nextProbeAt, l.now-max(l.service.config.RoundInterval, pollInterval)) + gateway.ProbePeriod*time.Duration(len(l.service.loops))/gateway.ProbesPerPeriod
+	l.nextProbeAt = max(l.nextProbeAt, l.now-pollInterval) + gateway.ProbePeriod*time.Duration(len(l.service.loops))/gateway.ProbesPerPeriod
 	acknowledgedBytes, pendingBytes, minRoundTrip := c.socket.ReadAcknowledgements()
 	if acknowledgedBytes > 0 && pendingBytes <= gateway.SmallMessageBytes {
 		c.isProbed = true

@@ -19,7 +19,7 @@ func TestUnpacedLoopProbesOnlyUnderASendInterval(t *testing.T) {
 	dialed, err := net.Dial("tcp", listener.Addr().String())
 	require.NoError(t, err)
 
-	service := &Service{snapshot: newSnapshot()}
+	service := &Service{config: Config{Poller: poller.New()}, snapshot: newSnapshot()}
 	loop := newSocketLoop(service)
 	defer loop.poller.Close()
 	c := &connection{loop: loop, socket: poller.NewSocket(dialed, wire.MaxClientFrameBytes)}

@@ -30,12 +30,14 @@ const (
 	maxEvictionsPerSweep = 500
 )
 
-// Service serves the clients of one replica. Collect, Deliver, Flush and the methods of gateway.Effects belong to the loop
-// that owns the Gateway. All other methods are safe for concurrent use.
+// Service serves the clients of one replica. Poll, Collect, Deliver, Flush, FinishRound and the methods of gateway.Effects
+// belong to the loop that owns the Gateway. All other methods are safe for concurrent use.
 type Service struct {
 	config    Config
 	startedAt time.Time
 	loops     []*socketLoop
+	// isPaced is the argument of the latest Poll.
+	isPaced atomic.Bool
 	// inputs holds the inputs that are not from a socket loop.
 	inputs mailbox.Mailbox[input]
 
@@ -67,7 +69,7 @@ type Service struct {
 	isClosing              bool
 }
 
-// NewService starts the socket loops. The caller passes the Service to gateway.New.
+// NewService returns a Service, which the caller passes to gateway.New.
 func NewService(config Config) *Service {
 	config.applyDefaults()
 	s := &Service{
@@ -75,15 +77,12 @@ func NewService(config Config) *Service {
 		handshakes: newHandshakeLimiter(), httpHandshakes: newHandshakeLimiter(),
 		http1Requests: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0) * maxHTTP1RequestsPerCore)),
 	}
-	s.inputs.Wake = config.Wake
+	s.inputs.Wake = config.Poller.Wake
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	for range min((runtime.GOMAXPROCS(0)+1)/2, maxSocketLoopCount) {
 		s.loops = append(s.loops, newSocketLoop(s))
 	}
-	for _, loop := range s.loops {
-		s.tasks.Add(1)
-		go loop.run()
-	}
+	s.tasks.Add(len(s.loops))
 	s.tasks.Go(func() {
 		for clock.Sleep(s.ctx, sweepInterval) == nil {
 			s.evictUntrusted()
@@ -109,11 +108,11 @@ func (s *Service) Close() {
 		if current := s.getSnapshot(); current.isClosing && current.Load == (gateway.Load{}) {
 			break
 		}
-		s.config.Wake()
+		s.config.Poller.Wake()
 	}
 	s.cancel()
 	for _, loop := range s.loops {
-		loop.poller.Wake()
+		loop.outputs.Put(output{run: func() { loop.isClosing = true }})
 	}
 	s.tasks.Wait()
 	s.coroutines.Close()

@@ -1,28 +1,27 @@
 package frontend
 
 import (
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/rookline/lockcell/internal/base/handoff"
 	"github.com/rookline/lockcell/internal/base/mailbox"
 	"github.com/rookline/lockcell/internal/core/gateway"
 	"github.com/rookline/lockcell/internal/network/poller"
 )
 
-const (
-	// A loop that has had input from minPacedConnectionCount connections in the last gateway.ProbePeriod polls once
-	// in each Config.RoundInterval, instead of waking for each packet. A few clients therefore never wait for a timer.
-	minPacedConnectionCount = 64
-	// maxReadStall is how long reads may block the goroutine of a loop before another continues the loop.
-	maxReadStall = 5 * time.Millisecond
-)
+// maxReadStall is how long reads may block a round before the loop continues without them.
+const maxReadStall = 5 * time.Millisecond
 
 // socketLoop serves framed connections. In a round it reads each ready socket once, passes the requests to the
 // Gateway, executes the point reads that the Gateway has released, and writes each socket with responses once.
+// It has no goroutine: each round is a run of task, which the Gateway's loop starts.
 type socketLoop struct {
 	service *Service
 	poller  *poller.Poller
+	task    handoff.Task
 	inputs  mailbox.Mailbox[input]
 	outputs mailbox.Mailbox[output]
 	// unpostedOutputs belongs to the Gateway's loop.
@@ -31,91 +30,92 @@ type socketLoop struct {
 	readsStartedAt atomic.Pointer[time.Duration]
 	// unchargedBytes is the buffer memory that the Gateway does not count: partial frames and responses to other requests than reads.
 	unchargedBytes atomic.Int64
+	// needsPoll makes the next round look for ready sockets.
+	needsPoll atomic.Bool
+	// dueAt is the time at which a round is due without any input.
+	dueAt atomic.Int64
 
-	connections    map[*connection]struct{}
+	connections map[*connection]struct{}
+	// unread holds the sockets of the latest poll that have yet to be read.
+	unread         []*poller.Socket
 	unpostedInputs []input
-	// needsWake is set if unpostedInputs must not wait for the next round that the Gateway has anyway.
+	// needsWake is set if the inputs of this round must not wait for the next round that the Gateway has anyway.
 	needsWake    bool
 	spareOutputs []output
 	reads        []*gateway.Call
 	unflushed    []*connection
 	probes       []probe
 
-	now                                 time.Duration
-	periodEnd, nextSweepAt, nextProbeAt time.Duration
-	activeCount                         int
-	isPaced                             bool
+	now                          time.Duration
+	nextSweepAt, nextProbeAt     time.Duration
+	isPaced, isClosing, isClosed bool
 }
 
 func newSocketLoop(s *Service) *socketLoop {
-	l := &socketLoop{service: s, poller: poller.New(), connections: map[*connection]struct{}{}}
-	l.outputs.Wake = l.poller.Wake
+	l := &socketLoop{service: s, poller: s.config.Poller.NewChild(), connections: map[*connection]struct{}{}}
+	l.task.Run, l.outputs.Wake = l.runRound, s.config.Poller.Wake
 	return l
 }
 
-func (l *socketLoop) run() {
-	for isLastRound := false; !isLastRound; {
-		ready := l.waitForRound()
-		isLastRound = l.service.ctx.Err() != nil
-		for _, socket := range ready {
-			if socket.Owner.(*connection).readRequests(); len(l.unpostedInputs) >= maxInputsPerRound {
-				l.postInputs()
-				l.takeOutputs()
-			}
-		}
-		l.postInputs()
-		if l.takeOutputs(); !l.executeReads() {
-			return
-		}
-		l.checkProbes()
-		l.unflushed = slices.DeleteFunc(l.unflushed, (*connection).maybeFlush)
-		l.limitMemory()
-		l.maybeSweep()
-		l.postInputs()
+func (l *socketLoop) runRound() (needsGatewayRound bool) {
+	l.now, l.isPaced, l.needsWake = l.service.readClock(), l.service.isPaced.Load(), false
+	l.readSockets()
+	l.takeOutputs()
+	l.executeReads()
+	l.checkProbes()
+	l.unflushed = slices.DeleteFunc(l.unflushed, (*connection).maybeFlush)
+	l.limitMemory()
+	l.maybeSweep()
+	if l.isClosing && !l.isClosed {
+		l.close()
 	}
+	l.postInputs()
+	if len(l.unflushed) > 0 {
+		l.dueAt.Store(int64(l.now + pollInterval))
+	} else {
+		l.dueAt.Store(int64(l.nextSweepAt))
+	}
+	// Without pacing, the Gateway's loop has to watch the sockets again.
+	return l.needsWake || !l.isPaced && !l.task.IsInline()
+}
+
+// readSockets stops while the Gateway is behind, which leaves a flood in the kernel's buffers.
+func (l *socketLoop) readSockets() {
+	if l.isClosed {
+		return
+	}
+	if len(l.unread) == 0 && l.needsPoll.Load() {
+		l.needsPoll.Store(false)
+		l.unread = l.poller.Wait(0)
+	}
+	maxInputCount := maxInputsPerRound - l.inputs.PutWithoutWakeup()
+	for len(l.unread) > 0 && len(l.unpostedInputs) < maxInputCount {
+		socket := l.unread[0]
+		l.unread = l.unread[1:]
+		socket.Owner.(*connection).readRequests()
+	}
+	l.postInputs()
+}
+
+func (l *socketLoop) close() {
 	for c := range l.connections {
 		c.socket.Flush()
 		c.close()
 	}
+	l.isClosed, l.unread = true, nil
 	l.postInputs()
 	l.poller.Close()
 	l.service.tasks.Done()
-}
-
-func (l *socketLoop) waitForRound() []*poller.Socket {
-	s := l.service
-	timeout := l.nextSweepAt - l.now
-	if l.isPaced {
-		l.poller.Sleep(l.now + s.config.RoundInterval - s.readClock())
-	}
-	if len(l.unflushed) > 0 || s.ctx.Err() != nil {
-		timeout = pollInterval
-	}
-	ready := l.poller.Wait(timeout)
-	if l.now = s.readClock(); l.now >= l.periodEnd {
-		l.isPaced = l.activeCount >= minPacedConnectionCount && l.now < l.periodEnd+gateway.ProbePeriod
-		l.activeCount, l.periodEnd = 0, l.now+gateway.ProbePeriod
-	}
-	return ready
 }
 
 func (l *socketLoop) addInput(next input, needsWake bool) {
 	l.unpostedInputs, l.needsWake = append(l.unpostedInputs, next), l.needsWake || needsWake
 }
 
-// postInputs waits while the Gateway is behind, which leaves a flood in the kernel's buffers.
 func (l *socketLoop) postInputs() {
-	if len(l.unpostedInputs) == 0 {
-		return
-	}
 	waitingCount := l.inputs.PutWithoutWakeup(l.unpostedInputs...)
-	if l.needsWake || waitingCount >= maxInputsPerRound {
-		l.service.config.Wake()
-	}
-	l.unpostedInputs, l.needsWake = truncate(l.unpostedInputs), false
-	for ; waitingCount >= maxInputsPerRound && l.service.ctx.Err() == nil; waitingCount = l.inputs.PutWithoutWakeup() {
-		l.poller.Sleep(pollInterval)
-	}
+	l.unpostedInputs = truncate(l.unpostedInputs)
+	l.needsWake = l.needsWake || waitingCount >= maxInputsPerRound
 }
 
 func (l *socketLoop) takeOutputs() {
@@ -146,11 +146,11 @@ func (l *socketLoop) queueReply(reply gateway.Reply) {
 	}
 }
 
-// executeReads runs one batch on the loop's goroutine, and any others beside it. It returns false if another
-// goroutine has taken over the loop meanwhile.
-func (l *socketLoop) executeReads() (isOwner bool) {
+// executeReads runs one batch within the round, and any others beside it. It does not return if the round is
+// abandoned meanwhile.
+func (l *socketLoop) executeReads() {
 	if len(l.reads) == 0 {
-		return true
+		return
 	}
 	own := l.reads[:min(len(l.reads), gateway.MaxReadsPerBatch)]
 	for calls := range slices.Chunk(slices.Clone(l.reads[len(own):]), gateway.MaxReadsPerBatch) {
@@ -166,20 +166,19 @@ func (l *socketLoop) executeReads() (isOwner bool) {
 	gateway.RunReads(own)
 	if !l.readsStartedAt.CompareAndSwap(startedAt, nil) {
 		l.outputs.Put(output{run: func() { l.finishReads(own) }})
-		return false
+		runtime.Goexit()
 	}
 	l.finishReads(own)
 	l.reads = truncate(own)
-	return true
 }
 
-// maybeReplaceGoroutine keeps a slow disk from delaying renewals. The Gateway's loop calls it, because a timer for
+// maybeAbandonReads keeps a slow disk from delaying renewals. The Gateway's loop calls it, because a timer for
 // each round would wake another thread.
-func (l *socketLoop) maybeReplaceGoroutine() {
+func (l *socketLoop) maybeAbandonReads() {
 	startedAt := l.readsStartedAt.Load()
 	if startedAt != nil && l.service.readClock()-*startedAt > maxReadStall && l.readsStartedAt.CompareAndSwap(startedAt, nil) {
-		l.poller.Wake()
-		go l.run()
+		l.task.Abandon()
+		l.service.config.Scheduler.Start(&l.task)
 	}
 }
 

@@ -5,18 +5,20 @@ import (
 	"io"
 	"time"
 
-	"github.com/rookline/lockcell/internal/base/wakeup"
+	"github.com/rookline/lockcell/internal/base/handoff"
 	"github.com/rookline/lockcell/internal/core/gateway"
 	"github.com/rookline/lockcell/internal/core/router"
+	"github.com/rookline/lockcell/internal/network/poller"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/server/frontend"
 )
 
 // newService returns a front end of the cell, and the loop of its gateway.
 func (c *Cell) newService() (service *frontend.Service, runLoop func(stopped <-chan struct{})) {
-	wakeups := make(chan struct{}, 1)
+	loopPoller := poller.New()
+	scheduler := handoff.NewScheduler(loopPoller.Wake)
 	service = frontend.NewService(frontend.Config{
-		Wake: func() { wakeup.Notify(wakeups) },
+		Poller: loopPoller, Scheduler: scheduler,
 		WriteBackup: func(_ context.Context, output io.Writer, _ uint64) error {
 			_, err := output.Write(make([]byte, BackupSizeBytes))
 			return err
@@ -35,17 +37,23 @@ func (c *Cell) newService() (service *frontend.Service, runLoop func(stopped <-c
 		}
 	}, service)
 	return service, func(stopped <-chan struct{}) {
+		defer loopPoller.Close()
+		go func() {
+			<-stopped
+			loopPoller.Wake()
+		}()
 		for {
+			service.Poll(false)
 			service.Collect()
 			core.Advance(time.Since(c.startTime))
 			service.Deliver(core)
 			core.Flush()
 			service.Flush(core)
+			loopPoller.Wait(min(service.FinishRound(false), core.NextWakeup()-time.Since(c.startTime)))
 			select {
-			case <-wakeups:
-			case <-time.After(core.NextWakeup() - time.Since(c.startTime)):
 			case <-stopped:
 				return
+			default:
 			}
 		}
 	}

@@ -37,7 +37,10 @@ type requestCopy struct {
 }
 
 func (p *process) postToGateway(run func(*gateway.Gateway)) {
-	p.post(node.Func(func(n *node.Node) { run(n.Gateway()) }))
+	p.clientInbox = append(p.clientInbox, node.Func(func(n *node.Node) { run(n.Gateway()) }))
+	if !p.node.IsPaced() {
+		p.wakeLoop()
+	}
 }
 
 // submit passes the encoded request of op to the gateway.
@@ -172,7 +175,7 @@ func (p gatewayEffects) runRead(call *gateway.Call) {
 func (p gatewayEffects) RunTask(work, done func()) {
 	p.simulation.schedule(&p.tasks, p.simulation.drawWakeupLatency(), func() {
 		work()
-		p.postToGateway(func(*gateway.Gateway) { done() })
+		p.post(node.Func(func(*node.Node) { done() }))
 	})
 }
 

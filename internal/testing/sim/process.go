@@ -37,8 +37,8 @@ type process struct {
 	wakeup       time.Duration
 	// stopCause is set if the current round has stopped engine.
 	stopCause error
-	// nextRoundAt is a true time.
-	nextRoundAt time.Duration
+	// clientInbox holds the inputs from client sockets that no poll has taken.
+	clientInbox []node.Input
 
 	applier, reader serialWorker
 
@@ -51,7 +51,7 @@ type process struct {
 func newProcess(h *host) *process {
 	p := &process{simulation: h.simulation, host: h, gatewayNonce: consensus.NewRandomID(h.simulation.random)}
 	p.node = node.New(h.name, p.gatewayNonce, p, p.simulation.gatewayLimits, gatewayEffects{p})
-	p.node.ObserveReads = p.checkReads
+	p.node.ObserveReads, p.node.PollInterval = p.checkReads, node.DefaultPollInterval
 	return p
 }
 
@@ -63,7 +63,7 @@ func (p *process) post(input node.Input) {
 func (p *process) wakeLoop() {
 	if !p.isRunnable {
 		p.isRunnable = true
-		p.simulation.schedule(&p.tasks, max(p.simulation.drawWakeupLatency(), p.nextRoundAt-p.simulation.now), p.beginRound)
+		p.simulation.schedule(&p.tasks, p.simulation.drawWakeupLatency(), p.beginRound)
 	}
 }
 
@@ -75,6 +75,9 @@ func (p *process) beginRound() {
 func (p *process) collectInputs() {
 	inputs, now := p.inbox, p.host.readClock()
 	p.inbox = nil
+	if p.node.BeginPoll(now) {
+		inputs, p.clientInbox = append(inputs, p.clientInbox...), nil
+	}
 	if stall := p.simulation.drawGoroutineStall(); stall > 0 {
 		p.simulation.countState("loop stalled after reading the clock")
 		p.simulation.schedule(&p.tasks, stall, func() { p.runRound(inputs, now) })
@@ -106,14 +109,14 @@ func (p *process) runRound(inputs []node.Input, now time.Duration) {
 	}
 	p.node.Flush()
 	p.flushFrames()
-	p.nextRoundAt = p.simulation.now + p.node.NextRound(node.DefaultRoundInterval) - now
 	if cause := p.stopCause; cause != nil {
 		p.stopCause = nil
 		p.stopEngine(cause)
 	} else if e := p.getAttachedEngine(); e != nil {
 		e.finishRound(now)
 	}
-	if p.isRunnable = false; len(p.inbox) > 0 {
+	p.isRunnable = false
+	if len(p.inbox) > 0 || len(p.clientInbox) > 0 && !p.node.IsPaced() {
 		p.wakeLoop()
 	}
 	p.resetTimer(p.node.NextWakeup())
@@ -128,9 +131,8 @@ func (p *process) resetTimer(wakeup time.Duration) {
 		if p.wakeup != wakeup {
 			return
 		}
-		if p.wakeup = 0; p.simulation.now < p.nextRoundAt {
-			p.wakeLoop()
-		} else if !p.isRunnable {
+		p.wakeup = 0
+		if !p.isRunnable {
 			p.beginRound()
 		}
 	})

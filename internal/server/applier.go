@@ -1,0 +1,75 @@
+package server
+
+import (
+	"github.com/rookline/lockcell/internal/base/handoff"
+	"github.com/rookline/lockcell/internal/base/mailbox"
+	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/core/node"
+	"github.com/rookline/lockcell/internal/core/replica"
+	"github.com/rookline/lockcell/internal/server/latency"
+)
+
+// applier applies committed entries as a task of the loop, and installs snapshots on a goroutine of its own.
+type applier struct {
+	inbox mailbox.Mailbox[*consensus.ApplyBatch]
+	task  handoff.Task
+	// semaphore is full while the engine's machine is being changed, and after the engine has stopped.
+	semaphore chan struct{}
+}
+
+// Apply implements node.Workers.
+func (e *engine) Apply(batches []*consensus.ApplyBatch) {
+	e.applier.inbox.PutWithoutWakeup(batches...)
+	e.server.scheduler.Start(&e.applier.task)
+}
+
+// changeMachine runs change with exclusive use of the machine, unless the engine has stopped. An error stops it.
+func (e *engine) changeMachine(change func() error) error {
+	select {
+	case e.applier.semaphore <- struct{}{}:
+		defer func() { <-e.applier.semaphore }()
+	case <-e.ctx.Done():
+	}
+	if err := e.ctx.Err(); err != nil {
+		return err
+	}
+	err := change()
+	if err != nil {
+		e.stop(err)
+	}
+	return err
+}
+
+func (e *engine) runApplyTask() (needsRound bool) { return e.changeMachine(e.applyQueued) == nil }
+
+// runSnapshotInstaller returns after the last change of the machine.
+func (e *engine) runSnapshotInstaller() {
+	for {
+		select {
+		case installed := <-e.snapshots.installations:
+			installed <- e.changeMachine(func() error {
+				if err := e.applyQueued(); err != nil {
+					return err
+				}
+				return e.installSnapshot()
+			})
+		case <-e.ctx.Done():
+			e.applier.semaphore <- struct{}{}
+			return
+		}
+	}
+}
+
+func (e *engine) applyQueued() error {
+	batches := e.applier.inbox.TakeAll(nil)
+	if len(batches) == 0 {
+		return nil
+	}
+	defer e.server.metrics.latency.StartStage(latency.StageApply).Finish()
+	output, err := replica.ApplyBatches(e.machine, batches, e.server.gatewayNonce)
+	if err != nil {
+		return err
+	}
+	e.server.inbox.PutWithoutWakeup(node.Applied{Replica: e.replica, Batches: batches, Output: output})
+	return nil
+}
