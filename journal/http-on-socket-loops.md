@@ -50,3 +50,6 @@ files would have exceeded the bound on uncharged memory, and been evicted. Now t
 |---|---|---|---|---|---|
 | Before | 9.05, 8.86, 8.59 | 1.94-2.07 | 120, 114, 96 | 440, 338, 360 | 807-851 |
 | Socket loops, and clients leave the primary | 5.47, 4.97, 4.93 | 1.33-1.49 | 27, 26, 26 | 37, 36, 41 | 664-692 |
+
+The two changes were not measured separately. Two later ones were not timed: responses reuse their header maps, which were 13% of the bytes
+that the loops allocated, and a sequencer check runs beside the read of its lock. Such checks are a tenth of the reads, and took two quorum rounds.
