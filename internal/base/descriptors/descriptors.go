@@ -18,7 +18,7 @@ const (
 type Budget struct {
 	// ConnectionCount bounds the client and HTTP connections.
 	ConnectionCount int
-	// StateFileCount bounds the open tables and blob files of all states together.
+	// StateFileCount is what remains for the state, which keeps one file open for each partition.
 	StateFileCount int
 }
 
