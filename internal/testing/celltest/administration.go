@@ -11,6 +11,8 @@ import (
 	"github.com/rookline/lockcell/client"
 )
 
+const healthRefusalPattern = `would lose (the|its) majority|reachable, caught-up voter`
+
 // CompleteChange calls change, a request of an operator, until it succeeds. On a busy machine an election can leave its
 // outcome unknown, and a running member can seem unhealthy. Any other error fails the test.
 func CompleteChange(t testing.TB, change func(ctx context.Context, mayHaveCompleted bool) error) {

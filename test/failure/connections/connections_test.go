@@ -142,7 +142,7 @@ func TestEveryConnectedSessionSurvivesAKillOfThePrimary(t *testing.T) {
 	for range gatewayOnlyCount {
 		member, err := cell.AddReplica(celltest.NewContext(t))
 		require.NoError(t, err)
-		celltest.RequireMemberCommand(t, cell, "add", member.Name, member.PeerAddress, "--gateway-only")
+		celltest.RequireCommand(t, cell, "member", "add", member.Name, member.PeerAddress, "--gateway-only")
 	}
 	cell.WaitUntilHealthy()
 	celltest.RequireCommand(t, cell, "acl", "set", "/workers", "worker", "read,write,lock")

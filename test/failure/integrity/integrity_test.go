@@ -122,7 +122,7 @@ func TestDiskReplacementDoesNotCopyTheDamageOfThePrimary(t *testing.T) {
 		restartDamaged(t, cell, damaged, change)
 		celltest.KillReplicas(t, replaced)
 		require.NoError(t, os.RemoveAll(replaced.DataDirectory))
-		celltest.RequireMemberCommand(t, cell, "transfer-primary", damaged.Name)
+		celltest.RequireCommand(t, cell, "member", "transfer-primary", damaged.Name)
 		celltest.StartReplicas(t, replaced)
 		cell.WaitUntilHealthy()
 		celltest.RequireContent(t, celltest.ConnectClient(t, replaced.ClientAddress), damagedPath, content)

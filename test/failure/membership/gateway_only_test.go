@@ -24,7 +24,7 @@ func requireGatewayOnlyReports(t *testing.T, cell *celltest.Cell, member *localc
 		return err
 	})
 	require.Regexp(t, member.Name+` +gateway-only`, status)
-	require.Regexp(t, member.Name+` +\S+ +gateway-only`, celltest.RequireMemberCommand(t, cell, "list"))
+	require.Regexp(t, member.Name+` +\S+ +gateway-only`, celltest.RequireCommand(t, cell, "member", "list"))
 	celltest.WaitUntil(t, func() error {
 		// Only a replica that is still the primary reports on the members.
 		if metrics = cell.FetchPage(cell.WaitForPrimary(), "/metrics"); !strings.Contains(metrics, "lockcell_member_healthy{") {
@@ -41,7 +41,7 @@ func TestGatewayOnlyMemberServesThroughFailoversAndRepair(t *testing.T) {
 	voters := cell.Replicas
 	member, err := cell.AddReplica(celltest.NewContext(t))
 	require.NoError(t, err)
-	celltest.RequireMemberCommand(t, cell, "add", member.Name, member.PeerAddress, "--gateway-only")
+	celltest.RequireCommand(t, cell, "member", "add", member.Name, member.PeerAddress, "--gateway-only")
 	requireGatewayOnlyReports(t, cell, member)
 	administrator := celltest.ConnectClient(t, cell.Endpoints()...)
 	status, err := administrator.AddGatewayOnlyMember(celltest.NewContext(t), member.Name, member.PeerAddress)
@@ -70,6 +70,6 @@ func TestGatewayOnlyMemberServesThroughFailoversAndRepair(t *testing.T) {
 	celltest.StartReplicas(t, voters[1:]...)
 	cell.WaitUntilHealthy()
 
-	require.NotContains(t, celltest.RequireMemberCommand(t, cell, "remove", member.Name), member.Name)
+	require.NotContains(t, celltest.RequireCommand(t, cell, "member", "remove", member.Name), member.Name)
 	celltest.WaitForProblem(t, member, "removed from the cell")
 }

@@ -42,14 +42,14 @@ func (o *operator) transferPrimary(name string) {
 
 func (o *operator) requireSuccess(arguments ...string) string {
 	o.t.Helper()
-	output := celltest.RequireMemberCommand(o.t, o.Cell, arguments...)
+	output := celltest.RequireCommand(o.t, o.Cell, append([]string{"member"}, arguments...)...)
 	o.load.WaitForProgress()
 	return output
 }
 
 func (o *operator) requireRefusal(expectedMessage string, arguments ...string) {
 	o.t.Helper()
-	_, err := celltest.RunMemberCommand(o.t, o.Cell, arguments...)
+	_, err := celltest.RunCommand(o.t, o.Cell, append([]string{"member"}, arguments...)...)
 	require.ErrorContains(o.t, err, expectedMessage)
 	o.load.WaitForProgress()
 }
@@ -153,7 +153,7 @@ func TestRollingRestartAndTransfersFailNoRequest(t *testing.T) {
 				return nil
 			})
 			cell.requireSuccess("transfer-primary", restarted.Name)
-			cell.requireSuccess("check-stop", restarted.Name)
+			celltest.WaitUntilStoppable(t, cell.Cell, restarted)
 			require.NoError(t, restarted.Terminate())
 			cell.load.WaitForProgress()
 			celltest.StartReplicas(t, restarted)

@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 
@@ -27,14 +26,6 @@ func removeRecords(t *testing.T, members ...*localcell.Replica) {
 	for _, member := range members {
 		require.NoError(t, continuity.RemoveFiles(continuity.DefaultDirectory, member.DataDirectory))
 	}
-}
-
-// confirmDisks runs "lockcell confirm-disks" on a running majority. It repeats the command after the refusal that a stalled replica causes.
-func confirmDisks(t *testing.T, cell *celltest.Cell, flags ...string) (string, error) {
-	t.Helper()
-	return celltest.RepeatWhileMatching(t, regexp.MustCompile("reaches no majority"), func() (string, error) {
-		return celltest.RunCommand(t, cell, append([]string{"confirm-disks"}, flags...)...)
-	})
 }
 
 // rolledBackCell is a stopped cell whose last write and lock grant are only on holders, a minority.
@@ -113,9 +104,9 @@ func TestConfirmedOldDiskReissuesNoSequencerAndTheLostDataIsKept(t *testing.T) {
 	removeRecords(t, cell.rolledBack)
 	celltest.StartReplicas(t, cell.others...)
 	celltest.WaitForProblem(t, cell.rolledBack, "lockcell confirm-disks --accept-data-loss")
-	_, err = confirmDisks(t, cell.Cell)
+	_, err = celltest.RunCommand(t, cell.Cell, "confirm-disks")
 	require.ErrorContains(t, err, "--accept-data-loss")
-	_, err = confirmDisks(t, cell.Cell, "--accept-data-loss")
+	_, err = celltest.RunCommand(t, cell.Cell, "confirm-disks", "--accept-data-loss")
 	require.NoError(t, err)
 
 	user := celltest.ConnectClient(t, cell.Endpoints()...)
@@ -212,7 +203,7 @@ func TestBareMajorityServesAfterARebootOnceConfirmed(t *testing.T) {
 					}
 					return nil
 				})
-				output, err := confirmDisks(t, cell)
+				output, err := celltest.RunCommand(t, cell, "confirm-disks")
 				require.NoError(t, err)
 				require.Contains(t, output, "The primary is")
 			}

@@ -68,7 +68,7 @@ func requireRepair(t *testing.T, cell *celltest.Cell, load *celltest.Load, repai
 	t.Helper()
 	other := cell.Replicas[(slices.Index(cell.Replicas, repaired)+1)%len(cell.Replicas)]
 	cell.WaitUntilHealthy()
-	celltest.RequireMemberCommand(t, cell, "check-stop", other.Name)
+	celltest.WaitUntilStoppable(t, cell, other)
 	celltest.KillReplicas(t, other)
 	load.Stop()
 	celltest.StartReplicas(t, other)
