@@ -1,0 +1,154 @@
+# Journal
+
+Each entry records one decision as it was made: the problem, the options with their measurements, and what failed.
+Figures and names are those of that time. The [manual](../README.md) describes today's product.
+
+A decision that a later one has replaced is marked **superseded** or **partly superseded**.
+
+## Elections and recovery
+
+- [elections-and-recovery](elections-and-recovery.md): One exchange of statuses serves elections, admission and cold starts.
+- [cold-start](cold-start.md): A record on tmpfs and larger quorums let a cold start survive an old disk.
+- [crash-hint](crash-hint.md): Companion processes tell the peers of a crash before the kernel does.
+- [idle-cell-and-stalls](idle-cell-and-stalls.md): Short stalls start no election, and an idle cell does little work.
+- [failover-tuning](failover-tuning.md): What each change gained on the way from the baseline to a fast failover.
+- [nonblocking-consensus](nonblocking-consensus.md): Consensus never waits for a disk.
+- [large-state-catch-up](large-state-catch-up.md): How a replica catches up with a state of many gigabytes. **Partly superseded** by [confirmed-answers](confirmed-answers.md).
+- [choosing-a-survivor](choosing-a-survivor.md): After the loss of a majority, the latest term wins over the longest log.
+
+## Reads, writes and leases
+
+- [commit-path](commit-path.md): The waits that were removed from a write.
+- [gateway-results](gateway-results.md): A gateway takes a mutation's result from its own replica.
+- [master-lease](master-lease.md): The master lease uses lockcell's own heartbeat. **Partly superseded** by [stopped-clocks](stopped-clocks.md).
+- [stopped-clocks](stopped-clocks.md): By default reads rely on no clock, because a hypervisor can stop it.
+- [read-confirmation](read-confirmation.md): A gateway confirms a read with the voters in parallel.
+- [lease-clock](lease-clock.md): The lease clock is the sum of the advances in the log. **Partly superseded** by [lease-extension](lease-extension.md).
+- [lease-extension](lease-extension.md): An outage extends the leases by its own duration.
+- [session-secrets](session-secrets.md): Acting as a session needs its secret.
+- [watch-delivery](watch-delivery.md): Watches and lock waits need no goroutine each.
+- [open-reads-under-lag](open-reads-under-lag.md): Watches and lock waits continue while every backup lags.
+
+## The state machine and storage
+
+- [state-layout](state-layout.md): The replicated state avoids pointers, and a restart loads no files.
+- [apply-throughput](apply-throughput.md): Where the serial apply loop spends its time.
+- [bounded-work](bounded-work.md): Large removals and grants run in bounded steps.
+- [many-sessions](many-sessions.md): Restarts stay short with 400,000 sessions.
+- [raft-log](raft-log.md): The Raft log uses segments instead of Pebble.
+- [state-store-tuning](state-store-tuning.md): Pebble's settings for the state.
+- [state-store-speed](state-store-speed.md): Less CPU time and fewer disk writes for the state. **Partly superseded** by [file-count](file-count.md).
+- [state-cost](state-cost.md): A second reduction of the cost of applying and reading.
+- [file-count](file-count.md): What grows with the number of files.
+- [pebble-failures](pebble-failures.md): A failure of Pebble does not end the process.
+- [full-disks](full-disks.md): A cell whose disks are full can recover.
+- [state-scrub](state-scrub.md): A scrub finds damaged files before a read does.
+- [record-digest](record-digest.md): A digest of all records finds and repairs damage.
+- [confirmed-answers](confirmed-answers.md): A replica answers only from a state that another has confirmed.
+- [state-upgrade](state-upgrade.md): An entry in the log upgrades the state to format 3.
+
+## The request path
+
+- [rounds](rounds.md): One node holds the whole protocol, and runs in rounds.
+- [gateways-or-direct](gateways-or-direct.md): Five trade-offs, with both sides built and measured.
+- [connections](connections.md): The first design of client and peer connections. **Partly superseded** by [socket-poller](socket-poller.md).
+- [socket-poller](socket-poller.md): One goroutine serves many sockets.
+- [peer-connections](peer-connections.md): Each pair of replicas has one connection. **Partly superseded** by [socket-mechanisms](socket-mechanisms.md).
+- [mechanism-ablation](mechanism-ablation.md): Which mechanisms of the request path are needed.
+- [socket-mechanisms](socket-mechanisms.md): Which mechanisms of the sockets were removed.
+- [gateway-only-members](gateway-only-members.md): Members without a vote hold more connections.
+- [multiplexing-proxy](multiplexing-proxy.md): A proxy without state, compared with gateway-only members.
+
+## Overload and flow control
+
+- [overload](overload.md): The first defenses against overload and reconnect storms. **Partly superseded** by [gateway-credit](gateway-credit.md).
+- [gateway-credit](gateway-credit.md): A deterministic gateway grants credit to each connection.
+- [response-admission](response-admission.md): Large responses and health probes under overload. **Partly superseded** by [gateway-credit](gateway-credit.md).
+- [client-pacing](client-pacing.md): Clients infer a congested link from latency. **Superseded** by [self-clocked-clients](self-clocked-clients.md).
+- [pacing-bulk-transfers](pacing-bulk-transfers.md): What that pacing cost one bulk client. **Superseded** by [self-clocked-clients](self-clocked-clients.md).
+- [self-clocked-clients](self-clocked-clients.md): Clients pace themselves under a bound from the gateway.
+- [simulated-flow-control](simulated-flow-control.md): The production pool and gateway run on simulated links.
+- [principal-shares](principal-shares.md): Under overload each principal gets a share.
+- [scoped-quotas](scoped-quotas.md): Quotas for a subtree and for a principal.
+
+## Clients and commands
+
+- [client-pool](client-pool.md): The connection pool is a deterministic state machine.
+- [client-hedging](client-hedging.md): A client probes its gateway before it sends a second copy.
+- [client-reconnection](client-reconnection.md): When a client gives up a connection under overload. **Partly superseded** by [client-pool](client-pool.md).
+- [close-and-running-work](close-and-running-work.md): Closing a client does not free locks under running work.
+- [other-platforms](other-platforms.md): The clients compile for macOS and Windows.
+- [lock-command-supervisor](lock-command-supervisor.md): A supervisor keeps a command inside its lock.
+- [environment-variables](environment-variables.md): Only listed flags have a variable, and empty input is an error.
+- [atomic-import](atomic-import.md): An import can be one transaction.
+- [mirrors](mirrors.md): A mirror shows only whole revisions.
+- [mirror-directory](mirror-directory.md): A mirror verifies and repairs its directory.
+
+## HTTP
+
+- [http-adapter](http-adapter.md): The HTTP adapter parses strictly.
+- [http-lock-wait](http-lock-wait.md): A waiting acquire is one HTTP request.
+- [http-client-protocol](http-client-protocol.md): HTTP is a full client protocol.
+- [http-overload](http-overload.md): An HTTP fleet that overloads the cell. **Partly superseded** by [socket-mechanisms](socket-mechanisms.md).
+- [http-on-socket-loops](http-on-socket-loops.md): HTTP/2 runs on the socket loops.
+
+## Shard groups
+
+- [client-shards](client-shards.md): An elected worker assigns the shards. **Superseded** by [shard-groups](shard-groups.md).
+- [shard-groups](shard-groups.md): The cell assigns the shards.
+- [shard-handover](shard-handover.md): Why planned moves left shards unowned.
+- [shard-workers-in-other-languages](shard-workers-in-other-languages.md): A worker in any language needs a session, a watch and releases.
+
+## Security and operations
+
+- [tls](tls.md): Key exchange, identity, reloading and the admission of handshakes.
+- [local-users](local-users.md): A cell without TLS serves only its own user.
+- [audit-log](audit-log.md): Where changes and denials are recorded.
+- [health-conditions](health-conditions.md): Each state that refuses requests has a named condition.
+- [status-next-step](status-next-step.md): The status begins with the operator's next step.
+- [latency-diagnosis](latency-diagnosis.md): The status names a slow disk, link or replica.
+- [traffic-sampling](traffic-sampling.md): Finding the busiest clients and paths.
+- [deployment-checks](deployment-checks.md): Which parts of the deployment files were run.
+
+## The drill
+
+- [load-generator](load-generator.md): An open-loop load from thousands of independent clients.
+- [checker](checker.md): How histories of millions of operations are checked.
+- [drill-scripts](drill-scripts.md): Scripts are validated before they run.
+- [drill-agents](drill-agents.md): One runner serves one machine and many.
+- [drill-network-faults](drill-network-faults.md): Network faults reach the replicas as silence.
+- [drill-commands](drill-commands.md): A drill can run a team's own worker.
+- [drill-evidence](drill-evidence.md): A drill does not pass without evidence.
+- [drill-gateways](drill-gateways.md): Drills start gateways and count packets.
+- [drill-report-attribution](drill-report-attribution.md): The report attributes elections and lost writes.
+
+## Measurements
+
+- [baseline](baseline.md): The first version that passed the full-size drill.
+- [peer-comparison](peer-comparison.md): The method of the comparison with etcd and ZooKeeper.
+- [benchmark-series](benchmark-series.md): Two series of that comparison, and which one the manual shows.
+- [real-machines](real-machines.md): Power loss, slow disks and clock steps on five machines.
+- [thousand-machines](thousand-machines.md): The drill on 1,000 machines.
+- [hundred-thousand-connections](hundred-thousand-connections.md): A cell with 100,000 connections.
+- [soak-heap-growth](soak-heap-growth.md): The likely cause of heap growth in one soak drill.
+
+## Tests
+
+- [simulation](simulation.md): A seeded simulation runs the production code.
+- [model-checking](model-checking.md): Spin checks the additions to Raft.
+- [failure-tests](failure-tests.md): Failure tests use real processes and disks.
+- [promise-check](promise-check.md): A second checker of the promises shares no code with the drill.
+- [test-corrections](test-corrections.md): Fault tests that were wrong, and their replacements.
+- [test-review](test-review.md): Reviews of changed tests.
+- [failure-tests-under-stalls](failure-tests-under-stalls.md): Failure tests tolerate elections that no fault causes. **Partly superseded** by [restored-tests](restored-tests.md).
+- [unstable-package-tests](unstable-package-tests.md): Rare failures in the tests of the client, server, network and storage.
+- [drill-and-cli-test-races](drill-and-cli-test-races.md): Races in the tests of the example, the drill and the CLI.
+- [restored-tests](restored-tests.md): Weakened tests are restored, and real processes run without competing load.
+
+## Reviews
+
+- [design-review](design-review.md): Duplicate logic, dead code and the size of the request path.
+- [request-path-review](request-path-review.md): Faults in the rewritten request path.
+- [assumption-review](assumption-review.md): What packages assume about each other and about libraries.
+- [defaults-review](defaults-review.md): Whether any default can give a wrong answer.
+- [remaining-limits](remaining-limits.md): Why each limit of the guarantees remains.
