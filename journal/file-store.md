@@ -45,6 +45,15 @@ benchmark's own decoding and timers are included.
 
 In the profile of the slowest new run, flushes and cleaning took 0.065 cores, apply 0.15 and reads 0.095. File contents are not yet cleaned in 30 s.
 
+Single runs at 5 times the rates, at a low priority on a busy 8-core machine, with every response checked:
+
+| Run | Cores | Disk writes | Resident memory | Open | Longest apply |
+|---|---|---|---|---|---|
+| 10,000,000 files, 30 s | 0.55 | 12 MB/s | 433 MB | 72 ms | 6 ms |
+| 1,000,000 files, 240 s | 0.47 | 13 MB/s | 254 MB | 46 ms | 66 ms, cause unknown |
+
+On that machine, converting a million files took 11 s and gave 40 partitions, and a snapshot of them for `1753e31` took 12 s.
+
 *Lean apply* decodes entries into reused messages, looks a file up once for each write, and prefetches locks and index buckets. The two
 changes were not timed separately on a quiet machine. What remains is mostly cache misses and `pread` (0.044 cores). The lock history takes
 0.03 cores, because each event rewrites its lock's head record, and each read still allocates its content.
