@@ -5,8 +5,6 @@ import (
 	"net"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/rookline/lockcell/internal/base/handoff"
 	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/core/replica"
@@ -23,23 +21,11 @@ func (s *server) startMesh(listener net.Listener) {
 	s.inbox.Wake, s.scheduler = s.mesh.Wake, handoff.NewScheduler(s.mesh.Wake)
 }
 
-func chooseLane(message *wire.PeerMessage) transport.Lane {
-	switch isAppend := message.Raft != nil && raftpb.MessageType(message.Raft.Type) == raftpb.MsgApp; {
-	case isAppend && message.Raft.Commit > message.Raft.Index:
-		return transport.LaneCatchUp
-	case isAppend:
-		return transport.LaneLog
-	case message.CommandBatch != nil || message.RelayRequest != nil || message.RelayReply != nil || message.Traffic != nil:
-		return transport.LaneGateway
-	default:
-		// Read indexes travel here too, so that reads never queue behind large files.
-		return transport.LaneControl
-	}
+func (s nodeEffects) Send(peer string, message *wire.PeerMessage) {
+	s.mesh.Send(peer, transport.ChooseLane(message), message)
 }
 
-func (s nodeEffects) Send(peer string, message *wire.PeerMessage) {
-	s.mesh.Send(peer, chooseLane(message), message)
-}
+func (s nodeEffects) CountQueuedBytes(peer string) int { return s.mesh.CountGatewayBytes(peer) }
 
 func (s nodeEffects) SetPeers(addressByName map[string]string) { s.mesh.SetPeers(addressByName) }
 

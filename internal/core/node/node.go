@@ -18,6 +18,8 @@ import (
 type Effects interface {
 	// Send transmits message to another replica, at most once. The driver may hold it until the round ends.
 	Send(peer string, message *wire.PeerMessage)
+	// CountQueuedBytes is router.Effects.CountQueuedBytes.
+	CountQueuedBytes(peer string) int
 	// SetPeers replaces the addresses of the other replicas.
 	SetPeers(addressByName map[string]string)
 	// SetMachine reports that machine serves the reads from now on.
@@ -195,6 +197,8 @@ func (n routerEffects) Send(peer string, message *wire.PeerMessage) {
 	message.CellId = n.cellID
 	n.send(peer, message)
 }
+
+func (n routerEffects) CountQueuedBytes(peer string) int { return n.effects.CountQueuedBytes(peer) }
 
 // Administer drops request if the replica stops first. The originating router then resends it.
 func (n routerEffects) Administer(request *wire.Administer, done func(*wire.Response)) {

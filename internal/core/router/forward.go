@@ -257,7 +257,7 @@ func (r *Router) expireOldest(calls []*Call) []*Call {
 		case call.finished:
 		case r.now < call.deadline:
 			return calls
-		case call.sendCount == 0 || call.fromPeer || isRead(call):
+		case call.sendCount == 0 || call.relayingPeer != "" || isRead(call):
 			r.finish(call, r.newUnavailableResponse())
 		default:
 			r.finish(call, wire.NewErrorResponse(wire.Code_OUTCOME_UNKNOWN,

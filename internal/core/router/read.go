@@ -112,7 +112,7 @@ func (r *Router) SetApplied(appliedIndex uint64) {
 	r.reader.groups = slices.DeleteFunc(r.reader.groups, func(group readGroup) bool {
 		isReady := group.isConfirmed && (group.answer.Index <= appliedIndex || defect.IsEnabled(defect.ReadBeforeApply))
 		if isReady {
-			r.effects.ExecuteReads(group.calls, appliedIndex)
+			r.executeReads(group.calls, appliedIndex)
 		}
 		return isReady
 	})

@@ -20,7 +20,7 @@ func (r *Router) receiveRelayRequest(peer string, batch *wire.CommandBatch) {
 		if request := command.Request.GetAdminister(); request != nil {
 			r.effects.Administer(request, done)
 		} else {
-			r.Submit(&Call{Request: command.Request, Caller: command.Caller, Done: done, fromPeer: true})
+			r.Submit(&Call{Request: command.Request, Caller: command.Caller, Done: done, relayingPeer: peer})
 		}
 	}
 }
@@ -30,16 +30,21 @@ func (r *Router) abandonRelayedCalls() {
 	for index := range r.forwarder.lanes {
 		lane := &r.forwarder.lanes[index]
 		for _, call := range slices.Concat(lane.sent, lane.queue) {
-			if call.fromPeer && !call.finished {
+			if call.relayingPeer != "" && !call.finished {
 				r.finish(call, r.newUnavailableResponse())
 			}
 		}
 	}
 }
 
-func (r *Router) receiveRelayReply(reply *wire.RelayReply) {
-	// UNAVAILABLE comes from a replica that is no longer the primary; the call waits for the next one.
-	if reply.Response != nil && reply.Response.GetError().GetCode() != wire.Code_UNAVAILABLE {
+func (r *Router) receiveRelayReply(peer string, reply *wire.RelayReply) {
+	call := r.forwarder.callByToken[reply.Token]
+	if call == nil || reply.Response == nil {
+		return
+	}
+	// A deposed primary answers UNAVAILABLE, and the call then waits for the next one. A read can also get that
+	// from a primary that stays, so its client must repeat it.
+	if reply.Response.GetError().GetCode() != wire.Code_UNAVAILABLE || (isRead(call) && peer == r.view.Primary) {
 		r.Complete(reply.Token, reply.Response)
 	}
 }

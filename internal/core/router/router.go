@@ -33,8 +33,8 @@ type Call struct {
 	IsBulk bool
 
 	deadline time.Duration
-	// fromPeer marks a call that another gateway relayed, which is never relayed again.
-	fromPeer bool
+	// relayingPeer, unless it is empty, is the gateway that relayed the call.
+	relayingPeer string
 	forwarding
 }
 
@@ -60,6 +60,8 @@ type Effects interface {
 	// Send transmits message at most once; peer can be the local replica. It must be safe to call
 	// from wherever Call.Done is called.
 	Send(peer string, message *wire.PeerMessage)
+	// CountQueuedBytes returns the size of the forwarded requests and relayed replies for peer that have not left yet.
+	CountQueuedBytes(peer string) int
 	// ExecuteReads answers calls from local state that has applied minIndex, or with UNAVAILABLE.
 	ExecuteReads(calls []*Call, minIndex uint64)
 	// Administer executes request on the local replica. done gets UNAVAILABLE if that is not the primary.
@@ -75,9 +77,10 @@ type Router struct {
 	now  time.Duration
 	view View
 	// target is the last view with a primary, to which the pending requests were sent.
-	target    View
-	forwarder forwarder
-	reader    reader
+	target       View
+	forwarder    forwarder
+	reader       reader
+	relayedReads []*relayedReads
 }
 
 // New returns the router of the replica called name. nonce is random, and not 0.
@@ -154,7 +157,7 @@ func (r *Router) Step(peer string, message *wire.PeerMessage) {
 	case message.ReadIndexReply.GetGatewayNonce() == r.nonce:
 		r.receiveReadIndex(peer, message.ReadIndexReply)
 	case message.RelayReply.GetGatewayNonce() == r.nonce:
-		r.receiveRelayReply(message.RelayReply)
+		r.receiveRelayReply(peer, message.RelayReply)
 	case message.RelayRequest != nil:
 		r.receiveRelayRequest(peer, message.RelayRequest)
 	}
@@ -164,6 +167,7 @@ func (r *Router) Step(peer string, message *wire.PeerMessage) {
 func (r *Router) Flush() {
 	r.checkLaneTimeouts()
 	r.expireReads()
+	r.executeRelayedReads()
 	if r.view.Primary != "" {
 		r.requestReadIndex()
 		r.sendQueued()

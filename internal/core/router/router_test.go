@@ -45,6 +45,8 @@ func (f *fixture) Send(peer string, message *wire.PeerMessage) {
 	}
 }
 
+func (*fixture) CountQueuedBytes(string) int { return 0 }
+
 func (f *fixture) ExecuteReads(calls []*Call, _ uint64) {
 	f.executedReads = append(f.executedReads, calls...)
 }

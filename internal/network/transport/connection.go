@@ -20,7 +20,7 @@ import (
 const (
 	acknowledgementBytes = 8
 	peerHeaderBytes      = acknowledgementBytes + 2*laneCount
-	maxPeerFrameBytes    = peerHeaderBytes + fullFrameBytes + framing.HeaderBytes
+	maxPeerFrameBytes    = peerHeaderBytes + FullFrameBytes + framing.HeaderBytes
 )
 
 // connection is an authenticated socket of a link.
@@ -31,11 +31,9 @@ type connection struct {
 	// link is nil until the loop has received the connection.
 	link *link
 
-	window sendWindow
-	// isLogFirst alternates the order in which the bulk lanes fill a frame.
-	isLogFirst bool
+	window SendWindow
 
-	reassemblers [laneCount]reassembler
+	reassemblers [laneCount]Reassembler
 	// receivedCount and receivedBytes cover the frames that this side has yet to acknowledge.
 	receivedCount, receivedBytes int
 	receivedAt                   time.Time
@@ -50,44 +48,15 @@ type connection struct {
 
 func (c *connection) flush(now time.Time) {
 	if l := c.link; c == l.current {
-		queueDelay := maxQueueDelay
-		if l.isCatchingUp && l.queues[LaneLog].Len() > 0 {
-			queueDelay = MaxCatchUpQueueDelay
-		}
-		for sentBytes, availableBytes := 0, c.window.getAvailableBytes(queueDelay); ; {
-			fragments, sizeBytes := c.takeFragments(sentBytes < availableBytes)
-			if sizeBytes == 0 {
-				break
-			}
-			c.appendFrame(fragments, sizeBytes, now)
-			c.window.recordSend(sentFrame{sentAt: now, sizeBytes: sizeBytes, isPaired: sentBytes > 0 && sizeBytes >= fullFrameBytes})
-			sentBytes += sizeBytes
-		}
+		l.SendFrames(&c.window, now, func(fragments Fragments, sizeBytes int) { c.appendFrame(fragments, sizeBytes, now) })
 	}
 	if c.isAcknowledgementDue && !c.isRetired {
-		c.appendFrame([laneCount][]byte{}, 0, now)
+		c.appendFrame(Fragments{}, 0, now)
 	}
 	c.socket.Flush()
 }
 
-func (c *connection) takeFragments(includesBulkLanes bool) (fragments [laneCount][]byte, sizeBytes int) {
-	lanes := []Lane{LaneControl, LaneGateway, LaneLog}
-	if !includesBulkLanes {
-		lanes = lanes[:1]
-	} else if c.isLogFirst {
-		lanes[1], lanes[2] = LaneLog, LaneGateway
-	}
-	for _, lane := range lanes {
-		fragments[lane] = c.link.queues[lane].takeFragment(fullFrameBytes - sizeBytes)
-		if sizeBytes += len(fragments[lane]); sizeBytes >= fullFrameBytes {
-			c.isLogFirst = lane != LaneLog
-			break
-		}
-	}
-	return fragments, sizeBytes
-}
-
-func (c *connection) appendFrame(fragments [laneCount][]byte, sizeBytes int, now time.Time) {
+func (c *connection) appendFrame(fragments Fragments, sizeBytes int, now time.Time) {
 	frame := c.socket.AppendFrame(peerHeaderBytes + sizeBytes)
 	binary.BigEndian.PutUint32(frame, uint32(c.receivedCount))
 	binary.BigEndian.PutUint32(frame[4:], uint32(min(now.Sub(c.receivedAt).Microseconds(), math.MaxUint32)))
@@ -128,19 +97,19 @@ func (c *connection) handleFrame(frame []byte, now time.Time) error {
 		c.link.cancelDials()
 	}
 	if frameCount := int(binary.BigEndian.Uint32(frame)); frameCount > 0 {
-		c.window.recordAcknowledgement(frameCount, now.Add(-time.Duration(binary.BigEndian.Uint32(frame[4:]))*time.Microsecond))
+		c.window.RecordAcknowledgement(frameCount, now.Add(-time.Duration(binary.BigEndian.Uint32(frame[4:]))*time.Microsecond))
 	}
 	body := frame[peerHeaderBytes:]
 	if len(body) > 0 {
 		c.receivedCount, c.receivedBytes, c.receivedAt = c.receivedCount+1, c.receivedBytes+len(body), now
-		c.isAcknowledgementDue = c.receivedBytes >= fullFrameBytes // Fewer bytes fill no send window.
+		c.isAcknowledgementDue = c.receivedBytes >= FullFrameBytes // Fewer bytes fill no send window.
 	}
 	for lane := range c.reassemblers {
 		sizeBytes := int(binary.BigEndian.Uint16(frame[acknowledgementBytes+2*lane:]))
 		if sizeBytes > len(body) {
 			return errMalformedFrame
 		}
-		if err := c.reassemblers[lane].addFragment(body[:sizeBytes], c.handleMessage); err != nil {
+		if err := c.reassemblers[lane].AddFragment(body[:sizeBytes], c.handleMessage); err != nil {
 			return err
 		}
 		if body = body[sizeBytes:]; Lane(lane) == LaneLog && sizeBytes > 0 && c.reassemblers[lane] != nil {

@@ -62,10 +62,11 @@ func (q *sendQueue) maybeShrink() {
 	}
 }
 
-// reassembler holds the received part of a lane's current message, whose size is its capacity.
-type reassembler []byte
+// Reassembler holds the received part of a lane's current message, whose size is its capacity.
+type Reassembler []byte
 
-func (r *reassembler) addFragment(fragment []byte, handle func(message []byte) error) error {
+// AddFragment passes each message that fragment completes to handle.
+func (r *Reassembler) AddFragment(fragment []byte, handle func(message []byte) error) error {
 	for len(fragment) > 0 {
 		if *r == nil {
 			if len(fragment) < framing.HeaderBytes || binary.BigEndian.Uint32(fragment) > maxMessageBytes {

@@ -5,7 +5,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/rookline/lockcell/internal/network/framing"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -22,9 +21,7 @@ type link struct {
 	endpoint
 	warnings rate.Sometimes
 
-	queues [laneCount]sendQueue
-	// isCatchingUp says that the latest message of the log's queue was sent in LaneCatchUp.
-	isCatchingUp bool
+	Outbox
 	// usable holds the connections that are not retired, oldest first. current is its last element, or nil.
 	usable  []*connection
 	current *connection
@@ -37,27 +34,19 @@ type link struct {
 func (l *link) isKnown() bool { return l.mesh.linkByName[l.name] == l }
 
 func (l *link) enqueue(lane Lane, message wire.Message, size int) {
-	if lane >= LaneLog {
-		lane, l.isCatchingUp = LaneLog, lane == LaneCatchUp
+	window := new(SendWindow)
+	if l.current != nil {
+		window = &l.current.window
 	}
-	if l.countUnacknowledgedBytes()+size > maxUnacknowledgedBytes {
-		if l.discardQueues(); l.current != nil {
+	if !l.HasRoom(window, size) {
+		l.discardQueues()
+		if l.current != nil {
 			l.current.retire() // Both sides learn of the loss by the next connection.
 		}
 	}
-	framing.Append(&l.queues[lane].Buffer, message, size)
+	l.Append(lane, message, size)
 	l.isUsed = true
 	l.maybeDial()
-}
-
-func (l *link) countUnacknowledgedBytes() (byteCount int) {
-	for lane := range l.queues {
-		byteCount += l.queues[lane].Len()
-	}
-	if l.current != nil {
-		byteCount += l.current.window.unacknowledgedBytes
-	}
-	return byteCount
 }
 
 func (l *link) discardQueues() { l.queues = [laneCount]sendQueue{} }

@@ -153,6 +153,14 @@ func (m *Mesh) Send(peer string, lane Lane, message wire.Message) {
 	}
 }
 
+// CountGatewayBytes returns the unsent bytes of LaneGateway for peer.
+func (m *Mesh) CountGatewayBytes(peer string) int {
+	if l := m.linkByName[peer]; l != nil {
+		return l.CountGatewayBytes()
+	}
+	return 0
+}
+
 // Flush ends a round: it writes to each peer at most once.
 func (m *Mesh) Flush() {
 	now := time.Now()

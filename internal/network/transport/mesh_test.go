@@ -269,13 +269,13 @@ func TestFragmentsOfEverySizeReassemble(t *testing.T) {
 	expected := []string{"first", "", "x", "last message"}
 	for maxBytes := 1; maxBytes < 40; maxBytes++ {
 		var queue sendQueue
-		var receiver reassembler
+		var receiver Reassembler
 		var actual []string
 		for _, text := range expected {
 			framing.Append(&queue.Buffer, rawMessage(text), len(text))
 		}
 		for queue.Len() > 0 {
-			require.NoError(t, receiver.addFragment(queue.takeFragment(maxBytes), func(message []byte) error {
+			require.NoError(t, receiver.AddFragment(queue.takeFragment(maxBytes), func(message []byte) error {
 				actual = append(actual, string(message))
 				return nil
 			}))
@@ -286,7 +286,7 @@ func TestFragmentsOfEverySizeReassemble(t *testing.T) {
 
 func TestBulkDataFillsTheLinkAndBoundsTheDelayOfHeartbeats(t *testing.T) {
 	const bytesPerSecond, messageBytes = 8 << 20, 256 << 10
-	const frameTime = fullFrameBytes * time.Second / bytesPerSecond
+	const frameTime = FullFrameBytes * time.Second / bytesPerSecond
 	for _, linkDelay := range []time.Duration{0, 40 * time.Millisecond} {
 		for lane, queueDelay := range map[Lane]time.Duration{LaneLog: maxQueueDelay, LaneCatchUp: MaxCatchUpQueueDelay} {
 			virtualtime.RunTest(t, func(t *testing.T) {
@@ -316,7 +316,7 @@ func TestQueuesOfOtherTrafficDoNotNarrowTheWindow(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		const delay, windowCount = 4 * maxQueueDelay, 8
 		a, b, setCondition := startProxiedPair(t)
-		a.sendText("b", LaneLog, strings.Repeat("x", fullFrameBytes))
+		a.sendText("b", LaneLog, strings.Repeat("x", FullFrameBytes))
 		time.Sleep(time.Second)
 		setCondition(network.Condition{MinDelay: delay})
 		a.sendText("b", LaneCatchUp, strings.Repeat("y", windowCount*maxWindowBytes))
@@ -573,4 +573,14 @@ func TestShutdownByTheCrashNotifierIsAHintWhicheverSideDialed(t *testing.T) {
 			return len(replicas["a"].findEvents("down b")) > 0
 		}, time.Minute, time.Millisecond)
 	}
+}
+
+func (l *link) countUnacknowledgedBytes() (byteCount int) {
+	for lane := range l.queues {
+		byteCount += l.queues[lane].Len()
+	}
+	if l.current != nil {
+		byteCount += l.current.window.unacknowledgedBytes
+	}
+	return byteCount
 }

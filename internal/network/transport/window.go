@@ -6,9 +6,9 @@ import (
 )
 
 const (
-	// fullFrameBytes is the most that one frame takes from the lanes.
-	fullFrameBytes     = 32 << 10
-	initialWindowBytes = 4 * fullFrameBytes
+	// FullFrameBytes is the most that one frame takes from the lanes.
+	FullFrameBytes     = 32 << 10
+	initialWindowBytes = 4 * FullFrameBytes
 	maxWindowBytes     = 1 << 20
 	// maxQueueDelay is how long the bulk data in flight may delay a heartbeat. It is under half of the default
 	// silence timeout.
@@ -19,13 +19,13 @@ const (
 	smoothingDivisor = 8
 )
 
-// sendWindow bounds the bulk data of a connection that is in the kernels, the network and any proxy, where no
+// SendWindow bounds the bulk data of a connection that is in the kernels, the network and any proxy, where no
 // heartbeat can overtake it. Its size is what the path carries in its shortest round trip plus a queue delay.
 //
 // Two full frames that are sent together arrive one transmission time apart, which gives the path's capacity.
 // Unlike the round trip, that does not grow with the queues of other traffic or the stalls of the receiver, so
 // replication does not yield to the load that it has to carry.
-type sendWindow struct {
+type SendWindow struct {
 	unacknowledged      []sentFrame
 	unacknowledgedBytes int
 	acknowledgedAt      time.Time
@@ -41,24 +41,24 @@ type sentFrame struct {
 }
 
 // getAvailableBytes returns 0 or at least two frames, so that a window that is always full still gets samples.
-func (w *sendWindow) getAvailableBytes(queueDelay time.Duration) int {
+func (w *SendWindow) getAvailableBytes(queueDelay time.Duration) int {
 	windowBytes := initialWindowBytes
 	if w.frameTime > 0 {
-		windowBytes = fullFrameBytes * int(min(max((w.minRoundTrip+queueDelay)/w.frameTime, 1), maxWindowBytes/fullFrameBytes))
+		windowBytes = FullFrameBytes * int(min(max((w.minRoundTrip+queueDelay)/w.frameTime, 1), maxWindowBytes/FullFrameBytes))
 	}
 	if availableBytes := windowBytes - w.unacknowledgedBytes; availableBytes > 0 {
-		return max(availableBytes, 2*fullFrameBytes)
+		return max(availableBytes, 2*FullFrameBytes)
 	}
 	return 0
 }
 
-func (w *sendWindow) recordSend(frame sentFrame) {
+func (w *SendWindow) recordSend(frame sentFrame) {
 	w.unacknowledged = append(w.unacknowledged, frame)
 	w.unacknowledgedBytes += frame.sizeBytes
 }
 
-// recordAcknowledgement removes frameCount > 0 frames. now excludes the time for which the peer held its answer.
-func (w *sendWindow) recordAcknowledgement(frameCount int, now time.Time) {
+// RecordAcknowledgement removes frameCount > 0 frames. now excludes the time for which the peer held its answer.
+func (w *SendWindow) RecordAcknowledgement(frameCount int, now time.Time) {
 	for _, frame := range w.unacknowledged[:frameCount] {
 		if frame.isPaired {
 			w.frameTime = smoothEstimate(w.frameTime, min(now.Sub(w.acknowledgedAt), maxQueueDelay))

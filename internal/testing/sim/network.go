@@ -76,23 +76,13 @@ func (n *network) send(from, to *host, message *wire.PeerMessage) {
 	s := n.simulation
 	frame := wire.AppendMessage(nil, message)
 	s.result.Fingerprint = bits.RotateLeft64(s.result.Fingerprint, 1) ^ xxhash.Sum64(frame) ^ uint64(s.now)
-	deliver := func() {
-		if to.process == nil {
-			return
-		}
-		decoded := &wire.PeerMessage{}
-		s.requireNoError(decoded.UnmarshalVTUnsafe(frame))
-		if s.trace != nil {
-			s.tracef("message", "%s>%s %v", from.name, to.name, decoded)
-		}
-		to.process.post(node.Message{Peer: from.name, Body: decoded})
-	}
+	deliver := func() { n.deliver(from, to, frame) }
 	switch rule := n.findRule(from, to, message); {
 	case rule != nil && rule.holdsMessages:
 		rule.held = append(rule.held, deliver)
 	case rule != nil || s.drawBool(n.noise.loss):
 	case from.link.packetsPerSecond > 0:
-		from.process.appendToFrame(to.process, len(frame), deliver)
+		from.process.enqueuePeerMessage(to.process, message)
 	case s.keepsMessageOrder:
 		s.schedule(nil, s.linkLatency, deliver)
 	case isDuplicable(message) && s.drawBool(n.noise.duplication):
@@ -103,42 +93,22 @@ func (n *network) send(from, to *host, message *wire.PeerMessage) {
 	}
 }
 
+func (n *network) deliver(from, to *host, encoded []byte) {
+	if to.process == nil {
+		return
+	}
+	s, decoded := n.simulation, &wire.PeerMessage{}
+	s.requireNoError(decoded.UnmarshalVTUnsafe(encoded))
+	if s.trace != nil {
+		s.tracef("message", "%s>%s %v", from.name, to.name, decoded)
+	}
+	to.process.post(node.Message{Peer: from.name, Body: decoded})
+}
+
 // isDuplicable excludes a gateway's requests, whose copies the router counts to classify an error.
 // The transport sends every message at most once; only the router relies on that.
 func isDuplicable(message *wire.PeerMessage) bool {
 	return message.CommandBatch == nil && message.RelayRequest == nil
-}
-
-// peerConnection is the sending side of a connection on a limited link.
-type peerConnection struct {
-	*stream
-	receiver   *process
-	deliveries []func()
-	frameBytes int
-}
-
-func (p *process) appendToFrame(receiver *process, sizeBytes int, deliver func()) {
-	if receiver == nil {
-		return
-	}
-	index := slices.IndexFunc(p.peerConnections, func(c *peerConnection) bool { return c.receiver == receiver })
-	if index < 0 {
-		forward, backward := p.simulation.newStreams(&taskGroup{}, &p.host.link, &receiver.host.link, peerRetransmissionTimeout)
-		index, p.peerConnections = len(p.peerConnections), append(p.peerConnections, &peerConnection{stream: forward, receiver: receiver})
-		receiver.peerConnections = append(receiver.peerConnections, &peerConnection{stream: backward, receiver: p})
-	}
-	c := p.peerConnections[index]
-	c.deliveries, c.frameBytes = append(c.deliveries, deliver), c.frameBytes+sizeBytes
-}
-
-// flushFrames ends a round.
-func (p *process) flushFrames() {
-	for _, c := range p.peerConnections {
-		if deliveries := c.deliveries; len(deliveries) > 0 {
-			c.write(c.frameBytes, func() { callAll(deliveries) })
-			c.deliveries, c.frameBytes = nil, 0
-		}
-	}
 }
 
 func callAll(functions []func()) {
