@@ -49,12 +49,14 @@ func (p *Pool) recordFailure(e *endpoint, now time.Duration) {
 type dialSchedule struct {
 	budget   dialBudget
 	isUrgent bool
+	// isOutage is set once an urgent need has emptied the budget or outlasted the silence timeout.
+	isOutage bool
 	// dueAt is when the need for a connection has lasted long enough for a dial, or 0 without a need.
 	dueAt time.Duration
 	// dialedAt is the start of the latest dial, and pendingCount counts the dials in progress.
-	dialedAt                               time.Duration
-	pendingCount                           int
-	nextCancelAt, rebalanceAt, retainUntil time.Duration
+	dialedAt                 time.Duration
+	pendingCount             int
+	rebalanceAt, retainUntil time.Duration
 	// Before overloadedUntil, the gateways are known to be slow rather than failed.
 	overloadedUntil time.Duration
 	// lostCount is how many connections are still missing since the last loss.
@@ -140,20 +142,22 @@ func (p *Pool) startDial(target *endpoint, now time.Duration) {
 	p.config.Host.Dial(target.index, target.address)
 }
 
-// updateUrgency cancels the dials that calls no longer wait for, which spares their gateways the handshakes.
+// updateUrgency cancels the dials in progress at the end of an outage, which spares their gateways the handshakes.
 func (p *Pool) updateUrgency(now time.Duration) {
 	s := &p.dials
-	wasUrgent := s.isUrgent
+	wasUrgent, wasOutage := s.isUrgent, s.isOutage
 	s.isUrgent = p.countConnectionsBefore(rankStalled, now) == 0
+	isDormant := p.active != nil && p.active.isDormant
+	s.isOutage = s.isUrgent && (wasOutage || isDormant || now < s.budget.getDialTime(true))
 	if !wasUrgent || s.isUrgent {
 		return
 	}
 	s.dueAt = 0
-	// Gateways that fail and recover repeatedly would otherwise be dialed again each time.
-	if now < s.nextCancelAt || s.pendingCount == 0 || len(p.survey.candidates) > 0 {
+	// Gateways that are only slow fail and recover repeatedly, and would be dialed again after each cancellation.
+	if !wasOutage || len(p.survey.candidates) > 0 {
 		return
 	}
-	s.pendingCount, s.nextCancelAt = 0, now+extraConnectionRetention
+	s.pendingCount = 0
 	for index, e := range p.slots {
 		if e.isDialing && !e.isPlacementDial {
 			e.isDialing, e.retryAt = false, now

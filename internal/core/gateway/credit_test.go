@@ -138,12 +138,27 @@ func TestStatusReachesEveryConnectionWhileOthersClose(t *testing.T) {
 	for range 2000 {
 		h.connect()
 	}
-	h.SetStatus(&wire.GatewayStatus{Serving: true, IsPrimary: true})
+	h.SetStatus(&wire.GatewayStatus{Serving: true, Relaying: true})
 	for index := 0; index < len(h.clients); index += 20 {
 		h.Disconnect(&h.clients[index].Client)
 		h.runFor(10 * time.Millisecond)
 	}
 	for _, c := range h.clients {
-		require.True(t, c.isClosed || c.sentStatus.IsPrimary)
+		require.True(t, c.isClosed || c.sentStatus.Relaying)
+	}
+}
+
+func TestNewPrimaryTellsItsClientsGradually(t *testing.T) {
+	const clientCount = 1000
+	h := newHarness(t, Limits{})
+	for range clientCount {
+		h.connect()
+	}
+	h.SetStatus(&wire.GatewayStatus{Serving: true, IsPrimary: true})
+	for _, expectedCount := range []int{750, 500, 250, 0} {
+		for range 70 {
+			h.runFor(statusPushDuration / 70)
+		}
+		require.InDelta(t, expectedCount, h.unpushedCount, 5)
 	}
 }

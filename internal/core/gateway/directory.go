@@ -8,7 +8,7 @@ const directoryPushSlowdown = 10
 // SetDirectory publishes directory, which must be immutable, to the clients.
 func (g *Gateway) SetDirectory(directory *wire.MemberDirectory) {
 	if g.unpushedCount == 0 {
-		g.isPushSlow, g.nextPushAt = true, g.now
+		g.pushSlowdown, g.nextPushAt = directoryPushSlowdown, g.now
 	}
 	g.directory, g.unpushedCount = directory, len(g.connections)
 }

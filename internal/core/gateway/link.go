@@ -17,7 +17,11 @@ const (
 	// minProbeCount is the smallest sample.
 	minProbeCount = ProbesPerPeriod / 4
 
-	sendIntervalStep = 50 * time.Millisecond
+	// A link counts as full from its minLateSampleCount-th late sample. A shorter burst drains faster without pacing.
+	minLateSampleCount = 3
+
+	sendIntervalStep    = 50 * time.Millisecond
+	initialSendInterval = 400 * time.Millisecond
 	// maxSendInterval leaves one batch between two renewals of a default lease.
 	maxSendInterval = 2400 * time.Millisecond
 )
@@ -27,6 +31,8 @@ const (
 type linkMonitor struct {
 	sendInterval, periodEnd time.Duration
 	probeCount, lateCount   int
+	// lateSampleCount rises with each late sample and falls with each other one, until pacing starts.
+	lateSampleCount int
 }
 
 // ReportProbe reports whether a probed connection has failed to acknowledge a packet within its timeout.
@@ -39,8 +45,8 @@ func (g *Gateway) ReportProbe(isLate bool) {
 // GetSendInterval returns 0 unless the link has recently been full.
 func (g *Gateway) GetSendInterval() time.Duration { return g.link.sendInterval }
 
-// advance doubles the interval if a quarter of a sample was late. The interval falls slowly, because it is only a bound:
-// a client whose replies are prompt does not wait for it. See journal/self-clocked-clients.md.
+// advance ends a period if it is due. Without a sample the interval falls slowly, because a full link or an election
+// yields few probes. See journal/self-clocked-clients.md and journal/bursts-after-a-failover.md.
 func (m *linkMonitor) advance(now time.Duration) (isNewPeriod bool) {
 	if now < m.periodEnd {
 		return false
@@ -48,14 +54,43 @@ func (m *linkMonitor) advance(now time.Duration) (isNewPeriod bool) {
 	m.periodEnd = now.Truncate(ProbePeriod) + ProbePeriod
 	m.sendInterval = max(m.sendInterval-sendIntervalStep/4, 0)
 	hasSample := m.probeCount >= minProbeCount
-	if hasSample && 4*m.lateCount >= m.probeCount && !defect.IsEnabled(defect.OmitSendInterval) {
-		m.sendInterval = min(2*m.sendInterval+sendIntervalStep, maxSendInterval)
+	if hasSample {
+		m.applySample()
 	}
 	// A full link yields few probes, so its samples span periods.
-	if hasSample || m.sendInterval == 0 {
+	if hasSample || (m.sendInterval == 0 && m.lateSampleCount == 0) {
 		m.probeCount, m.lateCount = 0, 0
 	}
 	return true
+}
+
+// applySample doubles the interval while the link stays full, and reduces it quickly once no probe is late.
+// A sample is late if a quarter of its probes are.
+func (m *linkMonitor) applySample() {
+	if 4*m.lateCount < m.probeCount || defect.IsEnabled(defect.OmitSendInterval) {
+		m.lateSampleCount = max(m.lateSampleCount-1, 0)
+		if m.lateCount == 0 {
+			m.sendInterval -= m.sendInterval / 16
+		}
+		return
+	}
+	m.lateSampleCount++
+	if m.lateSampleCount == minLateSampleCount || m.sendInterval > 0 {
+		m.sendInterval = min(max(2*m.sendInterval, initialSendInterval), maxSendInterval)
+		m.lateSampleCount = 0
+	}
+}
+
+// getPublishedInterval rounds the interval up to one of a few values, because each change is a frame to every client.
+func (m *linkMonitor) getPublishedInterval() time.Duration {
+	if m.sendInterval == 0 {
+		return 0
+	}
+	published := maxSendInterval
+	for published/2 >= max(m.sendInterval, sendIntervalStep) {
+		published /= 2
+	}
+	return published
 }
 
 // ReplyBatch decides when a driver writes the replies that it holds for one connection, so that a packet of the client

@@ -15,6 +15,9 @@ const (
 	// The status changes during a failover, when the load peaks and the election needs the link. Its push to all
 	// connections is therefore spread over up to statusPushDuration, and the send interval.
 	statusPushDuration = 700 * time.Millisecond
+	// A new primary still serves its clients, and each of them moves when it gets the status. That push is therefore
+	// slower: a queue on the primary's link would delay the whole cell.
+	rolePushSlowdown = 4
 )
 
 var (
@@ -27,8 +30,8 @@ type statusPublisher struct {
 	status *wire.GatewayStatus
 	// directory is immutable, and nil before the first.
 	directory *wire.MemberDirectory
-	// isPushSlow is set while only the directory is being pushed.
-	isPushSlow bool
+	// pushSlowdown is the factor of statusPushDuration for the most urgent change that is being pushed.
+	pushSlowdown int
 	// The first unpushedCount connections may lack the status or the directory.
 	connections   []*Client
 	unpushedCount int
@@ -70,10 +73,21 @@ func (g *Gateway) removeConnection(c *Client) {
 func (g *Gateway) SetStatus(status *wire.GatewayStatus) {
 	status = proto.CloneOf(status)
 	if status.Serving = status.Serving && !g.isClosing; !proto.Equal(status, g.status) {
+		switch {
+		case !isOnlyRoleChanged(g.status, status):
+			g.pushSlowdown = 1
+		case g.unpushedCount == 0 || g.pushSlowdown > rolePushSlowdown:
+			g.pushSlowdown = rolePushSlowdown
+		}
 		g.status, g.unpushedCount, g.nextPushAt = status, len(g.connections), g.now
-		g.isPushSlow = false
 		g.trackOutage()
 	}
+}
+
+func isOnlyRoleChanged(previous, next *wire.GatewayStatus) bool {
+	previous = proto.CloneOf(previous)
+	previous.IsPrimary = next.IsPrimary
+	return proto.Equal(previous, next)
 }
 
 // Close refuses further requests, and ends the open reads.
@@ -99,10 +113,7 @@ func (g *Gateway) pushStatus() {
 	connectionCount := time.Duration(len(g.connections))
 	for stepCount := 0; stepCount < maxStepsPerRound && g.unpushedCount > 0 && g.nextPushAt <= g.now; stepCount++ {
 		spacing := min(statusPushDuration/connectionCount, time.Millisecond) + g.link.sendInterval/connectionCount
-		if g.isPushSlow {
-			spacing *= directoryPushSlowdown
-		}
-		g.nextPushAt += spacing
+		g.nextPushAt += spacing * time.Duration(g.pushSlowdown)
 		g.unpushedCount--
 		if c := g.connections[g.unpushedCount]; !proto.Equal(c.sentStatus, g.status) || g.hasOutdatedDirectory(c) {
 			g.sendStatus(Origin{Client: c})

@@ -88,6 +88,9 @@ func (c *connection) sendReply(reply gateway.Reply) {
 	if c.isClosed || reply.IsCancelled {
 		return
 	}
+	if reply.Tag == 0 {
+		s.countState(statePushedStatus)
+	}
 	frame := wire.AppendMessage(nil, reply.Response)
 	s.requireNoError(response.UnmarshalVTUnsafe(frame))
 	c.unsent, c.unsentBytes, c.chargedBytes = append(c.unsent, response), c.unsentBytes+len(frame), c.chargedBytes+reply.ChargedBytes

@@ -24,12 +24,14 @@ type flowScenario struct {
 
 var flowScenarios = []flowScenario{
 	{"paused primaries", runPausesBehindAPacketLimit, []defect.Name{defect.OmitSendInterval}},
+	{"killed primaries", runKillsBehindAPacketLimit, nil},
 	{"tenfold load", runTenfoldLoad, []defect.Name{defect.SplitReplyBatch}},
 	{"mass release", runMassRelease, []defect.Name{defect.IgnoreCredit, defect.QueueRenewalsWithReleases}},
 	{"slow uplink", runSlowUplink, []defect.Name{defect.OmitClientWindow}},
 	{"write flood of one principal", runFloodOfOnePrincipal(wire.ClassMutation), []defect.Name{defect.OmitPrincipalShares}},
 	{"read flood of one principal", runFloodOfOnePrincipal(wire.ClassRead), nil},
 	{"large reads", runLargeReads, []defect.Name{defect.QueueWritesBehindReads}},
+	{"large relayed reads", runLargeRelayedReads, nil},
 	{"reads after an outage", runReadsAfterAnOutage, []defect.Name{defect.PaceAfterLateReply}},
 	{"pause with little CPU", runPauseWithLittleCPU(false), nil},
 	{"pause with little CPU and TLS", runPauseWithLittleCPU(true), []defect.Name{defect.AdmitAllConnections}},

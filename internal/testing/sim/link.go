@@ -139,6 +139,13 @@ func (t *stream) transmit(data *segment) {
 		s.countState("a full link dropped packets")
 		return
 	}
+	if data == nil && t.weight > 1 {
+		s.countState(stateAcknowledged)
+	}
+	if s.linkJitter > 0 && t.minTimeout == clientRetransmissionTimeout {
+		t.arrivalAt = max(t.arrivalAt, s.now+delay+time.Duration(s.random.ExpFloat64()*float64(s.linkJitter)))
+		delay = t.arrivalAt - s.now
+	}
 	deliveredCount, receivedSentAt := reverse.deliveredCount, reverse.receivedSentAt
 	s.schedule(t.tasks, delay+s.linkLatency, func() {
 		if data != nil {

@@ -41,7 +41,7 @@ type socket struct {
 func (c *client) getPool() *clientPool {
 	if c.pool == nil {
 		c.pool = &clientPool{client: c, sockets: make([]*socket, len(c.endpoints)), wakeTime: clientcore.Never, operationByRequest: map[any]*operation{}}
-		config := clientcore.PoolConfig{Host: c.pool, Random: rand.New(rand.NewPCG(c.simulation.random.Uint64(), 0))}
+		config := clientcore.PoolConfig{Host: c.pool, Observer: c.pool, Random: rand.New(rand.NewPCG(c.simulation.random.Uint64(), 0))}
 		for _, h := range c.endpoints {
 			config.Endpoints = append(config.Endpoints, h.name)
 		}
@@ -122,6 +122,9 @@ func (p *clientPool) readSocket(index int, source *socket) {
 }
 
 func (p *clientPool) Send(index int, request *wire.Request) {
+	if request.GetPing() != nil {
+		p.client.simulation.countState(stateProbed)
+	}
 	target, frame, op := p.sockets[index], wire.AppendMessage(nil, request), p.operationByRequest[request.Operation]
 	target.buffered, target.bufferedBytes = append(target.buffered, func() { target.submit(frame, op) }), target.bufferedBytes+len(frame)
 }

@@ -72,6 +72,8 @@ type settings struct {
 	usesFiles     bool
 	gatewayLimits gateway.Limits
 	replicaLink   linkLimit
+	// linkJitter is the mean of an exponential delay of each packet between a client and a limited link.
+	linkJitter time.Duration
 	// clientWeight, if not 0, is the number of clients that each one stands for on the links and CPUs of the replicas.
 	clientWeight int
 	// usesTLS selects the CPU time of a handshake.

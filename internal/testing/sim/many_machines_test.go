@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"time"
+)
+
+var killPacketRate = flag.Int("sim.packet-rate", 17_000, "packets a second of each replica in the scenario of killed primaries")
+
+// The reference load runs on many small machines, whose delays vary. It takes over half of three links.
+// The trace ends with the causes of the packets.
+func runKillsBehindAPacketLimit(s *simulation) {
+	const killCount, killInterval = 6, 3 * time.Second
+	chosen := newFleetSettings(*killPacketRate, 600)
+	chosen.linkJitter = 3 * time.Millisecond
+	s.startHealthyCell(chosen)
+	f := s.startFleet(workerInterval)
+	f.measure(4 * time.Second)
+	f.measurePackets(2 * time.Second)
+	for index := range time.Duration(killCount) {
+		s.schedule(nil, index*killInterval, func() {
+			if primary := s.findPrimary(); primary != nil {
+				primary.kill()
+				s.schedule(nil, time.Second, primary.start)
+			}
+		})
+	}
+	s.requireWithin(100*time.Millisecond, f.measurePackets(killCount*killInterval), "the p99 under kills")
+}
+
+// measurePackets runs for duration, traces what the replicas have sent meanwhile, and returns the p99.
+func (f *fleet) measurePackets(duration time.Duration) time.Duration {
+	s := f.simulation
+	earlierCounts := maps.Clone(s.result.Coverage)
+	for _, h := range s.hosts {
+		h.link.sentCount = 0
+	}
+	completedCount, p99 := f.measure(duration)
+	report := fmt.Sprintf("p99 %v; %d operations", p99.Round(time.Millisecond), completedCount*s.clientWeight)
+	for _, cause := range []string{stateProbed, stateHedged, stateMovedRead, stateConnected, statePushedStatus, stateAcknowledged} {
+		report += fmt.Sprintf("; %s: %d", cause, (s.result.Coverage[cause]-earlierCounts[cause])*s.clientWeight)
+	}
+	for _, h := range s.hosts {
+		report += fmt.Sprintf("; %s: %.0f/s", h, float64(h.link.sentCount)/duration.Seconds())
+	}
+	s.tracef("packets", "%s", report)
+	return p99
+}
