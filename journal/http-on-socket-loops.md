@@ -27,6 +27,8 @@ Only the last was built.
 - `golang.org/x/net/http2` parses all frames and header fields. Its server cannot run without goroutines, so `http2server` adds the states
   of streams and flow control. It passes 141 of the 145 cases of h2spec 2.2.1. Two of the others test priorities, which RFC 9113 deprecates,
   and one expects no HTTP/1 on the port. The fourth found that a handler outside the loop released its stream a round late, which is fixed.
+  A later run failed the case of a wrong `content-length` once, probably because the route `/` answered before the body had arrived.
+  That case passed 100 of 100 runs on a route that reads its body.
 - An HTTP/2 connection is a `connection` of a socket loop, and so shares its pacing, its bounds on memory and its evictions.
 - A route stays on the loop only if it is marked. A forgotten mark costs speed; the opposite default would let a new route block the loop.
 - HTTP/1.1 stays with `net/http`. Its framing is where parsers disagree, and it needs fewer hand-offs.
