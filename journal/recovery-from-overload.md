@@ -29,7 +29,8 @@ silent connection, because that endpoint may be a load balancer.
 The eight combinations of idle clients or 300 workers, pause or restart, and TLS or none ran once each and lost no session. An idle replica's
 limit was 0.14-0.21 cores there, which is lenient: `1753e31` passed a similar pause without TLS. With `cpu=40` (0.05-0.06 cores) the four idle
 combinations lost no session either. One of those runs failed another check, whose details were not saved. An earlier attempt with 48 cells
-at once saturated the machine and lost sessions with both builds.
+at once saturated the machine and lost sessions with both builds. At `cda0970` the four idle combinations passed once each on a busy 8-core
+machine, with limits of 0.05-0.08 cores.
 
 ## Relayed reads
 

@@ -19,8 +19,8 @@ func runKillsBehindAPacketLimit(s *simulation) {
 	f := s.startFleet(workerInterval)
 	f.measure(4 * time.Second)
 	f.measurePackets(2 * time.Second)
-	for index := range time.Duration(killCount) {
-		s.schedule(nil, index*killInterval, func() {
+	for index := range killCount {
+		s.schedule(nil, time.Duration(index)*killInterval, func() {
 			if primary := s.findPrimary(); primary != nil {
 				primary.kill()
 				s.schedule(nil, time.Second, primary.start)
