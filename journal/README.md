@@ -32,20 +32,22 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 ## The state machine and storage
 
 - [state-layout](state-layout.md): The replicated state avoids pointers, and a restart loads no files.
-- [apply-throughput](apply-throughput.md): Where the serial apply loop spends its time.
+- [apply-throughput](apply-throughput.md): Where the serial apply loop spends its time. **Partly superseded** by [file-store](file-store.md).
 - [bounded-work](bounded-work.md): Large removals and grants run in bounded steps.
 - [many-sessions](many-sessions.md): Restarts stay short with 400,000 sessions.
 - [raft-log](raft-log.md): The Raft log uses segments instead of Pebble.
-- [state-store-tuning](state-store-tuning.md): Pebble's settings for the state.
-- [state-store-speed](state-store-speed.md): Less CPU time and fewer disk writes for the state. **Partly superseded** by [file-count](file-count.md).
-- [state-cost](state-cost.md): A second reduction of the cost of applying and reading.
-- [file-count](file-count.md): What grows with the number of files.
-- [pebble-failures](pebble-failures.md): A failure of Pebble does not end the process.
+- [state-store-tuning](state-store-tuning.md): Pebble's settings for the state. **Superseded** by [file-store](file-store.md).
+- [state-store-speed](state-store-speed.md): Less CPU time and fewer disk writes for the state. **Superseded** by [file-store](file-store.md).
+- [state-cost](state-cost.md): A second reduction of the cost of applying and reading. **Partly superseded** by [file-store](file-store.md).
+- [file-count](file-count.md): What grows with the number of files. **Partly superseded** by [file-store](file-store.md).
+- [pebble-failures](pebble-failures.md): A failure of Pebble does not end the process. **Superseded** by [file-store](file-store.md).
 - [full-disks](full-disks.md): A cell whose disks are full can recover.
-- [state-scrub](state-scrub.md): A scrub finds damaged files before a read does.
+- [state-scrub](state-scrub.md): A scrub finds damaged files before a read does. **Partly superseded** by [file-store](file-store.md).
 - [record-digest](record-digest.md): A digest of all records finds and repairs damage.
 - [confirmed-answers](confirmed-answers.md): A replica answers only from a state that another has confirmed.
-- [state-upgrade](state-upgrade.md): An entry in the log upgrades the state to format 3.
+- [state-upgrade](state-upgrade.md): An entry in the log upgrades the state to format 3. **Partly superseded** by [rolling-upgrade](rolling-upgrade.md).
+- [rolling-upgrade](rolling-upgrade.md): The upgrade to state format 4 is rolling.
+- [file-store](file-store.md): A store of its own replaces Pebble for the state.
 
 ## The request path
 
