@@ -51,7 +51,8 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 
 ## The request path
 
-- [rounds](rounds.md): One node holds the whole protocol, and runs in rounds.
+- [rounds](rounds.md): One node holds the whole protocol, and runs in rounds. **Partly superseded** by [one-loop-one-timer](one-loop-one-timer.md).
+- [one-loop-one-timer](one-loop-one-timer.md): Short tasks run on the loop, and only the poll of clients is paced.
 - [gateways-or-direct](gateways-or-direct.md): Five trade-offs, with both sides built and measured.
 - [connections](connections.md): The first design of client and peer connections. **Partly superseded** by [socket-poller](socket-poller.md).
 - [socket-poller](socket-poller.md): One goroutine serves many sockets.
