@@ -11,6 +11,7 @@ info:
     A response from the state machine has the header Lockcell-Revision, the revision that the request
     produced or observed. The stored result of an earlier copy of a request also has Lockcell-Deduplicated.
     Every response of the primary has "Lockcell-Primary: true".
+    A request with the header Lockcell-Cell-Id gets 503 from a replica of any other cell.
 servers:
   - url: http://127.0.0.1:7501
     description: The first replica of `lockcell dev`
@@ -879,6 +880,37 @@ paths:
           content:
             application/json:
               schema: { $ref: "#/components/schemas/Health" }
+        4XX: { $ref: "#/components/responses/Error" }
+        5XX: { $ref: "#/components/responses/Error" }
+
+  /v1/discovery:
+    get:
+      operationId: getDiscovery
+      summary: Identify this replica and its cell, and list the addresses of the members
+      responses:
+        "200":
+          description: The replica's own view.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [name, ready, members]
+                properties:
+                  name: { type: string }
+                  cell_id: { $ref: "#/components/schemas/Hex64" }
+                  ready: { type: boolean }
+                  members:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [name, gateway_only]
+                      properties:
+                        name: { type: string }
+                        client_address: { type: string }
+                        http_address: { type: string }
+                        gateway_only: { type: boolean }
         4XX: { $ref: "#/components/responses/Error" }
         5XX: { $ref: "#/components/responses/Error" }
 

@@ -22,8 +22,9 @@ func startBackend(t *testing.T) *server {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	s := &server{
-		config: Config{Name: "a", DataDirectory: t.TempDir(), Peers: map[string]string{"a": listener.Addr().String()}, Timing: consensus.DefaultTiming()},
-		logger: slog.New(slog.DiscardHandler), gatewayNonce: 1, loopEnded: make(chan struct{}),
+		directory: &directoryExchange{},
+		config:    Config{Name: "a", DataDirectory: t.TempDir(), Peers: map[string]string{"a": listener.Addr().String()}, Timing: consensus.DefaultTiming()},
+		logger:    slog.New(slog.DiscardHandler), gatewayNonce: 1, loopEnded: make(chan struct{}),
 	}
 	s.config.Environment = SystemEnvironment{}
 	s.metrics = newMetrics(s)

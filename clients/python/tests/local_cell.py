@@ -102,7 +102,10 @@ class LocalCell:
         self, timeout: float = TIMEOUT_SECONDS, attempt_timeout: float = 2, address: str | None = None
     ) -> lockcell.Client:
         client = lockcell.Client(
-            address or self.http_addresses, timeout=timeout, attempt_timeout=attempt_timeout
+            address or self.http_addresses,
+            timeout=timeout,
+            attempt_timeout=attempt_timeout,
+            discovery=address is None,
         )
         return self.resources.enter_context(client)
 

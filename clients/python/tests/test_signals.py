@@ -8,6 +8,7 @@ import threading
 from types import FrameType
 from typing import Any
 
+import pytest
 from local_cell import TIMEOUT_SECONDS, LocalCell
 
 import lockcell
@@ -59,3 +60,28 @@ def test_close_in_a_signal_handler_ends_a_watch_and_releases_locks(
     threading.Timer(0.1, signal.pthread_kill, (threading.get_ident(), signal.SIGUSR1)).start()
     assert list(watch) == []
     assert not cell.create_client().get_lock("/lock").holders
+
+
+@pytest.mark.parametrize("call_name", ["worker", "watch"])
+def test_signal_to_another_thread_ends_a_wait(
+    cell: LocalCell, client: lockcell.Client, call_name: str
+) -> None:
+    """The kernel may deliver a signal to any thread, which interrupts no wait of the main thread."""
+    cell.run_command("shards", "create", "/group", "--count=1")
+    worker, watch = client.join_group("/group", lambda shard: None, name="worker"), client.watch("/a")
+    signal.signal(signal.SIGUSR1, lambda *_: client.close())
+    threading.Timer(0.2, lambda: signal.pthread_kill(threading.get_ident(), signal.SIGUSR1)).start()
+    timed_out = threading.Event()
+
+    def end_wait() -> None:
+        timed_out.set()
+        client.close()
+
+    watchdog = threading.Timer(TIMEOUT_SECONDS, end_wait)
+    watchdog.start()
+    if call_name == "worker":
+        worker.wait()
+    else:
+        assert list(watch) == []
+    watchdog.cancel()
+    assert not timed_out.is_set()

@@ -109,3 +109,6 @@ func closeGracefully(socket *countedSocket) {
 		_, _ = io.Copy(io.Discard, socket)
 	}
 }
+
+// GetHello returns the immutable ServerHello that a new connection would get.
+func (s *Service) GetHello() *wire.ServerHello { return s.getSnapshot().hello }

@@ -34,6 +34,8 @@ type Service interface {
 // Config configures NewHandler.
 type Config struct {
 	Service Service
+	// GetHello returns the replica's current status and member directory. It must not block.
+	GetHello func() *wire.ServerHello
 	// Metrics serves /metrics. If nil, that route answers 404.
 	Metrics http.Handler
 	// Logger may be nil.
@@ -112,6 +114,9 @@ func (c *call) dispatch() *wire.Error {
 			c.recordDenial(failure)
 			return failure
 		}
+	}
+	if failure = c.checkCellID(); failure != nil {
+		return failure
 	}
 	if c.parameters, failure = parseParameters(c.request.URL.RawQuery, matched.parameters); failure != nil {
 		return failure

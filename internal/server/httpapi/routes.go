@@ -87,6 +87,7 @@ var routes = []route{
 
 	{method: http.MethodGet, pattern: "/v1/status", serve: getStatus},
 	{method: http.MethodGet, pattern: "/v1/health", serve: getHealth},
+	{method: http.MethodGet, pattern: "/v1/discovery", serve: getDiscovery},
 	{method: http.MethodGet, pattern: "/v1/members", serve: listMembers},
 	{method: http.MethodGet, pattern: "/v1/usage", serve: getUsage},
 	{method: http.MethodGet, pattern: "/v1/quotas", serve: listQuotas},

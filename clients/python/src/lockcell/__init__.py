@@ -1,6 +1,7 @@
 """Client for lockcell, a replicated lock and small-file service. Start with Client."""
 
 from ._client import Client
+from ._credentials import Credentials
 from ._errors import (
     AlreadyHeldError,
     FailedPreconditionError,
@@ -40,6 +41,7 @@ from ._worker import Worker
 __all__ = [
     "AlreadyHeldError",
     "Client",
+    "Credentials",
     "DirectoryEntry",
     "Event",
     "FailedPreconditionError",

@@ -1,8 +1,8 @@
 """The backoff that all calls of one client share."""
 
 import random
-import threading
 
+from . import _waiting
 from ._clock import read_clock
 
 MIN_BACKOFF_SECONDS = 0.02
@@ -13,7 +13,7 @@ class SharedBackoff:
     """Spaces retries, so that their rate during an outage does not depend on the number of calls."""
 
     def __init__(self) -> None:
-        self._changed = threading.Condition()
+        self._changed = _waiting.Condition()
         self._interval = self._next_retry_at = 0.0
         self._reset_count = 0
 

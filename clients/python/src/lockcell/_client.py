@@ -10,6 +10,8 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Self
 
 from ._clock import read_clock
+from ._credentials import Credentials
+from ._endpoint import ConnectionOptions
 from ._errors import StaleSequencerError
 from ._groups import GroupMethods
 from ._lease import Lease, SessionState
@@ -47,14 +49,21 @@ class Client(GroupMethods, QuotaMethods, TrafficMethods):
         self,
         endpoints: Sequence[str] | str | None = None,
         *,
+        credentials: Credentials | None = None,
         ssl_context: ssl.SSLContext | None = None,
         timeout: float = 30.0,
         attempt_timeout: float = 2.0,
+        discovery: bool = True,
+        insecure: bool = False,
     ) -> None:
+        if credentials and ssl_context:
+            raise ValueError("credentials and ssl_context are both set, expected at most one")
+        get_ssl_context = (lambda: ssl_context) if ssl_context else None
+        options = ConnectionOptions(credentials.get_context if credentials else get_ssl_context, insecure)
         if endpoints is None:
             endpoints = os.environ.get("LOCKCELL_HTTP_ENDPOINTS") or _DEFAULT_ENDPOINTS
         addresses = endpoints.split(",") if isinstance(endpoints, str) else endpoints
-        self._transport = Transport(addresses, ssl_context, timeout, attempt_timeout)
+        self._transport = Transport(addresses, options, timeout, attempt_timeout, discovery)
         self._writer = Writer(self._transport)
         weakref.finalize(self, self._writer.stop_renewals)
         self._sessions: set[Session] = set()

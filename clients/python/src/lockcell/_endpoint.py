@@ -1,32 +1,50 @@
 """The connection pool of one replica."""
 
 import contextlib
+import json
 import socket
 import ssl
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
 from http import HTTPStatus
-from http.client import HTTPConnection, HTTPSConnection
+from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from urllib.parse import urlsplit
 
 from ._errors import UnauthenticatedError
+from ._local_user import check_server_user
+from ._models import Json
+from ._waiting import SlicedResponse
 
 _MAX_IDLE_CONNECTIONS = 16
 
 
-class Endpoint:
-    """Lends keep-alive connections to one replica. Safe for concurrent use."""
+@dataclass(frozen=True)
+class ConnectionOptions:
+    # Returns the context for a new connection. None without TLS.
+    get_ssl_context: Callable[[], ssl.SSLContext] | None = None
+    # Permits the loopback ports of other users.
+    is_insecure: bool = False
 
-    def __init__(self, address: str, ssl_context: ssl.SSLContext | None) -> None:
-        scheme = "https" if ssl_context else "http"
+
+class Endpoint:
+    """Lends keep-alive connections to one replica. Safe for concurrent use.
+
+    `check_cell` gets the replica's identity and a timeout before a new connection is lent, and can raise.
+    """
+
+    def __init__(
+        self, address: str, options: ConnectionOptions, check_cell: Callable[["Endpoint", Json, float], None]
+    ) -> None:
+        scheme = "https" if options.get_ssl_context else "http"
         url = urlsplit(address if "://" in address else f"{scheme}://{address}")
         if url.scheme != scheme:
-            raise ValueError(f"endpoint {address!r}: use https with ssl_context, and http without it")
+            raise ValueError(f"endpoint {address!r}: use https with credentials or ssl_context, else http")
         if not url.hostname or not url.port or url.path not in ("", "/"):
             raise ValueError(f"endpoint {address!r} is not HOST:PORT")
         self.address = url.netloc
-        self._ssl_context = ssl_context
-        self._is_scheme_confirmed = ssl_context is not None
+        self._options = options
+        self._check_cell = check_cell
         self._mutex = threading.RLock()
         self._idle_connections: list[HTTPConnection] = []
         self._waiting_sockets: set[socket.socket] = set()
@@ -67,28 +85,67 @@ class Endpoint:
             return None
 
     def _connect(self, timeout: float) -> HTTPConnection:
-        connection = (
-            HTTPSConnection(self.address, timeout=timeout, context=self._ssl_context)
-            if self._ssl_context
-            else HTTPConnection(self.address, timeout=timeout)
-        )
+        connection = self._create_connection(timeout)
         with contextlib.ExitStack() as cleanup:
             cleanup.callback(connection.close)
-            if not self._is_scheme_confirmed:
-                self._confirm_plain_http(connection)
-            if connection.sock is None:
+            self._check_cell(self, self._request_identity(connection), timeout)
+            if connection.sock is None:  # A proxy has closed it after one response.
                 connection.connect()
+                self._check_user(connection.sock)
             cleanup.pop_all()
         return connection
 
-    def _confirm_plain_http(self, connection: HTTPConnection) -> None:
-        """Fail before any path or content is sent unencrypted to a replica that expects TLS."""
-        connection.request("GET", "/livez")
+    def _create_connection(self, timeout: float) -> HTTPConnection:
+        connection = (
+            HTTPSConnection(self.address, timeout=timeout, context=self._options.get_ssl_context())
+            if self._options.get_ssl_context
+            else HTTPConnection(self.address, timeout=timeout)
+        )
+        connection.response_class = SlicedResponse
+        return connection
+
+    def probe_identity(self, timeout: float) -> Json:
+        """Return the replica's identity, whichever cell it belongs to."""
+        with contextlib.closing(self._create_connection(timeout)) as connection:
+            return self._request_identity(connection)
+
+    def fetch_identity(self, timeout: float) -> Json:
+        """Return the identity of a replica of the client's cell."""
+        with self.borrow_connection(timeout, wait=0) as connection:
+            return self._request_identity(connection)
+
+    def _request_identity(self, connection: HTTPConnection) -> Json:
+        """Return the body of /v1/discovery, or an empty object if that is denied.
+
+        It fails before any path or content is sent unencrypted to a replica that expects TLS.
+        """
+        status, body = self._send_query(connection, "/v1/discovery")
+        if status == HTTPStatus.NOT_FOUND:  # The status of an earlier release has the same fields.
+            status, body = self._send_query(connection, "/v1/status")
+        if status == HTTPStatus.BAD_REQUEST and not self._options.get_ssl_context:
+            raise UnauthenticatedError(f"{self.address} requires TLS; pass credentials or ssl_context")
+        if status >= HTTPStatus.TOO_MANY_REQUESTS:
+            raise HTTPException(f"HTTP status {status}: {body[:200]!r}")
+        with contextlib.suppress(ValueError, TypeError):
+            if status == HTTPStatus.OK:
+                return dict(json.loads(body))
+        return {}
+
+    def _send_query(self, connection: HTTPConnection, target: str) -> tuple[int, bytes]:
+        connection.request("GET", target)
         with connection.getresponse() as response:
-            if response.status == HTTPStatus.BAD_REQUEST:
-                raise UnauthenticatedError(f"{self.address} requires TLS; pass ssl_context")
-            response.read()
-        self._is_scheme_confirmed = True
+            if connection.sock is not None:
+                self._check_user(connection.sock)
+            return response.status, response.read()
+
+    def _check_user(self, connection_socket: socket.socket | None) -> None:
+        if connection_socket and not (self._options.get_ssl_context or self._options.is_insecure):
+            check_server_user(connection_socket)
+
+    def disconnect(self) -> None:
+        """End the idle connections, lock waits and watches. Other requests complete."""
+        self.close_idle_connections()
+        self.interrupt_waits()
 
     def close_idle_connections(self) -> None:
         while connection := self._take_idle_connection():
@@ -103,8 +160,7 @@ class Endpoint:
     def close(self) -> None:
         with self._mutex:
             self._is_closed = True
-        self.close_idle_connections()
-        self.interrupt_waits()
+        self.disconnect()
 
 
 def interrupt_socket(blocked_socket: socket.socket) -> None:

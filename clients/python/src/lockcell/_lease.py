@@ -7,6 +7,7 @@ import secrets
 import threading
 from collections.abc import Callable
 
+from . import _waiting
 from ._clock import read_clock
 from ._errors import LockcellError, SessionExpiredError
 from ._request_ids import RequestNumbers, encode_secret
@@ -54,7 +55,7 @@ class Lease:
         self._hedge_delay = self._renewal_timeout = transport.attempt_timeout
         self._has_warned = False
         self._close_once = threading.Lock()
-        self._changed = threading.Condition()
+        self._changed = _waiting.Condition()
         self._final_state: SessionState | None = None
         self._deadline = self._next_renewal_at = creation.sent_at
         self._extend(creation)

@@ -6,6 +6,7 @@ from collections import deque
 from dataclasses import dataclass
 from typing import TypeVar
 
+from . import _waiting
 from ._errors import (
     HistoryCompactedError,
     InvalidArgumentError,
@@ -47,7 +48,7 @@ class Membership:
 
     def __init__(self, transport: Transport, config: WorkerConfig) -> None:
         self._transport, self._config = transport, config
-        self._changed = threading.Condition()
+        self._changed = _waiting.Condition()
         # By sequencer, each grant from its event until the cell has confirmed its release.
         self._tasks: dict[int, ShardTask] = {}
         self._running_count = 0

@@ -7,6 +7,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Self
 
+from . import _waiting
 from ._errors import LockcellError, UnavailableError
 from ._models import File
 from ._snapshot import Snapshot, apply_entries
@@ -71,7 +72,7 @@ class Mirror:
     def __init__(self, transport: Transport, path: str) -> None:
         transport.check_not_inherited()
         self._transport, self._path = transport, path
-        self._condition = threading.Condition()
+        self._condition = _waiting.Condition()
         self._result = _RefreshResult(0, Snapshot({}, 0, 0))
         self._started_count = 0
         self._is_refresh_requested = False

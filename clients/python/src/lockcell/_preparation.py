@@ -3,6 +3,7 @@
 import threading
 from collections.abc import Callable
 
+from . import _waiting
 from ._lease import logger
 
 
@@ -11,7 +12,7 @@ class Preparation:
 
     def __init__(self, index: int) -> None:
         self.index = index
-        self._cancelled = threading.Event()
+        self._cancelled = _waiting.Event()
 
     @property
     def is_cancelled(self) -> bool:

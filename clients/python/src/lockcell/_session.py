@@ -5,6 +5,7 @@ import threading
 from collections.abc import Callable
 from typing import Self
 
+from . import _waiting
 from ._clock import read_clock
 from ._errors import (
     AlreadyHeldError,
@@ -35,7 +36,7 @@ class Session:
         self._transport = transport
         self._on_close = on_close
         self._lease = lease
-        self._claims_changed = threading.Condition()
+        self._claims_changed = _waiting.Condition()
         # The locks that a caller holds or awaits.
         self._claimed_paths: set[str] = set()
         # The locks that the session may hold or await although no caller does. They are being released.

@@ -1,11 +1,11 @@
 """The thread that serves one shard, and the argument of its handler."""
 
 import random
-import threading
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
 
+from . import _waiting
 from ._clock import read_clock
 from ._lease import Lease, logger
 from ._preparation import PreparationTask, Preparer, describe_failure
@@ -32,7 +32,7 @@ class Shard:
         self.sequencer = sequencer
         self.prepared: Any = None
         self._lease = lease
-        self._stopped = threading.Event()
+        self._stopped = _waiting.Event()
 
     @property
     def is_active(self) -> bool:
@@ -74,7 +74,7 @@ class ShardTask:
     def __init__(self, index: int, path: str, sequencer: int, lease: Lease) -> None:
         self.index, self.sequencer = index, sequencer
         self._path, self._lease = path, lease
-        self._changed = threading.Condition()
+        self._changed = _waiting.Condition()
         self._is_revoked = False
         self._shard: Shard | None = None
         self._next_report_at = 0.0

@@ -6,6 +6,7 @@ import threading
 from collections.abc import Callable
 from typing import Self, TypeVar
 
+from . import _waiting
 from ._clock import read_clock
 from ._errors import (
     HistoryCompactedError,
@@ -37,7 +38,7 @@ class ShardTable:
 
     def __init__(self, transport: Transport, path: str) -> None:
         self._transport, self._path = transport, path
-        self._changed = threading.Condition()
+        self._changed = _waiting.Condition()
         self._owners: dict[int, ShardOwner] = {}
         self._shard_count = self._revision = 0
         self._error: LockcellError | None = None

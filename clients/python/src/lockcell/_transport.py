@@ -4,6 +4,7 @@ A signal handler can call close() between any two bytecodes of the main thread. 
 is therefore reentrant or acquired without blocking, and closing never waits for another thread.
 """
 
+import contextlib
 import functools
 import json
 import os
@@ -20,7 +21,8 @@ from urllib.parse import quote, urlencode
 
 from ._backoff import MAX_BACKOFF_SECONDS, MIN_BACKOFF_SECONDS, SharedBackoff
 from ._clock import read_clock
-from ._endpoint import Endpoint
+from ._discovery import Discovery
+from ._endpoint import ConnectionOptions, Endpoint
 from ._errors import (
     InvalidArgumentError,
     LockcellError,
@@ -34,12 +36,17 @@ from ._errors import (
     UnavailableError,
     parse_error,
 )
+from ._local_user import OtherUserError
 from ._models import Json
 from ._request_ids import KeyedId, NumberedId
+from ._waiting import wait_in_slices
 
 _MIN_ATTEMPT_TIMEOUT_SECONDS = 0.05
 # A client returns to a stopped replica, or each restart would leave the fleet on fewer replicas.
 _RETURN_DELAY_RANGE_SECONDS = (1.0, 3.0)
+# A client that makes requests asks for the members after these mean delays.
+_FIRST_DISCOVERY_DELAY_SECONDS = 1.0
+_DISCOVERY_INTERVAL_SECONDS = 20.0
 
 RETRYABLE_ERRORS = (OSError, HTTPException, UnavailableError, OutcomeUnknownError)
 # These can precede deduplication, so another copy of the request may have had a different result.
@@ -112,9 +119,10 @@ class Transport:
     def __init__(
         self,
         addresses: Sequence[str],
-        ssl_context: ssl.SSLContext | None,
+        options: ConnectionOptions,
         timeout: float,
         attempt_timeout: float,
+        uses_discovery: bool = False,
     ) -> None:
         if not addresses:
             raise ValueError("endpoints is empty")
@@ -122,7 +130,11 @@ class Transport:
             raise ValueError(f"timeout ({timeout}) and attempt_timeout ({attempt_timeout}) must be positive")
         self.timeout = timeout
         self.attempt_timeout = attempt_timeout
-        self._endpoints = [Endpoint(address.strip(), ssl_context) for address in addresses]
+        self._discovery = Discovery(addresses, options)
+        self._next_discovery_at = float("inf")
+        if uses_discovery:
+            self._schedule_discovery(_FIRST_DISCOVERY_DELAY_SECONDS)
+        self._endpoints = list(self._discovery.configured)
         random.shuffle(self._endpoints)
         # A replica that closed or refused a connection, and the time from which it is used again.
         self._pending_return: tuple[Endpoint, float] | None = None
@@ -177,7 +189,7 @@ class Transport:
         backoff = MIN_BACKOFF_SECONDS
         description = "no attempt was made"
         while True:
-            certificate_failures = 0
+            errors: list[Exception] = []
             for _ in self._endpoints:
                 remaining = deadline - read_clock()
                 if self.is_closed:
@@ -190,7 +202,7 @@ class Transport:
                     result = attempt(endpoint, timeout)
                 except RETRYABLE_ERRORS as error:
                     description = f"{endpoint.address}: {error}"
-                    certificate_failures += _is_certificate_failure(error)
+                    errors.append(error)
                     self.report_failure(endpoint, error)
                     if not (self.is_closed or _is_connection_refused(error)):
                         self._shared_backoff.wait_for_retry(deadline)
@@ -199,11 +211,41 @@ class Transport:
                     raise
                 else:
                     self._shared_backoff.reset()
+                    self._maybe_start_discovery()
                     return result
-            if certificate_failures == len(self._endpoints):
-                raise UnauthenticatedError(description)
-            time.sleep(max(0, min(random.uniform(backoff / 2, backoff), deadline - read_clock())))
+            _check_for_rejection(errors, description)
+            wait_in_slices(time.sleep, min(random.uniform(backoff / 2, backoff), deadline - read_clock()))
             backoff = min(2 * backoff, MAX_BACKOFF_SECONDS)
+
+    def _schedule_discovery(self, mean_delay: float) -> None:
+        self._next_discovery_at = read_clock() + mean_delay * random.uniform(0.5, 1.5)
+
+    def _maybe_start_discovery(self) -> None:
+        """Use a thread, so that no call waits for a member that this client cannot reach."""
+        if read_clock() >= self._next_discovery_at:
+            self._schedule_discovery(_DISCOVERY_INTERVAL_SECONDS)
+            with contextlib.suppress(RuntimeError):  # The process is at its thread limit, or is exiting.
+                threading.Thread(
+                    target=self._update_endpoints, name="lockcell-discovery", daemon=True
+                ).start()
+
+    def _update_endpoints(self) -> None:
+        gateways, others = self._discovery.select_members(self._endpoints, self.attempt_timeout)
+        with self._mutex:
+            previous = self._endpoints
+            self._endpoints = gateways + [
+                other for other in dict.fromkeys(previous + others) if other in others
+            ]
+            current = self._endpoints
+            if gateways:
+                self._pending_return = None
+        for endpoint in {*previous, *current} - {current[0]}:
+            if gateways or endpoint not in current:
+                endpoint.disconnect()
+            else:
+                endpoint.close_idle_connections()
+        if self.is_closed:
+            self.close()
 
     def get_current_endpoint(self) -> Endpoint:
         with self._mutex:
@@ -270,6 +312,14 @@ def _encode_request(request: Request) -> tuple[dict[str, bytes], bytes | None]:
         headers["Content-Type"] = "application/json"
         body = json.dumps(body, ensure_ascii=False).encode()
     return {name: value.encode() for name, value in headers.items()}, body
+
+
+def _check_for_rejection(errors: list[Exception], description: str) -> None:
+    """Raise if `errors`, one for each endpoint, all have the same permanent cause."""
+    if all(_is_certificate_failure(error) for error in errors):
+        raise UnauthenticatedError(description)
+    if all(isinstance(error, OtherUserError) for error in errors):
+        raise PermissionDeniedError(description)
 
 
 def _is_connection_refused(error: Exception) -> bool:

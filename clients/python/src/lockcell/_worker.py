@@ -3,6 +3,7 @@
 import threading
 from typing import Self
 
+from . import _waiting
 from ._errors import LockcellError
 from ._lease import logger
 from ._membership import Membership, WorkerConfig
@@ -18,7 +19,7 @@ class Worker:
 
     def __init__(self, transport: Transport, config: WorkerConfig, running_workers: set["Worker"]) -> None:
         self._transport, self._config, self._running_workers = transport, config, running_workers
-        self._changed = threading.Condition()
+        self._changed = _waiting.Condition()
         self._is_draining = self._has_stopped = False
         self._error: Exception | None = None
         self._membership = Membership(transport, config)

@@ -16,6 +16,7 @@ from ._errors import (
 from ._lease import Lease, SessionState
 from ._request_ids import KeyedId, NumberedId, RequestNumbers
 from ._transport import Copies, Request, Response, Transport
+from ._waiting import wait_in_slices
 
 # An internal session holds no lock, so it has the longest lease: its results outlast a partition.
 _LEASE_SECONDS = 60.0
@@ -76,8 +77,8 @@ class Writer:
 
     def _get_lease(self, deadline: float) -> Lease:
         """Return a SAFE lease. In jeopardy, the session's expiry could make the outcome unknown."""
-        if not self._creation_mutex.acquire(
-            timeout=min(max(0, deadline - read_clock()), threading.TIMEOUT_MAX)
+        if not wait_in_slices(
+            lambda seconds: self._creation_mutex.acquire(timeout=seconds), deadline - read_clock()
         ):
             raise UnavailableError("no replica created a session for request IDs before the timeout")
         try:

@@ -1,0 +1,36 @@
+package apijson
+
+import "github.com/rookline/lockcell/internal/protocol/wire"
+
+// Discovery identifies a replica and its cell, and lists the addresses of the members.
+type Discovery struct {
+	Name   string `json:"name"`
+	CellID string `json:"cell_id,omitempty"`
+	// Ready says that the replica serves from its own state and is not stopping.
+	Ready   bool              `json:"ready"`
+	Members []MemberAddresses `json:"members"`
+}
+
+// MemberAddresses holds the addresses that a member has advertised.
+type MemberAddresses struct {
+	Name          string `json:"name"`
+	ClientAddress string `json:"client_address,omitempty"`
+	HTTPAddress   string `json:"http_address,omitempty"`
+	GatewayOnly   bool   `json:"gateway_only"`
+}
+
+// NewDiscovery converts the hello that the replica gives to a framed connection.
+func NewDiscovery(hello *wire.ServerHello) Discovery {
+	status := hello.GetStatus()
+	converted := Discovery{
+		Name:  status.GetName(),
+		Ready: status.GetServing() && !status.GetRelaying() && !status.GetDraining(),
+		Members: convertAll(hello.GetMemberDirectory().GetMembers(), func(member *wire.MemberAddresses) MemberAddresses {
+			return MemberAddresses{member.Name, member.ClientAddress, member.HttpAddress, member.GatewayOnly}
+		}),
+	}
+	if status.GetCellId() != 0 {
+		converted.CellID = formatHex(status.GetCellId())
+	}
+	return converted
+}
