@@ -105,6 +105,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 ## Security and operations
 
 - [tls](tls.md): Key exchange, identity, reloading and the admission of handshakes.
+- [discovery](discovery.md): Clients verify their cell, and spread over gateway-only members by rendezvous hashing.
 - [local-users](local-users.md): A cell without TLS serves only its own user.
 - [audit-log](audit-log.md): Where changes and denials are recorded.
 - [health-conditions](health-conditions.md): Each state that refuses requests has a named condition.

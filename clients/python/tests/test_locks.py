@@ -59,8 +59,12 @@ def test_interrupted_acquire_leaves_no_claim(client: lockcell.Client) -> None:
 
 
 def test_unknown_outcomes_leave_no_claim(cell: LocalCell, client: lockcell.Client) -> None:
-    session = cell.create_client(timeout=3).create_session(lease=60)
+    owner = cell.resources.enter_context(lockcell.Client(cell.http_addresses, timeout=3, discovery=False))
+    session = owner.create_session(lease=60)
     held = session.acquire("/locks/held")
+    # A client sends no request on a connection whose replica has not identified itself.
+    for endpoint in owner._transport._endpoints:
+        endpoint.fetch_identity(owner._transport.timeout)
     with cell.pause_all():
         with pytest.raises(lockcell.OutcomeUnknownError):
             session.try_acquire("/locks/requested")

@@ -2,7 +2,7 @@ package clientcore
 
 import (
 	"cmp"
-	"net/netip"
+	"net/netip" //nolint:depguard // It only parses addresses.
 	"slices"
 	"time"
 

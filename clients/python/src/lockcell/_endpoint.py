@@ -124,7 +124,7 @@ class Endpoint:
             status, body = self._send_query(connection, "/v1/status")
         if status == HTTPStatus.BAD_REQUEST and not self._options.get_ssl_context:
             raise UnauthenticatedError(f"{self.address} requires TLS; pass credentials or ssl_context")
-        if status >= HTTPStatus.TOO_MANY_REQUESTS:
+        if status == HTTPStatus.TOO_MANY_REQUESTS:
             raise HTTPException(f"HTTP status {status}: {body[:200]!r}")
         with contextlib.suppress(ValueError, TypeError):
             if status == HTTPStatus.OK:
