@@ -64,7 +64,9 @@ def test_unknown_outcomes_leave_no_claim(cell: LocalCell, client: lockcell.Clien
     held = session.acquire("/locks/held")
     # A client sends no request on a connection whose replica has not identified itself.
     for endpoint in owner._transport._endpoints:
-        endpoint.fetch_identity(owner._transport.timeout)
+        # One is for the release, and one for the cancellation of the acquire.
+        with endpoint.borrow_connection(3, wait=0), endpoint.borrow_connection(3, wait=0):
+            pass
     with cell.pause_all():
         with pytest.raises(lockcell.OutcomeUnknownError):
             session.try_acquire("/locks/requested")
