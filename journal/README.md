@@ -51,8 +51,8 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 
 ## The request path
 
-- [rounds](rounds.md): One node holds the whole protocol, and runs in rounds. **Partly superseded** by [one-loop-one-timer](one-loop-one-timer.md).
-- [one-loop-one-timer](one-loop-one-timer.md): Short tasks run on the loop, and only the poll of clients is paced.
+- [rounds](rounds.md): One node holds the whole protocol, and runs in rounds.
+- [one-loop-one-timer](one-loop-one-timer.md): A request waits for one timer at most.
 - [gateways-or-direct](gateways-or-direct.md): Five trade-offs, with both sides built and measured.
 - [connections](connections.md): The first design of client and peer connections. **Partly superseded** by [socket-poller](socket-poller.md).
 - [socket-poller](socket-poller.md): One goroutine serves many sockets.
@@ -71,12 +71,15 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 - [pacing-bulk-transfers](pacing-bulk-transfers.md): What that pacing cost one bulk client. **Superseded** by [self-clocked-clients](self-clocked-clients.md).
 - [self-clocked-clients](self-clocked-clients.md): Clients pace themselves under a bound from the gateway.
 - [simulated-flow-control](simulated-flow-control.md): The production pool and gateway run on simulated links.
+- [recovery-from-overload](recovery-from-overload.md): A cell with little spare CPU recovers its sessions.
+- [bursts-after-a-failover](bursts-after-a-failover.md): The packets that follow a failover.
 - [principal-shares](principal-shares.md): Under overload each principal gets a share.
 - [scoped-quotas](scoped-quotas.md): Quotas for a subtree and for a principal.
 
 ## Clients and commands
 
 - [client-pool](client-pool.md): The connection pool is a deterministic state machine.
+- [discovery](discovery.md): Clients discover the members and choose one cell.
 - [client-hedging](client-hedging.md): A client probes its gateway before it sends a second copy.
 - [client-reconnection](client-reconnection.md): When a client gives up a connection under overload. **Partly superseded** by [client-pool](client-pool.md).
 - [close-and-running-work](close-and-running-work.md): Closing a client does not free locks under running work.
@@ -105,7 +108,6 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 ## Security and operations
 
 - [tls](tls.md): Key exchange, identity, reloading and the admission of handshakes.
-- [discovery](discovery.md): Clients verify their cell, and spread over gateway-only members by rendezvous hashing.
 - [local-users](local-users.md): A cell without TLS serves only its own user.
 - [audit-log](audit-log.md): Where changes and denials are recorded.
 - [health-conditions](health-conditions.md): Each state that refuses requests has a named condition.
@@ -134,6 +136,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 - [real-machines](real-machines.md): Power loss, slow disks and clock steps on five machines.
 - [thousand-machines](thousand-machines.md): The drill on 1,000 machines.
 - [hundred-thousand-connections](hundred-thousand-connections.md): A cell with 100,000 connections.
+- [bursts](bursts.md): A whole fleet acts at once.
 - [soak-heap-growth](soak-heap-growth.md): The likely cause of heap growth in one soak drill.
 
 ## Tests
