@@ -36,6 +36,7 @@ func newStatusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		endpoints = append(endpoints, queryGatewayOnlyMembers(i, endpoints)...)
 		report := cellStatus{health.DiagnoseCell(endpoints, findPrimaryStatus(i, endpoints)), endpoints}
 		if err := i.printResult(report, func() { printHealth(i, report) }); err != nil || report.State == health.StateHealthy {
 			return err

@@ -68,7 +68,7 @@ func (p *Pool) updateEndpoints(now time.Duration) {
 	for _, member := range p.directory.GetMembers() {
 		if e := p.findEndpoint(member); e != nil {
 			e.memberName, e.isListed = member.Name, true
-		} else if p.mayFollow(member.ClientAddress) {
+		} else if MayFollowAddress(member.ClientAddress, p.config.UsesTLS) {
 			missing = append(missing, member)
 		}
 	}
@@ -94,10 +94,10 @@ func (p *Pool) findEndpoint(member *wire.MemberAddresses) *endpoint {
 	return nil
 }
 
-// mayFollow reports whether the pool may dial an advertised address. Without TLS nothing authenticates the directory
+// MayFollowAddress reports whether a client may dial an advertised address. Without TLS nothing authenticates the directory
 // or the gateway, so requests must not leave the machine on its word.
-func (p *Pool) mayFollow(address string) bool {
-	if p.config.UsesTLS {
+func MayFollowAddress(address string, usesTLS bool) bool {
+	if usesTLS {
 		return address != ""
 	}
 	parsed, err := netip.ParseAddrPort(address)
