@@ -65,7 +65,8 @@ func (a *admin) Initialize(ctx context.Context, prefix string, principals []stri
 	if err := a.commandConnection.InitializeCell(ctx); err != nil || !a.usesTLS {
 		return err
 	}
-	const permissions = wire.PermissionRead | wire.PermissionWrite | wire.PermissionLock
+	// The steps that change a shard group use the workers' certificate, and need the admin permission.
+	const permissions = wire.PermissionRead | wire.PermissionWrite | wire.PermissionLock | wire.PermissionAdmin
 	for _, principal := range principals {
 		change := &wire.SetAcl{Rule: &wire.AclRule{Path: prefix, Principal: principal, Permissions: permissions}}
 		if _, err := a.sendCommand(ctx, &wire.Request{Operation: &wire.Request_SetAcl{SetAcl: change}}); err != nil {
