@@ -130,6 +130,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 
 ## Measurements
 
+- [four-and-ten-times-the-rates](four-and-ten-times-the-rates.md): Why both loads miss their targets, and a power loss of the file store.
 - [baseline](baseline.md): The first version that passed the full-size drill.
 - [peer-comparison](peer-comparison.md): The method of the comparison with etcd and ZooKeeper.
 - [benchmark-series](benchmark-series.md): Two series of that comparison, and which one the manual shows.
