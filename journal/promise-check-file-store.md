@@ -37,7 +37,7 @@ They completed 976,167 operations across 130 failovers. None failed or stayed un
 
 Of 9,000 seeds (3,000 each from 9110000, 9120000 and 9130000), **one failed**: 9110709, with "open read missed an event".
 A lock wait stays open after the faults have ended. It replays with `-run TestSeeds -sim.trace -sim.first 9110709`.
-The cause is not known yet.
+Both replicas died during its handshakes without a reset, and the client waited for a dial timeout of 57 s.
 
 ## Changes to existing tests
 

@@ -35,3 +35,5 @@ Some tolerance remains: `celltest.CompleteChange`, the repetition of a transfer 
 | One failure of `TestLogIsReclaimedOnDisksThatAnotherProgramHasFilled/ext4` | The package passed on the real disk of a busy machine |
 | Closing a session with 1 KiB paths takes 13 s, formerly 7 s | The guess was a lost wake-up for the next slice of work, but that timer had only moved |
 | The worst call beside readers of a large lock takes 73-142 ms, formerly 23-36 | The figures come from separate series, not from alternating runs. They were not measured again |
+
+After the later changes to client pacing, seed 3 of `TestFlowControl/paused` exceeds the 14 s takeover bound. It has not been traced.
