@@ -37,3 +37,5 @@ machine, with limits of 0.05-0.08 cores.
 600 reads of 256 KiB through a lagging backup queued 150 MiB of replies at the primary, which then dropped the link. The primary now executes
 a relayed read only while under 1 MiB waits for that peer. A window at the backup would have had to assume the largest reply for every small
 read, and would not protect a primary from backups of `1753e31`. The transport still drops a link with 64 MiB unread, as to a long-paused peer.
+
+**Reverted.** The dial timeout is 15 s again. With 57 s, a client whose replicas died during its handshakes did not redial in time.

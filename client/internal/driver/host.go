@@ -17,10 +17,9 @@ type host struct{ *Driver }
 func (h host) Dial(index int, address string) {
 	ctx, cancel := context.WithCancel(h.lifetime)
 	h.cancelDials[index] = cancel
-	timeout := h.pool.GetDialTimeout()
 	h.goroutines.Go(func() {
 		defer cancel()
-		h.runDial(ctx, index, address, timeout)
+		h.runDial(ctx, index, address, clientcore.HandshakeTimeout)
 	})
 }
 

@@ -13,17 +13,6 @@ import (
 // HandshakeTimeout bounds the dials of a client that has not reached its cell yet.
 const HandshakeTimeout = 15 * time.Second
 
-// GetDialTimeout bounds a dial that starts now. Host.Dial may call it.
-//
-// Gateways queue connections in a reconnect storm, and a dial that times out loses its position. A single endpoint
-// can be a load balancer, though, whose next connection leads to another gateway.
-func (p *Pool) GetDialTimeout() time.Duration {
-	if p.cellID == 0 || len(p.endpoints) == 1 {
-		return HandshakeTimeout
-	}
-	return maxDormancy
-}
-
 // RejectionError is a dial error that the same credentials and protocol version would repeat.
 type RejectionError struct{ Reply *wire.Error }
 

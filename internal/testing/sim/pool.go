@@ -77,7 +77,7 @@ func (p *clientPool) Dial(index int, _ string) {
 		finishDial(s.network.drawDelay(), nil, clientcore.UnreachableError{Err: errConnectionReset})
 		return
 	}
-	finishDial(p.GetDialTimeout(), nil, errTimeout)
+	finishDial(clientcore.HandshakeTimeout, nil, errTimeout)
 	accepted := &connection{Client: gateway.Client{Caller: c.caller}, process: target}
 	accepted.Owner, accepted.receive = accepted, func(responses []*wire.Response) {
 		dialed.received, dialed.isReset = append(dialed.received, responses...), responses == nil
