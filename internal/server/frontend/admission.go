@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/rookline/lockcell/internal/base/defect"
 	"github.com/rookline/lockcell/internal/core/gateway"
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/network/tcpstate"
@@ -91,6 +92,9 @@ func (l *admittingListener) Accept() (net.Conn, error) {
 
 // waitForTurn fails if l.ctx ends.
 func (l *admittingListener) waitForTurn() error {
+	if defect.IsEnabled(defect.AdmitAllConnections) {
+		return nil
+	}
 	s := l.service
 	runtime.Gosched() // The setups that have begun run first.
 	if l.admittedCount >= admissionsPerLoopRound*len(s.loops) {
