@@ -34,7 +34,11 @@ type header struct {
 	format2Fields
 	format3Fields
 	format4Fields
+	format5Fields
 }
+
+// format5Fields is zero before the upgrade to format 5.
+type format5Fields struct{}
 
 // format4Fields is zero before the upgrade to format 4.
 type format4Fields struct{}
@@ -90,7 +94,7 @@ func (h *header) updateChecksum(effectHash uint64) {
 
 // getStoredFields returns pointers to the groups of fields that h.Format has.
 func (h *header) getStoredFields() []any {
-	return []any{&h.format2Fields, &h.format3Fields, &h.format4Fields}[:h.Format-oldestFormatVersion+1]
+	return []any{&h.format2Fields, &h.format3Fields, &h.format4Fields, &h.format5Fields}[:h.Format-oldestFormatVersion+1]
 }
 
 func appendHeader(buffer []byte, h *header, metadata []byte) []byte {

@@ -29,6 +29,9 @@ func newUnsupportedFormatError(version uint64) error {
 // log, so an entry must ignore the fields that they do not know, and write exactly the records that they write.
 func (m *Machine) hasFormat4() bool { return m.header.Format >= wire.StateFormat4 }
 
+// hasFormat5 is like hasFormat4, for the rules that release 3a6293b lacks.
+func (m *Machine) hasFormat5() bool { return m.header.Format >= wire.StateFormat5 }
+
 // upgradeFormat converts the state to format version, unless it already has that format or a later one.
 //
 // Replicas stop at different applied indexes, so Open cannot do this: an entry that one replica applied

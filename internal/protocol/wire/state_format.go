@@ -6,8 +6,9 @@ const (
 	// CommonStateFormat is supported by every replica that speaks this peer protocol.
 	CommonStateFormat = 3
 	StateFormat4      = 4
+	StateFormat5      = 5
 	// StateFormatVersion is the newest format that this program supports.
-	StateFormatVersion = StateFormat4
+	StateFormatVersion = StateFormat5
 )
 
 // format4Predicates has one function for each feature of format 4, which reports whether a request uses it.
