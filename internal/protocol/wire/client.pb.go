@@ -1141,7 +1141,12 @@ type GatewayStatus struct {
 	// True for the second or two before a planned stop, in which clients should move gradually.
 	Draining bool `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
 	// True while a relaying gateway is recovering or over 2 s behind. It then ends and refuses open reads.
-	Stale         bool `protobuf:"varint,7,opt,name=stale,proto3" json:"stale,omitempty"`
+	Stale bool `protobuf:"varint,7,opt,name=stale,proto3" json:"stale,omitempty"`
+	// Other IDs of this cell: the Raft IDs of its founding and current voters. A backup file of a state
+	// before format 5 records only such IDs.
+	AliasIds []uint64 `protobuf:"fixed64,8,rep,packed,name=alias_ids,json=aliasIds,proto3" json:"alias_ids,omitempty"`
+	// The cell IDs and alias IDs of the cells from whose data this one was restored, directly or not.
+	AncestorIds   []uint64 `protobuf:"fixed64,9,rep,packed,name=ancestor_ids,json=ancestorIds,proto3" json:"ancestor_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1223,6 +1228,20 @@ func (x *GatewayStatus) GetStale() bool {
 		return x.Stale
 	}
 	return false
+}
+
+func (x *GatewayStatus) GetAliasIds() []uint64 {
+	if x != nil {
+		return x.AliasIds
+	}
+	return nil
+}
+
+func (x *GatewayStatus) GetAncestorIds() []uint64 {
+	if x != nil {
+		return x.AncestorIds
+	}
+	return nil
 }
 
 type Request struct {
@@ -9126,7 +9145,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06Credit\x12!\n" +
 	"\fwindow_bytes\x18\x01 \x01(\rR\vwindowBytes\x122\n" +
 	"\x15reserved_window_bytes\x18\x02 \x01(\rR\x13reservedWindowBytes\x12(\n" +
-	"\x10send_interval_ms\x18\x03 \x01(\rR\x0esendIntervalMs\"\xc3\x01\n" +
+	"\x10send_interval_ms\x18\x03 \x01(\rR\x0esendIntervalMs\"\x83\x02\n" +
 	"\rGatewayStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\x06R\x06cellId\x12\x18\n" +
@@ -9135,7 +9154,9 @@ const file_client_proto_rawDesc = "" +
 	"is_primary\x18\x04 \x01(\bR\tisPrimary\x12\x1a\n" +
 	"\brelaying\x18\x05 \x01(\bR\brelaying\x12\x1a\n" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x12\x14\n" +
-	"\x05stale\x18\a \x01(\bR\x05stale\"\xf2\x16\n" +
+	"\x05stale\x18\a \x01(\bR\x05stale\x12\x1b\n" +
+	"\talias_ids\x18\b \x03(\x06R\baliasIds\x12!\n" +
+	"\fancestor_ids\x18\t \x03(\x06R\vancestorIds\"\xf2\x16\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12&\n" +
 	"\x02id\x18\x02 \x01(\v2\x16.lockcell.v1.RequestIdR\x02id\x12%\n" +

@@ -1783,7 +1783,9 @@ type Configuration struct {
 	// The Raft library's encoded ConfState.
 	RaftConfiguration []byte `protobuf:"bytes,2,opt,name=raft_configuration,json=raftConfiguration,proto3" json:"raft_configuration,omitempty"`
 	// The first entries of the latest terms that were won without a verified majority, oldest first.
-	ColdStarts    []*LogPosition `protobuf:"bytes,3,rep,name=cold_starts,json=coldStarts,proto3" json:"cold_starts,omitempty"`
+	ColdStarts []*LogPosition `protobuf:"bytes,3,rep,name=cold_starts,json=coldStarts,proto3" json:"cold_starts,omitempty"`
+	// Genesis.ancestor_ids, from a restore until the first entry of the new cell.
+	AncestorIds   []uint64 `protobuf:"fixed64,10,rep,packed,name=ancestor_ids,json=ancestorIds,proto3" json:"ancestor_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1839,6 +1841,13 @@ func (x *Configuration) GetColdStarts() []*LogPosition {
 	return nil
 }
 
+func (x *Configuration) GetAncestorIds() []uint64 {
+	if x != nil {
+		return x.AncestorIds
+	}
+	return nil
+}
+
 // Genesis is the record that forms a cell.
 type Genesis struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1847,7 +1856,9 @@ type Genesis struct {
 	Floor         uint64                 `protobuf:"varint,3,opt,name=floor,proto3" json:"floor,omitempty"`
 	FirstLogIndex uint64                 `protobuf:"varint,4,opt,name=first_log_index,json=firstLogIndex,proto3" json:"first_log_index,omitempty"`
 	// The format of the cell's first state. 0 stands for 2.
-	StateFormat   uint32 `protobuf:"varint,5,opt,name=state_format,json=stateFormat,proto3" json:"state_format,omitempty"`
+	StateFormat uint32 `protobuf:"varint,5,opt,name=state_format,json=stateFormat,proto3" json:"state_format,omitempty"`
+	// GatewayStatus.ancestor_ids, those of the latest cell first.
+	AncestorIds   []uint64 `protobuf:"fixed64,10,rep,packed,name=ancestor_ids,json=ancestorIds,proto3" json:"ancestor_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1915,6 +1926,13 @@ func (x *Genesis) GetStateFormat() uint32 {
 		return x.StateFormat
 	}
 	return 0
+}
+
+func (x *Genesis) GetAncestorIds() []uint64 {
+	if x != nil {
+		return x.AncestorIds
+	}
+	return nil
 }
 
 // Identity is stored once in each data directory.
@@ -2226,14 +2244,16 @@ const file_peer_proto_rawDesc = "" +
 	"\amembers\x18\x02 \x03(\v2\x13.lockcell.v1.MemberR\amembers\x12,\n" +
 	"\x12outgoing_voter_ids\x18\x03 \x03(\x06R\x10outgoingVoterIds\x12\x1b\n" +
 	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\x12\x19\n" +
-	"\blog_term\x18\x05 \x01(\x04R\alogTerm\"\xb2\x01\n" +
+	"\blog_term\x18\x05 \x01(\x04R\alogTerm\"\xd5\x01\n" +
 	"\rConfiguration\x127\n" +
 	"\n" +
 	"membership\x18\x01 \x01(\v2\x17.lockcell.v1.MembershipR\n" +
 	"membership\x12-\n" +
 	"\x12raft_configuration\x18\x02 \x01(\fR\x11raftConfiguration\x129\n" +
 	"\vcold_starts\x18\x03 \x03(\v2\x18.lockcell.v1.LogPositionR\n" +
-	"coldStarts\"\xbc\x01\n" +
+	"coldStarts\x12!\n" +
+	"\fancestor_ids\x18\n" +
+	" \x03(\x06R\vancestorIds\"\xdf\x01\n" +
 	"\aGenesis\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x127\n" +
 	"\n" +
@@ -2241,7 +2261,9 @@ const file_peer_proto_rawDesc = "" +
 	"membership\x12\x14\n" +
 	"\x05floor\x18\x03 \x01(\x04R\x05floor\x12&\n" +
 	"\x0ffirst_log_index\x18\x04 \x01(\x04R\rfirstLogIndex\x12!\n" +
-	"\fstate_format\x18\x05 \x01(\rR\vstateFormat\"\x99\x01\n" +
+	"\fstate_format\x18\x05 \x01(\rR\vstateFormat\x12!\n" +
+	"\fancestor_ids\x18\n" +
+	" \x03(\x06R\vancestorIds\"\x99\x01\n" +
 	"\bIdentity\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x06R\x06raftId\x12.\n" +
