@@ -1,3 +1,4 @@
+import asyncio
 import collections
 import contextlib
 import queue
@@ -125,6 +126,36 @@ def test_failing_handler_is_reported_and_loses_its_shard(client: lockcell.Client
     ):
         wait_until(lambda: "ValueError: no database é" in client.get_group(GROUP).workers[1].last_failure)
         wait_for_owners(table, {"healthy": 2})
+
+
+@pytest.mark.parametrize("raises_error", [False, True])
+def test_shard_is_inactive_once_its_handler_has_returned(client: lockcell.Client, raises_error: bool) -> None:
+    shards: list[lockcell.Shard] = []
+
+    def fail_first_call(shard: lockcell.Shard) -> None:
+        shards.append(shard)
+        if len(shards) > 1:
+            shard.wait_until_stopped()
+        elif raises_error:
+            raise OSError("no database")
+
+    with client.join_group(GROUP, fail_first_call, shard_count=1, lease=60, **NO_DELAYS):
+        wait_until(lambda: len(shards) == 2)
+        assert [shard.is_active for shard in shards] == [False, True]
+        # The session outlives the grant.
+        client.disable_shard(GROUP, 0)
+        wait_until(lambda: not client.check_sequencer(shards[0].path, shards[0].sequencer))
+        assert [(shard.is_active, shard.valid_for) for shard in shards] == [(False, 0)] * 2
+
+
+@pytest.mark.parametrize("step", ["handler", "prepare"])
+def test_base_exception_is_reported_as_a_failure(client: lockcell.Client, step: str) -> None:
+    def raise_error(_: object) -> None:
+        raise asyncio.CancelledError
+
+    client.create_group(GROUP, 1, **NO_DELAYS)
+    with client.join_group(GROUP, raise_error, prepare=raise_error if step == "prepare" else None, lease=60):
+        wait_until(lambda: "CancelledError" in client.get_group(GROUP).workers[0].last_failure)
 
 
 def test_worker_joins_again_if_a_read_finds_its_session_expired(

@@ -117,8 +117,9 @@ def test_session_expires_after_the_grace_period(
     cell: LocalCell, client: lockcell.Client, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     lock = client.create_session(lease=2).acquire("/lock")
-    monkeypatch.setattr("lockcell._lease._GRACE_PERIOD_SECONDS", 0.1)
-    with cell.pause_all():
+    # The next session has the default grace period, which must outlast the request that creates it.
+    with cell.pause_all(), monkeypatch.context() as patches:
+        patches.setattr("lockcell._lease._GRACE_PERIOD_SECONDS", 0.1)
         wait_until(lambda: not lock.is_valid)
         with pytest.raises(lockcell.SessionExpiredError):
             lock.wait_until_valid()

@@ -166,5 +166,5 @@ class Lease:
             self.wait_until(has_changed)
             try:
                 on_change(state)
-            except Exception:
+            except BaseException:
                 logger.exception("on_state_change of session %d failed", self.session_id)

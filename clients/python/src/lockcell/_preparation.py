@@ -63,7 +63,7 @@ class PreparationTask:
     def _run(self, prepare: Preparer) -> None:
         try:
             self.result = prepare(self._preparation)
-        except (Exception, SystemExit) as error:
+        except BaseException as error:
             logger.exception("the preparation of shard %d failed", self.index)
             self.failure = describe_failure(error)
         self._finish()

@@ -33,18 +33,19 @@ class Shard:
         self.prepared: Any = None
         self._lease = lease
         self._stopped = _waiting.Event()
+        self._has_handler_returned = False
 
     @property
     def is_active(self) -> bool:
-        """False once the handler must return. It reads the clock, so it is correct right after a pause."""
+        """False once the handler must return or has returned. It is correct right after a pause."""
         if self.valid_for == 0:
             self._stopped.set()
         return not self._stopped.is_set()
 
     @property
     def valid_for(self) -> float:
-        """Seconds for which a running handler keeps the shard, even if all renewals fail."""
-        return self._lease.get_remaining_seconds()
+        """Seconds for which a running handler keeps the shard, even if all renewals fail. Afterwards 0."""
+        return 0.0 if self._has_handler_returned else self._lease.get_remaining_seconds()
 
     def wait_until_stopped(self, timeout: float | None = None) -> bool:
         """Wait until the handler must return or `timeout` seconds have passed, and return `not is_active`."""
@@ -113,10 +114,15 @@ class ShardTask:
             failure = None
             try:
                 steps.handler(shard)
-            except (Exception, SystemExit) as error:
+            except BaseException as error:
                 logger.exception("the handler of shard %r failed", self._path)
                 failure = describe_failure(error)
-            if not shard.is_active:
+            finally:
+                has_returned_early = shard.is_active
+                # A thread that the handler started can still have `shard`, and no release waits for it.
+                shard._has_handler_returned = True
+                shard._stopped.set()
+            if not has_returned_early:
                 early_return_count = 0
                 continue
             early_return_count += 1
