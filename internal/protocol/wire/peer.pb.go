@@ -132,13 +132,15 @@ func (Phase) EnumDescriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{1}
 }
 
-// PeerMessage has exactly one of the fields after from_id. Any message may be lost, delayed or
+// PeerMessage has exactly one of the fields after incarnation. Any message may be lost, delayed or
 // reordered, and all but command_batch and relay_request may be duplicated.
 type PeerMessage struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	CellId uint64                 `protobuf:"fixed64,1,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
 	// The sender's Raft ID. Consensus messages only.
 	FromId uint64 `protobuf:"fixed64,2,opt,name=from_id,json=fromId,proto3" json:"from_id,omitempty"`
+	// Beside from_id: the nonce of the sender's latest start without a verified disk, or 0 if its Raft ID has had none.
+	Incarnation uint64 `protobuf:"fixed64,14,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Consensus.
 	Raft           *RaftMessage    `protobuf:"bytes,3,opt,name=raft,proto3" json:"raft,omitempty"`
 	Heartbeat      *Heartbeat      `protobuf:"bytes,4,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
@@ -203,6 +205,13 @@ func (x *PeerMessage) GetCellId() uint64 {
 func (x *PeerMessage) GetFromId() uint64 {
 	if x != nil {
 		return x.FromId
+	}
+	return 0
+}
+
+func (x *PeerMessage) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
 	}
 	return 0
 }
@@ -1064,8 +1073,10 @@ type PeerStatus struct {
 	// The time since the sender last saw the cell serve; 0 if it has not since its start.
 	OutageNs int64 `protobuf:"varint,31,opt,name=outage_ns,json=outageNs,proto3" json:"outage_ns,omitempty"`
 	// From the primary: the committed entry that admits the start named by echo_nonce.
-	AdmissionIndex    uint64 `protobuf:"varint,13,opt,name=admission_index,json=admissionIndex,proto3" json:"admission_index,omitempty"`
-	MembershipVersion uint64 `protobuf:"varint,14,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
+	AdmissionIndex uint64 `protobuf:"varint,13,opt,name=admission_index,json=admissionIndex,proto3" json:"admission_index,omitempty"`
+	// The latest incarnation of the receiver's Raft ID in the sender's log.
+	ReceiverIncarnation *Admission `protobuf:"bytes,45,opt,name=receiver_incarnation,json=receiverIncarnation,proto3" json:"receiver_incarnation,omitempty"`
+	MembershipVersion   uint64     `protobuf:"varint,14,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
 	// Set if the receiver's version is older.
 	Membership *Membership `protobuf:"bytes,15,opt,name=membership,proto3" json:"membership,omitempty"`
 	// Set if the receiver is uninitialized.
@@ -1241,6 +1252,13 @@ func (x *PeerStatus) GetAdmissionIndex() uint64 {
 	return 0
 }
 
+func (x *PeerStatus) GetReceiverIncarnation() *Admission {
+	if x != nil {
+		return x.ReceiverIncarnation
+	}
+	return nil
+}
+
 func (x *PeerStatus) GetMembershipVersion() uint64 {
 	if x != nil {
 		return x.MembershipVersion
@@ -1283,11 +1301,15 @@ type ReadIndex struct {
 	// A reply also answers the requests with lower sequences.
 	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	RaftId   uint64 `protobuf:"fixed64,4,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
-	Term     uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	// As in PeerMessage.
+	Incarnation uint64 `protobuf:"fixed64,9,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Term        uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	// From the primary of term. index is valid once a majority of each voter set has reported no higher term.
 	Index            uint64   `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	VoterIds         []uint64 `protobuf:"fixed64,6,rep,packed,name=voter_ids,json=voterIds,proto3" json:"voter_ids,omitempty"`
 	OutgoingVoterIds []uint64 `protobuf:"fixed64,7,rep,packed,name=outgoing_voter_ids,json=outgoingVoterIds,proto3" json:"outgoing_voter_ids,omitempty"`
+	// The incarnation whose reply counts, for each of voter_ids and then of outgoing_voter_ids. Empty before state format 5.
+	VoterIncarnations []uint64 `protobuf:"fixed64,10,rep,packed,name=voter_incarnations,json=voterIncarnations,proto3" json:"voter_incarnations,omitempty"`
 	// The primary holds a master lease, so index needs no confirmation.
 	Leased        bool `protobuf:"varint,8,opt,name=leased,proto3" json:"leased,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1345,6 +1367,13 @@ func (x *ReadIndex) GetRaftId() uint64 {
 	return 0
 }
 
+func (x *ReadIndex) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 func (x *ReadIndex) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
@@ -1369,6 +1398,13 @@ func (x *ReadIndex) GetVoterIds() []uint64 {
 func (x *ReadIndex) GetOutgoingVoterIds() []uint64 {
 	if x != nil {
 		return x.OutgoingVoterIds
+	}
+	return nil
+}
+
+func (x *ReadIndex) GetVoterIncarnations() []uint64 {
+	if x != nil {
+		return x.VoterIncarnations
 	}
 	return nil
 }
@@ -1567,9 +1603,13 @@ func (x *RelayReply) GetResponse() *Response {
 
 // Admission is the log entry that admits one start of a replica.
 type Admission struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Nonce uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// If set, nonce becomes the incarnation of this Raft ID, and supersedes its earlier ones. Since state format 5.
+	RaftId uint64 `protobuf:"fixed64,3,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
+	// The position of the entry. Unset in the entry itself.
+	Position      *LogPosition `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1618,6 +1658,74 @@ func (x *Admission) GetNonce() uint64 {
 	return 0
 }
 
+func (x *Admission) GetRaftId() uint64 {
+	if x != nil {
+		return x.RaftId
+	}
+	return 0
+}
+
+func (x *Admission) GetPosition() *LogPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+// PeerHello identifies the process at one end of a peer connection.
+type PeerHello struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	PeerAddress string                 `protobuf:"bytes,2,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
+	// Random for each process; 0 from release 3a6293b.
+	ProcessId     uint64 `protobuf:"fixed64,6,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerHello) Reset() {
+	*x = PeerHello{}
+	mi := &file_peer_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerHello) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerHello) ProtoMessage() {}
+
+func (x *PeerHello) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerHello.ProtoReflect.Descriptor instead.
+func (*PeerHello) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *PeerHello) GetPeerAddress() string {
+	if x != nil {
+		return x.PeerAddress
+	}
+	return ""
+}
+
+func (x *PeerHello) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
 type Member struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1634,7 +1742,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1754,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1767,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Member) GetName() string {
@@ -1713,7 +1821,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1833,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1846,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Membership) GetVersion() uint64 {
@@ -1784,6 +1892,8 @@ type Configuration struct {
 	RaftConfiguration []byte `protobuf:"bytes,2,opt,name=raft_configuration,json=raftConfiguration,proto3" json:"raft_configuration,omitempty"`
 	// The first entries of the latest terms that were won without a verified majority, oldest first.
 	ColdStarts []*LogPosition `protobuf:"bytes,3,rep,name=cold_starts,json=coldStarts,proto3" json:"cold_starts,omitempty"`
+	// The latest incarnation of each Raft ID that has had one.
+	Incarnations []*Admission `protobuf:"bytes,4,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
 	// Genesis.ancestor_ids, from a restore until the first entry of the new cell.
 	AncestorIds   []uint64 `protobuf:"fixed64,10,rep,packed,name=ancestor_ids,json=ancestorIds,proto3" json:"ancestor_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1792,7 +1902,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1804,7 +1914,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1817,7 +1927,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Configuration) GetMembership() *Membership {
@@ -1837,6 +1947,13 @@ func (x *Configuration) GetRaftConfiguration() []byte {
 func (x *Configuration) GetColdStarts() []*LogPosition {
 	if x != nil {
 		return x.ColdStarts
+	}
+	return nil
+}
+
+func (x *Configuration) GetIncarnations() []*Admission {
+	if x != nil {
+		return x.Incarnations
 	}
 	return nil
 }
@@ -1865,7 +1982,7 @@ type Genesis struct {
 
 func (x *Genesis) Reset() {
 	*x = Genesis{}
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +1994,7 @@ func (x *Genesis) String() string {
 func (*Genesis) ProtoMessage() {}
 
 func (x *Genesis) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +2007,7 @@ func (x *Genesis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Genesis.ProtoReflect.Descriptor instead.
 func (*Genesis) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{17}
+	return file_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Genesis) GetCellId() uint64 {
@@ -1949,7 +2066,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +2078,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1974,7 +2091,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{18}
+	return file_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Identity) GetName() string {
@@ -2019,7 +2136,7 @@ type Dispute struct {
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2031,7 +2148,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2044,7 +2161,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{19}
+	return file_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Dispute) GetPeer() string {
@@ -2080,10 +2197,11 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\vlockcell.v1\x1a\fclient.proto\x1a\tlog.proto\"\xb1\a\n" +
+	"peer.proto\x12\vlockcell.v1\x1a\fclient.proto\x1a\tlog.proto\"\xd3\a\n" +
 	"\vPeerMessage\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x17\n" +
-	"\afrom_id\x18\x02 \x01(\x06R\x06fromId\x12,\n" +
+	"\afrom_id\x18\x02 \x01(\x06R\x06fromId\x12 \n" +
+	"\vincarnation\x18\x0e \x01(\x06R\vincarnation\x12,\n" +
 	"\x04raft\x18\x03 \x01(\v2\x18.lockcell.v1.RaftMessageR\x04raft\x124\n" +
 	"\theartbeat\x18\x04 \x01(\v2\x16.lockcell.v1.HeartbeatR\theartbeat\x12D\n" +
 	"\x0fheartbeat_reply\x18\x05 \x01(\v2\x1b.lockcell.v1.HeartbeatReplyR\x0eheartbeatReply\x12/\n" +
@@ -2173,7 +2291,7 @@ const file_peer_proto_rawDesc = "" +
 	"\rexpects_reply\x18\x03 \x01(\bR\fexpectsReply\"A\n" +
 	"\rStateChecksum\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\x94\a\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xdf\a\n" +
 	"\n" +
 	"PeerStatus\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1a\n" +
@@ -2198,22 +2316,26 @@ const file_peer_proto_rawDesc = "" +
 	"\fdisk_stalled\x18\x13 \x01(\bR\vdiskStalled\x12)\n" +
 	"\x10connection_count\x18\x14 \x01(\rR\x0fconnectionCount\x12\x1b\n" +
 	"\toutage_ns\x18\x1f \x01(\x03R\boutageNs\x12'\n" +
-	"\x0fadmission_index\x18\r \x01(\x04R\x0eadmissionIndex\x12-\n" +
+	"\x0fadmission_index\x18\r \x01(\x04R\x0eadmissionIndex\x12I\n" +
+	"\x14receiver_incarnation\x18- \x01(\v2\x16.lockcell.v1.AdmissionR\x13receiverIncarnation\x12-\n" +
 	"\x12membership_version\x18\x0e \x01(\x04R\x11membershipVersion\x127\n" +
 	"\n" +
 	"membership\x18\x0f \x01(\v2\x17.lockcell.v1.MembershipR\n" +
 	"membership\x12.\n" +
 	"\agenesis\x18\x10 \x01(\v2\x14.lockcell.v1.GenesisR\agenesis\x12-\n" +
 	"\x12bootstrap_checksum\x18\x11 \x01(\x06R\x11bootstrapChecksum\x124\n" +
-	"\x16supported_state_format\x18( \x01(\rR\x14supportedStateFormat\"\xf2\x01\n" +
+	"\x16supported_state_format\x18( \x01(\rR\x14supportedStateFormat\"\xc3\x02\n" +
 	"\tReadIndex\x12#\n" +
 	"\rgateway_nonce\x18\x01 \x01(\x06R\fgatewayNonce\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x17\n" +
-	"\araft_id\x18\x04 \x01(\x06R\x06raftId\x12\x12\n" +
+	"\araft_id\x18\x04 \x01(\x06R\x06raftId\x12 \n" +
+	"\vincarnation\x18\t \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1b\n" +
 	"\tvoter_ids\x18\x06 \x03(\x06R\bvoterIds\x12,\n" +
-	"\x12outgoing_voter_ids\x18\a \x03(\x06R\x10outgoingVoterIds\x12\x16\n" +
+	"\x12outgoing_voter_ids\x18\a \x03(\x06R\x10outgoingVoterIds\x12-\n" +
+	"\x12voter_incarnations\x18\n" +
+	" \x03(\x06R\x11voterIncarnations\x12\x16\n" +
 	"\x06leased\x18\b \x01(\bR\x06leased\"\x9b\x01\n" +
 	"\x0fTrafficExchange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x121\n" +
@@ -2227,10 +2349,16 @@ const file_peer_proto_rawDesc = "" +
 	"RelayReply\x12#\n" +
 	"\rgateway_nonce\x18\x01 \x01(\x06R\fgatewayNonce\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x121\n" +
-	"\bresponse\x18\x03 \x01(\v2\x15.lockcell.v1.ResponseR\bresponse\"5\n" +
+	"\bresponse\x18\x03 \x01(\v2\x15.lockcell.v1.ResponseR\bresponse\"\x84\x01\n" +
 	"\tAdmission\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\x9c\x01\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x17\n" +
+	"\araft_id\x18\x03 \x01(\x06R\x06raftId\x124\n" +
+	"\bposition\x18\x04 \x01(\v2\x18.lockcell.v1.LogPositionR\bposition\"Y\n" +
+	"\tPeerHello\x12!\n" +
+	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x06 \x01(\x06R\tprocessIdJ\x04\b\x01\x10\x02J\x04\b\x03\x10\x06\"\x9c\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x19\n" +
@@ -2244,14 +2372,15 @@ const file_peer_proto_rawDesc = "" +
 	"\amembers\x18\x02 \x03(\v2\x13.lockcell.v1.MemberR\amembers\x12,\n" +
 	"\x12outgoing_voter_ids\x18\x03 \x03(\x06R\x10outgoingVoterIds\x12\x1b\n" +
 	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\x12\x19\n" +
-	"\blog_term\x18\x05 \x01(\x04R\alogTerm\"\xd5\x01\n" +
+	"\blog_term\x18\x05 \x01(\x04R\alogTerm\"\x91\x02\n" +
 	"\rConfiguration\x127\n" +
 	"\n" +
 	"membership\x18\x01 \x01(\v2\x17.lockcell.v1.MembershipR\n" +
 	"membership\x12-\n" +
 	"\x12raft_configuration\x18\x02 \x01(\fR\x11raftConfiguration\x129\n" +
 	"\vcold_starts\x18\x03 \x03(\v2\x18.lockcell.v1.LogPositionR\n" +
-	"coldStarts\x12!\n" +
+	"coldStarts\x12:\n" +
+	"\fincarnations\x18\x04 \x03(\v2\x16.lockcell.v1.AdmissionR\fincarnations\x12!\n" +
 	"\fancestor_ids\x18\n" +
 	" \x03(\x06R\vancestorIds\"\xdf\x01\n" +
 	"\aGenesis\x12\x17\n" +
@@ -2301,7 +2430,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_peer_proto_goTypes = []any{
 	(DiskTrust)(0),          // 0: lockcell.v1.DiskTrust
 	(Phase)(0),              // 1: lockcell.v1.Phase
@@ -2319,30 +2448,31 @@ var file_peer_proto_goTypes = []any{
 	(*Advertisement)(nil),   // 13: lockcell.v1.Advertisement
 	(*RelayReply)(nil),      // 14: lockcell.v1.RelayReply
 	(*Admission)(nil),       // 15: lockcell.v1.Admission
-	(*Member)(nil),          // 16: lockcell.v1.Member
-	(*Membership)(nil),      // 17: lockcell.v1.Membership
-	(*Configuration)(nil),   // 18: lockcell.v1.Configuration
-	(*Genesis)(nil),         // 19: lockcell.v1.Genesis
-	(*Identity)(nil),        // 20: lockcell.v1.Identity
-	(*Dispute)(nil),         // 21: lockcell.v1.Dispute
-	(*CommandBatch)(nil),    // 22: lockcell.v1.CommandBatch
-	(*MemberDirectory)(nil), // 23: lockcell.v1.MemberDirectory
-	(DiskPressure)(0),       // 24: lockcell.v1.DiskPressure
-	(*GetTraffic)(nil),      // 25: lockcell.v1.GetTraffic
-	(*Traffic)(nil),         // 26: lockcell.v1.Traffic
-	(*MemberAddresses)(nil), // 27: lockcell.v1.MemberAddresses
-	(*Response)(nil),        // 28: lockcell.v1.Response
+	(*PeerHello)(nil),       // 16: lockcell.v1.PeerHello
+	(*Member)(nil),          // 17: lockcell.v1.Member
+	(*Membership)(nil),      // 18: lockcell.v1.Membership
+	(*Configuration)(nil),   // 19: lockcell.v1.Configuration
+	(*Genesis)(nil),         // 20: lockcell.v1.Genesis
+	(*Identity)(nil),        // 21: lockcell.v1.Identity
+	(*Dispute)(nil),         // 22: lockcell.v1.Dispute
+	(*CommandBatch)(nil),    // 23: lockcell.v1.CommandBatch
+	(*MemberDirectory)(nil), // 24: lockcell.v1.MemberDirectory
+	(DiskPressure)(0),       // 25: lockcell.v1.DiskPressure
+	(*GetTraffic)(nil),      // 26: lockcell.v1.GetTraffic
+	(*Traffic)(nil),         // 27: lockcell.v1.Traffic
+	(*MemberAddresses)(nil), // 28: lockcell.v1.MemberAddresses
+	(*Response)(nil),        // 29: lockcell.v1.Response
 }
 var file_peer_proto_depIdxs = []int32{
 	3,  // 0: lockcell.v1.PeerMessage.raft:type_name -> lockcell.v1.RaftMessage
 	6,  // 1: lockcell.v1.PeerMessage.heartbeat:type_name -> lockcell.v1.Heartbeat
 	7,  // 2: lockcell.v1.PeerMessage.heartbeat_reply:type_name -> lockcell.v1.HeartbeatReply
 	10, // 3: lockcell.v1.PeerMessage.status:type_name -> lockcell.v1.PeerStatus
-	19, // 4: lockcell.v1.PeerMessage.initialize:type_name -> lockcell.v1.Genesis
-	22, // 5: lockcell.v1.PeerMessage.relay_request:type_name -> lockcell.v1.CommandBatch
+	20, // 4: lockcell.v1.PeerMessage.initialize:type_name -> lockcell.v1.Genesis
+	23, // 5: lockcell.v1.PeerMessage.relay_request:type_name -> lockcell.v1.CommandBatch
 	13, // 6: lockcell.v1.PeerMessage.advertisement:type_name -> lockcell.v1.Advertisement
 	14, // 7: lockcell.v1.PeerMessage.relay_reply:type_name -> lockcell.v1.RelayReply
-	23, // 8: lockcell.v1.PeerMessage.member_directory:type_name -> lockcell.v1.MemberDirectory
+	24, // 8: lockcell.v1.PeerMessage.member_directory:type_name -> lockcell.v1.MemberDirectory
 	11, // 9: lockcell.v1.PeerMessage.read_index_request:type_name -> lockcell.v1.ReadIndex
 	11, // 10: lockcell.v1.PeerMessage.read_index_reply:type_name -> lockcell.v1.ReadIndex
 	8,  // 11: lockcell.v1.PeerMessage.checksum_report:type_name -> lockcell.v1.ChecksumReport
@@ -2351,28 +2481,31 @@ var file_peer_proto_depIdxs = []int32{
 	0,  // 14: lockcell.v1.RaftMessage.disk_trust:type_name -> lockcell.v1.DiskTrust
 	4,  // 15: lockcell.v1.Heartbeat.cold_starts:type_name -> lockcell.v1.LogPosition
 	9,  // 16: lockcell.v1.Heartbeat.verified:type_name -> lockcell.v1.StateChecksum
-	24, // 17: lockcell.v1.Heartbeat.disk_pressure:type_name -> lockcell.v1.DiskPressure
+	25, // 17: lockcell.v1.Heartbeat.disk_pressure:type_name -> lockcell.v1.DiskPressure
 	9,  // 18: lockcell.v1.HeartbeatReply.applied:type_name -> lockcell.v1.StateChecksum
-	24, // 19: lockcell.v1.HeartbeatReply.disk_pressure:type_name -> lockcell.v1.DiskPressure
+	25, // 19: lockcell.v1.HeartbeatReply.disk_pressure:type_name -> lockcell.v1.DiskPressure
 	1,  // 20: lockcell.v1.PeerStatus.phase:type_name -> lockcell.v1.Phase
 	0,  // 21: lockcell.v1.PeerStatus.disk_trust:type_name -> lockcell.v1.DiskTrust
-	17, // 22: lockcell.v1.PeerStatus.membership:type_name -> lockcell.v1.Membership
-	19, // 23: lockcell.v1.PeerStatus.genesis:type_name -> lockcell.v1.Genesis
-	25, // 24: lockcell.v1.TrafficExchange.request:type_name -> lockcell.v1.GetTraffic
-	26, // 25: lockcell.v1.TrafficExchange.report:type_name -> lockcell.v1.Traffic
-	27, // 26: lockcell.v1.Advertisement.member:type_name -> lockcell.v1.MemberAddresses
-	28, // 27: lockcell.v1.RelayReply.response:type_name -> lockcell.v1.Response
-	16, // 28: lockcell.v1.Membership.members:type_name -> lockcell.v1.Member
-	17, // 29: lockcell.v1.Configuration.membership:type_name -> lockcell.v1.Membership
-	4,  // 30: lockcell.v1.Configuration.cold_starts:type_name -> lockcell.v1.LogPosition
-	17, // 31: lockcell.v1.Genesis.membership:type_name -> lockcell.v1.Membership
-	19, // 32: lockcell.v1.Identity.genesis:type_name -> lockcell.v1.Genesis
-	21, // 33: lockcell.v1.Identity.disputes:type_name -> lockcell.v1.Dispute
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	15, // 22: lockcell.v1.PeerStatus.receiver_incarnation:type_name -> lockcell.v1.Admission
+	18, // 23: lockcell.v1.PeerStatus.membership:type_name -> lockcell.v1.Membership
+	20, // 24: lockcell.v1.PeerStatus.genesis:type_name -> lockcell.v1.Genesis
+	26, // 25: lockcell.v1.TrafficExchange.request:type_name -> lockcell.v1.GetTraffic
+	27, // 26: lockcell.v1.TrafficExchange.report:type_name -> lockcell.v1.Traffic
+	28, // 27: lockcell.v1.Advertisement.member:type_name -> lockcell.v1.MemberAddresses
+	29, // 28: lockcell.v1.RelayReply.response:type_name -> lockcell.v1.Response
+	4,  // 29: lockcell.v1.Admission.position:type_name -> lockcell.v1.LogPosition
+	17, // 30: lockcell.v1.Membership.members:type_name -> lockcell.v1.Member
+	18, // 31: lockcell.v1.Configuration.membership:type_name -> lockcell.v1.Membership
+	4,  // 32: lockcell.v1.Configuration.cold_starts:type_name -> lockcell.v1.LogPosition
+	15, // 33: lockcell.v1.Configuration.incarnations:type_name -> lockcell.v1.Admission
+	18, // 34: lockcell.v1.Genesis.membership:type_name -> lockcell.v1.Membership
+	20, // 35: lockcell.v1.Identity.genesis:type_name -> lockcell.v1.Genesis
+	22, // 36: lockcell.v1.Identity.disputes:type_name -> lockcell.v1.Dispute
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -2388,7 +2521,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
