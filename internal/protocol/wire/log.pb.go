@@ -79,7 +79,7 @@ type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How far the lease clock moves. The lease clock is the sum over all entries.
 	ClockAdvanceNs int64 `protobuf:"varint,1,opt,name=clock_advance_ns,json=clockAdvanceNs,proto3" json:"clock_advance_ns,omitempty"`
-	// The primary's wall clock. It is shown to operators and decides nothing.
+	// The primary's wall clock. It is shown to operators, and only the upgrade to state format 5 depends on it.
 	TimeUnixUs int64 `protobuf:"varint,2,opt,name=time_unix_us,json=timeUnixUs,proto3" json:"time_unix_us,omitempty"`
 	// Postpones each session's deadline by outage_ms, to at most one lease from now. The extensions between two
 	// renewals of a session add up to at most one lease. Before state format 4, only the first of them applies,
@@ -209,7 +209,9 @@ type Initialize struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Floor uint64                 `protobuf:"varint,1,opt,name=floor,proto3" json:"floor,omitempty"`
 	// The entry first upgrades the state to this format, that of the Genesis. 0 stands for the newest one.
-	StateFormat   uint32 `protobuf:"varint,3,opt,name=state_format,json=stateFormat,proto3" json:"state_format,omitempty"`
+	StateFormat uint32 `protobuf:"varint,3,opt,name=state_format,json=stateFormat,proto3" json:"state_format,omitempty"`
+	// The wall clock, if an operator chose floor. Otherwise floor is that time.
+	TimeUnixUs    uint64 `protobuf:"varint,4,opt,name=time_unix_us,json=timeUnixUs,proto3" json:"time_unix_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -254,6 +256,13 @@ func (x *Initialize) GetFloor() uint64 {
 func (x *Initialize) GetStateFormat() uint32 {
 	if x != nil {
 		return x.StateFormat
+	}
+	return 0
+}
+
+func (x *Initialize) GetTimeUnixUs() uint64 {
+	if x != nil {
+		return x.TimeUnixUs
 	}
 	return 0
 }
@@ -445,11 +454,13 @@ const file_log_proto_rawDesc = "" +
 	"\x0fdefers_due_work\x18\a \x01(\bR\rdefersDueWork\x12(\n" +
 	"\x10cold_start_floor\x18\n" +
 	" \x01(\x04R\x0ecoldStartFloor\x12>\n" +
-	"\rdisk_pressure\x18\f \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\"K\n" +
+	"\rdisk_pressure\x18\f \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\"m\n" +
 	"\n" +
 	"Initialize\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12!\n" +
-	"\fstate_format\x18\x03 \x01(\rR\vstateFormatJ\x04\b\x02\x10\x03\"e\n" +
+	"\fstate_format\x18\x03 \x01(\rR\vstateFormat\x12 \n" +
+	"\ftime_unix_us\x18\x04 \x01(\x04R\n" +
+	"timeUnixUsJ\x04\b\x02\x10\x03\"e\n" +
 	"\fCommandBatch\x12#\n" +
 	"\rgateway_nonce\x18\x01 \x01(\x06R\fgatewayNonce\x120\n" +
 	"\bcommands\x18\x02 \x03(\v2\x14.lockcell.v1.CommandR\bcommands\"|\n" +

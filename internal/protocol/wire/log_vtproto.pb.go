@@ -157,6 +157,11 @@ func (m *Initialize) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TimeUnixUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeUnixUs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.StateFormat != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StateFormat))
 		i--
@@ -384,6 +389,9 @@ func (m *Initialize) SizeVT() (n int) {
 	}
 	if m.StateFormat != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StateFormat))
+	}
+	if m.TimeUnixUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeUnixUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -784,6 +792,25 @@ func (m *Initialize) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StateFormat |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeUnixUs", wireType)
+			}
+			m.TimeUnixUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeUnixUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1488,6 +1515,25 @@ func (m *Initialize) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StateFormat |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeUnixUs", wireType)
+			}
+			m.TimeUnixUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeUnixUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

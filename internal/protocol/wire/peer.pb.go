@@ -1079,6 +1079,8 @@ type PeerStatus struct {
 	MembershipVersion   uint64     `protobuf:"varint,14,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
 	// Set if the receiver's version is older.
 	Membership *Membership `protobuf:"bytes,15,opt,name=membership,proto3" json:"membership,omitempty"`
+	// Configuration.cold_starts. Set together with membership.
+	ColdStarts []*LogPosition `protobuf:"bytes,60,rep,name=cold_starts,json=coldStarts,proto3" json:"cold_starts,omitempty"`
 	// Set if the receiver is uninitialized.
 	Genesis *Genesis `protobuf:"bytes,16,opt,name=genesis,proto3" json:"genesis,omitempty"`
 	// Uninitialized senders: covers the configured peer names and any restored state.
@@ -1269,6 +1271,13 @@ func (x *PeerStatus) GetMembershipVersion() uint64 {
 func (x *PeerStatus) GetMembership() *Membership {
 	if x != nil {
 		return x.Membership
+	}
+	return nil
+}
+
+func (x *PeerStatus) GetColdStarts() []*LogPosition {
+	if x != nil {
+		return x.ColdStarts
 	}
 	return nil
 }
@@ -1972,6 +1981,8 @@ type Genesis struct {
 	Membership    *Membership            `protobuf:"bytes,2,opt,name=membership,proto3" json:"membership,omitempty"`
 	Floor         uint64                 `protobuf:"varint,3,opt,name=floor,proto3" json:"floor,omitempty"`
 	FirstLogIndex uint64                 `protobuf:"varint,4,opt,name=first_log_index,json=firstLogIndex,proto3" json:"first_log_index,omitempty"`
+	// As in Initialize.
+	TimeUnixUs uint64 `protobuf:"varint,6,opt,name=time_unix_us,json=timeUnixUs,proto3" json:"time_unix_us,omitempty"`
 	// The format of the cell's first state. 0 stands for 2.
 	StateFormat uint32 `protobuf:"varint,5,opt,name=state_format,json=stateFormat,proto3" json:"state_format,omitempty"`
 	// GatewayStatus.ancestor_ids, those of the latest cell first.
@@ -2034,6 +2045,13 @@ func (x *Genesis) GetFloor() uint64 {
 func (x *Genesis) GetFirstLogIndex() uint64 {
 	if x != nil {
 		return x.FirstLogIndex
+	}
+	return 0
+}
+
+func (x *Genesis) GetTimeUnixUs() uint64 {
+	if x != nil {
+		return x.TimeUnixUs
 	}
 	return 0
 }
@@ -2291,7 +2309,7 @@ const file_peer_proto_rawDesc = "" +
 	"\rexpects_reply\x18\x03 \x01(\bR\fexpectsReply\"A\n" +
 	"\rStateChecksum\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xdf\a\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\x9a\b\n" +
 	"\n" +
 	"PeerStatus\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1a\n" +
@@ -2321,7 +2339,9 @@ const file_peer_proto_rawDesc = "" +
 	"\x12membership_version\x18\x0e \x01(\x04R\x11membershipVersion\x127\n" +
 	"\n" +
 	"membership\x18\x0f \x01(\v2\x17.lockcell.v1.MembershipR\n" +
-	"membership\x12.\n" +
+	"membership\x129\n" +
+	"\vcold_starts\x18< \x03(\v2\x18.lockcell.v1.LogPositionR\n" +
+	"coldStarts\x12.\n" +
 	"\agenesis\x18\x10 \x01(\v2\x14.lockcell.v1.GenesisR\agenesis\x12-\n" +
 	"\x12bootstrap_checksum\x18\x11 \x01(\x06R\x11bootstrapChecksum\x124\n" +
 	"\x16supported_state_format\x18( \x01(\rR\x14supportedStateFormat\"\xc3\x02\n" +
@@ -2382,14 +2402,16 @@ const file_peer_proto_rawDesc = "" +
 	"coldStarts\x12:\n" +
 	"\fincarnations\x18\x04 \x03(\v2\x16.lockcell.v1.AdmissionR\fincarnations\x12!\n" +
 	"\fancestor_ids\x18\n" +
-	" \x03(\x06R\vancestorIds\"\xdf\x01\n" +
+	" \x03(\x06R\vancestorIds\"\x81\x02\n" +
 	"\aGenesis\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x127\n" +
 	"\n" +
 	"membership\x18\x02 \x01(\v2\x17.lockcell.v1.MembershipR\n" +
 	"membership\x12\x14\n" +
 	"\x05floor\x18\x03 \x01(\x04R\x05floor\x12&\n" +
-	"\x0ffirst_log_index\x18\x04 \x01(\x04R\rfirstLogIndex\x12!\n" +
+	"\x0ffirst_log_index\x18\x04 \x01(\x04R\rfirstLogIndex\x12 \n" +
+	"\ftime_unix_us\x18\x06 \x01(\x04R\n" +
+	"timeUnixUs\x12!\n" +
 	"\fstate_format\x18\x05 \x01(\rR\vstateFormat\x12!\n" +
 	"\fancestor_ids\x18\n" +
 	" \x03(\x06R\vancestorIds\"\x99\x01\n" +
@@ -2488,24 +2510,25 @@ var file_peer_proto_depIdxs = []int32{
 	0,  // 21: lockcell.v1.PeerStatus.disk_trust:type_name -> lockcell.v1.DiskTrust
 	15, // 22: lockcell.v1.PeerStatus.receiver_incarnation:type_name -> lockcell.v1.Admission
 	18, // 23: lockcell.v1.PeerStatus.membership:type_name -> lockcell.v1.Membership
-	20, // 24: lockcell.v1.PeerStatus.genesis:type_name -> lockcell.v1.Genesis
-	26, // 25: lockcell.v1.TrafficExchange.request:type_name -> lockcell.v1.GetTraffic
-	27, // 26: lockcell.v1.TrafficExchange.report:type_name -> lockcell.v1.Traffic
-	28, // 27: lockcell.v1.Advertisement.member:type_name -> lockcell.v1.MemberAddresses
-	29, // 28: lockcell.v1.RelayReply.response:type_name -> lockcell.v1.Response
-	4,  // 29: lockcell.v1.Admission.position:type_name -> lockcell.v1.LogPosition
-	17, // 30: lockcell.v1.Membership.members:type_name -> lockcell.v1.Member
-	18, // 31: lockcell.v1.Configuration.membership:type_name -> lockcell.v1.Membership
-	4,  // 32: lockcell.v1.Configuration.cold_starts:type_name -> lockcell.v1.LogPosition
-	15, // 33: lockcell.v1.Configuration.incarnations:type_name -> lockcell.v1.Admission
-	18, // 34: lockcell.v1.Genesis.membership:type_name -> lockcell.v1.Membership
-	20, // 35: lockcell.v1.Identity.genesis:type_name -> lockcell.v1.Genesis
-	22, // 36: lockcell.v1.Identity.disputes:type_name -> lockcell.v1.Dispute
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	4,  // 24: lockcell.v1.PeerStatus.cold_starts:type_name -> lockcell.v1.LogPosition
+	20, // 25: lockcell.v1.PeerStatus.genesis:type_name -> lockcell.v1.Genesis
+	26, // 26: lockcell.v1.TrafficExchange.request:type_name -> lockcell.v1.GetTraffic
+	27, // 27: lockcell.v1.TrafficExchange.report:type_name -> lockcell.v1.Traffic
+	28, // 28: lockcell.v1.Advertisement.member:type_name -> lockcell.v1.MemberAddresses
+	29, // 29: lockcell.v1.RelayReply.response:type_name -> lockcell.v1.Response
+	4,  // 30: lockcell.v1.Admission.position:type_name -> lockcell.v1.LogPosition
+	17, // 31: lockcell.v1.Membership.members:type_name -> lockcell.v1.Member
+	18, // 32: lockcell.v1.Configuration.membership:type_name -> lockcell.v1.Membership
+	4,  // 33: lockcell.v1.Configuration.cold_starts:type_name -> lockcell.v1.LogPosition
+	15, // 34: lockcell.v1.Configuration.incarnations:type_name -> lockcell.v1.Admission
+	18, // 35: lockcell.v1.Genesis.membership:type_name -> lockcell.v1.Membership
+	20, // 36: lockcell.v1.Identity.genesis:type_name -> lockcell.v1.Genesis
+	22, // 37: lockcell.v1.Identity.disputes:type_name -> lockcell.v1.Dispute
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }

@@ -858,6 +858,20 @@ func (m *PeerStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ColdStarts) > 0 {
+		for iNdEx := len(m.ColdStarts) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ColdStarts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xe2
+		}
+	}
 	if m.ReceiverIncarnation != nil {
 		size, err := m.ReceiverIncarnation.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1692,6 +1706,11 @@ func (m *Genesis) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x52
 	}
+	if m.TimeUnixUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeUnixUs))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.StateFormat != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StateFormat))
 		i--
@@ -2258,6 +2277,12 @@ func (m *PeerStatus) SizeVT() (n int) {
 		l = m.ReceiverIncarnation.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.ColdStarts) > 0 {
+		for _, e := range m.ColdStarts {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2513,6 +2538,9 @@ func (m *Genesis) SizeVT() (n int) {
 	}
 	if m.StateFormat != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StateFormat))
+	}
+	if m.TimeUnixUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeUnixUs))
 	}
 	if len(m.AncestorIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.AncestorIds)*8)) + len(m.AncestorIds)*8
@@ -5221,6 +5249,40 @@ func (m *PeerStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ColdStarts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ColdStarts = append(m.ColdStarts, &LogPosition{})
+			if err := m.ColdStarts[len(m.ColdStarts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6863,6 +6925,25 @@ func (m *Genesis) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StateFormat |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeUnixUs", wireType)
+			}
+			m.TimeUnixUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeUnixUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9880,6 +9961,40 @@ func (m *PeerStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ColdStarts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ColdStarts = append(m.ColdStarts, &LogPosition{})
+			if err := m.ColdStarts[len(m.ColdStarts)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11535,6 +11650,25 @@ func (m *Genesis) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StateFormat |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeUnixUs", wireType)
+			}
+			m.TimeUnixUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeUnixUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
