@@ -11,7 +11,7 @@ info:
     A response from the state machine has the header Lockcell-Revision, the revision that the request
     produced or observed. The stored result of an earlier copy of a request also has Lockcell-Deduplicated.
     Every response of the primary has "Lockcell-Primary: true".
-    A request with the header Lockcell-Cell-Id gets 503 from a replica of any other cell.
+    A request with the header Lockcell-Cell-Id gets 503 from a replica of any other cell, with that cell's ID in the same header.
 servers:
   - url: http://127.0.0.1:7501
     description: The first replica of `lockcell dev`
@@ -899,6 +899,14 @@ paths:
                 properties:
                   name: { type: string }
                   cell_id: { $ref: "#/components/schemas/Hex64" }
+                  alias_ids:
+                    description: Other IDs of this cell.
+                    type: array
+                    items: { $ref: "#/components/schemas/Hex64" }
+                  ancestor_ids:
+                    description: The IDs of the cells from whose data this one was restored.
+                    type: array
+                    items: { $ref: "#/components/schemas/Hex64" }
                   ready: { type: boolean }
                   members:
                     type: array

@@ -35,7 +35,8 @@ func (s *server) waitUntilConfirmed(ctx context.Context, machine *state.Machine,
 
 func (s *server) writeBackup(ctx context.Context, writer io.Writer, minIndex uint64) error {
 	current := s.engine.Load()
-	if isCaughtUp, _ := callCore(current, (*replica.Core).IsCaughtUp); !isCaughtUp {
+	genesis, _ := callCore(current, (*replica.Core).Genesis)
+	if isCaughtUp, _ := callCore(current, (*replica.Core).IsCaughtUp); !isCaughtUp || genesis == nil {
 		return errStateClosed
 	}
 	machine := s.machine.Load()
@@ -53,6 +54,6 @@ func (s *server) writeBackup(ctx context.Context, writer io.Writer, minIndex uin
 		if err := s.waitUntilConfirmed(ctx, machine, position.Index); err != nil {
 			return err
 		}
-		return backup.Write(ctx, writer, view)
+		return backup.Write(ctx, writer, view, genesis)
 	})
 }

@@ -42,7 +42,7 @@ func (n *Node) Initialize(proposal *wire.Genesis) *wire.Error {
 		return nil
 	}
 	n.adoptGenesis(&wire.Genesis{
-		CellId: NewRandomID(n.options.Random), Membership: membership,
+		CellId: NewRandomID(n.options.Random), Membership: membership, AncestorIds: n.ancestorIDs,
 		Floor: proposal.Floor, FirstLogIndex: max(proposal.FirstLogIndex, 1), StateFormat: n.chooseFirstStateFormat(),
 	})
 	return nil

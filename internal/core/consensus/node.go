@@ -96,6 +96,8 @@ type Node struct {
 
 	bootstrapChecksum uint64
 	stopReason        error
+	// ancestorIDs are those of a restored state, until the replica belongs to a cell.
+	ancestorIDs []uint64
 }
 
 // NewNode starts a replica's consensus at the clock reading now.
@@ -105,6 +107,7 @@ func NewNode(options Options, stored StoredState, effects Effects, now time.Dura
 		options: options, effects: effects, identity: stored.Identity, log: stored.Log,
 		nonce: NewRandomID(options.Random), now: now, nextTick: now,
 		bootstrapChecksum: computeBootstrapChecksum(options.Peers, stored.StateDigest),
+		ancestorIDs:       listStoredAncestorIDs(stored.Configuration),
 	}
 	n.detector.stableTime = stableTimePerTimeout * maxStableTimeoutFactor * options.Timing.SilenceTimeout
 	n.election.promiseUntil = now + MaxMasterLease

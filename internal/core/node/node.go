@@ -45,10 +45,13 @@ type Node struct {
 	effects Effects
 	now     time.Duration
 
-	// replica is nil while the data directory is being opened or replaced. cellID and machine outlive it.
+	// replica is nil while the data directory is being opened or replaced. cellID, genesis and machine outlive it.
 	replica *Replica
 	cellID  uint64
+	genesis *wire.Genesis
 	machine *state.Machine
+	// lastCellID is the latest cellID that was not 0.
+	lastCellID uint64
 
 	gateway *gateway.Gateway
 	router  *router.Router
@@ -61,6 +64,9 @@ type Node struct {
 	servingUntil time.Duration
 	status       gatewayStatus
 	isRetiring   bool
+	// aliasIDs are those of the latest status, and were derived from aliasMembership.
+	aliasIDs        []uint64
+	aliasMembership *wire.Membership
 
 	load    loadMeter
 	isPaced bool

@@ -67,6 +67,12 @@ type Attach struct {
 
 func (a Attach) applyTo(n *Node) {
 	n.replica, n.cellID, a.Replica.node = a.Replica, a.Replica.Core.CellID(), n
+	if n.genesis = a.Replica.Core.Genesis(); n.cellID != 0 {
+		if n.lastCellID != 0 && n.lastCellID != n.cellID {
+			n.router.ExpireCalls() // Their clients sent them to the previous cell.
+		}
+		n.lastCellID = n.cellID
+	}
 	n.effects.SetPeers(a.Replica.initialPeers)
 	n.replaceMachine(a.Machine)
 	n.Advance(n.now)

@@ -1,8 +1,10 @@
 package node
 
 import (
+	"slices"
 	"time"
 
+	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -27,11 +29,16 @@ func (n *Node) setView(view router.View) {
 func (n *Node) updateStatus() {
 	serving := n.view.Primary != "" || n.now < n.servingUntil
 	status := gatewayStatus{n.name, n.cellID, serving, n.view.Primary == n.name, n.view.Lagging, n.view.Stale, n.isRetiring}
-	if status != n.status {
-		n.status = status
+	if status == n.status && n.view.Membership == n.aliasMembership {
+		return
+	}
+	n.aliasMembership = n.view.Membership
+	if aliasIDs := consensus.ListAliasIDs(n.genesis, n.aliasMembership); status != n.status || !slices.Equal(aliasIDs, n.aliasIDs) {
+		n.status, n.aliasIDs = status, aliasIDs
 		n.gateway.SetStatus(&wire.GatewayStatus{
 			Name: status.name, CellId: status.cellID, Serving: status.serving, IsPrimary: status.isPrimary,
 			Relaying: status.relaying, Stale: status.stale, Draining: status.draining,
+			AliasIds: aliasIDs, AncestorIds: n.genesis.GetAncestorIds(),
 		})
 	}
 }

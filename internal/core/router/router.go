@@ -139,6 +139,14 @@ func (r *Router) ResetState(appliedIndex uint64) {
 	r.SetApplied(appliedIndex)
 }
 
+// ExpireCalls ends all pending calls as their deadlines would.
+func (r *Router) ExpireCalls() {
+	r.now += CallTimeout
+	r.checkLaneTimeouts()
+	r.expireReads()
+	r.now -= CallTimeout
+}
+
 func (r *Router) resendAll() {
 	for index := range r.forwarder.lanes {
 		r.forwarder.lanes[index].requeueSent()

@@ -269,3 +269,18 @@ func TestFullWindowOnASlowLinkIsNotResent(t *testing.T) {
 	f.advanceTime(CallTimeout)
 	require.Len(t, f.commands, 4)
 }
+
+func TestExpiredCallsAreNotSentToTheNextPrimary(t *testing.T) {
+	f := newFixture(t, View{Primary: "primary"})
+	sent := f.submit(newWrite(0))
+	f.router.SetView(View{})
+	queued, read := f.submit(newWrite(0)), f.submit(newRead())
+	f.takeSentTokens()
+	f.router.ExpireCalls()
+	require.Equal(t, wire.Code_OUTCOME_UNKNOWN, f.responses[sent].GetError().GetCode())
+	require.Equal(t, wire.Code_UNAVAILABLE, f.responses[queued].GetError().GetCode())
+	require.Equal(t, wire.Code_UNAVAILABLE, f.responses[read].GetError().GetCode())
+	f.router.SetView(View{Primary: "successor"})
+	f.router.Flush()
+	require.Empty(t, f.takeSentTokens())
+}

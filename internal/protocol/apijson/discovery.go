@@ -6,6 +6,9 @@ import "github.com/rookline/lockcell/internal/protocol/wire"
 type Discovery struct {
 	Name   string `json:"name"`
 	CellID string `json:"cell_id,omitempty"`
+	// AliasIDs and AncestorIDs are those of wire.GatewayStatus.
+	AliasIDs    []string `json:"alias_ids,omitempty"`
+	AncestorIDs []string `json:"ancestor_ids,omitempty"`
 	// Ready says that the replica serves from its own state and is not stopping.
 	Ready   bool              `json:"ready"`
 	Members []MemberAddresses `json:"members"`
@@ -31,6 +34,7 @@ func NewDiscovery(hello *wire.ServerHello) Discovery {
 	}
 	if status.GetCellId() != 0 {
 		converted.CellID = formatHex(status.GetCellId())
+		converted.AliasIDs, converted.AncestorIDs = convertAll(status.AliasIds, formatHex), convertAll(status.AncestorIds, formatHex)
 	}
 	return converted
 }

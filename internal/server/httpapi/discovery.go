@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"fmt"
 	"net/http"
 	"strconv"
 
@@ -8,7 +9,7 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
-// headerCellID makes a request conditional on the replica's cell.
+// headerCellID makes a request conditional on the replica's cell. The response of another cell has that cell's ID in it.
 const headerCellID = "Lockcell-Cell-Id"
 
 // getDiscovery answers from memory, because clients call it on each new connection.
@@ -25,6 +26,7 @@ func (c *call) checkCellID() *wire.Error {
 			return newInvalidError("header %s is %.40q, expected the cell_id of /v1/discovery", headerCellID, value)
 		}
 		if actual := c.handler.GetHello().GetStatus().GetCellId(); actual != expected {
+			c.writer.Header().Set(headerCellID, fmt.Sprintf("%016x", actual))
 			return wire.NewError(wire.Code_UNAVAILABLE, "this replica belongs to cell %016x, expected cell %016x", actual, expected)
 		}
 	}

@@ -41,7 +41,7 @@ func createBackup(t testing.TB, fileCount int) []byte {
 	_, err = machine.Apply([]state.Entry{{Index: 7, Term: 1, Body: body}}, 0)
 	require.NoError(t, err)
 	var file bytes.Buffer
-	require.NoError(t, Write(t.Context(), &file, store))
+	require.NoError(t, Write(t.Context(), &file, store, &wire.Genesis{CellId: 1}))
 	return file.Bytes()
 }
 

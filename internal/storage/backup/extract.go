@@ -12,6 +12,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/datadir"
 )
 
@@ -48,8 +49,12 @@ func extractThroughCopy(ctx context.Context, w io.Writer, source *datadir.Direct
 	if position, err := state.ReadPosition(destination.Store()); err != nil || position.Index == 0 {
 		return cmp.Or(err, errors.New("the data directory has no state of a cell"))
 	}
+	var identity wire.Identity
+	if err := identity.UnmarshalVT(source.Identity()); err != nil {
+		return fmt.Errorf("decode the identity: %w", err)
+	}
 	view := destination.Store().NewView()
-	return errors.Join(Write(ctx, w, view), view.Close())
+	return errors.Join(Write(ctx, w, view, identity.Genesis), view.Close())
 }
 
 func copyState(ctx context.Context, source, destination *datadir.Directory) error {

@@ -3,7 +3,8 @@
 //
 // The format is magic, a fileHeader, the records in ascending key order, a zero byte, and the SHA-256
 // of all preceding bytes. A record is the key's length plus one, the value's length, the key and the
-// value; the lengths are unsigned varints.
+// value; the lengths are unsigned varints. From version 2, the cell's lineage precedes the records: the
+// number of its IDs as an unsigned varint, and the IDs in big-endian order.
 package backup
 
 import (
@@ -13,7 +14,10 @@ import (
 const (
 	magic = "lockcell backup\n"
 	// FormatVersion is the version of the file's framing.
-	FormatVersion = 1
+	FormatVersion = 2
+	// formatWithoutLineage is written for the states that earlier releases can restore.
+	formatWithoutLineage = 1
+	maxLineageIDCount    = 1 << 10
 
 	// maxRecordBytes is far above the largest record of a state, and bounds the memory of a reader.
 	maxRecordBytes = 256 << 20
@@ -47,5 +51,5 @@ type Summary struct {
 	// GrantDelayMs is how long the restored cell grants no lock. Only Restore sets it.
 	GrantDelayMs int64 `json:"grant_delay_ms,omitempty"`
 
-	voterIDs []uint64
+	voterIDs, lineageIDs []uint64
 }

@@ -83,12 +83,20 @@ func (f *fileReader) readHeader() error {
 	if err := binary.Read(f, binary.BigEndian, &header); err != nil {
 		return err
 	}
-	if header.FormatVersion != FormatVersion || !state.IsSupportedFormat(uint64(header.StateFormatVersion)) {
+	if header.FormatVersion < formatWithoutLineage || header.FormatVersion > FormatVersion || !state.IsSupportedFormat(uint64(header.StateFormatVersion)) {
 		return fmt.Errorf("%w: file version %d with state version %d, this program reads %d with %d",
 			ErrUnsupportedFormat, header.FormatVersion, header.StateFormatVersion, FormatVersion, state.FormatVersion)
 	}
 	f.summary.Revision, f.summary.LogIndex = header.Revision, header.LogIndex
-	return nil
+	if header.FormatVersion == formatWithoutLineage {
+		return nil
+	}
+	idCount, err := f.readLength(maxLineageIDCount)
+	if err != nil {
+		return err
+	}
+	f.summary.lineageIDs = make([]uint64, idCount)
+	return binary.Read(f, binary.BigEndian, f.summary.lineageIDs)
 }
 
 // readLength can look ahead, because in a complete file the checksum follows every length.

@@ -5,6 +5,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/datadir"
@@ -30,6 +31,9 @@ func Restore(r io.Reader, dataDirectory string, grantDelay time.Duration) (Summa
 		}
 		effectiveDelay, err := state.DelayGrants(store, grantDelay)
 		if err != nil {
+			return err
+		}
+		if err := state.SetMetadata(store, consensus.EncodeRestoredConfiguration(summary.voterIDs, summary.lineageIDs)); err != nil {
 			return err
 		}
 		summary.GrantDelayMs = effectiveDelay.Milliseconds()

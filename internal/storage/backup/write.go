@@ -9,13 +9,15 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/state"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
 // Write streams a backup of view, which must not change during the call, to w. If the records are
-// damaged it returns kv.ErrCorrupt, and the output has no end.
-func Write(ctx context.Context, w io.Writer, view kv.Reader) error {
+// damaged it returns kv.ErrCorrupt, and the output has no end. genesis is that of the cell.
+func Write(ctx context.Context, w io.Writer, view kv.Reader, genesis *wire.Genesis) error {
 	position, err := state.ReadPosition(view)
 	if err != nil {
 		return err
@@ -24,7 +26,7 @@ func Write(ctx context.Context, w io.Writer, view kv.Reader) error {
 	// The buffer keeps its first error and returns it from every later call.
 	output := bufio.NewWriterSize(io.MultiWriter(checksum, w), bufferBytes)
 	_, _ = output.WriteString(magic)
-	_ = binary.Write(output, binary.BigEndian, fileHeader{FormatVersion, position.Format, position.Revision, position.Index})
+	writeHeader(output, position, consensus.ListLineageIDs(genesis))
 	err = state.VerifyRecords(view, func(key, value []byte) error { return cmp.Or(ctx.Err(), writeRecord(output, key, value)) })
 	if err != nil {
 		return err
@@ -35,6 +37,16 @@ func Write(ctx context.Context, w io.Writer, view kv.Reader) error {
 	}
 	_, err = w.Write(checksum.Sum(nil))
 	return err
+}
+
+func writeHeader(output *bufio.Writer, position state.Position, lineageIDs []uint64) {
+	if position.Format < wire.StateFormat5 {
+		_ = binary.Write(output, binary.BigEndian, fileHeader{formatWithoutLineage, position.Format, position.Revision, position.Index})
+		return
+	}
+	_ = binary.Write(output, binary.BigEndian, fileHeader{FormatVersion, position.Format, position.Revision, position.Index})
+	_, _ = output.Write(binary.AppendUvarint(nil, uint64(len(lineageIDs))))
+	_ = binary.Write(output, binary.BigEndian, lineageIDs)
 }
 
 func writeRecord(output *bufio.Writer, key, value []byte) error {
