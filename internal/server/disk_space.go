@@ -33,7 +33,6 @@ type spaceMonitor struct {
 
 // startSpaceMonitor must run before the log writer.
 func (e *engine) startSpaceMonitor() {
-	e.directory.SetOpenedIndex(e.machine.Position().Index)
 	e.publishSpace(e.directory.MeasureSpace())
 	e.workers.Go(e.runCompactor)
 }
@@ -107,13 +106,14 @@ func (e *engine) runCompactor() {
 	}
 }
 
+func readAppliedIndex(reader kv.Reader) (uint64, error) {
+	position, err := state.ReadPosition(reader)
+	return position.Index, err
+}
+
 // reclaimSpace runs between two engines, after the disk was full.
 func (s *server) reclaimSpace(options datadir.Options) {
-	err := datadir.ReclaimSpace(s.config.DataDirectory, options, func(reader kv.Reader) (uint64, error) {
-		position, err := state.ReadPosition(reader)
-		return position.Index, err
-	})
-	if err != nil {
+	if err := datadir.ReclaimSpace(s.config.DataDirectory, options, readAppliedIndex); err != nil {
 		s.logger.Warn("reclaiming disk space failed", "cause", err)
 	}
 }

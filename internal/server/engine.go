@@ -42,6 +42,9 @@ type engine struct {
 }
 
 func openEngine(ctx context.Context, s *server, directory *datadir.Directory, record continuity.Store, confirmations replica.Confirmations) (*engine, error) {
+	if err := directory.LoadDurableIndex(readAppliedIndex); err != nil {
+		return nil, err
+	}
 	e := &engine{
 		server: s, directory: directory,
 		logInbox:      mailbox.Mailbox[*raftpb.Message]{Ready: make(chan struct{}, 1)},

@@ -60,10 +60,15 @@ func (d *Directory) readClosedState(stored metadata, read func(kv.Reader) error)
 	return read(state)
 }
 
-// SetOpenedIndex declares the applied index of the state that Open found, so that the log up to it can be
-// truncated before the first flush.
-func (d *Directory) SetOpenedIndex(appliedIndex uint64) {
-	d.state.Load().SetOpenedIndex(appliedIndex)
+// LoadDurableIndex lets the log be truncated before the first flush. readAppliedIndex sees only the flushed state.
+func (d *Directory) LoadDurableIndex(readAppliedIndex func(kv.Reader) (uint64, error)) error {
+	flushed := d.state.Load()
+	appliedIndex, err := readAppliedIndex(flushed)
+	if err != nil {
+		return fmt.Errorf("open the state: %w", err)
+	}
+	flushed.SetOpenedIndex(appliedIndex)
+	return nil
 }
 
 // RequestFlush starts a flush of the state in the background.
