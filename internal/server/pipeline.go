@@ -69,6 +69,9 @@ func (e *engine) persistMessages(messages []*raftpb.Message) error {
 }
 
 func (e *engine) maintainDirectory(request maintenance) error {
+	if err := e.directory.CheckPath(); err != nil {
+		return err
+	}
 	connectionCount := uint32(e.server.service.Statistics().Connections)
 	e.postToCore(func(core *replica.Core) { core.SetConnectionCount(connectionCount) })
 	e.replica.Core.Log().RestoreRecord()

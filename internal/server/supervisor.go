@@ -27,9 +27,10 @@ func (s *server) superviseEngine(ctx context.Context) error {
 	options, confirmations := s.config.Storage, s.config.Confirmations
 	options.Logger = s.logger
 	delay, hasStarted := minRestartDelay, false
+	var opener datadir.Opener
 	for ctx.Err() == nil {
 		startedAt := time.Now()
-		err := s.runEngine(ctx, options, confirmations, func() {
+		err := s.runEngine(ctx, &opener, options, confirmations, func() {
 			hasStarted = true
 			confirmations.DisputedState = false // The next engine may load a dispute that the operator has not seen.
 			s.engineProblem.Store("the replica is restarting")
@@ -40,12 +41,12 @@ func (s *server) superviseEngine(ctx context.Context) error {
 		if err == nil {
 			continue
 		}
-		if replica.IsDataLoss(err) {
+		if replica.IsDataLoss(err) && !errors.Is(err, datadir.ErrReplaced) {
 			// The delay applies here too: a disk that corrupts every write loses each new directory at once.
 			err = s.setDataAside(options, err)
 		}
 		if err != nil && ctx.Err() == nil {
-			if !hasStarted && !disk.IsFull(err) {
+			if !hasStarted && !disk.IsFull(err) && !errors.Is(err, datadir.ErrReplaced) {
 				return err // A mistake in the configuration, most likely.
 			}
 			s.logger.Error("storage failed; the replica starts again", "cause", err, "delay", delay)
@@ -80,8 +81,8 @@ func (s *server) setDataAside(options datadir.Options, cause error) error {
 
 // runEngine opens the data directory and runs one engine on it. It returns nil if the engine only
 // needs to start again.
-func (s *server) runEngine(ctx context.Context, options datadir.Options, confirmations replica.Confirmations, onStart func()) error {
-	directory, err := datadir.Open(s.config.DataDirectory, options)
+func (s *server) runEngine(ctx context.Context, opener *datadir.Opener, options datadir.Options, confirmations replica.Confirmations, onStart func()) error {
+	directory, err := opener.Open(s.config.DataDirectory, options)
 	if err != nil {
 		return err
 	}

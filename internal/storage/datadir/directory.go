@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -43,6 +44,7 @@ type Directory struct {
 	options         Options
 	dataPath        string
 	lock            io.Closer
+	guard           *guardedFS
 	log             raftlog.Log
 	state           atomic.Pointer[filestore.Store]
 	metadata        atomic.Pointer[metadata]
@@ -75,8 +77,7 @@ func Open(path string, options Options) (*Directory, error) {
 		staged:          map[*Snapshot]struct{}{},
 	}
 	if err := d.openData(path); err != nil {
-		_ = d.Close()
-		return nil, fmt.Errorf("open data directory %s: %w", path, err)
+		return nil, fmt.Errorf("open data directory %s: %w", path, errors.Join(err, d.Close()))
 	}
 	d.findConflicts()
 	return d, nil
@@ -93,7 +94,10 @@ func (d *Directory) openData(path string) error {
 	if err != nil {
 		return err
 	}
-	stored, err := readMetadata(fs, d.dataPath)
+	if err := d.guardPath(); err != nil {
+		return err
+	}
+	stored, err := readMetadata(d.options.FS, d.dataPath)
 	if err != nil {
 		return err
 	}
@@ -116,6 +120,17 @@ func (d *Directory) openData(path string) error {
 	return d.updateMetadata(func(next *metadata) { next.Version = FormatVersion })
 }
 
+// guardPath binds all further I/O of d to the data that is at its path now.
+func (d *Directory) guardPath() (err error) {
+	if d.guard, err = newGuardedFS(d.options.FS, d.dataPath); err == nil {
+		d.options.FS = d.guard
+	}
+	return err
+}
+
+// CheckPath returns ErrReplaced as soon as that applies. Writes to open files do not notice it.
+func (d *Directory) CheckPath() error { return d.guard.checkPath() }
+
 func openLog(dataPath string, options Options, create bool) (raftlog.Log, error) {
 	path := options.FS.PathJoin(dataPath, logName)
 	segmentBytes := cmp.Or(options.LogSegmentBytes, MeasureFileSystem(dataPath, options).LogSegmentBytes())
@@ -130,6 +145,9 @@ func (d *Directory) removeObsoleteFiles(stateName string) error {
 		return err
 	}
 	names, err := d.options.FS.List(d.dataPath)
+	if !slices.Contains(names, stateName) {
+		return err // The metadata is wrong, and another state may be the only copy.
+	}
 	for _, name := range names {
 		if name != stateName && (strings.HasPrefix(name, statePrefix) || strings.HasPrefix(name, checkpointPrefix)) {
 			d.scheduleRemoval(name)
@@ -253,5 +271,8 @@ func (d *Directory) Close() (err error) {
 		err = errors.Join(err, d.log.Close())
 	}
 	d.removals.Wait()
+	if d.guard != nil {
+		err = errors.Join(err, d.CheckPath(), d.guard.directory.Close())
+	}
 	return errors.Join(err, d.lock.Close())
 }

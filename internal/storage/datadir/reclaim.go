@@ -28,6 +28,9 @@ func ReclaimSpace(path string, options Options, readAppliedIndex func(kv.Reader)
 }
 
 func (d *Directory) removeUnneededFiles(readAppliedIndex func(kv.Reader) (uint64, error)) error {
+	if err := d.guardPath(); err != nil {
+		return err
+	}
 	stored, err := readMetadata(d.options.FS, d.dataPath)
 	if err != nil {
 		return err
