@@ -145,3 +145,24 @@ func TestLogOfAnUnconvertedDirectoryIsReclaimed(t *testing.T) {
 	require.Equal(t, populatedContent.appliedIndex, appliedIndex)
 	requireState(t, openDirectory(t, testPath, Options{FS: fs}).Store(), appliedIndex)
 }
+
+func TestReclaimedLogOfAnUnconvertedDirectoryHasOnlySegments(t *testing.T) {
+	fs := disktest.NewFS()
+	populatePebbleDirectory(t, fs, testPath)
+	options, dataPath := Options{FS: fs, LogSegmentBytes: 16 << 10}, fs.PathJoin(testPath, dataName)
+	log, err := openLog(dataPath, options, false)
+	require.NoError(t, err)
+	const lastIndex = 100
+	for index := log.LastIndex() + 1; index <= lastIndex; index++ {
+		require.NoError(t, errors.Join(log.Append(nil, newEntries(index)), log.Sync()))
+	}
+	require.NoError(t, log.Close())
+	previousPaths := disktest.ListFiles(t, fs, fs.PathJoin(dataPath, logName))
+
+	require.NoError(t, ReclaimSpace(testPath, options, func(kv.Reader) (uint64, error) { return lastIndex, nil }))
+	paths := disktest.ListFiles(t, fs, fs.PathJoin(dataPath, logName))
+	require.Less(t, len(paths), len(previousPaths)/2)
+	for _, path := range paths {
+		require.Regexp(t, `\.segment$`, path)
+	}
+}

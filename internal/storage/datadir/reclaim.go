@@ -12,8 +12,9 @@ import (
 	"github.com/rookline/lockcell/internal/storage/raftlog"
 )
 
-// ReclaimSpace deletes what the closed directory at path does not need, without writing to any file: unused states,
-// the new files of failed writes, and the log up to the index that readAppliedIndex finds in the state.
+// ReclaimSpace deletes what the closed directory at path does not need: unused states, the remains of failed writes,
+// and the log up to the index that readAppliedIndex finds in the state. It needs no free space, unless the
+// directory has yet to be converted.
 func ReclaimSpace(path string, options Options, readAppliedIndex func(kv.Reader) (uint64, error)) error {
 	options = options.withDefaults()
 	lock, err := lockDirectory(options.FS, path)
@@ -46,7 +47,14 @@ func (d *Directory) removeUnneededFiles(readAppliedIndex func(kv.Reader) (uint64
 	if err != nil {
 		return err
 	}
-	return raftlog.DropSegments(d.joinPath(logName), raftlog.Options{FS: d.options.FS}, appliedIndex)
+	if stored.Version != pebbleFormatVersion {
+		return raftlog.DropSegments(d.joinPath(logName), raftlog.Options{FS: d.options.FS}, appliedIndex)
+	}
+	// Release 6bbbd85 may still open this directory, and takes dropped segments for corruption.
+	if d.log, err = openLog(d.dataPath, d.options, false); err != nil {
+		return err
+	}
+	return errors.Join(d.log.Truncate(appliedIndex, 0), d.log.ReleaseSpace())
 }
 
 // readClosedState calls read with the durable state that stored names.
