@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/rookline/lockcell/internal/storage/disk"
 )
@@ -17,8 +19,7 @@ import (
 // existing file atomically, and only with one that is durable and has been read back and verified.
 // It replaces neither a more current backup nor a non-empty file that is not a backup.
 func SaveFile(path string, write func(io.Writer) error) (Summary, error) {
-	previous, err := readPreviousSummary(path)
-	if err != nil {
+	if _, err := readPreviousSummary(path); err != nil { // This only spares a useless download.
 		return Summary{}, fmt.Errorf("%s is not replaced: %w", path, err)
 	}
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.partial")
@@ -26,16 +27,52 @@ func SaveFile(path string, write func(io.Writer) error) (Summary, error) {
 		return Summary{}, err
 	}
 	summary, err := fillFile(file, write)
-	if refusal := checkReplacement(previous, summary); err == nil && refusal != nil {
-		err = fmt.Errorf("%s is not replaced: %w", path, refusal)
-	}
 	if err = errors.Join(err, file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
+		if err = replaceBackupFile(path, file.Name(), summary); err != nil {
+			err = fmt.Errorf("%s is not replaced: %w", path, err)
+		}
 	}
 	if err != nil {
 		return Summary{}, errors.Join(err, os.Remove(file.Name()))
 	}
 	return summary, disk.SyncDirectory(vfs.Default, filepath.Dir(path))
+}
+
+// replaceBackupFile renames partialPath, which has summary, to path. The check and the rename exclude other processes.
+func replaceBackupFile(path, partialPath string, summary Summary) error {
+	unlock, err := acquireLockFile(path + ".replacing")
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	previous, err := readPreviousSummary(path)
+	if err := cmp.Or(err, checkReplacement(previous, summary)); err != nil {
+		return err
+	}
+	return os.Rename(partialPath, path)
+}
+
+// acquireLockFile waits for an exclusive lock on a file at path, which exists until unlock.
+func acquireLockFile(path string) (unlock func(), err error) {
+	for {
+		file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
+		if err != nil {
+			return nil, err
+		}
+		lockErr := os.NewSyscallError("flock", unix.Flock(int(file.Fd()), unix.LOCK_EX))
+		locked, statErr := file.Stat()
+		current, err := os.Lstat(path)
+		if errors.Is(err, os.ErrNotExist) {
+			err = nil // The previous holder has removed the file.
+		}
+		err = errors.Join(lockErr, statErr, err)
+		if err == nil && os.SameFile(locked, current) {
+			return func() { _ = errors.Join(os.Remove(path), file.Close()) }, nil // A remaining file is harmless.
+		}
+		if err := errors.Join(err, file.Close()); err != nil {
+			return nil, err
+		}
+	}
 }
 
 // readPreviousSummary returns the zero Summary if the file at path is absent or empty, and only the fields

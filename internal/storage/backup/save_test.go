@@ -1,0 +1,45 @@
+package backup
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestOverlappingSavesKeepTheMostCurrentBackupFile(t *testing.T) {
+	const saveCount = 8
+	directory := t.TempDir()
+	path := filepath.Join(directory, "cell.backup")
+	var contents [][]byte
+	for fileCount := range saveCount {
+		contents = append(contents, createBackup(t, fileCount))
+	}
+	for range 10 {
+		var started, finished sync.WaitGroup
+		started.Add(saveCount)
+		for _, content := range contents {
+			finished.Go(func() {
+				_, err := SaveFile(path, func(w io.Writer) error {
+					started.Done()
+					started.Wait()
+					_, err := w.Write(content)
+					return err
+				})
+				if err != nil {
+					assert.ErrorContains(t, err, "and the new backup only")
+				}
+			})
+		}
+		finished.Wait()
+		actual, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, contents[saveCount-1], actual)
+		require.NoError(t, os.Remove(path))
+		require.Empty(t, listNames(t, directory))
+	}
+}
