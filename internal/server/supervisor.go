@@ -46,7 +46,7 @@ func (s *server) superviseEngine(ctx context.Context) error {
 			err = s.setDataAside(options, err)
 		}
 		if err != nil && ctx.Err() == nil {
-			if !hasStarted && !disk.IsFull(err) && !errors.Is(err, datadir.ErrReplaced) {
+			if !hasStarted && !disk.IsFull(err) && !disk.IsResourceShortage(err) && !errors.Is(err, datadir.ErrReplaced) {
 				return err // A mistake in the configuration, most likely.
 			}
 			s.logger.Error("storage failed; the replica starts again", "cause", err, "delay", delay)

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"fmt"
-
 	"github.com/rookline/lockcell/internal/base/defect"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -30,7 +28,7 @@ func verifyDisk(disk MarkedDisk, log *RecordedLog, raftID uint64, isNew bool, op
 	trust, err := log.verifyRecord(raftID, isNew, disk.MarkOutdated)
 	switch {
 	case err != nil:
-		return trust, fmt.Errorf("mark the data as outdated: %w", err)
+		return trust, err
 	case disk.IsOutdated() && trust != wire.DiskTrust_DISK_VERIFIED:
 		options.Logger.Error("the data directory is older than what the replica has acknowledged; it does not vote until it has caught up")
 		return wire.DiskTrust_DISK_OUTDATED, nil

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -38,11 +39,13 @@ func newRecordedLog(log raftlog.Log, store continuity.Store) *RecordedLog {
 // was generated in this start. If the log is outdated, markOutdated must first make that finding durable.
 func (l *RecordedLog) verifyRecord(raftID uint64, isNew bool, markOutdated func() error) (wire.DiskTrust, error) {
 	trust := wire.DiskTrust_DISK_UNVERIFIED
-	switch previous, found := l.store.Load(raftID); {
+	switch previous, found, err := l.store.Load(raftID); {
+	case err != nil:
+		return trust, fmt.Errorf("load the continuity record: %w", err)
 	case found && !hasReachedRecord(l.Log, previous):
 		trust = wire.DiskTrust_DISK_OUTDATED
 		if err := markOutdated(); err != nil {
-			return trust, err
+			return trust, fmt.Errorf("mark the data as outdated: %w", err)
 		}
 	case isNew, found && previous.IsComplete:
 		trust = wire.DiskTrust_DISK_VERIFIED

@@ -19,7 +19,9 @@ type memoryRecordStore struct {
 	beforeSave func()
 }
 
-func (m *memoryRecordStore) Load(uint64) (continuity.Record, bool) { return m.record, m.exists }
+func (m *memoryRecordStore) Load(uint64) (continuity.Record, bool, error) {
+	return m.record, m.exists, nil
+}
 
 func (m *memoryRecordStore) Restore() {}
 

@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/rookline/lockcell/internal/storage/disk"
 )
 
 // DefaultDirectory is a tmpfs in which every user can create files, and none can remove those of another.
@@ -18,8 +20,8 @@ const DefaultDirectory = "/dev/shm"
 // filePrefix is followed by a random suffix, so that another user cannot occupy a replica's file name.
 const filePrefix = "lockcell-continuity-"
 
-// File is a Store in a mapped file on tmpfs. A running replica holds a lock on its file. If the file
-// cannot be used, File logs a warning and stores nothing.
+// File is a Store in a mapped file on tmpfs. A running replica holds a lock on its file. If the directory
+// cannot hold one, File logs a warning and stores nothing.
 type File struct {
 	directory, dataDirectory string
 	logger                   *slog.Logger
@@ -38,15 +40,20 @@ func NewFile(directory, dataDirectory string, logger *slog.Logger) *File {
 }
 
 // Load implements Store.
-func (f *File) Load(raftID uint64) (record Record, found bool) {
+func (f *File) Load(raftID uint64) (record Record, found bool, err error) {
 	if err := f.mapFile(raftID); err != nil {
+		if err = errors.Join(err, f.Close()); disk.IsResourceShortage(err) {
+			return Record{}, false, err
+		}
 		// A record that this start does not update would later verify an old disk.
-		err = errors.Join(err, f.Close(), RemoveFiles(f.directory, f.dataDirectory))
+		if removalErr := RemoveFiles(f.directory, f.dataDirectory); removalErr != nil {
+			return Record{}, false, fmt.Errorf("an earlier record can be neither updated nor removed; check --runtime-dir: %w", removalErr)
+		}
 		f.logger.Warn("cannot keep a continuity record, so the disk is unverified after every restart; check --runtime-dir", "error", err)
-		return Record{}, false
+		return Record{}, false, nil
 	}
 	record, f.sequence = readLatestSlot(f.mapping)
-	return record, f.sequence != 0
+	return record, f.sequence != 0, nil
 }
 
 // Save implements Store.
@@ -207,7 +214,7 @@ func RemoveFiles(directory, dataDirectory string) error {
 // listUnlockedFiles returns the files of this user's replicas that are not running.
 func listUnlockedFiles(directory string) (map[string]owner, error) {
 	entries, err := os.ReadDir(directory)
-	if errors.Is(err, os.ErrNotExist) {
+	if errors.Is(err, os.ErrNotExist) || errors.Is(err, unix.ENOTDIR) {
 		return nil, nil
 	}
 	ownerByPath := map[string]owner{}
@@ -216,18 +223,21 @@ func listUnlockedFiles(directory string) (map[string]owner, error) {
 		if !strings.HasPrefix(entry.Name(), filePrefix) {
 			continue
 		}
-		if replica, ok := readOwnerIfUnlocked(path); ok {
+		file, err := openPrivateFile(path)
+		if disk.IsResourceShortage(err) {
+			return nil, err
+		} else if err != nil {
+			continue // It belongs to another user, or was just removed.
+		}
+		if replica, ok := readOwnerIfUnlocked(file); ok {
 			ownerByPath[path] = replica
 		}
 	}
 	return ownerByPath, err
 }
 
-func readOwnerIfUnlocked(path string) (replica owner, ok bool) {
-	file, err := openPrivateFile(path)
-	if err != nil {
-		return owner{}, false
-	}
+// readOwnerIfUnlocked closes file.
+func readOwnerIfUnlocked(file *os.File) (replica owner, ok bool) {
 	defer file.Close()
 	lock := unix.Flock_t{Type: unix.F_WRLCK}
 	if unix.FcntlFlock(file.Fd(), unix.F_GETLK, &lock) != nil || lock.Type != unix.F_UNLCK {

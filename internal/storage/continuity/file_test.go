@@ -29,7 +29,8 @@ func newTestFile(directory, dataDirectory string) *File {
 func runReplica(t *testing.T, directory string, replica owner) bool {
 	t.Helper()
 	file := newTestFile(directory, replica.dataDirectory)
-	record, found := file.Load(replica.raftID)
+	record, found, err := file.Load(replica.raftID)
+	require.NoError(t, err)
 	if found {
 		require.Equal(t, testRecord, record)
 	}
@@ -132,10 +133,23 @@ func TestUnusableDirectoryStoresNothing(t *testing.T) {
 	}
 }
 
+func TestDescriptorShortageFailsTheStartAndKeepsTheRecord(t *testing.T) {
+	directory, replica := createRuntimeDirectory(t), owner{1, t.TempDir()}
+	runReplica(t, directory, replica)
+	var limit unix.Rlimit
+	require.NoError(t, unix.Getrlimit(unix.RLIMIT_NOFILE, &limit))
+	require.NoError(t, unix.Setrlimit(unix.RLIMIT_NOFILE, &unix.Rlimit{Max: limit.Max}))
+	_, _, err := newTestFile(directory, replica.dataDirectory).Load(replica.raftID)
+	require.NoError(t, unix.Setrlimit(unix.RLIMIT_NOFILE, &limit))
+	require.ErrorIs(t, err, unix.EMFILE)
+	require.True(t, runReplica(t, directory, replica))
+}
+
 func BenchmarkSave(b *testing.B) {
 	file := newTestFile(createRuntimeDirectory(b), "/data")
 	defer file.Close()
-	file.Load(1)
+	_, _, err := file.Load(1)
+	require.NoError(b, err)
 	for b.Loop() {
 		file.Save(testRecord)
 	}

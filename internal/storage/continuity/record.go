@@ -15,8 +15,8 @@ type Record struct {
 
 // Store holds the record of one data directory.
 type Store interface {
-	// Load is called once, before Save.
-	Load(raftID uint64) (record Record, found bool)
+	// Load is called once, before Save. After an error the replica must not run, because its record would become stale.
+	Load(raftID uint64) (record Record, found bool, err error)
 	// Save replaces the record atomically, and does not block.
 	Save(record Record)
 	// Restore stores the latest record again if something has removed it.

@@ -15,11 +15,11 @@ type continuityStore struct {
 	exists bool
 }
 
-func (c *continuityStore) Load(raftID uint64) (continuity.Record, bool) {
+func (c *continuityStore) Load(raftID uint64) (continuity.Record, bool, error) {
 	if c.raftID != raftID {
 		*c = continuityStore{raftID: raftID}
 	}
-	return c.record, c.exists
+	return c.record, c.exists, nil
 }
 
 func (c *continuityStore) Save(record continuity.Record) { c.record, c.exists = record, true }
