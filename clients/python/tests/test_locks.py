@@ -1,3 +1,4 @@
+import contextlib
 import os
 import queue
 import signal
@@ -5,6 +6,9 @@ import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from http.client import HTTPConnection
+from pathlib import Path
+from typing import Any
 
 import pytest
 from local_cell import REPOSITORY, TIMEOUT_SECONDS, LocalCell, wait_until, with_stable_primary
@@ -76,6 +80,92 @@ def test_unknown_outcomes_leave_no_claim(cell: LocalCell, client: lockcell.Clien
     session.acquire("/locks/requested").release()
     wait_until(lambda: not client.get_lock("/locks/held").holders)
     assert client.get_lock("/locks/requested") == lockcell.LockState([], [])
+    assert session.state is SessionState.SAFE
+
+
+@pytest.mark.parametrize("is_release_first", [False, True])
+def test_unknown_outcomes_of_a_default_client_leave_no_claim(
+    cell: LocalCell, client: lockcell.Client, monkeypatch: pytest.MonkeyPatch, is_release_first: bool
+) -> None:
+    owner = cell.create_client()
+    session = owner.create_session(lease=60)
+    calls = [lambda: session.try_acquire("/locks/requested"), session.acquire("/locks/held").release]
+    first_call, second_call = reversed(calls) if is_release_first else calls
+    send_request = HTTPConnection.request
+
+    def pause_and_send(connection: HTTPConnection, method: str, target: str, *arguments: Any) -> None:
+        if target.startswith("/v1/locks/"):
+            monkeypatch.undo()
+            pause.enter_context(cell.pause_all())
+        send_request(connection, method, target, *arguments)
+
+    owner._transport.timeout = 3
+    with contextlib.ExitStack() as pause:
+        monkeypatch.setattr(HTTPConnection, "request", pause_and_send)
+        with pytest.raises(lockcell.OutcomeUnknownError):
+            first_call()
+        # This call sends a copy only if a connection remains whose replica has identified itself.
+        with pytest.raises((lockcell.OutcomeUnknownError, lockcell.UnavailableError)):
+            second_call()
+    owner._transport.timeout = TIMEOUT_SECONDS
+    session.acquire("/locks/requested").release()
+    wait_until(lambda: not client.get_lock("/locks/held").holders)
+    assert client.get_lock("/locks/requested") == lockcell.LockState([], [])
+    assert session.state is SessionState.SAFE
+
+
+@pytest.mark.parametrize("uses_tls", [True])
+def test_claims_are_undone_after_a_rejected_certificate_is_replaced(
+    cell: LocalCell, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("lockcell._endpoint._MAX_IDLE_CONNECTIONS", 0)  # Each request has a TLS handshake.
+    files = [tmp_path / "certs" / name for name in ("ca.crt", "operator.crt", "operator.key")]
+    observer = lockcell.Client(cell.http_addresses, ssl_context=cell.create_ssl_context("operator"))
+    owner = lockcell.Client(cell.http_addresses, credentials=lockcell.Credentials(*files))
+    with ThreadPoolExecutor() as executor, observer, owner:
+        observer.create_session(lease=60).acquire("/awaited")
+        session = owner.create_session()
+        held = session.acquire("/held")
+        waiter = executor.submit(session.acquire, "/awaited")
+        wait_until(lambda: observer.get_lock("/awaited").waiters)
+        wait_until(lambda: any(endpoint._waiting_sockets for endpoint in owner._transport._endpoints))
+        authority = files[0].read_bytes()
+        files[0].write_bytes(files[1].read_bytes())
+
+        def disconnect_waiter() -> bool:
+            for endpoint in owner._transport._endpoints:
+                endpoint.disconnect()
+            return waiter.done()
+
+        wait_until(disconnect_waiter)
+        assert isinstance(waiter.exception(), lockcell.UnauthenticatedError)
+        with pytest.raises(lockcell.UnauthenticatedError):
+            held.release()
+        wait_until(lambda: all(thread.name != "lockcell-release" for thread in threading.enumerate()))
+        files[0].write_bytes(authority)
+        wait_until(lambda: not observer.get_lock("/held").holders)
+        wait_until(lambda: not observer.get_lock("/awaited").waiters)
+        assert session.state is SessionState.SAFE
+
+
+def test_failed_release_continues_at_the_thread_limit(
+    cell: LocalCell, client: lockcell.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def refuse_thread(_: threading.Thread) -> None:
+        raise RuntimeError("can't start new thread")
+
+    session = client.create_session()
+    lock = session.acquire("/lock")
+    monkeypatch.setattr(threading.Thread, "start", refuse_thread)
+    for replica in cell.replicas:
+        replica.kill()
+    client._transport.timeout = 0.1
+    with pytest.raises((lockcell.UnavailableError, lockcell.OutcomeUnknownError)):
+        lock.release()
+    client._transport.timeout = TIMEOUT_SECONDS
+    for replica in cell.replicas:
+        replica.start()
+    wait_until(lambda: not client.get_lock("/lock").holders)
     assert session.state is SessionState.SAFE
 
 

@@ -1,15 +1,18 @@
 """A trace function stands in for a signal handler: it also runs on the interrupted thread, between lines."""
 
 import contextlib
+import gc
 import itertools
 import signal
 import sys
 import threading
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from types import FrameType
 from typing import Any
 
 import pytest
-from local_cell import TIMEOUT_SECONDS, LocalCell
+from local_cell import TIMEOUT_SECONDS, LocalCell, wait_until
 
 import lockcell
 
@@ -85,3 +88,85 @@ def test_signal_to_another_thread_ends_a_wait(
         assert list(watch) == []
     watchdog.cancel()
     assert not timed_out.is_set()
+
+
+@pytest.mark.parametrize("mutex_name", ["backoff", "transport", "writer"])
+def test_close_drains_a_worker_while_the_interrupted_call_owns_a_mutex(
+    cell: LocalCell, client: lockcell.Client, mutex_name: str
+) -> None:
+    is_serving = threading.Event()
+
+    def save_state(shard: lockcell.Shard) -> None:
+        is_serving.set()
+        shard.wait_until_stopped()
+        client.put("/state", "saved", fence=shard)
+
+    client.join_group("/group", save_state, shard_count=1, lease=60, start_delay=0)
+    assert is_serving.wait(TIMEOUT_SECONDS)
+    mutexes: dict[str, contextlib.AbstractContextManager[bool]] = {
+        "backoff": client._transport._shared_backoff._changed,
+        "transport": client._transport._mutex,
+        "writer": client._writer._creation_mutex,
+    }
+    with mutexes[mutex_name], mutexes[mutex_name]:
+        client.close()
+        observer = cell.create_client()
+        assert observer.get("/state").content == b"saved"
+        assert observer.get_group("/group").workers == []
+
+
+def interrupt_at_new_location(call: Callable[[], object], visited_locations: set[object]) -> bool:
+    """Run `call`, and raise KeyboardInterrupt at its first location that is not in `visited_locations`.
+
+    CPython runs signal handlers at the start of a function and after the call of a built-in one. Return False
+    if there was no such location.
+    """
+
+    def raise_interrupt(frame: FrameType, event: str, _: object) -> None:
+        module_name, function_name = frame.f_globals["__name__"], frame.f_code.co_name
+        caller = frame.f_back or frame
+        is_called_by_package = caller.f_globals["__name__"].startswith("lockcell")
+        is_mutex_method = module_name == "threading" and function_name in ("__enter__", "__exit__")
+        is_selected = module_name.startswith("lockcell") or (is_called_by_package and is_mutex_method)
+        location = (frame.f_code, frame.f_lasti, event, caller.f_code)
+        if is_selected and event in ("call", "c_return") and location not in visited_locations:
+            visited_locations.add(location)
+            raise KeyboardInterrupt
+
+    location_count = len(visited_locations)
+    sys.setprofile(raise_interrupt)
+    try:
+        with contextlib.suppress(KeyboardInterrupt):
+            call()
+    finally:
+        sys.setprofile(None)
+    return len(visited_locations) > location_count
+
+
+# An interrupt can leave a socket to the garbage collector, or occur in a finalizer.
+@pytest.mark.filterwarnings("ignore::ResourceWarning", "ignore::pytest.PytestUnraisableExceptionWarning")
+@pytest.mark.parametrize("call_name", ["acquire_free", "acquire_held", "put"])
+def test_interrupt_at_any_location_leaks_nothing(client: lockcell.Client, call_name: str) -> None:
+    session = client.create_session(lease=60)
+    client.create_session(lease=60).acquire("/held")
+    locks: list[lockcell.Lock] = []
+    calls: dict[str, Callable[[], object]] = {
+        "acquire_free": lambda: locks.append(session.acquire("/free")),
+        "acquire_held": lambda: session.try_acquire("/held"),
+        "put": lambda: client.put("/a", ""),
+    }
+    visited_locations: set[object] = set()
+    executor = ThreadPoolExecutor(1)
+    while interrupt_at_new_location(calls[call_name], visited_locations):
+        while locks:  # A finalizer has suppressed the interrupt.
+            locks.pop().release()
+        # Another thread would block on a leaked mutex, and get AlreadyHeldError for a leaked claim.
+        executor.submit(calls[call_name]).result(TIMEOUT_SECONDS)
+        while locks:
+            locks.pop().release()
+    executor.shutdown()
+    assert len(visited_locations) > 50
+    gc.collect()
+    numbers = (client._writer._lease or session._lease).numbers
+    with numbers.allocate_id() as request_id:
+        wait_until(lambda: numbers.get_lowest_outstanding() == request_id.number)

@@ -17,6 +17,7 @@ from ._groups import GroupMethods
 from ._lease import Lease, SessionState
 from ._mirror import Mirror
 from ._models import Fence, File, Listing, LockState, parse_directory_entry, parse_lock_claim
+from ._mutexes import release_owned_mutexes
 from ._quotas import QuotaMethods
 from ._session import Session
 from ._snapshot import Snapshot, apply_entries
@@ -184,11 +185,8 @@ class Client(GroupMethods, QuotaMethods, TrafficMethods):
         """
         if self._transport.is_inherited:
             return
-        workers, deadline = self._workers.copy(), read_clock() + self._transport.timeout
-        for worker in workers:
-            worker.start_drain()
-        for worker in workers:
-            worker._wait_until_stopped(min(deadline - read_clock(), threading.TIMEOUT_MAX))
+        if self._workers:
+            self._drain_workers()
         for session in self._sessions.copy():
             session.close()
         self._writer.close()
@@ -199,6 +197,14 @@ class Client(GroupMethods, QuotaMethods, TrafficMethods):
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+    def _drain_workers(self) -> None:
+        workers, deadline = self._workers.copy(), read_clock() + self._transport.timeout
+        with release_owned_mutexes():
+            for worker in workers:
+                worker.start_drain()
+            for worker in workers:
+                worker._wait_until_stopped(min(deadline - read_clock(), threading.TIMEOUT_MAX))
 
     def _mutate(self, request: Request, request_id: str | None) -> int:
         return int(self._writer.send(request, request_id).parse_json()["revision"])

@@ -4,7 +4,6 @@ import contextlib
 import json
 import socket
 import ssl
-import threading
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from http import HTTPStatus
@@ -14,6 +13,7 @@ from urllib.parse import urlsplit
 from ._errors import UnauthenticatedError
 from ._local_user import check_server_user
 from ._models import Json
+from ._mutexes import create_mutex
 from ._waiting import SlicedResponse
 
 _MAX_IDLE_CONNECTIONS = 16
@@ -45,7 +45,7 @@ class Endpoint:
         self.address = url.netloc
         self._options = options
         self._check_cell = check_cell
-        self._mutex = threading.RLock()
+        self._mutex = create_mutex()
         self._idle_connections: list[HTTPConnection] = []
         self._waiting_sockets: set[socket.socket] = set()
         self._is_closed = False
@@ -154,7 +154,7 @@ class Endpoint:
     def interrupt_waits(self) -> None:
         """Make lock waits and watches on this replica fail, so that they move to another one."""
         with self._mutex:
-            for waiting_socket in self._waiting_sockets:
+            for waiting_socket in self._waiting_sockets.copy():
                 interrupt_socket(waiting_socket)
 
     def close(self) -> None:

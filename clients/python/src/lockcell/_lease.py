@@ -51,6 +51,8 @@ class Lease:
         self.numbers = RequestNumbers(self.session_id, secret)
         # At this time the state becomes EXPIRED.
         self.renew_until = float("inf")
+        # Called after each successful renewal, with the time by which it must return.
+        self.on_renewal: Callable[[float], None] = lambda _: None
         self._transport = transport
         self._hedge_delay = self._renewal_timeout = transport.attempt_timeout
         self._has_warned = False
@@ -153,6 +155,8 @@ class Lease:
             if not (self.has_ended() or self._has_warned) and read_clock() >= self._next_renewal_at:
                 self._has_warned = True
                 logger.warning("renewal of session %d failed: %s", self.session_id, error)
+        else:
+            self.on_renewal(self._next_renewal_at)
 
     def _report_changes(self, on_change: Callable[[SessionState], None]) -> None:
         state = SessionState.SAFE

@@ -101,7 +101,7 @@ class Membership:
         """Stop every handler now."""
         with self._changed:
             self._is_stopped = True
-            for task in self._tasks.values():
+            for task in list(self._tasks.values()):
                 task.revoke()
             for index in list(self._preparations):
                 self._cancel_preparation(index)
@@ -116,7 +116,7 @@ class Membership:
         if state is not SessionState.SAFE and (state is not SessionState.JEOPARDY or self._is_leaving):
             self.stop()
         with self._changed:
-            for task in self._tasks.values():
+            for task in list(self._tasks.values()):
                 task.apply_lease_state()
 
     def _send(self, method: str, target: str, fields: Json | None = None) -> None:

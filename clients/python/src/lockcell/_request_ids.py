@@ -1,7 +1,7 @@
 """The IDs under which the copies of a mutation take effect at most once."""
 
 import itertools
-import threading
+import weakref
 from dataclasses import dataclass
 
 
@@ -15,7 +15,7 @@ class KeyedId:
         return {"Idempotency-Key": self.key}
 
 
-@dataclass(frozen=True)
+@dataclass(eq=False)
 class NumberedId:
     """An ID whose result the cell keeps until it is acknowledged, or until the session ends.
 
@@ -36,7 +36,7 @@ class NumberedId:
         return self
 
     def __exit__(self, *_: object) -> None:
-        self.numbers.acknowledge(self.number)
+        self.numbers.acknowledge(self)
 
 
 class RequestNumbers:
@@ -45,25 +45,30 @@ class RequestNumbers:
     def __init__(self, session_id: int, secret: str) -> None:
         self.session_id = session_id
         self.secret = secret
-        self._mutex = threading.RLock()
         self._counter = itertools.count(1)
-        self._outstanding: set[int] = set()
+        # The references are weak, so an ID is also acknowledged if a KeyboardInterrupt skips acknowledge().
+        self._outstanding: set[weakref.ref[NumberedId]] = set()
+        self._retained: list[NumberedId] = []
 
     def allocate_id(self) -> NumberedId:
-        with self._mutex:
-            number = next(self._counter)
-            self._outstanding.add(number)
-        return NumberedId(self, number)
+        # Until it has its number, the ID prevents every acknowledgement.
+        request_id = NumberedId(self, 1)
+        self._outstanding.add(weakref.ref(request_id, self._outstanding.discard))
+        request_id.number = next(self._counter)
+        return request_id
 
-    def acknowledge(self, number: int) -> None:
-        """Let later requests tell the cell to drop the result of `number`."""
-        with self._mutex:
-            self._outstanding.discard(number)
+    def acknowledge(self, request_id: NumberedId) -> None:
+        """Let later requests tell the cell to drop the result of `request_id`."""
+        self._outstanding.discard(weakref.ref(request_id))
+
+    def retain_result(self, request_id: NumberedId) -> None:
+        """Keep `request_id` outstanding until the session ends."""
+        self._retained.append(request_id)
 
     def get_lowest_outstanding(self) -> int:
         """Return 1, which acknowledges nothing, if no number is outstanding."""
-        with self._mutex:
-            return min(self._outstanding, default=1)
+        request_ids = (reference() for reference in self._outstanding.copy())
+        return min((request_id.number for request_id in request_ids if request_id), default=1)
 
 
 def encode_secret(secret: str) -> dict[str, str]:

@@ -5,10 +5,9 @@ import threading
 from collections.abc import Callable
 from typing import Self
 
-from . import _waiting
+from ._claims import RETRY_DELAY_SECONDS, Claim, Claims
 from ._clock import read_clock
 from ._errors import (
-    AlreadyHeldError,
     LockcellError,
     LockHeldError,
     OutcomeUnknownError,
@@ -18,12 +17,10 @@ from ._errors import (
 )
 from ._lease import Lease, SessionState
 from ._models import Json
-from ._request_ids import NumberedId
 from ._transport import Copies, Request, Response, Transport, build_target
 
 # A wait is a series of polls of this length, so that a silent replica is noticed and no proxy times out.
 _POLL_SECONDS = 5.0
-_RETRY_DELAY_SECONDS = 0.2
 
 
 class Session:
@@ -36,11 +33,7 @@ class Session:
         self._transport = transport
         self._on_close = on_close
         self._lease = lease
-        self._claims_changed = _waiting.Condition()
-        # The locks that a caller holds or awaits.
-        self._claimed_paths: set[str] = set()
-        # The locks that the session may hold or await although no caller does. They are being released.
-        self._abandoned_paths: set[str] = set()
+        self._claims = Claims(lease)
 
     @property
     def id(self) -> int:
@@ -80,8 +73,14 @@ class Session:
         }
         target = build_target("locks" if timeout == 0 else "lock-queue", path)
         deadline = read_clock() + (float("inf") if timeout is None else timeout)
-        self._add_claim(path)
-        return self._request_grant(path, target, body, deadline)
+        claim = Claim(path)
+        try:
+            self._claims.add(claim)
+            return self._request_grant(claim, target, body, deadline)
+        except BaseException:
+            claim.is_abandoned = True
+            self._claims.start_undo(claim)
+            raise
 
     def try_acquire(
         self, path: str, *, shared: bool = False, value: str = "", lock_delay: float = 0
@@ -108,29 +107,28 @@ class Session:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _request_grant(self, path: str, target: str, body: Json, deadline: float) -> "Lock":
-        acquire_id, has_claim = self._lease.numbers.allocate_id(), False
-        try:
-            with acquire_id:
+    def _request_grant(self, claim: Claim, target: str, body: Json, deadline: float) -> "Lock":
+        path = claim.path
+        with self._lease.numbers.allocate_id() as acquire_id:
+            number = acquire_id.number
+            claim.undo = lambda timeout: self._leave_queue(path, number, release=True, timeout=timeout)
+            try:
                 response = self._send_acquire(Request("POST", target, body, request_id=acquire_id), deadline)
-            has_claim = True
-            sequencer = (
-                _parse_sequencer(response)
-                or self._poll_queue(path, deadline)
-                or self._leave_queue(path, acquire_id, release=False)
-            )
-            if not sequencer:
-                has_claim = False
-                raise LockHeldError(f"lock {path!r} was not granted before the timeout")
-            lock = Lock(path, sequencer, self._lease, lambda: self._release(path, sequencer))
-            # The reply may have been delayed past the lease, and the caller is about to use the lock.
-            lock.wait_until_valid()
-        except BaseException as error:
-            if has_claim or not isinstance(error, RejectedError | UnavailableError):
-                self._abandon_claim(path, lambda: self._leave_queue(path, acquire_id, release=True))
-            else:
-                self._remove_claim(path)
-            raise
+            except (RejectedError, UnavailableError):
+                claim.undo = None
+                raise
+        sequencer = (
+            _parse_sequencer(response)
+            or self._poll_queue(path, deadline)
+            or self._leave_queue(path, number, release=False)
+        )
+        if not sequencer:
+            claim.undo = None
+            raise LockHeldError(f"lock {path!r} was not granted before the timeout")
+        claim.undo = lambda timeout: self._send_release(path, sequencer, timeout)
+        lock = Lock(claim, sequencer, self._lease, self._claims)
+        # The reply may have been delayed past the lease, and the caller is about to use the lock.
+        lock.wait_until_valid()
         return lock
 
     def _send_acquire(self, request: Request, deadline: float) -> Response:
@@ -143,7 +141,7 @@ class Session:
                 if read_clock() >= deadline:
                     raise
             # A refusal after an unanswered copy is an unknown outcome that needed no timeout.
-            self._lease.wait_until(self._lease.has_ended, read_clock() + _RETRY_DELAY_SECONDS)
+            self._lease.wait_until(self._lease.has_ended, read_clock() + RETRY_DELAY_SECONDS)
 
     def _poll_queue(self, path: str, deadline: float) -> int:
         """Return the sequencer of the grant, or 0 at `deadline`."""
@@ -156,13 +154,15 @@ class Session:
                     return sequencer
         return 0
 
-    def _leave_queue(self, path: str, acquire_id: NumberedId, *, release: bool) -> int:
+    def _leave_queue(
+        self, path: str, acquire_number: int, *, release: bool, timeout: float | None = None
+    ) -> int:
         """Undo or prevent an acquire. Without `release`, keep a grant and return its sequencer."""
         target = build_target(
-            "lock-queue", path, session_id=self.id, acquire_number=acquire_id.number, release=release
+            "lock-queue", path, session_id=self.id, acquire_number=acquire_number, release=release
         )
         with self._lease.numbers.allocate_id() as request_id:
-            return _parse_sequencer(self._send(Request("DELETE", target, request_id=request_id)))
+            return _parse_sequencer(self._send(Request("DELETE", target, request_id=request_id), timeout))
 
     def _send(self, request: Request, timeout: float | None = None, copies: Copies | None = None) -> Response:
         self._lease.check_not_ended()
@@ -172,58 +172,10 @@ class Session:
             self._lease.end(SessionState.EXPIRED)
             raise
 
-    def _release(self, path: str, sequencer: int) -> None:
-        try:
-            if self.state is not SessionState.CLOSED:
-                self._send_release(path, sequencer)
-        except RejectedError:
-            self._remove_claim(path)
-            raise
-        except BaseException:
-            self._abandon_claim(path, lambda: self._send_release(path, sequencer))
-            raise
-        self._remove_claim(path)
-
-    def _send_release(self, path: str, sequencer: int) -> None:
+    def _send_release(self, path: str, sequencer: int, timeout: float | None) -> None:
         target = build_target("locks", path, session_id=self.id, sequencer=sequencer)
         with self._lease.numbers.allocate_id() as request_id:
-            self._send(Request("DELETE", target, request_id=request_id))
-
-    def _add_claim(self, path: str) -> None:
-        """Reserve `path` for one caller. Two would share one grant, and one could release the other's."""
-        self._lease.check_not_ended()
-        with self._claims_changed:
-            if not self._claims_changed.wait_for(
-                lambda: path not in self._abandoned_paths, self._transport.timeout
-            ):
-                raise UnavailableError(f"an earlier request for lock {path!r} is still being undone")
-            if path in self._claimed_paths:
-                raise AlreadyHeldError(f"session {self.id} already holds or awaits lock {path!r}")
-            self._claimed_paths.add(path)
-
-    def _remove_claim(self, path: str) -> None:
-        with self._claims_changed:
-            self._claimed_paths.discard(path)
-            self._abandoned_paths.discard(path)
-            self._claims_changed.notify_all()
-
-    def _abandon_claim(self, path: str, undo: Callable[[], object]) -> None:
-        """Repeat `undo` in the background. Otherwise the renewals would keep the lock held forever."""
-
-        def retry_undo() -> None:
-            try:
-                while not self._lease.has_ended():
-                    with contextlib.suppress(UnavailableError, OutcomeUnknownError):
-                        undo()
-                        return
-            except RejectedError:
-                pass  # The session does not hold the lock.
-            finally:
-                self._remove_claim(path)
-
-        with self._claims_changed:
-            self._abandoned_paths.add(path)
-        threading.Thread(target=retry_undo, name="lockcell-release", daemon=True).start()
+            self._send(Request("DELETE", target, request_id=request_id), timeout)
 
 
 def _parse_sequencer(response: Response) -> int:
@@ -238,17 +190,18 @@ class Lock:
     holder that was paused after it checked `is_valid`.
     """
 
-    def __init__(self, path: str, sequencer: int, lease: Lease, send_release: Callable[[], None]) -> None:
-        self.path = path
+    def __init__(self, claim: Claim, sequencer: int, lease: Lease, claims: Claims) -> None:
+        self.path = claim.path
         self.sequencer = sequencer
         self._lease = lease
-        self._send_release = send_release
+        self._claim, self._claims = claim, claims
         self._release_once = threading.Lock()
 
     @property
     def valid_for(self) -> float:
         """Seconds for which no other session can be granted the lock, even if all renewals fail."""
-        return 0.0 if self._release_once.locked() else self._lease.get_remaining_seconds()
+        is_released = self._release_once.locked() or self._claim.is_abandoned
+        return 0.0 if is_released else self._lease.get_remaining_seconds()
 
     @property
     def is_valid(self) -> bool:
@@ -265,11 +218,21 @@ class Lock:
     def release(self) -> None:
         """Release the lock. A second call does nothing.
 
-        SessionExpiredError says that the lock was lost earlier. After UnavailableError or
-        OutcomeUnknownError the release continues in the background.
+        SessionExpiredError says that the lock was lost earlier. After any other exception the release
+        continues in the background.
         """
-        if self._release_once.acquire(blocking=False):
-            self._send_release()
+        try:
+            if (
+                self._release_once.acquire(blocking=False)
+                and self._lease.get_state() is not SessionState.CLOSED
+            ):
+                if send_release := self._claim.undo:
+                    send_release(None)
+                self._claims.remove(self._claim)
+        except BaseException:
+            self._claim.is_abandoned = True
+            self._claims.start_undo(self._claim)
+            raise
 
     def __enter__(self) -> Self:
         return self

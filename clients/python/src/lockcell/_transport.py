@@ -1,7 +1,8 @@
 """Retries and endpoint failover.
 
 A signal handler can call close() between any two bytecodes of the main thread. Every mutex in this package
-is therefore reentrant or acquired without blocking, and closing never waits for another thread.
+is therefore from create_mutex() or acquired without blocking, and close() releases those of the interrupted
+code while it waits for workers.
 """
 
 import contextlib
@@ -38,6 +39,7 @@ from ._errors import (
 )
 from ._local_user import OtherUserError
 from ._models import Json
+from ._mutexes import create_mutex
 from ._request_ids import KeyedId, NumberedId
 from ._waiting import wait_in_slices
 
@@ -50,7 +52,7 @@ _DISCOVERY_INTERVAL_SECONDS = 20.0
 
 RETRYABLE_ERRORS = (OSError, HTTPException, UnavailableError, OutcomeUnknownError)
 # These can precede deduplication, so another copy of the request may have had a different result.
-_SINGLE_COPY_ERRORS = (UnavailableError, UnauthenticatedError, PermissionDeniedError, QuotaExceededError)
+SINGLE_COPY_ERRORS = (UnavailableError, UnauthenticatedError, PermissionDeniedError, QuotaExceededError)
 
 _Result = TypeVar("_Result")
 
@@ -138,7 +140,7 @@ class Transport:
         random.shuffle(self._endpoints)
         # A replica that closed or refused a connection, and the time from which it is used again.
         self._pending_return: tuple[Endpoint, float] | None = None
-        self._mutex = threading.RLock()
+        self._mutex = create_mutex()
         self._shared_backoff = SharedBackoff()
         self.is_closed = False
         self._process_id = os.getpid()
@@ -166,7 +168,7 @@ class Transport:
         )
         try:
             return self.retry(functools.partial(_send_copy, request, copies), deadline)
-        except _SINGLE_COPY_ERRORS as error:
+        except SINGLE_COPY_ERRORS as error:
             if request.request_id is None or not copies.is_in_doubt or copies.is_deduplicated:
                 raise
             raise OutcomeUnknownError(f"the request may have taken effect: {error}") from error

@@ -5,6 +5,7 @@ that arrives just before a wait begins, does not end that wait. The main thread 
 """
 
 import io
+import operator
 import select
 import socket
 import ssl
@@ -12,7 +13,9 @@ import threading
 import time
 from collections.abc import Callable
 from http.client import HTTPResponse
-from typing import Any
+from typing import TYPE_CHECKING, Any
+
+from ._mutexes import create_mutex
 
 _SLICE_SECONDS = 0.1
 
@@ -38,13 +41,37 @@ def wait_in_slices(wait: Callable[[float], object], timeout: float | None) -> bo
 class Condition(threading.Condition):
     """A condition whose wait() can return early. wait_for() keeps its contract."""
 
+    def __init__(self) -> None:
+        self._mutex = create_mutex()
+        super().__init__(self._mutex)
+
+    if not TYPE_CHECKING:
+        # The inherited methods are Python code, in which a KeyboardInterrupt would leave the mutex acquired.
+        __enter__ = property(operator.attrgetter("_mutex.__enter__"))
+        __exit__ = property(operator.attrgetter("_mutex.__exit__"))
+
     def wait(self, timeout: float | None = None) -> bool:
         return super().wait(_limit_timeout(timeout))
 
 
-class Event(threading.Event):
+class Event:
+    """Unlike threading.Event, it can be set by a signal handler that has interrupted wait()."""
+
+    def __init__(self) -> None:
+        self._changed = Condition()
+        self._is_set = False
+
+    def is_set(self) -> bool:
+        return self._is_set
+
+    def set(self) -> None:
+        with self._changed:
+            self._is_set = True
+            self._changed.notify_all()
+
     def wait(self, timeout: float | None = None) -> bool:
-        return wait_in_slices(super().wait, timeout)
+        with self._changed:
+            return self._changed.wait_for(self.is_set, timeout)
 
 
 class _SlicedReader(io.RawIOBase):

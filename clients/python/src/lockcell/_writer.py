@@ -2,7 +2,6 @@
 
 import dataclasses
 import re
-import threading
 import uuid
 
 from ._clock import read_clock
@@ -14,6 +13,7 @@ from ._errors import (
     UnavailableError,
 )
 from ._lease import Lease, SessionState
+from ._mutexes import create_mutex
 from ._request_ids import KeyedId, NumberedId, RequestNumbers
 from ._transport import Copies, Request, Response, Transport
 from ._waiting import wait_in_slices
@@ -37,7 +37,7 @@ class Writer:
 
     def __init__(self, transport: Transport) -> None:
         self._transport = transport
-        self._creation_mutex = threading.RLock()
+        self._creation_mutex = create_mutex()
         self._lease: Lease | None = None
 
     def send(self, request: Request, request_id: str | None) -> Response:
@@ -77,18 +77,21 @@ class Writer:
 
     def _get_lease(self, deadline: float) -> Lease:
         """Return a SAFE lease. In jeopardy, the session's expiry could make the outcome unknown."""
-        if not wait_in_slices(
-            lambda seconds: self._creation_mutex.acquire(timeout=seconds), deadline - read_clock()
-        ):
-            raise UnavailableError("no replica created a session for request IDs before the timeout")
         try:
+            if not wait_in_slices(
+                lambda seconds: self._creation_mutex.acquire(timeout=seconds), deadline - read_clock()
+            ):
+                raise UnavailableError("no replica created a session for request IDs before the timeout")
             lease = self._lease
             if lease is None or lease.get_state() is not SessionState.SAFE:
                 lease = self._lease = Lease(self._transport, "", _LEASE_SECONDS, deadline - read_clock())
             lease.renew_until = deadline + _IDLE_TIMEOUT_SECONDS
             return lease
         finally:
-            self._creation_mutex.release()
+            try:  # noqa: SIM105 - A KeyboardInterrupt in contextlib.suppress would skip the release.
+                self._creation_mutex.release()
+            except RuntimeError:
+                pass  # The wait has timed out or was interrupted.
 
     def _send_in_session(self, request: Request, lease: Lease, deadline: float) -> Response | None:
         numbers = lease.numbers
@@ -97,6 +100,7 @@ class Writer:
             return self._send_numbered(request, request_id, Copies(), deadline)
         except OutcomeUnknownError as error:
             is_unknown = True
+            numbers.retain_result(request_id)
             if self._lease is lease:
                 self._lease = None
             error.request_id = _NUMBERED_ID_FORMAT.format(
@@ -105,7 +109,7 @@ class Writer:
             raise
         finally:
             if not is_unknown:
-                numbers.acknowledge(request_id.number)
+                numbers.acknowledge(request_id)
 
     def _repeat_numbered(self, request: Request, request_id: NumberedId) -> Response:
         deadline = read_clock() + self._transport.timeout

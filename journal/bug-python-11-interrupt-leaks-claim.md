@@ -1,0 +1,19 @@
+# python-11: `KeyboardInterrupt` in `acquire` reserved the path for good
+
+**Found by** the tester `python`.
+
+**Symptom.** After an interrupt, each `acquire` of that path raised `AlreadyHeldError`. By reading, an interrupt could also leave
+a mutex acquired, or a request number of `put` outstanding, which would fail all writes after 16,384 more.
+
+**Cause.** Each resource was taken before the `try` that freed it, or freed by Python code that could itself be interrupted.
+CPython runs a signal handler at the start of any function and after any built-in call.
+
+**Fix.** A claim is an object that is added inside the `try`. The exception handler marks it as abandoned before its first call,
+and the next `acquire` or renewal undoes it. `Condition` uses the built-in `__enter__` and `__exit__` of its mutex. Outstanding
+request IDs are weak references, so one that nothing refers to is acknowledged.
+
+An interrupt after `acquire` has returned, and before its `with` block begins or at the start of its `__exit__`, leaves the lock
+held until the session is closed. No context manager that is written in Python can prevent that.
+
+**Test.** `test_interrupt_at_any_location_leaks_nothing` in `clients/python/tests/test_signals.py` raises the interrupt once at
+each such location.
