@@ -4,6 +4,8 @@ import contextlib
 import functools
 import itertools
 import os
+import select
+import socket
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -131,6 +133,29 @@ def test_shipped_config_resends_only_repeatable_requests(cell: LocalCell, tmp_pa
     assert collect_statuses("PUT", {"Idempotency-Key": "key"}) == {200}
     assert collect_statuses("GET", {}) == {200}
     assert collect_statuses("GET", {"Host": "example.com"}) == {403}
+
+
+@with_stable_primary
+@pytest.mark.parametrize("request_line", ["GET /v1/discovery", "POST /v1/sessions/1/renew"])
+def test_shipped_config_sends_no_further_renewal_to_a_silent_replica(
+    cell: LocalCell, tmp_path: Path, request_line: str
+) -> None:
+    silent_listener = cell.resources.enter_context(socket.create_server(("127.0.0.1", 0)))
+    silent_server = f"server 127.0.0.1:{silent_listener.getsockname()[1]}"
+    address = start_nginx(cell, tmp_path, SHIPPED_CONFIG.replace("server 127.0.0.1:7505", silent_server))
+    method, target = request_line.split()
+    unanswered_count = 0
+    for _ in range(20):
+        connection = cell.resources.enter_context(
+            contextlib.closing(HTTPConnection(address, timeout=TIMEOUT_SECONDS))
+        )
+        connection.request(method, target)
+        if silent_listener in select.select([silent_listener, connection.sock], [], [], TIMEOUT_SECONDS)[0]:
+            cell.resources.enter_context(silent_listener.accept()[0])
+            unanswered_count += 1
+        else:
+            connection.getresponse().read()
+    assert unanswered_count == 1
 
 
 @pytest.mark.parametrize("uses_tls", [True])
