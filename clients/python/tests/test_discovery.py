@@ -1,5 +1,6 @@
 """The choice of a cell and of its members, and the credentials of new connections."""
 
+import json
 import os
 import tempfile
 import urllib.request
@@ -7,7 +8,7 @@ from pathlib import Path
 from urllib.error import HTTPError
 
 import pytest
-from local_cell import LocalCell, Replica, wait_until
+from local_cell import LocalCell, Replica, wait_until, with_stable_primary
 
 import lockcell
 
@@ -82,6 +83,25 @@ def test_client_follows_a_gateway_only_member(
         wait_until(lambda: write_and_list_addresses()[0] == gateway.http_address)
         cell.run_command("member", "remove", "g1")
         wait_until(lambda: gateway.http_address not in write_and_list_addresses())
+
+
+@with_stable_primary
+@pytest.mark.parametrize("use", ["session", "watch"])
+def test_discovery_needs_no_second_request(
+    cell: LocalCell, monkeypatch: pytest.MonkeyPatch, use: str
+) -> None:
+    def count_advertised_members() -> int:
+        with urllib.request.urlopen(f"http://{cell.http_addresses[0]}/v1/discovery") as response:
+            identity = json.load(response)
+        return sum(bool(member.get("http_address")) for member in identity["members"] if identity["ready"])
+
+    monkeypatch.setattr("lockcell._lease.Lease._run_renewals", lambda _: None)
+    wait_until(lambda: count_advertised_members() == len(cell.replicas))
+    with (
+        lockcell.Client(cell.http_addresses[:1]) as client,
+        client.watch("/a") if use == "watch" else client.create_session(lease=60),
+    ):
+        wait_until(lambda: len(client._transport._endpoints) > 1)
 
 
 @pytest.mark.parametrize("uses_tls", [True])

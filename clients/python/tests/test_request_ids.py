@@ -1,14 +1,17 @@
 import contextlib
 import gc
 import json
+import ssl
 import threading
 from collections.abc import Iterator
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
-from local_cell import LocalCell, wait_until, with_stable_primary
+from local_cell import TIMEOUT_SECONDS, LocalCell, wait_until, with_stable_primary
 
 import lockcell
+from lockcell._request_ids import KeyedId
+from lockcell._transport import Request
 
 
 def test_mutations_leave_no_stored_bytes(cell: LocalCell, client: lockcell.Client) -> None:
@@ -95,4 +98,21 @@ def test_refusal_through_a_proxy_does_not_prove_that_nothing_was_executed() -> N
         lockcell.Client(address, timeout=1) as client,
         pytest.raises(lockcell.OutcomeUnknownError),
     ):
-        client.delete("/a", request_id="key")
+        # Client.delete() would raise this error for any key that its caller has chosen.
+        client._transport.send(Request("DELETE", "/v1/files/a", request_id=KeyedId("key")))
+
+
+@pytest.mark.parametrize("uses_tls", [True])
+def test_keyed_repeat_that_reaches_no_stored_result_has_an_unknown_outcome(cell: LocalCell) -> None:
+    def put_order(ssl_context: ssl.SSLContext, timeout: float) -> None:
+        with lockcell.Client(cell.http_addresses, ssl_context=ssl_context, timeout=timeout) as client:
+            client.put("/order", "booked", request_id="key")
+
+    put_order(cell.create_ssl_context("operator"), TIMEOUT_SECONDS)
+    with pytest.raises(lockcell.OutcomeUnknownError, match="CERTIFICATE"):
+        put_order(ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), TIMEOUT_SECONDS)
+    for replica in cell.replicas:
+        replica.kill()
+    with pytest.raises(lockcell.OutcomeUnknownError) as unknown:
+        put_order(cell.create_ssl_context("operator"), 0.1)
+    assert unknown.value.request_id == "key"

@@ -151,6 +151,9 @@ class Endpoint:
         while connection := self._take_idle_connection():
             connection.close()
 
+    def has_waits(self) -> bool:
+        return bool(self._waiting_sockets)
+
     def interrupt_waits(self) -> None:
         """Make lock waits and watches on this replica fail, so that they move to another one."""
         with self._mutex:

@@ -41,12 +41,12 @@ from ._local_user import OtherUserError
 from ._models import Json
 from ._mutexes import create_mutex
 from ._request_ids import KeyedId, NumberedId
-from ._waiting import wait_in_slices
+from ._waiting import Event, wait_in_slices
 
 _MIN_ATTEMPT_TIMEOUT_SECONDS = 0.05
 # A client returns to a stopped replica, or each restart would leave the fleet on fewer replicas.
 _RETURN_DELAY_RANGE_SECONDS = (1.0, 3.0)
-# A client that makes requests asks for the members after these mean delays.
+# A client that makes requests or has a watch asks for the members after these mean delays.
 _FIRST_DISCOVERY_DELAY_SECONDS = 1.0
 _DISCOVERY_INTERVAL_SECONDS = 20.0
 
@@ -133,17 +133,22 @@ class Transport:
         self.timeout = timeout
         self.attempt_timeout = attempt_timeout
         self._discovery = Discovery(addresses, options)
-        self._next_discovery_at = float("inf")
-        if uses_discovery:
-            self._schedule_discovery(_FIRST_DISCOVERY_DELAY_SECONDS)
+        self.uses_tls = options.get_ssl_context is not None
+        self._uses_discovery = uses_discovery
+        self._discovery_thread: threading.Thread | None = None
+        self._schedule_discovery(_FIRST_DISCOVERY_DELAY_SECONDS)
         self._endpoints = list(self._discovery.configured)
         random.shuffle(self._endpoints)
         # A replica that closed or refused a connection, and the time from which it is used again.
         self._pending_return: tuple[Endpoint, float] | None = None
         self._mutex = create_mutex()
         self._shared_backoff = SharedBackoff()
-        self.is_closed = False
+        self._closed = Event()
         self._process_id = os.getpid()
+
+    @property
+    def is_closed(self) -> bool:
+        return self._closed.is_set()
 
     @property
     def is_inherited(self) -> bool:
@@ -155,7 +160,7 @@ class Transport:
             raise RejectedError(f"this client belongs to process {self._process_id}; create one after a fork")
 
     def close(self) -> None:
-        self.is_closed = True
+        self._closed.set()
         self._shared_backoff.reset()
         for endpoint in self._endpoints:
             endpoint.close()
@@ -224,12 +229,21 @@ class Transport:
 
     def _maybe_start_discovery(self) -> None:
         """Use a thread, so that no call waits for a member that this client cannot reach."""
-        if read_clock() >= self._next_discovery_at:
-            self._schedule_discovery(_DISCOVERY_INTERVAL_SECONDS)
+        if self._uses_discovery and not (self._discovery_thread and self._discovery_thread.is_alive()):
+            thread = threading.Thread(target=self._run_discovery, name="lockcell-discovery", daemon=True)
+            self._discovery_thread = thread
             with contextlib.suppress(RuntimeError):  # The process is at its thread limit, or is exiting.
-                threading.Thread(
-                    target=self._update_endpoints, name="lockcell-discovery", daemon=True
-                ).start()
+                thread.start()
+
+    def _run_discovery(self) -> None:
+        """Update the endpoints when that is due, and repeat it while a watch or a lock wait is open."""
+        while not self._closed.wait(self._next_discovery_at - read_clock()):
+            if self._discovery_thread is not threading.current_thread():
+                return  # Two calls have each started a thread.
+            self._schedule_discovery(_DISCOVERY_INTERVAL_SECONDS)
+            self._update_endpoints()
+            if not any(endpoint.has_waits() for endpoint in self._endpoints):
+                return
 
     def _update_endpoints(self) -> None:
         gateways, others = self._discovery.select_members(self._endpoints, self.attempt_timeout)

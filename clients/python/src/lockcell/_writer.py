@@ -10,6 +10,7 @@ from ._errors import (
     PermissionDeniedError,
     QuotaExceededError,
     SessionExpiredError,
+    UnauthenticatedError,
     UnavailableError,
 )
 from ._lease import Lease, SessionState
@@ -44,6 +45,19 @@ class Writer:
         if request_id is None:
             return self._send_new(request)
         try:
+            return self._send_with_id(request, request_id)
+        except (UnavailableError, UnauthenticatedError) as error:
+            if isinstance(error, UnauthenticatedError) and not self._transport.uses_tls:
+                raise  # A cell with TLS has executed no request of a client without a certificate.
+            # Unlike a rejection by the cell, these errors precede the lookup of the stored result.
+            unknown = OutcomeUnknownError(
+                f"an earlier call with this request_id may have taken effect: {error}"
+            )
+            unknown.request_id = request_id
+            raise unknown from error
+
+    def _send_with_id(self, request: Request, request_id: str) -> Response:
+        try:
             if match := _NUMBERED_ID_PATTERN.fullmatch(request_id):
                 numbers = RequestNumbers(int(match[1]), match[3])
                 return self._repeat_numbered(request, NumberedId(numbers, int(match[2])))
@@ -70,7 +84,7 @@ class Writer:
             except (QuotaExceededError, PermissionDeniedError, RuntimeError):
                 # Deletes must work in a cell that refuses new sessions, and writes in an atexit
                 # function, which cannot start the renewal thread.
-                return self.send(request, uuid.uuid4().hex)
+                return self._send_with_id(request, uuid.uuid4().hex)
             if response := self._send_in_session(request, lease, deadline):
                 return response
             lease.end(SessionState.EXPIRED)
