@@ -32,19 +32,22 @@ type directoryExchange struct {
 }
 
 func (s *server) newDirectoryExchange(ports *listeners) *directoryExchange {
-	peerAddress := s.config.Peers[s.config.Name]
 	return &directoryExchange{send: nodeEffects{s}.Send, own: &wire.MemberAddresses{
 		Name:          s.config.Name,
-		ClientAddress: cmp.Or(s.config.AdvertisedClientAddress, deriveAdvertisedAddress(ports.client.Addr(), peerAddress)),
-		HttpAddress:   cmp.Or(s.config.AdvertisedHTTPAddress, deriveAdvertisedAddress(ports.http.Addr(), peerAddress)),
+		ClientAddress: cmp.Or(s.config.AdvertisedClientAddress, s.config.deriveAdvertisedAddress(s.config.ClientAddress, ports.client.Addr())),
+		HttpAddress:   cmp.Or(s.config.AdvertisedHTTPAddress, s.config.deriveAdvertisedAddress(s.config.HTTPAddress, ports.http.Addr())),
 	}}
 }
 
-// deriveAdvertisedAddress returns the address of a listener, with the host of peerAddress if it listens on all interfaces.
-func deriveAdvertisedAddress(listening net.Addr, peerAddress string) string {
+// deriveAdvertisedAddress returns the address for clients of a listener that was configured as listenAddress.
+func (c *Config) deriveAdvertisedAddress(listenAddress string, listening net.Addr) string {
 	host, port, _ := net.SplitHostPort(listening.String())
-	if net.ParseIP(host).IsUnspecified() {
-		host, _, _ = net.SplitHostPort(peerAddress)
+	switch {
+	case net.ParseIP(host).IsUnspecified():
+		host, _, _ = net.SplitHostPort(c.Peers[c.Name])
+	case c.Credentials != nil:
+		// HTTP clients compare the host with the certificate, which may have only the name and not its IP address.
+		host, _, _ = net.SplitHostPort(listenAddress)
 	}
 	return net.JoinHostPort(host, port)
 }
