@@ -25,12 +25,23 @@ type conditionBody struct {
 }
 
 type operationBody struct {
-	Type                   string  `json:"type"`
-	Path                   string  `json:"path"`
-	Content                *string `json:"content"`
-	ContentBase64          *string `json:"content_base64"`
-	EphemeralSessionID     *string `json:"ephemeral_session_id"`
-	EphemeralSessionSecret string  `json:"ephemeral_session_secret"`
+	Type                   string         `json:"type"`
+	Path                   string         `json:"path"`
+	Content                *string        `json:"content"`
+	ContentBase64          *string        `json:"content_base64"`
+	EphemeralSessionID     optionalString `json:"ephemeral_session_id"`
+	EphemeralSessionSecret string         `json:"ephemeral_session_secret"`
+}
+
+// optionalString is a field for which null means "", not absence. A script's misspelled variable often yields null.
+type optionalString struct {
+	text      string
+	isPresent bool
+}
+
+func (s *optionalString) UnmarshalJSON(encoded []byte) error {
+	s.isPresent = true
+	return json.Unmarshal(encoded, &s.text)
 }
 
 // BuildMessage does not validate paths or sizes.
@@ -52,7 +63,7 @@ func decodeList[Body, Item any](field string, array []byte, limit int, convert f
 		return nil, nil
 	}
 	decoder := json.NewDecoder(bytes.NewReader(array))
-	if token, err := decoder.Token(); err != nil || token != nil && token != json.Delim('[') {
+	if token, err := decoder.Token(); err != nil || token != json.Delim('[') {
 		return nil, newInvalidError("field %s has another JSON type, expected an array", field)
 	}
 	var items []Item
@@ -103,7 +114,7 @@ func (b *operationBody) buildMessage() (*wire.FileOperation, *wire.Error) {
 	case "put":
 		return b.convertPut()
 	case "delete":
-		if b.Content != nil || b.ContentBase64 != nil || b.EphemeralSessionID != nil || b.EphemeralSessionSecret != "" {
+		if b.Content != nil || b.ContentBase64 != nil || b.EphemeralSessionID.isPresent || b.EphemeralSessionSecret != "" {
 			return nil, newInvalidError(`type "delete" takes only the field path`)
 		}
 		return &wire.FileOperation{Kind: wire.FileOperation_DELETE, Path: b.Path}, nil
@@ -125,8 +136,8 @@ func (b *operationBody) convertPut() (operation *wire.FileOperation, failure *wi
 			return nil, newInvalidError("field content_base64: %v", err)
 		}
 	}
-	if b.EphemeralSessionID != nil {
-		operation.EphemeralSessionId, failure = ParseIdentifier("field ephemeral_session_id", *b.EphemeralSessionID)
+	if b.EphemeralSessionID.isPresent {
+		operation.EphemeralSessionId, failure = ParseIdentifier("field ephemeral_session_id", b.EphemeralSessionID.text)
 	}
 	return operation, failure
 }

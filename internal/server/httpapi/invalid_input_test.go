@@ -82,6 +82,8 @@ func TestInvalidRequestsChangeNothing(t *testing.T) {
 		{"POST /v1/transactions", `{` + putOperation + `}`, "If-Match: 5", "not supported"},
 		{"POST /v1/transactions", `{"condition": [], ` + putOperation + `}`, "", "unknown field"},
 		{"POST /v1/transactions", `{"conditions": {}, ` + putOperation + `}`, "", "expected an array"},
+		{"POST /v1/transactions", `{"conditions": null, ` + putOperation + `}`, "", "expected an array"},
+		{"POST /v1/transactions", `{"operations": [{"type": "put", "path": "/a", "content": "", "ephemeral_session_id": null}]}`, "", "ephemeral_session_id"},
 		{"POST /v1/transactions", `{"conditions": [null], ` + putOperation + `}`, "", "conditions[0]"},
 		{"POST /v1/transactions", `{"conditions": [{"type": "absent", "path": "/a"}], "conditions": [], ` + putOperation + `}`, "", "duplicate field"},
 		{"POST /v1/transactions", `{"conditions": [{"type": "sequencer", "path": "/l", "sequencer": null}], ` + putOperation + `}`, "", "conditions[0]"},
