@@ -150,6 +150,8 @@ func (m *Machine) cancelAcquire(request *wire.CancelAcquire, caller *wire.Caller
 	case c == nil:
 	case c.sequencer != 0 && request.KeepGrant:
 		m.reply.setSequencer(c.sequencer)
+	case request.WaiterId != nil && m.hasFormat5() && c.requestHash != hashRequestID(request.WaiterId):
+		return wire.NewError(wire.Code_FAILED_PRECONDITION, "session %d awaits lock %q through another request", request.SessionId, request.Path)
 	default:
 		m.removeClaim(found, wire.Event_ACQUIRE_CANCELLED)
 	}

@@ -4478,7 +4478,11 @@ type CancelAcquire struct {
 	AcquireId *RequestId             `protobuf:"bytes,3,opt,name=acquire_id,json=acquireId,proto3" json:"acquire_id,omitempty"`
 	// Leaves a grant in place and returns it as an AcquireResult. acquire_id may then be unset, to
 	// remove the session's waiter after its acquire is known to be queued.
-	KeepGrant     bool `protobuf:"varint,4,opt,name=keep_grant,json=keepGrant,proto3" json:"keep_grant,omitempty"`
+	KeepGrant bool `protobuf:"varint,4,opt,name=keep_grant,json=keepGrant,proto3" json:"keep_grant,omitempty"`
+	// If the session waits, and this is not the acquire that last queued or resumed its waiter, the request fails with
+	// FAILED_PRECONDITION. Unlike acquire_id, it stores no result for that acquire, so it may have the gateway form.
+	// State formats before 5 ignore it.
+	WaiterId      *RequestId `protobuf:"bytes,5,opt,name=waiter_id,json=waiterId,proto3" json:"waiter_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4539,6 +4543,13 @@ func (x *CancelAcquire) GetKeepGrant() bool {
 		return x.KeepGrant
 	}
 	return false
+}
+
+func (x *CancelAcquire) GetWaiterId() *RequestId {
+	if x != nil {
+		return x.WaiterId
+	}
+	return nil
 }
 
 type GetLock struct {
@@ -9416,7 +9427,7 @@ const file_client_proto_rawDesc = "" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x02 \x01(\x04R\tsessionId\x12\x1c\n" +
-	"\tsequencer\x18\x03 \x01(\x04R\tsequencer\"\x98\x01\n" +
+	"\tsequencer\x18\x03 \x01(\x04R\tsequencer\"\xcd\x01\n" +
 	"\rCancelAcquire\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1d\n" +
 	"\n" +
@@ -9424,7 +9435,8 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"acquire_id\x18\x03 \x01(\v2\x16.lockcell.v1.RequestIdR\tacquireId\x12\x1d\n" +
 	"\n" +
-	"keep_grant\x18\x04 \x01(\bR\tkeepGrant\"\x1d\n" +
+	"keep_grant\x18\x04 \x01(\bR\tkeepGrant\x123\n" +
+	"\twaiter_id\x18\x05 \x01(\v2\x16.lockcell.v1.RequestIdR\bwaiterId\"\x1d\n" +
 	"\aGetLock\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\"B\n" +
 	"\x0eCheckSequencer\x12\x12\n" +
@@ -10170,58 +10182,59 @@ var file_client_proto_depIdxs = []int32{
 	45,  // 93: lockcell.v1.SessionList.sessions:type_name -> lockcell.v1.SessionInfo
 	1,   // 94: lockcell.v1.Acquire.mode:type_name -> lockcell.v1.LockMode
 	19,  // 95: lockcell.v1.CancelAcquire.acquire_id:type_name -> lockcell.v1.RequestId
-	55,  // 96: lockcell.v1.LockInfo.holders:type_name -> lockcell.v1.LockClaim
-	55,  // 97: lockcell.v1.LockInfo.waiters:type_name -> lockcell.v1.LockClaim
-	1,   // 98: lockcell.v1.LockClaim.mode:type_name -> lockcell.v1.LockMode
-	54,  // 99: lockcell.v1.LockList.locks:type_name -> lockcell.v1.LockInfo
-	62,  // 100: lockcell.v1.LockHistory.events:type_name -> lockcell.v1.Event
-	62,  // 101: lockcell.v1.WatchBatch.events:type_name -> lockcell.v1.Event
-	33,  // 102: lockcell.v1.WatchBatch.update:type_name -> lockcell.v1.TreeUpdate
-	5,   // 103: lockcell.v1.Event.type:type_name -> lockcell.v1.Event.Type
-	6,   // 104: lockcell.v1.Event.cause:type_name -> lockcell.v1.Event.Cause
-	1,   // 105: lockcell.v1.Event.mode:type_name -> lockcell.v1.LockMode
-	75,  // 106: lockcell.v1.Event.group:type_name -> lockcell.v1.GroupEvent
-	7,   // 107: lockcell.v1.ChangeGroup.action:type_name -> lockcell.v1.ChangeGroup.Action
-	63,  // 108: lockcell.v1.ChangeGroup.settings:type_name -> lockcell.v1.GroupSettings
-	65,  // 109: lockcell.v1.ChangeGroup.costs:type_name -> lockcell.v1.ShardCost
-	63,  // 110: lockcell.v1.JoinGroup.settings:type_name -> lockcell.v1.GroupSettings
-	69,  // 111: lockcell.v1.ReleaseShards.grants:type_name -> lockcell.v1.ShardGrant
-	72,  // 112: lockcell.v1.ReportPreparations.preparations:type_name -> lockcell.v1.ShardPreparation
-	74,  // 113: lockcell.v1.AssignShards.assignments:type_name -> lockcell.v1.ShardAssignment
-	8,   // 114: lockcell.v1.ShardAssignment.action:type_name -> lockcell.v1.ShardAssignment.Action
-	6,   // 115: lockcell.v1.ShardAssignment.reason:type_name -> lockcell.v1.Event.Cause
-	78,  // 116: lockcell.v1.GroupList.groups:type_name -> lockcell.v1.GroupInfo
-	63,  // 117: lockcell.v1.GroupInfo.settings:type_name -> lockcell.v1.GroupSettings
-	78,  // 118: lockcell.v1.GroupDetail.info:type_name -> lockcell.v1.GroupInfo
-	82,  // 119: lockcell.v1.GroupDetail.workers:type_name -> lockcell.v1.WorkerInfo
-	81,  // 120: lockcell.v1.GroupDetail.pins:type_name -> lockcell.v1.ShardPin
-	9,   // 121: lockcell.v1.ListShards.filter:type_name -> lockcell.v1.ListShards.Filter
-	85,  // 122: lockcell.v1.ShardList.owners:type_name -> lockcell.v1.ShardOwner
-	10,  // 123: lockcell.v1.ShardOwner.state:type_name -> lockcell.v1.ShardOwner.State
-	6,   // 124: lockcell.v1.ShardOwner.move_reason:type_name -> lockcell.v1.Event.Cause
-	69,  // 125: lockcell.v1.WorkerShards.grants:type_name -> lockcell.v1.ShardGrant
-	72,  // 126: lockcell.v1.WorkerShards.preparations:type_name -> lockcell.v1.ShardPreparation
-	91,  // 127: lockcell.v1.SetAcl.rule:type_name -> lockcell.v1.AclRule
-	91,  // 128: lockcell.v1.AclList.rules:type_name -> lockcell.v1.AclRule
-	95,  // 129: lockcell.v1.SetLimits.limits:type_name -> lockcell.v1.Limits
-	100, // 130: lockcell.v1.QuotaList.quotas:type_name -> lockcell.v1.Quota
-	95,  // 131: lockcell.v1.Usage.limits:type_name -> lockcell.v1.Limits
-	11,  // 132: lockcell.v1.Administer.action:type_name -> lockcell.v1.Administer.Action
-	109, // 133: lockcell.v1.Traffic.total:type_name -> lockcell.v1.TrafficRow
-	109, // 134: lockcell.v1.Traffic.clients:type_name -> lockcell.v1.TrafficRow
-	109, // 135: lockcell.v1.Traffic.principals:type_name -> lockcell.v1.TrafficRow
-	109, // 136: lockcell.v1.Traffic.hosts:type_name -> lockcell.v1.TrafficRow
-	109, // 137: lockcell.v1.Traffic.paths:type_name -> lockcell.v1.TrafficRow
-	109, // 138: lockcell.v1.Traffic.locks:type_name -> lockcell.v1.TrafficRow
-	114, // 139: lockcell.v1.ReplicaStatus.members:type_name -> lockcell.v1.MemberStatus
-	115, // 140: lockcell.v1.ReplicaStatus.election:type_name -> lockcell.v1.ElectionTiming
-	113, // 141: lockcell.v1.ReplicaStatus.conditions:type_name -> lockcell.v1.HealthCondition
-	2,   // 142: lockcell.v1.HealthCondition.severity:type_name -> lockcell.v1.ConditionSeverity
-	143, // [143:143] is the sub-list for method output_type
-	143, // [143:143] is the sub-list for method input_type
-	143, // [143:143] is the sub-list for extension type_name
-	143, // [143:143] is the sub-list for extension extendee
-	0,   // [0:143] is the sub-list for field type_name
+	19,  // 96: lockcell.v1.CancelAcquire.waiter_id:type_name -> lockcell.v1.RequestId
+	55,  // 97: lockcell.v1.LockInfo.holders:type_name -> lockcell.v1.LockClaim
+	55,  // 98: lockcell.v1.LockInfo.waiters:type_name -> lockcell.v1.LockClaim
+	1,   // 99: lockcell.v1.LockClaim.mode:type_name -> lockcell.v1.LockMode
+	54,  // 100: lockcell.v1.LockList.locks:type_name -> lockcell.v1.LockInfo
+	62,  // 101: lockcell.v1.LockHistory.events:type_name -> lockcell.v1.Event
+	62,  // 102: lockcell.v1.WatchBatch.events:type_name -> lockcell.v1.Event
+	33,  // 103: lockcell.v1.WatchBatch.update:type_name -> lockcell.v1.TreeUpdate
+	5,   // 104: lockcell.v1.Event.type:type_name -> lockcell.v1.Event.Type
+	6,   // 105: lockcell.v1.Event.cause:type_name -> lockcell.v1.Event.Cause
+	1,   // 106: lockcell.v1.Event.mode:type_name -> lockcell.v1.LockMode
+	75,  // 107: lockcell.v1.Event.group:type_name -> lockcell.v1.GroupEvent
+	7,   // 108: lockcell.v1.ChangeGroup.action:type_name -> lockcell.v1.ChangeGroup.Action
+	63,  // 109: lockcell.v1.ChangeGroup.settings:type_name -> lockcell.v1.GroupSettings
+	65,  // 110: lockcell.v1.ChangeGroup.costs:type_name -> lockcell.v1.ShardCost
+	63,  // 111: lockcell.v1.JoinGroup.settings:type_name -> lockcell.v1.GroupSettings
+	69,  // 112: lockcell.v1.ReleaseShards.grants:type_name -> lockcell.v1.ShardGrant
+	72,  // 113: lockcell.v1.ReportPreparations.preparations:type_name -> lockcell.v1.ShardPreparation
+	74,  // 114: lockcell.v1.AssignShards.assignments:type_name -> lockcell.v1.ShardAssignment
+	8,   // 115: lockcell.v1.ShardAssignment.action:type_name -> lockcell.v1.ShardAssignment.Action
+	6,   // 116: lockcell.v1.ShardAssignment.reason:type_name -> lockcell.v1.Event.Cause
+	78,  // 117: lockcell.v1.GroupList.groups:type_name -> lockcell.v1.GroupInfo
+	63,  // 118: lockcell.v1.GroupInfo.settings:type_name -> lockcell.v1.GroupSettings
+	78,  // 119: lockcell.v1.GroupDetail.info:type_name -> lockcell.v1.GroupInfo
+	82,  // 120: lockcell.v1.GroupDetail.workers:type_name -> lockcell.v1.WorkerInfo
+	81,  // 121: lockcell.v1.GroupDetail.pins:type_name -> lockcell.v1.ShardPin
+	9,   // 122: lockcell.v1.ListShards.filter:type_name -> lockcell.v1.ListShards.Filter
+	85,  // 123: lockcell.v1.ShardList.owners:type_name -> lockcell.v1.ShardOwner
+	10,  // 124: lockcell.v1.ShardOwner.state:type_name -> lockcell.v1.ShardOwner.State
+	6,   // 125: lockcell.v1.ShardOwner.move_reason:type_name -> lockcell.v1.Event.Cause
+	69,  // 126: lockcell.v1.WorkerShards.grants:type_name -> lockcell.v1.ShardGrant
+	72,  // 127: lockcell.v1.WorkerShards.preparations:type_name -> lockcell.v1.ShardPreparation
+	91,  // 128: lockcell.v1.SetAcl.rule:type_name -> lockcell.v1.AclRule
+	91,  // 129: lockcell.v1.AclList.rules:type_name -> lockcell.v1.AclRule
+	95,  // 130: lockcell.v1.SetLimits.limits:type_name -> lockcell.v1.Limits
+	100, // 131: lockcell.v1.QuotaList.quotas:type_name -> lockcell.v1.Quota
+	95,  // 132: lockcell.v1.Usage.limits:type_name -> lockcell.v1.Limits
+	11,  // 133: lockcell.v1.Administer.action:type_name -> lockcell.v1.Administer.Action
+	109, // 134: lockcell.v1.Traffic.total:type_name -> lockcell.v1.TrafficRow
+	109, // 135: lockcell.v1.Traffic.clients:type_name -> lockcell.v1.TrafficRow
+	109, // 136: lockcell.v1.Traffic.principals:type_name -> lockcell.v1.TrafficRow
+	109, // 137: lockcell.v1.Traffic.hosts:type_name -> lockcell.v1.TrafficRow
+	109, // 138: lockcell.v1.Traffic.paths:type_name -> lockcell.v1.TrafficRow
+	109, // 139: lockcell.v1.Traffic.locks:type_name -> lockcell.v1.TrafficRow
+	114, // 140: lockcell.v1.ReplicaStatus.members:type_name -> lockcell.v1.MemberStatus
+	115, // 141: lockcell.v1.ReplicaStatus.election:type_name -> lockcell.v1.ElectionTiming
+	113, // 142: lockcell.v1.ReplicaStatus.conditions:type_name -> lockcell.v1.HealthCondition
+	2,   // 143: lockcell.v1.HealthCondition.severity:type_name -> lockcell.v1.ConditionSeverity
+	144, // [144:144] is the sub-list for method output_type
+	144, // [144:144] is the sub-list for method input_type
+	144, // [144:144] is the sub-list for extension type_name
+	144, // [144:144] is the sub-list for extension extendee
+	0,   // [0:144] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }

@@ -98,6 +98,9 @@ func (c *CancelAcquire) validate(ownID *RequestId) *Error {
 	if err := cmp.Or(rejectUnknownFields("cancel_acquire", c.unknownFields), validateClaim(c.Path, c.SessionId)); err != nil {
 		return err
 	}
+	if err := validateWaiterID(c.WaiterId); err != nil {
+		return err
+	}
 	id := c.AcquireId
 	switch {
 	case id == nil && c.KeepGrant:
@@ -109,6 +112,14 @@ func (c *CancelAcquire) validate(ownID *RequestId) *Error {
 	default:
 		return id.validate()
 	}
+}
+
+// validateWaiterID accepts nil and every form of ID, because the ID is only compared.
+func validateWaiterID(id *RequestId) *Error {
+	if id == nil {
+		return nil
+	}
+	return cmp.Or(rejectUnknownFields("waiter_id", id.unknownFields), validateText("waiter_id key", id.Key, MaxNameBytes))
 }
 
 func (c *CreateSession) validate() *Error {

@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// maxAcquireAttempts bounds how often one request can rejoin the wait queue.
-	maxAcquireAttempts = 64
 	// outageTimeout is how long a waiting request stays on a replica that cannot reach a primary
 	// before it starts to withdraw, and how long it then waits for the withdrawal.
 	outageTimeout = 3 * time.Second
@@ -33,7 +31,7 @@ const (
 // lockWait is an acquire with wait_ms. It is a series of attempts, nearly always one. An attempt
 // joins the wait queue, waits, and withdraws: one mutation that either removes the waiter or reports
 // that it was granted. A grant is never released here, because another copy of the request may have
-// returned it to the client.
+// returned it to the client. A withdrawal can arrive late, so it removes only the waiter of its own acquire.
 //
 // Under an Idempotency-Key, copies of the request may run on several replicas at once. The IDs of
 // both mutations of each attempt are derived from the key, so all copies replay the same stored
@@ -74,12 +72,12 @@ func (w *lockWait) run(ctx context.Context, timeout time.Duration) *wire.Respons
 		responseCtx, cancel = context.WithTimeout(waitCtx, maxProxiedWait)
 		defer cancel()
 	}
-	for attempt := range maxAcquireAttempts {
+	for attempt := 0; ; attempt++ {
 		if attempt > 0 && waitCtx.Err() == context.DeadlineExceeded {
 			if w.key == "" {
 				return w.newTimeoutResponse()
 			}
-			if withdrawal := w.withdrawWaiter(attempt); isFinal(withdrawal) {
+			if withdrawal := w.withdrawWaiter(w.newKeyedWithdrawal(attempt)); isFinal(withdrawal) {
 				return withdrawal
 			}
 		}
@@ -87,7 +85,6 @@ func (w *lockWait) run(ctx context.Context, timeout time.Duration) *wire.Respons
 			return response
 		}
 	}
-	return w.newTimeoutResponse()
 }
 
 // runAttempt returns nil if the attempt ended without a result, so that the next one decides.
@@ -100,10 +97,8 @@ func (w *lockWait) runAttempt(ctx, responseCtx context.Context, attempt int) *wi
 	case code == wire.Code_CANCELLED:
 		return w.newTimeoutResponse()
 	case code == wire.Code_OUTCOME_UNKNOWN:
-		// A withdrawal that named this acquire could cancel it, which a retry would read as a timeout.
-		withoutKey := *w
-		withoutKey.key = ""
-		go withoutKey.retryWithdrawal(attempt)
+		// A keyed withdrawal could cancel this acquire, which a retry would read as a timeout.
+		go w.retryWithdrawal(w.newWithdrawal(acquire.GetId()))
 		return response
 	case isFinal(response):
 		return response
@@ -119,13 +114,17 @@ func (w *lockWait) runAttempt(ctx, responseCtx context.Context, attempt int) *wi
 		return response
 	}
 	// Under a key the withdrawal also follows a grant, to store the sequencer for later copies.
-	switch withdrawal := w.withdrawWaiter(attempt); {
+	request := w.newWithdrawal(acquire.GetId())
+	if w.key != "" {
+		request = w.newKeyedWithdrawal(attempt)
+	}
+	switch withdrawal := w.withdrawWaiter(request); {
 	case isFinal(withdrawal):
 		return withdrawal
-	case w.key != "" && withdrawal.GetDeduplicated():
-		return nil // Another copy ended this attempt and may have left a waiter in the next.
 	case ctx.Err() == context.Canceled:
 		return wire.NewErrorResponse(wire.Code_UNAVAILABLE, "the request was cancelled while it waited for lock %q", w.acquire.GetPath())
+	case w.key != "" && withdrawal.GetDeduplicated():
+		return nil // Another copy ended this attempt and may have left a waiter in the next.
 	case ctx.Err() == nil && isFinal(response) && !isGranted(response):
 		return response
 	default:
@@ -151,9 +150,9 @@ func (w *lockWait) waitForGrant(ctx context.Context) *wire.Response {
 
 // withdrawWaiter ends an attempt. If that takes longer than outageTimeout, it continues in the background
 // and the client is told to ask another replica.
-func (w *lockWait) withdrawWaiter(attempt int) *wire.Response {
+func (w *lockWait) withdrawWaiter(request *wire.Request) *wire.Response {
 	responses := make(chan *wire.Response, 1)
-	go func() { responses <- w.retryWithdrawal(attempt) }()
+	go func() { responses <- w.retryWithdrawal(request) }()
 	select {
 	case response := <-responses:
 		switch response.GetError().GetCode() {
@@ -167,18 +166,11 @@ func (w *lockWait) withdrawWaiter(attempt int) *wire.Response {
 		w.acquire.GetSessionId(), w.acquire.GetPath())
 }
 
-func (w *lockWait) retryWithdrawal(attempt int) *wire.Response {
+func (w *lockWait) retryWithdrawal(request *wire.Request) *wire.Response {
 	ctx, cancel := context.WithTimeout(context.Background(), withdrawalTimeout)
 	defer cancel()
 	for {
-		withdrawal := &wire.CancelAcquire{
-			Path:      w.acquire.GetPath(),
-			SessionId: w.acquire.GetSessionId(),
-			AcquireId: w.getAcquireID(attempt),
-			KeepGrant: true,
-		}
-		request := &wire.Request{Id: w.deriveID("withdraw", attempt), Operation: &wire.Request_CancelAcquire{CancelAcquire: withdrawal}}
-		response := w.submit(ctx, request)
+		response := w.submit(ctx, proto.CloneOf(request))
 		if code := response.GetError().GetCode(); !code.IsRetryable() && code != wire.Code_OUTCOME_UNKNOWN {
 			return response
 		}
@@ -190,6 +182,19 @@ func (w *lockWait) retryWithdrawal(attempt int) *wire.Response {
 	}
 }
 
+// newWithdrawal returns a request that removes the waiter of the acquire with waiterID, if that has been executed.
+func (w *lockWait) newWithdrawal(waiterID *wire.RequestId) *wire.Request {
+	withdrawal := &wire.CancelAcquire{Path: w.acquire.GetPath(), SessionId: w.acquire.GetSessionId(), KeepGrant: true, WaiterId: waiterID}
+	return &wire.Request{Operation: &wire.Request_CancelAcquire{CancelAcquire: withdrawal}}
+}
+
+// newKeyedWithdrawal returns a request that ends an attempt for all copies, even before its acquire is executed.
+func (w *lockWait) newKeyedWithdrawal(attempt int) *wire.Request {
+	request := w.newWithdrawal(nil)
+	request.Id, request.GetCancelAcquire().AcquireId = w.deriveID("withdraw", attempt), w.getAcquireID(attempt)
+	return request
+}
+
 // getAcquireID uses the key itself for the first attempt, so that its reuse for a different request
 // is detected.
 func (w *lockWait) getAcquireID(attempt int) *wire.RequestId {
@@ -199,8 +204,8 @@ func (w *lockWait) getAcquireID(attempt int) *wire.RequestId {
 	return w.deriveID("acquire", attempt)
 }
 
-// deriveID returns nil without a key; the gateway then assigns an ID. The key is hashed because it
-// may already have the maximum length.
+// deriveID returns nil without a key; the gateway then stores an ID of its own in the request. The key is
+// hashed because it may already have the maximum length.
 func (w *lockWait) deriveID(step string, attempt int) *wire.RequestId {
 	if w.key == "" {
 		return nil

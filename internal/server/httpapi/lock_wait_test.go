@@ -21,6 +21,8 @@ import (
 const (
 	longWaitMs = 50000
 	keyHeader  = "Idempotency-Key: key"
+	// maxAcquireAttempts exceeds the attempts of each test that has a real cell.
+	maxAcquireAttempts = 64
 )
 
 // contendedLock is the lock /l, which one session holds and another is about to request.

@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rookline/lockcell/internal/protocol/apijson"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -57,15 +59,24 @@ func acquireLock(c *call) *wire.Error {
 	if failure != nil {
 		return failure
 	}
-	var response *wire.Response
-	if acquire.GetWait() {
-		c.handler.Service.LeaveLoop(c.request.Context())
-		response = newLockWait(c, acquire).run(c.request.Context(), time.Duration(body.WaitMs)*time.Millisecond)
-		c.setResultHeaders(response)
-	} else {
-		response, _ = c.execute(&wire.Request{Id: c.id, Operation: &wire.Request_Acquire{Acquire: acquire}})
+	timeout := time.Duration(body.WaitMs) * time.Millisecond
+	response := c.executeAcquire(acquire, timeout)
+	if c.id.GetKey() != "" && response.GetError().GetCode() == wire.Code_REQUEST_ID_REUSED {
+		// Copies may differ in wait_ms, so the stored result can be that of an acquire with the other value of Wait.
+		acquire = proto.CloneOf(acquire)
+		acquire.Wait = !acquire.GetWait()
+		response = c.executeAcquire(acquire, timeout)
 	}
+	c.setResultHeaders(response)
 	return c.writeOptionalGrant(response)
+}
+
+func (c *call) executeAcquire(acquire *wire.Acquire, timeout time.Duration) *wire.Response {
+	if !acquire.GetWait() {
+		return c.submit(c.request.Context(), &wire.Request{Id: c.id, Operation: &wire.Request_Acquire{Acquire: acquire}})
+	}
+	c.handler.Service.LeaveLoop(c.request.Context())
+	return newLockWait(c, acquire).run(c.request.Context(), timeout)
 }
 
 func releaseLock(c *call) *wire.Error {

@@ -1,0 +1,101 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/testing/celltest"
+)
+
+func (l *contendedLock) joinQueue(header string) {
+	response := l.send("POST /v1/lock-queue/l", fmt.Sprintf(`{"session_id": %q}`, l.waiterID), header)
+	require.Equal(l.t, http.StatusNoContent, response.statusCode)
+}
+
+func TestWithdrawalWithoutKeyKeepsTheWaiterOfALaterRequest(t *testing.T) {
+	lock := newContendedLock(t)
+	wait := make(chan *apiResponse, 1)
+	go func() {
+		wait <- lock.sendRequest(lock.newRequest(t.Context(), "POST /v1/locks/l", strings.NewReader(formatAcquire(lock.waiterID, 1000))))
+	}()
+	celltest.WaitUntil(t, func() error {
+		if len(wait) == 0 && len(lock.getLock("/l").Waiters) == 0 {
+			return errors.New("the acquire is neither queued nor answered")
+		}
+		return nil
+	})
+	lock.joinQueue(keyHeader)
+	require.NoError(t, (<-wait).err)
+	require.Len(t, lock.getLock("/l").Waiters, 1)
+}
+
+func TestWithdrawalAfterUnknownOutcomeKeepsTheWaiterOfALaterRequest(t *testing.T) {
+	lock := newContendedLock(t)
+	joinContext, finishJoin := context.WithCancel(t.Context())
+	withdrawalContext, finishWithdrawal := context.WithCancel(t.Context())
+	slow := lock.startGateway(func(request *wire.Request, execute func() *wire.Response) *wire.Response {
+		if request.GetAcquire() != nil {
+			return wire.NewErrorResponse(wire.Code_OUTCOME_UNKNOWN, "the result was lost")
+		}
+		<-joinContext.Done()
+		defer finishWithdrawal()
+		return execute()
+	})
+	(<-lock.startWait(t.Context(), slow, longWaitMs, keyHeader)).requireError(http.StatusServiceUnavailable, "outcome_unknown")
+	lock.joinQueue("Lockcell-Request-Id: " + lock.waiterID + ":1:1")
+	finishJoin()
+	<-withdrawalContext.Done()
+	require.Len(t, lock.getLock("/l").Waiters, 1)
+}
+
+func TestCopiesWithAndWithoutWaitHaveOneResult(t *testing.T) {
+	lock := newContendedLock(t)
+	for index, waitsMs := range [][2]int{{20, 0}, {0, 20}} {
+		sendCopy := func(path string, copyIndex int) *apiResponse {
+			return lock.send("POST /v1/locks"+path, formatAcquire(lock.waiterID, waitsMs[copyIndex]), fmt.Sprint(keyHeader, path, index))
+		}
+		sequencer := sendCopy("/free", 0).getField("sequencer")
+		lock.releaseLock("/free", lock.waiterID, sequencer)
+		require.Equal(t, sequencer, sendCopy("/free", 1).getField("sequencer"))
+		for copyIndex := range waitsMs {
+			sendCopy("/l", copyIndex).requireError(http.StatusConflict, "lock_held")
+			lock.send("POST /v1/locks/other", formatAcquire(lock.waiterID, waitsMs[copyIndex]), fmt.Sprint(keyHeader, "/l", index)).
+				requireError(http.StatusUnprocessableEntity, "request_id_reused")
+		}
+	}
+	wait := lock.startWait(t.Context(), lock.apiClient, longWaitMs, keyHeader)
+	lock.waitForWaiterCount("/l", 1)
+	lock.release()
+	require.Equal(t, (<-wait).getField("sequencer"), (<-lock.startWait(t.Context(), lock.apiClient, 0, keyHeader)).getField("sequencer"))
+}
+
+func TestWaitContinuesAfterAnyNumberOfDisconnects(t *testing.T) {
+	const disconnectCount = 200
+	acquireCount := 0
+	handler := NewHandler(Config{Service: serviceFunc(func(_ context.Context, request *wire.Request) *wire.Response {
+		if request.GetAcquire() != nil {
+			acquireCount++
+		}
+		switch {
+		case acquireCount > disconnectCount:
+			return &wire.Response{Result: &wire.Response_Acquire{Acquire: &wire.AcquireResult{Sequencer: 7}}}
+		case request.GetWaitLock() != nil:
+			return wire.NewErrorResponse(wire.Code_CANCELLED, "the session is neither holder nor waiter")
+		default:
+			return &wire.Response{Deduplicated: true} // A copy that disconnected has queued and withdrawn.
+		}
+	})})
+	request := httptest.NewRequest(http.MethodPost, "/v1/locks/l", strings.NewReader(formatAcquire("1", longWaitMs)))
+	request.Header.Set(headerIdempotencyKey, "key")
+	recorder := httptest.NewRecorder()
+	handler.ServeHTTP(recorder, request)
+	require.JSONEq(t, `{"sequencer": "7"}`, recorder.Body.String())
+}
