@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/rookline/lockcell/internal/testing/celltest"
 )
@@ -70,13 +72,18 @@ func TestRemainingProcessGetsSIGTERMUnderTheLock(t *testing.T) {
 }
 
 func checkHasChild(parentID int, name string) error {
+	_, err := findChild(parentID, name, 0)
+	return err
+}
+
+func findChild(parentID int, name string, excludedID int) (childID int, err error) {
 	processes, err := procfs.AllProcs()
 	for _, process := range processes {
-		if stat, err := process.Stat(); err == nil && stat.PPID == parentID && stat.Comm == name {
-			return nil
+		if stat, err := process.Stat(); err == nil && stat.PPID == parentID && stat.Comm == name && stat.PID != excludedID {
+			return stat.PID, nil
 		}
 	}
-	return errors.Join(err, fmt.Errorf("process %d has no child named %q", parentID, name))
+	return 0, errors.Join(err, fmt.Errorf("process %d has no child named %q", parentID, name))
 }
 
 func TestCommandGetsEachSignalOnce(t *testing.T) {
@@ -98,6 +105,26 @@ func TestCommandGetsEachSignalOnce(t *testing.T) {
 		requireDelivery(-job.Process.Pid, syscall.SIGUSR1, "USR1")
 		require.NoError(t, job.Process.Signal(syscall.SIGCONT))
 		requireDelivery(job.Process.Pid, syscall.SIGTERM, "TERM")
+	}
+}
+
+func TestNestedCommandGetsEachSignalOnce(t *testing.T) {
+	_, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	// In a listing, the sleeping processes come between the inner lockcell and its detector.
+	job := runner.start("lock", "/outer", "--lease=1m", "--", "sh", "-c",
+		`"$BINARY" lock /inner --lease=1m -- sh -c "$0" & inner=$!
+		trap '' USR1 USR2; for index in $(seq 200); do sleep 120 & done; echo $inner; wait`,
+		`trap '' USR1 USR2; sleep 120 & for name in USR1 USR2; do trap "echo SIG$name" $name; done; echo; while :; do wait; done`)
+	innerID := append(readProcessIDs(job), readProcessIDs(job)...)[0]
+	detectorID := 0
+	for _, signal := range slices.Repeat([]syscall.Signal{syscall.SIGUSR1, syscall.SIGUSR2}, 5) {
+		previousID := detectorID
+		celltest.WaitUntil(t, func() (err error) {
+			detectorID, err = findChild(innerID, "cat", previousID)
+			return err
+		})
+		require.NoError(t, job.Process.Signal(signal))
+		require.Equal(t, unix.SignalName(signal), job.readLine())
 	}
 }
 

@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -69,6 +70,9 @@ func (t *processTable) hasProcess(process processIdentity) bool {
 	stat, isReadable := t.readStat(process.procID)
 	if isReadable && process.startTime != 0 {
 		return stat.startTime == process.startTime
+	}
+	if errors.Is(syscall.Kill(process.id, 0), syscall.ESRCH) { // readChildren would read a file for each thread of the parent.
+		return false
 	}
 	return slices.Contains(t.readChildren(process.parentID), process.procID) ||
 		slices.Contains(t.readChildren(t.selfID), process.procID)

@@ -10,6 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const detectorProgram = "cat"
+
 // groupSignalDetector distinguishes a signal to the holder alone, which must be forwarded, from one to its
 // process group, such as Ctrl-C, which the command must not get twice. Many programs take a second SIGINT
 // as the request to skip their cleanup.
@@ -19,8 +21,10 @@ import (
 // because the Go runtime would unblock them. Without that process it detects nothing.
 type groupSignalDetector struct {
 	processes *processTable
-	mutex     sync.Mutex
-	process   *exec.Cmd
+	// supervisorID is excluded from listings, so that the size of the command does not delay the holder.
+	supervisorID int
+	mutex        sync.Mutex
+	process      *exec.Cmd
 	// receivedMask has bit N-1 set if an earlier process received signal N, until that is consumed.
 	receivedMask uint64
 }
@@ -59,7 +63,7 @@ func (d *groupSignalDetector) replaceProcessLocked(next *exec.Cmd) {
 
 // startIdleProcess returns nil if cat(1) cannot be started. The process exits when this one does.
 func startIdleProcess() *exec.Cmd {
-	command := exec.Command("cat")
+	command := exec.Command(detectorProgram)
 	if _, err := command.StdinPipe(); err != nil || startWithBlockedSignals(command) != nil {
 		return nil
 	}
@@ -83,11 +87,30 @@ func startWithBlockedSignals(command *exec.Cmd) error {
 
 // readPendingMaskLocked returns the pending signals of d.process, or 0 after an error.
 func (d *groupSignalDetector) readPendingMaskLocked() uint64 {
-	for _, descendant := range d.processes.listDescendants() {
+	for _, descendant := range d.processes.listDescendants(processIdentity{id: d.supervisorID}) {
 		if descendant.id == d.process.Process.Pid {
 			mask, _ := strconv.ParseUint(d.processes.readStatusField(descendant.procID, "ShdPnd"), 16, 64)
 			return mask
 		}
 	}
 	return 0
+}
+
+// orderDetectorsFirst moves the detectors of nested holders to the front of a copy of processes. A holder that had a
+// signal before its detector would forward it to a command that gets it anyway.
+func (t *processTable) orderDetectorsFirst(processes []processIdentity) []processIdentity {
+	var detectors, others []processIdentity
+	for _, process := range processes {
+		if t.isDetector(process.procID) {
+			detectors = append(detectors, process)
+		} else {
+			others = append(others, process)
+		}
+	}
+	return append(detectors, others...)
+}
+
+func (t *processTable) isDetector(id procID) bool {
+	blockedMask, _ := strconv.ParseUint(t.readStatusField(id, "SigBlk"), 16, 64) // It is 0 for a hidden process.
+	return blockedMask&(1<<(syscall.SIGTERM-1)) != 0 && t.readStatusField(id, "Name") == detectorProgram
 }

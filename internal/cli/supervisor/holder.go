@@ -63,7 +63,7 @@ func Start(command *exec.Cmd) (*Process, error) {
 	if err := supervisor.Start(); err != nil {
 		return nil, errors.Join(fmt.Errorf("start the supervisor: %w", err), process.socket.Close())
 	}
-	process.supervisor = supervisor.Process
+	process.supervisor, process.detector.supervisorID = supervisor.Process, supervisor.Process.Pid
 	go process.receiveReports(supervisor)
 	return process, nil
 }

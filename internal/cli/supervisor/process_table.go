@@ -66,7 +66,7 @@ func mayHideProcesses() bool {
 // readStatusField returns the value of a line in /proc/ID/status, or "" if it is unreadable.
 func (t *processTable) readStatusField(id procID, name string) string {
 	status, _ := t.root.ReadFile(fmt.Sprintf("%d/status", id))
-	_, rest, _ := strings.Cut(string(status), "\n"+name+":")
+	_, rest, _ := strings.Cut("\n"+string(status), "\n"+name+":")
 	value, _, _ := strings.Cut(rest, "\n")
 	return strings.TrimSpace(value)
 }

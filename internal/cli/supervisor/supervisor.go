@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"os/signal"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -15,7 +17,7 @@ import (
 )
 
 const (
-	// pollInterval bounds the age of the list of descendants, and the delay after a system suspend, during
+	// pollInterval separates two listings of the descendants. It also bounds the delay after a system suspend, during
 	// which Go's timers do not run.
 	pollInterval = 100 * time.Millisecond
 	// These delays count from the exit of the command. A remaining process, such as the tee(1) of a process
@@ -35,7 +37,8 @@ type supervisor struct {
 	commandID      int
 	// exitTime is 0 until the command has been reaped.
 	exitTime          time.Duration
-	exitKiller        exitKiller
+	monitor           *descendantMonitor
+	orphanCount       atomic.Int64
 	hasTerminated     bool
 	hasReportedDenial bool
 	result            Result
@@ -62,9 +65,9 @@ func Run(arguments []string) error {
 		processes:    processes,
 		instructions: receiveInstructions(socket),
 		reports:      json.NewEncoder(socket),
-		exitKiller:   make(exitKiller),
 	}
 	s.runCommand(arguments[1], arguments[2:])
+	s.result.OrphanCount = int(s.orphanCount.Load())
 	s.sendReport(report{Result: &s.result})
 	return nil
 }
@@ -97,6 +100,14 @@ func (s *supervisor) runCommand(path string, commandLine []string) {
 		return
 	}
 	s.sendReport(report{HasStarted: true})
+	s.superviseDescendants(childEvents)
+}
+
+// superviseDescendants lists no process before SIGKILL is due, so it always enforces the holder's latest deadlines.
+func (s *supervisor) superviseDescendants(childEvents <-chan os.Signal) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	s.monitor = startDescendantMonitor(ctx, s.processes)
 	for polls := time.Tick(pollInterval); ; {
 		nextDeadline := s.enforceDeadlines()
 		if !s.reapChildren() {
@@ -110,17 +121,10 @@ func (s *supervisor) runCommand(path string, commandLine []string) {
 				s.instructions = nil
 			}
 		case <-polls:
-			s.refreshDescendants()
 		case <-childEvents:
 		case <-nextDeadline:
 		}
 	}
-}
-
-func (s *supervisor) refreshDescendants() []processIdentity {
-	descendants := s.processes.listDescendants()
-	s.exitKiller.setProcesses(descendants)
-	return descendants
 }
 
 // enforceDeadlines sends the signals that are due, and returns the timer of the next deadline or nil.
@@ -135,19 +139,31 @@ func (s *supervisor) enforceDeadlines() <-chan time.Time {
 	}
 	switch {
 	case now >= deadlines.KillAt:
+		s.killKnownDescendants()
 		s.killDescendants()
 		return nil
 	case s.hasTerminated:
 	case now < deadlines.TerminateAt:
 		return time.After(deadlines.TerminateAt - now)
 	default:
-		descendants := s.refreshDescendants()
-		s.signalAndResume(descendants, syscall.SIGTERM)
-		if s.hasTerminated = true; s.exitTime != 0 {
-			s.result.OrphanCount = len(descendants)
-		}
+		s.hasTerminated = true
+		hasCommandExited := s.exitTime != 0
+		s.monitor.requestListing(func(descendants []processIdentity) {
+			if hasCommandExited {
+				s.orphanCount.Store(int64(len(descendants)))
+			}
+			s.signalAndResume(descendants, syscall.SIGTERM)
+		})
 	}
 	return time.After(deadlines.KillAt - clock.Now())
+}
+
+// killKnownDescendants kills the processes that need no new listing. Their exit also shortens that listing.
+func (s *supervisor) killKnownDescendants() {
+	if s.exitTime == 0 {
+		_ = syscall.Kill(s.commandID, syscall.SIGKILL) // killDescendants reports a denial.
+	}
+	s.processes.signalProcesses(s.monitor.takeLastListing(), syscall.SIGKILL)
 }
 
 func (s *supervisor) killDescendants() {
@@ -168,15 +184,17 @@ func (s *supervisor) forwardSignal(received receivedSignal) {
 	if received.IsSentToGroup && commandGroupID == s.holderGroupID {
 		return
 	}
-	s.signalAndResume(slices.DeleteFunc(s.refreshDescendants(), func(process processIdentity) bool {
-		groupID, err := syscall.Getpgid(process.id)
-		return err != nil || groupID != commandGroupID
-	}), received.Number)
+	s.monitor.requestListing(func(descendants []processIdentity) {
+		s.signalAndResume(slices.DeleteFunc(slices.Clone(descendants), func(process processIdentity) bool {
+			groupID, err := syscall.Getpgid(process.id)
+			return err != nil || groupID != commandGroupID
+		}), received.Number)
+	})
 }
 
 // signalAndResume also sends SIGCONT, because a stopped process cannot handle signal.
 func (s *supervisor) signalAndResume(processes []processIdentity, signal syscall.Signal) {
-	s.processes.signalProcesses(processes, signal)
+	s.processes.signalProcesses(s.processes.orderDetectorsFirst(processes), signal)
 	s.processes.signalProcesses(processes, syscall.SIGCONT)
 }
 
