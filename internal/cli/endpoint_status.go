@@ -24,8 +24,8 @@ func (i *invocation) executeAt(ctx context.Context, endpoint string, request *wi
 	return rawclient.Execute(ctx, replica, request)
 }
 
-// queryEndpoints asks all endpoints concurrently. It fails only if none answers and one of them
-// rejects the credentials.
+// queryEndpoints asks all endpoints concurrently. It fails only if the command is interrupted, or if none answers
+// and one of them rejects the credentials.
 func queryEndpoints(ctx context.Context, i *invocation) ([]health.Endpoint, error) {
 	ctx, cancel := context.WithTimeout(ctx, i.timeout)
 	defer cancel()
@@ -42,6 +42,9 @@ func queryEndpoints(ctx context.Context, i *invocation) ([]health.Endpoint, erro
 		})
 	}
 	queries.Wait()
+	if err := context.Cause(i.ctx); err != nil {
+		return nil, err
+	}
 
 	answers := health.GetAnswers(statuses)
 	for _, status := range statuses {

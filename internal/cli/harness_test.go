@@ -21,12 +21,15 @@ import (
 	"github.com/rookline/lockcell/internal/testing/celltest"
 )
 
-// A script that runs the tests in the background starts them with an ignored SIGINT, which "lock" would
-// inherit. A child inherits no handler.
+// A script that runs the tests in the background starts them with an ignored SIGINT, and nohup with an ignored
+// SIGHUP, which "lock" would inherit. A child inherits no handler.
 func init() {
 	if wasInterruptIgnored {
 		signal.Notify(make(chan os.Signal, 1), syscall.SIGINT)
 		wasInterruptIgnored = false
+	}
+	if signal.Ignored(syscall.SIGHUP) {
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
 	}
 }
 

@@ -193,7 +193,10 @@ func (j *mirrorJob) maybeRunHook(status mirrordirectory.Status) error {
 	}
 	err := j.hook.run(j.ctx, status, stdout, j.stderr)
 	j.isHookDue = err != nil
-	if err == nil || j.isOnce || j.ctx.Err() != nil {
+	if err != nil && j.ctx.Err() != nil { // A service manager also signals COMMAND, which may fail first.
+		return context.Cause(j.ctx)
+	}
+	if err == nil || j.isOnce {
 		return err
 	}
 	j.printNote("%v; it will run again", err)

@@ -8,6 +8,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // signalError is the cause of a context that a signal cancelled.
@@ -44,10 +46,11 @@ func ignoreTermination(ctx context.Context, err error) error {
 	return err
 }
 
-// findInterruption returns nil unless a signal caused err by cancelling ctx.
+// findInterruption returns nil unless a signal caused err by cancelling ctx. A request or a wait that is cut short is
+// unavailable, and may name the timeout or the failed attempt that came just before the signal.
 func findInterruption(ctx context.Context, err error) *signalError {
 	interruption, isSignal := errors.AsType[*signalError](context.Cause(ctx))
-	if isSignal && (errors.Is(err, context.Canceled) || errors.Is(err, interruption)) {
+	if isSignal && (errors.Is(err, context.Canceled) || errors.Is(err, interruption) || getErrorCode(err) == wire.Code_UNAVAILABLE) {
 		return interruption
 	}
 	return nil

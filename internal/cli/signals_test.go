@@ -1,0 +1,66 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/spf13/cobra"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/internal/cli/mirrordirectory"
+	"github.com/rookline/lockcell/internal/testing/celltest"
+)
+
+func newTerminatedContext() context.Context {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	cancel(&signalError{signal: syscall.SIGTERM})
+	return ctx
+}
+
+// unpropagatedContext is cancelled, but its children are not yet.
+type unpropagatedContext struct{ context.Context }
+
+func (unpropagatedContext) Done() <-chan struct{} { return nil }
+
+func TestMirrorIgnoresRoutineFailureThatRacesWithSIGTERM(t *testing.T) {
+	t.Parallel()
+	cell, _ := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	mirror, err := celltest.ConnectClient(t, cell.Endpoints()...).Mirror(celltest.NewContext(t), "/tree")
+	require.NoError(t, err)
+	defer mirror.Close()
+	hook, err := newMirrorHook([]string{"false"}, t.TempDir(), celltest.Timeout)
+	require.NoError(t, err)
+	ctx, command := unpropagatedContext{newTerminatedContext()}, new(cobra.Command)
+	job := &mirrorJob{
+		invocation: &invocation{ctx: ctx, command: command, printer: newPrinter(command)},
+		mirror:     mirror, snapshot: mirror.ReadCached(), hook: hook,
+	}
+	require.NoError(t, ignoreTermination(ctx, job.followChange()))
+	job.isHookDue = true
+	require.NoError(t, ignoreTermination(ctx, job.maybeRunHook(mirrordirectory.Status{})))
+}
+
+func TestInterruptedCommandDoesNotReportAnUnavailableCell(t *testing.T) {
+	t.Parallel()
+	_, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	for _, commandLine := range []string{
+		"status", "confirm-disks", "init", "top", "member list", "member check-stop r1", "get /a", "watch /a --count=1", "lock /l -- true",
+	} {
+		var output strings.Builder
+		exitCode := Run(newTerminatedContext(), runner.withFlags(strings.Fields(commandLine)...).flags, nil, io.Discard, &output)
+		assert.Equal(t, exitSignalBase+int(syscall.SIGTERM), exitCode, "%s: %s", commandLine, &output)
+	}
+}
+
+func TestInterruptedAcquireWithUnknownOutcomeReportsTheSignal(t *testing.T) {
+	command := new(cobra.Command)
+	command.SetErr(io.Discard)
+	err := convertAcquireError(fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, context.Canceled))
+	require.Equal(t, exitSignalBase+int(syscall.SIGTERM), reportError(newTerminatedContext(), command, err))
+}
