@@ -8,6 +8,9 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
+// confirmationTimeout is how long a backup waits for the other voters before it relays its reads to the primary.
+const confirmationTimeout = 4 * readRetryInterval
+
 // readGroup holds the reads that arrived before one request was sent.
 type readGroup struct {
 	calls    []*Call
@@ -33,15 +36,20 @@ type reader struct {
 	sentAt                          time.Duration
 	appliedIndex                    uint64
 	confirmers                      confirmerSet
+	// timedOut, which has no calls, is set from a confirmationTimeout until the voters confirm its answer after all.
+	timedOut *readGroup
 }
 
 func (r *Router) requestReadIndex() {
 	reads := &r.reader
-	if r.view.Lagging {
+	r.checkConfirmationTimeout()
+	if r.view.Lagging || reads.timedOut != nil {
 		for _, call := range reads.fresh {
 			r.enqueue(call)
 		}
 		reads.fresh = nil
+	}
+	if r.view.Lagging {
 		return
 	}
 	retryTime, needsRetry := reads.getRetryTime()
@@ -69,6 +77,19 @@ func (r *Router) requestReadIndex() {
 	reads.confirmers.sendRequests(reads.sentSequence, asksAll, r.now, sendRequest)
 }
 
+// checkConfirmationTimeout detects that this replica reaches the primary but no majority, which the primary may still reach.
+func (r *Router) checkConfirmationTimeout() {
+	reads := &r.reader
+	index := slices.IndexFunc(reads.groups, func(group readGroup) bool { return !group.isConfirmed })
+	if index < 0 || r.view.Primary == r.name {
+		return
+	}
+	if group := reads.groups[index]; group.answer != nil && r.now-group.answeredAt >= confirmationTimeout {
+		r.restartReads()
+		reads.timedOut = &readGroup{answer: group.answer, sequence: group.sequence}
+	}
+}
+
 // findUnhedgedGroup returns the oldest group that lacks only a confirmation for which more voters can be asked, or nil.
 func (reads *reader) findUnhedgedGroup() *readGroup {
 	for i := range reads.groups {
@@ -84,13 +105,18 @@ func (reads *reader) getRetryTime() (retryTime time.Duration, isNeeded bool) {
 	if group := reads.findUnhedgedGroup(); group != nil {
 		return group.answeredAt + HedgeDelay, true
 	}
-	return reads.sentAt + readRetryInterval, slices.ContainsFunc(reads.groups, func(group readGroup) bool { return !group.isConfirmed })
+	return reads.sentAt + readRetryInterval,
+		reads.timedOut != nil || slices.ContainsFunc(reads.groups, func(group readGroup) bool { return !group.isConfirmed })
 }
 
 // receiveReadIndex accepts an index from the primary of any term, since the confirmation decides whether it is valid.
 func (r *Router) receiveReadIndex(peer string, reply *wire.ReadIndex) {
 	reads := &r.reader
 	reads.confirmers.recordReply(peer, reply)
+	if group := reads.timedOut; group != nil &&
+		(reads.confirmers.confirms(group.answer, group.sequence) || reads.confirmers.confirms(reply, group.sequence)) {
+		reads.timedOut = nil
+	}
 	for i := range reads.groups {
 		group := &reads.groups[i]
 		if group.isConfirmed || group.sequence > reply.Sequence {
@@ -124,7 +150,7 @@ func (r *Router) restartReads() {
 	for _, group := range reads.groups {
 		calls = append(calls, group.calls...)
 	}
-	reads.fresh, reads.groups = slices.Concat(calls, reads.fresh), nil
+	reads.fresh, reads.groups, reads.timedOut = slices.Concat(calls, reads.fresh), nil, nil
 }
 
 func (r *Router) expireReads() {
