@@ -15,6 +15,12 @@ const (
 var format4Predicates = []func(*Request) bool{
 	(*Request).usesFormat4Groups,
 	isQuotaChange,
+	isFormat4Read,
+}
+
+// isFormat4Read reports whether a primary of release 1753e31 would misread r, if a lagging gateway relayed it.
+func isFormat4Read(r *Request) bool {
+	return r.GetListQuotas() != nil || r.GetListShards().GetFilter() != ListShards_OWNED
 }
 
 // CheckStateFormat returns UNAVAILABLE if r uses a feature that a state of format lacks. It keeps r out of a log

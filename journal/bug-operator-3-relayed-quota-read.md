@@ -1,0 +1,12 @@
+# operator-3: a quota read looped in an old primary
+
+**Who found it.** `operator`.
+
+**How it showed.** One `GET /v1/quotas` during the upgrade from `1753e31` timed out, and then delayed the relayed reads of that primary
+without end.
+
+**Cause.** The old primary did not know the operation, and relayed it to itself.
+
+**Fix.** As for [operator-2](bug-operator-2-relayed-shard-filter.md): the read needs format 4.
+
+**Test.** `TestReadsThatAnEarlierPrimaryWouldMisreadNeedFormat4` in `internal/protocol/wire`.
