@@ -20,12 +20,13 @@ import (
 	"github.com/rookline/lockcell/internal/testing/servertest"
 )
 
-const previousRelease = "1753e31"
+var previousBinary = flag.String("previous-binary", "", "a binary of the release that -run selects; by default it is built from the Git history")
 
-var previousBinary = flag.String("previous-binary", "", "a binary of "+previousRelease+"; by default it is built from the Git history")
-
-func buildPreviousRelease(t *testing.T) string {
+func buildPreviousRelease(t *testing.T, previousRelease string) string {
 	t.Helper()
+	if testing.Short() {
+		t.Skip("the test builds a previous release")
+	}
 	if *previousBinary != "" {
 		return *previousBinary
 	}
@@ -89,10 +90,13 @@ func (u *rollingUpgrade) sendSnapshot(sender, receiver *localcell.Replica) {
 }
 
 func TestRollingUpgradeFailsNoOperation(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the test builds the previous release")
+	for release, format := range map[string]uint32{"1753e31": wire.CommonStateFormat, "3a6293b": wire.StateFormat4} {
+		t.Run(release, func(t *testing.T) { runRollingUpgrade(t, buildPreviousRelease(t, release), format) })
 	}
-	previousExecutable := buildPreviousRelease(t)
+}
+
+func runRollingUpgrade(t *testing.T, previousExecutable string, previousFormat uint32) {
+	t.Helper()
 	cell := celltest.Start(t, celltest.Options{ReplicaCount: 3, Executable: previousExecutable})
 	u := &rollingUpgrade{
 		Cell: cell, t: t, previousExecutable: previousExecutable,
@@ -105,7 +109,7 @@ func TestRollingUpgradeFailsNoOperation(t *testing.T) {
 	}
 
 	for index, replica := range cell.Replicas {
-		require.NoError(t, checkStateFormat(t, u.user, wire.CommonStateFormat))
+		require.NoError(t, checkStateFormat(t, u.user, previousFormat))
 		u.restartReplica(replica, func() { replica.Executable = celltest.GetBinary(t) })
 		if index == 0 {
 			u.sendSnapshot(cell.Replicas[1], replica)
