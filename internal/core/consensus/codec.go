@@ -31,6 +31,10 @@ func encodeFloorEntry(wallTime time.Time) []byte {
 	return wire.AppendMessage([]byte{entryKindFloor}, &wire.Entry{ColdStartFloor: uint64(max(wallTime.UnixMicro(), 1))})
 }
 
+func encodeAdmission(entry *wire.Admission) []byte {
+	return wire.AppendMessage([]byte{entryKindAdmission}, entry)
+}
+
 func getEntryData(entry *raftpb.Entry, kind byte) []byte {
 	if entry.GetType() != raftpb.EntryNormal || len(entry.Data) == 0 || entry.Data[0] != kind {
 		return nil

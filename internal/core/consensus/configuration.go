@@ -17,6 +17,8 @@ type configuration struct {
 	raft       *raftpb.ConfState
 	voters     voterSets
 	coldStarts []*wire.LogPosition
+	// incarnations is wire.Configuration.Incarnations.
+	incarnations []*wire.Admission
 	// index is the entry that set it, or 0 if it came from stored state.
 	index uint64
 }
@@ -43,7 +45,9 @@ func (c *configuration) encode() []byte {
 	if err != nil {
 		panic(fmt.Sprintf("encode Raft configuration %v: %v", c.raft, err))
 	}
-	return wire.AppendMessage(nil, &wire.Configuration{Membership: c.membership, RaftConfiguration: state, ColdStarts: c.coldStarts})
+	return wire.AppendMessage(nil, &wire.Configuration{
+		Membership: c.membership, RaftConfiguration: state, ColdStarts: c.coldStarts, Incarnations: c.incarnations,
+	})
 }
 
 func decodeConfiguration(data []byte) (configuration, error) {
@@ -56,7 +60,9 @@ func decodeConfiguration(data []byte) (configuration, error) {
 	if err != nil {
 		return configuration{}, fmt.Errorf("%w: decode the stored configuration: %w", ErrDataLoss, err)
 	}
-	return newConfiguration(stored.Membership, state, stored.ColdStarts), nil
+	decoded := newConfiguration(stored.Membership, state, stored.ColdStarts)
+	decoded.incarnations = stored.Incarnations
+	return decoded, nil
 }
 
 // EncodeInitialConfiguration returns StoredState.Configuration for the first entry of a cell.
@@ -103,7 +109,11 @@ func (n *Node) applyConfigurationChange(entry *raftpb.Entry) []byte {
 		return nil
 	}
 	membership.LogIndex, membership.LogTerm = entry.GetIndex(), entry.GetTerm()
+	incarnations := n.configuration.incarnations
 	n.configuration = newConfiguration(membership, n.raft.ApplyChange(change), n.configuration.coldStarts)
+	n.configuration.incarnations = slices.DeleteFunc(incarnations, func(incarnation *wire.Admission) bool {
+		return !n.configuration.isVoter(incarnation.RaftId) && !slices.Contains(n.configuration.raft.Learners, incarnation.RaftId)
+	})
 	n.configuration.index = entry.GetIndex()
 	n.learnMembership(membership)
 	if l := n.leadership; l != nil {

@@ -84,6 +84,7 @@ func (n *Node) deliverEntries(entries []*raftpb.Entry) {
 		if entry.GetType() == raftpb.EntryConfChangeV2 {
 			committed.Configuration = n.applyConfigurationChange(entry)
 		} else if data := getEntryData(entry, entryKindAdmission); data != nil {
+			committed.Configuration = n.applyIncarnation(entry.GetIndex())
 			n.applyAdmission(entry.GetIndex(), data)
 		} else if getEntryData(entry, entryKindFloor) != nil {
 			committed.Configuration = n.recordColdStart(entry)

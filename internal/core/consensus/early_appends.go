@@ -63,7 +63,8 @@ func (n *Node) releaseEarlyAppends() {
 }
 
 func (n *Node) stepAppend(message *raftpb.Message) {
-	if n.detectAppendConflict(message) {
+	supersedes := func(entry *raftpb.Entry) bool { return n.detectSupersession(DecodeIncarnation(entry)) }
+	if n.detectAppendConflict(message) || message.GetTerm() >= n.progress.term && slices.ContainsFunc(message.Entries, supersedes) {
 		return
 	}
 	end := logPosition{message.GetTerm(), message.GetIndex() + uint64(len(message.Entries))}

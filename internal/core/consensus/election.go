@@ -202,12 +202,15 @@ func (n *Node) addressVotes(responses []*raftpb.Message) {
 
 func encodeNonce(nonce uint64) []byte { return binary.BigEndian.AppendUint64(nil, nonce) }
 
-func (n *Node) receiveVoteResponse(response *raftpb.Message, trust wire.DiskTrust) {
+func (n *Node) receiveVoteResponse(response *raftpb.Message, trust wire.DiskTrust, incarnation uint64) {
+	if trust == wire.DiskTrust_DISK_VERIFIED && incarnation != n.findIncarnation(response.GetFrom()).GetNonce() {
+		trust = wire.DiskTrust_DISK_COPIED // The voter does not know that it is superseded.
+	}
 	isVote := response.GetType() == raftpb.MsgVoteResp
 	switch {
 	case isVote && !bytes.Equal(response.Context, encodeNonce(n.nonce)):
 	case isVote && !response.GetReject() && response.GetTerm() == n.progress.term:
-		n.countVote(response, trust)
+		n.countVote(answer{response, trust, incarnation})
 	default:
 		n.stepRaft(response)
 	}
@@ -215,8 +218,8 @@ func (n *Node) receiveVoteResponse(response *raftpb.Message, trust wire.DiskTrus
 
 // countVote passes the votes to the library once they are a trusted quorum that includes the candidate's
 // own. On remote votes alone it could win before its term is durable, and win that term again after a restart.
-func (n *Node) countVote(vote *raftpb.Message, trust wire.DiskTrust) {
-	n.election.votes.addAnswer(vote, trust)
+func (n *Node) countVote(vote answer) {
+	n.election.votes.addAnswer(vote)
 	votes, voters, firstIndex := n.election.votes, n.configuration.voters, n.progress.last.index+1
 	if !votes.contains(n.identity.RaftId) || !voters.hasTrustedQuorum(votes.getTrust) {
 		return
@@ -229,10 +232,9 @@ func (n *Node) countVote(vote *raftpb.Message, trust wire.DiskTrust) {
 		// Before the drain, so that one write holds the entries of the election. It fails unless the votes have won.
 		n.raft.Propose(encodeFloorEntry(n.options.GetWallTime(n.now)))
 	}
+	n.proposeVoterIncarnations(votes)
 	if n.drainRaft(); n.leadership != nil {
-		n.leadership.firstCommit = &firstCommit{
-			firstIndex: firstIndex, lastIndex: n.progress.last.index, isUnanimous: voters.countAbsent(votes.contains) == 0,
-		}
+		n.leadership.firstCommit = &firstCommit{firstIndex: firstIndex, lastIndex: n.progress.last.index, votes: votes}
 	}
 }
 
@@ -255,7 +257,7 @@ func (n *Node) releaseVotes() {
 			n.sendRaftMessage(vote)
 		} else {
 			e.times.LeaseEnded = max(e.promiseUntil, e.times.Suspected)
-			n.countVote(vote, e.voteTrust)
+			n.countVote(answer{vote, e.voteTrust, n.getOwnIncarnation()})
 		}
 	}
 }

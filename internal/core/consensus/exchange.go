@@ -58,7 +58,7 @@ func (n *Node) sendStatus(receiver *peer, expectsReply bool) {
 		CommitIndex: n.CommitIndex(), DiskStalled: n.isDiskStalled(),
 		Electing: n.isElecting(), DiskTrust: n.getDiskTrust(), DeclinesCandidacy: n.declinesCandidacy(),
 		Lagging: n.IsLagging(), ConnectionCount: n.election.connectionCount,
-		AdmissionIndex:    n.getAdmissionIndex(receiver),
+		AdmissionIndex: n.getAdmissionIndex(receiver), ReceiverIncarnation: n.findIncarnation(receiver.raftID),
 		MembershipVersion: n.directory.membership.GetVersion(),
 		BootstrapChecksum: n.bootstrapChecksum, SupportedStateFormat: wire.StateFormatVersion,
 	}

@@ -11,6 +11,8 @@ type leadership struct {
 	lease      masterLease
 	followers  map[uint64]*follower
 	admissions map[string]admission
+	// startSequence is this replica's status sequence at its election.
+	startSequence uint64
 	// hasCommitted is set once an entry of this term is delivered, and with it all earlier entries.
 	hasCommitted bool
 	// firstCommit is nil once a trusted quorum has stored the entries of the election.
@@ -81,7 +83,7 @@ func (n *Node) updateRole(isLeader bool) {
 	}
 	n.election.times.Elected = n.now
 	n.leadership = &leadership{
-		followers: map[uint64]*follower{}, admissions: map[string]admission{},
+		followers: map[uint64]*follower{}, admissions: map[string]admission{}, startSequence: n.exchange.sequence,
 		proposedIndex: n.progress.last.index, activeAt: n.now, confirmedAt: n.awake, commitProgressAt: n.awake, times: n.election.times,
 	}
 	n.detector.primary, n.detector.lastPrimary = nil, nil
@@ -145,6 +147,7 @@ func (n *Node) tickPrimary() {
 		n.updateCommonGap()
 		n.updateReplicatedIndex()
 		n.repairMembership()
+		n.maybeProposeOwnIncarnation()
 	}
 }
 

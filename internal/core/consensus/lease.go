@@ -19,7 +19,7 @@ func (r RoundID) getStartTime() time.Duration { return time.Duration(r) }
 // start, and none can be elected for one lease after it, because each of them holds its votes that long.
 type masterLease struct {
 	latestRound, confirmedRound RoundID
-	// Rounds up to voidRound grant no lease: they began under another configuration.
+	// Rounds up to voidRound grant no lease: they began under another configuration or incarnation.
 	voidRound RoundID
 	// forfeited is set by a leadership transfer, whose votes are not held. It lasts for the term,
 	// because the message that starts the transfer can be delayed without bound.
@@ -123,9 +123,10 @@ func (n *Node) verifyMatch(heartbeat *wire.Heartbeat) (commitIndex uint64, isInt
 	return min(heartbeat.Commit, heartbeat.MatchIndex), err == nil && term == heartbeat.MatchTerm
 }
 
-func (n *Node) receiveHeartbeatReply(sender *peer, reply *wire.HeartbeatReply) {
+func (n *Node) receiveHeartbeatReply(sender *peer, message *wire.PeerMessage) {
+	reply := message.HeartbeatReply
 	n.raiseTerm(reply.Term)
-	if n.leadership == nil || reply.Term != n.progress.term || reply.Round == 0 {
+	if n.leadership == nil || reply.Term != n.progress.term || reply.Round == 0 || !n.AcceptsHeartbeatReply(message) {
 		return
 	}
 	follower := n.leadership.followers[sender.raftID]

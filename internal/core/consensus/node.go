@@ -60,6 +60,8 @@ type StoredState struct {
 	AppliedIndex uint64
 	// Configuration is the encoded wire.Configuration at AppliedIndex.
 	Configuration []byte
+	// Incarnations holds the results of DecodeIncarnation for the entries after AppliedIndex.
+	Incarnations []*wire.Admission
 	// StateDigest identifies the state of an uninitialized replica, which may come from a backup.
 	StateDigest uint64
 	DiskTrust   wire.DiskTrust
@@ -89,6 +91,7 @@ type Node struct {
 	directory     directory
 	exchange      exchange
 	recovery      recovery
+	incarnations  incarnations
 	detector      detector
 	election      election
 	// leadership is nil unless this replica is the primary.
@@ -119,6 +122,7 @@ func NewNode(options Options, stored StoredState, effects Effects, now time.Dura
 			n.recovery.phase = wire.Phase_PHASE_CAUGHT_UP
 		}
 	}
+	n.incarnations.undelivered = stored.Incarnations
 	n.initializeDirectory()
 	if err := n.restoreConfiguration(stored.Configuration); err != nil {
 		return nil, err
@@ -165,15 +169,15 @@ func (n *Node) Step(name string, message *wire.PeerMessage) {
 	case message.Initialize != nil:
 		_ = n.Initialize(message.Initialize) // The sender reports problems from its own view.
 	case message.Raft != nil:
-		n.receiveRaftMessage(raftadapter.DecodeMessage(message), message.Raft)
+		n.receiveRaftMessage(raftadapter.DecodeMessage(message), message)
 	case message.Heartbeat != nil:
 		n.receiveHeartbeat(sender, message.Heartbeat)
 	case message.HeartbeatReply != nil:
-		n.receiveHeartbeatReply(sender, message.HeartbeatReply)
+		n.receiveHeartbeatReply(sender, message)
 	}
 }
 
-func (n *Node) receiveRaftMessage(message *raftpb.Message, encoded *wire.RaftMessage) {
+func (n *Node) receiveRaftMessage(message *raftpb.Message, encoded *wire.PeerMessage) {
 	if message.GetTo() != n.identity.RaftId {
 		return
 	}
@@ -184,14 +188,14 @@ func (n *Node) receiveRaftMessage(message *raftpb.Message, encoded *wire.RaftMes
 		}
 		n.recordAppend(message.GetTerm())
 		if message.GetType() == raftpb.MsgAppResp {
-			n.receiveAcknowledgement(message, encoded.DiskTrust)
+			n.receivePeerAcknowledgement(message, encoded)
 		} else {
 			n.receiveAppend(message)
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		n.receiveVoteRequest(message, encoded.CandidateNonce)
+		n.receiveVoteRequest(message, encoded.Raft.CandidateNonce)
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
-		n.receiveVoteResponse(message, encoded.DiskTrust)
+		n.receiveVoteResponse(message, encoded.Raft.DiskTrust, encoded.Incarnation)
 	case raftpb.MsgTimeoutNow:
 		n.receiveTransfer(message)
 	default: // No replica sends other types.
@@ -259,7 +263,7 @@ func (n *Node) NextWakeup() time.Duration {
 	return wakeup
 }
 
-// StopReason is not nil once the node has stopped: it wraps ErrDataLoss or is an *AdoptionError.
+// StopReason is not nil once the node has stopped: it wraps ErrDataLoss, or is ErrSuperseded or an *AdoptionError.
 func (n *Node) StopReason() error { return n.stopReason }
 
 // ReportDataLoss stops the node with ErrDataLoss and the formatted cause, unless that would hide an ErrLogConflict.
@@ -273,6 +277,6 @@ func (n *Node) ReportDataLoss(format string, arguments ...any) {
 func (n *Node) CellID() uint64 { return n.identity.GetGenesis().GetCellId() }
 
 func (n *Node) send(receiver *peer, message *wire.PeerMessage) {
-	message.CellId, message.FromId = n.CellID(), n.identity.RaftId
+	message.CellId, message.FromId, message.Incarnation = n.CellID(), n.identity.RaftId, n.getOwnIncarnation()
 	n.effects.Send(receiver.name, message)
 }

@@ -154,6 +154,7 @@ func (n *Node) startPersist(message *raftpb.Message) {
 		if firstIndex := message.Entries[0].GetIndex(); firstIndex <= progress.deliveredIndex {
 			invariant.Fail("a write from index %d replaces entries up to delivered index %d", firstIndex, progress.deliveredIndex)
 		}
+		n.recordAppendedIncarnations(message.Entries)
 		last := message.Entries[count-1]
 		n.progress.last = logPosition{last.GetTerm(), last.GetIndex()}
 	}

@@ -36,6 +36,8 @@ func (v voterSets) hasTrustedQuorum(getTrust func(raftID uint64) wire.DiskTrust)
 type answer struct {
 	message *raftpb.Message
 	trust   wire.DiskTrust
+	// incarnation is set only in a vote.
+	incarnation uint64
 }
 
 // tally holds the latest answer of each replica in one term, until they are a trusted quorum. The
@@ -59,11 +61,11 @@ func (t tally) isVerified(raftID uint64) bool {
 	return t.getTrust(raftID) == wire.DiskTrust_DISK_VERIFIED
 }
 
-func (t *tally) addAnswer(message *raftpb.Message, trust wire.DiskTrust) {
-	if index := t.findSender(message.GetFrom()); index >= 0 {
-		(*t)[index] = answer{message, trust}
+func (t *tally) addAnswer(latest answer) {
+	if index := t.findSender(latest.message.GetFrom()); index >= 0 {
+		(*t)[index] = latest
 	} else if len(*t) <= maxPeerCount {
-		*t = append(*t, answer{message, trust})
+		*t = append(*t, latest)
 	}
 }
 
@@ -73,16 +75,37 @@ func (t *tally) addAnswer(message *raftpb.Message, trust wire.DiskTrust) {
 // acknowledgement completed a bare majority, that candidate could still win without the entries.
 type firstCommit struct {
 	// The entries from firstIndex to lastIndex were appended at the election.
-	firstIndex, lastIndex uint64
-	// isUnanimous says that no voter was absent from the election, so that any majority suffices.
-	isUnanimous      bool
-	acknowledgements tally
+	firstIndex, lastIndex   uint64
+	votes, acknowledgements tally
+}
+
+// acceptsAnyMajority reports whether no voter was absent from the election, and the verified voters that lack the
+// entries are no majority together with a process that those entries supersede.
+func (f *firstCommit) acceptsAnyMajority(voters voterSets) bool {
+	return voters.countAbsent(f.votes.contains) == 0 &&
+		voters.getSurplus(func(raftID uint64) bool { return f.votes.isVerified(raftID) && !f.acknowledgements.contains(raftID) }) < -1
 }
 
 // AwaitsColdStartCommit reports whether this replica has won a cold start whose first entries have not committed. The
 // library lacks acknowledgements until then, so it may replicate no later entry.
 func (n *Node) AwaitsColdStartCommit() bool {
 	return n.leadership != nil && n.leadership.firstCommit != nil && !n.IsCaughtUp()
+}
+
+// receivePeerAcknowledgement processes the MsgAppResp in encoded. An incarnation that does not count yet can
+// acknowledge only the entries of an election, for which its disk is a possibly old one.
+func (n *Node) receivePeerAcknowledgement(message *raftpb.Message, encoded *wire.PeerMessage) {
+	trust := encoded.Raft.DiskTrust
+	if !n.isCounted(encoded) {
+		first := n.leadership.firstCommit
+		if first == nil || trust == wire.DiskTrust_DISK_VERIFIED {
+			return
+		}
+		if !message.GetReject() {
+			message.Index = new(min(message.GetIndex(), first.lastIndex))
+		}
+	}
+	n.receiveAcknowledgement(message, trust)
 }
 
 // receiveAcknowledgement processes a MsgAppResp, which can be the primary's own.
@@ -99,13 +122,15 @@ func (n *Node) receiveAcknowledgement(message *raftpb.Message, trust wire.DiskTr
 		n.stepRaft(message)
 		return
 	}
-	first.acknowledgements.addAnswer(message, trust)
+	first.acknowledgements.addAnswer(answer{message: message, trust: trust})
 	if n.configuration.voters.hasTrustedQuorum(first.acknowledgements.getTrust) {
 		l.firstCommit = nil
+	}
+	if l.firstCommit == nil || first.acceptsAnyMajority(n.configuration.voters) {
 		for _, held := range first.acknowledgements {
 			n.stepRaft(held.message)
 		}
-	} else if first.isUnanimous || trust == wire.DiskTrust_DISK_VERIFIED {
+	} else if trust == wire.DiskTrust_DISK_VERIFIED {
 		n.stepRaft(message)
 	}
 }

@@ -10,6 +10,7 @@ import (
 // lost a later term.
 func (n *Node) AnswerRead(request *wire.ReadIndex) *wire.ReadIndex {
 	reply := &wire.ReadIndex{GatewayNonce: request.GatewayNonce, Sequence: request.Sequence, RaftId: n.identity.RaftId, Term: n.progress.term}
+	reply.Incarnation = n.getOwnIncarnation()
 	switch l := n.leadership; {
 	case n.stopReason != nil, n.recovery.phase < wire.Phase_PHASE_ADMITTED:
 		return nil
@@ -20,5 +21,6 @@ func (n *Node) AnswerRead(request *wire.ReadIndex) *wire.ReadIndex {
 	}
 	reply.Index, reply.Leased = n.progress.commitIndex, n.holdsLease() || defect.IsEnabled(defect.ReadWithoutLease)
 	reply.VoterIds, reply.OutgoingVoterIds = n.configuration.raft.Voters, n.configuration.raft.VotersOutgoing
+	reply.VoterIncarnations = n.listCountedIncarnations()
 	return reply
 }

@@ -74,7 +74,7 @@ func (n *Node) admit(target logPosition) {
 func (n *Node) maybeFinishRecovery(delivered logPosition) {
 	n.recovery.delivered = delivered
 	target := n.recovery.target
-	if n.recovery.phase == wire.Phase_PHASE_ADMITTED && delivered.term >= target.term && delivered.index >= target.index {
+	if n.recovery.phase == wire.Phase_PHASE_ADMITTED && delivered.term >= target.term && delivered.index >= target.index && n.isOwnIncarnationDelivered() {
 		n.recovery.phase, n.recovery.caughtUpIndex = wire.Phase_PHASE_CAUGHT_UP, delivered.index
 		n.options.Logger.Info("caught up", "index", delivered.index)
 	}
@@ -85,6 +85,9 @@ func (n *Node) continueRecovery(status *wire.PeerStatus, isFirstAnswer bool) {
 	self := FindMember(n.directory.membership, n.options.Name)
 	if self != nil && !hasRaftID(self, n.identity.RaftId) && n.progress.last.index > 0 {
 		n.ReportDataLoss("membership version %d has replaced Raft ID %016x", n.directory.membership.Version, n.identity.RaftId)
+		return
+	}
+	if n.progress.last.compare(logPosition{status.LastTerm, status.LastIndex}) < 0 && n.detectSupersession(status.ReceiverIncarnation) {
 		return
 	}
 	if n.IsCaughtUp() || status.EchoNonce != n.nonce {
@@ -101,17 +104,33 @@ func (n *Node) continueRecovery(status *wire.PeerStatus, isFirstAnswer bool) {
 }
 
 func (n *Node) maybeProposeAdmission(requester *peer) {
-	status := requester.status
-	if n.leadership == nil || status.Phase != wire.Phase_PHASE_RECOVERING ||
-		n.leadership.admissions[requester.name].nonce == status.Nonce ||
-		!hasRaftID(FindMember(n.configuration.membership, requester.name), requester.raftID) {
+	l, status := n.leadership, requester.status
+	if l == nil || !hasRaftID(FindMember(n.configuration.membership, requester.name), requester.raftID) {
 		return
 	}
-	n.leadership.getFollower(requester.raftID).caughtUp = false
-	data := wire.AppendMessage([]byte{entryKindAdmission}, &wire.Admission{Name: requester.name, Nonce: status.Nonce})
-	if n.Propose(data) {
-		n.leadership.admissions[requester.name] = admission{nonce: status.Nonce}
+	entry := &wire.Admission{Name: requester.name, Nonce: status.Nonce}
+	if status.Phase != wire.Phase_PHASE_UNINITIALIZED && n.isNewIncarnation(requester.raftID, status.Nonce, status.DiskTrust) {
+		if !n.maySupersede(requester) {
+			return
+		}
+		entry.RaftId = requester.raftID
+	} else if status.Phase != wire.Phase_PHASE_RECOVERING || l.admissions[requester.name].nonce == status.Nonce {
+		return
 	}
+	l.getFollower(requester.raftID).caughtUp = false
+	if n.Propose(encodeAdmission(entry)) {
+		l.admissions[requester.name] = admission{nonce: status.Nonce}
+		n.drainRaft() // The previous incarnation must not acknowledge the entry.
+	}
+}
+
+// maySupersede reports whether the primary may stop counting the current incarnation of requester. A delayed status
+// must not supersede a later start, and the other voters must be able to commit the entry.
+func (n *Node) maySupersede(requester *peer) bool {
+	return n.IsSentAfter(requester.status, max(requester.startSequence, n.leadership.startSequence)) &&
+		n.configuration.voters.getSurplus(func(raftID uint64) bool {
+			return raftID == n.identity.RaftId || raftID != requester.raftID && n.isAnswering(n.leadership.followers[raftID])
+		}) >= 0
 }
 
 func (n *Node) applyAdmission(index uint64, data []byte) {
@@ -120,6 +139,9 @@ func (n *Node) applyAdmission(index uint64, data []byte) {
 		return
 	}
 	n.leadership.admissions[entry.Name] = admission{entry.Nonce, index}
+	if entry.RaftId != 0 { // The new incarnation does not know the promises of the previous one.
+		n.leadership.lease.voidRound = n.leadership.lease.latestRound
+	}
 	if requester := n.directory.peerByName[entry.Name]; requester != nil {
 		n.sendStatus(requester, false)
 	}

@@ -53,10 +53,15 @@ func (n *Node) updateReplicatedIndex() {
 
 func (n *Node) visitAnsweringFollowers(visit func(follower *follower, matchIndex uint64)) {
 	n.visitFollowers(func(_ uint64, follower *follower, progress raftadapter.Progress) {
-		if follower.answeredRound != 0 && n.awake.sub(follower.repliedAt) < retentionSilenceTimeout {
+		if n.isAnswering(follower) {
 			visit(follower, progress.Match)
 		}
 	})
+}
+
+// isAnswering reports whether known, which can be nil, has replied within retentionSilenceTimeout.
+func (n *Node) isAnswering(known *follower) bool {
+	return known != nil && known.answeredRound != 0 && n.awake.sub(known.repliedAt) < retentionSilenceTimeout
 }
 
 // IsLogCurrent reports whether, at the primary's latest probe, raftID had stored what was committed at the one before.

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/core/raftadapter"
@@ -55,7 +57,7 @@ func (n *Node) IsCommittedAtPrimary(index uint64) bool {
 // passed to Effects.Persist, which must install that state. Otherwise the caller discards it.
 func (n *Node) StepSnapshot(last CommittedEntry) bool {
 	decoded, err := decodeConfiguration(last.Configuration)
-	if err != nil || !n.IsCommittedAtPrimary(last.Index) {
+	if err != nil || !n.IsCommittedAtPrimary(last.Index) || slices.ContainsFunc(decoded.incarnations, n.detectSupersession) {
 		return false
 	}
 	previousIndex := n.delivery.snapshotIndex
@@ -70,6 +72,7 @@ func (n *Node) StepSnapshot(last CommittedEntry) bool {
 func (n *Node) adoptSnapshot(snapshot *raftpb.Snapshot) {
 	n.progress.last = logPosition{snapshot.GetMetadata().GetTerm(), snapshot.GetMetadata().GetIndex()}
 	n.delivery.snapshotIndex, n.progress.applyProgressAt = n.progress.last.index, n.awake
+	n.incarnations.undelivered = nil
 	if err := n.restoreConfiguration(snapshot.Data); err != nil {
 		n.ReportDataLoss("%v", err)
 	}

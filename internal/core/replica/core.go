@@ -79,6 +79,7 @@ type Core struct {
 func (c *Core) Advance(now time.Duration) {
 	c.now = now
 	c.Node.Advance(now)
+	c.SetStateFormat(c.position.Format)
 }
 
 // Step processes a message that router.Accepts rejects. The sender can be this replica's own router.
@@ -108,7 +109,7 @@ func (c *Core) Step(peer string, message *wire.PeerMessage) {
 	case c.primary == nil: // The gateway resends when it learns of the next primary.
 	case message.CommandBatch != nil:
 		c.enqueueBatch(message.CommandBatch, message.CommandsDeferrable)
-	case message.HeartbeatReply != nil:
+	case message.HeartbeatReply != nil && c.AcceptsHeartbeatReply(message):
 		c.diskPressure.recordReport(message.FromId, message.HeartbeatReply.DiskPressure, c.IsLogCurrent(message.FromId), c.now)
 		c.compareChecksum(message.FromId, message.HeartbeatReply.Applied)
 		c.primary.pacer.appliedIndexByID[message.FromId] = message.HeartbeatReply.AppliedIndex
@@ -155,6 +156,7 @@ func (c *Core) Flush() {
 	}
 	c.Node.Flush()
 	c.maybeCompleteRecord()
+	c.maybeRevokeRecord()
 	if c.updateRole(); c.isServingPrimary() {
 		c.recordCommits()
 		c.primary.isSoleSource = c.isSoleSource()

@@ -57,6 +57,9 @@ func Open(disk MarkedDisk, options Options, effects Effects, getTime func() time
 		return nil, nil, err
 	}
 	stored := consensus.StoredState{Identity: identity, Log: log, AppliedIndex: position.Index, Configuration: position.Metadata, DiskTrust: trust}
+	if stored.Incarnations, err = readIncarnations(log, position.Index); err != nil {
+		return nil, nil, err
+	}
 	if identity.Genesis == nil {
 		if stored.StateDigest, err = state.ComputeDigest(disk.Store()); err != nil {
 			return nil, nil, fmt.Errorf("read the restored state: %w", err)
@@ -73,9 +76,12 @@ func Open(disk MarkedDisk, options Options, effects Effects, getTime func() time
 	return core, machine, nil
 }
 
-// SaveAdoption stores the identity with which a core stopped, if it did because it found its cell.
-// It returns nil in that case, after which the caller opens the replica again, and otherwise stopReason.
-func SaveAdoption(disk Disk, stopReason error) error {
+// SaveAdoption stores the identity with which a core stopped, if it did because it found its cell, and marks the disk
+// of a superseded core. It returns nil in those cases, after which the caller opens the replica again, and otherwise stopReason.
+func SaveAdoption(disk MarkedDisk, stopReason error) error {
+	if errors.Is(stopReason, consensus.ErrSuperseded) {
+		return disk.MarkOutdated()
+	}
 	if adoption, ok := errors.AsType[*consensus.AdoptionError](stopReason); ok {
 		return saveIdentity(disk, adoption.Identity)
 	}

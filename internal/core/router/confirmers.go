@@ -101,10 +101,11 @@ func (s *confirmerSet) recordReply(peer string, reply *wire.ReadIndex) {
 
 // confirms reports whether answer, which can be nil, has a read index for the reads that preceded the request with sequence.
 func (s *confirmerSet) confirms(answer *wire.ReadIndex, sequence uint64) bool {
-	hasMajority := func(voterIDs []uint64) bool {
+	hasMajority := func(voterIDs []uint64, offset int) bool {
 		reportCount := 0
-		for _, raftID := range voterIDs {
+		for i, raftID := range voterIDs {
 			if reply := s.replyByRaftID[raftID]; reply != nil &&
+				(offset+i >= len(answer.VoterIncarnations) || reply.Incarnation == answer.VoterIncarnations[offset+i]) &&
 				(reply.Sequence >= sequence || defect.IsEnabled(defect.ConfirmReadWithOldReply)) &&
 				(reply.Term <= answer.Term || defect.IsEnabled(defect.ConfirmReadInLaterTerm)) {
 				reportCount++
@@ -113,5 +114,5 @@ func (s *confirmerSet) confirms(answer *wire.ReadIndex, sequence uint64) bool {
 		return reportCount > len(voterIDs)/2
 	}
 	return answer.GetIndex() != 0 &&
-		(answer.Leased || hasMajority(answer.VoterIds) && (len(answer.OutgoingVoterIds) == 0 || hasMajority(answer.OutgoingVoterIds)))
+		(answer.Leased || hasMajority(answer.VoterIds, 0) && (len(answer.OutgoingVoterIds) == 0 || hasMajority(answer.OutgoingVoterIds, len(answer.VoterIds))))
 }

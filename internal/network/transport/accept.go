@@ -92,10 +92,19 @@ func (m *Mesh) serveInbound(raw net.Conn) error {
 		m.config.Handler.HandleStream(preamble.From, socket.Conn())
 		return raw.Close()
 	}
+	if preamble.Channel == ChannelIdentification {
+		err = framing.Write(socket.Conn(), m.hello)
+		_, _ = socket.Conn().Read(make([]byte, 1)) // The dialer closes first, because its CheckSocket needs this end open.
+		return errors.Join(err, raw.Close())
+	}
 	// The address also confirms that the dial was not cancelled, whose close would be taken as a crash hint.
-	var dialer wire.Member
-	if err = framing.ReadMessage(socket.Conn(), new(bytes.Buffer), maxPeerFrameBytes, &dialer); err == nil {
-		m.addSocket(raw, socket, endpoint{preamble.From, dialer.PeerAddress})
+	var dialer wire.PeerHello
+	if err = framing.ReadMessage(socket.Conn(), new(bytes.Buffer), maxPeerFrameBytes, &dialer); err != nil {
+		return err
+	}
+	peer := endpoint{preamble.From, dialer.PeerAddress}
+	if err = m.checkDialer(peer, dialer.ProcessId); err == nil {
+		m.addSocket(raw, socket, peer, dialer.ProcessId)
 	}
 	return err
 }
@@ -108,7 +117,7 @@ func (m *Mesh) authenticate(raw net.Conn, socket *poller.Socket) (Preamble, erro
 	}
 	switch usesTLS := m.config.Credentials != nil; {
 	case err != nil:
-	case preamble.Channel > ChannelStream:
+	case preamble.Channel > ChannelIdentification:
 		err = fmt.Errorf("peer %q dialed unknown channel %d", preamble.From, preamble.Channel)
 	case preamble.To != m.config.Name:
 		err = fmt.Errorf("peer %q dialed replica %q, but this is %q", preamble.From, preamble.To, m.config.Name)
@@ -124,8 +133,8 @@ func (m *Mesh) authenticate(raw net.Conn, socket *poller.Socket) (Preamble, erro
 }
 
 // addSocket passes a dialed or accepted connection to the loop.
-func (m *Mesh) addSocket(raw net.Conn, socket *poller.Socket, peer endpoint) {
-	c := &connection{socket: socket, peer: peer, shutDown: func() {}}
+func (m *Mesh) addSocket(raw net.Conn, socket *poller.Socket, peer endpoint, dialerID uint64) {
+	c := &connection{socket: socket, peer: peer, dialerID: dialerID, shutDown: func() {}}
 	if tcpConn, isTCP := raw.(*net.TCPConn); isTCP {
 		shortenRetransmissions(tcpConn)
 		if m.config.CrashNotifier != nil {

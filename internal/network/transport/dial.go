@@ -55,8 +55,8 @@ func (d *dial) run() {
 	raw, socket, err := m.dialPeer(d.ctx, peer, ChannelMessages)
 	if err == nil {
 		// The peer uses the connection from this write on, so a cancellation no longer closes it.
-		_ = framing.Write(socket.Conn(), &wire.Member{PeerAddress: m.config.Address}) // The loop's first read reports a failure.
-		m.addSocket(raw, socket, peer)
+		_ = framing.Write(socket.Conn(), m.hello) // The loop's first read reports a failure.
+		m.addSocket(raw, socket, peer, 0)
 		return
 	}
 	if d.err = err; d.ctx.Err() != nil {

@@ -76,6 +76,7 @@ func (l *link) removeConnection(c *connection) {
 func (l *link) setCurrent(c *connection) {
 	previous := l.current
 	l.current, l.queueTickCount = c, 0
+	l.publishProcessID()
 	if previous != nil {
 		for lane := range l.queues {
 			if l.queues[lane].discardPartialMessage() {
@@ -110,7 +111,7 @@ func (l *link) runTick(mayRetryDial bool) {
 	for lane := range l.queues {
 		l.queues[lane].maybeShrink()
 	}
-	if l.current != nil {
+	if l.publishProcessID(); l.current != nil {
 		return
 	}
 	if l.queueTickCount++; l.queueTickCount%timeoutTickCount == 0 {

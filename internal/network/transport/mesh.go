@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"syscall"
@@ -81,6 +82,7 @@ type Mesh struct {
 	tasks    sync.WaitGroup
 	poller   *poller.Poller
 	warnings rate.Sometimes
+	hello    *wire.PeerHello
 
 	connections map[*connection]struct{}
 	// linkByName holds the peers of SetPeers. linkByEndpoint also holds any other replica that has connected.
@@ -88,6 +90,9 @@ type Mesh struct {
 	linkByEndpoint map[endpoint]*link
 	nextTickAt     time.Time
 	failedDials    mailbox.Mailbox[*dial]
+
+	// processIDByEndpoint holds the dialerID of each link's current connection, unless that is silent.
+	processIDByEndpoint sync.Map
 
 	handshakeMutex sync.Mutex
 	// handshaking holds the accepted sockets that are not yet authenticated, oldest first.
@@ -103,6 +108,7 @@ func NewMesh(config MeshConfig) *Mesh {
 	m := &Mesh{
 		config: config, poller: poller.New(), warnings: rate.Sometimes{Interval: WarningInterval},
 		connections: map[*connection]struct{}{}, linkByEndpoint: map[endpoint]*link{},
+		hello: &wire.PeerHello{PeerAddress: config.Address, ProcessId: rand.Uint64() | 1},
 	}
 	m.failedDials.Wake = m.Wake
 	m.ctx, m.cancel = context.WithCancel(context.Background())

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -469,6 +470,67 @@ func TestReplacedMemberOfTheSameNameGetsNoMessages(t *testing.T) {
 		b.waitForEvent("from a second")
 		require.Empty(t, a.findEvents("down"))
 	})
+}
+
+func TestDuplicateProcessTakesNoLinkFromTheMember(t *testing.T) {
+	for _, memberDials := range []bool{false, true} {
+		virtualtime.RunTest(t, func(t *testing.T) {
+			virtualNetwork := &virtualtime.Network{}
+			a, b := startPair(t, virtualNetwork)
+			if memberDials {
+				a.sendText("b", LaneControl, "first")
+			} else {
+				b.sendText("a", LaneControl, "first")
+			}
+			requireOneConnection(t, a, b)
+			listener, err := virtualNetwork.Listen(t.Context(), otherAddress)
+			require.NoError(t, err)
+			duplicate := startReplica(t, virtualNetwork, MeshConfig{Name: "a", Address: addressA, Listener: listener})
+			duplicate.sendText("b", LaneControl, "duplicate")
+			requireOneConnection(t, a, b)
+			require.Empty(t, b.findEvents("from a duplicate"))
+			require.Len(t, b.findEvents("reconnect a"), 1)
+			require.Contains(t, b.readLog(), "two processes have --name a")
+		})
+	}
+}
+
+// The check of a socket's owner fails once the other end is closed.
+func TestIdentificationStaysOpenForTheSocketCheck(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		a, _ := startPair(t, &virtualtime.Network{})
+		raw, _, err := a.mesh.dialPeer(t.Context(), endpoint{"b", addressB}, ChannelIdentification)
+		require.NoError(t, err)
+		defer raw.Close()
+		require.NoError(t, raw.SetDeadline(time.Now().Add(identificationTimeout)))
+		_, err = io.ReadAll(raw)
+		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+	})
+}
+
+// A reboot leaves the peer with a connection that appears to work.
+func TestRebootedMemberTakesItsLink(t *testing.T) {
+	for _, isDialable := range []bool{false, true} {
+		virtualtime.RunTest(t, func(t *testing.T) {
+			virtualNetwork, epoch := &virtualtime.Network{}, &atomic.Int64{}
+			b := startReplica(t, virtualNetwork, MeshConfig{Name: "b", Address: addressB, Dial: func(ctx context.Context, address string) (net.Conn, error) {
+				if !isDialable {
+					<-ctx.Done()
+					return nil, ctx.Err()
+				}
+				return virtualNetwork.Dial(ctx, address)
+			}})
+			previous := startReplica(t, &virtualtime.Network{}, MeshConfig{Name: "a", Address: addressA, Dial: func(ctx context.Context, address string) (net.Conn, error) {
+				conn, err := virtualNetwork.Dial(ctx, address)
+				return partitionedConn{conn, epoch, epoch.Load()}, err
+			}})
+			previous.sendText("b", LaneControl, "first")
+			time.Sleep(time.Second)
+			epoch.Add(1)
+			startReplica(t, virtualNetwork, MeshConfig{Name: "a", Address: addressA}).sendText("b", LaneControl, "rebooted")
+			require.Equal(t, isDialable, b.waitForEvent("from a rebooted") < tickInterval)
+		})
+	}
 }
 
 func TestOtherProtocolVersionIsRefusedInBothDirections(t *testing.T) {

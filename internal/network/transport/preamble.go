@@ -12,10 +12,11 @@ import (
 // Channel is the purpose of a peer connection.
 type Channel uint8
 
-// ChannelMessages serves Mesh.Send, and ChannelStream serves Mesh.DialStream.
+// ChannelMessages serves Mesh.Send, and ChannelStream serves Mesh.DialStream. On ChannelIdentification the acceptor sends its wire.PeerHello.
 const (
 	ChannelMessages Channel = iota
 	ChannelStream
+	ChannelIdentification
 )
 
 const upgradeStep = "to upgrade, stop all replicas and then start the new version on each"

@@ -24,6 +24,8 @@ type host struct {
 	continuity continuityStore
 	// confirmsDisputedState is the --confirm-disputed-state flag of the next start.
 	confirmsDisputedState bool
+	// cloneByName holds the hosts that receive this host's messages in place of the original of that name.
+	cloneByName map[string]*host
 	// process is nil while the replica is not running.
 	process *process
 

@@ -201,6 +201,9 @@ func (c *logChecker) appendMembership(encoded []byte) {
 	configuration, raftConfiguration := &wire.Configuration{}, &raftpb.ConfState{}
 	c.simulation.requireNoError(configuration.UnmarshalVT(encoded))
 	c.simulation.requireNoError(proto.Unmarshal(configuration.RaftConfiguration, raftConfiguration))
+	if configuration.Membership.Version == c.getMembership().GetVersion() {
+		return // The entry began an incarnation.
+	}
 	c.checkGatewayOnlyMembers(configuration.Membership, raftConfiguration)
 	c.memberships, c.isJoint = append(c.memberships, configuration.Membership), len(raftConfiguration.VotersOutgoing) > 0
 	c.configurationIndex = c.getLastIndex()

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -210,7 +211,7 @@ func (p *process) Send(peer string, message *wire.PeerMessage) {
 		e.contacts.recordSend(message)
 	}
 	if p.addressByName[peer] != "" {
-		p.simulation.network.send(p.host, p.simulation.findHost(peer), message)
+		p.simulation.network.send(p.host, cmp.Or(p.host.cloneByName[peer], p.simulation.findHost(peer)), message)
 	}
 }
 
