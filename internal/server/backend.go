@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/rookline/lockcell/internal/base/version"
@@ -66,9 +67,8 @@ func (s *server) confirmDisk(request *wire.ConfirmDisk) *wire.Response {
 // initializeCell forms a cell and waits until this replica is ready in it.
 func (s *server) initializeCell(request *wire.InitializeCell) *wire.Response {
 	proposal := &wire.Genesis{Floor: request.GetFloor(), FirstLogIndex: request.GetFloor()}
-	if proposal.Floor == 0 {
-		proposal.Floor = uint64(time.Now().UnixMicro())
-	}
+	proposal.TimeUnixUs = uint64(max(time.Now().UnixMicro(), 1))
+	proposal.Floor = cmp.Or(proposal.Floor, proposal.TimeUnixUs)
 	var response *wire.Response
 	wasUninitialized, wasProposed := false, false
 	for deadline := time.Now().Add(router.CallTimeout); ; time.Sleep(pollInterval) {
