@@ -129,9 +129,8 @@ func (f *serveFlags) completeConfig(logQueue *logqueue.Writer) error {
 	if usesTLS, err := f.tls.isEnabled(); !usesTLS {
 		return err
 	}
-	config.Credentials, err = pki.Load(pki.Files{CA: f.tls.caFile, Certificate: f.tls.certificateFile, Key: f.tls.keyFile, Logger: config.Logger})
-	if err != nil {
-		return err
-	}
-	return config.Credentials.CheckReplica(config.Name)
+	config.Credentials, err = pki.Load(pki.Files{
+		CA: f.tls.caFile, Certificate: f.tls.certificateFile, Key: f.tls.keyFile, ReplicaName: config.Name, Logger: config.Logger,
+	})
+	return err
 }

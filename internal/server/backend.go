@@ -24,6 +24,10 @@ func (s *server) startFrontend() {
 }
 
 func (s nodeEffects) ExecuteLocally(call *router.Call) {
+	if call.Request.GetGetStatus() != nil {
+		s.answerStatus(call)
+		return
+	}
 	var response *wire.Response
 	s.service.RunTask(func() {
 		switch operation := call.Request.Operation.(type) {
@@ -33,8 +37,6 @@ func (s nodeEffects) ExecuteLocally(call *router.Call) {
 			response = s.getCellTraffic(operation.GetTraffic)
 		case *wire.Request_ConfirmDisk:
 			response = s.confirmDisk(operation.ConfirmDisk)
-		default:
-			response = newStatusResponse(s.getStatus())
 		}
 	}, func() { call.Done(response) })
 }

@@ -26,7 +26,7 @@ func (s *server) addConditions(status *wire.ReplicaStatus) {
 	s.addConflictCondition(status)
 	s.metrics.latency.AddConditions(status)
 	if credentials := s.config.Credentials; credentials != nil {
-		addCertificateCondition(status, credentials.Certificate().NotAfter)
+		addCertificateCondition(status, credentials.GetExpiryTime())
 	}
 }
 

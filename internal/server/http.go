@@ -15,7 +15,7 @@ import (
 func (s *server) serveAPI(ctx context.Context, listener net.Listener) error {
 	handler := httpapi.NewHandler(httpapi.Config{
 		Service: s.service, Metrics: s.metrics.handler, Logger: s.logger, Audit: s.audit, Loopback: isLoopback(listener.Addr()),
-		GetHello: s.service.GetHello,
+		GetHello: s.service.GetHello, ReportOverload: s.service.ReportOverload,
 	})
 	return s.service.ServeAPI(ctx, listener, s.config.Credentials, handler)
 }

@@ -15,8 +15,6 @@ import (
 	"github.com/rookline/lockcell/internal/server/latency"
 )
 
-const maxConcurrentScrapes = 4
-
 type metrics struct {
 	handler                                         http.Handler
 	dataLosses, storageFailures, snapshotsInstalled prometheus.Counter
@@ -44,7 +42,7 @@ func newMetrics(s *server) *metrics {
 			func() float64 { return float64(count()) })
 	}
 	return &metrics{
-		handler:            promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes, DisableCompression: true}),
+		handler:            promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}),
 		latency:            latency.NewMonitor(factory, s.config.Environment.ReadClock),
 		dataLosses:         newCounter("data_losses_total", "Times this process set its data aside to rejoin the cell."),
 		storageFailures:    newCounter("storage_failures_total", "Storage errors after which the replica started again, and failed scrubs."),
@@ -129,7 +127,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		sink.addGauge("max_lock_claims", "Quota of lock holders and waiters.", float64(usage.GetLimits().GetMaxLockClaims()))
 	}
 	if credentials := c.server.config.Credentials; credentials != nil {
-		sink.addGauge("certificate_expiry_timestamp_seconds", "When this replica's certificate expires.", float64(credentials.Certificate().NotAfter.Unix()))
+		sink.addGauge("certificate_expiry_timestamp_seconds", "When this replica's certificate expires.", float64(credentials.GetExpiryTime().Unix()))
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/rookline/lockcell/internal/base/mailbox"
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/node"
+	"github.com/rookline/lockcell/internal/core/router"
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/network/localuser"
 	"github.com/rookline/lockcell/internal/network/transport"
@@ -40,6 +41,8 @@ type server struct {
 	traffic   traffic.Recorder
 	// trafficReplies maps the ID of each running query to its channel of memberTraffic.
 	trafficReplies sync.Map
+	// statusCalls belongs to the loop. It begins with the calls whose status is being computed.
+	statusCalls []*router.Call
 	// users is nil if every local user may connect.
 	users *localuser.Checker
 

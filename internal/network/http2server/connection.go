@@ -30,6 +30,11 @@ const (
 	// MaxQueuedBytes in the Output stop the writing of response bodies.
 	MaxQueuedBytes = 16 << 10
 
+	// handlerBytes estimates the memory of a handler, and fieldBytes that of a header field beside its text.
+	handlerBytes, fieldBytes = 8 << 10, 128
+	// ordinaryHeaderBytes of each request are bounded by the caller's limits on the number of requests.
+	ordinaryHeaderBytes = 4 << 10
+
 	// These are the protocol's initial values. Every client accepts frames of maxFrameBytes.
 	maxFrameBytes      = 16 << 10
 	initialWindowBytes = 65535
@@ -59,6 +64,8 @@ type Connection struct {
 
 	receiveWindow   receiveWindow
 	unreadBodyBytes int
+	// heldBytes is the sum over the streams.
+	heldBytes int
 	// sendWindowBytes is for the connection, and streamWindowBytes is the client's setting for each new stream.
 	sendWindowBytes, streamWindowBytes int64
 
@@ -131,5 +138,8 @@ func (c *Connection) Close() {
 // HasStreams reports whether any stream has not been released.
 func (c *Connection) HasStreams() bool { return len(c.streams) > 0 }
 
-// BufferedBytes returns the size of the received data that waits for its remainder or for ReadBody.
-func (c *Connection) BufferedBytes() int { return len(c.input.incomplete) + c.unreadBodyBytes }
+// BufferedBytes returns the size of the received data that waits for its remainder or for ReadBody, of large headers,
+// and of the handlers that wait for the client.
+func (c *Connection) BufferedBytes() int {
+	return len(c.input.incomplete) + c.unreadBodyBytes + c.heldBytes
+}

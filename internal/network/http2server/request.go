@@ -16,6 +16,9 @@ import (
 // http2.Framer has checked the characters of all fields, and the names and the order of the pseudo-header fields.
 func (s *Stream) parseRequest(frame *http2.MetaHeadersFrame) bool {
 	request, fields := &s.Request, frame.RegularFields()
+	for _, field := range frame.Fields {
+		s.headerBytes += fieldBytes + len(field.Name) + len(field.Value)
+	}
 	request.Proto, request.ProtoMajor = "HTTP/2.0", 2
 	request.Header = make(http.Header, len(fields))
 	for _, field := range fields {

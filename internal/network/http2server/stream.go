@@ -23,6 +23,9 @@ type Stream struct {
 	receiveWindow   receiveWindow
 	sendWindowBytes int64
 
+	// heldBytes is the part of Connection.BufferedBytes that updateHeldBytes has added.
+	headerBytes, heldBytes int
+
 	unreadBody []byte
 	// missingBodyBytes is what remains of Content-Length, or -1 without that field.
 	missingBodyBytes int64
@@ -39,7 +42,17 @@ func (s *Stream) IsReset() bool { return s.isReset }
 
 func (s *Stream) isReceiving() bool { return !s.isRequestEnded && !s.isReset }
 
+func (s *Stream) updateHeldBytes() {
+	heldBytes := max(s.headerBytes-ordinaryHeaderBytes, 0)
+	if s.isReceiving() || s.isBlocked && !s.isReset {
+		heldBytes += handlerBytes
+	}
+	s.connection.heldBytes += heldBytes - s.heldBytes
+	s.heldBytes = heldBytes
+}
+
 func (s *Stream) markChanged() {
+	s.updateHeldBytes()
 	if !s.isChanged {
 		s.isChanged = true
 		s.connection.changed = append(s.connection.changed, s)
@@ -141,6 +154,7 @@ func (s *Stream) WriteBody(data []byte, isLast bool) (remainder []byte) {
 	if len(data) > 0 && !s.isBlocked {
 		s.isBlocked = true
 		c.blocked = append(c.blocked, s)
+		s.updateHeldBytes()
 	}
 	return data
 }
@@ -150,6 +164,8 @@ func (s *Stream) WriteBody(data []byte, isLast bool) (remainder []byte) {
 func (s *Stream) Release() {
 	c := s.connection
 	delete(c.streams, s.id)
+	s.headerBytes = 0
+	defer s.updateHeldBytes()
 	switch {
 	case s.isReset:
 		return

@@ -111,15 +111,7 @@ func (g *generation) verifyReplica(chain []*x509.Certificate, expectedName strin
 	if cached, ok := g.replicaChains.Load(string(leaf.Raw)); ok && g.isTrusted(cached.([][]*x509.Certificate)) {
 		return nil
 	}
-	intermediates := x509.NewCertPool()
-	for _, intermediate := range chain[1:] {
-		intermediates.AddCert(intermediate)
-	}
-	chains, err := leaf.Verify(x509.VerifyOptions{
-		Roots:         g.roots,
-		Intermediates: intermediates,
-		KeyUsages:     []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
-	})
+	chains, err := g.verifyChain(chain, x509.ExtKeyUsageServerAuth)
 	if err == nil {
 		g.replicaChains.Store(string(leaf.Raw), chains)
 	}
@@ -135,4 +127,16 @@ func (s sessionCache) Get(key string) (*tls.ClientSessionState, bool) {
 
 func (s sessionCache) Put(key string, session *tls.ClientSessionState) {
 	s.credentials.current.Load().sessions.Put(key, session)
+}
+
+func (g *generation) verifyChain(chain []*x509.Certificate, usage x509.ExtKeyUsage) ([][]*x509.Certificate, error) {
+	intermediates := x509.NewCertPool()
+	for _, intermediate := range chain[1:] {
+		intermediates.AddCert(intermediate)
+	}
+	return chain[0].Verify(x509.VerifyOptions{
+		Roots:         g.roots,
+		Intermediates: intermediates,
+		KeyUsages:     []x509.ExtKeyUsage{usage},
+	})
 }

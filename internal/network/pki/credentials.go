@@ -27,6 +27,8 @@ type Files struct {
 	CA          string
 	Certificate string
 	Key         string
+	// ReplicaName, unless it is empty, makes Load and each reload refuse a certificate that fails CheckReplica.
+	ReplicaName string
 	// Logger receives the result of each reload. nil selects slog.Default.
 	Logger *slog.Logger
 }
@@ -49,6 +51,8 @@ type fileContents [3][]byte
 type generation struct {
 	contents    fileContents
 	certificate tls.Certificate
+	chain       []*x509.Certificate
+	expiryTime  time.Time
 	authorities []*x509.Certificate
 	roots       *x509.CertPool
 	sessions    tls.ClientSessionCache
@@ -72,14 +76,27 @@ func Load(files Files) (*Credentials, error) {
 // Certificate returns the certificate in use.
 func (c *Credentials) Certificate() *x509.Certificate { return c.getGeneration().certificate.Leaf }
 
-// CheckReplica returns an error unless peers would accept these credentials from the replica name.
-func (c *Credentials) CheckReplica(name string) error {
-	current := c.getGeneration()
-	chain, err := ParseCertificates(current.contents[1])
-	if err == nil {
-		err = current.verifyReplica(chain, name)
-	}
+// GetExpiryTime returns when the certificate in use, or a CA on which it depends, expires.
+func (c *Credentials) GetExpiryTime() time.Time { return c.getGeneration().expiryTime }
+
+func (g *generation) computeExpiryTime() time.Time {
+	chains, err := g.verifyChain(g.chain, x509.ExtKeyUsageAny)
 	if err != nil {
+		chains = [][]*x509.Certificate{g.chain}
+	}
+	var expiryTimes []time.Time
+	for _, chain := range chains {
+		first := slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+		expiryTimes = append(expiryTimes, first.NotAfter)
+	}
+	return slices.MaxFunc(expiryTimes, time.Time.Compare)
+}
+
+// CheckReplica returns an error unless peers would accept these credentials from the replica name.
+func (c *Credentials) CheckReplica(name string) error { return c.checkReplica(c.getGeneration(), name) }
+
+func (c *Credentials) checkReplica(g *generation, name string) error {
+	if err := g.verifyReplica(g.chain, name); err != nil {
 		return fmt.Errorf("certificate file %q: %w", c.files.Certificate, err)
 	}
 	return nil
@@ -143,7 +160,8 @@ func (c *Credentials) reload() (isChanged bool, err error) {
 			return false, err
 		}
 	}
-	if current := c.current.Load(); current != nil && slices.EqualFunc(current.contents[:], contents[:], bytes.Equal) {
+	current := c.current.Load()
+	if current != nil && slices.EqualFunc(current.contents[:], contents[:], bytes.Equal) {
 		return false, nil
 	}
 	next := &generation{contents: contents, roots: x509.NewCertPool(), sessions: tls.NewLRUClientSessionCache(0)}
@@ -159,6 +177,15 @@ func (c *Credentials) reload() (isChanged bool, err error) {
 	if next.certificate, err = parseKeyPair(contents[1], contents[2]); err != nil {
 		return false, fmt.Errorf("certificate file %q and key file %q: %w", c.files.Certificate, c.files.Key, err)
 	}
+	if next.chain, err = ParseCertificates(contents[1]); err != nil {
+		return false, fmt.Errorf("certificate file %q: %w", c.files.Certificate, err)
+	}
+	if c.files.ReplicaName != "" && (current == nil || !bytes.Equal(current.contents[1], contents[1])) {
+		if err := c.checkReplica(next, c.files.ReplicaName); err != nil {
+			return false, err
+		}
+	}
+	next.expiryTime = next.computeExpiryTime()
 	c.current.Store(next)
 	return true, nil
 }

@@ -39,6 +39,9 @@ func (r *refusalTimes) recordRequest(operation string) {
 	}
 }
 
+// ReportOverload is for a request that an HTTP handler has refused itself.
+func (s *Service) ReportOverload() { s.refusals.otherRequest.record() }
+
 // AddConditions reports in status the limits of this replica that refuse requests, or are close to it.
 func (s *Service) AddConditions(status *wire.ReplicaStatus) {
 	addLimit := func(name, unit string, used int64, limit int, refusal *refusalTime, remedy string) {

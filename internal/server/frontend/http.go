@@ -17,9 +17,13 @@ type httpConnection struct {
 	handler  http.Handler
 	// ctx has the values of the connection, and never ends.
 	ctx context.Context
+	// lacksCertificate makes c end after its first request, or after transport.SetupTimeout.
+	lacksCertificate bool
 	// replaceableAt is set only in the connectionReserve.
 	replaceableAt atomic.Pointer[time.Time]
 }
+
+func (c *httpConnection) servesOneRequest() bool { return c.accepted.isOverLimit || c.lacksCertificate }
 
 // abort closes c from any goroutine, and never waits for the client.
 func (c *httpConnection) abort() {
@@ -67,6 +71,9 @@ func (o *httpOrigin) serveRequest(writer http.ResponseWriter, request *http.Requ
 	o.forwarding, o.isHealthCheck = audit.ParseForwarding(request.Header), isHealthCheck(request)
 	if c.loop.service.getSnapshot().hello.Status.GetIsPrimary() {
 		writer.Header().Set(apijson.HeaderPrimary, "true")
+	}
+	if c.servesOneRequest() && request.ProtoMajor == 1 {
+		writer.Header().Set("Connection", "close")
 	}
 	if c.accepted.isOverLimit {
 		c.serveExcessRequest(writer, request)

@@ -42,7 +42,7 @@ func (c *http2Connection) startExchange(stream *http2server.Stream) {
 	request.RemoteAddr, request.TLS, request.Body = c.remoteAddress, c.tlsState, http2Body{e}
 	*request = *request.WithContext(e.ctx)
 	stream.Owner = e
-	if c.accepted.isOverLimit {
+	if c.servesOneRequest() {
 		c.protocol.GoAway()
 	}
 	e.coroutine = c.loop.service.coroutines.Create(e.runHandler)

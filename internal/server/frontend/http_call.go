@@ -136,11 +136,11 @@ func (s *Service) ExecuteAll(ctx context.Context, requests []*wire.Request, call
 		return
 	}
 	if origin.isLimited(requests[0]) {
-		if err := s.http1Requests.Acquire(ctx, 1); err != nil {
+		if err := s.http1Requests.acquire(ctx, caller.GetPrincipal()); err != nil {
 			refuseAll(wire.Code_UNAVAILABLE, "the request ended before it was admitted")
 			return
 		}
-		defer s.http1Requests.Release(1)
+		defer s.http1Requests.release(caller.GetPrincipal())
 	}
 	calls := make([]*httpCall, len(requests))
 	for index, request := range requests {

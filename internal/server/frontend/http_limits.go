@@ -1,10 +1,14 @@
 package frontend
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/rookline/lockcell/internal/protocol/apijson"
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -12,7 +16,8 @@ import (
 
 const (
 	// The Gateway answers a round's requests together, and each over HTTP/1 then makes a goroutine runnable, in the run
-	// queues that consensus shares. It therefore gets at most this many of them. The others wait in order of arrival.
+	// queues that consensus shares. It therefore gets at most this many from each principal, and twice as many in total.
+	// The others wait in order of arrival.
 	maxHTTP1RequestsPerCore = 256
 
 	// A listener cannot tell a health check from another client before it has read the request, so it accepts
@@ -28,6 +33,44 @@ var healthCheckPaths = []string{"/livez", "/readyz", "/metrics"}
 
 func isHealthCheck(request *http.Request) bool {
 	return slices.Contains(healthCheckPaths, request.URL.Path)
+}
+
+// http1Limiter enforces maxHTTP1RequestsPerCore. With only a total limit, a request would wait behind the flood of
+// another principal before the Gateway could apply the shares.
+type http1Limiter struct {
+	maxPerPrincipal  int64
+	total            *semaphore.Weighted
+	limitByPrincipal sync.Map
+}
+
+func newHTTP1Limiter(maxPerPrincipal int64) *http1Limiter {
+	return &http1Limiter{maxPerPrincipal: maxPerPrincipal, total: semaphore.NewWeighted(2 * maxPerPrincipal)}
+}
+
+func (l *http1Limiter) getLimit(principal string) *semaphore.Weighted {
+	limit, exists := l.limitByPrincipal.Load(principal)
+	if !exists {
+		limit, _ = l.limitByPrincipal.LoadOrStore(principal, semaphore.NewWeighted(l.maxPerPrincipal))
+	}
+	return limit.(*semaphore.Weighted)
+}
+
+// acquire waits until a request of principal may start. If it returns nil, the caller must call release.
+func (l *http1Limiter) acquire(ctx context.Context, principal string) error {
+	limit := l.getLimit(principal)
+	if err := limit.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	if err := l.total.Acquire(ctx, 1); err != nil {
+		limit.Release(1)
+		return err
+	}
+	return nil
+}
+
+func (l *http1Limiter) release(principal string) {
+	l.total.Release(1)
+	l.getLimit(principal).Release(1)
 }
 
 // isLimited reports whether request counts toward maxHTTP1RequestsPerCore. Renewals, releases and open reads have
@@ -68,9 +111,6 @@ func (c *httpConnection) protectFor(duration time.Duration) {
 
 // serveExcessRequest serves only a health check, because c is beyond Config.MaxConnections.
 func (c *httpConnection) serveExcessRequest(writer http.ResponseWriter, request *http.Request) {
-	if request.ProtoMajor == 1 {
-		writer.Header().Set("Connection", "close")
-	}
 	if isHealthCheck(request) {
 		c.protectFor(excessResponseTimeout)
 		c.handler.ServeHTTP(writer, request)

@@ -94,6 +94,9 @@ func (l *httpListener) setUpTLSConnection(c *httpConnection) {
 	err := secured.Handshake()
 	state := secured.ConnectionState()
 	l.service.verifications.Store(c.connection, verification{l.credentials, state.VerifiedChains, c.abort})
+	if c.lacksCertificate = err == nil && len(state.VerifiedChains) == 0; c.lacksCertificate {
+		time.AfterFunc(transport.SetupTimeout, c.abort)
+	}
 	// After a failed handshake, net/http logs the error and answers a client that did not use TLS.
 	if err != nil || state.NegotiatedProtocol != "h2" {
 		l.http1.addConnection(c, secured)

@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/rookline/lockcell/internal/base/clock"
@@ -43,8 +42,7 @@ type Service struct {
 
 	// httpHandshakes is separate from handshakes, so that a reconnect storm delays no health check.
 	handshakes, httpHandshakes handshakeLimiter
-	// http1Requests enforces maxHTTP1RequestsPerCore.
-	http1Requests *semaphore.Weighted
+	http1Requests              *http1Limiter
 	// coroutines run the handlers of HTTP/2 requests.
 	coroutines coroutine.Pool
 	// verifications maps each connection with a client certificate to its verification.
@@ -75,7 +73,7 @@ func NewService(config Config) *Service {
 	s := &Service{
 		config: config, startedAt: time.Now(), warnings: rate.Sometimes{Interval: transport.WarningInterval}, snapshot: newSnapshot(),
 		handshakes: newHandshakeLimiter(), httpHandshakes: newHandshakeLimiter(),
-		http1Requests: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0) * maxHTTP1RequestsPerCore)),
+		http1Requests: newHTTP1Limiter(int64(runtime.GOMAXPROCS(0) * maxHTTP1RequestsPerCore)),
 	}
 	s.inputs.Wake = config.Poller.Wake
 	s.ctx, s.cancel = context.WithCancel(context.Background())

@@ -46,7 +46,7 @@ func (c *call) readBody(limitBytes int64) ([]byte, *wire.Error) {
 	case isTooLarge:
 		return nil, wire.NewError(wire.Code_TOO_LARGE, "request body exceeds the limit of %d bytes", limitBytes)
 	case errors.Is(err, errBodyMemoryExhausted):
-		return nil, wire.NewError(wire.Code_OVERLOADED, "request bodies in progress exceed %d bytes", maxBufferedBodyBytes)
+		return nil, c.refuseAsOverloaded("the client's request bodies in progress exceed its share of %d bytes", maxBufferedBodyBytes)
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		return nil, wire.NewError(wire.Code_UNAVAILABLE, "the request body did not arrive within %v", bodyTimeout)
 	case err != nil:
@@ -65,8 +65,7 @@ type accountedReader struct {
 func (r accountedReader) Read(buffer []byte) (int, error) {
 	byteCount, err := r.source.Read(buffer)
 	r.call.bodyBytes += int64(byteCount)
-	totalBytes := r.call.handler.bufferedBodyBytes.Add(int64(byteCount))
-	if totalBytes > maxBufferedBodyBytes && r.call.bodyBytes > maxSmallBodyBytes {
+	if !r.call.handler.bufferedBodyBytes.addUsage(r.call, int64(byteCount)) && r.call.bodyBytes > maxSmallBodyBytes {
 		return byteCount, errBodyMemoryExhausted
 	}
 	return byteCount, err

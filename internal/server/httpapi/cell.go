@@ -63,7 +63,14 @@ func listACLs(c *call) *wire.Error {
 	return respond(c, &wire.Request{Operation: &wire.Request_ListAcls{ListAcls: &wire.ListAcls{}}}, apijson.NewACLList)
 }
 
+// maxConcurrentScrapes permits one client four.
+const maxConcurrentScrapes = 4 * shareDivisor
+
 func getMetrics(c *call) *wire.Error {
+	defer c.handler.scrapes.addUsage(c, -1)
+	if !c.handler.scrapes.addUsage(c, 1) {
+		return c.refuseAsOverloaded("the client's scrapes in progress exceed its share of %d", maxConcurrentScrapes)
+	}
 	c.startWriteTimeout()
 	c.handler.Metrics.ServeHTTP(c.writer, c.request)
 	return nil

@@ -10,7 +10,6 @@ import (
 	"maps"
 	"net"
 	"net/http"
-	"sync/atomic"
 	"time"
 
 	"github.com/rookline/lockcell/internal/network/pki"
@@ -38,6 +37,8 @@ type Config struct {
 	GetHello func() *wire.ServerHello
 	// Metrics serves /metrics. If nil, that route answers 404.
 	Metrics http.Handler
+	// ReportOverload is called for each request that is refused as overloaded before it reaches Service. It may be nil.
+	ReportOverload func()
 	// Logger may be nil.
 	Logger *slog.Logger
 	// Audit records the requests that are denied before they reach Service. It may be nil.
@@ -49,8 +50,7 @@ type Config struct {
 
 type handler struct {
 	Config
-	// bufferedBodyBytes is the size of the bodies of all requests in progress.
-	bufferedBodyBytes atomic.Int64
+	bufferedBodyBytes, scrapes *sharedBudget
 }
 
 // NewHandler returns the handler of all HTTP routes. It sets read and write deadlines for each
@@ -63,7 +63,7 @@ func NewHandler(config Config) http.Handler {
 	if config.Metrics == nil {
 		config.Metrics = http.NotFoundHandler()
 	}
-	return &handler{Config: config}
+	return &handler{Config: config, bufferedBodyBytes: newSharedBudget(maxBufferedBodyBytes), scrapes: newSharedBudget(maxConcurrentScrapes)}
 }
 
 // call is one HTTP request in progress.
@@ -87,7 +87,7 @@ type call struct {
 
 func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	c := &call{handler: h, writer: writer, request: request}
-	defer func() { h.bufferedBodyBytes.Add(-c.bodyBytes) }()
+	defer func() { h.bufferedBodyBytes.addUsage(c, -c.bodyBytes) }()
 	maps.Copy(writer.Header(), securityHeaders)
 	c.startBodyTimeout()
 	if failure := c.dispatch(); failure != nil {

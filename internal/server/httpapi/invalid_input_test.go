@@ -153,7 +153,7 @@ func TestExcessTransactionElementsAreNotAllocated(t *testing.T) {
 }
 
 func TestLargeBodiesAreShedAtTheMemoryLimit(t *testing.T) {
-	const admittedCount = maxBufferedBodyBytes / wire.MaxFileSizeBytes
+	const admittedCount = maxBufferedBodyBytes / 8 / wire.MaxFileSizeBytes
 	content := strings.Repeat("x", wire.MaxFileSizeBytes)
 	var handler http.Handler
 	put := func(path, content string) int {
@@ -170,9 +170,33 @@ func TestLargeBodiesAreShedAtTheMemoryLimit(t *testing.T) {
 		} else {
 			require.Equal(t, http.StatusTooManyRequests, put("/large", content))
 			require.Equal(t, http.StatusOK, put("/small", "x"))
+			other := httptest.NewRequest(http.MethodPut, "/v1/files/large", strings.NewReader(content))
+			other.RemoteAddr = "192.0.2.2:1234"
+			require.Equal(t, http.StatusOK, recordStatusCode(handler, other))
 		}
 		return &wire.Response{}
 	})})
 	require.Equal(t, http.StatusOK, put("/nested", content))
 	require.Equal(t, http.StatusOK, put("/large", content))
+}
+
+func TestScrapesOfOneClientRefuseNoOther(t *testing.T) {
+	var handler http.Handler
+	scrapeMetrics := func(remoteAddress string) int {
+		request := httptest.NewRequest(http.MethodGet, "/metrics", nil)
+		request.RemoteAddr = remoteAddress
+		return recordStatusCode(handler, request)
+	}
+	// Each scrape starts the next one while it is in progress.
+	activeCount, reportCount := 0, 0
+	handler = NewHandler(Config{ReportOverload: func() { reportCount++ }, Metrics: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		if activeCount++; activeCount < 4 {
+			require.Equal(t, http.StatusOK, scrapeMetrics("192.0.2.1:1"))
+		} else if activeCount == 4 {
+			require.Equal(t, http.StatusTooManyRequests, scrapeMetrics("192.0.2.1:2"))
+			require.Equal(t, http.StatusOK, scrapeMetrics("192.0.2.2:1"))
+		}
+	})})
+	require.Equal(t, http.StatusOK, scrapeMetrics("192.0.2.1:1"))
+	require.Equal(t, 1, reportCount)
 }
