@@ -100,8 +100,11 @@ func (e *engine) truncateLog(limits consensus.TruncationLimits) error {
 // runCompactor cleans the state beyond what its flushes do: while the cell is idle, or space is low.
 func (e *engine) runCompactor() {
 	for delay := maintenanceInterval; clock.Sleep(e.ctx, delay) == nil; {
-		startedAt := time.Now()
-		e.directory.CompactState(e.ctx, *e.space.latest.Load())
+		startedAt, space := time.Now(), *e.space.latest.Load()
+		if e.directory.HasUnreleasedFiles() && space.ComputePressure(wire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES) != wire.DiskPressure_DISK_PRESSURE_NONE {
+			e.server.machine.Load().ReleasePinnedViews()
+		}
+		e.directory.CompactState(e.ctx, space)
 		delay = maintenanceInterval + compactionPauseFactor*time.Since(startedAt)
 	}
 }

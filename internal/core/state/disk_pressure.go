@@ -6,10 +6,14 @@ import "github.com/rookline/lockcell/internal/protocol/wire"
 // always be created, because a client needs one to delete files.
 func (m *Machine) checkDiskPressure(request *wire.Request) *wire.Error {
 	if m.diskPressure >= wire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES && request.GetTransaction() != nil && needsStorageQuota(request) ||
-		m.diskPressure >= wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES && request.GetAcquire() != nil {
+		m.isRefusingAcquires() && request.GetAcquire() != nil {
 		return newDiskPressureError()
 	}
 	return nil
+}
+
+func (m *Machine) isRefusingAcquires() bool {
+	return m.diskPressure >= wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES
 }
 
 func newDiskPressureError() *wire.Error {

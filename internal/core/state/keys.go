@@ -30,6 +30,7 @@ const (
 	kindRenewals      = 'u' // log index: the renewals of one entry, from format 3 on
 	kindWatchHistory  = 'w' // last revision: the events of one entry
 	kindExtension     = 'x' // epoch: the lease clock at that extension of the leases
+	kindResultAccount = 'y' // queue, account: the bytes of its keyed results; from format 5 on
 	kindEndedSession  = 'z' // session ID: the cause and the size of a session that awaits its removal
 )
 

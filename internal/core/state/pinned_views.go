@@ -118,6 +118,9 @@ func (m *Machine) ExpirePinnedViews(elapsed time.Duration) {
 	}
 }
 
+// ReleasePinnedViews releases all pinned views. Their copies continue on later ones.
+func (m *Machine) ReleasePinnedViews() { m.ExpirePinnedViews(2 * maxPinnedViewAge) }
+
 // ClosePinnedViews releases all pinned views and prevents new ones, since a view keeps a closed store in memory.
 func (m *Machine) ClosePinnedViews() {
 	m.pinnedViews.mutex.Lock()

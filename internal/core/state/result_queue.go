@@ -24,30 +24,49 @@ type resultOrder struct {
 	LastExpiry time.Duration
 }
 
-func (m *Machine) enqueueResult(queueIndex uint64, resultKey []byte, expiresAt time.Duration, chargedBytes uint64) {
+// queueElement describes a retained result.
+type queueElement struct {
+	expiresAt time.Duration
+	// chargedBytes counts against the storage quota.
+	chargedBytes uint64
+	// accountBytes counts against account. Neither is stored if it is 0.
+	accountBytes uint64
+	account      string
+}
+
+func (m *Machine) enqueueResult(queueIndex uint64, resultKey []byte, element queueElement) {
 	queue := &m.header.ResultQueues[queueIndex]
 	if queue.Head == queue.Tail {
-		queue.CheckAfter = expiresAt
+		queue.CheckAfter = element.expiresAt
 	}
-	m.value = appendBytes(appendNumbers(m.value[:0], uint64(expiresAt), chargedBytes), resultKey)
+	m.value = appendBytes(appendNumbers(m.value[:0], uint64(element.expiresAt), element.chargedBytes), resultKey)
+	if element.accountBytes != 0 {
+		m.value = appendBytes(appendNumbers(m.value, element.accountBytes), element.account)
+	}
 	m.key = buildNumberKey(m.key, kindResultQueue, queueIndex, queue.Tail)
 	m.writes.replace(m.key, m.value, absentRecord)
 	queue.Tail++
-	m.header.StoredBytes += chargedBytes
+	m.header.StoredBytes += element.chargedBytes
+	if element.accountBytes != 0 {
+		m.chargeAccount(queueIndex, element.account, int64(element.accountBytes))
+	}
 	if index, exists := m.findUncheckedResult(); exists && queueIndex == callerQueue && index+1 == queue.Tail {
-		m.checkResultOrder(index, expiresAt)
+		m.checkResultOrder(index, element.expiresAt)
 	}
 }
 
 // readQueueElement leaves the element's key in m.key, and the key of its result in m.value.
-func (m *Machine) readQueueElement(queueIndex, index uint64) (expiresAt time.Duration, chargedBytes uint64, isValid bool) {
+func (m *Machine) readQueueElement(queueIndex, index uint64) (element queueElement, isValid bool) {
 	m.key = buildNumberKey(m.key, kindResultQueue, queueIndex, index)
 	value, _ := m.writes.get(m.key)
 	record := decoder{data: value}
-	expiresAt, chargedBytes = time.Duration(record.readNumber()), record.readNumber()
+	element.expiresAt, element.chargedBytes = time.Duration(record.readNumber()), record.readNumber()
 	m.value = append(m.value[:0], record.readBytes()...)
+	if len(record.data) > 0 {
+		element.accountBytes, element.account = record.readNumber(), string(record.readBytes())
+	}
 	m.writes.recordError(record.getError("result queue element"))
-	return expiresAt, chargedBytes, !record.isTruncated
+	return element, !record.isTruncated
 }
 
 func (m *Machine) findUncheckedResult() (index uint64, exists bool) {
@@ -122,8 +141,8 @@ func (m *Machine) expireResultRuns(budget int) int {
 		m.storeResultRun(run)
 	}
 	for index, exists := m.findUncheckedResult(); exists && budget > 0; index, exists = m.findUncheckedResult() {
-		expiresAt, _, _ := m.readQueueElement(callerQueue, index)
-		m.checkResultOrder(index, expiresAt)
+		element, _ := m.readQueueElement(callerQueue, index)
+		m.checkResultOrder(index, element.expiresAt)
 		budget--
 	}
 	return budget
@@ -131,14 +150,17 @@ func (m *Machine) expireResultRuns(budget int) int {
 
 func (m *Machine) expireResults(queueIndex uint64, queue *resultQueue, budget int) int {
 	for ; budget > 0 && queue.isDue(m.header.LeaseClock); budget-- {
-		expiresAt, chargedBytes, isValid := m.readQueueElement(queueIndex, queue.Head)
+		element, isValid := m.readQueueElement(queueIndex, queue.Head)
 		if !isValid {
 			return 0
 		}
-		if queue.CheckAfter = expiresAt; queue.isDue(m.header.LeaseClock) {
+		if queue.CheckAfter = element.expiresAt; queue.isDue(m.header.LeaseClock) {
 			m.writes.delete(m.key)
 			m.writes.delete(m.value)
-			m.header.StoredBytes -= chargedBytes
+			m.header.StoredBytes -= element.chargedBytes
+			if element.accountBytes != 0 {
+				m.chargeAccount(queueIndex, element.account, -int64(element.accountBytes))
+			}
 			queue.Head++
 		}
 	}

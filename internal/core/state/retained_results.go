@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,11 +16,12 @@ const (
 	callerQueue
 	// rejectionQueue holds results of requests that changed nothing and may not use the quota: the
 	// caller lacked permission, or the cell was over quota. Without them, a delayed copy of a request
-	// that was reported as rejected could still be executed.
+	// that was reported as rejected could still be executed. See result_accounts.go for its limits.
 	rejectionQueue
 	resultQueueCount
 )
 
+// rejectionRetention applies to rejectionQueue before format 5.
 const rejectionRetention = 10 * time.Minute
 
 func buildRetainedResultKey(buffer []byte, id *wire.RequestId, caller *wire.Caller) []byte {
@@ -43,9 +45,19 @@ func (m *Machine) applyRetainedRequest(request *wire.Request, caller *wire.Calle
 	if value, found := m.findRetainedResult(id, caller); found {
 		return m.replayResult(decoder{data: value}, fingerprint)
 	}
-	var err *wire.Error
-	if id.Key != "" && needsStorageQuota(request) {
-		err = m.checkStorageQuota(0)
+	var err, shareErr *wire.Error
+	var account string
+	if id.Key != "" {
+		account = m.selectResultAccount(request, caller)
+		if shareErr = m.checkResultShare(account); needsStorageQuota(request) {
+			err = cmp.Or(m.checkStorageQuota(0), shareErr)
+		}
+	}
+	isLimited := m.hasFormat5() && (shareErr != nil || m.isRefusingAcquires()) && !isExemptFromResultLimits(request)
+	if isLimited {
+		if err := m.checkResultSpace(id, account, m.isRefusingAcquires(), true); err != nil {
+			return err
+		}
 	}
 	hashBefore, limitsBefore := m.writes.effectHash, m.header.Limits
 	if err == nil {
@@ -56,7 +68,35 @@ func (m *Machine) applyRetainedRequest(request *wire.Request, caller *wire.Calle
 	}
 	m.completeReply(err)
 	hasEffect := m.writes.effectHash != hashBefore || m.header.Limits != limitsBefore
-	m.retainResult(id, caller, m.getReplyAsResult(fingerprint), hasEffect)
+	isCharged := !isLimited && (hasEffect || m.mayChargeRejection(err.GetCode(), caller))
+	if !hasEffect && !isCharged {
+		if spaceErr := m.checkResultSpace(id, account, m.isRefusingAcquires() || m.checkDiskPressure(request) != nil, false); spaceErr != nil {
+			m.reply.reset()
+			return spaceErr
+		}
+	}
+	m.retainResult(id, caller, m.getReplyAsResult(fingerprint), account, isCharged)
+	return nil
+}
+
+// mayChargeRejection reports whether the result of a request without an effect may use the storage quota.
+func (m *Machine) mayChargeRejection(code wire.Code, caller *wire.Caller) bool {
+	isOverQuota := m.header.StoredBytes > m.header.Limits.MaxStoredBytes || m.diskPressure != wire.DiskPressure_DISK_PRESSURE_NONE
+	// The refusals of a client at its own quota must not fill that of the cell.
+	isOverQuota = isOverQuota || code == wire.Code_QUOTA_EXCEEDED && m.quotas.getCount() > 0
+	return !isOverQuota && code != wire.Code_PERMISSION_DENIED && m.pendingACL.hasAnyPermission(caller)
+}
+
+// retainCancellation stores result for an acquire with id that has not arrived.
+func (m *Machine) retainCancellation(id *wire.RequestId, caller *wire.Caller, result storedResult) *wire.Error {
+	account := caller.GetPrincipal()
+	isCharged := m.mayChargeRejection(result.code, caller) && m.checkResultShare(account) == nil
+	if !isCharged {
+		if err := m.checkResultSpace(id, account, m.isRefusingAcquires(), true); err != nil {
+			return err
+		}
+	}
+	m.retainResult(id, caller, result, account, isCharged)
 	return nil
 }
 
@@ -68,22 +108,26 @@ func needsStorageQuota(request *wire.Request) bool {
 		slices.ContainsFunc(request.GetTransaction().GetOperations(), isPut)
 }
 
-func (m *Machine) retainResult(id *wire.RequestId, caller *wire.Caller, result storedResult, hasEffect bool) {
+func (m *Machine) retainResult(id *wire.RequestId, caller *wire.Caller, result storedResult, account string, isCharged bool) {
 	m.key = buildRetainedResultKey(m.key, id, caller)
 	m.writeResult(m.key, m.value[:0], result, absentRecord)
 
-	now := m.header.LeaseClock
-	isOverQuota := m.header.StoredBytes > m.header.Limits.MaxStoredBytes || m.diskPressure != wire.DiskPressure_DISK_PRESSURE_NONE
-	// The refusals of a client at its own quota must not fill that of the cell.
-	isOverQuota = isOverQuota || result.code == wire.Code_QUOTA_EXCEEDED && m.quotas.getCount() > 0
+	now, retention := m.header.LeaseClock, time.Duration(m.header.Limits.ResultRetentionSeconds)*time.Second
+	element := queueElement{expiresAt: now + retention}
+	if m.hasFormat5() && (id.Key != "" || m.isRefusingAcquires()) {
+		element.accountBytes, element.account = getChargedResultBytes(m.key, result), account
+	}
 	switch {
 	case id.Key == "":
-		m.enqueueResult(gatewayQueue, m.key, time.Duration(id.ExpiresAtNs), 0)
-	case !hasEffect && (isOverQuota || result.code == wire.Code_PERMISSION_DENIED || !m.pendingACL.hasAnyPermission(caller)):
-		m.enqueueResult(rejectionQueue, m.key, now+rejectionRetention, 0)
+		element.expiresAt = time.Duration(id.ExpiresAtNs)
+		m.enqueueResult(gatewayQueue, m.key, element)
+	case isCharged:
+		element.chargedBytes = getChargedResultBytes(m.key, result)
+		m.enqueueResult(callerQueue, m.key, element)
+	case m.hasFormat5():
+		m.enqueueResult(rejectionQueue, m.key, element)
 	default:
-		retention := time.Duration(m.header.Limits.ResultRetentionSeconds) * time.Second
-		m.enqueueResult(callerQueue, m.key, now+retention, getChargedResultBytes(m.key, result))
+		m.enqueueResult(rejectionQueue, m.key, queueElement{expiresAt: now + rejectionRetention})
 	}
 }
 

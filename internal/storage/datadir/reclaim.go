@@ -91,6 +91,9 @@ func (d *Directory) CompactState(ctx context.Context, space Space) {
 	d.state.Load().Compact(ctx, space)
 }
 
+// HasUnreleasedFiles reports whether a view keeps space in use that a compaction has freed.
+func (d *Directory) HasUnreleasedFiles() bool { return d.state.Load().HasUnreleasedFiles() }
+
 // Space is one measurement of a data directory and its file system.
 type Space = disk.Space
 

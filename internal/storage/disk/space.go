@@ -95,7 +95,8 @@ func (s Space) ComputePressure(previous wire.DiskPressure) wire.DiskPressure {
 		return freeBytes < thresholdBytes || previous >= pressure && freeBytes < thresholdBytes+s.ReserveBytes()/4
 	}
 	switch {
-	case isBelow(s.FreeBytes, s.ReserveBytes()/4, wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES):
+	// The histories of locks must leave the space of deletions. UnflushedBytes is omitted, because it includes refused writes.
+	case isBelow(s.FreeBytes-min(s.FreeBytes, s.CompactionBytes), s.ReserveBytes()/4, wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES):
 		return wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES
 	case isBelow(s.getSpareBytes(), s.ReserveBytes(), wire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES):
 		return wire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES

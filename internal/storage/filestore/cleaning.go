@@ -98,11 +98,12 @@ func (e *edit) visitValues(p *partition, skipped keyRange, visit func(key, value
 	}
 }
 
-// hasSpaceToRewrite leaves some space to the log. During an export, a rewrite frees nothing, so it leaves more.
+// hasSpaceToRewrite leaves some space to the log. While an export or a view holds the replaced files, a rewrite frees
+// nothing, so it also leaves the space of deletions and acquires.
 func (e *edit) hasSpaceToRewrite(liveBytes int64) bool {
 	marginBytes := min(uint64(liveBytes), e.space.ReserveBytes()/8)
-	if e.store.exportCount.Load() > 0 {
-		marginBytes = e.space.ReserveBytes() / 4 * 3
+	if e.store.exportCount.Load() > 0 || e.store.HasUnreleasedFiles() {
+		marginBytes = e.space.ReserveBytes()/4*3 + e.store.EstimateCompactionBytes()
 	}
 	return uint64(liveBytes)+marginBytes <= e.space.FreeBytes
 }
@@ -188,5 +189,8 @@ func (s *Store) EstimateCompactionBytes() uint64 {
 	total := s.measureUsage()
 	return uint64(min(total.maxLiveBytes+2*total.tableBytes, disk.MaxCompactionBytes))
 }
+
+// HasUnreleasedFiles reports whether a reader keeps the space of a removed file in use.
+func (s *Store) HasUnreleasedFiles() bool { return s.unreleasedFileCount.Load() > 0 }
 
 func (s *Store) measureUsage() usage { return measureUsage(s.current.Load().partitions) }

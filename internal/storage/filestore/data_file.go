@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -24,6 +25,7 @@ type dataFile struct {
 	number         uint64
 	handle         vfs.File
 	referenceCount atomic.Int32
+	isRemoved      atomic.Bool
 }
 
 func (s *Store) getFilePath(number uint64) string {
@@ -40,8 +42,8 @@ func (s *Store) createDataFile() (*dataFile, error) {
 	return s.newDataFile(s.lastFileNumber, handle), nil
 }
 
-// openDataFile returns a file with one reference. Bytes after committedLength are from an interrupted write, and the
-// next one overwrites them.
+// openDataFile returns a file with one reference. Bytes after committedLength are from an interrupted write. They
+// are freed, because they may be what fills the disk.
 func (s *Store) openDataFile(number uint64, committedLength uint32) (*dataFile, error) {
 	path := s.getFilePath(number)
 	status, err := s.fs.Stat(path)
@@ -57,6 +59,9 @@ func (s *Store) openDataFile(number uint64, committedLength uint32) (*dataFile, 
 	if err != nil {
 		return nil, err
 	}
+	if status.Size() > int64(committedLength) && handle.Fd() != vfs.InvalidFd {
+		_ = syscall.Ftruncate(int(handle.Fd()), int64(committedLength)) // Otherwise the next write overwrites them.
+	}
 	return s.newDataFile(number, handle), nil
 }
 
@@ -69,6 +74,9 @@ func (s *Store) newDataFile(number uint64, handle vfs.File) *dataFile {
 func (f *dataFile) release() {
 	if f.referenceCount.Add(-1) == 0 {
 		_ = f.handle.Close() // Every committed byte was synced.
+		if f.isRemoved.Load() {
+			f.store.unreleasedFileCount.Add(-1)
+		}
 	}
 }
 

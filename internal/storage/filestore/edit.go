@@ -143,7 +143,7 @@ func (e *edit) finishPartition() {
 	if isNew {
 		p.LiveBytes = int64(p.Length)
 	}
-	if start := selectTablesToMerge(p.tables); start < len(p.tables)-1 && e.store.Err() == nil {
+	if start := selectTablesToMerge(p.tables); start < len(p.tables)-1 && e.store.Err() == nil && e.reserveMergeSpace(p.tables[start:]) {
 		e.mergeTables(start)
 	}
 	e.writer.partition = nil
@@ -169,6 +169,20 @@ func selectTablesToMerge(tables []*table) (start int) {
 		newerBytes += table.getSizeBytes()
 	}
 	return start
+}
+
+// reserveMergeSpace reports whether a copy of tables fits. A merge frees nothing and can wait for a later flush.
+func (e *edit) reserveMergeSpace(tables []*table) bool {
+	var sizeBytes int64
+	for _, table := range tables {
+		sizeBytes += table.getSizeBytes()
+	}
+	// The rest of the flush needs space too.
+	if uint64(sizeBytes) > e.space.FreeBytes/4 {
+		return false
+	}
+	e.space.FreeBytes -= uint64(sizeBytes)
+	return true
 }
 
 // mergeTables replaces the tables of the writer's partition from index start by one. It copies no large value.
@@ -233,6 +247,8 @@ func (e *edit) publishVersion() error {
 		if err := s.fs.Remove(s.getFilePath(file.number)); err != nil {
 			return err
 		}
+		file.isRemoved.Store(true)
+		s.unreleasedFileCount.Add(1)
 	}
 	return nil
 }

@@ -50,6 +50,8 @@ type Store struct {
 	durableIndex    atomic.Uint64
 	spareIndexBytes atomic.Int64
 	exportCount     atomic.Int32
+	// unreleasedFileCount counts the data files that are removed and still open.
+	unreleasedFileCount atomic.Int32
 
 	failure atomic.Pointer[error]
 	// stopped is closed when failure is set.

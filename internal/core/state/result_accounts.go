@@ -1,0 +1,96 @@
+package state
+
+import "github.com/rookline/lockcell/internal/protocol/wire"
+
+// From format 5 on, the result of a keyed request is kept for the whole retention or not at all. An answer without a
+// stored result is OVERLOADED, which is not final. An account counts the results of one user in one queue, so that
+// its limits affect no other user. gatewayQueue has one account, for the results stored while acquires are refused.
+const (
+	// maxUnchargedResultBytes limits an account in rejectionQueue, and maxFullDiskResultBytes does so on full disks.
+	maxUnchargedResultBytes = 16 << 20
+	maxFullDiskResultBytes  = 512 << 10
+	// An account in callerQueue may always have 1/minResultShareDivisor of the storage quota.
+	minResultShareDivisor = 16
+)
+
+// selectResultAccount returns the principal or, without one, the path of the outermost quota that covers request.
+func (m *Machine) selectResultAccount(request *wire.Request, caller *wire.Caller) string {
+	if caller.GetPrincipal() != "" || len(m.quotas.byPath) == 0 {
+		return caller.GetPrincipal()
+	}
+	path := request.Describe().Path
+	if operations := request.GetTransaction().GetOperations(); len(operations) > 0 {
+		path = operations[0].Path
+	}
+	for q := range m.quotas.findCoveringQuotas(path) {
+		return q.path
+	}
+	return ""
+}
+
+// readAccountBytes leaves the key of the account in m.key.
+func (m *Machine) readAccountBytes(queueIndex uint64, account string) uint64 {
+	m.key = append(buildNumberKey(m.key, kindResultAccount, queueIndex), account...)
+	value, _ := m.writes.get(m.key)
+	return (&decoder{data: value}).readNumber()
+}
+
+// chargeAccount adds changeBytes, which may be negative.
+func (m *Machine) chargeAccount(queueIndex uint64, account string, changeBytes int64) {
+	if usedBytes := m.readAccountBytes(queueIndex, account) + uint64(changeBytes); usedBytes == 0 {
+		m.writes.delete(m.key)
+	} else {
+		m.value = appendNumbers(m.value[:0], usedBytes)
+		m.writes.set(m.key, m.value)
+	}
+}
+
+// checkResultShare returns an error if the cell has scoped quotas, and the results of account have taken half of
+// what the quotas of the subtrees leave free.
+func (m *Machine) checkResultShare(account string) *wire.Error {
+	if !m.hasFormat5() || m.quotas.getCount() == 0 {
+		return nil
+	}
+	usedBytes, maxBytes := m.readAccountBytes(callerQueue, account), m.header.Limits.MaxStoredBytes
+	if usedBytes <= maxBytes/minResultShareDivisor {
+		return nil
+	}
+	freeBytes := maxBytes - min(maxBytes, m.header.StoredBytes)
+	for path, q := range m.quotas.byPath {
+		for outermost := range m.quotas.findCoveringQuotas(path) {
+			if outermost == q {
+				freeBytes -= min(freeBytes, q.maxStoredBytes-min(q.maxStoredBytes, q.storedBytes))
+			}
+			break
+		}
+	}
+	return checkQuota("the caller's share of max_stored_bytes for the results of keyed requests", usedBytes, max(freeBytes, maxBytes/minResultShareDivisor))
+}
+
+// checkResultSpace returns OVERLOADED if account may store no further result outside the storage quota. A request
+// with an effect has twice the limit, so that refusals do not block it.
+func (m *Machine) checkResultSpace(id *wire.RequestId, account string, areDisksFull, hasEffect bool) *wire.Error {
+	if !m.hasFormat5() {
+		return nil
+	}
+	queueIndex, factor := uint64(rejectionQueue), 1+encodeBool(hasEffect)
+	if id.Key == "" {
+		queueIndex = gatewayQueue
+	}
+	switch usedBytes := m.readAccountBytes(queueIndex, account); {
+	case areDisksFull && usedBytes >= factor*maxFullDiskResultBytes:
+		return wire.NewError(wire.Code_OVERLOADED, "the result of the request cannot be stored: %s", newDiskPressureError().Message)
+	case usedBytes >= factor*maxUnchargedResultBytes:
+		return wire.NewError(wire.Code_OVERLOADED,
+			"the result of the request cannot be stored: the caller has %d bytes of results that were denied or exceed a quota", maxUnchargedResultBytes)
+	default:
+		return nil
+	}
+}
+
+// isExemptFromResultLimits reports whether request is executed however many results there are. Where the limits apply,
+// writes are refused, and deletes and releases are bounded by what the cell holds.
+func isExemptFromResultLimits(request *wire.Request) bool {
+	operation := request.Describe()
+	return request.GetTransaction() != nil || request.GetRelease() != nil || operation.Permission == wire.PermissionAdmin && operation.Path == rootPath
+}

@@ -1,0 +1,117 @@
+package state
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+func setRequestKey(request *wire.Request, key any) *wire.Request {
+	request.Id = &wire.RequestId{Key: fmt.Sprintf("%200v", key)}
+	return request
+}
+
+func (h *harness) submitUnderPressure(pressure wire.DiskPressure, caller *wire.Caller, request *wire.Request) *wire.Response {
+	entry := newLogEntry(caller, request)
+	entry.DiskPressure = pressure
+	return h.applyLogEntry(entry)[0]
+}
+
+func (h *harness) expireResultsAfter(duration time.Duration) {
+	h.advanceClock(duration)
+	h.completeDueWork()
+}
+
+func TestKeyedRejectionLastsForTheWholeRetention(t *testing.T) {
+	h := newHarness(t, 0)
+	request := setRequestKey(newPutRequest("/file", nil), "key")
+	require.Equal(t, wire.Code_QUOTA_EXCEEDED, h.submitUnderPressure(wire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES, nil, request).GetError().GetCode())
+	h.expireResultsAfter(24 * time.Hour)
+	require.Equal(t, wire.Code_QUOTA_EXCEEDED, h.submitRequest(request).GetError().GetCode())
+	h.expireResultsAfter(1)
+	require.False(t, h.Position().NeedsClock)
+	h.requireSuccess(request)
+	h.getDigest()
+}
+
+func TestResultsAreBoundedOnFullDisks(t *testing.T) {
+	const requestCount = 6000
+	for name, test := range map[string]struct {
+		pressure      wire.DiskPressure
+		createRequest func(number uint64) *wire.Request
+	}{
+		"keyed writes": {wire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES, func(number uint64) *wire.Request {
+			return setRequestKey(newPutRequest("/file", nil), number)
+		}},
+		"keyed sessions": {wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, func(number uint64) *wire.Request {
+			return setRequestKey(newRequest(&wire.CreateSession{}), number)
+		}},
+		"early cancellations": {wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, func(number uint64) *wire.Request {
+			return newRequest(&wire.CancelAcquire{Path: "/lock", SessionId: 1, AcquireId: &wire.RequestId{Key: fmt.Sprint(number)}})
+		}},
+		"writes without a key": {wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, func(number uint64) *wire.Request {
+			request := newPutRequest("/file", nil)
+			request.Id = &wire.RequestId{GatewayNonce: testGatewayNonce, Number: number, ExpiresAtNs: int64(time.Minute)}
+			return request
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, 0)
+			h.openSession("first")
+			h.requireSuccess(newPutRequest("/file", nil))
+			var last *wire.Response
+			for number := range uint64(requestCount) {
+				last = h.submitUnderPressure(test.pressure, nil, test.createRequest(number))
+			}
+			require.Equal(t, wire.Code_OVERLOADED, last.GetError().GetCode())
+			require.Nil(t, last.Result)
+			require.Less(t, h.countKeys(kindResultQueue), 4000)
+			require.NotEqual(t, wire.Code_OVERLOADED, h.submitUnderPressure(test.pressure, nil, test.createRequest(0)).GetError().GetCode())
+			require.Nil(t, h.submitUnderPressure(test.pressure, nil, setRequestKey(newDeleteRequest("/file"), "delete")).Error)
+			h.requireSuccess(test.createRequest(requestCount - 1))
+			h.getDigest()
+		})
+	}
+}
+
+func TestDenialsOfOnePrincipalAreBoundedAndDisplaceNoOther(t *testing.T) {
+	h := newHarness(t, 0)
+	var requests []*wire.Request
+	for number := range 32_000 {
+		requests = append(requests, setRequestKey(newPutRequest("/file", nil), fmt.Sprint(strings.Repeat("k", 240), number)))
+	}
+	responses, last := h.applyLogEntry(newLogEntry(&wire.Caller{Principal: "first"}, requests...)), len(requests)-1
+	require.Equal(t, wire.Code_PERMISSION_DENIED, responses[0].GetError().GetCode())
+	require.Equal(t, wire.Code_OVERLOADED, responses[last].GetError().GetCode())
+	require.Equal(t, wire.Code_PERMISSION_DENIED, h.submitUnderPressure(0, &wire.Caller{Principal: "second"}, requests[last]).GetError().GetCode())
+	h.expireResultsAfter(25 * time.Hour)
+	require.Equal(t, wire.Code_PERMISSION_DENIED, h.submitUnderPressure(0, &wire.Caller{Principal: "first"}, requests[last]).GetError().GetCode())
+}
+
+func TestKeyedResultsOfOneTeamLeaveTheQuotaOfAnother(t *testing.T) {
+	for name, callers := range map[string][2]*wire.Caller{"without TLS": {}, "principals": {{Principal: "first"}, {Principal: "second"}}} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, 0)
+			h.requireSuccess(
+				newRequest(&wire.SetLimits{Limits: &wire.Limits{MaxStoredBytes: 100_000}}),
+				newRequest(&wire.SetAcl{Rule: &wire.AclRule{Path: "/", Principal: "*", Permissions: wire.PermissionWrite}}),
+				newRequest(&wire.SetQuota{Path: "/first", MaxStoredBytes: new(uint64(10_000))}),
+				newRequest(&wire.SetQuota{Path: "/second", MaxStoredBytes: new(uint64(60_000))}))
+			var last *wire.Response
+			for number := range 2000 {
+				last = h.submitUnderPressure(0, callers[0], setRequestKey(newPutRequest("/first/file", nil), number))
+			}
+			require.Equal(t, wire.Code_QUOTA_EXCEEDED, last.GetError().GetCode())
+			h.reopen()
+			require.Nil(t, h.submitUnderPressure(0, callers[1], setRequestKey(newPutRequest("/second/file", make([]byte, 59_000)), "other")).Error)
+			h.expireResultsAfter(25 * time.Hour)
+			require.Nil(t, h.submitUnderPressure(0, callers[0], setRequestKey(newPutRequest("/first/file", nil), "later")).Error)
+			h.getDigest()
+		})
+	}
+}

@@ -1,0 +1,17 @@
+package disk
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+func TestAcquiresLeaveTheSpaceOfDeletions(t *testing.T) {
+	space := Space{TotalBytes: 128 << 20, CompactionBytes: 30 << 20}
+	space.FreeBytes = space.CompactionBytes + space.ReserveBytes()/2
+	require.Equal(t, wire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES, space.ComputePressure(0))
+	space.FreeBytes = space.CompactionBytes + space.ReserveBytes()/8
+	require.Equal(t, wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, space.ComputePressure(0))
+}

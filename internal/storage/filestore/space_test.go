@@ -1,0 +1,77 @@
+package filestore
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/storage/kv"
+)
+
+// fixedSpaceFS reports usage whatever it holds.
+type fixedSpaceFS struct {
+	vfs.FS
+	usage vfs.DiskUsage
+}
+
+func (fs *fixedSpaceFS) GetDiskUsage(string) (vfs.DiskUsage, error) { return fs.usage, nil }
+
+// writeValues sets every step-th key below keyCount that starts with 'a'.
+func writeValues(t *testing.T, store *Store, keyCount, step, valueBytes int) {
+	t.Helper()
+	require.NoError(t, store.Write(1, func(writer kv.Writer) {
+		for number := 0; number < keyCount; number += step {
+			writer.Set(formatKey(3*number), make([]byte, valueBytes))
+		}
+	}))
+}
+
+func TestCleaningBesideAViewLeavesTheReserve(t *testing.T) {
+	const keyCount, valueBytes = 400, 16 << 10
+	f := newFixture(t, newOptions(&fixedSpaceFS{vfs.NewMem(), vfs.DiskUsage{TotalBytes: 8 << 20, AvailBytes: 1 << 20}}), 1)
+	writeValues(t, f.Store, keyCount, 1, valueBytes)
+	view, previousFileNumber := f.NewView(), f.lastFileNumber
+	writeValues(t, f.Store, keyCount, 4, 0)
+	require.NoError(t, f.removeGarbage())
+	require.Equal(t, previousFileNumber+1, f.lastFileNumber)
+	require.NoError(t, view.Close())
+	require.Eventually(t, func() bool { // The view releases its files in the background.
+		return f.removeGarbage() == nil && f.measureUsage().garbageBytes < keyCount*valueBytes/100
+	}, time.Minute, time.Millisecond)
+}
+
+func TestMergeWaitsForSpace(t *testing.T) {
+	fs := &fixedSpaceFS{vfs.NewMem(), vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 100 << 10}}
+	f := newFixture(t, newOptions(fs), 1)
+	for range 2 * mergeSizeRatio {
+		previous := f.measureUsage()
+		writeValues(t, f.Store, 1000, 1, 50)
+		current := f.measureUsage()
+		require.Less(t, current.liveBytes+current.garbageBytes-previous.liveBytes-previous.garbageBytes, int64(fs.usage.AvailBytes))
+	}
+	fs.usage.AvailBytes = fs.usage.TotalBytes
+	writeValues(t, f.Store, 1000, 1, 50)
+	require.Len(t, f.current.Load().partitions[0].tables, 1)
+}
+
+func TestOpenFreesTheTailOfAFailedFlush(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "state")
+	store, err := Create(path, newOptions(vfs.Default))
+	require.NoError(t, err)
+	writeValues(t, store, 10, 1, 1000)
+	store.Close()
+	filePath := store.getFilePath(store.lastFileNumber)
+	expected, err := os.ReadFile(filePath)
+	require.NoError(t, errors.Join(err, os.WriteFile(filePath, append(expected, "uncommitted"...), 0o600)))
+	store, err = Open(path, newOptions(vfs.Default))
+	require.NoError(t, err)
+	store.Close()
+	actual, err := os.ReadFile(filePath)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
