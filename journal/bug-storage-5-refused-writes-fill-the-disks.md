@@ -1,0 +1,21 @@
+# storage-5: the results of refused writes stopped a full cell for good
+
+**Found by** the tester `storage`.
+
+**Symptom.** After 69,000 refused writes with new keys, a majority failed with ENOSPC and could not start again.
+
+**Cause.** Every refusal was stored, without a bound.
+
+**Fix.** Bounded space cannot remember an unbounded number of keys, and a rejection that is forgotten is
+[not final](bug-consensus-9-keyed-rejection-executes-later.md). From state format 5 on, an *account* therefore counts each user's
+results outside the storage quota. Beyond its limit, the request gets `overloaded`, which names the cause, stores nothing and is not final.
+While acquires are refused, the limit also covers gateway-assigned IDs and requests with an effect, except for deletes, releases and
+the administration of `/`.
+
+The first version limited the length of the whole queue of gateway results. That queue is long whenever the cell is busy, so the first
+refused acquire already got `overloaded`. Only results that are stored under pressure count now.
+
+**Cost.** After about 1,400 keyed refusals, a user of a full cell gets `overloaded` in place of `quota_exceeded`, and clients retry
+that until their deadline. Each keyed request updates one more record.
+
+**Tests.** `TestResultsAreBoundedOnFullDisks` and `TestDenialsOfOnePrincipalAreBoundedAndDisplaceNoOther`.
