@@ -45,7 +45,7 @@ def test_endpoints_of_two_cells_are_refused(cell: LocalCell, client: lockcell.Cl
             mixed.put("/a", "")
 
     assert not client.list_directory("/").entries
-    headers = {"Lockcell-Cell-Id": str(client._transport._discovery._cell_id)}
+    headers = {"Lockcell-Cell-Id": str(client._transport.cell_id)}
     request = urllib.request.Request(f"http://{address}/v1/files/a", b"", headers, method="PUT")
     with pytest.raises(HTTPError, match="503") as refusal:
         urllib.request.urlopen(request)

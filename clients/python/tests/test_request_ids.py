@@ -75,14 +75,16 @@ def test_unreferenced_client_stops_renewing(cell: LocalCell) -> None:
 def serve_unavailable(headers: dict[str, str]) -> Iterator[str]:
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
+            self.send_response_only(200)
+            self.end_headers()
+            self.wfile.write(json.dumps({"cell_id": f"{1:016x}"}).encode())
+
+        def do_DELETE(self) -> None:
             self.send_response_only(503)
             for name, value in headers.items():
                 self.send_header(name, value)
             self.end_headers()
             self.wfile.write(json.dumps({"code": "unavailable", "message": "no primary"}).encode())
-
-        def do_DELETE(self) -> None:
-            self.do_GET()
 
     with HTTPServer(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()

@@ -10,7 +10,9 @@ from urllib.parse import urlsplit
 
 from ._endpoint import ConnectionOptions, Endpoint
 from ._errors import FailedPreconditionError, LockcellError
+from ._lineage import Lineage
 from ._models import Json
+from ._mutexes import create_mutex
 
 # How long a silent endpoint delays the adoption of a cell.
 _SURVEY_TIMEOUT_SECONDS = 0.7
@@ -25,46 +27,73 @@ class Discovery:
     def __init__(self, addresses: Sequence[str], options: ConnectionOptions) -> None:
         self.configured = [Endpoint(address.strip(), options, self._check_cell) for address in addresses]
         self._options = options
-        self._cell_id: str | None = None
+        self._mutex = create_mutex()
+        self._lineage = Lineage()
         self._learned_by_name: dict[str, Endpoint] = {}
         self._seed = random.SystemRandom().random()
 
-    def _check_cell(self, endpoint: Endpoint, identity: Json, timeout: float) -> None:
-        """Adopt a new cell, at the start or after a restore, only if no configured endpoint has another."""
-        cell_id = identity.get("cell_id")
-        if cell_id == self._cell_id:
-            return
-        if endpoint not in self.configured:
-            raise ConnectionRefusedError(f"it belongs to cell {cell_id}, expected cell {self._cell_id}")
-        if cell_id is None:
-            return
-        for address, other_id in self._survey_endpoints(endpoint, identity, timeout).items():
-            if other_id not in (None, cell_id):
-                error_type = ConnectionRefusedError if self._cell_id else FailedPreconditionError
-                raise error_type(
-                    f"the endpoints belong to different cells: {endpoint.address} to {cell_id} "
-                    f"and {address} to {other_id}; list the endpoints of only one"
-                )
-        if self._cell_id not in (None, cell_id):
-            for learned in list(self._learned_by_name.values()):
-                learned.disconnect()
-        self._cell_id = cell_id
+    @property
+    def cell_id(self) -> str | None:
+        return self._lineage.cell_id
 
-    def _survey_endpoints(self, answered: Endpoint, identity: Json, timeout: float) -> dict[str, str | None]:
-        """Return the cell ID at each other configured address that answers."""
+    def _check_cell(self, endpoint: Endpoint, identity: Json, timeout: float) -> None:
+        """Raise unless `identity` is that of the client's cell, or of a cell that the client now adopts."""
+        if not identity and endpoint in self.configured:
+            return  # The request is denied too, with the reason.
+        cell_id, previous_id = identity.get("cell_id"), self.cell_id
+        if cell_id is None:
+            raise ConnectionRefusedError(
+                "the replica belongs to no cell yet; a new cell needs 'lockcell init'"
+            )
+        mismatch = f"it belongs to cell {cell_id}, expected cell {previous_id}"
+        if previous_id is None:
+            self._check_first_cell(endpoint, identity, timeout)
+        elif cell_id != previous_id and not self._is_replacement(endpoint, identity, timeout):
+            raise ConnectionRefusedError(mismatch)
+        with self._mutex:
+            if self.cell_id not in (previous_id, cell_id):  # Another thread has adopted a cell meanwhile.
+                raise ConnectionRefusedError(mismatch)
+            is_replaced = self.cell_id not in (None, cell_id)
+            self._lineage = self._lineage.add_identity(identity)
+        if is_replaced:
+            for other in self._list_endpoints():
+                other.disconnect()
+            self._learned_by_name = {}
+
+    def _check_first_cell(self, answered: Endpoint, identity: Json, timeout: float) -> None:
+        """Raise if a configured endpoint belongs to another cell than that of `identity`."""
         skipped = {answered.address}
-        if self._options.get_ssl_context and identity.get("ready") and not self._cell_id:
+        if self._options.get_ssl_context and identity.get("ready"):
             # Only a holder of the cell's certificates can answer at a member's address.
             skipped |= {member.get("http_address") for member in identity["members"]}
-        cell_ids: dict[str, str | None] = {}
+        others = [other for other in self.configured if other.address not in skipped]
+        for other, answer in _survey_endpoints(others, timeout).items():
+            if answer["cell_id"] != identity["cell_id"]:
+                raise FailedPreconditionError(
+                    f"the endpoints belong to different cells: {answered.address} to {identity['cell_id']} "
+                    f"and {other.address} to {answer['cell_id']}; list the endpoints of only one"
+                )
 
-        def ask_endpoint(endpoint: Endpoint) -> None:
-            with contextlib.suppress(*_PROBE_ERRORS):
-                answer = endpoint.probe_identity(min(timeout, _SURVEY_TIMEOUT_SECONDS))
-                cell_ids[endpoint.address] = answer.get("cell_id")
+    def _is_replacement(self, answered: Endpoint, identity: Json, timeout: float) -> bool:
+        """Return whether `identity` is that of the only successor of the client's cell, which is gone."""
+        lineage = self._lineage
+        if not (answered in self.configured and identity.get("ready") and lineage.is_succeeded_by(identity)):
+            return False
+        others = [other for other in self._list_endpoints() if other is not answered]
+        for other, answer in _survey_endpoints(others, timeout).items():
+            is_configured = other in self.configured
+            if answer["cell_id"] == lineage.cell_id:
+                # A gateway-only member can keep running, without serving, after the voters were restored.
+                if is_configured or answer.get("ready") or not _is_gateway_only(answer):
+                    return False
+            elif (
+                is_configured and answer["cell_id"] != identity["cell_id"] and lineage.is_succeeded_by(answer)
+            ):
+                return False
+        return True
 
-        _run_concurrently(ask_endpoint, [other for other in self.configured if other.address not in skipped])
-        return cell_ids
+    def _list_endpoints(self) -> list[Endpoint]:
+        return [*self.configured, *self._learned_by_name.copy().values()]
 
     def select_members(self, known: list[Endpoint], timeout: float) -> tuple[list[Endpoint], list[Endpoint]]:
         """Ask known[0] for the members. Return the gateway-only members to prefer, and the other endpoints.
@@ -101,6 +130,20 @@ class Discovery:
         return learned
 
 
+def _survey_endpoints(endpoints: list[Endpoint], timeout: float) -> dict[Endpoint, Json]:
+    """Return the identity of each endpoint that answers with a cell ID."""
+    identities: dict[Endpoint, Json] = {}
+
+    def ask_endpoint(endpoint: Endpoint) -> None:
+        with contextlib.suppress(*_PROBE_ERRORS):
+            identity = endpoint.probe_identity(min(timeout, _SURVEY_TIMEOUT_SECONDS))
+            if identity.get("cell_id"):
+                identities[endpoint] = identity
+
+    _run_concurrently(ask_endpoint, endpoints)
+    return identities
+
+
 def _fetch_ready_identity(endpoint: Endpoint, timeout: float) -> Json:
     """Return an empty object unless the replica belongs to the cell and is ready."""
     with contextlib.suppress(*_PROBE_ERRORS):
@@ -108,6 +151,13 @@ def _fetch_ready_identity(endpoint: Endpoint, timeout: float) -> Json:
         if identity.get("ready"):
             return identity
     return {}
+
+
+def _is_gateway_only(identity: Json) -> bool:
+    return any(
+        member["name"] == identity.get("name") and member["gateway_only"]
+        for member in identity.get("members") or ()
+    )
 
 
 def _is_loopback(address: str) -> bool:

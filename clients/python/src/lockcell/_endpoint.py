@@ -112,7 +112,9 @@ class Endpoint:
     def fetch_identity(self, timeout: float) -> Json:
         """Return the identity of a replica of the client's cell."""
         with self.borrow_connection(timeout, wait=0) as connection:
-            return self._request_identity(connection)
+            identity = self._request_identity(connection)
+            self._check_cell(self, identity, timeout)
+            return identity
 
     def _request_identity(self, connection: HTTPConnection) -> Json:
         """Return the body of /v1/discovery, or an empty object if that is denied.
@@ -124,7 +126,7 @@ class Endpoint:
             status, body = self._send_query(connection, "/v1/status")
         if status == HTTPStatus.BAD_REQUEST and not self._options.get_ssl_context:
             raise UnauthenticatedError(f"{self.address} requires TLS; pass credentials or ssl_context")
-        if status == HTTPStatus.TOO_MANY_REQUESTS:
+        if status >= HTTPStatus.TOO_MANY_REQUESTS:
             raise HTTPException(f"HTTP status {status}: {body[:200]!r}")
         with contextlib.suppress(ValueError, TypeError):
             if status == HTTPStatus.OK:

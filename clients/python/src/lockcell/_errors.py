@@ -15,6 +15,10 @@ class UnavailableError(LockcellError):
     code = "unavailable"
 
 
+class CellReplacedError(UnavailableError):
+    """A restored cell has replaced the one in which the call began. New calls use the restored cell."""
+
+
 class OutcomeUnknownError(LockcellError):
     """The request may have taken effect, or may still. Retry it only with the same `request_id`.
 

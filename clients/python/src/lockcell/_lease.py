@@ -1,6 +1,7 @@
 """The client's view of a session lease, and its renewal in the background."""
 
 import contextlib
+import dataclasses
 import enum
 import logging
 import secrets
@@ -9,9 +10,9 @@ from collections.abc import Callable
 
 from . import _waiting
 from ._clock import read_clock
-from ._errors import LockcellError, SessionExpiredError
+from ._errors import LockcellError, OutcomeUnknownError, SessionExpiredError, UnavailableError
 from ._request_ids import RequestNumbers, encode_secret
-from ._transport import Request, Response, Transport
+from ._transport import Copies, Request, Response, Transport
 
 _GRACE_PERIOD_SECONDS = 45.0
 _RENEWALS_PER_LEASE = 3
@@ -48,6 +49,7 @@ class Lease:
         body = {"name": name, "lease_ms": round(duration * 1000), "nonce": secrets.token_hex(16)}
         creation = transport.send(Request("POST", "/v1/sessions", body, self._headers), timeout)
         self.session_id = int(creation.parse_json()["session_id"])
+        self.cell_id = creation.cell_id
         self.numbers = RequestNumbers(self.session_id, secret)
         # At this time the state becomes EXPIRED.
         self.renew_until = float("inf")
@@ -73,9 +75,10 @@ class Lease:
             return SessionState.CLOSED
         with self._changed:
             now = read_clock()
+            is_cell_replaced = self.cell_id not in (None, self._transport.cell_id)
             if self._transport.is_closed:
                 self.end(SessionState.CLOSED)
-            elif now >= min(self._deadline + _GRACE_PERIOD_SECONDS, self.renew_until):
+            elif is_cell_replaced or now >= min(self._deadline + _GRACE_PERIOD_SECONDS, self.renew_until):
                 self.end(SessionState.EXPIRED)
             return self._final_state or (SessionState.SAFE if now < self._deadline else SessionState.JEOPARDY)
 
@@ -104,8 +107,23 @@ class Lease:
         self.end(SessionState.CLOSED)
         if self._close_once.acquire(blocking=False):
             with contextlib.suppress(LockcellError):
-                request = Request("DELETE", f"/v1/sessions/{self.session_id}", headers=self._headers)
-                self._transport.send(request, timeout)
+                target = f"/v1/sessions/{self.session_id}"
+                self._transport.send(
+                    Request("DELETE", target, headers=self._headers, cell_id=self.cell_id), timeout
+                )
+
+    def send(self, request: Request, timeout: float | None = None, copies: Copies | None = None) -> Response:
+        """Send a request of the session to the session's cell. Raise SessionExpiredError if it has ended."""
+        self.check_not_ended()
+        try:
+            return self._transport.send(dataclasses.replace(request, cell_id=self.cell_id), timeout, copies)
+        except SessionExpiredError:
+            self.end(SessionState.EXPIRED)
+            raise
+        except (UnavailableError, OutcomeUnknownError):
+            if self.get_state() is SessionState.EXPIRED:
+                self.check_not_ended()
+            raise
 
     def wait_until(self, predicate: Callable[[], bool], deadline: float = float("inf")) -> bool:
         """Return whether `predicate`, a function of the state, became true before `deadline`."""
@@ -148,9 +166,7 @@ class Lease:
     def _send_renewal(self) -> None:
         renewal = Request("POST", f"/v1/sessions/{self.session_id}/renew", headers=self._headers)
         try:
-            self._extend(self._transport.send(renewal, self._renewal_timeout))
-        except SessionExpiredError:
-            self.end(SessionState.EXPIRED)
+            self._extend(self.send(renewal, self._renewal_timeout))
         except LockcellError as error:
             if not (self.has_ended() or self._has_warned) and read_clock() >= self._next_renewal_at:
                 self._has_warned = True

@@ -80,10 +80,12 @@ class Membership:
                 with contextlib.suppress(HistoryCompactedError, UnavailableError):
                     self._follow_events()
                 self._watch = None
-        except NotFoundError:
+        except (NotFoundError, SessionExpiredError):
             pass  # The session is no longer a worker.
-        except SessionExpiredError:  # A read can find that before a renewal does.
-            self._lease.end(SessionState.EXPIRED)
+        except PermissionDeniedError:
+            # A restored cell, which has ended the session, can lack the worker's access rule for a while.
+            if not self._lease.has_ended():
+                raise
         finally:
             self.stop()
             with self._changed:
@@ -122,7 +124,7 @@ class Membership:
     def _send(self, method: str, target: str, fields: Json | None = None) -> None:
         body = None if fields is None else {"session_id": str(self._lease.session_id), **fields}
         with self._lease.numbers.allocate_id() as request_id:
-            self._transport.send(Request(method, target, body, request_id=request_id))
+            self._lease.send(Request(method, target, body, request_id=request_id))
 
     def _send_join(self) -> None:
         target, fields = build_target("group-workers", self._config.path), self._config.join_fields
@@ -140,7 +142,7 @@ class Membership:
 
     def _read_grants(self) -> int:
         """Apply the worker's current grants and preparations, and return their revision."""
-        body = self._transport.send(Request("GET", self._build_worker_target())).parse_json()
+        body = self._lease.send(Request("GET", self._build_worker_target())).parse_json()
         self._prepare_timeout_ms = body.get("prepare_timeout_ms") or _DEFAULT_PREPARE_TIMEOUT_MS
         grants = {int(grant["sequencer"]): grant for grant in body["grants"]}
         with self._changed:

@@ -12,7 +12,6 @@ from ._errors import (
     LockHeldError,
     OutcomeUnknownError,
     RejectedError,
-    SessionExpiredError,
     UnavailableError,
 )
 from ._lease import Lease, SessionState
@@ -136,7 +135,7 @@ class Session:
         copies = Copies()
         while True:
             try:
-                return self._send(request, copies=copies)
+                return self._lease.send(request, copies=copies)
             except (UnavailableError, OutcomeUnknownError):
                 if read_clock() >= deadline:
                     raise
@@ -150,7 +149,7 @@ class Session:
             # The session keeps its position during an outage, for as long as it lives.
             with contextlib.suppress(UnavailableError):
                 poll = Request("GET", target, wait_deadline=min(deadline, now + _POLL_SECONDS))
-                if sequencer := _parse_sequencer(self._send(poll, self._transport.attempt_timeout)):
+                if sequencer := _parse_sequencer(self._lease.send(poll, self._transport.attempt_timeout)):
                     return sequencer
         return 0
 
@@ -162,20 +161,14 @@ class Session:
             "lock-queue", path, session_id=self.id, acquire_number=acquire_number, release=release
         )
         with self._lease.numbers.allocate_id() as request_id:
-            return _parse_sequencer(self._send(Request("DELETE", target, request_id=request_id), timeout))
-
-    def _send(self, request: Request, timeout: float | None = None, copies: Copies | None = None) -> Response:
-        self._lease.check_not_ended()
-        try:
-            return self._transport.send(request, timeout, copies)
-        except SessionExpiredError:
-            self._lease.end(SessionState.EXPIRED)
-            raise
+            return _parse_sequencer(
+                self._lease.send(Request("DELETE", target, request_id=request_id), timeout)
+            )
 
     def _send_release(self, path: str, sequencer: int, timeout: float | None) -> None:
         target = build_target("locks", path, session_id=self.id, sequencer=sequencer)
         with self._lease.numbers.allocate_id() as request_id:
-            self._send(Request("DELETE", target, request_id=request_id), timeout)
+            self._lease.send(Request("DELETE", target, request_id=request_id), timeout)
 
 
 def _parse_sequencer(response: Response) -> int:

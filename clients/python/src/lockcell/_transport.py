@@ -25,6 +25,7 @@ from ._clock import read_clock
 from ._discovery import Discovery
 from ._endpoint import ConnectionOptions, Endpoint
 from ._errors import (
+    CellReplacedError,
     InvalidArgumentError,
     LockcellError,
     OutcomeUnknownError,
@@ -50,6 +51,9 @@ _RETURN_DELAY_RANGE_SECONDS = (1.0, 3.0)
 _FIRST_DISCOVERY_DELAY_SECONDS = 1.0
 _DISCOVERY_INTERVAL_SECONDS = 20.0
 
+# A replica of another cell executes no request with this header, and answers with its own ID in it.
+_CELL_ID_HEADER = "Lockcell-Cell-Id"
+
 RETRYABLE_ERRORS = (OSError, HTTPException, UnavailableError, OutcomeUnknownError)
 # These can precede deduplication, so another copy of the request may have had a different result.
 SINGLE_COPY_ERRORS = (UnavailableError, UnauthenticatedError, PermissionDeniedError, QuotaExceededError)
@@ -69,6 +73,9 @@ class Request:
     wait_deadline: float | None = None
     # A healthy replica may take this many seconds to answer, which no timeout counts.
     response_delay: float = 0.0
+    # The only cell that may execute the request. Without it, a request with an ID is bound to the cell of its
+    # first copy, and any other follows the client to a restored cell.
+    cell_id: str | None = None
 
 
 @dataclass(frozen=True)
@@ -77,6 +84,7 @@ class Response:
     body: bytes
     # The time before the copy that was answered was sent.
     sent_at: float
+    cell_id: str | None
 
     def parse_json(self) -> Json:
         body: Json = json.loads(self.body)
@@ -91,6 +99,8 @@ class Copies:
     is_in_doubt: bool = False
     # The last response was the stored result of the request.
     is_deduplicated: bool = False
+    # The cell of the first copy, if the request has an ID.
+    cell_id: str | None = None
 
 
 def build_target(route: str, path: str, **parameters: str | int | None) -> str:
@@ -99,6 +109,10 @@ def build_target(route: str, path: str, **parameters: str | int | None) -> str:
         raise InvalidArgumentError(f"path {path!r} does not start with a slash")
     query = urlencode({name: value for name, value in parameters.items() if value is not None})
     return f"/v1/{route}{quote(path)}" + (f"?{query}" if query else "")
+
+
+def encode_cell_id(cell_id: str | None) -> dict[str, str]:
+    return {_CELL_ID_HEADER: cell_id} if cell_id else {}
 
 
 def check_status(status: int, body: bytes) -> None:
@@ -147,6 +161,11 @@ class Transport:
         self._process_id = os.getpid()
 
     @property
+    def cell_id(self) -> str | None:
+        """The client's cell, once a replica has answered."""
+        return self._discovery.cell_id
+
+    @property
     def is_closed(self) -> bool:
         return self._closed.is_set()
 
@@ -172,7 +191,7 @@ class Transport:
             self.timeout if timeout is None else timeout
         )
         try:
-            return self.retry(functools.partial(_send_copy, request, copies), deadline)
+            return self.retry(functools.partial(_send_copy, self._discovery, request, copies), deadline)
         except SINGLE_COPY_ERRORS as error:
             if request.request_id is None or not copies.is_in_doubt or copies.is_deduplicated:
                 raise
@@ -207,6 +226,8 @@ class Transport:
                 timeout = min(self.attempt_timeout, max(remaining, _MIN_ATTEMPT_TIMEOUT_SECONDS))
                 try:
                     result = attempt(endpoint, timeout)
+                except CellReplacedError:
+                    raise
                 except RETRYABLE_ERRORS as error:
                     description = f"{endpoint.address}: {error}"
                     errors.append(error)
@@ -289,7 +310,9 @@ class Transport:
             endpoint.interrupt_waits()
 
 
-def _send_copy(request: Request, copies: Copies, endpoint: Endpoint, timeout: float) -> Response:
+def _send_copy(
+    discovery: Discovery, request: Request, copies: Copies, endpoint: Endpoint, timeout: float
+) -> Response:
     was_in_doubt, sent_at = copies.is_in_doubt, read_clock()
     target, wait_ms = request.target, 0
     if request.wait_deadline is not None:
@@ -298,10 +321,13 @@ def _send_copy(request: Request, copies: Copies, endpoint: Endpoint, timeout: fl
     headers, body = _encode_request(request)
     try:
         with endpoint.borrow_connection(timeout, wait_ms / 1000 + request.response_delay) as connection:
+            cell_id = _bind_to_cell(request, copies, discovery.cell_id)
             copies.is_in_doubt = True
-            connection.request(request.method, target, body, headers)
+            connection.request(request.method, target, body, {**headers, **encode_cell_id(cell_id)})
             with connection.getresponse() as response:
-                result = Response(response.headers, response.read(), sent_at)
+                result = Response(response.headers, response.read(), sent_at, cell_id)
+            if result.headers.get(_CELL_ID_HEADER, cell_id) != cell_id:
+                connection.close()  # It leads to a proxy. The next connection checks the replica's cell.
     except ssl.SSLError as error:
         if _is_certificate_failure(error):
             copies.is_in_doubt = was_in_doubt
@@ -317,6 +343,16 @@ def _send_copy(request: Request, copies: Copies, endpoint: Endpoint, timeout: fl
         copies.is_in_doubt = was_in_doubt
         raise
     return result
+
+
+def _bind_to_cell(request: Request, copies: Copies, cell_id: str | None) -> str | None:
+    """Return `cell_id`, or raise if the request is bound to another cell."""
+    expected_id = request.cell_id or copies.cell_id
+    if expected_id not in (None, cell_id):
+        raise CellReplacedError(f"the restored cell {cell_id} has replaced cell {expected_id}")
+    if request.request_id:
+        copies.cell_id = cell_id
+    return cell_id
 
 
 def _encode_request(request: Request) -> tuple[dict[str, bytes], bytes | None]:

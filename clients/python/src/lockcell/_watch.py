@@ -13,9 +13,9 @@ from typing import Self
 
 from ._clock import read_clock
 from ._endpoint import Endpoint, interrupt_socket
-from ._errors import UnavailableError, parse_error
+from ._errors import HistoryCompactedError, UnavailableError, parse_error
 from ._models import Event, parse_event
-from ._transport import RETRYABLE_ERRORS, Transport, build_target, check_status
+from ._transport import RETRYABLE_ERRORS, Transport, build_target, check_status, encode_cell_id
 
 # A replica writes to an idle stream at this interval. A longer silence means that it has failed.
 _HEARTBEAT_INTERVAL_SECONDS = 5.0
@@ -45,6 +45,8 @@ class Watch:
             "watch", path, after_revision=after_revision, recursive=recursive, locks=locks
         )
         self._last_event_id: str | None = None
+        # The cell to which `after_revision` and the event IDs refer.
+        self._cell_id = None if after_revision is None else transport.cell_id
         self._events: deque[Event] = deque()
         self._stream: _Stream | None = None
         self._reader_mutex = threading.Lock()
@@ -122,10 +124,14 @@ class Watch:
             )
             connection_socket = connection.sock
             resources.callback(connection.close)
-            connection.request("GET", self._target, headers=headers)
+            cell_id = self._transport.cell_id
+            if self._cell_id not in (None, cell_id):
+                raise HistoryCompactedError(f"the restored cell {cell_id} has replaced cell {self._cell_id}")
+            connection.request("GET", self._target, headers=headers | encode_cell_id(cell_id))
             response = resources.enter_context(connection.getresponse())
             if response.status != HTTPStatus.OK:
                 check_status(response.status, response.read())
+            self._cell_id = cell_id
             self._stream = _Stream(endpoint, connection_socket, response, resources.pop_all())
         self._read_revision(self._stream)
 

@@ -42,6 +42,7 @@ class Writer:
         self._lease: Lease | None = None
 
     def send(self, request: Request, request_id: str | None) -> Response:
+        request = dataclasses.replace(request, cell_id=self._transport.cell_id)
         if request_id is None:
             return self._send_new(request)
         try:
@@ -85,6 +86,7 @@ class Writer:
                 # Deletes must work in a cell that refuses new sessions, and writes in an atexit
                 # function, which cannot start the renewal thread.
                 return self._send_with_id(request, uuid.uuid4().hex)
+            request = dataclasses.replace(request, cell_id=request.cell_id or lease.cell_id)
             if response := self._send_in_session(request, lease, deadline):
                 return response
             lease.end(SessionState.EXPIRED)
