@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -90,13 +91,34 @@ func (c *Client) executeWrite(ctx context.Context, w *write) (*wire.Response, er
 	request := &wire.Request{Id: w.requestID, Operation: &wire.Request_Transaction{
 		Transaction: &wire.Transaction{Conditions: w.conditions, Operations: w.operations},
 	}}
-	if w.session == nil || w.requestID != nil {
+	if w.requestID != nil {
+		response, err := c.execute(ctx, request)
+		return response, markPossiblyRepeated(err)
+	}
+	if w.session == nil {
 		return c.execute(ctx, request)
 	}
 	if invalid := wire.ValidateRequest(request); invalid != nil {
 		return nil, newRejection(invalid)
 	}
 	return w.session.mutate(ctx, request)
+}
+
+// markPossiblyRepeated makes the outcome of a keyed write unknown if it failed before the cell could look up the
+// result of an earlier call.
+func markPossiblyRepeated(err error) error {
+	e, isError := errors.AsType[*Error](err)
+	if !isError || !errors.Is(e, ErrNotExecuted) && !errors.Is(e, ErrUnauthenticated) && !errors.Is(e, ErrClosed) {
+		return err
+	}
+	unknown := &Error{
+		Code: wire.Code_OUTCOME_UNKNOWN.Name(), class: ErrOutcomeUnknown, cause: e.cause,
+		Message: "an earlier call with this request ID may have taken effect: " + e.Message,
+	}
+	if errors.Is(e, ErrUnauthenticated) {
+		unknown.reason = ErrUnauthenticated
+	}
+	return unknown
 }
 
 // WriteOption configures Put, Delete and Commit.
@@ -158,7 +180,8 @@ func InSession(session *Session) WriteOption {
 
 // WithRequestID identifies the write by id, such as a stored [NewRequestID]. For 24 hours, the same
 // write with the same id returns the original result, even from another process with the same
-// principal. A different write with that id fails with [ErrRequestIDReused].
+// principal. A different write with that id fails with [ErrRequestIDReused]. A call that does not reach
+// the cell fails with [ErrOutcomeUnknown], because an earlier one may have taken effect.
 func WithRequestID(id string) WriteOption {
 	return func(w *write) { w.requestID = &wire.RequestId{Key: id} }
 }

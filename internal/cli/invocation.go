@@ -153,10 +153,15 @@ func (i *invocation) execute(request *wire.Request) (*wire.Response, error) {
 // executeMutation executes a mutation under requestID or, if that is empty, a random ID. After an unknown
 // outcome the user can repeat the command with that ID.
 func (i *invocation) executeMutation(requestID string, request *wire.Request) (*wire.Response, error) {
+	mayBeRepeated := requestID != ""
 	requestID = cmp.Or(requestID, rand.Text())
 	request.Id = &wire.RequestId{Key: requestID}
 	response, err := i.execute(request)
-	if errors.Is(err, client.ErrOutcomeUnknown) && i.command.Flags().Lookup("request-id") != nil {
+	// These failures precede the lookup of the stored result.
+	if code := getErrorCode(err); mayBeRepeated && (code.IsRetryable() || code == wire.Code_UNAUTHENTICATED) {
+		err = convertFailure(wire.NewError(wire.Code_OUTCOME_UNKNOWN, "an earlier command with this request ID may have taken effect; this one failed: %v", err))
+	}
+	if getErrorCode(err) == wire.Code_OUTCOME_UNKNOWN && i.command.Flags().Lookup("request-id") != nil {
 		err = addHint(err, fmt.Sprintf("Repeat the command with --request-id %s to make it take effect exactly once.", shellword.Quote(requestID)))
 	}
 	return response, err

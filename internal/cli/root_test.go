@@ -90,6 +90,11 @@ func TestUnreachableCellIsRetryable(t *testing.T) {
 	require.Contains(t, runner.run("status").requireExit(exitUnavailable, ""), "no endpoint answers")
 }
 
+func TestKeyedRepeatThatReachesNoCellHasAnUnknownOutcome(t *testing.T) {
+	result := newUnreachableRunner(t).run("rm", "/a", "--request-id=order", "--timeout=200ms")
+	result.requireExit(exitOutcomeUnknown, "--request-id order")
+}
+
 func TestEnvironmentSetsAbsentFlags(t *testing.T) {
 	cell := celltest.Start(t, celltest.Options{ReplicaCount: 1})
 	runner := commandRunner{t: t}
