@@ -7,6 +7,7 @@ team lost its lock.
 
 **Cause.** Each request had its own goroutine, which visited every shard group under the state's read lock.
 
-**Fix.** One task at a time computes a status, and answers all requests that preceded it.
+**Fix.** One task at a time computes a status, and answers all requests that preceded it. The member listings behind `/v1/health` also
+take turns.
 
 **Test.** `TestConcurrentRequestsShareAStatus` in `internal/server`.

@@ -123,6 +123,8 @@ func (nodeEffects) Publish(replica.Publication) {}
 
 func (s nodeEffects) AddConditions(status *wire.ReplicaStatus, done node.Input) {
 	go func() {
+		s.conditionsMutex.Lock()
+		defer s.conditionsMutex.Unlock()
 		s.addConditions(status)
 		s.inbox.Put(done)
 	}()

@@ -43,6 +43,8 @@ type server struct {
 	trafficReplies sync.Map
 	// statusCalls belongs to the loop. It begins with the calls whose status is being computed.
 	statusCalls []*router.Call
+	// conditionsMutex limits the member listings, which any client of /v1/health causes, to one core.
+	conditionsMutex sync.Mutex
 	// users is nil if every local user may connect.
 	users *localuser.Checker
 
