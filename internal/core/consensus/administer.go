@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -40,7 +41,8 @@ func (n *Node) Administer(operation *Administration) (done bool, failure *wire.E
 
 func (n *Node) continueOperation(operation *Administration) (done bool, failure *wire.Error) {
 	l := n.leadership
-	if !l.hasCommitted || !n.knowsHealthAfter(operation.arrivalRound) {
+	// The rounds up to voidRound can have gone to a previous address of a member.
+	if !l.hasCommitted || !n.knowsHealthAfter(max(operation.arrivalRound, l.lease.voidRound)) {
 		return false, nil
 	}
 	request := operation.Request
@@ -50,6 +52,8 @@ func (n *Node) continueOperation(operation *Administration) (done bool, failure 
 		return true, nil
 	case request.Action == wire.Administer_ADD_MEMBER:
 		return n.addMember(request, member)
+	case !n.knowsBacklogsAt(operation.arrivalRound.getStartTime()), request.Action == wire.Administer_CHECK_STOP && l.changingConfiguration:
+		return false, nil
 	case request.Action == wire.Administer_TRANSFER_PRIMARY && request.Name == "":
 		if n.progress.term > request.Term {
 			return true, nil
@@ -72,7 +76,19 @@ func (n *Node) knowsHealthAfter(round RoundID) bool {
 		if !n.isReachable(raftID) {
 			return n.now-l.times.Elected > n.SilenceTimeout()
 		}
-		return raftID == n.identity.RaftId || l.followers[raftID].answeredRound > round
+		return n.hasAnsweredAfter(raftID, round)
+	}) == 0
+}
+
+// hasAnsweredAfter requires that raftID is reachable.
+func (n *Node) hasAnsweredAfter(raftID uint64, round RoundID) bool {
+	return raftID == n.identity.RaftId || n.leadership.followers[raftID].answeredRound > round
+}
+
+// knowsBacklogsAt reports whether each healthy voter has stored what was committed at instant, or has timed out.
+func (n *Node) knowsBacklogsAt(instant time.Duration) bool {
+	return n.now-instant > maxReplicationDelay || n.configuration.voters.countAbsent(func(raftID uint64) bool {
+		return !n.isHealthy(raftID) || n.hasEntriesCommittedAt(raftID, instant)
 	}) == 0
 }
 
@@ -134,7 +150,7 @@ func (n *Node) setMemberAddress(member *wire.Member, address string) (bool, *wir
 
 func (n *Node) removeMember(member *wire.Member) (bool, *wire.Error) {
 	remaining := slices.DeleteFunc(listVoterIDs(n.configuration.membership), func(raftID uint64) bool { return raftID == member.VoterId })
-	if healthyCount := countPresent(remaining, n.isHealthy); healthyCount <= len(remaining)/2 {
+	if healthyCount := countPresent(remaining, n.isDependable); healthyCount <= len(remaining)/2 {
 		return true, wire.NewError(wire.Code_FAILED_PRECONDITION,
 			"removing %q would lose the majority: %d of the remaining %d voters are healthy", member.Name, healthyCount, len(remaining))
 	}
@@ -150,7 +166,7 @@ func (n *Node) removeMember(member *wire.Member) (bool, *wire.Error) {
 }
 
 func (n *Node) checkStop(member *wire.Member) *wire.Error {
-	remains := func(raftID uint64) bool { return raftID != member.VoterId && n.isHealthy(raftID) }
+	remains := func(raftID uint64) bool { return raftID != member.VoterId && n.isDependable(raftID) }
 	if voters := n.configuration.voters; voters.getSurplus(remains) < 0 {
 		return wire.NewError(wire.Code_FAILED_PRECONDITION, "without %q the cell would lose its majority: %d of %d voters would be healthy",
 			member.Name, countPresent(voters[0], remains), len(voters[0]))
@@ -159,7 +175,7 @@ func (n *Node) checkStop(member *wire.Member) *wire.Error {
 }
 
 func (n *Node) transferTo(successor uint64) (bool, *wire.Error) {
-	if !n.isHealthy(successor) {
+	if !n.isDependable(successor) {
 		return true, wire.NewError(wire.Code_FAILED_PRECONDITION, "the next primary must be a reachable, caught-up voter")
 	}
 	n.StartTransfer(successor)

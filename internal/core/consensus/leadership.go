@@ -6,6 +6,9 @@ import (
 	"github.com/rookline/lockcell/internal/core/raftadapter"
 )
 
+// maxReplicationDelay is the age of a follower's log beyond which the cell must not come to depend on it.
+const maxReplicationDelay = 2 * time.Second
+
 // leadership is the state of a primary within one term. Dropping it revokes the master lease.
 type leadership struct {
 	lease      masterLease
@@ -51,6 +54,9 @@ type follower struct {
 	// isCurrent says that match has reached what was committed one probe interval earlier.
 	isCurrent   bool
 	probeCommit uint64
+	// The follower has stored every entry that was committed at currentAt. sampleIndex was the commit index at sampledAt.
+	currentAt, sampledAt time.Duration
+	sampleIndex          uint64
 
 	snapshotIndex uint64
 	pinnedUntil   time.Duration
@@ -177,6 +183,22 @@ func (n *Node) isReachable(raftID uint64) bool {
 // disk and is not retiring. It can be a learner.
 func (n *Node) isHealthy(raftID uint64) bool {
 	return raftID == n.identity.RaftId || n.isReachable(raftID) && n.leadership.followers[raftID].caughtUp
+}
+
+func (n *Node) measureReplicationDelay(f *follower) {
+	if f.match >= f.sampleIndex {
+		f.currentAt, f.sampledAt, f.sampleIndex = f.sampledAt, n.now, n.progress.commitIndex
+	}
+}
+
+// isDependable reports whether commits could wait for raftID: it is healthy, and has no backlog, as it can after a partition.
+func (n *Node) isDependable(raftID uint64) bool {
+	return n.isHealthy(raftID) && n.hasEntriesCommittedAt(raftID, n.now-maxReplicationDelay)
+}
+
+func (n *Node) hasEntriesCommittedAt(raftID uint64, instant time.Duration) bool {
+	known := n.leadership.followers[raftID]
+	return raftID == n.identity.RaftId || known != nil && known.currentAt > max(instant, 0)
 }
 
 // IsCatchingUp reports, on the primary, whether raftID answers but is not a healthy backup.

@@ -46,6 +46,7 @@ func (n *Node) startRound() {
 		follower.isStalled = !progress.IsReplicating ||
 			progress.Match == follower.match && progress.Match < n.progress.last.index
 		follower.match = progress.Match
+		n.measureReplicationDelay(follower)
 		receiver := n.directory.findPeer(raftID)
 		if receiver == nil {
 			return

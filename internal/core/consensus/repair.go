@@ -55,7 +55,7 @@ func (n *Node) repairMember(member *wire.Member) {
 		n.proposeMember(updated, newChange(raftpb.ConfChangeRemoveNode, member.LearnerId),
 			newChange(raftpb.ConfChangeAddLearnerNode, running.raftID))
 	case member.LearnerId == 0 || member.GatewayOnly:
-	case n.isHealthy(member.LearnerId) && n.leadership.getFollower(member.LearnerId).isCurrent && member.VoterId != n.identity.RaftId:
+	case n.isDependable(member.LearnerId) && n.hasAnsweredAfter(member.LearnerId, n.leadership.lease.voidRound) && member.VoterId != n.identity.RaftId:
 		n.options.Logger.Info("promoting a learner", "peer", member.Name)
 		updated.VoterId = member.LearnerId
 		n.proposeMember(updated, newChange(raftpb.ConfChangeRemoveNode, member.VoterId),

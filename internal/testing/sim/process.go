@@ -210,8 +210,10 @@ func (p *process) Send(peer string, message *wire.PeerMessage) {
 	if e := p.getAttachedEngine(); e != nil {
 		e.contacts.recordSend(message)
 	}
-	if p.addressByName[peer] != "" {
-		p.simulation.network.send(p.host, cmp.Or(p.host.cloneByName[peer], p.simulation.findHost(peer)), message)
+	if address := p.addressByName[peer]; address != "" {
+		if receiver := cmp.Or(p.host.cloneByName[peer], p.simulation.findHost(peer)); !p.simulation.routesByAddress || receiver.peers[peer] == address {
+			p.simulation.network.send(p.host, receiver, message)
+		}
 	}
 }
 

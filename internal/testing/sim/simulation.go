@@ -68,6 +68,8 @@ type settings struct {
 	omitsPeriodicScrubs bool
 	// keepsMessageOrder makes the delays between two replicas equal, so that no message overtakes another.
 	keepsMessageOrder bool
+	// routesByAddress drops a message unless it is sent to the address that its receiver has for itself.
+	routesByAddress bool
 	// usesFiles runs the production log and state store; see files.go.
 	usesFiles     bool
 	gatewayLimits gateway.Limits
