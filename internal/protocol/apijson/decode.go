@@ -9,6 +9,7 @@ import (
 	"reflect"
 	"strconv"
 	"strings"
+	"unicode/utf16"
 	"unicode/utf8"
 
 	strictjson "sigs.k8s.io/json"
@@ -25,7 +26,37 @@ func DecodeDocument(document []byte, target any) *wire.Error {
 	if !utf8.Valid(document) {
 		return newInvalidError("the JSON text is not valid UTF-8")
 	}
+	if escape := findUnpairedSurrogate(document); escape != nil {
+		return newInvalidError("the JSON text has the unpaired surrogate %s, which is not valid in UTF-8", escape)
+	}
 	return decodeJSON(bytes.TrimPrefix(document, []byte("\ufeff")), target)
+}
+
+const unicodeEscapeBytes = len(`\u0000`)
+
+// findUnpairedSurrogate returns the first escape sequence that the decoder would replace with U+FFFD, or nil.
+func findUnpairedSurrogate(text []byte) []byte {
+	for index := bytes.IndexByte(text, '\\'); index >= 0; index = bytes.IndexByte(text, '\\') {
+		text = text[index:]
+		switch codeUnit := parseUnicodeEscape(text); {
+		case !utf16.IsSurrogate(codeUnit):
+			text = text[min(len(`\\`), len(text)):]
+		case utf16.DecodeRune(codeUnit, parseUnicodeEscape(text[unicodeEscapeBytes:])) == utf8.RuneError:
+			return text[:unicodeEscapeBytes]
+		default:
+			text = text[2*unicodeEscapeBytes:]
+		}
+	}
+	return nil
+}
+
+// parseUnicodeEscape returns 0 unless text starts with \uXXXX.
+func parseUnicodeEscape(text []byte) rune {
+	if len(text) < unicodeEscapeBytes || !bytes.HasPrefix(text, []byte(`\u`)) {
+		return 0
+	}
+	codeUnit, _ := strconv.ParseUint(string(text[len(`\u`):unicodeEscapeBytes]), 16, 16)
+	return rune(codeUnit)
 }
 
 func decodeJSON(encoded []byte, target any) *wire.Error {
