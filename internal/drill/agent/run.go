@@ -23,6 +23,9 @@ const (
 	profileDirectory = "profiles"
 )
 
+// MarkerFileName is an empty file that identifies the data directory of a run, which SIGKILL leaves behind.
+const MarkerFileName = ".lockcell-drill"
+
 // ResultDirectories lists the subdirectories of an output directory that hold result files.
 var ResultDirectories = []string{historyDirectory, logDirectory, profileDirectory}
 
@@ -54,6 +57,9 @@ func newRun(config Config, request OpenRequest) (*run, error) {
 	directory, err := os.MkdirTemp(config.DataDirectory, "data-")
 	if err != nil {
 		return nil, err
+	}
+	if err := os.WriteFile(filepath.Join(directory, MarkerFileName), nil, 0o600); err != nil {
+		return nil, errors.Join(err, os.RemoveAll(directory))
 	}
 	return &run{
 		config: config, request: request, system: selected, directory: directory,

@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/rpc"
-	"os"
 	"path/filepath"
 	"syscall"
 	"time"
@@ -88,7 +87,8 @@ func startLocalAgent(config *Config) *machine {
 	done := make(chan error, 1)
 	go func() {
 		err := agent.NewServer(agentConfig).ServeConnection(context.Background(), agentEnd, 0)
-		done <- errors.Join(err, os.RemoveAll(agentConfig.DataDirectory))
+		_ = syscall.Rmdir(agentConfig.DataDirectory) // The agent has removed its data. Anything else is the user's.
+		done <- err
 	}()
 	return &machine{
 		InventoryMachine: InventoryMachine{Host: agent.LoopbackHost, HasReplicas: true, HasWorkers: true, HasGateways: true},

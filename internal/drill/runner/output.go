@@ -4,16 +4,19 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/rookline/lockcell/internal/drill/agent"
 	"github.com/rookline/lockcell/internal/drill/history"
 	"github.com/rookline/lockcell/internal/drill/report"
+	"github.com/rookline/lockcell/internal/drill/script"
 )
 
 // localDataDirectory holds the replicas' data while a run on one machine lasts.
@@ -41,7 +44,8 @@ func prepareOutputDirectory(directory string) (lock io.Closer, err error) {
 }
 
 // generatedPathPattern matches what a run creates in the subdirectories of its output directory.
-var generatedPathPattern = regexp.MustCompile(`^(data/data-\d+|history/worker-\d+\.history|logs/([rg]\d+(-proxy)?|worker-\d+|command-\d+)\.log|profiles/\d+-[rg]\d+\.\w+)$`)
+var generatedPathPattern = regexp.MustCompile(`^(data/data-\d+|history/worker-\d+\.history|logs/([rg]\d+(-proxy)?|worker-\d+|command-\d+)\.log|` +
+	`profiles/\d+-[rg]\d+\.(` + strings.Join(script.ProfileKinds, "|") + `))$`)
 
 func removeEarlierResults(directory string) error {
 	_, loadErr := history.LoadRun(directory)
@@ -62,14 +66,31 @@ func removeEarlierResults(directory string) error {
 // findForeignPath returns the path of name in directory, or of an entry in it, that no run created, or "".
 func findForeignPath(directory, name string, hasEarlierRun bool) string {
 	path := filepath.Join(directory, name)
-	if _, err := os.Lstat(path); err == nil && !hasEarlierRun {
+	info, err := os.Lstat(path)
+	if err != nil {
+		return ""
+	}
+	var expectedType fs.FileMode
+	if name == localDataDirectory || slices.Contains(agent.ResultDirectories, name) {
+		expectedType = fs.ModeDir
+	}
+	if !hasEarlierRun || info.Mode().Type() != expectedType {
 		return path
 	}
 	entries, _ := os.ReadDir(path) // A directory that cannot be read cannot be emptied either.
 	for _, entry := range entries {
-		if !generatedPathPattern.MatchString(name + "/" + entry.Name()) {
+		if !isGeneratedEntry(directory, name, entry) {
 			return filepath.Join(path, entry.Name())
 		}
 	}
 	return ""
+}
+
+// isGeneratedEntry reports whether a run has created entry in the subdirectory name of directory.
+func isGeneratedEntry(directory, name string, entry fs.DirEntry) bool {
+	if name != localDataDirectory {
+		return entry.Type().IsRegular() && generatedPathPattern.MatchString(name+"/"+entry.Name())
+	}
+	_, err := os.Lstat(filepath.Join(directory, name, entry.Name(), agent.MarkerFileName))
+	return err == nil && entry.IsDir() && generatedPathPattern.MatchString(name+"/"+entry.Name())
 }
