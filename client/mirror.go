@@ -12,6 +12,7 @@ import (
 	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/base/wakeup"
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/rawclient"
 )
 
 // watchRetryDelay is the mean delay before a mirror repeats a watch that the cell rejected.
@@ -31,6 +32,8 @@ type Mirror struct {
 	lifetime   context.Context
 	stop       context.CancelCauseFunc
 	goroutines sync.WaitGroup
+	// requestTimeout is 0 if requests have no time limit.
+	requestTimeout time.Duration
 
 	// One goroutine runs the refreshes in sequence. It increments startedCount before each.
 	refreshRequests chan struct{}
@@ -69,6 +72,7 @@ func (c *Client) Mirror(ctx context.Context, path string) (*Mirror, error) {
 		return nil, newRejection(invalid)
 	}
 	m := &Mirror{client: c, path: path, refreshRequests: make(chan struct{}, 1), pushedUpdates: make(chan pushedUpdate), files: newFileTree()}
+	m.requestTimeout = rawclient.GetMirrorTimeout(ctx)
 	m.lifetime, m.stop = context.WithCancelCause(context.Background())
 	m.lastResult.Store(&refreshResult{replaced: make(chan struct{})})
 	m.goroutines.Go(m.runRefreshes)
@@ -222,14 +226,12 @@ func (m *Mirror) completeCopy() error {
 			m.cell, m.cursor = cell, nil
 		}
 		isCurrent = isCurrent || m.cursor == nil || m.cursor.IsComplete()
-		request := &wire.Request{Operation: &wire.Request_ReadTree{ReadTree: &wire.ReadTree{Path: m.path, Cursor: m.cursor}}}
-		response, failure := m.client.pool.Execute(m.lifetime, m.cell, request)
-		if err := convertFailure(failure); errors.Is(err, ErrCellReplaced) {
+		update, err := m.readUpdate()
+		if errors.Is(err, ErrCellReplaced) {
 			continue
 		} else if err != nil {
 			return err
 		}
-		update := response.GetTree()
 		if update.GetClearsCopy() {
 			m.files, m.publishedFiles = newFileTree(), nil
 		}
@@ -240,4 +242,16 @@ func (m *Mirror) completeCopy() error {
 			return nil
 		}
 	}
+}
+
+func (m *Mirror) readUpdate() (*wire.TreeUpdate, error) {
+	ctx := m.lifetime
+	if m.requestTimeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, m.requestTimeout)
+		defer cancel()
+	}
+	request := &wire.Request{Operation: &wire.Request_ReadTree{ReadTree: &wire.ReadTree{Path: m.path, Cursor: m.cursor}}}
+	response, failure := m.client.pool.Execute(ctx, m.cell, request)
+	return response.GetTree(), convertFailure(failure)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/cli/mirrordirectory"
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/rawclient"
 )
 
 const (
@@ -70,7 +71,7 @@ func newMirrorCommand() *cobra.Command {
 			return err
 		}
 		defer directory.Close()
-		mirror, err := i.cell.Mirror(i.ctx, options.Path)
+		mirror, err := startMirror(i, options.Path, *isOnce)
 		if err != nil {
 			return err
 		}
@@ -87,6 +88,16 @@ func newMirrorCommand() *cobra.Command {
 	})
 }
 
+// startMirror applies --timeout to each request if isOnce is set. Otherwise the mirror waits through any outage.
+func startMirror(i *invocation, path string, isOnce bool) (*client.Mirror, error) {
+	ctx := i.ctx
+	if isOnce {
+		ctx = rawclient.WithMirrorTimeout(ctx, i.timeout)
+	}
+	mirror, err := i.cell.Mirror(ctx, path)
+	return mirror, i.annotateTimeout(err)
+}
+
 // mirrorJob copies the snapshots of mirror to directory.
 type mirrorJob struct {
 	*invocation
@@ -97,6 +108,8 @@ type mirrorJob struct {
 	isOnce bool
 
 	snapshot *client.Snapshot
+	// published has the files of the current version. It is older than snapshot while a state is skipped.
+	published *client.Snapshot
 	// isPublished says that the current version has the files of snapshot.
 	isPublished bool
 	// isHookDue says that hook has not yet succeeded for the current version.
@@ -107,7 +120,10 @@ type mirrorJob struct {
 func (j *mirrorJob) run() error {
 	err := j.publishSnapshot(j.mirror.ReadCached())
 	for err == nil {
-		if err = j.directory.RemoveExpiredVersions(); err != nil || j.isOnce {
+		if err := j.directory.RemoveExpiredVersions(); err != nil {
+			j.printNote("an expired version was not removed: %v", err)
+		}
+		if j.isOnce {
 			break
 		}
 		err = j.followChange()
@@ -130,10 +146,9 @@ func (j *mirrorJob) followChange() error {
 		return clock.Sleep(j.ctx, minVersionInterval)
 	case j.ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded):
 		return err
-	case !j.isPublished:
 	case cached != j.snapshot:
 		return j.confirmSnapshot(cached)
-	case time.Since(cached.ConfirmedAt()) > staleMirrorAge:
+	case j.isPublished && time.Since(cached.ConfirmedAt()) > staleMirrorAge:
 		j.reportProblem(fmt.Sprintf("the cell has not confirmed revision %d since %s; retrying", cached.Revision(), cached.ConfirmedAt().UTC().Format(time.RFC3339)))
 	}
 	return nil
@@ -141,17 +156,28 @@ func (j *mirrorJob) followChange() error {
 
 // confirmSnapshot takes a snapshot with the files of j.snapshot. It replaces a copy that was changed locally.
 func (j *mirrorJob) confirmSnapshot(snapshot *client.Snapshot) error {
-	if difference := j.directory.Verify(snapshot); difference != nil {
-		j.printNote("repairing the copy: %v", difference)
-		return j.publishSnapshot(snapshot)
-	}
 	j.snapshot = snapshot
-	j.reportProblem("")
-	status, err := j.directory.Confirm(snapshot)
+	if j.isPublished {
+		j.published = snapshot
+		j.reportProblem("")
+	} else if j.published == nil {
+		return nil
+	}
+	difference := j.directory.Verify(j.published)
+	if difference == nil {
+		// A local change can also come after Verify. An error of the disk recurs in Publish.
+		status, err := j.directory.Confirm(j.published)
+		if err == nil {
+			return j.maybeRunHook(status)
+		}
+		difference = err
+	}
+	j.printNote("repairing the copy: %v", difference)
+	status, err := j.directory.Publish(j.ctx, j.published)
 	if err != nil {
 		return err
 	}
-	return j.maybeRunHook(status)
+	return j.announceVersion(status)
 }
 
 // writeSnapshot keeps the version of an earlier process if that has the files of the first snapshot.
@@ -171,8 +197,13 @@ func (j *mirrorJob) publishSnapshot(snapshot *client.Snapshot) error {
 	} else if err != nil {
 		return err
 	}
+	j.published = snapshot
 	j.reportProblem("")
-	err = j.printResult(status, func() {
+	return j.announceVersion(status)
+}
+
+func (j *mirrorJob) announceVersion(status mirrordirectory.Status) error {
+	err := j.printResult(status, func() {
 		j.printLine("revision %d: %d files, confirmed at %s", status.Revision, status.FileCount, status.ConfirmedAt.Format(time.RFC3339))
 	})
 	if err != nil {

@@ -35,15 +35,21 @@ var localChanges = map[string]func(root *os.Root) error{
 	"FIFO": func(root *os.Root) error {
 		return errors.Join(root.Remove("current/a"), syscall.Mkfifo(filepath.Join(root.Name(), "current/a"), 0o400))
 	},
-	"added file":        func(root *os.Root) error { return root.WriteFile("current/sub/added", nil, 0o400) },
-	"removed file":      func(root *os.Root) error { return root.Remove("current/a") },
-	"removed directory": func(root *os.Root) error { return root.RemoveAll("current/sub") },
-	"removed link":      func(root *os.Root) error { return root.Remove("current") },
-	"removed versions":  func(root *os.Root) error { return root.RemoveAll(".lockcell-versions") },
-	"removed configmap": func(root *os.Root) error { return root.RemoveAll("configmap") },
+	"added file":                             func(root *os.Root) error { return root.WriteFile("current/sub/added", nil, 0o400) },
+	"removed file":                           func(root *os.Root) error { return root.Remove("current/a") },
+	"removed directory":                      func(root *os.Root) error { return root.RemoveAll("current/sub") },
+	"removed link":                           func(root *os.Root) error { return root.Remove("current") },
+	"removed versions":                       func(root *os.Root) error { return root.RemoveAll(".lockcell-versions") },
+	"removed configmap":                      func(root *os.Root) error { return root.RemoveAll("configmap") },
+	"directory in place of the link":         func(root *os.Root) error { return replaceWithDirectory(root, "current") },
+	"directory in place of a configmap link": func(root *os.Root) error { return replaceWithDirectory(root, "configmap/sub") },
 	"replaced configmap link": func(root *os.Root) error {
 		return errors.Join(root.Remove("configmap/a"), root.WriteFile("configmap/a", []byte("wrong"), 0o400))
 	},
+}
+
+func replaceWithDirectory(root *os.Root, name string) error {
+	return errors.Join(root.Remove(name), root.Mkdir(name, 0o700), root.WriteFile(name+"/b", []byte("wrong"), 0o400))
 }
 
 func TestMirrorRepairsLocalChanges(t *testing.T) {

@@ -50,7 +50,11 @@ func (h *mirrorHook) run(ctx context.Context, status mirrordirectory.Status, std
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGTERM) }
 	command.WaitDelay = hookKillDelay
-	err := command.Run()
+	err := command.Start()
+	if err == nil {
+		defer killGroupAtExit(command.Process.Pid)()
+		err = command.Wait()
+	}
 	if err == nil {
 		return nil
 	}

@@ -1,13 +1,16 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -44,6 +47,36 @@ func TestMirrorRunsCommandAfterEachVersion(t *testing.T) {
 	once.run("--command-timeout=10ms", "--", "sleep", "1000").requireExit(exitFailure, "exceeded --command-timeout")
 	once.run("--", "absent-program").requireExit(exitUsage, "absent-program")
 	once.run("true").requireExit(exitUsage, `"--"`)
+}
+
+func TestCommandDiesWithTheMirror(t *testing.T) {
+	t.Parallel()
+	_, r := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	process := r.start("mirror", "/tree", t.TempDir(), "--", "sh", "-c", `sleep 120 & echo $$ $!; wait`)
+	process.readLine()
+	processIDs := readProcessIDs(process)
+	celltest.WaitUntil(t, func() error { return checkHasAsyncPipe(process.Process.Pid) })
+	require.NoError(t, process.Process.Kill())
+	celltest.WaitUntil(t, func() error { return checkExited(processIDs) })
+}
+
+// checkHasAsyncPipe succeeds once the mirror has finished starting COMMAND.
+func checkHasAsyncPipe(processID int) error {
+	process, err := procfs.NewProc(processID)
+	if err != nil {
+		return err
+	}
+	descriptors, err := process.FileDescriptorsInfo()
+	asyncCount := 0
+	for _, descriptor := range descriptors {
+		if flags, _ := strconv.ParseUint(descriptor.Flags, 8, 64); flags&unix.O_ASYNC != 0 {
+			asyncCount++
+		}
+	}
+	if asyncCount == 2 {
+		return nil
+	}
+	return errors.Join(err, fmt.Errorf("process %d has %d descriptors with O_ASYNC, expected 2", processID, asyncCount))
 }
 
 // A ConfigMap watcher watches the directory once, and reloads when "..data" is renamed into it.

@@ -6,6 +6,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/rookline/lockcell/internal/cli/supervisor"
 )
 
 // raiseSignal sends signal to the calling thread, which handles it before the call returns.
@@ -13,3 +15,5 @@ func raiseSignal(signal syscall.Signal) error {
 	runtime.LockOSThread()
 	return unix.Tgkill(os.Getpid(), unix.Gettid(), signal)
 }
+
+func killGroupAtExit(groupID int) (cancel func()) { return supervisor.KillGroupAtExit(groupID) }

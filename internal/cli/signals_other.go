@@ -18,3 +18,6 @@ func raiseSignal(signal syscall.Signal) error {
 	time.Sleep(signalDeliveryTimeout)
 	return nil
 }
+
+// killGroupAtExit does nothing, because only Linux can signal a process group when this process dies.
+func killGroupAtExit(int) (cancel func()) { return func() {} }

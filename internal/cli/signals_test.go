@@ -28,19 +28,33 @@ type unpropagatedContext struct{ context.Context }
 
 func (unpropagatedContext) Done() <-chan struct{} { return nil }
 
+func newTestInvocation(ctx context.Context) *invocation {
+	command := new(cobra.Command)
+	command.SetOut(io.Discard)
+	command.SetErr(io.Discard)
+	return &invocation{ctx: ctx, command: command, printer: newPrinter(command), timeout: celltest.Timeout}
+}
+
+// newTestMirrorJob returns a job that mirrors /tree to directory.
+func newTestMirrorJob(ctx context.Context, t *testing.T, cell *celltest.Cell, directory string, commandLine ...string) *mirrorJob {
+	t.Helper()
+	mirror, err := celltest.ConnectClient(t, cell.Endpoints()...).Mirror(celltest.NewContext(t), "/tree")
+	require.NoError(t, err)
+	t.Cleanup(mirror.Close)
+	output, err := mirrordirectory.Open(directory, mirrordirectory.Options{Path: "/tree"})
+	require.NoError(t, err)
+	t.Cleanup(output.Close)
+	hook, err := newMirrorHook(commandLine, directory, celltest.Timeout)
+	require.NoError(t, err)
+	return &mirrorJob{invocation: newTestInvocation(ctx), mirror: mirror, directory: output, hook: hook}
+}
+
 func TestMirrorIgnoresRoutineFailureThatRacesWithSIGTERM(t *testing.T) {
 	t.Parallel()
 	cell, _ := startTestCell(t, celltest.Options{ReplicaCount: 1})
-	mirror, err := celltest.ConnectClient(t, cell.Endpoints()...).Mirror(celltest.NewContext(t), "/tree")
-	require.NoError(t, err)
-	defer mirror.Close()
-	hook, err := newMirrorHook([]string{"false"}, t.TempDir(), celltest.Timeout)
-	require.NoError(t, err)
-	ctx, command := unpropagatedContext{newTerminatedContext()}, new(cobra.Command)
-	job := &mirrorJob{
-		invocation: &invocation{ctx: ctx, command: command, printer: newPrinter(command)},
-		mirror:     mirror, snapshot: mirror.ReadCached(), hook: hook,
-	}
+	ctx := unpropagatedContext{newTerminatedContext()}
+	job := newTestMirrorJob(ctx, t, cell, t.TempDir(), "false")
+	job.snapshot = job.mirror.ReadCached()
 	require.NoError(t, ignoreTermination(ctx, job.followChange()))
 	job.isHookDue = true
 	require.NoError(t, ignoreTermination(ctx, job.maybeRunHook(mirrordirectory.Status{})))

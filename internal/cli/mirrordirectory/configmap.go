@@ -56,7 +56,7 @@ func (d *Directory) updateConfigMap(top *localDirectory) error {
 		if _, isExpected := targets[entry.Name()]; isExpected {
 			continue
 		}
-		if err := d.root.RemoveAll(path.Join(configMapDirectory, entry.Name())); err != nil {
+		if err := d.removeTree(path.Join(configMapDirectory, entry.Name())); err != nil {
 			return err
 		}
 	}

@@ -92,17 +92,26 @@ func (d *Directory) initialize() error {
 	if name := d.findForeignEntry(); name != "" {
 		return fmt.Errorf("it contains %q, which no mirror created", name)
 	}
-	if err := d.root.MkdirAll(versionsDirectory, d.permissions); err != nil {
+	if err := d.createVersionsDirectory(); err != nil {
 		return err
 	}
 	if err := d.loadVersions(); err != nil {
 		return err
 	}
 	// The expired versions may have filled the disk, so their removal precedes the creation of any file.
-	if err := d.RemoveExpiredVersions(); err != nil {
-		return err
+	replaced := d.replaced
+	if d.RemoveExpiredVersions() != nil {
+		d.replaced = replaced // The caller's next removal reports the error.
 	}
 	return d.applyPermissions()
+}
+
+// createVersionsDirectory also restores the owner's permissions on an existing one.
+func (d *Directory) createVersionsDirectory() error {
+	if info, err := d.root.Lstat(versionsDirectory); err == nil && info.IsDir() && info.Mode()&ownerPermissions != ownerPermissions {
+		return d.root.Chmod(versionsDirectory, info.Mode()|ownerPermissions)
+	}
+	return d.root.MkdirAll(versionsDirectory, d.permissions)
 }
 
 func (d *Directory) lock() (err error) {
@@ -143,6 +152,9 @@ func (d *Directory) Close() {
 // Publish makes snapshot the current version. If it fails before it replaces the link, it changes nothing.
 func (d *Directory) Publish(ctx context.Context, snapshot *client.Snapshot) (Status, error) {
 	if err := checkNames(snapshot, d.options.Path); err != nil {
+		return Status{}, err
+	}
+	if err := d.createVersionsDirectory(); err != nil {
 		return Status{}, err
 	}
 	// The suffix distinguishes the versions that two processes wrote at one revision.
@@ -199,6 +211,9 @@ func (d *Directory) replaceLink(name, target string) error {
 // replaceEntry renames temporaryName, which create creates, to name.
 func (d *Directory) replaceEntry(name string, create func() error) error {
 	if err := d.createTemporaryEntry(create); err != nil {
+		return err
+	}
+	if err := d.maybeRetireDirectory(name); err != nil {
 		return err
 	}
 	return d.root.Rename(temporaryName, name)

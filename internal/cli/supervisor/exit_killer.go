@@ -14,6 +14,13 @@ const maxExitKillerProcesses = 400
 // its owner.
 type exitKiller map[processIdentity][2]int
 
+// KillGroupAtExit makes the kernel kill the process group if this process dies before it calls cancel.
+func KillGroupAtExit(groupID int) (cancel func()) {
+	killer := make(exitKiller)
+	killer.setProcesses([]processIdentity{{id: -groupID}})
+	return func() { killer.setProcesses(nil) }
+}
+
 // setProcesses ignores errors: without a pipe, a process is still killed by the supervisor or the holder.
 func (k exitKiller) setProcesses(processes []processIdentity) {
 	for process, pipe := range k {
@@ -34,8 +41,8 @@ func (k exitKiller) setProcesses(processes []processIdentity) {
 
 func setPipeOwner(pipe [2]int, processID int) {
 	for _, descriptor := range pipe {
-		for operation, argument := range map[int]int{unix.F_SETOWN: processID, unix.F_SETSIG: int(unix.SIGKILL), unix.F_SETFL: unix.O_ASYNC} {
-			_, _ = unix.FcntlInt(uintptr(descriptor), operation, argument)
-		}
+		_, _ = unix.FcntlInt(uintptr(descriptor), unix.F_SETOWN, processID)
+		_, _ = unix.FcntlInt(uintptr(descriptor), unix.F_SETSIG, int(unix.SIGKILL))
+		_, _ = unix.FcntlInt(uintptr(descriptor), unix.F_SETFL, unix.O_ASYNC)
 	}
 }

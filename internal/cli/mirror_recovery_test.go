@@ -1,0 +1,136 @@
+package cli
+
+import (
+	"context"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/cli/mirrordirectory"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/testing/celltest"
+)
+
+func TestMirrorReplacesDirectoriesInPlaceOfItsEntries(t *testing.T) {
+	_, r := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	r.putFile("/tree/b", "right")
+	root, err := os.OpenRoot(t.TempDir())
+	require.NoError(t, err)
+	defer root.Close()
+	r.mirrorOnce("/tree", root.Name())
+	for _, name := range []string{"current", "status.json", "configmap/b"} {
+		require.NoError(t, replaceWithDirectory(root, name))
+		status := r.mirrorOnce("/tree", root.Name(), "--retention=0s")
+		require.Equal(t, "right", readMirroredFile(t, root.Name(), "current/b"))
+		require.Equal(t, "right", readMirroredFile(t, root.Name(), "configmap/b"))
+		require.Contains(t, readMirroredFile(t, root.Name(), "status.json"), status.Directory)
+		versions, err := os.ReadDir(filepath.Join(root.Name(), ".lockcell-versions"))
+		require.NoError(t, err)
+		require.Len(t, versions, 1)
+	}
+}
+
+func TestUnremovableVersionDoesNotStopTheMirror(t *testing.T) {
+	var wrapper []string
+	if os.Geteuid() == 0 {
+		wrapper = requireWrapper(t, "setpriv", "--bounding-set=-all", "--inh-caps=-all")
+	}
+	_, r := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	directory := t.TempDir()
+	publishVersion := func(content, expectedNote string) string {
+		r.putFile("/tree/sub/a", content)
+		r.startWithWrapper(wrapper, "mirror", "/tree", directory, "--once", "--retention=0s").wait().requireExit(exitSuccess, expectedNote)
+		require.Equal(t, content, readMirroredFile(t, directory, "current/sub/a"))
+		version, err := filepath.EvalSymlinks(filepath.Join(directory, "current"))
+		require.NoError(t, err)
+		return version
+	}
+	first := publishVersion("1", "")
+	for _, name := range []string{filepath.Join(first, "sub"), first, filepath.Dir(first)} {
+		require.NoError(t, os.Chmod(name, 0o500))
+	}
+	second := publishVersion("2", "")
+	require.NoDirExists(t, first)
+	if os.Geteuid() == 0 {
+		require.NoError(t, os.Chown(second, 54321, 54321))
+		publishVersion("3", "was not removed")
+		publishVersion("4", "was not removed")
+	}
+}
+
+func TestMirrorRepairsAndRepeatsCommandWhileItSkipsAState(t *testing.T) {
+	t.Parallel()
+	cell, r := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	revision := r.putFile("/tree/a", "right").Revision
+	directory, isReadyPath := t.TempDir(), filepath.Join(t.TempDir(), "is-ready")
+	job := newTestMirrorJob(celltest.NewContext(t), t, cell, directory, "rm", isReadyPath)
+	require.NoError(t, job.publishSnapshot(job.mirror.ReadCached()))
+	followRefresh := func() {
+		_, err := job.mirror.Read(job.ctx)
+		require.NoError(t, err)
+		require.NoError(t, job.followChange())
+	}
+	r.putFile("/tree/a/below-a-file", "")
+	followRefresh()
+	require.False(t, job.isPublished)
+
+	require.NoError(t, os.WriteFile(isReadyPath, nil, 0o600))
+	followRefresh()
+	require.NoFileExists(t, isReadyPath, "COMMAND was not repeated")
+
+	require.NoError(t, os.Remove(filepath.Join(directory, "current/a")))
+	followRefresh()
+	require.Equal(t, "right", readMirroredFile(t, directory, "current/a"))
+	require.Equal(t, revision, parseOutput[mirrordirectory.Status](t, readMirroredFile(t, directory, "status.json")).Revision)
+	require.Contains(t, job.lastProblem, "not updated")
+}
+
+// startStallingProxy forwards connections to target until it has returned budgetBytes in all, and then drops every reply.
+func startStallingProxy(t *testing.T, target string, budgetBytes int64) (address string) {
+	t.Helper()
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, listener.Close()) })
+	var replyBytes atomic.Int64
+	forward := func(downstream net.Conn) {
+		defer downstream.Close()
+		upstream, err := new(net.Dialer).DialContext(t.Context(), "tcp", target)
+		if err != nil {
+			return
+		}
+		context.AfterFunc(t.Context(), func() { _ = upstream.Close() })
+		go func() { _, _ = io.Copy(upstream, downstream) }()
+		for buffer, size := make([]byte, 4096), 0; err == nil; {
+			if size, err = upstream.Read(buffer); err == nil && replyBytes.Add(int64(size)) <= budgetBytes {
+				_, err = downstream.Write(buffer[:size])
+			}
+		}
+	}
+	go func() {
+		for downstream, err := listener.Accept(); err == nil; downstream, err = listener.Accept() {
+			go forward(downstream)
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestMirrorOnceTimesOutWhileItReadsTheFiles(t *testing.T) {
+	t.Parallel()
+	cell, r := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	r.putFile("/tree/a", strings.Repeat("x", wire.MaxFileSizeBytes))
+	i := newTestInvocation(celltest.NewContext(t))
+	i.config.Endpoints = []string{startStallingProxy(t, cell.Endpoints()[0], wire.MaxFileSizeBytes)}
+	i.config.DisableDiscovery = true
+	require.NoError(t, i.connect())
+	defer i.close()
+	i.timeout = mirrorStatusInterval
+	_, err := startMirror(i, "/tree", true)
+	require.Equal(t, wire.Code_UNAVAILABLE, getErrorCode(err))
+	require.NoError(t, i.ctx.Err(), "only the timeout of the test ended the wait")
+}
