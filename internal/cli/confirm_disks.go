@@ -65,8 +65,7 @@ func confirmDisks(ctx context.Context, i *invocation, acceptsDataLoss bool) erro
 	}
 	var refusals []error
 	for _, answer := range answers {
-		request := &wire.Request{Operation: &wire.Request_ConfirmDisk{ConfirmDisk: &wire.ConfirmDisk{AcceptDataLoss: acceptsDataLoss}}}
-		if _, err := i.executeAt(ctx, answer.Endpoint, request); err != nil {
+		if err := confirmDisk(ctx, i, answer.Endpoint, acceptsDataLoss); err != nil {
 			refusals = append(refusals, err)
 		}
 	}
@@ -78,6 +77,17 @@ func confirmDisks(ctx context.Context, i *invocation, acceptsDataLoss bool) erro
 		return nil
 	}
 	return refusals[0]
+}
+
+func confirmDisk(ctx context.Context, i *invocation, endpoint string, acceptsDataLoss bool) error {
+	request := &wire.Request{Operation: &wire.Request_ConfirmDisk{ConfirmDisk: &wire.ConfirmDisk{AcceptDataLoss: acceptsDataLoss}}}
+	response, err := i.executeAt(ctx, endpoint, request)
+	// A replica that has not opened its data directory knows no members, and only returns its status.
+	if status := response.GetStatus(); status.GetRole() == wire.RoleRecovering && len(status.GetMembers()) == 0 {
+		failure := wire.NewError(wire.Code_UNAVAILABLE, "the disk of replica %s was not confirmed: %s", status.GetName(), status.GetProblem())
+		return addHint(convertFailure(failure), "Repeat the command when 'lockcell status' advises it.")
+	}
+	return err
 }
 
 // isElectionPossible reports whether a replica learns of a primary within confirmedElectionTimeout.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/internal/network/pki"
 	"github.com/rookline/lockcell/internal/server/localcell"
 	"github.com/rookline/lockcell/internal/testing/celltest"
 )
@@ -28,4 +29,17 @@ func TestClientAndStatusFindAGatewayOnlyMember(t *testing.T) {
 
 	runner.getOutput("member", "remove", gateway.Name)
 	celltest.PutFile(t, writer, "/a", "content")
+}
+
+func TestStatusChecksTheMembersWithoutTheAdminPermission(t *testing.T) {
+	t.Parallel()
+	cell, runner := startTestCell(t, celltest.Options{TLS: true, Arguments: []string{"--silence-timeout=5s"}})
+	cell.WaitUntilHealthy()
+	_, backups := cell.WaitForRoles()
+	require.NoError(t, backups[1].Kill())
+	expected := "the primary cannot reach replica " + backups[1].Name
+	tlsFlags := celltest.BuildTLSArguments(cell.Authority.Issue("monitor", pki.RoleClient))
+	runner.withFlags(tlsFlags...).waitForOutput(expected, "status")
+	result := commandRunner{t: t, flags: tlsFlags}.run("status", "--timeout=30s", "--endpoints="+backups[0].ClientAddress)
+	require.Contains(t, result.requireExit(exitFailure, ""), expected)
 }

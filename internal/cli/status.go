@@ -49,7 +49,7 @@ func newStatusCommand() *cobra.Command {
 }
 
 // findPrimaryStatus returns the primary's view, which has the progress of every member. It returns nil
-// if the primary is not an endpoint and the caller may not list the members.
+// if the listing of the members fails, as it does without the admin permission, and the primary does not answer either.
 func findPrimaryStatus(i *invocation, endpoints []health.Endpoint) *apijson.ReplicaStatus {
 	current := health.FindMostCurrent(health.GetAnswers(endpoints))
 	switch {
@@ -59,10 +59,14 @@ func findPrimaryStatus(i *invocation, endpoints []health.Endpoint) *apijson.Repl
 		return current
 	}
 	response, err := i.execute(&wire.Request{Operation: &wire.Request_Administer{Administer: &wire.Administer{}}})
-	if err != nil {
+	if err == nil {
+		return new(apijson.NewReplicaStatus(response))
+	}
+	answers := queryMembers(i, endpoints, func(member apijson.Member) bool { return member.Name == current.Primary })
+	if len(answers) == 0 || answers[0].Role != wire.RolePrimary {
 		return nil
 	}
-	return new(apijson.NewReplicaStatus(response))
+	return answers[0].ReplicaStatus
 }
 
 func printHealth(i *invocation, report cellStatus) {

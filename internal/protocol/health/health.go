@@ -103,6 +103,8 @@ func DiagnoseCell(endpoints []Endpoint, primary *apijson.ReplicaStatus) Report {
 	}
 	if primary != nil {
 		report.addMemberProblems(primary.Members, answers)
+	} else if report.State != StateUnavailable {
+		report.addProblem(rankAbsentMember, "the primary %s does not answer, so the other members were not checked", current.Primary)
 	}
 	if report.State == StateHealthy && len(report.Problems) > 0 {
 		report.State = StateDegraded

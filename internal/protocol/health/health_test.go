@@ -37,3 +37,9 @@ func TestRecoveringReplicaReportsNoLostMajority(t *testing.T) {
 	require.Equal(t, StateDegraded, DiagnoseFromReplica(*own, newStatus("r1", wire.RolePrimary)).State)
 	require.Contains(t, DiagnoseFromReplica(*own, nil).Problems[0], "reports r1 as the primary")
 }
+
+func TestCellIsNotHealthyWithoutTheStatusOfItsPrimary(t *testing.T) {
+	report := DiagnoseCell(newHealthyCell().endpoints[1:2], nil)
+	require.Equal(t, StateDegraded, report.State)
+	require.Contains(t, report.NextStep, "were not checked")
+}

@@ -34,10 +34,6 @@ func DiagnoseFromReplica(own apijson.ReplicaStatus, primary *apijson.ReplicaStat
 		}
 		return view
 	}
-	if view.State != StateUnavailable {
-		view.State = StateDegraded
-		view.addProblem(rankAbsentMember, "the primary %s does not answer replica %s", own.Primary, own.Name)
-	}
 	for _, member := range own.Members {
 		state := memberUnknown
 		if member.Name == own.Name || isAnswering(member) {
