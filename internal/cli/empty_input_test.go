@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -31,4 +32,26 @@ func TestEmptyInputChangesNothing(t *testing.T) {
 	runner.putFile("/config/a", "") // No content is lost.
 	runner.putFile("/config/marker", "")
 	require.Contains(t, runner.getOutput("import", directory, "/config", "--atomic", "--prune", "--allow-empty"), "2 pruned")
+}
+
+func TestEmptyStreamWithAFileNameErasesNothing(t *testing.T) {
+	t.Parallel()
+	_, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	emptyFile := filepath.Join(createLocalTree(t, map[string]string{"empty": ""}), "empty")
+	runner.putFile("/a", "kept")
+	reader, writer, err := os.Pipe()
+	require.NoError(t, err)
+	defer reader.Close()
+	require.NoError(t, writer.Close())
+	runner.run("put", "/a", fmt.Sprint("/dev/fd/", reader.Fd())).requireExit(exitUsage, "--allow-empty")
+	for _, script := range []string{`false | "$@"`, `"$@" </dev/null`, `"$@" <"$0"`} {
+		runner.startWithWrapper([]string{"sh", "-c", script, emptyFile}, "put", "/a", "/dev/stdin").wait().requireExit(exitUsage, "--allow-empty")
+	}
+	require.Equal(t, "kept", runner.getOutput("get", "/a"))
+
+	for _, fileName := range []string{emptyFile, os.DevNull} {
+		runner.putFile("/a", "replaced")
+		runner.getOutput("put", "/a", fileName)
+		require.Empty(t, runner.getOutput("get", "/a"))
+	}
 }

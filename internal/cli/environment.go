@@ -12,7 +12,7 @@ import (
 )
 
 // A variable reaches every command of a script, a container or a "lockcell lock". A flag therefore has one only if it
-// is listed here, and no variable may have two meanings. Every flag of "serve" has one.
+// is listed here, and no variable may have two meanings. Every flag of "serve" has one, except oneTimeFlagNames.
 var (
 	// commonVariableFlags have the same meaning in every command that has them.
 	commonVariableFlags = []string{"endpoints", "tls-ca", "tls-cert", "tls-key", "insecure", "timeout", "json"}
@@ -40,7 +40,10 @@ var (
 
 	// guardFlagNames are the flags whose empty variable is an error, because ignoring it would make a
 	// conditional write unconditional or execute a repeated one twice.
-	guardFlagNames = []string{"if-revision", "request-id"}
+	guardFlagNames = []string{"if-revision", "lock", "sequencer", "request-id"}
+
+	// oneTimeFlagNames override a safety check for one start. In an environment file they would apply to every later one.
+	oneTimeFlagNames = []string{"confirm-copied-data", "confirm-disputed-state"}
 )
 
 // getVariableName returns the environment variable of a flag: LOCKCELL_DATA_DIR for "data-dir".
@@ -52,7 +55,7 @@ func hasVariable(command *cobra.Command, flagName string) bool {
 	commandName := strings.TrimPrefix(command.CommandPath(), command.Root().Name()+" ")
 	switch {
 	case commandName == "serve":
-		return flagName != "help"
+		return flagName != "help" && !slices.Contains(oneTimeFlagNames, flagName)
 	case commandName == "lock" && flagName == "timeout": // It limits the wait for the lock, not a request.
 		return false
 	default:

@@ -62,3 +62,23 @@ func TestVariablesKeepTheirSpaces(t *testing.T) {
 		require.Equal(t, revision, runner.putFile("/b", requestID, "--request-id="+requestID).Revision)
 	}
 }
+
+func TestEmptyFenceVariablesAreAnError(t *testing.T) {
+	_, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	runner.putFile("/tree/a", "kept")
+	t.Setenv("LOCKCELL_LOCK", "")
+	t.Setenv("LOCKCELL_SEQUENCER", "")
+	source := createLocalTree(t, map[string]string{"a": "unfenced"})
+	for _, arguments := range [][]string{{"put", "/tree/a"}, {"rm", "/tree/a"}, {"txn"}, {"import", source, "/tree"}} {
+		runner.runWithInput(`{"operations": [{"type": "delete", "path": "/tree/a"}]}`, arguments...).requireExit(exitUsage, "LOCKCELL_SEQUENCER")
+	}
+	require.Equal(t, "kept", runner.getOutput("get", "/tree/a"))
+	runner.start("lock", "/l", "--", "sh", "-c", `"$BINARY" rm /tree/a`).wait().requireExit(exitSuccess, "")
+}
+
+func TestOneTimeOverridesHaveNoVariable(t *testing.T) {
+	help := commandRunner{t: t}.getOutput("serve", "--help")
+	require.Contains(t, help, "--confirm-disputed-state")
+	require.NotContains(t, help, "LOCKCELL_CONFIRM_")
+	require.Contains(t, help, "LOCKCELL_ALWAYS_CONFIRM_DISK")
+}

@@ -97,7 +97,7 @@ func newPutCommand() *cobra.Command {
 	flags.register(command.Flags())
 	command.Flags().BoolVar(&flags.ifAbsent, "if-absent", false, "fail if the file exists")
 	command.Flags().BoolVar(&flags.ifExists, "if-exists", false, "fail unless the file exists")
-	allowsEmpty := command.Flags().Bool("allow-empty", false, "let an empty standard input replace the content of the file")
+	allowsEmpty := command.Flags().Bool("allow-empty", false, "let an empty standard input or pipe replace the content of the file")
 	command.MarkFlagsMutuallyExclusive("if-revision", "if-absent", "if-exists")
 	return newClientCommand(command, func(i *invocation, arguments []string) error {
 		// An invalid path is reported before the command blocks on standard input.
@@ -108,7 +108,7 @@ func newPutCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if len(content) == 0 && isStandardInput(arguments[1:]) && !*allowsEmpty && !flags.ifAbsent {
+		if len(content) == 0 && isStream(arguments[1:]) && !*allowsEmpty && !flags.ifAbsent {
 			if err := flags.checkErasesNothing(i, arguments[0]); err != nil {
 				return err
 			}
@@ -130,7 +130,7 @@ func (f *changeFlags) checkErasesNothing(i *invocation, path string) error {
 	case getErrorCode(err) == wire.Code_NOT_FOUND:
 		return nil
 	case getErrorCode(err) == wire.Code_PERMISSION_DENIED:
-		return fmt.Errorf("standard input is empty, so put without --allow-empty reads the size of the file first: %w", err)
+		return fmt.Errorf("the input is empty, so put without --allow-empty reads the size of the file first: %w", err)
 	case response.GetFile().GetInfo().GetSize() == 0:
 		return err
 	}
@@ -139,11 +139,21 @@ func (f *changeFlags) checkErasesNothing(i *invocation, path string) error {
 			return err
 		}
 	}
-	return addHint(newUsageError("standard input is empty, so %q was not replaced", path), "To empty the file, pass --allow-empty.")
+	return addHint(newUsageError("the input is empty, so %q was not replaced", path), "To empty the file, pass --allow-empty.")
 }
 
 func isStandardInput(fileArguments []string) bool {
 	return len(fileArguments) == 0 || fileArguments[0] == "-"
+}
+
+// isStream reports whether the input can be the output of another command: standard input under any name, or a pipe.
+func isStream(fileArguments []string) bool {
+	if isStandardInput(fileArguments) {
+		return true
+	}
+	info, err := os.Stat(fileArguments[0])
+	standardInput, _ := os.Stdin.Stat() // SameFile is false for nil.
+	return fileArguments[0] != os.DevNull && (err != nil || !info.Mode().IsRegular() || os.SameFile(info, standardInput))
 }
 
 // readInput reads the file named by fileArguments, or standard input if there is none or it is "-".

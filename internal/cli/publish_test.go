@@ -171,6 +171,34 @@ func TestImportWithConcurrentWrite(t *testing.T) {
 	}
 }
 
+func TestImportKeepsAnEphemeralFileThatIsCreatedAfterItsListing(t *testing.T) {
+	cell, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	ctx, connection := celltest.NewContext(t), celltest.ConnectClient(t, cell.Endpoints()...)
+	runner.putFile("/existing/leader", "permanent")
+	for _, path := range []string{"/new", "/existing"} {
+		tree := &filetree.Tree{Path: path, Execute: func(request *wire.Request) (*wire.Response, error) {
+			if request.GetListDirectory() != nil {
+				defer createEphemeralFile(t, cell, path+"/leader")
+			}
+			return rawclient.Execute(ctx, connection, request)
+		}}
+		_, err := tree.Import(ctx, createLocalTree(t, map[string]string{"leader": "imported"}), filetree.ImportOptions{})
+		require.ErrorIs(t, err, client.ErrRevisionMismatch)
+		require.Equal(t, "worker", runner.getOutput("get", path+"/leader"))
+	}
+}
+
+func TestWatchCountEndsWithAWholeRevision(t *testing.T) {
+	_, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	watch := runner.withFlags("watch", "/c", "--recursive", fmt.Sprint("--after-revision=", runner.putFile("/other", "").Revision))
+	runner.getOutput("import", createLocalTree(t, generateFiles(3, "1")), "/c", "--atomic")
+	runner.putFile("/c/a", "")
+	runner.putFile("/c/b", "")
+	for count, expectedLineCount := range map[int]int{1: 3, 3: 3, 4: 4} {
+		require.Equal(t, expectedLineCount, strings.Count(watch.getOutput(fmt.Sprint("--count=", count)), "\n"), "--count=%d", count)
+	}
+}
+
 func TestExportFromBackup(t *testing.T) {
 	cell, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
 	files := map[string]string{"a": "1", "empty": "", "sub/large": strings.Repeat("\xff", wire.MaxFileSizeBytes)}

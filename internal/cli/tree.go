@@ -33,8 +33,10 @@ func newImportCommand() *cobra.Command {
 	flags.BoolVar(&options.AllowsEmpty, "allow-empty", false, "accept a DIRECTORY without files; with --prune, that deletes every file below PATH")
 	flags.BoolVar(&options.IsDryRun, "dry-run", false, "list the changes and make none")
 	return newClientCommand(command, func(i *invocation, arguments []string) error {
-		if _, err := os.Stat(arguments[0]); err != nil {
+		if info, err := os.Stat(arguments[0]); err != nil {
 			return newUsageError("the local DIRECTORY is not accessible: %w", err)
+		} else if !info.IsDir() {
+			return newUsageError("the local DIRECTORY %q is not a directory", arguments[0])
 		}
 		// "/config/$NAME" ends with a slash if NAME is unset.
 		if options.Prunes && (arguments[1] == "" || strings.HasSuffix(arguments[1], "/")) {
@@ -79,6 +81,8 @@ func describeImportError(err error) error {
 	switch {
 	case errors.Is(err, filetree.ErrNoFiles):
 		return addHint(newUsageError("the local DIRECTORY has no files"), "If that is intended, pass --allow-empty.")
+	case errors.As(err, new(filetree.InvalidFileError)):
+		return newUsageError("%w", err)
 	case errors.Is(err, filetree.ErrTooLarge):
 		return addHint(convertFailure(wire.NewError(wire.Code_TOO_LARGE, "%v", err)),
 			"Import into a new directory without --atomic, and then change one file that names that directory.")

@@ -82,8 +82,9 @@ func TestInvalidTreeImportsNothing(t *testing.T) {
 	require.NoError(t, os.Symlink("a", filepath.Join(source, "link")))
 	result := runner.run("import", source, "/tree")
 	for _, expectedMessage := range []string{"262145 bytes", "control character", "not a regular file"} {
-		result.requireExit(exitFailure, expectedMessage)
+		result.requireExit(exitUsage, expectedMessage)
 	}
+	runner.run("import", filepath.Join(source, "a"), "/tree").requireExit(exitUsage, "not a directory")
 	requirePrintable(t, result.stderr)
 	require.Empty(t, runner.getOutput("ls"))
 }

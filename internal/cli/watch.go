@@ -21,7 +21,7 @@ func newWatchCommand() *cobra.Command {
 	flags.BoolVarP(&options.Recursive, "recursive", "r", false, "include everything below PATH")
 	flags.BoolVar(&options.Locks, "locks", false, "watch locks instead of files")
 	flags.Var(&afterRevision, "after-revision", "start after this revision (default: the current one)")
-	flags.Var(&eventLimit, "count", "exit after this many events (default: run until interrupted)")
+	flags.Var(&eventLimit, "count", "exit after this many events and the rest of their last revision (default: run until interrupted)")
 	runWatch := func(i *invocation, arguments []string) error {
 		path := getDirectoryArgument(arguments)
 		if err := convertFailure(wire.ValidatePath(path)); err != nil {
@@ -52,16 +52,18 @@ func newWatchCommand() *cobra.Command {
 	})
 }
 
-// printEvents runs until it has printed eventLimit events, or without limit if that is 0.
+// printEvents runs until it has printed eventLimit events, or without limit if that is 0. It completes the last
+// revision, because a watch resumes only after a whole one.
 func printEvents(i *invocation, watcher *client.Watcher, eventLimit uint64) error {
 	for eventCount := uint64(0); ; {
 		events, err := watcher.Next(i.ctx)
 		if err != nil {
 			return err
 		}
-		for _, event := range events {
+		for index, event := range events {
 			eventCount++
-			if err := printEvent(i.printer, event); err != nil || eventCount == eventLimit {
+			endsRevision := index == len(events)-1 || events[index+1].Revision != event.Revision
+			if err := printEvent(i.printer, event); err != nil || endsRevision && eventLimit > 0 && eventCount >= eventLimit {
 				return err
 			}
 		}

@@ -61,7 +61,7 @@ func (t *Tree) Import(ctx context.Context, directory string, options ImportOptio
 
 // importInBatches deletes nothing until every write has succeeded, so a renamed file is never absent.
 func (t *Tree) importInBatches(ctx context.Context, root *os.Root, plan *importPlan) error {
-	err := processChunks(ctx, plan.writes, wire.MaxTransactionOperations, func(writes []Change) error { return t.writeFiles(root, writes) })
+	err := processChunks(ctx, plan.writes, t.getMaxConditionalChanges(), func(writes []Change) error { return t.writeFiles(root, writes) })
 	if err != nil {
 		return err
 	}
@@ -84,8 +84,10 @@ func processChunks(ctx context.Context, changes []Change, chunkSize int, process
 	return group.Wait()
 }
 
+// writeFiles writes a file only if it equals its listing. Otherwise it may have become ephemeral.
 func (t *Tree) writeFiles(root *os.Root, writes []Change) error {
 	var batch []*wire.FileOperation
+	var conditions []*wire.Condition
 	var batchBytes uint64
 	for _, write := range writes {
 		operation, err := t.buildOperation(root, write)
@@ -93,15 +95,15 @@ func (t *Tree) writeFiles(root *os.Root, writes []Change) error {
 			return err
 		}
 		if len(batch) > 0 && batchBytes+uint64(len(operation.Content)) > maxBatchBytes {
-			if err := t.commit(batch, batchBytes); err != nil {
+			if err := t.commit(batch, batchBytes, conditions...); err != nil {
 				return err
 			}
-			batch, batchBytes = nil, 0
+			batch, conditions, batchBytes = nil, nil, 0
 		}
-		batch = append(batch, operation)
+		batch, conditions = append(batch, operation), append(conditions, write.buildCondition())
 		batchBytes += uint64(len(operation.Content))
 	}
-	return t.commit(batch, batchBytes)
+	return t.commit(batch, batchBytes, conditions...)
 }
 
 func (t *Tree) buildOperation(root *os.Root, change Change) (*wire.FileOperation, error) {

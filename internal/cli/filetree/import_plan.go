@@ -151,17 +151,20 @@ func (t *Tree) findLocalFiles(ctx context.Context, root *os.Root) ([]Change, err
 	return files, errors.Join(err, t.getFailures())
 }
 
+// InvalidFileError says that a cell cannot hold a local file, because of its name, type or size.
+type InvalidFileError struct{ error }
+
 func validateLocalFile(filePath string, entry fs.DirEntry) (sizeBytes uint64, err error) {
 	if failure := wire.ValidatePath(filePath); failure != nil {
-		return 0, errors.New(failure.GetMessage())
+		return 0, InvalidFileError{errors.New(failure.GetMessage())}
 	}
 	switch info, err := entry.Info(); {
 	case err != nil:
 		return 0, err
 	case !info.Mode().IsRegular():
-		return 0, errors.New("not a regular file; symbolic links are not followed")
+		return 0, InvalidFileError{errors.New("not a regular file; symbolic links are not followed")}
 	case info.Size() > wire.MaxFileSizeBytes:
-		return 0, fmt.Errorf("the file has %d bytes, the limit is %d", info.Size(), wire.MaxFileSizeBytes)
+		return 0, InvalidFileError{fmt.Errorf("the file has %d bytes, the limit is %d", info.Size(), wire.MaxFileSizeBytes)}
 	default:
 		return uint64(info.Size()), nil
 	}

@@ -144,8 +144,8 @@ func startChunks[Item any](ctx context.Context, group *errgroup.Group, items []I
 	}
 }
 
-func (t *Tree) commit(operations []*wire.FileOperation, changedBytes uint64) error {
-	transaction := &wire.Transaction{Conditions: t.Conditions, Operations: operations}
+func (t *Tree) commit(operations []*wire.FileOperation, changedBytes uint64, fileConditions ...*wire.Condition) error {
+	transaction := &wire.Transaction{Conditions: slices.Concat(t.Conditions, fileConditions), Operations: operations}
 	if _, err := t.executeTransaction(transaction); err != nil {
 		return err
 	}
