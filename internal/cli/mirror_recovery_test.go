@@ -106,7 +106,8 @@ func startStallingProxy(t *testing.T, target string, budgetBytes int64) (address
 		}
 		context.AfterFunc(t.Context(), func() { _ = upstream.Close() })
 		go func() { _, _ = io.Copy(upstream, downstream) }()
-		for buffer, size := make([]byte, 4096), 0; err == nil; {
+		for buffer := make([]byte, 4096); err == nil; {
+			var size int
 			if size, err = upstream.Read(buffer); err == nil && replyBytes.Add(int64(size)) <= budgetBytes {
 				_, err = downstream.Write(buffer[:size])
 			}
