@@ -24,6 +24,30 @@ func computeBootstrapChecksum(peers map[string]string, stateDigest uint64) uint6
 	return xxhash.Sum64String(fmt.Sprintf("%q %d", slices.Sorted(maps.Keys(peers)), stateDigest))
 }
 
+// setAsideDataChecksum replaces the bootstrap checksum, so that earlier releases form no cell with that replica either.
+const setAsideDataChecksum = 1
+
+// ReportSetAsideData keeps this start from founding a cell, because the replica holds data of an earlier one.
+// It must precede the first Flush. The replica still joins an existing cell.
+func (n *Node) ReportSetAsideData() { n.bootstrapChecksum = setAsideDataChecksum }
+
+// describeSetAsideData returns why no cell may be formed, or "". A peer counts even if it has stopped since its status.
+func (n *Node) describeSetAsideData() string {
+	for _, name := range slices.Sorted(maps.Keys(n.options.Peers)) {
+		var checksum uint64
+		if name == n.options.Name {
+			checksum = n.bootstrapChecksum
+		} else if source := n.directory.peerByName[name]; source != nil && source.status.GetPhase() == wire.Phase_PHASE_UNINITIALIZED {
+			checksum = source.status.GetBootstrapChecksum()
+		}
+		if checksum == setAsideDataChecksum {
+			return fmt.Sprintf("%s %s, in `replica-data.set-aside*` or `conflict-*` of its data directory. Start that cell's other replicas, "+
+				"or recover the data with `lockcell backup extract`. To form an empty cell instead, remove that data and restart %[1]s", name, wire.SetAsideDataText)
+		}
+	}
+	return ""
+}
+
 // Initialize takes one step toward forming a cell with the floor and first log index of proposal.
 // The caller repeats it until the replica belongs to a cell. An UNAVAILABLE error is temporary.
 //
@@ -32,6 +56,9 @@ func computeBootstrapChecksum(peers map[string]string, stateDigest uint64) uint6
 func (n *Node) Initialize(proposal *wire.Genesis) *wire.Error {
 	if n.recovery.phase != wire.Phase_PHASE_UNINITIALIZED || n.stopReason != nil {
 		return nil
+	}
+	if problem := n.describeSetAsideData(); problem != "" {
+		return wire.NewError(wire.Code_FAILED_PRECONDITION, "%s", problem)
 	}
 	membership, failure := n.collectFoundingMembers()
 	if failure != nil {

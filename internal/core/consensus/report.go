@@ -121,6 +121,9 @@ func (n *Node) describeProblem() string {
 
 func (n *Node) describeMissingCell() string {
 	silentPeers := n.describePeers()
+	if problem := n.describeSetAsideData(); problem != "" {
+		return "the replica belongs to no cell" + silentPeers + "; " + problem
+	}
 	if silentPeers == "" {
 		return "the replica belongs to no cell: run `lockcell init` to form one, or `lockcell member add` to join one"
 	}

@@ -78,12 +78,15 @@ func newUninitializedStatus(name string) *apijson.ReplicaStatus {
 func TestNextStepNamesTheRemedyOfTheCause(t *testing.T) {
 	const refusing, warning = wire.ConditionSeverity_REFUSING, wire.ConditionSeverity_WARNING
 	failedDisk := &apijson.ReplicaStatus{Name: "r2", Role: wire.RoleRecovering, Problem: wire.StorageFailedText}
+	setAside := &apijson.ReplicaStatus{Name: "r2", Role: wire.RoleUninitialized, Problem: "r2 holds data of an earlier cell"}
 	for state, test := range map[string]struct {
 		cell     *testCell
 		expected string
 	}{
 		"no answer":             {new(testCell).addEndpoint(nil), "check --endpoints"},
 		"new cell":              {new(testCell).addEndpoint(newUninitializedStatus("r1")), "lockcell init"},
+		"empty and failed":      {new(testCell).addEndpoint(newUninitializedStatus("r1")).addEndpoint(failedDisk), "repair the disk"},
+		"set-aside data":        {new(testCell).addEndpoint(newUninitializedStatus("r1")).addEndpoint(setAside), "earlier cell"},
 		"stopped backup":        {newHealthyCell().stopReplica(1), "r2 at r2:7601; start it"},
 		"partitioned backup":    {newHealthyCell().replaceAnswer(1, &apijson.ReplicaStatus{Name: "r2"}), "check the network"},
 		"failed disk":           {newHealthyCell().replaceAnswer(1, failedDisk), "repair the disk"},

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -17,6 +18,8 @@ func explainOutage(current *apijson.ReplicaStatus, endpoints []Endpoint) string 
 			"raise --max-connections and the descriptor limit, or add gateway-only members"
 	case current == nil:
 		return "no endpoint answers; check --endpoints and the TLS flags, or start a local cell with 'lockcell dev'"
+	case current.Role == wire.RoleUninitialized && explainMissingData(GetAnswers(endpoints)) != "":
+		return explainMissingData(GetAnswers(endpoints))
 	case current.Role == wire.RoleUninitialized && !strings.Contains(current.Problem, wire.SilentPeerText):
 		return "the replicas that answer belong to no cell; if the cell is new, run 'lockcell init'"
 	case current.Role == wire.RoleUninitialized:
@@ -70,6 +73,16 @@ func explainMissingMajority(current *apijson.ReplicaStatus, answers []Endpoint) 
 		return fmt.Sprintf("no majority: %d of %d voters answer with their data, and %d are required; start or reconnect %s",
 			presentCount, voterCount, majority, strings.Join(absentNames, ", "))
 	}
+}
+
+// explainMissingData returns why replicas that report no cell may not be new, or "".
+func explainMissingData(answers []Endpoint) string {
+	for _, answer := range answers {
+		if strings.Contains(answer.Problem, wire.SetAsideDataText) {
+			return cmp.Or(explainBlockedReplica(answers), fmt.Sprintf("replica %s reports: %s", answer.Name, answer.Problem))
+		}
+	}
+	return explainBlockedReplica(answers)
 }
 
 // explainBlockedReplica returns why a running replica cannot take part in a majority, or "".

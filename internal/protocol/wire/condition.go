@@ -33,3 +33,6 @@ const (
 
 // SilentPeerText follows the name and address of an unreachable peer in ReplicaStatus.Problem.
 const SilentPeerText = "does not answer"
+
+// SetAsideDataText follows the name of a replica whose set-aside data prevents a new cell, in ReplicaStatus.Problem.
+const SetAsideDataText = "holds data of an earlier cell"
