@@ -17,15 +17,16 @@ import (
 	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/internal/testing/disktest"
 	"github.com/rookline/lockcell/internal/testing/servertest"
+	"github.com/rookline/lockcell/internal/testing/virtualtime"
 )
 
-// restartWithEmptyDisk calls delaySync before each sync of a file whose path contains pathPart.
+// restartWithEmptyDisk calls delaySync before each sync of a file whose path ends with pathPart.
 func restartWithEmptyDisk(replica *servertest.Replica, pathPart string, delaySync func()) {
 	replica.Stop()
 	replica.Disk = disktest.NewFS()
 	replica.Storage.FS = replica.Disk
 	replica.Disk.SetHook(func(operation disktest.Operation) error {
-		if operation.IsSync && strings.Contains(operation.Path, pathPart) {
+		if operation.IsSync && strings.HasSuffix(operation.Path, pathPart) {
 			delaySync()
 		}
 		return nil
@@ -45,6 +46,49 @@ func TestSnapshotTransferSurvivesASlowSyncOfTheReceiver(t *testing.T) {
 	for _, replica := range cell.Replicas {
 		require.NotRegexp(t, "snapshot failed.*timeout", replica.ReadLog())
 	}
+}
+
+func TestSnapshotTransferSurvivesASlowVerification(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		// Each file takes two reads, so that all of them take longer than the stall timeout.
+		const fileCount, readDelay = 10, 7 * time.Second
+		cell := servertest.Start(t, servertest.Options{OnVirtualTime: true})
+		primary, backups := cell.WaitUntilHealthy()
+		writer, receiver := cell.NewClient(primary.ClientAddress), backups[0]
+		for index := range fileCount {
+			celltest.PutFile(t, writer, fmt.Sprint("/", index), strings.Repeat("x", wire.MaxFileSizeBytes))
+		}
+		receiver.Stop()
+		receiver.Storage.FS = slowScanFS{vfs.NewMem(), readDelay}
+		receiver.Start()
+		time.Sleep(2 * fileCount * readDelay)
+		require.NotContains(t, receiver.ReadLog(), "made no progress")
+		cell.WaitUntilHealthy()
+		require.Regexp(t, `received a snapshot.*duration=2m`, receiver.ReadLog())
+	})
+}
+
+// slowScanFS delays each large read of a file that was opened read-only, as the verification does.
+type slowScanFS struct {
+	vfs.FS
+	readDelay time.Duration
+}
+
+type slowFile struct {
+	vfs.File
+	readDelay time.Duration
+}
+
+func (fs slowScanFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.Open(path, options...)
+	return slowFile{file, fs.readDelay}, err
+}
+
+func (f slowFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if len(buffer) > 64<<10 {
+		time.Sleep(f.readDelay)
+	}
+	return f.File.ReadAt(buffer, offset)
 }
 
 // boundedFS reports a file system in which the log and the free space together have usableBytes.
@@ -118,7 +162,10 @@ func TestBackupCatchesUpWithLessFreeSpaceThanTheReserve(t *testing.T) {
 	}})
 	primary, backups := cell.WaitUntilHealthy()
 	load := celltest.StartLoad(t, []string{primary.ClientAddress}, 1)
-	restartWithEmptyDisk(backups[0], "OPTIONS", func() { time.Sleep(transferTime) })
+	var wasDelayed atomic.Bool
+	// Only a transfer syncs this file. A flush syncs "manifest.new".
+	restartWithEmptyDisk(backups[0], "/manifest", func() { wasDelayed.Store(true); time.Sleep(transferTime) })
 	cell.WaitUntilHealthy()
+	require.True(t, wasDelayed.Load())
 	load.Stop()
 }

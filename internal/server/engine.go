@@ -62,11 +62,18 @@ func openEngine(ctx context.Context, s *server, directory *datadir.Directory, re
 		},
 		Continuity: record, Confirmations: confirmations,
 	}
+	hasSetAsideData, err := directory.HasSetAsideData()
+	if err != nil {
+		return nil, err
+	}
 	opened, err := node.Open(directory, options, e, s.config.Environment.ReadClock)
 	if err != nil {
 		return nil, err
 	}
 	e.replica, e.machine = opened.Replica, opened.Machine
+	if hasSetAsideData {
+		e.replica.Core.ReportSetAsideData()
+	}
 	e.ctx, e.stop = context.WithCancelCause(ctx)
 	return e, nil
 }

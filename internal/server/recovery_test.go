@@ -3,14 +3,21 @@ package server_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/server"
+	"github.com/rookline/lockcell/internal/storage/datadir"
 	"github.com/rookline/lockcell/internal/testing/celltest"
+	"github.com/rookline/lockcell/internal/testing/disktest"
 	"github.com/rookline/lockcell/internal/testing/servertest"
+	"github.com/rookline/lockcell/internal/testing/virtualtime"
 )
 
 // mountPoint emulates mounts with a symbolic link, which needs no privilege.
@@ -54,4 +61,58 @@ func TestReplicaChangesToAVolumeThatIsMountedAfterItsStart(t *testing.T) {
 	mount.setTarget(t, mount.volumePath)
 	cell.WaitUntilHealthy()
 	celltest.RequireContent(t, cell.NewClient(cell.Endpoints()...), "/file", "content")
+}
+
+func TestInitIsRefusedWhileAReplicaHoldsSetAsideData(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		cell := servertest.Start(t, servertest.Options{OnVirtualTime: true})
+		cell.Stop()
+		holder := cell.Replicas[1]
+		require.NoError(t, datadir.SetAside(holder.DataDirectory, holder.Storage))
+		cell.Replicas[0].Storage.FS, cell.Replicas[2].Storage.FS = disktest.NewFS(), disktest.NewFS()
+		cell.StartReplicas()
+		for _, member := range cell.Replicas {
+			celltest.WaitForProblem(t, member, "r2 holds data of an earlier cell")
+			response, err := member.Call(celltest.NewContext(t), &wire.Request{Operation: &wire.Request_InitializeCell{InitializeCell: &wire.InitializeCell{}}})
+			require.NoError(t, err)
+			require.Equal(t, wire.Code_FAILED_PRECONDITION, response.GetError().GetCode())
+		}
+		holder.Stop()
+		require.NoError(t, holder.Disk.RemoveAll(holder.DataDirectory+"/replica-data.set-aside"))
+		holder.Start()
+		celltest.WaitForProblem(t, cell.Replicas[0], "`lockcell init` to form one")
+		cell.Initialize()
+	})
+}
+
+// failReads makes the reads of the files with pathSuffix fail, until the data is set aside.
+func failReads(member *servertest.Replica, pathSuffix string) {
+	member.Disk.SetHook(func(operation disktest.Operation) error {
+		if strings.Contains(operation.Path, "set-aside-2") {
+			member.Disk.SetHook(nil)
+		} else if !operation.IsWrite && strings.HasSuffix(operation.Path, pathSuffix) {
+			return &os.PathError{Op: "read", Path: operation.Path, Err: syscall.EIO}
+		}
+		return nil
+	})
+}
+
+func TestUnreadableFileIsRepairedAndAnUnreadableVolumeIsKept(t *testing.T) {
+	for pathSuffix, expectedLossCount := range map[string]int{"/manifest": 1, "1.records": 1, "": 0} {
+		t.Run("suffix "+pathSuffix, func(t *testing.T) {
+			virtualtime.RunTest(t, func(t *testing.T) {
+				cell := servertest.Start(t, servertest.Options{OnVirtualTime: true})
+				celltest.PutFile(t, cell.NewClient(cell.Endpoints()...), "/file", "content")
+				member := cell.Replicas[0]
+				member.Stop()
+				failReads(member, pathSuffix)
+				member.Start()
+				time.Sleep(20 * time.Second)
+				member.Disk.SetHook(nil)
+				cell.WaitUntilHealthy()
+				require.Equal(t, expectedLossCount, strings.Count(member.ReadLog(), `msg="setting the data aside`))
+				celltest.RequireContent(t, cell.NewClient(member.ClientAddress), "/file", "content")
+			})
+		})
+	}
 }

@@ -68,7 +68,7 @@ func (e *engine) scrubState(verifyBlocks func(context.Context) error) (isIntact 
 	number, machine := e.scrubs.latestNumber.Load(), s.machine.Load()
 	err := machine.Scrub(func() error {
 		if err := verifyBlocks(e.ctx); err != nil {
-			return err
+			return datadir.ClassifyReadError(e.ctx, s.config.DataDirectory, s.config.Storage, err)
 		}
 		chunkBytes := 0
 		return machine.VerifyRecords(func(key, value []byte) error {

@@ -137,7 +137,7 @@ func (e *engine) monitorTransfer(ctx context.Context, reader *acknowledgingReade
 	initialCommitIndex, _ := callCore(e, (*replica.Core).CommitIndex)
 	processedBytes, progressAt := int64(0), time.Now()
 	for clock.Sleep(ctx, snapshotKeepaliveInterval) == nil {
-		if current := reader.receivedBytes.Load() + reader.verifiedBytes.Load(); current != processedBytes {
+		if current := reader.receivedBytes.Load() + reader.verifiedBytes.Load() + e.directory.GetProcessedBytes(); current != processedBytes {
 			processedBytes, progressAt = current, time.Now()
 		} else if time.Since(progressAt) > snapshotStallTimeout {
 			return errSnapshotStalled

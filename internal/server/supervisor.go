@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"syscall"
 	"time"
 
 	"github.com/rookline/lockcell/internal/base/clock"
@@ -41,12 +42,13 @@ func (s *server) superviseEngine(ctx context.Context) error {
 		if err == nil {
 			continue
 		}
+		err = datadir.ClassifyReadError(ctx, s.config.DataDirectory, options, err)
 		if replica.IsDataLoss(err) && !errors.Is(err, datadir.ErrReplaced) {
 			// The delay applies here too: a disk that corrupts every write loses each new directory at once.
 			err = s.setDataAside(options, err)
 		}
 		if err != nil && ctx.Err() == nil {
-			if !hasStarted && !disk.IsFull(err) && !disk.IsResourceShortage(err) && !errors.Is(err, datadir.ErrReplaced) {
+			if !hasStarted && !isTransientStorageError(err) {
 				return err // A mistake in the configuration, most likely.
 			}
 			s.logger.Error("storage failed; the replica starts again", "cause", err, "delay", delay)
@@ -60,6 +62,10 @@ func (s *server) superviseEngine(ctx context.Context) error {
 		delay = min(2*delay, maxRestartDelay)
 	}
 	return nil
+}
+
+func isTransientStorageError(err error) bool {
+	return disk.IsFull(err) || disk.IsResourceShortage(err) || errors.Is(err, syscall.EIO) || errors.Is(err, datadir.ErrReplaced)
 }
 
 func (s *server) setDataAside(options datadir.Options, cause error) error {

@@ -50,6 +50,7 @@ func (d *Directory) convertState(ctx context.Context, sourceName, name string) (
 		readErr = pebblestore.Read(d.options.FS, d.joinPath(sourceName), func(source kv.Reader) error {
 			return kv.VisitRecords(source, func(key, value []byte) error {
 				destination.Set(key, value)
+				d.processedBytes.Add(int64(len(key) + len(value)))
 				return errors.Join(ctx.Err(), state.Err())
 			})
 		})

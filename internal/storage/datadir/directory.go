@@ -20,6 +20,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
 	"github.com/rookline/lockcell/internal/storage/disk"
@@ -51,6 +52,7 @@ type Directory struct {
 	conflictPaths   atomic.Pointer[[]string]
 	snapshotLimiter *rate.Limiter
 	removals        sync.WaitGroup
+	processedBytes  atomic.Int64
 
 	markSupersededOnce sync.Once
 
@@ -116,8 +118,21 @@ func (d *Directory) openData(path string) error {
 		return err
 	}
 	d.state.Store(state)
+	if err := errors.Join(d.checkWritable(stored.StateName), d.checkWritable(logName)); err != nil {
+		return err
+	}
 	// The version is durable before the caller can write a log entry that an earlier release would misread.
 	return d.updateMetadata(func(next *metadata) { next.Version = FormatVersion })
+}
+
+// checkWritable fails at once if the subdirectory with name accepts no new file, which only a later write would notice.
+func (d *Directory) checkWritable(name string) error {
+	path := d.options.FS.PathJoin(d.dataPath, name, "write-probe")
+	file, err := d.options.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Close(), d.options.FS.Remove(path))
 }
 
 // guardPath binds all further I/O of d to the data that is at its path now.

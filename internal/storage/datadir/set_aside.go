@@ -1,13 +1,17 @@
 package datadir
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rookline/lockcell/internal/storage/disk"
+	"github.com/rookline/lockcell/internal/storage/filestore"
 )
 
 // supersededName is an empty file that marks set-aside data as replaceable.
@@ -24,6 +28,19 @@ func (d *Directory) MarkSetAsideSuperseded() {
 			_ = errors.Join(marker.Close(), disk.SyncDirectory(fs, path))
 		}
 	})
+}
+
+// HasSetAsideData reports whether any result of SetAside or SetAsidePermanently exists.
+func (d *Directory) HasSetAsideData() (bool, error) {
+	names, err := d.options.FS.List(d.options.FS.PathDir(d.dataPath))
+	return slices.ContainsFunc(names, func(name string) bool {
+		return strings.HasPrefix(name, dataName+setAsideSuffix) || strings.HasPrefix(name, conflictPrefix)
+	}), err
+}
+
+// ClassifyReadError adds kv.ErrCorrupt to an error of the directory at path if a bad sector caused it. That takes seconds.
+func ClassifyReadError(ctx context.Context, path string, options Options, cause error) error {
+	return filestore.ClassifyReadError(ctx, options.withDefaults().FS, path, cause)
 }
 
 // SetAside moves the data of the closed directory at path to a subdirectory. The data of an earlier call

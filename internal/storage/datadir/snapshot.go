@@ -67,6 +67,9 @@ func (d *Directory) ReceiveSnapshot(ctx context.Context, r io.Reader) (*Snapshot
 	return nil, fmt.Errorf("receive snapshot: %w", attributeToSender(err))
 }
 
+// GetProcessedBytes returns a counter that grows while ReceiveSnapshot verifies or converts what it has received.
+func (d *Directory) GetProcessedBytes() int64 { return d.processedBytes.Load() }
+
 // attributeToSender keeps the corruption of a received state from passing for that of local data.
 func attributeToSender(err error) error {
 	if errors.Is(err, kv.ErrCorrupt) {
@@ -109,7 +112,7 @@ func (s *Snapshot) receiveState(ctx context.Context, r io.Reader) error {
 	if err != nil {
 		return err
 	}
-	return s.state.VerifyFiles(ctx)
+	return s.state.VerifyFiles(ctx, &d.processedBytes)
 }
 
 // convertFiles replaces the received Pebble database by a state.

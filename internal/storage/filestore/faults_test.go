@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -119,7 +120,7 @@ func TestDamageOrTruncationAtAnyOffsetGivesNoWrongResult(t *testing.T) {
 			actual, err := recoverContent(fs, f.keyCount)
 			if err == nil {
 				require.Equal(t, expected, actual, "%s at offset %d", path, offset)
-				err = f.VerifyFiles(t.Context())
+				err = f.VerifyFiles(t.Context(), new(atomic.Int64))
 			}
 			require.ErrorIs(t, err, kv.ErrCorrupt, "%s at offset %d", path, offset)
 			f.requireCorrectOrFailedLookups(fs)

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
@@ -20,17 +21,17 @@ const verifiedChunkBytes = 128 << 10
 // Scrub verifies every committed byte of the data files on the device, at the byte rate of limiter. It keeps only one
 // file open, so that cleaning can free the others. Damage yields kv.ErrCorrupt. No error stops the store.
 func (s *Store) Scrub(ctx context.Context, limiter *rate.Limiter) error {
-	return s.verifyFiles(ctx, limiter, dropCachedPages)
+	return s.verifyFiles(ctx, limiter, dropCachedPages, new(atomic.Int64))
 }
 
-// VerifyFiles is Scrub without a rate limit, and through the page cache.
-func (s *Store) VerifyFiles(ctx context.Context) error {
-	return s.verifyFiles(ctx, rate.NewLimiter(rate.Inf, verifiedChunkBytes), func(vfs.File) {})
+// VerifyFiles is Scrub without a rate limit, and through the page cache. It adds its progress to verifiedBytes.
+func (s *Store) VerifyFiles(ctx context.Context, verifiedBytes *atomic.Int64) error {
+	return s.verifyFiles(ctx, rate.NewLimiter(rate.Inf, verifiedChunkBytes), func(vfs.File) {}, verifiedBytes)
 }
 
-func (s *Store) verifyFiles(ctx context.Context, limiter *rate.Limiter, prepareFile func(vfs.File)) error {
+func (s *Store) verifyFiles(ctx context.Context, limiter *rate.Limiter, prepareFile func(vfs.File), verifiedBytes *atomic.Int64) error {
 	for _, p := range s.current.Load().partitions {
-		err := s.verifyFile(ctx, p, limiter, prepareFile)
+		err := s.verifyFile(ctx, p, limiter, prepareFile, verifiedBytes)
 		hasSameFile := func(current *partition) bool { return current.file == p.file }
 		switch {
 		case s.Err() != nil:
@@ -45,7 +46,7 @@ func (s *Store) verifyFiles(ctx context.Context, limiter *rate.Limiter, prepareF
 	return s.Err()
 }
 
-func (s *Store) verifyFile(ctx context.Context, p *partition, limiter *rate.Limiter, prepareFile func(vfs.File)) error {
+func (s *Store) verifyFile(ctx context.Context, p *partition, limiter *rate.Limiter, prepareFile func(vfs.File), verifiedBytes *atomic.Int64) error {
 	file, err := s.fs.Open(s.getFilePath(p.FileNumber))
 	if err != nil {
 		return err
@@ -63,6 +64,7 @@ func (s *Store) verifyFile(ctx context.Context, p *partition, limiter *rate.Limi
 			return err
 		}
 		checksum = crc32.Update(checksum, disk.CastagnoliTable, chunk)
+		verifiedBytes.Add(int64(len(chunk)))
 	}
 	if checksum != p.Checksum {
 		return disk.NewCorruptionError("checksum mismatch: %08x, expected %08x", checksum, p.Checksum)

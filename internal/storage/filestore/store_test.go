@@ -58,7 +58,7 @@ func TestStoreAndItsViewsMatchTheModel(t *testing.T) {
 			require.Equal(t, f.requireContent(f.model), f.requireContent(f.Store), "round %d", round)
 			f.compareSeeks()
 		}
-		require.NoError(t, f.VerifyFiles(t.Context()))
+		require.NoError(t, f.VerifyFiles(t.Context(), new(atomic.Int64)))
 	}
 }
 
