@@ -72,11 +72,12 @@ func (d *directoryExchange) advertise(n *node.Node) {
 	core := n.Core()
 	switch {
 	case core == nil || core.Primary() == "" || core.IsStale():
-	case core.IsPrimary():
-		d.rebuild(n, d.own)
-	default:
+	case !core.IsPrimary():
 		advertisement := &wire.Advertisement{Member: d.own, DirectoryChecksum: d.current.Load().GetChecksum()}
-		d.sendMessage(n, core.Primary(), &wire.PeerMessage{Advertisement: advertisement})
+		d.sendMessage(n, core.Primary(), &wire.PeerMessage{Advertisement: advertisement, MemberDirectory: d.current.Load()})
+	case d.current.Load() != nil || len(core.Membership().GetMembers()) == 1:
+		// A primary without a directory waits for that of another member, because its own would lack all their addresses.
+		d.rebuild(n, d.own)
 	}
 }
 
@@ -88,6 +89,8 @@ func (d *directoryExchange) receive(n *node.Node, peer string, message *wire.Pee
 	case message.MemberDirectory != nil && peer == core.Primary():
 		d.publish(n, message.MemberDirectory)
 	case !core.IsPrimary() || advertisement.GetMember().GetName() != peer:
+	case d.current.Load() == nil && message.MemberDirectory != nil:
+		d.publish(n, message.MemberDirectory)
 	case !d.isListed(advertisement.Member):
 		d.rebuild(n, advertisement.Member)
 	case advertisement.DirectoryChecksum != d.current.Load().GetChecksum():
