@@ -121,6 +121,25 @@ func TestConversionCopiesNoDamage(t *testing.T) {
 	}
 }
 
+func TestConversionCopiesNoTruncatedFile(t *testing.T) {
+	fs := disktest.NewFS()
+	populatePebbleDirectory(t, fs, testPath)
+	lengthsPerFile := iterations.ScaleCount(100)
+	for _, suffix := range []string{".sst", ".blob"} {
+		path := findStateFile(t, fs, suffix)
+		intact := disktest.ReadFile(t, fs, path)
+		for length := range intact {
+			if length%(len(intact)/lengthsPerFile+1) != 0 && length < len(intact)-lengthsPerFile {
+				continue
+			}
+			damaged := fs.CloneAfterPowerLoss(100, 0)
+			disktest.WriteFile(t, damaged, path, intact[:length])
+			_, err := recoverContent(damaged, testPath)
+			require.ErrorIs(t, err, kv.ErrCorrupt, "%s with %d bytes", path, length)
+		}
+	}
+}
+
 func TestPebbleSnapshotOfSeveralTablesInstalls(t *testing.T) {
 	const lastIndex = 7000
 	options := Options{FS: vfs.NewMem()}
