@@ -57,6 +57,7 @@ func saveBackupFile(output *printer, path string, write func(io.Writer) error) e
 
 func newBackupExtractCommand() *cobra.Command {
 	var dataDirectory string
+	var acceptsDispute bool
 	command := &cobra.Command{
 		Use:   "extract FILE --data-dir DIR",
 		Short: "Save a backup from a stopped replica, after the permanent loss of a majority",
@@ -69,11 +70,12 @@ func newBackupExtractCommand() *cobra.Command {
 				return newUsageError("--data-dir is required")
 			}
 			return saveBackupFile(newPrinter(command), arguments[0], func(output io.Writer) error {
-				return backup.Extract(command.Context(), output, dataDirectory, filepath.Dir(arguments[0]))
+				return backup.Extract(command.Context(), output, dataDirectory, filepath.Dir(arguments[0]), acceptsDispute)
 			})
 		},
 	}
 	command.Flags().StringVar(&dataDirectory, "data-dir", "", "the data `directory` of a stopped replica")
+	command.Flags().BoolVar(&acceptsDispute, "confirm-disputed-state", false, "declare that this state is correct, although another replica has disputed it")
 	registerJSONFlag(command)
 	return command
 }

@@ -10,6 +10,9 @@ import (
 // ErrUnrelated means that backups have no member in common, so their terms are not comparable.
 var ErrUnrelated = errors.New("the backups are not from one cell")
 
+// ErrDisputed means that two replicas have different states at one log position, so only an operator can choose.
+var ErrDisputed = errors.New("the state is disputed")
+
 // isRelatedTo reports whether both backups are from one cell. A member's Raft ID is random, and a restore replaces it.
 func (s Summary) isRelatedTo(other Summary) bool {
 	return slices.ContainsFunc(s.voterIDs, func(raftID uint64) bool { return slices.Contains(other.voterIDs, raftID) })
@@ -28,6 +31,9 @@ func ChooseMostCurrent(summaries []Summary) (int, error) {
 	for _, summary := range summaries {
 		if !summary.isRelatedTo(chosen) {
 			return 0, fmt.Errorf("%w: those with revisions %d and %d have no member in common", ErrUnrelated, summary.Revision, chosen.Revision)
+		}
+		if compareLogs(summary, chosen) == 0 && summary.stateChecksum != chosen.stateChecksum {
+			return 0, fmt.Errorf("%w: two backup files differ at log index %d; omit that of the faulty replica", ErrDisputed, chosen.LogIndex)
 		}
 	}
 	return slices.IndexFunc(summaries, func(summary Summary) bool { return summary.Checksum == chosen.Checksum }), nil

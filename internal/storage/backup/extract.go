@@ -19,20 +19,30 @@ import (
 // It applies the whole log, because a replica learns of a commit only after the acknowledgement. It
 // does so on a copy of the data under temporaryDirectory: if the other replicas return after all,
 // their primary may overwrite the uncommitted entries.
-func Extract(ctx context.Context, w io.Writer, dataDirectory, temporaryDirectory string) error {
+//
+// A state that another replica has disputed yields ErrDisputed, unless acceptsDispute is set.
+func Extract(ctx context.Context, w io.Writer, dataDirectory, temporaryDirectory string, acceptsDispute bool) error {
 	copyPath, err := os.MkdirTemp(temporaryDirectory, "lockcell-extract-*")
 	if err != nil {
 		return err
 	}
-	return errors.Join(extractThroughCopy(ctx, w, dataDirectory, copyPath), os.RemoveAll(copyPath))
+	return errors.Join(extractThroughCopy(ctx, w, dataDirectory, copyPath, acceptsDispute), os.RemoveAll(copyPath))
 }
 
-func extractThroughCopy(ctx context.Context, w io.Writer, dataDirectory, copyPath string) error {
+func extractThroughCopy(ctx context.Context, w io.Writer, dataDirectory, copyPath string, acceptsDispute bool) error {
 	destination, err := datadir.OpenCopy(ctx, dataDirectory, copyPath, datadir.Options{})
 	if err != nil {
 		return err
 	}
 	defer destination.Close()
+	var identity wire.Identity
+	if err := identity.UnmarshalVT(destination.Identity()); err != nil {
+		return fmt.Errorf("decode the identity: %w", err)
+	}
+	if len(identity.Disputes) > 0 && !acceptsDispute {
+		return fmt.Errorf("%w: %s reported another checksum at log index %d; extract from a replica without a dispute, "+
+			"or decide which one is correct and pass --confirm-disputed-state for that one only", ErrDisputed, identity.Disputes[0].Peer, identity.Disputes[0].LastIndex)
+	}
 	if err := destination.VerifyState(ctx); err != nil {
 		return fmt.Errorf("verify the copy of %s: %w", dataDirectory, err)
 	}
@@ -41,10 +51,6 @@ func extractThroughCopy(ctx context.Context, w io.Writer, dataDirectory, copyPat
 	}
 	if position, err := state.ReadPosition(destination.Store()); err != nil || position.Index == 0 {
 		return cmp.Or(err, errors.New("the data directory has no state of a cell"))
-	}
-	var identity wire.Identity
-	if err := identity.UnmarshalVT(destination.Identity()); err != nil {
-		return fmt.Errorf("decode the identity: %w", err)
 	}
 	view := destination.Store().NewView()
 	return errors.Join(Write(ctx, w, view, identity.Genesis), view.Close())

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"io"
 	"io/fs"
 	"os"
@@ -14,15 +15,44 @@ import (
 	"github.com/rookline/lockcell/internal/storage/datadir"
 )
 
-func TestExtractChangesNoFileOfTheSource(t *testing.T) {
-	path := t.TempDir()
+func openInitializedDirectory(t *testing.T, path string) *datadir.Directory {
+	t.Helper()
 	directory, err := datadir.Open(path, datadir.Options{})
 	require.NoError(t, err)
 	machine, err := state.Open(directory.Store())
 	require.NoError(t, err)
 	_, err = machine.Apply([]state.Entry{{Index: 7, Term: 1, Body: &wire.Entry{Initialize: &wire.Initialize{Floor: 1000}}}}, 0)
 	require.NoError(t, err)
-	require.ErrorIs(t, Extract(t.Context(), io.Discard, path, t.TempDir()), datadir.ErrLocked)
+	return directory
+}
+
+func TestExtractOfADisputedStateNeedsAConfirmation(t *testing.T) {
+	path := t.TempDir()
+	directory := openInitializedDirectory(t, path)
+	require.NoError(t, directory.SaveIdentity(wire.AppendMessage(nil, &wire.Identity{Disputes: []*wire.Dispute{{Peer: "r2", LastIndex: 7}}})))
+	require.NoError(t, directory.Close())
+	require.ErrorIs(t, Extract(t.Context(), io.Discard, path, t.TempDir(), false), ErrDisputed)
+	require.NoError(t, Extract(t.Context(), io.Discard, path, t.TempDir(), true))
+}
+
+func TestDifferentStatesAtOneLogPositionAreNotChosenByChance(t *testing.T) {
+	var summaries []Summary
+	for _, fileCount := range []int{1, 1, 2} {
+		summary, err := Verify(bytes.NewReader(createBackup(t, fileCount)))
+		require.NoError(t, err)
+		summary.voterIDs = []uint64{1}
+		summaries = append(summaries, summary)
+	}
+	_, err := ChooseMostCurrent(summaries[:2])
+	require.NoError(t, err)
+	_, err = ChooseMostCurrent(summaries)
+	require.ErrorIs(t, err, ErrDisputed)
+}
+
+func TestExtractChangesNoFileOfTheSource(t *testing.T) {
+	path := t.TempDir()
+	directory := openInitializedDirectory(t, path)
+	require.ErrorIs(t, Extract(t.Context(), io.Discard, path, t.TempDir(), false), datadir.ErrLocked)
 	require.NoError(t, directory.Close())
 
 	readFiles := func() map[string][]byte {
@@ -36,6 +66,6 @@ func TestExtractChangesNoFileOfTheSource(t *testing.T) {
 		return contentByPath
 	}
 	expected := readFiles()
-	require.NoError(t, Extract(t.Context(), io.Discard, path, t.TempDir()))
+	require.NoError(t, Extract(t.Context(), io.Discard, path, t.TempDir(), false))
 	require.Equal(t, expected, readFiles())
 }

@@ -52,4 +52,6 @@ type Summary struct {
 	GrantDelayMs int64 `json:"grant_delay_ms,omitempty"`
 
 	voterIDs, lineageIDs []uint64
+	// stateChecksum is equal on all correct replicas at one log position.
+	stateChecksum uint64
 }
