@@ -190,6 +190,7 @@ func init() {
 	rawclient.Execute = func(ctx context.Context, sender any, request *wire.Request) (*wire.Response, error) {
 		return sender.(*Client).execute(ctx, request)
 	}
+	rawclient.GetCellContext = func(sender any) context.Context { return sender.(*Client).pool.CellContext() }
 }
 
 // execute sends a request that has one response, and takes ownership of it. A mutation that needs a request ID and
@@ -216,12 +217,17 @@ func (c *Client) send(ctx context.Context, request *wire.Request) (*wire.Respons
 }
 
 func (c *Client) mutateInInternalSession(ctx context.Context, request *wire.Request) (*wire.Response, error) {
+	cell := c.pool.CellContext()
 	for {
 		session, err := c.getInternalSession(ctx)
+		if cause := context.Cause(cell); cause != nil {
+			return nil, newStopError(cause)
+		}
 		if errors.Is(err, ErrQuotaExceeded) || errors.Is(err, ErrPermissionDenied) {
 			// Deletes and quota changes must work in a cell that refuses new sessions.
 			request.Id = &wire.RequestId{Key: NewRequestID()}
-			return c.send(ctx, request)
+			response, failure := c.pool.Execute(ctx, cell, request)
+			return response, convertFailure(failure)
 		}
 		if err != nil {
 			return nil, markNotSent(err)

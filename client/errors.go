@@ -44,7 +44,7 @@ var (
 var (
 	// ErrClosed follows Client.Close or Client.Abort.
 	ErrClosed = clientcore.ErrClosed
-	// ErrCellReplaced means that the cell was restored from a backup or initialized again. Sessions,
+	// ErrCellReplaced means that the cell was restored from a backup file. Sessions,
 	// sequencers and watch cursors from before are invalid; new calls use the new cell.
 	ErrCellReplaced = clientcore.ErrCellReplaced
 	// ErrJeopardy means that the session's local lease deadline has passed.

@@ -29,6 +29,7 @@ func (c *Client) createSession(ctx context.Context, options sessionOptions) (*Se
 	}
 	session := &Session{client: c, cell: cell, id: response.GetSession().GetId(), isInternal: options.isInternal}
 	session.lifetime, session.endLifetime = context.WithCancelCause(context.Background())
+	session.requestScope, session.endRequestScope = context.WithCancelCause(cell)
 	session.workLifetime, session.endWork = context.WithCancelCause(session.lifetime)
 	lease := time.Duration(response.GetSession().GetLeaseMs()) * time.Millisecond
 
@@ -37,16 +38,18 @@ func (c *Client) createSession(ctx context.Context, options sessionOptions) (*Se
 	if c.isClosed {
 		return nil, newStopError(ErrClosed)
 	}
-	session.stopWatchingCell = context.AfterFunc(cell, func() {
-		if errors.Is(context.Cause(cell), ErrCellReplaced) {
-			c.endSession(session, fmt.Errorf("%w: %w", ErrSessionExpired, ErrCellReplaced))
-		}
-	})
+	session.stopWatchingCell = context.AfterFunc(cell, session.expireIfCellIsReplaced)
 	c.sessions[session.id] = session
 	now := c.readClock()
 	c.applyUpdatesLocked(c.leases.Add(session.id, lease, sentAt, now))
 	c.advanceLeasesLocked(now)
 	return session, nil
+}
+
+func (s *Session) expireIfCellIsReplaced() {
+	if errors.Is(context.Cause(s.cell), ErrCellReplaced) {
+		s.client.endSession(s, fmt.Errorf("%w: %w", ErrSessionExpired, ErrCellReplaced))
+	}
 }
 
 // advanceLeases applies the deadlines that have passed and sends the renewals that are due.
@@ -107,6 +110,7 @@ func (c *Client) endSessionLocked(session *Session, cause error) {
 		return
 	}
 	session.endLifetime(cause)
+	session.endRequestScope(cause)
 	session.stopWatchingCell()
 	c.leases.Remove(session.id)
 	delete(c.sessions, session.id)

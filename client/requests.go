@@ -62,7 +62,10 @@ func (s *Session) finishRequest(request *wire.Request) {
 
 // send executes a request that fails when the session ends.
 func (s *Session) send(ctx context.Context, request *wire.Request) (*wire.Response, error) {
-	response, failure := s.client.pool.Execute(ctx, s.lifetime, request)
+	response, failure := s.client.pool.Execute(ctx, s.requestScope, request)
+	if failure != nil {
+		s.expireIfCellIsReplaced()
+	}
 	if failure != nil && s.isOnlySessionOf(request) {
 		s.detectExpiry(failure)
 	}

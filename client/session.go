@@ -71,6 +71,9 @@ type Session struct {
 	// lifetime ends, with Client.mutex held, when the session reaches a final state.
 	lifetime    context.Context
 	endLifetime context.CancelCauseFunc
+	// requestScope ends with lifetime, or earlier with cell, so that no request reaches the next cell.
+	requestScope    context.Context
+	endRequestScope context.CancelCauseFunc
 	// workLifetime ends with lifetime, or earlier when Close begins. It ends the work of RunWhileValid.
 	workLifetime context.Context
 	endWork      context.CancelCauseFunc

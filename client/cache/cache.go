@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/internal/rawclient"
 )
 
 // entryOverheadBytes estimates the memory of an entry beyond its path and content.
@@ -35,6 +36,8 @@ type entry struct {
 	content []byte
 	// revision is the file's modify revision.
 	revision client.Revision
+	// cell ends when the cell of that revision is replaced. The next cell can give the same revision to other content.
+	cell context.Context
 }
 
 func (e *entry) getSizeBytes() int { return len(e.path) + len(e.content) + entryOverheadBytes }
@@ -52,8 +55,11 @@ func New(cell *client.Client, maxBytes int) *Cache {
 
 // Get has the same results as Client.Get. The caller owns the returned content.
 func (c *Cache) Get(ctx context.Context, path string) (client.File, error) {
-	cached := c.findEntry(path)
+	cached, cell := c.findEntry(path), rawclient.GetCellContext(c.cell)
 	file, isModified, err := c.cell.GetIfModified(ctx, path, cached.revision)
+	if err == nil && !isModified && cached.cell.Err() != nil {
+		file, isModified, err = c.cell.GetIfModified(ctx, path, 0)
+	}
 	switch {
 	case errors.Is(err, client.ErrNotFound):
 		c.mutex.Lock()
@@ -61,7 +67,7 @@ func (c *Cache) Get(ctx context.Context, path string) (client.File, error) {
 		c.removeLocked(c.elementByPath[path])
 	case err != nil:
 	case isModified:
-		c.recordMiss(&entry{path: path, content: bytes.Clone(file.Content), revision: file.ModifyRevision})
+		c.recordMiss(&entry{path: path, content: bytes.Clone(file.Content), revision: file.ModifyRevision, cell: cell})
 	default:
 		file.Content = bytes.Clone(cached.content)
 		c.mutex.Lock()

@@ -3,6 +3,7 @@ package cache_test
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -51,5 +52,26 @@ func TestCacheValidatesEveryReadAndEvictsTheLeastRecent(t *testing.T) {
 			require.ErrorIs(t, err, client.ErrNotFound)
 		}
 		require.Zero(t, files.Statistics().UsedBytes)
+	})
+}
+
+func TestEntryOfAReplacedCellIsNoHit(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		cell := clienttest.StartCell(t)
+		cell.RepeatsRevisions = true
+		connected, _ := cell.Connect(client.Config{})
+		files := cache.New(connected, 1<<20)
+		var revisions []client.Revision
+		for _, content := range []string{"first cell", "second cell"} {
+			written, err := connected.Put(t.Context(), "/a", []byte(content))
+			require.NoError(t, err)
+			revisions = append(revisions, written.ModifyRevision)
+			file, err := files.Get(t.Context(), "/a")
+			require.NoError(t, err)
+			require.Equal(t, content, string(file.Content))
+			cell.Replace()
+			time.Sleep(5 * time.Second)
+		}
+		require.Equal(t, revisions[0], revisions[1])
 	})
 }

@@ -14,6 +14,10 @@ import (
 // A mutation that needs a request ID and has none is given one. Package client sets this variable.
 var Execute func(ctx context.Context, sender any, request *wire.Request) (*wire.Response, error)
 
+// GetCellContext returns a context that ends when the current cell of sender, which is a *client.Client, is replaced or sender
+// is closed. Package client sets this variable.
+var GetCellContext func(sender any) context.Context
+
 // Observer is an optional extension of client.Observer, with the same rules.
 type Observer interface {
 	// ObserveSend runs before each copy of a request is written, renewals and open reads included.

@@ -3,6 +3,7 @@ package driver
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/rookline/lockcell/internal/base/clock"
@@ -16,11 +17,14 @@ const backupRetryDelay = 250 * time.Millisecond
 // flow control paces the gateway and no renewal waits behind a chunk. It retries only before the first
 // chunk, because another attempt reads another state.
 func (d *Driver) SaveBackup(ctx context.Context, consume func(*wire.BackupChunk) error) *clientcore.Failure {
-	hasStarted := false
+	cell, hasStarted := d.CellContext(), false
 	for {
 		address, failure := d.WaitUntilConnected(ctx, false)
 		if failure != nil {
 			return failure
+		}
+		if cause := context.Cause(cell); cause != nil {
+			return &clientcore.Failure{Outcome: clientcore.NotExecuted, Cause: cause}
 		}
 		reply, cause := d.transferBackup(ctx, address, func(chunk *wire.BackupChunk) error {
 			hasStarted = true
@@ -53,6 +57,9 @@ func (d *Driver) transferBackup(ctx context.Context, address string, consume fun
 		context.AfterFunc(ctx, s.close)
 		err = clientcore.CheckHello(address, hello)
 	}
+	if err == nil {
+		err = d.checkCellID(address, hello.GetStatus().GetCellId())
+	}
 	if rejection, isRejection := errors.AsType[clientcore.RejectionError](err); isRejection {
 		return rejection.Reply, nil
 	}
@@ -73,6 +80,16 @@ func (d *Driver) transferBackup(ctx context.Context, address string, consume fun
 		}
 	}
 	return wire.NewError(wire.Code_UNAVAILABLE, "receive backup: %v", err), nil
+}
+
+// checkCellID returns an error unless cellID, which the gateway at address reports, is that of the pool.
+func (d *Driver) checkCellID(address string, cellID uint64) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if cellID != d.cellID {
+		return fmt.Errorf("%s belongs to cell %016x, expected cell %016x", address, cellID, d.cellID)
+	}
+	return nil
 }
 
 func readBackupResponse(s *socket) (*wire.Response, error) {

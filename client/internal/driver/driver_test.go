@@ -24,7 +24,7 @@ func serveEchoes(connection net.Conn, credit *wire.Credit, mayRead <-chan struct
 	s := &socket{plain: connection, reader: bufio.NewReader(connection)}
 	defer s.close()
 	err := s.readMessage(&wire.ClientHello{})
-	s.appendFrame(&wire.ServerHello{ProtocolVersion: wire.ProtocolVersion, Credit: credit})
+	s.appendFrame(&wire.ServerHello{Status: &wire.GatewayStatus{CellId: 1}, ProtocolVersion: wire.ProtocolVersion, Credit: credit})
 	for err == nil {
 		s.write(s.takeFrames())
 		<-mayRead

@@ -138,6 +138,11 @@ func (p *Pool) planCall(call *Call, now time.Duration) {
 		p.enqueueCall(call, now)
 		return
 	}
+	if p.active.mustAwaitCell(call.Request) {
+		call.lastError = wire.NewError(wire.Code_UNAVAILABLE, "replica %q belongs to no cell yet", p.active.status.GetName())
+		p.timers.moveCall(call, now+cellPollInterval)
+		return
+	}
 	if call.openRead != nil {
 		p.planOpenRead(call, now)
 		return

@@ -14,26 +14,28 @@ const (
 	surveyTimeout = 700 * time.Millisecond
 	// memberSurveyTimeout replaces it for an endpoint that the cell lists as the address of a member.
 	memberSurveyTimeout = 100 * time.Millisecond
+	// cellPollInterval is how often a call checks whether the active gateway has joined a cell.
+	cellPollInterval = 50 * time.Millisecond
 )
 
 var errCellUnverified = errors.New("the replica has joined a cell that the client has not verified")
 
-// survey precedes the adoption of a cell, at the start and after a restore: the pool asks its configured endpoints for their
+// survey precedes the adoption of a cell, at the start and after a restore: the pool asks its endpoints for their
 // cell IDs, and adopts a cell only if none contradicts it. Otherwise the first answer would decide which cell gets the writes.
 type survey struct {
 	// candidates have a heldHello, and are in the order of its arrival. No survey is in progress without one.
 	candidates []*endpoint
-	// asked holds the configured endpoints whose dial is part of this survey.
+	// asked holds the endpoints whose dial is part of this survey.
 	asked []*endpoint
 	// conflict is the result of the last survey, while the pool has never had a cell.
 	conflict *wire.Error
 }
 
 // checkCell returns an error if the gateway at target, which has status, belongs to a cell that the pool must not even consider.
-// It considers another cell only while no gateway of the current one is usable, so one wrong endpoint changes nothing.
+// It considers only a successor of the current cell, and only while no gateway of that is usable.
 func (p *Pool) checkCell(target *endpoint, status *wire.GatewayStatus, now time.Duration) error {
 	cellID := status.GetCellId()
-	mayReplace := status.GetServing() && p.countConnectionsBefore(rankStalled, now) == 0
+	mayReplace := p.lineage.isSuccessor(status) && status.GetServing() && p.countConnectionsBefore(rankStalled, now) == 0
 	if cellID == p.cellID || (!target.isLearned && (cellID == 0 || p.cellID == 0 || mayReplace)) {
 		return nil
 	}
@@ -53,7 +55,18 @@ func (p *Pool) checkStatusChange(c *connection, status *wire.GatewayStatus) erro
 	if p.isOtherCell(status) {
 		return errCellUnverified
 	}
+	p.lineage.recordStatus(status)
 	return nil
+}
+
+// mustAwaitCell reports whether request must wait until the gateway of c belongs to a cell. The gateway would hold it, and
+// pass it to whichever cell it joins.
+func (c *connection) mustAwaitCell(request *wire.Request) bool {
+	if c.status.GetCellId() != 0 || c.status.GetServing() {
+		return false
+	}
+	class := request.Class()
+	return request.GetAdminister() != nil || (class != wire.ClassLocal && class != wire.ClassAdministration)
 }
 
 func (c *connection) isInitializingCell() bool {
@@ -115,7 +128,7 @@ func (p *Pool) advanceSurvey(now time.Duration) time.Duration {
 		return Never
 	}
 	deadline := now
-	for _, index := range p.config.Random.Perm(len(p.config.Endpoints)) {
+	for _, index := range p.config.Random.Perm(len(p.slots)) {
 		target := p.slots[index]
 		timeout := p.getSurveyTimeout(target, first.heldHello)
 		if timeout > 0 && !slices.Contains(p.survey.asked, target) {
@@ -142,6 +155,8 @@ func (p *Pool) getSurveyTimeout(target *endpoint, hello *wire.ServerHello) time.
 		return member.ClientAddress == target.address
 	})
 	switch {
+	case !target.isSurveyed():
+		return 0
 	case !isMember || !hello.Status.Serving:
 		return surveyTimeout
 	case p.config.UsesTLS:
@@ -151,6 +166,9 @@ func (p *Pool) getSurveyTimeout(target *endpoint, hello *wire.ServerHello) time.
 	}
 }
 
+// isSurveyed reports whether e is a configured endpoint or a voter. A gateway-only member can outlive its cell.
+func (e *endpoint) isSurveyed() bool { return !e.isLearned || (e.isListed && e.gatewayScore == 0) }
+
 // getCellID returns the cell ID that the gateway at e reports, or 0 without an open socket.
 func (e *endpoint) getCellID() uint64 {
 	if e.connection != nil {
@@ -159,10 +177,10 @@ func (e *endpoint) getCellID() uint64 {
 	return e.heldHello.GetStatus().GetCellId()
 }
 
-// findConflict returns nil unless a configured endpoint belongs to another cell than candidate.
+// findConflict returns nil unless a surveyed endpoint belongs to another cell than candidate.
 func (p *Pool) findConflict(candidate *endpoint) *wire.Error {
-	for _, other := range p.getConfiguredEndpoints() {
-		if other.getCellID() != 0 && other.getCellID() != candidate.getCellID() {
+	for _, other := range p.slots {
+		if other.isSurveyed() && other.getCellID() != 0 && other.getCellID() != candidate.getCellID() {
 			return wire.NewError(wire.Code_FAILED_PRECONDITION,
 				"the endpoints belong to different cells: %s to %016x and %s to %016x; list the endpoints of only one",
 				candidate.address, candidate.getCellID(), other.address, other.getCellID())
@@ -188,6 +206,7 @@ func (p *Pool) rejectCandidates(cause error, now time.Duration) {
 func (p *Pool) adoptCell(cellID uint64, now time.Duration) {
 	if p.cellID != 0 {
 		p.failCalls(ErrCellReplaced, nil)
+		p.lineage.leaveCell()
 	}
 	p.cellID, p.survey.conflict = cellID, nil
 	for _, c := range slices.Backward(p.connections) {

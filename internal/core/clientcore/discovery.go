@@ -26,6 +26,7 @@ func (p *Pool) getConfiguredEndpoints() []*endpoint { return p.slots[:len(p.conf
 // learnFromHello processes the hello of a gateway of the pool's cell, or of none.
 func (p *Pool) learnFromHello(target *endpoint, hello *wire.ServerHello, now time.Duration) {
 	target.wasReached = true
+	p.lineage.recordStatus(hello.GetStatus())
 	if !target.isLearned {
 		target.memberName = hello.GetStatus().GetName()
 	}

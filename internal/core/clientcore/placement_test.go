@@ -21,6 +21,8 @@ type tier struct {
 	// A dial of an address in dialFailureDelays fails after that time. cellIDs holds the addresses that are not of cell 1.
 	dialFailureDelays map[string]time.Duration
 	cellIDs           map[string]uint64
+	// statuses replaces the default status of an address, in which every other cell was restored from cell 1.
+	statuses map[string]*wire.GatewayStatus
 }
 
 func newTier(gatewayOnlyCount int) *tier {
@@ -46,7 +48,14 @@ func (m *tier) startClients(clientCount int, config PoolConfig) {
 }
 
 func (m *tier) getStatus(address string) *wire.GatewayStatus {
-	return &wire.GatewayStatus{Name: address, CellId: max(m.cellIDs[address], 1), Serving: true}
+	if status := m.statuses[address]; status != nil {
+		return status
+	}
+	status := &wire.GatewayStatus{Name: address, CellId: max(m.cellIDs[address], 1), Serving: true}
+	if status.CellId != 1 {
+		status.AncestorIds = []uint64{1}
+	}
+	return status
 }
 
 func (m *tier) visitConnections(visit func(pool *Pool, index int, address string)) {

@@ -12,8 +12,8 @@ import (
 var (
 	// ErrClosed is the cause of a Failure after Close.
 	ErrClosed = errors.New("client is closed")
-	// ErrCellReplaced is the cause of a Failure after the endpoints began to serve another cell ID.
-	ErrCellReplaced = errors.New("the cell was restored or initialized again, so its earlier state is invalid")
+	// ErrCellReplaced is the cause of a Failure after the endpoints began to serve a restored copy of the cell.
+	ErrCellReplaced = errors.New("the cell was restored from a backup file, so its earlier state is invalid")
 )
 
 // Host performs the effects of a Pool. Its methods must not call the Pool. An endpoint has at most one
@@ -80,6 +80,7 @@ type Pool struct {
 	home *endpoint
 	// cellID is 0 until the first survey has ended.
 	cellID     uint64
+	lineage    lineage
 	dials      dialSchedule
 	maintainAt time.Duration
 	// nextStallProbeAt limits the rate of the probes of stalled connections.

@@ -37,6 +37,8 @@ const (
 // Every gateway starts as a serving backup whose name is its endpoint.
 type Cell struct {
 	Endpoints []string
+	// RepeatsRevisions gives the cell after Replace the floor of the first one.
+	RepeatsRevisions bool
 
 	t        testing.TB
 	services map[string]*frontend.Service
@@ -121,6 +123,9 @@ func (c *Cell) readClientClock() time.Duration {
 func (c *Cell) SetStatus(endpoint string, status *wire.GatewayStatus) {
 	c.mutex.Lock()
 	status.Name, status.CellId = endpoint, c.cellID
+	for ancestorID := c.cellID - 1; ancestorID > 0; ancestorID-- {
+		status.AncestorIds = append(status.AncestorIds, ancestorID)
+	}
 	c.mutex.Unlock()
 	// The second round begins after the first has published its ServerHello.
 	for range 2 {
@@ -161,6 +166,9 @@ func (c *Cell) initialize() {
 	c.machine = machine
 	c.cellID++
 	floor := c.cellID * floorPerCell
+	if c.RepeatsRevisions {
+		floor = floorPerCell
+	}
 	c.mutex.Unlock()
 	output := c.apply(&wire.Entry{Initialize: &wire.Initialize{Floor: floor}})
 	for endpoint, service := range c.services {
