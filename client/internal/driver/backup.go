@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"time"
 
 	"github.com/rookline/lockcell/internal/base/clock"
@@ -52,7 +53,7 @@ func (d *Driver) transferBackup(ctx context.Context, address string, consume fun
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(d.lifetime, cancel)()
-	s, hello, err := d.connect(ctx, address, clientcore.HandshakeTimeout)
+	s, hello, err := d.connect(ctx, address, func(net.Conn) {})
 	if err == nil {
 		context.AfterFunc(ctx, s.close)
 		err = clientcore.CheckHello(address, hello)

@@ -45,8 +45,10 @@ type Driver struct {
 	sockets map[int]*socket
 	// cancelDials cancels the latest dial of each endpoint, by its index.
 	cancelDials map[int]context.CancelFunc
-	timer       *time.Timer
-	wakeAt      time.Duration
+	// isDialAccepted says that this dial has had a TCP connection.
+	isDialAccepted map[int]bool
+	timer          *time.Timer
+	wakeAt         time.Duration
 	// While mayCallerWrite is set, a socket that needs a writer becomes callerSocket instead of getting a goroutine.
 	mayCallerWrite bool
 	callerSocket   *socket
@@ -60,7 +62,7 @@ type Driver struct {
 // New returns a Driver that connects in the background.
 func New(config Config) *Driver {
 	d := &Driver{config: config, startTime: time.Now(), sockets: make(map[int]*socket), dialEnded: make(chan struct{})}
-	d.cancelDials = make(map[int]context.CancelFunc)
+	d.cancelDials, d.isDialAccepted = make(map[int]context.CancelFunc), make(map[int]bool)
 	d.lifetime, d.endLifetime = context.WithCancelCause(context.Background())
 	d.cell, d.replaceCell = context.WithCancelCause(d.lifetime)
 	config.Host, config.Random = host{d}, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))

@@ -3,6 +3,7 @@ package driver
 import (
 	"bytes"
 	"context"
+	"net"
 	"time"
 
 	"github.com/rookline/lockcell/internal/base/wakeup"
@@ -17,9 +18,11 @@ type host struct{ *Driver }
 func (h host) Dial(index int, address string) {
 	ctx, cancel := context.WithCancel(h.lifetime)
 	h.cancelDials[index] = cancel
+	keepaliveInterval := h.pool.GetKeepaliveInterval()
+	delete(h.isDialAccepted, index)
 	h.goroutines.Go(func() {
 		defer cancel()
-		h.runDial(ctx, index, address, clientcore.HandshakeTimeout)
+		h.runDial(ctx, index, address, keepaliveInterval)
 	})
 }
 
@@ -50,7 +53,14 @@ func (h host) Close(index int) {
 }
 
 func (h host) IsAcknowledged(index int) bool {
+	if h.sockets[index] == nil {
+		return h.isDialAccepted[index]
+	}
 	return tcpstate.Read(h.sockets[index].plain).IsAcknowledged
+}
+
+func (h host) SetKeepalive(index int, interval time.Duration) {
+	setKeepaliveInterval(h.sockets[index].plain, interval)
 }
 
 func (host) Complete(call *clientcore.Call) {
@@ -58,8 +68,19 @@ func (host) Complete(call *clientcore.Call) {
 	wakeup.Notify(signal)
 }
 
-func (d *Driver) runDial(ctx context.Context, index int, address string, timeout time.Duration) {
-	s, hello, err := d.connect(ctx, address, timeout)
+func (d *Driver) runDial(ctx context.Context, index int, address string, keepaliveInterval time.Duration) {
+	s, hello, err := d.connect(ctx, address, func(plain net.Conn) {
+		// A handshake that waits sends nothing else, so it would not notice that the other machine has restarted.
+		setKeepaliveInterval(plain, keepaliveInterval)
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		if ctx.Err() == nil {
+			d.isDialAccepted[index] = true
+		}
+	})
+	if err == nil {
+		setKeepaliveInterval(s.plain, 0)
+	}
 	now := d.lock()
 	defer d.unlock()
 	d.signalDialEnd()
@@ -75,6 +96,13 @@ func (d *Driver) runDial(ctx context.Context, index int, address string, timeout
 		d.pool.HandleHello(index, hello, now)
 		// A new goroutine does not inherit the large stack of the TLS handshake.
 		d.goroutines.Go(func() { d.runReader(index, s) })
+	}
+}
+
+// setKeepaliveInterval selects the default of package net if interval is 0. It ignores a connection that is not TCP.
+func setKeepaliveInterval(plain net.Conn, interval time.Duration) {
+	if tcp, isTCP := plain.(*net.TCPConn); isTCP {
+		_ = tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: interval, Interval: interval}) // The pool's timeouts still apply.
 	}
 }
 

@@ -72,9 +72,9 @@ func (r *recordSink) Write(data []byte) (int, error) {
 	return r.records.Write(data)
 }
 
-// connect dials address, and completes the TLS handshake and the exchange of hellos.
-func (d *Driver) connect(ctx context.Context, address string, timeout time.Duration) (*socket, *wire.ServerHello, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+// connect dials address, and completes the TLS handshake and the exchange of hellos. onConnected gets the plain connection.
+func (d *Driver) connect(ctx context.Context, address string, onConnected func(net.Conn)) (*socket, *wire.ServerHello, error) {
+	ctx, cancel := context.WithTimeout(ctx, clientcore.HandshakeTimeout)
 	defer cancel()
 	connectContext, cancelConnect := context.WithTimeout(ctx, connectTimeout)
 	defer cancelConnect()
@@ -82,6 +82,7 @@ func (d *Driver) connect(ctx context.Context, address string, timeout time.Durat
 	if err != nil {
 		return nil, nil, clientcore.UnreachableError{Err: err}
 	}
+	onConnected(plain)
 	s, stream := &socket{plain: plain, plainWriter: nonblocking.NewWriter(plain), sink: recordSink{Conn: plain}}, plain
 	if d.config.TLS != nil {
 		s.secured = tls.Client(&s.sink, d.config.TLS)

@@ -160,7 +160,10 @@ func (p *Pool) HandleResponse(index int, response *wire.Response, now time.Durat
 	if c.probeDeadline != 0 {
 		c.endpoint.recordDelay(now - c.probedAt)
 		if c.isSilent {
-			p.dials.recordOverload(now)
+			p.recordOverload(now)
+		}
+		if c.isDormant {
+			p.config.Host.SetKeepalive(index, 0)
 		}
 		c.probeDeadline, c.isSilent, c.isDormant, p.maintainAt = 0, false, false, now
 	}

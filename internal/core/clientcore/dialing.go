@@ -53,8 +53,9 @@ type dialSchedule struct {
 	isOutage bool
 	// dueAt is when the need for a connection has lasted long enough for a dial, or 0 without a need.
 	dueAt time.Duration
-	// dialedAt is the start of the latest dial, and pendingCount counts the dials in progress.
+	// dialedAt is the start of the latest dial, which was of lastTarget. pendingCount counts the dials in progress.
 	dialedAt                 time.Duration
+	lastTarget               *endpoint
 	pendingCount             int
 	rebalanceAt, retainUntil time.Duration
 	// Before overloadedUntil, the gateways are known to be slow rather than failed.
@@ -71,8 +72,8 @@ func (s *dialSchedule) recordCall(now time.Duration) {
 }
 
 // recordOverload also restarts the retention of extra connections, whose gateways look healthy only while they are idle.
-func (s *dialSchedule) recordOverload(now time.Duration) {
-	s.overloadedUntil, s.retainUntil = now+minSilenceTimeout, 0
+func (p *Pool) recordOverload(now time.Duration) {
+	p.dials.overloadedUntil, p.dials.retainUntil = now+p.scaleToLease(minSilenceTimeout), 0
 }
 
 // getDialDelay returns the mean time for which the current need for a connection must last before a dial, or Never.
@@ -81,7 +82,7 @@ func (p *Pool) getDialDelay(now time.Duration) time.Duration {
 	case p.active == nil:
 		return 0
 	case p.active.getRank(now) > rankStalled:
-		return dialDelay / 4
+		return p.scaleToLease(dialDelay / 4)
 	case p.active.getRank(now) == rankStalled:
 		return dialDelay
 	}
@@ -118,10 +119,13 @@ func (p *Pool) maybeDial(now time.Duration) time.Duration {
 	}
 	// A paused replica accepts connections and never answers, so a slow dial is joined by another.
 	stagger := p.addPhase(max(meanDelay, dialDelay/2))
+	if !p.hasServingConnection(now) {
+		stagger = p.scaleToLease(stagger)
+	}
 	if dialTime := max(s.dueAt, p.getPermittedDialTime(stagger, now)); now < dialTime {
 		return dialTime
 	}
-	target := p.selectEndpoint()
+	target := p.selectEndpoint(now)
 	if target == nil {
 		return Never
 	}
@@ -136,7 +140,7 @@ func (p *Pool) maybeDial(now time.Duration) time.Duration {
 func (p *Pool) startDial(target *endpoint, now time.Duration) {
 	target.isDialing, target.dialedAt = true, now
 	if !target.isPlacementDial {
-		p.dials.dialedAt = now
+		p.dials.dialedAt, p.dials.lastTarget = now, target
 		p.dials.pendingCount++
 	}
 	p.config.Host.Dial(target.index, target.address)
@@ -172,8 +176,9 @@ func (p *Pool) getPermittedDialTime(stagger, now time.Duration) time.Duration {
 	dialTime := s.budget.getDialTime(s.isUrgent)
 	if s.pendingCount > 0 {
 		dialTime = max(dialTime, s.dialedAt+stagger)
-	} else if p.countConnectionsBefore(rankSilent, now) == 0 {
-		dialTime = min(dialTime, s.dialedAt+stagger) // Nothing else would report the end of the outage.
+	}
+	if s.isUrgent {
+		dialTime = min(dialTime, s.dialedAt+max(stagger, p.getMaxDialInterval(now)))
 	}
 	// In an overloaded cell a third gateway is no better, unless the others refuse open reads.
 	if len(p.connections) >= targetConnectionCount && !p.isHomeMissing() && !p.selectReadTarget(now).status.GetStale() {
@@ -182,15 +187,38 @@ func (p *Pool) getPermittedDialTime(stagger, now time.Duration) time.Duration {
 	return dialTime
 }
 
+// getMaxDialInterval returns how long an empty budget may delay an urgent dial after the previous one.
+//
+// The cell leaves a session one lease after an outage, in which the pool must get past every endpoint outside the serving
+// majority. A dial that no gateway has accepted costs the cell nothing, and delays nothing. The others share half of the lease.
+func (p *Pool) getMaxDialInterval(now time.Duration) time.Duration {
+	last := p.dials.lastTarget
+	isAccepted := last != nil && (last.connection != nil || (last.isDialing && p.config.Host.IsAcknowledged(last.index)))
+	if !isAccepted && !p.hasServingConnection(now) {
+		return 0
+	}
+	const minMinorityCount = 2
+	minorityCount := max(len(p.endpoints)-len(p.config.Endpoints)/2-1, minMinorityCount)
+	return p.minLease / 2 / time.Duration(minorityCount)
+}
+
+func (p *Pool) hasServingConnection(now time.Duration) bool {
+	return p.countConnectionsBefore(rankNotServing, now) > 0
+}
+
 // selectEndpoint returns the idle endpoint to dial, or nil: home if calls are being served, else a random one
 // that has never failed, else the one that failed longest ago. A failed primary thus restarts without clients, which
 // makes it the next primary, whose failure then moves no client.
-func (p *Pool) selectEndpoint() (selected *endpoint) {
+func (p *Pool) selectEndpoint(now time.Duration) (selected *endpoint) {
 	if !p.dials.isUrgent && p.isHomeMissing() {
 		return p.home
 	}
-	for _, index := range p.config.Random.Perm(len(p.endpoints)) {
-		if e := p.endpoints[index]; e.isIdle() && (selected == nil || e.retryAt < selected.retryAt) {
+	candidates := p.endpoints
+	if !p.hasServingConnection(now) {
+		candidates = slices.Concat(candidates, p.placement.newVoters) // The backoff of the placement can exceed a lease.
+	}
+	for _, index := range p.config.Random.Perm(len(candidates)) {
+		if e := candidates[index]; e.isIdle() && (selected == nil || e.retryAt < selected.retryAt) {
 			selected = e
 		}
 	}

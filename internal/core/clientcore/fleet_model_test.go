@@ -24,6 +24,7 @@ const (
 	maxReadQueueDelay            = 3 * time.Second
 	maxLinkQueueDelay            = 200 * time.Millisecond
 	maxHandshakeQueueDelay       = 6 * time.Second
+	modelConnectTimeout          = 3500 * time.Millisecond
 )
 
 var errModelFault = errors.New("connection refused or reset")
@@ -176,6 +177,8 @@ type modelGateway struct {
 	connections []*modelConnection
 	isDown      bool
 	pausedUntil time.Duration
+	// dropsPackets makes a dial of a gateway that is down time out instead of being refused.
+	dropsPackets bool
 	// refusal, if set, is the answer to every read.
 	refusal *wire.Error
 	// extraDelay is added to every request but Ping.
@@ -201,6 +204,28 @@ func (g *modelGateway) killProcess() {
 	g.connections = nil
 }
 
+// restartMachine ends the process without a reset of its connections, and starts the next.
+func (g *modelGateway) restartMachine() {
+	for _, c := range g.connections {
+		c.isDead, c.isHalfOpen = true, true
+	}
+	g.connections, g.pausedUntil = nil, 0
+	f, index := g.fleet, slices.Index(g.fleet.gateways, g)
+	for _, c := range f.clients {
+		if !c.pool.slots[index].isDialing {
+			continue
+		}
+		c.closeCounts[index]++
+		closeCount, keepaliveInterval := c.closeCounts[index], c.pool.GetKeepaliveInterval()
+		f.schedule(keepaliveInterval-(f.now-c.pool.slots[index].dialedAt)%keepaliveInterval, func() {
+			if c.closeCounts[index] == closeCount {
+				c.pool.HandleDialError(index, errModelFault, f.now)
+				c.setTimer()
+			}
+		})
+	}
+}
+
 // controlSendInterval follows the rule of the production gateway.
 func (g *modelGateway) controlSendInterval() {
 	intervalMs := max(g.credit.GetSendIntervalMs(), 12) - 12
@@ -216,6 +241,8 @@ type modelConnection struct {
 	gateway *modelGateway
 	index   int
 	isDead  bool
+	// isHalfOpen is set if the gateway's machine has restarted, and resets the connection at its next packet.
+	isHalfOpen, hasKeepalive bool
 	// requests and responses have not been flushed.
 	requests  []*wire.Request
 	responses []*wire.Response
@@ -231,6 +258,19 @@ func (c *modelConnection) deliverToClient(delay time.Duration, input func()) {
 			c.client.setTimer()
 		}
 	})
+}
+
+func (c *modelConnection) resetIfHalfOpen() {
+	if c.isHalfOpen {
+		c.deliverToClient(2*networkDelay, func() { c.client.pool.HandleLoss(c.index, errModelFault, c.client.fleet.now) })
+	}
+}
+
+func (c *modelConnection) sendKeepalives(interval time.Duration) {
+	if c.hasKeepalive && c.client.connections[c.index] == c {
+		c.resetIfHalfOpen()
+		c.client.fleet.schedule(interval, func() { c.sendKeepalives(interval) })
+	}
 }
 
 func (c *modelConnection) receivePacket(requests []*wire.Request) {
@@ -335,7 +375,7 @@ func (c *modelClient) runRenewals() {
 		c.pool.Cancel(call, errModelFault, c.fleet.now)
 		c.setTimer()
 	})
-	c.fleet.schedule(wire.DefaultSessionLease/renewalsPerLease, c.runRenewals)
+	c.fleet.schedule(c.pool.minLease/renewalsPerLease, c.runRenewals)
 }
 
 func newRead() *wire.Request {
@@ -355,6 +395,9 @@ func (c *modelClient) Dial(index int, _ string) {
 	if isAdmitted {
 		f.handshakeCount++
 		delay += g.handshakes.enqueueItem(f.now)
+	}
+	if g.dropsPackets {
+		delay = modelConnectTimeout
 	}
 	closeCount := c.closeCounts[index]
 	f.schedule(min(delay, HandshakeTimeout), func() {
@@ -385,6 +428,7 @@ func (c *modelClient) Flush(index int) {
 	packet := connection.requests
 	connection.requests = nil
 	c.fleet.packetCount++
+	connection.resetIfHalfOpen()
 	c.fleet.schedule(max(networkDelay, connection.gateway.pausedUntil-c.fleet.now), func() { connection.receivePacket(packet) })
 }
 
@@ -395,7 +439,14 @@ func (c *modelClient) Close(index int) {
 	c.closeCounts[index]++
 }
 
-func (c *modelClient) IsAcknowledged(index int) bool { return !c.fleet.gateways[index].isLinkFull() }
+func (c *modelClient) IsAcknowledged(index int) bool {
+	return !c.fleet.gateways[index].isLinkFull() && !c.fleet.gateways[index].isDown
+}
+
+func (c *modelClient) SetKeepalive(index int, interval time.Duration) {
+	c.connections[index].hasKeepalive = interval != 0
+	c.connections[index].sendKeepalives(interval)
+}
 
 func (c *modelClient) Complete(call *Call) {
 	switch f, startTime := c.fleet, call.Owner.(time.Duration); {

@@ -146,6 +146,8 @@ func (h *tierHost) Dial(index int, address string) {
 
 func (h *tierHost) Close(index int) { delete(h.sockets, index) }
 
+func (h *tierHost) IsAcknowledged(index int) bool { return h.sockets[index].isOpen }
+
 var voterConfig = PoolConfig{Endpoints: []string{"r0", "r1", "r2"}, UsesTLS: true}
 
 func TestFleetFollowsTheGatewayOnlyMembers(t *testing.T) {

@@ -19,7 +19,7 @@ var (
 // Host performs the effects of a Pool. Its methods must not call the Pool. An endpoint has at most one
 // dial or connection, so its index identifies both. The indexes after those of PoolConfig.Endpoints are for learned addresses.
 type Host interface {
-	// Dial is answered by one HandleHello or HandleDialError within Pool.GetDialTimeout.
+	// Dial is answered by one HandleHello or HandleDialError within HandshakeTimeout.
 	Dial(index int, address string)
 	// Send appends request to the connection's buffer.
 	Send(index int, request *wire.Request)
@@ -27,8 +27,10 @@ type Host interface {
 	Flush(index int)
 	// Close ends the connection or the dial, of which the host then reports nothing more.
 	Close(index int)
-	// IsAcknowledged reports whether the kernel at the other end is known to acknowledge the connection's packets.
+	// IsAcknowledged reports whether the kernel at the other end is known to acknowledge the packets of the connection or dial.
 	IsAcknowledged(index int) bool
+	// SetKeepalive sets the TCP keepalive interval of the connection. 0 selects the default.
+	SetKeepalive(index int, interval time.Duration)
 	// Complete reports that call has a Response, a Failure or a batch for TakeBatch.
 	Complete(call *Call)
 }

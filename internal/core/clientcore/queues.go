@@ -142,11 +142,11 @@ func (p *Pool) returnCredit(c *connection, sent sentCopy, code wire.Code, now ti
 	switch {
 	case sent.lane != wire.LaneGeneral || sent.call.HasEnded():
 	case code == wire.Code_OVERLOADED:
-		p.dials.recordOverload(now)
+		p.recordOverload(now)
 		sent.call.queueIndex = refusedQueue
 	case code.IsRetryable() || code == wire.Code_OUTCOME_UNKNOWN:
 	case now-sent.sentAt > p.roundTrip.minimum+maxQueueingDelay+c.getSendInterval() && !defect.IsEnabled(defect.OmitClientWindow):
-		p.dials.recordOverload(now)
+		p.recordOverload(now)
 		p.windowBytes = max(min(p.windowBytes, p.sumGeneralBytes()), minWindowBytes+2*sent.costBytes)
 	default:
 		p.windowBytes = max(p.windowBytes, p.windowBytes+sent.costBytes) // The sum can overflow.

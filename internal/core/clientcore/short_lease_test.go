@@ -31,6 +31,8 @@ func (h *fullLinkHost) Send(index int, request *wire.Request) {
 	}
 }
 
+func (*fullLinkHost) SetKeepalive(int, time.Duration) {}
+
 func (*fullLinkHost) Flush(int)               {}
 func (*fullLinkHost) IsAcknowledged(int) bool { return false }
 func (*fullLinkHost) Close(int)               {}

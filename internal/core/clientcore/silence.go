@@ -13,6 +13,7 @@ import (
 //	silent   The probe timeout has passed. Calls move to other connections, and the pool dials a replacement.
 //	dormant  The silence timeout has passed too, but the other kernel acknowledges, so its process is paused or busy.
 //	         The connection gets no more requests, and stays open: using it again will cost no handshake.
+//	         It gets TCP keepalives, which cost that process nothing, and which a restarted machine answers with a reset.
 //
 // Without those acknowledgements the connection is closed at the silence timeout.
 
@@ -28,6 +29,12 @@ const (
 )
 
 var errSilent = errors.New("no reply to a probe within the silence timeout")
+
+// GetKeepaliveInterval returns the TCP keepalive interval of a dormant connection or a waiting handshake, in the whole seconds
+// that the kernel takes. Host.Dial may call it.
+func (p *Pool) GetKeepaliveInterval() time.Duration {
+	return max(p.scaleToLease(minSilenceTimeout).Truncate(time.Second), time.Second)
+}
 
 // getTimeoutTime returns when applyTimeout next changes c, if no frame arrives.
 func (p *Pool) getTimeoutTime(c *connection) time.Duration {
@@ -55,6 +62,9 @@ func (p *Pool) applyTimeout(c *connection, now time.Duration) {
 		c.isSilent, c.probeDeadline, c.mayHedgeAll = true, now+timeout, p.budget.allowsHedge()
 		p.wakeCalls(c, now)
 	case p.mayBeDormant(c, now):
+		if !c.isDormant {
+			p.config.Host.SetKeepalive(c.endpoint.index, p.GetKeepaliveInterval())
+		}
 		c.isDormant, c.probeDeadline, c.mayHedgeAll = true, now+minSilenceTimeout, true
 		p.wakeCalls(c, now)
 	case len(p.connections) == 1 && now < c.probedAt+MaxSilenceTimeout && p.hasOtherReachableEndpoint():

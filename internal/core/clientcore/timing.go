@@ -77,6 +77,11 @@ func (p *Pool) getRetryTime(failureCount int, now time.Duration) time.Duration {
 	return now + spacing - (now+offset)%spacing
 }
 
+// scaleToLease shortens duration, which suits the default session lease, in proportion to the pool's shortest lease.
+func (p *Pool) scaleToLease(duration time.Duration) time.Duration {
+	return time.Duration(float64(duration) * (float64(p.minLease) / float64(wire.DefaultSessionLease)))
+}
+
 // addPhase is addJitter with a factor that is constant for this pool.
 func (p *Pool) addPhase(mean time.Duration) time.Duration {
 	return time.Duration(float64(mean) * (0.5 + p.phase))

@@ -151,8 +151,11 @@ func (p *clientPool) Close(index int) {
 
 func (p *clientPool) IsAcknowledged(index int) bool {
 	c := p.sockets[index].connection
-	return !c.tasks.hasEnded && c.requests.timeoutCount == 0
+	return c != nil && !c.tasks.hasEnded && c.requests.timeoutCount == 0
 }
+
+// SetKeepalive has nothing to do, because IsAcknowledged knows of a crash at once.
+func (p *clientPool) SetKeepalive(int, time.Duration) {}
 
 func (p *clientPool) Complete(completed *clientcore.Call) {
 	p.client.simulation.schedule(&p.client.tasks, 0, completed.Owner.(*call).takeResults)

@@ -1,0 +1,88 @@
+package clientcore
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// outageFault begins a fault of g in an outage of the cell that lasts for outage.
+type outageFault func(g *modelGateway, outage time.Duration)
+
+func stopMachine(g *modelGateway, _ time.Duration) {
+	g.killProcess()
+	g.dropsPackets = true
+}
+
+// majorityFaults end with the outage.
+var majorityFaults = map[string]outageFault{
+	"killed": func(g *modelGateway, outage time.Duration) {
+		g.killProcess()
+		g.fleet.schedule(outage, func() { g.isDown = false })
+	},
+	"paused and restarted without a reset": func(g *modelGateway, outage time.Duration) {
+		g.pausedUntil = g.fleet.now + outage
+		g.fleet.schedule(outage, g.restartMachine)
+	},
+}
+
+// minorityFaults outlast the outage.
+var minorityFaults = map[string]outageFault{
+	"killed":      func(g *modelGateway, _ time.Duration) { g.killProcess() },
+	"unreachable": stopMachine,
+	"paused":      func(g *modelGateway, _ time.Duration) { g.pausedUntil = time.Hour },
+	"isolated":    isolateGateway,
+	"restarted in isolation": func(g *modelGateway, outage time.Duration) {
+		g.killProcess()
+		isolateGateway(g, outage)
+		g.fleet.schedule(outage-1500*time.Millisecond, func() { g.isDown = false })
+	},
+}
+
+func isolateGateway(g *modelGateway, _ time.Duration) {
+	g.setStatus(&wire.GatewayStatus{})
+	g.extraDelay = time.Hour
+}
+
+// The cell leaves each session one lease after an outage.
+func TestEveryClientReachesAMajorityWithinItsLeaseAfterAnOutage(t *testing.T) {
+	for majorityName, majorityFault := range majorityFaults {
+		for firstName, firstFault := range minorityFaults {
+			for secondName, secondFault := range minorityFaults {
+				for _, lease := range []time.Duration{2 * time.Second, 5 * time.Second, wire.DefaultSessionLease} {
+					if firstName > secondName {
+						continue
+					}
+					t.Run(fmt.Sprintf("%s/%s,%s/%v", majorityName, firstName, secondName, lease), func(t *testing.T) {
+						faults := []outageFault{majorityFault, majorityFault, majorityFault, firstFault, secondFault}
+						require.Less(t, measureReconnection(lease, faults), lease*4/5)
+					})
+				}
+			}
+		}
+	}
+}
+
+// measureReconnection returns the time from the end of an outage until every client has had a renewal acknowledged.
+func measureReconnection(lease time.Duration, faults []outageFault) time.Duration {
+	const clientCount, outage = 40, 25 * time.Second
+	f := newFleet(*fleetSeed, clientCount, 0)
+	for _, c := range f.clients {
+		c.pool.minLease = lease
+	}
+	for index, startFault := range faults {
+		startFault(f.gateways[index], outage)
+	}
+	f.runFor(outage)
+	servedAt := f.now
+	for _, c := range f.clients {
+		for c.renewedAt < servedAt-lease && f.now < servedAt+time.Minute {
+			f.runFor(10 * time.Millisecond)
+		}
+	}
+	return f.now - servedAt
+}
