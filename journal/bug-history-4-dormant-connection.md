@@ -13,4 +13,4 @@ CPU, only 125 and 152 of 500 sessions survived. The kernel answers a keepalive b
 
 **Limit.** A TCP proxy answers keepalives too, so it needs its own toward the replica.
 
-**Test.** The cases `paused and restarted without a reset` of `TestEveryClientReachesAMajorityWithinItsLeaseAfterAnOutage`.
+**Test.** `TestDormantConnectionRevealsTheRestartOfItsMachine`.

@@ -159,18 +159,20 @@ func TestDocumentedShardCommands(t *testing.T) {
 
 func TestCommandThatReleasesItsShardsSurvivesAReplacedCell(t *testing.T) {
 	cell, runner := startGroup(t, 1)
+	backupPath := filepath.Join(t.TempDir(), "cell.backup")
+	runner.getOutput("backup", "save", backupPath)
 	worker := runner.startWorker(relayScript, "--lease=60s")
 	worker.readAcquired()
 	replica := cell.Replicas[0]
 	require.NoError(t, replica.Kill())
 	require.NoError(t, os.RemoveAll(replica.DataDirectory))
+	commandRunner{t: t}.getOutput("backup", "restore", backupPath, "--data-dir", replica.DataDirectory, "--grant-delay=0")
 	require.NoError(t, replica.Start())
 	runner.getOutput("init")
 
 	worker.readRevoke()
 	time.Sleep(10 * deadlineUpdateInterval) // COMMAND finishes its work on the shard.
 	worker.writeLines(releasedLine)
-	runner.getOutput("shards", "create", "/g", "--count=1", "--start-delay=0")
 	runner.getOutput("locks", "check", "/g/shards/0", worker.readAcquired())
 }
 

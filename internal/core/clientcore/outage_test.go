@@ -86,3 +86,17 @@ func measureReconnection(lease time.Duration, faults []outageFault) time.Duratio
 	}
 	return f.now - servedAt
 }
+
+func TestDormantConnectionRevealsTheRestartOfItsMachine(t *testing.T) {
+	const outage = 18 * time.Second
+	f, c, _ := newSingleClient()
+	for index, g := range f.gateways {
+		if c.connections[index] == nil {
+			g.killProcess()
+		} else {
+			majorityFaults["paused and restarted without a reset"](g, outage)
+		}
+	}
+	f.runFor(outage + wire.DefaultSessionLease/2)
+	require.Less(t, f.now-c.renewedAt, wire.DefaultSessionLease/2)
+}
