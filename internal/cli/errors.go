@@ -21,7 +21,7 @@ var failureKinds = map[wire.Code]struct {
 }{
 	wire.Code_INVALID_ARGUMENT:  {exitUsage, ""},
 	wire.Code_TOO_LARGE:         {exitUsage, "Split the content, or store it elsewhere and put its location in the file."},
-	wire.Code_REQUEST_ID_REUSED: {exitUsage, "Use a new --request-id for each different request."},
+	wire.Code_REQUEST_ID_REUSED: {exitUsage, "The earlier request may have taken effect. Use a new --request-id only for a different change."},
 	wire.Code_NOT_FOUND:         {exitNotFound, ""},
 	wire.Code_SESSION_EXPIRED:   {exitNotFound, "'lockcell session ls' lists the open sessions."},
 	wire.Code_REVISION_MISMATCH: {exitConditionFailed, "Read the file and its modify revision again with 'lockcell get --json'."},

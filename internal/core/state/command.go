@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/rookline/lockcell/internal/base/defect"
@@ -85,6 +87,22 @@ func (m *Machine) computeFingerprint(request *wire.Request) uint64 {
 	}
 	m.value = append(m.value, request.SessionSecret...)
 	return max(xxhash.Sum64(m.value), anyFingerprint+1)
+}
+
+// computeKeyedFingerprint is computeFingerprint without the sequencers that fence a write. A caller that repeats the
+// write after its own restart has a new grant, and must still get the first result.
+func (m *Machine) computeKeyedFingerprint(request *wire.Request) uint64 {
+	transaction := request.GetTransaction()
+	if !m.hasFormat5() || request.Id.GetKey() == "" || len(transaction.GetOperations()) == 0 {
+		return m.computeFingerprint(request)
+	}
+	unfenced := &wire.Transaction{Conditions: slices.Clone(transaction.Conditions), Operations: transaction.Operations}
+	for index, condition := range transaction.Conditions {
+		if condition.Kind == wire.Condition_SEQUENCER {
+			unfenced.Conditions[index] = &wire.Condition{Kind: condition.Kind, Path: condition.Path}
+		}
+	}
+	return m.computeFingerprint(&wire.Request{SessionSecret: request.SessionSecret, Operation: &wire.Request_Transaction{Transaction: unfenced}})
 }
 
 // hashRequestID identifies a request among those of one principal.

@@ -38,11 +38,15 @@ func (m *Machine) findRetainedResult(id *wire.RequestId, caller *wire.Caller) ([
 
 // applyRetainedRequest completes m.reply, or returns an error that is not stored as the result.
 func (m *Machine) applyRetainedRequest(request *wire.Request, caller *wire.Caller) *wire.Error {
-	id, fingerprint := request.Id, m.computeFingerprint(request)
+	id, fingerprint := request.Id, m.computeKeyedFingerprint(request)
 	if id.Key == "" && m.header.LeaseClock > time.Duration(id.ExpiresAtNs) {
 		return wire.NewError(wire.Code_OUTCOME_UNKNOWN, "the ID that the gateway assigned to the request has expired")
 	}
 	if value, found := m.findRetainedResult(id, caller); found {
+		// A result from before format 5 has the fingerprint of the whole request.
+		if record, whole := (decoder{data: value}), m.computeFingerprint(request); record.readNumber() == whole {
+			fingerprint = whole
+		}
 		return m.replayResult(decoder{data: value}, fingerprint)
 	}
 	var err, shareErr *wire.Error
