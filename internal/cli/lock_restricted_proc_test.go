@@ -75,14 +75,13 @@ func TestNoProcessOutlivesTheLockWithARestrictedProc(t *testing.T) {
 		}
 		startAndRevoke(path+"-lock", "lock", path+"-lock", "--lease=6s", "--", shell, "-c", nestedShellsScript)
 		runner.getOutput("shards", "create", path, "--count=1", "--start-delay=1ms")
-		startAndRevoke(path+"/shards/0", "shards", "run", path, "--lease=6s", "--", shell, "-c", "read acquired; "+nestedShellsScript)
+		// With these leases, SIGTERM precedes SIGKILL by 1 s under both commands.
+		startAndRevoke(path+"/shards/0", "shards", "run", path, "--lease=12s", "--", shell, "-c", "read acquired; "+nestedShellsScript)
 	}
 	for _, job := range jobs {
 		output, err := io.ReadAll(job.stdout)
 		require.NoError(t, err, "a process of %s is still running", job)
-		if slices.Contains(job.Args, "lock") { // Under "shards run", a stall of 0.5 s would skip SIGTERM.
-			require.Equal(t, "terminated\n", string(output), "%s", job)
-		}
+		require.Equal(t, "terminated\n", string(output), "%s", job)
 		job.wait().requireExit(exitLockLost, "was ended")
 	}
 }

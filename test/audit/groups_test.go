@@ -70,10 +70,6 @@ func startGroupFixture(base *fixture, isLongRun bool) *groupFixture {
 			[]string{"replace", "lose replies", "partition", "crash", "pause"},
 		}
 		slot.config.GroupInterface, slot.config.Lease = name, groupLease
-		if name == interfaceCommand && !isLongRun {
-			// A busy machine can delay the signal that ends COMMAND, so the short run does not let this lease end.
-			slot.config.Lease, slot.faults = time.Minute, []string{"lose replies", "partition", "pause"}
-		}
 		require.NoError(t, slot.startProcess())
 		t.Cleanup(func() { require.NoError(t, slot.process.Kill()) })
 		f.slots = append(f.slots, slot)
