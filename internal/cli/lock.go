@@ -72,6 +72,7 @@ func (f *lockFlags) validate() error {
 
 func (f *lockFlags) run(i *invocation, arguments []string) error {
 	restoreIgnoredSignals()
+	catchBrokenPipe()
 	path := arguments[0]
 	if err := cmp.Or(f.validate(), convertFailure(wire.ValidatePath(path))); err != nil {
 		return err

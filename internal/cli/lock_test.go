@@ -206,3 +206,17 @@ func TestNestedCommandFindsRelativeTLSFilesInAnyDirectory(t *testing.T) {
 	runner.withFlags(celltest.BuildTLSArguments(files)...).
 		start("lock", "/l", "--", "sh", "-c", `cd / && "$BINARY" put /a`).wait().requireExit(exitSuccess, "")
 }
+
+func TestLockSurvivesAClosedStandardError(t *testing.T) {
+	t.Parallel()
+	_, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	reader, writer, err := os.Pipe()
+	require.NoError(t, err)
+	defer writer.Close()
+	require.NoError(t, reader.Close())
+	// The remaining process causes a note.
+	job := exec.CommandContext(celltest.NewContext(t), celltest.GetBinary(t), runner.flags[0], "lock", "/l", "--", "sh", "-c", "sleep 120 & exit 3")
+	job.Stderr = writer
+	require.EqualError(t, job.Run(), "exit status 3")
+	require.Empty(t, runner.getLock("/l").Holders)
+}

@@ -15,10 +15,13 @@ import (
 // logFlushTimeout bounds the wait for standard error at exit.
 const logFlushTimeout = 2 * time.Second
 
+// catchBrokenPipe keeps the Go runtime from ending the process at a write to a closed pipe on descriptor 1 or 2.
+// A child inherits no handler.
+func catchBrokenPipe() { signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) }
+
 // queueStandardError keeps command running when its standard error is blocked or closed.
 func queueStandardError(command *cobra.Command) *logqueue.Writer {
-	// Without a handler, the Go runtime ends the process at a write to a closed pipe on descriptor 2.
-	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	catchBrokenPipe()
 	queue := logqueue.New(command.ErrOrStderr())
 	command.SetErr(queue)
 	return queue

@@ -135,3 +135,22 @@ func TestMirrorOnceTimesOutWhileItReadsTheFiles(t *testing.T) {
 	require.Equal(t, wire.Code_UNAVAILABLE, getErrorCode(err))
 	require.NoError(t, i.ctx.Err(), "only the timeout of the test ended the wait")
 }
+
+func TestMirrorSurvivesAPowerLossWithoutAJournal(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	imagePath, mountPath := filepath.Join(directory, "image"), t.TempDir()
+	requireWrapper(t, "sh", "-c", `mkfs.ext4 -q -O ^has_journal "$0" 8M`, imagePath)
+	// A copy of the mounted image lacks the dirty pages.
+	wrapper := requireWrapper(t, "unshare", "--mount", "sh", "-ec",
+		`mount -o loop "$0" "$1"; shift; "$@"; cp "$0" "$0.copy"; e2fsck -fy "$0.copy" >&2 || true
+		debugfs -R "cat /copy/current/a" "$0.copy"; debugfs -R "cat /copy/configmap/..data/a" "$0.copy"; echo`, imagePath, mountPath)
+	_, r := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	for _, content := range []string{"1", "2", "3", "4", "5", "6"} {
+		r.putFile("/tree/a", content)
+		process := r.startWithWrapper(wrapper, "mirror", "/tree", filepath.Join(mountPath, "copy"), "--once")
+		process.readLine()
+		require.Equal(t, content+content, process.readLine())
+		process.wait().requireExit(exitSuccess, "")
+	}
+}

@@ -188,6 +188,24 @@ func TestImportKeepsAnEphemeralFileThatIsCreatedAfterItsListing(t *testing.T) {
 	}
 }
 
+func TestPartialDeletionDoesNotReportThatItHadNoEffect(t *testing.T) {
+	cell, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	i, connection := newTestInvocation(celltest.NewContext(t)), celltest.ConnectClient(t, cell.Endpoints()...)
+	runner.putFile("/tree", "")
+	runner.putFile("/tree/a", "")
+	// Only the file below /tree can be deleted, so the second run has no effect.
+	for _, expectedCode := range []int{exitFailure, exitUnavailable} {
+		tree := &filetree.Tree{Path: "/tree", Execute: func(request *wire.Request) (*wire.Response, error) {
+			if transaction := request.GetTransaction(); transaction != nil && transaction.Operations[0].Path == "/tree" {
+				return nil, convertFailure(wire.NewError(wire.Code_UNAVAILABLE, "no primary"))
+			}
+			return rawclient.Execute(i.ctx, connection, request)
+		}}
+		err := waitForTreeJob(i, "deleted", tree, func() error { return tree.Delete(i.ctx) })
+		require.Equal(t, expectedCode, reportError(i.ctx, i.command, err))
+	}
+}
+
 func TestWatchCountEndsWithAWholeRevision(t *testing.T) {
 	_, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
 	watch := runner.withFlags("watch", "/c", "--recursive", fmt.Sprint("--after-revision=", runner.putFile("/other", "").Revision))

@@ -257,6 +257,7 @@ func (j *shardJob) handleSignal(received syscall.Signal) {
 		j.updateSupervisor(received)
 		return
 	}
+	j.process.DiscardSignal(received)
 	j.isDraining, j.isHandingOver = true, true
 	go j.worker.Drain(context.Background()) //nolint:errcheck // run receives the result from Worker.Done.
 }
@@ -297,7 +298,7 @@ func (j *shardJob) convertResult(result *supervisor.Result, err error) error {
 		return nil // The signal ended a wrapper, such as a shell, and its children have released every shard.
 	case result.MissedDeadline && clock.Now() >= j.terminateAt:
 		return nil // COMMAND released every shard, but did not exit at the end of its input.
-	case result.MissedDeadline:
+	case result.MissedDeadline && (!j.isDraining || len(j.owned) > 0): // COMMAND can survive SIGTERM, and drain later.
 		lost := fmt.Errorf("the command was ended because it owned %d shards and its session was not renewed", len(j.owned))
 		return &exitError{code: exitLockLost, cause: addHint(lost, "'lockcell session ls' and 'lockcell status' show the cause.")}
 	default:

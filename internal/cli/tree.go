@@ -171,6 +171,9 @@ func waitForTreeJob(i *invocation, verb string, tree *filetree.Tree, job func() 
 			if err == nil {
 				err = tree.MaybeCheckSequencers()
 			}
+			if failureKinds[getErrorCode(err)].exitCode == exitUnavailable && tree.MayHaveChangedCell() {
+				err = &exitError{code: exitFailure, cause: err} // exitUnavailable would say that the command had no effect.
+			}
 			if err != nil {
 				return fmt.Errorf("%w\n%s", err, formatTreeProgress(verb, tree.GetProgress()))
 			}

@@ -33,7 +33,7 @@ type Tree struct {
 	// Execute sends a request with retries. It must be safe for concurrent use.
 	Execute func(*wire.Request) (*wire.Response, error)
 
-	hasCommitted atomic.Bool
+	hasCommitted, hasUnknownOutcome atomic.Bool
 
 	mutex        sync.Mutex
 	progress     Progress
@@ -157,9 +157,14 @@ func (t *Tree) executeTransaction(transaction *wire.Transaction) (*wire.Response
 	response, err := t.Execute(newTransactionRequest(transaction))
 	if err == nil {
 		t.hasCommitted.Store(true)
+	} else if errors.Is(err, client.ErrOutcomeUnknown) {
+		t.hasUnknownOutcome.Store(true)
 	}
 	return response, err
 }
+
+// MayHaveChangedCell reports whether a transaction of the job was committed or has an unknown outcome.
+func (t *Tree) MayHaveChangedCell() bool { return t.hasCommitted.Load() || t.hasUnknownOutcome.Load() }
 
 // MaybeCheckSequencers checks t.Conditions, unless a transaction of the job has done so.
 func (t *Tree) MaybeCheckSequencers() error {

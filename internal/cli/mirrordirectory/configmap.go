@@ -36,7 +36,7 @@ func (d *Directory) updateConfigMap(top *localDirectory) error {
 		return err
 	}
 	targets := d.getConfigMapLinks(top)
-	if err := d.replaceLink(dataLinkPath, targets[dataLinkName]); err != nil {
+	if err := d.replaceVersionLink(dataLinkPath, targets[dataLinkName]); err != nil {
 		return err
 	}
 	for name, target := range targets {

@@ -179,7 +179,7 @@ func (d *Directory) replaceCurrentVersion(next string) error {
 	if err := d.storeReplacementTime(); err != nil {
 		return err
 	}
-	if err := d.replaceLink(linkName, next); err != nil {
+	if err := d.replaceVersionLink(linkName, next); err != nil {
 		return err
 	}
 	if d.current != "" {
@@ -206,6 +206,16 @@ func (d *Directory) Confirm(snapshot *client.Snapshot) (Status, error) {
 
 func (d *Directory) replaceLink(name, target string) error {
 	return d.replaceEntry(name, func() error { return d.root.Symlink(target, temporaryName) })
+}
+
+// replaceVersionLink is replaceLink for a link that must survive a power loss. No system call syncs a link alone.
+func (d *Directory) replaceVersionLink(name, target string) error {
+	return d.replaceEntry(name, func() error {
+		if err := d.root.Symlink(target, temporaryName); err != nil || !mayReorderMetadata(d.locked) {
+			return err
+		}
+		return syncFileSystem(d.locked)
+	})
 }
 
 // replaceEntry renames temporaryName, which create creates, to name.

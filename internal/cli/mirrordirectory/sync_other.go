@@ -9,3 +9,5 @@ import (
 )
 
 func syncFileSystem(*os.File) error { return unix.Sync() }
+
+func mayReorderMetadata(*os.File) bool { return false }

@@ -122,6 +122,9 @@ func (p *Process) Update(deadlines Deadlines, signal syscall.Signal) bool {
 	return isSent
 }
 
+// DiscardSignal takes a signal that the holder has handled itself, so that a later one is not mistaken for it.
+func (p *Process) DiscardSignal(signal syscall.Signal) { p.detector.consumeSignal(signal) }
+
 // sendInstruction makes one nonblocking write, so a stopped supervisor with a full socket cannot block
 // the holder. A write deadline could pass before the attempt on a busy machine.
 func (p *Process) sendInstruction(message instruction) error {

@@ -39,7 +39,7 @@ func CatchSignals() chan os.Signal {
 
 // Deadlines are readings of clock.Now, which all processes of a machine share.
 type Deadlines struct {
-	// TerminateAt is when the command and its descendants get SIGTERM, once.
+	// TerminateAt is when the command and its descendants get SIGTERM, once for each end of the lease.
 	TerminateAt time.Duration
 	// KillAt is when they get SIGKILL.
 	KillAt time.Duration

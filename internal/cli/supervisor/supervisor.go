@@ -42,6 +42,8 @@ type supervisor struct {
 	hasTerminated     bool
 	hasReportedDenial bool
 	result            Result
+	// announcedKillAt is the deadline for SIGKILL at the time of the last SIGTERM.
+	announcedKillAt time.Duration
 }
 
 // Run is the main function of a supervisor process.
@@ -137,6 +139,9 @@ func (s *supervisor) enforceDeadlines() <-chan time.Time {
 	} else if now >= min(deadlines.TerminateAt, deadlines.KillAt) {
 		s.result.MissedDeadline = true
 	}
+	if deadlines.TerminateAt > s.announcedKillAt { // The lease was renewed after SIGTERM.
+		s.hasTerminated = false
+	}
 	switch {
 	case now >= deadlines.KillAt:
 		s.killKnownDescendants()
@@ -146,7 +151,7 @@ func (s *supervisor) enforceDeadlines() <-chan time.Time {
 	case now < deadlines.TerminateAt:
 		return time.After(deadlines.TerminateAt - now)
 	default:
-		s.hasTerminated = true
+		s.hasTerminated, s.announcedKillAt = true, deadlines.KillAt
 		hasCommandExited := s.exitTime != 0
 		s.monitor.requestListing(func(descendants []processIdentity) {
 			if hasCommandExited {

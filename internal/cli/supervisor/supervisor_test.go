@@ -85,3 +85,19 @@ func TestSlowListingDelaysNoDeadline(t *testing.T) {
 		})
 	}
 }
+
+func TestEachLeaseEndHasOneSIGTERM(t *testing.T) {
+	s := &supervisor{monitor: new(descendantMonitor)}
+	countTerminations := func(terminateDelay, killDelay time.Duration) int {
+		s.leaseDeadlines = Deadlines{TerminateAt: clock.Now() + terminateDelay, KillAt: clock.Now() + killDelay}
+		s.enforceDeadlines()
+		return len(s.monitor.callbacks)
+	}
+	require.Equal(t, 1, countTerminations(0, time.Hour))
+	// The holder's estimates of one deadline differ.
+	require.Equal(t, 1, countTerminations(time.Minute, time.Hour))
+	require.Equal(t, 1, countTerminations(0, time.Hour))
+	// The lease is renewed, and ends again.
+	require.Equal(t, 1, countTerminations(2*time.Hour, 3*time.Hour))
+	require.Equal(t, 2, countTerminations(0, time.Hour))
+}
