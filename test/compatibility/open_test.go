@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -29,6 +30,8 @@ const (
 const (
 	initialFloor  = 1000
 	restoredFloor = 1_000_000
+	// restoredRevision is the first one in the transcript of each backup.
+	restoredRevision = 1_000_007
 )
 
 func runForEachRelease(t *testing.T, test func(t *testing.T, releaseDirectory string)) {
@@ -128,7 +131,13 @@ func TestReleasedSnapshotInstalls(t *testing.T) {
 func TestReleasedBackupRestores(t *testing.T) {
 	runForEachRelease(t, func(t *testing.T, releaseDirectory string) {
 		t.Helper()
-		requireTranscript(t, filepath.Join(releaseDirectory, backupTranscriptName), restoreBackup(t, releaseDirectory))
+		startTime, replica := time.Now(), restoreBackup(t, releaseDirectory)
+		status, err := replica.GetStatus(t.Context())
+		require.NoError(t, err)
+		// The transcripts are of releases that did not add the time of the restore to its floor.
+		shift := status.Revision - restoredRevision
+		require.WithinRange(t, time.UnixMicro(int64(shift)), startTime, time.Now())
+		requireShiftedTranscript(t, filepath.Join(releaseDirectory, backupTranscriptName), replica, shift)
 	})
 }
 

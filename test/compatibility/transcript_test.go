@@ -3,8 +3,12 @@ package compatibility
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"os"
+	"regexp"
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -60,6 +64,20 @@ func writeTranscript(t *testing.T, path string, replica *localcell.Replica, requ
 // requireTranscript requires that replica responds as recorded by writeTranscript.
 func requireTranscript(t *testing.T, path string, replica *localcell.Replica) {
 	t.Helper()
+	requireShiftedTranscript(t, path, replica, 0)
+}
+
+var numberPattern = regexp.MustCompile(`"\d+"`)
+
+// requireShiftedTranscript expects every counter that the cell has issued since its restore to be higher by shift.
+func requireShiftedTranscript(t *testing.T, path string, replica *localcell.Replica, shift uint64) {
+	t.Helper()
+	subtractShift := func(quoted string) string {
+		if number, _ := strconv.ParseUint(strings.Trim(quoted, `"`), 10, 64); number >= shift && number < shift+2*restoredFloor {
+			return fmt.Sprintf(`"%d"`, number-shift)
+		}
+		return quoted
+	}
 	transcript, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.NotEmpty(t, transcript)
@@ -67,6 +85,7 @@ func requireTranscript(t *testing.T, path string, replica *localcell.Replica) {
 		request, expected := &wire.Request{}, &wire.Response{}
 		require.NoError(t, protojson.Unmarshal(lines[0], request))
 		require.NoError(t, protojson.Unmarshal(lines[1], expected))
-		require.Equal(t, protojson.Format(expected), protojson.Format(sendRequest(t, replica, request)), "request %s", lines[0])
+		actual := numberPattern.ReplaceAllStringFunc(protojson.Format(sendRequest(t, replica, request)), subtractShift)
+		require.Equal(t, protojson.Format(expected), actual, "request %s", lines[0])
 	}
 }

@@ -70,7 +70,8 @@ func (n *Node) Initialize(proposal *wire.Genesis) *wire.Error {
 	}
 	n.adoptGenesis(&wire.Genesis{
 		CellId: NewRandomID(n.options.Random), Membership: membership, AncestorIds: n.ancestorIDs,
-		Floor: proposal.Floor, FirstLogIndex: max(proposal.FirstLogIndex, 1), StateFormat: n.chooseFirstStateFormat(),
+		Floor: proposal.Floor, TimeUnixUs: proposal.TimeUnixUs,
+		FirstLogIndex: max(proposal.FirstLogIndex, 1), StateFormat: n.chooseFirstStateFormat(),
 	})
 	return nil
 }

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -61,6 +62,14 @@ func (n *Node) getColdStartsToAnnounce(matchTerm uint64) []*wire.LogPosition {
 		return nil
 	}
 	return n.configuration.coldStarts
+}
+
+// detectStatusConflict is for a replica that was removed after a cold start, and so gets no heartbeat. A cold start in
+// an earlier term than the log's is either in the log, or was itself lost.
+func (n *Node) detectStatusConflict(status *wire.PeerStatus) bool {
+	return slices.ContainsFunc(status.ColdStarts, func(first *wire.LogPosition) bool {
+		return first.Term > n.progress.last.term && n.detectLogConflict(n.progress.term, logPosition{first.Term, first.Index})
+	})
 }
 
 // detectHeartbeatConflict runs before the replica follows the sender, and so before a snapshot can replace

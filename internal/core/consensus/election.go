@@ -130,7 +130,8 @@ func (n *Node) campaign(electors electorate) {
 		term = max(term, member.term)
 	}
 	if n.configuration.voters.getSurplus(electors.selectVerified().contains) < 0 {
-		term = max(term, n.progress.last.term+coldStartTermGap)
+		// The wall clock also exceeds the terms of a cold start that the disks have forgotten.
+		term = max(term, n.progress.last.term+coldStartTermGap, uint64(max(n.options.GetWallTime(n.now).UnixMicro(), 0)))
 		n.maybeBroadcastStatus() // An unverified voter ignores a candidate that it does not know as an elector.
 	}
 	n.raiseTerm(term)

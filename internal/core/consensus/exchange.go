@@ -64,7 +64,7 @@ func (n *Node) sendStatus(receiver *peer, expectsReply bool) {
 	}
 	if receiver.status != nil {
 		if receiver.status.MembershipVersion < status.MembershipVersion {
-			status.Membership = n.directory.membership
+			status.Membership, status.ColdStarts = n.directory.membership, n.configuration.coldStarts
 		}
 		if receiver.status.Phase == wire.Phase_PHASE_UNINITIALIZED {
 			status.Genesis = n.identity.Genesis
@@ -108,7 +108,7 @@ func (n *Node) receiveStatus(name string, message *wire.PeerMessage) {
 
 	if n.recovery.phase == wire.Phase_PHASE_UNINITIALIZED {
 		n.maybeAdoptGenesis(status)
-	} else {
+	} else if !n.detectStatusConflict(status) {
 		n.learnMembership(status.Membership)
 		n.maybeCommitReportedMembership(status.Term)
 		n.continueRecovery(status, isFirstAnswer)

@@ -125,7 +125,7 @@ func applyGenesis(machine *state.Machine, identity *wire.Identity) error {
 	if machine.Position().Index != 0 || consensus.FindMember(genesis.GetMembership(), identity.Name).GetVoterId() != identity.RaftId {
 		return nil
 	}
-	initialize := &wire.Initialize{Floor: genesis.Floor, StateFormat: max(genesis.StateFormat, wire.OldestStateFormat)}
+	initialize := &wire.Initialize{Floor: genesis.Floor, TimeUnixUs: genesis.TimeUnixUs, StateFormat: max(genesis.StateFormat, wire.OldestStateFormat)}
 	_, err := machine.Apply([]state.Entry{{
 		Index: genesis.FirstLogIndex, Term: 1, Metadata: consensus.EncodeInitialConfiguration(genesis),
 		Body: &wire.Entry{Initialize: initialize},

@@ -5,9 +5,10 @@ package state
 const coldStartCounterGap = 1 << 32
 
 // raiseCounters skips the revisions, sequencers and session IDs that entries lost in a cold start may
-// have issued. floor is the Unix time in microseconds.
-func (m *Machine) raiseCounters(floor uint64) {
+// have issued. Those entries can include another cold start, so the new values follow the clock, not the old ones.
+func (m *Machine) raiseCounters(timeUnixUs uint64) {
 	h := &m.header
+	floor := timeUnixUs + h.CounterOffset
 	for _, counter := range []*uint64{&h.Revision, &h.Sequencer, &h.SessionID} {
 		if *counter < floor {
 			*counter = floor
@@ -16,3 +17,5 @@ func (m *Machine) raiseCounters(floor uint64) {
 		}
 	}
 }
+
+func (h *header) getMaxCounter() uint64 { return max(h.Revision, h.Sequencer, h.SessionID) }

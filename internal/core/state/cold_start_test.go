@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
 func TestColdStartRaisesCountersAndKeepsLocksAndWatchHistory(t *testing.T) {
@@ -23,5 +24,20 @@ func TestColdStartRaisesCountersAndKeepsLocksAndWatchHistory(t *testing.T) {
 		events, _, err := h.ReadEvents(initialFloor, 2)
 		require.NoError(t, err)
 		require.Equal(t, []uint64{initialFloor + 1, expected}, []uint64{events[0].Revision, events[1].Revision})
+	}
+}
+
+func TestColdStartAfterAnUpgradeFollowsTheClock(t *testing.T) {
+	const floor, upgradeTime = 1 << 60, 1000
+	var previousID uint64
+	for _, coldStartTime := range []uint64{2000, 3000} {
+		h := openHarness(t, kv.NewMemoryStore(), defaultBounds)
+		h.applyLogEntry(&wire.Entry{Initialize: &wire.Initialize{Floor: floor, StateFormat: wire.StateFormat4}})
+		h.applyLogEntry(&wire.Entry{StateFormat: wire.StateFormat5, TimeUnixUs: upgradeTime})
+		h.reopen()
+		h.applyLogEntry(&wire.Entry{ColdStartFloor: coldStartTime})
+		sessionID := h.openSession("next")
+		require.Greater(t, sessionID, max(previousID, floor))
+		previousID = sessionID
 	}
 }

@@ -38,7 +38,10 @@ type header struct {
 }
 
 // format5Fields is zero before the upgrade to format 5.
-type format5Fields struct{}
+type format5Fields struct {
+	// CounterOffset bounds how far an operator's floor has put the counters ahead of the Unix time in microseconds.
+	CounterOffset uint64
+}
 
 // format4Fields is zero before the upgrade to format 4.
 type format4Fields struct{}

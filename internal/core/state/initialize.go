@@ -40,6 +40,18 @@ func rewriteHeader(store kv.Store, change func(*header)) error {
 	return batch.Commit(0)
 }
 
+// initializeCounterOffset returns the effective floor of a new cell. That of a restored one follows the clock, so that it
+// exceeds the counters of the old cell, and of any cell that was restored from the same backup file.
+func (h *header) initializeCounterOffset(floor, timeUnixUs uint64) uint64 {
+	if clockFloor := timeUnixUs + h.CounterOffset; floor > clockFloor || h.getMaxCounter() >= clockFloor {
+		h.CounterOffset = max(floor, h.getMaxCounter())
+	}
+	if h.IsRestored {
+		return timeUnixUs + h.CounterOffset
+	}
+	return floor
+}
+
 // initialize applies the first Initialize entry of a cell, and ignores any later one.
 func (m *Machine) initialize(entry *wire.Initialize) {
 	h, floor := &m.header, entry.Floor
@@ -47,6 +59,9 @@ func (m *Machine) initialize(entry *wire.Initialize) {
 		return
 	}
 	m.upgradeFormat(cmp.Or(entry.StateFormat, FormatVersion))
+	if m.hasFormat5() {
+		floor = h.initializeCounterOffset(floor, cmp.Or(entry.TimeUnixUs, floor))
+	}
 	for _, counter := range []*uint64{&h.Revision, &h.Sequencer, &h.SessionID} {
 		if h.IsRestored && floor <= *counter {
 			// The old cell counted ahead of the floor, and kept counting after the backup.

@@ -42,6 +42,9 @@ func (m *Machine) upgradeFormat(version uint32) {
 	case version > FormatVersion:
 		m.writes.recordError(newUnsupportedFormatError(uint64(version)))
 	default:
+		if h, now := &m.header, uint64(max(m.timeUnixUs, 0)); version >= wire.StateFormat5 && now != 0 {
+			h.CounterOffset = max(h.getMaxCounter(), now) - now // Earlier formats do not record the floor.
+		}
 		m.header.Format = version
 		m.writes.hashEffect(digestKey, m.writes.digest.hashComparableKinds())
 	}

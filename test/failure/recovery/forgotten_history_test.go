@@ -1,0 +1,103 @@
+package recovery_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/internal/testing/celltest"
+)
+
+// nanosecondFloor is what a cell needs whose resources have seen Unix times in nanoseconds as fencing tokens.
+const nanosecondFloor = 1_900_000_000_000_000_000
+
+func rebootReplicas(t *testing.T, cell *celltest.Cell) {
+	t.Helper()
+	celltest.KillReplicas(t, cell.Replicas...)
+	removeRecords(t, cell.Replicas...)
+	celltest.StartReplicas(t, cell.Replicas...)
+}
+
+func TestColdStartExceedsTheTermsAndCountersOfAForgottenOne(t *testing.T) {
+	cell := rolledBackCell{Cell: celltest.StartProcesses(t, celltest.Options{ReplicaCount: 3, Floor: nanosecondFloor})}
+	cell.holders, cell.others = cell.Replicas[:1], cell.Replicas[1:]
+	celltest.PutFile(t, celltest.ConnectClient(t, cell.Endpoints()...), "/file", "old")
+	celltest.KillReplicas(t, cell.Replicas...)
+	imageDirectory := t.TempDir()
+	for _, member := range cell.others {
+		require.NoError(t, os.CopyFS(filepath.Join(imageDirectory, member.Name), os.DirFS(member.DataDirectory)))
+	}
+
+	rebootReplicas(t, cell.Cell)
+	writer := celltest.ConnectClient(t, cell.Endpoints()...)
+	forgottenLock := celltest.AcquireLock(t, writer, "/lock")
+	celltest.PutFile(t, writer, "/file", "acknowledged")
+	celltest.WaitForCurrentIndex(t, cell.Replicas)
+	forgottenStatus, err := cell.holders[0].GetStatus(t.Context())
+	writer.Abort()
+	require.NoError(t, errors.Join(err, cell.holders[0].Terminate()))
+	celltest.KillReplicas(t, cell.others...)
+	removeRecords(t, cell.others...)
+	for _, member := range cell.others {
+		require.NoError(t, os.RemoveAll(member.DataDirectory))
+		require.NoError(t, os.CopyFS(member.DataDirectory, os.DirFS(filepath.Join(imageDirectory, member.Name))))
+		member.Arguments = append(member.Arguments, "--confirm-copied-data")
+	}
+
+	celltest.StartReplicas(t, cell.others...)
+	user := celltest.ConnectClient(t, cell.Endpoints()...)
+	lock := celltest.AcquireLock(t, user, "/lock")
+	user.Abort()
+	status, err := cell.others[0].GetStatus(t.Context())
+	require.NoError(t, err)
+	require.Greater(t, status.Term, forgottenStatus.Term)
+	require.Greater(t, lock.Sequencer(), forgottenLock.Sequencer())
+	require.Greater(t, lock.Session().ID(), forgottenLock.Session().ID())
+	cell.requireConflictIsKept(t)
+}
+
+func TestRestoreExceedsTheCountersOfEveryEarlierCell(t *testing.T) {
+	t.Parallel()
+	for _, floors := range []struct{ initial, restored uint64 }{{nanosecondFloor, 0}, {0, nanosecondFloor}, {1000, 1000}} {
+		t.Run(fmt.Sprintf("%+v", floors), func(t *testing.T) {
+			cell := celltest.StartProcesses(t, celltest.Options{ReplicaCount: 1, Floor: floors.initial})
+			member, backupPath := cell.Replicas[0], filepath.Join(t.TempDir(), "cell.backup")
+			celltest.RequireCommand(t, cell, "backup", "save", backupPath)
+			var previousID client.SessionID
+			requireLargerSessionID := func() {
+				user := celltest.ConnectClient(t, member.ClientAddress)
+				defer user.Abort()
+				session, err := user.NewSession(celltest.NewContext(t))
+				require.NoError(t, err)
+				require.Greater(t, session.ID(), previousID)
+				previousID = session.ID()
+			}
+			for range 2 {
+				rebootReplicas(t, cell)
+				requireLargerSessionID()
+				require.NoError(t, errors.Join(member.Kill(), os.RemoveAll(member.DataDirectory)))
+				celltest.RequireCommand(t, cell, "backup", "restore", backupPath, "--data-dir", member.DataDirectory)
+				celltest.StartReplicas(t, member)
+				cell.InitializeAbove(floors.restored)
+				requireLargerSessionID()
+			}
+		})
+	}
+}
+
+func TestRemovedVoterKeepsTheLostDataWhenItIsAddedAgain(t *testing.T) {
+	cell := newRolledBackCell(t, 3)
+	removeRecords(t, cell.rolledBack)
+	cell.rolledBack.Arguments = append(cell.rolledBack.Arguments, "--always-confirm-disk")
+	celltest.StartReplicas(t, cell.others...)
+	cell.WaitUntilHealthy()
+	holder := cell.holders[0]
+	celltest.RequireCommand(t, cell.Cell, "member", "remove", holder.Name)
+	celltest.RequireCommand(t, cell.Cell, "member", "add", holder.Name, holder.PeerAddress)
+	cell.requireConflictIsKept(t)
+}
