@@ -7,7 +7,8 @@
 **Cause.** It relayed the read to an old primary, which ignored the unknown filter. Only mutations were checked against the state
 format.
 
-**Fix.** A listing with a filter needs format 4, and fails with `unavailable` until then. It and the quota listing are the only reads
+**Fix.** Before format 4, a member that would relay such a listing answers `unavailable`. Refusing it on every member was tried first, and
+needlessly failed those that can answer it themselves. It and the quota listing are the only reads
 that `1753e31` would misread.
 
-**Test.** `TestReadsThatAnEarlierPrimaryWouldMisreadNeedFormat4` in `internal/protocol/wire`.
+**Test.** `TestReadsThatAnEarlierPrimaryWouldMisreadAreNotRelayed` in `internal/core/router`.

@@ -7,6 +7,6 @@ without end.
 
 **Cause.** The old primary did not know the operation, and relayed it to itself.
 
-**Fix.** As for [operator-2](bug-operator-2-relayed-shard-filter.md): the read needs format 4.
+**Fix.** As for [operator-2](bug-operator-2-relayed-shard-filter.md): the read is relayed only from format 4 on.
 
-**Test.** `TestReadsThatAnEarlierPrimaryWouldMisreadNeedFormat4` in `internal/protocol/wire`.
+**Test.** `TestReadsThatAnEarlierPrimaryWouldMisreadAreNotRelayed` in `internal/core/router`.

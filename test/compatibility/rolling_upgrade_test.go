@@ -89,6 +89,18 @@ func (u *rollingUpgrade) sendSnapshot(sender, receiver *localcell.Replica) {
 	u.WaitForLogMessage(receiver, "installing a snapshot")
 }
 
+func (u *rollingUpgrade) requirePendingUpgrade(upgraded *localcell.Replica) {
+	u.t.Helper()
+	celltest.WaitUntil(u.t, func() error {
+		celltest.TransferPrimary(u.t, u.user, upgraded.Name)
+		status, err := upgraded.GetStatus(u.t.Context())
+		if err == nil && !strings.Contains(fmt.Sprint(status.Conditions), "upgrade_pending") {
+			err = fmt.Errorf("the conditions are %v, expected upgrade_pending", status.Conditions)
+		}
+		return err
+	})
+}
+
 func TestRollingUpgradeFailsNoOperation(t *testing.T) {
 	for release, format := range map[string]uint32{"1753e31": wire.CommonStateFormat, "3a6293b": wire.StateFormat4} {
 		t.Run(release, func(t *testing.T) { runRollingUpgrade(t, buildPreviousRelease(t, release), format) })
@@ -114,6 +126,7 @@ func runRollingUpgrade(t *testing.T, previousExecutable string, previousFormat u
 		if index == 0 {
 			u.sendSnapshot(cell.Replicas[1], replica)
 			u.sendSnapshot(replica, cell.Replicas[2])
+			u.requirePendingUpgrade(replica)
 		}
 		u.writeEveryKindOfRecord()
 	}

@@ -34,10 +34,13 @@ type confirmation struct {
 	stateFormat uint32
 }
 
+// RaiseStateFormat reports that the cell's state has reached format, even if the local one has not.
+func (g *Gateway) RaiseStateFormat(format uint32) { g.stateFormat = max(g.stateFormat, format) }
+
 // SetMachine makes machine the one that serves reads. It has applied no entry since it was opened.
 func (g *Gateway) SetMachine(machine *state.Machine) {
 	g.servedState, g.rules = servedState{machine: machine}, machine.GetRules()
-	g.stateFormat = max(g.stateFormat, machine.Position().Format)
+	g.RaiseStateFormat(machine.Position().Format)
 	g.checkIndexWaiters()
 }
 
@@ -45,7 +48,7 @@ func (g *Gateway) SetMachine(machine *state.Machine) {
 // without the events up to it.
 func (g *Gateway) Publish(output *state.Output, isReset bool) {
 	g.confirmedIndex, g.confirmedRevision = output.Position.Index, output.Position.Revision
-	g.stateFormat = max(g.stateFormat, output.Position.Format)
+	g.RaiseStateFormat(output.Position.Format)
 	g.rules = cmp.Or(output.Rules, g.rules) // The output for the state of SetMachine has none.
 	if isReset || output.OmitsEvents {
 		g.skipEvents()

@@ -24,6 +24,7 @@ type gatewayStatus struct {
 func (n *Node) setView(view router.View) {
 	n.view = view
 	n.router.SetView(view)
+	n.gateway.RaiseStateFormat(view.StateFormat)
 }
 
 func (n *Node) updateStatus() {

@@ -63,7 +63,8 @@ type Core struct {
 	// isDiskCopied reads the mark that the log writer clears once the recovery is durable.
 	isDiskCopied func() bool
 
-	// primaryLeaseClock and primaryCreditBytes are from the latest heartbeat.
+	// The next three fields are from the latest heartbeat.
+	primaryStateFormat uint32
 	primaryCreditBytes int
 	primaryLeaseClock  time.Duration
 	// servedAt is when this replica last saw the cell serving; 0 if it never has.
@@ -71,6 +72,7 @@ type Core struct {
 	// reportedServedAt is a lower bound from the peers' statuses, which applies while servedAt is 0.
 	reportedServedAt time.Duration
 	startedAt        time.Duration
+	contact          primaryContact
 	// primary is nil unless this replica is the primary.
 	primary *primary
 }
@@ -100,6 +102,8 @@ func (c *Core) Step(peer string, message *wire.PeerMessage) {
 		c.recordReportedOutage(message.Status)
 	case message.Heartbeat != nil && c.Primary() == peer:
 		c.diskPressure.inherited, c.primaryCreditBytes = message.Heartbeat.DiskPressure, int(message.Heartbeat.CreditBytes)
+		c.primaryStateFormat = message.Heartbeat.StateFormat
+		c.recordPrimaryContact(message.Heartbeat.MatchIndex)
 		c.recordPrimaryLeaseClock(time.Duration(message.Heartbeat.LeaseClockNs))
 		c.verifyChecksum(message.Heartbeat.Verified)
 		c.followDamageDecision(message.Heartbeat)
@@ -113,7 +117,7 @@ func (c *Core) Step(peer string, message *wire.PeerMessage) {
 		c.diskPressure.recordReport(message.FromId, message.HeartbeatReply.DiskPressure, c.IsLogCurrent(message.FromId), c.now)
 		c.compareChecksum(message.FromId, message.HeartbeatReply.Applied)
 		c.primary.pacer.appliedIndexByID[message.FromId] = message.HeartbeatReply.AppliedIndex
-		c.primary.upgrade.supportedByName[peer] = message.HeartbeatReply.SupportedStateFormat
+		c.primary.upgrade.supportedByName[peer] = formatReport{message.HeartbeatReply.SupportedStateFormat, c.now}
 		c.recordBackupDamage(message.FromId, message.HeartbeatReply)
 	}
 }
@@ -155,6 +159,9 @@ func (c *Core) Flush() {
 		c.continueAdministration()
 	}
 	c.Node.Flush()
+	if c.Primary() == "" {
+		c.startContactProbe()
+	}
 	c.maybeCompleteRecord()
 	c.maybeRevokeRecord()
 	if c.updateRole(); c.isServingPrimary() {
@@ -219,6 +226,7 @@ func (c *Core) Status() *wire.ReplicaStatus {
 	c.addDiskCondition(status)
 	c.addDamageCondition(status)
 	c.addDisputeCondition(status)
+	c.addUpgradeCondition(status)
 	status.Ready = status.Problem == ""
 	if c.IsPrimary() {
 		times := c.ElectionTimes()
@@ -246,7 +254,7 @@ func (e nodeEffects) Send(peer string, message *wire.PeerMessage) {
 	c := e.core
 	if heartbeat := message.Heartbeat; heartbeat != nil {
 		heartbeat.DiskPressure, heartbeat.CreditBytes = c.getCellDiskPressure(), uint32(c.getCreditBytes())
-		heartbeat.LeaseClockNs = int64(c.getLeaseClock())
+		heartbeat.LeaseClockNs, heartbeat.StateFormat = int64(c.getLeaseClock()), c.position.Format
 		if c.primary != nil {
 			heartbeat.Verified, heartbeat.ConfirmedIndex, heartbeat.SoleSource = c.primary.verified, c.confirmation.confirmedIndex, c.primary.isSoleSource
 			heartbeat.Damaged, heartbeat.PermitsDiscard = c.damage.lacksIntactPrimary, c.permitsDiscard(heartbeat.To)

@@ -102,8 +102,30 @@ func (c *Core) recordReportedOutage(status *wire.PeerStatus) {
 // while the cell serves and has sessions.
 func (c *Core) recordService(leaseClock time.Duration) {
 	c.detectOutage()
-	if c.IsCaughtUp() && c.Primary() != "" && leaseClock > c.position.LeaseClock {
+	switch {
+	case !c.IsCaughtUp() || c.Primary() == "" || leaseClock <= c.position.LeaseClock:
+	case c.primary != nil:
 		c.servedAt = c.now
+	default:
+		c.servedAt = max(c.servedAt, min(c.now, c.contact.provenAt+maxClockLead))
+	}
+}
+
+// primaryContact bounds the age of the primary's messages, which can have waited in a socket throughout an outage.
+// A heartbeat that matches an entry above probeIndex proves that the primary ran after probedAt.
+type primaryContact struct {
+	probeIndex         uint64
+	probedAt, provenAt time.Duration
+}
+
+func (c *Core) startContactProbe() {
+	c.contact.probeIndex, c.contact.probedAt = c.log.LastIndex(), c.now
+}
+
+func (c *Core) recordPrimaryContact(matchIndex uint64) {
+	if matchIndex > c.contact.probeIndex {
+		c.contact.provenAt = c.contact.probedAt
+		c.startContactProbe()
 	}
 }
 

@@ -55,7 +55,7 @@ func newPrimary(term uint64, now time.Duration) *primary {
 	return &primary{
 		term: term, agreements: map[uint64]agreement{}, scrubByDamagedID: map[uint64]uint64{},
 		pacer: slicePacer{appliedIndexByID: map[uint64]uint64{}}, credit: creditGranter{sampledAt: now},
-		upgrade: formatUpgrade{supportedByName: map[string]uint32{}},
+		upgrade: formatUpgrade{supportedByName: map[string]formatReport{}},
 		clock:   leaseClock{stampedAt: now, resumedAt: now, extendLeases: defect.IsEnabled(defect.RestartLeasesAtElection)},
 	}
 }

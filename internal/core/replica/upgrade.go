@@ -1,15 +1,25 @@
 package replica
 
 import (
+	"strings"
+	"time"
+
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
-// formatUpgrade is what a primary knows about the upgrade of the state format. A member that has reported a format
-// cannot return to an earlier release, which refuses its data directory.
+// formatReportLifetime is many heartbeat intervals. A silent member may have been emptied, to return to an earlier release.
+const formatReportLifetime = time.Second
+
+type formatReport struct {
+	format     uint32
+	receivedAt time.Duration
+}
+
+// formatUpgrade is what a primary knows about the upgrade of the state format.
 type formatUpgrade struct {
 	// supportedByName holds the latest report of each member in this term.
-	supportedByName map[string]uint32
+	supportedByName map[string]formatReport
 	proposedFormat  uint32
 }
 
@@ -33,7 +43,28 @@ func (c *Core) getSupportedFormat(memberName string) uint32 {
 	if memberName == c.options.Name {
 		return state.FormatVersion
 	}
-	return max(c.primary.upgrade.supportedByName[memberName], wire.CommonStateFormat)
+	if report := c.primary.upgrade.supportedByName[memberName]; c.now-report.receivedAt < formatReportLifetime {
+		return max(report.format, wire.CommonStateFormat)
+	}
+	return wire.CommonStateFormat
+}
+
+// addUpgradeCondition adds a warning, so that a rolling upgrade can wait for a healthy cell after each member.
+func (c *Core) addUpgradeCondition(status *wire.ReplicaStatus) {
+	if c.primary == nil || c.position.Format == state.FormatVersion {
+		return
+	}
+	var names []string
+	for _, member := range c.Membership().GetMembers() {
+		if c.getSupportedFormat(member.Name) < state.FormatVersion {
+			names = append(names, member.Name)
+		}
+	}
+	if len(names) > 0 {
+		status.AddCellCondition(wire.ConditionSeverity_WARNING, "upgrade_pending",
+			"the state keeps format %d, and requests that need a later one are refused, until these members run this release: %s",
+			c.position.Format, strings.Join(names, ", "))
+	}
 }
 
 // isUpgradeDue makes the primary of an idle cell propose one entry for the upgrade.

@@ -14,6 +14,7 @@ func (c *Core) updateView() {
 	view := router.View{
 		Primary: c.Primary(), Term: c.Term(), Lagging: c.IsLagging() && c.primary == nil,
 		LeaseClock: c.getLeaseClock(), CreditBytes: c.getCreditBytes(), Membership: c.Membership(),
+		StateFormat: max(c.position.Format, c.primaryStateFormat),
 	}
 	view.Stale = view.Lagging && c.IsStale()
 	if c.avoidsOwnState() && c.primary == nil {

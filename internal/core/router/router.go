@@ -49,6 +49,8 @@ type View struct {
 	Stale bool
 	// LeaseClock is a recent lower bound of the primary's lease clock.
 	LeaseClock time.Duration
+	// StateFormat is a lower bound of the format of the primary's state.
+	StateFormat uint32
 	// CreditBytes is the primary's bound on this gateway's unanswered small, and large, mutations. One is always allowed.
 	CreditBytes int
 	// Membership is the newest known membership, or nil. It is never modified.

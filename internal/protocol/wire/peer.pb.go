@@ -599,6 +599,8 @@ type Heartbeat struct {
 	// How long the cell has run since a primary was last replaced for its silence.
 	StableTimeNs int64 `protobuf:"varint,14,opt,name=stable_time_ns,json=stableTimeNs,proto3" json:"stable_time_ns,omitempty"`
 	LeaseClockNs int64 `protobuf:"varint,9,opt,name=lease_clock_ns,json=leaseClockNs,proto3" json:"lease_clock_ns,omitempty"`
+	// That of the primary's state.
+	StateFormat uint32 `protobuf:"varint,61,opt,name=state_format,json=stateFormat,proto3" json:"state_format,omitempty"`
 	// Bounds the unanswered mutations of the receiver's gateway, other than renewals and releases.
 	CreditBytes uint32 `protobuf:"varint,15,opt,name=credit_bytes,json=creditBytes,proto3" json:"credit_bytes,omitempty"`
 	// A state checksum on which a majority agrees.
@@ -737,6 +739,13 @@ func (x *Heartbeat) GetStableTimeNs() int64 {
 func (x *Heartbeat) GetLeaseClockNs() int64 {
 	if x != nil {
 		return x.LeaseClockNs
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetStateFormat() uint32 {
+	if x != nil {
+		return x.StateFormat
 	}
 	return 0
 }
@@ -2262,7 +2271,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xfe\x05\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xa1\x06\n" +
 	"\tHeartbeat\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -2280,6 +2289,7 @@ const file_peer_proto_rawDesc = "" +
 	"\ridle_delay_ns\x18\r \x01(\x03R\vidleDelayNs\x12$\n" +
 	"\x0estable_time_ns\x18\x0e \x01(\x03R\fstableTimeNs\x12$\n" +
 	"\x0elease_clock_ns\x18\t \x01(\x03R\fleaseClockNs\x12!\n" +
+	"\fstate_format\x18= \x01(\rR\vstateFormat\x12!\n" +
 	"\fcredit_bytes\x18\x0f \x01(\rR\vcreditBytes\x126\n" +
 	"\bverified\x18\n" +
 	" \x01(\v2\x1a.lockcell.v1.StateChecksumR\bverified\x12)\n" +

@@ -15,11 +15,10 @@ const (
 var format4Predicates = []func(*Request) bool{
 	(*Request).usesFormat4Groups,
 	isQuotaChange,
-	isFormat4Read,
 }
 
-// isFormat4Read reports whether a primary of release 1753e31 would misread r, if a lagging gateway relayed it.
-func isFormat4Read(r *Request) bool {
+// IsFormat4Read reports whether a primary of release 1753e31 would misread r, if a lagging gateway relayed it.
+func (r *Request) IsFormat4Read() bool {
 	return r.GetListQuotas() != nil || r.GetListShards().GetFilter() != ListShards_OWNED
 }
 

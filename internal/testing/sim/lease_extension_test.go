@@ -56,3 +56,24 @@ func TestExtensionCoversTheReconnectsOfShortLeases(t *testing.T) {
 		}
 	}
 }
+
+// The backup resumes after the outage has begun, and finds the primary's last messages in its socket.
+func TestDelayedMessagesOfThePrimaryHideNoOutage(t *testing.T) {
+	const lease, outage = wire.DefaultSessionLease, 8 * time.Second
+	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+		primary, backup := hosts[0], hosts[1]
+		disconnected := s.addClientWithSession(lease)
+		disconnected.crash()
+		s.runFor(lease - 3*time.Second)
+		s.restrictCandidates(backup)
+		resumeBackup := s.pause(&backup.process.tasks)
+		s.runFor(500 * time.Millisecond)
+		resumePrimary := s.pause(&primary.process.tasks)
+		s.runFor(outage)
+		resumeBackup()
+		s.stopWhen("the backup wins", backup.isPrimary)
+		s.runFor(outage)
+		s.requireTrue(s.model.findSession(disconnected.session.id) != nil, "the session has been extended")
+		resumePrimary()
+	})
+}
