@@ -6,18 +6,19 @@
 `/v1/lock-queue`. After the partition its position was gone, and a later waiter got the lock.
 
 **Cause.** Without a key, or after an unknown outcome, the withdrawal named no acquire, so it removed whichever waiter the session
-had. The replica retries it for up to 105 s.
+had. The replica retries it for up to 105 s. If the acquire was delayed too, it resumed the later waiter and so made it its own.
 
-**Fix.** `CancelAcquire` has the optional field `waiter_id`, which state format 5 compares with the acquire that last queued the
-waiter. Without a key it is the ID that the gateway assigned. A request whose waiter another has taken over returns
-`outcome_unknown`, because the session still waits. A copy whose client has disconnected starts no further attempt. The old
-behavior remains until all members are upgraded.
+**Fix.** `CancelAcquire` has the optional field `waiter_id`, which state format 5 compares with the waiter's acquire. Without a
+key it is the ID that the gateway assigned. A numbered waiter has a flag in its record and keeps its acquire when another resumes
+it, which costs each claim 8 bytes of memory. A copy whose client has disconnected starts no further attempt. The old behavior
+remains until all members are upgraded.
 
 A random key for each wait would have stored its result for 24 hours, against the quota. `acquire_id` cancels an acquire that has
 not arrived, which a keyed repeat would read as a timeout.
 
-A related lead has no fix: an unkeyed acquire that is itself delayed can take a free lock after its repeat was released. A request
-that waits in a socket cannot be told from a new one without an ID.
+An acquire that is itself delayed, and that no copy with the same key has decided, can still take a free lock or resume and end an
+unnumbered wait. A request that waited in a socket cannot be told from a new one, which must do both.
 
-**Test.** `TestWithdrawalWithoutKeyKeepsTheWaiterOfALaterRequest` and
-`TestWithdrawalAfterUnknownOutcomeKeepsTheWaiterOfALaterRequest` in `internal/server/httpapi`.
+**Test.** `TestWithdrawalWithoutKeyKeepsTheWaiterOfALaterRequest`,
+`TestWithdrawalAfterUnknownOutcomeKeepsTheWaiterOfALaterRequest` and `TestDelayedWaitKeepsANumberedQueuePosition` in
+`internal/server/httpapi`.

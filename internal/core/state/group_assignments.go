@@ -58,7 +58,7 @@ func (m *Machine) replaceSuccessor(g *group, owner *worker, assignment *wire.Sha
 	if target != nil {
 		acquire := &wire.Acquire{Path: wire.GetShardPath(g.path, index), Value: []byte(target.value)}
 		m.groups.grantReason = assignment.Reason
-		m.addClaim(m.locks.find(acquire.Path), target.session, acquire, 0)
+		m.addClaim(m.locks.find(acquire.Path), target.session, acquire, 0, false)
 		m.groups.grantReason = wire.Event_REQUESTED
 	}
 	if isPreparation {

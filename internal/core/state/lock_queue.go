@@ -142,6 +142,9 @@ func (m *Machine) endLockDelay(due reference) {
 	m.advanceQueue(due)
 }
 
+// numberedClaimFlag stores claimFields.isNumbered in the number that has the mode.
+const numberedClaimFlag = 1 << 6
+
 // claimRecord is a decoded claim. value points into the stored value.
 type claimRecord struct {
 	claimFields
@@ -152,7 +155,7 @@ type claimRecord struct {
 func (m *Machine) writeClaim(c *claim) {
 	m.key = buildLockKey(m.key, m.locks.getPath(c.lock), c.position)
 	m.value = appendNumbers(m.value[:0], c.sequencer, c.requestHash, uint64(c.sinceUnixUs), uint64(c.lockDelayMs),
-		uint64(c.mode), m.sessions.get(c.session).id, c.serial)
+		uint64(c.mode)|encodeBool(c.isNumbered)*numberedClaimFlag, m.sessions.get(c.session).id, c.serial)
 	m.value = append(m.value, m.locks.text.get(c.value)...)
 	c.hash = m.writes.replace(m.key, m.value, c.hash)
 }
@@ -162,6 +165,7 @@ func decodeClaim(value []byte) (claimRecord, error) {
 	var c claimRecord
 	c.sequencer, c.requestHash, c.sinceUnixUs = record.readNumber(), record.readNumber(), int64(record.readNumber())
 	c.lockDelayMs, c.mode, c.sessionID = uint32(record.readNumber()), wire.LockMode(record.readNumber()), record.readNumber()
+	c.mode, c.isNumbered = c.mode&^numberedClaimFlag, c.mode&numberedClaimFlag != 0
 	c.serial = record.readNumber()
 	c.value = record.data
 	return c, record.getError("lock claim")

@@ -25,7 +25,8 @@ func (m *Machine) acquireLock(request *wire.Acquire, id *wire.RequestId, caller 
 	if err := m.checkClaimQuota(owner); err != nil {
 		return err
 	}
-	m.reply.setSequencer(m.addClaim(lockReference, sessionReference, request, hashRequestID(id)).sequencer)
+	isNumbered := id.GetSessionId() != 0 && m.hasFormat5()
+	m.reply.setSequencer(m.addClaim(lockReference, sessionReference, request, hashRequestID(id), isNumbered).sequencer)
 	return nil
 }
 
@@ -36,7 +37,7 @@ func (m *Machine) checkClaimQuota(owner *session) *wire.Error {
 }
 
 // addClaim grants a lock to a session that has no claim on it, or else queues the session. lockReference may be none.
-func (m *Machine) addClaim(lockReference, sessionReference reference, request *wire.Acquire, requestHash uint64) *claim {
+func (m *Machine) addClaim(lockReference, sessionReference reference, request *wire.Acquire, requestHash uint64, isNumbered bool) *claim {
 	h, owner, isFree := &m.header, m.sessions.get(sessionReference), m.isFreeFor(lockReference, request.Mode)
 	if lockReference == none {
 		lockReference = m.locks.insert(request.Path)
@@ -47,6 +48,7 @@ func (m *Machine) addClaim(lockReference, sessionReference reference, request *w
 	c := m.locks.appendWaiter(claim{
 		claimFields: claimFields{
 			requestHash: requestHash, sinceUnixUs: m.timeUnixUs, lockDelayMs: request.LockDelayMs, mode: request.Mode,
+			isNumbered: isNumbered && !isFree,
 		},
 		serial: h.LockSerial, position: m.locks.getNextPosition(lockReference),
 		value: storeInArena(&m.locks.text, request.Value), lock: lockReference, session: sessionReference,
@@ -79,7 +81,9 @@ func (m *Machine) repeatAcquire(existing *claim, request *wire.Acquire, id *wire
 		return wire.NewError(wire.Code_FAILED_PRECONDITION, "session %d already waits for lock %q", request.SessionId, request.Path)
 	}
 	// A polling client resumes its wait. A late cancellation of its earlier acquire no longer applies.
-	existing.requestHash = hashRequestID(id)
+	if !existing.isNumbered {
+		existing.requestHash = hashRequestID(id)
+	}
 	m.writeClaim(existing)
 	m.reply.setSequencer(0)
 	return nil
@@ -145,13 +149,28 @@ func (m *Machine) cancelAcquire(request *wire.CancelAcquire, caller *wire.Caller
 	}
 	found, c := m.locks.findClaim(m.locks.find(request.Path), sessionReference)
 	switch {
+	case request.WaiterId != nil && m.hasFormat5():
+		return m.withdrawWaiter(request, found, c)
 	case request.AcquireId != nil && (c == nil || c.requestHash != hashRequestID(request.AcquireId) && !defect.IsEnabled(defect.CancelLaterAcquire)):
 		return m.recordCancellation(request.AcquireId, caller)
 	case c == nil:
 	case c.sequencer != 0 && request.KeepGrant:
 		m.reply.setSequencer(c.sequencer)
-	case request.WaiterId != nil && m.hasFormat5() && c.requestHash != hashRequestID(request.WaiterId):
-		return wire.NewError(wire.Code_FAILED_PRECONDITION, "session %d awaits lock %q through another request", request.SessionId, request.Path)
+	default:
+		m.removeClaim(found, wire.Event_ACQUIRE_CANCELLED)
+	}
+	return nil
+}
+
+// withdrawWaiter handles a cancellation with waiter_id. c is the session's claim, or nil.
+func (m *Machine) withdrawWaiter(request *wire.CancelAcquire, found reference, c *claim) *wire.Error {
+	switch {
+	case c == nil:
+		return wire.NewError(wire.Code_CANCELLED, "session %d has left the queue of lock %q, or released its grant", request.SessionId, request.Path)
+	case c.sequencer != 0:
+		m.reply.setSequencer(c.sequencer)
+	case c.requestHash != hashRequestID(request.WaiterId):
+		return wire.NewError(wire.Code_FAILED_PRECONDITION, "session %d still awaits lock %q through another request", request.SessionId, request.Path)
 	default:
 		m.removeClaim(found, wire.Event_ACQUIRE_CANCELLED)
 	}

@@ -36,6 +36,9 @@ type claimFields struct {
 	sinceUnixUs int64
 	lockDelayMs uint32
 	mode        wire.LockMode
+	// isNumbered says that an acquire with a session-form ID queued the claim, in format 5. An acquire that resumes
+	// the wait may be a delayed older one, so it does not replace requestHash.
+	isNumbered bool
 }
 
 // claim is a holder or a waiter. A session has at most one claim on a lock.

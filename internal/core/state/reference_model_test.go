@@ -39,8 +39,9 @@ type modelSession struct {
 
 type modelClaim struct {
 	*wire.Acquire
-	resultKey string
-	sequencer uint64
+	isNumbered bool
+	resultKey  string
+	sequencer  uint64
 }
 
 type modelDelay struct {
@@ -277,7 +278,7 @@ func (r *referenceModel) grantClaim(c *modelClaim, cause wire.Event_Cause) {
 }
 
 func (r *referenceModel) acquireLock(request *wire.Acquire, id *wire.RequestId) *wire.Response {
-	c := &modelClaim{Acquire: request, resultKey: getResultKey(id)}
+	c := &modelClaim{Acquire: request, resultKey: getResultKey(id), isNumbered: id.GetSessionId() != 0}
 	switch existing := r.findClaim(request.Path, request.SessionId); {
 	case existing != nil && existing.sequencer != 0:
 		return &wire.Response{Error: &wire.Error{Code: wire.Code_ALREADY_HELD, Sequencer: existing.sequencer}}
@@ -285,6 +286,7 @@ func (r *referenceModel) acquireLock(request *wire.Acquire, id *wire.RequestId) 
 		return newModelError(wire.Code_LOCK_HELD)
 	case existing != nil && (id.GetSessionId() != 0 || !proto.Equal(existing.Acquire, request)):
 		return newModelError(wire.Code_FAILED_PRECONDITION)
+	case existing != nil && existing.isNumbered:
 	case existing != nil:
 		existing.resultKey = c.resultKey
 	case r.isBlocked(c):

@@ -4479,9 +4479,9 @@ type CancelAcquire struct {
 	// Leaves a grant in place and returns it as an AcquireResult. acquire_id may then be unset, to
 	// remove the session's waiter after its acquire is known to be queued.
 	KeepGrant bool `protobuf:"varint,4,opt,name=keep_grant,json=keepGrant,proto3" json:"keep_grant,omitempty"`
-	// If the session waits, and this is not the acquire that last queued or resumed its waiter, the request fails with
-	// FAILED_PRECONDITION. Unlike acquire_id, it stores no result for that acquire, so it may have the gateway form.
-	// State formats before 5 ignore it.
+	// Replaces acquire_id and keep_grant, except in state formats before 5, which ignore it. The request removes the waiter
+	// of this acquire, or returns the session's grant. It fails with FAILED_PRECONDITION for the waiter of another acquire,
+	// and with CANCELLED if the session has no claim. It stores no result for the acquire, so it may have the gateway form.
 	WaiterId      *RequestId `protobuf:"bytes,5,opt,name=waiter_id,json=waiterId,proto3" json:"waiter_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

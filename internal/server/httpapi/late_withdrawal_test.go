@@ -99,3 +99,37 @@ func TestWaitContinuesAfterAnyNumberOfDisconnects(t *testing.T) {
 	handler.ServeHTTP(recorder, request)
 	require.JSONEq(t, `{"sequencer": "7"}`, recorder.Body.String())
 }
+
+func TestDelayedWaitKeepsANumberedQueuePosition(t *testing.T) {
+	lock := newContendedLock(t)
+	lock.joinQueue("Lockcell-Request-Id: " + lock.waiterID + ":1:1")
+	for _, headers := range keyVariants {
+		(<-lock.startWait(t.Context(), lock.apiClient, 20, headers...)).requireError(http.StatusPreconditionFailed, "failed_precondition")
+		require.Len(t, lock.getLock("/l").Waiters, 1)
+	}
+	lock.send("DELETE /v1/lock-queue/l?acquire_number=1&session_id="+lock.waiterID, "")
+	require.Empty(t, lock.getLock("/l").Waiters)
+}
+
+func TestLeavingTheQueueEndsAnOpenWait(t *testing.T) {
+	lock := newContendedLock(t)
+	for _, headers := range keyVariants {
+		wait := lock.startWait(t.Context(), lock.apiClient, longWaitMs, headers...)
+		lock.waitForWaiterCount("/l", 1)
+		lock.send("DELETE /v1/lock-queue/l?session_id="+lock.waiterID, "")
+		lock.release()
+		(<-wait).requireError(http.StatusConflict, "cancelled")
+		lock.sequencer = lock.acquireLock("/l", lock.holderID)
+	}
+}
+
+func TestCopyOfAWaitWhoseGrantWasReleasedAcquiresNothing(t *testing.T) {
+	lock := newContendedLock(t)
+	lock.joinQueue(keyHeader) // This is the only mutation of a wait whose replica is then killed.
+	lock.release()
+	lock.releaseLock("/l", lock.waiterID, fmt.Sprint(lock.getLock("/l").Holders[0].Sequencer))
+	for _, waitMs := range []int{longWaitMs, 0} {
+		(<-lock.startWait(t.Context(), lock.apiClient, waitMs, keyHeader)).requireError(http.StatusConflict, "cancelled")
+	}
+	require.Empty(t, lock.getLock("/l").Holders)
+}

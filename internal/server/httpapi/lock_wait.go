@@ -38,6 +38,9 @@ const (
 // results and agree on the outcome. A copy whose client disconnected only withdraws, which lets a
 // retry continue with the next attempt. A copy that timed out also cancels the next attempt before it
 // starts, which makes the timeout the result of every copy.
+//
+// Another attempt follows only if a withdrawal has removed the waiter. Otherwise the session has left the queue, or has
+// been granted the lock and released it.
 type lockWait struct {
 	service Service
 	logger  *slog.Logger
@@ -62,8 +65,8 @@ func isProxied(request *http.Request) bool {
 	return !request.ProtoAtLeast(1, 1) || slices.ContainsFunc([]string{"Via", "Forwarded", "X-Forwarded-For"}, hasHeader)
 }
 
-// run returns a grant or an error. Unless that error is OUTCOME_UNKNOWN, no waiter remains. ctx ends
-// when the client disconnects.
+// run returns a grant or an error. Unless that error is OUTCOME_UNKNOWN, no waiter of this request remains. ctx
+// ends when the client disconnects.
 func (w *lockWait) run(ctx context.Context, timeout time.Duration) *wire.Response {
 	waitCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -77,7 +80,7 @@ func (w *lockWait) run(ctx context.Context, timeout time.Duration) *wire.Respons
 			if w.key == "" {
 				return w.newTimeoutResponse()
 			}
-			if withdrawal := w.withdrawWaiter(w.newKeyedWithdrawal(attempt)); isFinal(withdrawal) {
+			if withdrawal := w.withdrawWaiter(w.newWithdrawal(attempt, nil)); isFinal(withdrawal) {
 				return withdrawal
 			}
 		}
@@ -97,8 +100,7 @@ func (w *lockWait) runAttempt(ctx, responseCtx context.Context, attempt int) *wi
 	case code == wire.Code_CANCELLED:
 		return w.newTimeoutResponse()
 	case code == wire.Code_OUTCOME_UNKNOWN:
-		// A keyed withdrawal could cancel this acquire, which a retry would read as a timeout.
-		go w.retryWithdrawal(w.newWithdrawal(acquire.GetId()))
+		go w.retryWithdrawal(w.newAbort(attempt, acquire.GetId()))
 		return response
 	case isFinal(response):
 		return response
@@ -114,12 +116,12 @@ func (w *lockWait) runAttempt(ctx, responseCtx context.Context, attempt int) *wi
 		return response
 	}
 	// Under a key the withdrawal also follows a grant, to store the sequencer for later copies.
-	request := w.newWithdrawal(acquire.GetId())
-	if w.key != "" {
-		request = w.newKeyedWithdrawal(attempt)
+	withdrawal := w.withdrawWaiter(w.newWithdrawal(attempt, acquire.GetId()))
+	if w.key != "" && withdrawal.GetError().GetCode() == wire.Code_CANCELLED {
+		withdrawal = w.withdrawWaiter(w.newAbort(attempt, acquire.GetId())) // Its stored result shows if it removed the waiter.
 	}
-	switch withdrawal := w.withdrawWaiter(request); {
-	case isFinal(withdrawal):
+	switch {
+	case isGranted(withdrawal) || withdrawal.GetError() != nil:
 		return withdrawal
 	case ctx.Err() == context.Canceled:
 		return wire.NewErrorResponse(wire.Code_UNAVAILABLE, "the request was cancelled while it waited for lock %q", w.acquire.GetPath())
@@ -156,7 +158,7 @@ func (w *lockWait) withdrawWaiter(request *wire.Request) *wire.Response {
 	select {
 	case response := <-responses:
 		switch response.GetError().GetCode() {
-		case wire.Code_CODE_UNSPECIFIED, wire.Code_CANCELLED, wire.Code_SESSION_EXPIRED:
+		case wire.Code_CODE_UNSPECIFIED, wire.Code_CANCELLED, wire.Code_FAILED_PRECONDITION, wire.Code_SESSION_EXPIRED:
 			return response
 		}
 	case <-time.After(outageTimeout):
@@ -182,16 +184,24 @@ func (w *lockWait) retryWithdrawal(request *wire.Request) *wire.Response {
 	}
 }
 
-// newWithdrawal returns a request that removes the waiter of the acquire with waiterID, if that has been executed.
-func (w *lockWait) newWithdrawal(waiterID *wire.RequestId) *wire.Request {
-	withdrawal := &wire.CancelAcquire{Path: w.acquire.GetPath(), SessionId: w.acquire.GetSessionId(), KeepGrant: true, WaiterId: waiterID}
-	return &wire.Request{Operation: &wire.Request_CancelAcquire{CancelAcquire: withdrawal}}
+// newWithdrawal returns the request that ends an attempt whose acquire had waiterID. Under a key, a nil waiterID also
+// cancels an acquire that has not been executed.
+func (w *lockWait) newWithdrawal(attempt int, waiterID *wire.RequestId) *wire.Request {
+	withdrawal := &wire.CancelAcquire{
+		Path:      w.acquire.GetPath(),
+		SessionId: w.acquire.GetSessionId(),
+		AcquireId: w.getAcquireID(attempt),
+		KeepGrant: true,
+		WaiterId:  waiterID,
+	}
+	return &wire.Request{Id: w.deriveID("withdraw", attempt), Operation: &wire.Request_CancelAcquire{CancelAcquire: withdrawal}}
 }
 
-// newKeyedWithdrawal returns a request that ends an attempt for all copies, even before its acquire is executed.
-func (w *lockWait) newKeyedWithdrawal(attempt int) *wire.Request {
-	request := w.newWithdrawal(nil)
-	request.Id, request.GetCancelAcquire().AcquireId = w.deriveID("withdraw", attempt), w.getAcquireID(attempt)
+// newAbort returns the withdrawal of an acquire whose outcome is unknown. If that has not been executed, a retry must
+// still be able to, so the abort neither cancels it nor stores the attempt's result.
+func (w *lockWait) newAbort(attempt int, waiterID *wire.RequestId) *wire.Request {
+	request := w.newWithdrawal(attempt, waiterID)
+	request.Id, request.GetCancelAcquire().AcquireId = w.deriveID("abort", attempt), nil
 	return request
 }
 

@@ -12,8 +12,9 @@ import (
 type modelClaim struct {
 	*wire.Acquire
 	// origin is the acquire whose cancellation removes the claim.
-	origin    *operation
-	sequencer uint64
+	origin     *operation
+	isNumbered bool
+	sequencer  uint64
 }
 
 // modelLock is a free lock if it is zero.
@@ -91,7 +92,7 @@ func (m *model) acquireLock(c *command, request *wire.Acquire) *wire.Response {
 	if rejection := m.checkSessionUse(request.SessionId, c.operation); rejection != nil {
 		return rejection
 	}
-	lock, claim := m.locks[request.Path], modelClaim{Acquire: request, origin: c.operation}
+	lock, claim := m.locks[request.Path], modelClaim{Acquire: request, origin: c.operation, isNumbered: c.request.Id.GetSessionId() != 0}
 	index, existing := lock.findClaim(request.SessionId)
 	claimCount, actualSequencer := len(lock.claims), c.actual.GetAcquire().GetSequencer()
 	isFree := isCompatible(lock.claims, request.Mode)
@@ -110,7 +111,9 @@ func (m *model) acquireLock(c *command, request *wire.Acquire) *wire.Response {
 			return newRejection(wire.Code_FAILED_PRECONDITION)
 		}
 		m.simulation.countState("resumed a lock wait")
-		m.replaceClaims(request.Path, index, index+1, claim)
+		if !existing.isNumbered {
+			m.replaceClaims(request.Path, index, index+1, claim)
+		}
 	case isFree:
 		m.replaceClaims(request.Path, claimCount, claimCount, claim)
 		claim = m.grantClaim(request.Path, claimCount, max(actualSequencer, m.lastSequencer+1))
