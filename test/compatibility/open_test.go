@@ -134,9 +134,9 @@ func TestReleasedBackupRestores(t *testing.T) {
 		startTime, replica := time.Now(), restoreBackup(t, releaseDirectory)
 		status, err := replica.GetStatus(t.Context())
 		require.NoError(t, err)
-		// The transcripts are of releases that did not add the time of the restore to its floor.
+		// The transcripts are of releases that restored at the floor, even if that was below the time.
 		shift := status.Revision - restoredRevision
-		require.WithinRange(t, time.UnixMicro(int64(shift)), startTime, time.Now())
+		require.WithinRange(t, time.UnixMicro(int64(restoredFloor+shift)), startTime, time.Now())
 		requireShiftedTranscript(t, filepath.Join(releaseDirectory, backupTranscriptName), replica, shift)
 	})
 }
