@@ -46,7 +46,7 @@ func (m *descendantMonitor) refreshDescendants(killer exitKiller) {
 	m.lastListing = descendants
 	m.mutex.Unlock()
 
-	killer.setProcesses(descendants)
+	killer.setProcesses(addProcessGroups(descendants))
 	for _, callback := range callbacks {
 		callback(descendants)
 	}
