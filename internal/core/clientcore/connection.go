@@ -27,6 +27,8 @@ const (
 const (
 	// stallPenalty is how long a connection stays at rankStalled if it completes no request.
 	stallPenalty = 5 * time.Second
+	// stallRetention is how long it then stays behind the other connections of its rank.
+	stallRetention = 10 * time.Second
 	// latenessFactor makes a client wait for a second when the link's queue adds 30 ms to its replies.
 	latenessFactor = 32
 )
@@ -59,8 +61,10 @@ type connection struct {
 	isSilent, isDormant     bool
 	// wasProbedSinceReply limits the probes that late calls cause to one for each reply within maxProbeDelay.
 	wasProbedSinceReply bool
-	// stalledUntil is 0 unless the connection has stalled since its last completed request.
+	// stalledUntil is 0 unless the connection has stalled recently, and since its last completed request.
 	stalledUntil time.Duration
+	// redialAt is 0 unless redialLoadBalancer is going to close the connection.
+	redialAt time.Duration
 	// mayHedgeAll is set if the budget allowed a hedge when the connection became silent or stopped serving.
 	mayHedgeAll bool
 }
@@ -208,6 +212,11 @@ func (p *Pool) removeConnection(c *connection, kind ConnectionEventKind, cause e
 	if kind == ConnectionLost {
 		p.dials.lostCount = max(targetConnectionCount-len(p.connections), 0)
 		p.recordFailure(c.endpoint, now)
+	}
+	if len(p.connections) == 0 {
+		for _, e := range p.slots {
+			e.dialError = nil // It can be of any age, and must not count as a rejection now.
+		}
 	}
 	p.config.Host.Close(c.endpoint.index)
 	p.observeConnection(c.endpoint, ConnectionEvent{Kind: kind, Replica: c.status.GetName(), Err: cause})

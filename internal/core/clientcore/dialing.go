@@ -214,8 +214,9 @@ func (p *Pool) selectEndpoint(now time.Duration) (selected *endpoint) {
 		return p.home
 	}
 	candidates := p.endpoints
-	if !p.hasServingConnection(now) {
-		candidates = slices.Concat(candidates, p.placement.newVoters) // The backoff of the placement can exceed a lease.
+	// The backoff of the placement can exceed a lease. Its voters may be unreachable, so they get at most every second dial.
+	if !p.hasServingConnection(now) && (slices.Contains(candidates, p.dials.lastTarget) || !slices.ContainsFunc(candidates, (*endpoint).isIdle)) {
+		candidates = slices.Concat(candidates, p.placement.newVoters)
 	}
 	for _, index := range p.config.Random.Perm(len(candidates)) {
 		if e := candidates[index]; e.isIdle() && (selected == nil || e.retryAt < selected.retryAt) {

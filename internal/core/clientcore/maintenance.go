@@ -19,18 +19,24 @@ const (
 	rebalanceInterval = 5 * time.Minute
 )
 
-var errRetired = errors.New("replaced by a connection to another replica")
+var (
+	errRetired    = errors.New("replaced by a connection to another replica")
+	errNotServing = errors.New("the replica has no primary")
+)
 
 // maintainConnections applies timeouts, selects the active connection, dials, and sets maintainAt. It runs after
 // every event that can change a rank, and not for an ordinary call.
 func (p *Pool) maintainConnections(now time.Duration) {
 	for _, c := range slices.Backward(p.connections) {
 		p.applyTimeout(c, now)
+		if now >= c.stalledUntil+stallRetention {
+			c.stalledUntil = 0 // A standby completes no request that would clear it.
+		}
 	}
 	if now >= p.dials.rebalanceAt {
 		p.home, p.dials.rebalanceAt = p.endpoints[p.config.Random.IntN(len(p.endpoints))], now+p.addJitter(rebalanceInterval)
 	}
-	wakeTime := p.advanceSurvey(now)
+	wakeTime := min(p.redialLoadBalancer(now), p.advanceSurvey(now))
 	wakeTime = min(wakeTime, p.selectActive(now))
 	wakeTime = min(wakeTime, p.maintainPlacement(now))
 	wakeTime = min(wakeTime, p.dials.rebalanceAt, p.maybeDial(now), p.closeExtraConnections(now))
@@ -41,9 +47,41 @@ func (p *Pool) maintainConnections(now time.Duration) {
 		wakeTime = min(wakeTime, p.getTimeoutTime(c))
 		if now < c.stalledUntil {
 			wakeTime = min(wakeTime, c.stalledUntil)
+		} else if c.stalledUntil != 0 {
+			wakeTime = min(wakeTime, c.stalledUntil+stallRetention)
 		}
 	}
 	p.maintainAt = wakeTime
+}
+
+// redialLoadBalancer closes the connection to a sole endpoint whose gateway does not serve, unless that is the member's own
+// address. The next connection can lead to another gateway. It returns when to check again.
+func (p *Pool) redialLoadBalancer(now time.Duration) time.Duration {
+	c := p.endpoints[0].connection
+	if c == nil || len(p.endpoints) > 1 || p.config.DisableProbes || p.cellID == 0 {
+		return Never
+	}
+	if c.status.GetServing() || p.directory.FindMember(c.status.GetName()).GetClientAddress() == c.endpoint.address {
+		c.redialAt = 0
+		return Never
+	}
+	if c.redialAt == 0 || c.hasUnrepeatableCall() {
+		c.redialAt = now + p.addJitter(p.scaleToLease(dialDelay))
+	}
+	if now < c.redialAt {
+		return c.redialAt
+	}
+	p.abandonConnection(c, ConnectionLost, errNotServing, now)
+	return Never
+}
+
+func (c *connection) hasUnrepeatableCall() bool {
+	for _, sent := range c.copies {
+		if !sent.call.HasEnded() && !sent.call.copies.IsRepeatable() {
+			return true
+		}
+	}
+	return false
 }
 
 // abandonConnection closes a connection to which the pool does not want to return.

@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -33,6 +34,8 @@ type openRead struct {
 	cursor      uint64
 	batches     []*wire.WatchBatch
 	queuedBytes int
+	// refusedBy is the latest connection whose gateway was at its limit of open reads, or nil.
+	refusedBy *connection
 }
 
 // TakeBatch removes and returns the oldest batch of a Watch, or nil. The batches precede the call's Failure.
@@ -60,8 +63,16 @@ func (p *Pool) planOpenRead(call *Call, now time.Duration) {
 	if call.connection != nil && !p.shouldReadsLeave(call.connection, now) {
 		return
 	}
-	p.cancelRead(call)
 	read, target, reason := call.openRead, p.selectReadTarget(now), SendFirst
+	if target == read.refusedBy {
+		if index := slices.IndexFunc(p.connections, func(c *connection) bool { return c != target && c.getRank(now) < rankStale }); index >= 0 {
+			target = p.connections[index]
+		}
+	}
+	if target == call.connection {
+		return
+	}
+	p.cancelRead(call)
 	if read.request == nil {
 		read.request = call.Request
 	} else {
@@ -89,6 +100,9 @@ func (p *Pool) handleReadResponse(call *Call, response *wire.Response, now time.
 	switch batch := response.GetWatch(); {
 	case shouldRetry:
 		call.connection.recordReply(code, now)
+		if code == wire.Code_OVERLOADED {
+			read.refusedBy = call.connection
+		}
 		call.errorCount++
 		call.retryAt = p.getRetryTime(call.errorCount, now)
 		p.handleLostRead(call, response.GetError(), moveDelay, now)

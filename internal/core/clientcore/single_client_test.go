@@ -94,3 +94,60 @@ func TestCallsBeyondTheHedgeBudgetLeaveAPausedGatewayAtTheSilenceTimeout(t *test
 	f.runFor(maxDormancy)
 	require.Empty(t, active.connections)
 }
+
+func TestClientReturnsToAGatewayThatHadStalled(t *testing.T) {
+	f, c, home := newSingleClient()
+	expectedAddress := c.pool.ActiveAddress()
+	home.refusal = &wire.Error{Code: wire.Code_UNAVAILABLE}
+	c.startCall(newRead())
+	f.runFor(time.Second)
+	require.NotEqual(t, expectedAddress, c.pool.ActiveAddress())
+	home.refusal = nil
+	f.runFor(25 * time.Second)
+	require.Equal(t, expectedAddress, c.pool.ActiveAddress())
+}
+
+func TestRejectionsFromBeforeAWorkingConnectionFailNoCall(t *testing.T) {
+	f, c, _ := newSingleClient()
+	for _, e := range c.pool.endpoints {
+		if e.isIdle() {
+			c.pool.startDial(e, f.now)
+			c.Close(e.index)
+			c.pool.HandleDialError(e.index, RejectionError{&wire.Error{Code: wire.Code_UNAUTHENTICATED}}, f.now)
+		}
+	}
+	f.runFor(time.Second)
+	for _, g := range f.gateways {
+		g.killProcess()
+		g.isDown = false
+	}
+	f.runFor(networkDelay)
+	read := c.startCall(newRead())
+	f.runFor(time.Second)
+	require.Nil(t, read.Failure)
+	require.NotNil(t, read.Response)
+}
+
+func TestOpenReadThatAFullGatewayRefusesMovesToTheStandby(t *testing.T) {
+	f, c, _ := newSingleClient()
+	active, standby := c.pool.active, c.pool.connections[1]
+	watch := c.startCall(&wire.Request{Operation: &wire.Request_Watch{Watch: &wire.Watch{}}})
+	c.pool.HandleResponse(active.endpoint.index, &wire.Response{Tag: watch.Request.Tag, Error: &wire.Error{Code: wire.Code_OVERLOADED}}, f.now)
+	c.setTimer()
+	f.runFor(time.Minute)
+	require.Equal(t, standby.endpoint.address, watch.connection.endpoint.address)
+	require.Equal(t, 1, f.retryCount)
+}
+
+func TestClientOfALoadBalancerLeavesAGatewayWithoutAPrimary(t *testing.T) {
+	m := newTier(0)
+	m.startClients(1, PoolConfig{Endpoints: []string{"balancer"}, DisableDiscovery: true})
+	pool := m.hosts[0].pool
+	pool.config.DisableProbes = false
+	m.runFor(time.Second)
+	m.replaceMembers(&wire.GatewayStatus{CellId: 1}, "balancer")
+	m.runFor(time.Second)
+	clear(m.statuses)
+	m.runFor(3 * time.Second)
+	require.True(t, pool.hasServingConnection(m.now))
+}
