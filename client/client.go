@@ -73,6 +73,9 @@ type Client struct {
 	internalSession          atomic.Pointer[Session]
 	internalSessionSemaphore chan struct{}
 
+	// workingSessions has a *Session key for each session, open or ended, whose workCount is not 0.
+	workingSessions sync.Map
+
 	// mutex guards the fields below. It is acquired before Session.mutex.
 	mutex      sync.Mutex
 	isClosed   bool
@@ -145,6 +148,9 @@ func newPoolConfig(config Config) (driver.Config, error) {
 func (c *Client) Close(ctx context.Context) error {
 	defer c.Abort()
 	sessions := c.getOpenSessions()
+	for session := range c.workingSessions.Range {
+		sessions = append(sessions, session.(*Session))
+	}
 	for _, session := range sessions {
 		session.endWork(ErrSessionClosed)
 	}
@@ -190,6 +196,7 @@ func init() {
 	rawclient.Execute = func(ctx context.Context, sender any, request *wire.Request) (*wire.Response, error) {
 		return sender.(*Client).execute(ctx, request)
 	}
+	rawclient.ConvertFailure = convertFailure
 	rawclient.GetCellContext = func(sender any) context.Context { return sender.(*Client).pool.CellContext() }
 }
 

@@ -109,7 +109,8 @@ func (l *Lock) startRemoval(ctx context.Context, unanswered *wire.Request) {
 	s.signalChangeLocked()
 	go func() {
 		err := l.removeClaim(context.WithoutCancel(ctx), unanswered)
-		if err != nil && !errors.Is(err, ErrStaleSequencer) {
+		// After ErrClosed, Client.Abort is about to end the session with that cause.
+		if err != nil && !errors.Is(err, ErrStaleSequencer) && !errors.Is(err, ErrClosed) {
 			// Renewing the session would keep a lock that nobody can release.
 			s.client.endSession(s, fmt.Errorf("%w: it could not release %q: %s", ErrSessionExpired, l.path, err.Error()))
 		}

@@ -114,6 +114,12 @@ func (s *Session) Secret() string { return string(s.client.secret) }
 // State returns the session's current state.
 func (s *Session) State() SessionState {
 	s.applyDeadline()
+	if s.lifetime.Err() == nil {
+		s.expireIfCellIsReplaced()
+	}
+	if cause := s.Err(); cause != nil {
+		return getFinalState(cause) // The lifetime ends before state is set.
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.state

@@ -41,7 +41,12 @@ func (m *Membership) applyPreparation(index uint32, revision uint64) {
 	m.cancelPreparation(index)
 	p := &ShardPreparation{Index: int(index), membership: m, revision: revision, cancelled: make(chan struct{})}
 	m.preparations[index] = p
-	m.prepare(p)
+	if m.prepare != nil {
+		m.prepare(p)
+		return
+	}
+	// An earlier join of the session has asked for preparations. If the report fails, the cell's timeout applies.
+	go func() { _ = p.Finish(nil) }()
 }
 
 func (m *Membership) cancelPreparation(index uint32) {

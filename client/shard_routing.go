@@ -44,7 +44,7 @@ func (t *ShardTable) Route(ctx context.Context, index int, send func(context.Con
 		}
 		t.waitForNextOwner(ctx, index, owner.Sequencer, clock.AddJitter(delay))
 		if ctx.Err() != nil {
-			return fmt.Errorf("route to shard %d of group %q: %w: %w", index, t.path, ctx.Err(), result)
+			return newStopError(fmt.Errorf("route to shard %d of group %q: %w: %w", index, t.path, ctx.Err(), result))
 		}
 	}
 }

@@ -51,6 +51,7 @@ func (s *Session) beginWork() error {
 		return newStopError(cause)
 	}
 	s.workCount++
+	s.client.workingSessions.Store(s, nil)
 	return nil
 }
 
@@ -58,6 +59,7 @@ func (s *Session) finishWork() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.workCount--; s.workCount == 0 {
+		s.client.workingSessions.Delete(s)
 		s.signalChangeLocked()
 	}
 }

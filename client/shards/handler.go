@@ -67,12 +67,20 @@ func (m *membership) serveShard(ctx context.Context, grant *client.ShardGrant) e
 		cancel(ErrRevoked)
 	default:
 	}
-	returned := make(chan struct{})
-	go m.superviseHandler(ctx, cancel, grant, returned)
+	go func() {
+		select {
+		case <-grant.Revoked():
+			cancel(ErrRevoked)
+		case <-ctx.Done():
+		}
+	}()
 	lock := grant.Lock
 	shard := Shard{Index: grant.Index, Path: lock.Path(), Sequencer: lock.Sequencer(), Session: m.session, grant: grant, worker: m.Worker}
 	task := m.takePreparation(grant)
 	err := lock.RunWhileValid(ctx, func(ctx context.Context) error {
+		returned := make(chan struct{})
+		defer close(returned)
+		defer context.AfterFunc(ctx, func() { m.superviseHandler(ctx, grant, returned) })()
 		task = m.completePreparation(ctx, shard, task)
 		if ctx.Err() == nil {
 			shard.Prepared = task.prepared
@@ -83,7 +91,6 @@ func (m *membership) serveShard(ctx context.Context, grant *client.ShardGrant) e
 	if task != nil {
 		task.cancel()
 	}
-	close(returned)
 	if ctx.Err() != nil {
 		err = nil
 	}
@@ -108,14 +115,8 @@ func (m *membership) repeatHandler(ctx context.Context, shard Shard) {
 	}
 }
 
-// superviseHandler cancels ctx at the revocation of grant, and then limits the time until returned is closed.
-func (m *membership) superviseHandler(ctx context.Context, cancel context.CancelCauseFunc, grant *client.ShardGrant, returned <-chan struct{}) {
-	select {
-	case <-grant.Revoked():
-		cancel(ErrRevoked)
-	case <-m.session.Done():
-	case <-ctx.Done():
-	}
+// superviseHandler limits the time from the end of ctx, a handler's context, until returned is closed.
+func (m *membership) superviseHandler(ctx context.Context, grant *client.ShardGrant, returned <-chan struct{}) {
 	timeout, endsSession := cmp.Or(m.config.ReleaseTimeout, stuckWarningDelay), m.config.ReleaseTimeout > 0
 	select {
 	case <-returned:
@@ -123,6 +124,7 @@ func (m *membership) superviseHandler(ctx context.Context, cancel context.Cancel
 		m.config.Logger.Error("a shard handler has not returned after the end of its context",
 			"group", m.config.Path, "shard", grant.Index, "timeout", timeout, "ends_session", endsSession)
 		if endsSession {
+			m.hasReleaseTimedOut.Store(true)
 			m.closeSession(ctx, 0)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rookline/lockcell/client"
@@ -22,6 +23,8 @@ type membership struct {
 	lifetime context.Context
 	// preparations has the *preparationTask of each *client.ShardPreparation that has not ended.
 	preparations sync.Map
+	// hasReleaseTimedOut says that the worker, and not the application, has closed the session.
+	hasReleaseTimedOut atomic.Bool
 }
 
 // register creates a session and adds it to the group.

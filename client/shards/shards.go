@@ -18,7 +18,9 @@ import (
 
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/base/clock"
+	"github.com/rookline/lockcell/internal/core/clientcore"
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/rawclient"
 )
 
 const (
@@ -68,18 +70,23 @@ type Config struct {
 func (c Config) validate() error {
 	switch {
 	case c.Path == "":
-		return fmt.Errorf("%w: Config.Path is empty", client.ErrInvalidArgument)
+		return newConfigError("Config.Path is empty")
 	case c.ShardCount < 0 || c.ShardCount > MaxShardCount:
-		return fmt.Errorf("%w: Config.ShardCount is %d, expected 0 to %d", client.ErrInvalidArgument, c.ShardCount, MaxShardCount)
+		return newConfigError("Config.ShardCount is %d, expected 0 to %d", c.ShardCount, MaxShardCount)
 	case c.MaxShardsPerWorker < 0:
-		return fmt.Errorf("%w: Config.MaxShardsPerWorker is %d", client.ErrInvalidArgument, c.MaxShardsPerWorker)
+		return newConfigError("Config.MaxShardsPerWorker is %d", c.MaxShardsPerWorker)
 	case c.Weight < 0:
-		return fmt.Errorf("%w: Config.Weight is %d", client.ErrInvalidArgument, c.Weight)
+		return newConfigError("Config.Weight is %d", c.Weight)
 	case c.ReleaseTimeout < 0:
-		return fmt.Errorf("%w: Config.ReleaseTimeout is %v", client.ErrInvalidArgument, c.ReleaseTimeout)
+		return newConfigError("Config.ReleaseTimeout is %v", c.ReleaseTimeout)
 	default:
 		return nil
 	}
+}
+
+func newConfigError(format string, arguments ...any) error {
+	reply := wire.NewError(wire.Code_INVALID_ARGUMENT, format, arguments...)
+	return rawclient.ConvertFailure(&clientcore.Failure{Outcome: clientcore.Rejected, Reply: reply})
 }
 
 func (c Config) getJoinOptions() client.JoinOptions {
@@ -145,7 +152,8 @@ func Join(ctx context.Context, cell *client.Client, config Config, handler Handl
 
 // Drain leaves the group. It ends the context of each handler once the shard's next owner has prepared,
 // and hands the shard over as soon as its handler has returned. If ctx or the session's lease ends first,
-// so do the contexts of all handlers. After the end of ctx, the handover continues in the background.
+// so do the contexts of all handlers. After the end of ctx, the handover continues in the background, and the error
+// matches [client.ErrOutcomeUnknown].
 func (w *Worker) Drain(ctx context.Context) error {
 	w.stop()
 	select {
@@ -153,7 +161,7 @@ func (w *Worker) Drain(ctx context.Context) error {
 		return w.err
 	case <-ctx.Done():
 		w.abort()
-		return ctx.Err()
+		return rawclient.ConvertFailure(&clientcore.Failure{Outcome: clientcore.Unknown, Cause: ctx.Err()})
 	}
 }
 
@@ -174,7 +182,7 @@ func (w *Worker) Err() error {
 func (w *Worker) run(ctx context.Context, current *membership) error {
 	for {
 		err := current.serve(ctx)
-		if !isPermanent(err) {
+		if !isPermanent(err) || current.hasReleaseTimedOut.Load() {
 			current, err = w.registerAgain(ctx, err)
 		}
 		if err == nil {

@@ -18,6 +18,9 @@ var Execute func(ctx context.Context, sender any, request *wire.Request) (*wire.
 // is closed. Package client sets this variable.
 var GetCellContext func(sender any) context.Context
 
+// ConvertFailure returns the *client.Error for failure. Package client sets this variable.
+var ConvertFailure func(failure *clientcore.Failure) error
+
 // Observer is an optional extension of client.Observer, with the same rules.
 type Observer interface {
 	// ObserveSend runs before each copy of a request is written, renewals and open reads included.

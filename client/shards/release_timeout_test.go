@@ -1,0 +1,44 @@
+package shards_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/client/shards"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/testing/virtualtime"
+)
+
+func TestWorkerJoinsAgainAfterItsReleaseTimeout(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		g := newGroup(t, 4)
+		g.config.ReleaseTimeout = 2 * time.Second
+		var wasLate atomic.Bool
+		g.addFaultyWorker(func(ctx context.Context, _ shards.Shard) {
+			if <-ctx.Done(); !wasLate.Swap(true) {
+				time.Sleep(3 * time.Second)
+			}
+		})
+		g.addWorkers(1)
+		time.Sleep(10 * time.Minute) // The cell avoids the worker for a time, as after a crash.
+		require.NoError(t, g.workers[0].Err())
+		g.requireBalance(2)
+	})
+}
+
+func TestReleaseTimeoutAppliesAfterJeopardy(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		const outage = 15 * time.Second
+		g := newGroup(t, 1)
+		g.config.ReleaseTimeout = 2 * time.Second
+		g.addFaultyWorker(func(context.Context, shards.Shard) { <-t.Context().Done() })
+		g.addWorkers(1)
+		g.cell.Suspend(outage)
+		time.Sleep(outage + 2*wire.DefaultSessionLease)
+		g.requireBalance(1)
+	})
+}
