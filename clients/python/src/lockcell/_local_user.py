@@ -1,5 +1,6 @@
 """The check of the user who listens on a loopback port, through sock_diag(7)."""
 
+import errno
 import ipaddress
 import os
 import socket
@@ -14,6 +15,8 @@ _LOOPBACK_INTERFACE_INDEX = 1
 _NO_OWNER = -1
 _ACCEPT_POLL_SECONDS = 0.002
 _NO_COOKIE = 2**64 - 1
+# The temporary failures of socket(2), which do not indicate a sandbox.
+_SHORTAGE_ERRNOS = (errno.EMFILE, errno.ENFILE, errno.ENOBUFS, errno.ENOMEM)
 # struct nlmsghdr and struct inet_diag_req_v2.
 _QUERY = struct.Struct("=IHH8xBB6x4s16s16sIQ")
 # The type in struct nlmsghdr, and the ports, user ID and inode in struct inet_diag_msg.
@@ -50,7 +53,9 @@ def _find_server_user(connection: socket.socket) -> int | None:
         with socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, _NETLINK_SOCK_DIAG) as diagnostics:
             diagnostics.send(_QUERY.pack(*header, ports, *hosts, _LOOPBACK_INTERFACE_INDEX, _NO_COOKIE))
             reply_type, found_ports, user_id, inode = _REPLY.unpack_from(diagnostics.recv(4096))
-    except (OSError, struct.error):
+    except (OSError, struct.error) as error:
+        if isinstance(error, OSError) and error.errno in _SHORTAGE_ERRNOS:
+            raise
         return None
     if reply_type != _SOCK_DIAG_BY_FAMILY or found_ports != ports:
         return None
