@@ -44,6 +44,8 @@ func (b *backupCall) advance(g *Gateway) {
 	}, func() {
 		if isLast := errors.Is(err, io.EOF); err != nil && !isLast {
 			g.failOpenRead(b, wire.NewError(wire.Code_UNAVAILABLE, "save_backup interrupted: write backup: %v", err))
+		} else if denial := b.checkPermission(g); denial != nil {
+			g.failOpenRead(b, denial)
 		} else if !b.isEnded {
 			for chunk := range slices.Chunk(data.Bytes(), backupChunkBytes) {
 				g.sendPart(&b.openState, b.newResponse(chunk, false))
@@ -54,6 +56,18 @@ func (b *backupCall) advance(g *Gateway) {
 		}
 		g.finishWork(b, nil)
 	})
+}
+
+// checkPermission precedes every part, so removing a rule ends the backups that relied on it.
+func (b *backupCall) checkPermission(g *Gateway) *wire.Error {
+	switch caller := b.Client.Caller; {
+	case g.rules.IsPermitted(caller, "/", wire.PermissionAdmin):
+		return nil
+	case g.confirmedIndex < b.usage.GetUsage().GetReadIndex():
+		return replacedError // The state that has replaced the backup's own can be too old to have the rule.
+	default:
+		return wire.NewError(wire.Code_PERMISSION_DENIED, "principal %q may no longer save a backup file", caller.Principal)
+	}
 }
 
 func (b *backupCall) newResponse(data []byte, isLast bool) *wire.Response {

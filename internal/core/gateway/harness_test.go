@@ -19,6 +19,8 @@ import (
 // harness drives a Gateway in front of one unreplicated state machine.
 type harness struct {
 	*Gateway
+	backupContent string
+
 	t *testing.T
 	// routed holds the calls that the router has. It answers none while isHolding is set.
 	routed    []*router.Call
@@ -79,7 +81,9 @@ func (h *harness) RunTask(work, done func()) {
 	h.tasks.push(func() { work(); done() })
 }
 
-func (*harness) OpenBackup(Origin, uint64) io.ReadCloser { return io.NopCloser(strings.NewReader("")) }
+func (h *harness) OpenBackup(Origin, uint64) io.ReadCloser {
+	return io.NopCloser(strings.NewReader(h.backupContent))
+}
 
 func (h *harness) applyEntry(entry *wire.Entry) *state.Output {
 	output, err := h.machine.Apply([]state.Entry{{Index: h.machine.Position().Index + 1, Term: 1, Body: entry}}, 1)
