@@ -133,3 +133,16 @@ func TestCopyOfAWaitWhoseGrantWasReleasedAcquiresNothing(t *testing.T) {
 	}
 	require.Empty(t, lock.getLock("/l").Holders)
 }
+
+func TestOverloadedWaitKeepsAnEarlierQueuePosition(t *testing.T) {
+	lock := newContendedLock(t)
+	overloaded := lock.startGateway(func(request *wire.Request, execute func() *wire.Response) *wire.Response {
+		if request.GetWaitLock() != nil {
+			return wire.NewErrorResponse(wire.Code_OVERLOADED, "too many lock waits")
+		}
+		return execute()
+	})
+	lock.joinQueue(keyHeader + "-earlier")
+	(<-lock.startWait(t.Context(), overloaded, longWaitMs, keyHeader)).requireError(http.StatusServiceUnavailable, "outcome_unknown")
+	require.Len(t, lock.getLock("/l").Waiters, 1)
+}

@@ -112,6 +112,11 @@ func (w *lockWait) runAttempt(ctx, responseCtx context.Context, attempt int) *wi
 			"session %d still awaits lock %q, but a request through a proxy ends after %v; repeat it, or use /v1/lock-queue",
 			w.acquire.GetSessionId(), w.acquire.GetPath(), maxProxiedWait)
 	}
+	if failure := response.GetError(); failure.GetCode() == wire.Code_OVERLOADED && ctx.Err() == nil {
+		// The acquire may have resumed an earlier waiter, so a withdrawal would not leave the request without effect.
+		return wire.NewErrorResponse(wire.Code_OUTCOME_UNKNOWN, "session %d still awaits lock %q, but %s; repeat the request",
+			w.acquire.GetSessionId(), w.acquire.GetPath(), failure.GetMessage())
+	}
 	if w.key == "" && isGranted(response) {
 		return response
 	}
