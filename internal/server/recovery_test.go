@@ -116,3 +116,23 @@ func TestUnreadableFileIsRepairedAndAnUnreadableVolumeIsKept(t *testing.T) {
 		})
 	}
 }
+
+func TestReplicaWithAFullDiskRelaysRequests(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		cell := servertest.Start(t, servertest.Options{ReplicaCount: 5, OnVirtualTime: true})
+		primary, backups := cell.WaitUntilHealthy()
+		full, user := backups[0], cell.NewClient(backups[0].ClientAddress)
+		full.Disk.SetHook(func(operation disktest.Operation) error {
+			if operation.IsWrite {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		celltest.PutFile(t, cell.NewClient(primary.ClientAddress), "/file", "first")
+		celltest.WaitForProblem(t, full, syscall.ENOSPC.Error())
+		celltest.RequireContent(t, user, "/file", "first")
+		primary.Stop()
+		celltest.PutFile(t, user, "/file", "second")
+		celltest.RequireContent(t, user, "/file", "second")
+	})
+}

@@ -26,6 +26,8 @@ func (m Message) applyTo(n *Node) {
 		}
 	case n.replica != nil:
 		n.Core().Step(m.Peer, m.Body)
+	default:
+		n.followHeartbeat(m.Peer, m.Body)
 	}
 }
 

@@ -52,6 +52,8 @@ type Node struct {
 	machine *state.Machine
 	// lastCellID is the latest cellID that was not 0.
 	lastCellID uint64
+	// detachedHeartbeatAt is when a heartbeat last arrived while replica was nil.
+	detachedHeartbeatAt time.Duration
 
 	gateway *gateway.Gateway
 	router  *router.Router
@@ -112,6 +114,8 @@ func (n *Node) Advance(now time.Duration) {
 		core.Advance(now)
 		core.SetLoaded(n.isPaced)
 		core.SetDamage(n.machine.Damage())
+	} else {
+		n.expireDetachedPrimary()
 	}
 }
 

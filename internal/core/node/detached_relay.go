@@ -1,0 +1,30 @@
+package node
+
+import (
+	"time"
+
+	"github.com/rookline/lockcell/internal/core/router"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// detachedPrimaryTimeout is the silence after which a node without a replica forgets the primary.
+const detachedPrimaryTimeout = time.Second
+
+// followHeartbeat lets a node whose storage has failed relay its requests. A deposed primary answers none of them.
+func (n *Node) followHeartbeat(peer string, message *wire.PeerMessage) {
+	heartbeat := message.Heartbeat
+	if heartbeat == nil || message.CellId != n.cellID || heartbeat.Term < n.view.Term {
+		return
+	}
+	n.detachedHeartbeatAt = n.now
+	n.setView(router.View{
+		Primary: peer, Term: heartbeat.Term, Lagging: true, Stale: true,
+		LeaseClock: time.Duration(heartbeat.LeaseClockNs), CreditBytes: int(heartbeat.CreditBytes),
+	})
+}
+
+func (n *Node) expireDetachedPrimary() {
+	if n.view.Primary != "" && n.now-n.detachedHeartbeatAt > detachedPrimaryTimeout {
+		n.setView(router.View{Lagging: true, Stale: true})
+	}
+}
