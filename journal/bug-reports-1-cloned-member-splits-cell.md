@@ -28,4 +28,4 @@ the committed log, so its checksum is as good a witness as any, and two processe
 **Cost.** A start reads its unapplied log once more. A rebooted voter whose vote arrives after the end of a cold start needs one more commit.
 A read index has 8 more bytes for each voter. Earlier releases would not store incarnations, so a cell records them only from state format 5 on.
 
-**Tests.** `internal/testing/sim/clone_test.go`.
+**Tests.** `internal/testing/sim/clone_test.go` and `model/incarnation.pml`.

@@ -51,3 +51,8 @@ check_model cold-start-all-present recovery.pml 'MOST_CURRENT_LOG VOTE_FLOOR' "$
 
 # The limit of the fault model: two disks are old, and a third voter is absent.
 start_spin cold-start-three-faults violated recovery.pml '' "${two_old_disks[@]}" UNREACHABLE=$A MAX_CAMPAIGNS=1 CANDIDATES=$D
+
+check_model clone incarnation.pml 'IGNORE_SUPERSEDED_VOTES STORE_NO_SUCCESSOR IGNORE_SUPERSEDED_READS' \
+  MAX_ENTRIES=3 MAX_TERM=3 HAS_COLD_START=0
+
+check_model clone-cold-start incarnation.pml 'INFORM_VERIFIED_VOTERS' MAX_ENTRIES=3 MAX_TERM=3 HAS_COLD_START=1
