@@ -8,7 +8,8 @@
 `transfer-primary` used the same test.
 
 **Fix.** The primary records, for each follower, the latest time whose committed entries it has stored. A command waits until that time follows
-its own arrival, and after 2 s no longer counts the voter. The follower's own `lagging` flag was rejected: it is set on every backup under
+its own arrival, and after 2 s no longer counts the voter. `member list` and `status` then show it as catching up.
+The follower's own `lagging` flag was rejected: it is set on every backup under
 overload, and stays set on a slow disk, so it would block rolling restarts.
 
 **Cost.** These commands take 2 s while a voter has a backlog.

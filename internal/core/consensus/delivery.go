@@ -103,6 +103,7 @@ func (n *Node) deliverEntries(entries []*raftpb.Entry) {
 func (n *Node) recordDelivery(position logPosition) {
 	n.progress.deliveredIndex = position.index
 	n.maybeFinishRecovery(position)
+	n.discardLostMembership()
 	if n.leadership != nil && !n.leadership.hasCommitted && position.term == n.progress.term {
 		n.leadership.hasCommitted, n.leadership.firstCommit = true, nil
 		n.leadership.times.FirstCommit = n.now

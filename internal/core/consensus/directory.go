@@ -28,6 +28,9 @@ type peer struct {
 	status       *wire.PeerStatus
 	statusRaftID uint64
 	statusAt     time.Duration
+	// unaddressed is the argument of the latest receiveUnaddressedStatus, which was at unaddressedAt.
+	unaddressed   *wire.PeerMessage
+	unaddressedAt time.Duration
 	// reportedLog outlives status, which a restart of the peer replaces.
 	reportedLog reportedLog
 	// startSequence is this replica's status sequence when the peer's nonce last changed. Only a start
@@ -65,11 +68,31 @@ func (n *Node) initializeDirectory() {
 }
 
 func (n *Node) learnMembership(membership *wire.Membership) {
-	if membership.GetVersion() <= n.directory.membership.GetVersion() {
+	if membership.GetVersion() <= n.directory.membership.GetVersion() || n.isLostMembership(membership) {
 		return
 	}
 	n.directory.membership = membership
 	n.rebuildDirectory()
+}
+
+// isLostMembership reports whether membership is from a history that the cell has lost. Otherwise, a
+// change that the configuration lacks would follow the last delivered entry.
+func (n *Node) isLostMembership(membership *wire.Membership) bool {
+	position, configured := logPosition{membership.GetLogTerm(), membership.GetLogIndex()}, n.configuration.membership
+	delivered := n.recovery.delivered
+	if delivered.index == 0 { // Nothing was delivered in this start.
+		delivered.index = n.progress.deliveredIndex
+		delivered.term, _ = n.log.Term(delivered.index)
+	}
+	return position != logPosition{configured.GetLogTerm(), configured.GetLogIndex()} && position.compare(delivered) < 0
+}
+
+// discardLostMembership is called after each delivery.
+func (n *Node) discardLostMembership() {
+	if n.isLostMembership(n.directory.membership) {
+		n.directory.membership = n.configuration.membership
+		n.rebuildDirectory()
+	}
 }
 
 func (n *Node) rebuildDirectory() {

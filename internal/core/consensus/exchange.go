@@ -62,13 +62,13 @@ func (n *Node) sendStatus(receiver *peer, expectsReply bool) {
 		MembershipVersion: n.directory.membership.GetVersion(),
 		BootstrapChecksum: n.bootstrapChecksum, SupportedStateFormat: wire.StateFormatVersion,
 	}
-	if receiver.status != nil {
-		if receiver.status.MembershipVersion < status.MembershipVersion {
-			status.Membership, status.ColdStarts = n.directory.membership, n.configuration.coldStarts
-		}
-		if receiver.status.Phase == wire.Phase_PHASE_UNINITIALIZED {
-			status.Genesis = n.identity.Genesis
-		}
+	// A silent receiver may be answering to an address that a change has replaced.
+	if receiver.status != nil && receiver.status.MembershipVersion < status.MembershipVersion || !n.hasRecentStatus(receiver) && status.MembershipVersion > 1 {
+		status.Membership, status.ColdStarts = n.directory.membership, n.configuration.coldStarts
+	}
+	// A removed member can outlive its cell.
+	if receiver.status != nil && receiver.status.Phase == wire.Phase_PHASE_UNINITIALIZED && FindMember(n.directory.membership, n.options.Name) != nil {
+		status.Genesis = n.identity.Genesis
 	}
 	n.send(receiver, &wire.PeerMessage{Status: status})
 }
@@ -87,8 +87,13 @@ func (n *Node) receiveStatus(name string, message *wire.PeerMessage) {
 			return
 		}
 	}
-	n.RecordActivity()
 	isNewStart := status.Nonce != sender.status.GetNonce()
+	hasOtherAddress := status.PeerAddress != sender.address && sender.status != nil && sender.status.PeerAddress == sender.address
+	if isNewStart && hasOtherAddress && !n.IsSentAfter(status, sender.startSequence) {
+		n.receiveUnaddressedStatus(sender, message)
+		return
+	}
+	n.RecordActivity()
 	if !isNewStart && status.Sequence <= sender.status.GetSequence() {
 		return
 	}
@@ -120,8 +125,25 @@ func (n *Node) receiveStatus(name string, message *wire.PeerMessage) {
 	}
 }
 
+// receiveUnaddressedStatus processes a status from a process that has another address than sender, and has not shown that
+// it receives the messages for sender. It has moved or was replaced, and must not displace the process at that address.
+func (n *Node) receiveUnaddressedStatus(sender *peer, message *wire.PeerMessage) {
+	isNewStart := message.Status.Nonce != sender.unaddressed.GetStatus().GetNonce()
+	sender.unaddressed, sender.unaddressedAt = message, n.now
+	if n.recovery.phase != wire.Phase_PHASE_UNINITIALIZED && !n.detectStatusConflict(message.Status) {
+		n.learnMembership(message.Status.Membership)
+	}
+	if isNewStart || message.Status.ExpectsReply && n.isSettled() {
+		n.sendStatus(sender, false) // Both addresses can reach one process.
+	}
+}
+
 func (n *Node) hasRecentStatus(source *peer) bool {
-	return source != nil && source.status != nil && n.now-source.statusAt <= statusLifetimeIntervals*n.getStatusInterval()
+	return source != nil && source.status != nil && n.isRecent(source.statusAt)
+}
+
+func (n *Node) isRecent(receivedAt time.Duration) bool {
+	return n.now-receivedAt <= statusLifetimeIntervals*n.getStatusInterval()
 }
 
 // getCurrentStatus returns the status of source if it is recent and was sent after this start, or nil.

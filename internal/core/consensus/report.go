@@ -17,6 +17,7 @@ func (n *Node) Status() *wire.ReplicaStatus {
 	if n.NeedsConfirmation() {
 		status.AddCondition(wire.ConditionSeverity_REFUSING, "disk_unconfirmed", "%s", status.Problem)
 	}
+	var duplicates []string
 	for _, member := range n.directory.membership.GetMembers() {
 		entry := &wire.MemberStatus{
 			Name: member.Name, PeerAddress: member.PeerAddress, Voter: member.VoterId != 0 && member.LearnerId == 0, GatewayOnly: member.GatewayOnly,
@@ -35,10 +36,17 @@ func (n *Node) Status() *wire.ReplicaStatus {
 			raftID = member.LearnerId
 		}
 		entry.Reachable = n.isReachable(raftID) || n.getCurrentStatus(n.directory.peerByName[member.Name]).GetExpectsReply()
-		entry.CaughtUp = n.isHealthy(raftID)
+		entry.CaughtUp = n.isDependable(raftID) || n.isHealthy(raftID) && n.now-n.leadership.times.Elected < maxReplicationDelay
+		if other := n.findUnaddressedMessage(member); other != nil && n.isReachable(raftID) {
+			duplicates = append(duplicates, fmt.Sprintf("%s at %s", member.Name, other.Status.PeerAddress))
+		}
 		if known := n.leadership.followers[raftID]; known != nil && known.match != 0 {
 			entry.LagEntries = n.progress.commitIndex - min(known.match, n.progress.commitIndex)
 		}
+	}
+	if len(duplicates) > 0 {
+		status.AddCondition(wire.ConditionSeverity_WARNING, "duplicate_process", "stop the process that runs as %s, since that member answers at another address",
+			strings.Join(duplicates, ", "))
 	}
 	return status
 }
@@ -49,12 +57,28 @@ func (n *Node) hasLostData(member *wire.Member) bool {
 		return !hasRaftID(member, n.identity.RaftId)
 	}
 	source := n.directory.peerByName[member.Name]
+	if other := n.findUnaddressedMessage(member); other != nil && !n.hasRecentStatus(source) {
+		return !hasRaftID(member, other.FromId)
+	}
 	return n.hasRecentStatus(source) && !hasRaftID(member, source.statusRaftID)
+}
+
+// findUnaddressedMessage returns a recent status from a process that has the name of member and gets none of its messages, or nil.
+func (n *Node) findUnaddressedMessage(member *wire.Member) *wire.PeerMessage {
+	source := n.directory.peerByName[member.Name]
+	if source == nil || source.unaddressed == nil || !n.isRecent(source.unaddressedAt) ||
+		source.unaddressed.Status.Nonce == source.status.GetNonce() || source.unaddressed.Status.PeerAddress == member.PeerAddress {
+		return nil
+	}
+	return source.unaddressed
 }
 
 // findNewAddress returns the address that member reports, if it differs from the one at which member receives nothing.
 func (n *Node) findNewAddress(member *wire.Member) string {
 	source := n.directory.peerByName[member.Name]
+	if other := n.findUnaddressedMessage(member); other != nil && !n.hasRecentStatus(source) {
+		return other.Status.PeerAddress
+	}
 	if !n.hasRecentStatus(source) || source.status.EchoNonce != 0 || source.status.PeerAddress == member.PeerAddress {
 		return ""
 	}
