@@ -33,6 +33,7 @@ type peer struct {
 	unaddressedAt time.Duration
 	// reportedLog outlives status, which a restart of the peer replaces.
 	reportedLog reportedLog
+	sentSuffix  sentSuffix
 	// startSequence is this replica's status sequence when the peer's nonce last changed. Only a start
 	// that is still running can echo a later one.
 	startSequence uint64

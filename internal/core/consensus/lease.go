@@ -57,7 +57,7 @@ func (n *Node) startRound() {
 			To: raftID, Term: n.progress.term, Round: int64(lease.latestRound), LeaseNs: int64(n.options.Timing.MasterLease),
 			Commit: n.progress.commitIndex, MatchIndex: progress.Match, MatchTerm: matchTerm, ReplicatedIndex: n.progress.replicatedIndex,
 			RoundTripNs: int64(n.detector.roundTrip), CommonGapNs: int64(n.detector.commonGap), ColdStarts: n.getColdStartsToAnnounce(matchTerm),
-			IdleDelayNs: int64(idleDelay), StableTimeNs: int64(n.detector.stableTime),
+			IdleDelayNs: int64(idleDelay), StableTimeNs: int64(n.detector.stableTime), Truncated: n.getTruncatedEntryToAnnounce(matchTerm),
 		}})
 	})
 	n.updateConfirmedRound()
@@ -95,7 +95,7 @@ func (n *Node) receiveHeartbeat(sender *peer, heartbeat *wire.Heartbeat) {
 			heartbeat.MatchIndex, heartbeat.MatchTerm, n.progress.last.index)
 		return
 	}
-	n.raft.FollowLeader(sender.raftID, heartbeat.Term, commitIndex)
+	n.raft.FollowLeader(sender.raftID, heartbeat.Term, max(commitIndex, n.findTruncatedCommitIndex(heartbeat.Truncated)))
 	n.drainRaft()
 	if n.leadership != nil {
 		invariant.Fail("%s is also the primary of term %d", sender.name, heartbeat.Term)
@@ -109,6 +109,28 @@ func (n *Node) receiveHeartbeat(sender *peer, heartbeat *wire.Heartbeat) {
 		Term: heartbeat.Term, Round: heartbeat.Round, CaughtUp: n.IsCaughtUp() && !n.isDiskStalled() && !n.election.retiring,
 		Lagging: n.IsLagging(), ConnectionCount: n.election.connectionCount, PeakGapNs: int64(n.detector.peakGap),
 	}})
+}
+
+// getTruncatedEntryToAnnounce returns wire.Heartbeat.Truncated.
+func (n *Node) getTruncatedEntryToAnnounce(matchTerm uint64) *wire.LogPosition {
+	if matchTerm != 0 {
+		return nil
+	}
+	index := n.log.FirstIndex() - 1
+	term, _ := n.log.Term(index) // A concurrent truncation leaves term 0, which no entry has.
+	return &wire.LogPosition{Term: term, Index: index}
+}
+
+// findTruncatedCommitIndex returns the last index if the log is a prefix of that up to the committed entry truncated, or else 0.
+// No append can commit those entries, and their checksums can decide a dispute that blocks the snapshot.
+func (n *Node) findTruncatedCommitIndex(truncated *wire.LogPosition) uint64 {
+	if truncated == nil {
+		return 0
+	}
+	if n.drainRaft(); n.progress.last.term != truncated.Term || n.progress.last.index > truncated.Index {
+		return 0
+	}
+	return n.progress.last.index
 }
 
 // verifyMatch checks that the log still holds the last entry that this Raft ID acknowledged to the

@@ -198,6 +198,8 @@ func (n *Node) receiveRaftMessage(message *raftpb.Message, encoded *wire.PeerMes
 		n.receiveVoteResponse(message, encoded.Raft.DiskTrust, encoded.Incarnation)
 	case raftpb.MsgTimeoutNow:
 		n.receiveTransfer(message)
+	case logSuffixType:
+		n.receiveLogSuffix(message)
 	default: // No replica sends other types.
 	}
 }
@@ -230,6 +232,7 @@ func (n *Node) Flush() {
 	if n.now >= n.nextTick {
 		n.nextTick = n.now + n.options.Timing.HeartbeatInterval
 		n.expireNonMembers()
+		n.maybeSendLogSuffixes()
 		if n.leadership != nil {
 			n.tickPrimary()
 		}

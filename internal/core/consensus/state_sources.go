@@ -60,6 +60,12 @@ func (n *Node) recordAwaitedPeers() {
 	}
 }
 
+// HasAnswered reports whether the voter of the member called name has answered this start.
+func (n *Node) HasAnswered(name string) bool {
+	source := n.directory.peerByName[name]
+	return source != nil && source.reportedLog.raftID == FindMember(n.directory.membership, name).GetVoterId()
+}
+
 // StatusSequence returns the sequence of the last status that this replica has sent.
 func (n *Node) StatusSequence() uint64 { return n.exchange.sequence }
 

@@ -321,3 +321,14 @@ func TestFollowersAreVisitedInOrder(t *testing.T) {
 	f.VisitFollowers(func(_ uint64, progress Progress) { actual = append(actual, progress) })
 	require.Equal(t, []Progress{{Match: 2, Next: 3, IsReplicating: true}, {Next: 2}, {Next: 2, IsLearner: true}}, actual)
 }
+
+func TestExtendLogCommitsNothingAndKeepsTheVote(t *testing.T) {
+	f := newFollower(t)
+	f.StepVoteRequest(newMessage(raftpb.MsgVote, 2, 3, 1))
+	f.drainMessages()
+	f.ExtendLog(1, 1, []*raftpb.Entry{{Term: new(uint64(2)), Index: new(uint64(2))}})
+	require.EqualValues(t, uint64(unusedRaftID), f.drainMessages(raftpb.MsgAppResp)[0].GetTo())
+	require.Equal(t, Status{Term: 3, CommitIndex: 1}, f.status)
+	require.EqualValues(t, 2, f.log.LastIndex())
+	require.EqualValues(t, 2, f.node.BasicStatus().GetVote())
+}

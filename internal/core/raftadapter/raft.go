@@ -24,6 +24,9 @@ const (
 
 	// electionTicks is the period of the library's quorum check. Only StepDown ticks.
 	electionTicks = 2
+
+	// unusedRaftID is above the IDs of all replicas, and not reserved by the library.
+	unusedRaftID = 1 << 63
 )
 
 // Config describes one start of a replica.
@@ -158,6 +161,14 @@ func (r *Raft) FollowLeader(leaderID, term, commitIndex uint64) {
 // OfferSnapshot makes the next MsgStorageAppend carry snapshot, unless the log has reached or contains its last entry.
 func (r *Raft) OfferSnapshot(leaderID uint64, snapshot *raftpb.Snapshot) {
 	r.Step(&raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: &leaderID, Term: new(r.status.Term), Snapshot: snapshot})
+}
+
+// ExtendLog appends entries after the last entry, which has lastTerm and lastIndex, as a follower in the current term.
+// That term is no lower than theirs. The acknowledgement is addressed to no replica.
+func (r *Raft) ExtendLog(lastTerm, lastIndex uint64, entries []*raftpb.Entry) {
+	r.Step(&raftpb.Message{
+		Type: raftpb.MsgApp.Enum(), From: new(uint64(unusedRaftID)), Term: new(r.status.Term), LogTerm: &lastTerm, Index: &lastIndex, Entries: entries,
+	})
 }
 
 // ApplyChange takes a committed configuration change into effect.

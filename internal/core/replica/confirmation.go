@@ -126,6 +126,7 @@ func (c *Core) compareReport(received peerReport) (isComplete bool) {
 	case isEqual:
 		f.witness = received.peer
 		c.confirmState(index)
+	case c.options.Confirmations.DisputedState && !c.HasAnswered(received.peer): // The report can predate the operator's decision.
 	case f.disputeByPeer[received.peer].lastIndex == 0 && consensus.FindMember(c.Membership(), received.peer).GetVoterId() != 0:
 		f.disputeByPeer[received.peer] = dispute{c.findFirstDifference(report, index), index, reported, c.StatusSequence()}
 		c.options.Logger.Error("a peer has another state checksum", "peer", received.peer, "index", index)

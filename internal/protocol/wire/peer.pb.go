@@ -589,8 +589,9 @@ type Heartbeat struct {
 	// The last entry that the receiver acknowledged. match_term is 0 if the primary has truncated it.
 	MatchIndex uint64 `protobuf:"varint,6,opt,name=match_index,json=matchIndex,proto3" json:"match_index,omitempty"`
 	MatchTerm  uint64 `protobuf:"varint,7,opt,name=match_term,json=matchTerm,proto3" json:"match_term,omitempty"`
-	// If match_term is 0: the primary's Configuration.cold_starts.
+	// If match_term is 0: the primary's Configuration.cold_starts, and the last entry that it has truncated.
 	ColdStarts  []*LogPosition `protobuf:"bytes,30,rep,name=cold_starts,json=coldStarts,proto3" json:"cold_starts,omitempty"`
+	Truncated   *LogPosition   `protobuf:"bytes,31,opt,name=truncated,proto3" json:"truncated,omitempty"`
 	RoundTripNs int64          `protobuf:"varint,8,opt,name=round_trip_ns,json=roundTripNs,proto3" json:"round_trip_ns,omitempty"`
 	// The longest recent gap between heartbeats that every reachable backup has seen.
 	CommonGapNs int64 `protobuf:"varint,11,opt,name=common_gap_ns,json=commonGapNs,proto3" json:"common_gap_ns,omitempty"`
@@ -704,6 +705,13 @@ func (x *Heartbeat) GetMatchTerm() uint64 {
 func (x *Heartbeat) GetColdStarts() []*LogPosition {
 	if x != nil {
 		return x.ColdStarts
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetTruncated() *LogPosition {
+	if x != nil {
+		return x.Truncated
 	}
 	return nil
 }
@@ -2271,7 +2279,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xa1\x06\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xd9\x06\n" +
 	"\tHeartbeat\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -2283,7 +2291,8 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"match_term\x18\a \x01(\x04R\tmatchTerm\x129\n" +
 	"\vcold_starts\x18\x1e \x03(\v2\x18.lockcell.v1.LogPositionR\n" +
-	"coldStarts\x12\"\n" +
+	"coldStarts\x126\n" +
+	"\ttruncated\x18\x1f \x01(\v2\x18.lockcell.v1.LogPositionR\ttruncated\x12\"\n" +
 	"\rround_trip_ns\x18\b \x01(\x03R\vroundTripNs\x12\"\n" +
 	"\rcommon_gap_ns\x18\v \x01(\x03R\vcommonGapNs\x12\"\n" +
 	"\ridle_delay_ns\x18\r \x01(\x03R\vidleDelayNs\x12$\n" +
@@ -2512,33 +2521,34 @@ var file_peer_proto_depIdxs = []int32{
 	5,  // 13: lockcell.v1.RaftMessage.entries:type_name -> lockcell.v1.RaftEntry
 	0,  // 14: lockcell.v1.RaftMessage.disk_trust:type_name -> lockcell.v1.DiskTrust
 	4,  // 15: lockcell.v1.Heartbeat.cold_starts:type_name -> lockcell.v1.LogPosition
-	9,  // 16: lockcell.v1.Heartbeat.verified:type_name -> lockcell.v1.StateChecksum
-	25, // 17: lockcell.v1.Heartbeat.disk_pressure:type_name -> lockcell.v1.DiskPressure
-	9,  // 18: lockcell.v1.HeartbeatReply.applied:type_name -> lockcell.v1.StateChecksum
-	25, // 19: lockcell.v1.HeartbeatReply.disk_pressure:type_name -> lockcell.v1.DiskPressure
-	1,  // 20: lockcell.v1.PeerStatus.phase:type_name -> lockcell.v1.Phase
-	0,  // 21: lockcell.v1.PeerStatus.disk_trust:type_name -> lockcell.v1.DiskTrust
-	15, // 22: lockcell.v1.PeerStatus.receiver_incarnation:type_name -> lockcell.v1.Admission
-	18, // 23: lockcell.v1.PeerStatus.membership:type_name -> lockcell.v1.Membership
-	4,  // 24: lockcell.v1.PeerStatus.cold_starts:type_name -> lockcell.v1.LogPosition
-	20, // 25: lockcell.v1.PeerStatus.genesis:type_name -> lockcell.v1.Genesis
-	26, // 26: lockcell.v1.TrafficExchange.request:type_name -> lockcell.v1.GetTraffic
-	27, // 27: lockcell.v1.TrafficExchange.report:type_name -> lockcell.v1.Traffic
-	28, // 28: lockcell.v1.Advertisement.member:type_name -> lockcell.v1.MemberAddresses
-	29, // 29: lockcell.v1.RelayReply.response:type_name -> lockcell.v1.Response
-	4,  // 30: lockcell.v1.Admission.position:type_name -> lockcell.v1.LogPosition
-	17, // 31: lockcell.v1.Membership.members:type_name -> lockcell.v1.Member
-	18, // 32: lockcell.v1.Configuration.membership:type_name -> lockcell.v1.Membership
-	4,  // 33: lockcell.v1.Configuration.cold_starts:type_name -> lockcell.v1.LogPosition
-	15, // 34: lockcell.v1.Configuration.incarnations:type_name -> lockcell.v1.Admission
-	18, // 35: lockcell.v1.Genesis.membership:type_name -> lockcell.v1.Membership
-	20, // 36: lockcell.v1.Identity.genesis:type_name -> lockcell.v1.Genesis
-	22, // 37: lockcell.v1.Identity.disputes:type_name -> lockcell.v1.Dispute
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	4,  // 16: lockcell.v1.Heartbeat.truncated:type_name -> lockcell.v1.LogPosition
+	9,  // 17: lockcell.v1.Heartbeat.verified:type_name -> lockcell.v1.StateChecksum
+	25, // 18: lockcell.v1.Heartbeat.disk_pressure:type_name -> lockcell.v1.DiskPressure
+	9,  // 19: lockcell.v1.HeartbeatReply.applied:type_name -> lockcell.v1.StateChecksum
+	25, // 20: lockcell.v1.HeartbeatReply.disk_pressure:type_name -> lockcell.v1.DiskPressure
+	1,  // 21: lockcell.v1.PeerStatus.phase:type_name -> lockcell.v1.Phase
+	0,  // 22: lockcell.v1.PeerStatus.disk_trust:type_name -> lockcell.v1.DiskTrust
+	15, // 23: lockcell.v1.PeerStatus.receiver_incarnation:type_name -> lockcell.v1.Admission
+	18, // 24: lockcell.v1.PeerStatus.membership:type_name -> lockcell.v1.Membership
+	4,  // 25: lockcell.v1.PeerStatus.cold_starts:type_name -> lockcell.v1.LogPosition
+	20, // 26: lockcell.v1.PeerStatus.genesis:type_name -> lockcell.v1.Genesis
+	26, // 27: lockcell.v1.TrafficExchange.request:type_name -> lockcell.v1.GetTraffic
+	27, // 28: lockcell.v1.TrafficExchange.report:type_name -> lockcell.v1.Traffic
+	28, // 29: lockcell.v1.Advertisement.member:type_name -> lockcell.v1.MemberAddresses
+	29, // 30: lockcell.v1.RelayReply.response:type_name -> lockcell.v1.Response
+	4,  // 31: lockcell.v1.Admission.position:type_name -> lockcell.v1.LogPosition
+	17, // 32: lockcell.v1.Membership.members:type_name -> lockcell.v1.Member
+	18, // 33: lockcell.v1.Configuration.membership:type_name -> lockcell.v1.Membership
+	4,  // 34: lockcell.v1.Configuration.cold_starts:type_name -> lockcell.v1.LogPosition
+	15, // 35: lockcell.v1.Configuration.incarnations:type_name -> lockcell.v1.Admission
+	18, // 36: lockcell.v1.Genesis.membership:type_name -> lockcell.v1.Membership
+	20, // 37: lockcell.v1.Identity.genesis:type_name -> lockcell.v1.Genesis
+	22, // 38: lockcell.v1.Identity.disputes:type_name -> lockcell.v1.Dispute
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }

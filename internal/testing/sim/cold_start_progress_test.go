@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// bootPartlyConnected boots hosts, of which the first reaches only the last.
+func (s *simulation) bootPartlyConnected(hosts []*host) {
+	cutPowerOfHosts(hosts...)
+	unreachable := hosts[1 : len(hosts)-1]
+	s.network.rules = nil
+	s.network.addRule(&linkRule{matches: func(from, to *host, _ *wire.PeerMessage) bool {
+		return from == hosts[0] && slices.Contains(unreachable, to) || to == hosts[0] && slices.Contains(unreachable, from)
+	}})
+	startHosts(hosts...)
+}
+
+func TestPartlyConnectedVoterBlocksNoColdStart(t *testing.T) {
+	runScript(t, newSettings(5), func(s *simulation, hosts []*host) {
+		s.dropMessages(selectRaftTypes(raftpb.MsgApp), hosts[0])
+		s.sendOnce(hosts[0], s.newPutRequest(filePaths[0]))
+		s.runFor(2 * pollInterval)
+		s.bootPartlyConnected(hosts)
+		s.writeFile(hosts[1])
+	})
+}
+
+func TestPartlyConnectedCopyOutvotesTwoOldDisks(t *testing.T) {
+	runScript(t, newSettings(5), func(s *simulation, hosts []*host) {
+		image := hosts[1].disk.cloneDurable()
+		s.rollBackLastWrite(hosts)
+		hosts[1].rollBack(image, false)
+		for _, h := range hosts {
+			h.disk.isRolledBack = false // The fault model would end the run at the vote of a replica that does not reach the copy.
+		}
+		s.bootPartlyConnected(hosts)
+		s.requireService(hosts[1])
+	})
+}
+
+// The schedule of seed 47101862 on 3a6293b. A restart drops a divergence, and the primary has truncated the disputed entry.
+func TestReplayOfATruncatedEntryEndsADispute(t *testing.T) {
+	runScript(t, newSettingsWithoutRetention(3), func(s *simulation, hosts []*host) {
+		primary, diverged := hosts[0], hosts[1]
+		s.requireSnapshot(primary, hosts[2])
+		s.runFor(time.Second)
+		diverged.getEngine().nextFlush = s.now + time.Hour
+		diverged.divergeAtNextEntry()
+		s.sendOnce(primary, s.newPutRequest(filePaths[0]))
+		s.stopWhen("the replica has diverged at a synced entry", func() bool {
+			return diverged.disk.divergedIndex != 0 && !diverged.getEngine().core.IsWriting()
+		})
+		image := diverged.disk.cloneDurable()
+		s.runFor(100 * time.Millisecond)
+		s.sendOnce(primary, s.newPutRequest(filePaths[0]))
+		s.runFor(time.Second)
+		s.requireTrue(primary.hasCondition("state_disputed") && primary.disk.log.FirstIndex() > image.log.LastIndex()+1 &&
+			image.log.HardState().GetCommit() < diverged.disk.divergedIndex, "only a snapshot continues the image, which does not know of the commit")
+		diverged.restartOnImage(image, false)
+		s.network.rules = nil
+		s.waitUntilHealthy()
+	})
+}
+
+// The schedule of seed 47103363 on 3a6293b.
+func TestDelayedReportRenewsNoDisputeThatAnOperatorHasEnded(t *testing.T) {
+	runScript(t, newSettingsWithoutRetention(5), func(s *simulation, hosts []*host) {
+		correct, diverged := hosts[0], hosts[1]
+		s.startDispute(hosts, diverged)
+		releaseReport := s.holdNextMessage(isChecksumReport, diverged, correct)
+		diverged.restartOnEmptyDisk()
+		correct.restartWithConfirmedState()
+		releaseReport()
+		s.runFor(time.Second)
+		s.requireTrue(!correct.hasCondition("state_disputed"), "the dispute has ended")
+	})
+}

@@ -1,0 +1,16 @@
+# consensus-4: a partly connected voter blocked the cold start of four others
+
+**Found by** the tester `consensus`.
+
+**Symptom.** After a power loss, the voter with the longest log reached only one other. The cell had no primary while that lasted.
+
+**Cause.** The one neighbor refused every shorter log, although the longer one could not win, and three votes are no trusted quorum.
+
+**Fix.** A voter that reaches no trusted quorum copies its additional entries to the unverified voters whose logs are prefixes of its own.
+The neighbor then has the most current log, and wins. A timeout on the refusal was rejected: the entry may be the last copy of an
+acknowledged write, which must outvote old disks.
+
+The copy never replaces an entry, because a primary that still runs would take that for a loss of acknowledged data. The wait therefore
+remains, until the link is repaired or that voter is stopped, if the neighbor has an uncommitted entry that the longer log lacks, or needs a snapshot.
+
+**Tests.** `TestPartlyConnectedVoterBlocksNoColdStart` and `TestPartlyConnectedCopyOutvotesTwoOldDisks` in `internal/testing/sim`.
