@@ -88,8 +88,7 @@ func (n *Node) receiveStatus(name string, message *wire.PeerMessage) {
 		}
 	}
 	isNewStart := status.Nonce != sender.status.GetNonce()
-	hasOtherAddress := status.PeerAddress != sender.address && sender.status != nil && sender.status.PeerAddress == sender.address
-	if isNewStart && hasOtherAddress && !n.IsSentAfter(status, sender.startSequence) {
+	if n.isUnaddressed(sender, status) {
 		n.receiveUnaddressedStatus(sender, message)
 		return
 	}
@@ -125,8 +124,13 @@ func (n *Node) receiveStatus(name string, message *wire.PeerMessage) {
 	}
 }
 
-// receiveUnaddressedStatus processes a status from a process that has another address than sender, and has not shown that
+// isUnaddressed reports whether status is from a process that has another address than sender, and has not shown that
 // it receives the messages for sender. It has moved or was replaced, and must not displace the process at that address.
+func (n *Node) isUnaddressed(sender *peer, status *wire.PeerStatus) bool {
+	return sender.status != nil && sender.status.PeerAddress == sender.address && status.PeerAddress != sender.address &&
+		!n.IsSentAfter(status, sender.startSequence)
+}
+
 func (n *Node) receiveUnaddressedStatus(sender *peer, message *wire.PeerMessage) {
 	isNewStart := message.Status.Nonce != sender.unaddressed.GetStatus().GetNonce()
 	sender.unaddressed, sender.unaddressedAt = message, n.now
