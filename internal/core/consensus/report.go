@@ -145,6 +145,9 @@ func (n *Node) describeProblem() string {
 
 func (n *Node) describeMissingCell() string {
 	silentPeers := n.describePeers()
+	if slices.ContainsFunc(n.directory.peers, n.reportsMembershipWithoutSelf) {
+		return "the replica belongs to no cell: it was removed from that of its peers, or never added. Stop it, or run `lockcell member add`"
+	}
 	if problem := n.describeSetAsideData(); problem != "" {
 		return "the replica belongs to no cell" + silentPeers + "; " + problem
 	}
@@ -153,6 +156,11 @@ func (n *Node) describeMissingCell() string {
 	}
 	return "the replica belongs to no cell" + silentPeers + ". For a new cell, start them and run `lockcell init`. " +
 		"If they are a running cell, give it this replica's address with `lockcell member add` or `lockcell member replace`"
+}
+
+func (n *Node) reportsMembershipWithoutSelf(source *peer) bool {
+	membership := n.getCurrentStatus(source).GetMembership()
+	return FindMember(membership, source.name) != nil && FindMember(membership, n.options.Name) == nil
 }
 
 // describePeers names the peers that do not answer this replica's status, except gateway-only members.
