@@ -16,6 +16,15 @@ const maxStoredColdStarts = 16
 // means that a cold start relied on old disks. The replica's data may be the only copy of the lost entries.
 var ErrLogConflict = fmt.Errorf("%w: the cell has lost committed entries of this replica", ErrDataLoss)
 
+// ConflictError wraps ErrLogConflict. The caller must save Identity, which is that of this start, before it sets the data
+// aside: the disputes since then are with another history, and say nothing about this state.
+type ConflictError struct {
+	error
+	Identity *wire.Identity
+}
+
+func (e *ConflictError) Unwrap() error { return e.error }
+
 // recordColdStart is called when the floor entry of a cold start is delivered. It returns the new configuration.
 func (n *Node) recordColdStart(floorEntry *raftpb.Entry) []byte {
 	c := &n.configuration
@@ -41,8 +50,8 @@ func (n *Node) detectLogConflict(primaryTerm uint64, entry logPosition) bool {
 	if err != nil || term == entry.term || index > entry.index && term > entry.term {
 		return false
 	}
-	n.stopReason = fmt.Errorf("%w: entry %d has term %d here, and entry %d has term %d on the primary",
-		ErrLogConflict, index, term, entry.index, entry.term)
+	n.stopReason = &ConflictError{fmt.Errorf("%w: entry %d has term %d here, and entry %d has term %d on the primary",
+		ErrLogConflict, index, term, entry.index, entry.term), n.identity}
 	return true
 }
 

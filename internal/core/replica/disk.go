@@ -78,9 +78,13 @@ func Open(disk MarkedDisk, options Options, effects Effects, getTime func() time
 
 // SaveAdoption stores the identity with which a core stopped, if it did because it found its cell, and marks the disk
 // of a superseded core. It returns nil in those cases, after which the caller opens the replica again, and otherwise stopReason.
+// It also stores the identity of a consensus.ConflictError.
 func SaveAdoption(disk MarkedDisk, stopReason error) error {
 	if errors.Is(stopReason, consensus.ErrSuperseded) {
 		return disk.MarkOutdated()
+	}
+	if conflict, ok := errors.AsType[*consensus.ConflictError](stopReason); ok {
+		return errors.Join(stopReason, saveIdentity(disk, conflict.Identity))
 	}
 	if adoption, ok := errors.AsType[*consensus.AdoptionError](stopReason); ok {
 		return saveIdentity(disk, adoption.Identity)
