@@ -8,8 +8,8 @@ import (
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
-// fileIterator visits records of kindFileInfo, and ends with an error where the keys of kindFileContent have
-// other paths. A listing thus notices a lost record or a changed key.
+// fileIterator visits records of kindFileInfo, and ends with an error where the records of kindFileContent have
+// other paths or metadata. A listing thus notices a lost or outdated record or a changed key.
 type fileIterator struct {
 	kv.Iterator
 	contents kv.Iterator
@@ -43,8 +43,23 @@ func (i *fileIterator) comparePaths(hasInfo, hasContent bool) bool {
 		i.err = newDamagedFileError(i.Key(), "its content record is absent")
 	case hasContent && (!hasInfo || !bytes.Equal(i.Key()[1:], i.contents.Key()[1:])):
 		i.err = newDamagedFileError(i.contents.Key(), "its metadata record is absent")
+	case hasInfo:
+		i.err = cmp.Or(i.err, i.compareMetadata())
 	}
 	return hasInfo && i.err == nil
+}
+
+// compareMetadata finds an outdated record, whose checksum is valid.
+func (i *fileIterator) compareMetadata() error {
+	metadata, err := i.Value()
+	if err != nil {
+		return err
+	}
+	prefix, err := i.contents.ValuePrefix(len(metadata))
+	if err == nil && !bytes.HasPrefix(prefix, metadata) {
+		return newDamagedFileError(i.Key(), "its two records differ")
+	}
+	return err
 }
 
 // Close prefers an error of the store, which also makes a record seem absent.

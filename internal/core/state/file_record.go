@@ -43,13 +43,3 @@ func newDamagedFileError(key []byte, problem string) error {
 
 // getOtherFileKind returns the kind of a file's second record.
 func getOtherFileKind(kind byte) byte { return kindFileInfo + kindFileContent - kind }
-
-// readFileInfo returns the zero fileInfo if key is absent.
-func readFileInfo(reader kv.Reader, key []byte) (info fileInfo, err error) {
-	_, err = reader.Get(key, func(value []byte) error {
-		record, err := decodeFileRecord(key, value)
-		info = record.info
-		return err
-	})
-	return info, err
-}

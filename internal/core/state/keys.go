@@ -11,7 +11,7 @@ import (
 // 0 is a zero byte, which no path, principal or request key contains.
 const (
 	kindACLRule       = 'a' // path 0 principal
-	kindFileContent   = 'c' // path: the metadata again and the content, so that a read is one lookup
+	kindFileContent   = 'c' // path: the metadata again and the content
 	kindDigest        = 'd' // the recordDigest, from format 3 on
 	kindEphemeralFile = 'e' // session ID, path: empty
 	kindFileInfo      = 'f' // path: the metadata

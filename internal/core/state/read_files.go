@@ -13,7 +13,7 @@ import (
 // maxLookupsWithoutView bounds the attempts of getFile before it pays for a view.
 const maxLookupsWithoutView = 4
 
-// getFile usually takes one lookup. That lookup sees some revision from the committed one on, and a
+// getFile usually takes no view. A lookup sees some revision from the committed one on, and a
 // file that it finds has been unchanged since its modify revision. Only absence during a concurrent
 // commit leaves the revision in doubt.
 func (m *Machine) getFile(request *wire.GetFile) (*wire.Response, error) {
@@ -44,18 +44,17 @@ type fileResponse struct {
 
 // fileLookup is the reusable state of readFile.
 type fileLookup struct {
-	// stored is from the record at key, or zero if that is absent.
-	key                 []byte
-	stored              fileInfo
-	hasMetadataChecksum bool
-	content             []byte
-	// visitValue is decodeRecord, bound once.
-	visitValue func([]byte) error
+	key []byte
+	// stored and other are from the file's two records, or zero for an absent one.
+	stored, other fileInfo
+	content       []byte
+	// visitValue and visitOtherValue are decodeRecord and decodeOtherRecord, bound once.
+	visitValue, visitOtherValue func([]byte) error
 }
 
 var spareFileLookups = sync.Pool{New: func() any {
 	lookup := new(fileLookup)
-	lookup.visitValue = lookup.decodeRecord
+	lookup.visitValue, lookup.visitOtherValue = lookup.decodeRecord, lookup.decodeOtherRecord
 	return lookup
 }}
 
@@ -86,15 +85,15 @@ func readFile(reader kv.Reader, _ *header, request *wire.GetFile) (*wire.Respons
 	return &r.response, nil
 }
 
-// readRecord compares the record of kind with the file's other one, if it is absent or has no metadata checksum.
+// readRecord compares the record of kind with the file's other one, because no checksum shows a lost or outdated record.
 func (r *fileLookup) readRecord(reader kv.Reader, kind byte) error {
-	r.key[0], r.stored, r.hasMetadataChecksum = kind, fileInfo{}, false
-	if _, err := reader.Get(r.key, r.visitValue); err != nil || r.hasMetadataChecksum {
+	r.key[0], r.stored = kind, fileInfo{}
+	if _, err := reader.Get(r.key, r.visitValue); err != nil {
 		return err
 	}
-	r.key[0] = getOtherFileKind(kind)
-	other, err := readFileInfo(reader, r.key)
-	if err == nil && other != r.stored {
+	r.key[0], r.other = getOtherFileKind(kind), fileInfo{}
+	_, err := reader.Get(r.key, r.visitOtherValue)
+	if err == nil && r.other != r.stored {
 		return newDamagedFileError(r.key, "its two records differ, or one is absent")
 	}
 	return err
@@ -102,10 +101,18 @@ func (r *fileLookup) readRecord(reader kv.Reader, kind byte) error {
 
 func (r *fileLookup) decodeRecord(value []byte) error {
 	record, err := decodeFileRecord(r.key, value)
-	if r.stored, r.hasMetadataChecksum = record.info, record.hasMetadataChecksum; r.key[0] == kindFileContent {
+	if r.stored = record.info; r.key[0] == kindFileContent {
 		r.content = bytes.Clone(record.content)
 	}
 	return err
+}
+
+func (r *fileLookup) decodeOtherRecord(value []byte) error {
+	var err error
+	if r.other, _, err = decodeFileInfo(value); err != nil {
+		return newDamagedFileError(r.key, "a record is truncated")
+	}
+	return nil
 }
 
 // listDirectory returns entries in the byte order of their names, in which a directory's name counts

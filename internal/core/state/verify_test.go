@@ -207,3 +207,28 @@ func TestDigestDoesNotDependOnWhereFormat2WasOpened(t *testing.T) {
 		require.Equal(t, running.getDigest(), reopened.getDigest())
 	})
 }
+
+// If the newest record of a key is lost, the file store returns the previous one, which has a valid checksum.
+func TestReadOfAnOutdatedFileRecordFails(t *testing.T) {
+	deletion := newRequest(&wire.Transaction{Operations: []*wire.FileOperation{{Kind: wire.FileOperation_DELETE, Path: "/d/f"}}})
+	for _, change := range []*wire.Request{newPutRequest("/d/f", []byte("new")), deletion} {
+		for _, kind := range []byte{kindFileContent, kindFileInfo} {
+			h, key := newHarness(t, 1), buildPathKey(nil, kind, "/d/f")
+			h.requireSuccess(newPutRequest("/d/f", []byte("old")))
+			outdated, err := readValue(h.store, key)
+			require.NoError(t, err)
+			h.requireSuccess(change)
+			batch := h.store.NewBatch()
+			batch.Set(key, outdated)
+			require.NoError(t, batch.Commit(0))
+			for _, request := range []*wire.Request{
+				newRequest(&wire.GetFile{Path: "/d/f"}), newRequest(&wire.GetFile{Path: "/d/f", MetadataOnly: true}),
+				newRequest(&wire.GetFile{Path: "/d/f", CachedRevision: 2}), newRequest(&wire.GetFiles{Paths: []string{"/d/f"}}),
+				newRequest(&wire.ListDirectory{Path: "/d"}), newRequest(&wire.ReadTree{Path: "/d"}),
+			} {
+				require.Equal(t, wire.Code_UNAVAILABLE, h.Read(request, nil).Error.GetCode(), "kind %q, request %v", kind, request)
+			}
+			require.ErrorIs(t, h.Damage(), kv.ErrCorrupt)
+		}
+	}
+}

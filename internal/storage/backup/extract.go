@@ -12,6 +12,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/datadir"
+	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
 // Extract writes a backup from the data directory of a stopped replica.
@@ -43,7 +44,10 @@ func extractThroughCopy(ctx context.Context, w io.Writer, dataDirectory, copyPat
 		return fmt.Errorf("%w: %s reported another checksum at log index %d; extract from a replica without a dispute, "+
 			"or decide which one is correct and pass --confirm-disputed-state for that one only", ErrDisputed, identity.Disputes[0].Peer, identity.Disputes[0].LastIndex)
 	}
-	if err := destination.VerifyState(ctx); err != nil {
+	if err = destination.VerifyState(ctx); errors.Is(err, kv.ErrInconsistent) {
+		err = destination.RebuildIndexes() // Write verifies the records.
+	}
+	if err != nil {
 		return fmt.Errorf("verify the copy of %s: %w", dataDirectory, err)
 	}
 	if err := replica.ReplayLog(destination.Store(), destination, destination.Log().LastIndex()); err != nil {

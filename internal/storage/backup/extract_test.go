@@ -2,6 +2,8 @@ package backup
 
 import (
 	"bytes"
+	"encoding/binary"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"os"
@@ -68,4 +70,24 @@ func TestExtractChangesNoFileOfTheSource(t *testing.T) {
 	expected := readFiles()
 	require.NoError(t, Extract(t.Context(), io.Discard, path, t.TempDir(), false))
 	require.Equal(t, expected, readFiles())
+}
+
+// The last copy of the state has all its records, but no lookup finds them.
+func TestExtractRebuildsADamagedIndex(t *testing.T) {
+	path := t.TempDir()
+	require.NoError(t, openInitializedDirectory(t, path).Close())
+	var expected, actual bytes.Buffer
+	require.NoError(t, Extract(t.Context(), &expected, path, t.TempDir(), false))
+
+	manifestPaths, err := filepath.Glob(filepath.Join(path, "replica-data", "state-*", "manifest"))
+	require.NoError(t, err)
+	manifest, err := os.ReadFile(manifestPaths[0])
+	require.NoError(t, err)
+	const hashSeedByteOffset = 10
+	manifest[hashSeedByteOffset] ^= 1
+	binary.LittleEndian.PutUint32(manifest, crc32.Checksum(manifest[crc32.Size:], crc32.MakeTable(crc32.Castagnoli)))
+	require.NoError(t, os.WriteFile(manifestPaths[0], manifest, 0o600))
+
+	require.NoError(t, Extract(t.Context(), &actual, path, t.TempDir(), false))
+	require.Equal(t, expected.Bytes(), actual.Bytes())
 }

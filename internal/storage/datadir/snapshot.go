@@ -83,6 +83,9 @@ func (d *Directory) VerifyState(ctx context.Context) error {
 	return d.state.Load().Scrub(ctx, d.snapshotLimiter)
 }
 
+// RebuildIndexes derives the indexes of the state from its records again.
+func (d *Directory) RebuildIndexes() error { return d.state.Load().RebuildIndexes() }
+
 // runWhileOpen runs operation, during which the directory cannot close, unless it has failed.
 func (d *Directory) runWhileOpen(operation func() error) error {
 	d.mutex.Lock()

@@ -183,6 +183,20 @@ func (s *Store) Compact(ctx context.Context, space disk.Space) {
 	}
 }
 
+// RebuildIndexes rewrites every partition, which reads no hash index.
+func (s *Store) RebuildIndexes() error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	for _, p := range s.current.Load().partitions {
+		if s.Err() == nil {
+			e := s.newEdit()
+			e.rewritePartitions([]*partition{p}, keyRange{})
+			_ = e.commit() // An error stops the store.
+		}
+	}
+	return s.Err()
+}
+
 // EstimateCompactionBytes returns the space for one rewrite, and twice that of the tables: for a deletion of every
 // key, and for the merges that follow.
 func (s *Store) EstimateCompactionBytes() uint64 {

@@ -57,11 +57,25 @@ func (c *tableCursor) advance() error {
 			return err
 		}
 	}
+	previousKey := c.current.key
 	if !c.current.decode(c.remaining) {
 		return c.table.file.reportDamage("checksum mismatch of a record in the block", c.blockOffset)
 	}
+	if !c.isKeyInOrder(previousKey) {
+		return c.table.file.reportDamage("key out of order in the block", c.blockOffset)
+	}
 	c.isValid, c.remaining = true, c.remaining[len(c.current.encoded):]
 	return nil
+}
+
+// isKeyInOrder checks the key of c.current, which starts c.remaining: a record's checksum is valid at any offset.
+func (c *tableCursor) isKeyInOrder(previousKey []byte) bool {
+	key, nextBlock := c.current.key, c.blockNumber+1
+	if len(c.remaining) == len(c.block) {
+		return bytes.Equal(key, c.blocks.getFirstKey(c.blockNumber))
+	}
+	return bytes.Compare(previousKey, key) < 0 && haveSameFirstByte(previousKey, key) &&
+		(nextBlock == c.blocks.countBlocks() || bytes.Compare(key, c.blocks.getFirstKey(nextBlock)) < 0)
 }
 
 // mergingCursor visits the newest record of each key in some tables of one partition, deletions included.
@@ -146,4 +160,16 @@ func (c *mergingCursor) readValue() ([]byte, error) {
 		return nil, file.reportDamage("record of another key", source.offset)
 	}
 	return target.value, nil
+}
+
+// readValuePrefix implements kv.Iterator.ValuePrefix.
+func (c *mergingCursor) readValuePrefix(length int) ([]byte, error) {
+	input := c.getNewestInput()
+	if input.current.kind != kindReference {
+		return input.current.value, nil
+	}
+	source := decodeExtent(input.current.value)
+	source.length = min(source.length, uint32(maxRecordHeaderBytes+len(input.current.key)+length))
+	data, err := input.table.file.readBytes(source, &c.valueBuffer)
+	return data[min(decodeRecordHeader(data).valueStart, uint64(len(data))):], err
 }

@@ -69,6 +69,8 @@ func (i *iterator) Key() []byte { return i.cursor.getRecord().key }
 
 func (i *iterator) Value() ([]byte, error) { return i.cursor.readValue() }
 
+func (i *iterator) ValuePrefix(length int) ([]byte, error) { return i.cursor.readValuePrefix(length) }
+
 func (i *iterator) Close() error {
 	if i.cursor == nil {
 		return nil

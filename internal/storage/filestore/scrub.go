@@ -1,6 +1,8 @@
 package filestore
 
 import (
+	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,12 +16,14 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/rookline/lockcell/internal/storage/disk"
+	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
 const verifiedChunkBytes = 128 << 10
 
-// Scrub verifies every committed byte of the data files on the device, at the byte rate of limiter. It keeps only one
-// file open, so that cleaning can free the others. Damage yields kv.ErrCorrupt. No error stops the store.
+// Scrub verifies every committed byte of the data files on the device, at the byte rate of limiter, and that the indexes
+// match the records. It keeps only one file open, so that cleaning can free the others.
+// Damage yields kv.ErrCorrupt. No error stops the store.
 func (s *Store) Scrub(ctx context.Context, limiter *rate.Limiter) error {
 	return s.verifyFiles(ctx, limiter, dropCachedPages, new(atomic.Int64))
 }
@@ -30,8 +34,9 @@ func (s *Store) VerifyFiles(ctx context.Context, verifiedBytes *atomic.Int64) er
 }
 
 func (s *Store) verifyFiles(ctx context.Context, limiter *rate.Limiter, prepareFile func(vfs.File), verifiedBytes *atomic.Int64) error {
-	for _, p := range s.current.Load().partitions {
-		err := s.verifyFile(ctx, p, limiter, prepareFile, verifiedBytes)
+	partitions := s.current.Load().partitions
+	for _, p := range partitions {
+		err := s.verifyFile(ctx, partitions, p, limiter, prepareFile, verifiedBytes)
 		hasSameFile := func(current *partition) bool { return current.file == p.file }
 		switch {
 		case s.Err() != nil:
@@ -46,28 +51,59 @@ func (s *Store) verifyFiles(ctx context.Context, limiter *rate.Limiter, prepareF
 	return s.Err()
 }
 
-func (s *Store) verifyFile(ctx context.Context, p *partition, limiter *rate.Limiter, prepareFile func(vfs.File), verifiedBytes *atomic.Int64) error {
+func (s *Store) verifyFile(
+	ctx context.Context, partitions []*partition, p *partition, limiter *rate.Limiter, prepareFile func(vfs.File), verifiedBytes *atomic.Int64,
+) error {
 	file, err := s.fs.Open(s.getFilePath(p.FileNumber))
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	prepareFile(file)
-	var checksum uint32
-	buffer := make([]byte, min(verifiedChunkBytes, limiter.Burst(), int(p.Length)))
-	for offset := 0; offset < int(p.Length) && s.Err() == nil; offset += len(buffer) {
-		chunk := buffer[:min(len(buffer), int(p.Length)-offset)]
-		if err := limiter.WaitN(ctx, len(chunk)); err != nil {
-			return err
-		}
-		if _, err := file.ReadAt(chunk, int64(offset)); err != nil {
-			return err
-		}
-		checksum = crc32.Update(checksum, disk.CastagnoliTable, chunk)
-		verifiedBytes.Add(int64(len(chunk)))
-	}
-	if checksum != p.Checksum {
-		return disk.NewCorruptionError("checksum mismatch: %08x, expected %08x", checksum, p.Checksum)
+	source := &checksumReader{ctx: ctx, store: s, limiter: limiter, file: file, length: int(p.Length), verifiedBytes: verifiedBytes}
+	verifier := tableVerifier{store: s, partitions: partitions, partition: p, reader: bufio.NewReaderSize(source, min(verifiedChunkBytes, source.length))}
+	tablesErr := verifier.verifyTables()
+	_, _ = verifier.reader.Discard(source.length) // source.err has any error but the end of the committed bytes.
+	switch {
+	case source.err != nil:
+		return source.err
+	case source.checksum != p.Checksum:
+		return disk.NewCorruptionError("checksum mismatch: %08x, expected %08x", source.checksum, p.Checksum)
+	case tablesErr != nil:
+		return fmt.Errorf("%w: table before offset %d: %s", kv.ErrInconsistent, verifier.offset, tablesErr.Error())
 	}
 	return nil
+}
+
+// checksumReader reads the first length bytes of file at the rate of limiter, and computes their CRC-32C.
+type checksumReader struct {
+	ctx            context.Context
+	store          *Store
+	limiter        *rate.Limiter
+	file           vfs.File
+	offset, length int
+	verifiedBytes  *atomic.Int64
+	checksum       uint32
+	// err is the first failure.
+	err error
+}
+
+func (r *checksumReader) Read(buffer []byte) (int, error) {
+	if r.offset == r.length {
+		return 0, io.EOF
+	}
+	chunk := buffer[:min(len(buffer), r.limiter.Burst(), r.length-r.offset)]
+	if r.err == nil {
+		r.err = cmp.Or(r.store.Err(), r.limiter.WaitN(r.ctx, len(chunk)))
+	}
+	if r.err == nil {
+		_, r.err = r.file.ReadAt(chunk, int64(r.offset))
+	}
+	if r.err != nil {
+		return 0, r.err
+	}
+	r.offset += len(chunk)
+	r.checksum = crc32.Update(r.checksum, disk.CastagnoliTable, chunk)
+	r.verifiedBytes.Add(int64(len(chunk)))
+	return len(chunk), nil
 }

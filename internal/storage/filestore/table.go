@@ -3,8 +3,11 @@ package filestore
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"sort"
 	"sync/atomic"
+
+	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
 // tableLayout locates the three consecutive parts of a table: its records in key order, its block index and its
@@ -45,10 +48,28 @@ func (t *table) release() {
 // findRecord sets result to the value or the deletion of key, with one read of the file.
 func (t *table) findRecord(result *record, key []byte, keyHash uint64, buffer *[]byte) (found bool, err error) {
 	return t.searchIndex(keyHash, func(estimate extent) (bool, error) {
-		estimate.length = max(estimate.length, uint32(maxRecordHeaderBytes+len(key)))
-		err := t.file.readRecord(result, estimate, t.BlockIndexOffset, buffer)
-		return err == nil && bytes.Equal(result.key, key), err
+		source := extent{estimate.offset, max(estimate.length, uint32(maxRecordHeaderBytes+len(key)))}
+		if err := t.file.readRecord(result, source, t.BlockIndexOffset, buffer); err != nil {
+			return false, err
+		}
+		found := bytes.Equal(result.key, key)
+		err := t.checkRecordLocation(result, estimate, found)
+		return found && err == nil, err
 	})
+}
+
+// checkRecordLocation tells a hash collision from a misdirected write: a record's checksum is valid at any offset.
+// The slot with target has led to r, which has the key of that search if isSearchedKey is true.
+func (t *table) checkRecordLocation(r *record, target extent, isSearchedKey bool) (err error) {
+	isExpected := r.kind == kindValue && target.length > 0 || r.kind == kindDeletion && target.length == 0
+	if isExpected && !isSearchedKey {
+		isExpected, err = t.searchIndex(t.file.store.hashKey(r.key), func(other extent) (bool, error) { return other == target, nil })
+	}
+	if err == nil && !isExpected {
+		return fmt.Errorf("%w: %s: the record at offset %d does not match the hash index",
+			kv.ErrInconsistent, t.file.store.getFilePath(t.file.number), target.offset)
+	}
+	return err
 }
 
 // blockIndex divides the records of a table into blocks, which are the unit of a scan. It is stored as one record,
@@ -79,10 +100,14 @@ func (x *blockIndex) getKeyOffset(blockNumber int) uint32 {
 	return binary.LittleEndian.Uint32(x.bounds[blockNumber*blockBoundBytes+4:])
 }
 
+func (x *blockIndex) getFirstKey(blockNumber int) []byte {
+	return x.firstKeys[x.getKeyOffset(blockNumber):x.getKeyOffset(blockNumber+1)]
+}
+
 // findBlock returns the last block that starts at or before key, or else the first.
 func (x *blockIndex) findBlock(key []byte) int {
 	return sort.Search(x.countBlocks()-1, func(number int) bool {
-		return bytes.Compare(x.firstKeys[x.getKeyOffset(number+1):x.getKeyOffset(number+2)], key) > 0
+		return bytes.Compare(x.getFirstKey(number+1), key) > 0
 	})
 }
 

@@ -49,30 +49,38 @@ func (w *tableWriter) addValue(key []byte, keyHash uint64, value []byte) (record
 // addRecord returns the length that the hash index gets for key.
 func (w *tableWriter) addRecord(kind recordKind, key []byte, keyHash uint64, value []byte) uint32 {
 	start := len(w.records)
+	w.records = appendRecord(w.records, kind, key, value)
+	return w.indexRecord(record{kind, key, value, w.records[start:]}, keyHash, start)
+}
+
+// indexRecord adds r, which is at offset start in the table, to both indexes. The scrub builds them again and compares
+// their bytes, so their construction is part of the file format.
+func (w *tableWriter) indexRecord(r record, keyHash uint64, start int) uint32 {
 	if start == 0 || start-w.blockStart >= minBlockBytes && len(w.entries)-w.blockFirstEntry >= minBlockRecordCount {
-		w.blocks.addBlock(start, key)
+		w.blocks.addBlock(start, r.key)
 		w.blockStart, w.blockFirstEntry = start, len(w.entries)
 	}
-	w.records = appendRecord(w.records, kind, key, value)
-	entry := indexEntry{keyHash: keyHash, isInline: kind != kindReference}
-	switch kind {
+	entry := indexEntry{keyHash: keyHash, isInline: r.kind != kindReference}
+	switch r.kind {
 	case kindValue:
-		entry.target = extent{uint32(start), uint32(len(w.records) - start)}
+		entry.target = extent{uint32(start), uint32(len(r.encoded))}
 	case kindDeletion:
 		entry.target = extent{offset: uint32(start)}
 	case kindReference:
-		entry.target = decodeExtent(value)
+		entry.target = decodeExtent(r.value)
 	}
 	w.entries = append(w.entries, entry)
 	return entry.target.length
 }
+
+func (w *tableWriter) countBuckets() uint32 { return uint32(len(w.entries)/meanKeysPerBucket + 1) }
 
 // finishTable writes the table of the added records, and returns it with one reference, or nil if there are none.
 func (w *tableWriter) finishTable() *table {
 	if len(w.entries) == 0 {
 		return nil
 	}
-	layout := tableLayout{RecordsOffset: w.getOffset(), BucketCount: uint32(len(w.entries)/meanKeysPerBucket + 1)}
+	layout := tableLayout{RecordsOffset: w.getOffset(), BucketCount: w.countBuckets()}
 	w.appendOutput(w.records)
 
 	layout.BlockIndexOffset = w.getOffset()

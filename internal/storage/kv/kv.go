@@ -1,11 +1,18 @@
 // Package kv defines the ordered key-value store under the state machine.
 package kv
 
-import "errors"
+import (
+	"errors"
+	"fmt"
+)
 
 // ErrCorrupt marks an error caused by stored data that fails a checksum or cannot be decoded.
 // A replica that meets it sets its data aside and rejoins the cell.
 var ErrCorrupt = errors.New("stored data is corrupt")
+
+// ErrInconsistent is an ErrCorrupt that a lookup may not notice: a lost, outdated or changed record or a wrong index
+// with valid checksums.
+var ErrInconsistent = fmt.Errorf("%w", ErrCorrupt)
 
 // Reader reads keys. A Store's Reader methods are safe for concurrent use.
 type Reader interface {
@@ -23,6 +30,9 @@ type Iterator interface {
 	Next() bool
 	Key() []byte
 	Value() ([]byte, error)
+	// ValuePrefix returns at least the first length bytes of the value, or all of it, without reading the rest.
+	// It verifies no checksum, so the caller must compare the result with a verified copy.
+	ValuePrefix(length int) ([]byte, error)
 	// Close returns the error, if any, that ended the iteration early.
 	Close() error
 }

@@ -169,6 +169,13 @@ func (i *deltaIterator) Value() ([]byte, error) {
 	return i.below.Value()
 }
 
+func (i *deltaIterator) ValuePrefix(length int) ([]byte, error) {
+	if i.isAtRecord {
+		return i.Value()
+	}
+	return i.below.ValuePrefix(length)
+}
+
 func (i *deltaIterator) Close() error { return cmp.Or(i.below.Close(), i.err) }
 
 // failedView answers every read with err.

@@ -134,3 +134,5 @@ func (r reader) NewIterator(lower, upper []byte) (kv.Iterator, error) {
 type iterator struct{ *pebble.Iterator }
 
 func (i iterator) Value() ([]byte, error) { return i.ValueAndErr() }
+
+func (i iterator) ValuePrefix(int) ([]byte, error) { return i.ValueAndErr() }
