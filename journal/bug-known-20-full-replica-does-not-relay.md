@@ -15,4 +15,4 @@ toward no majority.
 - A replica whose state does not fit its disk stays out of the cell until it gets space or an empty directory. Deletes reach it only behind the
   entries that it cannot store. Deleting its data automatically would be safe only with the primary's permission, which needs consensus, and so a writable disk.
 
-**Test.** `TestReplicaWithAFullDiskRelaysRequests`.
+**Test.** `TestReplicaWithAFullDiskRelaysRequests`, whose last step is an expected failure.

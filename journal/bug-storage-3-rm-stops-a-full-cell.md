@@ -29,3 +29,4 @@ Sessions and their unacknowledged results are bounded only by their quotas. A lo
 session that `rm` needs.
 
 **Tests.** `TestAcquiresLeaveTheSpaceOfDeletions`, `TestMergeWaitsForSpace` and `TestOpenFreesTheTailOfAFailedFlush`.
+`TestFullCellWithoutFilesFreesItsHistories` is an expected failure.

@@ -16,6 +16,7 @@ import (
 	"github.com/rookline/lockcell/internal/storage/datadir"
 	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/internal/testing/disktest"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
 	"github.com/rookline/lockcell/internal/testing/servertest"
 	"github.com/rookline/lockcell/internal/testing/virtualtime"
 )
@@ -134,5 +135,10 @@ func TestReplicaWithAFullDiskRelaysRequests(t *testing.T) {
 		primary.Stop()
 		celltest.PutFile(t, user, "/file", "second")
 		celltest.RequireContent(t, user, "/file", "second")
+
+		full.Stop()
+		full.Start()
+		_, err := user.Get(celltest.NewContext(t), "/file")
+		knownissue.ExpectFailure(t, "known-20", err == nil)
 	})
 }

@@ -89,7 +89,7 @@ func (m *Machine) checkResultSpace(id *wire.RequestId, account string, areDisksF
 }
 
 // isExemptFromResultLimits reports whether request is executed however many results there are. Where the limits apply,
-// writes are refused, and deletes and releases are bounded by what the cell holds.
+// writes that grow the state are refused, and deletes and releases are bounded by what the cell holds.
 func isExemptFromResultLimits(request *wire.Request) bool {
 	operation := request.Describe()
 	return request.GetTransaction() != nil || request.GetRelease() != nil || operation.Permission == wire.PermissionAdmin && operation.Path == rootPath

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 func setRequestKey(request *wire.Request, key any) *wire.Request {
@@ -107,6 +108,9 @@ func TestKeyedResultsOfOneTeamLeaveTheQuotaOfAnother(t *testing.T) {
 				last = h.submitUnderPressure(0, callers[0], setRequestKey(newPutRequest("/first/file", nil), number))
 			}
 			require.Equal(t, wire.Code_QUOTA_EXCEEDED, last.GetError().GetCode())
+			for number := range 200 {
+				h.submitUnderPressure(0, callers[0], setRequestKey(newDeleteRequest("/first/absent"), -1-number))
+			}
 			h.reopen()
 			require.Nil(t, h.submitUnderPressure(0, callers[1], setRequestKey(newPutRequest("/second/file", make([]byte, 59_000)), "other")).Error)
 			h.expireResultsAfter(25 * time.Hour)
@@ -114,4 +118,23 @@ func TestKeyedResultsOfOneTeamLeaveTheQuotaOfAnother(t *testing.T) {
 			h.getDigest()
 		})
 	}
+}
+
+func TestKeyedWriteShrinksAFileAboveTheStorageQuota(t *testing.T) {
+	h := newHarness(t, 0)
+	h.requireSuccess(newPutRequest("/file", make([]byte, 2000)), newRequest(&wire.SetLimits{Limits: &wire.Limits{MaxStoredBytes: 100}}))
+	response := h.submitRequest(setRequestKey(newPutRequest("/file", make([]byte, 1999)), "less than its result"))
+	require.Equal(t, wire.Code_QUOTA_EXCEEDED, response.GetError().GetCode())
+	h.requireSuccess(setRequestKey(newPutRequest("/file", make([]byte, 1000)), "more than its result"))
+}
+
+func TestFullCellWithoutFilesFreesItsHistories(t *testing.T) {
+	h := newHarness(t, 0)
+	sessionID := h.openSession("worker")
+	for number := range 100 {
+		h.cycleLock(fmt.Sprint("/locks/", number), sessionID)
+	}
+	previousCount := h.countKeys(kindLockHistory)
+	h.applyLogEntry(&wire.Entry{DiskPressure: wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, ClockAdvanceNs: int64(time.Hour)})
+	knownissue.ExpectFailure(t, "storage-3", h.countKeys(kindLockHistory) < previousCount)
 }

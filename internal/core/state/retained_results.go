@@ -56,6 +56,10 @@ func (m *Machine) applyRetainedRequest(request *wire.Request, caller *wire.Calle
 		if shareErr = m.checkResultShare(account); needsStorageQuota(request) {
 			err = cmp.Or(m.checkStorageQuota(0), shareErr)
 		}
+		// The authorization keeps the error from revealing the size of a file.
+		if err != nil && m.freesMoreThanItsResult(request, caller) && m.authorizeMutation(request, caller) == nil {
+			err = nil
+		}
 	}
 	isLimited := m.hasFormat5() && (shareErr != nil || m.isRefusingAcquires()) && !isExemptFromResultLimits(request)
 	if isLimited {
@@ -72,7 +76,7 @@ func (m *Machine) applyRetainedRequest(request *wire.Request, caller *wire.Calle
 	}
 	m.completeReply(err)
 	hasEffect := m.writes.effectHash != hashBefore || m.header.Limits != limitsBefore
-	isCharged := !isLimited && (hasEffect || m.mayChargeRejection(err.GetCode(), caller))
+	isCharged := !isLimited && (hasEffect || shareErr == nil && m.mayChargeRejection(err.GetCode(), caller))
 	if !hasEffect && !isCharged {
 		if spaceErr := m.checkResultSpace(id, account, m.isRefusingAcquires() || m.checkDiskPressure(request) != nil, false); spaceErr != nil {
 			m.reply.reset()
@@ -81,6 +85,23 @@ func (m *Machine) applyRetainedRequest(request *wire.Request, caller *wire.Calle
 	}
 	m.retainResult(id, caller, m.getReplyAsResult(fingerprint), account, isCharged)
 	return nil
+}
+
+// freesMoreThanItsResult reports whether the keyed request is a transaction that would lower the stored bytes.
+func (m *Machine) freesMoreThanItsResult(request *wire.Request, caller *wire.Caller) bool {
+	const maxEncodedFileInfoBytes = 64
+	if !m.hasFormat5() {
+		return false
+	}
+	addedBytes, freedBytes := uint64(len(request.Id.Key)+len(caller.GetPrincipal())+2*recordOverheadBytes), uint64(0)
+	for _, operation := range request.GetTransaction().GetOperations() {
+		addedBytes += maxEncodedFileInfoBytes
+		if operation.Kind == wire.FileOperation_PUT {
+			addedBytes += getChargedFileBytes(operation.Path, uint64(len(operation.Content)))
+		}
+		freedBytes += m.getFileInfo(operation.Path).getChargedBytes(operation.Path)
+	}
+	return freedBytes >= addedBytes
 }
 
 // mayChargeRejection reports whether the result of a request without an effect may use the storage quota.
