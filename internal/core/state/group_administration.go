@@ -25,7 +25,7 @@ var defaultGroupSettings = GroupSettings{
 func (m *Machine) executeGroupMutation(request *wire.Request, caller *wire.Caller) *wire.Error {
 	switch operation := request.GetOperation().(type) {
 	case *wire.Request_ChangeGroup:
-		return m.changeGroup(operation.ChangeGroup)
+		return m.changeGroup(operation.ChangeGroup, caller)
 	case *wire.Request_JoinGroup:
 		return m.joinGroup(operation.JoinGroup, caller)
 	case *wire.Request_LeaveGroup:
@@ -53,9 +53,9 @@ func (m *Machine) authorizeMutation(request *wire.Request, caller *wire.Caller) 
 	return m.pendingACL.authorize(request, caller)
 }
 
-func (m *Machine) changeGroup(request *wire.ChangeGroup) *wire.Error {
+func (m *Machine) changeGroup(request *wire.ChangeGroup, caller *wire.Caller) *wire.Error {
 	if request.Action == wire.ChangeGroup_CREATE {
-		return m.createGroup(request.Path, request.Settings)
+		return m.createGroup(request.Path, request.Settings, caller.GetPrincipal())
 	}
 	g, err := m.findGroup(request.Path)
 	if err != nil {
@@ -65,7 +65,7 @@ func (m *Machine) changeGroup(request *wire.ChangeGroup) *wire.Error {
 	case wire.ChangeGroup_DELETE:
 		return m.deleteGroup(g)
 	case wire.ChangeGroup_CONFIGURE:
-		err = m.configureGroup(g, request.Settings)
+		err = m.configureGroup(g, request.Settings, caller.GetPrincipal())
 	case wire.ChangeGroup_CORDON:
 		err = m.addCordon(g, cmp.Or(request.WorkerName, labelCordonPrefix+request.Label))
 	case wire.ChangeGroup_UNCORDON:
@@ -91,7 +91,7 @@ func (m *Machine) finishGroupChange(g *group) {
 	m.emitGroupChange(g)
 }
 
-func (m *Machine) createGroup(path string, requested *wire.GroupSettings) *wire.Error {
+func (m *Machine) createGroup(path string, requested *wire.GroupSettings, principal string) *wire.Error {
 	if existing := m.groups.byPath[path]; existing != nil {
 		return wire.NewError(wire.Code_FAILED_PRECONDITION, "shard group %q already exists, with %d shards", path, existing.ShardCount)
 	}
@@ -99,21 +99,28 @@ func (m *Machine) createGroup(path string, requested *wire.GroupSettings) *wire.
 		return wire.NewError(wire.Code_FAILED_PRECONDITION, "state format %d has no shard groups", m.header.Format)
 	}
 	g, settings := newGroup(strings.Clone(path)), defaultGroupSettings.merge(requested)
-	if err := cmp.Or(checkQuota("the limit of shard groups", uint64(len(m.groups.sorted))+1, maxGroupCount),
-		m.checkShardQuota(g, settings.ShardCount), m.checkGroupStorage(g.getChargedBytes(""))); err != nil {
+	g.principal = principal
+	if err := cmp.Or(m.checkGroupLimit(groupCountLimit, uint64(len(m.groups.sorted))+1, g, 1),
+		m.checkShardQuota(g, settings.ShardCount, principal), m.checkGroupStorage(g.getChargedBytes(""))); err != nil {
 		return err
 	}
 	m.header.StoredBytes += g.getChargedBytes("")
 	m.groups.insertGroup(g)
+	m.setGroupPrincipal(g, principal)
 	m.applyGroupSettings(g, settings)
 	m.finishGroupChange(g)
 	return nil
 }
 
-func (m *Machine) configureGroup(g *group, requested *wire.GroupSettings) *wire.Error {
+func (m *Machine) configureGroup(g *group, requested *wire.GroupSettings, principal string) *wire.Error {
 	settings := g.merge(requested)
-	if err := m.checkShardQuota(g, settings.ShardCount); err != nil {
+	if err := m.checkShardQuota(g, settings.ShardCount, principal); err != nil {
 		return err
+	}
+	if settings.ShardCount > g.ShardCount {
+		m.setGroupPrincipal(g, principal)
+	} else if settings.ShardCount < g.ShardCount && m.hasFormat5() {
+		m.removeShardFailuresFrom(g, settings.ShardCount) // The planner forgets only those of the shards that it sees.
 	}
 	if settings.GroupSize != g.GroupSize {
 		g.formerSizes = append(deleteElement(g.formerSizes, g.GroupSize), g.GroupSize)
@@ -155,34 +162,16 @@ func (m *Machine) applyGroupSettings(g *group, settings GroupSettings) {
 	t := &m.groups
 	t.shardCount += uint64(settings.ShardCount) - uint64(g.ShardCount)
 	g.GroupSettings = settings
+	g.trimBlocks()
 	if g.scannedCount < g.ShardCount && !slices.Contains(t.unscanned, g) {
 		t.unscanned = append(t.unscanned, g)
 	}
-}
-
-// checkShardQuota refuses growth to more shards than the cell could grant.
-func (m *Machine) checkShardQuota(g *group, shardCount uint32) *wire.Error {
-	if shardCount <= g.ShardCount {
-		return nil
-	}
-	return checkQuota("max_lock_claims", m.groups.shardCount+uint64(shardCount-g.ShardCount), m.header.Limits.MaxLockClaims)
 }
 
 // getChargedBytes returns the stored bytes of a cordon or a pin of workerName, or with "" those of g itself.
 // A worker is not charged, so that a cell whose storage is full keeps its shards owned.
 func (g *group) getChargedBytes(workerName string) uint64 {
 	return uint64(recordOverheadBytes + len(g.path) + len(workerName))
-}
-
-func (t *groupTable) checkCordonAndPinQuota(addedCount uint64) *wire.Error {
-	return checkQuota("the limit of cordons and pins of all groups", t.cordonAndPinCount+addedCount, maxCordonAndPinCount)
-}
-
-func (m *Machine) checkGroupStorage(addedBytes uint64) *wire.Error {
-	if m.diskPressure >= wire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES {
-		return newDiskPressureError()
-	}
-	return m.checkStorageQuota(addedBytes)
 }
 
 func (m *Machine) deleteGroup(g *group) *wire.Error {
@@ -197,9 +186,8 @@ func (m *Machine) deleteGroup(g *group) *wire.Error {
 	for _, index := range slices.Sorted(maps.Keys(g.shardSettings)) {
 		m.setShardSettings(g, index, shardSettings{})
 	}
-	for _, index := range slices.Sorted(maps.Keys(g.shardFailures)) {
-		m.setShardFailure(g, index, shardFailure{})
-	}
+	m.removeShardFailuresFrom(g, 0)
+	m.setGroupPrincipal(g, "")
 	m.writes.delete(m.buildGroupKey(g, tagGroup))
 	m.header.StoredBytes -= g.getChargedBytes("")
 	m.applyGroupSettings(g, GroupSettings{PrepareTimeout: defaultPrepareTimeout})
@@ -221,7 +209,7 @@ func (m *Machine) addCordon(g *group, workerName string) *wire.Error {
 		return nil
 	}
 	if err := cmp.Or(checkQuota("the limit of cordons per group", uint64(len(g.cordons))+1, maxCordonsPerGroup),
-		m.groups.checkCordonAndPinQuota(1), m.checkGroupStorage(g.getChargedBytes(workerName))); err != nil {
+		m.checkCordonAndPinQuota(g, 1), m.checkPlacementStorage(g.getChargedBytes(workerName))); err != nil {
 		return err
 	}
 	g.cordons[strings.Clone(workerName)] = true
@@ -247,7 +235,7 @@ func (m *Machine) addPin(g *group, index uint32, workerName string) *wire.Error 
 	}
 	addedCount := encodeBool(g.pins[index] == "")
 	if err := cmp.Or(checkQuota("the limit of pins per group", uint64(len(g.pins))+addedCount, maxPinsPerGroup),
-		m.groups.checkCordonAndPinQuota(addedCount), m.checkGroupStorage(g.getChargedBytes(workerName))); err != nil {
+		m.checkCordonAndPinQuota(g, addedCount), m.checkPlacementStorage(g.getChargedBytes(workerName))); err != nil {
 		return err
 	}
 	m.removePin(g, index)
@@ -269,14 +257,24 @@ func (m *Machine) removePin(g *group, index uint32) {
 }
 
 func (m *Machine) removePinsFrom(g *group, firstIndex uint32) {
-	var indexes []uint32
-	for index := range g.pins {
+	for _, index := range listIndexesFrom(g.pins, firstIndex) {
+		m.removePin(g, index)
+	}
+}
+
+func (m *Machine) removeShardFailuresFrom(g *group, firstIndex uint32) {
+	for _, index := range listIndexesFrom(g.shardFailures, firstIndex) {
+		m.setShardFailure(g, index, shardFailure{})
+	}
+}
+
+// listIndexesFrom returns the keys of records from firstIndex on, in order.
+func listIndexesFrom[Record any](records map[uint32]Record, firstIndex uint32) (indexes []uint32) {
+	for index := range records {
 		if index >= firstIndex {
 			indexes = append(indexes, index)
 		}
 	}
 	slices.Sort(indexes)
-	for _, index := range indexes {
-		m.removePin(g, index)
-	}
+	return indexes
 }

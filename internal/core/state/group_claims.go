@@ -81,6 +81,7 @@ func (w *worker) addClaim(index uint32, c *claim) {
 		delete(w.group.successors, index)
 	} else {
 		w.claimCount++
+		w.group.blocks[index/shardsPerBlock].workerClaimCount++
 	}
 	if c.sequencer == 0 {
 		w.group.successors[index] = w
@@ -98,6 +99,8 @@ func (m *Machine) removeWorkerClaim(w *worker, index uint32, c *claim, cause wir
 		m.setGrantStatus(w.group, index, grantStatus{})
 	}
 	w.claimCount--
+	w.group.blocks[index/shardsPerBlock].workerClaimCount--
+	w.group.trimBlocks()
 	if w.claimCount == 0 && w.isLeaving {
 		if cause.IsMoveReason() {
 			cause = wire.Event_REQUESTED

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -17,6 +18,7 @@ const (
 	tagShardFailure   = 'f' // shard index: the shardFailure
 	tagGrant          = 'g' // shard index: the grantStatus
 	tagPreparation    = 'n' // shard index: the preparation
+	tagPrincipal      = 'o' // nothing: group.principal, unless it is empty
 	tagPin            = 'p' // shard index: the worker name
 	tagShardSettings  = 's' // shard index: the shardSettings
 	tagPrepareTimeout = 't' // nothing: PrepareTimeout, unless it is the default
@@ -174,6 +176,18 @@ func (m *Machine) writePrepareTimeout(g *group, timeout time.Duration) {
 	}
 }
 
+func (m *Machine) setGroupPrincipal(g *group, principal string) {
+	g.principal = ""
+	switch {
+	case !m.hasFormat5():
+	case principal == "":
+		m.writes.delete(m.buildGroupKey(g, tagPrincipal))
+	default:
+		g.principal = strings.Clone(principal)
+		m.writes.set(m.buildGroupKey(g, tagPrincipal), []byte(principal))
+	}
+}
+
 // loadGroups requires the sessions and the linked claims.
 func (l *loader) loadGroups() error {
 	l.groups = groupTable{byPath: map[string]*group{}, workersBySession: map[uint64][]*worker{}, crashes: map[uint32]crashRecord{}}
@@ -230,6 +244,8 @@ func (l *loader) loadGroupRecord(key, value []byte) error {
 		l.groups.shardFailureCount++
 	case tagPrepareTimeout:
 		g.PrepareTimeout = time.Duration(record.readNumber())
+	case tagPrincipal:
+		g.principal = string(value)
 	case tagPin:
 		g.pins[uint32(number)] = string(value)
 		l.groups.cordonAndPinCount++

@@ -37,16 +37,16 @@ func (m *Machine) setShardCosts(g *group, costs []*wire.ShardCost) *wire.Error {
 	for _, cost := range costs {
 		changes[cost.Index] = shardSettings{ExtraCost: cost.Cost - 1, IsDisabled: g.shardSettings[cost.Index].IsDisabled}
 	}
-	return m.changeShardSettings(g, changes)
+	return m.changeShardSettings(g, changes, m.checkGroupStorage)
 }
 
 func (m *Machine) setShardDisabled(g *group, index uint32, isDisabled bool) *wire.Error {
 	settings := shardSettings{ExtraCost: g.shardSettings[index].ExtraCost, IsDisabled: isDisabled}
-	return m.changeShardSettings(g, map[uint32]shardSettings{index: settings})
+	return m.changeShardSettings(g, map[uint32]shardSettings{index: settings}, m.checkPlacementStorage)
 }
 
 // changeShardSettings makes all of changes, or none.
-func (m *Machine) changeShardSettings(g *group, changes map[uint32]shardSettings) *wire.Error {
+func (m *Machine) changeShardSettings(g *group, changes map[uint32]shardSettings, checkStorage func(addedBytes uint64) *wire.Error) *wire.Error {
 	indexes := slices.Sorted(maps.Keys(changes))
 	if err := g.checkShardIndex(indexes[len(indexes)-1]); err != nil {
 		return err
@@ -57,9 +57,8 @@ func (m *Machine) changeShardSettings(g *group, changes map[uint32]shardSettings
 		addedCount += encodeBool(!isStored && settings != shardSettings{})
 	}
 	if addedCount > 0 {
-		newCount := m.groups.shardSettingsCount + addedCount
-		err := cmp.Or(checkQuota("the limit of disabled shards and costs of all groups", newCount, maxShardSettingsCount),
-			m.checkGroupStorage(addedCount*g.getChargedBytes("")))
+		err := cmp.Or(m.checkGroupLimit(shardSettingsLimit, m.groups.shardSettingsCount+addedCount, g, shardSettingsLimit.countUse(g)+addedCount),
+			checkStorage(addedCount*g.getChargedBytes("")))
 		if err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -69,6 +70,8 @@ type GroupTimes struct {
 
 type group struct {
 	path string
+	// principal last created or enlarged the group. It is empty before format 5.
+	principal string
 
 	// The record of tagGroup.
 	GroupSettings
@@ -90,7 +93,7 @@ type group struct {
 
 	// successors holds the worker that waits for a shard. It is derived from the claims.
 	successors map[uint32]*worker
-	// The remaining fields serve reads and the planner, and change no effect. blocks covers every claim of a worker and,
+	// The remaining fields serve reads, the planner and getChargedShardCount. blocks covers every claim of a worker and,
 	// between entries, every shard. From scannedCount on it can lack claims that are older than the shard.
 	blocks       []shardBlock
 	scannedCount uint32
@@ -100,6 +103,8 @@ type group struct {
 // shardBlock has one bit for each of shardsPerBlock shards.
 type shardBlock struct {
 	held, external uint64
+	// workerClaimCount counts the claims of workers on the shards of the block.
+	workerClaimCount int
 	// These are groupTable.version at the block's creation, at its last change, and at that of each shard.
 	// shardVersions is nil until the first change.
 	createdVersion, version uint64
@@ -208,6 +213,23 @@ func (t *groupTable) markShardChanged(g *group, index uint32) {
 func (t *groupTable) reserveBlocks(g *group, shardCount uint32) {
 	for t.markChanged(g); g.getIndexLimit() < shardCount; {
 		g.blocks = append(g.blocks, shardBlock{createdVersion: t.version, version: t.version})
+	}
+}
+
+// trimBlocks removes the last blocks while they cover neither a shard nor a claim of a worker.
+func (g *group) trimBlocks() {
+	blockCount := len(g.blocks)
+	for (blockCount-1)*shardsPerBlock >= int(g.ShardCount) && g.blocks[blockCount-1].workerClaimCount == 0 {
+		blockCount--
+	}
+	if blockCount == len(g.blocks) {
+		return
+	}
+	g.blocks = slices.Delete(g.blocks, blockCount, len(g.blocks))
+	g.scannedCount = min(g.scannedCount, g.getIndexLimit())
+	if 2*blockCount < cap(g.blocks) { // Neither a slice nor a map frees memory when it shrinks.
+		g.blocks, g.successors, g.grants = slices.Clone(g.blocks), maps.Collect(maps.All(g.successors)), maps.Collect(maps.All(g.grants))
+		g.preparations, g.shardFailures = maps.Collect(maps.All(g.preparations)), maps.Collect(maps.All(g.shardFailures))
 	}
 }
 

@@ -14,6 +14,8 @@ const maxShardsPerViewStep = 1024
 type GroupVersion struct {
 	Path    string
 	Version uint64
+	// IndexLimit exceeds the index of every shard, and of every claim of a worker.
+	IndexLimit uint32
 }
 
 // GroupView is what the planner knows of a group, apart from its shards.
@@ -80,7 +82,7 @@ func (m *Machine) AppendGroupVersions(versions []GroupVersion) []GroupVersion {
 	defer m.mutex.RUnlock()
 	for _, g := range m.groups.sorted {
 		if len(g.workers) > 0 {
-			versions = append(versions, GroupVersion{g.path, g.version})
+			versions = append(versions, GroupVersion{g.path, g.version, g.getIndexLimit()})
 		}
 	}
 	return versions

@@ -100,7 +100,7 @@ func (m *Machine) findOrCreateGroup(request *wire.JoinGroup, caller *wire.Caller
 		if err := m.pendingACL.require(caller, request.Path, wire.PermissionWrite); err != nil {
 			return nil, err
 		}
-		if err := m.createGroup(request.Path, request.Settings); err != nil {
+		if err := m.createGroup(request.Path, request.Settings, caller.GetPrincipal()); err != nil {
 			return nil, err
 		}
 	}

@@ -10,6 +10,9 @@ import (
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
+// maxWorkerPageBytes ends a page of workers early. The cordons and pins add at most 1.3 MiB, so the page fits a frame.
+const maxWorkerPageBytes = 2 << 20
+
 // answerGroupRead is the part of answerFromMemory for shard groups. It and the functions that it calls require m.mutex.
 func (m *Machine) answerGroupRead(r *wire.Request, caller *wire.Caller, response *wire.Response) *wire.Error {
 	switch operation := r.GetOperation().(type) {
@@ -87,11 +90,10 @@ func (m *Machine) getGroup(request *wire.GetGroup, response *wire.Response) *wir
 	}
 	detail := &wire.GroupDetail{Info: m.describeGroup(g)}
 	start, _ := g.searchWorker(firstSessionID)
-	workers := g.workers[start:]
-	if pageSize := getPageSize(request.PageSize); len(workers) > pageSize {
-		workers, detail.NextPageToken = workers[:pageSize], strconv.FormatUint(workers[pageSize].sessionID, 10)
+	detail.Workers = m.describeWorkers(g, g.workers[start:min(start+getPageSize(request.PageSize), len(g.workers))])
+	if end := start + len(detail.Workers); end < len(g.workers) {
+		detail.NextPageToken = strconv.FormatUint(g.workers[end].sessionID, 10)
 	}
-	detail.Workers = m.describeWorkers(g, workers)
 	if request.PageToken == "" {
 		for _, cordon := range slices.Sorted(maps.Keys(g.cordons)) {
 			if label, isLabel := strings.CutPrefix(cordon, labelCordonPrefix); isLabel {
@@ -108,9 +110,14 @@ func (m *Machine) getGroup(request *wire.GetGroup, response *wire.Response) *wir
 	return nil
 }
 
+// describeWorkers omits the workers that follow the first maxWorkerPageBytes.
 func (m *Machine) describeWorkers(g *group, workers []*worker) []*wire.WorkerInfo {
 	infos, isCordoned := make([]*wire.WorkerInfo, len(workers)), m.newCordonCheck(g, m.acl.Load())
+	pageBytes := 0
 	for index, w := range workers {
+		if pageBytes >= maxWorkerPageBytes {
+			return infos[:index]
+		}
 		info := &wire.WorkerInfo{
 			SessionId: w.sessionID, Name: w.name, Host: w.host, Labels: slices.Clone(w.labels), Weight: w.weight, Value: []byte(w.value),
 			ShardCount: w.heldCount, Cost: uint64(w.heldCount), JoinedAtUnixUs: w.joinedAtUnixUs,
@@ -123,7 +130,7 @@ func (m *Machine) describeWorkers(g *group, workers []*worker) []*wire.WorkerInf
 		if len(g.grants)+len(g.preparations)+len(g.shardSettings) > 0 {
 			m.countWorkerClaims(w, info)
 		}
-		infos[index] = info
+		infos[index], pageBytes = info, pageBytes+info.SizeVT()
 	}
 	return infos
 }
