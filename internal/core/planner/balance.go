@@ -30,7 +30,7 @@ func (r *round) rebalance() {
 func (r *round) newDonorHeap(bestReceiver *worker) *workerHeap {
 	var donors []worker
 	for index := range r.workers {
-		if w := &r.workers[index]; w.health <= failing && improvesBalance(w, bestReceiver, 1) {
+		if w := &r.workers[index]; w.health <= failing && !w.isRetrying && improvesBalance(w, bestReceiver, 1) {
 			donors = append(donors, *w)
 		}
 	}
@@ -45,7 +45,8 @@ func (r *round) balance(donors, receivers *workerHeap) {
 			return
 		}
 		index, found := r.takeMovableShard(donor, func(s *shard) bool {
-			return s.Owner != receiver.SessionID && !s.isFailing() && improvesBalance(donor, receiver, s.getCost())
+			canReceive := s.Owner != receiver.SessionID && (receiver.isProven() || !s.needsProvenReceiver())
+			return canReceive && !s.isFailing() && improvesBalance(donor, receiver, s.getCost())
 		})
 		if !found {
 			continue
@@ -65,7 +66,8 @@ func (r *round) takeMovableShard(donor *worker, isSuitable func(*shard) bool) (i
 		last := len(donor.candidates) - 1
 		index, donor.candidates = donor.candidates[last], donor.candidates[:last]
 		s := &r.shards[index]
-		if !r.isDecided[index] && !s.isPreparing() && !s.HasExternalClaim && isSuitable(s) {
+		hasExternalWaiter := s.HasExternalClaim && !s.isHeldExternally()
+		if !r.isDecided[index] && !s.isPreparing() && !hasExternalWaiter && isSuitable(s) {
 			return index, true
 		}
 	}

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"math/rand/v2"
 	"slices"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -14,6 +15,18 @@ func (r *round) hasFailed(s *shard) bool {
 // isInBackoff reports whether s is failing, and must stay without an owner for now.
 func (r *round) isInBackoff(s *shard) bool {
 	return r.LeaseClock < s.Failure.RetryAt && s.getAssignee() == 0
+}
+
+// chooseRetryReceiver returns best, or exchanges it for one of receivers whose load is about as low. The choice differs
+// between the retries of a failing shard, because best usually is a worker that has just lost it.
+func (r *round) chooseRetryReceiver(index uint32, best *worker, receivers *workerHeap) *worker {
+	s := &r.shards[index]
+	draw := rand.NewPCG(uint64(s.Failure.RetryAt), uint64(index)).Uint64()
+	receivers.push(best)
+	return receivers.removeNext(draw, func(w *worker) bool {
+		isAsGood := w.getRank() == best.getRank() && !improvesBalance(w, best, s.getCost())
+		return isAsGood && w.capacity > 0 && w.SessionID != s.Owner
+	})
 }
 
 // suspendFailing takes the shards that are failing themselves from the owners on which they have failed.

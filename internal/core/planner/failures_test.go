@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -39,6 +40,40 @@ func TestWorkerInACrashLoopLosesItsShards(t *testing.T) {
 			require.NoError(t, f.machine.VerifyRecords(func(_, _ []byte) error { return nil }))
 		})
 	}
+}
+
+// A crash loop leaves a session for each restart within the lease. Those must not reduce the healthy workers' shares.
+func TestDrainDuringACrashLoopGivesNoShardToADeadSession(t *testing.T) {
+	f := newFleet(t, "shard_count:30")
+	workers := f.startPreparing(3)
+	for restartCount := range 100 {
+		looping := f.joinPreparing(fmt.Sprintf(`name:"looping-%d" host:"h"`, restartCount))
+		looping.isCrashed = true
+		if restartCount == 80 {
+			f.executeAs(workers[0], "leave_group", "")
+		}
+		f.runFor(clockStep)
+		shardCounts := countShards(workers...)
+		require.Equal(t, 30, shardCounts[0]+shardCounts[1]+shardCounts[2])
+	}
+	f.requireBalance(workers[1:]...)
+}
+
+func TestRestartsOfACrashedFleetLimitTheShareOfItsSurvivor(t *testing.T) {
+	f := newFleet(t, "shard_count:100")
+	workers := f.start(20)
+	for _, w := range workers[2:] {
+		w.isCrashed = true
+	}
+	f.runFor(time.Second)
+	for index := 2; index < len(workers); index++ {
+		f.join(fmt.Sprintf(`name:"w%d"`, index))
+	}
+	f.runFor(12 * time.Second)
+	f.changeGroup("CONFIGURE settings{shard_count:1000}")
+	f.runFor(time.Second)
+	require.Len(t, f.owners, 1000)
+	require.Equal(t, []int{4 * 50, 4 * 50}, countShards(workers[:2]...))
 }
 
 func TestCrashBackoffOutgrowsTheLifetimeOfAWorker(t *testing.T) {
@@ -83,6 +118,39 @@ func TestShardsThatFailEverywhereCountAgainstNoWorker(t *testing.T) {
 	}
 }
 
+func TestRetriesOfAFailingShardReachAWorkerThatCanServeIt(t *testing.T) {
+	f := newFleet(t, "shard_count:24")
+	var workers []*worker
+	failedSessionIDs := map[uint64]bool{}
+	for range 6 {
+		w := f.join("")
+		// Shard 7 always fails on its first three owners, and on no other.
+		w.fails = func(index uint32) bool {
+			if index == 7 && len(failedSessionIDs) < 3 {
+				failedSessionIDs[w.id] = true
+			}
+			return index == 7 && failedSessionIDs[w.id]
+		}
+		workers = append(workers, w)
+	}
+	f.runFor(10 * time.Minute)
+	require.Empty(t, f.listConditions())
+	f.requireBalance(workers...)
+}
+
+func TestRetriesOfAFailingShardMoveNoOtherShard(t *testing.T) {
+	f := newFleet(t, "shard_count:24")
+	for range 6 {
+		w := f.join("")
+		w.fails = func(index uint32) bool { return index == 7 }
+	}
+	f.runFor(settleTime)
+	f.takeGrantCount()
+	f.runFor(10 * time.Minute)
+	require.Len(t, f.grantCounts, 1)
+	require.Positive(t, f.grantCounts[7])
+}
+
 func TestNothingMovesWhileEveryShardFailsOnEveryWorker(t *testing.T) {
 	f := newFleet(t, "shard_count:30")
 	for _, w := range f.start(5) {
@@ -106,4 +174,41 @@ func TestDisabledShardHasNoOwnerAndRaisesNoCondition(t *testing.T) {
 	f.settle()
 	f.requireBalance(workers...)
 	require.Zero(t, f.refusalCount)
+}
+
+// Workers that cannot prepare have the lowest load, so they are the first receivers of every move.
+func TestWorkersThatCannotPrepareGetNoShardBlamed(t *testing.T) {
+	for name, startMoves := range map[string]func(*fleet){
+		"rebalance": func(*fleet) {},
+		"cordon":    func(f *fleet) { f.changeGroup(`CORDON worker_name:"w0"`) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			const badWorkerCount = 8
+			f := newFleet(t, "shard_count:24 max_concurrent_moves:1")
+			workers := f.startPreparing(4)
+			var badWorkers []*worker
+			for range badWorkerCount {
+				w := f.joinPreparing("")
+				w.prepareFailure = "no database"
+				badWorkers = append(badWorkers, w)
+			}
+			startMoves(f)
+			f.runFor(50 * time.Second)
+			require.EqualValues(t, badWorkerCount, f.getInfo().FailingWorkerCount)
+			require.Equal(t, make([]int, badWorkerCount), countShards(badWorkers...))
+			require.Equal(t, name == "cordon", workers[0].shardCount == 0)
+			require.Zero(t, f.countShardsAtFault())
+		})
+	}
+}
+
+// countShardsAtFault counts the shards whose failures count against themselves.
+func (f *fleet) countShardsAtFault() (shardCount int) {
+	view := state.GroupView{GroupVersion: state.GroupVersion{Path: groupPath}}
+	f.machine.UpdateGroupView(&view, func(_ uint32, shard state.ShardView) {
+		if shard.Failure.Backoff != 0 {
+			shardCount++
+		}
+	})
+	return shardCount
 }

@@ -51,6 +51,8 @@ type worker struct {
 	// The worker answers each of its preparations after prepareTime. They are by index, with their start.
 	prepareTime  time.Duration
 	preparations map[uint32]preparation
+	// prepareFailure, unless it is empty, is the failure in those answers.
+	prepareFailure string
 	// The worker reports a failure for each of its new grants for which fails is true.
 	fails        func(index uint32) bool
 	failedGrants []*wire.ShardGrant
@@ -218,7 +220,7 @@ func (f *fleet) sendReports(w *worker) {
 	for _, index := range slices.Sorted(maps.Keys(w.preparations)) {
 		if p := w.preparations[index]; f.machine.Position().LeaseClock >= p.startedAt+w.prepareTime {
 			delete(w.preparations, index)
-			f.executeAs(w, "report_preparations", fmt.Sprintf("preparations{index:%d revision:%d}", index, p.revision))
+			f.executeAs(w, "report_preparations", fmt.Sprintf("preparations{index:%d revision:%d failure:%q}", index, p.revision, w.prepareFailure))
 		}
 	}
 }

@@ -1,6 +1,10 @@
 package planner
 
-import "github.com/rookline/lockcell/internal/core/state"
+import (
+	"slices"
+
+	"github.com/rookline/lockcell/internal/core/state"
+)
 
 // setKind classifies a shard. Its assignee is its successor or else, unless it is revoked, its owner.
 type setKind uint64
@@ -34,7 +38,7 @@ type group struct {
 	shards []shard
 	// sets holds slices, whose order does not depend on the iteration order of a map.
 	sets map[setKey][]uint32
-	// flagged holds the shards that are revoked or being prepared, or that have failed.
+	// flagged holds the shards that are revoked, being prepared or held externally, or that have failed.
 	flagged      map[uint32]struct{}
 	surplusCount int
 	// extraCosts holds the sum of ExtraCost over the active shards of each assignee, unless that is 0.
@@ -70,7 +74,7 @@ func (g *group) setShard(index uint32, view state.ShardView) {
 	}
 	g.addExtraCost(s.set, int(view.ExtraCost)-int(s.ExtraCost))
 	s.ShardView = view
-	if s.IsRevoked || s.IsFailed || s.isPreparing() || s.Failure.ExpiresAt != 0 {
+	if s.IsRevoked || s.IsFailed || s.isPreparing() || s.Failure.ExpiresAt != 0 || s.isHeldExternally() {
 		g.flagged[index] = struct{}{}
 	} else {
 		delete(g.flagged, index)
@@ -97,6 +101,12 @@ func (s *shard) isPreparing() bool { return s.Preparation.Revision != 0 && s.nee
 // isFailing reports whether the failures of s count against itself, and not against workers.
 func (s *shard) isFailing() bool { return s.Failure.Backoff != 0 }
 
+// needsProvenReceiver reports whether a failure of s on one more worker would count against s itself.
+func (s *shard) needsProvenReceiver() bool { return !slices.Contains(s.Failure.Suspects[:], 0) }
+
+// isHeldExternally reports whether a session that is not a worker holds the lock of s.
+func (s *shard) isHeldExternally() bool { return s.Sequencer != 0 && s.Owner == 0 }
+
 func (s *shard) getAssignee() uint64 {
 	if s.Successor != 0 || s.IsRevoked {
 		return s.Successor
@@ -107,13 +117,18 @@ func (s *shard) getAssignee() uint64 {
 // needsRevocation reports whether another assignment of s starts a move.
 func (s *shard) needsRevocation() bool { return s.Owner != 0 && !s.IsRevoked }
 
+// isRemoved reports whether a shard is disabled or beyond the shard count.
+func (g *group) isRemoved(index uint32) bool {
+	return index >= g.ShardCount || g.shards[index].IsDisabled
+}
+
 // classifyShard moves a shard to the set to which it belongs.
 func (g *group) classifyShard(index uint32) {
 	s := &g.shards[index]
 	key := setKey{s.getAssignee(), active}
-	isRemoved, isHeldExternally := index >= g.ShardCount || s.IsDisabled, s.Sequencer != 0 && s.Owner == 0
+	isRemoved := g.isRemoved(index)
 	switch {
-	case key.assignee == 0 && (isRemoved || isHeldExternally):
+	case key.assignee == 0 && (isRemoved || s.isHeldExternally()):
 		key.kind = unused
 	case isRemoved:
 		key.kind = surplus

@@ -95,15 +95,50 @@ func (r *round) assignUnowned() {
 		}
 		reason := wire.Event_SHARD_UNOWNED
 		if s.isFailing() {
-			reason = wire.Event_SHARD_RETRIED
+			receiver, reason = r.chooseRetryReceiver(index, receiver, receivers), wire.Event_SHARD_RETRIED
+			receiver.isRetrying = true
 		}
 		r.assign(index, receiver, reason)
 		receivers.push(receiver)
 	}
 }
 
+// queueBehindExternalHolders gives each shard that a session outside the group holds a successor, which gets it in the
+// write that releases it. Such a claim may wait indefinitely, so it is withdrawn while another shard lacks a receiver.
+func (r *round) queueBehindExternalHolders() {
+	if r.getStartLimit() == 0 || r.isWithholding {
+		return
+	}
+	lacksCapacity := slices.ContainsFunc(r.sets[setKey{kind: active}], func(index uint32) bool {
+		return !r.isDecided[index] && !r.isInBackoff(&r.shards[index])
+	})
+	var receivers *workerHeap
+	for _, index := range r.flaggedIndexes {
+		s := &r.shards[index]
+		switch {
+		case !s.isHeldExternally() || r.isRemoved(index) || !r.canDecide(index):
+		case lacksCapacity && s.Successor != 0:
+			r.move(index, r.findWorker(s.Successor), nil, wire.Event_SHARD_UNOWNED)
+		case !lacksCapacity && s.Successor == 0:
+			if receivers == nil {
+				receivers = r.newReceiverHeap(compareReceivers, unresponsive)
+			}
+			if receiver := r.popReceiver(receivers, index); receiver != nil {
+				r.assign(index, receiver, wire.Event_SHARD_UNOWNED)
+				receivers.push(receiver)
+			}
+		}
+	}
+}
+
 // evictIneligible takes every shard from the workers that are leaving or cordoned, even if no other can take it.
 func (r *round) evictIneligible() {
+	r.evictSelected((*shard).needsProvenReceiver, compareFailureReceivers)
+	r.evictSelected(func(*shard) bool { return true }, compareDrainReceivers)
+}
+
+// evictSelected is evictIneligible for the selected shards. compare orders their receivers.
+func (r *round) evictSelected(isSelected func(*shard) bool, compare func(a, b *worker) int) {
 	var receivers *workerHeap
 	for workerIndex := range r.workers {
 		donor, reason := &r.workers[workerIndex], wire.Event_WORKER_CORDONED
@@ -113,11 +148,11 @@ func (r *round) evictIneligible() {
 			continue
 		}
 		for _, index := range donor.candidates {
-			if !r.canDecide(index) || !donor.IsLeaving && !r.canMove(index) {
+			if !isSelected(&r.shards[index]) || !r.canDecide(index) || !donor.IsLeaving && !r.canMove(index) {
 				continue
 			}
 			if receivers == nil {
-				receivers = r.newReceiverHeap(compareDrainReceivers, unresponsive)
+				receivers = r.newReceiverHeap(compare, unresponsive)
 			}
 			r.evict(index, donor, receivers, reason)
 		}

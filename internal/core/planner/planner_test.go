@@ -220,20 +220,33 @@ func TestLastHealthyWorkerDoesNotGetEveryShard(t *testing.T) {
 	require.Len(t, f.owners, 100)
 }
 
-func TestWorkersGetTheShardsThatAnExternalHolderReleases(t *testing.T) {
+func TestWorkersQueueBehindExternalHolders(t *testing.T) {
 	f := newFleet(t, "shard_count:12")
 	external := f.addSession()
 	for index := range uint32(12) {
 		f.execute(fmt.Sprintf("acquire{path:%q session_id:%d}", wire.GetShardPath(groupPath, index), external.id))
 	}
-	workers := []*worker{f.join("")}
-	f.settle()
+	workers := f.start(1)
 	workers = append(workers, f.join(""))
-	f.settle()
+	f.runFor(settleTime)
 	require.Equal(t, uint32(12), f.getInfo().ExternalCount)
 	f.execute(fmt.Sprintf("close_session{session_id:%d}", external.id))
-	f.runFor(settleTime)
 	f.requireBalance(workers...)
+	require.Zero(t, f.unownedReleaseCount)
+	require.Zero(t, f.refusalCount)
+}
+
+func TestWaitBehindAnExternalHolderLeavesNoOtherShardUnowned(t *testing.T) {
+	f := newFleet(t, "shard_count:2 max_shards_per_worker:1")
+	external := f.addSession()
+	f.execute(fmt.Sprintf("acquire{path:%q session_id:%d}", wire.GetShardPath(groupPath, 0), external.id))
+	workers := f.start(2)
+	owner := f.workers[f.owners[1]]
+	require.NotNil(t, owner)
+	f.executeAs(owner, "leave_group", "")
+	f.settle()
+	require.ElementsMatch(t, []int{0, 1}, countShards(workers...))
+	require.Zero(t, owner.shardCount)
 	require.Zero(t, f.refusalCount)
 }
 
@@ -362,7 +375,8 @@ func TestRandomChangesEndInBalanceAndInEqualReplicas(t *testing.T) {
 		random, f := rand.New(rand.NewPCG(seed, 0)), newFleet(t, "shard_count:50 max_concurrent_moves:5 release_timeout_ms:3000")
 		var workers []*worker
 		for range 60 {
-			if workers = f.changeAtRandom(random, workers); random.IntN(2) == 0 {
+			workers = f.changeAtRandom(random, workers)
+			if random.IntN(2) == 0 {
 				f.runFor(time.Duration(random.IntN(3)) * time.Second)
 			}
 		}

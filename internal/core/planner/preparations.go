@@ -20,8 +20,10 @@ func (r *round) resolvePreparations() {
 		reason := s.Preparation.Reason
 		awaitsExpiry := reason == wire.Event_WORKER_UNRESPONSIVE
 		isObsolete := awaitsExpiry && !owner.IsUnresponsive || reason == wire.Event_WORKER_CORDONED && !owner.IsCordoned
+		// A move for balance can begin between the crash of its owner and the missed renewal. See compareCrashReceivers.
+		mayHangPastExpiry := reason == wire.Event_REBALANCE && owner.IsUnresponsive && !s.Preparation.IsPrepared && !successor.isProven()
 		switch {
-		case isObsolete || successor.health != healthy:
+		case isObsolete || mayHangPastExpiry || successor.health != healthy:
 			r.abandonPreparation(index, wire.ShardAssignment_CANCEL)
 		case s.Preparation.IsPrepared && !awaitsExpiry:
 			r.addAssignment(&wire.ShardAssignment{Index: index, SessionId: s.Successor, Action: wire.ShardAssignment_REVOKE})
@@ -50,7 +52,7 @@ func (r *round) prepareForCrashes() {
 			continue
 		}
 		if receivers == nil {
-			receivers = r.newReceiverHeap(compareReceivers, healthy)
+			receivers = r.newReceiverHeap(compareCrashReceivers, healthy)
 		}
 		for _, index := range owner.candidates {
 			s := &r.shards[index]

@@ -84,6 +84,15 @@ func TestShardsOfACrashedWorkerAreUnservedAndPreparedBeforeItsExpiry(t *testing.
 	require.Empty(t, f.listConditions())
 }
 
+func TestShardsOfACrashedWorkerAvoidAWorkerThatHasNeverPrepared(t *testing.T) {
+	f := newFleet(t, "shard_count:12")
+	workers := f.startPreparing(3)
+	workers[0].isCrashed = true
+	f.joinPreparing("").prepareTime = time.Hour
+	f.runFor(wire.DefaultSessionLease)
+	f.requireBalance(workers[1:]...)
+}
+
 func TestPreparationThatTimesOutCountsAgainstItsWorker(t *testing.T) {
 	f := newFleet(t, "shard_count:12 prepare_timeout_ms:4000")
 	workers := f.startPreparing(2)

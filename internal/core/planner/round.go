@@ -29,7 +29,7 @@ func planRound(g *group, budget int) []*wire.ShardAssignment {
 	r := newRound(g, budget)
 	for _, step := range []func(){
 		r.resolvePreparations, r.suspendFailing, r.applyPins, r.assignUnowned, r.evictIneligible, r.prepareForCrashes,
-		r.revokeSurplus, r.moveFailed, r.enforceShardLimit, r.rebalance, r.forgetFailures,
+		r.revokeSurplus, r.moveFailed, r.enforceShardLimit, r.queueBehindExternalHolders, r.rebalance, r.forgetFailures,
 	} {
 		if r.budget > 0 {
 			step()
@@ -56,6 +56,9 @@ func newRound(g *group, budget int) *round {
 		if s.set.kind == active && (s.Successor != 0 || r.hasFailed(s)) {
 			r.findWorker(s.getAssignee()).unprovenCount++
 		}
+		if g.LeaseClock < s.Failure.UnservedUntil {
+			r.findWorker(s.getAssignee()).isRetrying = true
+		}
 	}
 	return r
 }
@@ -70,7 +73,7 @@ func (r *round) initializeWorkers() {
 		w.shardCount, w.load = len(w.candidates), len(w.candidates)+r.extraCosts[w.SessionID]
 		w.health, w.capacity = w.classifyHealth(), min(r.ShardLimit-w.ClaimCount, w.FreeClaimCount)
 		newestJoinedAt = max(newestJoinedAt, w.JoinedAt)
-		if w.health != ineligible {
+		if w.hasShare() {
 			totalWeight += w.Weight
 		}
 	}

@@ -36,6 +36,8 @@ type worker struct {
 	maxPreferredLoad int
 	// capacity is how many more claims the worker can have.
 	capacity int
+	// isRetrying says that the worker has a failing shard, which it is likely to lose again.
+	isRetrying bool
 	// candidates holds the worker's active shards that the round has not yet considered giving away.
 	candidates []uint32
 }
@@ -66,6 +68,13 @@ func (w *worker) classifyHealth() health {
 	default:
 		return healthy
 	}
+}
+
+// hasShare reports whether the worker counts in the shares from which maxPreferredLoad follows. A crash loop leaves a dead
+// session for each restart within the lease. If those counted, the healthy workers would rank below them.
+func (w *worker) hasShare() bool {
+	mayBeDead := w.IsUnresponsive || w.IsInCrashBackoff && w.IsNew
+	return w.health != ineligible && !mayBeDead
 }
 
 // getRank returns the health by which the worker is ordered as a receiver.
@@ -103,10 +112,21 @@ func compareDrainReceivers(a, b *worker) int {
 
 // compareFailureReceivers prefers proven workers, because only a failure on one of those shows that the shard is at fault.
 func compareFailureReceivers(a, b *worker) int {
+	return compareReceiversPreferring(a, b, (*worker).isProven)
+}
+
+// compareCrashReceivers avoids the workers whose preparation may never end. The expiry of a crashed owner grants its
+// shards to their successors, prepared or not, so a hanging one would leave them unserved for the prepare timeout.
+func compareCrashReceivers(a, b *worker) int {
+	return compareReceiversPreferring(a, b, func(w *worker) bool { return w.isProven() || !w.Prepares })
+}
+
+// compareReceiversPreferring is compareReceivers, except that within a rank the preferred workers precede the others.
+func compareReceiversPreferring(a, b *worker, isPreferred func(*worker) bool) int {
 	switch {
-	case a.getRank() != b.getRank() || a.isProven() == b.isProven():
+	case a.getRank() != b.getRank() || isPreferred(a) == isPreferred(b):
 		return compareReceivers(a, b)
-	case a.isProven():
+	case isPreferred(a):
 		return -1
 	default:
 		return 1
@@ -160,6 +180,17 @@ func (h *workerHeap) popExcept(isExcluded func(*worker) bool) *worker {
 	return h.popExcept(isExcluded)
 }
 
+// removeNext removes the first suitable worker from startIndex on, which wraps around. There must be one.
+func (h *workerHeap) removeNext(startIndex uint64, isSuitable func(*worker) bool) *worker {
+	index := int(startIndex % uint64(len(h.workers)))
+	for !isSuitable(h.workers[index]) {
+		index = (index + 1) % len(h.workers)
+	}
+	w := h.workers[index]
+	heap.Remove(h, index)
+	return w
+}
+
 // push ignores nil.
 func (h *workerHeap) push(w *worker) {
 	if w != nil {
@@ -172,7 +203,7 @@ func (h *workerHeap) Less(i, j int) bool { return h.compare(h.workers[i], h.work
 func (h *workerHeap) Swap(i, j int)      { h.workers[i], h.workers[j] = h.workers[j], h.workers[i] }
 func (h *workerHeap) Push(w any)         { h.workers = append(h.workers, w.(*worker)) }
 
-// Pop discards the worker, which pop has already read.
+// Pop discards the worker, which the caller of heap.Pop or heap.Remove has already read.
 func (h *workerHeap) Pop() any {
 	h.workers = h.workers[:len(h.workers)-1]
 	return nil

@@ -40,13 +40,13 @@ type shardFailure struct {
 	Backoff, RetryAt time.Duration
 	// The record was created at StartedAt, and has no effect from ExpiresAt on.
 	StartedAt, ExpiresAt time.Duration
-	// unservedUntil is set only by the failure of an owner, because an owner can serve a shard that others fail to prepare.
-	unservedUntil time.Duration
+	// UnservedUntil is set only by the failure of an owner, because an owner can serve a shard that others fail to prepare.
+	UnservedUntil time.Duration
 	message       string
 }
 
 func (f *shardFailure) listDurations() []*time.Duration {
-	return []*time.Duration{&f.Backoff, &f.RetryAt, &f.StartedAt, &f.ExpiresAt, &f.unservedUntil}
+	return []*time.Duration{&f.Backoff, &f.RetryAt, &f.StartedAt, &f.ExpiresAt, &f.UnservedUntil}
 }
 
 func (f shardFailure) appendEncoded(buffer []byte) []byte {
@@ -121,7 +121,7 @@ func (m *Machine) recordShardFailure(w *worker, index uint32, message string, is
 		failure.RetryAt = now + failure.Backoff
 	}
 	if isShardAtFault && isOwner {
-		failure.unservedUntil = failure.RetryAt + shardRetryWindow
+		failure.UnservedUntil = failure.RetryAt + shardRetryWindow
 	}
 	failure.ExpiresAt, failure.message = now+shardFailureRetention, w.name+": "+message
 	m.setShardFailure(g, index, failure)
@@ -186,5 +186,5 @@ func (m *Machine) forgetShardFailure(g *group, index uint32) (hasEffect bool) {
 
 // isShardFailing reports whether a shard is unserved because of a failure.
 func (m *Machine) isShardFailing(g *group, index uint32) bool {
-	return m.header.LeaseClock < max(g.grants[index].FailedUntil, g.shardFailures[index].unservedUntil)
+	return m.header.LeaseClock < max(g.grants[index].FailedUntil, g.shardFailures[index].UnservedUntil)
 }

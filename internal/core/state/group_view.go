@@ -52,6 +52,8 @@ type WorkerView struct {
 	// IsUnresponsive says that half of the lease has passed, and IsEnding that the session cannot be renewed.
 	IsUnresponsive, IsEnding bool
 	IsLeaving, IsCordoned    bool
+	// IsNew says that the worker joined less than half a lease ago, so IsUnresponsive cannot yet show a crash.
+	IsNew bool
 	// IsFailing follows the worker's own failures, and IsInCrashBackoff the expiries of its name and host.
 	IsFailing, IsInCrashBackoff bool
 	// Prepares says that the worker answers SHARD_PREPARE.
@@ -166,6 +168,7 @@ func (m *Machine) fillGroupView(g *group, view *GroupView) {
 			ClaimCount: int(w.claimCount), FreeClaimCount: m.getFreeClaimCount(s),
 			IsLeaving: w.isLeaving, IsCordoned: isCordoned(w), Prepares: w.prepares,
 			IsUnresponsive: m.isUnresponsive(w), IsEnding: s.isRevoked || s.deadline <= h.LeaseClock,
+			IsNew:     h.LeaseClock < w.joinedAt+s.getLease()/2,
 			IsFailing: h.LeaseClock < w.failingUntil, IsInCrashBackoff: m.isInCrashBackoff(w),
 		})
 	}
