@@ -4,6 +4,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"os/exec"
@@ -18,6 +19,8 @@ import (
 	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/cli/supervisor"
 	"github.com/rookline/lockcell/internal/protocol/apijson"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/rawclient"
 )
 
 const (
@@ -157,8 +160,30 @@ func (j *shardJob) run(command *exec.Cmd) (err error) {
 			j.pipes.closeInput()
 			j.scheduleTermination(exitTimeout, j.worker.Err())
 		case <-j.process.Done():
-			return j.convertResult(j.process.Wait())
+			result, err := j.process.Wait()
+			if err == nil && result.Status != 0 && !result.MissedDeadline {
+				j.reportCrash()
+			}
+			return j.convertResult(result, err)
 		}
+	}
+}
+
+// reportCrash reports the failure of one shard of COMMAND and closes the session, which the cell counts as a crash. The
+// close of the client would race with the worker's request to leave the group, which counts as a drain.
+func (j *shardJob) reportCrash() {
+	if j.isDraining || j.isLeaseEnding {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(j.ctx), exitTimeout)
+	defer cancel()
+	for _, call := range j.owned {
+		_ = call.ReportFailure(ctx, errors.New("the command failed while it owned shards")) // The exit must not depend on the cell.
+		_, _ = rawclient.Execute(ctx, j.cell, &wire.Request{
+			SessionSecret: []byte(j.session.Secret()),
+			Operation:     &wire.Request_CloseSession{CloseSession: &wire.CloseSession{SessionId: uint64(j.session.ID())}},
+		})
+		break
 	}
 }
 

@@ -108,6 +108,13 @@ func TestShardMovesOnlyAfterTheAnswerToItsRevoke(t *testing.T) {
 	runner.start("shards", "run", "/g", "--", "cat").wait().requireExit(exitNotFound, "lockcell shards create")
 }
 
+func TestCrashOfTheCommandIsReportedAsAFailure(t *testing.T) {
+	_, runner := startGroup(t, 1)
+	runner.startWorker("read -r line; exit 42", "--name=a").wait().requireExit(42, "")
+	require.Contains(t, runner.getOutput("shards", "owners", "/g", "--unserved", "--json"), "a: the command failed while it owned shards")
+	require.Contains(t, runner.getOutput("locks", "history", "/g/shards/0", "--json"), "session_closed")
+}
+
 func TestCommandThatReleasesItsShardsSurvivesAnOutage(t *testing.T) {
 	cell, runner := startGroup(t, 1)
 	worker := runner.startWorker(relayScript)

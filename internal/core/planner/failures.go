@@ -9,7 +9,7 @@ import (
 
 // hasFailed reports whether the owner of s has reported that it cannot serve s, and has not been asked to release it.
 func (r *round) hasFailed(s *shard) bool {
-	return s.IsFailed && s.needsRevocation() && (r.LeaseClock < s.FailedUntil || r.findWorker(s.Owner).IsFailing)
+	return s.IsFailed && s.needsRevocation() && (r.LeaseClock < s.FailedUntil || !r.HasFormat4 && r.findWorker(s.Owner).IsFailing)
 }
 
 // isInBackoff reports whether s is failing, and must stay without an owner for now.
@@ -72,12 +72,17 @@ func (r *round) moveFailed() {
 	}
 }
 
+// canTakeFailedShard lets a worker that has recovered since the last report of s wait for the next, because s may have
+// recovered with it.
 func (r *round) canTakeFailedShard(receiver *worker, s *shard) bool {
+	if receiver == nil || s.Failure.ExpiresAt != 0 && s.Failure.GetReportedAt() < receiver.recoveredAt {
+		return false
+	}
 	worstRank := healthy
 	if s.Failure.ExpiresAt != 0 && r.LeaseClock >= s.Failure.StartedAt+r.RebalanceDelay {
 		worstRank = failing
 	}
-	return receiver != nil && receiver.getRank() <= worstRank
+	return receiver.getRank() <= worstRank
 }
 
 func (r *round) forgetFailures() {

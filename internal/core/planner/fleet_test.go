@@ -56,6 +56,8 @@ type worker struct {
 	// The worker reports a failure for each of its new grants for which fails is true.
 	fails        func(index uint32) bool
 	failedGrants []*wire.ShardGrant
+	// The preparation of a shard for which isUnloadable is true fails at once.
+	isUnloadable func(index uint32) bool
 }
 
 type preparation struct {
@@ -218,7 +220,9 @@ func (f *fleet) sendReports(w *worker) {
 		f.executeAs(w, "report_shard_failure", prototext.Format(grant))
 	}
 	for _, index := range slices.Sorted(maps.Keys(w.preparations)) {
-		if p := w.preparations[index]; f.machine.Position().LeaseClock >= p.startedAt+w.prepareTime {
+		if p := w.preparations[index]; w.isUnloadable != nil && w.isUnloadable(index) {
+			f.executeAs(w, "report_preparations", fmt.Sprintf(`preparations{index:%d revision:%d failure:"unloadable"}`, index, p.revision))
+		} else if f.machine.Position().LeaseClock >= p.startedAt+w.prepareTime {
 			delete(w.preparations, index)
 			f.executeAs(w, "report_preparations", fmt.Sprintf("preparations{index:%d revision:%d failure:%q}", index, p.revision, w.prepareFailure))
 		}

@@ -52,10 +52,12 @@ func (r *round) applyPin(index uint32, target *worker) {
 	s := &r.shards[index]
 	assignee := r.findWorker(s.getAssignee())
 	switch {
+	case s.Owner == target.SessionID && r.hasFailed(s):
+		return
 	case assignee == target:
 	case s.Owner == target.SessionID && s.isPreparing():
 		r.abandonPreparation(index, wire.ShardAssignment_CANCEL)
-	case target.FreeClaimCount <= 0 || r.claimBudget <= 0 || target.IsInCrashBackoff:
+	case target.FreeClaimCount <= 0 || r.claimBudget <= 0 || target.health != healthy || r.LeaseClock < s.Failure.RetryAt:
 		return
 	case s.Owner != target.SessionID && (assignee.IsLeaving || r.canMove(index)):
 		r.move(index, assignee, target, wire.Event_SHARD_PINNED)

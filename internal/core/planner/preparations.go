@@ -4,8 +4,20 @@ import "github.com/rookline/lockcell/internal/protocol/wire"
 
 // needsPreparation reports whether the owner of s is to keep it until receiver has prepared. It need not if it does
 // not serve s. It must not if the preparation is expected to fail, because the move may be one that cannot be omitted.
-func (r *round) needsPreparation(s *shard, receiver *worker) bool {
-	return receiver.Prepares && s.needsRevocation() && !r.hasFailed(s) && receiver.health == healthy && !s.isFailing()
+// A move for balance or for a pin can always wait.
+func (r *round) needsPreparation(s *shard, receiver *worker, reason wire.Event_Cause) bool {
+	canWait := reason == wire.Event_REBALANCE || reason == wire.Event_SHARD_PINNED
+	return receiver.Prepares && s.needsRevocation() && receiver.health == healthy && (canWait || !r.hasFailed(s) && !s.isFailing())
+}
+
+// canCompletePreparation reports whether the worker may remain the successor of s. A failure to prepare one shard does not
+// cancel its other moves for balance, because each of those takes place only if its own preparation succeeds.
+func (w *worker) canCompletePreparation(s *shard, owner *worker) bool {
+	if !w.Prepares && !s.Preparation.IsPrepared {
+		return false
+	}
+	canWait := s.Preparation.Reason == wire.Event_REBALANCE && owner.health <= failing
+	return w.health == healthy || canWait && w.health == failing && w.IsFailing && w.HasFailedOnlyToPrepare && !w.IsInCrashBackoff
 }
 
 // resolvePreparations ends the preparations that are complete, overdue or no longer useful. A later round decides
@@ -23,7 +35,7 @@ func (r *round) resolvePreparations() {
 		// A move for balance can begin between the crash of its owner and the missed renewal. See compareCrashReceivers.
 		mayHangPastExpiry := reason == wire.Event_REBALANCE && owner.IsUnresponsive && !s.Preparation.IsPrepared && !successor.isProven()
 		switch {
-		case isObsolete || mayHangPastExpiry || successor.health != healthy:
+		case isObsolete || mayHangPastExpiry || !successor.canCompletePreparation(s, owner):
 			r.abandonPreparation(index, wire.ShardAssignment_CANCEL)
 		case s.Preparation.IsPrepared && !awaitsExpiry:
 			r.addAssignment(&wire.ShardAssignment{Index: index, SessionId: s.Successor, Action: wire.ShardAssignment_REVOKE})

@@ -53,14 +53,24 @@ func newRound(g *group, budget int) *round {
 		} else if s.IsRevoked || s.isPreparing() && s.Preparation.Reason != wire.Event_WORKER_UNRESPONSIVE {
 			r.moveBudget--
 		}
-		if s.set.kind == active && (s.Successor != 0 || r.hasFailed(s)) {
-			r.findWorker(s.getAssignee()).unprovenCount++
-		}
-		if g.LeaseClock < s.Failure.UnservedUntil {
-			r.findWorker(s.getAssignee()).isRetrying = true
+		if s.set.kind == active {
+			r.updateAssignee(s)
 		}
 	}
 	return r
+}
+
+// updateAssignee records what a flagged shard shows about the health of its assignee.
+func (r *round) updateAssignee(s *shard) {
+	assignee, reportExpiry := r.findWorker(s.getAssignee()), s.Failure.GetReportExpiry()
+	if s.Successor != 0 || r.hasFailed(s) || r.LeaseClock < reportExpiry {
+		assignee.unprovenCount++
+	} else if assignee.IsFailing {
+		assignee.recoveredAt = max(assignee.recoveredAt, reportExpiry)
+	}
+	if r.LeaseClock < s.Failure.UnservedUntil {
+		assignee.isRetrying = true
+	}
 }
 
 func (r *round) initializeWorkers() {
@@ -73,6 +83,9 @@ func (r *round) initializeWorkers() {
 		w.shardCount, w.load = len(w.candidates), len(w.candidates)+r.extraCosts[w.SessionID]
 		w.health, w.capacity = w.classifyHealth(), min(r.ShardLimit-w.ClaimCount, w.FreeClaimCount)
 		newestJoinedAt = max(newestJoinedAt, w.JoinedAt)
+		if !w.IsFailing {
+			w.recoveredAt = w.FailingUntil
+		}
 		if w.hasShare() {
 			totalWeight += w.Weight
 		}
@@ -109,7 +122,7 @@ func (r *round) assign(index uint32, receiver *worker, reason wire.Event_Cause) 
 	}
 	if receiver != nil {
 		assignment.SessionId = receiver.SessionID
-		if reason == wire.Event_WORKER_UNRESPONSIVE || r.needsPreparation(s, receiver) {
+		if reason == wire.Event_WORKER_UNRESPONSIVE || r.needsPreparation(s, receiver, reason) {
 			assignment.Action = wire.ShardAssignment_PREPARE
 		}
 		receiver.addShard(s)

@@ -3,6 +3,7 @@ package planner
 import (
 	"cmp"
 	"container/heap"
+	"time"
 
 	"github.com/rookline/lockcell/internal/core/state"
 )
@@ -28,8 +29,10 @@ type worker struct {
 	*state.WorkerView
 	health health
 	// The worker is the assignee of shardCount active shards, whose costs sum to load. Of these, unprovenCount have
-	// failed on it or are not yet its own.
+	// recently failed, on any worker, or are not yet its own.
 	shardCount, load, unprovenCount int
+	// recoveredAt is when the worker stopped failing or, while it is failing, when one of its shards last did.
+	recoveredAt time.Duration
 	// generation is the number of rebalance delays by which the worker joined before the newest.
 	generation int
 	// maxPreferredLoad is maxPreferredShares times the worker's share.
@@ -54,7 +57,8 @@ func (w *worker) removeShard(s *shard) {
 	w.load -= s.getCost()
 }
 
-// isProven reports whether the worker owns a shard that has not failed on it.
+// isProven reports whether the worker owns a shard that has not recently failed. One that came to it after a failure
+// proves nothing, because its handler may not yet have had the time to fail again.
 func (w *worker) isProven() bool { return w.shardCount > w.unprovenCount }
 
 func (w *worker) classifyHealth() health {

@@ -127,6 +127,7 @@ func (m *Machine) configureGroup(g *group, requested *wire.GroupSettings, princi
 		g.formerSizes = g.formerSizes[max(len(g.formerSizes)-maxFormerSizeCount, 0):]
 	}
 	m.removePinsFrom(g, settings.ShardCount)
+	m.rescheduleStart(g, settings.StartDelay)
 	m.applyGroupSettings(g, settings)
 	return nil
 }

@@ -52,13 +52,17 @@ func (m *Machine) findMoveReason(eventType wire.Event_Type, c *claim) wire.Event
 	return wire.Event_REQUESTED
 }
 
-// announceGrant only revokes a shard that a resize has removed since w was queued for it, so that w never serves it.
+// announceGrant only revokes a shard that was removed or disabled since w was queued for it, so that w never serves it.
 func (m *Machine) announceGrant(w *worker, index uint32, sequencer uint64, cause wire.Event_Cause) {
-	if index < w.group.ShardCount {
+	switch {
+	case index >= w.group.ShardCount:
+		m.recordRevocation(w, index, sequencer, wire.Event_GROUP_RESIZED)
+	case w.group.shardSettings[index].IsDisabled && m.hasFormat5():
+		m.recordRevocation(w, index, sequencer, wire.Event_SHARD_DISABLED)
+	default:
 		m.emitWorkerEvent(wire.Event_SHARD_GRANTED, cause, w, index, sequencer)
 		return
 	}
-	m.recordRevocation(w, index, sequencer, wire.Event_GROUP_RESIZED)
 	m.writeGroup(w.group)
 }
 

@@ -6,11 +6,14 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 // A worker that restarts has a new session, and often a new name. The expiry of its session therefore counts against
 // its name and its host: the workers with either that joined after its last renewal are failing for a backoff. Those
-// that joined earlier are not its restarts, and are unaffected.
+// that joined earlier are not its restarts, and are unaffected. The close of a session counts likewise if its
+// worker is failing and has not drained, because a supervisor or an error handler may close that of a crashed program.
 //
 // The records are in a hash table of fixed size, so they need neither a quota nor a timer. Each key has two slots, and
 // a new record replaces the one whose backoff ended first.
@@ -76,9 +79,34 @@ func (t *groupTable) findCrashRecord(key uint64) (record crashRecord, slot uint3
 	}
 }
 
-// recordCrash takes a worker whose session has expired. An expiry during a backoff only starts that backoff again, so
-// the workers of one host that crash together count once.
-func (m *Machine) recordCrash(w *worker) {
+// getLastRenewalTime requires that the removal of s has not been deferred.
+func (s *session) getLastRenewalTime() time.Duration { return s.getStoredDeadline() - s.getLease() }
+
+// mayBeRestartOf reports whether w has the name or the host of earlier, and joined after its last renewal and failure.
+func (m *Machine) mayBeRestartOf(w, earlier *worker) bool {
+	lastActiveAt := max(m.sessions.get(earlier.session).getLastRenewalTime(), earlier.failingUntil-earlier.failureBackoff)
+	return (w.name == earlier.name || w.host != "" && w.host == earlier.host) && w.joinedAt > lastActiveAt
+}
+
+// recordSessionCrashes takes a session that has ended, before its deadline is reset. A later call has no effect.
+func (m *Machine) recordSessionCrashes(s *session) {
+	if !m.hasFormat5() || s.deadline == 0 {
+		return
+	}
+	for _, w := range m.groups.workersBySession[s.id] {
+		switch now, cause := m.header.LeaseClock, s.getEndCause(); {
+		case w.isLeaving:
+		case cause == wire.Event_SESSION_EXPIRED:
+			m.recordCrash(w, max(w.joinedAt, s.getLastRenewalTime()))
+		case cause == wire.Event_SESSION_CLOSED && (now < w.failingUntil || m.isInCrashBackoff(w)):
+			m.recordCrash(w, now-1) // The restart may join before the lease clock advances.
+		}
+	}
+}
+
+// recordCrash starts a backoff for the workers that join after lastRenewedAt. A crash during a backoff only starts that
+// backoff again, so the workers of one host that crash together count once.
+func (m *Machine) recordCrash(w *worker, lastRenewedAt time.Duration) {
 	now := m.header.LeaseClock
 	for _, key := range w.crashKeys {
 		if key == 0 {
@@ -90,8 +118,7 @@ func (m *Machine) recordCrash(w *worker) {
 		} else if now >= record.endsAt {
 			record.backoff = min(crashBackoffGrowth*record.backoff, maxCrashBackoff)
 		}
-		record.key, record.endsAt = key, now+record.backoff
-		record.lastRenewedAt = max(w.joinedAt, now-m.sessions.get(w.session).getLease())
+		record.key, record.lastRenewedAt, record.endsAt = key, lastRenewedAt, now+record.backoff
 		storeIndexedRecord(m, m.groups.crashes, slot, m.buildGroupNumberKey(new(group), tagCrash, uint64(slot)), record)
 	}
 }

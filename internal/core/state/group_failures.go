@@ -10,6 +10,7 @@ import (
 
 // One failure does not show whether the worker or the shard is at fault. It counts against the worker, and the shard
 // goes to another. If the shard fails on several workers, it is failing itself, and its failures are withdrawn from them.
+// That does not apply while all other shards fail too, as in the outage of a service that they all need.
 
 const (
 	// failureReportLifetime is twice the interval at which a worker repeats the report of a failure.
@@ -30,6 +31,8 @@ const (
 	// maxShardFailureCount applies to all groups together, because one entry can delete them all. Further failures
 	// count only against their workers.
 	maxShardFailureCount = 32768
+	// maxSampledShardCount bounds the lookups of haveAllOtherShardsFailed, which every report of a failure repeats.
+	maxSampledShardCount = 64
 )
 
 // shardFailure records the recent failures of a shard.
@@ -43,6 +46,14 @@ type shardFailure struct {
 	// UnservedUntil is set only by the failure of an owner, because an owner can serve a shard that others fail to prepare.
 	UnservedUntil time.Duration
 	message       string
+}
+
+// GetReportedAt returns the time of the last failure. f must not be zero.
+func (f shardFailure) GetReportedAt() time.Duration { return f.ExpiresAt - shardFailureRetention }
+
+// GetReportExpiry returns when the report of the last failure becomes outdated. That is negative if f is zero.
+func (f shardFailure) GetReportExpiry() time.Duration {
+	return f.GetReportedAt() + failureReportLifetime
 }
 
 func (f *shardFailure) listDurations() []*time.Duration {
@@ -89,7 +100,7 @@ func (m *Machine) attributeFailure(w *worker, index uint32, message string, isOw
 	g := w.group
 	isShardAtFault := m.recordShardFailure(w, index, message, isOwner)
 	if !isShardAtFault {
-		m.recordWorkerFailure(w, index, message)
+		m.recordWorkerFailure(w, index, message, isOwner)
 	}
 	if isOwner {
 		status := g.grants[index]
@@ -106,14 +117,18 @@ func (m *Machine) attributeFailure(w *worker, index uint32, message string, isOw
 func (m *Machine) recordShardFailure(w *worker, index uint32, message string, isOwner bool) (isShardAtFault bool) {
 	g, now := w.group, m.header.LeaseClock
 	failure, isStored := g.shardFailures[index]
-	if !m.hasFormat4() || !isStored && m.groups.shardFailureCount >= maxShardFailureCount {
+	if !m.hasFormat4() || !isStored && m.groups.shardFailureCount >= maxShardFailureCount || m.hasFormat5() && index >= g.ShardCount {
 		return false
 	}
 	if now >= failure.ExpiresAt {
 		failure = shardFailure{StartedAt: now}
 	}
-	isShardAtFault = failure.Backoff != 0
-	if !isShardAtFault {
+	switch {
+	case m.hasFormat5() && isOwner && m.haveAllOtherShardsFailed(g, index):
+		failure = shardFailure{StartedAt: failure.StartedAt}
+	case failure.Backoff != 0:
+		isShardAtFault = true
+	default:
 		isShardAtFault = m.addSuspect(&failure, w, index)
 	}
 	if isShardAtFault && now >= failure.RetryAt {
@@ -128,10 +143,34 @@ func (m *Machine) recordShardFailure(w *worker, index uint32, message string, is
 	return isShardAtFault
 }
 
+// haveAllOtherShardsFailed reports whether g has further enabled shards, and each has a current report of a failure. In a
+// large group it checks an evenly spaced sample.
+func (m *Machine) haveAllOtherShardsFailed(g *group, failedIndex uint32) (haveFailed bool) {
+	sampleCount := min(g.ShardCount, maxSampledShardCount)
+	for sample := range sampleCount {
+		index := sample * g.ShardCount / sampleCount
+		if index == failedIndex || g.shardSettings[index].IsDisabled {
+			continue
+		}
+		if m.header.LeaseClock >= g.shardFailures[index].GetReportExpiry() && !m.isShardFailing(g, index) {
+			return false
+		}
+		haveFailed = true
+	}
+	return haveFailed
+}
+
 // addSuspect adds w to failure.Suspects or, if the shard has now failed on enough workers, withdraws it from them all.
 func (m *Machine) addSuspect(failure *shardFailure, w *worker, index uint32) (isShardAtFault bool) {
 	if slices.Contains(failure.Suspects[:], w.sessionID) {
 		return false
+	}
+	if m.hasFormat5() {
+		// A worker counts once, however many sessions it has had. DeleteFunc sets the rest of the array to zero.
+		_ = slices.DeleteFunc(failure.Suspects[:], func(sessionID uint64) bool {
+			suspect := w.group.findWorker(sessionID)
+			return suspect == nil || m.mayBeRestartOf(w, suspect)
+		})
 	}
 	suspectCount := slices.Index(failure.Suspects[:], 0)
 	hasFailedOnAllWorkers := suspectCount > 0 && suspectCount+1 >= len(w.group.workers)
@@ -148,8 +187,9 @@ func (m *Machine) addSuspect(failure *shardFailure, w *worker, index uint32) (is
 	return true
 }
 
-func (m *Machine) recordWorkerFailure(w *worker, index uint32, message string) {
+func (m *Machine) recordWorkerFailure(w *worker, index uint32, message string, isOwner bool) {
 	now := m.header.LeaseClock
+	w.hasFailedOnlyToPrepare = m.hasFormat5() && !isOwner && (w.hasFailedOnlyToPrepare || now >= w.failingUntil)
 	if now >= w.failingUntil+w.failureBackoff {
 		w.failureBackoff, w.failedShards = minFailureBackoff, nil
 	} else if now >= w.failingUntil {

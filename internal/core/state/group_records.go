@@ -26,6 +26,12 @@ const (
 	tagCrash          = 'x' // slot: the crashRecord. The path is empty, because all groups share the crash table
 )
 
+// The flags in the record of tagWorker.
+const (
+	workerPreparesFlag = 1 << iota
+	workerFailedOnlyToPrepareFlag
+)
+
 // buildGroupKey and the two functions after it overwrite and return m.key.
 func (m *Machine) buildGroupKey(g *group, tag byte) []byte {
 	m.key = append(buildPathKey(m.key, kindGroup, g.path), 0, tag)
@@ -78,7 +84,8 @@ func (m *Machine) writeWorker(w *worker) {
 		uint64(w.joinedAt), uint64(w.joinedAtUnixUs), uint64(w.failingUntil), uint64(w.failureBackoff), w.failureCount)
 	m.value = appendBytes(appendBytes(appendBytes(m.value, w.name), w.value), w.lastFailure)
 	if m.hasFormat4() {
-		m.value = appendNumbers(appendBytes(m.value, w.host), encodeBool(w.prepares), uint64(len(w.labels)))
+		flags := workerPreparesFlag*encodeBool(w.prepares) | workerFailedOnlyToPrepareFlag*encodeBool(w.hasFailedOnlyToPrepare)
+		m.value = appendNumbers(appendBytes(m.value, w.host), flags, uint64(len(w.labels)))
 		for _, label := range w.labels {
 			m.value = appendBytes(m.value, label)
 		}
@@ -98,7 +105,9 @@ func (w *worker) decode(record *decoder) {
 	if len(record.data) == 0 {
 		return
 	}
-	w.host, w.prepares = string(record.readBytes()), record.readNumber() != 0
+	w.host = string(record.readBytes())
+	flags := record.readNumber()
+	w.prepares, w.hasFailedOnlyToPrepare = flags&workerPreparesFlag != 0, flags&workerFailedOnlyToPrepareFlag != 0
 	for range min(record.readNumber(), wire.MaxLabelsPerWorker) {
 		w.labels = append(w.labels, string(record.readBytes()))
 	}

@@ -142,6 +142,8 @@ type worker struct {
 	prepares bool
 	// failedShards holds the shards for whose failures the worker is failing.
 	failedShards []uint32
+	// hasFailedOnlyToPrepare says that no shard of its own has failed since the worker became failing. It needs format 5.
+	hasFailedOnlyToPrepare bool
 
 	// crashKeys is derived from name and host.
 	crashKeys crashKeys

@@ -56,6 +56,9 @@ type WorkerView struct {
 	IsNew bool
 	// IsFailing follows the worker's own failures, and IsInCrashBackoff the expiries of its name and host.
 	IsFailing, IsInCrashBackoff bool
+	// FailingUntil is when IsFailing ends or last ended. HasFailedOnlyToPrepare says that none of its own shards caused that.
+	FailingUntil           time.Duration
+	HasFailedOnlyToPrepare bool
 	// Prepares says that the worker answers SHARD_PREPARE.
 	Prepares bool
 }
@@ -170,6 +173,7 @@ func (m *Machine) fillGroupView(g *group, view *GroupView) {
 			IsUnresponsive: m.isUnresponsive(w), IsEnding: s.isRevoked || s.deadline <= h.LeaseClock,
 			IsNew:     h.LeaseClock < w.joinedAt+s.getLease()/2,
 			IsFailing: h.LeaseClock < w.failingUntil, IsInCrashBackoff: m.isInCrashBackoff(w),
+			FailingUntil: w.failingUntil, HasFailedOnlyToPrepare: w.hasFailedOnlyToPrepare,
 		})
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -72,6 +73,13 @@ func (m *Machine) repeatJoin(existing, requested *worker) *wire.Error {
 		return wire.NewError(wire.Code_FAILED_PRECONDITION, "session %d is leaving shard group %q, or has joined it with another name, value or label",
 			existing.sessionID, existing.group.path)
 	}
+	if m.hasFormat5() && (existing.prepares != requested.prepares || existing.host != requested.host) {
+		existing.prepares, existing.host = requested.prepares, requested.host
+		existing.crashKeys = newCrashKeys(existing)
+		m.writeWorker(existing)
+		existing.group.epoch = m.header.Index // An earlier plan may omit a preparation.
+		m.writeGroup(existing.group)
+	}
 	if existing.weight != requested.weight {
 		existing.weight = requested.weight
 		m.writeWorker(existing)
@@ -117,6 +125,18 @@ func (m *Machine) extendStart(g *group) {
 	}
 }
 
+// rescheduleStart precedes the change of g.StartDelay to startDelay.
+func (m *Machine) rescheduleStart(g *group, startDelay time.Duration) {
+	now := m.header.LeaseClock
+	if !m.hasFormat5() || startDelay == g.StartDelay || now >= g.StartEndsAt {
+		return
+	}
+	g.StartEndsAt = g.StartedAt + startPeriodCount*startDelay
+	if now < g.GrantsBeginAt {
+		g.GrantsBeginAt = min(g.MembershipChangedAt+startDelay, g.StartEndsAt)
+	}
+}
+
 func (m *Machine) recordMembershipChange(g *group) {
 	g.MembershipChangedAt = m.header.LeaseClock
 	m.writeGroup(g)
@@ -157,10 +177,11 @@ func (m *Machine) leaveGroup(request *wire.LeaveGroup, caller *wire.Caller) *wir
 
 // deleteSessionWorkers follows the removal of the claims of s.
 func (m *Machine) deleteSessionWorkers(s *session) {
+	m.recordSessionCrashes(s)
 	for len(m.groups.workersBySession[s.id]) > 0 {
 		w := m.groups.workersBySession[s.id][0]
-		if s.getEndCause() == wire.Event_SESSION_EXPIRED && m.hasFormat4() {
-			m.recordCrash(w)
+		if s.getEndCause() == wire.Event_SESSION_EXPIRED && m.header.Format == wire.StateFormat4 {
+			m.recordCrash(w, max(w.joinedAt, m.header.LeaseClock-s.getLease()))
 		}
 		m.deleteWorker(w, s.getEndCause())
 		m.work.addChange(len(w.group.path))

@@ -125,7 +125,7 @@ func (m *Machine) describeWorkers(g *group, workers []*worker) []*wire.WorkerInf
 			Failing: m.header.LeaseClock < w.failingUntil, FailureCount: w.failureCount, LastFailure: w.lastFailure,
 		}
 		if !info.Failing && m.isInCrashBackoff(w) {
-			info.Failing, info.LastFailure = true, "the session of an earlier worker with this name or host has expired"
+			info.Failing, info.LastFailure = true, "the session of an earlier worker with this name or host has expired, or was closed after a failure"
 		}
 		if len(g.grants)+len(g.preparations)+len(g.shardSettings) > 0 {
 			m.countWorkerClaims(w, info)

@@ -108,6 +108,7 @@ func (m *Machine) removeSession(r reference) {
 
 func (m *Machine) deferRemoval(r reference, progress removal) {
 	s := m.sessions.get(r)
+	m.recordSessionCrashes(s)
 	s.deadline, s.endCause = 0, uint8(s.getEndCause())
 	m.writeSessionLease(s)
 	m.key = buildNumberKey(m.key, kindEndedSession, s.id)

@@ -307,6 +307,9 @@ func (m *model) checkGroupFields(event *wire.Event) {
 			if fields.Index >= fields.ShardCount {
 				grant.Type, grant.Cause = wire.Event_SHARD_REVOKED, wire.Event_GROUP_RESIZED
 				m.group.revocations[fields.Index] = grant
+			} else if m.group.isDisabled[fields.Index] {
+				grant.Type, grant.Cause = wire.Event_SHARD_REVOKED, wire.Event_SHARD_DISABLED
+				m.group.revocations[fields.Index] = grant
 			}
 		}
 	}

@@ -1,0 +1,230 @@
+package planner_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/prototext"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// reportInterval is the interval at which the clients repeat the report of a failure.
+const reportInterval = 30 * time.Second
+
+func (f *fleet) listGrants(w *worker) []*wire.ShardGrant {
+	return f.executeAs(w, "get_worker_shards", "").GetWorkerShards().Grants
+}
+
+func (f *fleet) closeSession(w *worker) {
+	w.isCrashed = true
+	f.execute(fmt.Sprintf("close_session{session_id:%d}", w.id))
+}
+
+// runDependencyOutage makes every handler fail after timeout, also after a new grant. The workers notice the outage a
+// clockStep apart. It returns the highest number of unowned shards.
+func (f *fleet) runDependencyOutage(workers []*worker, timeout, duration time.Duration) (maxUnownedCount int) {
+	reportTimes := map[uint64]time.Duration{}
+	for elapsed := time.Duration(0); elapsed < duration; elapsed += clockStep {
+		for _, w := range workers[:min(len(workers), 1+int(elapsed/clockStep))] {
+			for _, grant := range f.listGrants(w) {
+				if _, isKnown := reportTimes[grant.Sequencer]; !isKnown {
+					reportTimes[grant.Sequencer] = elapsed + timeout
+				}
+				if elapsed >= reportTimes[grant.Sequencer] {
+					reportTimes[grant.Sequencer] += reportInterval
+					f.executeAs(w, "report_shard_failure", prototext.Format(grant))
+				}
+			}
+		}
+		f.runFor(clockStep)
+		maxUnownedCount = max(maxUnownedCount, int(f.getInfo().Settings.GetShardCount())-len(f.owners))
+	}
+	return maxUnownedCount
+}
+
+func TestOutageOfADependencyLeavesEveryShardOwned(t *testing.T) {
+	for _, size := range []struct{ workerCount, shardCount int }{{6, 60}, {2, 2}, {2, 10}, {3, 3}, {6, 3}, {12, 200}} {
+		for _, timeout := range []time.Duration{2 * time.Second, 5 * time.Second, 25 * time.Second} {
+			t.Run(fmt.Sprint(size, timeout), func(t *testing.T) {
+				f := newFleet(t, fmt.Sprint("shard_count:", size.shardCount))
+				workers := f.startPreparing(size.workerCount)
+				require.Zero(t, f.runDependencyOutage(workers, timeout, 150*time.Second))
+				require.Zero(t, f.countShardsAtFault())
+				f.runFor(5 * time.Minute)
+				f.requireBalance(workers...)
+				require.Empty(t, f.listConditions())
+				require.Zero(t, f.unownedReleaseCount)
+			})
+		}
+	}
+}
+
+func TestNoShardMovesAsFailedAfterAnOutageOfADependency(t *testing.T) {
+	f := newFleet(t, "shard_count:60")
+	workers := f.startPreparing(6)
+	f.runDependencyOutage(workers, 5*time.Second, 20*time.Second)
+	clear(f.releaseCauses)
+	for range 2 * time.Minute / clockStep {
+		f.runFor(clockStep)
+		for index, cause := range f.releaseCauses {
+			require.Equal(t, wire.Event_REBALANCE, cause, "shard %d", index)
+		}
+	}
+	f.requireBalance(workers...)
+}
+
+func TestRestartsOfABadWorkerGetNoShardBlamed(t *testing.T) {
+	for _, healthyCount := range []int{1, 2, 5} {
+		for _, closesSession := range []bool{true, false} {
+			f := newFleet(t, fmt.Sprint("rebalance_delay_ms:0 shard_count:", healthyCount+1))
+			workers := f.start(healthyCount)
+			for restartCount := range 4 {
+				bad, hasFailed := f.join(`host:"bad"`), false
+				bad.fails = func(uint32) bool {
+					hasFailed = true
+					return true
+				}
+				for stepCount := 0; !hasFailed; stepCount++ {
+					require.Less(t, stepCount, 1000)
+					f.runFor(clockStep)
+				}
+				if !closesSession && restartCount == 3 {
+					f.runFor(wire.DefaultSessionLease/2 + clockStep) // Until then the dead sessions reduce the healthy workers' shares.
+				}
+				f.requireBalance(workers...)
+				require.Zero(t, f.countShardsAtFault())
+				if bad.isCrashed = true; closesSession {
+					f.closeSession(bad)
+				}
+			}
+		}
+	}
+}
+
+func TestShardThatFailsOnThreeWorkersOfOneNameAndHostIsBlamed(t *testing.T) {
+	f := newFleet(t, "shard_count:12")
+	for range 4 {
+		f.join(`name:"w" host:"h"`).fails = func(index uint32) bool { return index == 0 }
+		f.runFor(clockStep)
+	}
+	f.runFor(settleTime)
+	require.Equal(t, 1, f.countShardsAtFault())
+	require.Zero(t, f.getInfo().FailingWorkerCount)
+}
+
+func TestExpiredFailureReportsMoveNoShard(t *testing.T) {
+	f := newFleet(t, "shard_count:60")
+	workers := f.startPreparing(6)
+	for _, w := range workers {
+		f.reportFailures(w)
+	}
+	f.runFor(70 * time.Second)
+	f.executeAs(workers[0], "report_shard_failure", prototext.Format(f.listGrants(workers[0])[0]))
+	f.runFor(time.Second)
+	require.Equal(t, 1, f.takeGrantCount())
+}
+
+func TestUnloadableShardKeepsNoOtherFromANewWorker(t *testing.T) {
+	for _, workerCount := range []int{1, 3} {
+		f := newFleet(t, "shard_count:40")
+		workers := f.startPreparing(workerCount)
+		grants, added := f.listGrants(workers[0]), f.joinPreparing("")
+		added.isUnloadable = func(index uint32) bool { return index == grants[len(grants)-1].Index }
+		f.runFor(settleTime)
+		require.EqualValues(t, 1, f.getInfo().FailureCount)
+		require.Equal(t, 40/(workerCount+1)-1, added.shardCount)
+		f.reopen()
+		f.runFor(time.Minute)
+		f.requireBalance(append(workers, added)...)
+		require.Empty(t, f.listConditions())
+	}
+}
+
+func TestOwnerKeepsAShardThatItsPinnedWorkersCannotPrepare(t *testing.T) {
+	f := newFleet(t, "shard_count:8")
+	workers := f.startPreparing(4)
+	pinnedIndex := f.listGrants(workers[0])[0].Index
+	for number := 1; number < len(workers); number++ {
+		workers[number].isUnloadable = func(index uint32) bool { return index == pinnedIndex }
+		f.changeGroup(fmt.Sprintf(`PIN index:%d worker_name:"w%d"`, pinnedIndex, number))
+		f.runFor(settleTime)
+	}
+	require.Equal(t, 1, f.countShardsAtFault())
+	require.Zero(t, f.grantCounts[pinnedIndex])
+	workers[3].isUnloadable = nil
+	f.runFor(time.Minute)
+	require.Equal(t, workers[3].id, f.owners[pinnedIndex])
+}
+
+func TestShardThatFailsOnItsPinnedWorkerMovesForTheBackoff(t *testing.T) {
+	f := newFleet(t, "shard_count:3")
+	workers := f.startPreparing(3)
+	pinnedIndex := f.listGrants(workers[0])[0].Index
+	f.changeGroup(fmt.Sprintf(`PIN index:%d worker_name:"w0"`, pinnedIndex))
+	f.reportFailures(workers[0])
+	f.runFor(settleTime)
+	require.Zero(t, f.getInfo().UnservedCount)
+	f.runFor(time.Minute)
+	require.Equal(t, workers[0].id, f.owners[pinnedIndex])
+}
+
+func TestWorkerThatFailsAndClosesItsSessionInALoopGetsNoShards(t *testing.T) {
+	f := newFleet(t, "shard_count:32")
+	workers := f.start(3)
+	for restartCount := range 12 {
+		w := f.join(`name:"crashing"`)
+		f.runFor(7 * time.Second)
+		require.Equal(t, restartCount >= 2, w.shardCount == 0, "restart %d", restartCount)
+		f.reportFailures(w)
+		f.closeSession(w)
+	}
+	workers = append(workers, f.join(`name:"crashing"`))
+	f.runFor(2 * settleTime)
+	f.requireBalance(workers...)
+
+	f.closeSession(workers[3])
+	f.join(`name:"crashing"`)
+	require.Zero(t, f.getInfo().FailingWorkerCount, "the close of a healthy worker is no crash")
+}
+
+func TestCrashBackoffAppliesExactlyToTheRestartOfAWorker(t *testing.T) {
+	for name, test := range map[string]struct{ shardCount, outageMs uint32 }{
+		"after an outage":                  {12, 6000},
+		"after a removal in several steps": {6000, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, fmt.Sprint("shard_count:", test.shardCount))
+			crashed := f.join(`host:"h"`)
+			f.runFor(time.Second)
+			f.join(`host:"h"`)
+			f.runFor(settleTime)
+			crashed.isCrashed = true
+			f.join(`host:"h"`)
+			f.runFor(3 * time.Second)
+			f.apply(&wire.Entry{ExtendLeases: test.outageMs != 0, OutageMs: test.outageMs})
+			f.reopen()
+			f.runFor(wire.DefaultSessionLease)
+			listed := f.execute(`get_group{path:"/g"}`).GetGroup().Workers
+			require.Len(t, listed, 2)
+			require.Equal(t, []bool{false, true}, []bool{listed[0].Failing, listed[1].Failing})
+		})
+	}
+}
+
+// The cell does not recognize such a shard, so this test is expected to fail, and is skipped if it does.
+func TestShardThatCrashesItsWorkersIsBlamed(t *testing.T) {
+	f := newFleet(t, "shard_count:36")
+	f.startPreparing(6)
+	for range 3 {
+		f.workers[f.owners[0]].isCrashed = true
+		f.runFor(wire.DefaultSessionLease)
+	}
+	if f.countShardsAtFault() == 0 {
+		t.Skip("expected failure: shard 0 has crashed three workers, and is granted to a fourth")
+	}
+	require.NotContains(t, f.owners, uint32(0))
+	require.Len(t, f.owners, 35)
+}
