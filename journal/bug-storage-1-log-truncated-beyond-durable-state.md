@@ -10,6 +10,7 @@ already replayed the log, the index covered entries that were only in memory, an
 
 **Fix.** `Directory.LoadDurableIndex` reads the index from the flushed files, below the write buffer, so it is right whenever it is
 called. It has no cost. [reports-2](bug-reports-2-remounted-volume-is-overwritten.md) covers the advice.
+`backup extract` now warns of such a gap (`TestExtractWarnsOfAGapBetweenTheStateAndTheLog`).
 
 **Test.** `TestEntriesAppliedDuringTheStartDoNotCountAsDurable`. Two tests that restarted a whole replica on virtual time never hit the
 race, which needs a descheduled thread, so the test performs the steps in the harmful order itself.

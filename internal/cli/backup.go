@@ -70,7 +70,7 @@ func newBackupExtractCommand() *cobra.Command {
 				return newUsageError("--data-dir is required")
 			}
 			return saveBackupFile(newPrinter(command), arguments[0], func(output io.Writer) error {
-				return backup.Extract(command.Context(), output, dataDirectory, filepath.Dir(arguments[0]), acceptsDispute)
+				return backup.Extract(command.Context(), output, dataDirectory, filepath.Dir(arguments[0]), acceptsDispute, newPrinter(command).printNote)
 			})
 		},
 	}

@@ -21,16 +21,17 @@ import (
 // does so on a copy of the data under temporaryDirectory: if the other replicas return after all,
 // their primary may overwrite the uncommitted entries.
 //
-// A state that another replica has disputed yields ErrDisputed, unless acceptsDispute is set.
-func Extract(ctx context.Context, w io.Writer, dataDirectory, temporaryDirectory string, acceptsDispute bool) error {
+// A state that another replica has disputed yields ErrDisputed, unless acceptsDispute is set. warn reports entries
+// that cannot be applied.
+func Extract(ctx context.Context, w io.Writer, dataDirectory, temporaryDirectory string, acceptsDispute bool, warn func(format string, arguments ...any)) error {
 	copyPath, err := os.MkdirTemp(temporaryDirectory, "lockcell-extract-*")
 	if err != nil {
 		return err
 	}
-	return errors.Join(extractThroughCopy(ctx, w, dataDirectory, copyPath, acceptsDispute), os.RemoveAll(copyPath))
+	return errors.Join(extractThroughCopy(ctx, w, dataDirectory, copyPath, acceptsDispute, warn), os.RemoveAll(copyPath))
 }
 
-func extractThroughCopy(ctx context.Context, w io.Writer, dataDirectory, copyPath string, acceptsDispute bool) error {
+func extractThroughCopy(ctx context.Context, w io.Writer, dataDirectory, copyPath string, acceptsDispute bool, warn func(format string, arguments ...any)) error {
 	destination, err := datadir.OpenCopy(ctx, dataDirectory, copyPath, datadir.Options{})
 	if err != nil {
 		return err
@@ -53,8 +54,13 @@ func extractThroughCopy(ctx context.Context, w io.Writer, dataDirectory, copyPat
 	if err := replica.ReplayLog(destination.Store(), destination, destination.Log().LastIndex()); err != nil {
 		return err
 	}
-	if position, err := state.ReadPosition(destination.Store()); err != nil || position.Index == 0 {
+	position, err := state.ReadPosition(destination.Store())
+	if err != nil || position.Index == 0 {
 		return cmp.Or(err, errors.New("the data directory has no state of a cell"))
+	}
+	if log := destination.Log(); log.FirstIndex() > position.Index+1 {
+		warn("the backup file lacks the writes of log indexes %d to %d, because the log starts only at %d; prefer another replica or a saved backup file",
+			position.Index+1, log.LastIndex(), log.FirstIndex())
 	}
 	view := destination.Store().NewView()
 	return errors.Join(Write(ctx, w, view, identity.Genesis), view.Close())

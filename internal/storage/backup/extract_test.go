@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/crc32"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -33,8 +34,8 @@ func TestExtractOfADisputedStateNeedsAConfirmation(t *testing.T) {
 	directory := openInitializedDirectory(t, path)
 	require.NoError(t, directory.SaveIdentity(wire.AppendMessage(nil, &wire.Identity{Disputes: []*wire.Dispute{{Peer: "r2", LastIndex: 7}}})))
 	require.NoError(t, directory.Close())
-	require.ErrorIs(t, Extract(t.Context(), io.Discard, path, t.TempDir(), false), ErrDisputed)
-	require.NoError(t, Extract(t.Context(), io.Discard, path, t.TempDir(), true))
+	require.ErrorIs(t, Extract(t.Context(), io.Discard, path, t.TempDir(), false, t.Errorf), ErrDisputed)
+	require.NoError(t, Extract(t.Context(), io.Discard, path, t.TempDir(), true, t.Errorf))
 }
 
 func TestDifferentStatesAtOneLogPositionAreNotChosenByChance(t *testing.T) {
@@ -54,7 +55,7 @@ func TestDifferentStatesAtOneLogPositionAreNotChosenByChance(t *testing.T) {
 func TestExtractChangesNoFileOfTheSource(t *testing.T) {
 	path := t.TempDir()
 	directory := openInitializedDirectory(t, path)
-	require.ErrorIs(t, Extract(t.Context(), io.Discard, path, t.TempDir(), false), datadir.ErrLocked)
+	require.ErrorIs(t, Extract(t.Context(), io.Discard, path, t.TempDir(), false, t.Errorf), datadir.ErrLocked)
 	require.NoError(t, directory.Close())
 
 	readFiles := func() map[string][]byte {
@@ -68,7 +69,7 @@ func TestExtractChangesNoFileOfTheSource(t *testing.T) {
 		return contentByPath
 	}
 	expected := readFiles()
-	require.NoError(t, Extract(t.Context(), io.Discard, path, t.TempDir(), false))
+	require.NoError(t, Extract(t.Context(), io.Discard, path, t.TempDir(), false, t.Errorf))
 	require.Equal(t, expected, readFiles())
 }
 
@@ -77,7 +78,7 @@ func TestExtractRebuildsADamagedIndex(t *testing.T) {
 	path := t.TempDir()
 	require.NoError(t, openInitializedDirectory(t, path).Close())
 	var expected, actual bytes.Buffer
-	require.NoError(t, Extract(t.Context(), &expected, path, t.TempDir(), false))
+	require.NoError(t, Extract(t.Context(), &expected, path, t.TempDir(), false, t.Errorf))
 
 	manifestPaths, err := filepath.Glob(filepath.Join(path, "replica-data", "state-*", "manifest"))
 	require.NoError(t, err)
@@ -88,6 +89,18 @@ func TestExtractRebuildsADamagedIndex(t *testing.T) {
 	binary.LittleEndian.PutUint32(manifest, crc32.Checksum(manifest[crc32.Size:], crc32.MakeTable(crc32.Castagnoli)))
 	require.NoError(t, os.WriteFile(manifestPaths[0], manifest, 0o600))
 
-	require.NoError(t, Extract(t.Context(), &actual, path, t.TempDir(), false))
+	require.NoError(t, Extract(t.Context(), &actual, path, t.TempDir(), false, t.Errorf))
 	require.Equal(t, expected.Bytes(), actual.Bytes())
+}
+
+func TestExtractWarnsOfAGapBetweenTheStateAndTheLog(t *testing.T) {
+	path := t.TempDir()
+	directory := openInitializedDirectory(t, path)
+	require.NoError(t, directory.Log().Reset(20, 1))
+	require.NoError(t, directory.Close())
+	var warning string
+	require.NoError(t, Extract(t.Context(), io.Discard, path, t.TempDir(), false, func(format string, arguments ...any) {
+		warning = fmt.Sprintf(format, arguments...)
+	}))
+	require.Contains(t, warning, "lacks the writes of log indexes 8 to 20")
 }
