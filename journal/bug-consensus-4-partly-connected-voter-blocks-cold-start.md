@@ -14,3 +14,4 @@ The copy never replaces an entry, because a primary that still runs would take t
 remains, until the link is repaired or that voter is stopped, if the neighbor has an uncommitted entry that the longer log lacks, or needs a snapshot.
 
 **Tests.** `TestPartlyConnectedVoterBlocksNoColdStart` and `TestPartlyConnectedCopyOutvotesTwoOldDisks` in `internal/testing/sim`.
+`TestPartlyConnectedVoterWhoseNeighborNeedsASnapshotBlocksNoColdStart` shows the remaining wait.

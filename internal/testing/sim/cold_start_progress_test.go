@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -80,4 +81,23 @@ func TestDelayedReportRenewsNoDisputeThatAnOperatorHasEnded(t *testing.T) {
 		s.runFor(time.Second)
 		s.requireTrue(!correct.hasCondition("state_disputed"), "the dispute has ended")
 	})
+}
+
+// Expected to fail: only entries can be copied without a primary. The cell serves once the link is repaired.
+func TestPartlyConnectedVoterWhoseNeighborNeedsASnapshotBlocksNoColdStart(t *testing.T) {
+	var blockedCount atomic.Int64
+	runScript(t, newSettingsWithoutRetention(5), func(s *simulation, hosts []*host) {
+		s.requireSnapshot(hosts[0], hosts[4])
+		s.dropMessages(selectRaftTypes(raftpb.MsgApp), hosts[0])
+		s.sendOnce(hosts[0], s.newPutRequest(filePaths[0]))
+		s.runFor(2 * pollInterval)
+		s.bootPartlyConnected(hosts)
+		if s.runFor(5 * time.Second); s.findPrimary() == nil {
+			blockedCount.Add(1)
+		}
+	})
+	if blockedCount.Load() == 0 {
+		t.Fatal("the known issue is fixed: require a primary here, and remove the issue from the README")
+	}
+	t.Skipf("known issue: %d runs elected no primary", blockedCount.Load())
 }
