@@ -44,6 +44,8 @@ type supervisor struct {
 	result            Result
 	// announcedKillAt is the deadline for SIGKILL at the time of the last SIGTERM.
 	announcedKillAt time.Duration
+	// orphanFailure is the first status, other than success and SIGTERM, of an orphan that was reaped after SIGTERM.
+	orphanFailure syscall.WaitStatus
 }
 
 // Run is the main function of a supervisor process.
@@ -214,6 +216,8 @@ func (s *supervisor) reapChildren() bool {
 		}
 		if processID == s.commandID && s.exitTime == 0 {
 			s.result.Status, s.exitTime = status, clock.Now()
+		} else if s.hasTerminated && s.orphanFailure == 0 && !IsEndedBySIGTERM(status) {
+			s.orphanFailure = status
 		}
 	}
 }

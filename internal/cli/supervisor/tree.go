@@ -16,7 +16,8 @@ import (
 //
 // signals is a stream of JSON numbers, and its end counts as SIGKILL. RunTree returns the status of
 // command when no descendant is left. Those that outlive command are killed, unless they have had
-// SIGTERM and may be finishing their work.
+// SIGTERM and may be finishing their work. If SIGTERM ended command, as it does a wrapper script,
+// the first failure among them replaces its status.
 func RunTree(command *exec.Cmd, signals io.Reader) (syscall.WaitStatus, error) {
 	processes, err := trackDescendants()
 	if err != nil {
@@ -43,7 +44,15 @@ func RunTree(command *exec.Cmd, signals io.Reader) (syscall.WaitStatus, error) {
 		case <-time.After(pollInterval):
 		}
 	}
+	if IsEndedBySIGTERM(s.result.Status) && s.orphanFailure != 0 {
+		return s.orphanFailure, nil
+	}
 	return s.result.Status, nil
+}
+
+// IsEndedBySIGTERM also accepts the exit status with which a shell or a JVM reports that signal.
+func IsEndedBySIGTERM(status syscall.WaitStatus) bool {
+	return status.Signal() == syscall.SIGTERM || status.ExitStatus() == 128+int(syscall.SIGTERM)
 }
 
 func decodeSignals(stream io.Reader) <-chan syscall.Signal {

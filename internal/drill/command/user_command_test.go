@@ -49,6 +49,7 @@ func TestFailingCopyFailsTheDrill(t *testing.T) {
 		{"do command 1", "exit 3", "exit status 3"},
 		{"do command 1 timeout=100", "sleep 600", "no exit within the timeout of 100ms"},
 		{"spawn command 1; do command 1", waitForFirstCopy + `trap "exit 4" TERM; touch "$1/ready"; while :; do sleep 0.05; done`, "exit status 4"},
+		{"spawn command 1; do command 1", waitForFirstCopy + `sh -c 'trap "exit 5" TERM; touch "$0/ready"; while :; do sleep 0.05; done' "$1"; exit $?`, "exit status 5"},
 	} {
 		runner := startShellDrill(t, "startnodes 1; "+c.steps, c.shellText)
 		require.Equal(t, 1, runner.requireVerdict(report.VerdictFailed).Command.Failed)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/rookline/lockcell/internal/base/clock"
+	"github.com/rookline/lockcell/internal/cli/supervisor"
 	"github.com/rookline/lockcell/internal/drill/history"
 	"github.com/rookline/lockcell/internal/drill/launcher"
 	"github.com/rookline/lockcell/internal/drill/script"
@@ -20,12 +21,8 @@ import (
 	"github.com/rookline/lockcell/internal/server/localcell"
 )
 
-const (
-	// terminatedExitStatus is how a shell or a JVM reports that SIGTERM ended it.
-	terminatedExitStatus = 128 + int(syscall.SIGTERM)
-	// minCopyLifetime lets a command that fails at its start do so before SIGTERM ends it successfully.
-	minCopyLifetime = time.Second
-)
+// minCopyLifetime lets a command that fails at its start do so before SIGTERM ends it successfully.
+const minCopyLifetime = time.Second
 
 // copyPool runs the copies of Config.Command. They are children of the runner, so no agent sees the command line.
 type copyPool struct {
@@ -148,7 +145,7 @@ func (p *copyPool) classifyExit(c *commandCopy, status syscall.WaitStatus, waitE
 		exit.Status = fmt.Sprintf("no exit within the timeout of %v", c.step.Timeout)
 	case c.step.IsBackground && !isStopping:
 		exit.Status = "unexpected " + exit.Status
-	case status.ExitStatus() == 0, isStopping && (status.Signal() == syscall.SIGTERM || status.ExitStatus() == terminatedExitStatus):
+	case status.ExitStatus() == 0, isStopping && supervisor.IsEndedBySIGTERM(status):
 		exit.Outcome = history.CommandSucceeded
 	}
 	c.process = nil
