@@ -195,3 +195,10 @@ func TestOutputDirectoryLosesOnlyEarlierResults(t *testing.T) {
 		require.NoError(t, os.Remove(path))
 	}
 }
+
+func TestFaultOfTooManyShardWorkersDoesNotPass(t *testing.T) {
+	t.Parallel()
+	runner := startRunner(t, "startnodes 1; spawn shards 2 shards=2 crash_interval=0 handover_interval=0; stopshardworkers 2; stopshardworkers 1")
+	runner.requireVerdict(report.VerdictInconclusive)
+	require.Contains(t, runner.readOutput(), "the step needs 1 workers without an earlier fault, but the task has 0")
+}

@@ -51,6 +51,9 @@ func (c *cell) injectFault(ctx context.Context, r *replica, fault history.Fault,
 
 func (c *cell) reviveReplicas(ctx context.Context, command script.ReviveNode) error {
 	targets, err := c.resolveRepairTargets(ctx, stateStopped, command.Targets)
+	if err == nil && len(targets) == 0 && command.Disk != script.DiskKeep {
+		return fmt.Errorf("no replica is stopped, so disk=%s has no target", command.Disk)
+	}
 	if err != nil || len(targets) == 0 {
 		return err
 	}

@@ -140,6 +140,10 @@ func (v *orderValidator) validateReplicaCommand(command any) (err error) {
 		v.stopped.add(command.Targets...)
 		v.stoppedCount = min(v.stoppedCount+v.countTargets(command.Targets), v.memberCount-v.removedCount)
 	case ReviveNode:
+		// Like heal, "revivenode all" may have nothing to repair. A disk fault must have a target.
+		if command.Disk != DiskKeep && v.stoppedCount == 0 {
+			return errors.New("no replica is stopped")
+		}
 		v.stoppedCount, err = v.validateRepair(command.Targets, "stopped", v.stopped, v.stoppedCount)
 	case PauseNode:
 		v.paused.add(command.Targets...)

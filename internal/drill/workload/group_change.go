@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/rookline/lockcell/internal/base/clock"
@@ -9,6 +10,10 @@ import (
 
 // changeGroup executes the slice's part of change.
 func (t *shardsTask) changeGroup(ctx context.Context, change *GroupChange) error {
+	requiredCount, remainingCount := change.CrashCount+change.MisbehavingCount, t.Task.WorkerCount-int(t.faultedCount.Load())
+	if requiredCount > remainingCount {
+		return fmt.Errorf("the step needs %d workers without an earlier fault, but the task has %d", requiredCount, remainingCount)
+	}
 	switch {
 	case change.CrashCount > 0:
 		for _, w := range t.selectFaultedWorkers(change.CrashCount) {
