@@ -18,6 +18,9 @@ func (c *cell) limitCPU(ctx context.Context, command script.LimitCPU) error {
 	if err != nil {
 		return err
 	}
+	if command.Percent == 0 {
+		targets = c.replicas // A stopped replica keeps its limit for its next start.
+	}
 	c.isCPULimited.Store(command.Percent > 0)
 	var calls errgroup.Group
 	for _, target := range targets {
