@@ -184,6 +184,23 @@ func TestStatusPageFindsShardsAndSortsWorkers(t *testing.T) {
 	page.SaveScreenshot("shard")
 }
 
+func TestStatusPageExplainsCordonAndFindsTextWithSlash(t *testing.T) {
+	t.Parallel()
+	page := startBrowser(t)
+	api := connectToReplica(t, celltest.Start(t, celltest.Options{ReplicaCount: 1}).Replicas[0])
+	api.send("POST /v1/groups/team/dispatch", `{"shard_count": 2, "start_delay_ms": 0, "max_shards_per_worker": 1}`).requireSuccess()
+	api.send("PUT /v1/group-cordons/team/dispatch?worker_name=west/w2", "").requireSuccess()
+	api.joinGroup("east/w1")
+	api.joinGroup("west/w2")
+
+	page.Navigate(api.baseURL + "/#view=group&path=/team/dispatch")
+	page.waitForText("Each worker takes at most 1. Cordoned or leaving workers, which take none: 1.")
+	page.searchPath("east/w")
+	page.waitForText(`Workers that match "east/w"`, "east/w1")
+	page.searchPath("team/dispatch/shards/1")
+	page.waitForText("Shard 1 of /team/dispatch")
+}
+
 func TestDocumentedGroupCommands(t *testing.T) {
 	t.Parallel()
 	celltest.FindProgram(t, "curl")

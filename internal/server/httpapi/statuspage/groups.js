@@ -56,11 +56,14 @@ export async function renderGroups(target) {
 }
 
 function explainUnownedShards(group) {
-  if (group.workers.every((worker) => worker.cordoned || worker.leaving)) {
+  const excludedCount = group.workers.filter((worker) => worker.cordoned || worker.leaving).length;
+  const eligibleCount = group.workers.length - excludedCount;
+  if (eligibleCount === 0) {
     return "No worker can take them.";
   }
-  if (group.max_shards_per_worker > 0 && group.worker_count * group.max_shards_per_worker < group.shard_count) {
-    return `Each worker takes at most ${formatCount(group.max_shards_per_worker)}.`;
+  if (group.max_shards_per_worker > 0 && eligibleCount * group.max_shards_per_worker < group.shard_count - group.disabled_count) {
+    const exclusionText = excludedCount > 0 ? ` Cordoned or leaving workers, which take none: ${formatCount(excludedCount)}.` : "";
+    return `Each worker takes at most ${formatCount(group.max_shards_per_worker)}.${exclusionText}`;
   }
   return group.starting ? "The group is starting." : "";
 }
@@ -94,10 +97,20 @@ async function isGroup(path) {
   return groups[0]?.path === path;
 }
 
+function findWorkers(group, searchText) {
+  return group.workers.filter((worker) => [worker.name, worker.host, formatLabels(worker)].some((text) => text.includes(searchText)));
+}
+
+// hasMatchingWorker is false if path is no readable group, so that the search field can still leave that view.
+function hasMatchingWorker(path, searchText) {
+  return fetchGroup(path).then((group) => findWorkers(group, searchText).length > 0, () => false);
+}
+
 // getGroupSearchTarget returns the target of a search within the group that target shows, or undefined for a search
-// of a path. A number selects a shard, and other text the workers whose name, host or label contains it.
-export function getGroupSearchTarget(target, text) {
-  if (!["group", "owners", "shard"].includes(target.view) || text.includes("/")) {
+// of a path. A number selects a shard, and other text the workers whose name, host or label contains it. Text with a
+// slash is a path unless a worker matches it.
+export async function getGroupSearchTarget(target, text) {
+  if (!["group", "owners", "shard"].includes(target.view) || (text.includes("/") && !(await hasMatchingWorker(target.path, text)))) {
     return undefined;
   }
   return /^\d+$/.test(text) ? { view: "shard", path: target.path, index: text } : { view: "group", path: target.path, worker: text };
@@ -191,8 +204,7 @@ const workerOrders = new Map([
 function createWorkerSection(group, target) {
   const { worker: searchText = "", reversed = "" } = target;
   const sortedColumn = workerOrders.has(target.sort) ? target.sort : "State";
-  const matches = (worker) => [worker.name, worker.host, formatLabels(worker)].some((text) => text.includes(searchText));
-  const workers = group.workers.filter(matches).sort(workerOrders.get(sortedColumn));
+  const workers = findWorkers(group, searchText).sort(workerOrders.get(sortedColumn));
   if (reversed) {
     workers.reverse();
   }

@@ -426,10 +426,10 @@ async function refreshPage() {
   }
 }
 
-searchForm.addEventListener("submit", (event) => {
+searchForm.addEventListener("submit", async (event) => {
   event.preventDefault();
   const text = searchForm.elements.path.value.trim();
-  const target = getGroupSearchTarget(getTarget().target, text) ?? { view: getSearch().view, path: normalizePath(text) };
+  const target = (await getGroupSearchTarget(getTarget().target, text)) ?? { view: getSearch().view, path: normalizePath(text) };
   location.hash = new URLSearchParams(target);
 });
 addEventListener("hashchange", refreshPage);
