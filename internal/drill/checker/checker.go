@@ -112,6 +112,8 @@ type analysis struct {
 	certainOutages, possibleOutages intervalSet
 	// stalls are the times at which the lease clock may have stood still.
 	stalls intervalSet
+	// revisionGaps are the times of over stallThreshold in which no client saw a new revision.
+	revisionGaps intervalSet
 	// observedOutages are the stalls of an external cell in which it answered no mutation. They cover
 	// the whole run unless the history is complete.
 	observedOutages intervalSet
@@ -136,6 +138,7 @@ func Check(ctx context.Context, directory string, run *history.Run, options Opti
 		MajorityLoss:   a.certainOutages.measureOverlap(interval{run.Start, run.End}),
 		certainOutages: a.certainOutages, possibleOutages: a.possibleOutages,
 	}
+	a.addClientIsolations()
 	if run.System != "" {
 		a.checkSessions(result)
 		result.Inconclusive = a.findings.inconclusive
@@ -172,6 +175,7 @@ func (a *analysis) checkOperations(ctx context.Context, options Options, result 
 	if err != nil {
 		return err
 	}
+	a.revisionGaps = a.frontier.findGaps(stallThreshold)
 	a.stalls = a.findStalls(mutations.overdue)
 	if a.run.ExternalCell {
 		// A renewal need not produce a revision, so a stall alone does not show that no client was served.

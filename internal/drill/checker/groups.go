@@ -137,7 +137,8 @@ type groupCheck struct {
 func (a *analysis) checkGroups(result *Result) {
 	result.ShardCountByLifetime = map[ShardLifetime]int{}
 	for path, g := range a.groups {
-		if len(g.changes) == 0 {
+		// The last change ends the measurement. An aborted task lacks it, so its only change begins no lifetime.
+		if len(g.changes) < 2 {
 			continue
 		}
 		slices.SortFunc(g.changes, func(a, b shardCountChange) int { return cmp.Compare(a.start, b.start) })

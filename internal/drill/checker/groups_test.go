@@ -87,3 +87,9 @@ func TestOnlyTheShardsThatTheDrillHasBrokenMayStayUnserved(t *testing.T) {
 	result = checkGroupSteps(t, newOwnership(10, 1001, 1, 1), broken, newShardCount(2000, 2))
 	require.Equal(t, 1, result.ViolationCounts[LeaseExpiry])
 }
+
+func TestAbortedGroupHasNoMeasuredShards(t *testing.T) {
+	join := step{Kind: history.KindGroupJoin, Worker: 1, Path: groupPath, Completed: runStart}
+	result := checkSteps(t, []step{join, newShardCount(100, 1), newOwnership(10, 1000, 1, 1)}, nil)
+	require.Zero(t, result.ShardCount, "a report would show these shards as never served")
+}

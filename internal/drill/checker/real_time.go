@@ -2,7 +2,6 @@ package checker
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/rookline/lockcell/internal/drill/history"
@@ -52,10 +51,13 @@ func getStalenessPromise(e *entry) Promise {
 }
 
 func (a *analysis) isRecovering(replica string, e *entry) bool {
-	return slices.ContainsFunc(a.run.Restarts, func(restart history.Restart) bool {
-		recovery := interval{restart.Start, cmp.Or(restart.Ready, never)}
-		return restart.Replica == replica && recovery.overlaps(interval{e.sent, e.completed})
-	})
+	for index, restart := range a.run.Restarts {
+		recovery := interval{restart.Start, cmp.Or(a.run.FindRestartEnd(index), never)}
+		if restart.Replica == replica && recovery.overlaps(interval{e.sent, e.completed}) {
+			return true
+		}
+	}
+	return false
 }
 
 // findOutage returns the loss of the majority that forbids an answer to the call of record from sent to completed.

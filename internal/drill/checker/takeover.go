@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,7 +12,7 @@ const (
 	// takeoverTolerance is the serving time, beyond the lease, by which a crashed worker's lock must
 	// be free. It covers stalls too short to detect and the delivery of the grant.
 	takeoverTolerance = 4 * time.Second
-	// leaseExtensionStall is the stall after which a primary may raise every deadline to a full lease.
+	// leaseExtensionStall is the stall after which a primary may have measured an outage of 2 s, and extend the leases.
 	leaseExtensionStall = time.Second
 )
 
@@ -22,14 +23,52 @@ func (a *analysis) isOverdue(crash workerFault, lease, instant time.Duration) bo
 	if instant-crash.start <= allowed {
 		return false
 	}
-	// Deadlines are raised by at most one lease between two renewals, however many outages follow.
-	mayExtend := len(a.possibleOutages.clip(window)) > 0 || slices.ContainsFunc(a.stalls.skipUntil(crash.start), func(stall interval) bool {
-		return stall.start < instant && stall.end-stall.start >= leaseExtensionStall
-	})
-	if mayExtend {
-		allowed += lease
+	return instant-crash.start-a.stalls.measureOverlap(window) > allowed+a.computeMaxExtension(window, lease)
+}
+
+// computeMaxExtension returns the most that the outages in window add to a session that is not renewed in it (P5b).
+// Each adds its duration, but leaves at most a full lease, and together they add at most one lease.
+func (a *analysis) computeMaxExtension(window interval, lease time.Duration) (extension time.Duration) {
+	for _, stall := range a.stalls.skipUntil(window.start) {
+		if stall.start >= window.end {
+			break
+		}
+		before := interval{window.start, max(window.start, stall.start)}
+		servingTime := before.end - before.start - a.stalls.measureOverlap(before)
+		extension = min(extension+a.computeMaxOutage(stall), servingTime, lease)
 	}
-	return instant-crash.start-a.stalls.measureOverlap(window) > allowed
+	return extension
+}
+
+// computeMaxOutage returns the longest outage for which a primary can extend the leases after stall.
+func (a *analysis) computeMaxOutage(stall interval) time.Duration {
+	if a.hasMajorityRestarted(stall) {
+		return never // The new primary may not know the duration.
+	}
+	if stall.end-stall.start < leaseExtensionStall {
+		return 0
+	}
+	// Under a light load, an outage begins before the first mutation that it delays.
+	outage := stall
+	if gaps := a.revisionGaps.skipUntil(stall.start); len(gaps) > 0 {
+		outage.start = min(outage.start, gaps[0].start)
+	}
+	return outage.end - outage.start
+}
+
+func (a *analysis) hasMajorityRestarted(window interval) bool {
+	voterCount, isRestarted := len(a.run.Replicas), map[string]bool{}
+	for _, fault := range a.run.Faults {
+		if fault.Kind == history.FaultRemove && window.overlaps(interval{fault.Start, cmp.Or(fault.Repaired, never)}) {
+			voterCount -= len(a.run.SelectVoters(fault.Replicas))
+		}
+	}
+	for index, restart := range a.run.Restarts {
+		if window.overlaps(interval{restart.Start, cmp.Or(a.run.FindRestartEnd(index), never)}) && slices.Contains(a.run.Replicas, restart.Replica) {
+			isRestarted[restart.Replica] = true
+		}
+	}
+	return len(isRestarted) > max(voterCount, 0)/2
 }
 
 func (m *lockModel) reportOverdue(c *claim, blocked occurrence, queued reference) {

@@ -48,6 +48,8 @@ type Run struct {
 	WorkerFaults []WorkerFault    `json:"worker_faults,omitempty"` // only those that no history file records
 	Primaries    []PrimaryChange  `json:"primaries,omitempty"`     // in order, the first primary included
 	Restarts     []Restart        `json:"restarts,omitempty"`
+	Additions    []Addition       `json:"additions,omitempty"`
+	PinnedTasks  []PinnedTask     `json:"pinned_tasks,omitempty"`
 	Timers       []Timer          `json:"timers,omitempty"`
 	Samples      []ResourceSample `json:"samples,omitempty"`
 	FinalStates  []ReplicaState   `json:"final_states,omitempty"`
@@ -93,6 +95,25 @@ type Fault struct {
 	Start    time.Duration `json:"start_ns"`    // read before the injection began
 	Injected time.Duration `json:"injected_ns"` // read after it took effect; for FaultTerm, after the exit
 	Repaired time.Duration `json:"repaired_ns"` // read before the revive, resume or heal began
+	// IncludesClients is true if a network fault also applies between Replicas and the workers.
+	IncludesClients bool `json:"includes_clients,omitempty"`
+}
+
+// IsPartition reports whether f drops the traffic between its replicas and the rest, in one direction or both.
+func (f *Fault) IsPartition() bool { return f.Kind == FaultPartition || f.Kind == FaultOneWay }
+
+// Addition is the return of a removed voter. It became a voter again between Start and Promoted.
+type Addition struct {
+	Replica  string        `json:"replica"`
+	Start    time.Duration `json:"start_ns"`
+	Promoted time.Duration `json:"promoted_ns"`
+}
+
+// PinnedTask is a task whose workers, with the IDs from FirstWorker to LastWorker, use only Replica.
+type PinnedTask struct {
+	Replica     string `json:"replica"`
+	FirstWorker uint64 `json:"first_worker,string"`
+	LastWorker  uint64 `json:"last_worker,string"`
 }
 
 // WorkerFault is one fault of WorkerCount workers.
@@ -226,6 +247,29 @@ func LoadRun(directory string) (*Run, error) {
 // SelectVoters returns names without the gateway-only members.
 func (r *Run) SelectVoters(names []string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(r.Gateways, name) })
+}
+
+// FindRestartEnd returns when Restarts[index] became ready, or else when its replica was started again, or else 0.
+func (r *Run) FindRestartEnd(index int) time.Duration {
+	if ready := r.Restarts[index].Ready; ready != 0 {
+		return ready
+	}
+	for _, later := range r.Restarts[index+1:] {
+		if later.Replica == r.Restarts[index].Replica {
+			return later.Start
+		}
+	}
+	return 0
+}
+
+// FindPinnedReplica returns the only member that worker uses, or "".
+func (r *Run) FindPinnedReplica(worker uint64) string {
+	for _, task := range r.PinnedTasks {
+		if task.FirstWorker <= worker && worker <= task.LastWorker {
+			return task.Replica
+		}
+	}
+	return ""
 }
 
 // MeasureElapsedMs returns the milliseconds from the start of the run to instant.

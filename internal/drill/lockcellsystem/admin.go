@@ -46,6 +46,9 @@ func (a *admin) GetStatus(ctx context.Context) (system.Status, error) {
 	return system.Status{
 		IsPrimary: status.GetRole() == wire.RolePrimary, IsReady: status.GetReady(), Problem: status.GetProblem(), Term: status.GetTerm(),
 		AppliedIndex: status.GetAppliedIndex(), Revision: status.GetRevision(), Checksum: status.GetStateChecksum(), Version: status.GetVersion(),
+		IsVoter: slices.ContainsFunc(status.GetMembers(), func(member *wire.MemberStatus) bool {
+			return member.GetName() == a.replica.Name && member.GetVoter()
+		}),
 		Election: system.Election{
 			LastHeartbeat: election.GetLastHeartbeatUnixNs(), Suspected: election.GetSuspectedUnixNs(),
 			LeaseEnded: election.GetLeaseEndedUnixNs(), Elected: election.GetElectedUnixNs(), FirstCommit: election.GetFirstCommitUnixNs(),

@@ -23,13 +23,14 @@ func TestElectionCauseAndOutage(t *testing.T) {
 		cause    string
 		outageMs float64
 	}{
-		"repaired link, then a kill":  {[]history.Fault{newFault(history.FaultLink, 1000, 2999, "a"), kill}, "kill", 200},
-		"kill during a link fault":    {[]history.Fault{longLink, kill}, "kill", 200},
-		"short pause, then a kill":    {[]history.Fault{newFault(history.FaultPause, 2990, 2999, "a"), kill}, "kill", 200},
-		"link fault alone":            {[]history.Fault{longLink}, "link", 205},
-		"fault repaired long before":  {[]history.Fault{newFault(history.FaultPause, 1000, 1010, "a")}, "", 205},
-		"fault after the election":    {[]history.Fault{newFault(history.FaultKill, 3220, 4000, "a")}, "", 205},
-		"heartbeat delivered at heal": {[]history.Fault{newFault(history.FaultPartition, 1000, 2990, "a")}, "partition", 2200},
+		"repaired link, then a kill":   {[]history.Fault{newFault(history.FaultLink, 1000, 2999, "a"), kill}, "kill", 200},
+		"kill during a link fault":     {[]history.Fault{longLink, kill}, "kill", 200},
+		"short pause, then a kill":     {[]history.Fault{newFault(history.FaultPause, 2990, 2999, "a"), kill}, "kill", 200},
+		"link fault alone":             {[]history.Fault{longLink}, "link", 205},
+		"fault repaired long before":   {[]history.Fault{newFault(history.FaultPause, 1000, 1010, "a")}, "", 205},
+		"fault after the election":     {[]history.Fault{newFault(history.FaultKill, 3220, 4000, "a")}, "", 205},
+		"heartbeat delivered at heal":  {[]history.Fault{newFault(history.FaultPartition, 1000, 2990, "a")}, "partition", 2200},
+		"partition names the majority": {[]history.Fault{newFault(history.FaultPartition, 3000, 4000, "b", "c")}, "partition", 200},
 		"paused majority and a link fault": {
 			[]history.Fault{longLink, newFault(history.FaultPause, 2000, 2990, "b", "c")}, "majority_loss", 1200,
 		},

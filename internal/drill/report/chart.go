@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -70,8 +71,9 @@ func newChart(r *Report, run *history.Run) *chart {
 	}
 	c.plotLatency()
 	c.plotThroughput()
+	c.addOutageLane(run, r.outages)
 	for _, replica := range slices.Concat(run.Replicas, run.Gateways) {
-		c.addLane(run, r.Faults, replica)
+		c.addLane(run, r.Faults, r.outages, replica)
 	}
 	c.addWorkerLane(r.Faults)
 	return c
@@ -149,17 +151,25 @@ func (c *chart) plotThroughput() {
 }
 
 // addLane adds the segments of one replica. Later segments are drawn over earlier ones.
-func (c *chart) addLane(run *history.Run, faults []Fault, replica string) {
+func (c *chart) addLane(run *history.Run, faults []Fault, outages []outage, replica string) {
 	next := lane{Name: replica}
 	addSegment := func(state, label string, start, end time.Duration) {
 		next.Segments = append(next.Segments, c.newSegment(state, label, run.MeasureElapsedMs(start), run.MeasureElapsedMs(end)))
 	}
 	for _, term := range listPrimarySpans(run, replica) {
-		addSegment("primary", "primary", term.start, term.end)
+		for _, loss := range outages {
+			if term.start < loss.start && loss.start < term.end {
+				addSegment("primary", "primary", term.start, loss.start)
+				term.start = loss.served
+			}
+		}
+		if term.start < term.end {
+			addSegment("primary", "primary", term.start, term.end)
+		}
 	}
-	for _, restart := range run.Restarts {
-		if restart.Replica == replica && restart.Ready != 0 {
-			addSegment("recovering", "restart", restart.Start, restart.Ready)
+	for index, restart := range run.Restarts {
+		if restart.Replica == replica {
+			addSegment("recovering", "restart", restart.Start, cmp.Or(run.FindRestartEnd(index), run.End))
 		}
 	}
 	for _, fault := range faults {
@@ -169,6 +179,16 @@ func (c *chart) addLane(run *history.Run, faults []Fault, replica string) {
 		}
 	}
 	c.Lanes = append(c.Lanes, next)
+}
+
+func (c *chart) addOutageLane(run *history.Run, outages []outage) {
+	cell := lane{Name: "cell"}
+	for _, loss := range outages {
+		cell.Segments = append(cell.Segments, c.newSegment("fault", "no majority", run.MeasureElapsedMs(loss.start), run.MeasureElapsedMs(loss.repaired)))
+	}
+	if len(cell.Segments) > 0 {
+		c.Lanes = append(c.Lanes, cell)
+	}
 }
 
 func (c *chart) addWorkerLane(faults []Fault) {

@@ -25,7 +25,7 @@ func analyzeElections(run *history.Run, result *checker.Result) electionList {
 		var faults []*history.Fault
 		for faultIndex := range run.Faults {
 			fault := &run.Faults[faultIndex]
-			if !isAttributed[fault] && slices.Contains(fault.Replicas, e.previous.Replica) {
+			if !isAttributed[fault] && (slices.Contains(fault.Replicas, e.previous.Replica) || deposesPrimary(run, fault, e.previous.Replica)) {
 				faults = append(faults, fault)
 			}
 		}
@@ -51,7 +51,7 @@ func (e *election) setCause(run *history.Run, result *checker.Result, faults []*
 	findFault := func(during span, mustDepose bool) *history.Fault {
 		for _, fault := range faults {
 			isInEffect := fault.Start <= during.end && cmp.Or(fault.Repaired, run.End) >= during.start
-			if isInEffect && (!mustDepose || deposesPrimary(run, fault)) {
+			if isInEffect && (!mustDepose || deposesPrimary(run, fault, e.previous.Replica)) {
 				return fault
 			}
 		}
@@ -76,16 +76,17 @@ func (e *election) setCause(run *history.Run, result *checker.Result, faults []*
 	}
 }
 
-// deposesPrimary reports whether a primary that fault affects cannot keep its role for long.
-func deposesPrimary(run *history.Run, fault *history.Fault) bool {
-	switch fault.Kind {
-	case history.FaultLink:
-		return false
-	case history.FaultPartition, history.FaultOneWay:
-		return len(run.SelectVoters(fault.Replicas)) <= len(run.Replicas)/2
-	default:
-		return true
+// deposesPrimary reports whether primary cannot keep its role for long during fault.
+func deposesPrimary(run *history.Run, fault *history.Fault, primary string) bool {
+	isTarget := slices.Contains(fault.Replicas, primary)
+	if !fault.IsPartition() {
+		return isTarget && fault.Kind != history.FaultLink
 	}
+	connectedCount := len(run.SelectVoters(fault.Replicas))
+	if !isTarget {
+		connectedCount = len(run.Replicas) - connectedCount
+	}
+	return connectedCount <= len(run.Replicas)/2
 }
 
 // setStart sets the start of the outage: the later of the fault and the last heartbeat, unless the script
@@ -94,7 +95,7 @@ func (e *election) setStart(run *history.Run, result *checker.Result) {
 	e.start = e.next.LastHeartbeat
 	if fault := e.fault; fault != nil {
 		withholdsHeartbeats := fault.Kind == history.FaultPause || fault.Kind == history.FaultPartition
-		if withholdsHeartbeats && deposesPrimary(run, fault) {
+		if withholdsHeartbeats && deposesPrimary(run, fault, e.previous.Replica) {
 			e.start = min(e.start, fault.Injected)
 		}
 		e.start = max(e.start, fault.Start)

@@ -23,7 +23,7 @@ type Fault struct {
 	Kind        string   `json:"kind"`
 	Replicas    []string `json:"replicas,omitempty"`
 	WorkerCount int      `json:"worker_count,omitempty"`
-	// OutageMs is that of the election that the fault caused, if any.
+	// OutageMs is that of the election or the loss of the majority that the fault caused, if any.
 	OutageMs float64 `json:"outage_ms,omitempty"`
 }
 
@@ -40,7 +40,7 @@ func (f Fault) DescribeTargets() string {
 }
 
 // listFaults returns the faults of the replicas and workerFaults in the order of their start.
-func listFaults(run *history.Run, elections electionList, workerFaults []history.WorkerFault) []Fault {
+func listFaults(run *history.Run, elections electionList, outages []outage, workerFaults []history.WorkerFault) []Fault {
 	faults := []Fault{}
 	slices.SortFunc(workerFaults, func(a, b history.WorkerFault) int {
 		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Duration, b.Duration), cmp.Compare(a.Start, b.Start))
@@ -58,9 +58,15 @@ func listFaults(run *history.Run, elections electionList, workerFaults []history
 		outageByFault[e.fault] = e.describeElection(run).StepsMs.Outage
 	}
 	for index, fault := range run.Faults {
+		outageMs := outageByFault[&run.Faults[index]]
+		for _, loss := range outages {
+			if outageMs == 0 && loss.start == fault.Injected {
+				outageMs = history.ConvertToMs(loss.served - loss.start)
+			}
+		}
 		faults = append(faults, Fault{
 			StartMs: run.MeasureElapsedMs(fault.Start), DurationMs: history.ConvertToMs(cmp.Or(fault.Repaired, run.End) - fault.Start),
-			Kind: string(fault.Kind), Replicas: fault.Replicas, OutageMs: outageByFault[&run.Faults[index]],
+			Kind: string(fault.Kind), Replicas: fault.Replicas, OutageMs: outageMs,
 		})
 	}
 	for _, restart := range run.Restarts {

@@ -62,7 +62,8 @@ func (r *Report) measureOperations(ctx context.Context, directory string, run *h
 	}
 	r.RecoveryMs = total.recoveries.summarize()
 	r.Mirror = total.mirrors.summarize(health)
-	r.Faults = listFaults(run, elections, append(total.workerFaults, run.WorkerFaults...))
+	r.outages = outages
+	r.Faults = listFaults(run, elections, outages, append(total.workerFaults, run.WorkerFaults...))
 	r.Timers, r.TimersMs = map[string]Phase{}, map[string]float64{}
 	for index, name := range timerNames {
 		r.Timers[name] = total.phases[1+index].summarize(run)

@@ -10,7 +10,7 @@ import (
 // outage is a loss of the majority that the script caused.
 type outage struct {
 	// repaired is when the script began to restore the majority, and served when the cell could answer again.
-	repaired, served time.Duration
+	start, repaired, served time.Duration
 }
 
 func listOutages(run *history.Run, result *checker.Result, elections electionList) (outages []outage) {
@@ -19,6 +19,7 @@ func listOutages(run *history.Run, result *checker.Result, elections electionLis
 			break
 		}
 		next := outage{repaired: repaired, served: repaired}
+		next.start, _ = result.FindMajorityLoss(repaired, repaired)
 		if index := elections.findNext(repaired); index < len(elections) && elections[index].start < repaired {
 			next.served = getServingTime(&elections[index].next)
 		}

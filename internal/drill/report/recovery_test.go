@@ -1,6 +1,8 @@
 package report
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,4 +31,18 @@ func TestRecoveryLastsUntilEveryWaitingWorkerHasAResult(t *testing.T) {
 	require.Equal(t, DurationSummary{Summary: Summary{Count: 2, Min: 100, P50: 300, Max: 500}}, measureRecoveries())
 	records[5].Outcome = history.OutcomeFailed
 	require.Equal(t, DurationSummary{Summary{Count: 1, Min: 500, P50: 500, Max: 500}, 1}, measureRecoveries())
+}
+
+func TestPageShowsMajorityLossWithoutAnElection(t *testing.T) {
+	run, records := newFailoverRun()
+	run.Faults, run.Primaries, run.Restarts = []history.Fault{newFault(history.FaultKill, 2000, 5000, "b", "c")}, run.Primaries[:1], nil
+	r, directory := generateReport(t, run, records)
+	require.Equal(t, 3000.0, r.Faults[0].OutageMs)
+	page, err := os.ReadFile(filepath.Join(directory, HTMLFileName))
+	require.NoError(t, err)
+	for _, expected := range []string{
+		"Without a majority", "no majority from 2.000 s to 5.000 s", "primary from 0.000 s to 2.000 s", "primary from 5.000 s to 10.000 s",
+	} {
+		require.Contains(t, string(page), expected)
+	}
 }

@@ -75,6 +75,8 @@ type Report struct {
 	Faults             []Fault                `json:"faults"`
 	ElectionDetails    []Election             `json:"election_details"`
 	Timeline           []TimelinePoint        `json:"timeline"`
+
+	outages []outage
 }
 
 // Phase holds the figures of the whole run or of one named timer.

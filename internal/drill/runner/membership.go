@@ -48,6 +48,10 @@ func (c *cell) addMembers(ctx context.Context, selectors []script.Target) error 
 	}
 	for _, r := range targets {
 		c.recorder.printEvent("add member %s", r.Name)
+		if !r.IsGatewayOnly {
+			addition := history.Addition{Replica: r.Name, Start: clock.Now()}
+			c.recorder.update(func(run *history.Run) { run.Additions = append(run.Additions, addition) })
+		}
 		if err := c.restartReplicas(ctx, []*replica{r}, script.DiskEmpty); err != nil {
 			return err
 		}

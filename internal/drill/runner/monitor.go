@@ -54,6 +54,7 @@ func (c *cell) sampleReplica(ctx context.Context, r *replica) error {
 
 // observeReplica returns the status of r and records what is new in it. It is safe for concurrent use.
 func (c *cell) observeReplica(ctx context.Context, r *replica) (system.Status, error) {
+	requestedAt := clock.Now()
 	observation, err := callAgent(ctx, r.machine, agent.ObserveReplica, r.Name)
 	if err != nil {
 		return system.Status{}, err
@@ -67,6 +68,10 @@ func (c *cell) observeReplica(ctx context.Context, r *replica) (system.Status, e
 			LastHeartbeat: convert(election.LastHeartbeat), Suspected: convert(election.Suspected), LeaseEnded: convert(election.LeaseEnded),
 			Elected: convert(election.Elected), FirstCommit: convert(election.FirstCommit),
 		})
+	}
+	// A replica that is not ready may be replaying the membership from before its removal.
+	if observation.IsReady && observation.IsVoter {
+		c.recorder.recordPromotion(r.Name, requestedAt)
 	}
 	restart := r.restart.Load()
 	if restart != nil && observation.IsReady && observation.ProcessID == restart.processID && r.restart.CompareAndSwap(restart, nil) {

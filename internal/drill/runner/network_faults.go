@@ -47,7 +47,8 @@ func (c *cell) injectLinkFault(ctx context.Context, kind history.FaultKind, link
 		return err
 	}
 	for _, group := range groups {
-		c.linkFaultIndexes = append(c.linkFaultIndexes, c.recorder.recordFault(history.Fault{Kind: kind, Replicas: group, Start: start}))
+		fault := history.Fault{Kind: kind, Replicas: group, Start: start, IncludesClients: links.IncludesClients}
+		c.linkFaultIndexes = append(c.linkFaultIndexes, c.recorder.recordFault(fault))
 	}
 	return nil
 }

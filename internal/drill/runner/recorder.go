@@ -103,6 +103,17 @@ func (r *recorder) recordRepair(faultIndex int) {
 	r.update(func(run *history.Run) { run.Faults[faultIndex].Repaired = clock.Now() })
 }
 
+// recordPromotion completes the additions of replica that precede a status, requested at requestedAt, in which it is a voter.
+func (r *recorder) recordPromotion(replica string, requestedAt time.Duration) {
+	r.update(func(run *history.Run) {
+		for index, addition := range run.Additions {
+			if addition.Replica == replica && addition.Promoted == 0 && addition.Start < requestedAt {
+				run.Additions[index].Promoted = clock.Now()
+			}
+		}
+	})
+}
+
 // recordPrimary adds a term, or completes the election times of a known one.
 func (r *recorder) recordPrimary(change history.PrimaryChange) {
 	isKnown := false

@@ -3,6 +3,7 @@ package runner
 import (
 	"context"
 
+	"github.com/rookline/lockcell/internal/drill/history"
 	"github.com/rookline/lockcell/internal/drill/script"
 	"github.com/rookline/lockcell/internal/drill/system"
 	"github.com/rookline/lockcell/internal/drill/workload"
@@ -18,6 +19,11 @@ type startedTask struct {
 func (w *workerPool) runTask(ctx context.Context, command script.RunTask, pinned *workload.Replica) error {
 	w.lastTaskID++
 	task := startedTask{w.lastTaskID, w.selectProcesses(command.Task.IsBystander)}
+	if pinned != nil {
+		pin := history.PinnedTask{Replica: pinned.Name}
+		pin.FirstWorker, pin.LastWorker = workload.GetWorkerIDRange(task.id)
+		w.recorder.update(func(run *history.Run) { run.PinnedTasks = append(run.PinnedTasks, pin) })
+	}
 	err := executeOnEach(ctx, task.processes, func(p *workerProcess) workload.Operation {
 		return workload.Operation{Prepare: &workload.Prepare{
 			TaskID: task.id, Task: command.Task, Slice: p.slice, Environment: w.environment, PinnedReplica: pinned,

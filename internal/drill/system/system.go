@@ -118,6 +118,8 @@ type Launch struct {
 
 // Status is what a replica reports about itself.
 type Status struct {
+	// IsVoter is true if the replica lists itself as a voter. Only a MembershipAdmin must set it.
+	IsVoter   bool
 	IsPrimary bool
 	// IsReady is true on a caught-up voter that has a primary. Otherwise Problem gives the cause.
 	IsReady bool

@@ -18,6 +18,12 @@ const (
 	workerIDsPerTask       = 1_000_000 * workerIDsPerGeneration
 )
 
+// GetWorkerIDRange returns the lowest and the highest ID that a worker of the task with taskID can have.
+func GetWorkerIDRange(taskID uint32) (first, last uint64) {
+	first = uint64(taskID) * workerIDsPerTask
+	return first, first + workerIDsPerTask - 1
+}
+
 // worker is one emulated process. Its replacement is a new worker with the next generation.
 type worker struct {
 	id         uint64
