@@ -318,7 +318,7 @@ func (x FileOperation_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FileOperation_Kind.Descriptor instead.
 func (FileOperation_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{12, 0}
+	return file_client_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type Event_Type int32
@@ -406,7 +406,7 @@ func (x Event_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Type.Descriptor instead.
 func (Event_Type) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{50, 0}
+	return file_client_proto_rawDescGZIP(), []int{51, 0}
 }
 
 type Event_Cause int32
@@ -502,7 +502,7 @@ func (x Event_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Cause.Descriptor instead.
 func (Event_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{50, 1}
+	return file_client_proto_rawDescGZIP(), []int{51, 1}
 }
 
 type ChangeGroup_Action int32
@@ -579,7 +579,7 @@ func (x ChangeGroup_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeGroup_Action.Descriptor instead.
 func (ChangeGroup_Action) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{52, 0}
+	return file_client_proto_rawDescGZIP(), []int{53, 0}
 }
 
 type ShardAssignment_Action int32
@@ -638,7 +638,7 @@ func (x ShardAssignment_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ShardAssignment_Action.Descriptor instead.
 func (ShardAssignment_Action) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{62, 0}
+	return file_client_proto_rawDescGZIP(), []int{63, 0}
 }
 
 type ListShards_Filter int32
@@ -687,7 +687,7 @@ func (x ListShards_Filter) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ListShards_Filter.Descriptor instead.
 func (ListShards_Filter) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{71, 0}
+	return file_client_proto_rawDescGZIP(), []int{72, 0}
 }
 
 // A shard has the last of these states that applies.
@@ -743,7 +743,7 @@ func (x ShardOwner_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ShardOwner_State.Descriptor instead.
 func (ShardOwner_State) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{73, 0}
+	return file_client_proto_rawDescGZIP(), []int{74, 0}
 }
 
 type Administer_Action int32
@@ -801,7 +801,7 @@ func (x Administer_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Administer_Action.Descriptor instead.
 func (Administer_Action) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{94, 0}
+	return file_client_proto_rawDescGZIP(), []int{95, 0}
 }
 
 type ClientHello struct {
@@ -1254,6 +1254,8 @@ type Request struct {
 	// names such a session, in its operation or its ID, needs the same secret or gets PERMISSION_DENIED.
 	// RevokeSession, reads and sessions without a secret ignore it. The gateway replaces it by its digest.
 	SessionSecret []byte `protobuf:"bytes,16,opt,name=session_secret,json=sessionSecret,proto3" json:"session_secret,omitempty"`
+	// Transactions only. Copies of a request may differ in it.
+	FileGuard *FileGuard `protobuf:"bytes,90,opt,name=file_guard,json=fileGuard,proto3" json:"file_guard,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Request_Transaction
@@ -1354,6 +1356,13 @@ func (x *Request) GetId() *RequestId {
 func (x *Request) GetSessionSecret() []byte {
 	if x != nil {
 		return x.SessionSecret
+	}
+	return nil
+}
+
+func (x *Request) GetFileGuard() *FileGuard {
+	if x != nil {
+		return x.FileGuard
 	}
 	return nil
 }
@@ -2827,6 +2836,71 @@ func (x *Condition) GetValue() uint64 {
 	return 0
 }
 
+// FileGuard repeats, atomically with a transaction, a check that the client has made by reading. It is checked after the
+// conditions, needs the read permission on path, and fails with FAILED_PRECONDITION. A state before format 5 ignores it.
+type FileGuard struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// If 0, the file at path must be absent or empty. Otherwise no file below path may have changed after this revision,
+	// which must be within the last 256 KiB of events.
+	UnchangedAfterRevision uint64 `protobuf:"varint,2,opt,name=unchanged_after_revision,json=unchangedAfterRevision,proto3" json:"unchanged_after_revision,omitempty"`
+	// If not empty, only changes to the paths with these XXH64 hashes count. In ascending order, and at most 16,384.
+	PathHashes    []uint64 `protobuf:"fixed64,3,rep,packed,name=path_hashes,json=pathHashes,proto3" json:"path_hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FileGuard) Reset() {
+	*x = FileGuard{}
+	mi := &file_client_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileGuard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileGuard) ProtoMessage() {}
+
+func (x *FileGuard) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileGuard.ProtoReflect.Descriptor instead.
+func (*FileGuard) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *FileGuard) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *FileGuard) GetUnchangedAfterRevision() uint64 {
+	if x != nil {
+		return x.UnchangedAfterRevision
+	}
+	return 0
+}
+
+func (x *FileGuard) GetPathHashes() []uint64 {
+	if x != nil {
+		return x.PathHashes
+	}
+	return nil
+}
+
 type FileOperation struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Kind    FileOperation_Kind     `protobuf:"varint,1,opt,name=kind,proto3,enum=lockcell.v1.FileOperation_Kind" json:"kind,omitempty"`
@@ -2842,7 +2916,7 @@ type FileOperation struct {
 
 func (x *FileOperation) Reset() {
 	*x = FileOperation{}
-	mi := &file_client_proto_msgTypes[12]
+	mi := &file_client_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2854,7 +2928,7 @@ func (x *FileOperation) String() string {
 func (*FileOperation) ProtoMessage() {}
 
 func (x *FileOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[12]
+	mi := &file_client_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2867,7 +2941,7 @@ func (x *FileOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileOperation.ProtoReflect.Descriptor instead.
 func (*FileOperation) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{12}
+	return file_client_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FileOperation) GetKind() FileOperation_Kind {
@@ -2915,7 +2989,7 @@ type TransactionResult struct {
 
 func (x *TransactionResult) Reset() {
 	*x = TransactionResult{}
-	mi := &file_client_proto_msgTypes[13]
+	mi := &file_client_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2927,7 +3001,7 @@ func (x *TransactionResult) String() string {
 func (*TransactionResult) ProtoMessage() {}
 
 func (x *TransactionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[13]
+	mi := &file_client_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2940,7 +3014,7 @@ func (x *TransactionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionResult.ProtoReflect.Descriptor instead.
 func (*TransactionResult) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{13}
+	return file_client_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TransactionResult) GetFiles() []*FileInfo {
@@ -2964,7 +3038,7 @@ type FileInfo struct {
 
 func (x *FileInfo) Reset() {
 	*x = FileInfo{}
-	mi := &file_client_proto_msgTypes[14]
+	mi := &file_client_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2976,7 +3050,7 @@ func (x *FileInfo) String() string {
 func (*FileInfo) ProtoMessage() {}
 
 func (x *FileInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[14]
+	mi := &file_client_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2989,7 +3063,7 @@ func (x *FileInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileInfo.ProtoReflect.Descriptor instead.
 func (*FileInfo) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{14}
+	return file_client_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FileInfo) GetSize() uint64 {
@@ -3039,7 +3113,7 @@ type GetFile struct {
 
 func (x *GetFile) Reset() {
 	*x = GetFile{}
-	mi := &file_client_proto_msgTypes[15]
+	mi := &file_client_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3051,7 +3125,7 @@ func (x *GetFile) String() string {
 func (*GetFile) ProtoMessage() {}
 
 func (x *GetFile) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[15]
+	mi := &file_client_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3064,7 +3138,7 @@ func (x *GetFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFile.ProtoReflect.Descriptor instead.
 func (*GetFile) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{15}
+	return file_client_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetFile) GetPath() string {
@@ -3099,7 +3173,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_client_proto_msgTypes[16]
+	mi := &file_client_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3111,7 +3185,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[16]
+	mi := &file_client_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3124,7 +3198,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{16}
+	return file_client_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *File) GetInfo() *FileInfo {
@@ -3158,7 +3232,7 @@ type GetFiles struct {
 
 func (x *GetFiles) Reset() {
 	*x = GetFiles{}
-	mi := &file_client_proto_msgTypes[17]
+	mi := &file_client_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3170,7 +3244,7 @@ func (x *GetFiles) String() string {
 func (*GetFiles) ProtoMessage() {}
 
 func (x *GetFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[17]
+	mi := &file_client_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3183,7 +3257,7 @@ func (x *GetFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFiles.ProtoReflect.Descriptor instead.
 func (*GetFiles) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{17}
+	return file_client_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetFiles) GetPaths() []string {
@@ -3203,7 +3277,7 @@ type FileList struct {
 
 func (x *FileList) Reset() {
 	*x = FileList{}
-	mi := &file_client_proto_msgTypes[18]
+	mi := &file_client_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3215,7 +3289,7 @@ func (x *FileList) String() string {
 func (*FileList) ProtoMessage() {}
 
 func (x *FileList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[18]
+	mi := &file_client_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3228,7 +3302,7 @@ func (x *FileList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileList.ProtoReflect.Descriptor instead.
 func (*FileList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{18}
+	return file_client_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FileList) GetFiles() []*FileEntry {
@@ -3249,7 +3323,7 @@ type FileEntry struct {
 
 func (x *FileEntry) Reset() {
 	*x = FileEntry{}
-	mi := &file_client_proto_msgTypes[19]
+	mi := &file_client_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3261,7 +3335,7 @@ func (x *FileEntry) String() string {
 func (*FileEntry) ProtoMessage() {}
 
 func (x *FileEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[19]
+	mi := &file_client_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3274,7 +3348,7 @@ func (x *FileEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileEntry.ProtoReflect.Descriptor instead.
 func (*FileEntry) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{19}
+	return file_client_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FileEntry) GetPath() string {
@@ -3310,7 +3384,7 @@ type ReadTree struct {
 
 func (x *ReadTree) Reset() {
 	*x = ReadTree{}
-	mi := &file_client_proto_msgTypes[20]
+	mi := &file_client_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3322,7 +3396,7 @@ func (x *ReadTree) String() string {
 func (*ReadTree) ProtoMessage() {}
 
 func (x *ReadTree) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[20]
+	mi := &file_client_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3335,7 +3409,7 @@ func (x *ReadTree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadTree.ProtoReflect.Descriptor instead.
 func (*ReadTree) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{20}
+	return file_client_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReadTree) GetPath() string {
@@ -3365,7 +3439,7 @@ type TreeUpdate struct {
 
 func (x *TreeUpdate) Reset() {
 	*x = TreeUpdate{}
-	mi := &file_client_proto_msgTypes[21]
+	mi := &file_client_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3377,7 +3451,7 @@ func (x *TreeUpdate) String() string {
 func (*TreeUpdate) ProtoMessage() {}
 
 func (x *TreeUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[21]
+	mi := &file_client_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3390,7 +3464,7 @@ func (x *TreeUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeUpdate.ProtoReflect.Descriptor instead.
 func (*TreeUpdate) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{21}
+	return file_client_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TreeUpdate) GetClearsCopy() bool {
@@ -3429,7 +3503,7 @@ type TreeCursor struct {
 
 func (x *TreeCursor) Reset() {
 	*x = TreeCursor{}
-	mi := &file_client_proto_msgTypes[22]
+	mi := &file_client_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3441,7 +3515,7 @@ func (x *TreeCursor) String() string {
 func (*TreeCursor) ProtoMessage() {}
 
 func (x *TreeCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[22]
+	mi := &file_client_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3454,7 +3528,7 @@ func (x *TreeCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeCursor.ProtoReflect.Descriptor instead.
 func (*TreeCursor) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{22}
+	return file_client_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TreeCursor) GetRevision() uint64 {
@@ -3491,7 +3565,7 @@ type ListDirectory struct {
 
 func (x *ListDirectory) Reset() {
 	*x = ListDirectory{}
-	mi := &file_client_proto_msgTypes[23]
+	mi := &file_client_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3503,7 +3577,7 @@ func (x *ListDirectory) String() string {
 func (*ListDirectory) ProtoMessage() {}
 
 func (x *ListDirectory) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[23]
+	mi := &file_client_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3516,7 +3590,7 @@ func (x *ListDirectory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDirectory.ProtoReflect.Descriptor instead.
 func (*ListDirectory) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{23}
+	return file_client_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListDirectory) GetPath() string {
@@ -3557,7 +3631,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_client_proto_msgTypes[24]
+	mi := &file_client_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3569,7 +3643,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[24]
+	mi := &file_client_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3582,7 +3656,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{24}
+	return file_client_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Directory) GetEntries() []*DirectoryEntry {
@@ -3610,7 +3684,7 @@ type DirectoryEntry struct {
 
 func (x *DirectoryEntry) Reset() {
 	*x = DirectoryEntry{}
-	mi := &file_client_proto_msgTypes[25]
+	mi := &file_client_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3622,7 +3696,7 @@ func (x *DirectoryEntry) String() string {
 func (*DirectoryEntry) ProtoMessage() {}
 
 func (x *DirectoryEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[25]
+	mi := &file_client_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3635,7 +3709,7 @@ func (x *DirectoryEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryEntry.ProtoReflect.Descriptor instead.
 func (*DirectoryEntry) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{25}
+	return file_client_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DirectoryEntry) GetName() string {
@@ -3671,7 +3745,7 @@ type CreateSession struct {
 
 func (x *CreateSession) Reset() {
 	*x = CreateSession{}
-	mi := &file_client_proto_msgTypes[26]
+	mi := &file_client_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3683,7 +3757,7 @@ func (x *CreateSession) String() string {
 func (*CreateSession) ProtoMessage() {}
 
 func (x *CreateSession) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[26]
+	mi := &file_client_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3696,7 +3770,7 @@ func (x *CreateSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSession.ProtoReflect.Descriptor instead.
 func (*CreateSession) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{26}
+	return file_client_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CreateSession) GetNonce() []byte {
@@ -3735,7 +3809,7 @@ type RenewSessions struct {
 
 func (x *RenewSessions) Reset() {
 	*x = RenewSessions{}
-	mi := &file_client_proto_msgTypes[27]
+	mi := &file_client_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3747,7 +3821,7 @@ func (x *RenewSessions) String() string {
 func (*RenewSessions) ProtoMessage() {}
 
 func (x *RenewSessions) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[27]
+	mi := &file_client_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3760,7 +3834,7 @@ func (x *RenewSessions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewSessions.ProtoReflect.Descriptor instead.
 func (*RenewSessions) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{27}
+	return file_client_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RenewSessions) GetSessionIds() []uint64 {
@@ -3798,7 +3872,7 @@ type RenewResult struct {
 
 func (x *RenewResult) Reset() {
 	*x = RenewResult{}
-	mi := &file_client_proto_msgTypes[28]
+	mi := &file_client_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3810,7 +3884,7 @@ func (x *RenewResult) String() string {
 func (*RenewResult) ProtoMessage() {}
 
 func (x *RenewResult) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[28]
+	mi := &file_client_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3823,7 +3897,7 @@ func (x *RenewResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewResult.ProtoReflect.Descriptor instead.
 func (*RenewResult) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{28}
+	return file_client_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RenewResult) GetEndedSessionIds() []uint64 {
@@ -3856,7 +3930,7 @@ type CloseSession struct {
 
 func (x *CloseSession) Reset() {
 	*x = CloseSession{}
-	mi := &file_client_proto_msgTypes[29]
+	mi := &file_client_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3868,7 +3942,7 @@ func (x *CloseSession) String() string {
 func (*CloseSession) ProtoMessage() {}
 
 func (x *CloseSession) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[29]
+	mi := &file_client_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3881,7 +3955,7 @@ func (x *CloseSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSession.ProtoReflect.Descriptor instead.
 func (*CloseSession) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{29}
+	return file_client_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CloseSession) GetSessionId() uint64 {
@@ -3900,7 +3974,7 @@ type RevokeSession struct {
 
 func (x *RevokeSession) Reset() {
 	*x = RevokeSession{}
-	mi := &file_client_proto_msgTypes[30]
+	mi := &file_client_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3912,7 +3986,7 @@ func (x *RevokeSession) String() string {
 func (*RevokeSession) ProtoMessage() {}
 
 func (x *RevokeSession) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[30]
+	mi := &file_client_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3925,7 +3999,7 @@ func (x *RevokeSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeSession.ProtoReflect.Descriptor instead.
 func (*RevokeSession) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{30}
+	return file_client_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RevokeSession) GetSessionId() uint64 {
@@ -3944,7 +4018,7 @@ type GetSession struct {
 
 func (x *GetSession) Reset() {
 	*x = GetSession{}
-	mi := &file_client_proto_msgTypes[31]
+	mi := &file_client_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3956,7 +4030,7 @@ func (x *GetSession) String() string {
 func (*GetSession) ProtoMessage() {}
 
 func (x *GetSession) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[31]
+	mi := &file_client_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3969,7 +4043,7 @@ func (x *GetSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSession.ProtoReflect.Descriptor instead.
 func (*GetSession) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{31}
+	return file_client_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetSession) GetSessionId() uint64 {
@@ -3989,7 +4063,7 @@ type ListSessions struct {
 
 func (x *ListSessions) Reset() {
 	*x = ListSessions{}
-	mi := &file_client_proto_msgTypes[32]
+	mi := &file_client_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4001,7 +4075,7 @@ func (x *ListSessions) String() string {
 func (*ListSessions) ProtoMessage() {}
 
 func (x *ListSessions) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[32]
+	mi := &file_client_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4014,7 +4088,7 @@ func (x *ListSessions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSessions.ProtoReflect.Descriptor instead.
 func (*ListSessions) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{32}
+	return file_client_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListSessions) GetPageToken() string {
@@ -4053,7 +4127,7 @@ type SessionInfo struct {
 
 func (x *SessionInfo) Reset() {
 	*x = SessionInfo{}
-	mi := &file_client_proto_msgTypes[33]
+	mi := &file_client_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4065,7 +4139,7 @@ func (x *SessionInfo) String() string {
 func (*SessionInfo) ProtoMessage() {}
 
 func (x *SessionInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[33]
+	mi := &file_client_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4078,7 +4152,7 @@ func (x *SessionInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionInfo.ProtoReflect.Descriptor instead.
 func (*SessionInfo) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{33}
+	return file_client_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SessionInfo) GetId() uint64 {
@@ -4182,7 +4256,7 @@ type SessionList struct {
 
 func (x *SessionList) Reset() {
 	*x = SessionList{}
-	mi := &file_client_proto_msgTypes[34]
+	mi := &file_client_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4194,7 +4268,7 @@ func (x *SessionList) String() string {
 func (*SessionList) ProtoMessage() {}
 
 func (x *SessionList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[34]
+	mi := &file_client_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4207,7 +4281,7 @@ func (x *SessionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionList.ProtoReflect.Descriptor instead.
 func (*SessionList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{34}
+	return file_client_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SessionList) GetSessions() []*SessionInfo {
@@ -4240,7 +4314,7 @@ type Acquire struct {
 
 func (x *Acquire) Reset() {
 	*x = Acquire{}
-	mi := &file_client_proto_msgTypes[35]
+	mi := &file_client_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4252,7 +4326,7 @@ func (x *Acquire) String() string {
 func (*Acquire) ProtoMessage() {}
 
 func (x *Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[35]
+	mi := &file_client_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4265,7 +4339,7 @@ func (x *Acquire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acquire.ProtoReflect.Descriptor instead.
 func (*Acquire) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{35}
+	return file_client_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Acquire) GetPath() string {
@@ -4320,7 +4394,7 @@ type AcquireResult struct {
 
 func (x *AcquireResult) Reset() {
 	*x = AcquireResult{}
-	mi := &file_client_proto_msgTypes[36]
+	mi := &file_client_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4332,7 +4406,7 @@ func (x *AcquireResult) String() string {
 func (*AcquireResult) ProtoMessage() {}
 
 func (x *AcquireResult) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[36]
+	mi := &file_client_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4345,7 +4419,7 @@ func (x *AcquireResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireResult.ProtoReflect.Descriptor instead.
 func (*AcquireResult) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{36}
+	return file_client_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AcquireResult) GetSequencer() uint64 {
@@ -4367,7 +4441,7 @@ type WaitLock struct {
 
 func (x *WaitLock) Reset() {
 	*x = WaitLock{}
-	mi := &file_client_proto_msgTypes[37]
+	mi := &file_client_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4379,7 +4453,7 @@ func (x *WaitLock) String() string {
 func (*WaitLock) ProtoMessage() {}
 
 func (x *WaitLock) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[37]
+	mi := &file_client_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4392,7 +4466,7 @@ func (x *WaitLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitLock.ProtoReflect.Descriptor instead.
 func (*WaitLock) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{37}
+	return file_client_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *WaitLock) GetPath() string {
@@ -4420,7 +4494,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_client_proto_msgTypes[38]
+	mi := &file_client_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4432,7 +4506,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[38]
+	mi := &file_client_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4445,7 +4519,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{38}
+	return file_client_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Release) GetPath() string {
@@ -4489,7 +4563,7 @@ type CancelAcquire struct {
 
 func (x *CancelAcquire) Reset() {
 	*x = CancelAcquire{}
-	mi := &file_client_proto_msgTypes[39]
+	mi := &file_client_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4501,7 +4575,7 @@ func (x *CancelAcquire) String() string {
 func (*CancelAcquire) ProtoMessage() {}
 
 func (x *CancelAcquire) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[39]
+	mi := &file_client_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4514,7 +4588,7 @@ func (x *CancelAcquire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelAcquire.ProtoReflect.Descriptor instead.
 func (*CancelAcquire) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{39}
+	return file_client_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CancelAcquire) GetPath() string {
@@ -4561,7 +4635,7 @@ type GetLock struct {
 
 func (x *GetLock) Reset() {
 	*x = GetLock{}
-	mi := &file_client_proto_msgTypes[40]
+	mi := &file_client_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4573,7 +4647,7 @@ func (x *GetLock) String() string {
 func (*GetLock) ProtoMessage() {}
 
 func (x *GetLock) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[40]
+	mi := &file_client_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4586,7 +4660,7 @@ func (x *GetLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLock.ProtoReflect.Descriptor instead.
 func (*GetLock) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{40}
+	return file_client_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetLock) GetPath() string {
@@ -4607,7 +4681,7 @@ type CheckSequencer struct {
 
 func (x *CheckSequencer) Reset() {
 	*x = CheckSequencer{}
-	mi := &file_client_proto_msgTypes[41]
+	mi := &file_client_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4619,7 +4693,7 @@ func (x *CheckSequencer) String() string {
 func (*CheckSequencer) ProtoMessage() {}
 
 func (x *CheckSequencer) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[41]
+	mi := &file_client_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4632,7 +4706,7 @@ func (x *CheckSequencer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckSequencer.ProtoReflect.Descriptor instead.
 func (*CheckSequencer) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{41}
+	return file_client_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CheckSequencer) GetPath() string {
@@ -4663,7 +4737,7 @@ type LockInfo struct {
 
 func (x *LockInfo) Reset() {
 	*x = LockInfo{}
-	mi := &file_client_proto_msgTypes[42]
+	mi := &file_client_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4675,7 +4749,7 @@ func (x *LockInfo) String() string {
 func (*LockInfo) ProtoMessage() {}
 
 func (x *LockInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[42]
+	mi := &file_client_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4688,7 +4762,7 @@ func (x *LockInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockInfo.ProtoReflect.Descriptor instead.
 func (*LockInfo) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{42}
+	return file_client_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *LockInfo) GetPath() string {
@@ -4741,7 +4815,7 @@ type LockClaim struct {
 
 func (x *LockClaim) Reset() {
 	*x = LockClaim{}
-	mi := &file_client_proto_msgTypes[43]
+	mi := &file_client_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4753,7 +4827,7 @@ func (x *LockClaim) String() string {
 func (*LockClaim) ProtoMessage() {}
 
 func (x *LockClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[43]
+	mi := &file_client_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4766,7 +4840,7 @@ func (x *LockClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockClaim.ProtoReflect.Descriptor instead.
 func (*LockClaim) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{43}
+	return file_client_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *LockClaim) GetSessionId() uint64 {
@@ -4822,7 +4896,7 @@ type ListLocks struct {
 
 func (x *ListLocks) Reset() {
 	*x = ListLocks{}
-	mi := &file_client_proto_msgTypes[44]
+	mi := &file_client_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4834,7 +4908,7 @@ func (x *ListLocks) String() string {
 func (*ListLocks) ProtoMessage() {}
 
 func (x *ListLocks) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[44]
+	mi := &file_client_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4847,7 +4921,7 @@ func (x *ListLocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocks.ProtoReflect.Descriptor instead.
 func (*ListLocks) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{44}
+	return file_client_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListLocks) GetPath() string {
@@ -4881,7 +4955,7 @@ type LockList struct {
 
 func (x *LockList) Reset() {
 	*x = LockList{}
-	mi := &file_client_proto_msgTypes[45]
+	mi := &file_client_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4893,7 +4967,7 @@ func (x *LockList) String() string {
 func (*LockList) ProtoMessage() {}
 
 func (x *LockList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[45]
+	mi := &file_client_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4906,7 +4980,7 @@ func (x *LockList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockList.ProtoReflect.Descriptor instead.
 func (*LockList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{45}
+	return file_client_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *LockList) GetLocks() []*LockInfo {
@@ -4934,7 +5008,7 @@ type GetLockHistory struct {
 
 func (x *GetLockHistory) Reset() {
 	*x = GetLockHistory{}
-	mi := &file_client_proto_msgTypes[46]
+	mi := &file_client_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4946,7 +5020,7 @@ func (x *GetLockHistory) String() string {
 func (*GetLockHistory) ProtoMessage() {}
 
 func (x *GetLockHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[46]
+	mi := &file_client_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4959,7 +5033,7 @@ func (x *GetLockHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLockHistory.ProtoReflect.Descriptor instead.
 func (*GetLockHistory) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{46}
+	return file_client_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetLockHistory) GetPath() string {
@@ -4993,7 +5067,7 @@ type LockHistory struct {
 
 func (x *LockHistory) Reset() {
 	*x = LockHistory{}
-	mi := &file_client_proto_msgTypes[47]
+	mi := &file_client_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5005,7 +5079,7 @@ func (x *LockHistory) String() string {
 func (*LockHistory) ProtoMessage() {}
 
 func (x *LockHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[47]
+	mi := &file_client_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5018,7 +5092,7 @@ func (x *LockHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockHistory.ProtoReflect.Descriptor instead.
 func (*LockHistory) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{47}
+	return file_client_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *LockHistory) GetEvents() []*Event {
@@ -5054,7 +5128,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_client_proto_msgTypes[48]
+	mi := &file_client_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5066,7 +5140,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[48]
+	mi := &file_client_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5079,7 +5153,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{48}
+	return file_client_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Watch) GetPath() string {
@@ -5133,7 +5207,7 @@ type WatchBatch struct {
 
 func (x *WatchBatch) Reset() {
 	*x = WatchBatch{}
-	mi := &file_client_proto_msgTypes[49]
+	mi := &file_client_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5145,7 +5219,7 @@ func (x *WatchBatch) String() string {
 func (*WatchBatch) ProtoMessage() {}
 
 func (x *WatchBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[49]
+	mi := &file_client_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5158,7 +5232,7 @@ func (x *WatchBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBatch.ProtoReflect.Descriptor instead.
 func (*WatchBatch) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{49}
+	return file_client_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *WatchBatch) GetEvents() []*Event {
@@ -5210,7 +5284,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_client_proto_msgTypes[50]
+	mi := &file_client_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5222,7 +5296,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[50]
+	mi := &file_client_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5235,7 +5309,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{50}
+	return file_client_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Event) GetType() Event_Type {
@@ -5336,7 +5410,7 @@ type GroupSettings struct {
 
 func (x *GroupSettings) Reset() {
 	*x = GroupSettings{}
-	mi := &file_client_proto_msgTypes[51]
+	mi := &file_client_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5348,7 +5422,7 @@ func (x *GroupSettings) String() string {
 func (*GroupSettings) ProtoMessage() {}
 
 func (x *GroupSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[51]
+	mi := &file_client_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5361,7 +5435,7 @@ func (x *GroupSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSettings.ProtoReflect.Descriptor instead.
 func (*GroupSettings) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{51}
+	return file_client_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GroupSettings) GetShardCount() uint32 {
@@ -5429,7 +5503,7 @@ type ChangeGroup struct {
 
 func (x *ChangeGroup) Reset() {
 	*x = ChangeGroup{}
-	mi := &file_client_proto_msgTypes[52]
+	mi := &file_client_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5441,7 +5515,7 @@ func (x *ChangeGroup) String() string {
 func (*ChangeGroup) ProtoMessage() {}
 
 func (x *ChangeGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[52]
+	mi := &file_client_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5454,7 +5528,7 @@ func (x *ChangeGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeGroup.ProtoReflect.Descriptor instead.
 func (*ChangeGroup) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{52}
+	return file_client_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ChangeGroup) GetAction() ChangeGroup_Action {
@@ -5517,7 +5591,7 @@ type ShardCost struct {
 
 func (x *ShardCost) Reset() {
 	*x = ShardCost{}
-	mi := &file_client_proto_msgTypes[53]
+	mi := &file_client_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5529,7 +5603,7 @@ func (x *ShardCost) String() string {
 func (*ShardCost) ProtoMessage() {}
 
 func (x *ShardCost) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[53]
+	mi := &file_client_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5542,7 +5616,7 @@ func (x *ShardCost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCost.ProtoReflect.Descriptor instead.
 func (*ShardCost) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{53}
+	return file_client_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ShardCost) GetIndex() uint32 {
@@ -5586,7 +5660,7 @@ type JoinGroup struct {
 
 func (x *JoinGroup) Reset() {
 	*x = JoinGroup{}
-	mi := &file_client_proto_msgTypes[54]
+	mi := &file_client_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5598,7 +5672,7 @@ func (x *JoinGroup) String() string {
 func (*JoinGroup) ProtoMessage() {}
 
 func (x *JoinGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[54]
+	mi := &file_client_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5611,7 +5685,7 @@ func (x *JoinGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinGroup.ProtoReflect.Descriptor instead.
 func (*JoinGroup) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{54}
+	return file_client_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *JoinGroup) GetPath() string {
@@ -5689,7 +5763,7 @@ type LeaveGroup struct {
 
 func (x *LeaveGroup) Reset() {
 	*x = LeaveGroup{}
-	mi := &file_client_proto_msgTypes[55]
+	mi := &file_client_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5701,7 +5775,7 @@ func (x *LeaveGroup) String() string {
 func (*LeaveGroup) ProtoMessage() {}
 
 func (x *LeaveGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[55]
+	mi := &file_client_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5714,7 +5788,7 @@ func (x *LeaveGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveGroup.ProtoReflect.Descriptor instead.
 func (*LeaveGroup) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{55}
+	return file_client_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *LeaveGroup) GetPath() string {
@@ -5744,7 +5818,7 @@ type ReleaseShards struct {
 
 func (x *ReleaseShards) Reset() {
 	*x = ReleaseShards{}
-	mi := &file_client_proto_msgTypes[56]
+	mi := &file_client_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5756,7 +5830,7 @@ func (x *ReleaseShards) String() string {
 func (*ReleaseShards) ProtoMessage() {}
 
 func (x *ReleaseShards) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[56]
+	mi := &file_client_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5769,7 +5843,7 @@ func (x *ReleaseShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseShards.ProtoReflect.Descriptor instead.
 func (*ReleaseShards) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{56}
+	return file_client_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ReleaseShards) GetPath() string {
@@ -5804,7 +5878,7 @@ type ShardGrant struct {
 
 func (x *ShardGrant) Reset() {
 	*x = ShardGrant{}
-	mi := &file_client_proto_msgTypes[57]
+	mi := &file_client_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5816,7 +5890,7 @@ func (x *ShardGrant) String() string {
 func (*ShardGrant) ProtoMessage() {}
 
 func (x *ShardGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[57]
+	mi := &file_client_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5829,7 +5903,7 @@ func (x *ShardGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardGrant.ProtoReflect.Descriptor instead.
 func (*ShardGrant) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{57}
+	return file_client_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ShardGrant) GetIndex() uint32 {
@@ -5873,7 +5947,7 @@ type ReportShardFailure struct {
 
 func (x *ReportShardFailure) Reset() {
 	*x = ReportShardFailure{}
-	mi := &file_client_proto_msgTypes[58]
+	mi := &file_client_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5885,7 +5959,7 @@ func (x *ReportShardFailure) String() string {
 func (*ReportShardFailure) ProtoMessage() {}
 
 func (x *ReportShardFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[58]
+	mi := &file_client_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5898,7 +5972,7 @@ func (x *ReportShardFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportShardFailure.ProtoReflect.Descriptor instead.
 func (*ReportShardFailure) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{58}
+	return file_client_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ReportShardFailure) GetPath() string {
@@ -5949,7 +6023,7 @@ type ReportPreparations struct {
 
 func (x *ReportPreparations) Reset() {
 	*x = ReportPreparations{}
-	mi := &file_client_proto_msgTypes[59]
+	mi := &file_client_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5961,7 +6035,7 @@ func (x *ReportPreparations) String() string {
 func (*ReportPreparations) ProtoMessage() {}
 
 func (x *ReportPreparations) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[59]
+	mi := &file_client_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5974,7 +6048,7 @@ func (x *ReportPreparations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportPreparations.ProtoReflect.Descriptor instead.
 func (*ReportPreparations) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{59}
+	return file_client_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ReportPreparations) GetPath() string {
@@ -6010,7 +6084,7 @@ type ShardPreparation struct {
 
 func (x *ShardPreparation) Reset() {
 	*x = ShardPreparation{}
-	mi := &file_client_proto_msgTypes[60]
+	mi := &file_client_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6022,7 +6096,7 @@ func (x *ShardPreparation) String() string {
 func (*ShardPreparation) ProtoMessage() {}
 
 func (x *ShardPreparation) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[60]
+	mi := &file_client_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6035,7 +6109,7 @@ func (x *ShardPreparation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPreparation.ProtoReflect.Descriptor instead.
 func (*ShardPreparation) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{60}
+	return file_client_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ShardPreparation) GetIndex() uint32 {
@@ -6073,7 +6147,7 @@ type AssignShards struct {
 
 func (x *AssignShards) Reset() {
 	*x = AssignShards{}
-	mi := &file_client_proto_msgTypes[61]
+	mi := &file_client_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6085,7 +6159,7 @@ func (x *AssignShards) String() string {
 func (*AssignShards) ProtoMessage() {}
 
 func (x *AssignShards) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[61]
+	mi := &file_client_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6098,7 +6172,7 @@ func (x *AssignShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignShards.ProtoReflect.Descriptor instead.
 func (*AssignShards) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{61}
+	return file_client_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *AssignShards) GetPath() string {
@@ -6135,7 +6209,7 @@ type ShardAssignment struct {
 
 func (x *ShardAssignment) Reset() {
 	*x = ShardAssignment{}
-	mi := &file_client_proto_msgTypes[62]
+	mi := &file_client_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6147,7 +6221,7 @@ func (x *ShardAssignment) String() string {
 func (*ShardAssignment) ProtoMessage() {}
 
 func (x *ShardAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[62]
+	mi := &file_client_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6160,7 +6234,7 @@ func (x *ShardAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAssignment.ProtoReflect.Descriptor instead.
 func (*ShardAssignment) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{62}
+	return file_client_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ShardAssignment) GetIndex() uint32 {
@@ -6211,7 +6285,7 @@ type GroupEvent struct {
 
 func (x *GroupEvent) Reset() {
 	*x = GroupEvent{}
-	mi := &file_client_proto_msgTypes[63]
+	mi := &file_client_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6223,7 +6297,7 @@ func (x *GroupEvent) String() string {
 func (*GroupEvent) ProtoMessage() {}
 
 func (x *GroupEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[63]
+	mi := &file_client_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6236,7 +6310,7 @@ func (x *GroupEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupEvent.ProtoReflect.Descriptor instead.
 func (*GroupEvent) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{63}
+	return file_client_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *GroupEvent) GetIndex() uint32 {
@@ -6278,7 +6352,7 @@ type ListGroups struct {
 
 func (x *ListGroups) Reset() {
 	*x = ListGroups{}
-	mi := &file_client_proto_msgTypes[64]
+	mi := &file_client_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6290,7 +6364,7 @@ func (x *ListGroups) String() string {
 func (*ListGroups) ProtoMessage() {}
 
 func (x *ListGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[64]
+	mi := &file_client_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6303,7 +6377,7 @@ func (x *ListGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGroups.ProtoReflect.Descriptor instead.
 func (*ListGroups) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{64}
+	return file_client_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ListGroups) GetPath() string {
@@ -6337,7 +6411,7 @@ type GroupList struct {
 
 func (x *GroupList) Reset() {
 	*x = GroupList{}
-	mi := &file_client_proto_msgTypes[65]
+	mi := &file_client_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6349,7 +6423,7 @@ func (x *GroupList) String() string {
 func (*GroupList) ProtoMessage() {}
 
 func (x *GroupList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[65]
+	mi := &file_client_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6362,7 +6436,7 @@ func (x *GroupList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupList.ProtoReflect.Descriptor instead.
 func (*GroupList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{65}
+	return file_client_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *GroupList) GetGroups() []*GroupInfo {
@@ -6403,7 +6477,7 @@ type GroupInfo struct {
 
 func (x *GroupInfo) Reset() {
 	*x = GroupInfo{}
-	mi := &file_client_proto_msgTypes[66]
+	mi := &file_client_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6415,7 +6489,7 @@ func (x *GroupInfo) String() string {
 func (*GroupInfo) ProtoMessage() {}
 
 func (x *GroupInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[66]
+	mi := &file_client_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6428,7 +6502,7 @@ func (x *GroupInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupInfo.ProtoReflect.Descriptor instead.
 func (*GroupInfo) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{66}
+	return file_client_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *GroupInfo) GetPath() string {
@@ -6548,7 +6622,7 @@ type GetGroup struct {
 
 func (x *GetGroup) Reset() {
 	*x = GetGroup{}
-	mi := &file_client_proto_msgTypes[67]
+	mi := &file_client_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6560,7 +6634,7 @@ func (x *GetGroup) String() string {
 func (*GetGroup) ProtoMessage() {}
 
 func (x *GetGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[67]
+	mi := &file_client_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6573,7 +6647,7 @@ func (x *GetGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroup.ProtoReflect.Descriptor instead.
 func (*GetGroup) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{67}
+	return file_client_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *GetGroup) GetPath() string {
@@ -6612,7 +6686,7 @@ type GroupDetail struct {
 
 func (x *GroupDetail) Reset() {
 	*x = GroupDetail{}
-	mi := &file_client_proto_msgTypes[68]
+	mi := &file_client_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6624,7 +6698,7 @@ func (x *GroupDetail) String() string {
 func (*GroupDetail) ProtoMessage() {}
 
 func (x *GroupDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[68]
+	mi := &file_client_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6637,7 +6711,7 @@ func (x *GroupDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupDetail.ProtoReflect.Descriptor instead.
 func (*GroupDetail) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{68}
+	return file_client_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *GroupDetail) GetInfo() *GroupInfo {
@@ -6692,7 +6766,7 @@ type ShardPin struct {
 
 func (x *ShardPin) Reset() {
 	*x = ShardPin{}
-	mi := &file_client_proto_msgTypes[69]
+	mi := &file_client_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6704,7 +6778,7 @@ func (x *ShardPin) String() string {
 func (*ShardPin) ProtoMessage() {}
 
 func (x *ShardPin) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[69]
+	mi := &file_client_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6717,7 +6791,7 @@ func (x *ShardPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPin.ProtoReflect.Descriptor instead.
 func (*ShardPin) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{69}
+	return file_client_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ShardPin) GetIndex() uint32 {
@@ -6760,7 +6834,7 @@ type WorkerInfo struct {
 
 func (x *WorkerInfo) Reset() {
 	*x = WorkerInfo{}
-	mi := &file_client_proto_msgTypes[70]
+	mi := &file_client_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6772,7 +6846,7 @@ func (x *WorkerInfo) String() string {
 func (*WorkerInfo) ProtoMessage() {}
 
 func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[70]
+	mi := &file_client_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6785,7 +6859,7 @@ func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerInfo.ProtoReflect.Descriptor instead.
 func (*WorkerInfo) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{70}
+	return file_client_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *WorkerInfo) GetSessionId() uint64 {
@@ -6927,7 +7001,7 @@ type ListShards struct {
 
 func (x *ListShards) Reset() {
 	*x = ListShards{}
-	mi := &file_client_proto_msgTypes[71]
+	mi := &file_client_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6939,7 +7013,7 @@ func (x *ListShards) String() string {
 func (*ListShards) ProtoMessage() {}
 
 func (x *ListShards) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[71]
+	mi := &file_client_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6952,7 +7026,7 @@ func (x *ListShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShards.ProtoReflect.Descriptor instead.
 func (*ListShards) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{71}
+	return file_client_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ListShards) GetPath() string {
@@ -6994,7 +7068,7 @@ type ShardList struct {
 
 func (x *ShardList) Reset() {
 	*x = ShardList{}
-	mi := &file_client_proto_msgTypes[72]
+	mi := &file_client_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7006,7 +7080,7 @@ func (x *ShardList) String() string {
 func (*ShardList) ProtoMessage() {}
 
 func (x *ShardList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[72]
+	mi := &file_client_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7019,7 +7093,7 @@ func (x *ShardList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardList.ProtoReflect.Descriptor instead.
 func (*ShardList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{72}
+	return file_client_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ShardList) GetShardCount() uint32 {
@@ -7065,7 +7139,7 @@ type ShardOwner struct {
 
 func (x *ShardOwner) Reset() {
 	*x = ShardOwner{}
-	mi := &file_client_proto_msgTypes[73]
+	mi := &file_client_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7077,7 +7151,7 @@ func (x *ShardOwner) String() string {
 func (*ShardOwner) ProtoMessage() {}
 
 func (x *ShardOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[73]
+	mi := &file_client_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7090,7 +7164,7 @@ func (x *ShardOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardOwner.ProtoReflect.Descriptor instead.
 func (*ShardOwner) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{73}
+	return file_client_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ShardOwner) GetIndex() uint32 {
@@ -7188,7 +7262,7 @@ type GetWorkerShards struct {
 
 func (x *GetWorkerShards) Reset() {
 	*x = GetWorkerShards{}
-	mi := &file_client_proto_msgTypes[74]
+	mi := &file_client_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7200,7 +7274,7 @@ func (x *GetWorkerShards) String() string {
 func (*GetWorkerShards) ProtoMessage() {}
 
 func (x *GetWorkerShards) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[74]
+	mi := &file_client_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7213,7 +7287,7 @@ func (x *GetWorkerShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWorkerShards.ProtoReflect.Descriptor instead.
 func (*GetWorkerShards) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{74}
+	return file_client_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *GetWorkerShards) GetPath() string {
@@ -7243,7 +7317,7 @@ type WorkerShards struct {
 
 func (x *WorkerShards) Reset() {
 	*x = WorkerShards{}
-	mi := &file_client_proto_msgTypes[75]
+	mi := &file_client_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7255,7 +7329,7 @@ func (x *WorkerShards) String() string {
 func (*WorkerShards) ProtoMessage() {}
 
 func (x *WorkerShards) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[75]
+	mi := &file_client_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7268,7 +7342,7 @@ func (x *WorkerShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerShards.ProtoReflect.Descriptor instead.
 func (*WorkerShards) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{75}
+	return file_client_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *WorkerShards) GetShardCount() uint32 {
@@ -7314,7 +7388,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_client_proto_msgTypes[76]
+	mi := &file_client_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7326,7 +7400,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[76]
+	mi := &file_client_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7339,7 +7413,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{76}
+	return file_client_proto_rawDescGZIP(), []int{77}
 }
 
 // CancelCall ends an open WaitLock, Watch or SaveBackup. It has no reply.
@@ -7352,7 +7426,7 @@ type CancelCall struct {
 
 func (x *CancelCall) Reset() {
 	*x = CancelCall{}
-	mi := &file_client_proto_msgTypes[77]
+	mi := &file_client_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7364,7 +7438,7 @@ func (x *CancelCall) String() string {
 func (*CancelCall) ProtoMessage() {}
 
 func (x *CancelCall) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[77]
+	mi := &file_client_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7377,7 +7451,7 @@ func (x *CancelCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelCall.ProtoReflect.Descriptor instead.
 func (*CancelCall) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{77}
+	return file_client_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *CancelCall) GetTag() uint64 {
@@ -7400,7 +7474,7 @@ type BatchBoundary struct {
 
 func (x *BatchBoundary) Reset() {
 	*x = BatchBoundary{}
-	mi := &file_client_proto_msgTypes[78]
+	mi := &file_client_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7412,7 +7486,7 @@ func (x *BatchBoundary) String() string {
 func (*BatchBoundary) ProtoMessage() {}
 
 func (x *BatchBoundary) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[78]
+	mi := &file_client_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7425,7 +7499,7 @@ func (x *BatchBoundary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchBoundary.ProtoReflect.Descriptor instead.
 func (*BatchBoundary) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{78}
+	return file_client_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *BatchBoundary) GetMaxHoldMs() uint32 {
@@ -7446,7 +7520,7 @@ type AclRule struct {
 
 func (x *AclRule) Reset() {
 	*x = AclRule{}
-	mi := &file_client_proto_msgTypes[79]
+	mi := &file_client_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7458,7 +7532,7 @@ func (x *AclRule) String() string {
 func (*AclRule) ProtoMessage() {}
 
 func (x *AclRule) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[79]
+	mi := &file_client_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7471,7 +7545,7 @@ func (x *AclRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AclRule.ProtoReflect.Descriptor instead.
 func (*AclRule) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{79}
+	return file_client_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *AclRule) GetPath() string {
@@ -7505,7 +7579,7 @@ type SetAcl struct {
 
 func (x *SetAcl) Reset() {
 	*x = SetAcl{}
-	mi := &file_client_proto_msgTypes[80]
+	mi := &file_client_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7517,7 +7591,7 @@ func (x *SetAcl) String() string {
 func (*SetAcl) ProtoMessage() {}
 
 func (x *SetAcl) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[80]
+	mi := &file_client_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7530,7 +7604,7 @@ func (x *SetAcl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAcl.ProtoReflect.Descriptor instead.
 func (*SetAcl) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{80}
+	return file_client_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *SetAcl) GetRule() *AclRule {
@@ -7548,7 +7622,7 @@ type ListAcls struct {
 
 func (x *ListAcls) Reset() {
 	*x = ListAcls{}
-	mi := &file_client_proto_msgTypes[81]
+	mi := &file_client_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7560,7 +7634,7 @@ func (x *ListAcls) String() string {
 func (*ListAcls) ProtoMessage() {}
 
 func (x *ListAcls) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[81]
+	mi := &file_client_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7573,7 +7647,7 @@ func (x *ListAcls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAcls.ProtoReflect.Descriptor instead.
 func (*ListAcls) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{81}
+	return file_client_proto_rawDescGZIP(), []int{82}
 }
 
 type AclList struct {
@@ -7585,7 +7659,7 @@ type AclList struct {
 
 func (x *AclList) Reset() {
 	*x = AclList{}
-	mi := &file_client_proto_msgTypes[82]
+	mi := &file_client_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7597,7 +7671,7 @@ func (x *AclList) String() string {
 func (*AclList) ProtoMessage() {}
 
 func (x *AclList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[82]
+	mi := &file_client_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7610,7 +7684,7 @@ func (x *AclList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AclList.ProtoReflect.Descriptor instead.
 func (*AclList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{82}
+	return file_client_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *AclList) GetRules() []*AclRule {
@@ -7632,7 +7706,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_client_proto_msgTypes[83]
+	mi := &file_client_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7644,7 +7718,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[83]
+	mi := &file_client_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7657,7 +7731,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{83}
+	return file_client_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *Limits) GetMaxStoredBytes() uint64 {
@@ -7698,7 +7772,7 @@ type SetLimits struct {
 
 func (x *SetLimits) Reset() {
 	*x = SetLimits{}
-	mi := &file_client_proto_msgTypes[84]
+	mi := &file_client_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7710,7 +7784,7 @@ func (x *SetLimits) String() string {
 func (*SetLimits) ProtoMessage() {}
 
 func (x *SetLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[84]
+	mi := &file_client_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7723,7 +7797,7 @@ func (x *SetLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimits.ProtoReflect.Descriptor instead.
 func (*SetLimits) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{84}
+	return file_client_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *SetLimits) GetLimits() *Limits {
@@ -7748,7 +7822,7 @@ type SetQuota struct {
 
 func (x *SetQuota) Reset() {
 	*x = SetQuota{}
-	mi := &file_client_proto_msgTypes[85]
+	mi := &file_client_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7760,7 +7834,7 @@ func (x *SetQuota) String() string {
 func (*SetQuota) ProtoMessage() {}
 
 func (x *SetQuota) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[85]
+	mi := &file_client_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7773,7 +7847,7 @@ func (x *SetQuota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuota.ProtoReflect.Descriptor instead.
 func (*SetQuota) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{85}
+	return file_client_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *SetQuota) GetPath() string {
@@ -7821,7 +7895,7 @@ type ListQuotas struct {
 
 func (x *ListQuotas) Reset() {
 	*x = ListQuotas{}
-	mi := &file_client_proto_msgTypes[86]
+	mi := &file_client_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7833,7 +7907,7 @@ func (x *ListQuotas) String() string {
 func (*ListQuotas) ProtoMessage() {}
 
 func (x *ListQuotas) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[86]
+	mi := &file_client_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7846,7 +7920,7 @@ func (x *ListQuotas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQuotas.ProtoReflect.Descriptor instead.
 func (*ListQuotas) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{86}
+	return file_client_proto_rawDescGZIP(), []int{87}
 }
 
 type QuotaList struct {
@@ -7858,7 +7932,7 @@ type QuotaList struct {
 
 func (x *QuotaList) Reset() {
 	*x = QuotaList{}
-	mi := &file_client_proto_msgTypes[87]
+	mi := &file_client_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7870,7 +7944,7 @@ func (x *QuotaList) String() string {
 func (*QuotaList) ProtoMessage() {}
 
 func (x *QuotaList) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[87]
+	mi := &file_client_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7883,7 +7957,7 @@ func (x *QuotaList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaList.ProtoReflect.Descriptor instead.
 func (*QuotaList) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{87}
+	return file_client_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *QuotaList) GetQuotas() []*Quota {
@@ -7912,7 +7986,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_client_proto_msgTypes[88]
+	mi := &file_client_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7924,7 +7998,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[88]
+	mi := &file_client_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7937,7 +8011,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{88}
+	return file_client_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *Quota) GetPath() string {
@@ -8013,7 +8087,7 @@ type GetUsage struct {
 
 func (x *GetUsage) Reset() {
 	*x = GetUsage{}
-	mi := &file_client_proto_msgTypes[89]
+	mi := &file_client_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8025,7 +8099,7 @@ func (x *GetUsage) String() string {
 func (*GetUsage) ProtoMessage() {}
 
 func (x *GetUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[89]
+	mi := &file_client_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8038,7 +8112,7 @@ func (x *GetUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsage.ProtoReflect.Descriptor instead.
 func (*GetUsage) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{89}
+	return file_client_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *GetUsage) GetRequireAdmin() bool {
@@ -8064,7 +8138,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_client_proto_msgTypes[90]
+	mi := &file_client_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8076,7 +8150,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[90]
+	mi := &file_client_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8089,7 +8163,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{90}
+	return file_client_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *Usage) GetLimits() *Limits {
@@ -8142,7 +8216,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_client_proto_msgTypes[91]
+	mi := &file_client_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8154,7 +8228,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[91]
+	mi := &file_client_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8167,7 +8241,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{91}
+	return file_client_proto_rawDescGZIP(), []int{92}
 }
 
 type InitializeCell struct {
@@ -8181,7 +8255,7 @@ type InitializeCell struct {
 
 func (x *InitializeCell) Reset() {
 	*x = InitializeCell{}
-	mi := &file_client_proto_msgTypes[92]
+	mi := &file_client_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8193,7 +8267,7 @@ func (x *InitializeCell) String() string {
 func (*InitializeCell) ProtoMessage() {}
 
 func (x *InitializeCell) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[92]
+	mi := &file_client_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8206,7 +8280,7 @@ func (x *InitializeCell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitializeCell.ProtoReflect.Descriptor instead.
 func (*InitializeCell) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{92}
+	return file_client_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *InitializeCell) GetFloor() uint64 {
@@ -8228,7 +8302,7 @@ type ConfirmDisk struct {
 
 func (x *ConfirmDisk) Reset() {
 	*x = ConfirmDisk{}
-	mi := &file_client_proto_msgTypes[93]
+	mi := &file_client_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8240,7 +8314,7 @@ func (x *ConfirmDisk) String() string {
 func (*ConfirmDisk) ProtoMessage() {}
 
 func (x *ConfirmDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[93]
+	mi := &file_client_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8253,7 +8327,7 @@ func (x *ConfirmDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDisk.ProtoReflect.Descriptor instead.
 func (*ConfirmDisk) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{93}
+	return file_client_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *ConfirmDisk) GetAcceptDataLoss() bool {
@@ -8279,7 +8353,7 @@ type Administer struct {
 
 func (x *Administer) Reset() {
 	*x = Administer{}
-	mi := &file_client_proto_msgTypes[94]
+	mi := &file_client_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8291,7 +8365,7 @@ func (x *Administer) String() string {
 func (*Administer) ProtoMessage() {}
 
 func (x *Administer) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[94]
+	mi := &file_client_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8304,7 +8378,7 @@ func (x *Administer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Administer.ProtoReflect.Descriptor instead.
 func (*Administer) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{94}
+	return file_client_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *Administer) GetAction() Administer_Action {
@@ -8355,7 +8429,7 @@ type GetTraffic struct {
 
 func (x *GetTraffic) Reset() {
 	*x = GetTraffic{}
-	mi := &file_client_proto_msgTypes[95]
+	mi := &file_client_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8367,7 +8441,7 @@ func (x *GetTraffic) String() string {
 func (*GetTraffic) ProtoMessage() {}
 
 func (x *GetTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[95]
+	mi := &file_client_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8380,7 +8454,7 @@ func (x *GetTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTraffic.ProtoReflect.Descriptor instead.
 func (*GetTraffic) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{95}
+	return file_client_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *GetTraffic) GetDurationMs() uint32 {
@@ -8421,7 +8495,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_client_proto_msgTypes[96]
+	mi := &file_client_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8433,7 +8507,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[96]
+	mi := &file_client_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8446,7 +8520,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{96}
+	return file_client_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *Traffic) GetDurationMs() uint32 {
@@ -8519,7 +8593,7 @@ type TrafficRow struct {
 
 func (x *TrafficRow) Reset() {
 	*x = TrafficRow{}
-	mi := &file_client_proto_msgTypes[97]
+	mi := &file_client_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8531,7 +8605,7 @@ func (x *TrafficRow) String() string {
 func (*TrafficRow) ProtoMessage() {}
 
 func (x *TrafficRow) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[97]
+	mi := &file_client_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8544,7 +8618,7 @@ func (x *TrafficRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficRow.ProtoReflect.Descriptor instead.
 func (*TrafficRow) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{97}
+	return file_client_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *TrafficRow) GetPath() string {
@@ -8598,7 +8672,7 @@ type SaveBackup struct {
 
 func (x *SaveBackup) Reset() {
 	*x = SaveBackup{}
-	mi := &file_client_proto_msgTypes[98]
+	mi := &file_client_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8610,7 +8684,7 @@ func (x *SaveBackup) String() string {
 func (*SaveBackup) ProtoMessage() {}
 
 func (x *SaveBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[98]
+	mi := &file_client_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8623,7 +8697,7 @@ func (x *SaveBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveBackup.ProtoReflect.Descriptor instead.
 func (*SaveBackup) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{98}
+	return file_client_proto_rawDescGZIP(), []int{99}
 }
 
 type BackupChunk struct {
@@ -8637,7 +8711,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_client_proto_msgTypes[99]
+	mi := &file_client_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8649,7 +8723,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[99]
+	mi := &file_client_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8662,7 +8736,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{99}
+	return file_client_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *BackupChunk) GetData() []byte {
@@ -8713,7 +8787,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_client_proto_msgTypes[100]
+	mi := &file_client_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8725,7 +8799,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[100]
+	mi := &file_client_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8738,7 +8812,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{100}
+	return file_client_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *ReplicaStatus) GetName() string {
@@ -8861,7 +8935,7 @@ type HealthCondition struct {
 
 func (x *HealthCondition) Reset() {
 	*x = HealthCondition{}
-	mi := &file_client_proto_msgTypes[101]
+	mi := &file_client_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8873,7 +8947,7 @@ func (x *HealthCondition) String() string {
 func (*HealthCondition) ProtoMessage() {}
 
 func (x *HealthCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[101]
+	mi := &file_client_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8886,7 +8960,7 @@ func (x *HealthCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthCondition.ProtoReflect.Descriptor instead.
 func (*HealthCondition) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{101}
+	return file_client_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *HealthCondition) GetName() string {
@@ -8942,7 +9016,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_client_proto_msgTypes[102]
+	mi := &file_client_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8954,7 +9028,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[102]
+	mi := &file_client_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8967,7 +9041,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{102}
+	return file_client_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *MemberStatus) GetName() string {
@@ -9068,7 +9142,7 @@ type ElectionTiming struct {
 
 func (x *ElectionTiming) Reset() {
 	*x = ElectionTiming{}
-	mi := &file_client_proto_msgTypes[103]
+	mi := &file_client_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9080,7 +9154,7 @@ func (x *ElectionTiming) String() string {
 func (*ElectionTiming) ProtoMessage() {}
 
 func (x *ElectionTiming) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[103]
+	mi := &file_client_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9093,7 +9167,7 @@ func (x *ElectionTiming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ElectionTiming.ProtoReflect.Descriptor instead.
 func (*ElectionTiming) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{103}
+	return file_client_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *ElectionTiming) GetLastHeartbeatUnixNs() int64 {
@@ -9167,11 +9241,13 @@ const file_client_proto_rawDesc = "" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x12\x14\n" +
 	"\x05stale\x18\a \x01(\bR\x05stale\x12\x1b\n" +
 	"\talias_ids\x18\b \x03(\x06R\baliasIds\x12!\n" +
-	"\fancestor_ids\x18\t \x03(\x06R\vancestorIds\"\xf2\x16\n" +
+	"\fancestor_ids\x18\t \x03(\x06R\vancestorIds\"\xa9\x17\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12&\n" +
 	"\x02id\x18\x02 \x01(\v2\x16.lockcell.v1.RequestIdR\x02id\x12%\n" +
-	"\x0esession_secret\x18\x10 \x01(\fR\rsessionSecret\x12<\n" +
+	"\x0esession_secret\x18\x10 \x01(\fR\rsessionSecret\x125\n" +
+	"\n" +
+	"file_guard\x18Z \x01(\v2\x16.lockcell.v1.FileGuardR\tfileGuard\x12<\n" +
 	"\vtransaction\x18\x03 \x01(\v2\x18.lockcell.v1.TransactionH\x00R\vtransaction\x120\n" +
 	"\aacquire\x18\x04 \x01(\v2\x14.lockcell.v1.AcquireH\x00R\aacquire\x120\n" +
 	"\arelease\x18\x05 \x01(\v2\x14.lockcell.v1.ReleaseH\x00R\arelease\x12C\n" +
@@ -9298,7 +9374,12 @@ const file_client_proto_rawDesc = "" +
 	"\x06ABSENT\x10\x02\x12\n" +
 	"\n" +
 	"\x06EXISTS\x10\x03\x12\r\n" +
-	"\tSEQUENCER\x10\x04\"\x91\x02\n" +
+	"\tSEQUENCER\x10\x04\"z\n" +
+	"\tFileGuard\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x128\n" +
+	"\x18unchanged_after_revision\x18\x02 \x01(\x04R\x16unchangedAfterRevision\x12\x1f\n" +
+	"\vpath_hashes\x18\x03 \x03(\x06R\n" +
+	"pathHashes\"\x91\x02\n" +
 	"\rFileOperation\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.lockcell.v1.FileOperation.KindR\x04kind\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x18\n" +
@@ -9966,7 +10047,7 @@ func file_client_proto_rawDescGZIP() []byte {
 }
 
 var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 12)
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 104)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 105)
 var file_client_proto_goTypes = []any{
 	(Code)(0),                   // 0: lockcell.v1.Code
 	(LockMode)(0),               // 1: lockcell.v1.LockMode
@@ -9992,98 +10073,99 @@ var file_client_proto_goTypes = []any{
 	(*Error)(nil),               // 21: lockcell.v1.Error
 	(*Transaction)(nil),         // 22: lockcell.v1.Transaction
 	(*Condition)(nil),           // 23: lockcell.v1.Condition
-	(*FileOperation)(nil),       // 24: lockcell.v1.FileOperation
-	(*TransactionResult)(nil),   // 25: lockcell.v1.TransactionResult
-	(*FileInfo)(nil),            // 26: lockcell.v1.FileInfo
-	(*GetFile)(nil),             // 27: lockcell.v1.GetFile
-	(*File)(nil),                // 28: lockcell.v1.File
-	(*GetFiles)(nil),            // 29: lockcell.v1.GetFiles
-	(*FileList)(nil),            // 30: lockcell.v1.FileList
-	(*FileEntry)(nil),           // 31: lockcell.v1.FileEntry
-	(*ReadTree)(nil),            // 32: lockcell.v1.ReadTree
-	(*TreeUpdate)(nil),          // 33: lockcell.v1.TreeUpdate
-	(*TreeCursor)(nil),          // 34: lockcell.v1.TreeCursor
-	(*ListDirectory)(nil),       // 35: lockcell.v1.ListDirectory
-	(*Directory)(nil),           // 36: lockcell.v1.Directory
-	(*DirectoryEntry)(nil),      // 37: lockcell.v1.DirectoryEntry
-	(*CreateSession)(nil),       // 38: lockcell.v1.CreateSession
-	(*RenewSessions)(nil),       // 39: lockcell.v1.RenewSessions
-	(*RenewResult)(nil),         // 40: lockcell.v1.RenewResult
-	(*CloseSession)(nil),        // 41: lockcell.v1.CloseSession
-	(*RevokeSession)(nil),       // 42: lockcell.v1.RevokeSession
-	(*GetSession)(nil),          // 43: lockcell.v1.GetSession
-	(*ListSessions)(nil),        // 44: lockcell.v1.ListSessions
-	(*SessionInfo)(nil),         // 45: lockcell.v1.SessionInfo
-	(*SessionList)(nil),         // 46: lockcell.v1.SessionList
-	(*Acquire)(nil),             // 47: lockcell.v1.Acquire
-	(*AcquireResult)(nil),       // 48: lockcell.v1.AcquireResult
-	(*WaitLock)(nil),            // 49: lockcell.v1.WaitLock
-	(*Release)(nil),             // 50: lockcell.v1.Release
-	(*CancelAcquire)(nil),       // 51: lockcell.v1.CancelAcquire
-	(*GetLock)(nil),             // 52: lockcell.v1.GetLock
-	(*CheckSequencer)(nil),      // 53: lockcell.v1.CheckSequencer
-	(*LockInfo)(nil),            // 54: lockcell.v1.LockInfo
-	(*LockClaim)(nil),           // 55: lockcell.v1.LockClaim
-	(*ListLocks)(nil),           // 56: lockcell.v1.ListLocks
-	(*LockList)(nil),            // 57: lockcell.v1.LockList
-	(*GetLockHistory)(nil),      // 58: lockcell.v1.GetLockHistory
-	(*LockHistory)(nil),         // 59: lockcell.v1.LockHistory
-	(*Watch)(nil),               // 60: lockcell.v1.Watch
-	(*WatchBatch)(nil),          // 61: lockcell.v1.WatchBatch
-	(*Event)(nil),               // 62: lockcell.v1.Event
-	(*GroupSettings)(nil),       // 63: lockcell.v1.GroupSettings
-	(*ChangeGroup)(nil),         // 64: lockcell.v1.ChangeGroup
-	(*ShardCost)(nil),           // 65: lockcell.v1.ShardCost
-	(*JoinGroup)(nil),           // 66: lockcell.v1.JoinGroup
-	(*LeaveGroup)(nil),          // 67: lockcell.v1.LeaveGroup
-	(*ReleaseShards)(nil),       // 68: lockcell.v1.ReleaseShards
-	(*ShardGrant)(nil),          // 69: lockcell.v1.ShardGrant
-	(*ReportShardFailure)(nil),  // 70: lockcell.v1.ReportShardFailure
-	(*ReportPreparations)(nil),  // 71: lockcell.v1.ReportPreparations
-	(*ShardPreparation)(nil),    // 72: lockcell.v1.ShardPreparation
-	(*AssignShards)(nil),        // 73: lockcell.v1.AssignShards
-	(*ShardAssignment)(nil),     // 74: lockcell.v1.ShardAssignment
-	(*GroupEvent)(nil),          // 75: lockcell.v1.GroupEvent
-	(*ListGroups)(nil),          // 76: lockcell.v1.ListGroups
-	(*GroupList)(nil),           // 77: lockcell.v1.GroupList
-	(*GroupInfo)(nil),           // 78: lockcell.v1.GroupInfo
-	(*GetGroup)(nil),            // 79: lockcell.v1.GetGroup
-	(*GroupDetail)(nil),         // 80: lockcell.v1.GroupDetail
-	(*ShardPin)(nil),            // 81: lockcell.v1.ShardPin
-	(*WorkerInfo)(nil),          // 82: lockcell.v1.WorkerInfo
-	(*ListShards)(nil),          // 83: lockcell.v1.ListShards
-	(*ShardList)(nil),           // 84: lockcell.v1.ShardList
-	(*ShardOwner)(nil),          // 85: lockcell.v1.ShardOwner
-	(*GetWorkerShards)(nil),     // 86: lockcell.v1.GetWorkerShards
-	(*WorkerShards)(nil),        // 87: lockcell.v1.WorkerShards
-	(*Ping)(nil),                // 88: lockcell.v1.Ping
-	(*CancelCall)(nil),          // 89: lockcell.v1.CancelCall
-	(*BatchBoundary)(nil),       // 90: lockcell.v1.BatchBoundary
-	(*AclRule)(nil),             // 91: lockcell.v1.AclRule
-	(*SetAcl)(nil),              // 92: lockcell.v1.SetAcl
-	(*ListAcls)(nil),            // 93: lockcell.v1.ListAcls
-	(*AclList)(nil),             // 94: lockcell.v1.AclList
-	(*Limits)(nil),              // 95: lockcell.v1.Limits
-	(*SetLimits)(nil),           // 96: lockcell.v1.SetLimits
-	(*SetQuota)(nil),            // 97: lockcell.v1.SetQuota
-	(*ListQuotas)(nil),          // 98: lockcell.v1.ListQuotas
-	(*QuotaList)(nil),           // 99: lockcell.v1.QuotaList
-	(*Quota)(nil),               // 100: lockcell.v1.Quota
-	(*GetUsage)(nil),            // 101: lockcell.v1.GetUsage
-	(*Usage)(nil),               // 102: lockcell.v1.Usage
-	(*GetStatus)(nil),           // 103: lockcell.v1.GetStatus
-	(*InitializeCell)(nil),      // 104: lockcell.v1.InitializeCell
-	(*ConfirmDisk)(nil),         // 105: lockcell.v1.ConfirmDisk
-	(*Administer)(nil),          // 106: lockcell.v1.Administer
-	(*GetTraffic)(nil),          // 107: lockcell.v1.GetTraffic
-	(*Traffic)(nil),             // 108: lockcell.v1.Traffic
-	(*TrafficRow)(nil),          // 109: lockcell.v1.TrafficRow
-	(*SaveBackup)(nil),          // 110: lockcell.v1.SaveBackup
-	(*BackupChunk)(nil),         // 111: lockcell.v1.BackupChunk
-	(*ReplicaStatus)(nil),       // 112: lockcell.v1.ReplicaStatus
-	(*HealthCondition)(nil),     // 113: lockcell.v1.HealthCondition
-	(*MemberStatus)(nil),        // 114: lockcell.v1.MemberStatus
-	(*ElectionTiming)(nil),      // 115: lockcell.v1.ElectionTiming
+	(*FileGuard)(nil),           // 24: lockcell.v1.FileGuard
+	(*FileOperation)(nil),       // 25: lockcell.v1.FileOperation
+	(*TransactionResult)(nil),   // 26: lockcell.v1.TransactionResult
+	(*FileInfo)(nil),            // 27: lockcell.v1.FileInfo
+	(*GetFile)(nil),             // 28: lockcell.v1.GetFile
+	(*File)(nil),                // 29: lockcell.v1.File
+	(*GetFiles)(nil),            // 30: lockcell.v1.GetFiles
+	(*FileList)(nil),            // 31: lockcell.v1.FileList
+	(*FileEntry)(nil),           // 32: lockcell.v1.FileEntry
+	(*ReadTree)(nil),            // 33: lockcell.v1.ReadTree
+	(*TreeUpdate)(nil),          // 34: lockcell.v1.TreeUpdate
+	(*TreeCursor)(nil),          // 35: lockcell.v1.TreeCursor
+	(*ListDirectory)(nil),       // 36: lockcell.v1.ListDirectory
+	(*Directory)(nil),           // 37: lockcell.v1.Directory
+	(*DirectoryEntry)(nil),      // 38: lockcell.v1.DirectoryEntry
+	(*CreateSession)(nil),       // 39: lockcell.v1.CreateSession
+	(*RenewSessions)(nil),       // 40: lockcell.v1.RenewSessions
+	(*RenewResult)(nil),         // 41: lockcell.v1.RenewResult
+	(*CloseSession)(nil),        // 42: lockcell.v1.CloseSession
+	(*RevokeSession)(nil),       // 43: lockcell.v1.RevokeSession
+	(*GetSession)(nil),          // 44: lockcell.v1.GetSession
+	(*ListSessions)(nil),        // 45: lockcell.v1.ListSessions
+	(*SessionInfo)(nil),         // 46: lockcell.v1.SessionInfo
+	(*SessionList)(nil),         // 47: lockcell.v1.SessionList
+	(*Acquire)(nil),             // 48: lockcell.v1.Acquire
+	(*AcquireResult)(nil),       // 49: lockcell.v1.AcquireResult
+	(*WaitLock)(nil),            // 50: lockcell.v1.WaitLock
+	(*Release)(nil),             // 51: lockcell.v1.Release
+	(*CancelAcquire)(nil),       // 52: lockcell.v1.CancelAcquire
+	(*GetLock)(nil),             // 53: lockcell.v1.GetLock
+	(*CheckSequencer)(nil),      // 54: lockcell.v1.CheckSequencer
+	(*LockInfo)(nil),            // 55: lockcell.v1.LockInfo
+	(*LockClaim)(nil),           // 56: lockcell.v1.LockClaim
+	(*ListLocks)(nil),           // 57: lockcell.v1.ListLocks
+	(*LockList)(nil),            // 58: lockcell.v1.LockList
+	(*GetLockHistory)(nil),      // 59: lockcell.v1.GetLockHistory
+	(*LockHistory)(nil),         // 60: lockcell.v1.LockHistory
+	(*Watch)(nil),               // 61: lockcell.v1.Watch
+	(*WatchBatch)(nil),          // 62: lockcell.v1.WatchBatch
+	(*Event)(nil),               // 63: lockcell.v1.Event
+	(*GroupSettings)(nil),       // 64: lockcell.v1.GroupSettings
+	(*ChangeGroup)(nil),         // 65: lockcell.v1.ChangeGroup
+	(*ShardCost)(nil),           // 66: lockcell.v1.ShardCost
+	(*JoinGroup)(nil),           // 67: lockcell.v1.JoinGroup
+	(*LeaveGroup)(nil),          // 68: lockcell.v1.LeaveGroup
+	(*ReleaseShards)(nil),       // 69: lockcell.v1.ReleaseShards
+	(*ShardGrant)(nil),          // 70: lockcell.v1.ShardGrant
+	(*ReportShardFailure)(nil),  // 71: lockcell.v1.ReportShardFailure
+	(*ReportPreparations)(nil),  // 72: lockcell.v1.ReportPreparations
+	(*ShardPreparation)(nil),    // 73: lockcell.v1.ShardPreparation
+	(*AssignShards)(nil),        // 74: lockcell.v1.AssignShards
+	(*ShardAssignment)(nil),     // 75: lockcell.v1.ShardAssignment
+	(*GroupEvent)(nil),          // 76: lockcell.v1.GroupEvent
+	(*ListGroups)(nil),          // 77: lockcell.v1.ListGroups
+	(*GroupList)(nil),           // 78: lockcell.v1.GroupList
+	(*GroupInfo)(nil),           // 79: lockcell.v1.GroupInfo
+	(*GetGroup)(nil),            // 80: lockcell.v1.GetGroup
+	(*GroupDetail)(nil),         // 81: lockcell.v1.GroupDetail
+	(*ShardPin)(nil),            // 82: lockcell.v1.ShardPin
+	(*WorkerInfo)(nil),          // 83: lockcell.v1.WorkerInfo
+	(*ListShards)(nil),          // 84: lockcell.v1.ListShards
+	(*ShardList)(nil),           // 85: lockcell.v1.ShardList
+	(*ShardOwner)(nil),          // 86: lockcell.v1.ShardOwner
+	(*GetWorkerShards)(nil),     // 87: lockcell.v1.GetWorkerShards
+	(*WorkerShards)(nil),        // 88: lockcell.v1.WorkerShards
+	(*Ping)(nil),                // 89: lockcell.v1.Ping
+	(*CancelCall)(nil),          // 90: lockcell.v1.CancelCall
+	(*BatchBoundary)(nil),       // 91: lockcell.v1.BatchBoundary
+	(*AclRule)(nil),             // 92: lockcell.v1.AclRule
+	(*SetAcl)(nil),              // 93: lockcell.v1.SetAcl
+	(*ListAcls)(nil),            // 94: lockcell.v1.ListAcls
+	(*AclList)(nil),             // 95: lockcell.v1.AclList
+	(*Limits)(nil),              // 96: lockcell.v1.Limits
+	(*SetLimits)(nil),           // 97: lockcell.v1.SetLimits
+	(*SetQuota)(nil),            // 98: lockcell.v1.SetQuota
+	(*ListQuotas)(nil),          // 99: lockcell.v1.ListQuotas
+	(*QuotaList)(nil),           // 100: lockcell.v1.QuotaList
+	(*Quota)(nil),               // 101: lockcell.v1.Quota
+	(*GetUsage)(nil),            // 102: lockcell.v1.GetUsage
+	(*Usage)(nil),               // 103: lockcell.v1.Usage
+	(*GetStatus)(nil),           // 104: lockcell.v1.GetStatus
+	(*InitializeCell)(nil),      // 105: lockcell.v1.InitializeCell
+	(*ConfirmDisk)(nil),         // 106: lockcell.v1.ConfirmDisk
+	(*Administer)(nil),          // 107: lockcell.v1.Administer
+	(*GetTraffic)(nil),          // 108: lockcell.v1.GetTraffic
+	(*Traffic)(nil),             // 109: lockcell.v1.Traffic
+	(*TrafficRow)(nil),          // 110: lockcell.v1.TrafficRow
+	(*SaveBackup)(nil),          // 111: lockcell.v1.SaveBackup
+	(*BackupChunk)(nil),         // 112: lockcell.v1.BackupChunk
+	(*ReplicaStatus)(nil),       // 113: lockcell.v1.ReplicaStatus
+	(*HealthCondition)(nil),     // 114: lockcell.v1.HealthCondition
+	(*MemberStatus)(nil),        // 115: lockcell.v1.MemberStatus
+	(*ElectionTiming)(nil),      // 116: lockcell.v1.ElectionTiming
 }
 var file_client_proto_depIdxs = []int32{
 	17,  // 0: lockcell.v1.ServerHello.status:type_name -> lockcell.v1.GatewayStatus
@@ -10092,149 +10174,150 @@ var file_client_proto_depIdxs = []int32{
 	14,  // 3: lockcell.v1.ServerHello.member_directory:type_name -> lockcell.v1.MemberDirectory
 	15,  // 4: lockcell.v1.MemberDirectory.members:type_name -> lockcell.v1.MemberAddresses
 	19,  // 5: lockcell.v1.Request.id:type_name -> lockcell.v1.RequestId
-	22,  // 6: lockcell.v1.Request.transaction:type_name -> lockcell.v1.Transaction
-	47,  // 7: lockcell.v1.Request.acquire:type_name -> lockcell.v1.Acquire
-	50,  // 8: lockcell.v1.Request.release:type_name -> lockcell.v1.Release
-	39,  // 9: lockcell.v1.Request.renew_sessions:type_name -> lockcell.v1.RenewSessions
-	51,  // 10: lockcell.v1.Request.cancel_acquire:type_name -> lockcell.v1.CancelAcquire
-	38,  // 11: lockcell.v1.Request.create_session:type_name -> lockcell.v1.CreateSession
-	41,  // 12: lockcell.v1.Request.close_session:type_name -> lockcell.v1.CloseSession
-	42,  // 13: lockcell.v1.Request.revoke_session:type_name -> lockcell.v1.RevokeSession
-	92,  // 14: lockcell.v1.Request.set_acl:type_name -> lockcell.v1.SetAcl
-	96,  // 15: lockcell.v1.Request.set_limits:type_name -> lockcell.v1.SetLimits
-	64,  // 16: lockcell.v1.Request.change_group:type_name -> lockcell.v1.ChangeGroup
-	66,  // 17: lockcell.v1.Request.join_group:type_name -> lockcell.v1.JoinGroup
-	67,  // 18: lockcell.v1.Request.leave_group:type_name -> lockcell.v1.LeaveGroup
-	68,  // 19: lockcell.v1.Request.release_shards:type_name -> lockcell.v1.ReleaseShards
-	70,  // 20: lockcell.v1.Request.report_shard_failure:type_name -> lockcell.v1.ReportShardFailure
-	73,  // 21: lockcell.v1.Request.assign_shards:type_name -> lockcell.v1.AssignShards
-	71,  // 22: lockcell.v1.Request.report_preparations:type_name -> lockcell.v1.ReportPreparations
-	97,  // 23: lockcell.v1.Request.set_quota:type_name -> lockcell.v1.SetQuota
-	27,  // 24: lockcell.v1.Request.get_file:type_name -> lockcell.v1.GetFile
-	35,  // 25: lockcell.v1.Request.list_directory:type_name -> lockcell.v1.ListDirectory
-	52,  // 26: lockcell.v1.Request.get_lock:type_name -> lockcell.v1.GetLock
-	53,  // 27: lockcell.v1.Request.check_sequencer:type_name -> lockcell.v1.CheckSequencer
-	56,  // 28: lockcell.v1.Request.list_locks:type_name -> lockcell.v1.ListLocks
-	58,  // 29: lockcell.v1.Request.get_lock_history:type_name -> lockcell.v1.GetLockHistory
-	44,  // 30: lockcell.v1.Request.list_sessions:type_name -> lockcell.v1.ListSessions
-	43,  // 31: lockcell.v1.Request.get_session:type_name -> lockcell.v1.GetSession
-	93,  // 32: lockcell.v1.Request.list_acls:type_name -> lockcell.v1.ListAcls
-	101, // 33: lockcell.v1.Request.get_usage:type_name -> lockcell.v1.GetUsage
-	29,  // 34: lockcell.v1.Request.get_files:type_name -> lockcell.v1.GetFiles
-	32,  // 35: lockcell.v1.Request.read_tree:type_name -> lockcell.v1.ReadTree
-	76,  // 36: lockcell.v1.Request.list_groups:type_name -> lockcell.v1.ListGroups
-	79,  // 37: lockcell.v1.Request.get_group:type_name -> lockcell.v1.GetGroup
-	83,  // 38: lockcell.v1.Request.list_shards:type_name -> lockcell.v1.ListShards
-	86,  // 39: lockcell.v1.Request.get_worker_shards:type_name -> lockcell.v1.GetWorkerShards
-	98,  // 40: lockcell.v1.Request.list_quotas:type_name -> lockcell.v1.ListQuotas
-	49,  // 41: lockcell.v1.Request.wait_lock:type_name -> lockcell.v1.WaitLock
-	60,  // 42: lockcell.v1.Request.watch:type_name -> lockcell.v1.Watch
-	88,  // 43: lockcell.v1.Request.ping:type_name -> lockcell.v1.Ping
-	89,  // 44: lockcell.v1.Request.cancel_call:type_name -> lockcell.v1.CancelCall
-	103, // 45: lockcell.v1.Request.get_status:type_name -> lockcell.v1.GetStatus
-	90,  // 46: lockcell.v1.Request.batch_boundary:type_name -> lockcell.v1.BatchBoundary
-	104, // 47: lockcell.v1.Request.initialize_cell:type_name -> lockcell.v1.InitializeCell
-	106, // 48: lockcell.v1.Request.administer:type_name -> lockcell.v1.Administer
-	110, // 49: lockcell.v1.Request.save_backup:type_name -> lockcell.v1.SaveBackup
-	105, // 50: lockcell.v1.Request.confirm_disk:type_name -> lockcell.v1.ConfirmDisk
-	107, // 51: lockcell.v1.Request.get_traffic:type_name -> lockcell.v1.GetTraffic
-	21,  // 52: lockcell.v1.Response.error:type_name -> lockcell.v1.Error
-	16,  // 53: lockcell.v1.Response.credit:type_name -> lockcell.v1.Credit
-	14,  // 54: lockcell.v1.Response.member_directory:type_name -> lockcell.v1.MemberDirectory
-	25,  // 55: lockcell.v1.Response.transaction:type_name -> lockcell.v1.TransactionResult
-	48,  // 56: lockcell.v1.Response.acquire:type_name -> lockcell.v1.AcquireResult
-	40,  // 57: lockcell.v1.Response.renew:type_name -> lockcell.v1.RenewResult
-	45,  // 58: lockcell.v1.Response.session:type_name -> lockcell.v1.SessionInfo
-	28,  // 59: lockcell.v1.Response.file:type_name -> lockcell.v1.File
-	36,  // 60: lockcell.v1.Response.directory:type_name -> lockcell.v1.Directory
-	54,  // 61: lockcell.v1.Response.lock:type_name -> lockcell.v1.LockInfo
-	61,  // 62: lockcell.v1.Response.watch:type_name -> lockcell.v1.WatchBatch
-	17,  // 63: lockcell.v1.Response.gateway_status:type_name -> lockcell.v1.GatewayStatus
-	57,  // 64: lockcell.v1.Response.locks:type_name -> lockcell.v1.LockList
-	59,  // 65: lockcell.v1.Response.lock_history:type_name -> lockcell.v1.LockHistory
-	46,  // 66: lockcell.v1.Response.sessions:type_name -> lockcell.v1.SessionList
-	94,  // 67: lockcell.v1.Response.acls:type_name -> lockcell.v1.AclList
-	102, // 68: lockcell.v1.Response.usage:type_name -> lockcell.v1.Usage
-	112, // 69: lockcell.v1.Response.status:type_name -> lockcell.v1.ReplicaStatus
-	111, // 70: lockcell.v1.Response.backup:type_name -> lockcell.v1.BackupChunk
-	30,  // 71: lockcell.v1.Response.files:type_name -> lockcell.v1.FileList
-	33,  // 72: lockcell.v1.Response.tree:type_name -> lockcell.v1.TreeUpdate
-	77,  // 73: lockcell.v1.Response.groups:type_name -> lockcell.v1.GroupList
-	80,  // 74: lockcell.v1.Response.group:type_name -> lockcell.v1.GroupDetail
-	84,  // 75: lockcell.v1.Response.shards:type_name -> lockcell.v1.ShardList
-	87,  // 76: lockcell.v1.Response.worker_shards:type_name -> lockcell.v1.WorkerShards
-	108, // 77: lockcell.v1.Response.traffic:type_name -> lockcell.v1.Traffic
-	99,  // 78: lockcell.v1.Response.quotas:type_name -> lockcell.v1.QuotaList
-	0,   // 79: lockcell.v1.Error.code:type_name -> lockcell.v1.Code
-	23,  // 80: lockcell.v1.Transaction.conditions:type_name -> lockcell.v1.Condition
-	24,  // 81: lockcell.v1.Transaction.operations:type_name -> lockcell.v1.FileOperation
-	3,   // 82: lockcell.v1.Condition.kind:type_name -> lockcell.v1.Condition.Kind
-	4,   // 83: lockcell.v1.FileOperation.kind:type_name -> lockcell.v1.FileOperation.Kind
-	26,  // 84: lockcell.v1.TransactionResult.files:type_name -> lockcell.v1.FileInfo
-	26,  // 85: lockcell.v1.File.info:type_name -> lockcell.v1.FileInfo
-	31,  // 86: lockcell.v1.FileList.files:type_name -> lockcell.v1.FileEntry
-	26,  // 87: lockcell.v1.FileEntry.info:type_name -> lockcell.v1.FileInfo
-	34,  // 88: lockcell.v1.ReadTree.cursor:type_name -> lockcell.v1.TreeCursor
-	31,  // 89: lockcell.v1.TreeUpdate.files:type_name -> lockcell.v1.FileEntry
-	34,  // 90: lockcell.v1.TreeUpdate.cursor:type_name -> lockcell.v1.TreeCursor
-	37,  // 91: lockcell.v1.Directory.entries:type_name -> lockcell.v1.DirectoryEntry
-	26,  // 92: lockcell.v1.DirectoryEntry.info:type_name -> lockcell.v1.FileInfo
-	45,  // 93: lockcell.v1.SessionList.sessions:type_name -> lockcell.v1.SessionInfo
-	1,   // 94: lockcell.v1.Acquire.mode:type_name -> lockcell.v1.LockMode
-	19,  // 95: lockcell.v1.CancelAcquire.acquire_id:type_name -> lockcell.v1.RequestId
-	19,  // 96: lockcell.v1.CancelAcquire.waiter_id:type_name -> lockcell.v1.RequestId
-	55,  // 97: lockcell.v1.LockInfo.holders:type_name -> lockcell.v1.LockClaim
-	55,  // 98: lockcell.v1.LockInfo.waiters:type_name -> lockcell.v1.LockClaim
-	1,   // 99: lockcell.v1.LockClaim.mode:type_name -> lockcell.v1.LockMode
-	54,  // 100: lockcell.v1.LockList.locks:type_name -> lockcell.v1.LockInfo
-	62,  // 101: lockcell.v1.LockHistory.events:type_name -> lockcell.v1.Event
-	62,  // 102: lockcell.v1.WatchBatch.events:type_name -> lockcell.v1.Event
-	33,  // 103: lockcell.v1.WatchBatch.update:type_name -> lockcell.v1.TreeUpdate
-	5,   // 104: lockcell.v1.Event.type:type_name -> lockcell.v1.Event.Type
-	6,   // 105: lockcell.v1.Event.cause:type_name -> lockcell.v1.Event.Cause
-	1,   // 106: lockcell.v1.Event.mode:type_name -> lockcell.v1.LockMode
-	75,  // 107: lockcell.v1.Event.group:type_name -> lockcell.v1.GroupEvent
-	7,   // 108: lockcell.v1.ChangeGroup.action:type_name -> lockcell.v1.ChangeGroup.Action
-	63,  // 109: lockcell.v1.ChangeGroup.settings:type_name -> lockcell.v1.GroupSettings
-	65,  // 110: lockcell.v1.ChangeGroup.costs:type_name -> lockcell.v1.ShardCost
-	63,  // 111: lockcell.v1.JoinGroup.settings:type_name -> lockcell.v1.GroupSettings
-	69,  // 112: lockcell.v1.ReleaseShards.grants:type_name -> lockcell.v1.ShardGrant
-	72,  // 113: lockcell.v1.ReportPreparations.preparations:type_name -> lockcell.v1.ShardPreparation
-	74,  // 114: lockcell.v1.AssignShards.assignments:type_name -> lockcell.v1.ShardAssignment
-	8,   // 115: lockcell.v1.ShardAssignment.action:type_name -> lockcell.v1.ShardAssignment.Action
-	6,   // 116: lockcell.v1.ShardAssignment.reason:type_name -> lockcell.v1.Event.Cause
-	78,  // 117: lockcell.v1.GroupList.groups:type_name -> lockcell.v1.GroupInfo
-	63,  // 118: lockcell.v1.GroupInfo.settings:type_name -> lockcell.v1.GroupSettings
-	78,  // 119: lockcell.v1.GroupDetail.info:type_name -> lockcell.v1.GroupInfo
-	82,  // 120: lockcell.v1.GroupDetail.workers:type_name -> lockcell.v1.WorkerInfo
-	81,  // 121: lockcell.v1.GroupDetail.pins:type_name -> lockcell.v1.ShardPin
-	9,   // 122: lockcell.v1.ListShards.filter:type_name -> lockcell.v1.ListShards.Filter
-	85,  // 123: lockcell.v1.ShardList.owners:type_name -> lockcell.v1.ShardOwner
-	10,  // 124: lockcell.v1.ShardOwner.state:type_name -> lockcell.v1.ShardOwner.State
-	6,   // 125: lockcell.v1.ShardOwner.move_reason:type_name -> lockcell.v1.Event.Cause
-	69,  // 126: lockcell.v1.WorkerShards.grants:type_name -> lockcell.v1.ShardGrant
-	72,  // 127: lockcell.v1.WorkerShards.preparations:type_name -> lockcell.v1.ShardPreparation
-	91,  // 128: lockcell.v1.SetAcl.rule:type_name -> lockcell.v1.AclRule
-	91,  // 129: lockcell.v1.AclList.rules:type_name -> lockcell.v1.AclRule
-	95,  // 130: lockcell.v1.SetLimits.limits:type_name -> lockcell.v1.Limits
-	100, // 131: lockcell.v1.QuotaList.quotas:type_name -> lockcell.v1.Quota
-	95,  // 132: lockcell.v1.Usage.limits:type_name -> lockcell.v1.Limits
-	11,  // 133: lockcell.v1.Administer.action:type_name -> lockcell.v1.Administer.Action
-	109, // 134: lockcell.v1.Traffic.total:type_name -> lockcell.v1.TrafficRow
-	109, // 135: lockcell.v1.Traffic.clients:type_name -> lockcell.v1.TrafficRow
-	109, // 136: lockcell.v1.Traffic.principals:type_name -> lockcell.v1.TrafficRow
-	109, // 137: lockcell.v1.Traffic.hosts:type_name -> lockcell.v1.TrafficRow
-	109, // 138: lockcell.v1.Traffic.paths:type_name -> lockcell.v1.TrafficRow
-	109, // 139: lockcell.v1.Traffic.locks:type_name -> lockcell.v1.TrafficRow
-	114, // 140: lockcell.v1.ReplicaStatus.members:type_name -> lockcell.v1.MemberStatus
-	115, // 141: lockcell.v1.ReplicaStatus.election:type_name -> lockcell.v1.ElectionTiming
-	113, // 142: lockcell.v1.ReplicaStatus.conditions:type_name -> lockcell.v1.HealthCondition
-	2,   // 143: lockcell.v1.HealthCondition.severity:type_name -> lockcell.v1.ConditionSeverity
-	144, // [144:144] is the sub-list for method output_type
-	144, // [144:144] is the sub-list for method input_type
-	144, // [144:144] is the sub-list for extension type_name
-	144, // [144:144] is the sub-list for extension extendee
-	0,   // [0:144] is the sub-list for field type_name
+	24,  // 6: lockcell.v1.Request.file_guard:type_name -> lockcell.v1.FileGuard
+	22,  // 7: lockcell.v1.Request.transaction:type_name -> lockcell.v1.Transaction
+	48,  // 8: lockcell.v1.Request.acquire:type_name -> lockcell.v1.Acquire
+	51,  // 9: lockcell.v1.Request.release:type_name -> lockcell.v1.Release
+	40,  // 10: lockcell.v1.Request.renew_sessions:type_name -> lockcell.v1.RenewSessions
+	52,  // 11: lockcell.v1.Request.cancel_acquire:type_name -> lockcell.v1.CancelAcquire
+	39,  // 12: lockcell.v1.Request.create_session:type_name -> lockcell.v1.CreateSession
+	42,  // 13: lockcell.v1.Request.close_session:type_name -> lockcell.v1.CloseSession
+	43,  // 14: lockcell.v1.Request.revoke_session:type_name -> lockcell.v1.RevokeSession
+	93,  // 15: lockcell.v1.Request.set_acl:type_name -> lockcell.v1.SetAcl
+	97,  // 16: lockcell.v1.Request.set_limits:type_name -> lockcell.v1.SetLimits
+	65,  // 17: lockcell.v1.Request.change_group:type_name -> lockcell.v1.ChangeGroup
+	67,  // 18: lockcell.v1.Request.join_group:type_name -> lockcell.v1.JoinGroup
+	68,  // 19: lockcell.v1.Request.leave_group:type_name -> lockcell.v1.LeaveGroup
+	69,  // 20: lockcell.v1.Request.release_shards:type_name -> lockcell.v1.ReleaseShards
+	71,  // 21: lockcell.v1.Request.report_shard_failure:type_name -> lockcell.v1.ReportShardFailure
+	74,  // 22: lockcell.v1.Request.assign_shards:type_name -> lockcell.v1.AssignShards
+	72,  // 23: lockcell.v1.Request.report_preparations:type_name -> lockcell.v1.ReportPreparations
+	98,  // 24: lockcell.v1.Request.set_quota:type_name -> lockcell.v1.SetQuota
+	28,  // 25: lockcell.v1.Request.get_file:type_name -> lockcell.v1.GetFile
+	36,  // 26: lockcell.v1.Request.list_directory:type_name -> lockcell.v1.ListDirectory
+	53,  // 27: lockcell.v1.Request.get_lock:type_name -> lockcell.v1.GetLock
+	54,  // 28: lockcell.v1.Request.check_sequencer:type_name -> lockcell.v1.CheckSequencer
+	57,  // 29: lockcell.v1.Request.list_locks:type_name -> lockcell.v1.ListLocks
+	59,  // 30: lockcell.v1.Request.get_lock_history:type_name -> lockcell.v1.GetLockHistory
+	45,  // 31: lockcell.v1.Request.list_sessions:type_name -> lockcell.v1.ListSessions
+	44,  // 32: lockcell.v1.Request.get_session:type_name -> lockcell.v1.GetSession
+	94,  // 33: lockcell.v1.Request.list_acls:type_name -> lockcell.v1.ListAcls
+	102, // 34: lockcell.v1.Request.get_usage:type_name -> lockcell.v1.GetUsage
+	30,  // 35: lockcell.v1.Request.get_files:type_name -> lockcell.v1.GetFiles
+	33,  // 36: lockcell.v1.Request.read_tree:type_name -> lockcell.v1.ReadTree
+	77,  // 37: lockcell.v1.Request.list_groups:type_name -> lockcell.v1.ListGroups
+	80,  // 38: lockcell.v1.Request.get_group:type_name -> lockcell.v1.GetGroup
+	84,  // 39: lockcell.v1.Request.list_shards:type_name -> lockcell.v1.ListShards
+	87,  // 40: lockcell.v1.Request.get_worker_shards:type_name -> lockcell.v1.GetWorkerShards
+	99,  // 41: lockcell.v1.Request.list_quotas:type_name -> lockcell.v1.ListQuotas
+	50,  // 42: lockcell.v1.Request.wait_lock:type_name -> lockcell.v1.WaitLock
+	61,  // 43: lockcell.v1.Request.watch:type_name -> lockcell.v1.Watch
+	89,  // 44: lockcell.v1.Request.ping:type_name -> lockcell.v1.Ping
+	90,  // 45: lockcell.v1.Request.cancel_call:type_name -> lockcell.v1.CancelCall
+	104, // 46: lockcell.v1.Request.get_status:type_name -> lockcell.v1.GetStatus
+	91,  // 47: lockcell.v1.Request.batch_boundary:type_name -> lockcell.v1.BatchBoundary
+	105, // 48: lockcell.v1.Request.initialize_cell:type_name -> lockcell.v1.InitializeCell
+	107, // 49: lockcell.v1.Request.administer:type_name -> lockcell.v1.Administer
+	111, // 50: lockcell.v1.Request.save_backup:type_name -> lockcell.v1.SaveBackup
+	106, // 51: lockcell.v1.Request.confirm_disk:type_name -> lockcell.v1.ConfirmDisk
+	108, // 52: lockcell.v1.Request.get_traffic:type_name -> lockcell.v1.GetTraffic
+	21,  // 53: lockcell.v1.Response.error:type_name -> lockcell.v1.Error
+	16,  // 54: lockcell.v1.Response.credit:type_name -> lockcell.v1.Credit
+	14,  // 55: lockcell.v1.Response.member_directory:type_name -> lockcell.v1.MemberDirectory
+	26,  // 56: lockcell.v1.Response.transaction:type_name -> lockcell.v1.TransactionResult
+	49,  // 57: lockcell.v1.Response.acquire:type_name -> lockcell.v1.AcquireResult
+	41,  // 58: lockcell.v1.Response.renew:type_name -> lockcell.v1.RenewResult
+	46,  // 59: lockcell.v1.Response.session:type_name -> lockcell.v1.SessionInfo
+	29,  // 60: lockcell.v1.Response.file:type_name -> lockcell.v1.File
+	37,  // 61: lockcell.v1.Response.directory:type_name -> lockcell.v1.Directory
+	55,  // 62: lockcell.v1.Response.lock:type_name -> lockcell.v1.LockInfo
+	62,  // 63: lockcell.v1.Response.watch:type_name -> lockcell.v1.WatchBatch
+	17,  // 64: lockcell.v1.Response.gateway_status:type_name -> lockcell.v1.GatewayStatus
+	58,  // 65: lockcell.v1.Response.locks:type_name -> lockcell.v1.LockList
+	60,  // 66: lockcell.v1.Response.lock_history:type_name -> lockcell.v1.LockHistory
+	47,  // 67: lockcell.v1.Response.sessions:type_name -> lockcell.v1.SessionList
+	95,  // 68: lockcell.v1.Response.acls:type_name -> lockcell.v1.AclList
+	103, // 69: lockcell.v1.Response.usage:type_name -> lockcell.v1.Usage
+	113, // 70: lockcell.v1.Response.status:type_name -> lockcell.v1.ReplicaStatus
+	112, // 71: lockcell.v1.Response.backup:type_name -> lockcell.v1.BackupChunk
+	31,  // 72: lockcell.v1.Response.files:type_name -> lockcell.v1.FileList
+	34,  // 73: lockcell.v1.Response.tree:type_name -> lockcell.v1.TreeUpdate
+	78,  // 74: lockcell.v1.Response.groups:type_name -> lockcell.v1.GroupList
+	81,  // 75: lockcell.v1.Response.group:type_name -> lockcell.v1.GroupDetail
+	85,  // 76: lockcell.v1.Response.shards:type_name -> lockcell.v1.ShardList
+	88,  // 77: lockcell.v1.Response.worker_shards:type_name -> lockcell.v1.WorkerShards
+	109, // 78: lockcell.v1.Response.traffic:type_name -> lockcell.v1.Traffic
+	100, // 79: lockcell.v1.Response.quotas:type_name -> lockcell.v1.QuotaList
+	0,   // 80: lockcell.v1.Error.code:type_name -> lockcell.v1.Code
+	23,  // 81: lockcell.v1.Transaction.conditions:type_name -> lockcell.v1.Condition
+	25,  // 82: lockcell.v1.Transaction.operations:type_name -> lockcell.v1.FileOperation
+	3,   // 83: lockcell.v1.Condition.kind:type_name -> lockcell.v1.Condition.Kind
+	4,   // 84: lockcell.v1.FileOperation.kind:type_name -> lockcell.v1.FileOperation.Kind
+	27,  // 85: lockcell.v1.TransactionResult.files:type_name -> lockcell.v1.FileInfo
+	27,  // 86: lockcell.v1.File.info:type_name -> lockcell.v1.FileInfo
+	32,  // 87: lockcell.v1.FileList.files:type_name -> lockcell.v1.FileEntry
+	27,  // 88: lockcell.v1.FileEntry.info:type_name -> lockcell.v1.FileInfo
+	35,  // 89: lockcell.v1.ReadTree.cursor:type_name -> lockcell.v1.TreeCursor
+	32,  // 90: lockcell.v1.TreeUpdate.files:type_name -> lockcell.v1.FileEntry
+	35,  // 91: lockcell.v1.TreeUpdate.cursor:type_name -> lockcell.v1.TreeCursor
+	38,  // 92: lockcell.v1.Directory.entries:type_name -> lockcell.v1.DirectoryEntry
+	27,  // 93: lockcell.v1.DirectoryEntry.info:type_name -> lockcell.v1.FileInfo
+	46,  // 94: lockcell.v1.SessionList.sessions:type_name -> lockcell.v1.SessionInfo
+	1,   // 95: lockcell.v1.Acquire.mode:type_name -> lockcell.v1.LockMode
+	19,  // 96: lockcell.v1.CancelAcquire.acquire_id:type_name -> lockcell.v1.RequestId
+	19,  // 97: lockcell.v1.CancelAcquire.waiter_id:type_name -> lockcell.v1.RequestId
+	56,  // 98: lockcell.v1.LockInfo.holders:type_name -> lockcell.v1.LockClaim
+	56,  // 99: lockcell.v1.LockInfo.waiters:type_name -> lockcell.v1.LockClaim
+	1,   // 100: lockcell.v1.LockClaim.mode:type_name -> lockcell.v1.LockMode
+	55,  // 101: lockcell.v1.LockList.locks:type_name -> lockcell.v1.LockInfo
+	63,  // 102: lockcell.v1.LockHistory.events:type_name -> lockcell.v1.Event
+	63,  // 103: lockcell.v1.WatchBatch.events:type_name -> lockcell.v1.Event
+	34,  // 104: lockcell.v1.WatchBatch.update:type_name -> lockcell.v1.TreeUpdate
+	5,   // 105: lockcell.v1.Event.type:type_name -> lockcell.v1.Event.Type
+	6,   // 106: lockcell.v1.Event.cause:type_name -> lockcell.v1.Event.Cause
+	1,   // 107: lockcell.v1.Event.mode:type_name -> lockcell.v1.LockMode
+	76,  // 108: lockcell.v1.Event.group:type_name -> lockcell.v1.GroupEvent
+	7,   // 109: lockcell.v1.ChangeGroup.action:type_name -> lockcell.v1.ChangeGroup.Action
+	64,  // 110: lockcell.v1.ChangeGroup.settings:type_name -> lockcell.v1.GroupSettings
+	66,  // 111: lockcell.v1.ChangeGroup.costs:type_name -> lockcell.v1.ShardCost
+	64,  // 112: lockcell.v1.JoinGroup.settings:type_name -> lockcell.v1.GroupSettings
+	70,  // 113: lockcell.v1.ReleaseShards.grants:type_name -> lockcell.v1.ShardGrant
+	73,  // 114: lockcell.v1.ReportPreparations.preparations:type_name -> lockcell.v1.ShardPreparation
+	75,  // 115: lockcell.v1.AssignShards.assignments:type_name -> lockcell.v1.ShardAssignment
+	8,   // 116: lockcell.v1.ShardAssignment.action:type_name -> lockcell.v1.ShardAssignment.Action
+	6,   // 117: lockcell.v1.ShardAssignment.reason:type_name -> lockcell.v1.Event.Cause
+	79,  // 118: lockcell.v1.GroupList.groups:type_name -> lockcell.v1.GroupInfo
+	64,  // 119: lockcell.v1.GroupInfo.settings:type_name -> lockcell.v1.GroupSettings
+	79,  // 120: lockcell.v1.GroupDetail.info:type_name -> lockcell.v1.GroupInfo
+	83,  // 121: lockcell.v1.GroupDetail.workers:type_name -> lockcell.v1.WorkerInfo
+	82,  // 122: lockcell.v1.GroupDetail.pins:type_name -> lockcell.v1.ShardPin
+	9,   // 123: lockcell.v1.ListShards.filter:type_name -> lockcell.v1.ListShards.Filter
+	86,  // 124: lockcell.v1.ShardList.owners:type_name -> lockcell.v1.ShardOwner
+	10,  // 125: lockcell.v1.ShardOwner.state:type_name -> lockcell.v1.ShardOwner.State
+	6,   // 126: lockcell.v1.ShardOwner.move_reason:type_name -> lockcell.v1.Event.Cause
+	70,  // 127: lockcell.v1.WorkerShards.grants:type_name -> lockcell.v1.ShardGrant
+	73,  // 128: lockcell.v1.WorkerShards.preparations:type_name -> lockcell.v1.ShardPreparation
+	92,  // 129: lockcell.v1.SetAcl.rule:type_name -> lockcell.v1.AclRule
+	92,  // 130: lockcell.v1.AclList.rules:type_name -> lockcell.v1.AclRule
+	96,  // 131: lockcell.v1.SetLimits.limits:type_name -> lockcell.v1.Limits
+	101, // 132: lockcell.v1.QuotaList.quotas:type_name -> lockcell.v1.Quota
+	96,  // 133: lockcell.v1.Usage.limits:type_name -> lockcell.v1.Limits
+	11,  // 134: lockcell.v1.Administer.action:type_name -> lockcell.v1.Administer.Action
+	110, // 135: lockcell.v1.Traffic.total:type_name -> lockcell.v1.TrafficRow
+	110, // 136: lockcell.v1.Traffic.clients:type_name -> lockcell.v1.TrafficRow
+	110, // 137: lockcell.v1.Traffic.principals:type_name -> lockcell.v1.TrafficRow
+	110, // 138: lockcell.v1.Traffic.hosts:type_name -> lockcell.v1.TrafficRow
+	110, // 139: lockcell.v1.Traffic.paths:type_name -> lockcell.v1.TrafficRow
+	110, // 140: lockcell.v1.Traffic.locks:type_name -> lockcell.v1.TrafficRow
+	115, // 141: lockcell.v1.ReplicaStatus.members:type_name -> lockcell.v1.MemberStatus
+	116, // 142: lockcell.v1.ReplicaStatus.election:type_name -> lockcell.v1.ElectionTiming
+	114, // 143: lockcell.v1.ReplicaStatus.conditions:type_name -> lockcell.v1.HealthCondition
+	2,   // 144: lockcell.v1.HealthCondition.severity:type_name -> lockcell.v1.ConditionSeverity
+	145, // [145:145] is the sub-list for method output_type
+	145, // [145:145] is the sub-list for method input_type
+	145, // [145:145] is the sub-list for extension type_name
+	145, // [145:145] is the sub-list for extension extendee
+	0,   // [0:145] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -10316,15 +10399,15 @@ func file_client_proto_init() {
 		(*Response_Traffic)(nil),
 		(*Response_Quotas)(nil),
 	}
-	file_client_proto_msgTypes[51].OneofWrappers = []any{}
-	file_client_proto_msgTypes[85].OneofWrappers = []any{}
+	file_client_proto_msgTypes[52].OneofWrappers = []any{}
+	file_client_proto_msgTypes[86].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
 			NumEnums:      12,
-			NumMessages:   104,
+			NumMessages:   105,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,7 +12,7 @@ func ValidateRequest(r *Request) *Error {
 	if class == ClassUnknown {
 		return newInvalidError("request has no known operation")
 	}
-	if err := cmp.Or(rejectUnknownFields("request", r.unknownFields), validateSecret(r.SessionSecret)); err != nil {
+	if err := cmp.Or(rejectUnknownFields("request", r.unknownFields), validateSecret(r.SessionSecret), validateFileGuard(r)); err != nil {
 		return err
 	}
 	if r.Id != nil {
