@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -53,5 +54,21 @@ func TestEmptyStreamWithAFileNameErasesNothing(t *testing.T) {
 		runner.putFile("/a", "replaced")
 		runner.getOutput("put", "/a", fileName)
 		require.Empty(t, runner.getOutput("get", "/a"))
+	}
+}
+
+// In either order, the file ends with the content.
+func TestEmptyInputErasesNoConcurrentWrite(t *testing.T) {
+	t.Parallel()
+	_, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	for index := range 50 {
+		path := fmt.Sprint("/", index)
+		var emptyPut sync.WaitGroup
+		var result commandResult
+		emptyPut.Go(func() { result = runner.run("put", path) })
+		runner.putFile(path, "kept")
+		emptyPut.Wait()
+		require.Contains(t, []int{exitSuccess, exitUsage}, result.exitCode, result.stderr)
+		require.Equal(t, "kept", runner.getOutput("get", path))
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/rookline/lockcell/internal/cli/filetree"
 	"github.com/rookline/lockcell/internal/protocol/apijson"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -44,6 +45,8 @@ type changeFlags struct {
 	ifAbsent   bool
 	ifExists   bool
 	requestID  nonEmptyFlag
+	// emptyGuard is set if the change must not replace any content.
+	emptyGuard *wire.FileGuard
 }
 
 func (f *changeFlags) register(flags *pflag.FlagSet) {
@@ -78,8 +81,12 @@ func (f *changeFlags) changeFile(i *invocation, operation *wire.FileOperation) e
 	if err != nil {
 		return err
 	}
-	response, err := i.executeMutation(string(f.requestID), &wire.Request{Operation: &wire.Request_Transaction{Transaction: transaction}})
-	if err != nil {
+	response, err := filetree.ExecuteWithGuard(f.emptyGuard, func(guard *wire.FileGuard) (*wire.Response, error) {
+		return i.executeMutation(string(f.requestID), &wire.Request{FileGuard: guard, Operation: &wire.Request_Transaction{Transaction: transaction}})
+	})
+	if f.emptyGuard != nil && getErrorCode(err) == wire.Code_FAILED_PRECONDITION {
+		return newEmptyInputError(operation.GetPath())
+	} else if err != nil {
 		return err
 	}
 	return i.printResult(apijson.NewFileChange(operation.GetPath(), response), nil)
@@ -112,6 +119,7 @@ func newPutCommand() *cobra.Command {
 			if err := flags.checkErasesNothing(i, arguments[0]); err != nil {
 				return err
 			}
+			flags.emptyGuard = &wire.FileGuard{Path: arguments[0]}
 		}
 		return flags.changeFile(i, &wire.FileOperation{Kind: wire.FileOperation_PUT, Path: arguments[0], Content: content})
 	})
@@ -139,6 +147,10 @@ func (f *changeFlags) checkErasesNothing(i *invocation, path string) error {
 			return err
 		}
 	}
+	return newEmptyInputError(path)
+}
+
+func newEmptyInputError(path string) error {
 	return addHint(newUsageError("the input is empty, so %q was not replaced", path), "To empty the file, pass --allow-empty.")
 }
 

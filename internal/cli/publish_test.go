@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -147,8 +149,8 @@ func TestImportWithConcurrentWrite(t *testing.T) {
 		{3, true, "000", "has modify revision", "concurrent"},
 		{3, true, "001", "has modify revision", "old"},
 		{3, true, "002", "has modify revision", "old"},
-		{3, true, "extra", "verification failed: another client created", "new"},
-		{200, true, "199", "verification failed: another client changed", "new"},
+		{3, true, "extra", "another client wrote", "old"},
+		{200, true, "199", "another client wrote", "old"},
 		{3, false, "001", "has modify revision", "new"},
 	} {
 		path, files := fmt.Sprint("/", index), generateFiles(test.fileCount, "old")
@@ -169,6 +171,37 @@ func TestImportWithConcurrentWrite(t *testing.T) {
 		require.Equal(t, test.expectedContent, actual["000"], "%+v", test)
 		require.Equal(t, "concurrent", actual[test.concurrentName], "%+v", test)
 	}
+}
+
+// importBesideWrite prunes path to one file, and calls write before its first transaction. If lacksGuards is set, the
+// cell rejects them.
+func importBesideWrite(t *testing.T, cell *celltest.Cell, path string, lacksGuards bool, write func()) error {
+	t.Helper()
+	ctx, connection := celltest.NewContext(t), celltest.ConnectClient(t, cell.Endpoints()...)
+	writeOnce := sync.OnceFunc(write)
+	tree := &filetree.Tree{Path: path, Execute: func(request *wire.Request) (*wire.Response, error) {
+		if request.GetTransaction() != nil {
+			writeOnce()
+		}
+		if lacksGuards && request.GetFileGuard() != nil {
+			return nil, errors.Join(client.ErrRejected, client.ErrInvalidArgument)
+		}
+		return rawclient.Execute(ctx, connection, request)
+	}}
+	_, err := tree.Import(ctx, createLocalTree(t, map[string]string{"a": "new"}), filetree.ImportOptions{IsAtomic: true, Prunes: true})
+	return err
+}
+
+func TestAtomicImportIsRepeatedAfterAnIrrelevantWrite(t *testing.T) {
+	cell, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	require.NoError(t, importBesideWrite(t, cell, "/c", false, func() { createEphemeralFile(t, cell, "/c/member") }))
+	require.Equal(t, "newworker", runner.getOutput("get-files", "/c/a", "/c/member"))
+}
+
+func TestAtomicImportReportsAConflictInACellWithoutGuards(t *testing.T) {
+	cell, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	err := importBesideWrite(t, cell, "/c", true, func() { runner.putFile("/c/extra", "") })
+	require.ErrorContains(t, err, "verification failed: another client created")
 }
 
 func TestImportKeepsAnEphemeralFileThatIsCreatedAfterItsListing(t *testing.T) {

@@ -86,6 +86,8 @@ func describeImportError(err error) error {
 	case errors.Is(err, filetree.ErrTooLarge):
 		return addHint(convertFailure(wire.NewError(wire.Code_TOO_LARGE, "%v", err)),
 			"Import into a new directory without --atomic, and then change one file that names that directory.")
+	case errors.Is(err, filetree.ErrConflict):
+		return addHint(convertFailure(wire.NewError(wire.Code_REVISION_MISMATCH, "%v", err)), "Run the import again.")
 	case getErrorCode(err) == wire.Code_REVISION_MISMATCH:
 		return addHint(err, "Another client changed that file during the import. Run the import again.")
 	default:

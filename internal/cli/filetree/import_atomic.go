@@ -13,7 +13,7 @@ import (
 var ErrTooLarge = errors.New("the import does not fit in one transaction")
 
 // importAtomically also makes its transaction conditional on the files that it does not change, since a
-// concurrent change to one would mix two versions. detectConflict covers those that exceed the limit of conditions.
+// concurrent change to one would mix two versions. A guard covers those that exceed the limit of conditions.
 func (t *Tree) importAtomically(ctx context.Context, root *os.Root, plan *importPlan, options ImportOptions) error {
 	changes := plan.listChanges()
 	switch totalBytes, maxChanges := sumSizes(changes), t.getMaxConditionalChanges(); {
@@ -35,12 +35,18 @@ func (t *Tree) importAtomically(ctx context.Context, root *os.Root, plan *import
 	if options.IsDryRun {
 		return nil
 	}
-	response, err := t.executeTransaction(transaction)
+	var response *wire.Response
+	needsGuard := conditionalCount < len(plan.unchanged) || options.Prunes
+	if needsGuard {
+		response, err = t.commitWithGuard(transaction, plan.unchanged[conditionalCount:], options.Prunes)
+	} else {
+		response, err = t.executeTransaction(transaction)
+	}
 	if err != nil {
 		return err
 	}
 	t.addProgress(plan.computeProgress(response.GetRevision()))
-	if conditionalCount == len(plan.unchanged) && !options.Prunes {
+	if !needsGuard {
 		return nil
 	}
 	if err := t.detectConflict(ctx, plan, conditionalCount, options.Prunes); err != nil {
@@ -51,7 +57,8 @@ func (t *Tree) importAtomically(ctx context.Context, root *os.Root, plan *import
 }
 
 // detectConflict looks for changes between the listing of plan and the commit that no condition excluded: to
-// plan.unchanged from index conditionalCount on and, if prunes is set, the creation of any file.
+// plan.unchanged from index conditionalCount on and, if prunes is set, the creation of any file. A cell that has not
+// finished its upgrade to state format 5 ignores the guard against them.
 func (t *Tree) detectConflict(ctx context.Context, plan *importPlan, conditionalCount int, prunes bool) error {
 	infoByPath, err := t.readMetadata(ctx)
 	if err != nil {

@@ -34,6 +34,8 @@ type Tree struct {
 	Execute func(*wire.Request) (*wire.Response, error)
 
 	hasCommitted, hasUnknownOutcome atomic.Bool
+	// firstListedRevision is the revision of the first page that listFiles has read.
+	firstListedRevision uint64
 
 	mutex        sync.Mutex
 	progress     Progress
@@ -98,6 +100,7 @@ func (t *Tree) listFiles(ctx context.Context, visit func([]*wire.DirectoryEntry)
 		if err != nil {
 			return err
 		}
+		t.firstListedRevision = cmp.Or(t.firstListedRevision, response.GetRevision())
 		visit(response.GetDirectory().GetEntries())
 		if pageToken = response.GetDirectory().GetNextPageToken(); pageToken == "" {
 			return nil
@@ -154,7 +157,11 @@ func (t *Tree) commit(operations []*wire.FileOperation, changedBytes uint64, fil
 }
 
 func (t *Tree) executeTransaction(transaction *wire.Transaction) (*wire.Response, error) {
-	response, err := t.Execute(newTransactionRequest(transaction))
+	return t.executeMutation(newTransactionRequest(transaction))
+}
+
+func (t *Tree) executeMutation(request *wire.Request) (*wire.Response, error) {
+	response, err := t.Execute(request)
 	if err == nil {
 		t.hasCommitted.Store(true)
 	} else if errors.Is(err, client.ErrOutcomeUnknown) {

@@ -47,6 +47,9 @@ func (m *Machine) execute(request *wire.Request, caller *wire.Caller) *wire.Erro
 	}
 	switch operation := request.GetOperation().(type) {
 	case *wire.Request_Transaction:
+		if err := m.checkFileGuard(request, caller); err != nil {
+			return err
+		}
 		return m.executeTransaction(operation.Transaction, caller)
 	case *wire.Request_Acquire:
 		return m.acquireLock(operation.Acquire, request.Id, caller)

@@ -1,0 +1,83 @@
+package filetree
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// maxGuardAttempts bounds the commits of an import while irrelevant changes, such as those of ephemeral files, fail its guard.
+const maxGuardAttempts = 50
+
+// ErrConflict says that an atomic import changed nothing, because of the writes of another client.
+var ErrConflict = errors.New("the directory was changed during the import")
+
+// ExecuteWithGuard calls execute with guard, and again with nil if the cell rejects the request as invalid, as a
+// release without guards does. Both calls must use one request ID, because an upgraded replica may have had a copy.
+func ExecuteWithGuard(guard *wire.FileGuard, execute func(*wire.FileGuard) (*wire.Response, error)) (*wire.Response, error) {
+	response, err := execute(guard)
+	if guard != nil && errors.Is(err, client.ErrRejected) && errors.Is(err, client.ErrInvalidArgument) {
+		return execute(nil)
+	}
+	return response, err
+}
+
+// commitWithGuard commits transaction only if, since the first page of the listing, no file of unchanged has changed
+// and, if prunes is set, no permanent file was written.
+func (t *Tree) commitWithGuard(transaction *wire.Transaction, unchanged []Change, prunes bool) (*wire.Response, error) {
+	isUnchanged := make(map[string]bool)
+	var pathHashes []uint64
+	for _, file := range unchanged {
+		isUnchanged[file.Path], pathHashes = true, append(pathHashes, xxhash.Sum64String(file.Path))
+	}
+	slices.Sort(pathHashes)
+	if prunes || len(pathHashes) > wire.MaxGuardPathHashes {
+		pathHashes = nil
+	}
+	isConflict := func(file *wire.FileEntry) bool {
+		isPermanent := file.GetInfo() != nil && file.GetInfo().GetEphemeralSessionId() == 0
+		return isUnchanged[file.GetPath()] || prunes && isPermanent && file.GetPath() != t.Path
+	}
+	revision := t.firstListedRevision
+	for range maxGuardAttempts {
+		guard := &wire.FileGuard{Path: t.Path, UnchangedAfterRevision: revision, PathHashes: pathHashes}
+		key := client.NewRequestID()
+		response, err := ExecuteWithGuard(guard, func(guard *wire.FileGuard) (*wire.Response, error) {
+			request := newTransactionRequest(transaction)
+			request.Id, request.FileGuard = &wire.RequestId{Key: key}, guard
+			return t.executeMutation(request)
+		})
+		if !errors.Is(err, client.ErrRejected) || !errors.Is(err, client.ErrFailedPrecondition) {
+			return response, err
+		}
+		if revision, err = t.checkChanges(revision, isConflict); err != nil {
+			return nil, err
+		}
+	}
+	return nil, fmt.Errorf("%w: other writes came before each of %d attempts", ErrConflict, maxGuardAttempts)
+}
+
+// checkChanges returns the current revision, unless isConflict is true for a file that has changed after afterRevision.
+func (t *Tree) checkChanges(afterRevision uint64, isConflict func(*wire.FileEntry) bool) (uint64, error) {
+	for cursor := (&wire.TreeCursor{Revision: afterRevision}); ; {
+		response, err := t.Execute(&wire.Request{Operation: &wire.Request_ReadTree{ReadTree: &wire.ReadTree{Path: t.Path, Cursor: cursor}}})
+		if err != nil {
+			return 0, err
+		}
+		update := response.GetTree()
+		if update.GetClearsCopy() {
+			return 0, fmt.Errorf("%w: the cell no longer has the changes after revision %d", ErrConflict, afterRevision)
+		}
+		if index := slices.IndexFunc(update.GetFiles(), isConflict); index >= 0 {
+			return 0, fmt.Errorf("%w: another client wrote or deleted %q", ErrConflict, update.GetFiles()[index].GetPath())
+		}
+		if cursor = update.GetCursor(); cursor.IsComplete() {
+			return cursor.GetRevision(), nil
+		}
+	}
+}
