@@ -10,3 +10,6 @@
 also waits for the writes of other programs: 26 to 760 ms on a busy test machine. Other file systems are unaffected.
 
 **Test:** `TestMirrorSurvivesAPowerLossWithoutAJournal`, which needs loop devices.
+
+The `status.json` of a reported version could be lost on any file system, so the directory is now synced after it too
+(`TestMirrorSurvivesAPowerLossWithAJournal`).

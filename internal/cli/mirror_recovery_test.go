@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -137,20 +138,31 @@ func TestMirrorOnceTimesOutWhileItReadsTheFiles(t *testing.T) {
 }
 
 func TestMirrorSurvivesAPowerLossWithoutAJournal(t *testing.T) {
+	testMirrorAfterPowerLoss(t, "^has_journal")
+}
+
+func TestMirrorSurvivesAPowerLossWithAJournal(t *testing.T) {
+	testMirrorAfterPowerLoss(t, "has_journal")
+}
+
+func testMirrorAfterPowerLoss(t *testing.T, ext4Feature string) {
+	t.Helper()
 	t.Parallel()
 	directory := t.TempDir()
 	imagePath, mountPath := filepath.Join(directory, "image"), t.TempDir()
-	requireWrapper(t, "sh", "-c", `mkfs.ext4 -q -O ^has_journal "$0" 8M`, imagePath)
+	requireWrapper(t, "sh", "-c", `mkfs.ext4 -q -O "$1" "$0" 8M`, imagePath, ext4Feature)
 	// A copy of the mounted image lacks the dirty pages.
 	wrapper := requireWrapper(t, "unshare", "--mount", "sh", "-ec",
 		`mount -o loop "$0" "$1"; shift; "$@"; cp "$0" "$0.copy"; e2fsck -fy "$0.copy" >&2 || true
-		debugfs -R "cat /copy/current/a" "$0.copy"; debugfs -R "cat /copy/configmap/..data/a" "$0.copy"; echo`, imagePath, mountPath)
+		debugfs -R "cat /copy/current/a" "$0.copy"; debugfs -R "cat /copy/configmap/..data/a" "$0.copy"; echo
+		debugfs -R "cat /copy/status.json" "$0.copy"; echo`, imagePath, mountPath)
 	_, r := startTestCell(t, celltest.Options{ReplicaCount: 1})
 	for _, content := range []string{"1", "2", "3", "4", "5", "6"} {
-		r.putFile("/tree/a", content)
+		revision := r.putFile("/tree/a", content).Revision
 		process := r.startWithWrapper(wrapper, "mirror", "/tree", filepath.Join(mountPath, "copy"), "--once")
 		process.readLine()
 		require.Equal(t, content+content, process.readLine())
+		require.Contains(t, process.readLine(), fmt.Sprint(revision))
 		process.wait().requireExit(exitSuccess, "")
 	}
 }

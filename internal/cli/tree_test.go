@@ -89,6 +89,31 @@ func TestInvalidTreeImportsNothing(t *testing.T) {
 	require.Empty(t, runner.getOutput("ls"))
 }
 
+func TestExportFollowsNoSymbolicLink(t *testing.T) {
+	_, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	files := map[string]string{"a": "1", "b": "2", "target/x": "3"}
+	runner.getOutput("import", createLocalTree(t, files), "/tree")
+	destination := createLocalTree(t, map[string]string{"b": "1", "target/x": "3"})
+	require.NoError(t, os.Symlink("b", filepath.Join(destination, "a")))
+	runner.requireProgress(2, 1, "export", "/tree", destination)
+	require.Equal(t, files, readLocalTree(t, destination))
+
+	runner.putFile("/tree/link/x", "4")
+	require.NoError(t, os.Symlink("target", filepath.Join(destination, "link")))
+	runner.run("export", "/tree", destination).requireExit(exitFailure, `"link" is a symbolic link`)
+	require.Equal(t, "3", readMirroredFile(t, destination, "target/x"))
+}
+
+func TestExportSkipsAnEphemeralFileAtItsOwnPath(t *testing.T) {
+	cell, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	runner.putFile("/tree/a", "1")
+	createEphemeralFile(t, cell, "/tree")
+	backupFile := filepath.Join(t.TempDir(), "cell.backup")
+	runner.getOutput("backup", "save", backupFile)
+	require.Equal(t, map[string]string{"a": "1"}, runner.exportTree("/tree"))
+	require.Equal(t, map[string]string{"a": "1"}, runner.exportTree("/tree", "--from-backup="+backupFile))
+}
+
 func TestExportStaysInsideItsDirectory(t *testing.T) {
 	_, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
 	outsideFiles := map[string]string{"target": "original"}

@@ -43,12 +43,26 @@ func (t *Tree) Export(ctx context.Context, directory string) error {
 		return errors.Join(t.exportFile(root, path.Dir(t.Path), ownFile), t.getFailures())
 	}
 	if ownFile != nil {
-		t.recordFailure(t.Path, errors.New("the directory is also a file; 'lockcell get' reads it"))
+		t.skipOwnFile(ownFile.GetInfo(), errors.New("the directory is also a file; 'lockcell get' reads it"))
 	}
 	err = t.processFiles(ctx, 1, maxConcurrentReads, func(entries []*wire.DirectoryEntry) error {
 		return t.exportFile(root, t.Path, entries[0])
 	})
 	return errors.Join(err, t.getFailures())
+}
+
+// skipOwnFile records failure for the file at the path of the directory, unless that is ephemeral.
+func (t *Tree) skipOwnFile(info *wire.FileInfo, failure error) {
+	if info.GetEphemeralSessionId() != 0 {
+		t.addProgress(Progress{EphemeralFiles: 1})
+	} else {
+		t.recordFailure(t.Path, failure)
+	}
+}
+
+func isSymbolicLink(root *os.Root, name string) bool {
+	_, err := root.Readlink(name)
+	return err == nil
 }
 
 func createRoot(directory string) (*os.Root, error) {
@@ -58,13 +72,20 @@ func createRoot(directory string) (*os.Root, error) {
 	return os.OpenRoot(directory)
 }
 
-// maybeSkipFile counts a file that is ephemeral or already has a local copy, and reports whether it did.
+// maybeSkipFile counts a file that is ephemeral, already has a local copy or is below a symbolic link, and reports whether
+// it did. Through a link, two files could get one name.
 func (t *Tree) maybeSkipFile(root *os.Root, name string, info *wire.FileInfo) bool {
 	if info.GetEphemeralSessionId() != 0 {
 		t.addProgress(Progress{EphemeralFiles: 1})
 		return true
 	}
-	if content, err := readLocalFile(root, name); err == nil && xxhash.Sum64(content) == info.GetChecksum() {
+	for parent := path.Dir(name); parent != "."; parent = path.Dir(parent) {
+		if isSymbolicLink(root, parent) {
+			t.recordFailure(name, fmt.Errorf("%q is a symbolic link, which is not followed", parent))
+			return true
+		}
+	}
+	if content, err := readLocalFile(root, name); err == nil && xxhash.Sum64(content) == info.GetChecksum() && !isSymbolicLink(root, name) {
 		t.addProgress(Progress{UnchangedFiles: 1})
 		return true
 	}

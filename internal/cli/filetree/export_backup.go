@@ -46,7 +46,7 @@ func (t *Tree) ExportBackup(ctx context.Context, source io.ReadSeeker, directory
 		return t.getFailures()
 	}
 	if ownFile != nil {
-		t.recordFailure(t.Path, errors.New("the directory is also a file, which was not exported"))
+		t.skipOwnFile(ownFile.GetInfo(), errors.New("the directory is also a file, which was not exported"))
 	}
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentLocalWrites)

@@ -172,7 +172,8 @@ func (d *Directory) Publish(ctx context.Context, snapshot *client.Snapshot) (Sta
 	if err := d.locked.Sync(); err != nil {
 		return Status{}, err
 	}
-	return d.Confirm(snapshot)
+	status, err := d.Confirm(snapshot)
+	return status, errors.Join(err, d.locked.Sync())
 }
 
 func (d *Directory) replaceCurrentVersion(next string) error {
