@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"os"
@@ -183,15 +182,8 @@ func (i *invocation) readInput(fileArguments []string, limitBytes int) ([]byte, 
 	var content []byte
 	var err error
 	// A read of standard input cannot be cancelled, so a signal abandons it.
-	finished := make(chan struct{})
-	go func() {
-		defer close(finished)
-		content, err = io.ReadAll(io.LimitReader(source, int64(limitBytes)+1))
-	}()
-	select {
-	case <-finished:
-	case <-i.ctx.Done():
-		return nil, context.Cause(i.ctx)
+	if err := runUnlessInterrupted(i.ctx, func() { content, err = io.ReadAll(io.LimitReader(source, int64(limitBytes)+1)) }); err != nil {
+		return nil, err
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read the content: %w", err)

@@ -37,6 +37,30 @@ func newSignalContext() (context.Context, context.CancelFunc) {
 	return ctx, func() { cancel(nil) }
 }
 
+// runUnlessInterrupted calls action, which a signal abandons. It also returns the cause of ctx if a signal was sent before
+// action returned, but has not yet cancelled ctx: Ctrl-C ends the input of a pipeline too.
+func runUnlessInterrupted(ctx context.Context, action func()) error {
+	// The runtime passes on pending signals in the order of their numbers, so this one follows SIGINT and SIGTERM.
+	const barrierSignal = syscall.SIGWINCH
+	signals, finished := make(chan os.Signal, 1), make(chan struct{})
+	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM)
+	defer signal.Stop(signals)
+	go func() {
+		defer close(finished)
+		action()
+	}()
+	select {
+	case <-finished:
+		handlePendingSignals()
+		signal.Notify(signals, barrierSignal)
+		if syscall.Kill(os.Getpid(), barrierSignal) == nil && <-signals != barrierSignal {
+			<-ctx.Done()
+		}
+	case <-ctx.Done():
+	}
+	return context.Cause(ctx)
+}
+
 // ignoreTermination returns nil if SIGTERM caused err by cancelling ctx. That is how a service manager stops a command
 // that has no other end, and it counts any other exit code than 0 as a failure.
 func ignoreTermination(ctx context.Context, err error) error {

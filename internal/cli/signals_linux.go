@@ -17,3 +17,9 @@ func raiseSignal(signal syscall.Signal) error {
 }
 
 func killGroupAtExit(groupID int) (cancel func()) { return supervisor.KillGroupAtExit(groupID) }
+
+// handlePendingSignals makes the calling thread handle the signals that wait for another one to be scheduled.
+func handlePendingSignals() {
+	_ = raiseSignal(syscall.SIGURG) // The runtime ignores it.
+	runtime.UnlockOSThread()
+}

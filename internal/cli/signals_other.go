@@ -21,3 +21,5 @@ func raiseSignal(signal syscall.Signal) error {
 
 // killGroupAtExit does nothing, because only Linux can signal a process group when this process dies.
 func killGroupAtExit(int) (cancel func()) { return func() {} }
+
+func handlePendingSignals() {}

@@ -1,12 +1,16 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"os"
+	"os/signal"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/assert"
@@ -77,4 +81,23 @@ func TestInterruptedAcquireWithUnknownOutcomeReportsTheSignal(t *testing.T) {
 	command.SetErr(io.Discard)
 	err := convertAcquireError(fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, context.Canceled))
 	require.Equal(t, exitSignalBase+int(syscall.SIGTERM), reportError(newTerminatedContext(), command, err))
+}
+
+// interruptedInput ends because of a signal, which cancels the context only later.
+type interruptedInput struct{ cancel context.CancelCauseFunc }
+
+func (r interruptedInput) Read([]byte) (int, error) {
+	time.AfterFunc(200*time.Millisecond, func() { r.cancel(&signalError{signal: syscall.SIGTERM}) })
+	return 0, cmp.Or(raiseSignal(syscall.SIGTERM), io.EOF)
+}
+
+func TestPutStoresNoInputThatASignalHasTruncated(t *testing.T) {
+	_, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGTERM)
+	defer signal.Stop(signals)
+	ctx, cancel := context.WithCancelCause(t.Context())
+	input := io.MultiReader(strings.NewReader("first half"), interruptedInput{cancel})
+	require.Equal(t, exitSignalBase+int(syscall.SIGTERM), Run(ctx, runner.withFlags("put", "/a").flags, input, io.Discard, io.Discard))
+	runner.run("get", "/a").requireExit(exitNotFound, "")
 }
