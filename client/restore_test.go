@@ -1,12 +1,17 @@
 package client_test
 
 import (
+	"context"
+	"io"
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/internal/testing/clienttest"
 	"github.com/rookline/lockcell/internal/testing/virtualtime"
 )
 
@@ -33,4 +38,24 @@ func TestWritesThatWaitForTheInternalSessionDoNotReachARestoredCell(t *testing.T
 			})
 		})
 	}
+}
+
+func TestBackupIsNotSavedFromAnotherCellAtTheSameAddress(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		own, other := clienttest.StartCell(t), clienttest.StartCell(t)
+		other.Replace()
+		var dialed atomic.Pointer[clienttest.Cell]
+		dialed.Store(own)
+		connected, err := client.New(t.Context(), client.Config{
+			Endpoints: own.Endpoints, Insecure: true,
+			Dialer: func(ctx context.Context, address string) (net.Conn, error) { return dialed.Load().Dial(ctx, address) },
+		})
+		require.NoError(t, err)
+		defer connected.Abort()
+		time.Sleep(standbyDialTime)
+		dialed.Store(other)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		requireClass(t, connected.SaveBackup(ctx, io.Discard, nil), client.ErrNotExecuted, context.DeadlineExceeded)
+	})
 }

@@ -100,3 +100,18 @@ func TestDormantConnectionRevealsTheRestartOfItsMachine(t *testing.T) {
 	f.runFor(outage + wire.DefaultSessionLease/2)
 	require.Less(t, f.now-c.renewedAt, wire.DefaultSessionLease/2)
 }
+
+func TestClientsReachAVoterThatTheyHaveOnlyLearnedOfSoonAfterAnOutage(t *testing.T) {
+	const clientCount = 50
+	m := newTier(0)
+	m.killMember("r2")
+	m.startClients(clientCount, PoolConfig{Endpoints: []string{"r0"}, UsesTLS: true})
+	m.runFor(5 * time.Second)
+	m.killMember("r0")
+	m.killMember("r1")
+	m.runFor(30 * time.Second)
+	delete(m.dialFailureDelays, "r2")
+	m.runFor(wire.DefaultSessionLease / 2)
+	activeCounts, _ := m.countClients()
+	require.Equal(t, clientCount, activeCounts["r2"])
+}
