@@ -8,6 +8,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rookline/lockcell/internal/testing/knownissue"
+
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -96,8 +98,5 @@ func TestPartlyConnectedVoterWhoseNeighborNeedsASnapshotBlocksNoColdStart(t *tes
 			blockedCount.Add(1)
 		}
 	})
-	if blockedCount.Load() == 0 {
-		t.Fatal("the known issue is fixed: require a primary here, and remove the issue from the README")
-	}
-	t.Skipf("known issue: %d runs elected no primary", blockedCount.Load())
+	knownissue.ExpectFailure(t, "consensus-4", blockedCount.Load() == 0)
 }
