@@ -53,13 +53,8 @@ func (m *Machine) applyRetainedRequest(request *wire.Request, caller *wire.Calle
 	var account string
 	if id.Key != "" {
 		account = m.selectResultAccount(request, caller)
-		if shareErr = m.checkResultShare(account); needsStorageQuota(request) {
-			err = cmp.Or(m.checkStorageQuota(0), shareErr)
-		}
-		// The authorization keeps the error from revealing the size of a file.
-		if err != nil && m.freesMoreThanItsResult(request, caller) && m.authorizeMutation(request, caller) == nil {
-			err = nil
-		}
+		shareErr = m.checkResultShare(account)
+		err = m.checkResultQuota(request, caller, shareErr)
 	}
 	isLimited := m.hasFormat5() && (shareErr != nil || m.isRefusingAcquires()) && !isExemptFromResultLimits(request)
 	if isLimited {
@@ -85,6 +80,19 @@ func (m *Machine) applyRetainedRequest(request *wire.Request, caller *wire.Calle
 	}
 	m.retainResult(id, caller, m.getReplyAsResult(fingerprint), account, isCharged)
 	return nil
+}
+
+// checkResultQuota refuses a keyed request whose result does not fit. shareErr is the result of checkResultShare.
+func (m *Machine) checkResultQuota(request *wire.Request, caller *wire.Caller, shareErr *wire.Error) *wire.Error {
+	if !needsStorageQuota(request) {
+		return nil
+	}
+	err := cmp.Or(m.checkStorageQuota(0), shareErr)
+	// The authorization keeps the error from revealing the size of a file.
+	if err != nil && m.freesMoreThanItsResult(request, caller) && m.authorizeMutation(request, caller) == nil {
+		return nil
+	}
+	return err
 }
 
 // freesMoreThanItsResult reports whether the keyed request is a transaction that would lower the stored bytes.

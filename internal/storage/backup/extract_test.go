@@ -3,8 +3,8 @@ package backup
 import (
 	"bytes"
 	"encoding/binary"
-	"hash/crc32"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"os"
