@@ -18,6 +18,15 @@ type Retention struct {
 	MaxBytes uint64
 }
 
+// TruncationLimits also keeps the unconfirmed entries, unless the disk has no room for them. A member that has applied
+// one of them may be the only witness of a divergence. The log brings it to an index at which the two can compare
+// checksums, while a snapshot would replace its state.
+func (c *Core) TruncationLimits() consensus.TruncationLimits {
+	limits, confirmedIndex := c.Node.TruncationLimits(), c.confirmation.confirmedIndex
+	limits.Snapshot, limits.Replicated = min(limits.Snapshot, confirmedIndex), min(limits.Replicated, confirmedIndex)
+	return limits
+}
+
 // TruncateLog drops the entries that neither the durable state of disk nor retention needs.
 func TruncateLog(disk Disk, limits consensus.TruncationLimits, retention Retention) error {
 	for _, rule := range []struct{ index, retainBytes uint64 }{

@@ -1,0 +1,58 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
+)
+
+func hasStateChecksum(message *wire.PeerMessage) bool {
+	return message.ChecksumReport != nil || message.HeartbeatReply.GetApplied() != nil
+}
+
+// After its restart the diverged replica has no checksum as old as the witness's state. Only its log gives them a common index.
+func TestUnconfirmedEntriesStayInTheLogForAWitness(t *testing.T) {
+	runScript(t, newSettingsWithoutRetention(3), func(s *simulation, hosts []*host) {
+		diverged, witness, stopped := hosts[0], hosts[1], hosts[2]
+		s.dropMessages(hasStateChecksum, nil, diverged)
+		diverged.divergeAtNextEntry()
+		s.writeFile(witness)
+		witness.kill()
+		for range 40 { // The primary keeps entries for a silent member for 5 s.
+			s.sendOnce(diverged, s.newPutRequest(filePaths[0]))
+			s.runFor(200 * time.Millisecond)
+		}
+		s.runFor(time.Second)
+		stopped.kill()
+		diverged.kill()
+		s.network.rules = nil
+		startHosts(diverged, witness)
+		s.waitUntil("the witness disputes the state", func() bool { return witness.getEngine() != nil && witness.hasCondition("state_disputed") })
+		s.requireSnapshotCount(0)
+	})
+}
+
+// The receiver sees the same messages as if the primary were correct, and P7 then requires the installation.
+func TestOnlyRunningCopyDoesNotSpreadItsDivergence(t *testing.T) {
+	result := runScenario(1, nil, func(s *simulation) {
+		s.startCell(newSettingsWithoutRetention(3))
+		s.waitUntilHealthy()
+		diverged := s.findPrimary()
+		backups := slices.DeleteFunc(slices.Clone(s.hosts), func(h *host) bool { return h == diverged })
+		allowSnapshots := s.requireSnapshot(diverged, backups[0])
+		s.dropMessages(hasStateChecksum, backups[1], diverged)
+		diverged.divergeAtNextEntry()
+		s.sendOnce(diverged, s.newPutRequest(filePaths[0]))
+		s.stopWhen("the primary diverges", func() bool { return diverged.disk.divergedIndex != 0 })
+		backups[1].kill()
+		allowSnapshots()
+		s.runFor(10 * time.Second)
+	})
+	require.Nil(t, result.Violation)
+	knownissue.ExpectFailure(t, "known-13", result.Coverage[outsideFaultModelPrefix+"the only running copy of the state has diverged"] == 0)
+}
