@@ -168,7 +168,7 @@ func (c *Core) exchangeChecksums() {
 	if c.StopReason() != nil {
 		return
 	}
-	if len(f.held) > 0 && c.IsSoleVoter() {
+	if len(f.held) > 0 && c.IsSoleVoter() && !c.hasUnwitnessedDamage(state.ErrLoadedDamage) {
 		c.confirmState(c.position.Index)
 	}
 	isUnconfirmed := f.confirmedIndex < c.position.Index

@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"errors"
 	"math"
 
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
 // damageControl decides what a replica does whose stored state has a damaged record.
@@ -13,7 +15,8 @@ import (
 // damaged backup relays its requests, and a damaged primary transfers its role. A backup sets its data
 // aside only when the primary permits it: after a scrub of the primary's own state, for one voter at a time,
 // and while the others are a healthy majority. If no undamaged replica can be the primary, all keep their
-// data and serve from it, and only the reads that meet the damage fail.
+// data and serve from it, and only the reads that meet the damage fail. A sole voter confirms itself, so it
+// stops deciding mutations if the damage can change their results.
 type damageControl struct {
 	// cause is nil unless the local state is known to be damaged.
 	cause error
@@ -27,6 +30,9 @@ type damageControl struct {
 func (c *Core) SetDamage(cause error) {
 	if cause != nil && c.damage.cause == nil {
 		c.options.Logger.Error("the stored state is damaged", "error", cause)
+		if c.IsSoleVoter() {
+			c.requestScrub() // The entry that found the damage may have repaired it, and mutations wait for that result.
+		}
 	}
 	c.damage.cause = cause
 }
@@ -42,6 +48,12 @@ func (c *Core) requestScrub() (number uint64) {
 
 // avoidsOwnState reports whether reads must go to another replica's state.
 func (c *Core) avoidsOwnState() bool { return c.damage.cause != nil && !c.damage.lacksIntactPrimary }
+
+// hasUnwitnessedDamage reports whether the state has damage that wraps kind, no other voter would contradict a result that
+// depends on it, and no operator has accepted that.
+func (c *Core) hasUnwitnessedDamage(kind error) bool {
+	return errors.Is(c.damage.cause, kind) && c.IsSoleVoter() && !c.options.Confirmations.DisputedState
+}
 
 // findIntactBackup returns the Raft ID of a replicating voter that has reported no damage, or 0.
 func (c *Core) findIntactBackup() uint64 {
@@ -102,6 +114,9 @@ func (c *Core) followDamageDecision(heartbeat *wire.Heartbeat) {
 func (c *Core) addDamageCondition(status *wire.ReplicaStatus) {
 	switch {
 	case c.damage.cause == nil:
+	case c.hasUnwitnessedDamage(kv.ErrInconsistent):
+		status.AddCondition(wire.ConditionSeverity_REFUSING, "no_intact_state", "the stored state of the only voter is damaged, so it executes no "+
+			"mutation: restore a backup file, or stop the clients and restart it with --confirm-disputed-state to repair or export its files")
 	case c.damage.lacksIntactPrimary:
 		status.AddCondition(wire.ConditionSeverity_REFUSING, "no_intact_state", "the stored state is damaged, and no healthy voter has an "+
 			"intact one, so backups and reads of the damaged record fail: start the stopped voters, or overwrite the file that the log names")

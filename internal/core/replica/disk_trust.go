@@ -17,7 +17,7 @@ type MarkedDisk interface {
 type Confirmations struct {
 	// CopiedDisk and UnverifiedDisk say that it is the replica's latest. They do not apply if it is known to be outdated.
 	CopiedDisk, UnverifiedDisk bool
-	// DisputedState says that its state is correct, which ends the disputes of earlier starts.
+	// DisputedState says that its state is correct, which ends the disputes of earlier starts, and lets a damaged sole voter serve.
 	DisputedState bool
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/rookline/lockcell/internal/base/defect"
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
 const (
@@ -89,7 +90,7 @@ func (c *Core) awaitsCommit() bool {
 func (c *Core) proposeEntries() {
 	p := c.primary
 	p.pacer.recordProgress(c.now, c.CommitIndex(), c.position.Index, c.GetMajorityValue(c.getAppliedIndex), c.getSlowestAppliedIndex())
-	if c.withholdsProposals() {
+	if c.withholdsProposals() || c.hasUnwitnessedDamage(kv.ErrInconsistent) {
 		return
 	}
 	if c.position.HasDueWork {

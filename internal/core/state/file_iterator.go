@@ -40,9 +40,9 @@ func (i *fileIterator) SeekGE(key []byte) bool {
 func (i *fileIterator) comparePaths(hasInfo, hasContent bool) bool {
 	switch {
 	case hasInfo && (!hasContent || bytes.Compare(i.Key()[1:], i.contents.Key()[1:]) < 0):
-		i.err = newDamagedFileError(i.Key(), "its content record is absent")
+		i.err = newFileMismatchError(i.Key(), "its content record is absent")
 	case hasContent && (!hasInfo || !bytes.Equal(i.Key()[1:], i.contents.Key()[1:])):
-		i.err = newDamagedFileError(i.contents.Key(), "its metadata record is absent")
+		i.err = newFileMismatchError(i.contents.Key(), "its metadata record is absent")
 	case hasInfo:
 		i.err = cmp.Or(i.err, i.compareMetadata())
 	}
@@ -57,7 +57,7 @@ func (i *fileIterator) compareMetadata() error {
 	}
 	prefix, err := i.contents.ValuePrefix(len(metadata))
 	if err == nil && !bytes.HasPrefix(prefix, metadata) {
-		return newDamagedFileError(i.Key(), "its two records differ")
+		return newFileMismatchError(i.Key(), "its two records differ")
 	}
 	return err
 }

@@ -4,8 +4,6 @@ import (
 	"fmt"
 
 	"github.com/cespare/xxhash/v2"
-
-	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
 // fileRecord is a verified record of kindFileInfo or kindFileContent. Its slices point into the stored value,
@@ -38,7 +36,12 @@ func decodeFileRecord(key, value []byte) (fileRecord, error) {
 }
 
 func newDamagedFileError(key []byte, problem string) error {
-	return fmt.Errorf("%w: file %q: %s", kv.ErrCorrupt, string(key[1:]), problem)
+	return fmt.Errorf("%w: file %q: %s", getDamageClass(key[0]), string(key[1:]), problem)
+}
+
+// newFileMismatchError takes the key of either record, since either can be the wrong one.
+func newFileMismatchError(key []byte, problem string) error {
+	return newDamagedFileError(buildPathKey(nil, kindFileInfo, key[1:]), problem)
 }
 
 // getOtherFileKind returns the kind of a file's second record.

@@ -85,8 +85,7 @@ func (l *loader) scanKind(kind byte, visit func(key, value []byte, hash recordHa
 		return visit(key, value, hash)
 	})
 	if damage := l.writes.digest.sums.checkSum(kind, sum); damage != nil {
-		l.RecordDamage(damage)
-		l.loadedDamage.Store(&damage)
+		l.loadedDamage.Store(new(fmt.Errorf("%w: %w", ErrLoadedDamage, damage)))
 	}
 	return err
 }

@@ -94,7 +94,7 @@ func (r *fileLookup) readRecord(reader kv.Reader, kind byte) error {
 	r.key[0], r.other = getOtherFileKind(kind), fileInfo{}
 	_, err := reader.Get(r.key, r.visitOtherValue)
 	if err == nil && r.other != r.stored {
-		return newDamagedFileError(r.key, "its two records differ, or one is absent")
+		return newFileMismatchError(r.key, "its two records differ, or one is absent")
 	}
 	return err
 }

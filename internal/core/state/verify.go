@@ -2,11 +2,24 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 
 	"github.com/rookline/lockcell/internal/storage/kv"
 )
+
+// ErrLoadedDamage marks damage in a record from which Open has built the in-memory state. Every later entry and every
+// check of a permission may depend on it.
+var ErrLoadedDamage = errors.New("a loaded record is damaged")
+
+// getDamageClass returns kv.ErrInconsistent if the results of mutations depend on the records of kind, and else kv.ErrCorrupt.
+func getDamageClass(kind byte) error {
+	if kind == kindFileContent || kind == kindWatchHistory || kind == kindLockHistory {
+		return kv.ErrCorrupt
+	}
+	return kv.ErrInconsistent
+}
 
 // Verifier checks that a sequence of records is exactly the state that its header describes. In format 2,
 // which has no digest, it checks only the files. All its errors but ErrUnsupportedFormat wrap kv.ErrCorrupt.
@@ -22,7 +35,7 @@ type Verifier struct {
 // AddRecord takes the records in ascending order of key.
 func (v *Verifier) AddRecord(key, value []byte) error {
 	if !hasValidKind(key) || bytes.Compare(key, v.previousKey) <= 0 {
-		return fmt.Errorf("%w: unexpected key %.100q", kv.ErrCorrupt, key)
+		return fmt.Errorf("%w: unexpected key %.100q", kv.ErrInconsistent, key)
 	}
 	v.previousKey = append(v.previousKey[:0], key...)
 	switch kind := key[0]; {
@@ -49,7 +62,7 @@ func (v *Verifier) Finish() error {
 	}
 	v.position = stored.header.getPosition(stored.metadata)
 	if v.fileCount != stored.header.FileCount {
-		return fmt.Errorf("%w: the state has %d files, expected %d", kv.ErrCorrupt, v.fileCount, stored.header.FileCount)
+		return fmt.Errorf("%w: the state has %d files, expected %d", kv.ErrInconsistent, v.fileCount, stored.header.FileCount)
 	}
 	expected := stored.digest.sums
 	if stored.header.Format < digestFormatVersion {
@@ -69,7 +82,7 @@ func (v *Verifier) GetPosition() Position { return v.position }
 
 func (s *kindSums) checkSum(kind byte, actual recordHash) error {
 	if expected := s[kind-firstKind]; actual != expected {
-		return fmt.Errorf("%w: the records of kind %q have digest %08x, expected %08x", kv.ErrCorrupt, kind, actual, expected)
+		return fmt.Errorf("%w: the records of kind %q have digest %08x, expected %08x", getDamageClass(kind), kind, actual, expected)
 	}
 	return nil
 }
@@ -104,18 +117,24 @@ func (m *Machine) VerifyRecords(visit func(key, value []byte) error) error {
 	return m.ReadStore(func(view kv.Reader) error { return VerifyRecords(view, visit) })
 }
 
-// Damage returns the latest damage that was found in the store, or nil. The machine keeps working with it.
+// Damage returns the damage that was found in the store, or nil. The machine keeps working with it.
 func (m *Machine) Damage() error {
-	if cause := m.damage.Load(); cause != nil {
+	if cause := cmp.Or(m.loadedDamage.Load(), m.damage.Load()); cause != nil {
 		return *cause
 	}
 	return nil
 }
 
-// RecordDamage makes err the result of Damage, if it wraps kv.ErrCorrupt.
+// RecordDamage makes err the result of Damage, if it wraps kv.ErrCorrupt. Only a scrub ends a kv.ErrInconsistent.
 func (m *Machine) RecordDamage(err error) {
-	if errors.Is(err, kv.ErrCorrupt) {
-		m.damage.Store(new(err))
+	for errors.Is(err, kv.ErrCorrupt) {
+		previous := m.damage.Load()
+		if previous != nil && errors.Is(*previous, kv.ErrInconsistent) && !errors.Is(err, kv.ErrInconsistent) {
+			err = *previous
+		}
+		if m.damage.CompareAndSwap(previous, new(err)) {
+			return
+		}
 	}
 }
 
