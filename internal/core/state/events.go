@@ -145,26 +145,44 @@ func (m *Machine) ReadEvents(afterRevision uint64, maxEvents int) (events []*wir
 		if cursor = max(afterRevision, h.Revision); cursor == afterRevision {
 			return nil
 		}
-		var decoded []*wire.Event
-		lower, upper := buildNumberKey(nil, kindWatchHistory, afterRevision+1), []byte{kindWatchHistory + 1}
-		return scanRange(view, lower, upper, func(key, value []byte) (_ bool, err error) {
-			decoded, err = appendDecodedEvents(decoded[:0], key, value)
-			for _, event := range decoded {
-				if count := len(events); count >= max(maxEvents, 1) &&
-					(event.Revision != events[count-1].Revision || defect.IsEnabled(defect.SplitWatchRevision)) {
-					cursor = events[count-1].Revision
-					return false, err
-				}
-				if event.Revision > afterRevision {
-					events = append(events, event)
-				}
-			}
-			return true, err
-		})
+		events, cursor, err = m.scanEvents(view, revisionRange{afterRevision, cursor}, maxEvents)
+		return err
 	})
 	if err != nil {
 		m.RecordDamage(err)
 		return nil, 0, err
 	}
 	return events, cursor, nil
+}
+
+// scanEvents is ReadEvents for the retained revisions that view has after a cursor.
+func (m *Machine) scanEvents(view kv.Reader, revisions revisionRange, maxEvents int) (events []*wire.Event, cursor uint64, err error) {
+	afterRevision, cursor := revisions.afterRevision, revisions.lastRevision
+	var decoded []*wire.Event
+	lastRevision := afterRevision
+	lower, upper := buildNumberKey(nil, kindWatchHistory, afterRevision+1), []byte{kindWatchHistory + 1}
+	err = scanRange(view, lower, upper, func(key, value []byte) (_ bool, err error) {
+		if decoded, err = appendDecodedEvents(decoded[:0], key, value); err != nil {
+			return false, err
+		}
+		for _, event := range decoded {
+			if count := len(events); count >= max(maxEvents, 1) &&
+				(event.Revision != events[count-1].Revision || defect.IsEnabled(defect.SplitWatchRevision)) {
+				cursor = events[count-1].Revision
+				return false, nil
+			}
+			if event.Revision <= afterRevision {
+				continue
+			}
+			if err := m.revisionGaps.verifyGap(view, revisionRange{lastRevision, event.Revision - 1}); err != nil {
+				return false, err
+			}
+			events, lastRevision = append(events, event), event.Revision
+		}
+		return true, nil
+	})
+	if err != nil {
+		return nil, 0, err
+	}
+	return events, cursor, m.revisionGaps.verifyGap(view, revisionRange{lastRevision, cursor})
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/rookline/lockcell/internal/base/defect"
 	"github.com/rookline/lockcell/internal/protocol/wire"
-	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
 // fileInfo is the metadata of a file. The zero value stands for an absent file.
@@ -212,13 +211,4 @@ func (m *Machine) changeEphemeralOwner(path string, oldID, newID uint64) {
 		owner.ephemeralFileCount++
 		m.writeSessionLease(owner)
 	}
-}
-
-func readEphemeralPaths(reader kv.Reader, sessionID uint64, maxPaths int) (paths []string, err error) {
-	prefix := buildEphemeralFileKey(nil, sessionID, "")
-	err = scanRange(reader, prefix, getPrefixEnd(prefix), func(key, _ []byte) (bool, error) {
-		paths = append(paths, string(key[len(prefix):]))
-		return len(paths) < maxPaths, nil
-	})
-	return paths, err
 }

@@ -3,9 +3,12 @@ package state
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math"
 	"sort"
 	"strings"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
@@ -44,12 +47,40 @@ func (m *Machine) listLocks(view kv.Reader, h *header, request *wire.ListLocks) 
 			}
 		}
 	}
-	for _, listed := range builder.page.Locks {
+	expected := m.describeUnchangedLocks(builder.page.Locks, h)
+	for index, listed := range builder.page.Locks {
+		if expected[index] != nil && !proto.Equal(listed, expected[index]) {
+			return nil, fmt.Errorf("%w: the records of lock %q or of its sessions differ from the memory", kv.ErrCorrupt, listed.Path)
+		}
 		if listed.WaiterCount > wire.MaxPageSize {
 			listed.WaiterCount = max(listed.WaiterCount, m.countWaiters(listed.Path))
 		}
 	}
 	return &wire.Response{Result: &wire.Response_Locks{Locks: builder.page}}, nil
+}
+
+// describeUnchangedLocks returns, from the memory, what a view with header h must show for each listed lock. It returns
+// nil for a lock that may have changed since.
+func (m *Machine) describeUnchangedLocks(listed []*wire.LockInfo, h *header) []*wire.LockInfo {
+	expected := make([]*wire.LockInfo, len(listed))
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	for index := range listed {
+		path := listed[index].Path
+		switch found := m.locks.find(path); {
+		case m.locks.getChangeIndex(path) > h.Index:
+		case found == none:
+			expected[index] = new(wire.LockInfo) // No listed lock has an empty path.
+		default:
+			l, info := m.locks.get(found), m.describeLock(path)
+			info.WaiterCount, info.DelayRemainingMs = min(info.WaiterCount, wire.MaxPageSize+1), 0
+			if l.delaySerial != 0 {
+				info.DelayRemainingMs = h.getRemainingDelayMs(l.delayedUntil)
+			}
+			expected[index] = info
+		}
+	}
+	return expected
 }
 
 // countWaiters reads the memory, which can be of a later revision than a view.

@@ -43,12 +43,14 @@ func (m *Machine) appendLockHistory(eventType wire.Event_Type, c *claim, cause w
 	m.key = buildHistoryHeadKey(m.key, history.Generation, m.locks.getPath(c.lock))
 	var eventCount uint64
 	value, found := m.writes.get(m.key)
-	head, headHash := decoder{data: value}, absentRecord
+	fields, mismatch := splitHistoryRecord(m.key, value)
+	head, headHash := decoder{data: fields}, absentRecord
 	if found {
 		eventCount, headHash = head.readNumber(), hashRecord(m.key, value)
 		m.writes.recordError(head.getError("lock history head"))
 	}
-	m.value = append(appendNumbers(m.value[:0], eventCount+1), head.data...)
+	m.beginHistoryRecord(eventCount + 1)
+	m.value = append(m.value, head.data...)
 	eventStart := len(m.value)
 	m.value = appendNumbers(m.value, uint64(eventType), uint64(cause), m.header.Revision,
 		c.sequencer, owner.id, uint64(c.mode), uint64(m.timeUnixUs))
@@ -58,9 +60,13 @@ func (m *Machine) appendLockHistory(eventType wire.Event_Type, c *claim, cause w
 		history.GenerationBytes += uint64(len(m.key) + len(m.value) - eventStart)
 	}
 	if (eventCount+1)%eventsPerHistoryChunk == 0 {
-		m.writeHistoryChunk(m.appendRingIndex(m.key, eventCount/eventsPerHistoryChunk), m.value, isRingFull)
-		m.value = appendNumbers(m.value[:0], eventCount+1)
+		chunkKey := m.appendRingIndex(m.key, eventCount/eventsPerHistoryChunk)
+		m.sealHistoryRecord(chunkKey, mismatch)
+		m.writeHistoryChunk(chunkKey, m.value, isRingFull)
+		m.beginHistoryRecord(eventCount + 1)
+		mismatch = 0
 	}
+	m.sealHistoryRecord(m.key, mismatch)
 	m.writes.replace(m.key, m.value, headHash)
 
 	if history.GenerationBytes >= m.bounds.lockHistoryGenerationBytes {
@@ -95,7 +101,11 @@ func (c *historyChunk) getEndIndex() uint64 { return c.startIndex + uint64(len(c
 
 func readHistoryChunk(view kv.Reader, key []byte, path string) (chunk historyChunk, err error) {
 	_, err = view.Get(key, func(value []byte) error {
-		record := decoder{data: value}
+		fields, mismatch := splitHistoryRecord(key, value)
+		if mismatch != 0 {
+			return fmt.Errorf("%w: the history of lock %q fails its checksum", kv.ErrCorrupt, path)
+		}
+		record := decoder{data: fields}
 		for chunk.startIndex = record.readNumber(); len(record.data) > 0; chunk.startIndex-- {
 			chunk.events = append(chunk.events, &wire.Event{
 				Path: path, Type: wire.Event_Type(record.readNumber()), Cause: wire.Event_Cause(record.readNumber()),

@@ -82,7 +82,7 @@ func (m *Machine) deleteClaim(r reference, cause wire.Event_Cause) {
 	} else {
 		m.emitLockEvent(wire.Event_LOCK_RELEASED, c, cause)
 	}
-	m.key = buildLockKey(m.key, m.locks.getPath(c.lock), c.position)
+	m.setChangedLockKey(c.lock, c.position)
 	m.writes.remove(m.key, c.hash)
 	m.chargePrincipalClaims(m.sessions.get(c.session), -1)
 	m.locks.removeClaim(r, m.sessions.get(c.session))
@@ -114,7 +114,7 @@ func (m *Machine) writeLockDelay(r reference, until time.Duration) {
 // encodeLockDelay returns m.key and m.value. Encoding a stored record again is far cheaper than its lookup.
 func (m *Machine) encodeLockDelay(r reference) (key, value []byte) {
 	l := m.locks.get(r)
-	m.key = buildLockKey(m.key, m.locks.getPath(r), lockDelayPosition)
+	m.setChangedLockKey(r, lockDelayPosition)
 	m.value = appendNumbers(m.value[:0], l.delaySerial, uint64(l.delayedUntil))
 	return m.key, m.value
 }
@@ -153,7 +153,7 @@ type claimRecord struct {
 }
 
 func (m *Machine) writeClaim(c *claim) {
-	m.key = buildLockKey(m.key, m.locks.getPath(c.lock), c.position)
+	m.setChangedLockKey(c.lock, c.position)
 	m.value = appendNumbers(m.value[:0], c.sequencer, c.requestHash, uint64(c.sinceUnixUs), uint64(c.lockDelayMs),
 		uint64(c.mode)|encodeBool(c.isNumbered)*numberedClaimFlag, m.sessions.get(c.session).id, c.serial)
 	m.value = append(m.value, m.locks.text.get(c.value)...)

@@ -64,6 +64,19 @@ type lockTable struct {
 	// sharedHolders is keyed by sequencer. An exclusive holder is the first claim of its lock.
 	sharedHolders map[uint64]reference
 	delayTimers   timerHeap
+	// changeIndexes has the last log index at which a record was written for any lock of each hash of the path.
+	changeIndexes [4096]uint64
+}
+
+// getChangeIndex returns an upper bound of the last log index that has changed the lock at path.
+func (t *lockTable) getChangeIndex(path string) uint64 {
+	return t.changeIndexes[maphash.String(indexSeed, path)%uint64(len(t.changeIndexes))]
+}
+
+// setChangedLockKey sets m.key to the record at position of the lock r, which the caller then writes or removes.
+func (m *Machine) setChangedLockKey(r reference, position uint64) {
+	m.locks.changeIndexes[m.locks.hashPath(r)%uint32(len(m.locks.changeIndexes))] = m.header.Index
+	m.key = buildLockKey(m.key, m.locks.getPath(r), position)
 }
 
 func hashOwner(lock, session reference) uint32 {

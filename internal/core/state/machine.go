@@ -69,6 +69,8 @@ type Machine struct {
 	// loadedDamage is damage in a record from which Open has built the in-memory state.
 	loadedDamage atomic.Pointer[error]
 
+	// Only ReadEvents uses revisionGaps.
+	revisionGaps revisionGaps
 	// Only ReadTree uses these.
 	changes     changeIndex
 	pinnedViews pinnedViews

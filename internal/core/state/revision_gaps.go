@@ -1,0 +1,64 @@
+package state
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/storage/kv"
+)
+
+// revisionRange is (afterRevision, lastRevision].
+type revisionRange struct{ afterRevision, lastRevision uint64 }
+
+// revisionGaps tells the revisions that a cold start has skipped from those of a lost record of the watch history.
+type revisionGaps struct {
+	mutex sync.Mutex
+	// verified holds the gaps of the last history that matched its digest.
+	verified []revisionRange
+}
+
+// verifyGap takes revisions of which view has no events. It reads the whole history once for each new gap.
+func (g *revisionGaps) verifyGap(view kv.Reader, gap revisionRange) error {
+	if gap.lastRevision <= gap.afterRevision {
+		return nil
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if slices.ContainsFunc(g.verified, func(known revisionRange) bool {
+		return known.afterRevision <= gap.afterRevision && gap.lastRevision <= known.lastRevision
+	}) {
+		return nil
+	}
+	gaps, err := findRevisionGaps(view)
+	if err == nil {
+		g.verified = gaps
+	}
+	return err
+}
+
+// findRevisionGaps compares the watch history with the digest, and returns the retained revisions without events.
+func findRevisionGaps(view kv.Reader) (gaps []revisionRange, err error) {
+	stored, err := readRoot(view)
+	if err != nil || stored.header.Format < digestFormatVersion {
+		return nil, err
+	}
+	var sum recordHash
+	var events []*wire.Event
+	previousRevision := stored.header.WatchHistory.CompactedRevision
+	err = scanPrefix(view, []byte{kindWatchHistory}, func(key, value []byte) (err error) {
+		sum += hashRecord(key, value)
+		events, err = appendDecodedEvents(events[:0], key, value)
+		for _, event := range events {
+			if event.Revision > previousRevision+1 {
+				gaps = append(gaps, revisionRange{previousRevision, event.Revision - 1})
+			}
+			previousRevision = event.Revision
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return append(gaps, revisionRange{previousRevision, stored.header.Revision}), stored.digest.sums.checkSum(kindWatchHistory, sum)
+}
