@@ -70,7 +70,7 @@ func (f *serveFlags) register(command *cobra.Command) {
 	f.tls.register(flags)
 	flags.BoolVar(&config.Insecure, "insecure", false, "without TLS, allow other local users and addresses other than loopback; anyone who connects has every permission")
 	flags.BoolVar(&config.Confirmations.CopiedDisk, "confirm-copied-data", false, "declare that a copied data directory holds this replica's latest data")
-	flags.BoolVar(&config.Confirmations.DisputedState, "confirm-disputed-state", false, "declare that this replica's state is correct, although another replica has disputed it")
+	flags.BoolVar(&config.Confirmations.DisputedState, "confirm-disputed-state", false, "declare that this replica's state is correct, although another replica has disputed it; also lets a damaged sole voter serve")
 	// With --always-confirm-disk any majority serves after a reboot, with no operator. It is off because one reverted
 	// volume could then lose acknowledged writes. It suits sites that never revert one; see journal/cold-start.md.
 	flags.BoolVar(&config.Confirmations.UnverifiedDisk, "always-confirm-disk", false, "declare that this replica's volume is never reverted, so that a bare majority serves after a reboot")

@@ -8,9 +8,9 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/rookline/lockcell/internal/testing/knownissue"
-
+	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 // bootPartlyConnected boots hosts, of which the first reaches only the last.
@@ -63,6 +63,8 @@ func TestReplayOfATruncatedEntryEndsADispute(t *testing.T) {
 		s.runFor(100 * time.Millisecond)
 		s.sendOnce(primary, s.newPutRequest(filePaths[0]))
 		s.runFor(time.Second)
+		// Only a lack of disk space truncates an unconfirmed entry.
+		s.requireNoError(replica.TruncateLog(primary.disk, primary.getEngine().core.TruncationLimits(), replica.Retention{MaxBytes: 0}))
 		s.requireTrue(primary.hasCondition("state_disputed") && primary.disk.log.FirstIndex() > image.log.LastIndex()+1 &&
 			image.log.HardState().GetCommit() < diverged.disk.divergedIndex, "only a snapshot continues the image, which does not know of the commit")
 		diverged.restartOnImage(image, false)
