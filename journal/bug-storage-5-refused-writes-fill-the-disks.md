@@ -9,8 +9,10 @@
 **Fix.** Bounded space cannot remember an unbounded number of keys, and a rejection that is forgotten is
 [not final](bug-consensus-9-keyed-rejection-executes-later.md). From state format 5 on, an *account* therefore counts each user's
 results outside the storage quota. Beyond its limit, the request gets `overloaded`, which names the cause, stores nothing and is not final.
-While acquires are refused, the limit also covers gateway-assigned IDs and requests with an effect, except for deletes, releases and
-the administration of `/`.
+While acquires are refused, the limit also covers gateway-assigned IDs and the joins and reports of shard workers.
+
+At first it covered new sessions, closes and cancellations too. That bounded all results, but broke the promise that a full cell never
+refuses those. They are exempt now, so a flood of them can still use up the reserve, which stays a known issue.
 
 The first version limited the length of the whole queue of gateway results. That queue is long whenever the cell is busy, so the first
 refused acquire already got `overloaded`. Only results that are stored under pressure count now.

@@ -88,9 +88,10 @@ func (m *Machine) checkResultSpace(id *wire.RequestId, account string, areDisksF
 	}
 }
 
-// isExemptFromResultLimits reports whether request is executed however many results there are. Where the limits apply,
-// writes that grow the state are refused, and deletes and releases are bounded by what the cell holds.
+// isExemptFromResultLimits reports whether request is executed however many results there are, because a full cell
+// never refuses it. Where the limits apply, a transaction that grows the state fails by itself.
 func isExemptFromResultLimits(request *wire.Request) bool {
 	operation := request.Describe()
-	return request.GetTransaction() != nil || request.GetRelease() != nil || operation.Permission == wire.PermissionAdmin && operation.Path == rootPath
+	return request.GetTransaction() != nil || request.GetCreateSession() != nil || request.GetChangeGroup() != nil ||
+		operation.Lane == wire.LaneReleases || operation.Permission == wire.PermissionAdmin
 }

@@ -49,12 +49,6 @@ func TestResultsAreBoundedOnFullDisks(t *testing.T) {
 		"keyed writes": {wire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES, func(number uint64) *wire.Request {
 			return setRequestKey(newPutRequest("/file", nil), number)
 		}},
-		"keyed sessions": {wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, func(number uint64) *wire.Request {
-			return setRequestKey(newRequest(&wire.CreateSession{}), number)
-		}},
-		"early cancellations": {wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, func(number uint64) *wire.Request {
-			return newRequest(&wire.CancelAcquire{Path: "/lock", SessionId: 1, AcquireId: &wire.RequestId{Key: fmt.Sprint(number)}})
-		}},
 		"writes without a key": {wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, func(number uint64) *wire.Request {
 			request := newPutRequest("/file", nil)
 			request.Id = &wire.RequestId{GatewayNonce: testGatewayNonce, Number: number, ExpiresAtNs: int64(time.Minute)}
@@ -78,6 +72,21 @@ func TestResultsAreBoundedOnFullDisks(t *testing.T) {
 			h.getDigest()
 		})
 	}
+}
+
+func TestFullDisksRefuseNoSessionCloseOrCancellation(t *testing.T) {
+	h := newHarness(t, 0)
+	requireSuccess := func(request *wire.Request) *wire.Response {
+		response := h.submitUnderPressure(wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, nil, request)
+		require.Nil(t, response.Error)
+		return response
+	}
+	for number := range 4000 {
+		sessionID := requireSuccess(setRequestKey(newRequest(&wire.CreateSession{}), fmt.Sprint("create ", number))).GetSession().Id
+		requireSuccess(newRequest(&wire.CancelAcquire{Path: "/lock", SessionId: sessionID, AcquireId: &wire.RequestId{Key: fmt.Sprint(number)}}))
+		requireSuccess(setRequestKey(newRequest(&wire.CloseSession{SessionId: sessionID}), fmt.Sprint("close ", number)))
+	}
+	knownissue.ExpectFailure(t, "storage-5", h.countKeys(kindResultQueue) < 4000)
 }
 
 func TestDenialsOfOnePrincipalAreBoundedAndDisplaceNoOther(t *testing.T) {

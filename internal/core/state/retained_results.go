@@ -121,16 +121,10 @@ func (m *Machine) mayChargeRejection(code wire.Code, caller *wire.Caller) bool {
 }
 
 // retainCancellation stores result for an acquire with id that has not arrived.
-func (m *Machine) retainCancellation(id *wire.RequestId, caller *wire.Caller, result storedResult) *wire.Error {
+func (m *Machine) retainCancellation(id *wire.RequestId, caller *wire.Caller, result storedResult) {
 	account := caller.GetPrincipal()
 	isCharged := m.mayChargeRejection(result.code, caller) && m.checkResultShare(account) == nil
-	if !isCharged {
-		if err := m.checkResultSpace(id, account, m.isRefusingAcquires(), true); err != nil {
-			return err
-		}
-	}
 	m.retainResult(id, caller, result, account, isCharged)
-	return nil
 }
 
 // needsStorageQuota reports whether a request is refused when its result does not fit the quota.
