@@ -43,11 +43,7 @@ func (m *Machine) applyRetainedRequest(request *wire.Request, caller *wire.Calle
 		return wire.NewError(wire.Code_OUTCOME_UNKNOWN, "the ID that the gateway assigned to the request has expired")
 	}
 	if value, found := m.findRetainedResult(id, caller); found {
-		// A result from before format 5 has the fingerprint of the whole request.
-		if record, whole := (decoder{data: value}), m.computeFingerprint(request); record.readNumber() == whole {
-			fingerprint = whole
-		}
-		return m.replayResult(decoder{data: value}, fingerprint)
+		return m.replayRetainedResult(request, value, fingerprint)
 	}
 	var err, shareErr *wire.Error
 	var account string
@@ -80,6 +76,14 @@ func (m *Machine) applyRetainedRequest(request *wire.Request, caller *wire.Calle
 	}
 	m.retainResult(id, caller, m.getReplyAsResult(fingerprint), account, isCharged)
 	return nil
+}
+
+func (m *Machine) replayRetainedResult(request *wire.Request, value []byte, fingerprint uint64) *wire.Error {
+	// A result from before format 5 has the fingerprint of the whole request.
+	if record, whole := (decoder{data: value}), m.computeFingerprint(request); record.readNumber() == whole {
+		fingerprint = whole
+	}
+	return m.replayResult(decoder{data: value}, fingerprint)
 }
 
 // checkResultQuota refuses a keyed request whose result does not fit. shareErr is the result of checkResultShare.
