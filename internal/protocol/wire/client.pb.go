@@ -5633,7 +5633,7 @@ func (x *ShardCost) GetCost() uint32 {
 	return 0
 }
 
-// JoinGroup makes the session a worker. Repeating it changes the weight, and fails with FAILED_PRECONDITION if
+// JoinGroup makes the session a worker. Repeating it changes weight, host and prepares, and fails with FAILED_PRECONDITION if
 // the name, the value or a label differs or the worker is leaving.
 type JoinGroup struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
