@@ -11,8 +11,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/server"
+	"github.com/rookline/lockcell/internal/storage/continuity"
 	"github.com/rookline/lockcell/internal/storage/datadir"
 	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/internal/testing/disktest"
@@ -84,6 +86,43 @@ func TestInitIsRefusedWhileAReplicaHoldsSetAsideData(t *testing.T) {
 		celltest.WaitForProblem(t, cell.Replicas[0], "`lockcell init` to form one")
 		cell.Initialize()
 	})
+}
+
+func TestInitAfterAWipeGrantsNoLockOfTheEarlierCell(t *testing.T) {
+	// Only the replica at recordIndex keeps its continuity record. r1 creates the genesis.
+	for name, recordIndex := range map[string]int{"record on r1": 0, "record on r3": 2, "no record": -1} {
+		t.Run(name, func(t *testing.T) {
+			virtualtime.RunTest(t, func(t *testing.T) {
+				cell := servertest.Start(t, servertest.Options{OnVirtualTime: true})
+				held := celltest.AcquireLock(t, cell.NewClient(cell.Endpoints()...), "/lock")
+				for range 2 {
+					cell.Stop()
+					for index, member := range cell.Replicas {
+						if member.Storage.FS = disktest.NewFS(); index != recordIndex {
+							require.NoError(t, continuity.RemoveFiles(member.RuntimeDirectory, member.DataDirectory))
+						}
+					}
+					cell.StartReplicas()
+					celltest.WaitForProblem(t, cell.Replicas[0], "`lockcell init` to form one")
+				}
+				cell.Stop()
+				cell.StartReplicas()
+				cell.Initialize()
+				session, err := cell.NewClient(cell.Endpoints()...).NewSession(celltest.NewContext(t))
+				require.NoError(t, err)
+				_, err = session.TryAcquire(celltest.NewContext(t), "/lock")
+				require.True(t, held.IsValid())
+				if recordIndex < 0 {
+					knownissue.ExpectFailure(t, "consensus-8", err != nil)
+					return
+				}
+				require.ErrorIs(t, err, client.ErrRejected)
+				time.Sleep(wire.MaxSessionLease + wire.MaxLockDelay + 5*time.Second)
+				_, err = session.TryAcquire(celltest.NewContext(t), "/lock")
+				require.NoError(t, err)
+			})
+		})
+	}
 }
 
 // failReads makes the reads of the files with pathSuffix fail, until the data is set aside.

@@ -70,10 +70,20 @@ func (n *Node) Initialize(proposal *wire.Genesis) *wire.Error {
 	}
 	n.adoptGenesis(&wire.Genesis{
 		CellId: NewRandomID(n.options.Random), Membership: membership, AncestorIds: n.ancestorIDs,
-		Floor: proposal.Floor, TimeUnixUs: proposal.TimeUnixUs,
+		Floor: proposal.Floor, TimeUnixUs: proposal.TimeUnixUs, ReplacesCell: n.replacesCell(),
 		FirstLogIndex: max(proposal.FirstLogIndex, 1), StateFormat: n.chooseFirstStateFormat(),
 	})
 	return nil
+}
+
+// replacesCell reports whether the data directory of any founding member has belonged to an earlier cell.
+func (n *Node) replacesCell() bool {
+	for name := range n.options.Peers {
+		if name != n.options.Name && n.getCurrentStatus(n.directory.peerByName[name]).GetReplacesMember() {
+			return true
+		}
+	}
+	return n.replacesMember
 }
 
 // chooseFirstStateFormat returns the newest format that all founding members support.

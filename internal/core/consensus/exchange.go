@@ -60,7 +60,7 @@ func (n *Node) sendStatus(receiver *peer, expectsReply bool) {
 		Lagging: n.IsLagging(), ConnectionCount: n.election.connectionCount,
 		AdmissionIndex: n.getAdmissionIndex(receiver), ReceiverIncarnation: n.findIncarnation(receiver.raftID),
 		MembershipVersion: n.directory.membership.GetVersion(),
-		BootstrapChecksum: n.bootstrapChecksum, SupportedStateFormat: wire.StateFormatVersion,
+		BootstrapChecksum: n.bootstrapChecksum, ReplacesMember: n.replacesMember, SupportedStateFormat: wire.StateFormatVersion,
 	}
 	// A silent receiver may be answering to an address that a change has replaced.
 	if receiver.status != nil && receiver.status.MembershipVersion < status.MembershipVersion || !n.hasRecentStatus(receiver) && status.MembershipVersion > 1 {

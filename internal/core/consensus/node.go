@@ -65,6 +65,8 @@ type StoredState struct {
 	// StateDigest identifies the state of an uninitialized replica, which may come from a backup.
 	StateDigest uint64
 	DiskTrust   wire.DiskTrust
+	// ReplacesMember is set if the data directory of an uninitialized replica has belonged to a member of a cell.
+	ReplacesMember bool
 }
 
 // Node is the consensus state of one start of a replica. It is not safe for concurrent use.
@@ -98,6 +100,7 @@ type Node struct {
 	leadership *leadership
 
 	bootstrapChecksum uint64
+	replacesMember    bool
 	stopReason        error
 	// ancestorIDs are those of a restored state, until the replica belongs to a cell.
 	ancestorIDs []uint64
@@ -110,6 +113,7 @@ func NewNode(options Options, stored StoredState, effects Effects, now time.Dura
 		options: options, effects: effects, identity: stored.Identity, log: stored.Log,
 		nonce: NewRandomID(options.Random), now: now, nextTick: now,
 		bootstrapChecksum: computeBootstrapChecksum(options.Peers, stored.StateDigest),
+		replacesMember:    stored.ReplacesMember,
 		ancestorIDs:       listStoredAncestorIDs(stored.Configuration),
 	}
 	n.detector.stableTime = stableTimePerTimeout * maxStableTimeoutFactor * options.Timing.SilenceTimeout

@@ -61,6 +61,7 @@ func Open(disk MarkedDisk, options Options, effects Effects, getTime func() time
 		return nil, nil, err
 	}
 	if identity.Genesis == nil {
+		stored.ReplacesMember = log.record.ReplacesMember
 		if stored.StateDigest, err = state.ComputeDigest(disk.Store()); err != nil {
 			return nil, nil, fmt.Errorf("read the restored state: %w", err)
 		}
@@ -129,7 +130,10 @@ func applyGenesis(machine *state.Machine, identity *wire.Identity) error {
 	if machine.Position().Index != 0 || consensus.FindMember(genesis.GetMembership(), identity.Name).GetVoterId() != identity.RaftId {
 		return nil
 	}
-	initialize := &wire.Initialize{Floor: genesis.Floor, TimeUnixUs: genesis.TimeUnixUs, StateFormat: max(genesis.StateFormat, wire.OldestStateFormat)}
+	initialize := &wire.Initialize{
+		Floor: genesis.Floor, TimeUnixUs: genesis.TimeUnixUs, ReplacesCell: genesis.ReplacesCell,
+		StateFormat: max(genesis.StateFormat, wire.OldestStateFormat),
+	}
 	_, err := machine.Apply([]state.Entry{{
 		Index: genesis.FirstLogIndex, Term: 1, Metadata: consensus.EncodeInitialConfiguration(genesis),
 		Body: &wire.Entry{Initialize: initialize},

@@ -39,7 +39,8 @@ func newRecordedLog(log raftlog.Log, store continuity.Store) *RecordedLog {
 // was generated in this start. If the log is outdated, markOutdated must first make that finding durable.
 func (l *RecordedLog) verifyRecord(raftID uint64, isNew bool, markOutdated func() error) (wire.DiskTrust, error) {
 	trust := wire.DiskTrust_DISK_UNVERIFIED
-	switch previous, found, err := l.store.Load(raftID); {
+	previous, found, err := l.store.Load(raftID)
+	switch {
 	case err != nil:
 		return trust, fmt.Errorf("load the continuity record: %w", err)
 	case found && !hasReachedRecord(l.Log, previous):
@@ -50,7 +51,7 @@ func (l *RecordedLog) verifyRecord(raftID uint64, isNew bool, markOutdated func(
 	case isNew, found && previous.IsComplete:
 		trust = wire.DiskTrust_DISK_VERIFIED
 	}
-	l.record.IsComplete = trust == wire.DiskTrust_DISK_VERIFIED
+	l.record.IsComplete, l.record.ReplacesMember = trust == wire.DiskTrust_DISK_VERIFIED, previous.ReplacesMember
 	l.recordDurableState()
 	return trust, nil
 }
@@ -108,6 +109,7 @@ func (l *RecordedLog) recordDurableState() {
 	lastTerm, _ := l.Term(lastIndex) // The last index always has a term.
 	l.updateRecord(func(record *continuity.Record) {
 		record.Term, record.Vote, record.LastIndex, record.LastTerm = hardState.GetTerm(), hardState.GetVote(), lastIndex, lastTerm
+		record.ReplacesMember = record.ReplacesMember && lastIndex == 0
 	})
 }
 

@@ -79,6 +79,8 @@ func (m *Machine) initialize(entry *wire.Initialize) {
 			m.events.reset()
 		}
 		h.Revision++
+	} else if entry.ReplacesCell && m.hasFormat5() {
+		h.GrantsResumeAt = h.LeaseClock + wire.MaxSessionLease + wire.MaxLockDelay
 	}
 	h.IsInitialized, h.IsRestored = true, false
 	m.dropWatchHistory()

@@ -17,7 +17,7 @@ func (c *claimFields) getLockDelay() time.Duration {
 	return time.Duration(c.lockDelayMs) * time.Millisecond
 }
 
-// areGrantsSuspended is true after a restore, while holders of the old cell may rely on their locks.
+// areGrantsSuspended is true after a restore or a wipe, while holders of the old cell may rely on their locks.
 func (m *Machine) areGrantsSuspended() bool { return m.header.LeaseClock < m.header.GrantsResumeAt }
 
 // isGrantable reports whether a claim with mode, if it is first in the queue, may hold l.

@@ -211,7 +211,9 @@ type Initialize struct {
 	// The entry first upgrades the state to this format, that of the Genesis. 0 stands for the newest one.
 	StateFormat uint32 `protobuf:"varint,3,opt,name=state_format,json=stateFormat,proto3" json:"state_format,omitempty"`
 	// The wall clock, if an operator chose floor. Otherwise floor is that time.
-	TimeUnixUs    uint64 `protobuf:"varint,4,opt,name=time_unix_us,json=timeUnixUs,proto3" json:"time_unix_us,omitempty"`
+	TimeUnixUs uint64 `protobuf:"varint,4,opt,name=time_unix_us,json=timeUnixUs,proto3" json:"time_unix_us,omitempty"`
+	// From format 5 on: clients of an earlier cell may hold locks, so a cell that was not restored delays its grants.
+	ReplacesCell  bool `protobuf:"varint,5,opt,name=replaces_cell,json=replacesCell,proto3" json:"replaces_cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -265,6 +267,13 @@ func (x *Initialize) GetTimeUnixUs() uint64 {
 		return x.TimeUnixUs
 	}
 	return 0
+}
+
+func (x *Initialize) GetReplacesCell() bool {
+	if x != nil {
+		return x.ReplacesCell
+	}
+	return false
 }
 
 // CommandBatch holds mutations from one gateway, which reads their results from its own replica.
@@ -454,13 +463,14 @@ const file_log_proto_rawDesc = "" +
 	"\x0fdefers_due_work\x18\a \x01(\bR\rdefersDueWork\x12(\n" +
 	"\x10cold_start_floor\x18\n" +
 	" \x01(\x04R\x0ecoldStartFloor\x12>\n" +
-	"\rdisk_pressure\x18\f \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\"m\n" +
+	"\rdisk_pressure\x18\f \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\"\x92\x01\n" +
 	"\n" +
 	"Initialize\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12!\n" +
 	"\fstate_format\x18\x03 \x01(\rR\vstateFormat\x12 \n" +
 	"\ftime_unix_us\x18\x04 \x01(\x04R\n" +
-	"timeUnixUsJ\x04\b\x02\x10\x03\"e\n" +
+	"timeUnixUs\x12#\n" +
+	"\rreplaces_cell\x18\x05 \x01(\bR\freplacesCellJ\x04\b\x02\x10\x03\"e\n" +
 	"\fCommandBatch\x12#\n" +
 	"\rgateway_nonce\x18\x01 \x01(\x06R\fgatewayNonce\x120\n" +
 	"\bcommands\x18\x02 \x03(\v2\x14.lockcell.v1.CommandR\bcommands\"|\n" +

@@ -1102,6 +1102,8 @@ type PeerStatus struct {
 	Genesis *Genesis `protobuf:"bytes,16,opt,name=genesis,proto3" json:"genesis,omitempty"`
 	// Uninitialized senders: covers the configured peer names and any restored state.
 	BootstrapChecksum uint64 `protobuf:"fixed64,17,opt,name=bootstrap_checksum,json=bootstrapChecksum,proto3" json:"bootstrap_checksum,omitempty"`
+	// Uninitialized senders: the data directory has belonged to a member of a cell.
+	ReplacesMember bool `protobuf:"varint,80,opt,name=replaces_member,json=replacesMember,proto3" json:"replaces_member,omitempty"`
 	// As in HeartbeatReply.
 	SupportedStateFormat uint32 `protobuf:"varint,40,opt,name=supported_state_format,json=supportedStateFormat,proto3" json:"supported_state_format,omitempty"`
 	unknownFields        protoimpl.UnknownFields
@@ -1311,6 +1313,13 @@ func (x *PeerStatus) GetBootstrapChecksum() uint64 {
 		return x.BootstrapChecksum
 	}
 	return 0
+}
+
+func (x *PeerStatus) GetReplacesMember() bool {
+	if x != nil {
+		return x.ReplacesMember
+	}
+	return false
 }
 
 func (x *PeerStatus) GetSupportedStateFormat() uint32 {
@@ -2002,6 +2011,8 @@ type Genesis struct {
 	TimeUnixUs uint64 `protobuf:"varint,6,opt,name=time_unix_us,json=timeUnixUs,proto3" json:"time_unix_us,omitempty"`
 	// The format of the cell's first state. 0 stands for 2.
 	StateFormat uint32 `protobuf:"varint,5,opt,name=state_format,json=stateFormat,proto3" json:"state_format,omitempty"`
+	// As in Initialize.
+	ReplacesCell bool `protobuf:"varint,20,opt,name=replaces_cell,json=replacesCell,proto3" json:"replaces_cell,omitempty"`
 	// GatewayStatus.ancestor_ids, those of the latest cell first.
 	AncestorIds   []uint64 `protobuf:"fixed64,10,rep,packed,name=ancestor_ids,json=ancestorIds,proto3" json:"ancestor_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2078,6 +2089,13 @@ func (x *Genesis) GetStateFormat() uint32 {
 		return x.StateFormat
 	}
 	return 0
+}
+
+func (x *Genesis) GetReplacesCell() bool {
+	if x != nil {
+		return x.ReplacesCell
+	}
+	return false
 }
 
 func (x *Genesis) GetAncestorIds() []uint64 {
@@ -2328,7 +2346,7 @@ const file_peer_proto_rawDesc = "" +
 	"\rexpects_reply\x18\x03 \x01(\bR\fexpectsReply\"A\n" +
 	"\rStateChecksum\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\x9a\b\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xc3\b\n" +
 	"\n" +
 	"PeerStatus\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1a\n" +
@@ -2362,7 +2380,8 @@ const file_peer_proto_rawDesc = "" +
 	"\vcold_starts\x18< \x03(\v2\x18.lockcell.v1.LogPositionR\n" +
 	"coldStarts\x12.\n" +
 	"\agenesis\x18\x10 \x01(\v2\x14.lockcell.v1.GenesisR\agenesis\x12-\n" +
-	"\x12bootstrap_checksum\x18\x11 \x01(\x06R\x11bootstrapChecksum\x124\n" +
+	"\x12bootstrap_checksum\x18\x11 \x01(\x06R\x11bootstrapChecksum\x12'\n" +
+	"\x0freplaces_member\x18P \x01(\bR\x0ereplacesMember\x124\n" +
 	"\x16supported_state_format\x18( \x01(\rR\x14supportedStateFormat\"\xc3\x02\n" +
 	"\tReadIndex\x12#\n" +
 	"\rgateway_nonce\x18\x01 \x01(\x06R\fgatewayNonce\x12\x1a\n" +
@@ -2421,7 +2440,7 @@ const file_peer_proto_rawDesc = "" +
 	"coldStarts\x12:\n" +
 	"\fincarnations\x18\x04 \x03(\v2\x16.lockcell.v1.AdmissionR\fincarnations\x12!\n" +
 	"\fancestor_ids\x18\n" +
-	" \x03(\x06R\vancestorIds\"\x81\x02\n" +
+	" \x03(\x06R\vancestorIds\"\xa6\x02\n" +
 	"\aGenesis\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x127\n" +
 	"\n" +
@@ -2431,7 +2450,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x0ffirst_log_index\x18\x04 \x01(\x04R\rfirstLogIndex\x12 \n" +
 	"\ftime_unix_us\x18\x06 \x01(\x04R\n" +
 	"timeUnixUs\x12!\n" +
-	"\fstate_format\x18\x05 \x01(\rR\vstateFormat\x12!\n" +
+	"\fstate_format\x18\x05 \x01(\rR\vstateFormat\x12#\n" +
+	"\rreplaces_cell\x18\x14 \x01(\bR\freplacesCell\x12!\n" +
 	"\fancestor_ids\x18\n" +
 	" \x03(\x06R\vancestorIds\"\x99\x01\n" +
 	"\bIdentity\x12\x12\n" +

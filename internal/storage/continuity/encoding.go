@@ -8,12 +8,17 @@ import (
 
 // A file holds two slots, the Raft ID and the absolute path of the data directory. Updates alternate
 // between the slots, so a process that is killed during one leaves the previous record. A slot is seven
-// little-endian 64-bit words: a sequence number, the fields of Record, and the checksum of those six.
+// little-endian 64-bit words: a sequence number, the numbers of Record, its flags, and the checksum of those six.
 const (
 	wordBytes    = 8
 	slotBytes    = 7 * wordBytes
 	raftIDOffset = 2 * slotBytes
 	pathOffset   = raftIDOffset + wordBytes
+)
+
+const (
+	flagComplete = 1 << iota
+	flagReplacesMember
 )
 
 // owner identifies the replica of a file.
@@ -38,12 +43,15 @@ func getSlot(content []byte, sequence uint64) []byte {
 }
 
 func writeSlot(content []byte, sequence uint64, record Record) {
-	var isComplete uint64
+	var flags uint64
 	if record.IsComplete {
-		isComplete = 1
+		flags |= flagComplete
+	}
+	if record.ReplacesMember {
+		flags |= flagReplacesMember
 	}
 	slot := getSlot(content, sequence)
-	for index, word := range [...]uint64{sequence, record.Term, record.Vote, record.LastIndex, record.LastTerm, isComplete} {
+	for index, word := range [...]uint64{sequence, record.Term, record.Vote, record.LastIndex, record.LastTerm, flags} {
 		binary.LittleEndian.PutUint64(slot[index*wordBytes:], word)
 	}
 	binary.LittleEndian.PutUint64(slot[slotBytes-wordBytes:], xxhash.Sum64(slot[:slotBytes-wordBytes]))
@@ -55,7 +63,8 @@ func readLatestSlot(content []byte) (record Record, sequence uint64) {
 		slot := getSlot(content, parity)
 		readWord := func(index int) uint64 { return binary.LittleEndian.Uint64(slot[index*wordBytes:]) }
 		if readWord(0) > sequence && readWord(6) == xxhash.Sum64(slot[:slotBytes-wordBytes]) {
-			sequence, record = readWord(0), Record{readWord(1), readWord(2), readWord(3), readWord(4), readWord(5) == 1}
+			flags := readWord(5)
+			sequence, record = readWord(0), Record{readWord(1), readWord(2), readWord(3), readWord(4), flags&flagComplete != 0, flags&flagReplacesMember != 0}
 		}
 	}
 	return record, sequence

@@ -30,6 +30,8 @@ type File struct {
 	mapping  []byte
 	sequence uint64
 	self     owner
+	// replacesMember is set if this start found the record of an earlier member in the same data directory.
+	replacesMember bool
 	// hasRestoreFailed limits the log to one warning for each removal.
 	hasRestoreFailed bool
 }
@@ -53,6 +55,7 @@ func (f *File) Load(raftID uint64) (record Record, found bool, err error) {
 		return Record{}, false, nil
 	}
 	record, f.sequence = readLatestSlot(f.mapping)
+	record.ReplacesMember = record.ReplacesMember || f.replacesMember
 	return record, f.sequence != 0, nil
 }
 
@@ -127,7 +130,16 @@ func (f *File) mapFile(raftID uint64) error {
 		return err
 	}
 	f.self = owner{raftID, dataDirectory}
-	f.file, err = openFile(f.directory, f.self)
+	storedByPath, err := listUnlockedFiles(f.directory)
+	if err != nil {
+		return err
+	}
+	for _, other := range storedByPath {
+		if other.dataDirectory == dataDirectory && other.raftID != raftID && (other.record.LastIndex > 0 || other.record.ReplacesMember) {
+			f.replacesMember = true
+		}
+	}
+	f.file, err = openFile(f.directory, f.self, storedByPath)
 	if err != nil {
 		return err
 	}
@@ -156,21 +168,18 @@ func lockAndMapFile(file *os.File) ([]byte, error) {
 
 // openFile opens or creates the file of self. It removes the files that this start makes obsolete, and those
 // of replicas that were deleted together with their parent directory, as temporary cells are.
-func openFile(directory string, self owner) (*os.File, error) {
-	ownerByPath, err := listUnlockedFiles(directory)
-	if err != nil {
-		return nil, err
-	}
+func openFile(directory string, self owner, storedByPath map[string]storedFile) (*os.File, error) {
 	var ownPaths []string
-	for path, other := range ownerByPath {
-		if other == self {
+	for path, other := range storedByPath {
+		if other.owner == self {
 			ownPaths = append(ownPaths, path)
 		}
 	}
-	for path, other := range ownerByPath {
+	var err error
+	for path, other := range storedByPath {
 		_, parentErr := os.Stat(filepath.Dir(other.dataDirectory))
 		isObsolete := other.raftID == self.raftID || other.dataDirectory == self.dataDirectory || errors.Is(parentErr, os.ErrNotExist)
-		if isObsolete && (other != self || len(ownPaths) > 1) {
+		if isObsolete && (other.owner != self || len(ownPaths) > 1) {
 			err = errors.Join(err, os.RemoveAll(path))
 		}
 	}
@@ -202,8 +211,8 @@ func RemoveFiles(directory, dataDirectory string) error {
 	if err != nil {
 		return err
 	}
-	ownerByPath, err := listUnlockedFiles(directory)
-	for path, replica := range ownerByPath {
+	storedByPath, err := listUnlockedFiles(directory)
+	for path, replica := range storedByPath {
 		if replica.dataDirectory == dataDirectory {
 			err = errors.Join(err, os.RemoveAll(path))
 		}
@@ -211,13 +220,18 @@ func RemoveFiles(directory, dataDirectory string) error {
 	return err
 }
 
+type storedFile struct {
+	owner
+	record Record
+}
+
 // listUnlockedFiles returns the files of this user's replicas that are not running.
-func listUnlockedFiles(directory string) (map[string]owner, error) {
+func listUnlockedFiles(directory string) (map[string]storedFile, error) {
 	entries, err := os.ReadDir(directory)
 	if errors.Is(err, os.ErrNotExist) || errors.Is(err, unix.ENOTDIR) {
 		return nil, nil
 	}
-	ownerByPath := map[string]owner{}
+	storedByPath := map[string]storedFile{}
 	for _, entry := range entries {
 		path := filepath.Join(directory, entry.Name())
 		if !strings.HasPrefix(entry.Name(), filePrefix) {
@@ -229,22 +243,25 @@ func listUnlockedFiles(directory string) (map[string]owner, error) {
 		} else if err != nil {
 			continue // It belongs to another user, or was just removed.
 		}
-		if replica, ok := readOwnerIfUnlocked(file); ok {
-			ownerByPath[path] = replica
+		if stored, ok := readFileIfUnlocked(file); ok {
+			storedByPath[path] = stored
 		}
 	}
-	return ownerByPath, err
+	return storedByPath, err
 }
 
-// readOwnerIfUnlocked closes file.
-func readOwnerIfUnlocked(file *os.File) (replica owner, ok bool) {
+// readFileIfUnlocked closes file.
+func readFileIfUnlocked(file *os.File) (stored storedFile, ok bool) {
 	defer file.Close()
 	lock := unix.Flock_t{Type: unix.F_WRLCK}
 	if unix.FcntlFlock(file.Fd(), unix.F_GETLK, &lock) != nil || lock.Type != unix.F_UNLCK {
-		return owner{}, false
+		return storedFile{}, false
 	}
 	content, _ := io.ReadAll(io.LimitReader(file, pathOffset+unix.PathMax)) // A read of tmpfs cannot fail.
-	return decodeOwner(content)
+	if stored.owner, ok = decodeOwner(content); ok {
+		stored.record, _ = readLatestSlot(content)
+	}
+	return stored, ok
 }
 
 // openPrivateFile refuses anything that another user may have created or written.

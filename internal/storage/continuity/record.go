@@ -11,11 +11,14 @@ type Record struct {
 	LastIndex, LastTerm uint64
 	// IsComplete is false if the replica may have acknowledged more before this record was created.
 	IsComplete bool
+	// ReplacesMember is set while the log is empty, if an earlier replica of the data directory belonged to a cell.
+	ReplacesMember bool
 }
 
 // Store holds the record of one data directory.
 type Store interface {
 	// Load is called once, before Save. After an error the replica must not run, because its record would become stale.
+	// record.ReplacesMember is valid even if found is false.
 	Load(raftID uint64) (record Record, found bool, err error)
 	// Save replaces the record atomically, and does not block.
 	Save(record Record)
