@@ -1,11 +1,13 @@
 package server
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rookline/lockcell/internal/base/mailbox"
 	"github.com/rookline/lockcell/internal/core/consensus"
 	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/core/replica"
@@ -32,8 +34,33 @@ func (e *engine) scheduleMaintenance() <-chan maintenance {
 	return requests
 }
 
+// watchCommitIndex reports each new commit index once no write is pending, so that the log holds the entries up to it.
+func (e *engine) watchCommitIndex() *mailbox.Mailbox[uint64] {
+	indexes, reportedIndex := &mailbox.Mailbox[uint64]{Ready: make(chan struct{}, 1)}, uint64(0)
+	e.server.inbox.Put(node.Wait(func(n *node.Node) bool {
+		core := n.Core()
+		if core == e.replica.Core && !core.IsWriting() && core.CommitIndex() > reportedIndex {
+			reportedIndex = core.CommitIndex()
+			indexes.Put(reportedIndex)
+		}
+		return core != e.replica.Core
+	}))
+	return indexes
+}
+
+// writeCommitIndex lets a later start tell entries that the cell has lost from entries that never committed.
+func (e *engine) writeCommitIndex(index uint64) error {
+	log := e.replica.Core.Log()
+	if stored := log.HardState(); index > stored.GetCommit() {
+		if err := log.Append(&raftpb.HardState{Term: new(stored.GetTerm()), Vote: new(stored.GetVote()), Commit: &index}, nil); err != nil {
+			return err
+		}
+	}
+	return log.WriteHardState()
+}
+
 func (e *engine) runLogWriter() error {
-	maintenanceRequests := e.scheduleMaintenance()
+	maintenanceRequests, commitIndexes := e.scheduleMaintenance(), e.watchCommitIndex()
 	for {
 		select {
 		case <-e.logInbox.Ready:
@@ -44,6 +71,12 @@ func (e *engine) runLogWriter() error {
 			if identities := e.identityInbox.TakeAll(nil); len(identities) > 0 {
 				if err := e.directory.SaveIdentity(identities[len(identities)-1]); err != nil {
 					return err
+				}
+			}
+		case <-commitIndexes.Ready:
+			if indexes := commitIndexes.TakeAll(nil); len(indexes) > 0 {
+				if err := e.writeCommitIndex(indexes[len(indexes)-1]); err != nil {
+					return fmt.Errorf("write the commit index: %w", err)
 				}
 			}
 		case request := <-maintenanceRequests:

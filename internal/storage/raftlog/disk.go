@@ -12,6 +12,7 @@ import (
 // The summary arguments describe the log after the operation.
 type backend interface {
 	appendEntries(next *summary, entries []*raftpb.Entry, isOverwrite bool) error
+	writeHardState() error
 	sync() error
 	// reset and truncate need not be durable before the next sync.
 	reset(next *summary) error
@@ -131,6 +132,13 @@ func (l *diskLog) Append(state *raftpb.HardState, entries []*raftpb.Entry) error
 	l.cache.addEntries(entries)
 	l.mutex.Unlock()
 	return l.recordFailure("append to", l.backend.appendEntries(&l.summary, entries, isOverwrite))
+}
+
+func (l *diskLog) WriteHardState() error {
+	if err := l.getFailure(); err != nil {
+		return err
+	}
+	return l.recordFailure("append to", l.backend.writeHardState())
 }
 
 func (l *diskLog) Sync() error {

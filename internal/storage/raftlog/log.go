@@ -44,6 +44,8 @@ type Log interface {
 	// entries[0] on. Entries below FirstIndex() are skipped, and a gap is an error. A crash before the
 	// next Sync keeps a prefix of the Append calls, each of them completely or not at all.
 	Append(hardState *raftpb.HardState, entries []*raftpb.Entry) error
+	// WriteHardState passes the hard state to the kernel, so that it survives a crash of the process without a Sync.
+	WriteHardState() error
 	// Sync makes every earlier Append durable.
 	Sync() error
 	// Reset durably drops all entries and keeps the hard state. Afterwards FirstIndex() is index+1

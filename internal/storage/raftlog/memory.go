@@ -107,6 +107,9 @@ func (l *MemoryLog) Append(state *raftpb.HardState, entries []*raftpb.Entry) err
 	return nil
 }
 
+// WriteHardState implements Log.
+func (l *MemoryLog) WriteHardState() error { return nil }
+
 // Sync implements Log.
 func (l *MemoryLog) Sync() error {
 	l.mutex.Lock()
