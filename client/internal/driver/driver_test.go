@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/clientcore"
 	"github.com/rookline/lockcell/internal/network/pki"
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
 	"github.com/rookline/lockcell/internal/testing/pkitest"
 	"github.com/rookline/lockcell/internal/testing/virtualtime"
 )
@@ -81,6 +83,56 @@ func TestBlockedWriteEndsBetweenTwoFlushes(t *testing.T) {
 		time.Sleep(time.Second)
 		requireEchoes(t, d, 1, 0, make(chan struct{}))
 	})
+}
+
+func TestLoadBalancerThatSelectsPausedReplicasIsDialedAgain(t *testing.T) {
+	// Each case lists the delays of the handshakes after a lost connection. Any further handshake takes an hour.
+	for name, c := range map[string]struct {
+		delays           []time.Duration
+		expectedDuration time.Duration
+	}{
+		"two paused replicas": {[]time.Duration{time.Hour, time.Hour, 0}, 3 * time.Second},
+		"five paused sockets": {[]time.Duration{time.Hour, time.Hour, time.Hour, time.Hour, time.Hour, 0}, 11 * time.Second},
+		"a long accept queue": {[]time.Duration{9500 * time.Millisecond}, 11 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			virtualtime.RunTest(t, func(t *testing.T) {
+				var dialCount atomic.Int64
+				clientEnds, delays := make(chan net.Conn, 100), append([]time.Duration{0}, c.delays...)
+				d := New(Config{
+					PoolConfig: clientcore.PoolConfig{Endpoints: []string{"balancer:1"}},
+					Dial: func(context.Context, string) (net.Conn, error) {
+						clientEnd, gatewayEnd := net.Pipe()
+						clientEnds <- clientEnd
+						if index := int(dialCount.Add(1) - 1); index < len(delays) && delays[index] < time.Hour {
+							time.AfterFunc(delays[index], func() { serveEchoes(gatewayEnd, nil, t.Context().Done()) })
+						}
+						return clientEnd, nil
+					},
+				})
+				defer d.Close()
+				time.Sleep(time.Second)
+				require.NoError(t, (<-clientEnds).Close())
+				time.Sleep(time.Millisecond)
+				ctx, cancel := context.WithTimeout(t.Context(), c.expectedDuration)
+				defer cancel()
+				_, failure := d.WaitUntilConnected(ctx, true)
+				if len(c.delays) > maxHandshakeCount {
+					knownissue.ExpectFailure(t, "load-balancer", failure == nil)
+					return
+				}
+				require.Nil(t, failure)
+				openCount := 0
+				for len(clientEnds) > 0 {
+					if (<-clientEnds).SetDeadline(time.Time{}) == nil {
+						openCount++
+					}
+				}
+				require.Equal(t, 1, openCount)
+				require.LessOrEqual(t, dialCount.Load(), int64(6))
+			})
+		})
+	}
 }
 
 // requireEchoes starts callCount calls of growing size, interval apart, then closes mayRead and checks the responses.

@@ -18,11 +18,11 @@ type host struct{ *Driver }
 func (h host) Dial(index int, address string) {
 	ctx, cancel := context.WithCancel(h.lifetime)
 	h.cancelDials[index] = cancel
-	keepaliveInterval := h.pool.GetKeepaliveInterval()
+	keepaliveInterval, hedgeInterval := h.pool.GetKeepaliveInterval(), h.pool.GetDialHedgeInterval(address)
 	delete(h.isDialAccepted, index)
 	h.goroutines.Go(func() {
 		defer cancel()
-		h.runDial(ctx, index, address, keepaliveInterval)
+		h.runDial(ctx, index, address, keepaliveInterval, hedgeInterval)
 	})
 }
 
@@ -68,8 +68,8 @@ func (host) Complete(call *clientcore.Call) {
 	wakeup.Notify(signal)
 }
 
-func (d *Driver) runDial(ctx context.Context, index int, address string, keepaliveInterval time.Duration) {
-	s, hello, err := d.connect(ctx, address, func(plain net.Conn) {
+func (d *Driver) runDial(ctx context.Context, index int, address string, keepaliveInterval, hedgeInterval time.Duration) {
+	s, hello, err := d.connectWithHedges(ctx, address, hedgeInterval, func(plain net.Conn) {
 		// A handshake that waits sends nothing else, so it would not notice that the other machine has restarted.
 		setKeepaliveInterval(plain, keepaliveInterval)
 		d.mutex.Lock()

@@ -202,6 +202,16 @@ func (p *Pool) getMaxDialInterval(now time.Duration) time.Duration {
 	return p.minLease / 2 / time.Duration(minorityCount)
 }
 
+// GetDialHedgeInterval returns how often Host.Dial should open another socket to address while none has been answered, or Never.
+// A sole endpoint that is no member's own address can be a load balancer, which may select a paused replica.
+func (p *Pool) GetDialHedgeInterval(address string) time.Duration {
+	isMember := slices.ContainsFunc(p.directory.GetMembers(), func(member *wire.MemberAddresses) bool { return member.ClientAddress == address })
+	if isMember || len(p.endpoints) > 1 || p.config.DisableProbes || p.cellID == 0 {
+		return Never
+	}
+	return p.scaleToLease(dialDelay)
+}
+
 func (p *Pool) hasServingConnection(now time.Duration) bool {
 	return p.countConnectionsBefore(rankNotServing, now) > 0
 }
