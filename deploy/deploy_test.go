@@ -18,6 +18,7 @@ import (
 	"github.com/rookline/lockcell/internal/network/pki"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/testing/celltest"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 // findMatches returns the first group of each match of pattern in the files at paths.
@@ -83,6 +84,13 @@ func TestVariablesNameRealFlags(t *testing.T) {
 	}
 	for _, name := range findMatches(t, `LOCKCELL_(\w+)`, paths...) {
 		require.Contains(t, help, "--"+strings.ToLower(strings.ReplaceAll(name, "_", "-"))+" ")
+	}
+}
+
+// All pods of a StatefulSet mount the same Secret.
+func TestPodMountsOnlyItsOwnKey(t *testing.T) {
+	for _, mount := range findMatches(t, `\{name: tls, (mountPath: .*)\}`, "kubernetes/lockcell.yaml", "kubernetes/gateways.yaml") {
+		knownissue.ExpectFailure(t, "known-21 (keys)", strings.Contains(mount, "subPathExpr"))
 	}
 }
 

@@ -50,6 +50,7 @@ type devFlags struct {
 	gatewayCount  int
 	dataDirectory string
 	basePort      int
+	isInsecure    bool
 }
 
 func newDevCommand() *cobra.Command {
@@ -70,6 +71,7 @@ func newDevCommand() *cobra.Command {
 	command.Flags().StringVar(&flags.dataDirectory, "data-dir", "", "keep the data and the logs in this `directory` (default: temporary, deleted at exit)")
 	command.Flags().IntVar(&flags.basePort, "base-port", defaultDevBasePort,
 		"replica N listens on this `port` + N for clients, + 100 + N for HTTP and + 200 + N for peers; 0 selects free ports")
+	command.Flags().BoolVar(&flags.isInsecure, "insecure", false, "where the kernel cannot tell local users apart, run anyway and serve all of them")
 	registerJSONFlag(command)
 	return command
 }
@@ -130,6 +132,12 @@ func runDevCell(ctx context.Context, output *printer, flags devFlags) (err error
 	if err := flags.validate(); err != nil {
 		return err
 	}
+	if err := localuser.CheckSupport(); err != nil {
+		if !flags.isInsecure {
+			return fmt.Errorf("every user of this machine would have access to the cell; accept that with --insecure: %w", err)
+		}
+		output.printNote("the replicas run with --insecure, so every user of this machine has access to the cell: %v", err)
+	}
 	var addresses []localcell.Addresses
 	gatewayAddresses := make([]localcell.Addresses, flags.gatewayCount)
 	if flags.basePort != 0 {
@@ -147,9 +155,6 @@ func runDevCell(ctx context.Context, output *printer, flags devFlags) (err error
 	}
 	if err := flags.recordLayout(); err != nil {
 		return err
-	}
-	if err := localuser.CheckSupport(); err != nil {
-		output.printNote("the replicas run with --insecure, so every user of this machine has access to the cell: %v", err)
 	}
 	startCtx, cancel := context.WithTimeout(ctx, devStartTimeout)
 	defer cancel()

@@ -116,11 +116,12 @@ func TestReplicaRequiresInsecureWhereTheKernelIdentifiesNoUser(t *testing.T) {
 	}
 }
 
-func TestDevWorksWhereTheKernelIdentifiesNoUser(t *testing.T) {
+func TestDevRequiresInsecureWhereTheKernelIdentifiesNoUser(t *testing.T) {
 	for name, enterSandbox := range sandboxes {
 		t.Run(name, func(t *testing.T) {
 			sandbox := enterSandbox(t)
-			dev := sandbox.start("dev", "--replicas=1", "--base-port=0", "--json")
+			sandbox.start("dev", "--replicas=1", "--base-port=0").wait().requireExit(exitFailure, "accept that with --insecure")
+			dev := sandbox.start("dev", "--replicas=1", "--base-port=0", "--json", "--insecure")
 			replicas := parseOutput[map[string][]devReplica](t, dev.readLine())["replicas"]
 			sandbox.start("put", "/a", "--endpoints="+replicas[0].ClientAddress, "/proc/version").wait().requireExit(exitSuccess, "")
 			require.NoError(t, dev.Process.Signal(syscall.SIGTERM))

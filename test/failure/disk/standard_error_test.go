@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -18,6 +19,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/server/localcell"
 	"github.com/rookline/lockcell/internal/testing/celltest"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 func newFullPipe(t *testing.T) (reader, writer *os.File) {
@@ -87,6 +89,23 @@ func TestReplicaServesWhileStandardErrorIsAFullOrClosedPipe(t *testing.T) {
 	require.NoError(t, user.Close(ctx))
 	require.NoError(t, command.Process.Signal(syscall.SIGTERM))
 	require.NoError(t, command.Wait())
+}
+
+func TestAuditRecordOfAnAcknowledgedChangeSurvivesACrash(t *testing.T) {
+	t.Parallel()
+	reader, writer := newFullPipe(t)
+	command, addresses := newServeCommand(t, t.TempDir())
+	command.Stderr = writer
+	require.NoError(t, command.Start())
+	connection, ctx := localcell.NewConnection(addresses.ClientAddress, nil), celltest.NewContext(t)
+	defer connection.Close()
+	celltest.WaitUntil(t, func() error { return connection.InitializeCell(ctx) })
+	require.NoError(t, command.Process.Kill())
+	require.EqualError(t, command.Wait(), "signal: killed")
+	require.NoError(t, writer.Close())
+	output, err := io.ReadAll(reader)
+	require.NoError(t, err)
+	knownissue.ExpectFailure(t, "known-21 (audit)", strings.Contains(string(output), "operation=initialize_cell"))
 }
 
 func TestFatalErrorEndsTheReplicaWhetherOrNotStandardErrorIsRead(t *testing.T) {
