@@ -31,8 +31,8 @@ func WithValue(value []byte) AcquireOption {
 	return func(options *acquireOptions) { options.acquire.Value = value }
 }
 
-// WithLockDelay keeps the lock free for delay, at most 1 minute, if the holder's session expires. It
-// reduces the risk for a resource that cannot check sequencers.
+// WithLockDelay keeps the lock free for delay, at most 1 minute, if the holder's session expires or is
+// revoked. It reduces the risk for a resource that cannot check sequencers.
 func WithLockDelay(delay time.Duration) AcquireOption {
 	return func(options *acquireOptions) { options.acquire.LockDelayMs = convertToMilliseconds(delay) }
 }

@@ -59,7 +59,7 @@ class Session:
     ) -> "Lock":
         """Wait in the lock's queue and return the grant, or raise LockHeldError after `timeout` seconds.
 
-        `value` is shown to readers of the lock. If the session expires, the lock is not granted again
+        `value` is shown to readers of the lock. If the session expires or is revoked, nobody gets the lock
         for `lock_delay` seconds. After any exception, the session ends up neither holder nor waiter.
         """
         if timeout is not None and timeout < 0:
