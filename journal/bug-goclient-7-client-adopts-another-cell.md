@@ -24,6 +24,7 @@ until it joined one. A replica kept its pending requests when it joined another 
 cell is initialized again without a restore, or if it ran an earlier release until the restore.
 
 **Limit.** A copy that is restored at a configured address while every voter of the original is silent is indistinguishable from a restore.
+`TestClientKeepsItsSilentCellBesideARestoredCopy` is the expected failure.
 
 **Tests.** `TestRunningClientMovesOnlyToASuccessorOfItsCell`, `TestClientKeepsItsCellWhileALearnedVoterAnswers`,
 `TestReplicaWithoutACellGetsOnlyTheRequestsThatItAnswersItself`, `TestRestoredCellReportsItsAncestors` and `TestExpiredCallsAreNotSentToTheNextPrimary`.

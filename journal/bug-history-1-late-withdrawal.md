@@ -21,4 +21,4 @@ unnumbered wait. A request that waited in a socket cannot be told from a new one
 
 **Test.** `TestWithdrawalWithoutKeyKeepsTheWaiterOfALaterRequest`,
 `TestWithdrawalAfterUnknownOutcomeKeepsTheWaiterOfALaterRequest` and `TestDelayedWaitKeepsANumberedQueuePosition` in
-`internal/server/httpapi`.
+`internal/server/httpapi`. `TestDelayedCopyOfAWaitWithoutKeyAcquiresNothing` is the expected failure.

@@ -13,7 +13,8 @@ and the next `acquire` or renewal undoes it. `Condition` uses the built-in `__en
 request IDs are weak references, so one that nothing refers to is acknowledged.
 
 An interrupt after `acquire` has returned, and before its `with` block begins or at the start of its `__exit__`, leaves the lock
-held until the session is closed. No context manager that is written in Python can prevent that.
+held until the session is closed. No context manager that is written in Python can prevent that. A finalizer would also release the
+locks that a program holds on purpose without keeping their objects.
 
 **Test.** `test_interrupt_at_any_location_leaks_nothing` in `clients/python/tests/test_signals.py` raises the interrupt once at
-each such location.
+each such location. `test_interrupt_at_the_boundary_of_a_with_block_releases_the_lock` is the expected failure.

@@ -125,6 +125,23 @@ func TestInitAfterAWipeGrantsNoLockOfTheEarlierCell(t *testing.T) {
 	}
 }
 
+// The three disks are identical to those after a write on one of them and the two absent voters, and a rollback of that one.
+func TestRebootedMajorityServesWithoutAnOperator(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		cell := servertest.Start(t, servertest.Options{ReplicaCount: 5, OnVirtualTime: true})
+		cell.Stop()
+		for _, member := range cell.Replicas[:3] {
+			require.NoError(t, continuity.RemoveFiles(member.RuntimeDirectory, member.DataDirectory))
+			member.Start()
+		}
+		time.Sleep(10 * time.Second)
+		status, err := cell.Replicas[0].GetStatus(celltest.NewContext(t))
+		require.NoError(t, err)
+		knownissue.ExpectFailure(t, "known-20 (reboot)", status.Ready)
+		require.Contains(t, status.Problem, "lockcell confirm-disks")
+	})
+}
+
 // failReads makes the reads of the files with pathSuffix fail, until the data is set aside.
 func failReads(member *servertest.Replica, pathSuffix string) {
 	member.Disk.SetHook(func(operation disktest.Operation) error {

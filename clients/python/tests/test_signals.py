@@ -170,3 +170,22 @@ def test_interrupt_at_any_location_leaks_nothing(client: lockcell.Client, call_n
     numbers = (client._writer._lease or session._lease).numbers
     with numbers.allocate_id() as request_id:
         wait_until(lambda: numbers.get_lowest_outstanding() == request_id.number)
+
+
+@pytest.mark.xfail(strict=True, raises=lockcell.AlreadyHeldError, reason="python-11")
+@pytest.mark.parametrize("method_name", ["__enter__", "__exit__"])
+def test_interrupt_at_the_boundary_of_a_with_block_releases_the_lock(
+    client: lockcell.Client, method_name: str
+) -> None:
+    def raise_interrupt(frame: FrameType, event: str, _: object) -> None:
+        if event == "call" and frame.f_code is getattr(lockcell.Lock, method_name).__code__:
+            raise KeyboardInterrupt
+
+    session = client.create_session(lease=60)
+    sys.setprofile(raise_interrupt)
+    try:
+        with pytest.raises(KeyboardInterrupt), session.acquire("/lock"):
+            pass
+    finally:
+        sys.setprofile(None)
+    session.acquire("/lock").release()

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 // aliasOffset is the difference between the alias ID and the cell ID in newCellStatus.
@@ -65,6 +66,22 @@ func TestClientKeepsItsCellWhileALearnedVoterAnswers(t *testing.T) {
 	for _, h := range m.hosts {
 		require.EqualValues(t, 1, h.pool.CellID())
 	}
+}
+
+// The client receives the same frames as after a restore, which it must follow.
+func TestClientKeepsItsSilentCellBesideARestoredCopy(t *testing.T) {
+	m := newTier(0)
+	m.startClients(1, voterConfig)
+	m.runFor(time.Minute)
+	pool := m.hosts[0].pool
+	require.EqualValues(t, 1, pool.CellID())
+	m.killMember("r1")
+	m.killMember("r2")
+	m.replaceMembers(newCellStatus(2, 1), "r0")
+	m.runFor(10 * time.Second)
+	clear(m.dialFailureDelays)
+	m.runFor(time.Minute)
+	knownissue.ExpectFailure(t, "goclient-7", pool.CellID() == 1)
 }
 
 func TestReplicaWithoutACellGetsOnlyTheRequestsThatItAnswersItself(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/testing/celltest"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 func (l *contendedLock) joinQueue(header string) {
@@ -132,6 +133,22 @@ func TestCopyOfAWaitWhoseGrantWasReleasedAcquiresNothing(t *testing.T) {
 		(<-lock.startWait(t.Context(), lock.apiClient, waitMs, keyHeader)).requireError(http.StatusConflict, "cancelled")
 	}
 	require.Empty(t, lock.getLock("/l").Holders)
+}
+
+// The delayed copy has the same bytes as a new acquire, which must be granted.
+func TestDelayedCopyOfAWaitWithoutKeyAcquiresNothing(t *testing.T) {
+	lock := newContendedLock(t)
+	pauseContext, resume := context.WithCancel(t.Context())
+	paused := lock.startGateway(func(_ *wire.Request, execute func() *wire.Response) *wire.Response {
+		<-pauseContext.Done()
+		return execute()
+	})
+	delayed := lock.startWait(t.Context(), paused, longWaitMs)
+	lock.release()
+	lock.releaseLock("/l", lock.waiterID, lock.acquireLock("/l", lock.waiterID))
+	resume()
+	require.NoError(t, (<-delayed).err)
+	knownissue.ExpectFailure(t, "history-1", len(lock.getLock("/l").Holders) == 0)
 }
 
 func TestOverloadedWaitKeepsAnEarlierQueuePosition(t *testing.T) {

@@ -102,3 +102,16 @@ func TestPartlyConnectedVoterWhoseNeighborNeedsASnapshotBlocksNoColdStart(t *tes
 	})
 	knownissue.ExpectFailure(t, "consensus-4", blockedCount.Load() == 0)
 }
+
+// Nothing shows which of the two states is correct.
+func TestMajorityEndsADisputeWithoutAnOperator(t *testing.T) {
+	var blockedCount atomic.Int64
+	runScript(t, newSettingsWithoutRetention(5), func(s *simulation, hosts []*host) {
+		s.startDispute(hosts, hosts[1])
+		s.network.rules = nil
+		if s.runFor(10 * time.Second); hosts[0].hasCondition("state_disputed") {
+			blockedCount.Add(1)
+		}
+	})
+	knownissue.ExpectFailure(t, "known-20 (dispute)", blockedCount.Load() == 0)
+}

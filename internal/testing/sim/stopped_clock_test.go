@@ -2,9 +2,13 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 func TestPrimaryThatWasPausedWithItsClockServesNoStaleRead(t *testing.T) {
@@ -22,4 +26,20 @@ func TestPrimaryThatWasPausedWithItsClockServesNoStaleRead(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestMasterLeaseOfAPrimaryThatWasPausedWithItsClockServesNoStaleRead(t *testing.T) {
+	result := runScenario(1, nil, func(s *simulation) {
+		s.startCell(newLongLeaseSettings(3))
+		s.waitUntilHealthy()
+		s.runFor(consensus.MaxMasterLease)
+		zombie := s.findPrimary()
+		resume := zombie.pauseWithClock()
+		s.network.addRule(newPartition(zombie))
+		s.writeFile(s.hosts[(slices.Index(s.hosts, zombie)+1)%len(s.hosts)])
+		resume()
+		s.servesReadAlone(zombie)
+	})
+	knownissue.ExpectFailure(t, "known-19 (master lease)", result.Violation == nil)
+	require.Contains(t, fmt.Sprint(result.Violation), "stale read")
 }
