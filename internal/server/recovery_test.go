@@ -174,6 +174,23 @@ func TestUnreadableFileIsRepairedAndAnUnreadableVolumeIsKept(t *testing.T) {
 	}
 }
 
+func TestReplicaWithFailedStorageRelaysUnderLoad(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		cell := servertest.Start(t, servertest.Options{OnVirtualTime: true, Configure: func(config *server.Config) {
+			config.PollInterval = time.Millisecond
+		}})
+		primary, backups := cell.WaitUntilHealthy()
+		user := cell.NewClient(backups[0].ClientAddress)
+		backups[0].Disk.SetHook(func(disktest.Operation) error { return syscall.ENOSPC })
+		celltest.PutFile(t, cell.NewClient(primary.ClientAddress), "/file", "content")
+		celltest.WaitForProblem(t, backups[0], syscall.ENOSPC.Error())
+		for range 100 {
+			celltest.RequireContent(t, user, "/file", "content")
+			time.Sleep(time.Millisecond) // Requests at one instant count as one round.
+		}
+	})
+}
+
 func TestReplicaWithAFullDiskRelaysRequests(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		cell := servertest.Start(t, servertest.Options{ReplicaCount: 5, OnVirtualTime: true})

@@ -48,7 +48,7 @@ func (n *Node) updatePacing() {
 	oldest := n.load.requestTimes[n.load.nextIndex]
 	hasRequests := oldest != 0 && n.now-oldest <= loadWindow
 	n.isPaced = n.PollInterval > 0 && hasRequests && n.view.Primary != "" &&
-		n.Core().MaxConnectionCount() >= minPacedConnectionCount
+		n.replica != nil && n.Core().MaxConnectionCount() >= minPacedConnectionCount
 }
 
 // BeginPoll reports whether the driver takes the input of its clients before the next round. A poll may be a quarter
