@@ -6,7 +6,7 @@
 
 **Cause.** The budget was one counter, and its refusals bypassed the conditions.
 
-**Fix.** A client gets an eighth of what the others leave, and a refusal raises `overloaded`. One client can now have 8 MiB of large
+**Fix.** A client gets an eighth of what the others leave, and a refusal raises `overloaded`. One client can now have 16 MiB of large
 bodies in progress instead of 64.
 
 **Test.** `TestLargeBodiesAreShedAtTheMemoryLimit` in `internal/server/httpapi`.

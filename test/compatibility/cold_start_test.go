@@ -22,7 +22,8 @@ func markVerified(t *testing.T, dataDirectory string) {
 	identity := &wire.Identity{}
 	require.NoError(t, identity.UnmarshalVT(directory.Identity()))
 	record := continuity.NewFile(continuity.DefaultDirectory, dataDirectory, slog.Default())
-	record.Load(identity.RaftId)
+	_, _, err = record.Load(identity.RaftId)
+	require.NoError(t, err)
 	record.Save(continuity.Record{IsComplete: true})
 	require.NoError(t, errors.Join(directory.ClearCopied(), record.Close(), directory.Close()))
 }

@@ -72,9 +72,9 @@ var numberPattern = regexp.MustCompile(`"\d+"`)
 // requireShiftedTranscript expects every counter that the cell has issued since its restore to be higher by shift.
 func requireShiftedTranscript(t *testing.T, path string, replica *localcell.Replica, shift uint64) {
 	t.Helper()
-	subtractShift := func(quoted string) string {
-		if number, _ := strconv.ParseUint(strings.Trim(quoted, `"`), 10, 64); number >= shift && number < shift+2*restoredFloor {
-			return fmt.Sprintf(`"%d"`, number-shift)
+	addShift := func(quoted string) string {
+		if number, _ := strconv.ParseUint(strings.Trim(quoted, `"`), 10, 64); number > restoredFloor && number < restoredFloor+1000 {
+			return fmt.Sprintf(`"%d"`, number+shift)
 		}
 		return quoted
 	}
@@ -85,7 +85,7 @@ func requireShiftedTranscript(t *testing.T, path string, replica *localcell.Repl
 		request, expected := &wire.Request{}, &wire.Response{}
 		require.NoError(t, protojson.Unmarshal(lines[0], request))
 		require.NoError(t, protojson.Unmarshal(lines[1], expected))
-		actual := numberPattern.ReplaceAllStringFunc(protojson.Format(sendRequest(t, replica, request)), subtractShift)
-		require.Equal(t, protojson.Format(expected), actual, "request %s", lines[0])
+		shifted := numberPattern.ReplaceAllStringFunc(protojson.Format(expected), addShift)
+		require.Equal(t, shifted, protojson.Format(sendRequest(t, replica, request)), "request %s", lines[0])
 	}
 }

@@ -235,7 +235,9 @@ func (n *Node) countVote(vote answer) {
 	}
 	n.proposeVoterIncarnations(votes)
 	if n.drainRaft(); n.leadership != nil {
-		n.leadership.firstCommit = &firstCommit{firstIndex: firstIndex, lastIndex: n.progress.last.index, votes: votes}
+		n.leadership.firstCommit = &firstCommit{
+			firstIndex: firstIndex, lastIndex: n.progress.last.index, isUnanimous: voters.countAbsent(votes.contains) == 0,
+		}
 	}
 }
 

@@ -170,7 +170,8 @@ func (n *Node) detectSupersession(incarnation *wire.Admission) bool {
 		return false
 	}
 	own := n.findIncarnation(n.identity.RaftId)
-	if incarnation.Nonce == own.GetNonce() || getAdmissionPosition(incarnation).compare(getAdmissionPosition(own)) <= 0 {
+	if incarnation.Nonce == own.GetNonce() || incarnation.Nonce == n.nonce ||
+		getAdmissionPosition(incarnation).compare(getAdmissionPosition(own)) <= 0 {
 		return false
 	}
 	if n.stopReason == nil {

@@ -75,15 +75,10 @@ func (t *tally) addAnswer(latest answer) {
 // acknowledgement completed a bare majority, that candidate could still win without the entries.
 type firstCommit struct {
 	// The entries from firstIndex to lastIndex were appended at the election.
-	firstIndex, lastIndex   uint64
-	votes, acknowledgements tally
-}
-
-// acceptsAnyMajority reports whether no voter was absent from the election, and the verified voters that lack the
-// entries are no majority together with a process that those entries supersede.
-func (f *firstCommit) acceptsAnyMajority(voters voterSets) bool {
-	return voters.countAbsent(f.votes.contains) == 0 &&
-		voters.getSurplus(func(raftID uint64) bool { return f.votes.isVerified(raftID) && !f.acknowledgements.contains(raftID) }) < -1
+	firstIndex, lastIndex uint64
+	// isUnanimous says that no voter was absent from the election, so that any majority suffices.
+	isUnanimous      bool
+	acknowledgements tally
 }
 
 // AwaitsColdStartCommit reports whether this replica has won a cold start whose first entries have not committed. The
@@ -125,12 +120,10 @@ func (n *Node) receiveAcknowledgement(message *raftpb.Message, trust wire.DiskTr
 	first.acknowledgements.addAnswer(answer{message: message, trust: trust})
 	if n.configuration.voters.hasTrustedQuorum(first.acknowledgements.getTrust) {
 		l.firstCommit = nil
-	}
-	if l.firstCommit == nil || first.acceptsAnyMajority(n.configuration.voters) {
 		for _, held := range first.acknowledgements {
 			n.stepRaft(held.message)
 		}
-	} else if trust == wire.DiskTrust_DISK_VERIFIED {
+	} else if first.isUnanimous || trust == wire.DiskTrust_DISK_VERIFIED {
 		n.stepRaft(message)
 	}
 }

@@ -129,7 +129,8 @@ func (n *Node) maybeProposeAdmission(requester *peer) {
 func (n *Node) maySupersede(requester *peer) bool {
 	return n.IsSentAfter(requester.status, max(requester.startSequence, n.leadership.startSequence)) &&
 		n.configuration.voters.getSurplus(func(raftID uint64) bool {
-			return raftID == n.identity.RaftId || raftID != requester.raftID && n.isAnswering(n.leadership.followers[raftID])
+			return raftID == n.identity.RaftId ||
+				raftID != requester.raftID && n.isAnswering(n.leadership.followers[raftID]) && n.getCountedIncarnation(raftID) != noIncarnation
 		}) >= 0
 }
 

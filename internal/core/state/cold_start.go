@@ -18,4 +18,13 @@ func (m *Machine) raiseCounters(timeUnixUs uint64) {
 	}
 }
 
+// inferCounterOffset is for a state of an earlier format, which does not record its floor. A lead that cold starts cannot
+// explain is a floor, and gives the same offset as the restore of an earlier backup file does.
+func (h *header) inferCounterOffset(timeUnixUs uint64) {
+	const maxColdStartLead = 1024 * coldStartCounterGap
+	if h.CounterOffset = max(h.getMaxCounter(), timeUnixUs) - timeUnixUs; h.CounterOffset > maxColdStartLead {
+		h.CounterOffset = h.getMaxCounter()
+	}
+}
+
 func (h *header) getMaxCounter() uint64 { return max(h.Revision, h.Sequencer, h.SessionID) }

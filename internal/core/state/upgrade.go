@@ -42,8 +42,8 @@ func (m *Machine) upgradeFormat(version uint32) {
 	case version > FormatVersion:
 		m.writes.recordError(newUnsupportedFormatError(uint64(version)))
 	default:
-		if h, now := &m.header, uint64(max(m.timeUnixUs, 0)); version >= wire.StateFormat5 && now != 0 {
-			h.CounterOffset = max(h.getMaxCounter(), now) - now // Earlier formats do not record the floor.
+		if version >= wire.StateFormat5 && m.timeUnixUs > 0 {
+			m.header.inferCounterOffset(uint64(m.timeUnixUs))
 		}
 		m.header.Format = version
 		m.writes.hashEffect(digestKey, m.writes.digest.hashComparableKinds())

@@ -18,7 +18,7 @@ const (
 	maxSmallBodyBytes = 16 << 10
 	// maxBufferedBodyBytes bounds the bodies of all requests in progress. Small bodies are exempt, so
 	// large uploads cannot starve renewals.
-	maxBufferedBodyBytes = 64 << 20
+	maxBufferedBodyBytes = 128 << 20
 )
 
 var errBodyMemoryExhausted = errors.New("body memory exhausted")

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -178,6 +179,20 @@ func TestLargeBodiesAreShedAtTheMemoryLimit(t *testing.T) {
 	})})
 	require.Equal(t, http.StatusOK, put("/nested", content))
 	require.Equal(t, http.StatusOK, put("/large", content))
+}
+
+func TestBodyBudgetAdmitsTheGatewaysShareAndBoundsTheTotal(t *testing.T) {
+	budget, admittedCounts := newSharedBudget(maxBufferedBodyBytes), make([]int, 100)
+	for index := range admittedCounts {
+		c := &call{request: &http.Request{RemoteAddr: fmt.Sprintf("192.0.2.%d:1", index)}}
+		for budget.addUsage(c, wire.MaxFileSizeBytes) {
+			admittedCounts[index]++
+		}
+		budget.addUsage(c, -wire.MaxFileSizeBytes)
+	}
+	require.Equal(t, 64, admittedCounts[0])
+	require.Zero(t, admittedCounts[len(admittedCounts)-1])
+	require.LessOrEqual(t, budget.total, int64(maxBufferedBodyBytes))
 }
 
 func TestScrapesOfOneClientRefuseNoOther(t *testing.T) {

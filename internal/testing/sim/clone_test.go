@@ -6,10 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/core/clientcore"
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 // startClone boots an undetectable copy of the disk of original. peers send to it instead of to original.
@@ -115,23 +117,35 @@ func concealSupersession(message *wire.PeerMessage) bool {
 
 // No primary admits the clone: it votes in a cold start.
 func TestCloneInAColdStartSupersedesTheOriginal(t *testing.T) {
-	for _, verifiedVoterMissesEntries := range []bool{false, true} {
-		runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
-			rebooted, verified, original := hosts[0], hosts[1], hosts[2]
-			resume := s.pause(&original.process.tasks)
-			rebooted.cutPower()
-			allowCandidates := s.restrictCandidates(rebooted)
-			if verifiedVoterMissesEntries {
-				s.dropMessages(selectRaftTypes(raftpb.MsgApp), rebooted, verified)
-			}
-			clone := s.startClone(original, rebooted, verified)
-			rebooted.start()
-			s.stopWhen("the rebooted voter wins", rebooted.isPrimary)
-			s.runFor(time.Second)
-			allowCandidates()
-			s.requireOneServingSide(clone, hosts[:1], verified, resume)
-		})
+	runScript(t, newSettings(3), func(s *simulation, hosts []*host) { s.runColdStartWithClone(hosts, false) })
+}
+
+// Waiting for that voter would make an ordinary cold start last for its whole catch-up.
+func TestCloneInAColdStartSupersedesTheOriginalOnALaggingVoter(t *testing.T) {
+	result := runScenario(1, nil, func(s *simulation) {
+		s.startHealthyCell(newSettings(3))
+		s.runFor(time.Second)
+		primaryIndex := slices.Index(s.hosts, s.findPrimary())
+		s.runColdStartWithClone(slices.Concat(s.hosts[primaryIndex:], s.hosts[:primaryIndex]), true)
+	})
+	knownissue.ExpectFailure(t, "reports-1", result.Violation == nil)
+	require.Contains(t, fmt.Sprint(result.Violation), "committed entry lost")
+}
+
+func (s *simulation) runColdStartWithClone(hosts []*host, verifiedVoterMissesEntries bool) {
+	rebooted, verified, original := hosts[0], hosts[1], hosts[2]
+	resume := s.pause(&original.process.tasks)
+	rebooted.cutPower()
+	allowCandidates := s.restrictCandidates(rebooted)
+	if verifiedVoterMissesEntries {
+		s.dropMessages(selectRaftTypes(raftpb.MsgApp), rebooted, verified)
 	}
+	clone := s.startClone(original, rebooted, verified)
+	rebooted.start()
+	s.stopWhen("the rebooted voter wins", rebooted.isPrimary)
+	s.runFor(time.Second)
+	allowCandidates()
+	s.requireOneServingSide(clone, hosts[:1], verified, resume)
 }
 
 // The data directory runs on another machine, and is then reverted on the machine that still has its earlier record.

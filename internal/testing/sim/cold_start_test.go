@@ -188,3 +188,14 @@ func TestLastElectorWinsAColdStartAtItsFirstAttempt(t *testing.T) {
 		s.requireTrue(s.result.Coverage["campaigning"] == previousCount+1, "it has campaigned once")
 	})
 }
+
+func TestUnanimousColdStartDoesNotWaitForALaggingVerifiedVoter(t *testing.T) {
+	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+		hosts[2].kill()
+		s.writeFile(hosts[0])
+		cutPowerOfHosts(hosts[:2]...)
+		s.dropMessages(selectRaftTypes(raftpb.MsgApp), nil, hosts[2])
+		startHosts(hosts...)
+		s.requireService(hosts[0])
+	})
+}
