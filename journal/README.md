@@ -160,3 +160,173 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 - [assumption-review](assumption-review.md): What packages assume about each other and about libraries.
 - [defaults-review](defaults-review.md): Whether any default can give a wrong answer.
 - [remaining-limits](remaining-limits.md): Why each limit of the guarantees remains.
+
+## Bugs
+
+One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins with the name of the tester, a model, that found it.
+[cost-of-the-fixes](cost-of-the-fixes.md) has their effect on speed.
+
+- [Under TLS, a member advertised an address that its certificate lacked](bug-advertised-host-under-tls.md)
+- [A crashing COMMAND of `shards run` got its share after every restart](bug-cli-1-crashing-command-is-no-crash.md)
+- [cli-2: a request ID could not be repeated under `lock`](bug-cli-2-repeat-under-a-new-grant.md)
+- [cli-3: `import` replaced a live ephemeral file](bug-cli-3-import-replaces-ephemeral.md)
+- [cli-4: an empty `/dev/stdin` erased a file](bug-cli-4-empty-stream-erases.md)
+- [cli-5: an unremovable version stopped `mirror` for good](bug-cli-5-unremovable-version.md)
+- [cli-6: a directory in place of a link stopped `mirror` for good](bug-cli-6-directory-in-place-of-link.md)
+- [cli-7: no repair while a state was skipped](bug-cli-7-no-repair-while-skipping.md)
+- [cli-8: a COMMAND with thousands of threads outlived its shards](bug-cli-8-supervisor-backlog.md)
+- [cli-9: `lock` ended a healthy COMMAND with thousands of threads](bug-cli-9-healthy-job-killed.md)
+- [A partition that named the majority excused P6 violations](bug-cli-10-partition-names-majority.md)
+- [A loss of the majority inside a partition was not checked](bug-cli-11-majority-loss-not-checked.md)
+- [Workers that a replica fault cut off counted as healthy](bug-cli-12-pinned-worker-false-violation.md)
+- [cli-13: a second drill deleted files that resembled results](bug-cli-13-drill-deletes-similar-names.md)
+- [A drill passed without injecting its fault](bug-cli-14-fault-not-injected.md)
+- [cli-15: a drill deleted files of the user's command](bug-cli-15-drill-deletes-command-data.md)
+- [cli-16: `mirror --once` ignored `--timeout`](bug-cli-16-mirror-once-timeout.md)
+- [cli-17: nested `lock` commands delivered one signal twice](bug-cli-17-nested-lock-signal.md)
+- [cli-18: invalid `import` input exited with code 1](bug-cli-18-import-exit-code.md)
+- [The checker counted an added member as a voter before its promotion](bug-cli-19-learner-counted-as-voter.md)
+- [A restart that never became ready counted as a running replica](bug-cli-20-unfinished-restart.md)
+- [A wrapper script hid the failure of its worker](bug-cli-21-wrapper-hides-failure.md)
+- [`unlimitcpu` kept the limit of a stopped replica](bug-cli-22-unlimitcpu-keeps-limit.md)
+- [cli-23: two paths with unpaired surrogates became one](bug-cli-23-unpaired-surrogates.md)
+- [cli-24: `watch --count` stopped within a revision](bug-cli-24-watch-count-splits-revision.md)
+- [`confirm-disks` just after a start waited for its whole timeout](bug-cli-lead-confirm-disks-during-start.md)
+- [A mirror's COMMAND survived SIGKILL of the mirror](bug-cli-lead-mirror-command-survives.md)
+- [commands-3: 48 concurrent uploads of one host were refused](bug-commands-3-concurrent-uploads-are-refused.md)
+- [`election.Run` stopped after an expiry](bug-connectors-1-election-stops.md)
+- [connectors-2: a power loss removed the mirror's link](bug-connectors-2-mirror-link-after-power-loss.md)
+- [connectors-3: a closed standard error killed `lock`](bug-connectors-3-lock-broken-pipe.md)
+- [A descriptor shortage skipped the Go client's user check](bug-connectors-4-go-user-check.md)
+- [connectors-4: a descriptor shortage skipped the Python client's user check](bug-connectors-4-python-user-check.md)
+- [connectors-5: `shards run` dropped the second signal](bug-connectors-5-second-signal-dropped.md)
+- [connectors-6: a survived deadline failed a later handover](bug-connectors-6-survived-deadline.md)
+- [connectors-7: a partial `rm -r` claimed to have had no effect](bug-connectors-7-partial-tree-exit-code.md)
+- [connectors-8: `export` left wrong content behind a symbolic link](bug-connectors-8-export-follows-links.md)
+- [Ctrl-C on a pipeline stored its truncated input](bug-connectors-lead-interrupted-pipeline.md)
+- [consensus-1: a voter never learned the addresses that changed in its absence](bug-consensus-1-absent-voter-misses-new-addresses.md)
+- [consensus-2: a distant replica never voted again after a disk replacement](bug-consensus-2-distant-learner-is-never-promoted.md)
+- [consensus-3: two cold starts used the same terms](bug-consensus-3-cold-starts-share-a-term.md)
+- [consensus-4: a partly connected voter blocked the cold start of four others](bug-consensus-4-partly-connected-voter-blocks-cold-start.md)
+- [consensus-5: `check-stop` and `member remove` counted a voter that was far behind](bug-consensus-5-lagging-voter-counts-as-healthy.md)
+- [consensus-6: a second cold start repeated a sequencer](bug-consensus-6-cold-start-repeats-sequencers.md)
+- [consensus-7: an earlier continuity record verified a reverted disk](bug-consensus-7-earlier-record-verifies-reverted-disk.md)
+- [consensus-8: `init` after a wipe granted a lock that was still held](bug-consensus-8-init-after-wipe-grants-held-lock.md)
+- [consensus-9: a rejected keyed write executed 10 minutes later](bug-consensus-9-keyed-rejection-executes-later.md)
+- [A drain gave shards to the dead sessions of a crash loop](bug-core-1-drain-to-dead-sessions.md)
+- [A bad worker that restarted got a good shard blamed](bug-core-2-restarted-worker-counts-as-several.md)
+- [One unloadable shard kept all others from a new worker](bug-core-3-unloadable-shard-starves-new-worker.md)
+- [Expired reports of failures revoked healthy shards](bug-core-4-expired-reports-revoke-healthy-shards.md)
+- [A starting group ignored a new start delay](bug-core-5-lowered-start-delay-is-ignored.md)
+- [A full cell refused `cordon` and `disable`](bug-core-6-full-cell-refuses-cordons.md)
+- [A group's page exceeded the frame](bug-core-7-group-page-exceeds-frame.md)
+- [The outage of a shared database left all shards unowned](bug-core-8-dependency-outage-revokes-all-shards.md)
+- [A pin moved a shard whose preparation had failed](bug-core-9-pin-ignores-failed-preparation.md)
+- [One principal's empty groups blocked all others](bug-core-10-empty-groups-use-up-the-shard-limit.md)
+- [disks-2: a replica panicked when its storage failed under load](bug-disks-2-panic-without-storage.md)
+- [An aborted drill reported its shards as never served](bug-drill-aborted-group.md)
+- [The checker allowed a whole extra lease after any stall](bug-drill-takeover-bound.md)
+- [A misdirected write made a replica serve replaced content](bug-durability-1-misdirected-write-serves-stale-files.md)
+- [A snapshot copied a damaged hash index](bug-durability-2-snapshot-copies-damaged-index.md)
+- [One changed bit in a key gave stale reads](bug-durability-3-changed-key-serves-stale-file.md)
+- [durability-4: an unreadable sector was never repaired](bug-durability-4-bad-sector-is-never-repaired.md)
+- [durability-5: `backup extract` wrote to the survivor's directory](bug-durability-5-extract-writes-to-its-source.md)
+- [durability-6: `extract` and `restore` decided a dispute by chance](bug-durability-6-restore-decides-a-dispute.md)
+- [Open writes were executed on a restored cell](bug-goclient-1-open-writes-cross-a-restore.md)
+- [A release timeout stopped a shard worker permanently](bug-goclient-2-release-timeout-stops-worker.md)
+- [The release timeout ignored jeopardy](bug-goclient-3-release-timeout-after-jeopardy.md)
+- [Clients did not return to a gateway-only member](bug-goclient-4-clients-do-not-return.md)
+- [The dial budget cost healthy clients their sessions](bug-goclient-5-dial-budget-loses-sessions.md)
+- [Old handshake rejections failed calls](bug-goclient-6-stale-rejections.md)
+- [A running client moved to an unrelated cell](bug-goclient-7-client-adopts-another-cell.md)
+- [`Close` did not wait for the work of an expired session](bug-goclient-8-close-skips-work.md)
+- [Some errors matched no class](bug-goclient-9-errors-without-class.md)
+- [guards-1: a burst of status requests stalled consensus](bug-guards-1-status-flood.md)
+- [guards-2: HTTP/2 streams exhausted the memory](bug-guards-2-http2-stream-memory.md)
+- [guards-3: one client took the whole budget of request bodies](bug-guards-3-http-body-budget.md)
+- [guards-4: one principal blocked the HTTP/1.1 queue](bug-guards-4-http1-shared-queue.md)
+- [Shard groups escaped the quotas of teams](bug-guards-5-groups-escape-scoped-quotas.md)
+- [guards-6: an unusable certificate was reloaded](bug-guards-6-invalid-certificate-is-reloaded.md)
+- [guards-7: connections without a certificate kept their slots](bug-guards-7-unauthenticated-connections.md)
+- [A group that had shrunk kept the memory of its largest size](bug-guards-8-shrunk-group-keeps-its-memory.md)
+- [guards-9: an intermediate CA expired without a warning](bug-guards-9-intermediate-expires-unreported.md)
+- [guards-12: four unread scrapes blocked all others](bug-guards-12-metrics-slots.md)
+- [`shards show` never succeeded for a large group](bug-guards-13-group-page-exceeds-frame.md)
+- [history-1: a late withdrawal removed the waiter of a later acquire](bug-history-1-late-withdrawal.md)
+- [Dials of dead machines used up short leases](bug-history-2-dead-machines-block-dials.md)
+- [history-3: an outage extended no session](bug-history-3-outage-extends-no-session.md)
+- [A dormant connection hid the restart of its replica](bug-history-4-dormant-connection.md)
+- [history-5: a backup that reached only the primary served no read](bug-history-5-backup-serves-no-read.md)
+- [known-5: two seeds ended in a dispute that had no cause any more](bug-known-5-dispute-outlasts-its-cause.md)
+- [known-6: the results of keyed requests escaped scoped quotas](bug-known-6-keyed-results-escape-quotas.md)
+- [A hanging worker inherited a crashed worker's shards](bug-known-8-hanging-successor-and-crashing-shard.md)
+- [known-9: SIGTERM raced with a routine timeout](bug-known-9-signal-races-timeout.md)
+- [known-10: variables removed a fence or kept an override on](bug-known-10-unsafe-variables.md)
+- [The report hid an outage, and the group page hid workers and a reason](bug-known-11-report-and-group-page.md)
+- [drill.md stated a latency that no recorded run met](bug-known-12-bursts-latency.md)
+- [known-12: documents contradicted each other](bug-known-12-contradicting-documents.md)
+- [The only running copy spreads its divergence](bug-known-13-only-copy-spreads-divergence.md)
+- [A sole voter decided mutations from a record that it knew to be damaged](bug-known-14-sole-voter-decides-on-known-damage.md)
+- [Reads showed damaged records until the next scrub](bug-known-15-reads-of-unverified-records.md)
+- [known-16: the checks of `import --atomic` and of an empty `put` were not atomic](bug-known-16-guards-were-not-atomic.md)
+- [known-17: two old disks lose a write, and its last holder did not report that](bug-known-17-lost-write-is-not-reported.md)
+- [known-18: descendants outlived `lock` if it and its supervisor were both killed](bug-known-18-both-processes-killed.md)
+- [known-19: a guest that is paused with its clock trusts an ended lease](bug-known-19-stopped-clock.md)
+- [known-20: a replica whose disk is full stayed down and did not relay](bug-known-20-full-replica-does-not-relay.md)
+- [known-20: a majority waits for an operator after a reboot or a dispute](bug-known-20-majority-waits-for-an-operator.md)
+- [known-21: `dev` served every local user, pods share their keys, and a crash loses audit records](bug-known-21-keys-insecure-and-audit.md)
+- [A backup file was still sent after its access rule was removed](bug-lead-backup-outlives-its-rule.md)
+- [The Go client stayed on a gateway that could not serve it](bug-lead-client-stays-on-one-gateway.md)
+- [An overloaded `wait_ms` acquire removed an earlier queue position](bug-lead-overloaded-wait-removes-position.md)
+- [A load balancer that selected a paused replica blocked the Go client for 15 s](bug-load-balancer-selects-paused-replica.md)
+- [`backup extract` refused the only copy of lost writes](bug-lost-history-stores-dispute.md)
+- [A new primary published a member directory without the other members' addresses](bug-new-primary-drops-addresses.md)
+- [`"conditions": null` made a transaction unconditional](bug-null-conditions.md)
+- [operator-1: a second restore lowered or repeated sequencers](bug-operator-1-restore-lowers-sequencers.md)
+- [operator-2: `filter=unserved` returned the served shards](bug-operator-2-relayed-shard-filter.md)
+- [operator-3: a quota read looped in an old primary](bug-operator-3-relayed-quota-read.md)
+- [operator-4: of two overlapping saves, the older replaced the newer](bug-operator-4-older-backup-replaces-newer.md)
+- [operator-5: a voter that was added again hid the lost writes](bug-operator-5-readded-voter-hides-lost-writes.md)
+- [operator-6: a replaced machine that booted again kept its replacement from joining](bug-operator-6-replaced-machine-blocks-replacement.md)
+- [operator-7: after a conversion failed on a full disk, 6bbbd85 set the data aside](bug-operator-7-failed-conversion-blocks-downgrade.md)
+- [operator-8: `status` was healthy with two voters stopped](bug-operator-8-status-unchecked-members.md)
+- [operator-9: an unfinished upgrade had no condition](bug-operator-9-pending-upgrade-has-no-condition.md)
+- [operator-10: two concurrent membership commands passed the majority check](bug-operator-10-concurrent-membership-changes.md)
+- [operator-11: a returning voter spread a membership that the cell had lost](bug-operator-11-lost-membership-returns.md)
+- [operator-12: a removed member made restored replicas join the destroyed cell](bug-operator-12-removed-member-captures-restored-cell.md)
+- [python-1: acknowledged writes went to another cell](bug-python-1-uninitialized-replica-captures-client.md)
+- [python-1b: a pause of its cell moved a client to another cell](bug-python-1b-paused-cell-loses-clients.md)
+- [python-2: a shard stayed active after it had moved](bug-python-2-stale-shard-stays-active.md)
+- [python-3: a refused release left a lock held](bug-python-3-refused-release-leaks-lock.md)
+- [python-4: behind nginx, a paused minority cost sessions their locks](bug-python-4-nginx-uses-silent-replicas.md)
+- [python-5: workers stopped for good after a restore](bug-python-5-restore-stops-workers.md)
+- [python-6: `close()` in a signal handler blocked for 30 s](bug-python-6-close-in-signal-handler-blocks.md)
+- [python-7: a handler that raised `asyncio.CancelledError` was not reported](bug-python-7-cancelled-handler-is-not-reported.md)
+- [python-8: a paused replica removed a later queue position](bug-python-8-late-withdrawal-after-a-pause.md)
+- [python-9: a keyed repeat reported no effect for a write that took effect](bug-python-9-keyed-repeat-reports-no-effect.md)
+- [python-10: at the thread limit, a failed release was never repeated](bug-python-10-thread-limit-leaks-lock.md)
+- [python-11: `KeyboardInterrupt` in `acquire` reserved the path for good](bug-python-11-interrupt-leaks-claim.md)
+- [python-12: a keyed copy with `wait_ms: 0` was rejected](bug-python-12-keyed-copy-without-wait.md)
+- [python-13: a client that only held a session stayed on the voters](bug-python-13-discovery-waits-for-a-request.md)
+- [quorum-1: a cold start waited for a whole catch-up](bug-quorum-1-cold-start-waits-for-catch-up.md)
+- [quorum-2: a replica took its own admission for that of a clone](bug-quorum-2-own-admission-outdates-disk.md)
+- [quorum-3: the upgrade and a restore derived different offsets](bug-quorum-3-two-offsets-for-one-floor.md)
+- [record-1: one acquire with `wait_ms` was granted twice](bug-record-1-wait-granted-twice.md)
+- [record-2: an open `wait_ms` acquire undid an acknowledged cancellation](bug-record-2-cancelled-wait-rejoins-queue.md)
+- [record-3: after 64 disconnects, a keyed wait got `lock_held` for a free lock](bug-record-3-keyed-wait-attempt-limit.md)
+- [record-4: above the storage quota, `lockcell put` could not shrink a file](bug-record-4-full-quota-refuses-shrinking-put.md)
+- [reports-1: a cloned member gave the cell two primaries](bug-reports-1-cloned-member-splits-cell.md)
+- [reports-2: running replicas overwrote their repaired volumes](bug-reports-2-remounted-volume-is-overwritten.md)
+- [reports-3: a descriptor shortage at a start left a stale continuity record](bug-reports-3-stale-continuity-record.md)
+- [reports-4: an empty process with a member's name took its links](bug-reports-4-duplicate-takes-links.md)
+- [reports-5: an empty replica refused requests of format 4](bug-reports-5-empty-replica-refuses-requests.md)
+- [A disabled shard was granted](bug-reports-6-disabled-shard-is-granted.md)
+- [A second join without `Prepare` made the Go client panic](bug-reports-7-go-client-panic.md)
+- [A repeated join ignored `prepares`](bug-reports-7-repeated-join-ignores-prepares.md)
+- [reports-8: the format upgrade trusted an old report](bug-reports-8-upgrade-trusts-old-report.md)
+- [After an outage, a crashed worker's restart escaped the backoff](bug-reports-9-outage-hides-a-restart.md)
+- [storage-1: a starting replica truncated entries that its state had not flushed](bug-storage-1-log-truncated-beyond-durable-state.md)
+- [storage-2: a replica never caught up if verifying a snapshot took 2 minutes](bug-storage-2-slow-snapshot-verification.md)
+- [storage-3: `rm` stopped a full cell for good](bug-storage-3-rm-stops-a-full-cell.md)
+- [storage-4: beside a paged read, deletions consumed the reserve](bug-storage-4-views-consume-the-reserve.md)
+- [storage-5: the results of refused writes stopped a full cell for good](bug-storage-5-refused-writes-fill-the-disks.md)
