@@ -36,3 +36,5 @@ bound of `paused primaries` in one of four seeds.
 The figures "after" also include a jitter of the keepalives. It was removed, because slow gateways then lost more connections.
 
 **Not tried.** Returning clients to a restarted primary, which would use four or five links instead of three.
+
+**Reverted.** The quick fall of the pacing [let the links fill again](bug-known-1-takeover-behind-a-packet-limit.md).

@@ -86,6 +86,9 @@ func (p *Pool) planOpenRead(call *Call, now time.Duration) {
 	call.connection, call.sentAt, target.reads[read.request.Tag] = target, now, call
 	read.observedSentAt = p.observeSend(target, call, read.request, reason)
 	p.sendFrame(target, read.request)
+	if call.Request.GetWaitLock() != nil {
+		target.flushDeadline = 0 // The lock may be granted meanwhile, and nobody would use it.
+	}
 	p.maintainAt = min(p.maintainAt, p.getTimeoutTime(target))
 	if now-target.receivedAt > p.getProbeDelay(target) {
 		// An open read has no reply that could be late, so only a probe shows that its gateway is silent.

@@ -151,3 +151,14 @@ func TestClientOfALoadBalancerLeavesAGatewayWithoutAPrimary(t *testing.T) {
 	m.runFor(3 * time.Second)
 	require.True(t, pool.hasServingConnection(m.now))
 }
+
+func TestLockWaitDoesNotWaitForTheSendInterval(t *testing.T) {
+	f, c, _ := newSingleClient()
+	active := c.pool.active
+	active.credit = &wire.Credit{WindowBytes: 1 << 20, SendIntervalMs: 2400}
+	active.lateness, active.flushedAt = time.Second, f.now
+	c.startCall(newRead())
+	require.True(t, active.needsFlush)
+	c.startCall(&wire.Request{Operation: &wire.Request_WaitLock{WaitLock: &wire.WaitLock{SessionId: 1, Path: "/lock"}}})
+	require.False(t, active.needsFlush)
+}

@@ -10,6 +10,8 @@ import (
 const (
 	// gapHalfLife is how fast the failure detector forgets a late heartbeat.
 	gapHalfLife = 20 * time.Second
+	// retransmissionRoundTrips is the part of a gap that lost packets explain: a full link also drops retransmissions.
+	retransmissionRoundTrips = 2
 	// The detection of silent primaries may take one part in stableTimePerTimeout of the cell's time, and each at most
 	// maxStableTimeoutFactor times Timing.SilenceTimeout.
 	stableTimePerTimeout   = 100
@@ -28,9 +30,11 @@ type detector struct {
 	// silentSince is the time of the latest heartbeat or append.
 	silentSince awakeTime
 	// peakGap is the longest recent time between two heartbeats of one primary.
-	// commonGap is the least peakGap among the backups. It reveals stalls of the primary and of the
+	// commonGap is the least getExpectedGap among the backups. It reveals stalls of the primary and of the
 	// whole network, and ignores one overloaded backup, which could otherwise delay every failover.
 	peakGap, commonGap time.Duration
+	// peakStall is like peakGap, without the part of each gap that the round trip before it explains.
+	peakStall time.Duration
 	// stableTime is how long primaries have held a majority since one was replaced for its silence. Successors inherit it.
 	stableTime time.Duration
 	// roundTrip and primaryCommit are from the latest heartbeat. The primary measures roundTrip itself.
@@ -49,12 +53,14 @@ func (n *Node) SilenceTimeout() time.Duration {
 
 func (n *Node) trustPrimary(primary *peer, heartbeat *wire.Heartbeat) {
 	d, idleDelay := &n.detector, time.Duration(heartbeat.IdleDelayNs)
+	previousRoundTrip := d.roundTrip
 	d.roundTrip, d.commonGap = time.Duration(heartbeat.RoundTripNs), time.Duration(heartbeat.CommonGapNs)
 	d.stableTime, d.primaryCommit = time.Duration(heartbeat.StableTimeNs), heartbeat.Commit
 	if gap := n.awake.sub(d.heardAt); d.heardTerm == n.progress.term && gap < 4*n.SilenceTimeout() {
 		// A longer gap was an outage of this backup's link, and says nothing about the next heartbeat.
-		const lnTwo = 0.693
-		d.peakGap = max(gap, d.peakGap-time.Duration(lnTwo*float64(d.peakGap)*float64(max(gap, 0)+idleDelay)/float64(gapHalfLife)))
+		elapsed := max(gap, 0) + idleDelay
+		d.peakGap = max(gap, decayGap(d.peakGap, elapsed))
+		d.peakStall = max(gap-retransmissionRoundTrips*previousRoundTrip, decayGap(d.peakStall, elapsed))
 	}
 	if d.primary != primary {
 		n.options.Logger.Info("following the primary", "primary", primary.name, "term", n.progress.term)
@@ -66,6 +72,18 @@ func (n *Node) trustPrimary(primary *peer, heartbeat *wire.Heartbeat) {
 		n.nextTick = n.now + idleDelay + 2*n.options.Timing.HeartbeatInterval
 		n.expireNonMembers()
 	}
+}
+
+// decayGap returns what remains of gap after elapsed, which is short compared with gapHalfLife.
+func decayGap(gap, elapsed time.Duration) time.Duration {
+	const lnTwo = 0.693
+	return gap - time.Duration(lnTwo*float64(gap)*float64(elapsed)/float64(gapHalfLife))
+}
+
+// getExpectedGap returns the longest recent gap that could recur at the current round trip. A stall can recur at any time,
+// but the gaps of a full link end with its queue. See journal/bug-known-1-takeover-behind-a-packet-limit.md.
+func (d *detector) getExpectedGap() time.Duration {
+	return min(d.peakGap, d.peakStall+retransmissionRoundTrips*d.roundTrip)
 }
 
 // recordAppend counts an append of term as a sign of life, because under a bulk load appends delay the heartbeats.

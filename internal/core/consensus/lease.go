@@ -107,7 +107,7 @@ func (n *Node) receiveHeartbeat(sender *peer, heartbeat *wire.Heartbeat) {
 	n.trustPrimary(sender, heartbeat)
 	n.send(sender, &wire.PeerMessage{HeartbeatReply: &wire.HeartbeatReply{
 		Term: heartbeat.Term, Round: heartbeat.Round, CaughtUp: n.IsCaughtUp() && !n.isDiskStalled() && !n.election.retiring,
-		Lagging: n.IsLagging(), ConnectionCount: n.election.connectionCount, PeakGapNs: int64(n.detector.peakGap),
+		Lagging: n.IsLagging(), ConnectionCount: n.election.connectionCount, PeakGapNs: int64(n.detector.getExpectedGap()),
 	}})
 }
 

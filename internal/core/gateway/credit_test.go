@@ -73,6 +73,10 @@ func TestSendIntervalFollowsOnlyAFullLink(t *testing.T) {
 	require.Greater(t, getIntervalAfter(5*time.Second, 0, 0), maxSendInterval/2, "an election, during which no reply is probed")
 	require.Zero(t, getIntervalAfter(15*time.Second, 0, 0), "the clients have left")
 
+	getIntervalAfter(2*time.Second, ProbesPerPeriod, ProbesPerPeriod)
+	require.Greater(t, getIntervalAfter(5*time.Second, ProbesPerPeriod, 0), maxSendInterval/2, "the pacing keeps the queue short")
+	require.Zero(t, getIntervalAfter(15*time.Second, ProbesPerPeriod, 0), "the overload has ended")
+
 	getIntervalAfter(2*ProbePeriod, ProbesPerPeriod, ProbesPerPeriod)
 	require.Zero(t, getIntervalAfter(1500*time.Millisecond, ProbesPerPeriod, 0), "one burst")
 }
@@ -102,6 +106,10 @@ func TestBatchOfRequestsIsAnsweredInOneWrite(t *testing.T) {
 	require.Equal(t, interval, addReply(Origin{}, &wire.Response{}))
 	addRequest()
 	require.Zero(t, batch.GetWriteTime(1), "the held reply can replace an acknowledgement")
+	batch.RecordWrite()
+	grant := &wire.Response{Result: &wire.Response_Acquire{Acquire: &wire.AcquireResult{Sequencer: 1}}}
+	require.Equal(t, interval, addReply(addRequest(), grant), "the reply to an Acquire")
+	require.Zero(t, addReply(Origin{}, grant), "the end of a lock wait")
 }
 
 func TestBatchBoundaryHoldsRepliesWithoutASendInterval(t *testing.T) {
@@ -134,17 +142,28 @@ func TestBatchBoundaryHoldsRepliesWithoutASendInterval(t *testing.T) {
 }
 
 func TestStatusReachesEveryConnectionWhileOthersClose(t *testing.T) {
-	h := newHarness(t, Limits{})
-	for range 2000 {
-		h.connect()
-	}
-	h.SetStatus(&wire.GatewayStatus{Serving: true, Relaying: true})
-	for index := 0; index < len(h.clients); index += 20 {
-		h.Disconnect(&h.clients[index].Client)
-		h.runFor(10 * time.Millisecond)
-	}
-	for _, c := range h.clients {
-		require.True(t, c.isClosed || c.sentStatus.Relaying)
+	const clientCount, closedCount, pushDuration = 2000, 100, time.Second
+	for name, test := range map[string]struct {
+		status   *wire.GatewayStatus
+		slowdown time.Duration
+	}{
+		"urgent change": {&wire.GatewayStatus{Serving: true, Relaying: true}, 1},
+		"role change":   {&wire.GatewayStatus{Serving: true, IsPrimary: true}, rolePushSlowdown},
+	} {
+		h := newHarness(t, Limits{})
+		for range clientCount {
+			h.connect()
+		}
+		h.SetStatus(test.status)
+		for index := 0; index < clientCount; index += clientCount / closedCount {
+			h.Disconnect(&h.clients[index].Client)
+			for range test.slowdown {
+				h.runFor(pushDuration / closedCount)
+			}
+		}
+		for _, c := range h.clients {
+			require.True(t, c.isClosed || c.sentStatus.Relaying == test.status.Relaying && c.sentStatus.IsPrimary == test.status.IsPrimary, name)
+		}
 	}
 }
 

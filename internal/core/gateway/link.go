@@ -45,8 +45,9 @@ func (g *Gateway) ReportProbe(isLate bool) {
 // GetSendInterval returns 0 unless the link has recently been full.
 func (g *Gateway) GetSendInterval() time.Duration { return g.link.sendInterval }
 
-// advance ends a period if it is due. Without a sample the interval falls slowly, because a full link or an election
-// yields few probes. See journal/self-clocked-clients.md and journal/bursts-after-a-failover.md.
+// advance ends a period if it is due. The interval falls slowly even if no probe is late, because the pacing may be all
+// that keeps the queue short. It is only a bound: a client whose replies are prompt does not wait for it.
+// See journal/self-clocked-clients.md and journal/bug-known-1-takeover-behind-a-packet-limit.md.
 func (m *linkMonitor) advance(now time.Duration) (isNewPeriod bool) {
 	if now < m.periodEnd {
 		return false
@@ -64,14 +65,10 @@ func (m *linkMonitor) advance(now time.Duration) (isNewPeriod bool) {
 	return true
 }
 
-// applySample doubles the interval while the link stays full, and reduces it quickly once no probe is late.
-// A sample is late if a quarter of its probes are.
+// applySample doubles the interval while the link stays full. A sample is late if a quarter of its probes are.
 func (m *linkMonitor) applySample() {
 	if 4*m.lateCount < m.probeCount || defect.IsEnabled(defect.OmitSendInterval) {
 		m.lateSampleCount = max(m.lateSampleCount-1, 0)
-		if m.lateCount == 0 {
-			m.sendInterval -= m.sendInterval / 16
-		}
 		return
 	}
 	m.lateSampleCount++
@@ -132,9 +129,18 @@ func (b *ReplyBatch) AddReply(reply Reply, now time.Duration) {
 	if reply.isAwaited {
 		b.awaitedCount--
 	}
-	if b.awaitedCount == 0 || response.GetRenew() != nil || reply.Tag != 0 && response.GetGatewayStatus() != nil {
+	if b.awaitedCount == 0 || isUrgent(reply) {
 		b.deadline = 0
 	}
+}
+
+// isUrgent reports whether reply answers a renewal or a Ping, or ends a lock wait with a grant. A held grant would leave
+// its lock unused.
+func isUrgent(reply Reply) bool {
+	response := reply.Response
+	answersPing := reply.Tag != 0 && response.GetGatewayStatus() != nil
+	endsLockWait := !reply.isAwaited && response.GetAcquire().GetSequencer() != 0
+	return response.GetRenew() != nil || answersPing || endsLockWait
 }
 
 // GetWriteTime returns when to write the held replies, which have sizeBytes.

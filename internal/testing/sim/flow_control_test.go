@@ -76,7 +76,9 @@ func (s *simulation) startTakeover(waiter *client) {
 	for _, c := range []*client{holder, waiter} {
 		s.requireSuccess(c.startSessionCall(newAcquireRequest(c.session.id, lockPaths[0], true), progressTimeout, func(*operation) {}))
 	}
-	wait := waiter.startCall(newWaitRequest(waiter.session.id, lockPaths[0]), unlimitedTimeout, func(*operation) {})
+	wait := waiter.startCall(newWaitRequest(waiter.session.id, lockPaths[0]), unlimitedTimeout, func(op *operation) {
+		s.tracef("measure", "the takeover took %v", s.now-op.invokedAt)
+	})
 	holder.crash()
 	s.schedule(nil, maxTakeoverTime, func() { s.requireTrue(wait.response.GetAcquire() != nil, "the waiter has taken the lock over") })
 }
