@@ -1,0 +1,100 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/rookline/lockcell/internal/core/replica"
+	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
+)
+
+// No reset reaches the client, so only the timeout of a handshake lets it dial that replica again.
+func TestSessionSurvivesAPowerLossDuringItsHandshakes(t *testing.T) {
+	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+		c := s.addClientWithSession(wire.DefaultSessionLease)
+		sessionID := c.session.id
+		for _, h := range hosts {
+			h.kill()
+			h.start()
+			s.pause(&h.process.tasks)
+		}
+		for _, h := range hosts {
+			s.stopWhen("the client dials "+h.name, func() bool { return len(h.process.connections) > 0 })
+		}
+		cutPowerOfHosts(hosts...)
+		s.runFor(5 * time.Second)
+		startHosts(hosts...)
+		s.runFor(wire.GracePeriod)
+		s.requireTrue(c.isValid(sessionID), "the session is safe")
+	})
+}
+
+// A dial that timed out would lose its position in the listener's queue.
+func TestHandshakeWaitsInAQueueForALease(t *testing.T) {
+	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+		for _, h := range hosts {
+			s.schedule(nil, wire.DefaultSessionLease, s.pause(&h.process.tasks))
+		}
+		s.requireSuccess(s.addClient().startCall(s.newPutRequest(filePaths[0]), progressTimeout, func(*operation) {}))
+		s.requireTrue(s.result.Coverage[stateDialed] <= len(hosts), "no replica is dialed twice")
+	})
+}
+
+// runWithConnectionBacklog reports a backlog at the listener of every replica for duration.
+func (s *simulation) runWithConnectionBacklog(duration time.Duration) {
+	const reportInterval = 100 * time.Millisecond
+	for range duration / reportInterval {
+		for _, h := range s.hosts {
+			if h.getEngine() != nil {
+				h.postToCore((*replica.Core).ReportConnectionBacklog)
+			}
+		}
+		s.runFor(reportInterval)
+	}
+}
+
+// runFailoversWithConnectionBacklog restarts the primary every 3 s for duration.
+func (s *simulation) runFailoversWithConnectionBacklog(duration time.Duration) {
+	const restartInterval = 3 * time.Second
+	for range duration / restartInterval {
+		primary := s.findPrimary()
+		primary.kill()
+		primary.start()
+		s.runWithConnectionBacklog(restartInterval)
+	}
+}
+
+// The paused client stands for one whose connection waits in a backlog. No failover is long enough to extend its lease.
+func TestSessionSurvivesABacklogDuringShortFailovers(t *testing.T) {
+	runScript(t, newSettings(3), func(s *simulation, _ []*host) {
+		c := s.addClientWithSession(wire.DefaultSessionLease)
+		sessionID, resume := c.session.id, s.pause(&c.tasks)
+		s.runFailoversWithConnectionBacklog(wire.GracePeriod)
+		resume()
+		s.runFailoversWithConnectionBacklog(wire.DefaultSessionLease / 2)
+		s.requireTrue(c.isValid(sessionID), "the session is safe")
+	})
+}
+
+func TestCrashedSessionExpiresDuringFailoversWithABacklog(t *testing.T) {
+	const lease, tolerance = wire.DefaultSessionLease, 6 * time.Second
+	runScript(t, newSettings(3), func(s *simulation, _ []*host) {
+		crashed := s.addClientWithSession(lease)
+		crashed.crash()
+		s.runFailoversWithConnectionBacklog(lease + tolerance)
+		knownissue.ExpectFailure(t, "known-3", s.model.findSession(crashed.session.id) == nil)
+		s.runFailoversWithConnectionBacklog(3 * lease)
+		s.requireTrue(s.model.findSession(crashed.session.id) == nil, "the session has expired after four leases")
+	})
+}
+
+func TestBacklogWithoutARecentFailoverDelaysNoExpiry(t *testing.T) {
+	runScript(t, newSettings(3), func(s *simulation, _ []*host) {
+		crashed := s.addClientWithSession(wire.DefaultSessionLease)
+		s.runWithConnectionBacklog(wire.GracePeriod + replica.MinBacklogDelay)
+		crashed.crash()
+		s.runWithConnectionBacklog(maxTakeoverTime)
+		s.requireTrue(s.model.findSession(crashed.session.id) == nil, "the session has expired")
+	})
+}
