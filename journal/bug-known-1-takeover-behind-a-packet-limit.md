@@ -31,5 +31,5 @@ not kept: it had drops with and without the second fix.
 **Cost.** The full links caused an additional election in 7 of 24 seeds, formerly 3. After a full link, the send interval needs up to 19 s
 instead of 4 to reach 0, and the metrics report pacing for that long. A client with prompt replies does not wait for it.
 
-**What remains.** In seed 11, the handshakes of the starting fleet cause two elections, and some clients have no session yet after the 8 s that the
+**What remains.** In seed 11, the handshakes of the starting fleet cause elections, and some clients have no session yet after the 8 s that the
 scenario allows. The simulator does not pace handshakes there as a real listener does. The real runs with takeovers of 19-21 s were not repeated.

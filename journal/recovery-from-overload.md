@@ -32,6 +32,21 @@ combinations lost no session either. One of those runs failed another check, who
 at once saturated the machine and lost sessions with both builds. At `cda0970` the four idle combinations passed once each on a busy 8-core
 machine, with limits of 0.05-0.08 cores.
 
+## Admission was too slow on a busy machine
+
+These figures are from a development build with the same listener, and were not measured again. Full-size `reconnect-storm` failed three of three
+runs on 8 cores. It lost no session, but 38 to 469 were in jeopardy. Dials waited 2-4 s in the listeners' queues, because rounds took up to 30 ms
+and each admitted 16 connections. A waiting client also dials its other endpoints, which lengthened the queues.
+
+| One run each, on a busy 8-core machine | Waits of over 2 s for a connection | p99 (ms) |
+|---|---|---|
+| 16 connections in a round | 1,826 | 3,027 |
+| **128** | 0 | 583 |
+| 128, and a yield only after every eighth | 0 | 1,114 |
+
+With 128, three more runs passed, and so did 40 of `cpu-limit` without TLS. TLS keeps 16, because 128 handshakes would stall a replica with 0.1 cores
+for half a second. The storm was not run with TLS. `TestOneRoundAdmitsABurstOfConnectionsWithoutTLS` checks the count.
+
 ## Relayed reads
 
 600 reads of 256 KiB through a lagging backup queued 150 MiB of replies at the primary, which then dropped the link. The primary now executes

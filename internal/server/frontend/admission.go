@@ -20,8 +20,9 @@ const (
 	// The primary takes fewer, since a stall there starts an election, and so does a replica that has none.
 	primaryHandshakesPerCoreSecond = 125
 	handshakeBurstPerCore          = 4
-	// admissionsPerLoopRound connections are admitted for each socket loop between two rounds.
-	admissionsPerLoopRound = 4
+	// These counts of connections are admitted for each socket loop between two rounds. Either takes a few milliseconds.
+	tlsAdmissionsPerLoopRound   = 4
+	plainAdmissionsPerLoopRound = 32
 )
 
 // handshakeLimiter bounds the share of an unlimited CPU that TLS handshakes take, which keeps the latency of requests low.
@@ -97,7 +98,7 @@ func (l *admittingListener) waitForTurn() error {
 	}
 	s := l.service
 	runtime.Gosched() // The setups that have begun run first.
-	if l.admittedCount >= admissionsPerLoopRound*len(s.loops) {
+	if l.admittedCount >= l.getAdmissionsPerRound() {
 		l.admittedCount = 0
 		if err := s.waitForRounds(l.ctx); err != nil {
 			return err
@@ -107,6 +108,13 @@ func (l *admittingListener) waitForTurn() error {
 		return nil
 	}
 	return l.handshakes.Wait(l.ctx)
+}
+
+func (l *admittingListener) getAdmissionsPerRound() int {
+	if l.handshakes == nil {
+		return plainAdmissionsPerLoopRound * len(l.service.loops)
+	}
+	return tlsAdmissionsPerLoopRound * len(l.service.loops)
 }
 
 // waitForRounds waits for a round of each socket loop, and for the round of the Gateway that takes its inputs.

@@ -35,7 +35,7 @@ func TestConnectionsWaitWhileTheGatewayIsBehind(t *testing.T) {
 	listener := g.service.newAdmittingListener(floodedListener{})
 	mayContinue := make(chan struct{})
 	g.service.Post(func(*gateway.Gateway) { <-mayContinue })
-	for range admissionsPerLoopRound * len(g.service.loops) {
+	for range listener.getAdmissionsPerRound() {
 		_, err := listener.Accept()
 		require.NoError(t, err)
 	}
@@ -47,6 +47,46 @@ func TestConnectionsWaitWhileTheGatewayIsBehind(t *testing.T) {
 		close(mayContinue)
 		require.Fail(t, "a further connection was admitted before the Gateway's next round")
 	}
+}
+
+func TestOneRoundAdmitsABurstOfConnectionsWithoutTLS(t *testing.T) {
+	g := startGateway(t, Config{}, nil)
+	listener := g.service.newAdmittingListener(floodedListener{})
+	mayContinue := make(chan struct{})
+	defer close(mayContinue)
+	g.service.Post(func(*gateway.Gateway) { <-mayContinue })
+	defer time.AfterFunc(testTimeout, listener.cancel).Stop()
+	for index := range 32 * len(g.service.loops) {
+		_, err := listener.Accept()
+		require.NoError(t, err, "connection %d waited for the Gateway's next round", index)
+	}
+}
+
+// countingListener counts the connections that have left the kernel's queue.
+type countingListener struct {
+	floodedListener
+	acceptedCount int
+}
+
+func (l *countingListener) Accept() (net.Conn, error) {
+	l.acceptedCount++
+	return l.floodedListener.Accept()
+}
+
+// An accepted connection would hold a descriptor and memory while it waits.
+func TestExcessHandshakesStayInTheKernelQueue(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		raw := &countingListener{}
+		listener := (&Service{ctx: t.Context()}).newAdmittingListener(raw)
+		listener.handshakes = rate.NewLimiter(100, 1)
+		time.AfterFunc(995*time.Millisecond, listener.cancel)
+		var err error
+		for err == nil {
+			_, err = listener.Accept()
+		}
+		require.ErrorIs(t, err, net.ErrClosed)
+		require.Equal(t, 100, raw.acceptedCount)
+	})
 }
 
 func TestConnectionThatItsClientHasClosedGetsNoSetup(t *testing.T) {
