@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -19,6 +20,11 @@ import (
 	"github.com/rookline/lockcell/internal/testing/celltest"
 )
 
+// dependsOnMachineLoad selects the conditions that a busy test machine causes.
+func dependsOnMachineLoad(conditionName string) bool {
+	return strings.HasPrefix(conditionName, wire.SlowConditionPrefix)
+}
+
 // waitForConditions waits until the status command reports exactly expectedNames and exits with expectedCode.
 func (r commandRunner) waitForConditions(expectedCode int, expectedNames ...string) {
 	r.t.Helper()
@@ -26,7 +32,7 @@ func (r commandRunner) waitForConditions(expectedCode int, expectedNames ...stri
 		result := r.run("status", "--json")
 		var actualNames []string
 		for _, condition := range parseOutput[cellStatus](r.t, result.stdout).Conditions {
-			if !strings.HasPrefix(condition.Name, wire.SlowConditionPrefix) { // Those depend on the load of the machine.
+			if !dependsOnMachineLoad(condition.Name) {
 				actualNames = append(actualNames, condition.Name)
 			}
 		}
@@ -77,16 +83,20 @@ func TestStorageQuotaIsReportedEverywhere(t *testing.T) {
 	waitForSingleLogLine(t, replica.LogPath, firstLogLine)
 	require.Contains(t, cell.FetchPage(replica, "/metrics"), `lockcell_condition{name="storage_quota_reached",severity="refusing"} 1`)
 	conditions := parseOutput[apijson.ReplicaStatus](t, cell.FetchPage(replica, "/v1/status")).Conditions
-	require.NotEmpty(t, conditions)
+	conditions = slices.DeleteFunc(conditions, func(condition apijson.HealthCondition) bool { return dependsOnMachineLoad(condition.Name) })
+	require.Len(t, conditions, 1)
 	status, err := celltest.NewClient(t, client.Config{Endpoints: []string{replica.ClientAddress}}).GetStatus(celltest.NewContext(t))
 	require.NoError(t, err)
-	require.Equal(t, []client.HealthCondition{{Name: "storage_quota_reached", Message: conditions[0].Message, IsRefusing: true, IsCellWide: true}}, status.Conditions[:1])
+	status.Conditions = slices.DeleteFunc(status.Conditions, func(condition client.HealthCondition) bool { return dependsOnMachineLoad(condition.Name) })
+	require.Equal(t, []client.HealthCondition{{Name: "storage_quota_reached", Message: conditions[0].Message, IsRefusing: true, IsCellWide: true}}, status.Conditions)
 
 	runner.getOutput("rm", "-r", "/large")
 	runner.waitForConditions(exitSuccess)
 	waitForSingleLogLine(t, replica.LogPath, "name=storage_quota_reached\n")
 	waitForSingleLogLine(t, replica.LogPath, firstLogLine)
-	require.NotContains(t, cell.FetchPage(replica, "/metrics"), `lockcell_condition{name="storage`)
+	for _, match := range regexp.MustCompile(`lockcell_condition{name="(\w+)"`).FindAllStringSubmatch(cell.FetchPage(replica, "/metrics"), -1) {
+		require.True(t, dependsOnMachineLoad(match[1]), "condition %s", match[1])
+	}
 }
 
 func TestStatusReportsSessionAndLockQuotas(t *testing.T) {

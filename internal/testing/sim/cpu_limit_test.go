@@ -11,6 +11,10 @@ const (
 	// idleClientCount clients stand for 2,000.
 	idleClientCount = 500
 	cellOutage      = 20 * time.Second
+	// graceAfterOutage is the time from the end of the outage until every grace period has ended.
+	graceAfterOutage = wire.DefaultSessionLease + wire.GracePeriod - cellOutage
+	// maxRecoveryFromPause is shorter, because a pause needs no handshake.
+	maxRecoveryFromPause = 2 * wire.DefaultSessionLease
 )
 
 // startIdleFleetWithLittleCPU gives each replica 1.25 times the CPU that it needs for the renewals of idle clients.
@@ -34,9 +38,7 @@ func (s *simulation) startIdleFleetWithLittleCPU(usesTLS bool) {
 	}
 }
 
-// requireAllSessionsSurvive runs from the end of an outage until every grace period has ended.
-func (s *simulation) requireAllSessionsSurvive() {
-	s.runFor(wire.DefaultSessionLease + wire.GracePeriod - cellOutage)
+func (s *simulation) requireAllSessionsAreSafe() {
 	safeCount := 0
 	for _, c := range s.clients {
 		if c.session != nil && c.isValid(c.session.id) {
@@ -53,8 +55,10 @@ func runPauseWithLittleCPU(usesTLS bool) func(*simulation) {
 		for _, h := range s.hosts {
 			s.schedule(nil, cellOutage, s.pause(&h.process.tasks))
 		}
-		s.runFor(cellOutage)
-		s.requireAllSessionsSurvive()
+		s.runFor(cellOutage + maxRecoveryFromPause)
+		s.requireAllSessionsAreSafe()
+		s.runFor(graceAfterOutage - maxRecoveryFromPause)
+		s.requireAllSessionsAreSafe()
 	}
 }
 
@@ -64,6 +68,6 @@ func runRestartWithLittleCPU(s *simulation) {
 		h.kill()
 		s.schedule(nil, cellOutage, h.start)
 	}
-	s.runFor(cellOutage)
-	s.requireAllSessionsSurvive()
+	s.runFor(cellOutage + graceAfterOutage)
+	s.requireAllSessionsAreSafe()
 }

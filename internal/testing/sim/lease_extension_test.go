@@ -11,11 +11,12 @@ import (
 // The outage begins just before the crashed client's lease ends, where an extension delays the expiry most.
 func TestExtensionGrowsWithTheOutage(t *testing.T) {
 	const lease, tolerance = wire.DefaultSessionLease, time.Second
-	for outage, expectedExtension := range map[time.Duration]time.Duration{
-		1300 * time.Millisecond: 0, // With the election that follows, it stays below 2 s.
-		2200 * time.Millisecond: 2200 * time.Millisecond,
-		6 * time.Second:         6 * time.Second,
-		30 * time.Second:        lease - time.Second,
+	for outage, extension := range map[time.Duration]struct{ minimum, maximum time.Duration }{
+		1300 * time.Millisecond: {0, 0},
+		1700 * time.Millisecond: {0, 1700 * time.Millisecond}, // The election that follows may bring it above 2 s.
+		2200 * time.Millisecond: {2200 * time.Millisecond, 2200 * time.Millisecond},
+		6 * time.Second:         {6 * time.Second, 6 * time.Second},
+		30 * time.Second:        {lease - time.Second, lease - time.Second},
 	} {
 		t.Run(outage.String(), func(t *testing.T) {
 			runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
@@ -26,9 +27,9 @@ func TestExtensionGrowsWithTheOutage(t *testing.T) {
 				for _, backup := range hosts[1:] {
 					s.schedule(nil, outage, s.pause(&backup.process.tasks))
 				}
-				s.runFor(time.Second + outage + expectedExtension - tolerance)
+				s.runFor(time.Second + outage + extension.minimum - tolerance)
 				s.requireTrue(s.model.findSession(crashed.session.id) != nil, "the session has been extended")
-				s.runFor(2 * tolerance)
+				s.runFor(extension.maximum - extension.minimum + 2*tolerance)
 				s.requireTrue(s.model.findSession(crashed.session.id) == nil, "the session has expired")
 			})
 		})

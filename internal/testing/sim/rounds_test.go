@@ -10,31 +10,53 @@ import (
 	"github.com/rookline/lockcell/internal/core/state"
 )
 
+// The primary answers its peers at once, so the polls of a gateway also set the rate of the primary's rounds.
 func TestPollsArePacedOnlyUnderLoadFromManyClients(t *testing.T) {
-	const duration, requestInterval = 100 * time.Millisecond, 100 * time.Microsecond
-	for _, connectionCount := range []int{10, 1000} {
-		chosen := newSettings(3)
-		chosen.clientWeight = connectionCount
-		runScript(t, chosen, func(s *simulation, hosts []*host) {
-			c := s.addClient()
-			c.endpoints = hosts[1:2]
-			startRead := func() *operation {
-				return c.startCall(newGetRequest(filePaths[0]), progressTimeout, func(*operation) {})
-			}
-			startRead()
-			s.runFor(time.Second)
-			batchCount := 0 // The reads of one poll are one batch.
-			hosts[1].process.node.ObserveReads = func(*state.Machine, []*router.Call, uint64) { batchCount++ }
-			for range duration / requestInterval {
-				startRead()
-				s.runFor(requestInterval)
-			}
-			isPaced := batchCount < int(duration/node.DefaultPollInterval)+40
-			s.requireTrue(isPaced == (connectionCount == 1000), fmt.Sprintf("%d connections do not cause %d batches", connectionCount, batchCount))
-			s.runFor(time.Second)
-			read := startRead()
-			s.stopWhen("the read completes", func() bool { return read.response != nil })
-			s.requireWithin(6*s.linkLatency+5*maxWakeupLatency, s.now-read.invokedAt, "the latency of a lone read")
-		})
+	for gatewayIndex, role := range []string{"primary", "backup"} {
+		for _, connectionCount := range []int{10, 1000} {
+			t.Run(fmt.Sprint(role, " with ", connectionCount, " connections"), func(t *testing.T) {
+				chosen := newSettings(3)
+				chosen.clientWeight = connectionCount
+				runScript(t, chosen, func(s *simulation, hosts []*host) {
+					s.checkPollPacing(hosts[0], hosts[gatewayIndex], connectionCount == 1000)
+				})
+			})
+		}
 	}
+}
+
+// checkPollPacing sends a stream of reads to gateway, and then a lone one.
+func (s *simulation) checkPollPacing(primary, gateway *host, isPacingExpected bool) {
+	const duration, requestInterval = 100 * time.Millisecond, 100 * time.Microsecond
+	const maxPacedPollCount = int(duration/node.DefaultPollInterval) + 40
+	// The primary also runs rounds for the replies of its peers, and for the completions of its own reads.
+	maxPacedRoundCount := 2 * maxPacedPollCount
+	if gateway == primary {
+		maxPacedRoundCount += maxPacedPollCount
+	}
+	c := s.addClient()
+	c.endpoints = []*host{gateway}
+	startRead := func() *operation {
+		return c.startCall(newGetRequest(filePaths[0]), progressTimeout, func(*operation) {})
+	}
+	startRead()
+	s.runFor(time.Second)
+
+	batchCount, primaryRoundCount := 0, 0 // The reads of one poll are one batch.
+	gateway.process.node.ObserveReads = func(machine *state.Machine, calls []*router.Call, minIndex uint64) {
+		batchCount++
+		gateway.process.checkReads(machine, calls, minIndex)
+	}
+	primary.process.post(node.Wait(func(*node.Node) bool { primaryRoundCount++; return false }))
+	for range duration / requestInterval {
+		startRead()
+		s.runFor(requestInterval)
+	}
+	s.requireTrue((batchCount < maxPacedPollCount) == isPacingExpected, fmt.Sprintf("the gateway does not poll %d times", batchCount))
+	s.requireTrue((primaryRoundCount < maxPacedRoundCount) == isPacingExpected, fmt.Sprintf("the primary does not run %d rounds", primaryRoundCount))
+
+	s.runFor(time.Second)
+	read := startRead()
+	s.stopWhen("the read completes", func() bool { return read.response != nil })
+	s.requireWithin(6*s.linkLatency+5*maxWakeupLatency, s.now-read.invokedAt, "the latency of a lone read")
 }
