@@ -181,3 +181,15 @@ The reviewer wrote none of these commits. A verdict comes from reading unless it
 `Client.Execute` is in no document of `6bbbd85`, and its comment reserved it for lockcell's own commands. A dispute that cannot be
 stored stops the engine like any failed write, and the identity changes in no other way while an engine runs. `Drain` without a deadline
 ends with the revocation, a refused leave or the lease.
+
+## Tests of flow control and admission that had been relaxed
+
+| Change | Now |
+|---|---|
+| `cda0970` runs the killed primaries at 17,000 packets a second, the lowest rate with a p99 of 100 ms | That scenario stays. "Kills on full links" adds 13,000, and requires no failed operation, no jeopardy and a takeover within 14 s. Eight seeds took 12.6-13.4 s. The p99 there is still about 2 s |
+| `cda0970` took `IsPrimary` out of the test of the status push | It tests both changes. A role has four times as long, because its push is that much slower by design |
+| `f080a60` no longer requires the refusal of excess handshakes | They wait in the kernel's queue by design. The refusal bounded their cost, which `TestExcessHandshakesStayInTheKernelQueue` now does |
+| `2e625ba` let the test of the storage quota accept any other condition | It ignores only `slow_*`, which a busy machine causes |
+| The recovery with little CPU could take 37 s instead of 24 | After a pause it is 24 s again. After a restart with TLS it stays 37 s, the end of the grace period |
+| The lease extension lost its stall of 1.7 s | The case is back. It accepts an extension of up to 1.7 s, because the election may bring the outage above 2 s |
+| The test of paced rounds no longer checked the primary | It counts the primary's rounds again, with two or three times the former limit, because the primary now answers its peers at once |

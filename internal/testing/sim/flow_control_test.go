@@ -25,6 +25,7 @@ type flowScenario struct {
 var flowScenarios = []flowScenario{
 	{"paused primaries", runPausesBehindAPacketLimit, []defect.Name{defect.OmitSendInterval}},
 	{"killed primaries", runKillsBehindAPacketLimit, nil},
+	{"kills on full links", runKillsOnFullLinks, nil},
 	{"tenfold load", runTenfoldLoad, []defect.Name{defect.SplitReplyBatch}},
 	{"mass release", runMassRelease, []defect.Name{defect.IgnoreCredit, defect.QueueRenewalsWithReleases}},
 	{"slow uplink", runSlowUplink, []defect.Name{defect.OmitClientWindow}},

@@ -7,13 +7,28 @@ import (
 	"time"
 )
 
+const killCount, killInterval = 6, 3 * time.Second
+
 var killPacketRate = flag.Int("sim.packet-rate", 17_000, "packets a second of each replica in the scenario of killed primaries")
 
 // The reference load runs on many small machines, whose delays vary. It takes over half of three links.
 // The trace ends with the causes of the packets.
 func runKillsBehindAPacketLimit(s *simulation) {
-	const killCount, killInterval = 6, 3 * time.Second
-	chosen := newFleetSettings(*killPacketRate, 600)
+	f := s.startFleetWithKills(*killPacketRate)
+	s.requireWithin(100*time.Millisecond, f.measurePackets(killCount*killInterval), "the p99 under kills")
+}
+
+// At this rate the bursts after a kill fill the links. That may cost latency, but no operation, session or takeover.
+func runKillsOnFullLinks(s *simulation) {
+	f := s.startFleetWithKills(13_000)
+	s.startTakeover(f.clients[0])
+	f.measurePackets(killCount * killInterval)
+	s.requireNever(stateJeopardy)
+}
+
+// startFleetWithKills returns at the first of killCount kills of the primary.
+func (s *simulation) startFleetWithKills(packetsPerSecond int) *fleet {
+	chosen := newFleetSettings(packetsPerSecond, 600)
 	chosen.linkJitter = 3 * time.Millisecond
 	s.startHealthyCell(chosen)
 	f := s.startFleet(workerInterval)
@@ -27,7 +42,7 @@ func runKillsBehindAPacketLimit(s *simulation) {
 			}
 		})
 	}
-	s.requireWithin(100*time.Millisecond, f.measurePackets(killCount*killInterval), "the p99 under kills")
+	return f
 }
 
 // measurePackets runs for duration, traces what the replicas have sent meanwhile, and returns the p99.
