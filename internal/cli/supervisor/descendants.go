@@ -18,7 +18,8 @@ type processIdentity struct {
 	procID   procID
 	parentID procID
 	// startTime is 0 if /proc hides the process.
-	startTime uint64
+	startTime       uint64
+	hasDetectorName bool
 }
 
 func (p processIdentity) isSameProcess(other processIdentity) bool {
@@ -52,6 +53,7 @@ func (t *processTable) listDescendants(excluded ...processIdentity) []processIde
 		for _, childID := range childIDs {
 			stat, isReadable := t.readStat(childID)
 			child := processIdentity{id: t.getLocalID(childID), procID: childID, parentID: parentID, startTime: stat.startTime}
+			child.hasDetectorName = stat.hasDetectorName
 			exists := child.id != 0 && (isReadable || t.hasProcess(child))
 			if exists && !slices.ContainsFunc(excluded, child.isSameProcess) {
 				descendants = append(descendants, child)

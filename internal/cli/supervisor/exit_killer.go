@@ -47,6 +47,19 @@ func (k exitKiller) setProcesses(processes []processIdentity) {
 	}
 }
 
+// sendSignal reports whether process has a pipe through which signal was sent: input also sends the I/O signal. The
+// owner of a pipe is a process and not its ID, so this needs no check in /proc.
+func (k exitKiller) sendSignal(process processIdentity, signal unix.Signal) bool {
+	pipe, exists := k[process]
+	if !exists {
+		return false
+	}
+	_, _ = unix.FcntlInt(uintptr(pipe[1]), unix.F_SETSIG, int(signal))
+	_, err := unix.Write(pipe[0], []byte{0})
+	_, _ = unix.FcntlInt(uintptr(pipe[1]), unix.F_SETSIG, int(unix.SIGKILL))
+	return err == nil
+}
+
 // addProcessGroups returns processes after the groups that they lead. A group includes the members that no listing has yet.
 func addProcessGroups(processes []processIdentity) []processIdentity {
 	var groups []processIdentity

@@ -101,7 +101,7 @@ func (d *groupSignalDetector) readPendingMaskLocked() uint64 {
 func (t *processTable) orderDetectorsFirst(processes []processIdentity) []processIdentity {
 	var detectors, others []processIdentity
 	for _, process := range processes {
-		if t.isDetector(process.procID) {
+		if process.hasDetectorName && t.isDetector(process.procID) {
 			detectors = append(detectors, process)
 		} else {
 			others = append(others, process)

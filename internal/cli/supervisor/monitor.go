@@ -3,6 +3,7 @@ package supervisor
 import (
 	"context"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/rookline/lockcell/internal/base/wakeup"
@@ -14,16 +15,20 @@ type descendantMonitor struct {
 	processes *processTable
 	requests  chan struct{}
 
-	mutex       sync.Mutex
-	lastListing []processIdentity
-	callbacks   []func(descendants []processIdentity)
+	mutex               sync.Mutex
+	lastListing         []processIdentity
+	lastListingDuration time.Duration
+	callbacks           []func(descendants []processIdentity)
+
+	killerMutex sync.Mutex
+	killer      exitKiller
 }
 
 // startDescendantMonitor returns a monitor that runs until ctx ends.
 func startDescendantMonitor(ctx context.Context, processes *processTable) *descendantMonitor {
-	m := &descendantMonitor{processes: processes, requests: make(chan struct{}, 1)}
+	m := &descendantMonitor{processes: processes, requests: make(chan struct{}, 1), killer: make(exitKiller)}
 	go func() {
-		for killer := make(exitKiller); ; m.refreshDescendants(killer) {
+		for ; ; m.refreshDescendants() {
 			select {
 			case <-m.requests:
 			case <-time.After(pollInterval):
@@ -35,18 +40,22 @@ func startDescendantMonitor(ctx context.Context, processes *processTable) *desce
 	return m
 }
 
-func (m *descendantMonitor) refreshDescendants(killer exitKiller) {
+func (m *descendantMonitor) refreshDescendants() {
 	m.mutex.Lock()
 	callbacks := m.callbacks
 	m.callbacks = nil
 	m.mutex.Unlock()
 
+	startTime := time.Now()
 	descendants := m.processes.listDescendants()
 	m.mutex.Lock()
-	m.lastListing = descendants
+	m.lastListing, m.lastListingDuration = descendants, time.Since(startTime)
 	m.mutex.Unlock()
 
-	killer.setProcesses(addProcessGroups(descendants))
+	targets := addProcessGroups(descendants)
+	m.killerMutex.Lock()
+	m.killer.setProcesses(targets)
+	m.killerMutex.Unlock()
 	for _, callback := range callbacks {
 		callback(descendants)
 	}
@@ -68,4 +77,39 @@ func (m *descendantMonitor) takeLastListing() []processIdentity {
 	descendants := m.lastListing
 	m.lastListing = nil
 	return descendants
+}
+
+// killLastListing first uses the pipes of m.killer, because signalProcesses reads /proc for each process.
+func (m *descendantMonitor) killLastListing() {
+	descendants := m.takeLastListing()
+	m.killerMutex.Lock()
+	for _, process := range descendants {
+		m.killer.sendSignal(process, syscall.SIGKILL)
+	}
+	m.killerMutex.Unlock()
+	m.processes.signalProcesses(descendants, syscall.SIGKILL)
+}
+
+// terminateProcesses sends SIGTERM and then SIGCONT, through the pipe of each process that has one.
+func (m *descendantMonitor) terminateProcesses(processes []processIdentity) {
+	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGCONT} {
+		for _, process := range m.processes.orderDetectorsFirst(processes) {
+			m.killerMutex.Lock()
+			isSent := m.killer.sendSignal(process, signal)
+			m.killerMutex.Unlock()
+			if !isSent {
+				m.processes.signalProcesses([]processIdentity{process}, signal)
+			}
+		}
+	}
+}
+
+// getSlowListing returns the last listing if it took longer than pollInterval, and otherwise nil.
+func (m *descendantMonitor) getSlowListing() []processIdentity {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.lastListingDuration <= pollInterval {
+		return nil
+	}
+	return m.lastListing
 }

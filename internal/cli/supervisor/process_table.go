@@ -90,8 +90,9 @@ func (t *processTable) getLocalID(id procID) int {
 
 // processStat has fields of /proc/ID/stat.
 type processStat struct {
-	parentID  procID
-	startTime uint64
+	parentID        procID
+	startTime       uint64
+	hasDetectorName bool
 }
 
 func (t *processTable) readStat(id procID) (stat processStat, isReadable bool) {
@@ -103,6 +104,7 @@ func (t *processTable) readStat(id procID) (stat processStat, isReadable bool) {
 	if len(fields) <= startTimeIndex {
 		return processStat{}, false
 	}
+	stat.hasDetectorName = strings.Contains(line, " ("+detectorProgram+") ")
 	_, err := fmt.Sscan(fields[parentIndex]+" "+fields[startTimeIndex], &stat.parentID, &stat.startTime)
 	return stat, err == nil
 }

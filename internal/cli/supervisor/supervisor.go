@@ -24,6 +24,8 @@ const (
 	// substitution or a nested holder, can finish in that time.
 	orphanTerminateDelay = time.Second
 	orphanKillDelay      = 3 * time.Second
+	// startTimeUnit is the unit of processIdentity.startTime, which counts from the boot, as clock.Now does.
+	startTimeUnit = 10 * time.Millisecond
 )
 
 // supervisor is the state of the supervisor process.
@@ -154,15 +156,33 @@ func (s *supervisor) enforceDeadlines() <-chan time.Time {
 		return time.After(deadlines.TerminateAt - now)
 	default:
 		s.hasTerminated, s.announcedKillAt = true, deadlines.KillAt
-		hasCommandExited := s.exitTime != 0
-		s.monitor.requestListing(func(descendants []processIdentity) {
-			if hasCommandExited {
-				s.orphanCount.Store(int64(len(descendants)))
-			}
-			s.signalAndResume(descendants, syscall.SIGTERM)
-		})
+		s.terminateDescendants()
 	}
 	return time.After(deadlines.KillAt - clock.Now())
+}
+
+// terminateDescendants sends SIGTERM once to each descendant. If listings are slow, the known ones do not wait for the next.
+func (s *supervisor) terminateDescendants() {
+	hasCommandExited, currentTick := s.exitTime != 0, uint64(clock.Now()/startTimeUnit)
+	known := s.monitor.getSlowListing()
+	go s.monitor.terminateProcesses(known)
+	s.monitor.requestListing(func(descendants []processIdentity) {
+		knownByID := make(map[int]processIdentity, len(known))
+		for _, process := range known {
+			knownByID[process.id] = process
+		}
+		remaining := slices.DeleteFunc(slices.Clone(descendants), func(process processIdentity) bool {
+			mayBelongToHandler := len(known) > 0 && process.startTime >= currentTick
+			return mayBelongToHandler || process.isSameProcess(knownByID[process.id])
+		})
+		if hasCommandExited {
+			s.orphanCount.Store(int64(len(known) + len(remaining)))
+		}
+		s.signalAndResume(remaining, syscall.SIGTERM)
+	})
+	if hasCommandExited { // All may exit before the next listing ends.
+		s.orphanCount.CompareAndSwap(0, int64(len(known)))
+	}
 }
 
 // killKnownDescendants kills the processes that need no new listing. Their exit also shortens that listing.
@@ -170,7 +190,7 @@ func (s *supervisor) killKnownDescendants() {
 	if s.exitTime == 0 {
 		_ = syscall.Kill(s.commandID, syscall.SIGKILL) // killDescendants reports a denial.
 	}
-	s.processes.signalProcesses(s.monitor.takeLastListing(), syscall.SIGKILL)
+	s.monitor.killLastListing()
 }
 
 func (s *supervisor) killDescendants() {
