@@ -16,6 +16,7 @@ import (
 	"github.com/rookline/lockcell/internal/cli/mirrordirectory"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/testing/celltest"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 func TestMirrorReplacesDirectoriesInPlaceOfItsEntries(t *testing.T) {
@@ -165,4 +166,31 @@ func testMirrorAfterPowerLoss(t *testing.T, ext4Feature string) {
 		require.Contains(t, process.readLine(), fmt.Sprint(revision))
 		process.wait().requireExit(exitSuccess, "")
 	}
+}
+
+func TestMirrorRepairsItsDataLinkAtStart(t *testing.T) {
+	_, r := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	r.putFile("/tree/b", "right")
+	root, err := os.OpenRoot(t.TempDir())
+	require.NoError(t, err)
+	defer root.Close()
+	r.mirrorOnce("/tree", root.Name())
+	for _, changeEntry := range []func(*os.Root, string) error{(*os.Root).Remove, replaceWithDirectory} {
+		require.NoError(t, changeEntry(root, "configmap/..data"))
+		r.mirrorOnce("/tree", root.Name())
+		require.Equal(t, "right", readMirroredFile(t, root.Name(), "configmap/b"))
+	}
+
+	require.NoError(t, root.RemoveAll(".lockcell-versions"))
+	require.NoError(t, root.WriteFile(".lockcell-versions", nil, 0o600))
+	r.mirrorOnce("/tree", root.Name())
+	require.Equal(t, "right", readMirroredFile(t, root.Name(), "configmap/b"))
+
+	require.NoError(t, root.RemoveAll("configmap"))
+	require.NoError(t, root.WriteFile("configmap", nil, 0o600))
+	knownissue.ExpectFailure(t, "commands-5", r.run("mirror", "/tree", root.Name(), "--once").exitCode == exitSuccess)
+
+	require.NoError(t, root.RemoveAll("configmap"))
+	require.NoError(t, root.MkdirAll("configmap/own", 0o700))
+	r.run("mirror", "/tree", root.Name(), "--once").requireExit(exitFailure, "no mirror created")
 }

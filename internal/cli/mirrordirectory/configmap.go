@@ -3,6 +3,7 @@ package mirrordirectory
 import (
 	"io/fs"
 	"path"
+	"slices"
 )
 
 // A watch of the link "current" follows it to one version, and so misses its replacement. configMapDirectory is never
@@ -93,4 +94,13 @@ func (d *Directory) hasForeignConfigMap() bool {
 	entries, _ := fs.ReadDir(d.root.FS(), configMapDirectory) // The directory need not exist.
 	target, _ := d.root.Readlink(dataLinkPath)
 	return len(entries) > 0 && path.Dir(target) != path.Join("..", versionsDirectory)
+}
+
+// hasConfigMapLayout reports whether configMapDirectory has an entry named dataLinkName, or a link into that.
+func (d *Directory) hasConfigMapLayout() bool {
+	entries, _ := fs.ReadDir(d.root.FS(), configMapDirectory) // The directory need not exist.
+	return slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
+		name := entry.Name()
+		return name == dataLinkName || d.verifyLink(path.Join(configMapDirectory, name), path.Join(dataLinkName, name)) == nil
+	})
 }

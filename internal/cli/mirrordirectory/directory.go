@@ -106,9 +106,13 @@ func (d *Directory) initialize() error {
 	return d.applyPermissions()
 }
 
-// createVersionsDirectory also restores the owner's permissions on an existing one.
+// createVersionsDirectory also restores the owner's permissions on an existing one, and replaces a regular file.
 func (d *Directory) createVersionsDirectory() error {
-	if info, err := d.root.Lstat(versionsDirectory); err == nil && info.IsDir() && info.Mode()&ownerPermissions != ownerPermissions {
+	info, err := d.root.Lstat(versionsDirectory)
+	if err == nil && info.Mode().IsRegular() {
+		_ = d.root.Remove(versionsDirectory) // If it remains, MkdirAll fails.
+	}
+	if err == nil && info.IsDir() && info.Mode()&ownerPermissions != ownerPermissions {
 		return d.root.Chmod(versionsDirectory, info.Mode()|ownerPermissions)
 	}
 	return d.root.MkdirAll(versionsDirectory, d.permissions)
@@ -128,11 +132,14 @@ func (d *Directory) lock() (err error) {
 
 // findForeignEntry returns the name of an entry of the user that a mirror would replace, or "" if there is none.
 func (d *Directory) findForeignEntry() string {
-	if d.hasForeignConfigMap() {
+	target, _ := d.root.Readlink(linkName) // The link need not exist.
+	_, err := d.root.Lstat(versionsDirectory)
+	isMirror := err == nil || path.Dir(target) == versionsDirectory
+	// An earlier release had no configMapDirectory, so the user may have created one in its directory.
+	if d.hasForeignConfigMap() && (!isMirror || !d.hasConfigMapLayout()) {
 		return configMapDirectory
 	}
-	target, _ := d.root.Readlink(linkName) // The link need not exist.
-	if _, err := d.root.Lstat(versionsDirectory); err == nil || path.Dir(target) == versionsDirectory {
+	if isMirror {
 		return ""
 	}
 	for _, name := range []string{linkName, statusName} {
