@@ -16,8 +16,8 @@ The guard is no part of the request's fingerprint, so the command can repeat a r
 earlier release rejects the field. New kinds of conditions would have made that repeat a different request, as would a condition
 on the modify revision for a repeated `put --request-id`.
 
-It costs an optional field in the client protocol, and a retained result for each guarded import. An import with `--prune` fails
-if ephemeral files below its path change within every round trip.
+It costs an optional field in the client protocol. The first version caused
+[commands-2](bug-commands-2-guarded-import-above-quota.md) and [commands-4](bug-commands-4-prune-beside-ephemeral-writes.md).
 
 **Test:** `TestImportWithConcurrentWrite`, two cases of which had expected the mixed tree;
 `TestEmptyInputErasesNoConcurrentWrite`; `TestGuardOfASubtree` and its neighbors.

@@ -72,3 +72,18 @@ func TestEmptyInputErasesNoConcurrentWrite(t *testing.T) {
 		require.Equal(t, "kept", runner.getOutput("get", path))
 	}
 }
+
+func TestRepeatedEmptyPutReturnsTheFirstResult(t *testing.T) {
+	t.Parallel()
+	_, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	first := runner.putFile("/marker", "", "--request-id", "first")
+	conditional := []string{"--request-id", "second", "--if-revision", fmt.Sprint(first.Revision)}
+	second := runner.putFile("/marker", "", conditional...)
+	runner.putFile("/marker", "kept")
+	require.Equal(t, first, runner.putFile("/marker", "", "--request-id", "first"))
+	require.Equal(t, second, runner.putFile("/marker", "", conditional...))
+
+	runner.run("put", "/marker", "--request-id", "unused").requireExit(exitUsage, "--allow-empty")
+	require.Equal(t, "kept", runner.getOutput("get", "/marker"))
+	runner.putFile("/marker", "content", "--request-id", "unused")
+}

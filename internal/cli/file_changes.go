@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"strings"
 
@@ -114,39 +115,63 @@ func newPutCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		operation := &wire.FileOperation{Kind: wire.FileOperation_PUT, Path: arguments[0], Content: content}
 		if len(content) == 0 && isStream(arguments[1:]) && !*allowsEmpty && !flags.ifAbsent {
-			if err := flags.checkErasesNothing(i, arguments[0]); err != nil {
-				return err
-			}
-			flags.emptyGuard = &wire.FileGuard{Path: arguments[0]}
+			return flags.putEmptyInput(i, operation)
 		}
-		return flags.changeFile(i, &wire.FileOperation{Kind: wire.FileOperation_PUT, Path: arguments[0], Content: content})
+		return flags.changeFile(i, operation)
 	})
 }
 
-// checkErasesNothing keeps a command that failed before "put" in a pipeline from erasing the file at path. A condition
+// putEmptyInput keeps a command that failed before "put" in a pipeline from erasing the file. A condition
 // that does not hold is reported first, as it would be for any other input.
-func (f *changeFlags) checkErasesNothing(i *invocation, path string) error {
-	check, err := f.buildTransaction(&wire.FileOperation{Path: path})
+func (f *changeFlags) putEmptyInput(i *invocation, operation *wire.FileOperation) error {
+	path := operation.GetPath()
+	transaction, err := f.buildTransaction(operation)
 	if err != nil {
 		return err
 	}
-	check.Operations = nil
 	response, err := i.execute(newStatRequest(path))
 	switch {
-	case getErrorCode(err) == wire.Code_NOT_FOUND:
-		return nil
 	case getErrorCode(err) == wire.Code_PERMISSION_DENIED:
 		return fmt.Errorf("the input is empty, so put without --allow-empty reads the size of the file first: %w", err)
-	case response.GetFile().GetInfo().GetSize() == 0:
+	case err != nil && getErrorCode(err) != wire.Code_NOT_FOUND:
 		return err
+	case response.GetFile().GetInfo().GetSize() == 0:
+		f.emptyGuard = &wire.FileGuard{Path: path}
+		return f.changeFile(i, operation)
 	}
-	if len(check.GetConditions()) > 0 {
+	if f.requestID != "" {
+		if stored, err := f.findStoredResult(i, path, transaction); err != nil {
+			return err
+		} else if stored != nil {
+			return i.printResult(apijson.NewFileChange(path, stored), nil)
+		}
+	}
+	if check := (&wire.Transaction{Conditions: transaction.GetConditions()}); len(check.GetConditions()) > 0 {
 		if _, err := i.execute(&wire.Request{Operation: &wire.Request_Transaction{Transaction: check}}); err != nil {
 			return err
 		}
 	}
 	return newEmptyInputError(path)
+}
+
+// findStoredResult returns the result of transaction under f.requestID, or nil if the cell has none or lacks guards.
+func (f *changeFlags) findStoredResult(i *invocation, path string, transaction *wire.Transaction) (*wire.Response, error) {
+	// A state that ignores guards would execute transaction. Any other fails this guard, whose revision does not exist.
+	probe := &wire.Transaction{Conditions: []*wire.Condition{{Kind: wire.Condition_EXISTS, Path: path}}}
+	_, err := filetree.ExecuteWithGuard(&wire.FileGuard{Path: path, UnchangedAfterRevision: math.MaxUint64}, func(guard *wire.FileGuard) (*wire.Response, error) {
+		return i.execute(&wire.Request{FileGuard: guard, Operation: &wire.Request_Transaction{Transaction: probe}})
+	})
+	if getErrorCode(err) != wire.Code_FAILED_PRECONDITION {
+		return nil, err
+	}
+	guard := &wire.FileGuard{Path: path, OnlyReplays: true}
+	response, err := i.executeMutation(string(f.requestID), &wire.Request{FileGuard: guard, Operation: &wire.Request_Transaction{Transaction: transaction}})
+	if getErrorCode(err) == wire.Code_FAILED_PRECONDITION {
+		return nil, nil
+	}
+	return response, err
 }
 
 func newEmptyInputError(path string) error {

@@ -198,6 +198,53 @@ func TestAtomicImportIsRepeatedAfterAnIrrelevantWrite(t *testing.T) {
 	require.Equal(t, "newworker", runner.getOutput("get-files", "/c/a", "/c/member"))
 }
 
+func TestGuardedImportShrinksAFileAboveTheStorageQuota(t *testing.T) {
+	_, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	files := map[string]string{"small": "long", "large": strings.Repeat("x", 200000)}
+	runner.getOutput("import", createLocalTree(t, files), "/c")
+	runner.getOutput("quota", "set", "--max-stored-bytes", "100000")
+	files["small"] = "s"
+	runner.getOutput("import", createLocalTree(t, files), "/c", "--atomic", "--prune")
+	require.Equal(t, "s", runner.getOutput("get", "/c/small"))
+}
+
+func TestImportWithoutItsGuardKeepsTheRequestID(t *testing.T) {
+	cell, _ := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	ctx, connection := celltest.NewContext(t), celltest.ConnectClient(t, cell.Endpoints()...)
+	tree := &filetree.Tree{Path: "/c", Execute: func(request *wire.Request) (*wire.Response, error) {
+		response, err := rawclient.Execute(ctx, connection, request)
+		if request.GetFileGuard() != nil { // The response is lost, and a gateway without guards rejects the next copy.
+			return nil, errors.Join(client.ErrRejected, client.ErrInvalidArgument)
+		}
+		return response, err
+	}}
+	_, err := tree.Import(ctx, createLocalTree(t, map[string]string{"a": "new"}), filetree.ImportOptions{IsAtomic: true, Prunes: true})
+	require.NoError(t, err)
+}
+
+func TestAtomicImportWithAnEphemeralWriteBeforeEachAttempt(t *testing.T) {
+	cell, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	ctx, connection := celltest.NewContext(t), celltest.ConnectClient(t, cell.Endpoints()...)
+	session, err := connection.NewSession(ctx)
+	require.NoError(t, err)
+	// File 199 is part of the import, and beyond its conditions.
+	for name, expected := range map[string]error{"member": nil, "199": filetree.ErrConflict} {
+		path, files := "/"+name, generateFiles(200, "old")
+		runner.getOutput("import", createLocalTree(t, files), path)
+		files["000"] = "new"
+		tree := &filetree.Tree{Path: path, Execute: func(request *wire.Request) (*wire.Response, error) {
+			if request.GetTransaction() != nil {
+				if _, err := connection.Put(ctx, path+"/"+name, nil, client.Ephemeral(session)); err != nil {
+					return nil, err
+				}
+			}
+			return rawclient.Execute(ctx, connection, request)
+		}}
+		_, err := tree.Import(ctx, createLocalTree(t, files), filetree.ImportOptions{IsAtomic: true, Prunes: true})
+		require.ErrorIs(t, err, expected, name)
+	}
+}
+
 func TestAtomicImportReportsAConflictInACellWithoutGuards(t *testing.T) {
 	cell, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
 	err := importBesideWrite(t, cell, "/c", true, func() { runner.putFile("/c/extra", "") })

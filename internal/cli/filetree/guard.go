@@ -36,8 +36,9 @@ func (t *Tree) commitWithGuard(transaction *wire.Transaction, unchanged []Change
 		isUnchanged[file.Path], pathHashes = true, append(pathHashes, xxhash.Sum64String(file.Path))
 	}
 	slices.Sort(pathHashes)
-	if prunes || len(pathHashes) > wire.MaxGuardPathHashes {
-		pathHashes = nil
+	coversPermanentFiles := prunes
+	if len(pathHashes) > wire.MaxGuardPathHashes {
+		pathHashes, coversPermanentFiles = nil, false // Every change fails the guard.
 	}
 	isConflict := func(file *wire.FileEntry) bool {
 		isPermanent := file.GetInfo() != nil && file.GetInfo().GetEphemeralSessionId() == 0
@@ -45,11 +46,11 @@ func (t *Tree) commitWithGuard(transaction *wire.Transaction, unchanged []Change
 	}
 	revision := t.firstListedRevision
 	for range maxGuardAttempts {
-		guard := &wire.FileGuard{Path: t.Path, UnchangedAfterRevision: revision, PathHashes: pathHashes}
-		key := client.NewRequestID()
+		guard := &wire.FileGuard{Path: t.Path, UnchangedAfterRevision: revision, PathHashes: pathHashes, CoversPermanentFiles: coversPermanentFiles}
+		// The first execution stores an ID of the client's session in request. Unlike a key, that needs no storage quota.
+		request := newTransactionRequest(transaction)
 		response, err := ExecuteWithGuard(guard, func(guard *wire.FileGuard) (*wire.Response, error) {
-			request := newTransactionRequest(transaction)
-			request.Id, request.FileGuard = &wire.RequestId{Key: key}, guard
+			request.FileGuard = guard
 			return t.executeMutation(request)
 		})
 		if !errors.Is(err, client.ErrRejected) || !errors.Is(err, client.ErrFailedPrecondition) {

@@ -40,11 +40,22 @@ func (m *Machine) checkUnchangedSubtree(guard *wire.FileGuard) *wire.Error {
 		if event.Revision <= guard.UnchangedAfterRevision || event.IsLockEvent() || !strings.HasPrefix(event.Path, prefix) {
 			continue
 		}
-		if _, isListed := slices.BinarySearch(guard.PathHashes, xxhash.Sum64String(event.Path)); isListed || len(guard.PathHashes) == 0 {
+		if m.isPathGuarded(guard, event.Path) {
 			return wire.NewError(wire.Code_FAILED_PRECONDITION, "file %q was changed at revision %d", event.Path, event.Revision)
 		}
 	}
 	return nil
+}
+
+func (m *Machine) isPathGuarded(guard *wire.FileGuard, path string) bool {
+	if _, isListed := slices.BinarySearch(guard.PathHashes, xxhash.Sum64String(path)); isListed {
+		return true
+	}
+	if !guard.CoversPermanentFiles {
+		return len(guard.PathHashes) == 0
+	}
+	info := m.getFileInfo(path)
+	return info.exists() && info.ephemeralSessionID == 0
 }
 
 // readRecentEvents returns the events after afterRevision, those of the current entry included, and possibly some earlier

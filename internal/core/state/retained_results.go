@@ -45,6 +45,9 @@ func (m *Machine) applyRetainedRequest(request *wire.Request, caller *wire.Calle
 	if value, found := m.findRetainedResult(id, caller); found {
 		return m.replayRetainedResult(request, value, fingerprint)
 	}
+	if m.hasFormat5() && request.GetFileGuard().GetOnlyReplays() {
+		return wire.NewError(wire.Code_FAILED_PRECONDITION, "the request ID has no stored result")
+	}
 	var err, shareErr *wire.Error
 	var account string
 	if id.Key != "" {

@@ -2845,7 +2845,11 @@ type FileGuard struct {
 	// which must be within the last 256 KiB of events.
 	UnchangedAfterRevision uint64 `protobuf:"varint,2,opt,name=unchanged_after_revision,json=unchangedAfterRevision,proto3" json:"unchanged_after_revision,omitempty"`
 	// If not empty, only changes to the paths with these XXH64 hashes count. In ascending order, and at most 16,384.
-	PathHashes    []uint64 `protobuf:"fixed64,3,rep,packed,name=path_hashes,json=pathHashes,proto3" json:"path_hashes,omitempty"`
+	PathHashes []uint64 `protobuf:"fixed64,3,rep,packed,name=path_hashes,json=pathHashes,proto3" json:"path_hashes,omitempty"`
+	// The changes that count are those to path_hashes, which may be empty, and to the files that now exist and are permanent.
+	CoversPermanentFiles bool `protobuf:"varint,4,opt,name=covers_permanent_files,json=coversPermanentFiles,proto3" json:"covers_permanent_files,omitempty"`
+	// The request, which needs a caller-form ID, is never executed: it returns the stored result, or fails and stores none.
+	OnlyReplays   bool `protobuf:"varint,5,opt,name=only_replays,json=onlyReplays,proto3" json:"only_replays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2899,6 +2903,20 @@ func (x *FileGuard) GetPathHashes() []uint64 {
 		return x.PathHashes
 	}
 	return nil
+}
+
+func (x *FileGuard) GetCoversPermanentFiles() bool {
+	if x != nil {
+		return x.CoversPermanentFiles
+	}
+	return false
+}
+
+func (x *FileGuard) GetOnlyReplays() bool {
+	if x != nil {
+		return x.OnlyReplays
+	}
+	return false
 }
 
 type FileOperation struct {
@@ -9374,12 +9392,14 @@ const file_client_proto_rawDesc = "" +
 	"\x06ABSENT\x10\x02\x12\n" +
 	"\n" +
 	"\x06EXISTS\x10\x03\x12\r\n" +
-	"\tSEQUENCER\x10\x04\"z\n" +
+	"\tSEQUENCER\x10\x04\"\xd3\x01\n" +
 	"\tFileGuard\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x128\n" +
 	"\x18unchanged_after_revision\x18\x02 \x01(\x04R\x16unchangedAfterRevision\x12\x1f\n" +
 	"\vpath_hashes\x18\x03 \x03(\x06R\n" +
-	"pathHashes\"\x91\x02\n" +
+	"pathHashes\x124\n" +
+	"\x16covers_permanent_files\x18\x04 \x01(\bR\x14coversPermanentFiles\x12!\n" +
+	"\fonly_replays\x18\x05 \x01(\bR\vonlyReplays\"\x91\x02\n" +
 	"\rFileOperation\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.lockcell.v1.FileOperation.KindR\x04kind\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x18\n" +

@@ -14,6 +14,8 @@ func validateFileGuard(r *Request) *Error {
 		return nil
 	case r.GetTransaction() == nil:
 		return newInvalidError("only a transaction can have a file guard")
+	case guard.OnlyReplays && r.GetId().GetKey() == "":
+		return newInvalidError("only_replays requires a request ID with a key")
 	case !slices.IsSorted(guard.PathHashes):
 		return newInvalidError("the path hashes of the file guard are not in ascending order")
 	default:
