@@ -1,4 +1,9 @@
+import pytest
+
+import lockcell
+from lockcell._endpoint import Endpoint
 from lockcell._lineage import Lineage
+from lockcell._models import Json
 
 
 def test_only_a_descendant_that_the_client_has_not_left_is_a_successor() -> None:
@@ -11,3 +16,27 @@ def test_only_a_descendant_that_the_client_has_not_left_is_a_successor() -> None
         lineage = lineage.add_identity(adopted)
         assert list(filter(lineage.is_succeeded_by, [original, first, second, unrelated])) == expected
     assert not Lineage().add_identity(first).is_succeeded_by(original)
+
+
+@pytest.mark.parametrize("informed_by", ["nobody", "cell", "removed member"])
+def test_removed_voter_blocks_no_successor(informed_by: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    configured, learned = "127.0.0.1:1", "127.0.0.1:2"
+    members = [{"name": name, "http_address": name, "gateway_only": False} for name in (configured, learned)]
+    identities: dict[str, Json] = {
+        name: {"name": name, "cell_id": "original", "ready": True, "members": members}
+        for name in (configured, learned)
+    }
+    for method in ("fetch_identity", "probe_identity"):
+        monkeypatch.setattr(Endpoint, method, lambda endpoint, _timeout: identities[endpoint.address])
+    with lockcell.Client([configured]) as client:
+        discovery = client._transport._discovery
+        discovery._check_cell(discovery.configured[0], identities[configured], 1)
+        discovery.select_members(discovery.configured, 1)
+        identities[learned]["ready"] = False
+        if informed_by == "cell":
+            identities[configured]["members"] = members[:1]
+            discovery.select_members(discovery.configured, 1)
+        elif informed_by == "removed member":
+            identities[learned]["members"] = members[:1]
+        successor = {"cell_id": "restored", "ancestor_ids": ["original"], "ready": True}
+        assert discovery._is_replacement(discovery.configured[0], successor, 1) == (informed_by != "nobody")

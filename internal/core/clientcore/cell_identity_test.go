@@ -84,6 +84,18 @@ func TestClientKeepsItsSilentCellBesideARestoredCopy(t *testing.T) {
 	knownissue.ExpectFailure(t, "goclient-7", pool.CellID() == 1)
 }
 
+// The client receives the same frames as from an unrelated cell, which it must not follow.
+func TestClientFollowsTheRestoreOfACellThatReportsNoLineage(t *testing.T) {
+	m := newTier(0)
+	m.startClients(1, voterConfig)
+	m.runFor(time.Minute)
+	pool := m.hosts[0].pool
+	require.EqualValues(t, 1, pool.CellID())
+	m.replaceMembers(&wire.GatewayStatus{CellId: 2, Serving: true}, voterConfig.Endpoints...)
+	m.runFor(time.Minute)
+	knownissue.ExpectFailure(t, "clients-4", pool.CellID() == 2)
+}
+
 func TestReplicaWithoutACellGetsOnlyTheRequestsThatItAnswersItself(t *testing.T) {
 	f, c, _ := newSingleClient()
 	for _, g := range f.gateways {

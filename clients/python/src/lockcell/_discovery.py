@@ -83,8 +83,8 @@ class Discovery:
         for other, answer in _survey_endpoints(others, timeout).items():
             is_configured = other in self.configured
             if answer["cell_id"] == lineage.cell_id:
-                # A gateway-only member can keep running, without serving, after the voters were restored.
-                if is_configured or answer.get("ready") or not _is_gateway_only(answer):
+                # A gateway-only or removed member can keep running, without serving, after a restore.
+                if is_configured or answer.get("ready") or _may_be_voter(answer):
                     return False
             elif (
                 is_configured and answer["cell_id"] != identity["cell_id"] and lineage.is_succeeded_by(answer)
@@ -104,6 +104,8 @@ class Discovery:
         members = _fetch_ready_identity(known[0], timeout).get("members")
         if not members:
             return [], known
+        for removed_name in set(self._learned_by_name) - {member["name"] for member in members}:
+            self._learned_by_name.pop(removed_name, None)
         members.sort(key=lambda member: random.Random(f"{self._seed}/{member['name']}").random())
         gateways: list[Endpoint] = []
         voters: list[Endpoint] = []
@@ -153,10 +155,10 @@ def _fetch_ready_identity(endpoint: Endpoint, timeout: float) -> Json:
     return {}
 
 
-def _is_gateway_only(identity: Json) -> bool:
-    return any(
-        member["name"] == identity.get("name") and member["gateway_only"]
-        for member in identity.get("members") or ()
+def _may_be_voter(identity: Json) -> bool:
+    members = identity.get("members")
+    return not members or any(
+        member["name"] == identity.get("name") and not member["gateway_only"] for member in members
     )
 
 

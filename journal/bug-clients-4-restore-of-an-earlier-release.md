@@ -1,0 +1,14 @@
+# clients-4: new clients do not follow the restore of a cell of 3a6293b (open)
+
+**Found by** the tester `clients`.
+
+**Symptom.** Calls fail and mirrors stay stale until the client is restarted.
+
+**Cause.** Since the fix of goclient-7, a client follows only a cell that names the client's cell as an ancestor. 3a6293b reports no
+ancestors and no alias IDs, and its backup files lack the cell ID.
+
+**Why it is open.** Such a cell gives the same answers as an unrelated one. To follow it without evidence would bring back the two shard
+owners and the lost write of goclient-7. The [restart](../docs/discovery.md#one-cell) is an upgrade step instead. Not tried: to follow a
+cell that answers at the address of every known voter.
+
+**Test.** `TestClientFollowsTheRestoreOfACellThatReportsNoLineage` in `internal/core/clientcore` is the expected failure.
