@@ -72,6 +72,9 @@ func (m *Machine) repeatAcquire(existing *claim, request *wire.Acquire, id *wire
 			request.SessionId, request.Path, existing.sequencer)
 		err.Sequencer = existing.sequencer
 		return err
+	case !request.Wait && id.GetGatewayNonce() != 0 && !existing.isNumbered && m.hasFormat5():
+		// This may be the repeat of a wait without a key, for which LOCK_HELD would mean that no waiter remains.
+		return wire.NewError(wire.Code_FAILED_PRECONDITION, "session %d still awaits lock %q; wait again or leave the queue", request.SessionId, request.Path)
 	case !request.Wait:
 		return m.newLockHeldError(existing.lock, request.Path)
 	case id.GetSessionId() != 0 || existing.mode != request.Mode || existing.lockDelayMs != request.LockDelayMs ||

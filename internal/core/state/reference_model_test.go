@@ -282,6 +282,8 @@ func (r *referenceModel) acquireLock(request *wire.Acquire, id *wire.RequestId) 
 	switch existing := r.findClaim(request.Path, request.SessionId); {
 	case existing != nil && existing.sequencer != 0:
 		return &wire.Response{Error: &wire.Error{Code: wire.Code_ALREADY_HELD, Sequencer: existing.sequencer}}
+	case existing != nil && !existing.isNumbered && !request.Wait && id.GetGatewayNonce() != 0:
+		return newModelError(wire.Code_FAILED_PRECONDITION)
 	case r.isBlocked(c) && !request.Wait:
 		return newModelError(wire.Code_LOCK_HELD)
 	case existing != nil && (id.GetSessionId() != 0 || !proto.Equal(existing.Acquire, request)):

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/server/localcell"
 	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
@@ -161,5 +162,38 @@ func TestOverloadedWaitKeepsAnEarlierQueuePosition(t *testing.T) {
 	})
 	lock.joinQueue(keyHeader + "-earlier")
 	(<-lock.startWait(t.Context(), overloaded, longWaitMs, keyHeader)).requireError(http.StatusServiceUnavailable, "outcome_unknown")
+	require.Len(t, lock.getLock("/l").Waiters, 1)
+}
+
+func TestDelayedWaitOfADisconnectedClientKeepsTheWaiterOfItsRepeat(t *testing.T) {
+	lock := newContendedLock(t)
+	repeat := lock.startWait(t.Context(), lock.apiClient, longWaitMs)
+	lock.waitForWaiterCount("/l", 1)
+	ctx, disconnect := context.WithCancel(t.Context())
+	defer disconnect()
+	connection := localcell.NewConnection(lock.cell.Replicas[0].ClientAddress, nil)
+	defer connection.Close()
+	delayed := NewHandler(Config{Service: serviceFunc(func(ctx context.Context, request *wire.Request) *wire.Response {
+		disconnect()
+		if ctx.Err() != nil {
+			return wire.NewErrorResponse(wire.Code_UNAVAILABLE, "%v", ctx.Err())
+		}
+		response, err := connection.Call(ctx, request)
+		if err != nil {
+			return wire.NewErrorResponse(wire.Code_UNAVAILABLE, "%v", err)
+		}
+		return response
+	})})
+	body := strings.NewReader(formatAcquire(lock.waiterID, longWaitMs))
+	delayed.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPost, "/v1/locks/l", body))
+	require.Error(t, ctx.Err(), "the delayed acquire was not submitted")
+	lock.release()
+	(<-repeat).requireSuccess()
+}
+
+func TestRepeatWithoutKeyAndWaitReportsTheRemainingWaiter(t *testing.T) {
+	lock := newContendedLock(t)
+	lock.joinQueue(keyHeader) // This is the only mutation of a wait whose replica is then killed.
+	(<-lock.startWait(t.Context(), lock.apiClient, 0)).requireError(http.StatusPreconditionFailed, "failed_precondition")
 	require.Len(t, lock.getLock("/l").Waiters, 1)
 }

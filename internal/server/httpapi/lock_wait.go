@@ -28,6 +28,8 @@ const (
 	maxProxiedWait = 55 * time.Second
 )
 
+var relayOnlyError = wire.NewError(wire.Code_UNAVAILABLE, "only another replica can report the grant while this one is far behind")
+
 // lockWait is an acquire with wait_ms. It is a series of attempts, nearly always one. An attempt
 // joins the wait queue, waits, and withdraws: one mutation that either removes the waiter or reports
 // that it was granted. A grant is never released here, because another copy of the request may have
@@ -75,6 +77,13 @@ func (w *lockWait) run(ctx context.Context, timeout time.Duration) *wire.Respons
 		responseCtx, cancel = context.WithTimeout(waitCtx, maxProxiedWait)
 		defer cancel()
 	}
+	if w.key == "" {
+		// During an outage the request waits in a read, which ends with ctx. An acquire would be executed after the client
+		// has repeated it elsewhere, and would take over and withdraw the waiter of the repeat.
+		if response := w.service.Execute(ctx, newUsageRequest(), nil); response.GetError() != nil {
+			return response
+		}
+	}
 	for attempt := 0; ; attempt++ {
 		if attempt > 0 && waitCtx.Err() == context.DeadlineExceeded {
 			if w.key == "" {
@@ -112,7 +121,7 @@ func (w *lockWait) runAttempt(ctx, responseCtx context.Context, attempt int) *wi
 			"session %d still awaits lock %q, but a request through a proxy ends after %v; repeat it, or use /v1/lock-queue",
 			w.acquire.GetSessionId(), w.acquire.GetPath(), maxProxiedWait)
 	}
-	if failure := response.GetError(); failure.GetCode() == wire.Code_OVERLOADED && ctx.Err() == nil {
+	if failure := response.GetError(); (failure.GetCode() == wire.Code_OVERLOADED || failure == relayOnlyError) && ctx.Err() == nil {
 		// The acquire may have resumed an earlier waiter, so a withdrawal would not leave the request without effect.
 		return wire.NewErrorResponse(wire.Code_OUTCOME_UNKNOWN, "session %d still awaits lock %q, but %s; repeat the request",
 			w.acquire.GetSessionId(), w.acquire.GetPath(), failure.GetMessage())
@@ -141,15 +150,23 @@ func (w *lockWait) runAttempt(ctx, responseCtx context.Context, attempt int) *wi
 
 // waitForGrant returns when the session is no longer a waiter, ctx ends, or the replica has had no
 // primary for outageTimeout. After a shorter outage the session keeps its position in the queue.
+// It returns relayOnlyError if the replica has answered reads but refused the wait for outageTimeout.
 func (w *lockWait) waitForGrant(ctx context.Context) *wire.Response {
-	for {
+	for refusedFor := time.Duration(0); ; refusedFor += retryDelay {
+		startTime := time.Now()
 		wait := &wire.WaitLock{Path: w.acquire.GetPath(), SessionId: w.acquire.GetSessionId()}
 		response := w.submit(ctx, &wire.Request{Operation: &wire.Request_WaitLock{WaitLock: wait}})
 		if ctx.Err() != nil || response.GetError().GetCode() != wire.Code_UNAVAILABLE {
 			return response
 		}
+		if time.Since(startTime) > outageTimeout {
+			refusedFor = 0 // The replica had accepted this wait.
+		}
 		if failure := probeRead(ctx, w.service, outageTimeout); failure != nil {
 			return response
+		}
+		if refusedFor >= outageTimeout {
+			return &wire.Response{Error: relayOnlyError}
 		}
 		time.Sleep(retryDelay)
 	}

@@ -291,3 +291,21 @@ func TestProxiedWaitEndsBeforeTheProxyTimeoutAndKeepsItsWaiter(t *testing.T) {
 		})
 	}
 }
+
+func TestWaitOnAReplicaThatOnlyRelaysEndsAndKeepsItsWaiter(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		isWithdrawn := false
+		handler := NewHandler(Config{Service: serviceFunc(func(_ context.Context, request *wire.Request) *wire.Response {
+			isWithdrawn = isWithdrawn || request.GetCancelAcquire() != nil
+			if request.GetWaitLock() != nil {
+				return wire.NewErrorResponse(wire.Code_UNAVAILABLE, "this replica is far behind")
+			}
+			return &wire.Response{}
+		})})
+		start, recorder := time.Now(), httptest.NewRecorder()
+		handler.ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, "/v1/locks/l", strings.NewReader(formatAcquire("1", longWaitMs))))
+		require.Equal(t, outageTimeout, time.Since(start))
+		require.Contains(t, recorder.Body.String(), "outcome_unknown")
+		require.False(t, isWithdrawn)
+	})
+}
