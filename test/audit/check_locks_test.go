@@ -203,6 +203,10 @@ func (c *checker) checkAcquire(r *record) {
 		if r.Wait == 0 && lock.isCompatible(formatMode(r.IsShared)) && len(lock.waiters)+len(lock.delayedBy) == 0 {
 			c.reportViolation(ruleReplies, "the lock is %+v: %s", lock, r)
 		}
+	case r.Code == "failed_precondition":
+		if !hasSession(lock.waiters, r.Session) {
+			c.reportViolation(ruleReplies, "the session is no waiter of lock %+v: %s", lock, r)
+		}
 	case r.Code == "cancelled", r.Code == "already_held" && r.Sequencer == 0: // See checkFailedAcquires.
 	case r.Code != "" && r.Code != "already_held":
 		c.reportViolation(ruleReplies, "unexpected code: %s", r)
@@ -231,7 +235,8 @@ func (c *checker) checkFailedAcquires() {
 	mayHold, hasUnknownAcquire := map[claimKey]bool{}, map[claimKey]bool{}
 	for _, r := range c.requests {
 		key := claimKey{r.Path, r.Session}
-		hasClaim := r.Code == "already_held" || r.Kind == kindGetLock && (hasSession(r.Holders, r.Session) || hasSession(r.Waiters, r.Session))
+		hasClaim := r.Code == "already_held" || r.Kind == kindAcquire && r.Code == "failed_precondition" ||
+			r.Kind == kindGetLock && (hasSession(r.Holders, r.Session) || hasSession(r.Waiters, r.Session))
 		switch {
 		case hasClaim && !mayHold[key] && !hasUnknownAcquire[key]:
 			c.reportViolation(ruleNoClaim, "%s", r)

@@ -24,6 +24,7 @@ var httpClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 16
 var statusByCode = map[string]int{
 	"not_found": 404, "lock_held": 409, "already_held": 409, "session_expired": 410, "revision_mismatch": 412,
 	"stale_sequencer": 412, "overloaded": 429, "unavailable": 503, "outcome_unknown": 503, "permission_denied": 403, "cancelled": 409,
+	"failed_precondition": 412,
 }
 
 // httpDriver sends each request to a random address, so it reaches deposed and recovering replicas.
