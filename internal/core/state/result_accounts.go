@@ -67,13 +67,13 @@ func (m *Machine) checkResultShare(account string) *wire.Error {
 	return checkQuota("the caller's share of max_stored_bytes for the results of keyed requests", usedBytes, max(freeBytes, maxBytes/minResultShareDivisor))
 }
 
-// checkResultSpace returns OVERLOADED if account may store no further result outside the storage quota. A request
-// with an effect has twice the limit, so that refusals do not block it.
-func (m *Machine) checkResultSpace(id *wire.RequestId, account string, areDisksFull, hasEffect bool) *wire.Error {
+// checkResultSpace returns OVERLOADED if account may store no further result outside the storage quota. hasPriority
+// doubles the limit, so that refusals do not block the request.
+func (m *Machine) checkResultSpace(id *wire.RequestId, account string, areDisksFull, hasPriority bool) *wire.Error {
 	if !m.hasFormat5() {
 		return nil
 	}
-	queueIndex, factor := uint64(rejectionQueue), 1+encodeBool(hasEffect)
+	queueIndex, factor := uint64(rejectionQueue), 1+encodeBool(hasPriority)
 	if id.Key == "" {
 		queueIndex = gatewayQueue
 	}
@@ -94,4 +94,9 @@ func isExemptFromResultLimits(request *wire.Request) bool {
 	operation := request.Describe()
 	return request.GetTransaction() != nil || request.GetCreateSession() != nil || request.GetChangeGroup() != nil ||
 		operation.Lane == wire.LaneReleases || operation.Permission == wire.PermissionAdmin
+}
+
+// isAcceptedCancellation reports whether request, which ended with err, tells a live session whether it holds a lock.
+func isAcceptedCancellation(request *wire.Request, err *wire.Error) bool {
+	return request.GetCancelAcquire() != nil && (err == nil || err.Code == wire.Code_CANCELLED)
 }

@@ -147,3 +147,41 @@ func TestFullCellWithoutFilesFreesItsHistories(t *testing.T) {
 	h.applyLogEntry(&wire.Entry{DiskPressure: wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, ClockAdvanceNs: int64(time.Hour)})
 	knownissue.ExpectFailure(t, "storage-3", h.countKeys(kindLockHistory) < previousCount)
 }
+
+func TestRefusalsOnFullDisksBlockNoWithdrawalOrDelete(t *testing.T) {
+	h := newHarness(t, 0)
+	sessionID := h.submitUnderPressure(0, nil, newRequest(&wire.CreateSession{})).GetSession().Id
+	h.requireSuccess(newRequest(&wire.Acquire{Path: "/lock", SessionId: sessionID}))
+	submitKeyed := func(request *wire.Request, key ...any) *wire.Response {
+		return h.submitUnderPressure(wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, nil, setRequestKey(request, fmt.Sprint(key...)))
+	}
+	var last *wire.Response
+	for number := range 4000 {
+		last = submitKeyed(newPutRequest("/file", nil), "put", number)
+	}
+	require.Equal(t, wire.Code_OVERLOADED, last.GetError().GetCode())
+	require.Equal(t, wire.Code_NOT_FOUND, submitKeyed(newDeleteRequest("/absent"), "delete").GetError().GetCode())
+	for number := range 4000 {
+		submitKeyed(newDeleteRequest("/absent"), "delete", number)
+	}
+	require.Less(t, h.countKeys(kindResultQueue), 4000)
+	withdrawWaiter := func(path string) *wire.Response {
+		return submitKeyed(newRequest(&wire.CancelAcquire{Path: path, SessionId: sessionID, WaiterId: &wire.RequestId{Key: "acquire"}}), path)
+	}
+	require.NotZero(t, withdrawWaiter("/lock").GetAcquire().GetSequencer())
+	require.Equal(t, wire.Code_CANCELLED, withdrawWaiter("/other").GetError().GetCode())
+}
+
+func TestKeyedDeletesOfOneTeamLeaveTheQuotaOfAnother(t *testing.T) {
+	h := newHarness(t, 0)
+	h.requireSuccess(
+		newRequest(&wire.SetLimits{Limits: &wire.Limits{MaxStoredBytes: 100_000}}),
+		newRequest(&wire.SetQuota{Path: "/first", MaxStoredBytes: new(uint64(10_000))}),
+		newRequest(&wire.SetQuota{Path: "/second", MaxStoredBytes: new(uint64(60_000))}))
+	for number := range 2000 {
+		h.requireSuccess(newPutRequest("/first/file", nil), setRequestKey(newDeleteRequest("/first/file"), number))
+	}
+	require.True(t, h.submitUnderPressure(0, nil, setRequestKey(newDeleteRequest("/first/file"), 1999)).Deduplicated)
+	h.requireSuccess(newPutRequest("/second/file", make([]byte, 59_000)))
+	h.getDigest()
+}

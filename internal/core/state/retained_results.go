@@ -14,8 +14,8 @@ const (
 	gatewayQueue = iota
 	// callerQueue is the only queue that counts against the storage quota.
 	callerQueue
-	// rejectionQueue holds results of requests that changed nothing and may not use the quota: the
-	// caller lacked permission, or the cell was over quota. Without them, a delayed copy of a request
+	// rejectionQueue holds results that may not use the quota: the caller lacked permission or had
+	// used its share, or the cell was over quota. Without them, a delayed copy of a request
 	// that was reported as rejected could still be executed. See result_accounts.go for its limits.
 	rejectionQueue
 	resultQueueCount
@@ -70,9 +70,11 @@ func (m *Machine) applyRetainedRequest(request *wire.Request, caller *wire.Calle
 	}
 	m.completeReply(err)
 	hasEffect := m.writes.effectHash != hashBefore || m.header.Limits != limitsBefore
-	isCharged := !isLimited && (hasEffect || shareErr == nil && m.mayChargeRejection(err.GetCode(), caller))
-	if !hasEffect && !isCharged {
-		if spaceErr := m.checkResultSpace(id, account, m.isRefusingAcquires() || m.checkDiskPressure(request) != nil, false); spaceErr != nil {
+	isCharged := !isLimited && shareErr == nil && (hasEffect || m.mayChargeRejection(err.GetCode(), caller))
+	if !hasEffect && !isCharged && !isAcceptedCancellation(request, err) {
+		areDisksFull := m.isRefusingAcquires() || m.checkDiskPressure(request) != nil
+		isNeverRefused := isExemptFromResultLimits(request) && !needsStorageQuota(request) && err.GetCode() != wire.Code_PERMISSION_DENIED
+		if spaceErr := m.checkResultSpace(id, account, areDisksFull, isNeverRefused); spaceErr != nil {
 			m.reply.reset()
 			return spaceErr
 		}

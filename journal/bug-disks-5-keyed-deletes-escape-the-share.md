@@ -1,0 +1,13 @@
+# disks-5: keyed deletes escaped the share of results
+
+**Found by** the tester `disks`.
+
+**Symptom.** One team created files without a key and deleted them with one. Another team's first write got the cell's `quota_exceeded`.
+
+**Cause.** A delete is never refused, and its result was charged to the cell's quota even beyond its user's share.
+
+**Fix.** Beyond the share, the result is stored outside the quota, for the same time.
+
+**Cost.** Those results use disk space that only their retention and the refusal of writes on full disks bound.
+
+**Test.** `TestKeyedDeletesOfOneTeamLeaveTheQuotaOfAnother` in `internal/core/state`.
