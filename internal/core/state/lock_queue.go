@@ -54,14 +54,21 @@ func (m *Machine) advanceQueue(r reference) {
 		case m.work.isStepOver():
 			m.writeLockDelay(r, max(m.header.LeaseClock, l.delayedUntil))
 			return
-		case m.isAlive(owner):
-			m.grantFirstWaiter(l, wire.Event_QUEUE_ADVANCED)
-		default:
+		case !m.isAlive(owner):
 			m.deleteClaim(l.firstWaiter, owner.getEndCause())
+		case waiter.needsRule && !m.mayLock(owner, r):
+			m.deleteClaim(l.firstWaiter, wire.Event_ACQUIRE_CANCELLED)
+		default:
+			m.grantFirstWaiter(l, wire.Event_QUEUE_ADVANCED)
 		}
 		m.work.addChange(int(l.path.length))
 	}
 	m.locks.removeIfUnused(r)
+}
+
+func (m *Machine) mayLock(owner *session, r reference) bool {
+	caller := &wire.Caller{Principal: string(m.sessions.text.get(owner.principal))}
+	return m.pendingACL.isPermitted(caller, string(m.locks.getPath(r)), wire.PermissionLock)
 }
 
 // removeClaim removes a holder or a waiter and advances the queue.
@@ -142,8 +149,8 @@ func (m *Machine) endLockDelay(due reference) {
 	m.advanceQueue(due)
 }
 
-// numberedClaimFlag stores claimFields.isNumbered in the number that has the mode.
-const numberedClaimFlag = 1 << 6
+// These store claimFields.isNumbered and needsRule in the number that has the mode.
+const numberedClaimFlag, needsRuleFlag = 1 << 6, 1 << 5
 
 // claimRecord is a decoded claim. value points into the stored value.
 type claimRecord struct {
@@ -155,7 +162,7 @@ type claimRecord struct {
 func (m *Machine) writeClaim(c *claim) {
 	m.setChangedLockKey(c.lock, c.position)
 	m.value = appendNumbers(m.value[:0], c.sequencer, c.requestHash, uint64(c.sinceUnixUs), uint64(c.lockDelayMs),
-		uint64(c.mode)|encodeBool(c.isNumbered)*numberedClaimFlag, m.sessions.get(c.session).id, c.serial)
+		uint64(c.mode)|encodeBool(c.isNumbered)*numberedClaimFlag|encodeBool(c.needsRule)*needsRuleFlag, m.sessions.get(c.session).id, c.serial)
 	m.value = append(m.value, m.locks.text.get(c.value)...)
 	c.hash = m.writes.replace(m.key, m.value, c.hash)
 }
@@ -166,6 +173,7 @@ func decodeClaim(value []byte) (claimRecord, error) {
 	c.sequencer, c.requestHash, c.sinceUnixUs = record.readNumber(), record.readNumber(), int64(record.readNumber())
 	c.lockDelayMs, c.mode, c.sessionID = uint32(record.readNumber()), wire.LockMode(record.readNumber()), record.readNumber()
 	c.mode, c.isNumbered = c.mode&^numberedClaimFlag, c.mode&numberedClaimFlag != 0
+	c.mode, c.needsRule = c.mode&^needsRuleFlag, c.mode&needsRuleFlag != 0
 	c.serial = record.readNumber()
 	c.value = record.data
 	return c, record.getError("lock claim")

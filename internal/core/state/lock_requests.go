@@ -26,7 +26,12 @@ func (m *Machine) acquireLock(request *wire.Acquire, id *wire.RequestId, caller 
 		return err
 	}
 	isNumbered := id.GetSessionId() != 0 && m.hasFormat5()
-	m.reply.setSequencer(m.addClaim(lockReference, sessionReference, request, hashRequestID(id), isNumbered).sequencer)
+	added := m.addClaim(lockReference, sessionReference, request, hashRequestID(id), isNumbered)
+	if added.sequencer == 0 && m.hasFormat5() && caller != nil && !caller.Operator {
+		added.needsRule = true
+		m.writeClaim(added)
+	}
+	m.reply.setSequencer(added.sequencer)
 	return nil
 }
 

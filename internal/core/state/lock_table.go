@@ -39,6 +39,8 @@ type claimFields struct {
 	// isNumbered says that an acquire with a session-form ID queued the claim, in format 5. An acquire that resumes
 	// the wait may be a delayed older one, so it does not replace requestHash.
 	isNumbered bool
+	// needsRule says that a client that is no operator queued the claim, in format 5.
+	needsRule bool
 }
 
 // claim is a holder or a waiter. A session has at most one claim on a lock.

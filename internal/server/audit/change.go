@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"fmt"
 	"strconv"
 	"strings"
 
@@ -52,8 +53,19 @@ func describeGroupChange(request *wire.ChangeGroup) *Change {
 	if request.GetWorkerName() != "" {
 		change.arguments = append(change.arguments, "worker_name", request.GetWorkerName())
 	}
-	if request.GetAction() == wire.ChangeGroup_PIN || request.GetAction() == wire.ChangeGroup_UNPIN {
+	if request.GetLabel() != "" {
+		change.arguments = append(change.arguments, "label", request.GetLabel())
+	}
+	switch request.GetAction() {
+	case wire.ChangeGroup_PIN, wire.ChangeGroup_UNPIN, wire.ChangeGroup_DISABLE, wire.ChangeGroup_ENABLE:
 		change.arguments = append(change.arguments, "index", request.GetIndex())
+	case wire.ChangeGroup_SET_COSTS:
+		var costs []string
+		for _, shard := range request.GetCosts() {
+			costs = append(costs, fmt.Sprintf("%d=%d", shard.GetIndex(), shard.GetCost()))
+		}
+		change.arguments = append(change.arguments, "costs", strings.Join(costs, ","))
+	default:
 	}
 	return change.addSetFields(request.GetSettings().ProtoReflect())
 }

@@ -89,6 +89,8 @@ func (m *model) applyGrantToWaiter(event *wire.Event) {
 		s.failf("incorrect grant", "%v, but the session is no live waiter; the lock is %v", event, lock)
 	case !isCompatible(lock.claims[:index], claim.Mode):
 		s.failf("two lock holders", "%v overtakes or conflicts with %v", event, lock.claims[:index])
+	case !m.rules.hasPermission(claim.caller, event.Path, wire.PermissionLock):
+		s.failf("incorrect grant", "%v, but the waiter has lost its permission", event)
 	case m.leaseClock < lock.delayedUntil:
 		s.failf("grant during a lock-delay", "%v comes %v early", event, lock.delayedUntil-m.leaseClock)
 	}
@@ -99,9 +101,11 @@ func (m *model) applyGrantToWaiter(event *wire.Event) {
 }
 
 func (m *model) applyClaimRemoval(event *wire.Event) {
-	m.requireEndedSession(event.SessionId, event)
 	s, lock := m.simulation, m.locks[event.Path]
 	index, claim := lock.findClaim(event.SessionId)
+	if claim.sequencer != 0 || event.Cause != wire.Event_ACQUIRE_CANCELLED || m.rules.hasPermission(claim.caller, event.Path, wire.PermissionLock) {
+		m.requireEndedSession(event.SessionId, event)
+	}
 	if index < 0 || !isSameEvent(event, claim.newRemovalEvent(event.Cause, event.Revision)) {
 		s.failf("incorrect event", "%v matches none of the claims %v", event, lock.claims)
 	}

@@ -14,7 +14,9 @@ type modelClaim struct {
 	// origin is the acquire whose cancellation removes the claim.
 	origin     *operation
 	isNumbered bool
-	sequencer  uint64
+	// caller is that of the first acquire.
+	caller    *wire.Caller
+	sequencer uint64
 }
 
 // modelLock is a free lock if it is zero.
@@ -94,6 +96,9 @@ func (m *model) acquireLock(c *command, request *wire.Acquire) *wire.Response {
 	}
 	lock, claim := m.locks[request.Path], modelClaim{Acquire: request, origin: c.operation, isNumbered: c.request.Id.GetSessionId() != 0}
 	index, existing := lock.findClaim(request.SessionId)
+	if claim.caller = c.operation.caller; index >= 0 {
+		claim.caller = existing.caller
+	}
 	claimCount, actualSequencer := len(lock.claims), c.actual.GetAcquire().GetSequencer()
 	isFree := isCompatible(lock.claims, request.Mode)
 	if isFree && lock.delayedUntil != 0 && (m.leaseClock < lock.delayedUntil || actualSequencer == 0) {
