@@ -102,6 +102,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 
 - [client-shards](client-shards.md): An elected worker assigns the shards. **Superseded** by [shard-groups](shard-groups.md).
 - [shard-groups](shard-groups.md): The cell assigns the shards.
+- [served-shards](served-shards.md): Workers prepare for shards, and failures are blamed on a worker or a shard.
 - [shard-handover](shard-handover.md): Why planned moves left shards unowned.
 - [shard-workers-in-other-languages](shard-workers-in-other-languages.md): A worker in any language needs a session, a watch and releases.
 
@@ -146,6 +147,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 - [model-checking](model-checking.md): Spin checks the additions to Raft.
 - [failure-tests](failure-tests.md): Failure tests use real processes and disks.
 - [promise-check](promise-check.md): A second checker of the promises shares no code with the drill.
+- [promise-check-file-store](promise-check-file-store.md): The promises were checked again after the file store.
 - [test-corrections](test-corrections.md): Fault tests that were wrong, and their replacements.
 - [test-review](test-review.md): Reviews of changed tests.
 - [failure-tests-under-stalls](failure-tests-under-stalls.md): Failure tests tolerate elections that no fault causes. **Partly superseded** by [restored-tests](restored-tests.md).
