@@ -116,6 +116,8 @@ func TestSoleVoterOverwritesDamagedContent(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		v := startSoleVoter(t)
 		v.restartDamaged("c/booking", flipFirstBit)
+		_, err := v.user.List(v.newShortContext(), "/", client.ListOptions{})
+		require.Error(t, err)
 		require.Error(t, v.readBooking())
 		celltest.PutFile(t, v.user, "/booking", "second")
 		celltest.RequireContent(t, v.user, "/booking", "second")
@@ -127,5 +129,16 @@ func TestSoleVoterDecidesNoMutationFromUndetectedDamage(t *testing.T) {
 		v := startSoleVoter(t)
 		v.restartDamaged("f/booking", deleteRecord)
 		knownissue.ExpectFailure(t, "known-15", v.createBooking() != nil)
+	})
+}
+
+func TestSoleVoterRemembersDamageAcrossARestart(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		v := startSoleVoter(t)
+		v.restartDamaged("f/booking", deleteRecord)
+		require.Error(t, v.readBooking())
+		v.Stop()
+		v.Start()
+		knownissue.ExpectFailure(t, "damage-2", v.createBooking() != nil)
 	})
 }

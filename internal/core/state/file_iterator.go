@@ -57,7 +57,8 @@ func (i *fileIterator) compareMetadata() error {
 	}
 	prefix, err := i.contents.ValuePrefix(len(metadata))
 	if err == nil && !bytes.HasPrefix(prefix, metadata) {
-		return newFileMismatchError(i.Key(), "its two records differ")
+		// prefix is unverified, so only a scrub can blame the metadata record.
+		return newDamagedFileError(i.contents.Key(), "its two records differ")
 	}
 	return err
 }
