@@ -195,7 +195,17 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [cli-24: `watch --count` stopped within a revision](bug-cli-24-watch-count-splits-revision.md)
 - [`confirm-disks` just after a start waited for its whole timeout](bug-cli-lead-confirm-disks-during-start.md)
 - [A mirror's COMMAND survived SIGKILL of the mirror](bug-cli-lead-mirror-command-survives.md)
+- [clients-1: behind a load balancer, Go clients left healthy replicas for a paused one](bug-clients-1-redial-reaches-a-paused-replica.md)
+- [clients-2: a delayed acquire ended its own repeat with `cancelled`](bug-clients-2-delayed-acquire-cancels-its-repeat.md)
+- [clients-3: a removed voter that still ran kept Python clients from a restored cell](bug-clients-3-removed-voter-blocks-a-restore.md)
+- [clients-4: new clients do not follow the restore of a cell of 3a6293b (open)](bug-clients-4-restore-of-an-earlier-release.md)
+- [clients-5: a repeat with `wait_ms: 0` returned `lock_held`, and the session got the lock later](bug-clients-5-repeat-without-wait-hides-its-waiter.md)
+- [commands-1: with thousands of processes, a descendant outlived the lock](bug-commands-1-many-processes-outlive-lock.md)
+- [commands-2: above the storage quota, a guarded import could not shrink a file](bug-commands-2-guarded-import-above-quota.md)
 - [commands-3: 48 concurrent uploads of one host were refused](bug-commands-3-concurrent-uploads-are-refused.md)
+- [commands-4: `import --atomic --prune` failed beside ephemeral heartbeats](bug-commands-4-prune-beside-ephemeral-writes.md)
+- [commands-5: a changed `configmap/..data` stopped `mirror` at every start](bug-commands-5-changed-data-link.md)
+- [commands-6: the repeat of an empty `put --request-id` denied its effect](bug-commands-6-repeated-empty-put.md)
 - [`election.Run` stopped after an expiry](bug-connectors-1-election-stops.md)
 - [connectors-2: a power loss removed the mirror's link](bug-connectors-2-mirror-link-after-power-loss.md)
 - [connectors-3: a closed standard error killed `lock`](bug-connectors-3-lock-broken-pipe.md)
@@ -225,7 +235,12 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [The outage of a shared database left all shards unowned](bug-core-8-dependency-outage-revokes-all-shards.md)
 - [A pin moved a shard whose preparation had failed](bug-core-9-pin-ignores-failed-preparation.md)
 - [One principal's empty groups blocked all others](bug-core-10-empty-groups-use-up-the-shard-limit.md)
+- [damage-1: a listing of damaged content stopped a sole voter](bug-damage-1-listing-stops-sole-voter.md)
+- [damage-2 and damage-3: a sole voter serves despite known damage (open)](bug-damage-2-restart-forgets-damage.md)
+- [disks-1: an acquire with `wait_ms` on a replica with a full disk hid its grant](bug-disks-1-wait-on-a-full-replica-hides-its-grant.md)
 - [disks-2: a replica panicked when its storage failed under load](bug-disks-2-panic-without-storage.md)
+- [disks-4: on full disks, a granted keyed wait never returned its sequencer](bug-disks-4-full-cell-refuses-a-withdrawal.md)
+- [disks-5: keyed deletes escaped the share of results](bug-disks-5-keyed-deletes-escape-the-share.md)
 - [An aborted drill reported its shards as never served](bug-drill-aborted-group.md)
 - [The checker allowed a whole extra lease after any stall](bug-drill-takeover-bound.md)
 - [A misdirected write made a replica serve replaced content](bug-durability-1-misdirected-write-serves-stale-files.md)
@@ -252,6 +267,8 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [guards-7: connections without a certificate kept their slots](bug-guards-7-unauthenticated-connections.md)
 - [A group that had shrunk kept the memory of its largest size](bug-guards-8-shrunk-group-keeps-its-memory.md)
 - [guards-9: an intermediate CA expired without a warning](bug-guards-9-intermediate-expires-unreported.md)
+- [guards-10: a waiter was granted a lock after its rule was removed](bug-guards-10-grant-after-rule-removal.md)
+- [guards-11: audit records omitted what was changed](bug-guards-11-audit-omits-target.md)
 - [guards-12: four unread scrapes blocked all others](bug-guards-12-metrics-slots.md)
 - [`shards show` never succeeded for a large group](bug-guards-13-group-page-exceeds-frame.md)
 - [history-1: a late withdrawal removed the waiter of a later acquire](bug-history-1-late-withdrawal.md)
@@ -259,6 +276,9 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [history-3: an outage extended no session](bug-history-3-outage-extends-no-session.md)
 - [A dormant connection hid the restart of its replica](bug-history-4-dormant-connection.md)
 - [history-5: a backup that reached only the primary served no read](bug-history-5-backup-serves-no-read.md)
+- [A takeover behind a packet limit took over 14 s](bug-known-1-takeover-behind-a-packet-limit.md)
+- [The handshake timeout had no test](bug-known-2-untested-handshake-timeout.md)
+- [Failovers with a backlog of connections delay a takeover (open)](bug-known-3-slow-lease-clock-during-failovers.md)
 - [known-5: two seeds ended in a dispute that had no cause any more](bug-known-5-dispute-outlasts-its-cause.md)
 - [known-6: the results of keyed requests escaped scoped quotas](bug-known-6-keyed-results-escape-quotas.md)
 - [A hanging worker inherited a crashed worker's shards](bug-known-8-hanging-successor-and-crashing-shard.md)
