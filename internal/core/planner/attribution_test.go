@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 // reportInterval is the interval at which the clients repeat the report of a failure.
@@ -214,7 +215,7 @@ func TestCrashBackoffAppliesExactlyToTheRestartOfAWorker(t *testing.T) {
 	}
 }
 
-// The cell does not recognize such a shard, so this test is expected to fail, and is skipped if it does.
+// The cell does not recognize such a shard, so this test is expected to fail.
 func TestShardThatCrashesItsWorkersIsBlamed(t *testing.T) {
 	f := newFleet(t, "shard_count:36")
 	f.startPreparing(6)
@@ -222,9 +223,84 @@ func TestShardThatCrashesItsWorkersIsBlamed(t *testing.T) {
 		f.workers[f.owners[0]].isCrashed = true
 		f.runFor(wire.DefaultSessionLease)
 	}
-	if f.countShardsAtFault() == 0 {
-		t.Skip("expected failure: shard 0 has crashed three workers, and is granted to a fourth")
+	knownissue.ExpectFailure(t, "known-8", f.countShardsAtFault() == 1 && f.owners[0] == 0 && len(f.owners) == 35)
+}
+
+func TestBadShardsAtAStrideAreBlamed(t *testing.T) {
+	for _, size := range []struct{ shardCount, stride uint32 }{{1024, 16}, {128, 2}, {640, 5}} {
+		f := newFleet(t, fmt.Sprint("shard_count:", size.shardCount))
+		for range 4 {
+			f.join("").fails = func(index uint32) bool {
+				require.Less(t, f.grantCounts[index], 20, "shard %d moves without a backoff", index)
+				return index%size.stride == 0
+			}
+		}
+		f.runFor(settleTime)
+		require.EqualValues(t, size.shardCount/size.stride, f.countShardsAtFault(), size)
 	}
-	require.NotContains(t, f.owners, uint32(0))
-	require.Len(t, f.owners, 35)
+}
+
+// replaceBadWorker lets one worker fail all 60 shards, and then adds six on which only shard 7 fails.
+func replaceBadWorker(t *testing.T, closesSession bool) *fleet {
+	t.Helper()
+	f := newFleet(t, "shard_count:60")
+	bad := f.start(1)[0]
+	f.reportFailures(bad)
+	if closesSession {
+		f.closeSession(bad)
+	}
+	for range 6 {
+		f.join("").fails = func(index uint32) bool { return index == 7 }
+	}
+	f.runFor(settleTime)
+	require.Zero(t, bad.shardCount)
+	return f
+}
+
+func TestReportsOfAWorkerThatHasLeftHideNoBadShard(t *testing.T) {
+	f := replaceBadWorker(t, true)
+	require.Equal(t, 1, f.countShardsAtFault())
+	require.Zero(t, f.getInfo().FailingWorkerCount)
+}
+
+func TestReportsOfAWorkerThatHasLostItsShardsHideNoBadShard(t *testing.T) {
+	f := replaceBadWorker(t, false)
+	knownissue.ExpectFailure(t, "groups-4", f.countShardsAtFault() == 1)
+	f.runFor(time.Minute)
+	for range 3 {
+		for _, w := range f.workers {
+			for _, grant := range f.listGrants(w) {
+				if grant.Index == 7 {
+					w.failedGrants = append(w.failedGrants, grant)
+				}
+			}
+		}
+		f.runFor(clockStep)
+	}
+	require.Equal(t, 1, f.countShardsAtFault())
+}
+
+func TestWorkerThatReplacesItsSessionAfterAnOutageIsNotFailing(t *testing.T) {
+	f := newFleet(t, "shard_count:12")
+	f.start(2)[0].isCrashed = true // The process still runs, but has abandoned this session.
+	f.apply(&wire.Entry{ExtendLeases: true, OutageMs: 60_000})
+	f.runFor(time.Second)
+	f.join(`name:"w0"`)
+	for stepCount := 0; f.getInfo().WorkerCount > 2; stepCount++ {
+		require.Less(t, stepCount, 1000)
+		f.runFor(clockStep)
+	}
+	knownissue.ExpectFailure(t, "reports-9", f.getInfo().FailingWorkerCount == 0)
+}
+
+// The requests are those of "shards run" after a crash of its COMMAND.
+func TestCrashesOfACommandGetNoShardBlamedInStateFormat4(t *testing.T) {
+	f := newFleetWithFormat(t, "shard_count:1", wire.StateFormat4)
+	for range 3 {
+		w := f.start(1)[0]
+		require.Equal(t, 1, w.shardCount)
+		f.reportFailures(w)
+		f.closeSession(w)
+	}
+	knownissue.ExpectFailure(t, "groups-5", f.countShardsAtFault() == 0)
 }

@@ -45,3 +45,18 @@ func TestRepeatedJoinChangesWhetherAWorkerPrepares(t *testing.T) {
 	require.Empty(t, workers[1].preparations)
 	f.requireBalance(workers[1])
 }
+
+func TestRaisedStartDelayWithholdsNoShardAfterTheFirstGrants(t *testing.T) {
+	for _, closeDelay := range []time.Duration{0, settleTime} {
+		f := newFleet(t, "shard_count:600")
+		workers := []*worker{f.join(""), f.join(""), f.join("")}
+		f.runFor(7 * time.Second)
+		f.requireBalance(workers...)
+		f.changeGroup("CONFIGURE settings{start_delay_ms:300000}")
+		f.runFor(closeDelay)
+		f.closeSession(workers[0])
+		require.Equal(t, closeDelay == 0, f.getInfo().Starting)
+		f.settle()
+		f.requireBalance(workers[1:]...)
+	}
+}

@@ -212,3 +212,20 @@ func (f *fleet) countShardsAtFault() (shardCount int) {
 	})
 	return shardCount
 }
+
+func TestRestartsAfterTheExpiryOfAFleetLimitTheShareOfANewWorker(t *testing.T) {
+	for _, host := range []string{"", "h"} {
+		f := newFleet(t, "shard_count:120")
+		for _, w := range f.startPreparing(12) {
+			w.isCrashed = true
+		}
+		f.runFor(wire.DefaultSessionLease)
+		for index := range 11 {
+			f.join(fmt.Sprintf(`name:"w%d" host:%q`, index, host))
+		}
+		replacement := f.join(`name:"replacement"`)
+		f.runFor(3 * time.Second)
+		require.Len(t, f.owners, 120)
+		require.Equal(t, 4*10, replacement.shardCount, "host %q", host)
+	}
+}

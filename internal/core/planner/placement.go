@@ -20,13 +20,13 @@ const (
 
 // getStartLimit returns the number of shards, for each unit of weight, up to which a worker gets those without an owner.
 func (r *round) getStartLimit() float64 {
-	switch {
-	case r.LeaseClock >= r.StartEndsAt || r.StartDelay == 0:
+	switch period := min(r.StartDelay, r.GetStartPeriod()); {
+	case r.LeaseClock >= r.StartEndsAt || period == 0:
 		return math.Inf(1)
 	case r.LeaseClock < r.GrantsBeginAt:
 		return 0
 	default:
-		return initialStartLimit * math.Pow(startLimitGrowth, float64((r.LeaseClock-r.StartedAt)/r.StartDelay))
+		return initialStartLimit * math.Pow(startLimitGrowth, float64((r.LeaseClock-r.StartedAt)/period))
 	}
 }
 

@@ -54,6 +54,20 @@ func (r *round) abandonPreparation(index uint32, action wire.ShardAssignment_Act
 	r.addAssignment(&wire.ShardAssignment{Index: index, SessionId: s.Successor, Action: action})
 }
 
+// markStandbyWorkers marks the workers that are idle only because the group had more workers than shards at the last
+// renewal of crashed. None of them can be its restart.
+func (r *round) markStandbyWorkers(crashed *worker) {
+	var earlierWorkers []*worker
+	for index := range r.workers {
+		if w := &r.workers[index]; w.JoinedAt < crashed.RenewedAt {
+			earlierWorkers = append(earlierWorkers, w)
+		}
+	}
+	for _, w := range earlierWorkers {
+		w.isStandby = len(earlierWorkers) > int(r.ShardCount) && w.ClaimCount == 0 && w.FailingUntil == 0
+	}
+}
+
 // prepareForCrashes gives the shards of each worker that has stopped renewing their next owners, which then have half
 // a lease in which to prepare. It revokes nothing, because the worker may yet renew.
 func (r *round) prepareForCrashes() {
@@ -64,6 +78,7 @@ func (r *round) prepareForCrashes() {
 			continue
 		}
 		if receivers == nil {
+			r.markStandbyWorkers(owner)
 			receivers = r.newReceiverHeap(compareCrashReceivers, healthy)
 		}
 		for _, index := range owner.candidates {

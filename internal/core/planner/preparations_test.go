@@ -2,12 +2,14 @@ package planner_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 const prepareTime = 3 * time.Second
@@ -130,5 +132,33 @@ func TestNothingIsPreparedInStateFormat3(t *testing.T) {
 		for _, batch := range entry.Body.Batches {
 			require.Nil(t, batch.Commands[0].Request.CheckStateFormat(wire.CommonStateFormat))
 		}
+	}
+}
+
+func TestShardOfACrashedWorkerMovesOnceToAStandbyWorker(t *testing.T) {
+	f := newFleet(t, "shard_count:4")
+	f.startPreparing(6)
+	f.workers[f.owners[0]].isCrashed = true
+	hanging := f.joinPreparing("weight:2")
+	hanging.prepareTime = time.Hour
+	f.runFor(wire.DefaultSessionLease)
+	require.Zero(t, hanging.shardCount)
+	require.Equal(t, 1, f.workers[f.owners[0]].shardCount)
+	f.runFor(settleTime)
+	require.Equal(t, 1, f.takeGrantCount())
+}
+
+func TestShardsOfACrashedWorkerAvoidAWorkerThatHasBegunToHang(t *testing.T) {
+	for name, shardCount := range map[string]int{"serving": 12, "standby": 2} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, fmt.Sprint("shard_count:", shardCount))
+			workers := f.startPreparing(3)
+			slices.SortStableFunc(workers, func(a, b *worker) int { return a.shardCount - b.shardCount })
+			hanging, initialShardCount := workers[0], workers[0].shardCount
+			hanging.prepareTime, workers[2].isCrashed = time.Hour, true
+			f.runFor(wire.DefaultSessionLease)
+			require.Zero(t, workers[2].shardCount)
+			knownissue.ExpectFailure(t, "known-8", hanging.shardCount == initialShardCount)
+		})
 	}
 }

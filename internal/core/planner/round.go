@@ -73,7 +73,19 @@ func (r *round) updateAssignee(s *shard) {
 	}
 }
 
+// findCrashLoops returns the hashes of the names and hosts of which a restart has itself stopped renewing.
+func (r *round) findCrashLoops() map[uint64]bool {
+	hashes := map[uint64]bool{}
+	for index := range r.Workers {
+		if w := &r.Workers[index]; w.IsInCrashBackoff && w.IsUnresponsive {
+			hashes[w.NameHash], hashes[w.HostHash] = true, w.HostHash != 0
+		}
+	}
+	return hashes
+}
+
 func (r *round) initializeWorkers() {
+	crashLoopHashes := r.findCrashLoops()
 	totalWeight, totalCost := 0, int(r.ShardCount)+r.totalExtraCost
 	var newestJoinedAt time.Duration
 	for index := range r.workers {
@@ -86,7 +98,7 @@ func (r *round) initializeWorkers() {
 		if !w.IsFailing {
 			w.recoveredAt = w.FailingUntil
 		}
-		if w.hasShare() {
+		if w.hasShare(crashLoopHashes) {
 			totalWeight += w.Weight
 		}
 	}

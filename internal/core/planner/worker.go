@@ -41,6 +41,8 @@ type worker struct {
 	capacity int
 	// isRetrying says that the worker has a failing shard, which it is likely to lose again.
 	isRetrying bool
+	// isStandby is set by markStandbyWorkers.
+	isStandby bool
 	// candidates holds the worker's active shards that the round has not yet considered giving away.
 	candidates []uint32
 }
@@ -76,8 +78,8 @@ func (w *worker) classifyHealth() health {
 
 // hasShare reports whether the worker counts in the shares from which maxPreferredLoad follows. A crash loop leaves a dead
 // session for each restart within the lease. If those counted, the healthy workers would rank below them.
-func (w *worker) hasShare() bool {
-	mayBeDead := w.IsUnresponsive || w.IsInCrashBackoff && w.IsNew
+func (w *worker) hasShare(crashLoopHashes map[uint64]bool) bool {
+	mayBeDead := w.IsUnresponsive || w.IsInCrashBackoff && w.IsNew && (crashLoopHashes[w.NameHash] || crashLoopHashes[w.HostHash])
 	return w.health != ineligible && !mayBeDead
 }
 
@@ -122,7 +124,7 @@ func compareFailureReceivers(a, b *worker) int {
 // compareCrashReceivers avoids the workers whose preparation may never end. The expiry of a crashed owner grants its
 // shards to their successors, prepared or not, so a hanging one would leave them unserved for the prepare timeout.
 func compareCrashReceivers(a, b *worker) int {
-	return compareReceiversPreferring(a, b, func(w *worker) bool { return w.isProven() || !w.Prepares })
+	return compareReceiversPreferring(a, b, func(w *worker) bool { return w.isProven() || !w.Prepares || w.isStandby })
 }
 
 // compareReceiversPreferring is compareReceivers, except that within a rank the preferred workers precede the others.

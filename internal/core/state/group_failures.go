@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -125,7 +127,7 @@ func (m *Machine) recordShardFailure(w *worker, index uint32, message string, is
 	}
 	switch {
 	case m.hasFormat5() && isOwner && m.haveAllOtherShardsFailed(g, index):
-		failure = shardFailure{StartedAt: failure.StartedAt}
+		failure = shardFailure{StartedAt: failure.StartedAt, Suspects: [maxSuspectCount]uint64{w.sessionID}}
 	case failure.Backoff != 0:
 		isShardAtFault = true
 	default:
@@ -144,20 +146,29 @@ func (m *Machine) recordShardFailure(w *worker, index uint32, message string, is
 }
 
 // haveAllOtherShardsFailed reports whether g has further enabled shards, and each has a current report of a failure. In a
-// large group it checks an evenly spaced sample.
+// large group it checks one shard of each of maxSampledShardCount ranges. The offsets in the ranges are irregular, because
+// the shards that share a dependency often have a stride.
 func (m *Machine) haveAllOtherShardsFailed(g *group, failedIndex uint32) (haveFailed bool) {
 	sampleCount := min(g.ShardCount, maxSampledShardCount)
 	for sample := range sampleCount {
-		index := sample * g.ShardCount / sampleCount
+		startIndex, endIndex := sample*g.ShardCount/sampleCount, (sample+1)*g.ShardCount/sampleCount
+		index := startIndex + uint32(xxhash.Sum64([]byte{byte(sample)})%uint64(endIndex-startIndex))
 		if index == failedIndex || g.shardSettings[index].IsDisabled {
 			continue
 		}
-		if m.header.LeaseClock >= g.shardFailures[index].GetReportExpiry() && !m.isShardFailing(g, index) {
+		if !m.hasCurrentReport(g, index) && !m.isShardFailing(g, index) {
 			return false
 		}
 		haveFailed = true
 	}
 	return haveFailed
+}
+
+// hasCurrentReport reports whether a shard has a recent failure that counts against itself or a worker that is still in g.
+func (m *Machine) hasCurrentReport(g *group, index uint32) bool {
+	failure := g.shardFailures[index]
+	isWorker := func(sessionID uint64) bool { return g.findWorker(sessionID) != nil }
+	return m.header.LeaseClock < failure.GetReportExpiry() && (failure.Backoff != 0 || slices.ContainsFunc(failure.Suspects[:], isWorker))
 }
 
 // addSuspect adds w to failure.Suspects or, if the shard has now failed on enough workers, withdraws it from them all.

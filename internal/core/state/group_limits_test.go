@@ -118,3 +118,10 @@ func TestEveryPageOfAGroupFitsAFrame(t *testing.T) {
 	}
 	require.Equal(t, workerCount, listedCount)
 }
+
+// Replicas of the previous release apply the same entry until the upgrade.
+func TestFullCellRefusesACordonInStateFormat4(t *testing.T) {
+	h := newHarnessWithFormat(t, wire.StateFormat4)
+	h.requireSuccess(newGroupRequest(wire.ChangeGroup_CREATE, 0, ""), newRequest(&wire.SetLimits{Limits: &wire.Limits{MaxStoredBytes: 1}}))
+	requireQuotaError(t, h.submitRequest(newGroupRequest(wire.ChangeGroup_CORDON, 0, "w")).Error, "max_stored_bytes")
+}

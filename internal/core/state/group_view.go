@@ -43,12 +43,12 @@ type GroupView struct {
 type WorkerView struct {
 	SessionID uint64
 	Name      string
-	// NameHash is a hash of Name that differs between groups.
-	NameHash uint64
-	Weight   int
+	// NameHash and HostHash are hashes of Name and of the host that differ between groups. HostHash is 0 without a host.
+	NameHash, HostHash uint64
+	Weight             int
 	// ClaimCount counts the shards that the worker holds or waits for. Its session can have FreeClaimCount more.
 	ClaimCount, FreeClaimCount int
-	JoinedAt                   time.Duration
+	JoinedAt, RenewedAt        time.Duration
 	// IsUnresponsive says that half of the lease has passed, and IsEnding that the session cannot be renewed.
 	IsUnresponsive, IsEnding bool
 	IsLeaving, IsCordoned    bool
@@ -168,6 +168,7 @@ func (m *Machine) fillGroupView(g *group, view *GroupView) {
 		s := m.sessions.get(w.session)
 		view.Workers = append(view.Workers, WorkerView{
 			SessionID: w.sessionID, Name: w.name, NameHash: w.crashKeys[0], Weight: int(w.weight), JoinedAt: w.joinedAt,
+			HostHash: w.crashKeys[1], RenewedAt: s.getLastRenewalTime(),
 			ClaimCount: int(w.claimCount), FreeClaimCount: m.getFreeClaimCount(s),
 			IsLeaving: w.isLeaving, IsCordoned: isCordoned(w), Prepares: w.prepares,
 			IsUnresponsive: m.isUnresponsive(w), IsEnding: s.isRevoked || s.deadline <= h.LeaseClock,

@@ -125,10 +125,15 @@ func (m *Machine) extendStart(g *group) {
 	}
 }
 
-// rescheduleStart precedes the change of g.StartDelay to startDelay.
+// GetStartPeriod returns the StartDelay with which the start was scheduled.
+func (t GroupTimes) GetStartPeriod() time.Duration {
+	return (t.StartEndsAt - t.StartedAt) / startPeriodCount
+}
+
+// rescheduleStart precedes the change of g.StartDelay to startDelay. Once grants have begun, it only shortens the start.
 func (m *Machine) rescheduleStart(g *group, startDelay time.Duration) {
 	now := m.header.LeaseClock
-	if !m.hasFormat5() || startDelay == g.StartDelay || now >= g.StartEndsAt {
+	if !m.hasFormat5() || startDelay == g.StartDelay || now >= g.StartEndsAt || now >= g.GrantsBeginAt && startDelay > g.GetStartPeriod() {
 		return
 	}
 	g.StartEndsAt = g.StartedAt + startPeriodCount*startDelay
