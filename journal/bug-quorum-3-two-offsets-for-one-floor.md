@@ -9,5 +9,7 @@
 **Fix.** The upgrade takes the counters too, if they lead by more than 1,024 cold starts could add. A smaller lead stays the offset,
 because doubling the counters of an ordinary cell would make the restore of an earlier file lower them.
 
-**Test.** `TestRestoreOfAnUpgradedStateExceedsThatOfItsPredecessor` in `internal/core/state`. The tester also found that
+That rule was wrong too, and [reboots-1](bug-reboots-1-offset-depends-on-the-state.md) replaced it.
+
+**Test.** `TestRestoresBeforeAndAfterTheUpgradeOnlyRaiseTheCounters` in `internal/core/state`. The tester also found that
 `TestReleasedBackupRestores` accepted a counter that was not raised; it no longer does.

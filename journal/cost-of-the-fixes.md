@@ -9,3 +9,6 @@ three times each. All six runs passed, with no failed operation and no lost sess
 | `688caae` | 9.5, 9.6, 9.6 | 11.4, 11.8, 11.7 | 3.41, 3.46, 3.40 | 365, 337, 246 |
 
 **Result.** This load shows no cost, although a read of a file now takes two lookups. No change aimed at the lower p99, and its cause was not traced.
+
+Full-size `reconnect-storm` ran in the same way at `d8cf46b`, and passed with no session in jeopardy. Its p99 was 76, 78 and 71 ms, against
+106, 83 and 92. The cell used 4.01-4.07 cores, against 3.79-3.85, which is 6% more.

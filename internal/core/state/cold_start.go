@@ -18,12 +18,12 @@ func (m *Machine) raiseCounters(timeUnixUs uint64) {
 	}
 }
 
-// inferCounterOffset is for a state of an earlier format, which does not record its floor. A lead that cold starts cannot
-// explain is a floor, and gives the same offset as the restore of an earlier backup file does.
-func (h *header) inferCounterOffset(timeUnixUs uint64) {
-	const maxColdStartLead = 1024 * coldStartCounterGap
-	if h.CounterOffset = max(h.getMaxCounter(), timeUnixUs) - timeUnixUs; h.CounterOffset > maxColdStartLead {
-		h.CounterOffset = h.getMaxCounter()
+// raiseCounterOffset takes effect if floor or a counter is ahead of the clock. Earlier formats do not record their floor,
+// so it rounds up, and every state and backup file of one cell gives the same offset.
+func (h *header) raiseCounterOffset(floor, timeUnixUs uint64) {
+	const offsetUnit = 1 << 52
+	if clockFloor := timeUnixUs + h.CounterOffset; floor > clockFloor || h.getMaxCounter() >= clockFloor {
+		h.CounterOffset = (max(floor, h.getMaxCounter()) + offsetUnit - 1) / offsetUnit * offsetUnit
 	}
 }
 

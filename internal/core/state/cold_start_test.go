@@ -42,18 +42,23 @@ func TestColdStartAfterAnUpgradeFollowsTheClock(t *testing.T) {
 	}
 }
 
-func TestRestoreOfAnUpgradedStateExceedsThatOfItsPredecessor(t *testing.T) {
-	const floor, upgradeTime = 1 << 60, 1_000_000
-	var previousID uint64
-	for index, format := range []uint32{wire.StateFormat4, wire.StateFormat5} {
-		h := openHarness(t, kv.NewMemoryStore(), defaultBounds)
-		h.applyLogEntry(&wire.Entry{Initialize: &wire.Initialize{Floor: floor, StateFormat: wire.StateFormat4}})
-		h.applyLogEntry(&wire.Entry{StateFormat: format, TimeUnixUs: upgradeTime})
-		require.NoError(t, PrepareRestore(h.store))
-		h.reopen()
-		h.applyLogEntry(&wire.Entry{Initialize: &wire.Initialize{Floor: upgradeTime + 1000*uint64(index+1)}})
-		sessionID := h.openSession("next")
-		require.Greater(t, sessionID, previousID)
-		previousID = sessionID
+func TestRestoresBeforeAndAfterTheUpgradeOnlyRaiseTheCounters(t *testing.T) {
+	const upgradeTime = 1_000_000
+	for _, floor := range []uint64{2 * upgradeTime, 1_900_000_000_000_000_000} {
+		var previousID uint64
+		for index, isUpgraded := range []bool{false, true, false} {
+			h := openHarness(t, kv.NewMemoryStore(), defaultBounds)
+			h.applyLogEntry(&wire.Entry{Initialize: &wire.Initialize{Floor: floor, StateFormat: wire.StateFormat4}})
+			if isUpgraded {
+				h.applyLogEntry(&wire.Entry{ColdStartFloor: 1})
+				h.applyLogEntry(&wire.Entry{StateFormat: wire.StateFormat5, TimeUnixUs: upgradeTime})
+			}
+			require.NoError(t, PrepareRestore(h.store))
+			h.reopen()
+			h.applyLogEntry(&wire.Entry{Initialize: &wire.Initialize{Floor: upgradeTime + 1000*uint64(index+1)}})
+			sessionID := h.openSession("next")
+			require.Greater(t, sessionID, previousID, "floor %d, restore %d", floor, index)
+			previousID = sessionID
+		}
 	}
 }

@@ -43,9 +43,7 @@ func rewriteHeader(store kv.Store, change func(*header)) error {
 // initializeCounterOffset returns the effective floor of a new cell. That of a restored one follows the clock, so that it
 // exceeds the counters of the old cell, and of any cell that was restored from the same backup file.
 func (h *header) initializeCounterOffset(floor, timeUnixUs uint64) uint64 {
-	if clockFloor := timeUnixUs + h.CounterOffset; floor > clockFloor || h.getMaxCounter() >= clockFloor {
-		h.CounterOffset = max(floor, h.getMaxCounter())
-	}
+	h.raiseCounterOffset(floor, timeUnixUs)
 	if h.IsRestored {
 		return timeUnixUs + h.CounterOffset
 	}

@@ -43,7 +43,7 @@ func (m *Machine) upgradeFormat(version uint32) {
 		m.writes.recordError(newUnsupportedFormatError(uint64(version)))
 	default:
 		if version >= wire.StateFormat5 && m.timeUnixUs > 0 {
-			m.header.inferCounterOffset(uint64(m.timeUnixUs))
+			m.header.raiseCounterOffset(0, uint64(m.timeUnixUs))
 		}
 		m.header.Format = version
 		m.writes.hashEffect(digestKey, m.writes.digest.hashComparableKinds())

@@ -96,7 +96,7 @@ func (m *model) acquireLock(c *command, request *wire.Acquire) *wire.Response {
 	}
 	lock, claim := m.locks[request.Path], modelClaim{Acquire: request, origin: c.operation, isNumbered: c.request.Id.GetSessionId() != 0}
 	index, existing := lock.findClaim(request.SessionId)
-	if claim.caller = c.operation.caller; index >= 0 {
+	if claim.caller = c.caller; index >= 0 {
 		claim.caller = existing.caller
 	}
 	claimCount, actualSequencer := len(lock.claims), c.actual.GetAcquire().GetSequencer()
