@@ -258,6 +258,12 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [A running client moved to an unrelated cell](bug-goclient-7-client-adopts-another-cell.md)
 - [`Close` did not wait for the work of an expired session](bug-goclient-8-close-skips-work.md)
 - [Some errors matched no class](bug-goclient-9-errors-without-class.md)
+- [Bad shards at a stride counted as an outage of all shards](bug-groups-1-strided-bad-shards.md)
+- [After a fleet's crash, one worker with a new name got every shard](bug-groups-2-new-worker-gets-every-shard.md)
+- [A raised start delay put a granted group back into its start](bug-groups-3-raised-start-delay.md)
+- [After one bad worker, one bad shard made all workers failing](bug-groups-4-bad-worker-hides-bad-shard.md)
+- [Before format 5, crashes of COMMAND get a healthy shard blamed](bug-groups-5-command-crash-blames-shard.md)
+- [A crashed worker's shard skipped idle standby workers](bug-groups-6-crash-skips-standby-workers.md)
 - [guards-1: a burst of status requests stalled consensus](bug-guards-1-status-flood.md)
 - [guards-2: HTTP/2 streams exhausted the memory](bug-guards-2-http2-stream-memory.md)
 - [guards-3: one client took the whole budget of request bodies](bug-guards-3-http-body-budget.md)
@@ -333,6 +339,8 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [quorum-1: a cold start waited for a whole catch-up](bug-quorum-1-cold-start-waits-for-catch-up.md)
 - [quorum-2: a replica took its own admission for that of a clone](bug-quorum-2-own-admission-outdates-disk.md)
 - [quorum-3: the upgrade and a restore derived different offsets](bug-quorum-3-two-offsets-for-one-floor.md)
+- [reboots-1 and reboots-2: the offset depended on the state that gave it](bug-reboots-1-offset-depends-on-the-state.md)
+- [reboots-3, -4 and -5: a paused backup behind a load balancer expires sessions (open)](bug-reboots-3-paused-backup-behind-a-load-balancer.md)
 - [record-1: one acquire with `wait_ms` was granted twice](bug-record-1-wait-granted-twice.md)
 - [record-2: an open `wait_ms` acquire undid an acknowledged cancellation](bug-record-2-cancelled-wait-rejoins-queue.md)
 - [record-3: after 64 disconnects, a keyed wait got `lock_held` for a free lock](bug-record-3-keyed-wait-attempt-limit.md)
@@ -352,3 +360,6 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [storage-3: `rm` stopped a full cell for good](bug-storage-3-rm-stops-a-full-cell.md)
 - [storage-4: beside a paged read, deletions consumed the reserve](bug-storage-4-views-consume-the-reserve.md)
 - [storage-5: the results of refused writes stopped a full cell for good](bug-storage-5-refused-writes-fill-the-disks.md)
+- [waits-1: cancellations without an effect stopped a full cell](bug-waits-1-cancellations-stop-a-full-cell.md)
+- [waits-2: `mirror` deleted a user's files in `configmap`](bug-waits-2-mirror-deletes-own-configmap.md)
+- [waits-3: early in a crash loop, a drain gave shards to dead sessions](bug-waits-3-drain-early-in-a-crash-loop.md)

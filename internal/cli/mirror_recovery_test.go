@@ -193,4 +193,6 @@ func TestMirrorRepairsItsDataLinkAtStart(t *testing.T) {
 	require.NoError(t, root.RemoveAll("configmap"))
 	require.NoError(t, root.MkdirAll("configmap/own", 0o700))
 	r.run("mirror", "/tree", root.Name(), "--once").requireExit(exitFailure, "no mirror created")
+	require.NoError(t, root.Symlink("../current", "configmap/..data"))
+	r.run("mirror", "/tree", root.Name(), "--once").requireExit(exitFailure, "no mirror created")
 }

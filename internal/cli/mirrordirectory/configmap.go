@@ -97,7 +97,11 @@ func (d *Directory) hasForeignConfigMap() bool {
 }
 
 // hasConfigMapLayout reports whether configMapDirectory has an entry named dataLinkName, or a link into that.
+// A link of that name with another target is a user's.
 func (d *Directory) hasConfigMapLayout() bool {
+	if _, err := d.root.Readlink(dataLinkPath); err == nil {
+		return false
+	}
 	entries, _ := fs.ReadDir(d.root.FS(), configMapDirectory) // The directory need not exist.
 	return slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
 		name := entry.Name()

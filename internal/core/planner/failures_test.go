@@ -59,6 +59,20 @@ func TestDrainDuringACrashLoopGivesNoShardToADeadSession(t *testing.T) {
 	f.requireBalance(workers[1:]...)
 }
 
+func TestDrainEarlyInACrashLoopGivesNoShardToADeadSession(t *testing.T) {
+	f := newFleet(t, "shard_count:30")
+	workers := f.startPreparing(3)
+	crashWorker := func() { f.joinPreparing(`name:"looping"`).isCrashed = true }
+	crashWorker()
+	f.runFor(13 * time.Second)
+	for range 15 {
+		crashWorker()
+	}
+	f.executeAs(workers[0], "leave_group", "")
+	f.runFor(3 * time.Second)
+	f.requireBalance(workers[1:]...)
+}
+
 func TestRestartsOfACrashedFleetLimitTheShareOfItsSurvivor(t *testing.T) {
 	f := newFleet(t, "shard_count:100")
 	workers := f.start(20)

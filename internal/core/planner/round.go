@@ -73,11 +73,18 @@ func (r *round) updateAssignee(s *shard) {
 	}
 }
 
-// findCrashLoops returns the hashes of the names and hosts of which a restart has itself stopped renewing.
+// findCrashLoops returns the hashes of the names and hosts of which a restart has itself stopped renewing,
+// and of the names with several restarts.
 func (r *round) findCrashLoops() map[uint64]bool {
 	hashes := map[uint64]bool{}
 	for index := range r.Workers {
-		if w := &r.Workers[index]; w.IsInCrashBackoff && w.IsUnresponsive {
+		w := &r.Workers[index]
+		if !w.IsInCrashBackoff {
+			continue
+		}
+		_, isRepeated := hashes[w.NameHash]
+		hashes[w.NameHash] = isRepeated
+		if w.IsUnresponsive {
 			hashes[w.NameHash], hashes[w.HostHash] = true, w.HostHash != 0
 		}
 	}

@@ -96,7 +96,8 @@ func isExemptFromResultLimits(request *wire.Request) bool {
 		operation.Lane == wire.LaneReleases || operation.Permission == wire.PermissionAdmin
 }
 
-// isAcceptedCancellation reports whether request, which ended with err, tells a live session whether it holds a lock.
+// isAcceptedCancellation reports whether request, which ended with err, tells a lock wait whether it was granted.
+// The admitted acquires bound the number of those results.
 func isAcceptedCancellation(request *wire.Request, err *wire.Error) bool {
-	return request.GetCancelAcquire() != nil && (err == nil || err.Code == wire.Code_CANCELLED)
+	return request.GetCancelAcquire().GetWaiterId() != nil && (err == nil || err.Code == wire.Code_CANCELLED)
 }

@@ -163,6 +163,7 @@ func TestRefusalsOnFullDisksBlockNoWithdrawalOrDelete(t *testing.T) {
 	require.Equal(t, wire.Code_NOT_FOUND, submitKeyed(newDeleteRequest("/absent"), "delete").GetError().GetCode())
 	for number := range 4000 {
 		submitKeyed(newDeleteRequest("/absent"), "delete", number)
+		submitKeyed(newRequest(&wire.CancelAcquire{Path: "/other", SessionId: sessionID}), "cancel", number)
 	}
 	require.Less(t, h.countKeys(kindResultQueue), 4000)
 	withdrawWaiter := func(path string) *wire.Response {
