@@ -22,6 +22,7 @@ def test_only_a_descendant_that_the_client_has_not_left_is_a_successor() -> None
 def test_removed_voter_blocks_no_successor(informed_by: str, monkeypatch: pytest.MonkeyPatch) -> None:
     configured, learned = "127.0.0.1:1", "127.0.0.1:2"
     members = [{"name": name, "http_address": name, "gateway_only": False} for name in (configured, learned)]
+    remaining_members = members[:1]  # select_members sorts members in place, by a random seed.
     identities: dict[str, Json] = {
         name: {"name": name, "cell_id": "original", "ready": True, "members": members}
         for name in (configured, learned)
@@ -34,9 +35,9 @@ def test_removed_voter_blocks_no_successor(informed_by: str, monkeypatch: pytest
         discovery.select_members(discovery.configured, 1)
         identities[learned]["ready"] = False
         if informed_by == "cell":
-            identities[configured]["members"] = members[:1]
+            identities[configured]["members"] = remaining_members
             discovery.select_members(discovery.configured, 1)
         elif informed_by == "removed member":
-            identities[learned]["members"] = members[:1]
+            identities[learned]["members"] = remaining_members
         successor = {"cell_id": "restored", "ancestor_ids": ["original"], "ready": True}
         assert discovery._is_replacement(discovery.configured[0], successor, 1) == (informed_by != "nobody")
