@@ -37,6 +37,8 @@ type engine struct {
 	applier   applier
 	snapshots snapshotTransfers
 	scrubs    scrubRequests
+	// readFailures holds at most one that awaits classifyReadFailures.
+	readFailures chan readFailure
 
 	workers sync.WaitGroup
 }
@@ -51,6 +53,7 @@ func openEngine(ctx context.Context, s *server, directory *datadir.Directory, re
 		identityInbox: mailbox.Mailbox[[]byte]{Ready: make(chan struct{}, 1)},
 		snapshots:     newSnapshotTransfers(),
 		scrubs:        scrubRequests{wakeups: make(chan struct{}, 1)},
+		readFailures:  make(chan readFailure, 1),
 	}
 	e.applier.task.Run, e.applier.semaphore = e.runApplyTask, make(chan struct{}, 1)
 	options := replica.Options{
@@ -71,6 +74,7 @@ func openEngine(ctx context.Context, s *server, directory *datadir.Directory, re
 		return nil, err
 	}
 	e.replica, e.machine = opened.Replica, opened.Machine
+	e.machine.RecordDamage(directory.Damage())
 	if hasSetAsideData {
 		e.replica.Core.ReportSetAsideData()
 	}
@@ -88,6 +92,7 @@ func (e *engine) run() error {
 	e.workers.Go(e.runSnapshotInstaller)
 	e.workers.Go(e.runPeriodicScrubs)
 	e.workers.Go(e.runRequestedScrubs)
+	e.workers.Go(e.classifyReadFailures)
 	<-e.ctx.Done()
 
 	s.engine.Store(nil)
@@ -95,6 +100,9 @@ func (e *engine) run() error {
 	e.workers.Wait()
 	e.machine.ClosePinnedViews()
 	e.snapshots.close()
+	if err := e.directory.SaveDamage(e.machine.Damage()); err != nil {
+		s.logger.Warn("saving the damage of the state failed", "error", err)
+	}
 	return context.Cause(e.ctx)
 }
 

@@ -111,6 +111,9 @@ func (e *engine) maintainDirectory(request maintenance) error {
 	if err := e.manageSpace(request.limits); err != nil {
 		return err
 	}
+	if err := e.collectDamage(); err != nil {
+		return err
+	}
 	e.directory.RefreshConflictPaths()
 	if request.isRecoveryDurable {
 		e.directory.MarkSetAsideSuperseded()
@@ -118,6 +121,6 @@ func (e *engine) maintainDirectory(request maintenance) error {
 	if request.isRecoveryDurable && e.directory.IsCopied() {
 		return e.directory.ClearCopied()
 	}
-	// An idle replica applies nothing, and would not notice a failed read or compaction otherwise.
+	// An idle replica applies nothing, and would not notice a failed flush or compaction otherwise.
 	return e.directory.Err()
 }

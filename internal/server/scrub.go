@@ -10,6 +10,7 @@ import (
 	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/base/wakeup"
 	"github.com/rookline/lockcell/internal/core/replica"
+	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/datadir"
 )
@@ -37,8 +38,10 @@ func (e *engine) RequestScrub(number uint64) {
 
 // runRequestedScrubs serves a repair, which waits for the result.
 func (e *engine) runRequestedScrubs() {
-	if position := e.server.machine.Load().Position(); position.Index != 0 && position.Format == wire.OldestStateFormat {
-		wakeup.Notify(e.scrubs.wakeups) // The release of that format may have spread damage to a majority.
+	// Damage that an earlier start found may be gone. The release of the oldest format may have spread damage to a majority.
+	machine := e.server.machine.Load()
+	if position := machine.Position(); machine.Damage() != nil || position.Index != 0 && position.Format == wire.OldestStateFormat {
+		wakeup.Notify(e.scrubs.wakeups)
 	}
 	for {
 		select {
@@ -61,8 +64,7 @@ func (e *engine) runPeriodicScrubs() {
 	}
 }
 
-// scrubState verifies the blocks before the records, because a read of a damaged block stops the store.
-// The core learns of damage from the machine.
+// scrubState verifies the blocks and then the records. The core learns of damage from the machine.
 func (e *engine) scrubState(verifyBlocks func(context.Context) error) (isIntact bool) {
 	s, startedAt := e.server, time.Now()
 	number, machine := e.scrubs.latestNumber.Load(), s.machine.Load()
@@ -90,4 +92,36 @@ func (e *engine) scrubState(verifyBlocks func(context.Context) error) (isIntact 
 		s.metrics.storageFailures.Inc()
 	}
 	return err == nil
+}
+
+// readFailure is a failed read from the store of machine.
+type readFailure struct {
+	machine *state.Machine
+	cause   error
+}
+
+// collectDamage runs on the log writer, which waits for each installation of a snapshot, so e.machine belongs to the current store.
+func (e *engine) collectDamage() error {
+	if len(e.readFailures) == 0 {
+		if cause := e.directory.TakeReadFailure(); cause != nil {
+			e.readFailures <- readFailure{e.machine, cause}
+		}
+	}
+	return e.directory.SaveDamage(e.machine.Damage())
+}
+
+// classifyReadFailures leaves a failed checksum or a bad sector to the repair of damaged records, because
+// other voters may have one too. Any other failure stops the engine.
+func (e *engine) classifyReadFailures() {
+	for {
+		select {
+		case failure := <-e.readFailures:
+			err := datadir.ClassifyReadError(e.ctx, e.server.config.DataDirectory, e.server.config.Storage, failure.cause)
+			if failure.machine.RecordDamage(err); !replica.IsDataLoss(err) {
+				e.stop(err)
+			}
+		case <-e.ctx.Done():
+			return
+		}
+	}
 }

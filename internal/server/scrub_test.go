@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"os"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/server"
@@ -15,6 +18,7 @@ import (
 	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/internal/testing/disktest"
 	"github.com/rookline/lockcell/internal/testing/servertest"
+	"github.com/rookline/lockcell/internal/testing/virtualtime"
 )
 
 // damageContent waits until a blob file of replica holds content, and flips one bit of it.
@@ -90,4 +94,75 @@ func TestScrubRepairsALostRecordThatNoRequestReads(t *testing.T) {
 	damaged.Start()
 	waitForMetrics(t, damaged, "lockcell_data_losses_total 1", "lockcell_snapshots_installed_total 1", "lockcell_ready 1")
 	celltest.RequireContent(t, user, "/unread", "content")
+}
+
+// badSectorFS fails each read of the first state that returns content.
+type badSectorFS struct {
+	vfs.FS
+	content []byte
+}
+
+type badSectorFile struct {
+	vfs.File
+	fs   *badSectorFS
+	path string
+}
+
+func (fs *badSectorFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.Open(path, options...)
+	return badSectorFile{file, fs, path}, err
+}
+
+func (fs *badSectorFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.OpenReadWrite(path, category, options...)
+	return badSectorFile{file, fs, path}, err
+}
+
+func (f badSectorFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	length, err := f.File.ReadAt(buffer, offset)
+	if strings.Contains(f.path, "state-initial") && bytes.Contains(buffer[:length], f.fs.content) {
+		return 0, &os.PathError{Op: "read", Path: f.path, Err: syscall.EIO}
+	}
+	return length, err
+}
+
+func TestReadsOfDamagedSectorsOnAMajorityRepairOneVoterAtATime(t *testing.T) {
+	for name, isUnreadable := range map[string]bool{"failed checksum": false, "bad sector": true} {
+		t.Run(name, func(t *testing.T) {
+			virtualtime.RunTest(t, func(t *testing.T) {
+				cell := servertest.Start(t, servertest.Options{OnVirtualTime: true})
+				primary, backups := cell.WaitUntilHealthy()
+				user := cell.NewClient(primary.ClientAddress)
+				getContent := func(damaged *servertest.Replica) string { return strings.Repeat(damaged.Name, 1000) }
+				for _, damaged := range backups {
+					celltest.PutFile(t, user, "/"+damaged.Name, getContent(damaged))
+					time.Sleep(time.Second)
+					damaged.Stop()
+					if isUnreadable {
+						damaged.Storage.FS = &badSectorFS{damaged.Storage.FS, []byte(getContent(damaged))}
+					} else {
+						damageContent(t, damaged, getContent(damaged))
+					}
+					damaged.Start()
+					cell.WaitUntilHealthy()
+				}
+				results := make(chan error, len(backups))
+				for _, damaged := range backups {
+					reader := cell.NewClient(damaged.ClientAddress)
+					go func() {
+						_, err := reader.Get(celltest.NewContext(t), "/"+damaged.Name)
+						results <- err
+					}()
+				}
+				require.NoError(t, errors.Join(<-results, <-results))
+				for _, damaged := range backups {
+					waitForLog(t, damaged, "installing a snapshot")
+				}
+				cell.WaitUntilHealthy()
+				for _, repaired := range backups {
+					celltest.RequireContent(t, cell.NewClient(repaired.ClientAddress), "/"+repaired.Name, getContent(repaired))
+				}
+			})
+		})
+	}
 }

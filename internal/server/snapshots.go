@@ -69,9 +69,7 @@ func (t *snapshotTransfers) close() {
 func (e *engine) SendSnapshot(peer string, header *wire.PeerMessage) {
 	e.workers.Go(func() {
 		err := e.sendSnapshot(peer, header)
-		if replica.IsDataLoss(err) {
-			e.stop(err)
-		} else if err != nil {
+		if err != nil {
 			e.server.logger.Warn("sending a snapshot failed", "peer", peer, "cause", err)
 			_ = clock.Sleep(e.ctx, snapshotRetryDelay)
 		}

@@ -27,9 +27,13 @@ type soleVoter struct {
 
 func startSoleVoter(t *testing.T) soleVoter {
 	t.Helper()
-	cell := servertest.Start(t, servertest.Options{ReplicaCount: 1, OnVirtualTime: true})
+	return populateSoleVoter(t, servertest.Start(t, servertest.Options{ReplicaCount: 1, OnVirtualTime: true}))
+}
+
+func populateSoleVoter(t *testing.T, cell *servertest.Cell) soleVoter {
+	t.Helper()
 	replica, _ := cell.WaitUntilHealthy()
-	user := cell.NewClient(cell.Endpoints()...)
+	user := cell.NewClient(replica.ClientAddress)
 	celltest.PutFile(t, user, "/booking", "first")
 	session, err := user.NewSession(celltest.NewContext(t))
 	require.NoError(t, err)
@@ -119,15 +123,59 @@ func TestSoleVoterOverwritesDamagedContent(t *testing.T) {
 		_, err := v.user.List(v.newShortContext(), "/", client.ListOptions{})
 		require.Error(t, err)
 		require.Error(t, v.readBooking())
+		celltest.PutFile(t, v.user, "/other", "before the restart")
+		v.Stop()
+		v.Start()
 		celltest.PutFile(t, v.user, "/booking", "second")
 		celltest.RequireContent(t, v.user, "/booking", "second")
+	})
+}
+
+func TestGatewayOnlyMemberDoesNotConfirmADamagedSoleVoter(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		cell := servertest.New(t, servertest.Options{ReplicaCount: 2, OnVirtualTime: true})
+		voter, gateway := cell.Replicas[0], cell.Replicas[1]
+		voter.Peers = map[string]string{voter.Name: gateway.Peers[voter.Name]}
+		voter.Start()
+		cell.Initialize()
+		v := populateSoleVoter(t, cell)
+		gateway.Start()
+		_, err := v.user.AddGatewayOnlyMember(celltest.NewContext(t), gateway.Name, gateway.Peers[gateway.Name])
+		require.NoError(t, err)
+		cell.WaitUntilHealthy()
+
+		v.restartDamaged("l/shard", flipFirstBit)
+		time.Sleep(5 * time.Second)
+		gateway.Stop()
+		gateway.Start()
+		time.Sleep(5 * time.Second)
+		gateway.Stop() // It may answer from its intact state.
+		_, err = v.user.List(v.newShortContext(), "/", client.ListOptions{})
+		require.Error(t, err)
+	})
+}
+
+func TestSoleVoterDecidesAMutationFromTheRemainingRecordOfAFile(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		v := startSoleVoter(t)
+		v.restartDamaged("f/booking", deleteRecord)
+		require.ErrorIs(t, v.createBooking(), client.ErrRevisionMismatch)
+		celltest.RequireContent(t, v.user, "/booking", "first")
+		celltest.PutFile(t, v.user, "/booking", "third")
+	})
+}
+
+func (v soleVoter) restartWithoutBooking() {
+	v.restartDamaged("f/booking", func(batch kv.Batch, key, _ []byte) {
+		batch.Delete(key)
+		batch.Delete([]byte("c/booking"))
 	})
 }
 
 func TestSoleVoterDecidesNoMutationFromUndetectedDamage(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		v := startSoleVoter(t)
-		v.restartDamaged("f/booking", deleteRecord)
+		v.restartWithoutBooking()
 		knownissue.ExpectFailure(t, "known-15", v.createBooking() != nil)
 	})
 }
@@ -135,10 +183,34 @@ func TestSoleVoterDecidesNoMutationFromUndetectedDamage(t *testing.T) {
 func TestSoleVoterRemembersDamageAcrossARestart(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		v := startSoleVoter(t)
+		v.ScrubDelay = time.Second
+		v.restartWithoutBooking()
+		waitForLog(t, v.Replica, "the scrub failed")
+		v.Stop()
+		v.ScrubDelay = time.Hour
+		v.Start()
+		require.Error(t, v.createBooking())
+	})
+}
+
+func TestSoleVoterRemembersDamageAcrossAPowerLoss(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		v := startSoleVoter(t)
 		v.restartDamaged("f/booking", deleteRecord)
 		require.Error(t, v.readBooking())
-		v.Stop()
-		v.Start()
-		knownissue.ExpectFailure(t, "damage-2", v.createBooking() != nil)
+		directory, err := datadir.Open(v.DataDirectory, datadir.Options{FS: v.Disk.CloneAfterPowerLoss(0, 0)})
+		require.NoError(t, err)
+		defer directory.Close()
+		require.ErrorIs(t, directory.Damage(), kv.ErrInconsistent)
+	})
+}
+
+func TestStoredDamageEndsWithTheScrubAtAStart(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		v := startSoleVoter(t)
+		v.restartDamaged("f/booking", flipFirstBit)
+		require.Error(t, v.readBooking())
+		v.restartDamaged("f/booking", flipFirstBit)
+		celltest.PutFile(t, v.user, "/booking", "second")
 	})
 }

@@ -152,6 +152,9 @@ func (c *Core) confirmState(index uint64) {
 	if index < f.confirmedIndex || index > c.position.Index {
 		invariant.Fail("confirmed index %d is outside [%d, %d]", index, f.confirmedIndex, c.position.Index)
 	}
+	if c.hasUnwitnessedDamage(state.ErrLoadedDamage) {
+		return // The checksum of a member without a vote covers the writes, and not what a read derives from the loaded records.
+	}
 	f.confirmedIndex = index
 	maps.DeleteFunc(f.disputeByPeer, func(_ string, disputed dispute) bool { return disputed.firstIndex <= index })
 	publishedCount := 0
@@ -168,7 +171,7 @@ func (c *Core) exchangeChecksums() {
 	if c.StopReason() != nil {
 		return
 	}
-	if len(f.held) > 0 && c.IsSoleVoter() && !c.hasUnwitnessedDamage(state.ErrLoadedDamage) {
+	if len(f.held) > 0 && c.IsSoleVoter() {
 		c.confirmState(c.position.Index)
 	}
 	isUnconfirmed := f.confirmedIndex < c.position.Index

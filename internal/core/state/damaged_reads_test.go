@@ -119,3 +119,32 @@ func TestReadNoticesTheLossOfEveryRecordOfAnItem(t *testing.T) {
 		knownissue.ExpectFailure(t, "known-15", isCorrectOrUnavailable(h, damaged, request))
 	}
 }
+
+func TestMutationOfAFileWithoutItsMetadataRecordHasTheCorrectEffects(t *testing.T) {
+	deletion := newRequest(&wire.Transaction{Operations: []*wire.FileOperation{{Kind: wire.FileOperation_DELETE, Path: "/f"}}})
+	for _, isDeletionLost := range []bool{false, true} {
+		h := newHarness(t, 1)
+		h.requireSuccess(newPutRequest("/f", []byte("old")), newPutRequest("/other", nil))
+		content, err := readValue(h.store, []byte("c/f"))
+		require.NoError(t, err)
+		if isDeletionLost {
+			h.requireSuccess(deletion)
+		}
+		store := h.store.(*kv.MemoryStore).Clone()
+		batch := store.NewBatch()
+		batch.Delete([]byte("f/f"))
+		batch.Set([]byte("c/f"), content)
+		require.NoError(t, batch.Commit(0))
+		damaged, err := Open(store)
+		require.NoError(t, err)
+
+		entries := []Entry{{Index: h.Position().Index + 1, Body: newLogEntry(nil, newPutRequest("/f", []byte("new")))}}
+		for _, machine := range []*Machine{h.Machine, damaged} {
+			_, err := machine.Apply(entries, 0)
+			require.NoError(t, err)
+		}
+		require.Equal(t, h.Position().Checksum, damaged.Position().Checksum)
+		require.ErrorIs(t, damaged.Damage(), kv.ErrInconsistent)
+		require.NoError(t, damaged.VerifyRecords(func(_, _ []byte) error { return nil }))
+	}
+}

@@ -38,26 +38,45 @@ func getChargedFileBytes(path string, size uint64) uint64 {
 	return uint64(len(path)) + size + recordOverheadBytes
 }
 
+// getFileInfo falls back to the content record, which has the same metadata. With one damaged or lost record, the entry thus
+// has the same effects as on every replica.
 func (m *Machine) getFileInfo(path string) fileInfo {
-	m.key = buildPathKey(m.key, kindFileInfo, path)
-	value, found := m.writes.get(m.key)
-	if !found {
-		return fileInfo{}
+	record, infoErr := m.readFileRecord(kindFileInfo, path)
+	if infoErr == nil && record.info.exists() {
+		return record.info
 	}
-	record, err := decodeFileRecord(m.key, value)
-	if err != nil {
-		// The other record has the same metadata, so the entry still has the same effects as on every replica.
-		m.RecordDamage(err)
-		m.key[0] = kindFileContent
-		if value, found = m.writes.get(m.key); found {
-			record, err = decodeFileRecord(m.key, value)
-			m.writes.recordError(err)
-			m.key[0] = kindFileInfo
-			// The digest covers the intact record. A later write would otherwise subtract the hash of the damaged one.
-			m.writes.beginWrite().Set(m.key, record.metadata)
+	record, contentErr := m.readFileRecord(kindFileContent, path)
+	m.RecordDamage(cmp.Or(infoErr, contentErr))
+	m.key[0] = kindFileInfo
+	switch {
+	case infoErr != nil:
+		m.writes.recordError(contentErr)
+	case !record.info.exists():
+		return fileInfo{}
+	default:
+		m.RecordDamage(newFileMismatchError(m.key, "its metadata record is absent"))
+		if m.writes.matchesDigest(kindFileInfo) { // The deletion of the content record was lost.
+			m.writes.beginWrite().Delete(buildPathKey(nil, kindFileContent, path))
+			return fileInfo{}
 		}
 	}
+	// The digest covers the intact record. A later write would otherwise subtract the hash of the damaged one.
+	if record.info.exists() {
+		m.writes.beginWrite().Set(m.key, record.metadata)
+	} else {
+		m.writes.beginWrite().Delete(m.key)
+	}
 	return record.info
+}
+
+// readFileRecord leaves the key in m.key. The result is zero for an absent record or an error, and valid until the next lookup.
+func (m *Machine) readFileRecord(kind byte, path string) (fileRecord, error) {
+	m.key = buildPathKey(m.key, kind, path)
+	value, found, err := m.writes.tryGet(m.key)
+	if !found || err != nil {
+		return fileRecord{}, err
+	}
+	return decodeFileRecord(m.key, value)
 }
 
 func (m *Machine) executeTransaction(transaction *wire.Transaction, caller *wire.Caller) *wire.Error {

@@ -39,13 +39,30 @@ func (b *writeBuffer) recordError(err error) {
 
 // get returns the value of key, which is valid until the next lookup.
 func (b *writeBuffer) get(key []byte) (value []byte, found bool) {
+	value, found, err := b.tryGet(key)
+	b.recordError(err)
+	return value, found
+}
+
+// tryGet is like get, but its error does not fail the entry.
+func (b *writeBuffer) tryGet(key []byte) (value []byte, found bool, err error) {
 	if !bytes.Equal(key, b.lastKey) || len(key) == 0 {
 		b.lastKey, b.value = append(b.lastKey[:0], key...), b.value[:0]
-		var err error
-		b.isFound, err = b.batch.Get(key, b.copyValue)
-		b.recordError(err)
+		if b.isFound, err = b.batch.Get(key, b.copyValue); err != nil {
+			b.lastKey = b.lastKey[:0]
+		}
 	}
-	return b.value, b.isFound
+	return b.value, b.isFound, err
+}
+
+// matchesDigest reads all records of kind, and reports whether they are those of the digest.
+func (b *writeBuffer) matchesDigest(kind byte) bool {
+	var sum recordHash
+	err := scanPrefix(b.batch, []byte{kind}, func(key, value []byte) error {
+		sum += hashRecord(key, value)
+		return nil
+	})
+	return err == nil && b.digest.sums.checkSum(kind, sum) == nil
 }
 
 // beginWrite returns the destination of the next write.

@@ -34,7 +34,7 @@ func damageValue(t *testing.T, fs *disktest.FS, index uint64) {
 	disktest.FlipBit(t, fs, path, bytes.Index(disktest.ReadFile(t, fs, path), generateValue(index)))
 }
 
-func TestDamagedValueIsCorruptAndStopsTheStore(t *testing.T) {
+func TestDamagedValueIsCorruptAndLeavesTheOthersAvailable(t *testing.T) {
 	for valueKind, index := range map[string]uint64{"inline": 1, "separated": 2} {
 		fs := disktest.NewFS()
 		populateDirectory(t, testPath, Options{FS: fs})
@@ -45,8 +45,16 @@ func TestDamagedValueIsCorruptAndStopsTheStore(t *testing.T) {
 			return nil
 		})
 		require.ErrorIs(t, err, kv.ErrCorrupt)
-		require.ErrorIs(t, directory.Err(), kv.ErrCorrupt)
-		require.ErrorIs(t, commitRange(directory.Store(), 11, 11), kv.ErrCorrupt)
+		require.ErrorIs(t, directory.TakeReadFailure(), kv.ErrCorrupt)
+		require.NoError(t, commitRange(directory.Store(), 11, 11))
+		found, err := directory.Store().Get(formatKey(3), func([]byte) error { return nil })
+		require.NoError(t, err)
+		require.True(t, found)
+		err = kv.ScanRange(directory.Store(), formatKey(index), nil, func(key, _ []byte) (bool, error) {
+			t.Errorf("the scan skipped the damaged %s value, and continued at %q", valueKind, key)
+			return false, nil
+		})
+		require.ErrorIs(t, err, kv.ErrCorrupt)
 		require.NoError(t, directory.Close())
 	}
 }
@@ -70,7 +78,7 @@ func TestDamageFoundByCompactionIsCorruption(t *testing.T) {
 				batch := directory.Store().NewBatch()
 				batch.Set(append(formatKey(1), 0), make([]byte, 256<<10))
 				batch.Set([]byte(indexKey), nil)
-				err = errors.Join(batch.Commit(round), directory.state.Load().Flush())
+				err = errors.Join(batch.Commit(round), directory.state.Load().Flush(), directory.TakeReadFailure())
 			}
 			require.ErrorIs(t, err, kv.ErrCorrupt, "%s %s", valueKind, name)
 			if directory != nil {

@@ -3,7 +3,7 @@
 //
 // No storage failure ends the process. The log and the store each stop at their first failure and
 // return it from then on; the owner closes the Directory and opens it again. Only an error that
-// wraps kv.ErrCorrupt justifies SetAside.
+// wraps kv.ErrCorrupt justifies SetAside. A failed read stops the store only if a flush depends on it.
 package datadir
 
 import (
@@ -239,6 +239,29 @@ func (d *Directory) ClearCopied() error {
 	return d.updateMetadata(func(next *metadata) { next.IsCopied, next.IsOutdated = false, false })
 }
 
+// SaveDamage durably records which of kv.ErrInconsistent and kv.ErrCorrupt cause wraps, if any. It does I/O only for a change.
+func (d *Directory) SaveDamage(cause error) error {
+	var class damageClass
+	if errors.Is(cause, kv.ErrInconsistent) {
+		class = damageInconsistent
+	} else if errors.Is(cause, kv.ErrCorrupt) {
+		class = damageCorrupt
+	}
+	if class == d.metadata.Load().Damage {
+		return nil
+	}
+	return d.updateMetadata(func(next *metadata) { next.Damage = class })
+}
+
+// Damage returns an error of the class that SaveDamage has recorded for the current state, or nil.
+func (d *Directory) Damage() error {
+	class := map[damageClass]error{damageCorrupt: kv.ErrCorrupt, damageInconsistent: kv.ErrInconsistent}[d.metadata.Load().Damage]
+	if class == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: an earlier start has found damage", class)
+}
+
 // Store returns the current state. Snapshot.Install replaces it. Its DurableIndex is 0 until a batch
 // that was committed through it has been flushed.
 func (d *Directory) Store() kv.Store { return d.state.Load().Buffered() }
@@ -247,7 +270,7 @@ func (d *Directory) Store() kv.Store { return d.state.Load().Buffered() }
 func (d *Directory) Log() raftlog.Log { return d.log }
 
 // Err returns the failure of the current state, if any, without blocking. It reveals the failure of
-// a read, a flush or a compaction before the next Commit does.
+// a flush or a compaction before the next Commit does.
 func (d *Directory) Err() error {
 	for {
 		state := d.state.Load()
@@ -257,6 +280,9 @@ func (d *Directory) Err() error {
 		}
 	}
 }
+
+// TakeReadFailure returns the first failed read of the current state since the previous call, or nil.
+func (d *Directory) TakeReadFailure() error { return d.state.Load().TakeReadFailure() }
 
 // ScrubState slowly verifies the files of the current state on the device. Damage yields kv.ErrCorrupt
 // but does not stop the store. It can return ErrClosed if the state is replaced.

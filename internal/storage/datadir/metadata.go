@@ -39,7 +39,17 @@ type metadata struct {
 	IsCopied bool         `json:"copied,omitempty"`
 	// IsOutdated implies IsCopied.
 	IsOutdated bool `json:"outdated,omitempty"`
+	// Damage applies to the state with StateName.
+	Damage damageClass `json:"damage,omitempty"`
 }
+
+// damageClass is empty for a state without known damage.
+type damageClass string
+
+const (
+	damageCorrupt      damageClass = "corrupt"
+	damageInconsistent damageClass = "inconsistent"
+)
 
 // fileIdentity is what a copy of a file cannot preserve. It omits the device number, which can change
 // at a reboot. A field is zero where the file system does not provide it.

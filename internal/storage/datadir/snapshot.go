@@ -167,7 +167,7 @@ func (s *Snapshot) Install() error {
 			return attributeToSender(err)
 		}
 		previousName = d.metadata.Load().StateName
-		if err := d.updateMetadataLocked(func(next *metadata) { next.StateName = s.name }); err != nil {
+		if err := d.updateMetadataLocked(func(next *metadata) { next.StateName, next.Damage = s.name, "" }); err != nil {
 			return err
 		}
 		delete(d.staged, s)

@@ -40,7 +40,7 @@ func (r keyRange) contains(key []byte) bool {
 func (e *edit) DeleteRange(lower, upper []byte) {
 	for _, p := range slices.Clone(e.partitions) {
 		if bytes.Compare(p.lower, upper) < 0 && bytes.Compare(lower, p.largest) <= 0 {
-			e.rewritePartitions([]*partition{p}, keyRange{lower, upper})
+			_ = e.store.stop(e.rewritePartitions([]*partition{p}, keyRange{lower, upper}))
 		}
 	}
 }
@@ -48,13 +48,15 @@ func (e *edit) DeleteRange(lower, upper []byte) {
 func (e *edit) rewriteOversizedFiles() {
 	for _, p := range slices.Clone(e.partitions) {
 		if p.Length > maxFileBytes {
-			e.rewritePartitions([]*partition{p}, keyRange{})
+			_ = e.store.stop(e.rewritePartitions([]*partition{p}, keyRange{}))
 		}
 	}
 }
 
 // rewritePartitions copies the values of adjacent partitions, except for those in deleted, into new ones of equal size.
-func (e *edit) rewritePartitions(inputs []*partition, deleted keyRange) {
+// It returns the error of a failed read, after which the edit lacks records and must not be committed.
+func (e *edit) rewritePartitions(inputs []*partition, deleted keyRange) error {
+	defer e.finishPartition()
 	var totalFillRatio float64
 	for _, input := range inputs {
 		totalFillRatio += e.getFillRatio(input)
@@ -74,15 +76,18 @@ func (e *edit) rewritePartitions(inputs []*partition, deleted keyRange) {
 		}
 	}
 	for _, input := range inputs {
-		e.visitValues(input, deleted, copyValue)
+		if err := e.visitValues(input, deleted, copyValue); err != nil {
+			input.file.isUncleanable = true
+			return err
+		}
 	}
-	e.finishPartition()
+	return nil
 }
 
 // visitValues passes the values of p outside skipped to visit, until the store stops.
-func (e *edit) visitValues(p *partition, skipped keyRange, visit func(key, value []byte)) {
+func (e *edit) visitValues(p *partition, skipped keyRange, visit func(key, value []byte)) error {
 	if skipped.contains(p.lower) && skipped.contains(p.largest) {
-		return
+		return nil
 	}
 	err := e.cursor.seek(p.tables, nil)
 	for ; err == nil && e.cursor.isValid() && e.store.Err() == nil; err = e.cursor.advance() {
@@ -92,10 +97,11 @@ func (e *edit) visitValues(p *partition, skipped keyRange, visit func(key, value
 		}
 		value, err := e.cursor.readValue()
 		if err != nil {
-			return
+			return err
 		}
 		visit(r.key, value)
 	}
+	return err
 }
 
 // hasSpaceToRewrite leaves some space to the log. While an export or a view holds the replaced files, a rewrite frees
@@ -118,7 +124,7 @@ func (e *edit) selectPartitionToClean(maxGarbageBytes int64) (selected *partitio
 		isCheap := garbageBytes > max(cheapGarbageRatio*p.LiveBytes, minGarbageBytes)
 		isDue := isCheap || garbageBytes > 0 && total.garbageBytes > maxGarbageBytes || e.getFillRatio(p) >= splitFillRatio
 		share := float64(garbageBytes) / float64(p.Length)
-		if isDue && share > largestShare && e.hasSpaceToRewrite(p.LiveBytes) {
+		if isDue && !p.file.isUncleanable && share > largestShare && e.hasSpaceToRewrite(p.LiveBytes) {
 			selected, largestShare = p, share
 		}
 	}
@@ -135,7 +141,7 @@ func (e *edit) addSmallNeighbors(p *partition) []*partition {
 			continue
 		}
 		neighbor := e.partitions[index]
-		if fillRatio+e.getFillRatio(neighbor) < joinFillRatio && e.hasSpaceToRewrite(liveBytes+neighbor.LiveBytes) {
+		if !neighbor.file.isUncleanable && fillRatio+e.getFillRatio(neighbor) < joinFillRatio && e.hasSpaceToRewrite(liveBytes+neighbor.LiveBytes) {
 			fillRatio += e.getFillRatio(neighbor)
 			liveBytes += neighbor.LiveBytes
 			first, last = min(first, index), max(last, index)
@@ -157,7 +163,9 @@ func (s *Store) cleanPartition(maxGarbageBytes int64) (copiedBytes int64, wasDue
 		return 0, false, nil
 	}
 	inputs := e.addSmallNeighbors(selected)
-	e.rewritePartitions(inputs, keyRange{})
+	if e.rewritePartitions(inputs, keyRange{}) != nil {
+		return 0, true, e.abort()
+	}
 	return measureUsage(inputs).liveBytes, true, e.commit()
 }
 
@@ -190,7 +198,7 @@ func (s *Store) RebuildIndexes() error {
 	for _, p := range s.current.Load().partitions {
 		if s.Err() == nil {
 			e := s.newEdit()
-			e.rewritePartitions([]*partition{p}, keyRange{})
+			_ = s.stop(e.rewritePartitions([]*partition{p}, keyRange{}))
 			_ = e.commit() // An error stops the store.
 		}
 	}

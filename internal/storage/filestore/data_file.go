@@ -19,13 +19,15 @@ const dataFileSuffix = ".records"
 func formatFileName(number uint64) string { return fmt.Sprintf("%06d%s", number, dataFileSuffix) }
 
 // dataFile is the append-only file of a partition. It stays open, even after its removal, until its last reference is
-// released. Every failed read stops the store.
+// released.
 type dataFile struct {
 	store          *Store
 	number         uint64
 	handle         vfs.File
 	referenceCount atomic.Int32
 	isRemoved      atomic.Bool
+	// isUncleanable says that a rewrite has failed to read the file. Store.writeMutex guards it.
+	isUncleanable bool
 }
 
 func (s *Store) getFilePath(number uint64) string {
@@ -90,7 +92,7 @@ func (f *dataFile) readBytes(source extent, buffer *[]byte) ([]byte, error) {
 	if errors.Is(err, io.EOF) {
 		return nil, f.reportDamage("truncated data", source.offset)
 	}
-	return nil, f.store.stop(err)
+	return nil, f.store.recordReadFailure(err)
 }
 
 // readRecord reads the record at estimate.offset, which ends at or before limit. It takes a second read only if
@@ -109,5 +111,5 @@ func (f *dataFile) readRecord(result *record, estimate extent, limit uint32, buf
 }
 
 func (f *dataFile) reportDamage(problem string, offset uint32) error {
-	return f.store.stop(disk.NewCorruptionError("%s: %s at offset %d", f.store.getFilePath(f.number), problem, offset))
+	return f.store.recordReadFailure(disk.NewCorruptionError("%s: %s at offset %d", f.store.getFilePath(f.number), problem, offset))
 }

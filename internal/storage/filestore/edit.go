@@ -20,7 +20,7 @@ const (
 )
 
 // edit builds the next version. It implements kv.Writer for range deletions followed by keys in ascending order.
-// Every error stops the store, after which an edit writes nothing, and commit returns the error.
+// A failed write stops the store, after which an edit writes nothing, and commit returns the error.
 type edit struct {
 	store      *Store
 	partitions []*partition
@@ -93,8 +93,8 @@ func (e *edit) Delete(key []byte) {
 		return
 	}
 	keyHash := e.store.hashKey(key)
-	previousBytes, mayExist, _ := p.estimateRecord(keyHash)
-	if !mayExist {
+	previousBytes, mayExist, err := p.estimateRecord(keyHash)
+	if !mayExist && err == nil {
 		return
 	}
 	e.continuePartition(p)
@@ -163,6 +163,9 @@ func selectTablesToMerge(tables []*table) (start int) {
 	start = len(tables) - 1
 	var newerBytes int64
 	for index, table := range slices.Backward(tables) {
+		if table.isUnmergeable {
+			break
+		}
 		if newerBytes >= mergeSizeRatio*table.getSizeBytes() {
 			start = index
 		}
@@ -195,6 +198,11 @@ func (e *edit) mergeTables(start int) {
 			e.writer.addRecord(r.kind, r.key, e.store.hashKey(r.key), r.value)
 		}
 	}
+	if err != nil {
+		p.tables[start].isUnmergeable = true
+		e.writer.discardRecords()
+		return
+	}
 	p.tables = p.tables[:start]
 	e.finishTable()
 }
@@ -207,6 +215,17 @@ func (e *edit) commit() error {
 	for _, step := range []func() error{e.syncFiles, e.writeManifest, e.publishVersion} {
 		if e.store.Err() == nil {
 			_ = e.store.stop(step())
+		}
+	}
+	return e.store.Err()
+}
+
+// abort undoes an edit that has only created files.
+func (e *edit) abort() error {
+	defer e.releaseReferences()
+	for _, file := range e.createdFiles {
+		if e.store.Err() == nil {
+			_ = e.store.stop(e.store.fs.Remove(e.store.getFilePath(file.number)))
 		}
 	}
 	return e.store.Err()

@@ -155,3 +155,38 @@ func (f *fixture) requireCorrectOrFailedLookups(fs *disktest.FS) {
 		require.Equal(f.t, values[0], values[1])
 	}
 }
+
+// Each round starts without cached indexes, so deletions, merges and cleaning all meet the failure.
+func TestFlushThatCannotReadEarlierRecordsLosesNothing(t *testing.T) {
+	w, survivedCount := newWorkload(t), 0
+	for round := range 60 {
+		expected := w.model.Clone()
+		w.commitRandomBatch()
+		remainingReadCount := round % 7 * 3
+		w.disk.SetHook(func(operation disktest.Operation) error {
+			if operation.IsWrite || !strings.HasSuffix(operation.Path, dataFileSuffix) {
+				return nil
+			}
+			if remainingReadCount--; remainingReadCount < 0 {
+				return syscall.EIO
+			}
+			return nil
+		})
+		err := errors.Join(w.Flush(), w.removeGarbage())
+		w.disk.SetHook(nil)
+		if err != nil { // A range deletion cannot be deferred.
+			require.ErrorIs(t, err, syscall.EIO)
+			w.model = expected
+		} else if w.TakeReadFailure() != nil {
+			survivedCount++
+			require.Len(t, disktest.ListFiles(t, w.disk, testPath), len(w.current.Load().partitions)+1)
+		}
+		w.Close()
+		actual, err := recoverContent(w.fs, w.keyCount)
+		require.NoError(t, err)
+		require.Equal(t, w.requireContent(w.model), actual, "round %d", round)
+		w.Store, err = Open(testPath, newOptions(w.fs))
+		require.NoError(t, err)
+	}
+	require.Greater(t, survivedCount, 20)
+}

@@ -1,8 +1,11 @@
 package filestore
 
-import "bytes"
+import (
+	"bytes"
+	"cmp"
+)
 
-// iterator implements kv.Iterator. A failed read stops the store, whose error Close returns.
+// iterator implements kv.Iterator.
 type iterator struct {
 	view         view
 	lower, upper []byte
@@ -12,6 +15,8 @@ type iterator struct {
 	isValid        bool
 	// target is a copy of the argument of SeekGE, which may point into a block of cursor.
 	target []byte
+	// err is the failure of cursor, after which it does not move.
+	err error
 }
 
 func (i *iterator) First() bool { return i.SeekGE(i.lower) }
@@ -31,8 +36,13 @@ func (i *iterator) SeekGE(key []byte) bool {
 }
 
 func (i *iterator) Next() bool {
-	i.isValid = i.isValid && i.cursor.advance() == nil && i.skipDeletions()
+	i.isValid = i.isValid && i.advanceCursor() && i.skipDeletions()
 	return i.isValid
+}
+
+func (i *iterator) advanceCursor() bool {
+	i.err = i.cursor.advance()
+	return i.err == nil
 }
 
 func (i *iterator) isBelowUpper(key []byte) bool {
@@ -41,11 +51,12 @@ func (i *iterator) isBelowUpper(key []byte) bool {
 
 func (i *iterator) enterPartition(index int) bool {
 	partitions := i.view.version.partitions
-	if index == len(partitions) || !i.isBelowUpper(partitions[index].lower) || i.view.store.Err() != nil {
+	if index == len(partitions) || !i.isBelowUpper(partitions[index].lower) || i.Err() != nil {
 		return false
 	}
 	i.partitionIndex = index
-	return i.cursor.seek(partitions[index].tables, i.target) == nil
+	i.err = i.cursor.seek(partitions[index].tables, i.target)
+	return i.err == nil
 }
 
 // skipDeletions moves to the first value at or after the cursor, and reports whether there is one.
@@ -57,7 +68,7 @@ func (i *iterator) skipDeletions() bool {
 		case !i.isBelowUpper(i.Key()):
 			return false
 		case i.cursor.getRecord().kind == kindDeletion:
-			canContinue = i.cursor.advance() == nil
+			canContinue = i.advanceCursor()
 		default:
 			return true
 		}
@@ -71,6 +82,8 @@ func (i *iterator) Value() ([]byte, error) { return i.cursor.readValue() }
 
 func (i *iterator) ValuePrefix(length int) ([]byte, error) { return i.cursor.readValuePrefix(length) }
 
+func (i *iterator) Err() error { return cmp.Or(i.view.store.Err(), i.err) }
+
 func (i *iterator) Close() error {
 	if i.cursor == nil {
 		return nil
@@ -79,5 +92,5 @@ func (i *iterator) Close() error {
 	spareCursors.Put(i.cursor)
 	i.cursor = nil
 	_ = i.view.Close()
-	return i.view.store.Err()
+	return i.Err()
 }

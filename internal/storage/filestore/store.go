@@ -38,7 +38,8 @@ type Options struct {
 	FlushInterval time.Duration
 }
 
-// Store implements kv.BaseStore. It stops at its first I/O error or checksum mismatch, and returns that from then on.
+// Store implements kv.BaseStore. It stops at its first failed write, and returns that error from then on. After a failed
+// read its other records stay available, since they may be the last copies.
 type Store struct {
 	fs       vfs.FS
 	path     string
@@ -53,7 +54,7 @@ type Store struct {
 	// unreleasedFileCount counts the data files that are removed and still open.
 	unreleasedFileCount atomic.Int32
 
-	failure atomic.Pointer[error]
+	failure, readFailure atomic.Pointer[error]
 	// stopped is closed when failure is set.
 	stopped   chan struct{}
 	closeOnce sync.Once
@@ -108,6 +109,19 @@ func (s *Store) stop(err error) error {
 		close(s.stopped)
 	}
 	return s.Err()
+}
+
+func (s *Store) recordReadFailure(err error) error {
+	s.readFailure.CompareAndSwap(nil, new(err))
+	return err
+}
+
+// TakeReadFailure returns the first failed read since the previous call, or nil. That includes those of merges and cleaning.
+func (s *Store) TakeReadFailure() error {
+	if failure := s.readFailure.Swap(nil); failure != nil {
+		return *failure
+	}
+	return nil
 }
 
 // Err returns the first failure, ErrClosed after Close, or nil.

@@ -27,6 +27,8 @@ type table struct {
 	indexPages     []atomic.Pointer[[indexPageBytes]byte]
 	blocks         atomic.Pointer[blockIndex]
 	referenceCount atomic.Int32
+	// isUnmergeable says that a merge from this table on has failed. Store.writeMutex guards it.
+	isUnmergeable bool
 }
 
 // newTable returns a table with one reference. It holds one to file.

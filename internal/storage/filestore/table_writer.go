@@ -93,9 +93,13 @@ func (w *tableWriter) finishTable() *table {
 	w.appendOutput(w.scratch)
 	w.flushOutput()
 
+	w.discardRecords()
+	return newTable(w.partition.file, layout)
+}
+
+func (w *tableWriter) discardRecords() {
 	w.records, w.entries = w.records[:0], w.entries[:0]
 	w.blocks = blockIndex{w.blocks.firstKeys[:0], w.blocks.bounds[:0]}
-	return newTable(w.partition.file, layout)
 }
 
 func (w *tableWriter) appendOutput(data []byte) {

@@ -33,7 +33,8 @@ type Iterator interface {
 	// ValuePrefix returns at least the first length bytes of the value, or all of it, without reading the rest.
 	// It verifies no checksum, so the caller must compare the result with a verified copy.
 	ValuePrefix(length int) ([]byte, error)
-	// Close returns the error, if any, that ended the iteration early.
+	// Err returns the error, if any, that ended the iteration early. Close returns it too.
+	Err() error
 	Close() error
 }
 

@@ -114,6 +114,8 @@ func (i *memoryIterator) Key() []byte            { return i.item.key }
 func (i *memoryIterator) Value() ([]byte, error) { return i.item.value, nil }
 func (i *memoryIterator) Close() error           { return nil }
 
+func (i *memoryIterator) Err() error { return nil }
+
 func (i *memoryIterator) ValuePrefix(int) ([]byte, error) { return i.Value() }
 
 func (i *memoryIterator) SeekGE(key []byte) bool {

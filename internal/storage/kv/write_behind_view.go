@@ -144,7 +144,7 @@ func (i *deltaIterator) passCurrentKey() {
 
 func (i *deltaIterator) skipAbsentKeys() bool {
 	for ; i.isBelowValid || len(i.remaining) > 0; i.passCurrentKey() {
-		if i.err = i.view.lifetime.Err(); i.err != nil { // A failure of below must not pass for its end.
+		if i.err = cmp.Or(i.view.lifetime.Err(), i.below.Err()); i.err != nil { // A failure of below must not pass for its end.
 			return false
 		}
 		i.isAtRecord = len(i.remaining) > 0 && (!i.isBelowValid || i.remaining[0].compareKey(i.below.Key()) <= 0)
@@ -175,6 +175,8 @@ func (i *deltaIterator) ValuePrefix(length int) ([]byte, error) {
 	}
 	return i.below.ValuePrefix(length)
 }
+
+func (i *deltaIterator) Err() error { return cmp.Or(i.below.Err(), i.err) }
 
 func (i *deltaIterator) Close() error { return cmp.Or(i.below.Close(), i.err) }
 

@@ -136,3 +136,5 @@ type iterator struct{ *pebble.Iterator }
 func (i iterator) Value() ([]byte, error) { return i.ValueAndErr() }
 
 func (i iterator) ValuePrefix(int) ([]byte, error) { return i.ValueAndErr() }
+
+func (i iterator) Err() error { return i.Error() }
