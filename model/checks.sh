@@ -55,4 +55,4 @@ start_spin cold-start-three-faults violated recovery.pml '' "${two_old_disks[@]}
 check_model clone incarnation.pml 'IGNORE_SUPERSEDED_VOTES STORE_NO_SUCCESSOR IGNORE_SUPERSEDED_READS' \
   MAX_ENTRIES=3 MAX_TERM=3 HAS_COLD_START=0
 
-check_model clone-cold-start incarnation.pml 'INFORM_VERIFIED_VOTERS' MAX_ENTRIES=3 MAX_TERM=3 HAS_COLD_START=1
+check_model clone-cold-start incarnation.pml 'FENCE_UNVERIFIED_VOTERS' MAX_ENTRIES=3 MAX_TERM=3 HAS_COLD_START=1

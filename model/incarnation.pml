@@ -1,5 +1,5 @@
 /*
- * A clone of a running voter, on an abstract Raft: internal/core/consensus/incarnation.go. Processes 0 to 2 are the
+ * A clone of a running voter, on an abstract Raft: internal/core/consensus/incarnation.go and fence.go. Processes 0 to 2 are the
  * voters, and process 3 has booted an unverified copy of the first disk of process 2. Process 0 is the primary of term 1.
  *
  * Properties:
@@ -48,7 +48,7 @@ byte primaries = !HAS_COLD_START, wonTerms = 2, unverified = 1 << CLONE | HAS_CO
 #define IS_ADMITTED(process) (process != CLONE || isCloneAdmitted)
 #define CONFIRMS(process, primary) (processes[process].term <= processes[primary].term && IS_ADMITTED(process) && \
   !IS_SUPERSEDED(process, primary, RULE_IGNORE_SUPERSEDED_READS))
-/* The votes of a primary remain until its first commit if they had no verified majority. */
+/* The votes of a primary remain until its first commit if they had no verified majority, or include that of the clone. */
 #define IS_COLD_START(primary) (processes[primary].votes != 0)
 
 hidden byte e, p;
@@ -89,27 +89,36 @@ inline receiveLog(primary) {
   e = self.last;
   WHEN(entries[e].term == self.term,
     ADD(entries[e].acks, VOTER(_pid));
-    WHEN(COUNT(entries[e].acks) >= 2 && ((processes[primary].verifiedVotes & ~entries[e].acks) == 0 || !RULE_INFORM_VERIFIED_VOTERS),
+    WHEN(COUNT(entries[e].acks) >= 2,
       ADD(committed, e); isCloneAdmitted = isCloneAdmitted || HOLDS_ADMISSION(_pid);
       processes[primary].votes = 0; processes[primary].verifiedVotes = 0));
   WHEN(HAS(committed, e) && entries[e].term == self.term && (_pid != CLONE || HOLDS_ADMISSION(_pid)), REMOVE(unverified, _pid));
   checkProperties()
 }
 
+#define IS_UNVERIFIED_CLONE (_pid == CLONE && HAS(unverified, _pid))
 #define MAY_VOTE (HAS_COLD_START || !HAS(unverified, _pid))
 
 /* cloneVoters holds the candidates for which the clone has voted while it was unverified. */
 byte cloneVoters;
+/* fencingCandidates name the clone in their requests. fenceHolders have granted such a request, and fencedTallies have the vote of one. */
+byte fencingCandidates, fenceHolders, fencedTallies;
+#define VERIFIED_VOTES (self.verifiedVotes & ~((RULE_FENCE_UNVERIFIED_VOTERS && HAS(fencedTallies, _pid) && !HOLDS_ADMISSION(_pid)) << ORIGINAL))
 
 inline castVote(candidate) {
   self.vote = candidate;
+  WHEN(HAS(fencingCandidates, candidate), ADD(fenceHolders, _pid));
+  WHEN(HAS(fenceHolders, _pid), ADD(fencedTallies, candidate));
   ADD(processes[candidate].votes, VOTER(_pid));
   WHEN(!HAS(unverified, _pid) && !IS_SUPERSEDED(_pid, candidate, RULE_IGNORE_SUPERSEDED_VOTES), ADD(processes[candidate].verifiedVotes, VOTER(_pid)));
-  WHEN(_pid == CLONE && HAS(unverified, _pid), ADD(cloneVoters, candidate))
+  WHEN(IS_UNVERIFIED_CLONE, ADD(cloneVoters, candidate))
 }
 
-inline startCampaign() {
-  MAY_VOTE && self.term < MAX_TERM;
+inline startCampaign(namesClone) {
+  MAY_VOTE && self.term < MAX_TERM && (namesClone -> HAS_COLD_START && HAS(unverified, CLONE) : !IS_UNVERIFIED_CLONE);
+  REMOVE(fencedTallies, _pid);
+  REMOVE(fencingCandidates, _pid);
+  WHEN(namesClone, ADD(fencingCandidates, _pid));
   raiseTerm(self.term + 1);
   REMOVE(cloneVoters, _pid);
   castVote(_pid)
@@ -117,6 +126,7 @@ inline startCampaign() {
 
 inline receiveVoteRequest(candidate) {
   MAY_VOTE && VOTER(candidate) != VOTER(_pid) && processes[candidate].votes != 0 && !HAS(primaries, candidate) &&
+    (!IS_UNVERIFIED_CLONE || HAS(fencingCandidates, candidate)) &&
     (processes[candidate].term > self.term || processes[candidate].term == self.term && self.vote == NOBODY) &&
     IS_AS_CURRENT(processes[candidate].last, self.last);
   raiseTerm(processes[candidate].term);
@@ -124,11 +134,11 @@ inline receiveVoteRequest(candidate) {
 }
 
 inline winCampaign() {
-  !HAS(primaries, _pid) && entryCount < MAX_ENTRIES && (COUNT(self.verifiedVotes) >= 2 || self.votes == ALL);
+  !HAS(primaries, _pid) && entryCount < MAX_ENTRIES && (COUNT(VERIFIED_VOTES) >= 2 || self.votes == ALL);
   assert(!HAS(wonTerms, self.term));
   ADD(wonTerms, self.term);
   ADD(primaries, _pid);
-  WHEN(COUNT(self.verifiedVotes) >= 2, self.votes = 0; self.verifiedVotes = 0);
+  WHEN(COUNT(VERIFIED_VOTES) >= 2 && !HAS(cloneVoters, _pid), self.votes = 0; self.verifiedVotes = 0);
   checkProperties();
   appendEntry(HAS(cloneVoters, _pid))
 }
@@ -141,7 +151,8 @@ active [4] proctype process() {
   :: d_step { receiveLog(1) }
   :: d_step { receiveLog(2) }
   :: d_step { receiveLog(3) }
-  :: d_step { startCampaign() }
+  :: d_step { startCampaign(false) }
+  :: d_step { startCampaign(true) }
   :: d_step { receiveVoteRequest(0) }
   :: d_step { receiveVoteRequest(1) }
   :: d_step { receiveVoteRequest(2) }

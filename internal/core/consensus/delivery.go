@@ -102,6 +102,7 @@ func (n *Node) deliverEntries(entries []*raftpb.Entry) {
 // recordDelivery records that the log up to position is committed and durable here.
 func (n *Node) recordDelivery(position logPosition) {
 	n.progress.deliveredIndex = position.index
+	n.maybeRemoveFences(position)
 	n.maybeFinishRecovery(position)
 	n.discardLostMembership()
 	if n.leadership != nil && !n.leadership.hasCommitted && position.term == n.progress.term {

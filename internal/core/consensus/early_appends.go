@@ -72,5 +72,6 @@ func (n *Node) stepAppend(message *raftpb.Message) {
 	if isContiguous && end.compare(n.early.received) > 0 {
 		n.early.received = end
 	}
+	n.recordAnnouncedCommit(message.GetTerm(), message.GetCommit())
 	n.stepRaft(message)
 }

@@ -35,8 +35,11 @@ type election struct {
 	voteTrust wire.DiskTrust
 	// votes are those for this candidate.
 	votes tally
-	// candidateNonce is from the vote request that is being stepped.
-	candidateNonce uint64
+	// candidateNonce and candidateUnverifiedIDs are from the vote request that is being stepped.
+	candidateNonce         uint64
+	candidateUnverifiedIDs []uint64
+	// unverifiedIDs are those of this replica's vote requests in the current term.
+	unverifiedIDs []uint64
 
 	// majoritySince is 0 while the electors cannot elect this replica.
 	majoritySince time.Duration
@@ -72,7 +75,7 @@ func (n *Node) enterTerm(term uint64) {
 	n.updateRole(false)
 	n.suspectPrimary("newer term")
 	n.progress.term = term
-	n.election.votes = nil
+	n.election.votes, n.election.unverifiedIDs = nil, n.listIDsToFence()
 	n.deferCampaign()
 }
 
@@ -155,7 +158,7 @@ func (n *Node) skipPreVote(electors electorate) {
 	}
 }
 
-func (n *Node) receiveVoteRequest(request *raftpb.Message, candidateNonce uint64) {
+func (n *Node) receiveVoteRequest(request *raftpb.Message, encoded *wire.RaftMessage) {
 	isTransfer := raftadapter.IsTransferRequest(request)
 	if n.hasPrimary() && !isTransfer {
 		return
@@ -177,7 +180,7 @@ func (n *Node) receiveVoteRequest(request *raftpb.Message, candidateNonce uint64
 	if isTransfer && isVote && request.GetTerm() > n.progress.term {
 		n.election.promiseUntil = n.now
 	}
-	n.election.candidateNonce = candidateNonce
+	n.election.candidateNonce, n.election.candidateUnverifiedIDs = encoded.CandidateNonce, encoded.UnverifiedIds
 	n.raft.StepVoteRequest(request)
 	n.drainRaft()
 	if candidate.compare(n.progress.last) >= 0 && n.election.notBefore == 0 {
@@ -196,6 +199,11 @@ func (n *Node) addressVotes(responses []*raftpb.Message) {
 				if n.election.voteTrust = n.getDiskTrust(); n.election.voteTrust == wire.DiskTrust_DISK_OUTDATED {
 					invariant.Fail("a replica with an outdated disk votes in term %d", response.GetTerm())
 				}
+				if response.GetTo() == n.identity.RaftId {
+					n.addFences(n.election.unverifiedIDs, response.GetTerm())
+				} else {
+					n.addFences(n.election.candidateUnverifiedIDs, response.GetTerm())
+				}
 			}
 		}
 	}
@@ -203,15 +211,20 @@ func (n *Node) addressVotes(responses []*raftpb.Message) {
 
 func encodeNonce(nonce uint64) []byte { return binary.BigEndian.AppendUint64(nil, nonce) }
 
-func (n *Node) receiveVoteResponse(response *raftpb.Message, trust wire.DiskTrust, incarnation uint64) {
-	if trust == wire.DiskTrust_DISK_VERIFIED && incarnation != n.findIncarnation(response.GetFrom()).GetNonce() {
-		trust = wire.DiskTrust_DISK_COPIED // The voter does not know that it is superseded.
+func (n *Node) receiveVoteResponse(vote answer) {
+	response := vote.message
+	if vote.trust == wire.DiskTrust_DISK_VERIFIED && vote.incarnation != n.findIncarnation(response.GetFrom()).GetNonce() {
+		vote.trust = wire.DiskTrust_DISK_COPIED // The voter does not know that it is superseded.
 	}
 	isVote := response.GetType() == raftpb.MsgVoteResp
 	switch {
 	case isVote && !bytes.Equal(response.Context, encodeNonce(n.nonce)):
 	case isVote && !response.GetReject() && response.GetTerm() == n.progress.term:
-		n.countVote(answer{response, trust, incarnation})
+		if n.leadership == nil {
+			n.countVote(vote)
+		} else {
+			n.countLateVote(vote)
+		}
 	default:
 		n.stepRaft(response)
 	}
@@ -221,6 +234,7 @@ func (n *Node) receiveVoteResponse(response *raftpb.Message, trust wire.DiskTrus
 // own. On remote votes alone it could win before its term is durable, and win that term again after a restart.
 func (n *Node) countVote(vote answer) {
 	n.election.votes.addAnswer(vote)
+	n.discountFencedVotes(n.election.votes)
 	votes, voters, firstIndex := n.election.votes, n.configuration.voters, n.progress.last.index+1
 	if !votes.contains(n.identity.RaftId) || !voters.hasTrustedQuorum(votes.getTrust) {
 		return
@@ -235,9 +249,30 @@ func (n *Node) countVote(vote answer) {
 	}
 	n.proposeVoterIncarnations(votes)
 	if n.drainRaft(); n.leadership != nil {
-		n.leadership.firstCommit = &firstCommit{
-			firstIndex: firstIndex, lastIndex: n.progress.last.index, isUnanimous: voters.countAbsent(votes.contains) == 0,
-		}
+		n.leadership.firstCommit = &firstCommit{firstIndex: firstIndex, lastIndex: n.progress.last.index, votes: votes}
+	}
+}
+
+// countLateVote adds a vote and its incarnation to an election whose entries have not committed. A trusted quorum
+// wins at once, so few elections would be unanimous otherwise.
+func (n *Node) countLateVote(vote answer) {
+	l, raftID := n.leadership, vote.message.GetFrom()
+	first := l.firstCommit
+	if first == nil || len(n.election.unverifiedIDs) == 0 || first.votes.contains(raftID) {
+		return
+	}
+	n.proposeVoterIncarnations(tally{vote})
+	n.drainRaft()
+	l.proposedIndex = n.progress.last.index
+	incarnation := n.findIncarnation(raftID)
+	if incarnation.GetNonce() != vote.incarnation { // The library has refused the proposal.
+		return
+	}
+	first.votes.addAnswer(vote)
+	acknowledgements := first.acknowledgements
+	first.lastIndex, first.acknowledgements = max(first.lastIndex, getAdmissionPosition(incarnation).index), nil
+	for _, held := range acknowledgements {
+		n.receiveAcknowledgement(held.message, held.trust)
 	}
 }
 
@@ -260,7 +295,7 @@ func (n *Node) releaseVotes() {
 			n.sendRaftMessage(vote)
 		} else {
 			e.times.LeaseEnded = max(e.promiseUntil, e.times.Suspected)
-			n.countVote(answer{vote, e.voteTrust, n.getOwnIncarnation()})
+			n.countVote(answer{vote, e.voteTrust, n.getOwnIncarnation(), n.listFences()})
 		}
 	}
 }

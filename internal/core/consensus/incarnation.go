@@ -124,9 +124,11 @@ func (n *Node) isNewIncarnation(raftID, nonce uint64, trust wire.DiskTrust) bool
 }
 
 // proposeVoterIncarnations appends the incarnations of the voters of a cold start, which no other entry admits.
+// A fence needs them in its own term, even if the log has them from an election that did not commit.
 func (n *Node) proposeVoterIncarnations(votes tally) {
 	for _, vote := range votes {
-		if raftID := vote.message.GetFrom(); n.isNewIncarnation(raftID, vote.incarnation, vote.trust) {
+		raftID := vote.message.GetFrom()
+		if n.isNewIncarnation(raftID, vote.incarnation, vote.trust) || slices.Contains(n.election.unverifiedIDs, raftID) && vote.trust != wire.DiskTrust_DISK_VERIFIED {
 			n.raft.Propose(encodeAdmission(&wire.Admission{RaftId: raftID, Nonce: vote.incarnation}))
 		}
 	}

@@ -95,6 +95,7 @@ func (n *Node) receiveHeartbeat(sender *peer, heartbeat *wire.Heartbeat) {
 			heartbeat.MatchIndex, heartbeat.MatchTerm, n.progress.last.index)
 		return
 	}
+	n.recordAnnouncedCommit(heartbeat.Term, heartbeat.Commit)
 	n.raft.FollowLeader(sender.raftID, heartbeat.Term, max(commitIndex, n.findTruncatedCommitIndex(heartbeat.Truncated)))
 	n.drainRaft()
 	if n.leadership != nil {

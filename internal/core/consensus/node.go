@@ -17,6 +17,7 @@ import (
 	"github.com/rookline/lockcell/internal/base/invariant"
 	"github.com/rookline/lockcell/internal/core/raftadapter"
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/storage/continuity"
 	"github.com/rookline/lockcell/internal/storage/raftlog"
 )
 
@@ -65,6 +66,8 @@ type StoredState struct {
 	// StateDigest identifies the state of an uninitialized replica, which may come from a backup.
 	StateDigest uint64
 	DiskTrust   wire.DiskTrust
+	// Fences is the latest result of Node.Fences since the machine booted.
+	Fences continuity.Fences
 	// ReplacesMember is set if the data directory of an uninitialized replica has belonged to a member of a cell.
 	ReplacesMember bool
 }
@@ -94,6 +97,7 @@ type Node struct {
 	exchange      exchange
 	recovery      recovery
 	incarnations  incarnations
+	fencing       fencing
 	detector      detector
 	election      election
 	// leadership is nil unless this replica is the primary.
@@ -126,7 +130,7 @@ func NewNode(options Options, stored StoredState, effects Effects, now time.Dura
 			n.recovery.phase = wire.Phase_PHASE_CAUGHT_UP
 		}
 	}
-	n.incarnations.undelivered = stored.Incarnations
+	n.incarnations.undelivered, n.fencing = stored.Incarnations, newFencing(stored.Fences)
 	n.initializeDirectory()
 	if err := n.restoreConfiguration(stored.Configuration); err != nil {
 		return nil, err
@@ -197,9 +201,9 @@ func (n *Node) receiveRaftMessage(message *raftpb.Message, encoded *wire.PeerMes
 			n.receiveAppend(message)
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		n.receiveVoteRequest(message, encoded.Raft.CandidateNonce)
+		n.receiveVoteRequest(message, encoded.Raft)
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
-		n.receiveVoteResponse(message, encoded.Raft.DiskTrust, encoded.Incarnation)
+		n.receiveVoteResponse(answer{message, encoded.Raft.DiskTrust, encoded.Incarnation, encoded.Raft.Fences})
 	case raftpb.MsgTimeoutNow:
 		n.receiveTransfer(message)
 	case logSuffixType:

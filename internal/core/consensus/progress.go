@@ -114,9 +114,9 @@ func (n *Node) sendRaftMessage(message *raftpb.Message) {
 		encoded := raftadapter.EncodeMessage(message)
 		switch message.GetType() {
 		case raftpb.MsgVote:
-			encoded.Raft.CandidateNonce = n.nonce
+			encoded.Raft.CandidateNonce, encoded.Raft.UnverifiedIds = n.nonce, n.election.unverifiedIDs
 		case raftpb.MsgVoteResp:
-			encoded.Raft.DiskTrust = n.election.voteTrust
+			encoded.Raft.DiskTrust, encoded.Raft.Fences = n.election.voteTrust, n.listFences()
 		default:
 			encoded.Raft.DiskTrust = n.getDiskTrust()
 		}

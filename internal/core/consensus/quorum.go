@@ -36,8 +36,9 @@ func (v voterSets) hasTrustedQuorum(getTrust func(raftID uint64) wire.DiskTrust)
 type answer struct {
 	message *raftpb.Message
 	trust   wire.DiskTrust
-	// incarnation is set only in a vote.
+	// incarnation and fences are set only in a vote.
 	incarnation uint64
+	fences      []*wire.Fence
 }
 
 // tally holds the latest answer of each replica in one term, until they are a trusted quorum. The
@@ -74,11 +75,17 @@ func (t *tally) addAnswer(latest answer) {
 // A voter with an old disk may have forgotten its vote for an absent candidate of a later term. If its
 // acknowledgement completed a bare majority, that candidate could still win without the entries.
 type firstCommit struct {
-	// The entries from firstIndex to lastIndex were appended at the election.
-	firstIndex, lastIndex uint64
-	// isUnanimous says that no voter was absent from the election, so that any majority suffices.
-	isUnanimous      bool
-	acknowledgements tally
+	// The entries from firstIndex to lastIndex include all that were appended for votes.
+	firstIndex, lastIndex   uint64
+	votes, acknowledgements tally
+}
+
+// commitsOnAnyMajority reports whether no voter was absent from the election, and none that misses its entries
+// could elect a primary together with a superseded process.
+func (n *Node) commitsOnAnyMajority(votes tally) bool {
+	return n.configuration.voters.countAbsent(func(raftID uint64) bool {
+		return votes.isVerified(raftID) || votes.contains(raftID) && (slices.Contains(n.election.unverifiedIDs, raftID) || !n.recordsIncarnations())
+	}) == 0
 }
 
 // AwaitsColdStartCommit reports whether this replica has won a cold start whose first entries have not committed. The
@@ -123,7 +130,7 @@ func (n *Node) receiveAcknowledgement(message *raftpb.Message, trust wire.DiskTr
 		for _, held := range first.acknowledgements {
 			n.stepRaft(held.message)
 		}
-	} else if first.isUnanimous || trust == wire.DiskTrust_DISK_VERIFIED {
+	} else if trust == wire.DiskTrust_DISK_VERIFIED || n.commitsOnAnyMajority(first.votes) {
 		n.stepRaft(message)
 	}
 }

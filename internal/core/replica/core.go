@@ -60,6 +60,7 @@ type Core struct {
 
 	log              *RecordedLog
 	isRecordComplete bool
+	recordedFences   continuity.Fences
 	// isDiskCopied reads the mark that the log writer clears once the recovery is durable.
 	isDiskCopied func() bool
 
@@ -162,6 +163,7 @@ func (c *Core) Flush() {
 	if c.Primary() == "" {
 		c.startContactProbe()
 	}
+	c.maybeRecordFences()
 	c.maybeCompleteRecord()
 	c.maybeRevokeRecord()
 	if c.updateRole(); c.isServingPrimary() {

@@ -57,6 +57,7 @@ func Open(disk MarkedDisk, options Options, effects Effects, getTime func() time
 		return nil, nil, err
 	}
 	stored := consensus.StoredState{Identity: identity, Log: log, AppliedIndex: position.Index, Configuration: position.Metadata, DiskTrust: trust}
+	stored.Fences = log.record.Fences
 	if stored.Incarnations, err = readIncarnations(log, position.Index); err != nil {
 		return nil, nil, err
 	}
@@ -67,7 +68,7 @@ func Open(disk MarkedDisk, options Options, effects Effects, getTime func() time
 		}
 	}
 	core := &Core{options: options, effects: effects, now: getTime(), identity: identity, log: log, primaryCreditBytes: router.MaxCreditBytes}
-	core.startedAt = core.now
+	core.startedAt, core.recordedFences = core.now, stored.Fences
 	core.isDiskCopied = disk.IsCopied
 	core.ResetState(position)
 	core.restoreDisputes()

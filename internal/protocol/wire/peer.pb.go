@@ -337,7 +337,11 @@ type RaftMessage struct {
 	// In a vote request, the candidate's nonce. The response carries it back as its context.
 	CandidateNonce uint64 `protobuf:"fixed64,11,opt,name=candidate_nonce,json=candidateNonce,proto3" json:"candidate_nonce,omitempty"`
 	// In a vote or an acknowledgement: the trust in the sender's disk when it gave that answer.
-	DiskTrust     DiskTrust `protobuf:"varint,20,opt,name=disk_trust,json=diskTrust,proto3,enum=lockcell.v1.DiskTrust" json:"disk_trust,omitempty"`
+	DiskTrust DiskTrust `protobuf:"varint,20,opt,name=disk_trust,json=diskTrust,proto3,enum=lockcell.v1.DiskTrust" json:"disk_trust,omitempty"`
+	// In a vote request: the voters that are not verified, if the candidate hears from all voters.
+	UnverifiedIds []uint64 `protobuf:"fixed64,21,rep,packed,name=unverified_ids,json=unverifiedIds,proto3" json:"unverified_ids,omitempty"`
+	// In a vote: the unverified_ids of the requests that the sender has granted, until it has the entries of those elections.
+	Fences        []*Fence `protobuf:"bytes,22,rep,name=fences,proto3" json:"fences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -456,6 +460,73 @@ func (x *RaftMessage) GetDiskTrust() DiskTrust {
 	return DiskTrust_DISK_VERIFIED
 }
 
+func (x *RaftMessage) GetUnverifiedIds() []uint64 {
+	if x != nil {
+		return x.UnverifiedIds
+	}
+	return nil
+}
+
+func (x *RaftMessage) GetFences() []*Fence {
+	if x != nil {
+		return x.Fences
+	}
+	return nil
+}
+
+// Fence says that the incarnations of raft_id before term may be superseded.
+type Fence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RaftId        uint64                 `protobuf:"fixed64,1,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fence) Reset() {
+	*x = Fence{}
+	mi := &file_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fence) ProtoMessage() {}
+
+func (x *Fence) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fence.ProtoReflect.Descriptor instead.
+func (*Fence) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Fence) GetRaftId() uint64 {
+	if x != nil {
+		return x.RaftId
+	}
+	return 0
+}
+
+func (x *Fence) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 type LogPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -466,7 +537,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +549,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +562,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{2}
+	return file_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -520,7 +591,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +603,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +616,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RaftEntry) GetType() int32 {
@@ -625,7 +696,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +708,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +721,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Heartbeat) GetTo() uint64 {
@@ -838,7 +909,7 @@ type HeartbeatReply struct {
 
 func (x *HeartbeatReply) Reset() {
 	*x = HeartbeatReply{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +921,7 @@ func (x *HeartbeatReply) String() string {
 func (*HeartbeatReply) ProtoMessage() {}
 
 func (x *HeartbeatReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +934,7 @@ func (x *HeartbeatReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatReply.ProtoReflect.Descriptor instead.
 func (*HeartbeatReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HeartbeatReply) GetTerm() uint64 {
@@ -956,7 +1027,7 @@ type ChecksumReport struct {
 
 func (x *ChecksumReport) Reset() {
 	*x = ChecksumReport{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1039,7 @@ func (x *ChecksumReport) String() string {
 func (*ChecksumReport) ProtoMessage() {}
 
 func (x *ChecksumReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1052,7 @@ func (x *ChecksumReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumReport.ProtoReflect.Descriptor instead.
 func (*ChecksumReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ChecksumReport) GetLastIndex() uint64 {
@@ -1015,7 +1086,7 @@ type StateChecksum struct {
 
 func (x *StateChecksum) Reset() {
 	*x = StateChecksum{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1027,7 +1098,7 @@ func (x *StateChecksum) String() string {
 func (*StateChecksum) ProtoMessage() {}
 
 func (x *StateChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1040,7 +1111,7 @@ func (x *StateChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateChecksum.ProtoReflect.Descriptor instead.
 func (*StateChecksum) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StateChecksum) GetIndex() uint64 {
@@ -1112,7 +1183,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1195,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1208,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PeerStatus) GetNonce() uint64 {
@@ -1353,7 +1424,7 @@ type ReadIndex struct {
 
 func (x *ReadIndex) Reset() {
 	*x = ReadIndex{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1436,7 @@ func (x *ReadIndex) String() string {
 func (*ReadIndex) ProtoMessage() {}
 
 func (x *ReadIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1449,7 @@ func (x *ReadIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndex.ProtoReflect.Descriptor instead.
 func (*ReadIndex) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadIndex) GetGatewayNonce() uint64 {
@@ -1466,7 +1537,7 @@ type TrafficExchange struct {
 
 func (x *TrafficExchange) Reset() {
 	*x = TrafficExchange{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1549,7 @@ func (x *TrafficExchange) String() string {
 func (*TrafficExchange) ProtoMessage() {}
 
 func (x *TrafficExchange) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1562,7 @@ func (x *TrafficExchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficExchange.ProtoReflect.Descriptor instead.
 func (*TrafficExchange) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TrafficExchange) GetId() uint64 {
@@ -1534,7 +1605,7 @@ type Advertisement struct {
 
 func (x *Advertisement) Reset() {
 	*x = Advertisement{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1617,7 @@ func (x *Advertisement) String() string {
 func (*Advertisement) ProtoMessage() {}
 
 func (x *Advertisement) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1630,7 @@ func (x *Advertisement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advertisement.ProtoReflect.Descriptor instead.
 func (*Advertisement) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Advertisement) GetMember() *MemberAddresses {
@@ -1587,7 +1658,7 @@ type RelayReply struct {
 
 func (x *RelayReply) Reset() {
 	*x = RelayReply{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1670,7 @@ func (x *RelayReply) String() string {
 func (*RelayReply) ProtoMessage() {}
 
 func (x *RelayReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1683,7 @@ func (x *RelayReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayReply.ProtoReflect.Descriptor instead.
 func (*RelayReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RelayReply) GetGatewayNonce() uint64 {
@@ -1651,7 +1722,7 @@ type Admission struct {
 
 func (x *Admission) Reset() {
 	*x = Admission{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1734,7 @@ func (x *Admission) String() string {
 func (*Admission) ProtoMessage() {}
 
 func (x *Admission) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1747,7 @@ func (x *Admission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admission.ProtoReflect.Descriptor instead.
 func (*Admission) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Admission) GetName() string {
@@ -1719,7 +1790,7 @@ type PeerHello struct {
 
 func (x *PeerHello) Reset() {
 	*x = PeerHello{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1802,7 @@ func (x *PeerHello) String() string {
 func (*PeerHello) ProtoMessage() {}
 
 func (x *PeerHello) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1815,7 @@ func (x *PeerHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHello.ProtoReflect.Descriptor instead.
 func (*PeerHello) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PeerHello) GetPeerAddress() string {
@@ -1777,7 +1848,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +1860,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +1873,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Member) GetName() string {
@@ -1856,7 +1927,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +1939,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +1952,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Membership) GetVersion() uint64 {
@@ -1937,7 +2008,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2020,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2033,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{17}
+	return file_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Configuration) GetMembership() *Membership {
@@ -2021,7 +2092,7 @@ type Genesis struct {
 
 func (x *Genesis) Reset() {
 	*x = Genesis{}
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2033,7 +2104,7 @@ func (x *Genesis) String() string {
 func (*Genesis) ProtoMessage() {}
 
 func (x *Genesis) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2046,7 +2117,7 @@ func (x *Genesis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Genesis.ProtoReflect.Descriptor instead.
 func (*Genesis) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{18}
+	return file_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Genesis) GetCellId() uint64 {
@@ -2119,7 +2190,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2202,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2215,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{19}
+	return file_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Identity) GetName() string {
@@ -2189,7 +2260,7 @@ type Dispute struct {
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2201,7 +2272,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2214,7 +2285,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{20}
+	return file_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Dispute) GetPeer() string {
@@ -2273,7 +2344,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x12read_index_request\x18\t \x01(\v2\x16.lockcell.v1.ReadIndexR\x10readIndexRequest\x12@\n" +
 	"\x10read_index_reply\x18\v \x01(\v2\x16.lockcell.v1.ReadIndexR\x0ereadIndexReply\x12D\n" +
 	"\x0fchecksum_report\x18( \x01(\v2\x1b.lockcell.v1.ChecksumReportR\x0echecksumReport\x126\n" +
-	"\atraffic\x18< \x01(\v2\x1c.lockcell.v1.TrafficExchangeR\atraffic\"\xf3\x02\n" +
+	"\atraffic\x18< \x01(\v2\x1c.lockcell.v1.TrafficExchangeR\atraffic\"\xc6\x03\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x12\n" +
@@ -2289,7 +2360,12 @@ const file_peer_proto_rawDesc = "" +
 	" \x01(\fR\acontext\x12'\n" +
 	"\x0fcandidate_nonce\x18\v \x01(\x06R\x0ecandidateNonce\x125\n" +
 	"\n" +
-	"disk_trust\x18\x14 \x01(\x0e2\x16.lockcell.v1.DiskTrustR\tdiskTrust\"7\n" +
+	"disk_trust\x18\x14 \x01(\x0e2\x16.lockcell.v1.DiskTrustR\tdiskTrust\x12%\n" +
+	"\x0eunverified_ids\x18\x15 \x03(\x06R\runverifiedIds\x12*\n" +
+	"\x06fences\x18\x16 \x03(\v2\x12.lockcell.v1.FenceR\x06fences\"4\n" +
+	"\x05Fence\x12\x17\n" +
+	"\araft_id\x18\x01 \x01(\x06R\x06raftId\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"]\n" +
@@ -2491,84 +2567,86 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_peer_proto_goTypes = []any{
 	(DiskTrust)(0),          // 0: lockcell.v1.DiskTrust
 	(Phase)(0),              // 1: lockcell.v1.Phase
 	(*PeerMessage)(nil),     // 2: lockcell.v1.PeerMessage
 	(*RaftMessage)(nil),     // 3: lockcell.v1.RaftMessage
-	(*LogPosition)(nil),     // 4: lockcell.v1.LogPosition
-	(*RaftEntry)(nil),       // 5: lockcell.v1.RaftEntry
-	(*Heartbeat)(nil),       // 6: lockcell.v1.Heartbeat
-	(*HeartbeatReply)(nil),  // 7: lockcell.v1.HeartbeatReply
-	(*ChecksumReport)(nil),  // 8: lockcell.v1.ChecksumReport
-	(*StateChecksum)(nil),   // 9: lockcell.v1.StateChecksum
-	(*PeerStatus)(nil),      // 10: lockcell.v1.PeerStatus
-	(*ReadIndex)(nil),       // 11: lockcell.v1.ReadIndex
-	(*TrafficExchange)(nil), // 12: lockcell.v1.TrafficExchange
-	(*Advertisement)(nil),   // 13: lockcell.v1.Advertisement
-	(*RelayReply)(nil),      // 14: lockcell.v1.RelayReply
-	(*Admission)(nil),       // 15: lockcell.v1.Admission
-	(*PeerHello)(nil),       // 16: lockcell.v1.PeerHello
-	(*Member)(nil),          // 17: lockcell.v1.Member
-	(*Membership)(nil),      // 18: lockcell.v1.Membership
-	(*Configuration)(nil),   // 19: lockcell.v1.Configuration
-	(*Genesis)(nil),         // 20: lockcell.v1.Genesis
-	(*Identity)(nil),        // 21: lockcell.v1.Identity
-	(*Dispute)(nil),         // 22: lockcell.v1.Dispute
-	(*CommandBatch)(nil),    // 23: lockcell.v1.CommandBatch
-	(*MemberDirectory)(nil), // 24: lockcell.v1.MemberDirectory
-	(DiskPressure)(0),       // 25: lockcell.v1.DiskPressure
-	(*GetTraffic)(nil),      // 26: lockcell.v1.GetTraffic
-	(*Traffic)(nil),         // 27: lockcell.v1.Traffic
-	(*MemberAddresses)(nil), // 28: lockcell.v1.MemberAddresses
-	(*Response)(nil),        // 29: lockcell.v1.Response
+	(*Fence)(nil),           // 4: lockcell.v1.Fence
+	(*LogPosition)(nil),     // 5: lockcell.v1.LogPosition
+	(*RaftEntry)(nil),       // 6: lockcell.v1.RaftEntry
+	(*Heartbeat)(nil),       // 7: lockcell.v1.Heartbeat
+	(*HeartbeatReply)(nil),  // 8: lockcell.v1.HeartbeatReply
+	(*ChecksumReport)(nil),  // 9: lockcell.v1.ChecksumReport
+	(*StateChecksum)(nil),   // 10: lockcell.v1.StateChecksum
+	(*PeerStatus)(nil),      // 11: lockcell.v1.PeerStatus
+	(*ReadIndex)(nil),       // 12: lockcell.v1.ReadIndex
+	(*TrafficExchange)(nil), // 13: lockcell.v1.TrafficExchange
+	(*Advertisement)(nil),   // 14: lockcell.v1.Advertisement
+	(*RelayReply)(nil),      // 15: lockcell.v1.RelayReply
+	(*Admission)(nil),       // 16: lockcell.v1.Admission
+	(*PeerHello)(nil),       // 17: lockcell.v1.PeerHello
+	(*Member)(nil),          // 18: lockcell.v1.Member
+	(*Membership)(nil),      // 19: lockcell.v1.Membership
+	(*Configuration)(nil),   // 20: lockcell.v1.Configuration
+	(*Genesis)(nil),         // 21: lockcell.v1.Genesis
+	(*Identity)(nil),        // 22: lockcell.v1.Identity
+	(*Dispute)(nil),         // 23: lockcell.v1.Dispute
+	(*CommandBatch)(nil),    // 24: lockcell.v1.CommandBatch
+	(*MemberDirectory)(nil), // 25: lockcell.v1.MemberDirectory
+	(DiskPressure)(0),       // 26: lockcell.v1.DiskPressure
+	(*GetTraffic)(nil),      // 27: lockcell.v1.GetTraffic
+	(*Traffic)(nil),         // 28: lockcell.v1.Traffic
+	(*MemberAddresses)(nil), // 29: lockcell.v1.MemberAddresses
+	(*Response)(nil),        // 30: lockcell.v1.Response
 }
 var file_peer_proto_depIdxs = []int32{
 	3,  // 0: lockcell.v1.PeerMessage.raft:type_name -> lockcell.v1.RaftMessage
-	6,  // 1: lockcell.v1.PeerMessage.heartbeat:type_name -> lockcell.v1.Heartbeat
-	7,  // 2: lockcell.v1.PeerMessage.heartbeat_reply:type_name -> lockcell.v1.HeartbeatReply
-	10, // 3: lockcell.v1.PeerMessage.status:type_name -> lockcell.v1.PeerStatus
-	20, // 4: lockcell.v1.PeerMessage.initialize:type_name -> lockcell.v1.Genesis
-	23, // 5: lockcell.v1.PeerMessage.relay_request:type_name -> lockcell.v1.CommandBatch
-	13, // 6: lockcell.v1.PeerMessage.advertisement:type_name -> lockcell.v1.Advertisement
-	14, // 7: lockcell.v1.PeerMessage.relay_reply:type_name -> lockcell.v1.RelayReply
-	24, // 8: lockcell.v1.PeerMessage.member_directory:type_name -> lockcell.v1.MemberDirectory
-	11, // 9: lockcell.v1.PeerMessage.read_index_request:type_name -> lockcell.v1.ReadIndex
-	11, // 10: lockcell.v1.PeerMessage.read_index_reply:type_name -> lockcell.v1.ReadIndex
-	8,  // 11: lockcell.v1.PeerMessage.checksum_report:type_name -> lockcell.v1.ChecksumReport
-	12, // 12: lockcell.v1.PeerMessage.traffic:type_name -> lockcell.v1.TrafficExchange
-	5,  // 13: lockcell.v1.RaftMessage.entries:type_name -> lockcell.v1.RaftEntry
+	7,  // 1: lockcell.v1.PeerMessage.heartbeat:type_name -> lockcell.v1.Heartbeat
+	8,  // 2: lockcell.v1.PeerMessage.heartbeat_reply:type_name -> lockcell.v1.HeartbeatReply
+	11, // 3: lockcell.v1.PeerMessage.status:type_name -> lockcell.v1.PeerStatus
+	21, // 4: lockcell.v1.PeerMessage.initialize:type_name -> lockcell.v1.Genesis
+	24, // 5: lockcell.v1.PeerMessage.relay_request:type_name -> lockcell.v1.CommandBatch
+	14, // 6: lockcell.v1.PeerMessage.advertisement:type_name -> lockcell.v1.Advertisement
+	15, // 7: lockcell.v1.PeerMessage.relay_reply:type_name -> lockcell.v1.RelayReply
+	25, // 8: lockcell.v1.PeerMessage.member_directory:type_name -> lockcell.v1.MemberDirectory
+	12, // 9: lockcell.v1.PeerMessage.read_index_request:type_name -> lockcell.v1.ReadIndex
+	12, // 10: lockcell.v1.PeerMessage.read_index_reply:type_name -> lockcell.v1.ReadIndex
+	9,  // 11: lockcell.v1.PeerMessage.checksum_report:type_name -> lockcell.v1.ChecksumReport
+	13, // 12: lockcell.v1.PeerMessage.traffic:type_name -> lockcell.v1.TrafficExchange
+	6,  // 13: lockcell.v1.RaftMessage.entries:type_name -> lockcell.v1.RaftEntry
 	0,  // 14: lockcell.v1.RaftMessage.disk_trust:type_name -> lockcell.v1.DiskTrust
-	4,  // 15: lockcell.v1.Heartbeat.cold_starts:type_name -> lockcell.v1.LogPosition
-	4,  // 16: lockcell.v1.Heartbeat.truncated:type_name -> lockcell.v1.LogPosition
-	9,  // 17: lockcell.v1.Heartbeat.verified:type_name -> lockcell.v1.StateChecksum
-	25, // 18: lockcell.v1.Heartbeat.disk_pressure:type_name -> lockcell.v1.DiskPressure
-	9,  // 19: lockcell.v1.HeartbeatReply.applied:type_name -> lockcell.v1.StateChecksum
-	25, // 20: lockcell.v1.HeartbeatReply.disk_pressure:type_name -> lockcell.v1.DiskPressure
-	1,  // 21: lockcell.v1.PeerStatus.phase:type_name -> lockcell.v1.Phase
-	0,  // 22: lockcell.v1.PeerStatus.disk_trust:type_name -> lockcell.v1.DiskTrust
-	15, // 23: lockcell.v1.PeerStatus.receiver_incarnation:type_name -> lockcell.v1.Admission
-	18, // 24: lockcell.v1.PeerStatus.membership:type_name -> lockcell.v1.Membership
-	4,  // 25: lockcell.v1.PeerStatus.cold_starts:type_name -> lockcell.v1.LogPosition
-	20, // 26: lockcell.v1.PeerStatus.genesis:type_name -> lockcell.v1.Genesis
-	26, // 27: lockcell.v1.TrafficExchange.request:type_name -> lockcell.v1.GetTraffic
-	27, // 28: lockcell.v1.TrafficExchange.report:type_name -> lockcell.v1.Traffic
-	28, // 29: lockcell.v1.Advertisement.member:type_name -> lockcell.v1.MemberAddresses
-	29, // 30: lockcell.v1.RelayReply.response:type_name -> lockcell.v1.Response
-	4,  // 31: lockcell.v1.Admission.position:type_name -> lockcell.v1.LogPosition
-	17, // 32: lockcell.v1.Membership.members:type_name -> lockcell.v1.Member
-	18, // 33: lockcell.v1.Configuration.membership:type_name -> lockcell.v1.Membership
-	4,  // 34: lockcell.v1.Configuration.cold_starts:type_name -> lockcell.v1.LogPosition
-	15, // 35: lockcell.v1.Configuration.incarnations:type_name -> lockcell.v1.Admission
-	18, // 36: lockcell.v1.Genesis.membership:type_name -> lockcell.v1.Membership
-	20, // 37: lockcell.v1.Identity.genesis:type_name -> lockcell.v1.Genesis
-	22, // 38: lockcell.v1.Identity.disputes:type_name -> lockcell.v1.Dispute
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	4,  // 15: lockcell.v1.RaftMessage.fences:type_name -> lockcell.v1.Fence
+	5,  // 16: lockcell.v1.Heartbeat.cold_starts:type_name -> lockcell.v1.LogPosition
+	5,  // 17: lockcell.v1.Heartbeat.truncated:type_name -> lockcell.v1.LogPosition
+	10, // 18: lockcell.v1.Heartbeat.verified:type_name -> lockcell.v1.StateChecksum
+	26, // 19: lockcell.v1.Heartbeat.disk_pressure:type_name -> lockcell.v1.DiskPressure
+	10, // 20: lockcell.v1.HeartbeatReply.applied:type_name -> lockcell.v1.StateChecksum
+	26, // 21: lockcell.v1.HeartbeatReply.disk_pressure:type_name -> lockcell.v1.DiskPressure
+	1,  // 22: lockcell.v1.PeerStatus.phase:type_name -> lockcell.v1.Phase
+	0,  // 23: lockcell.v1.PeerStatus.disk_trust:type_name -> lockcell.v1.DiskTrust
+	16, // 24: lockcell.v1.PeerStatus.receiver_incarnation:type_name -> lockcell.v1.Admission
+	19, // 25: lockcell.v1.PeerStatus.membership:type_name -> lockcell.v1.Membership
+	5,  // 26: lockcell.v1.PeerStatus.cold_starts:type_name -> lockcell.v1.LogPosition
+	21, // 27: lockcell.v1.PeerStatus.genesis:type_name -> lockcell.v1.Genesis
+	27, // 28: lockcell.v1.TrafficExchange.request:type_name -> lockcell.v1.GetTraffic
+	28, // 29: lockcell.v1.TrafficExchange.report:type_name -> lockcell.v1.Traffic
+	29, // 30: lockcell.v1.Advertisement.member:type_name -> lockcell.v1.MemberAddresses
+	30, // 31: lockcell.v1.RelayReply.response:type_name -> lockcell.v1.Response
+	5,  // 32: lockcell.v1.Admission.position:type_name -> lockcell.v1.LogPosition
+	18, // 33: lockcell.v1.Membership.members:type_name -> lockcell.v1.Member
+	19, // 34: lockcell.v1.Configuration.membership:type_name -> lockcell.v1.Membership
+	5,  // 35: lockcell.v1.Configuration.cold_starts:type_name -> lockcell.v1.LogPosition
+	16, // 36: lockcell.v1.Configuration.incarnations:type_name -> lockcell.v1.Admission
+	19, // 37: lockcell.v1.Genesis.membership:type_name -> lockcell.v1.Membership
+	21, // 38: lockcell.v1.Identity.genesis:type_name -> lockcell.v1.Genesis
+	23, // 39: lockcell.v1.Identity.disputes:type_name -> lockcell.v1.Dispute
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -2584,7 +2662,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2,6 +2,7 @@ package continuity
 
 import (
 	"encoding/binary"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -9,11 +10,13 @@ import (
 // A file holds two slots, the Raft ID and the absolute path of the data directory. Updates alternate
 // between the slots, so a process that is killed during one leaves the previous record. A slot is seven
 // little-endian 64-bit words: a sequence number, the numbers of Record, its flags, and the checksum of those six.
+// A zero byte and the fences follow the path. Release 3a6293b wrote neither.
 const (
 	wordBytes    = 8
 	slotBytes    = 7 * wordBytes
 	raftIDOffset = 2 * slotBytes
 	pathOffset   = raftIDOffset + wordBytes
+	fencesBytes  = 2 * wordBytes * len(Fences{})
 )
 
 const (
@@ -35,7 +38,24 @@ func decodeOwner(content []byte) (replica owner, ok bool) {
 	if len(content) <= pathOffset {
 		return owner{}, false
 	}
-	return owner{binary.LittleEndian.Uint64(content[raftIDOffset:]), string(content[pathOffset:])}, true
+	path, _, _ := strings.Cut(string(content[pathOffset:]), "\x00")
+	return owner{binary.LittleEndian.Uint64(content[raftIDOffset:]), path}, true
+}
+
+// getPathEnd returns the length of the result of encodeEmptyFile.
+func getPathEnd(replica owner) int { return pathOffset + len(replica.dataDirectory) }
+
+func writeFences(content []byte, fences *Fences) {
+	words := content[len(content)-fencesBytes:]
+	for index, fence := range fences {
+		binary.LittleEndian.PutUint64(words[2*index*wordBytes:], fence.RaftID)
+		binary.LittleEndian.PutUint64(words[(2*index+1)*wordBytes:], fence.Term)
+	}
+}
+
+func readFences(content []byte) (fences Fences) {
+	_, _ = binary.Decode(content[len(content)-fencesBytes:], binary.LittleEndian, &fences) // The sizes are equal.
+	return fences
 }
 
 func getSlot(content []byte, sequence uint64) []byte {
@@ -64,7 +84,7 @@ func readLatestSlot(content []byte) (record Record, sequence uint64) {
 		readWord := func(index int) uint64 { return binary.LittleEndian.Uint64(slot[index*wordBytes:]) }
 		if readWord(0) > sequence && readWord(6) == xxhash.Sum64(slot[:slotBytes-wordBytes]) {
 			flags := readWord(5)
-			sequence, record = readWord(0), Record{readWord(1), readWord(2), readWord(3), readWord(4), flags&flagComplete != 0, flags&flagReplacesMember != 0}
+			sequence, record = readWord(0), Record{readWord(1), readWord(2), readWord(3), readWord(4), flags&flagComplete != 0, flags&flagReplacesMember != 0, Fences{}}
 		}
 	}
 	return record, sequence

@@ -6,12 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/core/clientcore"
 	"github.com/rookline/lockcell/internal/protocol/wire"
-	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 // startClone boots an undetectable copy of the disk of original. peers send to it instead of to original.
@@ -117,35 +115,129 @@ func concealSupersession(message *wire.PeerMessage) bool {
 
 // No primary admits the clone: it votes in a cold start.
 func TestCloneInAColdStartSupersedesTheOriginal(t *testing.T) {
-	runScript(t, newSettings(3), func(s *simulation, hosts []*host) { s.runColdStartWithClone(hosts, false) })
-}
-
-// Waiting for that voter would make an ordinary cold start last for its whole catch-up.
-func TestCloneInAColdStartSupersedesTheOriginalOnALaggingVoter(t *testing.T) {
-	result := runScenario(1, nil, func(s *simulation) {
-		s.startHealthyCell(newSettings(3))
-		s.runFor(time.Second)
-		primaryIndex := slices.Index(s.hosts, s.findPrimary())
-		s.runColdStartWithClone(slices.Concat(s.hosts[primaryIndex:], s.hosts[:primaryIndex]), true)
+	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+		s.runColdStartWithClone(hosts, selectRaftTypes(), false)
 	})
-	knownissue.ExpectFailure(t, "reports-1", result.Violation == nil)
-	require.Contains(t, fmt.Sprint(result.Violation), "committed entry lost")
 }
 
-func (s *simulation) runColdStartWithClone(hosts []*host, verifiedVoterMissesEntries bool) {
-	rebooted, verified, original := hosts[0], hosts[1], hosts[2]
-	resume := s.pause(&original.process.tasks)
-	rebooted.cutPower()
-	allowCandidates := s.restrictCandidates(rebooted)
-	if verifiedVoterMissesEntries {
-		s.dropMessages(selectRaftTypes(raftpb.MsgApp), rebooted, verified)
+func TestCloneInAColdStartSupersedesTheOriginalOnALaggingVoter(t *testing.T) {
+	for _, replicaCount := range []int{3, 5} {
+		for _, restartsVerified := range []bool{false, true} {
+			t.Run(fmt.Sprintf("replicas=%d,restartsVerified=%t", replicaCount, restartsVerified), func(t *testing.T) {
+				runScript(t, newSettings(replicaCount), func(s *simulation, hosts []*host) {
+					s.runColdStartWithClone(hosts, selectRaftTypes(raftpb.MsgApp), restartsVerified)
+				})
+			})
+		}
 	}
-	clone := s.startClone(original, rebooted, verified)
-	rebooted.start()
-	s.stopWhen("the rebooted voter wins", rebooted.isPrimary)
+}
+
+// The size limit of an append separates the first entry of the term from the incarnations.
+func TestCloneInAColdStartSupersedesTheOriginalOnAVoterWithOnlyTheFirstEntry(t *testing.T) {
+	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+		previousTerm := hosts[0].getEngine().core.Term()
+		s.runColdStartWithClone(hosts, func(message *wire.PeerMessage) bool {
+			if !hasRaftType(message, raftpb.MsgApp) {
+				return false
+			}
+			entries := message.Raft.Entries
+			if index := slices.IndexFunc(entries, func(entry *wire.RaftEntry) bool { return entry.Term > previousTerm }); index >= 0 {
+				message.Raft.Entries = entries[:index+1]
+			}
+			return message.Raft.LogTerm > previousTerm
+		}, false)
+	})
+}
+
+// runColdStartWithClone reboots so many hosts that they are a majority with the clone. The others stay verified, and
+// miss the messages that isMissed selects.
+func (s *simulation) runColdStartWithClone(hosts []*host, isMissed messageFilter, restartsVerified bool) {
+	rebooted, verified, original := hosts[:len(hosts)/2], hosts[len(hosts)/2:len(hosts)-1], hosts[len(hosts)-1]
+	resume := s.pause(&original.process.tasks)
+	cutPowerOfHosts(rebooted...)
+	allowCandidates := s.restrictCandidates(rebooted[0])
+	s.dropMessages(isMissed, rebooted[0], verified...)
+	clone := s.startClone(original, hosts[:len(hosts)-1]...)
+	startHosts(rebooted...)
+	s.stopWhen("the rebooted voter wins", rebooted[0].isPrimary)
 	s.runFor(time.Second)
 	allowCandidates()
-	s.requireOneServingSide(clone, hosts[:1], verified, resume)
+	s.requireOneServingSide(clone, rebooted, verified[0], func() {
+		if resume(); restartsVerified {
+			killHosts(verified...)
+			startHosts(verified...)
+		}
+	})
+}
+
+func TestColdStartOfFiveDoesNotWaitForTwoLaggingVoters(t *testing.T) {
+	for _, rebootCount := range []int{3, 5} {
+		t.Run(fmt.Sprintf("rebootCount=%d", rebootCount), func(t *testing.T) {
+			runScript(t, newSettings(5), func(s *simulation, hosts []*host) {
+				killHosts(hosts[3:]...)
+				s.writeFile(hosts[0])
+				cutPowerOfHosts(hosts[:rebootCount]...)
+				s.dropMessages(selectRaftTypes(raftpb.MsgApp), nil, hosts[3:]...)
+				startHosts(hosts...)
+				s.requireService(hosts[0])
+			})
+		})
+	}
+}
+
+// The verified voters are a majority, so the votes of the rebooted ones can arrive after the election.
+func TestRebootedVotersDoNotWaitForALaggingVerifiedMajority(t *testing.T) {
+	for _, replicaCount := range []int{3, 5} {
+		runScript(t, newSettings(replicaCount), func(s *simulation, hosts []*host) {
+			rebooted, lagging := hosts[:replicaCount/2], hosts[replicaCount/2+1:]
+			killHosts(lagging...)
+			s.writeFile(hosts[0])
+			cutPowerOfHosts(rebooted...)
+			s.dropMessages(selectRaftTypes(raftpb.MsgApp), nil, lagging...)
+			rebooted[0].extraWriteLatency = 10 * time.Millisecond
+			startHosts(hosts...)
+			s.requireService(hosts[0])
+		})
+	}
+}
+
+func TestCloneBesideAVerifiedMajoritySupersedesTheOriginalOnALaggingVoter(t *testing.T) {
+	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+		original, winner, lagging := hosts[0], hosts[1], hosts[2]
+		resume := s.pause(&original.process.tasks)
+		allowCandidates := s.restrictCandidates()
+		s.dropMessages(selectRaftTypes(raftpb.MsgApp), winner, lagging)
+		clone := s.startClone(original, winner, lagging)
+		s.runFor(time.Second)
+		allowCandidates()
+		allowCandidates = s.restrictCandidates(winner)
+		s.runFor(2 * time.Second)
+		allowCandidates()
+		s.requireOneServingSide(clone, []*host{winner}, lagging, resume)
+	})
+}
+
+func TestVoterThatMissedAColdStartCompletesAMajorityWithARebootedOne(t *testing.T) {
+	for _, repeatsElection := range []bool{false, true} {
+		runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+			lagging := hosts[2]
+			lagging.kill()
+			s.writeFile(hosts[0])
+			cutPowerOfHosts(hosts[:2]...)
+			resumeAppends := s.dropMessages(selectRaftTypes(raftpb.MsgApp), nil, lagging)
+			startHosts(hosts...)
+			if repeatsElection {
+				resumeCommits := s.dropMessages(selectRaftTypes(raftpb.MsgAppResp), nil)
+				s.stopAtNextTransition("no longer primary")
+				resumeCommits()
+			}
+			s.requireService(hosts[0])
+			s.runFor(time.Second)
+			s.findPrimary().kill()
+			resumeAppends()
+			s.requireService(lagging)
+		})
+	}
 }
 
 // The data directory runs on another machine, and is then reverted on the machine that still has its earlier record.

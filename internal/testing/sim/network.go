@@ -73,11 +73,11 @@ func (n *network) drawDelay() time.Duration {
 }
 
 func (n *network) send(from, to *host, message *wire.PeerMessage) {
-	s := n.simulation
+	s, rule := n.simulation, n.findRule(from, to, message) // A rule can modify message.
 	frame := wire.AppendMessage(nil, message)
 	s.result.Fingerprint = bits.RotateLeft64(s.result.Fingerprint, 1) ^ xxhash.Sum64(frame) ^ uint64(s.now)
 	deliver := func() { n.deliver(from, to, frame) }
-	switch rule := n.findRule(from, to, message); {
+	switch {
 	case rule != nil && rule.holdsMessages:
 		rule.held = append(rule.held, deliver)
 	case rule != nil || s.drawBool(n.noise.loss):
