@@ -13,3 +13,8 @@ count toward the majority that another one needs.
 
 **Test.** `TestLateAdmissionOfThisStartSupersedesNothing` in `internal/core/consensus`. Only the tester's script covers the second
 change.
+
+**After a restart** the backup no longer knew that nonce. A status now says whether its sender records incarnations. A recovering replica adopts
+that from any peer, and the primary records its incarnation only after it has said so too. It then cannot become verified without the entry.
+That costs at most one status interval. `TestBackupBeforeTheUpgradeIsNotVerifiedWithoutItsRecordedIncarnation` shows the window, which
+was not reproduced with real processes.

@@ -125,9 +125,14 @@ func (n *Node) collectFoundingMembers() (*wire.Membership, *wire.Error) {
 	return membership, nil
 }
 
-// maybeAdoptGenesis joins the cell of a peer whose membership has this replica's name.
+// maybeAdoptGenesis joins the cell of a peer whose membership has this replica's name. A replica that has not founded
+// the cell discards its restored state for that, so it requires a primary: any member can outlive its cell.
 func (n *Node) maybeAdoptGenesis(status *wire.PeerStatus) {
-	if status.Genesis != nil && status.EchoNonce == n.nonce && FindMember(status.Membership, n.options.Name) != nil {
+	if status.Genesis == nil || status.EchoNonce != n.nonce || FindMember(status.Membership, n.options.Name) == nil {
+		return
+	}
+	hasPrimary := status.Phase == wire.Phase_PHASE_CAUGHT_UP && !status.Electing && !status.DiskStalled
+	if !n.isRestored || hasPrimary || hasRaftID(FindMember(status.Genesis.Membership, n.options.Name), n.identity.RaftId) {
 		n.adoptGenesis(status.Genesis)
 	}
 }

@@ -43,6 +43,8 @@ type election struct {
 
 	// majoritySince is 0 while the electors cannot elect this replica.
 	majoritySince time.Duration
+	// quorumWriteLatency is from the latest electorate that held a trusted quorum. Votes and commits take that long.
+	quorumWriteLatency time.Duration
 
 	notBefore, campaignAt time.Duration
 	attemptCount          int
@@ -55,7 +57,11 @@ type election struct {
 
 func (n *Node) getElectionTimeout() time.Duration {
 	base := baseElectionTimeout + n.getStatusInterval() - statusInterval
-	return base<<min(n.election.attemptCount, maxElectionBackoff) + 3*n.detector.roundTrip + 4*n.progress.writeLatency
+	return base<<min(n.election.attemptCount, maxElectionBackoff) + 3*n.detector.roundTrip + 4*n.getQuorumWriteLatency()
+}
+
+func (n *Node) getQuorumWriteLatency() time.Duration {
+	return max(n.progress.writeLatency, n.election.quorumWriteLatency)
 }
 
 // deferCampaign gives the current candidate, this replica or another, time to win.
@@ -87,6 +93,9 @@ func (n *Node) maybeCampaign() {
 		return
 	}
 	electors := n.collectElectorate()
+	if latency, found := electors.findQuorumWriteLatency(n.configuration.voters); found {
+		e.quorumWriteLatency = latency
+	}
 	rank, hasMajority := n.getCandidateRank(electors)
 	if !hasMajority || n.declinesCandidacy() {
 		e.majoritySince = 0

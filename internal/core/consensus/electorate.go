@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -16,6 +17,7 @@ type elector struct {
 	caughtUp, declines bool
 	trust              wire.DiskTrust
 	load               candidateLoad
+	writeLatency       time.Duration
 }
 
 // candidateLoad says how much a replica's election would disturb the cell. Clients leave the gateway
@@ -68,7 +70,9 @@ func (n *Node) declinesCandidacy() bool {
 }
 
 func (n *Node) getOwnElector() elector {
-	return elector{n.identity.RaftId, n.progress.term, n.progress.last, n.IsCaughtUp(), n.declinesCandidacy(), n.getDiskTrust(), n.getOwnLoad()}
+	return elector{
+		n.identity.RaftId, n.progress.term, n.progress.last, n.IsCaughtUp(), n.declinesCandidacy(), n.getDiskTrust(), n.getOwnLoad(), n.progress.writeLatency,
+	}
 }
 
 func (n *Node) collectElectorate() electorate {
@@ -78,7 +82,7 @@ func (n *Node) collectElectorate() electorate {
 			electors = append(electors, elector{
 				source.raftID, status.Term, logPosition{status.LastTerm, status.LastIndex},
 				status.Phase == wire.Phase_PHASE_CAUGHT_UP, status.DeclinesCandidacy, status.DiskTrust,
-				candidateLoad{status.Lagging, status.ConnectionCount},
+				candidateLoad{status.Lagging, status.ConnectionCount}, time.Duration(status.WriteLatencyNs),
 			})
 		}
 	}
@@ -138,6 +142,16 @@ func (e electorate) getRank(self elector, isElectable func(logPosition) bool) in
 func (e electorate) getElectableFloor(voters voterSets) logPosition {
 	sorted := slices.SortedFunc(slices.Values(e), func(a, b elector) int { return a.last.compare(b.last) })
 	return sorted[sort.Search(len(sorted), func(i int) bool { return voters.getSurplus(electorate(sorted[:i+1]).contains) >= 0 })].last
+}
+
+// findQuorumWriteLatency returns the latency of the slowest disk in the fastest trusted quorum of e, if e holds one.
+func (e electorate) findQuorumWriteLatency(voters voterSets) (latency time.Duration, found bool) {
+	sorted := slices.SortedFunc(slices.Values(e), func(a, b elector) int { return cmp.Compare(a.writeLatency, b.writeLatency) })
+	index := sort.Search(len(sorted), func(i int) bool { return voters.hasTrustedQuorum(electorate(sorted[:i+1]).getTrust) })
+	if index == len(sorted) {
+		return 0, false
+	}
+	return sorted[index].writeLatency, true
 }
 
 // mayVoteInColdStart reports whether a replica whose disk may be old can vote for candidate's log. It must

@@ -57,8 +57,8 @@ func (n *Node) sendStatus(receiver *peer, expectsReply bool) {
 		Phase: n.recovery.phase, Term: n.progress.term, LastIndex: n.progress.last.index, LastTerm: n.progress.last.term,
 		CommitIndex: n.CommitIndex(), DiskStalled: n.isDiskStalled(),
 		Electing: n.isElecting(), DiskTrust: n.getDiskTrust(), DeclinesCandidacy: n.declinesCandidacy(),
-		Lagging: n.IsLagging(), ConnectionCount: n.election.connectionCount,
-		AdmissionIndex: n.getAdmissionIndex(receiver), ReceiverIncarnation: n.findIncarnation(receiver.raftID),
+		Lagging: n.IsLagging(), ConnectionCount: n.election.connectionCount, WriteLatencyNs: int64(n.progress.writeLatency),
+		AdmissionIndex: n.getAdmissionIndex(receiver), ReceiverIncarnation: n.findIncarnation(receiver.raftID), RecordsIncarnations: n.recordsIncarnations(),
 		MembershipVersion: n.directory.membership.GetVersion(),
 		BootstrapChecksum: n.bootstrapChecksum, ReplacesMember: n.replacesMember, SupportedStateFormat: wire.StateFormatVersion,
 	}

@@ -28,6 +28,8 @@ type incarnations struct {
 	// undelivered are the incarnations in the log that follow configuration.incarnations, in log order.
 	undelivered []*wire.Admission
 	stateFormat uint32
+	// areRecordedByPeer is set once a peer has said so to this start before it caught up.
+	areRecordedByPeer bool
 }
 
 // DecodeIncarnation returns the admission in entry, with its position, if it begins an incarnation. Otherwise it returns nil.
@@ -53,7 +55,8 @@ func (n *Node) SetStateFormat(format uint32) { n.incarnations.stateFormat = form
 
 // recordsIncarnations is false while a member may run a release that would not store them.
 func (n *Node) recordsIncarnations() bool {
-	return n.incarnations.stateFormat >= wire.StateFormat5 || len(n.incarnations.undelivered)+len(n.configuration.incarnations) > 0
+	return n.incarnations.stateFormat >= wire.StateFormat5 || n.incarnations.areRecordedByPeer ||
+		len(n.incarnations.undelivered)+len(n.configuration.incarnations) > 0
 }
 
 // findIncarnation returns the latest incarnation of raftID in the log, committed or not, or nil.

@@ -2,7 +2,9 @@ package consensus
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,4 +19,26 @@ func TestLateAdmissionOfThisStartSupersedesNothing(t *testing.T) {
 	position := &wire.LogPosition{Term: 3, Index: 9}
 	require.False(t, n.detectSupersession(&wire.Admission{RaftId: raftID, Nonce: nonce, Position: position}))
 	require.True(t, n.detectSupersession(&wire.Admission{RaftId: raftID, Nonce: nonce + 1, Position: position}))
+}
+
+// The backup's state still has format 4. If it became verified first, a restart would forget the nonce of the admission.
+func TestBackupBeforeTheUpgradeIsNotVerifiedWithoutItsRecordedIncarnation(t *testing.T) {
+	for _, isAnswered := range []bool{false, true} {
+		c := startLockstepCell(t)
+		backup := c.replicas[(slices.Index(c.replicas, c.primary)+1)%len(c.replicas)]
+		backup.recovery.phase, backup.recovery.diskTrust = wire.Phase_PHASE_ADMITTED, wire.DiskTrust_DISK_UNVERIFIED
+		backup.recovery.target = logPosition{index: backup.progress.last.index + 1}
+		c.advanceTime(time.Second)
+
+		c.primary.SetStateFormat(wire.StateFormat5)
+		backup.sendStatus(backup.directory.peerByName[c.primary.options.Name], true)
+		backup.isPaused = !isAnswered
+		for range 200 {
+			c.advanceTime(time.Millisecond)
+			if c.primary.findIncarnation(backup.identity.RaftId) != nil && len(backup.configuration.incarnations) == 0 {
+				require.False(t, backup.isOwnIncarnationDelivered(), "the next entry would verify the disk")
+			}
+		}
+		require.Equal(t, isAnswered, backup.IsCaughtUp())
+	}
 }

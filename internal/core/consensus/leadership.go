@@ -138,7 +138,7 @@ func (n *Node) tickPrimary() {
 		n.stepDown("no majority answers")
 	case n.isDiskStalled():
 		n.Resign("the disk is stalled")
-	case n.awake.sub(l.commitProgressAt) > commitStallTimeout+n.getDiskStallTimeout():
+	case n.awake.sub(l.commitProgressAt) > commitStallTimeout+diskStallTimeout+4*n.getQuorumWriteLatency():
 		n.recordAwaitedPeers()
 		n.Resign("entries do not commit")
 	}

@@ -65,7 +65,9 @@ type StoredState struct {
 	Incarnations []*wire.Admission
 	// StateDigest identifies the state of an uninitialized replica, which may come from a backup.
 	StateDigest uint64
-	DiskTrust   wire.DiskTrust
+	// IsRestored is set if it does.
+	IsRestored bool
+	DiskTrust  wire.DiskTrust
 	// Fences is the latest result of Node.Fences since the machine booted.
 	Fences continuity.Fences
 	// ReplacesMember is set if the data directory of an uninitialized replica has belonged to a member of a cell.
@@ -105,6 +107,7 @@ type Node struct {
 
 	bootstrapChecksum uint64
 	replacesMember    bool
+	isRestored        bool
 	stopReason        error
 	// ancestorIDs are those of a restored state, until the replica belongs to a cell.
 	ancestorIDs []uint64
@@ -118,6 +121,7 @@ func NewNode(options Options, stored StoredState, effects Effects, now time.Dura
 		nonce: NewRandomID(options.Random), now: now, nextTick: now,
 		bootstrapChecksum: computeBootstrapChecksum(options.Peers, stored.StateDigest),
 		replacesMember:    stored.ReplacesMember,
+		isRestored:        stored.IsRestored,
 		ancestorIDs:       listStoredAncestorIDs(stored.Configuration),
 	}
 	n.detector.stableTime = stableTimePerTimeout * maxStableTimeoutFactor * options.Timing.SilenceTimeout

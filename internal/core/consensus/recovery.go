@@ -93,6 +93,7 @@ func (n *Node) continueRecovery(status *wire.PeerStatus, isFirstAnswer bool) {
 	if n.IsCaughtUp() || status.EchoNonce != n.nonce {
 		return
 	}
+	n.incarnations.areRecordedByPeer = n.incarnations.areRecordedByPeer || status.RecordsIncarnations
 	if isFirstAnswer {
 		n.recovery.voteFloor = max(n.recovery.voteFloor, status.Term)
 	}
@@ -110,7 +111,8 @@ func (n *Node) maybeProposeAdmission(requester *peer) {
 	}
 	entry := &wire.Admission{Name: requester.name, Nonce: status.Nonce}
 	if status.Phase != wire.Phase_PHASE_UNINITIALIZED && n.isNewIncarnation(requester.raftID, status.Nonce, status.DiskTrust) {
-		if !n.maySupersede(requester) {
+		// A requester that became verified without the entry would, after a restart, take it for that of a clone.
+		if !status.RecordsIncarnations || !n.maySupersede(requester) {
 			return
 		}
 		entry.RaftId = requester.raftID

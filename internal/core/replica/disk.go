@@ -62,7 +62,7 @@ func Open(disk MarkedDisk, options Options, effects Effects, getTime func() time
 		return nil, nil, err
 	}
 	if identity.Genesis == nil {
-		stored.ReplacesMember = log.record.ReplacesMember
+		stored.ReplacesMember, stored.IsRestored = log.record.ReplacesMember, position.Revision > 0
 		if stored.StateDigest, err = state.ComputeDigest(disk.Store()); err != nil {
 			return nil, nil, fmt.Errorf("read the restored state: %w", err)
 		}

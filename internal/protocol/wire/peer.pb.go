@@ -1154,6 +1154,8 @@ type PeerStatus struct {
 	DeclinesCandidacy bool `protobuf:"varint,12,opt,name=declines_candidacy,json=declinesCandidacy,proto3" json:"declines_candidacy,omitempty"`
 	// The sender's state is far behind its log, so it campaigns after the other electable replicas.
 	Lagging bool `protobuf:"varint,18,opt,name=lagging,proto3" json:"lagging,omitempty"`
+	// The mean duration of the sender's log writes.
+	WriteLatencyNs int64 `protobuf:"varint,81,opt,name=write_latency_ns,json=writeLatencyNs,proto3" json:"write_latency_ns,omitempty"`
 	// A cold start does not wait for the sender's log.
 	DiskStalled bool `protobuf:"varint,19,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
 	// Among the rest, the one with the fewest client connections campaigns first.
@@ -1164,7 +1166,9 @@ type PeerStatus struct {
 	AdmissionIndex uint64 `protobuf:"varint,13,opt,name=admission_index,json=admissionIndex,proto3" json:"admission_index,omitempty"`
 	// The latest incarnation of the receiver's Raft ID in the sender's log.
 	ReceiverIncarnation *Admission `protobuf:"bytes,45,opt,name=receiver_incarnation,json=receiverIncarnation,proto3" json:"receiver_incarnation,omitempty"`
-	MembershipVersion   uint64     `protobuf:"varint,14,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
+	// The sender knows that the cell records incarnations, so its disk does not become verified without one.
+	RecordsIncarnations bool   `protobuf:"varint,82,opt,name=records_incarnations,json=recordsIncarnations,proto3" json:"records_incarnations,omitempty"`
+	MembershipVersion   uint64 `protobuf:"varint,14,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
 	// Set if the receiver's version is older.
 	Membership *Membership `protobuf:"bytes,15,opt,name=membership,proto3" json:"membership,omitempty"`
 	// Configuration.cold_starts. Set together with membership.
@@ -1316,6 +1320,13 @@ func (x *PeerStatus) GetLagging() bool {
 	return false
 }
 
+func (x *PeerStatus) GetWriteLatencyNs() int64 {
+	if x != nil {
+		return x.WriteLatencyNs
+	}
+	return 0
+}
+
 func (x *PeerStatus) GetDiskStalled() bool {
 	if x != nil {
 		return x.DiskStalled
@@ -1349,6 +1360,13 @@ func (x *PeerStatus) GetReceiverIncarnation() *Admission {
 		return x.ReceiverIncarnation
 	}
 	return nil
+}
+
+func (x *PeerStatus) GetRecordsIncarnations() bool {
+	if x != nil {
+		return x.RecordsIncarnations
+	}
+	return false
 }
 
 func (x *PeerStatus) GetMembershipVersion() uint64 {
@@ -2422,7 +2440,7 @@ const file_peer_proto_rawDesc = "" +
 	"\rexpects_reply\x18\x03 \x01(\bR\fexpectsReply\"A\n" +
 	"\rStateChecksum\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xc3\b\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xa0\t\n" +
 	"\n" +
 	"PeerStatus\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1a\n" +
@@ -2443,12 +2461,14 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"disk_trust\x18\x1e \x01(\x0e2\x16.lockcell.v1.DiskTrustR\tdiskTrust\x12-\n" +
 	"\x12declines_candidacy\x18\f \x01(\bR\x11declinesCandidacy\x12\x18\n" +
-	"\alagging\x18\x12 \x01(\bR\alagging\x12!\n" +
+	"\alagging\x18\x12 \x01(\bR\alagging\x12(\n" +
+	"\x10write_latency_ns\x18Q \x01(\x03R\x0ewriteLatencyNs\x12!\n" +
 	"\fdisk_stalled\x18\x13 \x01(\bR\vdiskStalled\x12)\n" +
 	"\x10connection_count\x18\x14 \x01(\rR\x0fconnectionCount\x12\x1b\n" +
 	"\toutage_ns\x18\x1f \x01(\x03R\boutageNs\x12'\n" +
 	"\x0fadmission_index\x18\r \x01(\x04R\x0eadmissionIndex\x12I\n" +
-	"\x14receiver_incarnation\x18- \x01(\v2\x16.lockcell.v1.AdmissionR\x13receiverIncarnation\x12-\n" +
+	"\x14receiver_incarnation\x18- \x01(\v2\x16.lockcell.v1.AdmissionR\x13receiverIncarnation\x121\n" +
+	"\x14records_incarnations\x18R \x01(\bR\x13recordsIncarnations\x12-\n" +
 	"\x12membership_version\x18\x0e \x01(\x04R\x11membershipVersion\x127\n" +
 	"\n" +
 	"membership\x18\x0f \x01(\v2\x17.lockcell.v1.MembershipR\n" +

@@ -90,6 +90,48 @@ func TestRestoreExceedsTheCountersOfEveryEarlierCell(t *testing.T) {
 	}
 }
 
+func TestSurvivingMemberCapturesNoRestoredReplica(t *testing.T) {
+	t.Parallel()
+	for _, isRemovedWhileStopped := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isRemovedWhileStopped=%t", isRemovedWhileStopped), func(t *testing.T) {
+			cell := celltest.StartProcesses(t, celltest.Options{ReplicaCount: 3})
+			voters, backupPath := cell.Replicas, filepath.Join(t.TempDir(), "cell.backup")
+			survivor, err := cell.AddReplica(celltest.NewContext(t))
+			require.NoError(t, err)
+			celltest.RequireCommand(t, cell, "member", "add", survivor.Name, survivor.PeerAddress, "--gateway-only")
+			cell.WaitUntilHealthy()
+			if isRemovedWhileStopped {
+				celltest.KillReplicas(t, survivor)
+				celltest.RequireCommand(t, cell, "member", "remove", survivor.Name)
+			}
+			celltest.PutFile(t, celltest.ConnectClient(t, voters[0].ClientAddress), "/file", "saved")
+			celltest.RequireCommand(t, cell, "backup", "save", backupPath)
+			celltest.KillReplicas(t, voters...)
+			if isRemovedWhileStopped {
+				celltest.StartReplicas(t, survivor)
+			}
+			celltest.WaitUntil(t, func() error {
+				if _, err := cell.TryFetchPage(survivor, "/readyz"); err == nil {
+					return errors.New("the survivor is ready")
+				}
+				return nil
+			})
+			for _, voter := range voters {
+				require.NoError(t, os.RemoveAll(voter.DataDirectory))
+				celltest.RequireCommand(t, cell, "backup", "restore", backupPath, "--data-dir", voter.DataDirectory)
+			}
+			celltest.StartReplicas(t, voters...)
+			celltest.RequireUnavailable(t, voters[0])
+
+			allReplicas := cell.Replicas
+			defer func() { cell.Replicas = allReplicas }()
+			cell.Replicas = voters
+			celltest.RequireCommand(t, cell, "init")
+			celltest.RequireContent(t, celltest.ConnectClient(t, voters[0].ClientAddress), "/file", "saved")
+		})
+	}
+}
+
 func TestRemovedVoterKeepsTheLostDataWhenItIsAddedAgain(t *testing.T) {
 	cell := newRolledBackCell(t, 3)
 	removeRecords(t, cell.rolledBack)
