@@ -75,6 +75,8 @@ type Client struct {
 
 	// workingSessions has a *Session key for each session, open or ended, whose workCount is not 0.
 	workingSessions sync.Map
+	// hasCloseBegun is set before isClosed, while Close waits for work that may still create sessions.
+	hasCloseBegun atomic.Bool
 
 	// mutex guards the fields below. It is acquired before Session.mutex.
 	mutex      sync.Mutex
@@ -147,6 +149,7 @@ func newPoolConfig(config Config) (driver.Config, error) {
 // first, the remaining sessions expire after their lease.
 func (c *Client) Close(ctx context.Context) error {
 	defer c.Abort()
+	c.hasCloseBegun.Store(true)
 	sessions := c.getOpenSessions()
 	for session := range c.workingSessions.Range {
 		sessions = append(sessions, session.(*Session))
@@ -195,6 +198,12 @@ func (c *Client) getOpenSessions() []*Session {
 func init() {
 	rawclient.Execute = func(ctx context.Context, sender any, request *wire.Request) (*wire.Response, error) {
 		return sender.(*Client).execute(ctx, request)
+	}
+	rawclient.CheckNotClosing = func(sender any) error {
+		if sender.(*Client).hasCloseBegun.Load() {
+			return newStopError(ErrClosed)
+		}
+		return nil
 	}
 	rawclient.ConvertFailure = convertFailure
 	rawclient.GetCellContext = func(sender any) context.Context { return sender.(*Client).pool.CellContext() }

@@ -15,6 +15,7 @@ import (
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/client/shards"
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/testing/clienttest"
 	"github.com/rookline/lockcell/internal/testing/virtualtime"
 )
 
@@ -164,5 +165,24 @@ func TestReleaseTimeoutLetsTheSessionExpire(t *testing.T) {
 		require.Zero(t, ownedCount, "every handler's context has ended, and the lease has not")
 		time.Sleep(wire.DefaultSessionLease / 2)
 		g.requireBalance(1)
+	})
+}
+
+func TestWorkerThatReplacesItsSessionAfterAnOutageIsNotFailing(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		const outage = 2 * time.Minute
+		g := newGroup(t, 12)
+		g.addWorkers(2)
+		outageEnd := time.Now().Add(outage)
+		for _, w := range g.workers {
+			w.network.SetFilter(func(clienttest.Message) bool { return !time.Now().Before(outageEnd) })
+		}
+		g.cell.Suspend(outage)
+		time.Sleep(outage)
+		for range 20 {
+			time.Sleep(time.Second)
+			require.Zero(t, g.readGroup().FailingWorkerCount)
+		}
+		g.requireBalance(2)
 	})
 }

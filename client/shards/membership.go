@@ -25,6 +25,8 @@ type membership struct {
 	preparations sync.Map
 	// hasReleaseTimedOut says that the worker, and not the application, has closed the session.
 	hasReleaseTimedOut atomic.Bool
+	// isSessionRemoved says that the cell has confirmed the end of the session.
+	isSessionRemoved atomic.Bool
 }
 
 // register creates a session and adds it to the group.
@@ -49,7 +51,9 @@ func (w *Worker) register(ctx context.Context) (*membership, error) {
 func (m *membership) closeSession(ctx context.Context, timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 	defer cancel()
-	_ = m.session.Close(ctx)
+	if !m.isSessionRemoved.Load() && m.session.Close(ctx) == nil {
+		m.isSessionRemoved.Store(true)
+	}
 }
 
 // waitUntilInvalid returns when the session is in jeopardy or has ended, or ctx has ended.

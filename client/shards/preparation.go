@@ -29,8 +29,9 @@ type Preparation struct {
 
 // preparationTask is one call of Config.Prepare.
 type preparationTask struct {
-	granted chan struct{}
-	cancel  context.CancelFunc
+	startedAt time.Time
+	granted   chan struct{}
+	cancel    context.CancelFunc
 	// done is closed after prepared and err are set.
 	done     chan struct{}
 	prepared any
@@ -40,7 +41,7 @@ type preparationTask struct {
 // startPreparation calls Config.Prepare, if there is one.
 func (m *membership) startPreparation(index int, isGranted bool) *preparationTask {
 	ctx, cancel := context.WithCancel(m.lifetime)
-	task := &preparationTask{granted: make(chan struct{}), cancel: cancel, done: make(chan struct{})}
+	task := &preparationTask{startedAt: time.Now(), granted: make(chan struct{}), cancel: cancel, done: make(chan struct{})}
 	if isGranted {
 		close(task.granted)
 	}
@@ -123,13 +124,17 @@ func (m *membership) completePreparation(ctx context.Context, shard Shard, task 
 // worker itself reports a task that exceeds the prepare timeout.
 func (m *membership) waitForPreparation(ctx context.Context, shard Shard, task *preparationTask) {
 	timeout := cmp.Or(m.PrepareTimeout(), failureWindow)
-	for delay := timeout; ; delay = failureWindow {
+	for delay := timeout - time.Since(task.startedAt); ; delay = failureWindow {
 		select {
 		case <-task.done:
-			return
 		case <-ctx.Done():
 			return
 		case <-time.After(delay):
+		}
+		select {
+		case <-task.done: // The timeout can have passed since then.
+			return
+		default:
 			_ = shard.ReportFailure(ctx, fmt.Errorf("not prepared within the prepare timeout of %v", timeout))
 		}
 	}

@@ -93,3 +93,25 @@ func TestWorkerThatCannotPrepareKeepsNoShard(t *testing.T) {
 		})
 	}
 }
+
+func TestPrepareTimeoutOfAnInheritedShardIncludesTheTimeBeforeItsGrant(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		const prepareTimeout = 10 * time.Second
+		g := newGroup(t, 1)
+		g.config.GroupOptions = append(g.config.GroupOptions, client.WithPrepareTimeout(prepareTimeout))
+		g.addWorkers(1)
+		started := make(chan struct{}, 1)
+		g.config.Prepare = func(ctx context.Context, _ shards.Preparation) (any, error) {
+			started <- struct{}{}
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		g.addWorkers(1)
+		g.workers[0].client.Abort()
+		<-started
+		g.config.Prepare = nil
+		g.addWorkers(1)
+		time.Sleep(prepareTimeout)
+		g.requireBalance(1)
+	})
+}

@@ -42,3 +42,23 @@ func TestReleaseTimeoutAppliesAfterJeopardy(t *testing.T) {
 		g.requireBalance(1)
 	})
 }
+
+func TestWorkerDoesNotJoinAgainAfterAReleaseTimeoutDuringClose(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		g := newGroup(t, 1)
+		g.config.ReleaseTimeout, g.stopDelay = 2*time.Second, 3*time.Second
+		g.addWorkers(1)
+		g.requireBalance(1)
+		other := shards.Config{Path: "/other", ShardCount: 1, GroupOptions: g.config.GroupOptions}
+		_, err := shards.Join(t.Context(), g.workers[0].client, other, func(ctx context.Context, _ shards.Shard) {
+			<-ctx.Done()
+			time.Sleep(25 * time.Second)
+		})
+		require.NoError(t, err)
+		time.Sleep(settleTime)
+
+		require.NoError(t, g.workers[0].client.Close(t.Context()))
+		<-g.workers[0].Done()
+		require.Zero(t, g.startCount, "a handler started during Close")
+	})
+}

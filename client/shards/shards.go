@@ -181,11 +181,14 @@ func (w *Worker) Err() error {
 // run serves one membership after another, until ctx ends or a membership ends with a permanent error.
 func (w *Worker) run(ctx context.Context, current *membership) error {
 	for {
+		previous := current
 		err := current.serve(ctx)
 		if !isPermanent(err) || current.hasReleaseTimedOut.Load() {
 			current, err = w.registerAgain(ctx, err)
 		}
 		if err == nil {
+			// The cell keeps a session through an outage, and would count its expiry as a crash of this worker.
+			previous.closeSession(ctx, closeTimeout)
 			continue
 		}
 		if ctx.Err() != nil {
@@ -201,6 +204,9 @@ func (w *Worker) registerAgain(ctx context.Context, cause error) (*membership, e
 	for ctx.Err() == nil {
 		w.config.Logger.Warn("joining the shard group again", "group", w.config.Path, "error", cause)
 		waitBeforeRetry(ctx)
+		if err := rawclient.CheckNotClosing(w.cell); err != nil {
+			return nil, err
+		}
 		next, err := w.register(ctx)
 		if err == nil || errors.Is(err, client.ErrClosed) {
 			return next, err

@@ -18,6 +18,9 @@ var Execute func(ctx context.Context, sender any, request *wire.Request) (*wire.
 // is closed. Package client sets this variable.
 var GetCellContext func(sender any) context.Context
 
+// CheckNotClosing returns client.ErrClosed once Close of sender, which is a *client.Client, has begun. Package client sets this variable.
+var CheckNotClosing func(sender any) error
+
 // ConvertFailure returns the *client.Error for failure. Package client sets this variable.
 var ConvertFailure func(failure *clientcore.Failure) error
 

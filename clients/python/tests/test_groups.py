@@ -5,13 +5,15 @@ import queue
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 import pytest
 from local_cell import TIMEOUT_SECONDS, LocalCell, wait_until
 
 import lockcell
+from lockcell._clock import read_clock
 from lockcell._membership import Membership
-from lockcell._transport import Request
+from lockcell._transport import Request, Response
 from lockcell._watch import _Stream
 
 GROUP = "/dispatch"
@@ -313,3 +315,41 @@ def test_route_repeats_a_refused_request_without_a_change_of_the_owner(client: l
             table.route(1, send_request)
         with client.join_group(GROUP, serve_shard, value="a", lease=60):
             assert table.route(0, send_request, TIMEOUT_SECONDS) == b"a"
+
+
+def test_worker_closes_its_previous_session_after_an_outage(
+    client: lockcell.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    send = client._transport.send
+
+    def fail_first_close(request: Request, *arguments: Any) -> Response:
+        if request.method == "DELETE":
+            monkeypatch.undo()
+            raise lockcell.UnavailableError("no replica answered")
+        return send(request, *arguments)
+
+    shards: queue.Queue[lockcell.Shard] = queue.Queue()
+
+    def record_shard(shard: lockcell.Shard) -> None:
+        shards.put(shard)
+        shard.wait_until_stopped()
+
+    with client.join_group(GROUP, record_shard, shard_count=1, lease=60, **NO_DELAYS):
+        lease = shards.get(timeout=TIMEOUT_SECONDS)._lease
+        monkeypatch.setattr(client._transport, "send", fail_first_close)
+        lease.end(lockcell.SessionState.EXPIRED)
+        shards.get(timeout=TIMEOUT_SECONDS)
+        assert [worker.is_failing for worker in client.get_group(GROUP).workers] == [False]
+
+
+def test_prepare_timeout_includes_the_time_before_the_grant(client: lockcell.Client) -> None:
+    client.create_group(GROUP, 1, start_delay=0, rebalance_delay=0, prepare_timeout=600)
+    hang = lockcell.Preparation.wait_until_cancelled
+    with client.join_group(GROUP, serve_shard, name="owner", lease=60) as owner:
+        wait_until(lambda: list(client.list_shards(GROUP)))
+        with client.join_group(GROUP, serve_shard, prepare=hang, lease=60) as successor:
+            client.cordon_worker(GROUP, "owner")
+            wait_until(lambda: successor._membership._preparations)
+            successor._membership._preparations[0].started_at = read_clock() - 600
+            owner._membership.stop()
+            wait_until(lambda: [shard.state for shard in client.list_unserved_shards(GROUP)] == ["failing"])

@@ -2,12 +2,15 @@ package planner_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/prototext"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
@@ -47,7 +50,7 @@ func (f *fleet) runDependencyOutage(workers []*worker, timeout, duration time.Du
 }
 
 func TestOutageOfADependencyLeavesEveryShardOwned(t *testing.T) {
-	for _, size := range []struct{ workerCount, shardCount int }{{6, 60}, {2, 2}, {2, 10}, {3, 3}, {6, 3}, {12, 200}} {
+	for _, size := range []struct{ workerCount, shardCount int }{{6, 60}, {2, 2}, {2, 10}, {3, 3}, {6, 3}, {8, 2}, {12, 200}} {
 		for _, timeout := range []time.Duration{2 * time.Second, 5 * time.Second, 25 * time.Second} {
 			t.Run(fmt.Sprint(size, timeout), func(t *testing.T) {
 				f := newFleet(t, fmt.Sprint("shard_count:", size.shardCount))
@@ -215,15 +218,41 @@ func TestCrashBackoffAppliesExactlyToTheRestartOfAWorker(t *testing.T) {
 	}
 }
 
-// The cell does not recognize such a shard, so this test is expected to fail.
-func TestShardThatCrashesItsWorkersIsBlamed(t *testing.T) {
-	f := newFleet(t, "shard_count:36")
-	f.startPreparing(6)
-	for range 3 {
-		f.workers[f.owners[0]].isCrashed = true
+// requireEqualLogs requires that no rule could tell the histories of f and other apart.
+func (f *fleet) requireEqualLogs(other *fleet) {
+	f.tb.Helper()
+	require.True(f.tb, slices.EqualFunc(f.log, other.log, func(a, b state.Entry) bool { return proto.Equal(a.Body, b.Body) }))
+}
+
+// runCrashes crashes three of six workers, one lease apart.
+func runCrashes(t *testing.T, shardCount int, selectWorker func(f *fleet, next *worker) *worker) *fleet {
+	t.Helper()
+	f := newFleet(t, fmt.Sprint("shard_count:", shardCount))
+	for _, next := range f.startPreparing(6)[:3] {
+		selectWorker(f, next).isCrashed = true
 		f.runFor(wire.DefaultSessionLease)
 	}
+	return f
+}
+
+// The cell does not recognize such a shard, so this test is expected to fail. The next test shows why.
+func TestShardThatCrashesItsWorkersIsBlamed(t *testing.T) {
+	f := runCrashes(t, 36, func(f *fleet, _ *worker) *worker { return f.workers[f.owners[0]] })
 	knownissue.ExpectFailure(t, "known-8", f.countShardsAtFault() == 1 && f.owners[0] == 0 && len(f.owners) == 35)
+}
+
+func TestUnrelatedCrashesHaveTheLogOfAShardThatCrashesItsWorkers(t *testing.T) {
+	crashCounts := make([]int, 1024)
+	unrelated := runCrashes(t, len(crashCounts), func(f *fleet, next *worker) *worker {
+		for _, grant := range f.listGrants(next) {
+			crashCounts[grant.Index]++
+		}
+		return next
+	})
+	require.Len(t, unrelated.owners, len(crashCounts))
+	require.Contains(t, crashCounts, 3)
+	index := uint32(slices.Index(crashCounts, 3))
+	unrelated.requireEqualLogs(runCrashes(t, len(crashCounts), func(f *fleet, _ *worker) *worker { return f.workers[f.owners[index]] }))
 }
 
 func TestBadShardsAtAStrideAreBlamed(t *testing.T) {
@@ -240,7 +269,7 @@ func TestBadShardsAtAStrideAreBlamed(t *testing.T) {
 	}
 }
 
-// replaceBadWorker lets one worker fail all 60 shards, and then adds six on which only shard 7 fails.
+// replaceBadWorker lets one worker fail all 60 shards, and then adds six on which only shards 7, 27 and 47 fail.
 func replaceBadWorker(t *testing.T, closesSession bool) *fleet {
 	t.Helper()
 	f := newFleet(t, "shard_count:60")
@@ -250,7 +279,7 @@ func replaceBadWorker(t *testing.T, closesSession bool) *fleet {
 		f.closeSession(bad)
 	}
 	for range 6 {
-		f.join("").fails = func(index uint32) bool { return index == 7 }
+		f.join("").fails = func(index uint32) bool { return index%20 == 7 }
 	}
 	f.runFor(settleTime)
 	require.Zero(t, bad.shardCount)
@@ -259,48 +288,54 @@ func replaceBadWorker(t *testing.T, closesSession bool) *fleet {
 
 func TestReportsOfAWorkerThatHasLeftHideNoBadShard(t *testing.T) {
 	f := replaceBadWorker(t, true)
-	require.Equal(t, 1, f.countShardsAtFault())
+	require.Equal(t, 3, f.countShardsAtFault())
 	require.Zero(t, f.getInfo().FailingWorkerCount)
 }
 
 func TestReportsOfAWorkerThatHasLostItsShardsHideNoBadShard(t *testing.T) {
 	f := replaceBadWorker(t, false)
-	knownissue.ExpectFailure(t, "groups-4", f.countShardsAtFault() == 1)
-	f.runFor(time.Minute)
-	for range 3 {
-		for _, w := range f.workers {
-			for _, grant := range f.listGrants(w) {
-				if grant.Index == 7 {
-					w.failedGrants = append(w.failedGrants, grant)
-				}
-			}
+	require.Equal(t, 3, f.countShardsAtFault())
+	require.EqualValues(t, 1, f.getInfo().FailingWorkerCount)
+}
+
+func TestFailuresOnWorkersThatHaveLeftKeepNoShardFromANewWorker(t *testing.T) {
+	f := newFleet(t, "shard_count:4")
+	owner := f.startPreparing(1)[0]
+	var badWorkers []*worker
+	for range 2 {
+		bad := f.joinPreparing("weight:100")
+		bad.prepareFailure = "no database"
+		badWorkers = append(badWorkers, bad)
+		f.runFor(settleTime)
+	}
+	for _, bad := range badWorkers {
+		f.executeAs(bad, "leave_group", "")
+	}
+	added := f.joinPreparing("")
+	f.runFor(settleTime)
+	f.requireBalance(owner, added)
+}
+
+func TestFailureOfARemovedShardIsNotForgottenRepeatedlyInStateFormat4(t *testing.T) {
+	f := newFleetWithFormat(t, "shard_count:128", wire.StateFormat4)
+	f.reportFailures(f.start(1)[0])
+	f.changeGroup("CONFIGURE settings{shard_count:64}")
+	f.runFor(6 * time.Minute)
+	require.Zero(t, f.refusalCount)
+}
+
+func TestRestartDuringAnOutageIsInTheCrashBackoff(t *testing.T) {
+	for _, outageMs := range []uint32{0, 2500, 6000, 60_000} {
+		f := newFleet(t, "shard_count:12")
+		crashed := f.start(2)[0]
+		f.execute(fmt.Sprintf("renew_sessions{session_ids:%d}", crashed.id))
+		crashed.isCrashed = true
+		f.apply(&wire.Entry{ExtendLeases: outageMs != 0, OutageMs: outageMs, ClockAdvanceNs: int64(clockStep)})
+		f.join(`name:"w0"`)
+		for stepCount := 0; f.getInfo().WorkerCount > 2; stepCount++ {
+			require.Less(t, stepCount, 1000)
+			f.runFor(clockStep)
 		}
-		f.runFor(clockStep)
+		require.EqualValues(t, 1, f.getInfo().FailingWorkerCount, "outage of %d ms", outageMs)
 	}
-	require.Equal(t, 1, f.countShardsAtFault())
-}
-
-func TestWorkerThatReplacesItsSessionAfterAnOutageIsNotFailing(t *testing.T) {
-	f := newFleet(t, "shard_count:12")
-	f.start(2)[0].isCrashed = true // The process still runs, but has abandoned this session.
-	f.apply(&wire.Entry{ExtendLeases: true, OutageMs: 60_000})
-	f.runFor(time.Second)
-	f.join(`name:"w0"`)
-	for stepCount := 0; f.getInfo().WorkerCount > 2; stepCount++ {
-		require.Less(t, stepCount, 1000)
-		f.runFor(clockStep)
-	}
-	knownissue.ExpectFailure(t, "reports-9", f.getInfo().FailingWorkerCount == 0)
-}
-
-// The requests are those of "shards run" after a crash of its COMMAND.
-func TestCrashesOfACommandGetNoShardBlamedInStateFormat4(t *testing.T) {
-	f := newFleetWithFormat(t, "shard_count:1", wire.StateFormat4)
-	for range 3 {
-		w := f.start(1)[0]
-		require.Equal(t, 1, w.shardCount)
-		f.reportFailures(w)
-		f.closeSession(w)
-	}
-	knownissue.ExpectFailure(t, "groups-5", f.countShardsAtFault() == 0)
 }

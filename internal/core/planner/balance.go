@@ -45,7 +45,7 @@ func (r *round) balance(donors, receivers *workerHeap) {
 			return
 		}
 		index, found := r.takeMovableShard(donor, func(s *shard) bool {
-			canReceive := s.Owner != receiver.SessionID && (receiver.isProven() || !s.needsProvenReceiver()) &&
+			canReceive := s.Owner != receiver.SessionID && (receiver.isProven() || !r.needsProvenReceiver(s)) &&
 				(!receiver.HasFailedOnlyToPrepare || !slices.Contains(s.Failure.Suspects[:], receiver.SessionID))
 			return canReceive && !s.isFailing() && improvesBalance(donor, receiver, s.getCost())
 		})

@@ -17,6 +17,22 @@ func (r *round) isInBackoff(s *shard) bool {
 	return r.LeaseClock < s.Failure.RetryAt && s.getAssignee() == 0
 }
 
+// isSuspect reports whether an element of Failure.Suspects still counts.
+func (r *round) isSuspect(sessionID uint64) bool {
+	return sessionID != 0 && (!r.HasFormat5 || r.findWorker(sessionID).SessionID != 0)
+}
+
+// hasCurrentReport reports whether s has a recent failure that its next owner is likely to repeat.
+func (r *round) hasCurrentReport(s *shard) bool {
+	isEvidence := func(sessionID uint64) bool { return sessionID != r.BadWorkerID && r.isSuspect(sessionID) }
+	return r.LeaseClock < s.Failure.GetReportExpiry() && (s.isFailing() || slices.ContainsFunc(s.Failure.Suspects[:], isEvidence))
+}
+
+// needsProvenReceiver reports whether a failure of s on one more worker would count against s itself.
+func (r *round) needsProvenReceiver(s *shard) bool {
+	return !slices.ContainsFunc(s.Failure.Suspects[:], func(sessionID uint64) bool { return !r.isSuspect(sessionID) })
+}
+
 // chooseRetryReceiver returns best, or exchanges it for one of receivers whose load is about as low. The choice differs
 // between the retries of a failing shard, because best usually is a worker that has just lost it.
 func (r *round) chooseRetryReceiver(index uint32, best *worker, receivers *workerHeap) *worker {

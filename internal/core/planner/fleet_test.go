@@ -199,6 +199,7 @@ func (f *fleet) settle() {
 		for requests := f.planner.Plan(f.machine); len(requests) > 0; requests = f.planner.Plan(f.machine) {
 			if f.submit(requests[0]).Error != nil {
 				f.refusalCount++
+				require.Less(f.tb, f.refusalCount, 10_000, "the planner repeats a refused command")
 			}
 		}
 		if f.getInfo().MovingCount > 0 {

@@ -1,10 +1,6 @@
 package planner
 
-import (
-	"slices"
-
-	"github.com/rookline/lockcell/internal/core/state"
-)
+import "github.com/rookline/lockcell/internal/core/state"
 
 // setKind classifies a shard. Its assignee is its successor or else, unless it is revoked, its owner.
 type setKind uint64
@@ -100,9 +96,6 @@ func (s *shard) isPreparing() bool { return s.Preparation.Revision != 0 && s.nee
 
 // isFailing reports whether the failures of s count against itself, and not against workers.
 func (s *shard) isFailing() bool { return s.Failure.Backoff != 0 }
-
-// needsProvenReceiver reports whether a failure of s on one more worker would count against s itself.
-func (s *shard) needsProvenReceiver() bool { return !slices.Contains(s.Failure.Suspects[:], 0) }
 
 // isHeldExternally reports whether a session that is not a worker holds the lock of s.
 func (s *shard) isHeldExternally() bool { return s.Sequencer != 0 && s.Owner == 0 }

@@ -135,7 +135,7 @@ func (r *round) queueBehindExternalHolders() {
 
 // evictIneligible takes every shard from the workers that are leaving or cordoned, even if no other can take it.
 func (r *round) evictIneligible() {
-	r.evictSelected((*shard).needsProvenReceiver, compareFailureReceivers)
+	r.evictSelected(r.needsProvenReceiver, compareFailureReceivers)
 	r.evictSelected(func(*shard) bool { return true }, compareDrainReceivers)
 }
 

@@ -68,6 +68,16 @@ func (r *round) markStandbyWorkers(crashed *worker) {
 	}
 }
 
+// markSlowPreparations marks the workers with an unanswered preparation that is older than the last renewal of crashed. It has
+// already taken longer than the rest of that lease.
+func (r *round) markSlowPreparations(crashed *worker) {
+	for _, index := range r.flaggedIndexes {
+		if s := &r.shards[index]; s.isPreparing() && !s.Preparation.IsPrepared && s.Preparation.StartedAt < crashed.RenewedAt {
+			r.findWorker(s.Successor).hasSlowPreparation = true
+		}
+	}
+}
+
 // prepareForCrashes gives the shards of each worker that has stopped renewing their next owners, which then have half
 // a lease in which to prepare. It revokes nothing, because the worker may yet renew.
 func (r *round) prepareForCrashes() {
@@ -79,6 +89,7 @@ func (r *round) prepareForCrashes() {
 		}
 		if receivers == nil {
 			r.markStandbyWorkers(owner)
+			r.markSlowPreparations(owner)
 			receivers = r.newReceiverHeap(compareCrashReceivers, healthy)
 		}
 		for _, index := range owner.candidates {

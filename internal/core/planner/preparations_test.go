@@ -148,17 +148,35 @@ func TestShardOfACrashedWorkerMovesOnceToAStandbyWorker(t *testing.T) {
 	require.Equal(t, 1, f.takeGrantCount())
 }
 
+// Until the expiry, such a worker cannot be told from one that needs another second, and whose progress must not be discarded.
 func TestShardsOfACrashedWorkerAvoidAWorkerThatHasBegunToHang(t *testing.T) {
 	for name, shardCount := range map[string]int{"serving": 12, "standby": 2} {
 		t.Run(name, func(t *testing.T) {
-			f := newFleet(t, fmt.Sprint("shard_count:", shardCount))
-			workers := f.startPreparing(3)
-			slices.SortStableFunc(workers, func(a, b *worker) int { return a.shardCount - b.shardCount })
-			hanging, initialShardCount := workers[0], workers[0].shardCount
-			hanging.prepareTime, workers[2].isCrashed = time.Hour, true
-			f.runFor(wire.DefaultSessionLease)
-			require.Zero(t, workers[2].shardCount)
-			knownissue.ExpectFailure(t, "known-8", hanging.shardCount == initialShardCount)
+			runCrash := func(successorPrepareTime time.Duration) (f *fleet, inheritedCount int) {
+				f = newFleet(t, fmt.Sprint("shard_count:", shardCount))
+				workers := f.startPreparing(3)
+				slices.SortStableFunc(workers, func(a, b *worker) int { return a.shardCount - b.shardCount })
+				successor, initialShardCount := workers[0], workers[0].shardCount
+				successor.prepareTime, workers[2].isCrashed = successorPrepareTime, true
+				f.runFor(wire.DefaultSessionLease)
+				require.Zero(t, workers[2].shardCount)
+				return f, successor.shardCount - initialShardCount
+			}
+			withSlowWorker, _ := runCrash(wire.DefaultSessionLease/2 + time.Second)
+			f, inheritedCount := runCrash(time.Hour)
+			f.requireEqualLogs(withSlowWorker)
+			knownissue.ExpectFailure(t, "known-8", inheritedCount == 0)
 		})
 	}
+}
+
+func TestShardsOfACrashedWorkerAvoidAWorkerWithAnEarlierUnansweredPreparation(t *testing.T) {
+	f := newFleet(t, "shard_count:24")
+	workers := f.startPreparing(4)
+	workers[0].prepareTime = time.Hour
+	f.executeAs(workers[3], "leave_group", "")
+	f.runFor(prepareTime + time.Second)
+	workers[2].isCrashed = true
+	f.runFor(wire.DefaultSessionLease)
+	require.Equal(t, []int{6, 16, 0, 2}, countShards(workers...))
 }

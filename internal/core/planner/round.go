@@ -63,9 +63,9 @@ func newRound(g *group, budget int) *round {
 // updateAssignee records what a flagged shard shows about the health of its assignee.
 func (r *round) updateAssignee(s *shard) {
 	assignee, reportExpiry := r.findWorker(s.getAssignee()), s.Failure.GetReportExpiry()
-	if s.Successor != 0 || r.hasFailed(s) || r.LeaseClock < reportExpiry {
+	if s.Successor != 0 || r.hasFailed(s) || r.hasCurrentReport(s) {
 		assignee.unprovenCount++
-	} else if assignee.IsFailing {
+	} else if assignee.IsFailing && reportExpiry <= r.LeaseClock {
 		assignee.recoveredAt = max(assignee.recoveredAt, reportExpiry)
 	}
 	if r.LeaseClock < s.Failure.UnservedUntil {

@@ -41,8 +41,8 @@ type worker struct {
 	capacity int
 	// isRetrying says that the worker has a failing shard, which it is likely to lose again.
 	isRetrying bool
-	// isStandby is set by markStandbyWorkers.
-	isStandby bool
+	// isStandby is set by markStandbyWorkers, and hasSlowPreparation by markSlowPreparations.
+	isStandby, hasSlowPreparation bool
 	// candidates holds the worker's active shards that the round has not yet considered giving away.
 	candidates []uint32
 }
@@ -124,7 +124,9 @@ func compareFailureReceivers(a, b *worker) int {
 // compareCrashReceivers avoids the workers whose preparation may never end. The expiry of a crashed owner grants its
 // shards to their successors, prepared or not, so a hanging one would leave them unserved for the prepare timeout.
 func compareCrashReceivers(a, b *worker) int {
-	return compareReceiversPreferring(a, b, func(w *worker) bool { return w.isProven() || !w.Prepares || w.isStandby })
+	return compareReceiversPreferring(a, b, func(w *worker) bool {
+		return w.isProven() && !w.hasSlowPreparation || !w.Prepares || w.isStandby
+	})
 }
 
 // compareReceiversPreferring is compareReceivers, except that within a rank the preferred workers precede the others.

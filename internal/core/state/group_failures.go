@@ -33,7 +33,7 @@ const (
 	// maxShardFailureCount applies to all groups together, because one entry can delete them all. Further failures
 	// count only against their workers.
 	maxShardFailureCount = 32768
-	// maxSampledShardCount bounds the lookups of haveAllOtherShardsFailed, which every report of a failure repeats.
+	// maxSampledShardCount bounds the lookups of sampleFailures, which every report of a failure repeats.
 	maxSampledShardCount = 64
 )
 
@@ -145,23 +145,40 @@ func (m *Machine) recordShardFailure(w *worker, index uint32, message string, is
 	return isShardAtFault
 }
 
-// haveAllOtherShardsFailed reports whether g has further enabled shards, and each has a current report of a failure. In a
+// haveAllOtherShardsFailed reports whether g has further enabled shards, which have all failed, and not because of one worker.
+func (m *Machine) haveAllOtherShardsFailed(g *group, failedIndex uint32) bool {
+	haveAllFailed, badWorkerID := m.sampleFailures(g, failedIndex)
+	return haveAllFailed && badWorkerID == 0
+}
+
+// sampleFailures reports whether g has enabled shards other than excludedIndex, and each has a current report of a failure. In a
 // large group it checks one shard of each of maxSampledShardCount ranges. The offsets in the ranges are irregular, because
 // the shards that share a dependency often have a stride.
-func (m *Machine) haveAllOtherShardsFailed(g *group, failedIndex uint32) (haveFailed bool) {
-	sampleCount := min(g.ShardCount, maxSampledShardCount)
+//
+// badWorkerID, unless it is 0, has lost most of those shards, and is their only suspect. Two workers have none, because in
+// an outage they pass all shards to each other.
+func (m *Machine) sampleFailures(g *group, excludedIndex uint32) (haveAllFailed bool, badWorkerID uint64) {
+	sampleCount, failedCount, lostCounts := min(g.ShardCount, maxSampledShardCount), 0, map[uint64]int{}
 	for sample := range sampleCount {
 		startIndex, endIndex := sample*g.ShardCount/sampleCount, (sample+1)*g.ShardCount/sampleCount
 		index := startIndex + uint32(xxhash.Sum64([]byte{byte(sample)})%uint64(endIndex-startIndex))
-		if index == failedIndex || g.shardSettings[index].IsDisabled {
+		switch suspects := g.shardFailures[index].Suspects; {
+		case index == excludedIndex || g.shardSettings[index].IsDisabled:
 			continue
+		case m.isShardFailing(g, index):
+		case !m.hasCurrentReport(g, index):
+			return false, 0
+		case slices.Index(suspects[:], 0) == 1:
+			if lostCounts[suspects[0]]++; lostCounts[suspects[0]] > lostCounts[badWorkerID] {
+				badWorkerID = suspects[0]
+			}
 		}
-		if !m.hasCurrentReport(g, index) && !m.isShardFailing(g, index) {
-			return false
-		}
-		haveFailed = true
+		failedCount++
 	}
-	return haveFailed
+	if 2*lostCounts[badWorkerID] <= failedCount+1 || len(g.workers) <= maxSuspectCount {
+		badWorkerID = 0
+	}
+	return failedCount > 0, badWorkerID
 }
 
 // hasCurrentReport reports whether a shard has a recent failure that counts against itself or a worker that is still in g.

@@ -32,6 +32,10 @@ type GroupView struct {
 	FreeClaimCount int
 	// HasFormat4 says that assignments may have an action and a reason.
 	HasFormat4 bool
+	// HasFormat5 says that the suspects of a failure count only while they are workers.
+	HasFormat5 bool
+	// BadWorkerID, unless it is 0, is the session of the one worker that explains why all shards have failed.
+	BadWorkerID uint64
 	// Workers is in order of session ID, and thus of the creation of their sessions.
 	Workers []WorkerView
 	Pins    map[uint32]string
@@ -138,6 +142,9 @@ func (m *Machine) stepGroupView(view *GroupView, setShard func(uint32, ShardView
 }
 
 func (m *Machine) getShardView(g *group, index uint32, block shardBlock) ShardView {
+	if index >= g.getIndexLimit() {
+		return ShardView{} // Format 4 can keep a failure of this shard, but no block would show its removal.
+	}
 	bit := uint64(1) << (index % shardsPerBlock)
 	shard := ShardView{
 		grantStatus: g.grants[index], shardSettings: g.shardSettings[index], Preparation: g.preparations[index],
@@ -163,7 +170,10 @@ func (m *Machine) fillGroupView(g *group, view *GroupView) {
 	if m.diskPressure >= wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES {
 		view.FreeClaimCount = 0
 	}
-	view.HasFormat4, view.Workers = m.hasFormat4(), view.Workers[:0]
+	view.HasFormat4, view.HasFormat5, view.Workers = m.hasFormat4(), m.hasFormat5(), view.Workers[:0]
+	if view.HasFormat5 {
+		_, view.BadWorkerID = m.sampleFailures(g, g.ShardCount)
+	}
 	for _, w := range g.workers {
 		s := m.sessions.get(w.session)
 		view.Workers = append(view.Workers, WorkerView{

@@ -1,6 +1,5 @@
 """The client's view of a session lease, and its renewal in the background."""
 
-import contextlib
 import dataclasses
 import enum
 import logging
@@ -103,14 +102,17 @@ class Lease:
                 self._changed.notify_all()
 
     def close(self, timeout: float | None = None) -> None:
-        """End the session in the cell too. If that fails within `timeout`, the session expires instead."""
+        """End the session in the cell too. If no call does that within its `timeout`, the session expires."""
         self.end(SessionState.CLOSED)
         if self._close_once.acquire(blocking=False):
-            with contextlib.suppress(LockcellError):
-                target = f"/v1/sessions/{self.session_id}"
-                self._transport.send(
-                    Request("DELETE", target, headers=self._headers, cell_id=self.cell_id), timeout
-                )
+            target = f"/v1/sessions/{self.session_id}"
+            request = Request("DELETE", target, headers=self._headers, cell_id=self.cell_id)
+            try:
+                self._transport.send(request, timeout)
+            except (UnavailableError, OutcomeUnknownError):
+                self._close_once.release()
+            except LockcellError:
+                pass
 
     def send(self, request: Request, timeout: float | None = None, copies: Copies | None = None) -> Response:
         """Send a request of the session to the session's cell. Raise SessionExpiredError if it has ended."""

@@ -92,6 +92,10 @@ class Membership:
                 self._changed.wait_for(lambda: self._running_count == 0)
             self._lease.close()
 
+    def repeat_close(self) -> None:
+        """Follows serve(). The cell keeps a session through an outage, and counts its expiry as a crash."""
+        self._lease.close(self._transport.attempt_timeout)
+
     def leave(self) -> None:
         """Make the cell revoke every shard, after it has chosen the next owner."""
         with self._changed:

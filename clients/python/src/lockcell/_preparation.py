@@ -4,6 +4,7 @@ import threading
 from collections.abc import Callable
 
 from . import _waiting
+from ._clock import read_clock
 from ._lease import logger
 
 
@@ -40,6 +41,7 @@ class PreparationTask:
     def __init__(self, index: int, revision: int, on_done: Callable[["PreparationTask"], None]) -> None:
         self.index, self.revision, self._on_done = index, revision, on_done
         self._preparation = Preparation(index)
+        self.started_at = read_clock()
         # The sequencer of the grant that has followed the event, or 0.
         self.sequencer = 0
         # `result` and `failure` are set before `is_done`.

@@ -140,7 +140,8 @@ class ShardTask:
         if self.preparation is None:
             self.preparation = PreparationTask(self.index, 0, lambda _: self.apply_preparation_result())
             self.preparation.start(steps.prepare)
-        preparation, timeout = self.preparation, steps.prepare_timeout
+        preparation = self.preparation
+        timeout = max(0.0, preparation.started_at + steps.prepare_timeout - read_clock())
         while True:
             with self._changed:
                 if self._changed.wait_for(lambda: preparation.is_done or self._is_revoked, timeout):

@@ -88,7 +88,7 @@ class Worker:
         A refused join is repeated too. The cell has accepted it before, but after a restore it can lack the
         group, its size or its access rule until an operator repeats those changes.
         """
-        cause = "its membership has ended"
+        previous, cause = self._membership, "its membership has ended"
         while not self._is_ending():
             logger.warning("worker %r joins group %r again: %s", self._config.name, self._config.path, cause)
             with self._changed:
@@ -99,6 +99,7 @@ class Worker:
             except LockcellError as error:
                 cause = str(error)
             else:
+                previous.repeat_close()
                 if self._is_draining:
                     self._membership.leave()
                 return True
