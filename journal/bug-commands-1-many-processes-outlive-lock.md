@@ -14,6 +14,9 @@ does SIGTERM, without waiting for the next. That listing then adds only the proc
 handler may have started the others.
 
 One signal to the process group would also kill the caller, and an unprivileged process may have no cgroup. The time therefore
-still grows with the number of processes, and those beyond half of the descriptor limit take the slow path.
+still grows with the number of processes, and those beyond half of the descriptor limit take the slow path. It now has only those processes,
+and no longer first reads `/proc` for all the others. The pipes of the process groups that descendants lead are used before both, so the
+members of those need neither a descriptor nor a listing.
 
-**Test:** `TestKnownDescendantIsKilledWithoutReadingProc` and `TestSIGTERMDoesNotWaitForASlowListing`.
+**Test:** `TestKnownDescendantIsKilledWithoutReadingProc`, `TestDescendantWithoutAPipeIsKilledThroughItsProcessGroup` and
+`TestSIGTERMDoesNotWaitForASlowListing`.

@@ -17,7 +17,14 @@ A random key for each wait would have stored its result for 24 hours, against th
 not arrived, which a keyed repeat would read as a timeout.
 
 An acquire that is itself delayed, and that no copy with the same key has decided, can still take a free lock or resume and end an
-unnumbered wait. A request that waited in a socket cannot be told from a new one, which must do both.
+unnumbered wait. A request that waited in a socket cannot be told from a new one, which must do both:
+
+| The cell sees | With a delayed copy | With the same log |
+|---|---|---|
+| Acquire, release, acquire | The last is the abandoned first copy, and must take nothing | The client takes the lock a second time |
+| A waits, B resumes that wait, B disconnects | B is the abandoned first copy, and A must keep waiting | A's replica has died, B is its repeat, and the waiter must be removed |
+
+Letting B undo only its own effect would therefore leave a waiter after every such failover, which is the more common history.
 
 **Test.** `TestWithdrawalWithoutKeyKeepsTheWaiterOfALaterRequest`,
 `TestWithdrawalAfterUnknownOutcomeKeepsTheWaiterOfALaterRequest` and `TestDelayedWaitKeepsANumberedQueuePosition` in

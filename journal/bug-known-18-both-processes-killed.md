@@ -21,5 +21,9 @@ processes dead only the kernel can act, and these are the means that we know it 
 | The death of a PID namespace's first process | Needs privileges or a user namespace, and changes the IDs that COMMAND sees |
 | A cgroup | Needs delegation, and a surviving process that writes `cgroup.kill`. A service manager is one, so a systemd unit has no gap |
 
+The same applies to the processes in the caller's group beyond half of the descriptor limit: an open file has one owner, so each process
+needs its own. The limit is the hard one, which systemd sets to 524,288.
+
 **Test:** `TestManyDescendantsDieWithBothProcesses` and `TestUnlistedProcessInAGroupOfTheCommandDiesWithBothProcesses`.
-`TestUnlistedProcessInTheGroupOfTheCallerDiesWithBothProcesses` is an expected failure.
+`TestUnlistedProcessInTheGroupOfTheCallerDiesWithBothProcesses` and `TestDescendantsBeyondTheDescriptorLimitDieWithBothProcesses` are
+expected failures.

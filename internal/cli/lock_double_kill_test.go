@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/testing/celltest"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 // frozenJob is a "lock" that has listed the processes of its script, and was then stopped together with its supervisor.
@@ -89,4 +90,17 @@ func TestUnlistedProcessInTheGroupOfTheCallerDiesWithBothProcesses(t *testing.T)
 	require.Equal(t, "running", job.readLine())
 	require.NoError(t, syscall.Kill(processID, syscall.SIGKILL))
 	t.Skip("expected failure: the process is still running; see journal/bug-known-18-both-processes-killed.md")
+}
+
+func TestDescendantsBeyondTheDescriptorLimitDieWithBothProcesses(t *testing.T) {
+	// The limit leaves the supervisor 16 pipes. The last process answers SIGUSR2.
+	requireWrapper(t, "prlimit", "--nofile=64")
+	job := startFrozenJob(t, `prlimit --pid $PPID --nofile=64; for index in $(seq 20); do sleep 120 & done
+		sh -c 'trap "echo running" USR2; echo $$; for index in $(seq 1200); do sleep 0.1; done' &`)
+	job.killBothProcesses()
+	celltest.WaitUntil(t, func() error { return checkExited([]int{job.supervisorID}) })
+	_ = syscall.Kill(job.processIDs[0], syscall.SIGUSR2) // It fails if the process has exited.
+	line, _ := job.stdout.ReadString('\n')               // So does this.
+	knownissue.ExpectFailure(t, "known-18 (descriptor limit)", line != "running\n")
+	require.NoError(t, syscall.Kill(-job.Process.Pid, syscall.SIGKILL))
 }

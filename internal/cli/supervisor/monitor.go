@@ -79,15 +79,24 @@ func (m *descendantMonitor) takeLastListing() []processIdentity {
 	return descendants
 }
 
-// killLastListing first uses the pipes of m.killer, because signalProcesses reads /proc for each process.
+// killLastListing uses the pipes of m.killer as far as possible, because signalProcesses reads /proc for each process.
+// The pipe of a process group also reaches the members that have none.
 func (m *descendantMonitor) killLastListing() {
 	descendants := m.takeLastListing()
+	var remaining []processIdentity
 	m.killerMutex.Lock()
+	for owner := range m.killer {
+		if owner.id < 0 {
+			m.killer.sendSignal(owner, syscall.SIGKILL)
+		}
+	}
 	for _, process := range descendants {
-		m.killer.sendSignal(process, syscall.SIGKILL)
+		if !m.killer.sendSignal(process, syscall.SIGKILL) {
+			remaining = append(remaining, process)
+		}
 	}
 	m.killerMutex.Unlock()
-	m.processes.signalProcesses(descendants, syscall.SIGKILL)
+	m.processes.signalProcesses(remaining, syscall.SIGKILL)
 }
 
 // terminateProcesses sends SIGTERM and then SIGCONT, through the pipe of each process that has one.

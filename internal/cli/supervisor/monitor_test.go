@@ -46,3 +46,21 @@ func TestSIGTERMDoesNotWaitForASlowListing(t *testing.T) {
 	require.NoError(t, cleanup.Process.Kill())
 	require.EqualError(t, cleanup.Wait(), "signal: killed")
 }
+
+func TestDescendantWithoutAPipeIsKilledThroughItsProcessGroup(t *testing.T) {
+	leader, member := exec.CommandContext(t.Context(), "sleep", "60"), exec.CommandContext(t.Context(), "sleep", "60")
+	leader.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	require.NoError(t, leader.Start())
+	table, err := openProcessTable()
+	require.NoError(t, err)
+	monitor := &descendantMonitor{processes: table, killer: make(exitKiller)}
+	monitor.refreshDescendants()
+	defer monitor.killer.setProcesses(nil)
+	member.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: leader.Process.Pid}
+	require.NoError(t, member.Start())
+
+	monitor.killLastListing()
+	require.NoError(t, member.Process.Signal(syscall.SIGTERM))
+	require.EqualError(t, leader.Wait(), "signal: killed")
+	require.EqualError(t, member.Wait(), "signal: killed")
+}
