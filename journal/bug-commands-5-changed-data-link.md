@@ -8,6 +8,7 @@
 
 **Fix:** In the directory of a mirror, any entry named `..data`, or any link into it, does so too. `.lockcell-versions` alone does
 not: an earlier release had no `configmap`, so the user may have created one. For the same reason, a regular file named
-`configmap` still stops the mirror. One named `.lockcell-versions` is replaced.
+`configmap` is renamed and kept. One named `.lockcell-versions` is replaced. Before it writes, the mirror also restores the owner's
+permissions on its directory, whose loss used to end it.
 
 **Test:** `TestMirrorRepairsItsDataLinkAtStart`.

@@ -16,7 +16,6 @@ import (
 	"github.com/rookline/lockcell/internal/cli/mirrordirectory"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/testing/celltest"
-	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 func TestMirrorReplacesDirectoriesInPlaceOfItsEntries(t *testing.T) {
@@ -187,8 +186,17 @@ func TestMirrorRepairsItsDataLinkAtStart(t *testing.T) {
 	require.Equal(t, "right", readMirroredFile(t, root.Name(), "configmap/b"))
 
 	require.NoError(t, root.RemoveAll("configmap"))
-	require.NoError(t, root.WriteFile("configmap", nil, 0o600))
-	knownissue.ExpectFailure(t, "commands-5", r.run("mirror", "/tree", root.Name(), "--once").exitCode == exitSuccess)
+	require.NoError(t, root.WriteFile("configmap", []byte("own"), 0o600))
+	require.NoError(t, root.Chmod(".", 0o550))
+	r.mirrorOnce("/tree", root.Name())
+	require.Equal(t, "right", readMirroredFile(t, root.Name(), "configmap/b"))
+	renamedPaths, err := filepath.Glob(root.Name() + "/configmap.replaced-*")
+	require.NoError(t, err)
+	require.Len(t, renamedPaths, 1)
+	require.Equal(t, "own", readMirroredFile(t, root.Name(), filepath.Base(renamedPaths[0])))
+	info, err := root.Stat(".")
+	require.NoError(t, err)
+	require.EqualValues(t, 0o750, info.Mode().Perm())
 
 	require.NoError(t, root.RemoveAll("configmap"))
 	require.NoError(t, root.MkdirAll("configmap/own", 0o700))

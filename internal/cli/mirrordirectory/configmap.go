@@ -1,6 +1,8 @@
 package mirrordirectory
 
 import (
+	"crypto/rand"
+	"fmt"
 	"io/fs"
 	"path"
 	"slices"
@@ -64,8 +66,19 @@ func (d *Directory) updateConfigMap(top *localDirectory) error {
 	return d.syncEntries([]string{configMapDirectory})
 }
 
-// createConfigMapDirectory fails if another type of entry has its name: a symbolic link could lead to files of the user.
+func (d *Directory) isRegularFile(name string) bool {
+	info, err := d.root.Lstat(name)
+	return err == nil && info.Mode().IsRegular()
+}
+
+// createConfigMapDirectory renames a regular file with its name, which may be the user's. It fails for any other type of
+// entry: a symbolic link could lead to files of the user.
 func (d *Directory) createConfigMapDirectory() error {
+	if d.isRegularFile(configMapDirectory) {
+		if err := d.root.Rename(configMapDirectory, fmt.Sprintf("%s.replaced-%.8s", configMapDirectory, rand.Text())); err != nil {
+			return err
+		}
+	}
 	info, err := d.root.Lstat(configMapDirectory)
 	if err != nil || !info.IsDir() {
 		if err := d.root.Mkdir(configMapDirectory, d.permissions); err != nil {

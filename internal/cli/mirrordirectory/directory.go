@@ -108,6 +108,7 @@ func (d *Directory) initialize() error {
 
 // createVersionsDirectory also restores the owner's permissions on an existing one, and replaces a regular file.
 func (d *Directory) createVersionsDirectory() error {
+	d.restoreTopPermissions()
 	info, err := d.root.Lstat(versionsDirectory)
 	if err == nil && info.Mode().IsRegular() {
 		_ = d.root.Remove(versionsDirectory) // If it remains, MkdirAll fails.
@@ -142,8 +143,8 @@ func (d *Directory) findForeignEntry() string {
 	if isMirror {
 		return ""
 	}
-	for _, name := range []string{linkName, statusName} {
-		if _, err := d.root.Lstat(name); err == nil {
+	for _, name := range []string{linkName, statusName, configMapDirectory} {
+		if info, err := d.root.Lstat(name); err == nil && (name != configMapDirectory || info.Mode().IsRegular()) {
 			return name
 		}
 	}
@@ -228,6 +229,7 @@ func (d *Directory) replaceVersionLink(name, target string) error {
 
 // replaceEntry renames temporaryName, which create creates, to name.
 func (d *Directory) replaceEntry(name string, create func() error) error {
+	d.restoreTopPermissions()
 	if err := d.createTemporaryEntry(create); err != nil {
 		return err
 	}

@@ -22,6 +22,9 @@ func (d *Directory) applyPermissions() (err error) {
 		return err
 	}
 	for _, name := range []string{versionsDirectory, configMapDirectory} {
+		if d.isRegularFile(name) {
+			continue
+		}
 		if err := d.root.Chmod(name, d.directoryMode); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -34,6 +37,13 @@ func (d *Directory) applyPermissions() (err error) {
 		return d.locked.Chmod(top.Mode() | d.directoryMode.Perm())
 	}
 	return nil
+}
+
+// restoreTopPermissions adds ownerPermissions to the top directory. If that fails, the next write reports the cause.
+func (d *Directory) restoreTopPermissions() {
+	if top, err := d.locked.Stat(); err == nil && top.Mode()&ownerPermissions != ownerPermissions {
+		_ = d.locked.Chmod(top.Mode() | ownerPermissions)
+	}
 }
 
 // probeMode returns the mode of temporaryName, which create creates. The umask, a default ACL and the type of the file
