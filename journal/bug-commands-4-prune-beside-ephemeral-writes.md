@@ -8,6 +8,7 @@
 
 **Fix:** With the optional field `covers_permanent_files`, the guard counts only the files of the import and those that are now
 permanent, as the command does. Ignoring all ephemeral files would have missed one that replaced a file of the import. An import
-with over 16,384 unchanged files cannot list them, and still counts every change.
+with over 16,384 unchanged files cannot list them. With `inverts_path_hashes` it lists the files that may change instead: the others of
+its listing, and those that failed an attempt. Only a directory with over 16,384 files of each kind can still run out of attempts.
 
-**Test:** `TestAtomicImportWithAnEphemeralWriteBeforeEachAttempt`.
+**Test:** `TestAtomicImportWithAnEphemeralWriteBeforeEachAttempt` and `TestAtomicImportOfMoreFilesThanAGuardCanList`.

@@ -1,12 +1,13 @@
-# Before format 5, crashes of COMMAND get a healthy shard blamed
+# groups-5: before format 5, crashes of COMMAND got a healthy shard blamed
 
-**Found by** the tester `groups`.
+**Who found it.** The tester `groups`.
 
-**Symptom.** After four crashes under `shards run`, a healthy worker waited 20 s for the shard.
+**How it showed.** After four crashes under `shards run`, a healthy worker waited 20 s for the shard.
 
 **Cause.** The fix of cli-1 reports a crash as the failure of a shard, and format 4 counts ended sessions as suspects.
 
-**Fix.** None; there was no time to test a change of the protocol. The rules of format 4 cannot change, and a client cannot see the
-format. The report could become an optional field of `CloseSession` that only format 5 applies.
+**Fix.** A replica's status has the new field `state_format`, and `shards run` reports a crash only from format 5 on. An older cell
+therefore behaves as with the older command. A crash is not counted if the answering replica has no state yet. A field of `CloseSession`
+was rejected: older replicas refuse it, and the operator would not see the failure.
 
-**Test.** `TestCrashesOfACommandGetNoShardBlamedInStateFormat4` is an expected failure.
+**Test.** `TestCrashOfTheCommandIsNotReportedInStateFormat4`.

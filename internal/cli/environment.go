@@ -46,6 +46,9 @@ var (
 	oneTimeFlagNames = []string{"confirm-copied-data", "confirm-disputed-state"}
 )
 
+// insecureClientVariable passes --insecure to the clients in a COMMAND. LOCKCELL_INSECURE would also open its replicas to all users.
+const insecureClientVariable = "LOCKCELL_INSECURE_CLIENT"
+
 // getVariableName returns the environment variable of a flag: LOCKCELL_DATA_DIR for "data-dir".
 func getVariableName(flagName string) string {
 	return "LOCKCELL_" + strings.ToUpper(strings.ReplaceAll(flagName, "-", "_"))

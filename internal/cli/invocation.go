@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"strings"
 	"time"
 
@@ -46,7 +47,8 @@ func newClientCommand(command *cobra.Command, run func(i *invocation, arguments 
 	flags.StringSliceVar(&i.config.Endpoints, "endpoints", nil,
 		"client `addresses` of the replicas, as HOST:PORT,... (default: those of 'lockcell dev')")
 	i.tls.register(flags)
-	flags.BoolVar(&i.config.Insecure, "insecure", false, "without TLS, also use replicas that another user of this machine runs")
+	flags.BoolVar(&i.config.Insecure, "insecure", os.Getenv(insecureClientVariable) == "true",
+		"without TLS, also use replicas that another user of this machine runs")
 	registerJSONFlag(command)
 	if flags.Lookup("timeout") == nil {
 		flags.DurationVar(&i.timeout, "timeout", defaultRequestTimeout, "time limit of each request, including retries")

@@ -162,3 +162,11 @@ func TestClientNeverWritesToTheCellOfAnotherUser(t *testing.T) {
 	other.runWithInput("content", "put", "/file").requireExit(exitAccessDenied, "belongs to another user (ID 54321)")
 	require.Contains(t, other.getOutput("status"), "healthy")
 }
+
+func TestLockPassesInsecureToClientsButNotToReplicas(t *testing.T) {
+	celltest.SkipUnlessRoot(t)
+	address := reserveAddress(t)
+	startCellOfOtherUser(t, address)
+	commandRunner{t: t}.start("lock", "/l", "--insecure", "--endpoints="+address, "--",
+		"sh", "-c", `test -z "$LOCKCELL_INSECURE" && "$BINARY" put /file`).wait().requireExit(exitSuccess, "")
+}

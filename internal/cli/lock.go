@@ -18,7 +18,7 @@ import (
 const lockHelp = `Acquire the lock at PATH, run COMMAND, release the lock and return the exit status of COMMAND.
 
 COMMAND gets LOCKCELL_SEQUENCER and LOCKCELL_LOCK, which also fence every 'lockcell put', 'rm', 'txn'
-and 'import' that it runs, and the --endpoints and TLS flags as environment variables.
+and 'import' that it runs, and the --endpoints, --insecure and TLS flags as environment variables.
 
 Neither COMMAND nor any process that it starts outlives the lock. If the session cannot be renewed, they
 get SIGTERM when a sixth of the lease is left and SIGKILL at the end of the lease, even if lockcell is
@@ -117,6 +117,10 @@ func (f *lockFlags) acquireLock(i *invocation, path string) (*client.Lock, error
 		return lock, convertAcquireError(err)
 	}
 	lock, err := session.Acquire(ctx, path, options...)
+	// The cell cancels a waiter whose access rule was removed. Only a new acquire reports that cause.
+	for errors.Is(err, client.ErrCancelled) && ctx.Err() == nil {
+		lock, err = session.Acquire(ctx, path, options...)
+	}
 	if err != nil && ctx.Err() == context.DeadlineExceeded {
 		return nil, convertFailure(wire.NewError(wire.Code_LOCK_HELD, "lock %q was not granted within %v", path, f.timeout))
 	}

@@ -338,3 +338,33 @@ func TestExportFromBackupOfEachRelease(t *testing.T) {
 func TestPublishingTranscripts(t *testing.T) {
 	doctest.RunTranscripts(t, "../../docs/publishing.md", celltest.Start(t, celltest.Options{ReplicaCount: 1}))
 }
+
+func TestAtomicImportOfMoreFilesThanAGuardCanList(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the test creates over 16,384 files")
+	}
+	cell, runner := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	ctx, connection := celltest.NewContext(t), celltest.ConnectClient(t, cell.Endpoints()...)
+	session, err := connection.NewSession(ctx)
+	require.NoError(t, err)
+	files := generateFiles(wire.MaxGuardPathHashes+wire.MaxTransactionConditions, "old")
+	files["last"] = "old"
+	directory := createLocalTree(t, files)
+	runner.getOutput("import", directory, "/c")
+	for _, test := range []struct {
+		name     string
+		expected error
+	}{{"member", nil}, {"last", filetree.ErrConflict}} {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "changed"), []byte(test.name), 0o600))
+		tree := &filetree.Tree{Path: "/c", Execute: func(request *wire.Request) (*wire.Response, error) {
+			if request.GetTransaction() != nil {
+				if _, err := connection.Put(ctx, "/c/"+test.name, nil, client.Ephemeral(session)); err != nil {
+					return nil, err
+				}
+			}
+			return rawclient.Execute(ctx, connection, request)
+		}}
+		_, err := tree.Import(ctx, directory, filetree.ImportOptions{IsAtomic: true, Prunes: true})
+		require.ErrorIs(t, err, test.expected, test.name)
+	}
+}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/internal/testing/doctest"
 )
@@ -165,22 +166,59 @@ func TestDocumentedShardCommands(t *testing.T) {
 }
 
 func TestCommandThatReleasesItsShardsSurvivesAReplacedCell(t *testing.T) {
+	for _, hasGroup := range []bool{true, false} {
+		t.Run(fmt.Sprint("hasGroup=", hasGroup), func(t *testing.T) {
+			cell, runner := startGroup(t, 1)
+			maybeCreateGroup := func() {
+				if !hasGroup {
+					runner.getOutput("shards", "create", "/g", "--count=1", "--start-delay=0")
+				}
+			}
+			if !hasGroup {
+				runner.getOutput("shards", "rm", "/g")
+			}
+			backupPath := filepath.Join(t.TempDir(), "cell.backup")
+			runner.getOutput("backup", "save", backupPath)
+			maybeCreateGroup()
+			worker := runner.startWorker(relayScript, "--lease=60s")
+			worker.readAcquired()
+			replica := cell.Replicas[0]
+			require.NoError(t, replica.Kill())
+			require.NoError(t, os.RemoveAll(replica.DataDirectory))
+			commandRunner{t: t}.getOutput("backup", "restore", backupPath, "--data-dir", replica.DataDirectory, "--grant-delay=0")
+			require.NoError(t, replica.Start())
+			runner.getOutput("init")
+
+			worker.readRevoke()
+			time.Sleep(10 * deadlineUpdateInterval) // COMMAND finishes its work on the shard.
+			worker.writeLines(releasedLine)
+			time.Sleep(2 * time.Second) // Without the group, the worker's first join fails.
+			maybeCreateGroup()
+			runner.getOutput("locks", "check", "/g/shards/0", worker.readAcquired())
+		})
+	}
+}
+
+// A client does not follow a cell that was initialized again without a restore.
+func TestCommandThatReleasesItsShardsSurvivesAWipedCell(t *testing.T) {
 	cell, runner := startGroup(t, 1)
-	backupPath := filepath.Join(t.TempDir(), "cell.backup")
-	runner.getOutput("backup", "save", backupPath)
-	worker := runner.startWorker(relayScript, "--lease=60s")
+	worker := runner.startWorker(relayScript)
 	worker.readAcquired()
 	replica := cell.Replicas[0]
 	require.NoError(t, replica.Kill())
+	leaseEnded := time.After(wire.DefaultSessionLease)
 	require.NoError(t, os.RemoveAll(replica.DataDirectory))
-	commandRunner{t: t}.getOutput("backup", "restore", backupPath, "--data-dir", replica.DataDirectory, "--grant-delay=0")
 	require.NoError(t, replica.Start())
-	runner.getOutput("init")
+	initialization := runner.start("init")
 
 	worker.readRevoke()
-	time.Sleep(10 * deadlineUpdateInterval) // COMMAND finishes its work on the shard.
 	worker.writeLines(releasedLine)
-	runner.getOutput("locks", "check", "/g/shards/0", worker.readAcquired())
+	initialization.wait().requireExit(exitSuccess, "")
+	runner.getOutput("shards", "create", "/g", "--count=1", "--start-delay=0")
+	<-leaseEnded
+	require.Contains(t, runner.getOutput("shards", "ls", "--json"), `"worker_count":0,`)
+	require.NoError(t, worker.Process.Signal(syscall.SIGTERM))
+	worker.wait().requireExit(exitSuccess, "")
 }
 
 func TestShardMovesOnlyAfterTheCommandHasPrepared(t *testing.T) {

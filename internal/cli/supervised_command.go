@@ -62,7 +62,7 @@ func (i *invocation) buildEnvironment(extraFlags map[string]string) []string {
 	if !usesDefaultEndpoints(i.command) {
 		values["endpoints"] = strings.Join(i.config.Endpoints, ",")
 	}
-	environment := os.Environ()
+	environment := append(os.Environ(), fmt.Sprint(insecureClientVariable, "=", i.config.Insecure))
 	for flagName, value := range values {
 		if value != "" {
 			environment = append(environment, getVariableName(flagName)+"="+value)

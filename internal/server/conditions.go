@@ -18,6 +18,7 @@ const (
 // addConditions adds the conditions and addresses that the core does not know.
 func (s *server) addConditions(status *wire.ReplicaStatus) {
 	if machine := s.machine.Load(); machine != nil {
+		status.StateFormat = machine.Position().Format
 		machine.AddConditions(status)
 	}
 	s.directory.addAddresses(status)

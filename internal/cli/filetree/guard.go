@@ -3,6 +3,8 @@ package filetree
 import (
 	"errors"
 	"fmt"
+	"iter"
+	"maps"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -28,25 +30,27 @@ func ExecuteWithGuard(guard *wire.FileGuard, execute func(*wire.FileGuard) (*wir
 }
 
 // commitWithGuard commits transaction only if, since the first page of the listing, no file of unchanged has changed
-// and, if prunes is set, no permanent file was written.
-func (t *Tree) commitWithGuard(transaction *wire.Transaction, unchanged []Change, prunes bool) (*wire.Response, error) {
+// and, if prunes is set, no permanent file was written. If a guard cannot list unchanged, it lists the files that may
+// change: otherPaths, and those that have failed an earlier attempt.
+func (t *Tree) commitWithGuard(transaction *wire.Transaction, unchanged []Change, otherPaths []string, prunes bool) (*wire.Response, error) {
 	isUnchanged := make(map[string]bool)
-	var pathHashes []uint64
 	for _, file := range unchanged {
-		isUnchanged[file.Path], pathHashes = true, append(pathHashes, xxhash.Sum64String(file.Path))
-	}
-	slices.Sort(pathHashes)
-	coversPermanentFiles := prunes
-	if len(pathHashes) > wire.MaxGuardPathHashes {
-		pathHashes, coversPermanentFiles = nil, false // Every change fails the guard.
+		isUnchanged[file.Path] = true
 	}
 	isConflict := func(file *wire.FileEntry) bool {
+		otherPaths = append(otherPaths, file.GetPath()) // No attempt follows a conflict.
 		isPermanent := file.GetInfo() != nil && file.GetInfo().GetEphemeralSessionId() == 0
 		return isUnchanged[file.GetPath()] || prunes && isPermanent && file.GetPath() != t.Path
 	}
 	revision := t.firstListedRevision
 	for range maxGuardAttempts {
-		guard := &wire.FileGuard{Path: t.Path, UnchangedAfterRevision: revision, PathHashes: pathHashes, CoversPermanentFiles: coversPermanentFiles}
+		guard := &wire.FileGuard{Path: t.Path, UnchangedAfterRevision: revision, CoversPermanentFiles: prunes}
+		if len(unchanged) > wire.MaxGuardPathHashes {
+			otherPaths = otherPaths[max(len(otherPaths)-wire.MaxGuardPathHashes, 0):]
+			guard.PathHashes, guard.InvertsPathHashes = hashPaths(slices.Values(otherPaths)), true
+		} else {
+			guard.PathHashes = hashPaths(maps.Keys(isUnchanged))
+		}
 		// The first execution stores an ID of the client's session in request. Unlike a key, that needs no storage quota.
 		request := newTransactionRequest(transaction)
 		response, err := ExecuteWithGuard(guard, func(guard *wire.FileGuard) (*wire.Response, error) {
@@ -61,6 +65,14 @@ func (t *Tree) commitWithGuard(transaction *wire.Transaction, unchanged []Change
 		}
 	}
 	return nil, fmt.Errorf("%w: other writes came before each of %d attempts", ErrConflict, maxGuardAttempts)
+}
+
+func hashPaths(paths iter.Seq[string]) (sortedHashes []uint64) {
+	for path := range paths {
+		sortedHashes = append(sortedHashes, xxhash.Sum64String(path))
+	}
+	slices.Sort(sortedHashes)
+	return slices.Compact(sortedHashes)
 }
 
 // checkChanges returns the current revision, unless isConflict is true for a file that has changed after afterRevision.

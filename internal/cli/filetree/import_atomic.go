@@ -38,7 +38,7 @@ func (t *Tree) importAtomically(ctx context.Context, root *os.Root, plan *import
 	var response *wire.Response
 	needsGuard := conditionalCount < len(plan.unchanged) || options.Prunes
 	if needsGuard {
-		response, err = t.commitWithGuard(transaction, plan.unchanged[conditionalCount:], options.Prunes)
+		response, err = t.commitWithGuard(transaction, plan.unchanged[conditionalCount:], plan.otherPaths, options.Prunes)
 	} else {
 		response, err = t.executeTransaction(transaction)
 	}

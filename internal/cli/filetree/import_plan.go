@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path"
 	"slices"
@@ -50,7 +51,11 @@ func sumSizes(changes []Change) (totalBytes uint64) {
 }
 
 // importPlan holds no content. The elements of unchanged have no Action.
-type importPlan struct{ writes, deletions, unchanged []Change }
+type importPlan struct {
+	writes, deletions, unchanged []Change
+	// otherPaths has the listed files that the local directory lacks.
+	otherPaths []string
+}
 
 // computeProgress returns the effect of committing the whole plan at revision.
 func (p *importPlan) computeProgress(revision uint64) Progress {
@@ -94,6 +99,7 @@ func (t *Tree) planImport(ctx context.Context, root *os.Root, options ImportOpti
 			plan.writes = append(plan.writes, file)
 		}
 	}
+	plan.otherPaths = slices.Collect(maps.Keys(infoByPath))
 	if options.Prunes {
 		for filePath, stored := range infoByPath {
 			if stored.GetEphemeralSessionId() != 0 {

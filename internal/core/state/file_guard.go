@@ -48,7 +48,7 @@ func (m *Machine) checkUnchangedSubtree(guard *wire.FileGuard) *wire.Error {
 }
 
 func (m *Machine) isPathGuarded(guard *wire.FileGuard, path string) bool {
-	if _, isListed := slices.BinarySearch(guard.PathHashes, xxhash.Sum64String(path)); isListed {
+	if _, isListed := slices.BinarySearch(guard.PathHashes, xxhash.Sum64String(path)); isListed != guard.InvertsPathHashes {
 		return true
 	}
 	if !guard.CoversPermanentFiles {

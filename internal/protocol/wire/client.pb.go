@@ -2849,9 +2849,11 @@ type FileGuard struct {
 	// The changes that count are those to path_hashes, which may be empty, and to the files that now exist and are permanent.
 	CoversPermanentFiles bool `protobuf:"varint,4,opt,name=covers_permanent_files,json=coversPermanentFiles,proto3" json:"covers_permanent_files,omitempty"`
 	// The request, which needs a caller-form ID, is never executed: it returns the stored result, or fails and stores none.
-	OnlyReplays   bool `protobuf:"varint,5,opt,name=only_replays,json=onlyReplays,proto3" json:"only_replays,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OnlyReplays bool `protobuf:"varint,5,opt,name=only_replays,json=onlyReplays,proto3" json:"only_replays,omitempty"`
+	// path_hashes stands for all paths except those that it lists.
+	InvertsPathHashes bool `protobuf:"varint,6,opt,name=inverts_path_hashes,json=invertsPathHashes,proto3" json:"inverts_path_hashes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *FileGuard) Reset() {
@@ -2915,6 +2917,13 @@ func (x *FileGuard) GetCoversPermanentFiles() bool {
 func (x *FileGuard) GetOnlyReplays() bool {
 	if x != nil {
 		return x.OnlyReplays
+	}
+	return false
+}
+
+func (x *FileGuard) GetInvertsPathHashes() bool {
+	if x != nil {
+		return x.InvertsPathHashes
 	}
 	return false
 }
@@ -8796,9 +8805,11 @@ type ReplicaStatus struct {
 	Problem string          `protobuf:"bytes,11,opt,name=problem,proto3" json:"problem,omitempty"`
 	Members []*MemberStatus `protobuf:"bytes,12,rep,name=members,proto3" json:"members,omitempty"`
 	// Primary only: the election that it won.
-	Election      *ElectionTiming    `protobuf:"bytes,13,opt,name=election,proto3" json:"election,omitempty"`
-	Version       string             `protobuf:"bytes,14,opt,name=version,proto3" json:"version,omitempty"`
-	Conditions    []*HealthCondition `protobuf:"bytes,15,rep,name=conditions,proto3" json:"conditions,omitempty"`
+	Election   *ElectionTiming    `protobuf:"bytes,13,opt,name=election,proto3" json:"election,omitempty"`
+	Version    string             `protobuf:"bytes,14,opt,name=version,proto3" json:"version,omitempty"`
+	Conditions []*HealthCondition `protobuf:"bytes,15,rep,name=conditions,proto3" json:"conditions,omitempty"`
+	// That of the replica's state. It is 0 without one, and in releases before state format 5.
+	StateFormat   uint32 `protobuf:"varint,16,opt,name=state_format,json=stateFormat,proto3" json:"state_format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8936,6 +8947,13 @@ func (x *ReplicaStatus) GetConditions() []*HealthCondition {
 		return x.Conditions
 	}
 	return nil
+}
+
+func (x *ReplicaStatus) GetStateFormat() uint32 {
+	if x != nil {
+		return x.StateFormat
+	}
+	return 0
 }
 
 // HealthCondition is a state in which a ready replica refuses requests, or which needs an operator.
@@ -9392,14 +9410,15 @@ const file_client_proto_rawDesc = "" +
 	"\x06ABSENT\x10\x02\x12\n" +
 	"\n" +
 	"\x06EXISTS\x10\x03\x12\r\n" +
-	"\tSEQUENCER\x10\x04\"\xd3\x01\n" +
+	"\tSEQUENCER\x10\x04\"\x83\x02\n" +
 	"\tFileGuard\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x128\n" +
 	"\x18unchanged_after_revision\x18\x02 \x01(\x04R\x16unchangedAfterRevision\x12\x1f\n" +
 	"\vpath_hashes\x18\x03 \x03(\x06R\n" +
 	"pathHashes\x124\n" +
 	"\x16covers_permanent_files\x18\x04 \x01(\bR\x14coversPermanentFiles\x12!\n" +
-	"\fonly_replays\x18\x05 \x01(\bR\vonlyReplays\"\x91\x02\n" +
+	"\fonly_replays\x18\x05 \x01(\bR\vonlyReplays\x12.\n" +
+	"\x13inverts_path_hashes\x18\x06 \x01(\bR\x11invertsPathHashes\"\x91\x02\n" +
 	"\rFileOperation\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.lockcell.v1.FileOperation.KindR\x04kind\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x18\n" +
@@ -9979,7 +9998,7 @@ const file_client_proto_rawDesc = "" +
 	"\vBackupChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\bR\x04last\x122\n" +
-	"\x15estimated_total_bytes\x18\x03 \x01(\x04R\x13estimatedTotalBytes\"\xff\x03\n" +
+	"\x15estimated_total_bytes\x18\x03 \x01(\x04R\x13estimatedTotalBytes\"\xa2\x04\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -9998,7 +10017,8 @@ const file_client_proto_rawDesc = "" +
 	"\aversion\x18\x0e \x01(\tR\aversion\x12<\n" +
 	"\n" +
 	"conditions\x18\x0f \x03(\v2\x1c.lockcell.v1.HealthConditionR\n" +
-	"conditions\"\x98\x01\n" +
+	"conditions\x12!\n" +
+	"\fstate_format\x18\x10 \x01(\rR\vstateFormat\"\x98\x01\n" +
 	"\x0fHealthCondition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12:\n" +
 	"\bseverity\x18\x02 \x01(\x0e2\x1e.lockcell.v1.ConditionSeverityR\bseverity\x12\x18\n" +
