@@ -7,12 +7,9 @@
 **Cause.** Only consensus told the router of the primary, and consensus does not run without a data directory.
 
 **Fix.** A node without a replica takes the primary from the heartbeats that it still receives, and relays. It answers none, so it counts
-toward no majority.
+toward no majority. A process that *starts* on such a disk reads its cell and its peers from the data directory, which needs no space.
 
-**Not fixed.**
+**Not fixed.** A replica whose state does not fit its disk stays out of the cell until it gets space or an empty directory. Deletes reach it only behind the
+entries that it cannot store. Deleting its data automatically would be safe only with the primary's permission, which needs consensus, and so a writable disk.
 
-- A process that *starts* on such a disk knows neither its cell nor its peers, and relays nothing.
-- A replica whose state does not fit its disk stays out of the cell until it gets space or an empty directory. Deletes reach it only behind the
-  entries that it cannot store. Deleting its data automatically would be safe only with the primary's permission, which needs consensus, and so a writable disk.
-
-**Test.** `TestReplicaWithAFullDiskRelaysRequests`, whose last step is an expected failure.
+**Test.** `TestReplicaWithAFullDiskRelaysRequests`.

@@ -23,10 +23,15 @@ cleaning. The failed flush then left uncommitted tails, which nothing freed.
 
 **Cost.** Acquires are refused earlier. Merges that wait make reads slower.
 
-**Not fixed.** Histories and keyed results that alone fill a disk stay after `rm`. Dropping them under pressure would lose promised data
-whenever another program fills the disks for a moment. A disk of the documented size holds both histories.
-Sessions and their unacknowledged results are bounded only by their quotas. A lower limit on a full disk would let a restarting fleet take the
-session that `rm` needs.
+**Histories.** They stayed after `rm`, so a cell whose histories alone filled its disks refused writes and acquires forever. Dropping them
+at every pressure would lose promised data whenever another program fills the disks for a moment. The primary therefore compares them with the *size* of its
+file system. If writes are refused and they would leave less than three reserves on an otherwise empty one, its next entry drops both. Such a disk cannot hold
+the promised histories in any case. If only the backups' disks are that small, the role of the primary must first be moved to one of them.
 
-**Tests.** `TestAcquiresLeaveTheSpaceOfDeletions`, `TestMergeWaitsForSpace` and `TestOpenFreesTheTailOfAFailedFlush`.
-`TestFullCellWithoutFilesFreesItsHistories` is an expected failure.
+**No fix exists for keyed results.** A cell that accepts keyed writes either lets their results fill the disk or refuses some earlier, and
+`rm` ends neither refusal unless it forgets results. A retry would then execute twice; see
+[storage-5](bug-storage-5-refused-writes-fill-the-disks.md). They expire after their retention.
+
+**Tests.** `TestAcquiresLeaveTheSpaceOfDeletions`, `TestMergeWaitsForSpace`, `TestOpenFreesTheTailOfAFailedFlush`,
+`TestFullCellWithoutFilesFreesItsHistories` and `TestCellThatHistoriesHaveFilledRecovers`.
+`TestFullCellWithoutFilesFreesItsKeyedResults` is an expected failure.

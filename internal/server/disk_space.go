@@ -8,6 +8,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/core/consensus"
+	"github.com/rookline/lockcell/internal/core/node"
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -43,6 +44,9 @@ func (e *engine) publishSpace(space datadir.Space) {
 	if pressure := space.ComputePressure(e.space.pressure); pressure != e.space.pressure {
 		e.space.pressure = pressure
 		e.postToCore(func(core *replica.Core) { core.SetDiskPressure(pressure) })
+	}
+	if e.space.pressure != wire.DiskPressure_DISK_PRESSURE_NONE && space.IsFilledBy(e.directory.EstimateRequiredBytes(state.HistoryKinds)) {
+		e.postToCore((*replica.Core).ReportOversizedHistories)
 	}
 }
 
@@ -114,10 +118,23 @@ func readAppliedIndex(reader kv.Reader) (uint64, error) {
 	return position.Index, err
 }
 
-// reclaimSpace runs between two engines, after the disk was full.
-func (s *server) reclaimSpace(options datadir.Options) {
-	if err := datadir.ReclaimSpace(s.config.DataDirectory, options, readAppliedIndex); err != nil {
+// reclaimSpace runs between two engines, after the disk was full. position is zero if the state is unreadable.
+func (s *server) reclaimSpace(options datadir.Options) (position state.Position) {
+	err := datadir.ReclaimSpace(s.config.DataDirectory, options, func(reader kv.Reader) (_ uint64, err error) {
+		position, err = state.ReadPosition(reader)
+		return position.Index, err
+	})
+	if err != nil {
 		s.logger.Warn("reclaiming disk space failed", "cause", err)
+	}
+	return position
+}
+
+// startRelaying stands in for the first engine while that cannot start.
+func (s *server) startRelaying(options datadir.Options, position state.Position) {
+	identity, readErr := datadir.ReadStoredIdentity(s.config.DataDirectory, options)
+	if cell, err := replica.DecodeStoredCell(s.config.Name, s.config.Peers, identity, position); readErr == nil && err == nil {
+		s.inbox.Put(node.StoredCell{StoredCell: cell})
 	}
 }
 

@@ -211,7 +211,13 @@ func TestReplicaWithAFullDiskRelaysRequests(t *testing.T) {
 
 		full.Stop()
 		full.Start()
-		_, err := user.Get(celltest.NewContext(t), "/file")
-		knownissue.ExpectFailure(t, "known-20", err == nil)
+		celltest.RequireContent(t, user, "/file", "second")
+		celltest.PutFile(t, user, "/file", "third")
+		require.NoError(t, celltest.AcquireLock(t, user, "/lock").Release(celltest.NewContext(t)))
+
+		full.Disk.SetHook(nil)
+		primary.Start()
+		cell.WaitUntilHealthy()
+		celltest.RequireContent(t, user, "/file", "third")
 	})
 }

@@ -55,7 +55,9 @@ func (s *server) superviseEngine(ctx context.Context) error {
 			s.metrics.storageFailures.Inc()
 			s.engineProblem.Store(wire.StorageFailedText + ": " + err.Error())
 			if disk.IsFull(err) {
-				s.reclaimSpace(options)
+				if position := s.reclaimSpace(options); !hasStarted {
+					s.startRelaying(options, position)
+				}
 			}
 		}
 		_ = clock.Sleep(ctx, delay)

@@ -66,16 +66,21 @@ type Attach struct {
 }
 
 func (a Attach) applyTo(n *Node) {
-	n.replica, n.cellID, a.Replica.node = a.Replica, a.Replica.Core.CellID(), n
-	if n.genesis = a.Replica.Core.Genesis(); n.cellID != 0 {
+	n.replica, a.Replica.node = a.Replica, n
+	n.setGenesis(a.Replica.Core.Genesis())
+	n.effects.SetPeers(a.Replica.initialPeers)
+	n.replaceMachine(a.Machine)
+	n.Advance(n.now)
+}
+
+// setGenesis takes nil for a replica that belongs to no cell.
+func (n *Node) setGenesis(genesis *wire.Genesis) {
+	if n.genesis, n.cellID = genesis, genesis.GetCellId(); n.cellID != 0 {
 		if n.lastCellID != 0 && n.lastCellID != n.cellID {
 			n.router.ExpireCalls() // Their clients sent them to the previous cell.
 		}
 		n.lastCellID = n.cellID
 	}
-	n.effects.SetPeers(a.Replica.initialPeers)
-	n.replaceMachine(a.Machine)
-	n.Advance(n.now)
 }
 
 // Detach ends the node's use of Replica and its Workers. Later inputs for Replica are dropped.

@@ -10,7 +10,7 @@ import (
 // refuse writes whenever a voter pauses while a minority is full.
 const diskReportLifetime = 5 * time.Second
 
-const maxDiskPressure = wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES
+const maxDiskPressure = wire.DiskPressure_DISK_PRESSURE_REFUSE_GROWTH
 
 // diskPressure decides when the cell refuses requests for lack of space. Backups report their own pressure in
 // heartbeat replies. The primary puts the lowest that a majority can bear into each entry, so that every replica refuses
@@ -24,6 +24,8 @@ type diskPressure struct {
 	electedAt time.Duration
 	// highest is at least every pressure in reports.
 	highest wire.DiskPressure
+	// hasOversizedHistories applies to the next entry that this replica proposes.
+	hasOversizedHistories bool
 }
 
 type diskReport struct {
@@ -34,7 +36,18 @@ type diskReport struct {
 // SetDiskPressure reports the pressure of this replica's own disk.
 func (c *Core) SetDiskPressure(pressure wire.DiskPressure) { c.diskPressure.own = pressure }
 
+// ReportOversizedHistories reports that this replica's disk would lack space even without any file. If the replica is the
+// primary and the cell refuses writes, the next entry drops the histories.
+func (c *Core) ReportOversizedHistories() { c.diskPressure.hasOversizedHistories = true }
+
+func (c *Core) takeHistoryDrop() bool {
+	isDue := c.diskPressure.hasOversizedHistories && c.getCellDiskPressure() != wire.DiskPressure_DISK_PRESSURE_NONE
+	c.diskPressure.hasOversizedHistories = false
+	return isDue
+}
+
 func (d *diskPressure) startTerm(now time.Duration) {
+	d.hasOversizedHistories = false
 	d.reports, d.electedAt, d.highest = map[uint64]diskReport{}, now, d.inherited
 }
 
@@ -82,6 +95,8 @@ func (c *Core) addDiskCondition(status *wire.ReplicaStatus) {
 	case wire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES:
 	case wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES:
 		refused = "file writes and acquires"
+	case wire.DiskPressure_DISK_PRESSURE_REFUSE_GROWTH:
+		refused = "file writes, acquires and other requests that need space"
 	}
 	status.AddCellCondition(wire.ConditionSeverity_REFUSING, "disks_full",
 		"%s are refused, because no majority of the replicas has disk space; delete files, or free or add space", refused)

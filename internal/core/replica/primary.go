@@ -113,6 +113,7 @@ func (c *Core) proposeEntry() bool {
 		ClockAdvanceNs: int64(advance), TimeUnixUs: c.options.GetWallTime(c.now).UnixMicro(),
 		ExtendLeases: p.clock.extendLeases, OutageMs: uint32(p.clock.outage.Milliseconds()),
 		StateFormat: upgradeFormat, DiskPressure: c.getCellDiskPressure(), DefersDueWork: !c.isSliceAllowed(),
+		DropsHistories: c.takeHistoryDrop(),
 	})
 	batchCount, batchBytes := 0, 0
 	for ; batchCount < len(p.batches) && batchBytes < maxEntryBytes; batchCount++ {

@@ -165,7 +165,7 @@ func (t *aclTable) setRule(subject aclSubject, permissions uint32) {
 func (m *Machine) setACLRule(rule *wire.AclRule) *wire.Error {
 	subject, table := aclSubject{strings.Clone(rule.Path), strings.Clone(rule.Principal)}, m.pendingACL
 	if rule.Permissions != 0 && table.rules[subject] == 0 {
-		if err := checkQuota("the limit of ACL rules", uint64(len(table.rules))+1, maxACLRules); err != nil {
+		if err := cmp.Or(checkQuota("the limit of ACL rules", uint64(len(table.rules))+1, maxACLRules), m.checkGrowth()); err != nil {
 			return err
 		}
 	}

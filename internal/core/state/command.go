@@ -172,7 +172,7 @@ func (m *Machine) recordCancellation(id *wire.RequestId, caller *wire.Caller) *w
 		return m.storeSessionResultIfAbsent(id, caller, result)
 	}
 	if _, found := m.findRetainedResult(id, caller); !found {
-		m.retainCancellation(id, caller, result)
+		return m.retainCancellation(id, caller, result)
 	}
 	return nil
 }

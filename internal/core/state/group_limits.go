@@ -116,8 +116,8 @@ func (m *Machine) checkGroupStorage(addedBytes uint64) *wire.Error {
 	return m.checkStorageQuota(addedBytes)
 }
 
-// checkPlacementStorage is checkGroupStorage for a cordon, a pin or a disabled shard. Operators need those in a full cell
-// too, and their number is limited, so they are refused only where the claims of the resulting moves would be.
+// checkPlacementStorage is checkGroupStorage for a cordon, a pin, a cost or a disabled shard. Operators need those in a full
+// cell too, and their number is limited, so they are refused only where the claims of the resulting moves would be.
 func (m *Machine) checkPlacementStorage(addedBytes uint64) *wire.Error {
 	if m.hasFormat5() && !m.isRefusingAcquires() {
 		return nil

@@ -85,12 +85,25 @@ func TestRemovedShardsUseMemoryAndQuotaOnlyUntilTheirRelease(t *testing.T) {
 func TestFullCellAcceptsCordonsPinsAndDisabledShards(t *testing.T) {
 	h := newHarness(t, 1)
 	h.requireSuccess(newGroupRequest(wire.ChangeGroup_CREATE, 0, ""), newRequest(&wire.SetLimits{Limits: &wire.Limits{MaxStoredBytes: 1}}))
+	require.Nil(t, h.setShardCount("", "/g0", 2))
 	entry := newLogEntry(nil, newGroupRequest(wire.ChangeGroup_CORDON, 0, "w"), newGroupRequest(wire.ChangeGroup_PIN, 0, "w"),
-		newGroupRequest(wire.ChangeGroup_DISABLE, 0, ""))
+		newGroupRequest(wire.ChangeGroup_DISABLE, 0, ""),
+		newRequest(&wire.ChangeGroup{Action: wire.ChangeGroup_SET_COSTS, Path: "/g0", Costs: []*wire.ShardCost{{Index: 1, Cost: 2}}}))
 	entry.DiskPressure = wire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES
 	for _, response := range h.applyLogEntry(entry) {
 		require.Nil(t, response.Error)
 	}
+}
+
+func TestCostsThatLackDiskSpaceChangeNoOtherCost(t *testing.T) {
+	h := newHarness(t, 1)
+	h.requireSuccess(newGroupRequest(wire.ChangeGroup_CREATE, 0, ""))
+	require.Nil(t, h.setShardCount("", "/g0", 2))
+	change := &wire.ChangeGroup{Action: wire.ChangeGroup_SET_COSTS, Path: "/g0", Costs: []*wire.ShardCost{{Cost: 5}}}
+	h.requireSuccess(newRequest(change))
+	change.Costs = []*wire.ShardCost{{Cost: 9}, {Index: 1, Cost: 9}}
+	requireQuotaError(t, h.submitUnderPressure(wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, nil, newRequest(change)).Error, "disk space")
+	require.Equal(t, map[uint32]shardSettings{0: {ExtraCost: 4}}, h.groups.byPath["/g0"].shardSettings)
 }
 
 func TestEveryPageOfAGroupFitsAFrame(t *testing.T) {

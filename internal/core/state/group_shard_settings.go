@@ -37,16 +37,16 @@ func (m *Machine) setShardCosts(g *group, costs []*wire.ShardCost) *wire.Error {
 	for _, cost := range costs {
 		changes[cost.Index] = shardSettings{ExtraCost: cost.Cost - 1, IsDisabled: g.shardSettings[cost.Index].IsDisabled}
 	}
-	return m.changeShardSettings(g, changes, m.checkGroupStorage)
+	return m.changeShardSettings(g, changes)
 }
 
 func (m *Machine) setShardDisabled(g *group, index uint32, isDisabled bool) *wire.Error {
 	settings := shardSettings{ExtraCost: g.shardSettings[index].ExtraCost, IsDisabled: isDisabled}
-	return m.changeShardSettings(g, map[uint32]shardSettings{index: settings}, m.checkPlacementStorage)
+	return m.changeShardSettings(g, map[uint32]shardSettings{index: settings})
 }
 
 // changeShardSettings makes all of changes, or none.
-func (m *Machine) changeShardSettings(g *group, changes map[uint32]shardSettings, checkStorage func(addedBytes uint64) *wire.Error) *wire.Error {
+func (m *Machine) changeShardSettings(g *group, changes map[uint32]shardSettings) *wire.Error {
 	indexes := slices.Sorted(maps.Keys(changes))
 	if err := g.checkShardIndex(indexes[len(indexes)-1]); err != nil {
 		return err
@@ -58,7 +58,7 @@ func (m *Machine) changeShardSettings(g *group, changes map[uint32]shardSettings
 	}
 	if addedCount > 0 {
 		err := cmp.Or(m.checkGroupLimit(shardSettingsLimit, m.groups.shardSettingsCount+addedCount, g, shardSettingsLimit.countUse(g)+addedCount),
-			checkStorage(addedCount*g.getChargedBytes("")))
+			m.checkPlacementStorage(addedCount*g.getChargedBytes("")))
 		if err != nil {
 			return err
 		}

@@ -41,6 +41,8 @@ type header struct {
 type format5Fields struct {
 	// CounterOffset bounds how far an operator's floor has put the counters ahead of the Unix time in microseconds.
 	CounterOffset uint64
+	// BaseSessionCount is SessionCount after the last entry that did not refuse growth.
+	BaseSessionCount uint64
 }
 
 // format4Fields is zero before the upgrade to format 4.

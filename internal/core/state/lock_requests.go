@@ -159,7 +159,7 @@ func (m *Machine) cancelAcquire(request *wire.CancelAcquire, caller *wire.Caller
 	switch {
 	case request.WaiterId != nil && m.hasFormat5():
 		return m.withdrawWaiter(request, found, c)
-	case request.AcquireId != nil && (c == nil || c.requestHash != hashRequestID(request.AcquireId) && !defect.IsEnabled(defect.CancelLaterAcquire)):
+	case isEarlyCancellation(request, c):
 		return m.recordCancellation(request.AcquireId, caller)
 	case c == nil:
 	case c.sequencer != 0 && request.KeepGrant:
@@ -168,6 +168,11 @@ func (m *Machine) cancelAcquire(request *wire.CancelAcquire, caller *wire.Caller
 		m.removeClaim(found, wire.Event_ACQUIRE_CANCELLED)
 	}
 	return nil
+}
+
+// isEarlyCancellation reports whether request names an acquire that has not created c, the session's claim or nil.
+func isEarlyCancellation(request *wire.CancelAcquire, c *claim) bool {
+	return request.AcquireId != nil && (c == nil || c.requestHash != hashRequestID(request.AcquireId) && !defect.IsEnabled(defect.CancelLaterAcquire))
 }
 
 // withdrawWaiter handles a cancellation with waiter_id. c is the session's claim, or nil.

@@ -183,6 +183,9 @@ func (m *Machine) applyBody(body *wire.Entry, gatewayNonce uint64, output *Outpu
 	if body.ColdStartFloor != 0 {
 		m.raiseCounters(body.ColdStartFloor)
 	}
+	if body.DropsHistories && m.hasFormat5() {
+		m.dropHistories()
+	}
 	if body.ExtendLeases {
 		m.extendLeases(time.Duration(body.OutageMs) * time.Millisecond)
 	}
@@ -199,6 +202,7 @@ func (m *Machine) applyBody(body *wire.Entry, gatewayNonce uint64, output *Outpu
 		m.performDueWork(commandCount, !body.DefersDueWork)
 	}
 	m.scanNewShards()
+	m.recordBaseSessionCount()
 	output.Results, m.removals.releasedResults = append(output.Results, m.removals.releasedResults...), nil
 }
 

@@ -101,7 +101,7 @@ func (m *Machine) setQuota(request *wire.SetQuota) *wire.Error {
 		return nil
 	}
 	if existing == nil {
-		if err := checkQuota("the limit of quotas", uint64(m.quotas.getCount())+1, maxQuotaCount); err != nil {
+		if err := cmp.Or(checkQuota("the limit of quotas", uint64(m.quotas.getCount())+1, maxQuotaCount), m.checkGrowth()); err != nil {
 			return err
 		}
 		m.addQuota(q)

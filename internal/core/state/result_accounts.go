@@ -13,6 +13,22 @@ const (
 	minResultShareDivisor = 16
 )
 
+// No principal or path contains a zero byte.
+const (
+	// exemptAccount has no limit. It holds the uncharged results of the requests that a full cell does not refuse.
+	exemptAccount = "\x00e"
+	// allowanceAccount holds the results of all users while growth is refused.
+	allowanceAccount = "\x00a"
+)
+
+// These limit allowanceAccount in each queue. They differ so that no class of requests blocks a more important one.
+const (
+	refusalAllowanceBytes    = 128 << 10
+	generalAllowanceBytes    = 256 << 10
+	withdrawalAllowanceBytes = 384 << 10
+	removalAllowanceBytes    = 512 << 10
+)
+
 // selectResultAccount returns the principal or, without one, the path of the outermost quota that covers request.
 func (m *Machine) selectResultAccount(request *wire.Request, caller *wire.Caller) string {
 	if caller.GetPrincipal() != "" || len(m.quotas.byPath) == 0 {
@@ -73,13 +89,10 @@ func (m *Machine) checkResultSpace(id *wire.RequestId, account string, areDisksF
 	if !m.hasFormat5() {
 		return nil
 	}
-	queueIndex, factor := uint64(rejectionQueue), 1+encodeBool(hasPriority)
-	if id.Key == "" {
-		queueIndex = gatewayQueue
-	}
-	switch usedBytes := m.readAccountBytes(queueIndex, account); {
+	factor := 1 + encodeBool(hasPriority)
+	switch usedBytes := m.readUnchargedBytes(id, account); {
 	case areDisksFull && usedBytes >= factor*maxFullDiskResultBytes:
-		return wire.NewError(wire.Code_OVERLOADED, "the result of the request cannot be stored: %s", newDiskPressureError().Message)
+		return newResultSpaceError()
 	case usedBytes >= factor*maxUnchargedResultBytes:
 		return wire.NewError(wire.Code_OVERLOADED,
 			"the result of the request cannot be stored: the caller has %d bytes of results that were denied or exceed a quota", maxUnchargedResultBytes)
@@ -88,16 +101,31 @@ func (m *Machine) checkResultSpace(id *wire.RequestId, account string, areDisksF
 	}
 }
 
-// isExemptFromResultLimits reports whether request is executed however many results there are, because a full cell
-// never refuses it. Where the limits apply, a transaction that grows the state fails by itself.
+// checkAllowance returns OVERLOADED if allowanceAccount has limitBytes.
+func (m *Machine) checkAllowance(id *wire.RequestId, limitBytes uint64) *wire.Error {
+	if m.readUnchargedBytes(id, allowanceAccount) >= limitBytes {
+		return newResultSpaceError()
+	}
+	return nil
+}
+
+// readUnchargedBytes reads account in the queue that would take an uncharged result of id.
+func (m *Machine) readUnchargedBytes(id *wire.RequestId, account string) uint64 {
+	if id.Key == "" {
+		return m.readAccountBytes(gatewayQueue, account)
+	}
+	return m.readAccountBytes(rejectionQueue, account)
+}
+
+// isExemptFromResultLimits reports whether request is executed however many results there are, until growth is
+// refused. Where the limits apply, a transaction that grows the state fails by itself.
 func isExemptFromResultLimits(request *wire.Request) bool {
 	operation := request.Describe()
-	return request.GetTransaction() != nil || request.GetCreateSession() != nil || request.GetChangeGroup() != nil ||
+	return len(request.GetTransaction().GetOperations()) > 0 || request.GetCreateSession() != nil || request.GetChangeGroup() != nil ||
 		operation.Lane == wire.LaneReleases || operation.Permission == wire.PermissionAdmin
 }
 
 // isAcceptedCancellation reports whether request, which ended with err, tells a lock wait whether it was granted.
-// The admitted acquires bound the number of those results.
 func isAcceptedCancellation(request *wire.Request, err *wire.Error) bool {
 	return request.GetCancelAcquire().GetWaiterId() != nil && (err == nil || err.Code == wire.Code_CANCELLED)
 }

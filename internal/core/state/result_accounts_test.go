@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
-	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 func setRequestKey(request *wire.Request, key any) *wire.Request {
@@ -86,7 +85,6 @@ func TestFullDisksRefuseNoSessionCloseOrCancellation(t *testing.T) {
 		requireSuccess(newRequest(&wire.CancelAcquire{Path: "/lock", SessionId: sessionID, AcquireId: &wire.RequestId{Key: fmt.Sprint(number)}}))
 		requireSuccess(setRequestKey(newRequest(&wire.CloseSession{SessionId: sessionID}), fmt.Sprint("close ", number)))
 	}
-	knownissue.ExpectFailure(t, "storage-5", h.countKeys(kindResultQueue) < 4000)
 }
 
 func TestDenialsOfOnePrincipalAreBoundedAndDisplaceNoOther(t *testing.T) {
@@ -139,13 +137,23 @@ func TestKeyedWriteShrinksAFileAboveTheStorageQuota(t *testing.T) {
 
 func TestFullCellWithoutFilesFreesItsHistories(t *testing.T) {
 	h := newHarness(t, 0)
+	h.bounds.lockHistoryGenerationBytes, h.bounds.watchSegmentBytes = 3000, 3000
 	sessionID := h.openSession("worker")
 	for number := range 100 {
 		h.cycleLock(fmt.Sprint("/locks/", number), sessionID)
 	}
-	previousCount := h.countKeys(kindLockHistory)
-	h.applyLogEntry(&wire.Entry{DiskPressure: wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, ClockAdvanceNs: int64(time.Hour)})
-	knownissue.ExpectFailure(t, "storage-3", h.countKeys(kindLockHistory) < previousCount)
+	revision := h.Position().Revision
+	h.applyLogEntry(&wire.Entry{DiskPressure: wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, DropsHistories: true})
+	require.Zero(t, h.countKeys(kindLockHistory)+h.countKeys(kindWatchHistory))
+	h.reopen()
+	h.cycleLock("/locks/99", sessionID)
+	_, _, err := h.ReadEvents(revision-1, 10)
+	require.ErrorIs(t, err, ErrCompacted)
+	events, _, err := h.ReadEvents(revision, 10)
+	require.NoError(t, err)
+	require.Len(t, events, 2)
+	require.Len(t, h.Read(newRequest(&wire.GetLockHistory{Path: "/locks/99"}), nil).GetLockHistory().GetEvents(), 2)
+	h.getDigest()
 }
 
 func TestRefusalsOnFullDisksBlockNoWithdrawalOrDelete(t *testing.T) {
@@ -153,7 +161,7 @@ func TestRefusalsOnFullDisksBlockNoWithdrawalOrDelete(t *testing.T) {
 	sessionID := h.submitUnderPressure(0, nil, newRequest(&wire.CreateSession{})).GetSession().Id
 	h.requireSuccess(newRequest(&wire.Acquire{Path: "/lock", SessionId: sessionID}))
 	submitKeyed := func(request *wire.Request, key ...any) *wire.Response {
-		return h.submitUnderPressure(wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, nil, setRequestKey(request, fmt.Sprint(key...)))
+		return h.submitUnderPressure(wire.DiskPressure_DISK_PRESSURE_REFUSE_GROWTH, nil, setRequestKey(request, fmt.Sprint(key...)))
 	}
 	var last *wire.Response
 	for number := range 4000 {

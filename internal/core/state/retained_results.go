@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -23,6 +24,9 @@ const (
 
 // rejectionRetention applies to rejectionQueue before format 5.
 const rejectionRetention = 10 * time.Minute
+
+// storedKeyCopyCount counts the copies of a request key on the disk: in the result, its reference and its queue element.
+const storedKeyCopyCount = 3
 
 func buildRetainedResultKey(buffer []byte, id *wire.RequestId, caller *wire.Caller) []byte {
 	if id.Key == "" {
@@ -55,6 +59,9 @@ func (m *Machine) applyRetainedRequest(request *wire.Request, caller *wire.Calle
 		shareErr = m.checkResultShare(account)
 		err = m.checkResultQuota(request, caller, shareErr)
 	}
+	if m.isRefusingGrowth() {
+		return m.applyWithinAllowance(request, caller, fingerprint, err)
+	}
 	isLimited := m.hasFormat5() && (shareErr != nil || m.isRefusingAcquires()) && !isExemptFromResultLimits(request)
 	if isLimited {
 		if err := m.checkResultSpace(id, account, m.isRefusingAcquires(), true); err != nil {
@@ -71,15 +78,63 @@ func (m *Machine) applyRetainedRequest(request *wire.Request, caller *wire.Calle
 	m.completeReply(err)
 	hasEffect := m.writes.effectHash != hashBefore || m.header.Limits != limitsBefore
 	isCharged := !isLimited && shareErr == nil && (hasEffect || m.mayChargeRejection(err.GetCode(), caller))
-	if !hasEffect && !isCharged && !isAcceptedCancellation(request, err) {
-		areDisksFull := m.isRefusingAcquires() || m.checkDiskPressure(request) != nil
-		isNeverRefused := isExemptFromResultLimits(request) && !needsStorageQuota(request) && err.GetCode() != wire.Code_PERMISSION_DENIED
-		if spaceErr := m.checkResultSpace(id, account, areDisksFull, isNeverRefused); spaceErr != nil {
+	if !isCharged || id.Key == "" {
+		if account, err = m.admitUnchargedResult(request, caller, account, hasEffect || isCharged); err != nil {
 			m.reply.reset()
-			return spaceErr
+			return err
 		}
 	}
 	m.retainResult(id, caller, m.getReplyAsResult(fingerprint), account, isCharged)
+	return nil
+}
+
+// admitUnchargedResult returns the account for the result in m.reply, or OVERLOADED unless mustStore is set.
+func (m *Machine) admitUnchargedResult(request *wire.Request, caller *wire.Caller, userAccount string, mustStore bool) (string, *wire.Error) {
+	err := m.reply.response.Error
+	isNeverRefused := isExemptFromResultLimits(request) && (mustStore || !needsStorageQuota(request) && err.GetCode() != wire.Code_PERMISSION_DENIED)
+	switch {
+	case isNeverRefused && (mustStore || m.pendingACL.hasAnyPermission(caller) || isAcceptedCancellation(request, err)):
+		return exemptAccount, nil
+	case mustStore:
+		return userAccount, nil
+	default:
+		areDisksFull := m.isRefusingAcquires() || m.checkDiskPressure(request) != nil
+		return userAccount, m.checkResultSpace(request.Id, userAccount, areDisksFull, isNeverRefused)
+	}
+}
+
+// applyWithinAllowance is the end of applyRetainedRequest while growth is refused. err is the result of checkResultQuota.
+func (m *Machine) applyWithinAllowance(request *wire.Request, caller *wire.Caller, fingerprint uint64, err *wire.Error) *wire.Error {
+	id, account, limitBytes := request.Id, allowanceAccount, uint64(refusalAllowanceBytes)
+	switch isRemoval := m.isRemoval(request); {
+	// The result of a gateway-assigned ID expires within a minute, and fits the space for deletions.
+	case isRemoval && (id.Key == "" || m.freesMoreThanItsResult(request, caller, storedKeyCopyCount)):
+		account, limitBytes = exemptAccount, math.MaxUint64
+	case isRemoval:
+		limitBytes = removalAllowanceBytes
+	case isExemptFromResultLimits(request) && request.GetTransaction() == nil:
+		limitBytes = generalAllowanceBytes
+	}
+	if err := m.checkAllowance(id, limitBytes); err != nil {
+		return err
+	}
+	hashBefore := m.writes.effectHash
+	if err == nil {
+		err = m.execute(request, caller)
+	}
+	if m.writes.effectHash == hashBefore {
+		account, limitBytes = allowanceAccount, generalAllowanceBytes
+		if isAcceptedCancellation(request, err) {
+			limitBytes = withdrawalAllowanceBytes
+		}
+		err = cmp.Or(m.checkAllowance(id, limitBytes), err)
+	}
+	if err.GetCode().IsRetryable() {
+		m.reply.reset()
+		return err
+	}
+	m.completeReply(shortenError(err))
+	m.retainResult(id, caller, m.getReplyAsResult(fingerprint), account, false)
 	return nil
 }
 
@@ -98,19 +153,20 @@ func (m *Machine) checkResultQuota(request *wire.Request, caller *wire.Caller, s
 	}
 	err := cmp.Or(m.checkStorageQuota(0), shareErr)
 	// The authorization keeps the error from revealing the size of a file.
-	if err != nil && m.freesMoreThanItsResult(request, caller) && m.authorizeMutation(request, caller) == nil {
+	if err != nil && m.freesMoreThanItsResult(request, caller, 1) && m.authorizeMutation(request, caller) == nil {
 		return nil
 	}
 	return err
 }
 
-// freesMoreThanItsResult reports whether the keyed request is a transaction that would lower the stored bytes.
-func (m *Machine) freesMoreThanItsResult(request *wire.Request, caller *wire.Caller) bool {
+// freesMoreThanItsResult reports whether the keyed request is a transaction that would lower the stored bytes, if
+// its key and principal count keyCopyCount times.
+func (m *Machine) freesMoreThanItsResult(request *wire.Request, caller *wire.Caller, keyCopyCount int) bool {
 	const maxEncodedFileInfoBytes = 64
 	if !m.hasFormat5() {
 		return false
 	}
-	addedBytes, freedBytes := uint64(len(request.Id.Key)+len(caller.GetPrincipal())+2*recordOverheadBytes), uint64(0)
+	addedBytes, freedBytes := uint64(keyCopyCount*(len(request.Id.Key)+len(caller.GetPrincipal()))+2*recordOverheadBytes), uint64(0)
 	for _, operation := range request.GetTransaction().GetOperations() {
 		addedBytes += maxEncodedFileInfoBytes
 		if operation.Kind == wire.FileOperation_PUT {
@@ -130,10 +186,19 @@ func (m *Machine) mayChargeRejection(code wire.Code, caller *wire.Caller) bool {
 }
 
 // retainCancellation stores result for an acquire with id that has not arrived.
-func (m *Machine) retainCancellation(id *wire.RequestId, caller *wire.Caller, result storedResult) {
+func (m *Machine) retainCancellation(id *wire.RequestId, caller *wire.Caller, result storedResult) *wire.Error {
 	account := caller.GetPrincipal()
 	isCharged := m.mayChargeRejection(result.code, caller) && m.checkResultShare(account) == nil
+	if m.isRefusingGrowth() {
+		if err := m.checkAllowance(id, generalAllowanceBytes); err != nil {
+			return err
+		}
+		account = allowanceAccount
+	} else if !isCharged {
+		account = exemptAccount
+	}
 	m.retainResult(id, caller, result, account, isCharged)
+	return nil
 }
 
 // needsStorageQuota reports whether a request is refused when its result does not fit the quota.

@@ -46,7 +46,13 @@ func (m *Machine) applySessionRequest(request *wire.Request, caller *wire.Caller
 	if err := m.checkResultCapacity(owner, id.Number, lowestOutstanding, m.bounds.maxResultsPerSession); err != nil {
 		return err
 	}
-	if err = m.execute(request, caller); err.GetCode().IsRetryable() {
+	if m.isRefusingGrowth() {
+		err = shortenError(m.executeWithoutGrowth(request, caller,
+			m.checkResultCapacity(owner, id.Number, lowestOutstanding, exhaustedDiskSessionResultCount) == nil))
+	} else {
+		err = m.execute(request, caller)
+	}
+	if err.GetCode().IsRetryable() {
 		return err
 	}
 	m.completeReply(err)
@@ -55,6 +61,20 @@ func (m *Machine) applySessionRequest(request *wire.Request, caller *wire.Caller
 		m.storeSessionResult(owner, id.Number, m.getReplyAsResult(fingerprint))
 	}
 	return nil
+}
+
+// executeWithoutGrowth returns OVERLOADED unless request has a result slot or removes something.
+func (m *Machine) executeWithoutGrowth(request *wire.Request, caller *wire.Caller, hasResultSlot bool) *wire.Error {
+	if hasResultSlot {
+		return m.execute(request, caller)
+	}
+	if hashBefore := m.writes.effectHash; m.isRemoval(request) {
+		if err := m.execute(request, caller); m.writes.effectHash != hashBefore {
+			return err
+		}
+		m.reply.reset()
+	}
+	return newResultSpaceError()
 }
 
 func (m *Machine) storeSessionResultIfAbsent(id *wire.RequestId, caller *wire.Caller, result storedResult) *wire.Error {
@@ -71,6 +91,9 @@ func (m *Machine) storeSessionResultIfAbsent(id *wire.RequestId, caller *wire.Ca
 	// A cancellation may exceed the ordinary bound, so that it succeeds whenever it is admitted itself.
 	if err := m.checkResultCapacity(owner, id.Number, owner.lowestOutstanding, 2*m.bounds.maxResultsPerSession); err != nil {
 		return err
+	}
+	if m.isRefusingGrowth() && m.checkResultCapacity(owner, id.Number, owner.lowestOutstanding, 2*exhaustedDiskSessionResultCount) != nil {
+		return newResultSpaceError()
 	}
 	m.storeSessionResult(owner, id.Number, result)
 	return nil

@@ -176,7 +176,7 @@ func (m *Machine) createSession(request *wire.CreateSession, caller *wire.Caller
 	if err := checkQuota("max_sessions", h.SessionCount+1, h.Limits.MaxSessions); err != nil {
 		return err
 	}
-	if err := m.checkPrincipalSessionQuota(caller.GetPrincipal()); err != nil {
+	if err := cmp.Or(m.checkPrincipalSessionQuota(caller.GetPrincipal()), m.checkSessionGrowth()); err != nil {
 		return err
 	}
 	h.SessionID++

@@ -30,6 +30,8 @@ const (
 	DiskPressure_DISK_PRESSURE_NONE            DiskPressure = 0
 	DiskPressure_DISK_PRESSURE_REFUSE_WRITES   DiskPressure = 1 // transactions that write a file
 	DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES DiskPressure = 2
+	// Only the space for deletions is left. From state format 5 on, the state then grows only by fixed allowances.
+	DiskPressure_DISK_PRESSURE_REFUSE_GROWTH DiskPressure = 3
 )
 
 // Enum value maps for DiskPressure.
@@ -38,11 +40,13 @@ var (
 		0: "DISK_PRESSURE_NONE",
 		1: "DISK_PRESSURE_REFUSE_WRITES",
 		2: "DISK_PRESSURE_REFUSE_ACQUIRES",
+		3: "DISK_PRESSURE_REFUSE_GROWTH",
 	}
 	DiskPressure_value = map[string]int32{
 		"DISK_PRESSURE_NONE":            0,
 		"DISK_PRESSURE_REFUSE_WRITES":   1,
 		"DISK_PRESSURE_REFUSE_ACQUIRES": 2,
+		"DISK_PRESSURE_REFUSE_GROWTH":   3,
 	}
 )
 
@@ -98,9 +102,11 @@ type Entry struct {
 	// was elected without a verified majority proposes it alone, before any command.
 	ColdStartFloor uint64 `protobuf:"varint,10,opt,name=cold_start_floor,json=coldStartFloor,proto3" json:"cold_start_floor,omitempty"`
 	// That of a majority of the voters. It decides which commands of this entry are refused.
-	DiskPressure  DiskPressure `protobuf:"varint,12,opt,name=disk_pressure,json=diskPressure,proto3,enum=lockcell.v1.DiskPressure" json:"disk_pressure,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DiskPressure DiskPressure `protobuf:"varint,12,opt,name=disk_pressure,json=diskPressure,proto3,enum=lockcell.v1.DiskPressure" json:"disk_pressure,omitempty"`
+	// From state format 5 on, drops the lock and watch histories before the commands, because they alone fill the disks.
+	DropsHistories bool `protobuf:"varint,13,opt,name=drops_histories,json=dropsHistories,proto3" json:"drops_histories,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -201,6 +207,13 @@ func (x *Entry) GetDiskPressure() DiskPressure {
 		return x.DiskPressure
 	}
 	return DiskPressure_DISK_PRESSURE_NONE
+}
+
+func (x *Entry) GetDropsHistories() bool {
+	if x != nil {
+		return x.DropsHistories
+	}
+	return false
 }
 
 // Initialize raises revisions, sequencers and session IDs above floor. On state restored from a
@@ -448,7 +461,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\vlockcell.v1\x1a\fclient.proto\"\xb8\x03\n" +
+	"\tlog.proto\x12\vlockcell.v1\x1a\fclient.proto\"\xe1\x03\n" +
 	"\x05Entry\x12(\n" +
 	"\x10clock_advance_ns\x18\x01 \x01(\x03R\x0eclockAdvanceNs\x12 \n" +
 	"\ftime_unix_us\x18\x02 \x01(\x03R\n" +
@@ -463,7 +476,8 @@ const file_log_proto_rawDesc = "" +
 	"\x0fdefers_due_work\x18\a \x01(\bR\rdefersDueWork\x12(\n" +
 	"\x10cold_start_floor\x18\n" +
 	" \x01(\x04R\x0ecoldStartFloor\x12>\n" +
-	"\rdisk_pressure\x18\f \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\"\x92\x01\n" +
+	"\rdisk_pressure\x18\f \x01(\x0e2\x19.lockcell.v1.DiskPressureR\fdiskPressure\x12'\n" +
+	"\x0fdrops_histories\x18\r \x01(\bR\x0edropsHistories\"\x92\x01\n" +
 	"\n" +
 	"Initialize\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12!\n" +
@@ -480,11 +494,12 @@ const file_log_proto_rawDesc = "" +
 	"\arequest\x18\x03 \x01(\v2\x14.lockcell.v1.RequestR\arequest\"B\n" +
 	"\x06Caller\x12\x1c\n" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x1a\n" +
-	"\boperator\x18\x02 \x01(\bR\boperator*j\n" +
+	"\boperator\x18\x02 \x01(\bR\boperator*\x8b\x01\n" +
 	"\fDiskPressure\x12\x16\n" +
 	"\x12DISK_PRESSURE_NONE\x10\x00\x12\x1f\n" +
 	"\x1bDISK_PRESSURE_REFUSE_WRITES\x10\x01\x12!\n" +
-	"\x1dDISK_PRESSURE_REFUSE_ACQUIRES\x10\x02B5Z3github.com/rookline/lockcell/internal/protocol/wireb\x06proto3"
+	"\x1dDISK_PRESSURE_REFUSE_ACQUIRES\x10\x02\x12\x1f\n" +
+	"\x1bDISK_PRESSURE_REFUSE_GROWTH\x10\x03B5Z3github.com/rookline/lockcell/internal/protocol/wireb\x06proto3"
 
 var (
 	file_log_proto_rawDescOnce sync.Once

@@ -57,6 +57,13 @@ func (d *Directory) removeUnneededFiles(readAppliedIndex func(kv.Reader) (uint64
 	return errors.Join(d.log.Truncate(appliedIndex, 0), d.log.ReleaseSpace())
 }
 
+// ReadStoredIdentity returns the identity in the closed directory at path, and writes nothing.
+func ReadStoredIdentity(path string, options Options) ([]byte, error) {
+	fs := options.withDefaults().FS
+	stored, err := readMetadata(fs, fs.PathJoin(path, dataName))
+	return stored.Identity, err
+}
+
 // readClosedState calls read with the durable state that stored names.
 func (d *Directory) readClosedState(stored metadata, read func(kv.Reader) error) error {
 	path := d.joinPath(stored.StateName)
@@ -93,6 +100,11 @@ func (d *Directory) CompactState(ctx context.Context, space Space) {
 
 // HasUnreleasedFiles reports whether a view keeps space in use that a compaction has freed.
 func (d *Directory) HasUnreleasedFiles() bool { return d.state.Load().HasUnreleasedFiles() }
+
+// EstimateRequiredBytes is filestore.Store.EstimateRequiredBytes for the current state.
+func (d *Directory) EstimateRequiredBytes(firstKeyBytes string) uint64 {
+	return d.state.Load().EstimateRequiredBytes(firstKeyBytes)
+}
 
 // Space is one measurement of a data directory and its file system.
 type Space = disk.Space

@@ -67,6 +67,11 @@ func (s Space) IsLow() bool {
 	return s.getSpareBytes() < lowSpaceReserveCount*s.ReserveBytes()
 }
 
+// IsFilledBy reports whether space would be low if the file system held nothing but requiredBytes.
+func (s Space) IsFilledBy(requiredBytes uint64) bool {
+	return requiredBytes > s.TotalBytes-lowSpaceReserveCount*s.ReserveBytes()
+}
+
 // MaxLogBytes returns the size that the free space allows the log to have.
 func (s Space) MaxLogBytes() uint64 {
 	usableBytes := s.LogBytes + s.getSpareBytes()
@@ -95,6 +100,9 @@ func (s Space) ComputePressure(previous wire.DiskPressure) wire.DiskPressure {
 		return freeBytes < thresholdBytes || previous >= pressure && freeBytes < thresholdBytes+s.ReserveBytes()/4
 	}
 	switch {
+	// This refuses what a full cell otherwise accepts, so it ends as soon as the deletions and the log have their space.
+	case s.FreeBytes < s.CompactionBytes+s.ReserveBytes()/8:
+		return wire.DiskPressure_DISK_PRESSURE_REFUSE_GROWTH
 	// The histories of locks must leave the space of deletions. UnflushedBytes is omitted, because it includes refused writes.
 	case isBelow(s.FreeBytes-min(s.FreeBytes, s.CompactionBytes), s.ReserveBytes()/4, wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES):
 		return wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES
