@@ -36,7 +36,7 @@ func newBackupSaveCommand() *cobra.Command {
 	}, func(i *invocation, arguments []string) error {
 		for attempt := 1; ; attempt++ {
 			var receivedBytes uint64
-			err := saveBackupFile(i.printer, arguments[0], func(output io.Writer) error { return i.downloadBackup(output, &receivedBytes) })
+			err := saveBackupFile(i.printer, arguments[0], i.timeout, func(output io.Writer) error { return i.downloadBackup(output, &receivedBytes) })
 			if receivedBytes == 0 || !errors.Is(err, client.ErrUnavailable) || attempt == maxBackupAttempts {
 				return err
 			}
@@ -44,16 +44,19 @@ func newBackupSaveCommand() *cobra.Command {
 	})
 }
 
-func saveBackupFile(output *printer, path string, write func(io.Writer) error) error {
+func saveBackupFile(output *printer, path string, lockTimeout time.Duration, write func(io.Writer) error) error {
 	if path == "" || path == "-" {
 		return newUsageError("FILE is %q, expected the path of a file", path)
 	}
-	summary, err := backup.SaveFile(path, write)
+	summary, err := backup.SaveFile(path, lockTimeout, write)
 	if err != nil {
 		return err
 	}
 	return printBackupSummary(output, "Saved "+path, summary)
 }
+
+// extractLockTimeout lets another process verify the largest backup file before it replaces that.
+const extractLockTimeout = 10 * time.Minute
 
 func newBackupExtractCommand() *cobra.Command {
 	var dataDirectory string
@@ -69,7 +72,7 @@ func newBackupExtractCommand() *cobra.Command {
 			if dataDirectory == "" {
 				return newUsageError("--data-dir is required")
 			}
-			return saveBackupFile(newPrinter(command), arguments[0], func(output io.Writer) error {
+			return saveBackupFile(newPrinter(command), arguments[0], extractLockTimeout, func(output io.Writer) error {
 				return backup.Extract(command.Context(), output, dataDirectory, filepath.Dir(arguments[0]), acceptsDispute, newPrinter(command).printNote)
 			})
 		},

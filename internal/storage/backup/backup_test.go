@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -158,7 +159,7 @@ func TestRestoreRefusesDirectoryWithContent(t *testing.T) {
 func TestFailedSaveKeepsPreviousFile(t *testing.T) {
 	previous, next, path := createBackup(t, 1), createBackup(t, 2), filepath.Join(t.TempDir(), "cell.backup")
 	save := func(content []byte, cause error) error {
-		_, err := SaveFile(path, func(w io.Writer) error {
+		_, err := SaveFile(path, time.Minute, func(w io.Writer) error {
 			_, err := w.Write(content)
 			return errors.Join(err, cause)
 		})
@@ -185,7 +186,7 @@ func TestSaveReplacesOnlyAnEmptyFileOrABackupThatIsNotNewer(t *testing.T) {
 		expectedError string
 	}{{nil, ""}, {createBackup(t, 0), ""}, {newer, "it has revision"}, {[]byte("a private key"), "does not start with"}} {
 		require.NoError(t, os.WriteFile(path, test.previous, 0o600))
-		_, saveErr := SaveFile(path, func(w io.Writer) error {
+		_, saveErr := SaveFile(path, time.Minute, func(w io.Writer) error {
 			_, err := w.Write(next)
 			return err
 		})

@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -18,7 +19,8 @@ import (
 // SaveFile stores the backup that write produces at path, readable only by its owner. It replaces an
 // existing file atomically, and only with one that is durable and has been read back and verified.
 // It replaces neither a more current backup nor a non-empty file that is not a backup.
-func SaveFile(path string, write func(io.Writer) error) (Summary, error) {
+// lockTimeout limits the wait for another process that is replacing the file.
+func SaveFile(path string, lockTimeout time.Duration, write func(io.Writer) error) (Summary, error) {
 	if _, err := readPreviousSummary(path); err != nil { // This only spares a useless download.
 		return Summary{}, fmt.Errorf("%s is not replaced: %w", path, err)
 	}
@@ -28,7 +30,7 @@ func SaveFile(path string, write func(io.Writer) error) (Summary, error) {
 	}
 	summary, err := fillFile(file, write)
 	if err = errors.Join(err, file.Close()); err == nil {
-		if err = replaceBackupFile(path, file.Name(), summary); err != nil {
+		if err = replaceBackupFile(path, file.Name(), summary, lockTimeout); err != nil {
 			err = fmt.Errorf("%s is not replaced: %w", path, err)
 		}
 	}
@@ -39,8 +41,8 @@ func SaveFile(path string, write func(io.Writer) error) (Summary, error) {
 }
 
 // replaceBackupFile renames partialPath, which has summary, to path. The check and the rename exclude other processes.
-func replaceBackupFile(path, partialPath string, summary Summary) error {
-	unlock, err := acquireLockFile(path + ".replacing")
+func replaceBackupFile(path, partialPath string, summary Summary, lockTimeout time.Duration) error {
+	unlock, err := acquireLockFile(path+".replacing", time.Now().Add(lockTimeout))
 	if err != nil {
 		return err
 	}
@@ -53,13 +55,13 @@ func replaceBackupFile(path, partialPath string, summary Summary) error {
 }
 
 // acquireLockFile waits for an exclusive lock on a file at path, which exists until unlock.
-func acquireLockFile(path string) (unlock func(), err error) {
+func acquireLockFile(path string, deadline time.Time) (unlock func(), err error) {
 	for {
 		file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
 		if err != nil {
 			return nil, err
 		}
-		lockErr := os.NewSyscallError("flock", unix.Flock(int(file.Fd()), unix.LOCK_EX))
+		lockErr := lockFile(file, deadline)
 		locked, statErr := file.Stat()
 		current, err := os.Lstat(path)
 		if errors.Is(err, os.ErrNotExist) {
@@ -71,6 +73,19 @@ func acquireLockFile(path string) (unlock func(), err error) {
 		}
 		if err := errors.Join(err, file.Close()); err != nil {
 			return nil, err
+		}
+	}
+}
+
+// lockFile polls, because flock has no timeout and the holder may be paused.
+func lockFile(file *os.File, deadline time.Time) error {
+	const pollInterval = 10 * time.Millisecond
+	for ; ; time.Sleep(pollInterval) {
+		if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); !errors.Is(err, unix.EWOULDBLOCK) {
+			return os.NewSyscallError("flock", err)
+		}
+		if !time.Now().Before(deadline) {
+			return fmt.Errorf("another process still holds %s after the timeout", file.Name())
 		}
 	}
 }

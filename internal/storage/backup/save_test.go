@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -24,7 +25,7 @@ func TestOverlappingSavesKeepTheMostCurrentBackupFile(t *testing.T) {
 		started.Add(saveCount)
 		for _, content := range contents {
 			finished.Go(func() {
-				_, err := SaveFile(path, func(w io.Writer) error {
+				_, err := SaveFile(path, time.Minute, func(w io.Writer) error {
 					started.Done()
 					started.Wait()
 					_, err := w.Write(content)
@@ -42,4 +43,18 @@ func TestOverlappingSavesKeepTheMostCurrentBackupFile(t *testing.T) {
 		require.NoError(t, os.Remove(path))
 		require.Empty(t, listNames(t, directory))
 	}
+}
+
+func TestSaveBesideAPausedSaveTimesOut(t *testing.T) {
+	directory := t.TempDir()
+	path := filepath.Join(directory, "cell.backup")
+	unlock, err := acquireLockFile(path+".replacing", time.Now())
+	require.NoError(t, err)
+	_, err = SaveFile(path, time.Millisecond, func(w io.Writer) error {
+		_, err := w.Write(createBackup(t, 1))
+		return err
+	})
+	require.ErrorContains(t, err, "another process still holds")
+	unlock()
+	require.Empty(t, listNames(t, directory))
 }
