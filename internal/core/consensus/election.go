@@ -179,6 +179,7 @@ func (n *Node) receiveVoteRequest(request *raftpb.Message, encoded *wire.RaftMes
 	candidate := logPosition{request.GetLogTerm(), request.GetIndex()}
 	if n.getDiskTrust() != wire.DiskTrust_DISK_VERIFIED {
 		if electors := n.collectElectorate(); !electors.contains(request.GetFrom()) || !n.mayVoteInColdStart(electors, candidate) {
+			n.requestLogSuffixes(request.GetFrom(), candidate)
 			return
 		}
 		if request.GetTerm() <= n.recovery.voteFloor {

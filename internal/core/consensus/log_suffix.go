@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"encoding/binary"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -12,8 +13,10 @@ import (
 // An unverified voter refuses every log that is less current than one of which it has heard. If the holder of that log
 // reaches too few voters to win, it would block the cold start of the others. It therefore copies its additional entries
 // to the voters that it reaches, and one of them wins. A log only grows by that, and nothing is acknowledged or committed.
+// A voter that refuses a candidate also relays such a copy to it, because its own log may be too old to continue.
 const (
-	// logSuffixType is the message type of such a copy. Earlier releases ignore it.
+	// logSuffixType is the message type of such a copy. Earlier releases ignore it. Without entries it requests a copy
+	// for the candidate whose Raft ID is in its context, which the reply repeats.
 	logSuffixType = raftpb.MsgProp
 	// logSuffixRetryInterval separates two copies of the same entries.
 	logSuffixRetryInterval = time.Second
@@ -25,24 +28,41 @@ type sentSuffix struct {
 	retryAt time.Duration
 }
 
+func (n *Node) maySendLogSuffix() bool {
+	return n.isElecting() && !n.IsWriting() && n.now >= n.recovery.absentVoterDeadline && n.getDiskTrust() != wire.DiskTrust_DISK_OUTDATED &&
+		!n.getElectionVoters().hasTrustedQuorum(n.collectElectorate().getTrust)
+}
+
 func (n *Node) maybeSendLogSuffixes() {
-	if !n.isElecting() || n.IsWriting() || n.now < n.recovery.absentVoterDeadline || n.getDiskTrust() == wire.DiskTrust_DISK_OUTDATED ||
-		n.getElectionVoters().hasTrustedQuorum(n.collectElectorate().getTrust) {
+	if !n.maySendLogSuffix() {
 		return
 	}
 	for _, receiver := range n.directory.peers {
 		status := n.getCurrentStatus(receiver)
-		if !status.GetElecting() || status.DiskTrust == wire.DiskTrust_DISK_VERIFIED || !n.mayBeVoter(receiver) || status.LastIndex >= n.progress.last.index ||
+		if !status.GetElecting() || status.DiskTrust == wire.DiskTrust_DISK_VERIFIED || !n.mayBeVoter(receiver) ||
 			receiver.sentSuffix.index == status.LastIndex && n.now < receiver.sentSuffix.retryAt {
 			continue
 		}
-		if term, err := n.log.Term(status.LastIndex); err == nil && term == status.LastTerm {
-			n.sendLogSuffix(receiver, logPosition{term, status.LastIndex})
+		n.sendLogSuffix(receiver, logPosition{status.LastTerm, status.LastIndex}, nil)
+	}
+}
+
+// requestLogSuffixes asks the voters whose logs are more current than candidate, that of candidateID, for their additional entries.
+func (n *Node) requestLogSuffixes(candidateID uint64, candidate logPosition) {
+	for _, holder := range n.directory.peers {
+		if n.getCurrentStatus(holder).GetElecting() && n.mayBeVoter(holder) && holder.reportedLog.last.compare(candidate) > 0 {
+			n.send(holder, raftadapter.EncodeMessage(&raftpb.Message{
+				Type: logSuffixType.Enum(), To: &holder.raftID, LogTerm: &candidate.term, Index: &candidate.index, Context: encodeNonce(candidateID),
+			}))
 		}
 	}
 }
 
-func (n *Node) sendLogSuffix(receiver *peer, after logPosition) {
+// sendLogSuffix does nothing unless the log continues the one that ends at after.
+func (n *Node) sendLogSuffix(receiver *peer, after logPosition, context []byte) {
+	if term, err := n.log.Term(after.index); err != nil || term != after.term || after.index >= n.progress.last.index {
+		return
+	}
 	low, high := after.index+1, n.progress.last.index+1
 	entries, _ := n.log.CachedEntries(low, high, raftadapter.MaxInflightBytes)
 	if len(entries) == 0 {
@@ -51,13 +71,27 @@ func (n *Node) sendLogSuffix(receiver *peer, after logPosition) {
 	if len(entries) > 0 {
 		receiver.sentSuffix = sentSuffix{after.index, n.now + logSuffixRetryInterval}
 		n.send(receiver, raftadapter.EncodeMessage(&raftpb.Message{
-			Type: logSuffixType.Enum(), To: &receiver.raftID, LogTerm: &after.term, Index: &after.index, Entries: entries,
+			Type: logSuffixType.Enum(), To: &receiver.raftID, LogTerm: &after.term, Index: &after.index, Entries: entries, Context: context,
 		}))
 	}
 }
 
 func (n *Node) receiveLogSuffix(message *raftpb.Message) {
-	if !n.isElecting() || n.getDiskTrust() == wire.DiskTrust_DISK_VERIFIED || len(message.Entries) == 0 {
+	switch {
+	case len(message.Entries) == 0:
+		if requester := n.directory.findPeer(message.GetFrom()); requester != nil && n.maySendLogSuffix() {
+			n.sendLogSuffix(requester, logPosition{message.GetLogTerm(), message.GetIndex()}, message.Context)
+		}
+	case len(message.Context) == binary.Size(n.identity.RaftId):
+		message.To, message.Context = new(binary.BigEndian.Uint64(message.Context)), nil
+		n.sendRaftMessage(message)
+	default:
+		n.appendLogSuffix(message)
+	}
+}
+
+func (n *Node) appendLogSuffix(message *raftpb.Message) {
+	if !n.isElecting() || n.getDiskTrust() == wire.DiskTrust_DISK_VERIFIED {
 		return
 	}
 	if n.drainRaft(); n.progress.last == (logPosition{message.GetLogTerm(), message.GetIndex()}) {

@@ -87,13 +87,30 @@ func TestDelayedReportRenewsNoDisputeThatAnOperatorHasEnded(t *testing.T) {
 	})
 }
 
-// Expected to fail: only entries can be copied without a primary. The cell serves once the link is repaired.
 func TestPartlyConnectedVoterWhoseNeighborNeedsASnapshotBlocksNoColdStart(t *testing.T) {
-	var blockedCount atomic.Int64
 	runScript(t, newSettingsWithoutRetention(5), func(s *simulation, hosts []*host) {
 		s.requireSnapshot(hosts[0], hosts[4])
 		s.dropMessages(selectRaftTypes(raftpb.MsgApp), hosts[0])
 		s.sendOnce(hosts[0], s.newPutRequest(filePaths[0]))
+		s.runFor(2 * pollInterval)
+		s.bootPartlyConnected(hosts)
+		s.runFor(5 * time.Second)
+		s.requireTrue(s.findPrimary() != nil, "the other four have a primary")
+		s.writeFile(hosts[1])
+	})
+}
+
+// Expected to fail: only a primary can replace an entry. The cell serves once the link is repaired.
+func TestPartlyConnectedVoterWithAConflictingLogBlocksNoColdStart(t *testing.T) {
+	var blockedCount atomic.Int64
+	runScript(t, newSettings(5), func(s *simulation, hosts []*host) {
+		s.dropMessages(selectRaftTypes(raftpb.MsgApp), nil)
+		s.sendOnce(hosts[0], s.newPutRequest(filePaths[0]))
+		s.runFor(2 * pollInterval)
+		hosts[0].cutPower()
+		slices.Reverse(hosts)
+		s.restrictCandidates(hosts[0])
+		s.stopWhen("the next primary is elected", hosts[0].isPrimary)
 		s.runFor(2 * pollInterval)
 		s.bootPartlyConnected(hosts)
 		if s.runFor(5 * time.Second); s.findPrimary() == nil {
