@@ -70,10 +70,21 @@ func (n *Node) Initialize(proposal *wire.Genesis) *wire.Error {
 	}
 	n.adoptGenesis(&wire.Genesis{
 		CellId: NewRandomID(n.options.Random), Membership: membership, AncestorIds: n.ancestorIDs,
-		Floor: proposal.Floor, TimeUnixUs: proposal.TimeUnixUs, ReplacesCell: n.replacesCell(),
+		Floor: n.chooseFloor(proposal.Floor), TimeUnixUs: proposal.TimeUnixUs, ReplacesCell: n.replacesCell(),
 		FirstLogIndex: max(proposal.FirstLogIndex, 1), StateFormat: n.chooseFirstStateFormat(),
 	})
 	return nil
+}
+
+// chooseFloor gives a restored cell at least the counter offset of the cells that it replaces, which the backup file can lack.
+func (n *Node) chooseFloor(floor uint64) uint64 {
+	if !n.isRestored {
+		return floor
+	}
+	for _, source := range n.directory.peers {
+		floor = max(floor, n.getCurrentStatus(source).GetEarlierCounterOffset())
+	}
+	return max(floor, n.earlierCounterOffset)
 }
 
 // replacesCell reports whether the data directory of any founding member has belonged to an earlier cell.

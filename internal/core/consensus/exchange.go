@@ -61,6 +61,7 @@ func (n *Node) sendStatus(receiver *peer, expectsReply bool) {
 		AdmissionIndex: n.getAdmissionIndex(receiver), ReceiverIncarnation: n.findIncarnation(receiver.raftID), RecordsIncarnations: n.recordsIncarnations(),
 		MembershipVersion: n.directory.membership.GetVersion(),
 		BootstrapChecksum: n.bootstrapChecksum, ReplacesMember: n.replacesMember, SupportedStateFormat: wire.StateFormatVersion,
+		EarlierCounterOffset: n.earlierCounterOffset,
 	}
 	// A silent receiver may be answering to an address that a change has replaced.
 	if receiver.status != nil && receiver.status.MembershipVersion < status.MembershipVersion || !n.hasRecentStatus(receiver) && status.MembershipVersion > 1 {

@@ -72,6 +72,8 @@ type StoredState struct {
 	Fences continuity.Fences
 	// ReplacesMember is set if the data directory of an uninitialized replica has belonged to a member of a cell.
 	ReplacesMember bool
+	// EarlierCounterOffset is the highest counter offset of those cells.
+	EarlierCounterOffset uint64
 }
 
 // Node is the consensus state of one start of a replica. It is not safe for concurrent use.
@@ -105,10 +107,11 @@ type Node struct {
 	// leadership is nil unless this replica is the primary.
 	leadership *leadership
 
-	bootstrapChecksum uint64
-	replacesMember    bool
-	isRestored        bool
-	stopReason        error
+	bootstrapChecksum    uint64
+	replacesMember       bool
+	isRestored           bool
+	earlierCounterOffset uint64
+	stopReason           error
 	// ancestorIDs are those of a restored state, until the replica belongs to a cell.
 	ancestorIDs []uint64
 }
@@ -119,10 +122,11 @@ func NewNode(options Options, stored StoredState, effects Effects, now time.Dura
 	n := &Node{
 		options: options, effects: effects, identity: stored.Identity, log: stored.Log,
 		nonce: NewRandomID(options.Random), now: now, nextTick: now,
-		bootstrapChecksum: computeBootstrapChecksum(options.Peers, stored.StateDigest),
-		replacesMember:    stored.ReplacesMember,
-		isRestored:        stored.IsRestored,
-		ancestorIDs:       listStoredAncestorIDs(stored.Configuration),
+		bootstrapChecksum:    computeBootstrapChecksum(options.Peers, stored.StateDigest),
+		replacesMember:       stored.ReplacesMember,
+		isRestored:           stored.IsRestored,
+		earlierCounterOffset: stored.EarlierCounterOffset,
+		ancestorIDs:          listStoredAncestorIDs(stored.Configuration),
 	}
 	n.detector.stableTime = stableTimePerTimeout * maxStableTimeoutFactor * options.Timing.SilenceTimeout
 	n.election.promiseUntil = now + MaxMasterLease

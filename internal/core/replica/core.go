@@ -58,9 +58,10 @@ type Core struct {
 	identity           *wire.Identity
 	savedDisputeByPeer map[string]dispute
 
-	log              *RecordedLog
-	isRecordComplete bool
-	recordedFences   continuity.Fences
+	log                   *RecordedLog
+	isRecordComplete      bool
+	recordedFences        continuity.Fences
+	recordedCounterOffset uint64
 	// isDiskCopied reads the mark that the log writer clears once the recovery is durable.
 	isDiskCopied func() bool
 
@@ -164,6 +165,7 @@ func (c *Core) Flush() {
 		c.startContactProbe()
 	}
 	c.maybeRecordFences()
+	c.maybeRecordCounterOffset()
 	c.maybeCompleteRecord()
 	c.maybeRevokeRecord()
 	if c.updateRole(); c.isServingPrimary() {

@@ -63,6 +63,7 @@ func Open(disk MarkedDisk, options Options, effects Effects, getTime func() time
 	}
 	if identity.Genesis == nil {
 		stored.ReplacesMember, stored.IsRestored = log.record.ReplacesMember, position.Revision > 0
+		stored.EarlierCounterOffset = log.record.CounterOffset
 		if stored.StateDigest, err = state.ComputeDigest(disk.Store()); err != nil {
 			return nil, nil, fmt.Errorf("read the restored state: %w", err)
 		}

@@ -52,7 +52,7 @@ func (l *RecordedLog) verifyRecord(raftID uint64, isNew bool, markOutdated func(
 		trust = wire.DiskTrust_DISK_VERIFIED
 	}
 	l.record.IsComplete, l.record.ReplacesMember = trust == wire.DiskTrust_DISK_VERIFIED, previous.ReplacesMember
-	l.record.Fences = previous.Fences
+	l.record.Fences, l.record.CounterOffset = previous.Fences, previous.CounterOffset
 	l.recordDurableState()
 	return trust, nil
 }
@@ -119,4 +119,12 @@ func (l *RecordedLog) updateRecord(change func(*continuity.Record)) {
 	defer l.mutex.Unlock()
 	change(&l.record)
 	l.store.Save(l.record)
+}
+
+// maybeRecordCounterOffset lets a later restore in this data directory continue above the counters of this cell.
+func (c *Core) maybeRecordCounterOffset() {
+	if offset := c.position.CounterOffset; offset != c.recordedCounterOffset {
+		c.recordedCounterOffset = offset
+		c.log.updateRecord(func(record *continuity.Record) { record.CounterOffset = max(record.CounterOffset, offset) })
+	}
 }

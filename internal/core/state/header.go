@@ -19,6 +19,8 @@ type Position struct {
 	Metadata   []byte
 	Revision   uint64
 	LeaseClock time.Duration
+	// CounterOffset is what a cold start or a restore adds to the time.
+	CounterOffset uint64
 	// Checksum is a running hash of the effects of all entries.
 	Checksum uint64
 	// NeedsClock is true while sessions, lock-delays or retained results wait for the lease clock.
@@ -83,7 +85,7 @@ func (h *header) getPosition(metadata []byte) Position {
 		needsClock = needsClock || queue.Head < queue.Tail
 	}
 	return Position{
-		Index: h.Index, Term: h.Term, Format: h.Format, Metadata: metadata, Revision: h.Revision,
+		Index: h.Index, Term: h.Term, Format: h.Format, Metadata: metadata, Revision: h.Revision, CounterOffset: h.CounterOffset,
 		LeaseClock: h.LeaseClock, Checksum: h.Checksum, NeedsClock: needsClock,
 	}
 }

@@ -1179,6 +1179,8 @@ type PeerStatus struct {
 	BootstrapChecksum uint64 `protobuf:"fixed64,17,opt,name=bootstrap_checksum,json=bootstrapChecksum,proto3" json:"bootstrap_checksum,omitempty"`
 	// Uninitialized senders: the data directory has belonged to a member of a cell.
 	ReplacesMember bool `protobuf:"varint,80,opt,name=replaces_member,json=replacesMember,proto3" json:"replaces_member,omitempty"`
+	// Uninitialized senders: the highest counter offset of those cells.
+	EarlierCounterOffset uint64 `protobuf:"varint,83,opt,name=earlier_counter_offset,json=earlierCounterOffset,proto3" json:"earlier_counter_offset,omitempty"`
 	// As in HeartbeatReply.
 	SupportedStateFormat uint32 `protobuf:"varint,40,opt,name=supported_state_format,json=supportedStateFormat,proto3" json:"supported_state_format,omitempty"`
 	unknownFields        protoimpl.UnknownFields
@@ -1409,6 +1411,13 @@ func (x *PeerStatus) GetReplacesMember() bool {
 		return x.ReplacesMember
 	}
 	return false
+}
+
+func (x *PeerStatus) GetEarlierCounterOffset() uint64 {
+	if x != nil {
+		return x.EarlierCounterOffset
+	}
+	return 0
 }
 
 func (x *PeerStatus) GetSupportedStateFormat() uint32 {
@@ -2440,7 +2449,7 @@ const file_peer_proto_rawDesc = "" +
 	"\rexpects_reply\x18\x03 \x01(\bR\fexpectsReply\"A\n" +
 	"\rStateChecksum\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xa0\t\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xd6\t\n" +
 	"\n" +
 	"PeerStatus\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1a\n" +
@@ -2478,6 +2487,7 @@ const file_peer_proto_rawDesc = "" +
 	"\agenesis\x18\x10 \x01(\v2\x14.lockcell.v1.GenesisR\agenesis\x12-\n" +
 	"\x12bootstrap_checksum\x18\x11 \x01(\x06R\x11bootstrapChecksum\x12'\n" +
 	"\x0freplaces_member\x18P \x01(\bR\x0ereplacesMember\x124\n" +
+	"\x16earlier_counter_offset\x18S \x01(\x04R\x14earlierCounterOffset\x124\n" +
 	"\x16supported_state_format\x18( \x01(\rR\x14supportedStateFormat\"\xc3\x02\n" +
 	"\tReadIndex\x12#\n" +
 	"\rgateway_nonce\x18\x01 \x01(\x06R\fgatewayNonce\x12\x1a\n" +

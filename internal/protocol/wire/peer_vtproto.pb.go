@@ -946,6 +946,13 @@ func (m *PeerStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EarlierCounterOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlierCounterOffset))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.RecordsIncarnations {
 		i--
 		if m.RecordsIncarnations {
@@ -2454,6 +2461,9 @@ func (m *PeerStatus) SizeVT() (n int) {
 	}
 	if m.RecordsIncarnations {
 		n += 3
+	}
+	if m.EarlierCounterOffset != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EarlierCounterOffset))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5738,6 +5748,25 @@ func (m *PeerStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RecordsIncarnations = bool(v != 0)
+		case 83:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierCounterOffset", wireType)
+			}
+			m.EarlierCounterOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlierCounterOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10750,6 +10779,25 @@ func (m *PeerStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RecordsIncarnations = bool(v != 0)
+		case 83:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierCounterOffset", wireType)
+			}
+			m.EarlierCounterOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlierCounterOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

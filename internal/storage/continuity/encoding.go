@@ -22,6 +22,8 @@ const (
 const (
 	flagComplete = 1 << iota
 	flagReplacesMember
+	// flagMask separates the flags from Record.CounterOffset, which shares their word.
+	flagMask = 0xff
 )
 
 // owner identifies the replica of a file.
@@ -63,7 +65,7 @@ func getSlot(content []byte, sequence uint64) []byte {
 }
 
 func writeSlot(content []byte, sequence uint64, record Record) {
-	var flags uint64
+	flags := record.CounterOffset &^ flagMask
 	if record.IsComplete {
 		flags |= flagComplete
 	}
@@ -84,7 +86,9 @@ func readLatestSlot(content []byte) (record Record, sequence uint64) {
 		readWord := func(index int) uint64 { return binary.LittleEndian.Uint64(slot[index*wordBytes:]) }
 		if readWord(0) > sequence && readWord(6) == xxhash.Sum64(slot[:slotBytes-wordBytes]) {
 			flags := readWord(5)
-			sequence, record = readWord(0), Record{readWord(1), readWord(2), readWord(3), readWord(4), flags&flagComplete != 0, flags&flagReplacesMember != 0, Fences{}}
+			sequence, record = readWord(0), Record{
+				readWord(1), readWord(2), readWord(3), readWord(4), flags&flagComplete != 0, flags&flagReplacesMember != 0, Fences{}, flags &^ flagMask,
+			}
 		}
 	}
 	return record, sequence

@@ -32,6 +32,8 @@ type File struct {
 	self     owner
 	// replacesMember is set if this start found the record of an earlier member in the same data directory.
 	replacesMember bool
+	// counterOffset is the highest in the earlier records of the data directory.
+	counterOffset uint64
 	// hasRestoreFailed limits the log to one warning for each removal.
 	hasRestoreFailed bool
 }
@@ -55,7 +57,7 @@ func (f *File) Load(raftID uint64) (record Record, found bool, err error) {
 		return Record{}, false, nil
 	}
 	record, f.sequence = readLatestSlot(f.mapping)
-	record.Fences = readFences(f.mapping)
+	record.Fences, record.CounterOffset = readFences(f.mapping), f.counterOffset
 	record.ReplacesMember = record.ReplacesMember || f.replacesMember
 	return record, f.sequence != 0, nil
 }
@@ -139,6 +141,9 @@ func (f *File) mapFile(raftID uint64) error {
 	for _, other := range storedByPath {
 		if other.dataDirectory == dataDirectory && other.raftID != raftID && (other.record.LastIndex > 0 || other.record.ReplacesMember) {
 			f.replacesMember = true
+		}
+		if other.dataDirectory == dataDirectory {
+			f.counterOffset = max(f.counterOffset, other.record.CounterOffset)
 		}
 	}
 	f.file, err = openFile(f.directory, f.self, storedByPath)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/rookline/lockcell/client"
 	"github.com/rookline/lockcell/internal/testing/celltest"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 // nanosecondFloor is what a cell needs whose resources have seen Unix times in nanoseconds as fencing tokens.
@@ -88,6 +89,36 @@ func TestRestoreExceedsTheCountersOfEveryEarlierCell(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Only the first restore is given the floor. The replica that creates the genesis is the first to reboot.
+func TestRestoreOfAFileWithoutTheFloorExceedsTheCounters(t *testing.T) {
+	cell := celltest.StartProcesses(t, celltest.Options{ReplicaCount: 3})
+	backupPath := filepath.Join(t.TempDir(), "cell.backup")
+	celltest.RequireCommand(t, cell, "backup", "save", backupPath)
+	restoreCell := func(floor uint64, rebootCount int) client.SessionID {
+		celltest.KillReplicas(t, cell.Replicas...)
+		removeRecords(t, cell.Replicas[:rebootCount]...)
+		for _, member := range cell.Replicas {
+			require.NoError(t, os.RemoveAll(member.DataDirectory))
+			celltest.RequireCommand(t, cell, "backup", "restore", backupPath, "--data-dir", member.DataDirectory)
+		}
+		celltest.StartReplicas(t, cell.Replicas...)
+		cell.InitializeAbove(floor)
+		cell.WaitUntilHealthy()
+		user := celltest.ConnectClient(t, cell.Endpoints()...)
+		defer user.Abort()
+		session, err := user.NewSession(celltest.NewContext(t))
+		require.NoError(t, err)
+		return session.ID()
+	}
+	previousID := restoreCell(nanosecondFloor, 0)
+	for _, rebootCount := range []int{0, 2} {
+		sessionID := restoreCell(0, rebootCount)
+		require.Greater(t, sessionID, previousID, "rebootCount %d", rebootCount)
+		previousID = sessionID
+	}
+	knownissue.ExpectFailure(t, "reboots-1", restoreCell(0, len(cell.Replicas)) > previousID)
 }
 
 func TestSurvivingMemberCapturesNoRestoredReplica(t *testing.T) {
