@@ -14,7 +14,8 @@ request IDs are weak references, so one that nothing refers to is acknowledged.
 
 An interrupt after `acquire` has returned, and before its `with` block begins or at the start of its `__exit__`, leaves the lock
 held until the session is closed. No context manager that is written in Python can prevent that. A finalizer would also release the
-locks that a program holds on purpose without keeping their objects.
+locks that a program holds on purpose without keeping their objects. One on the bound `__exit__`, which the `with` statement drops
+in every case, was considered and not built: a debugger that reads that attribute would release a lock that is in use.
 
 **Test.** `test_interrupt_at_any_location_leaks_nothing` in `clients/python/tests/test_signals.py` raises the interrupt once at
 each such location. `test_interrupt_at_the_boundary_of_a_with_block_releases_the_lock` is the expected failure.

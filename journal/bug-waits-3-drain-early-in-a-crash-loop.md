@@ -6,7 +6,7 @@
 
 **Cause.** A loop was recognized only once one of its sessions was unresponsive, which takes 6 s.
 
-**Fix.** Two restarts with one name show it too. A loop that takes a new name each time still needs those 6 s, because it equals the
-restart of all workers of one host.
+**Fix.** More restarts than crashes under one name or host show it too. The first rule, two restarts with one name, caused
+[tenants-2](bug-tenants-2-shared-name-is-no-crash-loop.md).
 
 **Test.** `TestDrainEarlyInACrashLoopGivesNoShardToADeadSession` in `internal/core/planner`.

@@ -339,3 +339,10 @@ func TestRestartDuringAnOutageIsInTheCrashBackoff(t *testing.T) {
 		require.EqualValues(t, 1, f.getInfo().FailingWorkerCount, "outage of %d ms", outageMs)
 	}
 }
+
+func TestShardWithoutAWorkerHidesNoOutageOfADependency(t *testing.T) {
+	f := newFleet(t, "shard_count:24")
+	f.execute(fmt.Sprintf(`acquire{path:"/g/shards/0" session_id:%d}`, f.addSession().id))
+	require.Zero(t, f.runDependencyOutage(f.startPreparing(4), 5*time.Second, 150*time.Second))
+	require.Zero(t, f.countShardsAtFault())
+}

@@ -47,7 +47,7 @@ func (r *round) balance(donors, receivers *workerHeap) {
 		index, found := r.takeMovableShard(donor, func(s *shard) bool {
 			canReceive := s.Owner != receiver.SessionID && (receiver.isProven() || !r.needsProvenReceiver(s)) &&
 				(!receiver.HasFailedOnlyToPrepare || !slices.Contains(s.Failure.Suspects[:], receiver.SessionID))
-			return canReceive && !s.isFailing() && improvesBalance(donor, receiver, s.getCost())
+			return canReceive && !r.isFailing(s) && improvesBalance(donor, receiver, s.getCost())
 		})
 		if !found {
 			continue

@@ -12,6 +12,11 @@ func (r *round) hasFailed(s *shard) bool {
 	return s.IsFailed && s.needsRevocation() && (r.LeaseClock < s.FailedUntil || !r.HasFormat4 && r.findWorker(s.Owner).IsFailing)
 }
 
+// isFailing reports whether the failures of s count against itself, and not against workers, and it has not yet recovered.
+func (r *round) isFailing(s *shard) bool {
+	return s.Failure.Backoff != 0 && r.LeaseClock < max(s.Failure.GetReportExpiry(), s.Failure.UnservedUntil)
+}
+
 // isInBackoff reports whether s is failing, and must stay without an owner for now.
 func (r *round) isInBackoff(s *shard) bool {
 	return r.LeaseClock < s.Failure.RetryAt && s.getAssignee() == 0
@@ -25,7 +30,7 @@ func (r *round) isSuspect(sessionID uint64) bool {
 // hasCurrentReport reports whether s has a recent failure that its next owner is likely to repeat.
 func (r *round) hasCurrentReport(s *shard) bool {
 	isEvidence := func(sessionID uint64) bool { return sessionID != r.BadWorkerID && r.isSuspect(sessionID) }
-	return r.LeaseClock < s.Failure.GetReportExpiry() && (s.isFailing() || slices.ContainsFunc(s.Failure.Suspects[:], isEvidence))
+	return r.LeaseClock < s.Failure.GetReportExpiry() && (r.isFailing(s) || slices.ContainsFunc(s.Failure.Suspects[:], isEvidence))
 }
 
 // needsProvenReceiver reports whether a failure of s on one more worker would count against s itself.
@@ -49,7 +54,7 @@ func (r *round) chooseRetryReceiver(index uint32, best *worker, receivers *worke
 func (r *round) suspendFailing() {
 	for _, index := range r.flaggedIndexes {
 		s := &r.shards[index]
-		if s.isFailing() && r.hasFailed(s) && s.set.kind == active && r.canDecide(index) {
+		if r.isFailing(s) && r.hasFailed(s) && s.set.kind == active && r.canDecide(index) {
 			r.move(index, r.findWorker(s.getAssignee()), nil, wire.Event_SHARD_FAILED)
 		}
 	}

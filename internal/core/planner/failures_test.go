@@ -60,17 +60,19 @@ func TestDrainDuringACrashLoopGivesNoShardToADeadSession(t *testing.T) {
 }
 
 func TestDrainEarlyInACrashLoopGivesNoShardToADeadSession(t *testing.T) {
-	f := newFleet(t, "shard_count:30")
-	workers := f.startPreparing(3)
-	crashWorker := func() { f.joinPreparing(`name:"looping"`).isCrashed = true }
-	crashWorker()
-	f.runFor(13 * time.Second)
-	for range 15 {
+	for _, fields := range []string{`name:"looping"`, `host:"looping"`} {
+		f := newFleet(t, "shard_count:30")
+		workers := f.startPreparing(3)
+		crashWorker := func() { f.joinPreparing(fields).isCrashed = true }
 		crashWorker()
+		f.runFor(13 * time.Second)
+		for range 15 {
+			crashWorker()
+		}
+		f.executeAs(workers[0], "leave_group", "")
+		f.runFor(3 * time.Second)
+		f.requireBalance(workers[1:]...)
 	}
-	f.executeAs(workers[0], "leave_group", "")
-	f.runFor(3 * time.Second)
-	f.requireBalance(workers[1:]...)
 }
 
 func TestRestartsOfACrashedFleetLimitTheShareOfItsSurvivor(t *testing.T) {
@@ -242,4 +244,46 @@ func TestRestartsAfterTheExpiryOfAFleetLimitTheShareOfANewWorker(t *testing.T) {
 		require.Len(t, f.owners, 120)
 		require.Equal(t, 4*10, replacement.shardCount, "host %q", host)
 	}
+}
+
+func TestRestartsThatShareANameLimitTheShareOfANewWorker(t *testing.T) {
+	f := newFleet(t, "shard_count:117")
+	joinFleet := func() (workers []*worker) {
+		for index := range 12 {
+			workers = append(workers, f.join(fmt.Sprintf(`name:"h%d" host:"h%[1]d"`, index/2)))
+		}
+		return workers
+	}
+	workers := joinFleet()
+	f.runFor(settleTime)
+	for _, w := range workers {
+		w.isCrashed = true
+	}
+	f.runFor(wire.DefaultSessionLease)
+	joinFleet()
+	f.reopen()
+	added := f.join(`name:"added"`)
+	f.runFor(3 * time.Second)
+	require.Len(t, f.owners, 117)
+	require.Equal(t, 4*9, added.shardCount)
+}
+
+func TestShardsThatHaveRecoveredAreBalanced(t *testing.T) {
+	f := newFleet(t, "shard_count:24")
+	var workers []*worker
+	isRepaired := false
+	for range 3 {
+		w := f.join("")
+		w.fails = func(index uint32) bool { return index >= 3 && !isRepaired }
+		workers = append(workers, w)
+	}
+	f.runFor(settleTime)
+	require.Equal(t, 21, f.countShardsAtFault())
+	isRepaired = true
+	f.runFor(settleTime)
+	for range 3 {
+		workers = append(workers, f.join(""))
+	}
+	f.runFor(time.Minute)
+	f.requireBalance(workers...)
 }

@@ -94,9 +94,6 @@ func (s *shard) getCost() int { return 1 + int(s.ExtraCost) }
 // isPreparing reports whether s has a successor, and an owner that has not been asked to release it.
 func (s *shard) isPreparing() bool { return s.Preparation.Revision != 0 && s.needsRevocation() }
 
-// isFailing reports whether the failures of s count against itself, and not against workers.
-func (s *shard) isFailing() bool { return s.Failure.Backoff != 0 }
-
 // isHeldExternally reports whether a session that is not a worker holds the lock of s.
 func (s *shard) isHeldExternally() bool { return s.Sequencer != 0 && s.Owner == 0 }
 

@@ -96,7 +96,7 @@ func (r *round) assignUnowned() {
 			return
 		}
 		reason := wire.Event_SHARD_UNOWNED
-		if s.isFailing() {
+		if r.isFailing(s) {
 			receiver, reason = r.chooseRetryReceiver(index, receiver, receivers), wire.Event_SHARD_RETRIED
 			receiver.isRetrying = true
 		}

@@ -7,7 +7,7 @@ import "github.com/rookline/lockcell/internal/protocol/wire"
 // A move for balance or for a pin can always wait.
 func (r *round) needsPreparation(s *shard, receiver *worker, reason wire.Event_Cause) bool {
 	canWait := reason == wire.Event_REBALANCE || reason == wire.Event_SHARD_PINNED
-	return receiver.Prepares && s.needsRevocation() && receiver.health == healthy && (canWait || !r.hasFailed(s) && !s.isFailing())
+	return receiver.Prepares && s.needsRevocation() && receiver.health == healthy && (canWait || !r.hasFailed(s) && !r.isFailing(s))
 }
 
 // canCompletePreparation reports whether the worker may remain the successor of s. A failure to prepare one shard does not
@@ -94,7 +94,7 @@ func (r *round) prepareForCrashes() {
 		}
 		for _, index := range owner.candidates {
 			s := &r.shards[index]
-			if !s.needsRevocation() || s.isPreparing() || s.isFailing() || !r.canDecide(index) {
+			if !s.needsRevocation() || s.isPreparing() || r.isFailing(s) || !r.canDecide(index) {
 				continue
 			}
 			receiver := r.popReceiver(receivers, index)

@@ -73,18 +73,11 @@ func (r *round) updateAssignee(s *shard) {
 	}
 }
 
-// findCrashLoops returns the hashes of the names and hosts of which a restart has itself stopped renewing,
-// and of the names with several restarts.
+// findCrashLoops returns the hashes of the names and hosts of which a restart has itself stopped renewing.
 func (r *round) findCrashLoops() map[uint64]bool {
 	hashes := map[uint64]bool{}
 	for index := range r.Workers {
-		w := &r.Workers[index]
-		if !w.IsInCrashBackoff {
-			continue
-		}
-		_, isRepeated := hashes[w.NameHash]
-		hashes[w.NameHash] = isRepeated
-		if w.IsUnresponsive {
+		if w := &r.Workers[index]; w.IsInCrashBackoff && w.IsUnresponsive {
 			hashes[w.NameHash], hashes[w.HostHash] = true, w.HostHash != 0
 		}
 	}
@@ -92,7 +85,7 @@ func (r *round) findCrashLoops() map[uint64]bool {
 }
 
 func (r *round) initializeWorkers() {
-	crashLoopHashes := r.findCrashLoops()
+	crashLoopHashes, restartCounts := r.findCrashLoops(), map[uint64]uint64{}
 	totalWeight, totalCost := 0, int(r.ShardCount)+r.totalExtraCost
 	var newestJoinedAt time.Duration
 	for index := range r.workers {
@@ -105,7 +98,10 @@ func (r *round) initializeWorkers() {
 		if !w.IsFailing {
 			w.recoveredAt = w.FailingUntil
 		}
-		if w.hasShare(crashLoopHashes) {
+		if w.CrashCount > 0 {
+			restartCounts[w.CrashHash]++
+		}
+		if w.hasShare(crashLoopHashes, restartCounts[w.CrashHash]) {
 			totalWeight += w.Weight
 		}
 	}

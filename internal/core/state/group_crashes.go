@@ -51,15 +51,24 @@ type crashRecord struct {
 	key uint64
 	// Until endsAt, the backoff applies to the workers that joined after lastRenewedAt, the expired session's last renewal.
 	lastRenewedAt, backoff, endsAt time.Duration
+	// crashCount counts the crashes that have started or prolonged the backoff. It is 0 before format 5.
+	crashCount uint64
 }
 
 func (c crashRecord) appendEncoded(buffer []byte) []byte {
-	return appendNumbers(buffer, c.key, uint64(c.lastRenewedAt), uint64(c.backoff), uint64(c.endsAt))
+	buffer = appendNumbers(buffer, c.key, uint64(c.lastRenewedAt), uint64(c.backoff), uint64(c.endsAt))
+	if c.crashCount == 0 {
+		return buffer // This is the record of format 4.
+	}
+	return appendNumbers(buffer, c.crashCount)
 }
 
 func decodeCrashRecord(record *decoder) (c crashRecord) {
 	c.key, c.lastRenewedAt = record.readNumber(), time.Duration(record.readNumber())
 	c.backoff, c.endsAt = time.Duration(record.readNumber()), time.Duration(record.readNumber())
+	if len(record.data) > 0 {
+		c.crashCount = record.readNumber()
+	}
 	return c
 }
 
@@ -118,18 +127,25 @@ func (m *Machine) recordCrash(w *worker, lastRenewedAt time.Duration) {
 		} else if now >= record.endsAt {
 			record.backoff = min(crashBackoffGrowth*record.backoff, maxCrashBackoff)
 		}
+		if now >= record.endsAt {
+			record.crashCount = 0
+		}
+		record.crashCount += encodeBool(m.hasFormat5())
 		record.key, record.lastRenewedAt, record.endsAt = key, lastRenewedAt, now+record.backoff
 		storeIndexedRecord(m, m.groups.crashes, slot, m.buildGroupNumberKey(new(group), tagCrash, uint64(slot)), record)
 	}
 }
 
 // isInCrashBackoff reports whether w may be the restart of a worker whose session has recently expired.
-func (m *Machine) isInCrashBackoff(w *worker) bool {
+func (m *Machine) isInCrashBackoff(w *worker) bool { return m.findCrashBackoff(w).endsAt != 0 }
+
+// findCrashBackoff returns the record whose backoff applies to w, or a zero one.
+func (m *Machine) findCrashBackoff(w *worker) crashRecord {
 	for _, key := range w.crashKeys {
 		record, _ := m.groups.findCrashRecord(key)
 		if m.header.LeaseClock < record.endsAt && w.joinedAt > record.lastRenewedAt {
-			return true
+			return record
 		}
 	}
-	return false
+	return crashRecord{}
 }

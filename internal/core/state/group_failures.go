@@ -167,7 +167,10 @@ func (m *Machine) sampleFailures(g *group, excludedIndex uint32) (haveAllFailed 
 			continue
 		case m.isShardFailing(g, index):
 		case !m.hasCurrentReport(g, index):
-			return false, 0
+			if owner, _ := m.findShardOwner(g, index); owner != nil {
+				return false, 0
+			}
+			continue // No worker could have reported it.
 		case slices.Index(suspects[:], 0) == 1:
 			if lostCounts[suspects[0]]++; lostCounts[suspects[0]] > lostCounts[badWorkerID] {
 				badWorkerID = suspects[0]

@@ -60,6 +60,8 @@ type WorkerView struct {
 	IsNew bool
 	// IsFailing follows the worker's own failures, and IsInCrashBackoff the expiries of its name and host.
 	IsFailing, IsInCrashBackoff bool
+	// That backoff follows CrashCount crashes under CrashHash, which is NameHash or HostHash. The count is 0 before format 5.
+	CrashHash, CrashCount uint64
 	// FailingUntil is when IsFailing ends or last ended. HasFailedOnlyToPrepare says that none of its own shards caused that.
 	FailingUntil           time.Duration
 	HasFailedOnlyToPrepare bool
@@ -175,7 +177,7 @@ func (m *Machine) fillGroupView(g *group, view *GroupView) {
 		_, view.BadWorkerID = m.sampleFailures(g, g.ShardCount)
 	}
 	for _, w := range g.workers {
-		s := m.sessions.get(w.session)
+		s, crash := m.sessions.get(w.session), m.findCrashBackoff(w)
 		view.Workers = append(view.Workers, WorkerView{
 			SessionID: w.sessionID, Name: w.name, NameHash: w.crashKeys[0], Weight: int(w.weight), JoinedAt: w.joinedAt,
 			HostHash: w.crashKeys[1], RenewedAt: s.getLastRenewalTime(),
@@ -183,7 +185,7 @@ func (m *Machine) fillGroupView(g *group, view *GroupView) {
 			IsLeaving: w.isLeaving, IsCordoned: isCordoned(w), Prepares: w.prepares,
 			IsUnresponsive: m.isUnresponsive(w), IsEnding: s.isRevoked || s.deadline <= h.LeaseClock,
 			IsNew:     h.LeaseClock < w.joinedAt+s.getLease()/2,
-			IsFailing: h.LeaseClock < w.failingUntil, IsInCrashBackoff: m.isInCrashBackoff(w),
+			IsFailing: h.LeaseClock < w.failingUntil, IsInCrashBackoff: crash.endsAt != 0, CrashHash: crash.key, CrashCount: crash.crashCount,
 			FailingUntil: w.failingUntil, HasFailedOnlyToPrepare: w.hasFailedOnlyToPrepare,
 		})
 	}
