@@ -16,7 +16,6 @@ import (
 	"github.com/rookline/lockcell/internal/core/clientcore"
 	"github.com/rookline/lockcell/internal/network/pki"
 	"github.com/rookline/lockcell/internal/protocol/wire"
-	"github.com/rookline/lockcell/internal/testing/knownissue"
 	"github.com/rookline/lockcell/internal/testing/pkitest"
 	"github.com/rookline/lockcell/internal/testing/virtualtime"
 )
@@ -99,11 +98,22 @@ func TestLoadBalancerThatSelectsPausedReplicasIsDialedAgain(t *testing.T) {
 			virtualtime.RunTest(t, func(t *testing.T) {
 				var dialCount atomic.Int64
 				clientEnds, delays := make(chan net.Conn, 100), append([]time.Duration{0}, c.delays...)
+				countOpenSockets := func() (openCount int) {
+					for range len(clientEnds) {
+						clientEnd := <-clientEnds
+						clientEnds <- clientEnd
+						if clientEnd.SetDeadline(time.Time{}) == nil {
+							openCount++
+						}
+					}
+					return openCount
+				}
 				d := New(Config{
 					PoolConfig: clientcore.PoolConfig{Endpoints: []string{"balancer:1"}},
 					Dial: func(context.Context, string) (net.Conn, error) {
 						clientEnd, gatewayEnd := net.Pipe()
 						clientEnds <- clientEnd
+						assert.LessOrEqual(t, countOpenSockets(), 5)
 						if index := int(dialCount.Add(1) - 1); index < len(delays) && delays[index] < time.Hour {
 							time.AfterFunc(delays[index], func() { serveEchoes(gatewayEnd, nil, t.Context().Done()) })
 						}
@@ -117,19 +127,9 @@ func TestLoadBalancerThatSelectsPausedReplicasIsDialedAgain(t *testing.T) {
 				ctx, cancel := context.WithTimeout(t.Context(), c.expectedDuration)
 				defer cancel()
 				_, failure := d.WaitUntilConnected(ctx, true)
-				if len(c.delays) > maxHandshakeCount {
-					knownissue.ExpectFailure(t, "load-balancer", failure == nil)
-					return
-				}
 				require.Nil(t, failure)
-				openCount := 0
-				for len(clientEnds) > 0 {
-					if (<-clientEnds).SetDeadline(time.Time{}) == nil {
-						openCount++
-					}
-				}
-				require.Equal(t, 1, openCount)
-				require.LessOrEqual(t, dialCount.Load(), int64(6))
+				require.Equal(t, 1, countOpenSockets())
+				require.LessOrEqual(t, dialCount.Load(), 2+int64(time.Since(d.startTime)/time.Second))
 			})
 		})
 	}

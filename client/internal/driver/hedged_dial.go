@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/core/clientcore"
 	"github.com/rookline/lockcell/internal/protocol/wire"
@@ -17,7 +15,8 @@ import (
 const maxHandshakeCount = 5
 
 // connectWithHedges is connect with another socket after each interval, until a gateway accepts one or the first fails. The
-// first stays open, because it may have a position in the queue of a busy replica.
+// earlier sockets stay open, because each may have a position in the queue of a busy replica. At maxHandshakeCount, a new
+// socket replaces the latest one, which a replica then skips without a handshake.
 func (d *Driver) connectWithHedges(
 	ctx context.Context, address string, interval time.Duration, onConnected func(net.Conn),
 ) (selected *socket, selectedHello *wire.ServerHello, selectedErr error) {
@@ -27,11 +26,21 @@ func (d *Driver) connectWithHedges(
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var selection sync.Once
-	var handshakes errgroup.Group
-	handshakes.SetLimit(maxHandshakeCount)
+	var handshakes sync.WaitGroup
+	var stopLatest func()
 	for index := 0; index == 0 || clock.Sleep(ctx, interval) == nil; index++ {
-		handshakes.TryGo(func() error {
-			s, hello, err := d.connect(ctx, address, onConnected)
+		if index >= maxHandshakeCount {
+			stopLatest()
+		}
+		handshakeContext, cancelHandshake := context.WithCancel(ctx)
+		ended := make(chan struct{})
+		stopLatest = func() {
+			cancelHandshake()
+			<-ended
+		}
+		handshakes.Go(func() {
+			defer close(ended)
+			s, hello, err := d.connect(handshakeContext, address, onConnected)
 			isSelected := false
 			if index == 0 || (err == nil && hello.Error == nil) {
 				selection.Do(func() { selected, selectedHello, selectedErr, isSelected = s, hello, err, true })
@@ -40,9 +49,8 @@ func (d *Driver) connectWithHedges(
 			if err == nil && !isSelected {
 				s.close()
 			}
-			return nil
 		})
 	}
-	_ = handshakes.Wait() // No handshake returns an error.
+	handshakes.Wait()
 	return selected, selectedHello, selectedErr
 }

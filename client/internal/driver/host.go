@@ -18,7 +18,7 @@ type host struct{ *Driver }
 func (h host) Dial(index int, address string) {
 	ctx, cancel := context.WithCancel(h.lifetime)
 	h.cancelDials[index] = cancel
-	keepaliveInterval, hedgeInterval := h.pool.GetKeepaliveInterval(), h.pool.GetDialHedgeInterval(address)
+	keepaliveInterval, hedgeInterval := h.pool.GetKeepaliveInterval(), h.pool.GetDialHedgeInterval(index)
 	delete(h.isDialAccepted, index)
 	h.goroutines.Go(func() {
 		defer cancel()

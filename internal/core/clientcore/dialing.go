@@ -20,6 +20,8 @@ type endpoint struct {
 	dialedAt   time.Duration
 	// dialError is the result of the last dial.
 	dialError error
+	// wasRefused says that a gateway has processed that dial and refused it.
+	wasRefused bool
 	// failureCount counts the recent failed dials and lost connections. The next dial waits until retryAt.
 	failureCount int
 	retryAt      time.Duration
@@ -132,13 +134,16 @@ func (p *Pool) maybeDial(now time.Duration) time.Duration {
 	if now < target.retryAt {
 		return target.retryAt
 	}
+	if target.isSpare {
+		target.retryAt = now // Its connection can be retired without a failure, and the other endpoints must be dialed in between.
+	}
 	s.budget.spendDial(p.phase, now)
 	p.startDial(target, now)
 	return now + stagger
 }
 
 func (p *Pool) startDial(target *endpoint, now time.Duration) {
-	target.isDialing, target.dialedAt = true, now
+	target.isDialing, target.dialedAt, target.wasRefused = true, now, false
 	if !target.isPlacementDial {
 		p.dials.dialedAt, p.dials.lastTarget = now, target
 		p.dials.pendingCount++
@@ -192,9 +197,11 @@ func (p *Pool) getPermittedDialTime(stagger, now time.Duration) time.Duration {
 // The cell leaves a session one lease after an outage, in which the pool must get past every endpoint outside the serving
 // majority. A dial that no gateway has accepted costs the cell nothing, and delays nothing. The others share half of the lease.
 func (p *Pool) getMaxDialInterval(now time.Duration) time.Duration {
-	last := p.dials.lastTarget
-	isAccepted := last != nil && (last.connection != nil || (last.isDialing && p.config.Host.IsAcknowledged(last.index)))
-	if !isAccepted && !p.hasServingConnection(now) {
+	switch last := p.dials.lastTarget; {
+	case p.hasServingConnection(now):
+	case last != nil && (p.isAccepted(last) || last.wasRefused || (!last.isDialing && last.dialError == nil)) && p.mayBeLoadBalancer(last):
+		return p.scaleToLease(dialDelay) // It can select the same replica repeatedly.
+	case last == nil || (!p.isAccepted(last) && !last.wasRefused):
 		return 0
 	}
 	const minMinorityCount = 2
@@ -202,14 +209,9 @@ func (p *Pool) getMaxDialInterval(now time.Duration) time.Duration {
 	return p.minLease / 2 / time.Duration(minorityCount)
 }
 
-// GetDialHedgeInterval returns how often Host.Dial should open another socket to address while none has been answered, or Never.
-// A sole endpoint that is no member's own address can be a load balancer, which may select a paused replica.
-func (p *Pool) GetDialHedgeInterval(address string) time.Duration {
-	isMember := slices.ContainsFunc(p.directory.GetMembers(), func(member *wire.MemberAddresses) bool { return member.ClientAddress == address })
-	if isMember || len(p.endpoints) > 1 || p.config.DisableProbes || p.cellID == 0 {
-		return Never
-	}
-	return p.scaleToLease(dialDelay)
+// isAccepted reports whether e has a connection, or a dial with a TCP connection.
+func (p *Pool) isAccepted(e *endpoint) bool {
+	return e.connection != nil || (e.isDialing && p.config.Host.IsAcknowledged(e.index))
 }
 
 func (p *Pool) hasServingConnection(now time.Duration) bool {
@@ -224,6 +226,9 @@ func (p *Pool) selectEndpoint(now time.Duration) (selected *endpoint) {
 		return p.home
 	}
 	candidates := p.endpoints
+	if !p.hasServingConnection(now) {
+		candidates = slices.Concat(candidates, p.addSpareEndpoints())
+	}
 	// The backoff of the placement can exceed a lease. Its voters may be unreachable, so they get at most every second dial.
 	if !p.hasServingConnection(now) && (slices.Contains(candidates, p.dials.lastTarget) || !slices.ContainsFunc(candidates, (*endpoint).isIdle)) {
 		candidates = slices.Concat(candidates, p.placement.newVoters)

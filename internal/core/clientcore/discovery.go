@@ -13,8 +13,12 @@ import (
 type memberInfo struct {
 	// memberName is the member that last answered at the address or, before that, the one that advertises it.
 	memberName string
-	// isLearned is set unless the address is one of PoolConfig.Endpoints.
+	// hasChangedMember is set once a second member has answered at a configured address.
+	hasChangedMember bool
+	// isLearned is set unless the endpoint is one of PoolConfig.Endpoints.
 	isLearned bool
+	// isSpare is set for the second endpoint of a configured address; see load_balancer.go.
+	isSpare bool
 	// wasReached is set once a dial has succeeded. Until then a learned address may be unreachable from this client.
 	wasReached bool
 	// isListed is set while the endpoint stands for a member of the directory.
@@ -28,6 +32,7 @@ func (p *Pool) learnFromHello(target *endpoint, hello *wire.ServerHello, now tim
 	target.wasReached = true
 	p.lineage.recordStatus(hello.GetStatus())
 	if !target.isLearned {
+		target.hasChangedMember = target.hasChangedMember || (target.memberName != "" && target.memberName != hello.GetStatus().GetName())
 		target.memberName = hello.GetStatus().GetName()
 	}
 	p.learnDirectory(hello.GetMemberDirectory(), now)
@@ -36,9 +41,6 @@ func (p *Pool) learnFromHello(target *endpoint, hello *wire.ServerHello, now tim
 // learnDirectory applies received, which may be nil. A gateway that was removed or cut off has an outdated directory, and one
 // from a restarted primary lacks addresses for a moment. Neither makes the pool forget a member.
 func (p *Pool) learnDirectory(received *wire.MemberDirectory, now time.Duration) {
-	if p.config.DisableDiscovery {
-		return
-	}
 	if received != nil && received.MembershipVersion >= p.directory.GetMembershipVersion() {
 		merged := &wire.MemberDirectory{MembershipVersion: received.MembershipVersion}
 		for _, member := range received.Members {
@@ -49,7 +51,9 @@ func (p *Pool) learnDirectory(received *wire.MemberDirectory, now time.Duration)
 		}
 		p.directory = merged
 	}
-	p.updateEndpoints(now)
+	if !p.config.DisableDiscovery {
+		p.updateEndpoints(now)
+	}
 }
 
 func (p *Pool) forgetDirectory(now time.Duration) {
@@ -107,7 +111,7 @@ func MayFollowAddress(address string, usesTLS bool) bool {
 
 // addLearnedEndpoint reuses the index of a former member, so that the slots do not grow with each change of the membership.
 func (p *Pool) addLearnedEndpoint(member *wire.MemberAddresses) {
-	index := slices.IndexFunc(p.slots, func(e *endpoint) bool { return e.isFormerMember() && e.isIdle() && e != p.home })
+	index := slices.IndexFunc(p.slots, func(e *endpoint) bool { return e.isFormerMember() && !e.isSpare && e.isIdle() && e != p.home })
 	if index < 0 {
 		index, p.slots = len(p.slots), append(p.slots, nil)
 	}

@@ -36,7 +36,11 @@ func (p *Pool) maintainConnections(now time.Duration) {
 	if now >= p.dials.rebalanceAt {
 		p.home, p.dials.rebalanceAt = p.endpoints[p.config.Random.IntN(len(p.endpoints))], now+p.addJitter(rebalanceInterval)
 	}
-	wakeTime := min(p.redialLoadBalancer(now), p.advanceSurvey(now))
+	wakeTime := Never
+	for _, c := range slices.Backward(p.connections) {
+		wakeTime = min(wakeTime, p.redialLoadBalancer(c, now))
+	}
+	wakeTime = min(wakeTime, p.advanceSurvey(now))
 	wakeTime = min(wakeTime, p.selectActive(now))
 	wakeTime = min(wakeTime, p.maintainPlacement(now))
 	wakeTime = min(wakeTime, p.dials.rebalanceAt, p.maybeDial(now), p.closeExtraConnections(now))
@@ -54,14 +58,10 @@ func (p *Pool) maintainConnections(now time.Duration) {
 	p.maintainAt = wakeTime
 }
 
-// redialLoadBalancer closes the connection to a sole endpoint whose gateway does not serve, unless that is the member's own
-// address. The next connection can lead to another gateway. It returns when to check again.
-func (p *Pool) redialLoadBalancer(now time.Duration) time.Duration {
-	c := p.endpoints[0].connection
-	if c == nil || len(p.endpoints) > 1 || p.config.DisableProbes || p.cellID == 0 {
-		return Never
-	}
-	if c.status.GetServing() || p.directory.FindMember(c.status.GetName()).GetClientAddress() == c.endpoint.address {
+// redialLoadBalancer closes c if no gateway serves and the next connection of its endpoint can lead to another one. Silence
+// closes only the connection of a spare endpoint. It returns when to check again.
+func (p *Pool) redialLoadBalancer(c *connection, now time.Duration) time.Duration {
+	if p.hasServingConnection(now) || (c.status.GetServing() && !c.endpoint.isSpare) || !p.mustFindServingGateway(c.endpoint) {
 		c.redialAt = 0
 		return Never
 	}
