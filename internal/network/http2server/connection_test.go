@@ -239,3 +239,29 @@ func FuzzReceive(f *testing.F) {
 		require.Equal(t, c.connection.receiveWindow.usedBytes, c.connection.receiveWindow.refundedBytes)
 	})
 }
+
+func TestTrailersAfterTheResponseKeepTheConnection(t *testing.T) {
+	c := newTestClient(t)
+	stream := c.openStream(1, false)
+	stream.WriteHeader(http.StatusForbidden, nil, true)
+	stream.Release()
+	c.exchangeFrames()
+	c.writeFields(1, true, "checksum", "1")
+	require.Equal(t, []string{"RST_STREAM 1 STREAM_CLOSED"}, c.exchangeFrames())
+	require.Equal(t, "1", c.openStream(3, true, "checksum", "1").Request.Header.Get("Checksum"))
+}
+
+func TestSmallBodyPrecedesBlockedLargeBodies(t *testing.T) {
+	c := newTestClient(t)
+	c.output.queuedBytes = MaxQueuedBytes
+	for index, sizeBytes := range []int{256 << 10, 128 << 10, 100, 50} {
+		stream := c.openStream(uint32(2*index+1), true)
+		stream.WriteHeader(http.StatusOK, nil, false)
+		stream.WriteBody(make([]byte, sizeBytes), true)
+		c.exchangeFrames()
+	}
+	c.connection.ResumeWriters()
+	for _, expectedID := range []uint32{5, 7, 1, 3} {
+		require.Equal(t, expectedID, c.connection.NextChangedStream().id)
+	}
+}

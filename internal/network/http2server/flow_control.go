@@ -77,8 +77,14 @@ func (s *Stream) getWritableBytes() int {
 }
 
 // ResumeWriters passes the streams whose WriteBody was incomplete to NextChangedStream. The caller calls it when the
-// Output may have sent bytes.
+// Output may have sent bytes. Small bodies are first, so that the response to a renewal does not wait for all large ones.
 func (c *Connection) ResumeWriters() {
+	const maxSmallBodyBytes = 1 << 10
+	for _, stream := range c.blocked {
+		if stream.unwrittenBytes <= maxSmallBodyBytes {
+			stream.markChanged()
+		}
+	}
 	for _, stream := range c.blocked {
 		stream.isBlocked = false
 		stream.markChanged()

@@ -22,13 +22,17 @@ func (c *Connection) readFrame() error {
 	if err := c.checkFrameOrder(header); err != nil {
 		return err
 	}
+	isLateHeader := header.Type == http2.FrameHeaders && header.StreamID <= c.lastStreamID && c.streams[header.StreamID] == nil
 	if header.Type == http2.FrameHeaders {
 		c.lastStreamID = max(c.lastStreamID, header.StreamID)
 	}
 	frame, err := c.framer.ReadFrameForHeader(header)
-	if err == nil {
+	switch {
+	case err == nil && isLateHeader:
+		err = rejectLateHeader(frame)
+	case err == nil:
 		err = c.handleFrame(frame)
-	} else if header.Type == http2.FrameHeaders && isUndecodedHeader(err) {
+	case header.Type == http2.FrameHeaders && isUndecodedHeader(err):
 		return errProtocol
 	}
 	if failure, isOfStream := errors.AsType[http2.StreamError](err); isOfStream {
@@ -36,6 +40,15 @@ func (c *Connection) readFrame() error {
 		return nil
 	}
 	return err
+}
+
+// rejectLateHeader distinguishes trailers that were sent before the client saw the end of their stream from a request whose
+// stream ID does not increase.
+func rejectLateHeader(frame http2.Frame) error {
+	if fields, isDecoded := frame.(*http2.MetaHeadersFrame); isDecoded && len(fields.PseudoFields()) == 0 {
+		return newStreamError(fields.StreamID, http2.ErrCodeStreamClosed)
+	}
+	return errProtocol
 }
 
 // isUndecodedHeader recognizes invalid padding, which http2.Framer reports as an error of the stream. It has then not
@@ -46,7 +59,7 @@ func isUndecodedHeader(err error) bool {
 }
 
 // checkFrameOrder rejects a frame that precedes the client's settings or the header of its stream, and the header of a
-// new stream whose ID is even or does not increase.
+// new stream whose ID is even.
 func (c *Connection) checkFrameOrder(header http2.FrameHeader) error {
 	if !c.hasSettings && header.Type != http2.FrameSettings {
 		return errProtocol
@@ -54,7 +67,7 @@ func (c *Connection) checkFrameOrder(header http2.FrameHeader) error {
 	isOfClient, isNew := header.StreamID%2 == 1, header.StreamID > c.lastStreamID
 	switch header.Type {
 	case http2.FrameHeaders:
-		if !isOfClient || !isNew && c.streams[header.StreamID] == nil {
+		if !isOfClient {
 			return errProtocol
 		}
 	case http2.FrameData, http2.FrameRSTStream, http2.FrameWindowUpdate:

@@ -35,6 +35,8 @@ type Stream struct {
 	isRequestEnded, isResponseEnded, isReset bool
 	// These two are set while the stream is in Connection.changed and Connection.blocked.
 	isChanged, isBlocked bool
+	// unwrittenBytes is the size of the remainder of the latest WriteBody.
+	unwrittenBytes int
 }
 
 // IsReset reports whether the stream can no longer be read or written.
@@ -151,6 +153,7 @@ func (s *Stream) WriteBody(data []byte, isLast bool) (remainder []byte) {
 		s.sendWindowBytes -= int64(frameBytes)
 		data = data[frameBytes:]
 	}
+	s.unwrittenBytes = len(data)
 	if len(data) > 0 && !s.isBlocked {
 		s.isBlocked = true
 		c.blocked = append(c.blocked, s)
