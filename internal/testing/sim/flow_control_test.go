@@ -27,6 +27,7 @@ var flowScenarios = []flowScenario{
 	{"killed primaries", runKillsBehindAPacketLimit, nil},
 	{"kills on full links", runKillsOnFullLinks, nil},
 	{"tenfold load", runTenfoldLoad, []defect.Name{defect.SplitReplyBatch}},
+	{"overload through gateways", runOverloadThroughGateways, nil},
 	{"mass release", runMassRelease, []defect.Name{defect.IgnoreCredit, defect.QueueRenewalsWithReleases}},
 	{"slow uplink", runSlowUplink, []defect.Name{defect.OmitClientWindow}},
 	{"write flood of one principal", runFloodOfOnePrincipal(wire.ClassMutation), []defect.Name{defect.OmitPrincipalShares}},

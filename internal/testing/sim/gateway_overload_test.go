@@ -1,0 +1,42 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+// The primary's link carries a third of the offered writes, because it sends each entry to ten members.
+func runOverloadThroughGateways(s *simulation) {
+	const packetsPerSecond, writeBytes, writeCount = 9000, 8 << 10, 1000
+	s.startHealthyCell(newFleetSettings(packetsPerSecond, referenceWorkerCount))
+	gateways := s.addGatewayOnlyMembers(6)
+	var clients []*client
+	for range 20 {
+		c := s.addClient()
+		c.endpoints, clients = gateways, append(clients, c)
+		c.createSession(wire.DefaultSessionLease, func() {})
+	}
+	s.runFor(2 * time.Second)
+	completedCount := 0
+	countCompletion := func(op *operation) {
+		s.requireTrue(op.response != nil && !op.response.Error.GetCode().IsRetryable(), "each operation has a result")
+		completedCount++
+	}
+	for index := range writeCount {
+		c, put := clients[index%len(clients)], s.newPutRequest(filePaths[0])
+		put.GetTransaction().Operations[0].Content = make([]byte, writeBytes)
+		c.startSessionCall(put, unlimitedTimeout, countCompletion)
+		c.startCall(newGetRequest(filePaths[0]), unlimitedTimeout, countCompletion)
+		s.runFor(2 * time.Millisecond)
+	}
+	s.stopWhen("the cell has a primary", func() bool { return s.findPrimary() != nil })
+	primary := s.findPrimary()
+	primary.kill()
+	s.schedule(nil, time.Second, primary.start)
+	transferTime := time.Duration(len(s.hosts)-1) * writeCount * writeBytes * time.Second / (packetsPerSecond * packetBytes)
+	s.runFor(3 * transferTime)
+	s.requireTrue(completedCount == 2*writeCount, fmt.Sprintf("%d operations complete, not %d", 2*writeCount, completedCount))
+	s.requireNever(stateJeopardy)
+}
