@@ -1,4 +1,4 @@
-# reboots-3, -4 and -5: a paused backup behind a load balancer expires sessions (open)
+# reboots-3, -4 and -5: a paused backup behind a load balancer expires sessions
 
 **Who found it.** `reboots`. `3a6293b` has all three.
 
@@ -6,9 +6,23 @@
 expired if the cell had had a 10 s outage before (reboots-3), 4-9 with two balancer addresses (reboots-4), and 30-34 with a lease of 3
 s (reboots-5).
 
-**Cause.** In `clientcore/silence.go`, the silence timeout follows an endpoint's old delay and ignores the lease. With several
-endpoints, two connections to one replica both stay dormant.
+**Cause.** An endpoint has one socket, and one that leads to a paused replica hid all other replicas behind that address. A sole endpoint
+was dialed again only at the silence timeout, which follows the endpoint's old delay and ignores the lease. With several endpoints, the
+connections stayed dormant, or stayed on isolated replicas.
 
-**Fix.** None was tried yet. Bounding the timeout by the lease must be tested with the scenarios that have little CPU.
+**Fix.** While no gateway serves, the pool dials the same address again as a spare endpoint (`clientcore/load_balancer.go`), and replaces
+that connection in every twelfth of the lease until one serves. The first socket stays open, so no timeout had to change. An address counts as a
+load balancer unless one member advertises it, or the endpoints lead to as many distinct members as the cell has voters.
 
-**Test.** None yet.
+**Rejected.** Bounding the silence timeout by the lease: a gateway that is slower than the bound would never deliver a reply.
+
+**What failed.** The first version reused the slots of former members. Two spare endpoints then got one index, and the real client panicked.
+The spare endpoint of a mere alias also took every dial, because its connections end without a failure. The model checks both now.
+
+**Cost.** In an outage, such a client makes one handshake in every twelfth of its lease, and can wait with five more sockets for each
+address. So does a client that lists aliases of only some voters.
+
+**Limits.** A load balancer that always selects the same replica for a client still hides the others. A gateway that answers probes and
+reports a primary, but completes no request, is not replaced, because all gateways of an overloaded cell do that.
+
+**Test.** `load_balancer_test.go` in `internal/core/clientcore` has 120 combinations of addresses, faults and leases. Over half failed before.

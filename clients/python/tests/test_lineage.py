@@ -41,3 +41,22 @@ def test_removed_voter_blocks_no_successor(informed_by: str, monkeypatch: pytest
             identities[learned]["members"] = remaining_members
         successor = {"cell_id": "restored", "ancestor_ids": ["original"], "ready": True}
         assert discovery._is_replacement(discovery.configured[0], successor, 1) == (informed_by != "nobody")
+
+
+@pytest.mark.parametrize(
+    ("own_aliases", "other_aliases"), [([], []), (["a"], []), ([], ["b"]), (["a"], ["b"])]
+)
+def test_voter_addresses_replace_the_ids_of_an_earlier_release(
+    own_aliases: list[str], other_aliases: list[str]
+) -> None:
+    def create_identity(cell_id: str, alias_ids: list[str], addresses: str) -> Json:
+        members = [{"http_address": address, "gateway_only": address == "g"} for address in addresses]
+        return {"cell_id": cell_id, "alias_ids": alias_ids, "members": members}
+
+    original = create_identity("original", own_aliases, "123g")
+    restored = create_identity("restored", other_aliases, "124")
+    lineage = Lineage().add_identity(original).add_identity({"cell_id": "original"})
+    assert lineage.is_succeeded_by(restored) == (not (own_aliases and other_aliases))
+    assert not lineage.is_succeeded_by(create_identity("unrelated", other_aliases, "145g"))
+    assert not lineage.add_identity(restored).is_succeeded_by(original)
+    assert not lineage.add_identity(create_identity("original", own_aliases, "156")).is_succeeded_by(restored)

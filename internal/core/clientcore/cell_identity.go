@@ -31,11 +31,13 @@ type survey struct {
 	conflict *wire.Error
 }
 
-// checkCell returns an error if the gateway at target, which has status, belongs to a cell that the pool must not even consider.
+// checkCell returns an error if the gateway at target, which sent hello, belongs to a cell that the pool must not even consider.
 // It considers only a successor of the current cell, and only while no gateway of that is usable.
-func (p *Pool) checkCell(target *endpoint, status *wire.GatewayStatus, now time.Duration) error {
+func (p *Pool) checkCell(target *endpoint, hello *wire.ServerHello, now time.Duration) error {
+	status := hello.GetStatus()
 	cellID := status.GetCellId()
-	mayReplace := p.lineage.isSuccessor(status) && status.GetServing() && p.countConnectionsBefore(rankStalled, now) == 0
+	isSuccessor := p.lineage.isSuccessor(status, hasMajorityOfAddresses(hello.GetMemberDirectory(), p.directory))
+	mayReplace := isSuccessor && status.GetServing() && p.countConnectionsBefore(rankStalled, now) == 0
 	if cellID == p.cellID || (!target.isLearned && (cellID == 0 || p.cellID == 0 || mayReplace)) {
 		return nil
 	}
@@ -119,7 +121,7 @@ func (p *Pool) advanceSurvey(now time.Duration) time.Duration {
 		return Never
 	}
 	first := p.survey.candidates[0]
-	if err := p.checkCell(first, first.heldHello.Status, now); err != nil {
+	if err := p.checkCell(first, first.heldHello, now); err != nil {
 		p.rejectCandidates(err, now)
 		return Never
 	}

@@ -1,6 +1,8 @@
 package clientcore
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -84,16 +86,34 @@ func TestClientKeepsItsSilentCellBesideARestoredCopy(t *testing.T) {
 	knownissue.ExpectFailure(t, "goclient-7", pool.CellID() == 1)
 }
 
-// The client receives the same frames as from an unrelated cell, which it must not follow.
 func TestClientFollowsTheRestoreOfACellThatReportsNoLineage(t *testing.T) {
-	m := newTier(0)
-	m.startClients(1, voterConfig)
-	m.runFor(time.Minute)
-	pool := m.hosts[0].pool
-	require.EqualValues(t, 1, pool.CellID())
-	m.replaceMembers(&wire.GatewayStatus{CellId: 2, Serving: true}, voterConfig.Endpoints...)
-	m.runFor(time.Minute)
-	knownissue.ExpectFailure(t, "clients-4", pool.CellID() == 2)
+	for name, statuses := range map[string][2]*wire.GatewayStatus{
+		"both of 3a6293b":     {{CellId: 1, Serving: true}, {CellId: 2, Serving: true}},
+		"original of 3a6293b": {{CellId: 1, Serving: true}, newCellStatus(2, 1+aliasOffset)},
+		"copy of 3a6293b":     {newCellStatus(1), {CellId: 2, Serving: true}},
+	} {
+		for movedVoterCount, expectedCellID := range []uint64{2, 2, 1} {
+			m := newTier(0)
+			m.replaceMembers(statuses[0], voterConfig.Endpoints...)
+			m.startClients(1, voterConfig)
+			m.runFor(time.Minute)
+			pool, directory := m.hosts[0].pool, m.directory
+			members := slices.Clone(directory.Members)
+			for index := range movedVoterCount {
+				address := fmt.Sprint("moved", index)
+				members[index] = &wire.MemberAddresses{Name: address, ClientAddress: address}
+				m.killMember(address)
+			}
+			m.setMembers(members)
+			m.directory = directory
+			m.replaceMembers(statuses[1], voterConfig.Endpoints...)
+			m.runFor(time.Minute)
+			require.Equal(t, expectedCellID, pool.CellID(), "%s, %d moved voters", name, movedVoterCount)
+			m.replaceMembers(statuses[0], voterConfig.Endpoints...)
+			m.runFor(time.Minute)
+			require.Equal(t, expectedCellID, pool.CellID(), "%s: a client never returns", name)
+		}
+	}
 }
 
 func TestReplicaWithoutACellGetsOnlyTheRequestsThatItAnswersItself(t *testing.T) {

@@ -45,9 +45,9 @@ func CheckHello(address string, hello *wire.ServerHello) error {
 func (p *Pool) HandleHello(index int, hello *wire.ServerHello, now time.Duration) {
 	target := p.slots[index]
 	err := CheckHello(target.address, hello)
-	if err == nil {
+	if target.wasRefused = err != nil; err == nil {
 		target.recordDelay(now - target.dialedAt)
-		err = p.checkCell(target, hello.GetStatus(), now)
+		err = p.checkCell(target, hello, now)
 	}
 	switch {
 	case err != nil:
@@ -75,6 +75,7 @@ func (p *Pool) addConnection(target *endpoint, hello *wire.ServerHello, now time
 
 // HandleDialError ends the dial of the endpoint at index with err, which may be a RejectionError or an UnreachableError.
 func (p *Pool) HandleDialError(index int, err error, now time.Duration) {
+	_, p.slots[index].wasRefused = errors.AsType[RejectionError](err)
 	p.failDial(p.slots[index], err, now)
 	p.Advance(now)
 }

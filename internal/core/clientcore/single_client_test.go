@@ -162,3 +162,33 @@ func TestLockWaitDoesNotWaitForTheSendInterval(t *testing.T) {
 	c.startCall(&wire.Request{Operation: &wire.Request_WaitLock{WaitLock: &wire.WaitLock{SessionId: 1, Path: "/lock"}}})
 	require.False(t, active.needsFlush)
 }
+
+// refusingHost completes each handshake with refusal.
+type refusingHost struct {
+	*modelClient
+	refusal *wire.Error
+}
+
+func (h refusingHost) Dial(index int, _ string) {
+	h.fleet.handshakeCount++
+	h.fleet.schedule(networkDelay, func() {
+		h.pool.HandleHello(index, &wire.ServerHello{Error: h.refusal}, h.fleet.now)
+		h.setTimer()
+	})
+}
+
+func TestRefusedHandshakesCountAgainstTheDialBudget(t *testing.T) {
+	for _, code := range []wire.Code{wire.Code_UNAUTHENTICATED, wire.Code_OVERLOADED} {
+		f, c, _ := newSingleClient()
+		c.pool.config.Host = refusingHost{c, &wire.Error{Code: code}}
+		for _, g := range f.gateways {
+			g.killProcess()
+			g.isDown = false
+		}
+		f.runFor(time.Minute)
+		require.LessOrEqual(t, f.handshakeCount, maxDialCount+int(time.Minute/(wire.DefaultSessionLease/4)), code)
+		c.pool.config.Host = c
+		f.runFor(wire.DefaultSessionLease / 3)
+		require.NotEmpty(t, c.pool.ActiveAddress(), code)
+	}
+}
