@@ -18,11 +18,14 @@ load balancer unless one member advertises it, or the endpoints lead to as many 
 
 **What failed.** The first version reused the slots of former members. Two spare endpoints then got one index, and the real client panicked.
 The spare endpoint of a mere alias also took every dial, because its connections end without a failure. The model checks both now.
+With haproxy, sessions with a lease of 3 s still expired if the pause closely followed an outage: the pool probed a stalled connection only
+once in 5 s. That interval now shrinks with the lease, and a stalled gateway also gets a spare endpoint. A probe for every stalled renewal left only
+453 of 500 sessions safe in the simulator's pause with little CPU.
 
 **Cost.** In an outage, such a client makes one handshake in every twelfth of its lease, and can wait with five more sockets for each
 address. So does a client that lists aliases of only some voters.
 
-**Limits.** A load balancer that always selects the same replica for a client still hides the others. A gateway that answers probes and
-reports a primary, but completes no request, is not replaced, because all gateways of an overloaded cell do that.
+**Limits.** A load balancer that always selects the same replica for a client still hides the others. A spare endpoint's gateway that answers probes
+and reports a primary, but completes no request, is not replaced, because all gateways of an overloaded cell do that.
 
-**Test.** `load_balancer_test.go` in `internal/core/clientcore` has 120 combinations of addresses, faults and leases. Over half failed before.
+**Test.** `load_balancer_test.go` in `internal/core/clientcore` combines addresses, faults, leases and earlier outages.

@@ -214,7 +214,7 @@ func (p *Pool) checkProgress(call *Call, now time.Duration) time.Duration {
 		}
 		// The gateway may have become silent after it answered the first probe.
 		if now >= p.nextStallProbeAt && c.probeDeadline == 0 && c.receivedAt < (call.sentAt+now)/2 {
-			p.nextStallProbeAt = now + stallPenalty
+			p.nextStallProbeAt = now + p.scaleToLease(stallPenalty)
 			p.sendProbe(c, now)
 		}
 		return now

@@ -86,7 +86,7 @@ func (p *Pool) getDialDelay(now time.Duration) time.Duration {
 	case p.active.getRank(now) > rankStalled:
 		return p.scaleToLease(dialDelay / 4)
 	case p.active.getRank(now) == rankStalled:
-		return dialDelay
+		return p.scaleToLease(dialDelay)
 	}
 	hasStandby := p.countConnectionsBefore(rankSilent, now) >= targetConnectionCount
 	if hasStandby && p.connections[0].getRank(now) == rankPreferred && !p.isHomeMissing() {
@@ -226,7 +226,7 @@ func (p *Pool) selectEndpoint(now time.Duration) (selected *endpoint) {
 		return p.home
 	}
 	candidates := p.endpoints
-	if !p.hasServingConnection(now) {
+	if p.dials.isUrgent {
 		candidates = slices.Concat(candidates, p.addSpareEndpoints())
 	}
 	// The backoff of the placement can exceed a lease. Its voters may be unreachable, so they get at most every second dial.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -20,6 +21,8 @@ type balancedCell struct {
 	pausedUntil [gatewayCount]time.Duration
 	isIsolated  [gatewayCount]bool
 	replyDelay  time.Duration
+	// Before stalledUntil, a replica answers only probes.
+	stalledUntil [gatewayCount]time.Duration
 }
 
 type balancedSocket struct{ replicaIndex int }
@@ -127,8 +130,11 @@ func (h *balancedHost) startHandshakes(index int, address string, hedgeInterval 
 }
 
 func (h *balancedHost) Send(index int, request *wire.Request) {
-	if request.GetPing() != nil || !h.cell.isIsolated[h.sockets[index].replicaIndex] {
-		h.sendResponse(index, &wire.Response{Tag: request.Tag})
+	m, replicaIndex, response := h.cell, h.sockets[index].replicaIndex, &wire.Response{Tag: request.Tag}
+	if request.GetPing() != nil {
+		h.sendResponse(index, response)
+	} else if !m.isIsolated[replicaIndex] {
+		h.scheduleInput(index, m.stalledUntil[replicaIndex]-m.now, func() { h.sendResponse(index, response) })
 	}
 }
 
@@ -176,6 +182,7 @@ func TestSessionsBehindLoadBalancersSurviveTheFaultOfAMinority(t *testing.T) {
 	for _, earlierOutage := range []time.Duration{0, 10 * time.Second} {
 		t.Run(fmt.Sprint("earlier outage of ", earlierOutage), func(t *testing.T) {
 			runWithLoadBalancers(t, func(t *testing.T, m *balancedCell, lease time.Duration, startFault func(*balancedCell)) {
+				t.Helper()
 				m.pauseReplicas(gatewayCount, earlierOutage)
 				m.runFor(earlierOutage + 5*time.Second)
 				m.takeStatistics()
@@ -191,6 +198,7 @@ func TestSessionsBehindLoadBalancersSurviveTheFaultOfAMinority(t *testing.T) {
 func TestClientsBehindLoadBalancersReachAMajorityWithinTheirLeaseAfterAnOutage(t *testing.T) {
 	const outage = 25 * time.Second
 	runWithLoadBalancers(t, func(t *testing.T, m *balancedCell, lease time.Duration, startFault func(*balancedCell)) {
+		t.Helper()
 		m.pauseReplicas(gatewayCount, outage)
 		startFault(m)
 		m.runFor(outage + lease*4/5)
@@ -226,5 +234,27 @@ func TestSpareEndpointOfAnAliasDoesNotStarveOtherEndpoints(t *testing.T) {
 		h.setTimer()
 	}
 	m.runFor(2 * wire.DefaultSessionLease)
+	require.Less(t, m.takeStatistics().maxLeaseAge, maxSafeLeaseAge)
+}
+
+func TestSessionsBehindLoadBalancersSurviveAFaultRightAfterAStall(t *testing.T) {
+	runWithLoadBalancers(t, func(t *testing.T, m *balancedCell, lease time.Duration, startFault func(*balancedCell)) {
+		t.Helper()
+		const stall = 2 * time.Second
+		for index := range m.stalledUntil {
+			m.stalledUntil[index] = m.now + stall
+		}
+		m.runFor(stall + 100*time.Millisecond)
+		m.takeStatistics()
+		startFault(m)
+		m.runFor(2 * lease)
+		require.Less(t, m.takeStatistics().maxLeaseAge, clock.SubtractDriftMargin(lease))
+	})
+}
+
+func TestSessionsBehindALoadBalancerSurviveAStalledGateway(t *testing.T) {
+	m := newBalancedCell(PoolConfig{Endpoints: []string{"a"}}, wire.DefaultSessionLease)
+	m.stalledUntil[0] = time.Hour
+	m.runFor(time.Minute)
 	require.Less(t, m.takeStatistics().maxLeaseAge, maxSafeLeaseAge)
 }

@@ -54,7 +54,7 @@ func (c *client) readClock() time.Duration { return c.clock.read(c.simulation.no
 // crash ends the process, whose kernel closes its connections.
 func (c *client) crash() {
 	if c.tasks.hasEnded = true; c.pool != nil {
-		for index := range c.endpoints {
+		for index := range c.pool.sockets {
 			c.pool.Close(index)
 		}
 	}

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/rookline/lockcell/internal/core/clientcore"
@@ -40,7 +41,8 @@ type socket struct {
 // getPool dials at the first call.
 func (c *client) getPool() *clientPool {
 	if c.pool == nil {
-		c.pool = &clientPool{client: c, sockets: make([]*socket, len(c.endpoints)), wakeTime: clientcore.Never, operationByRequest: map[any]*operation{}}
+		sockets := make([]*socket, 2*len(c.endpoints)) // Each endpoint can have a spare one.
+		c.pool = &clientPool{client: c, sockets: sockets, wakeTime: clientcore.Never, operationByRequest: map[any]*operation{}}
 		config := clientcore.PoolConfig{Host: c.pool, Observer: c.pool, Random: rand.New(rand.NewPCG(c.simulation.random.Uint64(), 0))}
 		for _, h := range c.endpoints {
 			config.Endpoints = append(config.Endpoints, h.name)
@@ -66,8 +68,9 @@ func (p *clientPool) resetTimer() {
 	})
 }
 
-func (p *clientPool) Dial(index int, _ string) {
-	c, s, target, dialed := p.client, p.client.simulation, p.client.endpoints[index].process, &socket{}
+func (p *clientPool) Dial(index int, address string) {
+	c, s, dialed := p.client, p.client.simulation, &socket{}
+	target := c.endpoints[slices.IndexFunc(c.endpoints, func(h *host) bool { return h.name == address })].process
 	s.countState(stateDialed)
 	p.sockets[index] = dialed
 	finishDial := func(delay time.Duration, hello *wire.ServerHello, err error) {
