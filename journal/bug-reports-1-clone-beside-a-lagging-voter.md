@@ -9,7 +9,8 @@ primary without them. No reboot was needed: the same happened if a clone's vote 
 
 **Fix.** A candidate that hears from all voters names the unverified ones in its vote requests. Each voter keeps a fence of Raft ID and term for them in
 its continuity record, and sends the fences with its later votes. A candidate does not count a fenced voter as verified unless its log has an
-incarnation of at least that term. A rebooted voter becomes verified only through such an incarnation, so it is not affected. A replica
+incarnation of at least that term. A rebooted voter becomes verified only through such an incarnation, so it is not affected. For that, the winner repeats
+the incarnations that an earlier term has given to the named starts. A replica
 drops its fences once it has delivered all entries of the election. A bare majority commits those entries only if every unverified vote was named.
 
 | Option | Decision |

@@ -258,6 +258,7 @@ func (n *Node) countVote(vote answer) {
 		n.raft.Propose(encodeFloorEntry(n.options.GetWallTime(n.now)))
 	}
 	n.proposeVoterIncarnations(votes)
+	n.repeatFencedIncarnations(votes)
 	if n.drainRaft(); n.leadership != nil {
 		n.leadership.firstCommit = &firstCommit{firstIndex: firstIndex, lastIndex: n.progress.last.index, votes: votes}
 	}

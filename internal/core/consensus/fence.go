@@ -69,6 +69,17 @@ func (n *Node) listFences() (fences []*wire.Fence) {
 	return fences
 }
 
+// repeatFencedIncarnations is for the named replicas that are absent from votes. If the log has admitted such a start in an
+// earlier term, no admission would give it an incarnation that passes the fence.
+func (n *Node) repeatFencedIncarnations(votes tally) {
+	for _, raftID := range n.election.unverifiedIDs {
+		named, admitted := n.directory.findPeer(raftID), n.findIncarnation(raftID)
+		if !votes.contains(raftID) && named != nil && admitted != nil && admitted.Nonce == named.status.GetNonce() {
+			n.raft.Propose(encodeAdmission(&wire.Admission{RaftId: raftID, Nonce: admitted.Nonce}))
+		}
+	}
+}
+
 // discountFencedVotes makes the vote of a superseded process count only in a unanimous election.
 func (n *Node) discountFencedVotes(votes tally) {
 	for _, vote := range votes {

@@ -240,6 +240,29 @@ func TestVoterThatMissedAColdStartCompletesAMajorityWithARebootedOne(t *testing.
 	}
 }
 
+// The incarnation of the rebooted voter precedes the election, in which it is named but does not vote.
+func TestFenceDoesNotExcludeAVoterThatWasAdmittedBeforeTheElection(t *testing.T) {
+	runScript(t, newSettings(5), func(s *simulation, hosts []*host) {
+		rebooted, lagging := hosts[3], hosts[4]
+		resumeLagging := s.dropMessages(selectRaftTypes(raftpb.MsgApp), nil, lagging)
+		resumeRebooted := s.dropMessages(selectRaftTypes(raftpb.MsgApp, raftpb.MsgVote), nil, rebooted)
+		rebooted.cutPower()
+		rebooted.start()
+		s.runFor(time.Second)
+		allowCandidates := s.restrictCandidates()
+		hosts[0].resign()
+		s.runFor(time.Second)
+		allowCandidates()
+		s.writeFile(hosts[0])
+		resumeRebooted()
+		s.waitUntil("the rebooted voter is ready", rebooted.isReady)
+		killHosts(hosts[:2]...)
+		hosts[2].resign()
+		resumeLagging()
+		s.requireService(rebooted)
+	})
+}
+
 // The data directory runs on another machine, and is then reverted on the machine that still has its earlier record.
 func TestRecordOfASupersededStartCompletesNoMajority(t *testing.T) {
 	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
