@@ -15,6 +15,7 @@ import (
 	"github.com/rookline/lockcell/internal/drill/script"
 	"github.com/rookline/lockcell/internal/drill/system"
 	"github.com/rookline/lockcell/internal/drill/workload"
+	"github.com/rookline/lockcell/internal/network/localuser"
 	"github.com/rookline/lockcell/internal/network/pki"
 )
 
@@ -204,7 +205,7 @@ func (p *plan) addExpectations(drill *script.Script) error {
 }
 
 // configureCell validates the settings of a cell that the script starts. Unless the variable tls
-// says otherwise, a lockcell cell uses TLS if other machines can reach it.
+// says otherwise, a lockcell cell uses TLS if other machines can reach it, or if it cannot exclude other local users.
 func (p *plan) configureCell(config *Config) error {
 	if p.replicaCount == 0 {
 		for step := range config.Script.AllSteps() {
@@ -215,8 +216,9 @@ func (p *plan) configureCell(config *Config) error {
 		}
 	}
 	usesTLS := config.Script.Settings.UsesTLS
-	if _, isSet := config.Script.Variables["tls"]; !isSet && config.Inventory != nil && config.System.Name() == system.Lockcell {
-		usesTLS = slices.ContainsFunc(config.Inventory.Machines, func(m InventoryMachine) bool { return !agent.IsLoopback(m.Host) })
+	if _, isSet := config.Script.Variables["tls"]; !isSet && config.System.Name() == system.Lockcell {
+		usesTLS = localuser.CheckSupport() != nil ||
+			config.Inventory != nil && slices.ContainsFunc(config.Inventory.Machines, func(m InventoryMachine) bool { return !agent.IsLoopback(m.Host) })
 	}
 	if err := config.System.ValidateOptions(p.open.ServeOptions, usesTLS); err != nil {
 		return fmt.Errorf("%s: %w", config.Script.Name, err)
