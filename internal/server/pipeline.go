@@ -25,11 +25,15 @@ func (e *engine) scheduleMaintenance() <-chan maintenance {
 	requests, dueAt := make(chan maintenance, 1), time.Duration(0)
 	e.server.inbox.Put(node.Wait(func(n *node.Node) bool {
 		core := n.Core()
-		if core == e.replica.Core && n.Now() >= dueAt && len(requests) == 0 {
+		if core != e.replica.Core {
+			return true
+		}
+		e.directory.DeferPeriodicFlush(core.KeepsFlushedState())
+		if n.Now() >= dueAt && len(requests) == 0 {
 			dueAt = n.Now() + maintenanceInterval
 			requests <- maintenance{core.TruncationLimits(), core.IsRecoveryDurable()}
 		}
-		return core != e.replica.Core
+		return false
 	}))
 	return requests
 }

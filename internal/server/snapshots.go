@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"sync"
 	"time"
@@ -88,7 +89,7 @@ func (e *engine) sendSnapshot(peer string, header *wire.PeerMessage) error {
 	if err := framing.Write(connection, header); err != nil {
 		return err
 	}
-	writeSnapshot := e.directory.WriteSnapshot
+	writeSnapshot := e.writeSnapshot
 	if e.server.machine.Load().Position().Format < wire.StateFormat4 { // The receiver may run the previous release.
 		writeSnapshot = e.directory.WritePebbleSnapshot
 	}
@@ -97,6 +98,28 @@ func (e *engine) sendSnapshot(peer string, header *wire.PeerMessage) error {
 		wakeup.Notify(e.scrubs.wakeups)
 	}
 	return err
+}
+
+// writeSnapshot writes the state that the core selects.
+func (e *engine) writeSnapshot(ctx context.Context, w io.Writer) error {
+	appliedIndex := e.server.machine.Load().Position().Index
+	for {
+		if isDeferred, _ := callCore(e, func(core *replica.Core) bool { return core.DefersSending(appliedIndex) }); !isDeferred {
+			break
+		}
+		if err := clock.Sleep(ctx, pollInterval); err != nil {
+			return err
+		}
+	}
+	view := e.directory.NewFlushedView()
+	flushed, err := state.ReadPosition(view)
+	if err := errors.Join(err, view.Close()); err != nil {
+		return err
+	}
+	if sendsFlushed, _ := callCore(e, func(core *replica.Core) bool { return core.SendsFlushedState(appliedIndex, flushed) }); sendsFlushed {
+		return e.directory.WriteFlushedSnapshot(ctx, w)
+	}
+	return e.directory.WriteSnapshot(ctx, w)
 }
 
 func (e *engine) receiveSnapshot(connection net.Conn) error {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/rookline/lockcell/internal/core/consensus"
@@ -46,6 +47,22 @@ func (s *incomingSnapshot) recordHeartbeat(message *wire.PeerMessage, now time.D
 	if !heartbeat.SoleSource {
 		s.witnessedAt = now
 	}
+}
+
+// KeepsFlushedState reports whether the state is unconfirmed. A flush would then replace the last confirmed state with
+// one that may have diverged, so the caller defers those that can wait.
+func (c *Core) KeepsFlushedState() bool { return len(c.confirmation.held) > 0 }
+
+// DefersSending reports whether a snapshot that became due at appliedIndex still waits for a confirmation.
+func (c *Core) DefersSending(appliedIndex uint64) bool {
+	f := &c.confirmation
+	return f.confirmedIndex < appliedIndex && (len(f.held) == 0 || c.now-f.held[0].heldAt < snapshotConfirmationTimeout)
+}
+
+// SendsFlushedState reports whether that snapshot is the state at flushed instead of the current one. Its receiver applies
+// the unconfirmed entries itself, and so confirms or disputes them. An earlier configuration may not name the receiver.
+func (c *Core) SendsFlushedState(appliedIndex uint64, flushed state.Position) bool {
+	return c.confirmation.confirmedIndex < appliedIndex && bytes.Equal(flushed.Metadata, c.position.Metadata)
 }
 
 // isSoleSource reports whether the primary has the only running copy of the state that is not known to be

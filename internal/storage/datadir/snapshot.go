@@ -33,6 +33,11 @@ func (d *Directory) WriteSnapshot(ctx context.Context, w io.Writer) error {
 	return d.writeSnapshot(ctx, w, snapshotHeader, d.state.Load().ExportFiles)
 }
 
+// WriteFlushedSnapshot is WriteSnapshot for the state as of the last flush.
+func (d *Directory) WriteFlushedSnapshot(ctx context.Context, w io.Writer) error {
+	return d.writeSnapshot(ctx, w, snapshotHeader, d.state.Load().ExportFlushedFiles)
+}
+
 // WritePebbleSnapshot is WriteSnapshot in the format of the previous release, which is slower on both sides.
 func (d *Directory) WritePebbleSnapshot(ctx context.Context, w io.Writer) error {
 	state := d.state.Load()

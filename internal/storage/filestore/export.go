@@ -13,6 +13,11 @@ func (s *Store) ExportFiles(visit disk.FileVisitor) error {
 	if err := s.Flush(); err != nil {
 		return err
 	}
+	return s.ExportFlushedFiles(visit)
+}
+
+// ExportFlushedFiles is ExportFiles without the flush.
+func (s *Store) ExportFlushedFiles(visit disk.FileVisitor) error {
 	exported, err := s.acquireVersion()
 	if err != nil {
 		return err

@@ -46,6 +46,8 @@ type WriteBehindStore struct {
 	flushRequests chan struct{}
 	flushMutex    sync.Mutex
 
+	defersPeriodicFlush, hasDeferredFlush atomic.Bool
+
 	// mutex guards the remaining fields, which only a flush changes.
 	mutex sync.RWMutex
 	// flushing is nil between flushes.
@@ -72,10 +74,22 @@ func (s *WriteBehindStore) Run(interval time.Duration) {
 		case <-s.lifetime.Stopped():
 			return
 		case <-timer.C:
+			if s.defersPeriodicFlush.Load() {
+				s.hasDeferredFlush.Store(true)
+				timer.Reset(interval)
+				continue
+			}
 		case <-s.flushRequests:
 		}
 		timer.Reset(interval)
 		_ = s.Flush() // The next Commit or read returns the error.
+	}
+}
+
+// DeferPeriodicFlush makes Run flush only for a full buffer or a request, until a call with false.
+func (s *WriteBehindStore) DeferPeriodicFlush(isDeferred bool) {
+	if s.defersPeriodicFlush.Store(isDeferred); !isDeferred && s.hasDeferredFlush.CompareAndSwap(true, false) {
+		s.RequestFlush()
 	}
 }
 

@@ -103,7 +103,9 @@ func (e *engine) maintainDisk() {
 	e.scheduleIO(&e.host.logWriter, s.writeLatency, func() {
 		if s.now >= e.nextFlush {
 			e.nextFlush = s.now + s.drawDuration(0, 2*s.flushInterval)
-			s.requireNoError(e.disk.flushState())
+			if !e.core.KeepsFlushedState() {
+				s.requireNoError(e.disk.flushState())
+			}
 		}
 		retention := replica.Retention{MinBytes: s.logRetentionBytes, StateBytes: s.stateBytes, MaxBytes: math.MaxUint64}
 		s.requireNoError(replica.TruncateLog(e.disk, limits, retention))

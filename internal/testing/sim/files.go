@@ -95,14 +95,21 @@ func (s *simulation) isSameLog(actual, expected raftlog.Log) bool {
 		})
 }
 
-// takeSnapshot flushes the state, as the server does, and returns a copy of it.
-func (d *disk) takeSnapshot() (*disk, error) {
-	d.store.Flush()
-	snapshot := &disk{store: d.store.Clone(), divergedIndex: d.divergedIndex, archive: new(bytes.Buffer)}
+// takeSnapshot returns a copy of the flushed state.
+func (d *disk) takeSnapshot(needsFlush bool) (*disk, error) {
+	writeSnapshot := d.directory.WriteFlushedSnapshot
+	if needsFlush {
+		d.store.Flush()
+		writeSnapshot = d.directory.WriteSnapshot
+	}
+	snapshot := &disk{store: d.store.CloneDurable(), archive: new(bytes.Buffer)}
+	if d.divergedIndex <= d.store.DurableIndex() {
+		snapshot.divergedIndex = d.divergedIndex
+	}
 	if d.directory == nil {
 		return snapshot, nil
 	}
-	return snapshot, d.directory.WriteSnapshot(context.Background(), snapshot.archive)
+	return snapshot, writeSnapshot(context.Background(), snapshot.archive)
 }
 
 func (d *disk) installSnapshot(snapshot *disk) error {

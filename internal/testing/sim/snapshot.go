@@ -70,11 +70,20 @@ func (t *snapshotTransfer) acceptHeader(core *replica.Core) {
 		}
 	})
 	s.schedule(&t.receiver.tasks, snapshotStallTimeout, t.abortReceiver)
-	s.schedule(&t.sender.tasks, s.network.drawDelay(), func() {
-		snapshot, err := t.sender.disk.takeSnapshot()
-		s.requireNoError(err)
-		t.scheduleOffer(s.minSnapshotTransferTime+s.drawSkewedDuration(maxSnapshotTransferTime, 8), snapshot)
-	})
+	s.schedule(&t.sender.tasks, s.network.drawDelay(), func() { t.sendState(t.sender.machine.Position().Index) })
+}
+
+func (t *snapshotTransfer) sendState(appliedIndex uint64) {
+	s, e := t.simulation, t.sender
+	if e.core.DefersSending(appliedIndex) {
+		s.schedule(&e.tasks, snapshotOfferInterval, func() { t.sendState(appliedIndex) })
+		return
+	}
+	flushed, err := state.ReadPosition(e.disk.store.CloneDurable())
+	s.requireNoError(err)
+	snapshot, err := e.disk.takeSnapshot(!e.core.SendsFlushedState(appliedIndex, flushed))
+	s.requireNoError(err)
+	t.scheduleOffer(s.minSnapshotTransferTime+s.drawSkewedDuration(maxSnapshotTransferTime, 8), snapshot)
 }
 
 func (t *snapshotTransfer) scheduleOffer(delay time.Duration, snapshot *disk) {

@@ -37,8 +37,9 @@ func TestUnconfirmedEntriesStayInTheLogForAWitness(t *testing.T) {
 	})
 }
 
-// The receiver sees the same messages as if the primary were correct, and P7 then requires the installation.
-func TestOnlyRunningCopyDoesNotSpreadItsDivergence(t *testing.T) {
+// runDivergenceOfTheOnlyCopy reports whether a receiver has installed the diverged state.
+func runDivergenceOfTheOnlyCopy(t *testing.T, beforeSnapshot func(diverged *host)) (hasSpread bool) {
+	t.Helper()
 	result := runScenario(1, nil, func(s *simulation) {
 		s.startCell(newSettingsWithoutRetention(3))
 		s.waitUntilHealthy()
@@ -50,9 +51,26 @@ func TestOnlyRunningCopyDoesNotSpreadItsDivergence(t *testing.T) {
 		s.sendOnce(diverged, s.newPutRequest(filePaths[0]))
 		s.stopWhen("the primary diverges", func() bool { return diverged.disk.divergedIndex != 0 })
 		backups[1].kill()
+		beforeSnapshot(diverged)
 		allowSnapshots()
 		s.runFor(10 * time.Second)
 	})
 	require.Nil(t, result.Violation)
-	knownissue.ExpectFailure(t, "known-13", result.Coverage[outsideFaultModelPrefix+"the only running copy of the state has diverged"] == 0)
+	return result.Coverage[outsideFaultModelPrefix+"the only running copy of the state has diverged"] > 0
+}
+
+func TestOnlyRunningCopyDoesNotSpreadItsDivergence(t *testing.T) {
+	require.False(t, runDivergenceOfTheOnlyCopy(t, func(*host) {}))
+	require.False(t, runDivergenceOfTheOnlyCopy(t, func(diverged *host) {
+		diverged.simulation.runFor(11 * time.Second)
+		diverged.kill()
+		diverged.start()
+	}))
+}
+
+// A stop, a full buffer or a lack of space forces that flush. The receiver then sees the same messages as if the primary
+// were correct, and P7 requires the installation.
+func TestOnlyRunningCopyDoesNotSpreadAFlushedDivergence(t *testing.T) {
+	hasSpread := runDivergenceOfTheOnlyCopy(t, func(diverged *host) { diverged.simulation.requireNoError(diverged.disk.flushState()) })
+	knownissue.ExpectFailure(t, "known-13", !hasSpread)
 }
