@@ -22,12 +22,15 @@ import (
 )
 
 // writeChain returns the files of the replica r1, whose certificate outlasts its intermediate CA.
-func writeChain(t *testing.T, intermediateExpiry time.Time) pki.Files {
+func writeChain(t *testing.T, intermediateExpiry time.Time, usages ...x509.ExtKeyUsage) pki.Files {
 	t.Helper()
 	files := pkitest.NewAuthority(t).Issue("r1", pki.RoleReplica)
 	files.Logger, files.ReplicaName = slog.New(slog.DiscardHandler), "r1"
 	replica, err := tls.LoadX509KeyPair(files.Certificate, files.Key)
 	require.NoError(t, err)
+	if usages != nil {
+		replica.Leaf.ExtKeyUsage = usages
+	}
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	require.NoError(t, err)
 	newAuthority := func(name string, expiry time.Time) *x509.Certificate {
@@ -64,4 +67,11 @@ func TestReplicaKeepsItsCertificateIfPeersWouldRefuseTheNext(t *testing.T) {
 		time.Sleep(pki.ReloadInterval)
 		require.NoError(t, credentials.CheckReplica("r1"), "the client certificate is in use")
 	})
+}
+
+func TestReplicaCertificateNeedsBothKeyUsages(t *testing.T) {
+	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
+		_, err := pki.Load(writeChain(t, time.Now().Add(time.Hour), usage))
+		require.ErrorContains(t, err, "key usage")
+	}
 }

@@ -99,6 +99,9 @@ func (c *Credentials) checkReplica(g *generation, name string) error {
 	if err := g.verifyReplica(g.chain, name); err != nil {
 		return fmt.Errorf("certificate file %q: %w", c.files.Certificate, err)
 	}
+	if _, err := g.verifyChain(g.chain, x509.ExtKeyUsageClientAuth); err != nil {
+		return fmt.Errorf("certificate file %q: a replica needs the key usage clientAuth to connect to its peers: %w", c.files.Certificate, err)
+	}
 	return nil
 }
 
