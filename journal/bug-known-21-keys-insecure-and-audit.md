@@ -3,8 +3,11 @@
 **Found by** the list of known bugs.
 
 **`dev`: fixed.** Where the kernel cannot tell users apart, it passed `--insecure` to its replicas and only printed a note. It now refuses
-to start there without its own `--insecure`. A local drill still passes the flag, because its cell is temporary and holds only the drill's data.
+to start there without its own `--insecure`.
 The test is `TestDevRequiresInsecureWhereTheKernelIdentifiesNoUser`.
+
+**Drills: fixed.** In such a sandbox a drill uses TLS, as it does on several machines, so only holders of its certificates reach the cell's data. A script
+can still set `tls` to `false`, and the profiling listener has no TLS. The test is `TestDrillUsesTLSWhereTheKernelIdentifiesNoUser`.
 
 **Keys: open.** The pods of a StatefulSet have one template, so each mounts the Secret with all keys. Any one of them already has every
 permission. A `subPathExpr` mount gets no updates, which ends rotation without a restart. One StatefulSet for each member would fix it, but renames

@@ -103,7 +103,7 @@ func (e *engine) maintainDisk() {
 	e.scheduleIO(&e.host.logWriter, s.writeLatency, func() {
 		if s.now >= e.nextFlush {
 			e.nextFlush = s.now + s.drawDuration(0, 2*s.flushInterval)
-			if !e.core.KeepsFlushedState() {
+			if !e.core.KeepsFlushedState() || s.logRetentionBytes == 0 { // The server forces a flush beyond the retention.
 				s.requireNoError(e.disk.flushState())
 			}
 		}

@@ -38,7 +38,7 @@ func TestUnconfirmedEntriesStayInTheLogForAWitness(t *testing.T) {
 }
 
 // runDivergenceOfTheOnlyCopy reports whether a receiver has installed the diverged state.
-func runDivergenceOfTheOnlyCopy(t *testing.T, beforeSnapshot func(diverged *host)) (hasSpread bool) {
+func runDivergenceOfTheOnlyCopy(t *testing.T, logRetentionBytes uint64, beforeSnapshot func(diverged *host)) (hasSpread bool) {
 	t.Helper()
 	result := runScenario(1, nil, func(s *simulation) {
 		s.startCell(newSettingsWithoutRetention(3))
@@ -46,6 +46,7 @@ func runDivergenceOfTheOnlyCopy(t *testing.T, beforeSnapshot func(diverged *host
 		diverged := s.findPrimary()
 		backups := slices.DeleteFunc(slices.Clone(s.hosts), func(h *host) bool { return h == diverged })
 		allowSnapshots := s.requireSnapshot(diverged, backups[0])
+		s.logRetentionBytes = logRetentionBytes
 		s.dropMessages(hasStateChecksum, backups[1], diverged)
 		diverged.divergeAtNextEntry()
 		s.sendOnce(diverged, s.newPutRequest(filePaths[0]))
@@ -60,8 +61,8 @@ func runDivergenceOfTheOnlyCopy(t *testing.T, beforeSnapshot func(diverged *host
 }
 
 func TestOnlyRunningCopyDoesNotSpreadItsDivergence(t *testing.T) {
-	require.False(t, runDivergenceOfTheOnlyCopy(t, func(*host) {}))
-	require.False(t, runDivergenceOfTheOnlyCopy(t, func(diverged *host) {
+	require.False(t, runDivergenceOfTheOnlyCopy(t, 1<<20, func(*host) {}))
+	require.False(t, runDivergenceOfTheOnlyCopy(t, 1<<20, func(diverged *host) {
 		diverged.simulation.runFor(11 * time.Second)
 		diverged.kill()
 		diverged.start()
@@ -71,6 +72,20 @@ func TestOnlyRunningCopyDoesNotSpreadItsDivergence(t *testing.T) {
 // A stop, a full buffer or a lack of space forces that flush. The receiver then sees the same messages as if the primary
 // were correct, and P7 requires the installation.
 func TestOnlyRunningCopyDoesNotSpreadAFlushedDivergence(t *testing.T) {
-	hasSpread := runDivergenceOfTheOnlyCopy(t, func(diverged *host) { diverged.simulation.requireNoError(diverged.disk.flushState()) })
-	knownissue.ExpectFailure(t, "known-13", !hasSpread)
+	knownissue.ExpectFailure(t, "known-13", !runDivergenceOfTheOnlyCopy(t, 0, func(*host) {}))
+}
+
+func TestReceiverOfTheLastConfirmedStateDecidesADispute(t *testing.T) {
+	for _, divergedIndex := range []int{0, 1} {
+		runScript(t, newSettingsWithoutRetention(3), func(s *simulation, hosts []*host) {
+			allowSnapshots := s.requireSnapshot(hosts[0], hosts[2])
+			s.logRetentionBytes = 1 << 20
+			hosts[divergedIndex].divergeAtNextEntry()
+			s.sendOnce(hosts[0], s.newPutRequest(filePaths[0]))
+			s.waitUntil("the primary disputes the state", func() bool { return hosts[0].hasCondition("state_disputed") })
+			allowSnapshots()
+			s.waitUntil("the diverged state is set aside", func() bool { return hosts[divergedIndex].disk.divergedIndex == 0 })
+			s.waitUntilHealthy()
+		})
+	}
 }
