@@ -17,6 +17,12 @@ func (r *round) rebalance() {
 	}
 	isSettled := r.LeaseClock >= r.MembershipChangedAt+r.RebalanceDelay &&
 		!slices.ContainsFunc(r.workers, func(w worker) bool { return w.IsUnresponsive && w.ClaimCount > 0 })
+	for index := range r.workers {
+		// A preparation does not show that handlers have stopped failing, so one shard tests that.
+		if w := &r.workers[index]; w.FailingUntil != 0 && !w.HasFailedOnlyToPrepare && r.LeaseClock < w.FailingUntil+r.RebalanceDelay {
+			w.capacity = min(w.capacity, 1-w.shardCount)
+		}
+	}
 	receivers := newWorkerHeap(r.workers, compareReceivers, func(w *worker) bool {
 		isDue := isSettled || r.LeaseClock >= w.JoinedAt+maxRebalancePeriods*r.RebalanceDelay
 		return w.health == healthy && w.capacity > 0 && isDue

@@ -287,3 +287,19 @@ func TestShardsThatHaveRecoveredAreBalanced(t *testing.T) {
 	f.runFor(time.Minute)
 	f.requireBalance(workers...)
 }
+
+func TestWorkerThatStillFailsAfterItsBackoffInterruptsOneShard(t *testing.T) {
+	f := newFleet(t, "shard_count:40")
+	workers := f.startPreparing(4)
+	failureCount := 0
+	workers[0].fails = func(uint32) bool {
+		failureCount++
+		return true
+	}
+	f.reportFailures(workers[0])
+	f.runFor(time.Minute + settleTime)
+	require.Equal(t, 1, failureCount)
+	workers[0].fails = nil
+	f.runFor(2 * time.Minute)
+	f.requireBalance(workers...)
+}
