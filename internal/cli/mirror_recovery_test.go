@@ -204,3 +204,24 @@ func TestMirrorRepairsItsDataLinkAtStart(t *testing.T) {
 	require.NoError(t, root.Symlink("../current", "configmap/..data"))
 	r.run("mirror", "/tree", root.Name(), "--once").requireExit(exitFailure, "no mirror created")
 }
+
+func TestMirrorDeletesNoFileOfACopiedConfigMap(t *testing.T) {
+	_, r := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	r.putFile("/tree/b", "right")
+	root, err := os.OpenRoot(t.TempDir())
+	require.NoError(t, err)
+	defer root.Close()
+	r.mirrorOnce("/tree", root.Name())
+	require.NoError(t, replaceWithDirectory(root, "configmap/..data"))
+	require.NoError(t, root.WriteFile("configmap/own", []byte("own"), 0o600))
+	r.run("mirror", "/tree", root.Name(), "--once").requireExit(exitFailure, "no mirror created")
+	require.Equal(t, "own", readMirroredFile(t, root.Name(), "configmap/own"))
+
+	// A copy of the whole directory that follows links has also replaced this one.
+	require.NoError(t, replaceWithDirectory(root, "current"))
+	r.mirrorOnce("/tree", root.Name())
+	require.Equal(t, "right", readMirroredFile(t, root.Name(), "configmap/b"))
+	keptPaths, err := filepath.Glob(root.Name() + "/configmap.replaced-*/own")
+	require.NoError(t, err)
+	require.Len(t, keptPaths, 1)
+}

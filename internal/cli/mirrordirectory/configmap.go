@@ -75,7 +75,7 @@ func (d *Directory) isRegularFile(name string) bool {
 // entry: a symbolic link could lead to files of the user.
 func (d *Directory) createConfigMapDirectory() error {
 	if d.isRegularFile(configMapDirectory) {
-		if err := d.root.Rename(configMapDirectory, fmt.Sprintf("%s.replaced-%.8s", configMapDirectory, rand.Text())); err != nil {
+		if err := d.renameConfigMap(); err != nil {
 			return err
 		}
 	}
@@ -109,15 +109,28 @@ func (d *Directory) hasForeignConfigMap() bool {
 	return len(entries) > 0 && path.Dir(target) != path.Join("..", versionsDirectory)
 }
 
-// hasConfigMapLayout reports whether configMapDirectory has an entry named dataLinkName, or a link into that.
+// hasConfigMapLayout reports whether configMapDirectory has only an entry named dataLinkName, and links into that.
 // A link of that name with another target is a user's.
 func (d *Directory) hasConfigMapLayout() bool {
 	if _, err := d.root.Readlink(dataLinkPath); err == nil {
 		return false
 	}
 	entries, _ := fs.ReadDir(d.root.FS(), configMapDirectory) // The directory need not exist.
-	return slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
+	return !slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
 		name := entry.Name()
-		return name == dataLinkName || d.verifyLink(path.Join(configMapDirectory, name), path.Join(dataLinkName, name)) == nil
+		return name != dataLinkName && d.verifyLink(path.Join(configMapDirectory, name), path.Join(dataLinkName, name)) != nil
 	})
+}
+
+// isCopyWithoutLinks reports whether the top directory is a copy of a mirror's that has followed the links.
+func (d *Directory) isCopyWithoutLinks() bool {
+	return !slices.ContainsFunc([]string{versionsDirectory, linkName, dataLinkPath}, func(name string) bool {
+		info, err := d.root.Lstat(name)
+		return err != nil || !info.IsDir()
+	})
+}
+
+// renameConfigMap keeps an entry named configMapDirectory, which may have data of the user, under another name.
+func (d *Directory) renameConfigMap() error {
+	return d.root.Rename(configMapDirectory, fmt.Sprintf("%s.replaced-%.8s", configMapDirectory, rand.Text()))
 }

@@ -89,6 +89,11 @@ func (d *Directory) initialize() error {
 	if err := d.lock(); err != nil {
 		return err
 	}
+	if d.isCopyWithoutLinks() {
+		if err := d.renameConfigMap(); err != nil {
+			return err
+		}
+	}
 	if name := d.findForeignEntry(); name != "" {
 		return fmt.Errorf("it contains %q, which no mirror created", name)
 	}
