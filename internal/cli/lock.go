@@ -117,10 +117,6 @@ func (f *lockFlags) acquireLock(i *invocation, path string) (*client.Lock, error
 		return lock, convertAcquireError(err)
 	}
 	lock, err := session.Acquire(ctx, path, options...)
-	// The cell cancels a waiter whose access rule was removed. Only a new acquire reports that cause.
-	for errors.Is(err, client.ErrCancelled) && ctx.Err() == nil {
-		lock, err = session.Acquire(ctx, path, options...)
-	}
 	if err != nil && ctx.Err() == context.DeadlineExceeded {
 		return nil, convertFailure(wire.NewError(wire.Code_LOCK_HELD, "lock %q was not granted within %v", path, f.timeout))
 	}

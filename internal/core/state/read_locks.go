@@ -49,6 +49,10 @@ func (m *Machine) getClaimSequencer(request *wire.WaitLock, caller *wire.Caller)
 	}
 	_, c := m.locks.findClaim(m.locks.find(request.Path), sessionReference)
 	if c == nil {
+		// The cell cancels a waiter whose access rule was removed.
+		if err := m.acl.Load().require(caller, request.Path, wire.PermissionLock); err != nil {
+			return 0, err
+		}
 		return 0, wire.NewError(wire.Code_CANCELLED, "session %d neither holds nor waits for lock %q", request.SessionId, request.Path)
 	}
 	return c.sequencer, nil

@@ -104,6 +104,9 @@ func (ms *modelState) answerLockWait(op *operation, request *wire.WaitLock) *wir
 	if index, claim := ms.locks[request.Path].findClaim(request.SessionId); index >= 0 {
 		return newAcquireResponse(claim.sequencer)
 	}
+	if !ms.rules.hasPermission(op.caller, request.Path, wire.PermissionLock) {
+		return newRejection(wire.Code_PERMISSION_DENIED)
+	}
 	return newRejection(wire.Code_CANCELLED)
 }
 
