@@ -7,7 +7,8 @@
 **Cause.** A worker that prepares but cannot serve got its three shards 65 s after the fault, and again after its backoff. Each was then
 unserved for the 3 s in which another worker loaded it.
 
-**Fix.** For one rebalance delay after its backoff, balancing gives such a worker a shard only if it has none. Cost: a repaired worker has its
-share 5 s later. A preparation and a failure that together take longer than that delay still affect the whole share.
+**Fix.** Balancing gives such a worker one shard until it is proven. A failure of that shard then cancels the other preparations. Cost: a
+repaired worker has its share one preparation later. A handler that takes longer to fail than to prepare still affects the whole share.
+A first version waited for one rebalance delay, which also delayed workers that do not preload.
 
 **Test.** `TestWorkerThatStillFailsAfterItsBackoffInterruptsOneShard`.
