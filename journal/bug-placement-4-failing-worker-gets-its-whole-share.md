@@ -7,8 +7,9 @@
 **Cause.** A worker that prepares but cannot serve got its three shards 65 s after the fault, and again after its backoff. Each was then
 unserved for the 3 s in which another worker loaded it.
 
-**Fix.** Balancing gives such a worker one shard until it is proven. A failure of that shard then cancels the other preparations. Cost: a
+**Fix.** Balancing gives such a worker one shard until it is proven, for at most 12 rebalance delays.
+A failure of that shard then cancels the other preparations. Cost: a
 repaired worker has its share one preparation later. A handler that takes longer to fail than to prepare still affects the whole share.
 A first version waited for one rebalance delay, which also delayed workers that do not preload.
 
-**Test.** `TestWorkerThatStillFailsAfterItsBackoffInterruptsOneShard`.
+**Test.** `TestWorkerThatStillFailsAfterItsBackoffInterruptsOneShard` and `TestRecoveredWorkerGetsItsShareAlthoughItsFirstMoveIsStuck`.

@@ -19,7 +19,9 @@ func (r *round) rebalance() {
 		!slices.ContainsFunc(r.workers, func(w worker) bool { return w.IsUnresponsive && w.ClaimCount > 0 })
 	for index := range r.workers {
 		// A preparation does not show that handlers have stopped failing, so one shard tests that.
-		if w := &r.workers[index]; w.FailingUntil != 0 && !w.HasFailedOnlyToPrepare && !w.isProven() {
+		w := &r.workers[index]
+		hasRecentlyFailed := w.FailingUntil != 0 && r.LeaseClock < w.FailingUntil+maxRebalancePeriods*r.RebalanceDelay
+		if hasRecentlyFailed && !w.HasFailedOnlyToPrepare && !w.isProven() {
 			w.capacity = min(w.capacity, 1-w.shardCount)
 		}
 	}

@@ -303,3 +303,13 @@ func TestWorkerThatStillFailsAfterItsBackoffInterruptsOneShard(t *testing.T) {
 	f.runFor(2 * time.Minute)
 	f.requireBalance(workers...)
 }
+
+func TestRecoveredWorkerGetsItsShareAlthoughItsFirstMoveIsStuck(t *testing.T) {
+	f := newFleet(t, "shard_count:36")
+	workers := f.start(4)
+	f.reportFailures(workers[0])
+	f.runFor(time.Second)
+	workers[1].isStuck = true
+	f.runFor(2 * time.Minute)
+	require.GreaterOrEqual(t, workers[0].shardCount, 7)
+}
