@@ -131,7 +131,7 @@ func newPoolConfig(config Config) (driver.Config, error) {
 		}
 	}
 	if config.Credentials != nil {
-		poolConfig.TLS = config.Credentials.config
+		poolConfig.TLS, poolConfig.GetReloadProblem = config.Credentials.config, config.Credentials.source.GetReloadProblem
 	}
 	if len(poolConfig.Endpoints) == 0 {
 		return poolConfig, newRejection(wire.NewError(wire.Code_INVALID_ARGUMENT, "Config.Endpoints is empty"))

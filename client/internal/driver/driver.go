@@ -25,6 +25,8 @@ type Config struct {
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// TLS is nil for plain connections.
 	TLS *tls.Config
+	// GetReloadProblem, unless it is nil, returns why TLS uses earlier files, or "".
+	GetReloadProblem func() string
 	// Insecure permits plain connections to the loopback ports of other users.
 	Insecure bool
 }

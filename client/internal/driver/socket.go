@@ -83,6 +83,10 @@ func (d *Driver) connect(ctx context.Context, address string, onConnected func(n
 		return nil, nil, clientcore.UnreachableError{Err: err}
 	}
 	onConnected(plain)
+	var reloadProblem string
+	if d.config.GetReloadProblem != nil {
+		reloadProblem = d.config.GetReloadProblem()
+	}
 	s, stream := &socket{plain: plain, plainWriter: nonblocking.NewWriter(plain), sink: recordSink{Conn: plain}}, plain
 	if d.config.TLS != nil {
 		s.secured = tls.Client(&s.sink, d.config.TLS)
@@ -101,14 +105,17 @@ func (d *Driver) connect(ctx context.Context, address string, onConnected func(n
 	}
 	if err != nil {
 		s.close()
-		return nil, nil, describeHandshakeError(address, pki.ExplainRejection(err, d.config.TLS))
+		return nil, nil, describeHandshakeError(address, pki.ExplainRejection(err, d.config.TLS), reloadProblem)
 	}
 	s.sink.isCollecting = true
 	return s, hello, nil
 }
 
-func describeHandshakeError(address string, err error) error {
+func describeHandshakeError(address string, err error, reloadProblem string) error {
 	switch {
+	case pki.IsCredentialError(err) && reloadProblem != "":
+		// The files may be in the middle of a renewal, and the previous ones can be as old as the last dial.
+		return fmt.Errorf("TLS handshake with %s: %w; the previous TLS files were used: %s", address, err, reloadProblem)
 	case pki.IsCredentialError(err):
 		return clientcore.RejectionError{Reply: wire.NewError(wire.Code_UNAUTHENTICATED, "TLS handshake with %s: %v", address, err)}
 	case errors.Is(err, localuser.ErrOtherUser):

@@ -70,6 +70,14 @@ func (c *Credentials) ClientConfig() *tls.Config {
 	return config
 }
 
+// GetReloadProblem returns why the files are not in use, or "" if they are.
+func (c *Credentials) GetReloadProblem() string {
+	c.MaybeReload()
+	c.reloadMutex.Lock()
+	defer c.reloadMutex.Unlock()
+	return c.lastProblem
+}
+
 // newServerConfig keeps its session ticket keys across reloads. That is safe because crypto/tls
 // resumes a session only if its chain is unexpired and ends in the current ClientCAs.
 func (c *Credentials) newServerConfig(clientAuth tls.ClientAuthType, verify func(tls.ConnectionState) error) *tls.Config {

@@ -2,9 +2,13 @@ package sim
 
 import (
 	"fmt"
+	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 // The primary's link carries a third of the offered writes, because it sends each entry to ten members.
@@ -39,4 +43,25 @@ func runOverloadThroughGateways(s *simulation) {
 	s.runFor(3 * transferTime)
 	s.requireTrue(completedCount == 2*writeCount, fmt.Sprintf("%d operations complete, not %d", 2*writeCount, completedCount))
 	s.requireNever(stateJeopardy)
+}
+
+// The links could carry the renewals of the reference fleet, but not its other requests.
+func TestSessionsStaySafeOnLinksThatSuddenlyFill(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the scenario is long, and runs on one goroutine")
+	}
+	var violation *Violation
+	for seed := uint64(1); seed <= 8 && violation == nil; seed++ {
+		violation = runScenario(seed, nil, func(s *simulation) {
+			s.startHealthyCell(newFleetSettings(45_000, 150))
+			f := s.startFleet(workerInterval)
+			for _, h := range s.hosts {
+				h.link.packetsPerSecond = 3000
+			}
+			s.schedule(nil, 10*time.Second, s.pause(&s.findPrimary().process.tasks))
+			f.measure(20 * time.Second)
+		}).Violation
+	}
+	knownissue.ExpectFailure(t, "known-4", violation == nil)
+	require.Contains(t, fmt.Sprint(violation), stateJeopardy)
 }
