@@ -166,7 +166,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 ## Bugs
 
 One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins with the name of the tester, a model, that found it.
-[cost-of-the-fixes](cost-of-the-fixes.md) has their effect on speed.
+[cost-of-the-fixes](cost-of-the-fixes.md) has their effect on speed, and [failures-seen-once](failures-seen-once.md) the test failures without a known cause.
 
 - [Under TLS, a member advertised an address that its certificate lacked](bug-advertised-host-under-tls.md)
 - [A crashing COMMAND of `shards run` got its share after every restart](bug-cli-1-crashing-command-is-no-crash.md)
@@ -198,7 +198,7 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [clients-1: behind a load balancer, Go clients left healthy replicas for a paused one](bug-clients-1-redial-reaches-a-paused-replica.md)
 - [clients-2: a delayed acquire ended its own repeat with `cancelled`](bug-clients-2-delayed-acquire-cancels-its-repeat.md)
 - [clients-3: a removed voter that still ran kept Python clients from a restored cell](bug-clients-3-removed-voter-blocks-a-restore.md)
-- [clients-4: new clients do not follow the restore of a cell of 3a6293b (open)](bug-clients-4-restore-of-an-earlier-release.md)
+- [clients-4: new clients do not follow the restore of a cell of 3a6293b](bug-clients-4-restore-of-an-earlier-release.md)
 - [clients-5: a repeat with `wait_ms: 0` returned `lock_held`, and the session got the lock later](bug-clients-5-repeat-without-wait-hides-its-waiter.md)
 - [commands-1: with thousands of processes, a descendant outlived the lock](bug-commands-1-many-processes-outlive-lock.md)
 - [commands-2: above the storage quota, a guarded import could not shrink a file](bug-commands-2-guarded-import-above-quota.md)
@@ -236,7 +236,8 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [A pin moved a shard whose preparation had failed](bug-core-9-pin-ignores-failed-preparation.md)
 - [One principal's empty groups blocked all others](bug-core-10-empty-groups-use-up-the-shard-limit.md)
 - [damage-1: a listing of damaged content stopped a sole voter](bug-damage-1-listing-stops-sole-voter.md)
-- [damage-2 and damage-3: a sole voter serves despite known damage (open)](bug-damage-2-restart-forgets-damage.md)
+- [damage-2 and damage-3: a sole voter served despite known damage](bug-damage-2-restart-forgets-damage.md)
+- [damage-4: bad sectors made a majority set its data aside](bug-damage-4-bad-sectors-on-a-majority.md)
 - [disks-1: an acquire with `wait_ms` on a replica with a full disk hid its grant](bug-disks-1-wait-on-a-full-replica-hides-its-grant.md)
 - [disks-2: a replica panicked when its storage failed under load](bug-disks-2-panic-without-storage.md)
 - [disks-4: on full disks, a granted keyed wait never returned its sequencer](bug-disks-4-full-cell-refuses-a-withdrawal.md)
@@ -261,8 +262,8 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [Bad shards at a stride counted as an outage of all shards](bug-groups-1-strided-bad-shards.md)
 - [After a fleet's crash, one worker with a new name got every shard](bug-groups-2-new-worker-gets-every-shard.md)
 - [A raised start delay put a granted group back into its start](bug-groups-3-raised-start-delay.md)
-- [After one bad worker, one bad shard made all workers failing](bug-groups-4-bad-worker-hides-bad-shard.md)
-- [Before format 5, crashes of COMMAND get a healthy shard blamed](bug-groups-5-command-crash-blames-shard.md)
+- [groups-4: after one bad worker, one bad shard made all workers failing](bug-groups-4-bad-worker-hides-bad-shard.md)
+- [groups-5: before format 5, crashes of COMMAND got a healthy shard blamed](bug-groups-5-command-crash-blames-shard.md)
 - [A crashed worker's shard skipped idle standby workers](bug-groups-6-crash-skips-standby-workers.md)
 - [guards-1: a burst of status requests stalled consensus](bug-guards-1-status-flood.md)
 - [guards-2: HTTP/2 streams exhausted the memory](bug-guards-2-http2-stream-memory.md)
@@ -285,9 +286,11 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [A takeover behind a packet limit took over 14 s](bug-known-1-takeover-behind-a-packet-limit.md)
 - [The handshake timeout had no test](bug-known-2-untested-handshake-timeout.md)
 - [Failovers with a backlog of connections delay a takeover (open)](bug-known-3-slow-lease-clock-during-failovers.md)
+- [known-4: full links put healthy sessions in jeopardy (open)](bug-known-4-jeopardy-on-full-links.md)
 - [known-5: two seeds ended in a dispute that had no cause any more](bug-known-5-dispute-outlasts-its-cause.md)
 - [known-6: the results of keyed requests escaped scoped quotas](bug-known-6-keyed-results-escape-quotas.md)
-- [A hanging worker inherited a crashed worker's shards](bug-known-8-hanging-successor-and-crashing-shard.md)
+- [known-7: operations did not finish under overload through gateways (not reproduced as a hang)](bug-known-7-overload-through-gateways.md)
+- [known-8: a hanging worker inherited a crashed worker's shards](bug-known-8-hanging-successor-and-crashing-shard.md)
 - [known-9: SIGTERM raced with a routine timeout](bug-known-9-signal-races-timeout.md)
 - [known-10: variables removed a fence or kept an override on](bug-known-10-unsafe-variables.md)
 - [The report hid an outage, and the group page hid workers and a reason](bug-known-11-report-and-group-page.md)
@@ -305,9 +308,12 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [known-21: `dev` served every local user, pods share their keys, and a crash loses audit records](bug-known-21-keys-insecure-and-audit.md)
 - [A backup file was still sent after its access rule was removed](bug-lead-backup-outlives-its-rule.md)
 - [The Go client stayed on a gateway that could not serve it](bug-lead-client-stays-on-one-gateway.md)
+- [HTTP/2 sent a renewal's body last, and late trailers ended the connection](bug-lead-http2-small-bodies-and-trailers.md)
 - [An overloaded `wait_ms` acquire removed an earlier queue position](bug-lead-overloaded-wait-removes-position.md)
+- [Refused handshakes bypassed the dial budget](bug-lead-refused-handshakes-bypass-the-dial-budget.md)
 - [A load balancer that selected a paused replica blocked the Go client for 15 s](bug-load-balancer-selects-paused-replica.md)
 - [`backup extract` refused the only copy of lost writes](bug-lost-history-stores-dispute.md)
+- [Clients of a surviving minority dialed the dead majority twice a second](bug-majority-loss-dial-rate.md)
 - [A new primary published a member directory without the other members' addresses](bug-new-primary-drops-addresses.md)
 - [`"conditions": null` made a transaction unconditional](bug-null-conditions.md)
 - [operator-1: a second restore lowered or repeated sequencers](bug-operator-1-restore-lowers-sequencers.md)
@@ -322,6 +328,12 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [operator-10: two concurrent membership commands passed the majority check](bug-operator-10-concurrent-membership-changes.md)
 - [operator-11: a returning voter spread a membership that the cell had lost](bug-operator-11-lost-membership-returns.md)
 - [operator-12: a removed member made restored replicas join the destroyed cell](bug-operator-12-removed-member-captures-restored-cell.md)
+- [operator-12: any surviving member made restored replicas join the destroyed cell](bug-operator-12-survivor-captures-restored-cell.md)
+- [placement-1: the planner repeated a refused command without end](bug-placement-1-repeated-forget-failures.md)
+- [placement-2: failures on workers that had left kept all shards from a new one](bug-placement-2-departed-suspects.md)
+- [placement-3: a Go worker joined again during `Client.Close`](bug-placement-3-join-during-close.md)
+- [placement-4: after each backoff, a bad worker interrupted its whole share](bug-placement-4-failing-worker-gets-its-whole-share.md)
+- [placement-5: `--insecure` did not reach the commands inside `lock`](bug-placement-5-insecure-is-not-inherited.md)
 - [python-1: acknowledged writes went to another cell](bug-python-1-uninitialized-replica-captures-client.md)
 - [python-1b: a pause of its cell moved a client to another cell](bug-python-1b-paused-cell-loses-clients.md)
 - [python-2: a shard stayed active after it had moved](bug-python-2-stale-shard-stays-active.md)
@@ -340,11 +352,12 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [quorum-2: a replica took its own admission for that of a clone](bug-quorum-2-own-admission-outdates-disk.md)
 - [quorum-3: the upgrade and a restore derived different offsets](bug-quorum-3-two-offsets-for-one-floor.md)
 - [reboots-1 and reboots-2: the offset depended on the state that gave it](bug-reboots-1-offset-depends-on-the-state.md)
-- [reboots-3, -4 and -5: a paused backup behind a load balancer expires sessions (open)](bug-reboots-3-paused-backup-behind-a-load-balancer.md)
+- [reboots-3, -4 and -5: a paused backup behind a load balancer expires sessions](bug-reboots-3-paused-backup-behind-a-load-balancer.md)
 - [record-1: one acquire with `wait_ms` was granted twice](bug-record-1-wait-granted-twice.md)
 - [record-2: an open `wait_ms` acquire undid an acknowledged cancellation](bug-record-2-cancelled-wait-rejoins-queue.md)
 - [record-3: after 64 disconnects, a keyed wait got `lock_held` for a free lock](bug-record-3-keyed-wait-attempt-limit.md)
 - [record-4: above the storage quota, `lockcell put` could not shrink a file](bug-record-4-full-quota-refuses-shrinking-put.md)
+- [reports-1: a clone that voted beside a lagging voter gave two primaries](bug-reports-1-clone-beside-a-lagging-voter.md)
 - [reports-1: a cloned member gave the cell two primaries](bug-reports-1-cloned-member-splits-cell.md)
 - [reports-2: running replicas overwrote their repaired volumes](bug-reports-2-remounted-volume-is-overwritten.md)
 - [reports-3: a descriptor shortage at a start left a stale continuity record](bug-reports-3-stale-continuity-record.md)
@@ -354,12 +367,22 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [A second join without `Prepare` made the Go client panic](bug-reports-7-go-client-panic.md)
 - [A repeated join ignored `prepares`](bug-reports-7-repeated-join-ignores-prepares.md)
 - [reports-8: the format upgrade trusted an old report](bug-reports-8-upgrade-trusts-old-report.md)
-- [After an outage, a crashed worker's restart escaped the backoff](bug-reports-9-outage-hides-a-restart.md)
+- [reports-9: after an outage, the crash backoff applied to the wrong workers](bug-reports-9-outage-hides-a-restart.md)
+- [slow-majority: a bare majority with one slow disk elected no primary](bug-slow-majority-elects-no-primary.md)
+- [space-1: setting the costs of shards was refused at a full quota](bug-space-1-costs-refused-at-a-full-quota.md)
+- [space-2: a paused `backup save` blocked others beyond their timeout](bug-space-2-paused-save-blocks-others.md)
 - [storage-1: a starting replica truncated entries that its state had not flushed](bug-storage-1-log-truncated-beyond-durable-state.md)
 - [storage-2: a replica never caught up if verifying a snapshot took 2 minutes](bug-storage-2-slow-snapshot-verification.md)
 - [storage-3: `rm` stopped a full cell for good](bug-storage-3-rm-stops-a-full-cell.md)
 - [storage-4: beside a paged read, deletions consumed the reserve](bug-storage-4-views-consume-the-reserve.md)
 - [storage-5: the results of refused writes stopped a full cell for good](bug-storage-5-refused-writes-fill-the-disks.md)
+- [tenants-1: a replica loaded a certificate without `clientAuth`](bug-tenants-1-certificate-without-client-usage.md)
+- [tenants-2: restarts that shared a name counted as a crash loop](bug-tenants-2-shared-name-is-no-crash-loop.md)
+- [tenants-3: shards that had recovered were not balanced for five minutes](bug-tenants-3-recovered-shards-are-not-balanced.md)
+- [tenants-4: a dial during a certificate renewal ended calls for good](bug-tenants-4-dial-during-a-certificate-renewal.md)
+- [tenants-5: one shard without a worker hid the outage of a dependency](bug-tenants-5-shard-without-worker-hides-outage.md)
+- [tenants-6: `mirror` deleted the files of a user's copied `configmap`](bug-tenants-6-copied-configmap-is-deleted.md)
+- [tenants-7: a waiter whose rule was removed was not told so](bug-tenants-7-waiter-is-not-told-of-its-denial.md)
 - [waits-1: cancellations without an effect stopped a full cell](bug-waits-1-cancellations-stop-a-full-cell.md)
 - [waits-2: `mirror` deleted a user's files in `configmap`](bug-waits-2-mirror-deletes-own-configmap.md)
 - [waits-3: early in a crash loop, a drain gave shards to dead sessions](bug-waits-3-drain-early-in-a-crash-loop.md)

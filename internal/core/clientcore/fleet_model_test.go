@@ -45,7 +45,7 @@ type fleet struct {
 type statistics struct {
 	callCount, packetCount, handshakeCount, openingCount, hedgeCount, probeCount, creditExcessCount int
 	latencies                                                                                       []time.Duration
-	retryCount                                                                                      int
+	retryCount, dialCount                                                                           int
 	// dropCount counts the packets that a full link lost.
 	dropCount int
 	// maxLeaseAge is the longest time since the start of a client's latest acknowledged renewal.
@@ -390,6 +390,7 @@ func (c *modelClient) runReads(interval time.Duration) {
 
 func (c *modelClient) Dial(index int, _ string) {
 	f, g := c.fleet, c.fleet.gateways[index]
+	f.dialCount++
 	delay := max(g.pausedUntil-f.now, 0) + 4*networkDelay
 	isAdmitted := !g.isDown && delay < HandshakeTimeout && g.handshakes.busyUntil-f.now < maxHandshakeQueueDelay
 	if isAdmitted {

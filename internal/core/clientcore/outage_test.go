@@ -115,3 +115,20 @@ func TestClientsReachAVoterThatTheyHaveOnlyLearnedOfSoonAfterAnOutage(t *testing
 	activeCounts, _ := m.countClients()
 	require.Equal(t, clientCount, activeCounts["r2"])
 }
+
+// Each dial costs the client's machine a socket, even if no gateway accepts it.
+func TestClientsOfASurvivingMinorityDialAtTheIntervalOfTheirLease(t *testing.T) {
+	const clientCount, duration, dialInterval = 40, 30 * time.Second, wire.DefaultSessionLease / 4
+	f := newFleet(*fleetSeed, clientCount, 0)
+	for index, g := range f.gateways {
+		if index <= gatewayCount/2 {
+			g.killProcess()
+		} else {
+			isolateGateway(g, duration)
+		}
+	}
+	f.runFor(wire.DefaultSessionLease)
+	f.takeStatistics()
+	f.runFor(duration)
+	require.InDelta(t, int(duration/dialInterval), f.takeStatistics().dialCount/clientCount, 1)
+}
