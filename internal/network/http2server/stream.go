@@ -17,6 +17,8 @@ type Stream struct {
 	Owner any
 	// Request lacks the context, Body, RemoteAddr and TLS.
 	Request http.Request
+	// IsWriterCounted omits a blocked writer from Connection.BufferedBytes, because the caller limits its memory.
+	IsWriterCounted bool
 
 	connection      *Connection
 	id              uint32
@@ -46,7 +48,7 @@ func (s *Stream) isReceiving() bool { return !s.isRequestEnded && !s.isReset }
 
 func (s *Stream) updateHeldBytes() {
 	heldBytes := max(s.headerBytes-ordinaryHeaderBytes, 0)
-	if s.isReceiving() || s.isBlocked && !s.isReset {
+	if s.isReceiving() || s.isBlocked && !s.isReset && !s.IsWriterCounted {
 		heldBytes += handlerBytes
 	}
 	s.connection.heldBytes += heldBytes - s.heldBytes

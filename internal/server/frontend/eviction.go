@@ -89,7 +89,11 @@ func (l *socketLoop) maybeSweep() {
 func (s *Service) evictStalledHTTPCalls() {
 	isExhausted := s.isMemoryExhausted()
 	for key := range s.unsentHTTPCalls.Range {
-		if call := key.(*httpCall); call.stalledSweepCount.Add(1) > maxStalledSweeps && isExhausted {
+		call := key.(*httpCall)
+		if e := call.origin.exchange; e != nil && !e.isWriteBlocked.Load() {
+			continue // The response waits for this process, not for the client.
+		}
+		if call.stalledSweepCount.Add(1) > maxStalledSweeps && isExhausted {
 			s.unsentHTTPCalls.Delete(call)
 			call.origin.connection.abort() // It ends the handler's write.
 			s.recordEviction(&call.client, stallReason)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"runtime/debug"
+	"sync/atomic"
 	"time"
 
 	"github.com/rookline/lockcell/internal/base/coroutine"
@@ -24,6 +25,10 @@ type http2Exchange struct {
 	cancel context.CancelFunc
 	// readDeadline applies to the request body.
 	readDeadline time.Time
+	// hasOpenWatch belongs to the handler. The Gateway limits the number of watches and counts their unsent batches.
+	hasOpenWatch bool
+	// isWriteBlocked is set while a write of the response waits for the client to read.
+	isWriteBlocked atomic.Bool
 
 	// coroutine is nil once the handler has ended or has left the loop.
 	coroutine *coroutine.Coroutine

@@ -7,12 +7,16 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/core/gateway"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
 func newHTTP2Client(t *testing.T) *http.Client {
@@ -147,4 +151,47 @@ func TestOnlyHealthChecksPassTheConnectionLimitOverHTTP2(t *testing.T) {
 		require.NoError(t, err)
 		require.Contains(t, string(body), expected)
 	}
+}
+
+func TestSlowReaderOfManyHTTP2WatchesGetsEveryEvent(t *testing.T) {
+	const watchCount, eventText = 100, "event"
+	g, client := startGateway(t, Config{Limits: gateway.Limits{MaxBufferedBytes: 256 << 10}}, nil), newHTTP2Client(t)
+	client.Transport.(*http.Transport).HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: 1}
+	urls := g.serveOnAndOffLoop(func(writer http.ResponseWriter, request *http.Request) {
+		_ = g.service.Stream(request.Context(), newWatch("/a", 0), nil, time.Hour, func(response *wire.Response) error {
+			_, err := io.WriteString(writer, strings.Repeat(eventText, len(response.GetWatch().GetEvents())))
+			return err
+		})
+	})
+	var bodies []io.Reader
+	for index := range watchCount {
+		response, err := client.Get(urls[index%len(urls)])
+		require.NoError(t, err)
+		defer response.Body.Close()
+		bodies = append(bodies, response.Body)
+	}
+	g.mutate(newPut("/a", nil))
+	for _, expected := range []byte(eventText) {
+		for _, body := range bodies {
+			var actual [1]byte
+			_, err := io.ReadFull(body, actual[:])
+			require.NoError(t, err)
+			require.Equal(t, expected, actual[0])
+		}
+	}
+}
+
+func TestSlowHandlerDoesNotEvictItsHTTP2Client(t *testing.T) {
+	g, client := startGateway(t, Config{Limits: gateway.Limits{MaxBufferedBytes: wire.MaxFileSizeBytes}}, nil), newHTTP2Client(t)
+	g.mutate(newPut("/large", make([]byte, wire.MaxFileSizeBytes)))
+	urls := g.serveOnAndOffLoop(func(_ http.ResponseWriter, request *http.Request) {
+		g.service.Execute(request.Context(), newGet("/large"), nil)
+		assert.Eventually(t, g.service.isMemoryExhausted, testTimeout, time.Millisecond)
+		for range maxStalledSweeps + 1 {
+			g.service.evictStalledHTTPCalls()
+		}
+	})
+	_, err := postBody(t.Context(), client, urls[1], nil)
+	require.NoError(t, err)
+	require.Zero(t, g.service.Statistics().EvictedConnections)
 }

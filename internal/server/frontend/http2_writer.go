@@ -52,13 +52,15 @@ func (w *http2Writer) send(data []byte, isLast bool) error {
 	if w.err != nil {
 		return w.err
 	}
-	stream := w.exchange.stream
+	stream, hasOpenWatch := w.exchange.stream, w.exchange.hasOpenWatch
 	w.err = w.exchange.runUntil(w.deadline, func() bool {
 		if !w.isHeaderSent {
 			w.isHeaderSent = true
 			stream.WriteHeader(cmp.Or(w.statusCode, http.StatusOK), w.header, isLast && len(data) == 0)
 		}
+		stream.IsWriterCounted = hasOpenWatch
 		data = stream.WriteBody(data, isLast)
+		w.exchange.isWriteBlocked.Store(len(data) > 0)
 		if isLast && len(data) == 0 {
 			stream.Release() // The client may open another stream in its place at once.
 		}

@@ -214,6 +214,9 @@ func (s *Service) sendReplies(ctx context.Context, c *httpCall, send func(*wire.
 		s.startSending(c)
 		sent := input{sender: &c.client}
 		for _, reply := range replies {
+			if e := c.origin.exchange; e != nil {
+				e.hasOpenWatch = !reply.IsLast
+			}
 			if err := send(reply.Response); err != nil || reply.IsLast {
 				return err
 			}
