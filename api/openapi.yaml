@@ -1879,6 +1879,7 @@ components:
       properties:
         paths: { type: array, items: { $ref: "#/components/schemas/PathQuota" } }
         principals: { type: array, items: { $ref: "#/components/schemas/PrincipalQuota" } }
+        shard_count: { type: integer, format: int64, description: The shards of all groups. Only an administrator gets it. }
 
     PathQuota:
       type: object
@@ -1889,6 +1890,8 @@ components:
         max_stored_bytes: { type: integer, format: int64 }
         stored_bytes: { type: integer, format: int64 }
         counting: { type: boolean, description: stored_bytes does not yet include all files that preceded the quota. }
+        shard_count: { type: integer, format: int64, description: The shards of its groups. Absent without a group. }
+        max_shards: { type: integer, format: int64, description: Its current limit or share of shards. Absent without a group. }
 
     PrincipalQuota:
       type: object
@@ -1900,6 +1903,8 @@ components:
         max_lock_claims: { type: integer, format: int64 }
         session_count: { type: integer, format: int64 }
         lock_claim_count: { type: integer, format: int64 }
+        shard_count: { type: integer, format: int64, description: The shards of its groups. Absent without a group. }
+        max_shards: { type: integer, format: int64, description: Its current limit or share of shards. Absent without a group. }
 
     Traffic:
       type: object

@@ -38,7 +38,7 @@ func newShowQuotaCommand() *cobra.Command {
 			return err
 		}
 		return i.printResult(report, func() {
-			printCellUsage(i.printer, report.Usage)
+			printCellUsage(i.printer, report.Usage, report.ShardCount)
 			if report.Usage != nil && len(quotas) > 0 {
 				i.printLine("")
 			}
@@ -47,7 +47,7 @@ func newShowQuotaCommand() *cobra.Command {
 	})
 }
 
-func printCellUsage(p *printer, usage *apijson.Usage) {
+func printCellUsage(p *printer, usage *apijson.Usage, shardCount uint64) {
 	if usage == nil {
 		return
 	}
@@ -56,6 +56,9 @@ func printCellUsage(p *printer, usage *apijson.Usage) {
 	p.printRow("files", usage.FileCount, "")
 	p.printRow("sessions", usage.SessionCount, usage.Limits.MaxSessions)
 	p.printRow("lock-claims", usage.LockClaimCount, usage.Limits.MaxLockClaims)
+	if shardCount > 0 {
+		p.printRow("shards", shardCount, usage.Limits.MaxLockClaims)
+	}
 	p.printRow("result-retention", "", time.Duration(usage.Limits.ResultRetentionSeconds)*time.Second)
 }
 

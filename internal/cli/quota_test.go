@@ -53,3 +53,22 @@ func TestQuotasIsolateTheUsersOfACell(t *testing.T) {
 		operator.run(strings.Fields("quota set "+flags)...).requireExit(exitUsage, "")
 	}
 }
+
+func TestQuotaShowAndStatusIncludeTheShardsOfGroups(t *testing.T) {
+	t.Parallel()
+	cell, runner := startTestCell(t, celltest.Options{ReplicaCount: 1, TLS: true})
+	operator := runner.withFlags(celltest.BuildTLSArguments(cell.OperatorFiles)...)
+	billing := runner.withFlags(celltest.BuildTLSArguments(cell.Authority.Issue("billing", pki.RoleClient))...)
+	operator.getOutput("acl", "set", "/billing", "billing", "read,write,lock,admin")
+	billing.getOutput("shards", "create", "/billing/jobs", "--count=9")
+	operator.getOutput("shards", "create", "/dispatch/jobs", "--count=80")
+	operator.getOutput("quota", "set", "--max-lock-claims=110")
+	operator.getOutput("quota", "set", "--principal=billing", "--max-lock-claims=10")
+	operator.getOutput("quota", "set", "--path=/billing", "--max-stored-bytes=1000000")
+	output := operator.getOutput("quota", "show")
+	for _, expected := range []string{`\nshards +89 +110\n`, `/billing .* shards +9 +15\n`, ` billing +shards +9 +10\n`} {
+		require.Regexp(t, expected, output+"\n")
+	}
+	operator.waitForOutput("shard_quota_near", "status", "--json")
+	operator.waitForOutput("scoped_quota_near", "status", "--json")
+}

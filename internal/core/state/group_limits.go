@@ -56,7 +56,23 @@ func (m *Machine) checkGroupShare(limit groupLimit, q *quota, g *group, newCount
 		return nil
 	}
 	coveredCount, otherCount := m.groups.sumGroupUse(limit, q, g)
-	return checkQuota("the share of "+q.formatScope()+" in "+limit.name, coveredCount+newCount, (limit.maxCount-min(otherCount, limit.maxCount))/2)
+	return checkQuota("the share of "+q.formatScope()+" in "+limit.name, coveredCount+newCount, computeGroupShare(limit.maxCount, otherCount))
+}
+
+func computeGroupShare(maxCount, otherCount uint64) uint64 {
+	return (maxCount - min(otherCount, maxCount)) / 2
+}
+
+// countChargedShards returns the shards of all groups, and those that count against each quota.
+func (m *Machine) countChargedShards() (totalCount uint64, countByQuota map[*quota]uint64) {
+	countByQuota = map[*quota]uint64{}
+	for _, g := range m.groups.sorted {
+		shardCount := g.getChargedShardCount()
+		totalCount += shardCount
+		countByQuota[m.quotas.byPrincipal[g.principal]] += shardCount
+		countByQuota[m.quotas.findOutermostQuota(g.path)] += shardCount
+	}
+	return totalCount, countByQuota
 }
 
 // findOutermostQuota returns nil unless a quota of a subtree covers path.

@@ -7951,8 +7951,10 @@ func (*ListQuotas) Descriptor() ([]byte, []int) {
 }
 
 type QuotaList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Quotas        []*Quota               `protobuf:"bytes,1,rep,name=quotas,proto3" json:"quotas,omitempty"` // in order of principal and path
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Quotas []*Quota               `protobuf:"bytes,1,rep,name=quotas,proto3" json:"quotas,omitempty"` // in order of principal and path
+	// The shards of all groups, which Limits.max_lock_claims limits. It is 0 unless the caller is an administrator.
+	ShardCount    uint64 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7994,6 +7996,13 @@ func (x *QuotaList) GetQuotas() []*Quota {
 	return nil
 }
 
+func (x *QuotaList) GetShardCount() uint64 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
 // Quota has a path or a principal. A limit of 0 does not apply.
 type Quota struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -8006,7 +8015,10 @@ type Quota struct {
 	SessionCount   uint64                 `protobuf:"varint,7,opt,name=session_count,json=sessionCount,proto3" json:"session_count,omitempty"`
 	LockClaimCount uint64                 `protobuf:"varint,8,opt,name=lock_claim_count,json=lockClaimCount,proto3" json:"lock_claim_count,omitempty"`
 	// stored_bytes does not yet include all files that preceded the quota.
-	Counting      bool `protobuf:"varint,9,opt,name=counting,proto3" json:"counting,omitempty"`
+	Counting bool `protobuf:"varint,9,opt,name=counting,proto3" json:"counting,omitempty"`
+	// The shards of its groups, and its current limit or share of them. Both are 0 without a group.
+	ShardCount    uint64 `protobuf:"varint,10,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	MaxShards     uint64 `protobuf:"varint,11,opt,name=max_shards,json=maxShards,proto3" json:"max_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8102,6 +8114,20 @@ func (x *Quota) GetCounting() bool {
 		return x.Counting
 	}
 	return false
+}
+
+func (x *Quota) GetShardCount() uint64 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *Quota) GetMaxShards() uint64 {
+	if x != nil {
+		return x.MaxShards
+	}
+	return 0
 }
 
 type GetUsage struct {
@@ -9922,9 +9948,11 @@ const file_client_proto_rawDesc = "" +
 	"\r_max_sessionsB\x12\n" +
 	"\x10_max_lock_claims\"\f\n" +
 	"\n" +
-	"ListQuotas\"7\n" +
+	"ListQuotas\"X\n" +
 	"\tQuotaList\x12*\n" +
-	"\x06quotas\x18\x01 \x03(\v2\x12.lockcell.v1.QuotaR\x06quotas\"\xbc\x02\n" +
+	"\x06quotas\x18\x01 \x03(\v2\x12.lockcell.v1.QuotaR\x06quotas\x12\x1f\n" +
+	"\vshard_count\x18\x02 \x01(\x04R\n" +
+	"shardCount\"\xfc\x02\n" +
 	"\x05Quota\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1c\n" +
 	"\tprincipal\x18\x02 \x01(\tR\tprincipal\x12(\n" +
@@ -9934,7 +9962,12 @@ const file_client_proto_rawDesc = "" +
 	"\fstored_bytes\x18\x06 \x01(\x04R\vstoredBytes\x12#\n" +
 	"\rsession_count\x18\a \x01(\x04R\fsessionCount\x12(\n" +
 	"\x10lock_claim_count\x18\b \x01(\x04R\x0elockClaimCount\x12\x1a\n" +
-	"\bcounting\x18\t \x01(\bR\bcounting\"/\n" +
+	"\bcounting\x18\t \x01(\bR\bcounting\x12\x1f\n" +
+	"\vshard_count\x18\n" +
+	" \x01(\x04R\n" +
+	"shardCount\x12\x1d\n" +
+	"\n" +
+	"max_shards\x18\v \x01(\x04R\tmaxShards\"/\n" +
 	"\bGetUsage\x12#\n" +
 	"\rrequire_admin\x18\x01 \x01(\bR\frequireAdmin\"\xe4\x01\n" +
 	"\x05Usage\x12+\n" +

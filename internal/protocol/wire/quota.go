@@ -7,7 +7,7 @@ import (
 
 // QuotaUse is one limit of a Quota.
 type QuotaUse struct {
-	// Resource is stored_bytes, sessions or lock_claims.
+	// Resource is stored_bytes, sessions, lock_claims or shards.
 	Resource    string
 	Used, Limit uint64
 }
@@ -18,6 +18,7 @@ func (q *Quota) ListUses() []QuotaUse {
 		{"stored_bytes", q.StoredBytes, q.MaxStoredBytes},
 		{"sessions", q.SessionCount, q.MaxSessions},
 		{"lock_claims", q.LockClaimCount, q.MaxLockClaims},
+		{"shards", q.ShardCount, q.MaxShards},
 	}, func(use QuotaUse) bool { return use.Limit == 0 })
 }
 
