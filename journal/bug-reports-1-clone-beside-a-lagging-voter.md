@@ -7,10 +7,9 @@ primary without them. No reboot was needed: the same happened if a clone's vote 
 
 **Cause.** Only the log said that the original was superseded, and after a unanimous election the clone's own acknowledgement commits that entry.
 
-**Fix.** A candidate that hears from all voters names the unverified ones in its vote requests. Each voter keeps a fence of Raft ID and term for them in
+**Fix.** A candidate that hears from all voters names the unverified ones in its vote requests. Each voter keeps a fence for them in
 its continuity record, and sends the fences with its later votes. A candidate does not count a fenced voter as verified unless its log has an
-incarnation of at least that term. A rebooted voter becomes verified only through such an incarnation, so it is not affected. For that, the winner repeats
-the incarnations that an earlier term has given to the named starts. A replica
+incarnation after those that the fence covers. The first version covered every earlier term, which caused [ballots-1](bug-ballots-1-fence-stops-a-verified-majority.md). A replica
 drops its fences once it has delivered all entries of the election. A bare majority commits those entries only if every unverified vote was named.
 
 | Option | Decision |
@@ -21,10 +20,10 @@ drops its fences once it has delivered all entries of the election. A bare major
 | One term, kept only if most voters are unverified | Built first. It missed a clone beside a verified majority |
 | Store the fences with the identity | Each such vote would wait for another sync, and fail on a full disk |
 
-**Cost.** 257 bytes in the continuity record. A voter that becomes verified in an earlier term, just after the status by which a candidate named it,
-counts as superseded for that candidate's voters until they have followed a later primary. A reboot erases the fences, but also the verified state.
-Confirming that disk while the original of a clone runs is then like confirming an old one.
+**Cost.** 513 bytes in the continuity record. A reboot erases the fences, but also the verified state.
+Confirming that disk while the original of a clone runs is then like confirming an old one; `ballots` showed that on real processes (ballots-2).
 
 **Test.** `TestCloneInAColdStartSupersedesTheOriginalOn...`, `TestCloneBesideAVerifiedMajoritySupersedesTheOriginalOnALaggingVoter` and
 `TestVoterThatMissedAColdStartCompletesAMajorityWithARebootedOne` in the simulation, and `FENCE_UNVERIFIED_VOTERS` in `model/incarnation.pml`.
+`TestCloneSupersedesTheOriginalOnAConfirmedDisk` and `TestCloneSupersedesTheOriginalBeforeStateFormat5` are the expected failures of what remains.
 The simulated network encoded a message before its rules ran, so `concealSupersession` had concealed nothing. It now does.

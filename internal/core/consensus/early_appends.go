@@ -63,8 +63,7 @@ func (n *Node) releaseEarlyAppends() {
 }
 
 func (n *Node) stepAppend(message *raftpb.Message) {
-	supersedes := func(entry *raftpb.Entry) bool { return n.detectSupersession(DecodeIncarnation(entry)) }
-	if n.detectAppendConflict(message) || message.GetTerm() >= n.progress.term && slices.ContainsFunc(message.Entries, supersedes) {
+	if n.detectAppendConflict(message) || message.GetTerm() >= n.progress.term && n.detectSupersedingEntry(message.Entries) {
 		return
 	}
 	end := logPosition{message.GetTerm(), message.GetIndex() + uint64(len(message.Entries))}

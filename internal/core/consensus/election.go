@@ -35,11 +35,11 @@ type election struct {
 	voteTrust wire.DiskTrust
 	// votes are those for this candidate.
 	votes tally
-	// candidateNonce and candidateUnverifiedIDs are from the vote request that is being stepped.
-	candidateNonce         uint64
-	candidateUnverifiedIDs []uint64
-	// unverifiedIDs are those of this replica's vote requests in the current term.
-	unverifiedIDs []uint64
+	// candidateNonce and candidateFences are from the vote request that is being stepped.
+	candidateNonce  uint64
+	candidateFences []*wire.Fence
+	// unverifiedStarts are those of this replica's vote requests in the current term.
+	unverifiedStarts []unverifiedStart
 
 	// majoritySince is 0 while the electors cannot elect this replica.
 	majoritySince time.Duration
@@ -81,7 +81,7 @@ func (n *Node) enterTerm(term uint64) {
 	n.updateRole(false)
 	n.suspectPrimary("newer term")
 	n.progress.term = term
-	n.election.votes, n.election.unverifiedIDs = nil, n.listIDsToFence()
+	n.election.votes, n.election.unverifiedStarts = nil, n.listUnverifiedStarts()
 	n.deferCampaign()
 }
 
@@ -190,7 +190,7 @@ func (n *Node) receiveVoteRequest(request *raftpb.Message, encoded *wire.RaftMes
 	if isTransfer && isVote && request.GetTerm() > n.progress.term {
 		n.election.promiseUntil = n.now
 	}
-	n.election.candidateNonce, n.election.candidateUnverifiedIDs = encoded.CandidateNonce, encoded.UnverifiedIds
+	n.election.candidateNonce, n.election.candidateFences = encoded.CandidateNonce, encoded.Fences
 	n.raft.StepVoteRequest(request)
 	n.drainRaft()
 	if candidate.compare(n.progress.last) >= 0 && n.election.notBefore == 0 {
@@ -210,9 +210,9 @@ func (n *Node) addressVotes(responses []*raftpb.Message) {
 					invariant.Fail("a replica with an outdated disk votes in term %d", response.GetTerm())
 				}
 				if response.GetTo() == n.identity.RaftId {
-					n.addFences(n.election.unverifiedIDs, response.GetTerm())
+					n.addFences(n.listRequestedFences(), response.GetTerm())
 				} else {
-					n.addFences(n.election.candidateUnverifiedIDs, response.GetTerm())
+					n.addFences(n.election.candidateFences, response.GetTerm())
 				}
 			}
 		}
@@ -258,7 +258,6 @@ func (n *Node) countVote(vote answer) {
 		n.raft.Propose(encodeFloorEntry(n.options.GetWallTime(n.now)))
 	}
 	n.proposeVoterIncarnations(votes)
-	n.repeatFencedIncarnations(votes)
 	if n.drainRaft(); n.leadership != nil {
 		n.leadership.firstCommit = &firstCommit{firstIndex: firstIndex, lastIndex: n.progress.last.index, votes: votes}
 	}
@@ -269,7 +268,7 @@ func (n *Node) countVote(vote answer) {
 func (n *Node) countLateVote(vote answer) {
 	l, raftID := n.leadership, vote.message.GetFrom()
 	first := l.firstCommit
-	if first == nil || len(n.election.unverifiedIDs) == 0 || first.votes.contains(raftID) {
+	if first == nil || len(n.election.unverifiedStarts) == 0 || first.votes.contains(raftID) {
 		return
 	}
 	n.proposeVoterIncarnations(tally{vote})

@@ -11,7 +11,7 @@ import (
 
 // elector is a voter that has no primary and a working disk.
 type elector struct {
-	raftID             uint64
+	raftID, nonce      uint64
 	term               uint64
 	last               logPosition
 	caughtUp, declines bool
@@ -71,7 +71,7 @@ func (n *Node) declinesCandidacy() bool {
 
 func (n *Node) getOwnElector() elector {
 	return elector{
-		n.identity.RaftId, n.progress.term, n.progress.last, n.IsCaughtUp(), n.declinesCandidacy(), n.getDiskTrust(), n.getOwnLoad(), n.progress.writeLatency,
+		n.identity.RaftId, n.nonce, n.progress.term, n.progress.last, n.IsCaughtUp(), n.declinesCandidacy(), n.getDiskTrust(), n.getOwnLoad(), n.progress.writeLatency,
 	}
 }
 
@@ -80,7 +80,7 @@ func (n *Node) collectElectorate() electorate {
 	for _, source := range n.directory.peers {
 		if status := n.getCurrentStatus(source); status.GetElecting() && n.mayBeVoter(source) {
 			electors = append(electors, elector{
-				source.raftID, status.Term, logPosition{status.LastTerm, status.LastIndex},
+				source.raftID, status.Nonce, status.Term, logPosition{status.LastTerm, status.LastIndex},
 				status.Phase == wire.Phase_PHASE_CAUGHT_UP, status.DeclinesCandidacy, status.DiskTrust,
 				candidateLoad{status.Lagging, status.ConnectionCount}, time.Duration(status.WriteLatencyNs),
 			})

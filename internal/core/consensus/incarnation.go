@@ -61,9 +61,14 @@ func (n *Node) recordsIncarnations() bool {
 
 // findIncarnation returns the latest incarnation of raftID in the log, committed or not, or nil.
 func (n *Node) findIncarnation(raftID uint64) *wire.Admission {
+	return n.findOtherIncarnation(raftID, noIncarnation)
+}
+
+// findOtherIncarnation is findIncarnation without the incarnations that have excludedNonce.
+func (n *Node) findOtherIncarnation(raftID, excludedNonce uint64) *wire.Admission {
 	for _, list := range [][]*wire.Admission{n.incarnations.undelivered, n.configuration.incarnations} {
 		for _, incarnation := range slices.Backward(list) {
-			if incarnation.RaftId == raftID {
+			if incarnation.RaftId == raftID && incarnation.Nonce != excludedNonce {
 				return incarnation
 			}
 		}
@@ -127,11 +132,9 @@ func (n *Node) isNewIncarnation(raftID, nonce uint64, trust wire.DiskTrust) bool
 }
 
 // proposeVoterIncarnations appends the incarnations of the voters of a cold start, which no other entry admits.
-// A fence needs them in its own term, even if the log has them from an election that did not commit.
 func (n *Node) proposeVoterIncarnations(votes tally) {
 	for _, vote := range votes {
-		raftID := vote.message.GetFrom()
-		if n.isNewIncarnation(raftID, vote.incarnation, vote.trust) || slices.Contains(n.election.unverifiedIDs, raftID) && vote.trust != wire.DiskTrust_DISK_VERIFIED {
+		if raftID := vote.message.GetFrom(); n.isNewIncarnation(raftID, vote.incarnation, vote.trust) {
 			n.raft.Propose(encodeAdmission(&wire.Admission{RaftId: raftID, Nonce: vote.incarnation}))
 		}
 	}
@@ -184,4 +187,9 @@ func (n *Node) detectSupersession(incarnation *wire.Admission) bool {
 		n.stopReason = ErrSuperseded
 	}
 	return true
+}
+
+// detectSupersedingEntry calls detectSupersession for entries that are about to be stored.
+func (n *Node) detectSupersedingEntry(entries []*raftpb.Entry) bool {
+	return slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return n.detectSupersession(DecodeIncarnation(entry)) })
 }

@@ -91,10 +91,10 @@ func (n *Node) receiveLogSuffix(message *raftpb.Message) {
 }
 
 func (n *Node) appendLogSuffix(message *raftpb.Message) {
-	if !n.isElecting() || n.getDiskTrust() == wire.DiskTrust_DISK_VERIFIED {
+	if !n.isElecting() {
 		return
 	}
-	if n.drainRaft(); n.progress.last == (logPosition{message.GetLogTerm(), message.GetIndex()}) {
+	if n.drainRaft(); n.progress.last == (logPosition{message.GetLogTerm(), message.GetIndex()}) && !n.detectSupersedingEntry(message.Entries) {
 		n.options.Logger.Info("copying entries from a voter that cannot be elected", "entry_count", len(message.Entries))
 		n.raiseTerm(message.Entries[len(message.Entries)-1].GetTerm())
 		n.election.votes = nil

@@ -114,7 +114,7 @@ func (n *Node) sendRaftMessage(message *raftpb.Message) {
 		encoded := raftadapter.EncodeMessage(message)
 		switch message.GetType() {
 		case raftpb.MsgVote:
-			encoded.Raft.CandidateNonce, encoded.Raft.UnverifiedIds = n.nonce, n.election.unverifiedIDs
+			encoded.Raft.CandidateNonce, encoded.Raft.Fences = n.nonce, n.listRequestedFences()
 		case raftpb.MsgVoteResp:
 			encoded.Raft.DiskTrust, encoded.Raft.Fences = n.election.voteTrust, n.listFences()
 		default:

@@ -84,7 +84,7 @@ type firstCommit struct {
 // could elect a primary together with a superseded process.
 func (n *Node) commitsOnAnyMajority(votes tally) bool {
 	return n.configuration.voters.countAbsent(func(raftID uint64) bool {
-		return votes.isVerified(raftID) || votes.contains(raftID) && (slices.Contains(n.election.unverifiedIDs, raftID) || !n.recordsIncarnations())
+		return votes.isVerified(raftID) || votes.contains(raftID) && (n.arePredecessorsFenced(votes[votes.findSender(raftID)]) || !n.recordsIncarnations())
 	}) == 0
 }
 

@@ -338,9 +338,8 @@ type RaftMessage struct {
 	CandidateNonce uint64 `protobuf:"fixed64,11,opt,name=candidate_nonce,json=candidateNonce,proto3" json:"candidate_nonce,omitempty"`
 	// In a vote or an acknowledgement: the trust in the sender's disk when it gave that answer.
 	DiskTrust DiskTrust `protobuf:"varint,20,opt,name=disk_trust,json=diskTrust,proto3,enum=lockcell.v1.DiskTrust" json:"disk_trust,omitempty"`
-	// In a vote request: the voters that are not verified, if the candidate hears from all voters.
-	UnverifiedIds []uint64 `protobuf:"fixed64,21,rep,packed,name=unverified_ids,json=unverifiedIds,proto3" json:"unverified_ids,omitempty"`
-	// In a vote: the unverified_ids of the requests that the sender has granted, until it has the entries of those elections.
+	// In a vote request: one for each voter that is not verified, if the candidate hears from all voters.
+	// In a vote: those of the requests that the sender has granted, until it has the entries of those elections.
 	Fences        []*Fence `protobuf:"bytes,22,rep,name=fences,proto3" json:"fences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -460,13 +459,6 @@ func (x *RaftMessage) GetDiskTrust() DiskTrust {
 	return DiskTrust_DISK_VERIFIED
 }
 
-func (x *RaftMessage) GetUnverifiedIds() []uint64 {
-	if x != nil {
-		return x.UnverifiedIds
-	}
-	return nil
-}
-
 func (x *RaftMessage) GetFences() []*Fence {
 	if x != nil {
 		return x.Fences
@@ -474,11 +466,11 @@ func (x *RaftMessage) GetFences() []*Fence {
 	return nil
 }
 
-// Fence says that the incarnations of raft_id before term may be superseded.
+// Fence says that raft_id has had an unverified start after its incarnations up to the position superseded.
 type Fence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RaftId        uint64                 `protobuf:"fixed64,1,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Superseded    *LogPosition           `protobuf:"bytes,3,opt,name=superseded,proto3" json:"superseded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -520,11 +512,11 @@ func (x *Fence) GetRaftId() uint64 {
 	return 0
 }
 
-func (x *Fence) GetTerm() uint64 {
+func (x *Fence) GetSuperseded() *LogPosition {
 	if x != nil {
-		return x.Term
+		return x.Superseded
 	}
-	return 0
+	return nil
 }
 
 type LogPosition struct {
@@ -2371,7 +2363,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x12read_index_request\x18\t \x01(\v2\x16.lockcell.v1.ReadIndexR\x10readIndexRequest\x12@\n" +
 	"\x10read_index_reply\x18\v \x01(\v2\x16.lockcell.v1.ReadIndexR\x0ereadIndexReply\x12D\n" +
 	"\x0fchecksum_report\x18( \x01(\v2\x1b.lockcell.v1.ChecksumReportR\x0echecksumReport\x126\n" +
-	"\atraffic\x18< \x01(\v2\x1c.lockcell.v1.TrafficExchangeR\atraffic\"\xc6\x03\n" +
+	"\atraffic\x18< \x01(\v2\x1c.lockcell.v1.TrafficExchangeR\atraffic\"\xa5\x03\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x12\n" +
@@ -2387,12 +2379,13 @@ const file_peer_proto_rawDesc = "" +
 	" \x01(\fR\acontext\x12'\n" +
 	"\x0fcandidate_nonce\x18\v \x01(\x06R\x0ecandidateNonce\x125\n" +
 	"\n" +
-	"disk_trust\x18\x14 \x01(\x0e2\x16.lockcell.v1.DiskTrustR\tdiskTrust\x12%\n" +
-	"\x0eunverified_ids\x18\x15 \x03(\x06R\runverifiedIds\x12*\n" +
-	"\x06fences\x18\x16 \x03(\v2\x12.lockcell.v1.FenceR\x06fences\"4\n" +
+	"disk_trust\x18\x14 \x01(\x0e2\x16.lockcell.v1.DiskTrustR\tdiskTrust\x12*\n" +
+	"\x06fences\x18\x16 \x03(\v2\x12.lockcell.v1.FenceR\x06fencesJ\x04\b\x15\x10\x16\"`\n" +
 	"\x05Fence\x12\x17\n" +
-	"\araft_id\x18\x01 \x01(\x06R\x06raftId\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"7\n" +
+	"\araft_id\x18\x01 \x01(\x06R\x06raftId\x128\n" +
+	"\n" +
+	"superseded\x18\x03 \x01(\v2\x18.lockcell.v1.LogPositionR\n" +
+	"supersededJ\x04\b\x02\x10\x03\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"]\n" +
@@ -2648,35 +2641,36 @@ var file_peer_proto_depIdxs = []int32{
 	6,  // 13: lockcell.v1.RaftMessage.entries:type_name -> lockcell.v1.RaftEntry
 	0,  // 14: lockcell.v1.RaftMessage.disk_trust:type_name -> lockcell.v1.DiskTrust
 	4,  // 15: lockcell.v1.RaftMessage.fences:type_name -> lockcell.v1.Fence
-	5,  // 16: lockcell.v1.Heartbeat.cold_starts:type_name -> lockcell.v1.LogPosition
-	5,  // 17: lockcell.v1.Heartbeat.truncated:type_name -> lockcell.v1.LogPosition
-	10, // 18: lockcell.v1.Heartbeat.verified:type_name -> lockcell.v1.StateChecksum
-	26, // 19: lockcell.v1.Heartbeat.disk_pressure:type_name -> lockcell.v1.DiskPressure
-	10, // 20: lockcell.v1.HeartbeatReply.applied:type_name -> lockcell.v1.StateChecksum
-	26, // 21: lockcell.v1.HeartbeatReply.disk_pressure:type_name -> lockcell.v1.DiskPressure
-	1,  // 22: lockcell.v1.PeerStatus.phase:type_name -> lockcell.v1.Phase
-	0,  // 23: lockcell.v1.PeerStatus.disk_trust:type_name -> lockcell.v1.DiskTrust
-	16, // 24: lockcell.v1.PeerStatus.receiver_incarnation:type_name -> lockcell.v1.Admission
-	19, // 25: lockcell.v1.PeerStatus.membership:type_name -> lockcell.v1.Membership
-	5,  // 26: lockcell.v1.PeerStatus.cold_starts:type_name -> lockcell.v1.LogPosition
-	21, // 27: lockcell.v1.PeerStatus.genesis:type_name -> lockcell.v1.Genesis
-	27, // 28: lockcell.v1.TrafficExchange.request:type_name -> lockcell.v1.GetTraffic
-	28, // 29: lockcell.v1.TrafficExchange.report:type_name -> lockcell.v1.Traffic
-	29, // 30: lockcell.v1.Advertisement.member:type_name -> lockcell.v1.MemberAddresses
-	30, // 31: lockcell.v1.RelayReply.response:type_name -> lockcell.v1.Response
-	5,  // 32: lockcell.v1.Admission.position:type_name -> lockcell.v1.LogPosition
-	18, // 33: lockcell.v1.Membership.members:type_name -> lockcell.v1.Member
-	19, // 34: lockcell.v1.Configuration.membership:type_name -> lockcell.v1.Membership
-	5,  // 35: lockcell.v1.Configuration.cold_starts:type_name -> lockcell.v1.LogPosition
-	16, // 36: lockcell.v1.Configuration.incarnations:type_name -> lockcell.v1.Admission
-	19, // 37: lockcell.v1.Genesis.membership:type_name -> lockcell.v1.Membership
-	21, // 38: lockcell.v1.Identity.genesis:type_name -> lockcell.v1.Genesis
-	23, // 39: lockcell.v1.Identity.disputes:type_name -> lockcell.v1.Dispute
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	5,  // 16: lockcell.v1.Fence.superseded:type_name -> lockcell.v1.LogPosition
+	5,  // 17: lockcell.v1.Heartbeat.cold_starts:type_name -> lockcell.v1.LogPosition
+	5,  // 18: lockcell.v1.Heartbeat.truncated:type_name -> lockcell.v1.LogPosition
+	10, // 19: lockcell.v1.Heartbeat.verified:type_name -> lockcell.v1.StateChecksum
+	26, // 20: lockcell.v1.Heartbeat.disk_pressure:type_name -> lockcell.v1.DiskPressure
+	10, // 21: lockcell.v1.HeartbeatReply.applied:type_name -> lockcell.v1.StateChecksum
+	26, // 22: lockcell.v1.HeartbeatReply.disk_pressure:type_name -> lockcell.v1.DiskPressure
+	1,  // 23: lockcell.v1.PeerStatus.phase:type_name -> lockcell.v1.Phase
+	0,  // 24: lockcell.v1.PeerStatus.disk_trust:type_name -> lockcell.v1.DiskTrust
+	16, // 25: lockcell.v1.PeerStatus.receiver_incarnation:type_name -> lockcell.v1.Admission
+	19, // 26: lockcell.v1.PeerStatus.membership:type_name -> lockcell.v1.Membership
+	5,  // 27: lockcell.v1.PeerStatus.cold_starts:type_name -> lockcell.v1.LogPosition
+	21, // 28: lockcell.v1.PeerStatus.genesis:type_name -> lockcell.v1.Genesis
+	27, // 29: lockcell.v1.TrafficExchange.request:type_name -> lockcell.v1.GetTraffic
+	28, // 30: lockcell.v1.TrafficExchange.report:type_name -> lockcell.v1.Traffic
+	29, // 31: lockcell.v1.Advertisement.member:type_name -> lockcell.v1.MemberAddresses
+	30, // 32: lockcell.v1.RelayReply.response:type_name -> lockcell.v1.Response
+	5,  // 33: lockcell.v1.Admission.position:type_name -> lockcell.v1.LogPosition
+	18, // 34: lockcell.v1.Membership.members:type_name -> lockcell.v1.Member
+	19, // 35: lockcell.v1.Configuration.membership:type_name -> lockcell.v1.Membership
+	5,  // 36: lockcell.v1.Configuration.cold_starts:type_name -> lockcell.v1.LogPosition
+	16, // 37: lockcell.v1.Configuration.incarnations:type_name -> lockcell.v1.Admission
+	19, // 38: lockcell.v1.Genesis.membership:type_name -> lockcell.v1.Membership
+	21, // 39: lockcell.v1.Identity.genesis:type_name -> lockcell.v1.Genesis
+	23, // 40: lockcell.v1.Identity.disputes:type_name -> lockcell.v1.Dispute
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }

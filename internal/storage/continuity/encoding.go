@@ -16,7 +16,7 @@ const (
 	slotBytes    = 7 * wordBytes
 	raftIDOffset = 2 * slotBytes
 	pathOffset   = raftIDOffset + wordBytes
-	fencesBytes  = 2 * wordBytes * len(Fences{})
+	fencesBytes  = 4 * wordBytes * len(Fences{})
 )
 
 const (
@@ -49,9 +49,11 @@ func getPathEnd(replica owner) int { return pathOffset + len(replica.dataDirecto
 
 func writeFences(content []byte, fences *Fences) {
 	words := content[len(content)-fencesBytes:]
-	for index, fence := range fences {
-		binary.LittleEndian.PutUint64(words[2*index*wordBytes:], fence.RaftID)
-		binary.LittleEndian.PutUint64(words[(2*index+1)*wordBytes:], fence.Term)
+	for _, fence := range fences {
+		for _, word := range [...]uint64{fence.RaftID, fence.Term, fence.SupersededTerm, fence.SupersededIndex} {
+			binary.LittleEndian.PutUint64(words, word)
+			words = words[wordBytes:]
+		}
 	}
 }
 

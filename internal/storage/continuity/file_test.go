@@ -161,7 +161,7 @@ func TestFileOfAnEarlierReleaseKeepsItsRecordAndStoresFences(t *testing.T) {
 	writeSlot(content, 1, testRecord)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, filePrefix+"earlier"), content, 0o600))
 	fenced := testRecord
-	fenced.Fences = Fences{0: {5, 6}, len(Fences{}) - 1: {7, 8}}
+	fenced.Fences = Fences{0: {5, 6, 7, 8}, len(Fences{}) - 1: {9, 10, 11, 12}}
 	for _, expected := range []Record{testRecord, fenced} {
 		file := newTestFile(directory, replica.dataDirectory)
 		record, _, err := file.Load(replica.raftID)

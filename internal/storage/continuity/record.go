@@ -19,7 +19,11 @@ type Record struct {
 }
 
 // Fence says that RaftID was not verified when the replica voted in Term. It is unused if Term is 0.
-type Fence struct{ RaftID, Term uint64 }
+type Fence struct {
+	RaftID, Term uint64
+	// SupersededTerm and SupersededIndex are the log position of the last incarnation of RaftID that the fence covers.
+	SupersededTerm, SupersededIndex uint64
+}
 
 // Fences are kept until the replica has the entries of their elections.
 type Fences [16]Fence

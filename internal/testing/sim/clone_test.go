@@ -6,10 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/core/clientcore"
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 // startClone boots an undetectable copy of the disk of original. peers send to it instead of to original.
@@ -260,6 +262,136 @@ func TestFenceDoesNotExcludeAVoterThatWasAdmittedBeforeTheElection(t *testing.T)
 		hosts[2].resign()
 		resumeLagging()
 		s.requireService(rebooted)
+	})
+}
+
+// The rebooted voter is unverified in an election, and becomes verified by an admission of the previous term.
+func TestFenceDoesNotExcludeAVoterThatCatchesUpWithoutTheEntriesOfTheElection(t *testing.T) {
+	for _, restartsMajority := range []bool{false, true} {
+		runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+			winner, rebooted := hosts[0], hosts[2]
+			rebooted.cutPower()
+			rebooted.start()
+			s.waitUntilHealthy()
+			previousTerm := winner.getEngine().core.Term()
+			resumeAppends := s.dropMessages(selectRaftTypes(raftpb.MsgApp), nil, rebooted)
+			rebooted.cutPower()
+			rebooted.start()
+			s.runFor(time.Second)
+			s.writeFile(winner) // The commit of the admission becomes durable.
+			s.dropMessages(func(message *wire.PeerMessage) bool {
+				if hasRaftType(message, raftpb.MsgApp) {
+					isNew := func(entry *wire.RaftEntry) bool { return entry.Term > previousTerm }
+					message.Raft.Entries = slices.DeleteFunc(slices.Clone(message.Raft.Entries), isNew)
+				}
+				return false
+			}, winner)
+			allowWinner, allowOthers := s.restrictCandidates(), s.restrictCandidates(winner)
+			winner.kill()
+			winner.start()
+			s.runFor(time.Second)
+			allowWinner()
+			s.stopWhen("the restarted voter wins", winner.isPrimary)
+			resumeAppends()
+			s.stopWhen("the rebooted voter has caught up", rebooted.getEngine().core.IsRecoveryDurable)
+			s.runFor(5 * pollInterval)
+			s.requireTrue(hosts[1].getEngine().core.Fences()[0].Term != 0, "the other voter has a fence")
+			if winner.kill(); restartsMajority {
+				killHosts(hosts[1:]...)
+				startHosts(hosts[1:]...)
+			}
+			allowOthers()
+			s.requireService(hosts[1])
+		})
+	}
+}
+
+// The incarnation that follows the fence is of a later start and an earlier term.
+func TestFenceOfAFailedElectionDoesNotExcludeALaterStart(t *testing.T) {
+	runScript(t, newSettings(5), func(s *simulation, hosts []*host) {
+		candidate, rebooted := hosts[3], hosts[4]
+		allowCandidate, allowOthers := s.restrictCandidates(), s.restrictCandidates(candidate)
+		hosts[0].resign()
+		rebooted.cutPower()
+		rebooted.start()
+		s.runFor(time.Second)
+		previousTerm, core := candidate.getEngine().core.Term(), candidate.getEngine().core
+		reconnect := s.dropMessages(func(message *wire.PeerMessage) bool {
+			return core.Term() > previousTerm && !hasRaftType(message, raftpb.MsgPreVote)
+		}, candidate)
+		allowCandidate()
+		s.stopWhen("two elections have begun", func() bool { return core.Fences()[0].Term >= previousTerm+2 })
+		endPartition := s.network.addRule(newPartition(candidate))
+		reconnect()
+		rebooted.kill()
+		rebooted.start()
+		allowOthers()
+		s.waitUntil("the rebooted voter is ready", rebooted.isReady)
+		killHosts(hosts[:2]...)
+		endPartition()
+		s.runFor(3 * time.Second)
+		s.writeFile(rebooted)
+	})
+}
+
+// expectLostEntry runs scenario, which starts the cell, as the expected failure of issueID.
+func expectLostEntry(t *testing.T, issueID string, scenario func(*simulation)) {
+	t.Helper()
+	result := runScenario(1, nil, scenario)
+	knownissue.ExpectFailure(t, issueID, result.Violation == nil)
+	require.Contains(t, fmt.Sprint(result.Violation), "committed entry lost")
+}
+
+func (s *simulation) listHostsFromPrimary() []*host {
+	primaryIndex := slices.Index(s.hosts, s.findPrimary())
+	return slices.Concat(s.hosts[primaryIndex:], s.hosts[:primaryIndex])
+}
+
+// Expected to fail: earlier releases store no incarnations.
+func TestCloneSupersedesTheOriginalBeforeStateFormat5(t *testing.T) {
+	expectLostEntry(t, "reports-1 (state format 4)", func(s *simulation) {
+		s.dropMessages(func(message *wire.PeerMessage) bool {
+			if message.Status != nil {
+				message.Status.SupportedStateFormat = wire.StateFormat5 - 1
+			}
+			if message.HeartbeatReply != nil {
+				message.HeartbeatReply.SupportedStateFormat = wire.StateFormat5 - 1
+			}
+			return false
+		}, nil)
+		s.startHealthyCell(newSettings(3))
+		hosts := s.listHostsFromPrimary()
+		resume := s.pause(&hosts[2].process.tasks)
+		clone := s.startClone(hosts[2], hosts[:2]...)
+		s.waitUntil("the clone is ready", clone.isReady)
+		s.requireOneServingSide(clone, hosts[:1], hosts[1], func() {
+			s.writeFile(hosts[0])
+			resume()
+		})
+	})
+}
+
+// Expected to fail: the reboot erases the fence, and the confirmation restores the vote.
+func TestCloneSupersedesTheOriginalOnAConfirmedDisk(t *testing.T) {
+	expectLostEntry(t, "reports-1 (confirmed disk)", func(s *simulation) {
+		s.startHealthyCell(newSettings(3))
+		s.runFor(time.Second)
+		hosts := s.listHostsFromPrimary()
+		winner, lagging, original := hosts[0], hosts[1], hosts[2]
+		original.kill()
+		winner.cutPower()
+		allowCandidates := s.restrictCandidates(winner)
+		s.dropMessages(selectRaftTypes(raftpb.MsgApp), winner, lagging)
+		clone := s.startClone(original, winner, lagging)
+		winner.start()
+		s.waitUntil("the rebooted voter is ready", winner.isReady)
+		s.writeFile(winner)
+		cutPowerOfHosts(winner, lagging, clone)
+		s.routeToClone(clone)
+		allowCandidates()
+		startHosts(lagging, original)
+		s.confirmDisks(lagging)
+		s.runFor(5 * time.Second)
 	})
 }
 

@@ -16,6 +16,10 @@ import (
 // bootPartlyConnected boots hosts, of which the first reaches only the last.
 func (s *simulation) bootPartlyConnected(hosts []*host) {
 	cutPowerOfHosts(hosts...)
+	s.startPartlyConnected(hosts)
+}
+
+func (s *simulation) startPartlyConnected(hosts []*host) {
 	unreachable := hosts[1 : len(hosts)-1]
 	s.network.rules = nil
 	s.network.addRule(&linkRule{matches: func(from, to *host, _ *wire.PeerMessage) bool {
@@ -100,6 +104,27 @@ func TestPartlyConnectedVoterWhoseNeighborNeedsASnapshotBlocksNoColdStart(t *tes
 	})
 }
 
+// The third unverified voter does not campaign, because the logs of the verified ones are more current.
+func TestPartlyConnectedVoterBlocksNoVerifiedCandidate(t *testing.T) {
+	for _, restartsVerified := range []bool{false, true} {
+		runScript(t, newSettingsWithoutRetention(5), func(s *simulation, hosts []*host) {
+			holder, verified, lagging, neighbor := hosts[0], hosts[1:3], hosts[3], hosts[4]
+			s.requireSnapshot(holder, neighbor)
+			lagging.kill()
+			s.writeFile(holder)
+			s.dropMessages(selectRaftTypes(raftpb.MsgApp), holder)
+			s.sendOnce(holder, s.newPutRequest(filePaths[0]))
+			s.runFor(2 * pollInterval)
+			if cutPowerOfHosts(holder, lagging, neighbor); restartsVerified {
+				killHosts(verified...)
+			}
+			s.startPartlyConnected(hosts)
+			s.waitUntil("the other four have a primary", func() bool { return s.findPrimary() != nil })
+			s.writeFile(verified[0])
+		})
+	}
+}
+
 // Expected to fail: only a primary can replace an entry. The cell serves once the link is repaired.
 func TestPartlyConnectedVoterWithAConflictingLogBlocksNoColdStart(t *testing.T) {
 	var blockedCount atomic.Int64
@@ -118,6 +143,25 @@ func TestPartlyConnectedVoterWithAConflictingLogBlocksNoColdStart(t *testing.T) 
 		}
 	})
 	knownissue.ExpectFailure(t, "consensus-4", blockedCount.Load() == 0)
+}
+
+// Expected to fail: with a voter absent, the first entries commit only on four unverified disks.
+func TestColdStartOfFourOfFiveDoesNotWaitForALaggingVoter(t *testing.T) {
+	var blockedCount atomic.Int64
+	runScript(t, newSettings(5), func(s *simulation, hosts []*host) {
+		killHosts(hosts[3:]...)
+		s.writeFile(hosts[0])
+		cutPowerOfHosts(hosts...)
+		resumeAppends := s.dropMessages(selectRaftTypes(raftpb.MsgApp), nil, hosts[3])
+		startHosts(hosts[:4]...)
+		s.stopAtNextTransition("became primary")
+		if s.runFor(5 * time.Second); !hosts[0].isReady() {
+			blockedCount.Add(1)
+		}
+		resumeAppends()
+		s.requireService(hosts[0])
+	})
+	knownissue.ExpectFailure(t, "known-20 (lagging voter)", blockedCount.Load() == 0)
 }
 
 // Nothing shows which of the two states is correct.
