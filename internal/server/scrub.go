@@ -13,6 +13,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/datadir"
+	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
 const (
@@ -69,18 +70,14 @@ func (e *engine) scrubState(verifyBlocks func(context.Context) error) (isIntact 
 	s, startedAt := e.server, time.Now()
 	number, machine := e.scrubs.latestNumber.Load(), s.machine.Load()
 	err := machine.Scrub(func() error {
-		if err := verifyBlocks(e.ctx); err != nil {
-			return datadir.ClassifyReadError(e.ctx, s.config.DataDirectory, s.config.Storage, err)
+		err := datadir.ClassifyReadError(e.ctx, s.config.DataDirectory, s.config.Storage, verifyBlocks(e.ctx))
+		if errors.Is(err, kv.ErrCorrupt) && !errors.Is(err, kv.ErrInconsistent) {
+			err = e.repairDataFiles(machine, err)
 		}
-		chunkBytes := 0
-		return machine.VerifyRecords(func(key, value []byte) error {
-			if chunkBytes += len(key) + len(value); chunkBytes < scrubChunkBytes {
-				return nil
-			}
-			pause := time.Duration(chunkBytes/scrubChunkBytes) * scrubPause
-			chunkBytes %= scrubChunkBytes
-			return clock.Sleep(e.ctx, pause)
-		})
+		if err != nil {
+			return err
+		}
+		return e.verifyRecords(machine)
 	})
 	switch {
 	case err == nil:
@@ -92,6 +89,39 @@ func (e *engine) scrubState(verifyBlocks func(context.Context) error) (isIntact 
 		s.metrics.storageFailures.Inc()
 	}
 	return err == nil
+}
+
+func (e *engine) verifyRecords(machine *state.Machine) error {
+	chunkBytes := 0
+	return machine.VerifyRecords(func(key, value []byte) error {
+		if chunkBytes += len(key) + len(value); chunkBytes < scrubChunkBytes {
+			return nil
+		}
+		pause := time.Duration(chunkBytes/scrubChunkBytes) * scrubPause
+		chunkBytes %= scrubChunkBytes
+		return clock.Sleep(e.ctx, pause)
+	})
+}
+
+// repairDataFiles ends the damage of cause if no other voter can, and it affects no live record, as after an overwrite.
+// Otherwise its error wraps cause.
+func (e *engine) repairDataFiles(machine *state.Machine, cause error) error {
+	if lacksIntactPeer, _ := callCore(e, (*replica.Core).LacksIntactPeer); !lacksIntactPeer {
+		return cause
+	}
+	if err := e.verifyRecords(machine); err != nil {
+		return errors.Join(err, cause)
+	}
+	// The rewrite drops a record only once its replacement is flushed.
+	if mayFlush, _ := callCore(e, func(core *replica.Core) bool { return !core.KeepsFlushedState() }); mayFlush {
+		_ = e.directory.FlushState() // An error stops the store, so the rewrite returns it.
+	}
+	if err := cmp.Or(e.directory.RewriteDamagedFiles(e.ctx), e.directory.VerifyState(e.ctx)); err != nil {
+		return errors.Join(err, cause)
+	}
+	e.server.logger.Warn("rewrote damaged data files whose live records are intact", "cause", cause)
+	e.server.metrics.storageFailures.Inc()
+	return nil
 }
 
 // readFailure is a failed read from the store of machine.

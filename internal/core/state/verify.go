@@ -97,6 +97,9 @@ func VerifyRecords(view kv.Reader, visit func(key, value []byte) error) error {
 		}
 		return true, visit(key, value)
 	})
+	if failed, isValueError := errors.AsType[*kv.ValueError](err); isValueError && bytes.HasPrefix(failed.Key, []byte{kindFileContent}) {
+		return fmt.Errorf("file %q: %w", failed.Key[1:], err)
+	}
 	if err != nil {
 		return err
 	}

@@ -88,6 +88,11 @@ func (d *Directory) VerifyState(ctx context.Context) error {
 	return d.state.Load().Scrub(ctx, d.snapshotLimiter)
 }
 
+// RewriteDamagedFiles is filestore.Store.RewriteDamagedFiles for the current state, at the rate of a snapshot.
+func (d *Directory) RewriteDamagedFiles(ctx context.Context) error {
+	return d.state.Load().RewriteDamagedFiles(ctx, d.snapshotLimiter)
+}
+
 // RebuildIndexes derives the indexes of the state from its records again.
 func (d *Directory) RebuildIndexes() error { return d.state.Load().RebuildIndexes() }
 

@@ -3,10 +3,12 @@ package filestore
 import (
 	"bytes"
 	"context"
+	"errors"
 	"math"
 	"slices"
 
 	"github.com/rookline/lockcell/internal/storage/disk"
+	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
 const (
@@ -64,7 +66,7 @@ func (e *edit) rewritePartitions(inputs []*partition, deleted keyRange) error {
 	remainingCount := max(int(totalFillRatio), 1)
 	outputFillRatio := totalFillRatio / float64(remainingCount)
 	e.partitions = slices.DeleteFunc(e.partitions, func(p *partition) bool { return slices.Contains(inputs, p) })
-	copyValue := func(key, value []byte) {
+	copyValue := func(key, value []byte, add addFunc) {
 		if e.writer.partition == nil {
 			e.createPartition(inputs[0].lower)
 		} else if remainingCount > 1 && e.getFillRatio(e.writer.partition) >= outputFillRatio {
@@ -72,7 +74,7 @@ func (e *edit) rewritePartitions(inputs []*partition, deleted keyRange) error {
 			e.createPartition(key)
 		}
 		if e.store.Err() == nil {
-			e.addValue(key, e.store.hashKey(key), value)
+			e.countValue(key, add(e.writer, key, e.store.hashKey(key), value))
 		}
 	}
 	for _, input := range inputs {
@@ -84,8 +86,12 @@ func (e *edit) rewritePartitions(inputs []*partition, deleted keyRange) error {
 	return nil
 }
 
-// visitValues passes the values of p outside skipped to visit, until the store stops.
-func (e *edit) visitValues(p *partition, skipped keyRange, visit func(key, value []byte)) error {
+// addFunc is the method of tableWriter that takes value.
+type addFunc func(w *tableWriter, key []byte, keyHash uint64, value []byte) (recordBytes uint32)
+
+// visitValues passes the values of p outside skipped to visit, until the store stops. It passes a damaged large value
+// as its whole record, so that the copy fails the same checks.
+func (e *edit) visitValues(p *partition, skipped keyRange, visit func(key, value []byte, add addFunc)) error {
 	if skipped.contains(p.lower) && skipped.contains(p.largest) {
 		return nil
 	}
@@ -95,11 +101,17 @@ func (e *edit) visitValues(p *partition, skipped keyRange, visit func(key, value
 		if r.kind == kindDeletion || skipped.contains(r.key) {
 			continue
 		}
+		add := (*tableWriter).addValue
 		value, err := e.cursor.readValue()
+		if errors.Is(err, kv.ErrCorrupt) {
+			dropCachedPages(p.file.handle) // The record may be intact on the device.
+			add = (*tableWriter).addEncodedValue
+			value, err = p.file.readBytes(decodeExtent(r.value), &e.cursor.valueBuffer)
+		}
 		if err != nil {
 			return err
 		}
-		visit(r.key, value)
+		visit(r.key, value, add)
 	}
 	return err
 }
@@ -189,6 +201,24 @@ func (s *Store) Compact(ctx context.Context, space disk.Space) {
 	} else if s.Flush() == nil {
 		_ = s.cleanPartitions(ctx, int64(space.ReserveBytes()/reserveBytesPerGarbageByte), s.measureUsage().liveBytes)
 	}
+}
+
+// rewriteFile replaces file by a copy of its live records. It changes nothing if it lacks the space or cannot read them.
+func (s *Store) rewriteFile(file *dataFile) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if err := s.Err(); err != nil {
+		return err
+	}
+	e := s.newEdit()
+	index := slices.IndexFunc(e.partitions, func(p *partition) bool { return p.file == file })
+	if index < 0 || !e.hasSpaceToRewrite(e.partitions[index].LiveBytes) {
+		return nil
+	}
+	if e.rewritePartitions([]*partition{e.partitions[index]}, keyRange{}) != nil {
+		return e.abort()
+	}
+	return e.commit()
 }
 
 // RebuildIndexes rewrites every partition, which reads no hash index.

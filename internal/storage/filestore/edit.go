@@ -73,12 +73,11 @@ func (e *edit) Set(key, value []byte) {
 	if previousBytes > 0 {
 		e.writer.partition.countRecord(key, previousBytes, -1)
 	}
-	e.addValue(key, keyHash, value)
+	e.countValue(key, e.writer.addValue(key, keyHash, value))
 }
 
-func (e *edit) addValue(key []byte, keyHash uint64, value []byte) {
+func (e *edit) countValue(key []byte, recordBytes uint32) {
 	p := e.writer.partition
-	recordBytes := e.writer.addValue(key, keyHash, value)
 	p.countRecord(key, recordBytes, 1)
 	e.totalBytes += int64(recordBytes)
 	if bytes.Compare(key, p.largest) > 0 {

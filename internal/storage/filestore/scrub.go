@@ -33,6 +33,21 @@ func (s *Store) VerifyFiles(ctx context.Context, verifiedBytes *atomic.Int64) er
 	return s.verifyFiles(ctx, rate.NewLimiter(rate.Inf, verifiedChunkBytes), func(vfs.File) {}, verifiedBytes)
 }
 
+// RewriteDamagedFiles tries to rewrite each file that fails its checksum or a read, which ends damage in garbage.
+// A damaged live value stays damaged in a file that Scrub accepts, so the caller must also read all records afterwards.
+func (s *Store) RewriteDamagedFiles(ctx context.Context, limiter *rate.Limiter) error {
+	partitions := s.current.Load().partitions
+	for _, p := range partitions {
+		err := s.verifyFile(ctx, partitions, p, limiter, dropCachedPages, new(atomic.Int64))
+		if err != nil && !errors.Is(err, kv.ErrInconsistent) && ctx.Err() == nil {
+			if err := s.rewriteFile(p.file); err != nil {
+				return err
+			}
+		}
+	}
+	return ctx.Err()
+}
+
 func (s *Store) verifyFiles(ctx context.Context, limiter *rate.Limiter, prepareFile func(vfs.File), verifiedBytes *atomic.Int64) error {
 	partitions := s.current.Load().partitions
 	for _, p := range partitions {

@@ -39,6 +39,18 @@ func (w *tableWriter) addValue(key []byte, keyHash uint64, value []byte) (record
 	}
 	offset := w.getOffset()
 	w.output = appendRecord(w.output, kindValue, key, value)
+	return w.addReference(key, keyHash, offset)
+}
+
+// addEncodedValue is addValue for a whole record, which keeps its checksum.
+func (w *tableWriter) addEncodedValue(key []byte, keyHash uint64, encoded []byte) (recordBytes uint32) {
+	offset := w.getOffset()
+	w.output = append(w.output, encoded...)
+	return w.addReference(key, keyHash, offset)
+}
+
+// addReference adds a reference to the output from offset to its end.
+func (w *tableWriter) addReference(key []byte, keyHash uint64, offset uint32) (recordBytes uint32) {
 	reference := extent{offset, w.getOffset() - offset}.encode()
 	if len(w.output) >= disk.BytesPerSync {
 		w.flushOutput()

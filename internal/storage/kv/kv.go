@@ -2,6 +2,7 @@
 package kv
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 )
@@ -75,6 +76,16 @@ func VisitRecords(source Reader, visit func(key, value []byte) error) error {
 	return ScanRange(source, nil, nil, func(key, value []byte) (bool, error) { return true, visit(key, value) })
 }
 
+// ValueError is a failed read of the value of Key. Its message omits Key, which its recipient may not be permitted to see.
+type ValueError struct {
+	Key   []byte
+	cause error
+}
+
+func (e *ValueError) Error() string { return e.cause.Error() }
+
+func (e *ValueError) Unwrap() error { return e.cause }
+
 // ScanRange calls visit for the keys in [lower, upper), until visit returns false or an error.
 func ScanRange(reader Reader, lower, upper []byte, visit func(key, value []byte) (bool, error)) (err error) {
 	iterator, err := reader.NewIterator(lower, upper)
@@ -85,7 +96,7 @@ func ScanRange(reader Reader, lower, upper []byte, visit func(key, value []byte)
 	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
 		value, err := iterator.Value()
 		if err != nil {
-			return err
+			return &ValueError{bytes.Clone(iterator.Key()), err}
 		}
 		proceed, err := visit(iterator.Key(), value)
 		if !proceed || err != nil {
