@@ -242,7 +242,7 @@ func (c *Client) mutateInInternalSession(ctx context.Context, request *wire.Requ
 		if errors.Is(err, ErrQuotaExceeded) || errors.Is(err, ErrPermissionDenied) {
 			// Deletes and quota changes must work in a cell that refuses new sessions.
 			request.Id = &wire.RequestId{Key: NewRequestID()}
-			response, failure := c.pool.Execute(ctx, cell, request)
+			response, failure := c.pool.Execute(rawclient.WithOptionalKey(ctx), cell, request)
 			return response, convertFailure(failure)
 		}
 		if err != nil {

@@ -57,6 +57,9 @@ free bytes, and one replica restarted. The threshold now includes the margin tha
 **Cost.** On exhausted disks, ST10 and DM17 hold only within [the allowances](../docs/disk-space.md#exhausted-disks). Until then, one user's deletes of
 absent files can take the disks there, and so stop the acquires of all. The header of state format 5 has one more field.
 
+Later, [administration](bug-auditor-8-full-disks-refuse-administration.md) got an allowance, and [`rm` learned to omit its key](bug-auditor-1-rm-refused-on-exhausted-disks.md).
+`TestExhaustedDisksRefuseNoKeyedDelete` and `TestExhaustedDisksRefuseNoSession` are the expected failures for what remains.
+
 **The replica that was not ready.** Refused writes pass through the log with their content, and a full replica keeps little log. A backup that falls behind
 then needs a snapshot, for which it has no room beside its old state. It returned by itself after `rm -r` in every run. It cannot
 delete its old state first, for the reason in [known-20](bug-known-20-full-replica-does-not-relay.md).

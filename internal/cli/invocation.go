@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -140,6 +141,11 @@ func (i *invocation) close() {
 
 // execute sends request until it is answered or --timeout has passed.
 func (i *invocation) execute(request *wire.Request) (*wire.Response, error) {
+	return i.sendRequest(request, false)
+}
+
+// sendRequest is execute. With hasOptionalKey, it sets request.Id to nil if the cell's disks have no space for the key.
+func (i *invocation) sendRequest(request *wire.Request, hasOptionalKey bool) (*wire.Response, error) {
 	if err := convertFailure(wire.ValidateRequest(request)); err != nil {
 		return nil, err
 	}
@@ -148,6 +154,9 @@ func (i *invocation) execute(request *wire.Request) (*wire.Response, error) {
 	}
 	ctx, cancel := i.newRequestContext()
 	defer cancel()
+	if hasOptionalKey {
+		ctx = rawclient.WithOptionalKey(ctx)
+	}
 	response, err := rawclient.Execute(ctx, i.cell, request)
 	return response, i.annotateTimeout(err)
 }
@@ -158,12 +167,15 @@ func (i *invocation) executeMutation(requestID string, request *wire.Request) (*
 	mayBeRepeated := requestID != ""
 	requestID = cmp.Or(requestID, rand.Text())
 	request.Id = &wire.RequestId{Key: requestID}
-	response, err := i.execute(request)
+	// Full disks refuse a write in any case, so it keeps its key.
+	isWrite := slices.ContainsFunc(request.GetTransaction().GetOperations(),
+		func(operation *wire.FileOperation) bool { return operation.GetKind() == wire.FileOperation_PUT })
+	response, err := i.sendRequest(request, !mayBeRepeated && !isWrite)
 	// These failures precede the lookup of the stored result.
 	if code := getErrorCode(err); mayBeRepeated && (code.IsRetryable() || code == wire.Code_UNAUTHENTICATED) {
 		err = convertFailure(wire.NewError(wire.Code_OUTCOME_UNKNOWN, "an earlier command with this request ID may have taken effect; this one failed: %v", err))
 	}
-	if getErrorCode(err) == wire.Code_OUTCOME_UNKNOWN && i.command.Flags().Lookup("request-id") != nil {
+	if getErrorCode(err) == wire.Code_OUTCOME_UNKNOWN && request.Id != nil && i.command.Flags().Lookup("request-id") != nil {
 		err = addHint(err, fmt.Sprintf("Repeat the command with --request-id %s to make it take effect exactly once.", shellword.Quote(requestID)))
 	}
 	return response, err

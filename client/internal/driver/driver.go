@@ -14,6 +14,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/core/clientcore"
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/rawclient"
 )
 
 // Config configures a Driver.
@@ -158,6 +159,7 @@ func (d *Driver) Execute(ctx, scope context.Context, request *wire.Request) (*wi
 func (d *Driver) startCall(ctx, scope context.Context, request *wire.Request) (*clientcore.Call, <-chan struct{}) {
 	signal := make(chan struct{}, 1)
 	call := &clientcore.Call{Request: request, Owner: signal, Label: ctx}
+	call.HasOptionalKey = request.GetId().GetKey() != "" && rawclient.HasOptionalKey(ctx)
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		call.Deadline = deadline.Sub(d.startTime)
 	}

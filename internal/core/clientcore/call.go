@@ -29,6 +29,9 @@ type Call struct {
 	Request *wire.Request
 	// Deadline, unless it is 0, is when the caller cancels. The first copy waits for a send interval only halfway to it.
 	Deadline time.Duration
+	// HasOptionalKey lets the pool set Request.Id to nil if the disks have no space for the result of a key. The result of
+	// a gateway-assigned ID needs none for long, but a lost reply then makes the outcome unknown.
+	HasOptionalKey bool
 	// Owner and Label are for the Host and the Observer.
 	Owner, Label any
 	Response     *wire.Response
@@ -324,6 +327,9 @@ func (p *Pool) handleReply(source *connection, sent sentCopy, response *wire.Res
 	switch {
 	case call.HasEnded():
 	case outcome == Pending:
+		if call.HasOptionalKey && call.lastError.GetMessage() == wire.ResultSpaceMessage && call.copies.Abandon() == NotExecuted {
+			call.Request.Id, call.copies.isRepeatable = nil, false
+		}
 		// A new call starts from the backoff that the others have reached, or its first retries would each be a packet.
 		call.errorCount = max(call.errorCount+1, p.errorCounts[sent.lane])
 		p.errorCounts[sent.lane] = call.errorCount

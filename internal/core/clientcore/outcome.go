@@ -29,6 +29,8 @@ type Copies struct {
 	inFlightCount int
 	// isInDoubt is set once a copy has ended without proof that it had no effect.
 	isInDoubt bool
+	// isMutation allows another copy after all others were refused, whatever isRepeatable says.
+	isMutation bool
 }
 
 // NewCopies returns the Copies of a request that has not been sent. A mutation must be idempotent
@@ -36,7 +38,7 @@ type Copies struct {
 func NewCopies(request *wire.Request) Copies {
 	switch request.Class() {
 	case wire.ClassMutation:
-		return Copies{hasEffect: true, isRepeatable: true}
+		return Copies{hasEffect: true, isRepeatable: true, isMutation: true}
 	case wire.ClassAdministration:
 		isRead := !request.IsAdministrativeChange()
 		return Copies{hasEffect: !isRead, isRepeatable: isRead}
@@ -99,7 +101,7 @@ func (c *Copies) Abandon() Outcome {
 }
 
 func (c *Copies) decideWithoutResult() Outcome {
-	if c.isRepeatable {
+	if c.isRepeatable || c.isMutation && c.Abandon() == NotExecuted {
 		return Pending
 	}
 	return c.Abandon()

@@ -165,9 +165,10 @@ func (t *aclTable) setRule(subject aclSubject, permissions uint32) {
 func (m *Machine) setACLRule(rule *wire.AclRule) *wire.Error {
 	subject, table := aclSubject{strings.Clone(rule.Path), strings.Clone(rule.Principal)}, m.pendingACL
 	if rule.Permissions != 0 && table.rules[subject] == 0 {
-		if err := cmp.Or(checkQuota("the limit of ACL rules", uint64(len(table.rules))+1, maxACLRules), m.checkGrowth()); err != nil {
+		if err := cmp.Or(checkQuota("the limit of ACL rules", uint64(len(table.rules))+1, maxACLRules), m.checkSettingGrowth(1)); err != nil {
 			return err
 		}
+		m.recordSettingGrowth(1)
 	}
 	if table == m.acl.Load() {
 		m.pendingACL = &aclTable{maps.Clone(table.rules), maps.Clone(table.ruleCounts), table.maxPathBytes, 0}

@@ -10,6 +10,8 @@ import (
 const (
 	// maxExtraSessionCount sessions may exist beyond header.BaseSessionCount.
 	maxExtraSessionCount = 256
+	// maxExtraSettingCount limits header.ExtraSettingCount.
+	maxExtraSettingCount = 256
 	// exhaustedDiskSessionResultCount is enough for an acquire and its cancellation.
 	exhaustedDiskSessionResultCount = 2
 	exhaustedDiskErrorTextBytes     = 128
@@ -22,14 +24,16 @@ func (m *Machine) checkDiskPressure(request *wire.Request) *wire.Error {
 		return newDiskPressureError()
 	}
 	// Each of the following requests adds to the watch history.
-	switch {
+	switch change := request.GetChangeGroup(); {
 	case !m.isRefusingGrowth():
 		return nil
-	case request.GetChangeGroup() != nil && !m.isRemoval(request):
+	case change.GetAction() == wire.ChangeGroup_CONFIGURE:
 		return newDiskPressureError()
+	case change != nil && !m.isRemoval(request):
+		return m.checkSettingGrowth(countChangedSettings(change))
 	case request.GetJoinGroup() != nil || request.GetReportShardFailure() != nil || request.GetReportPreparations() != nil:
 		// A worker retries OVERLOADED, and could not be granted a shard meanwhile.
-		return wire.NewError(wire.Code_OVERLOADED, "%s", newDiskPressureError().Message)
+		return wire.NewError(wire.Code_OVERLOADED, wire.DiskSpaceMessage)
 	default:
 		return nil
 	}
@@ -43,26 +47,33 @@ func (m *Machine) isRefusingGrowth() bool {
 	return m.diskPressure >= wire.DiskPressure_DISK_PRESSURE_REFUSE_GROWTH && m.hasFormat5()
 }
 
-// checkGrowth refuses a new access rule or quota.
-func (m *Machine) checkGrowth() *wire.Error {
-	if m.isRefusingGrowth() {
+func countChangedSettings(change *wire.ChangeGroup) uint64 { return uint64(max(len(change.Costs), 1)) }
+
+func (m *Machine) checkSettingGrowth(settingCount uint64) *wire.Error {
+	if m.isRefusingGrowth() && m.header.ExtraSettingCount+settingCount > maxExtraSettingCount {
 		return newDiskPressureError()
 	}
 	return nil
 }
 
-// checkSessionGrowth always admits the replacement of a session that has ended. A client that is refused deletes files
-// with a key, as at max_sessions.
-func (m *Machine) checkSessionGrowth() *wire.Error {
-	if m.header.SessionCount < m.header.BaseSessionCount+maxExtraSessionCount {
-		return nil
+func (m *Machine) recordSettingGrowth(settingCount uint64) {
+	if m.isRefusingGrowth() {
+		m.header.ExtraSettingCount += settingCount
 	}
-	return m.checkGrowth()
 }
 
-func (m *Machine) recordBaseSessionCount() {
-	if m.hasFormat5() && !m.isRefusingGrowth() {
-		m.header.BaseSessionCount = m.header.SessionCount
+// checkSessionGrowth always admits the replacement of a session that has ended. A client that is refused deletes files
+// without one, as at max_sessions.
+func (m *Machine) checkSessionGrowth() *wire.Error {
+	if m.isRefusingGrowth() && m.header.SessionCount >= m.header.BaseSessionCount+maxExtraSessionCount {
+		return newDiskPressureError()
+	}
+	return nil
+}
+
+func (m *Machine) resetGrowthAllowances() {
+	if m.hasFormat5() {
+		m.header.BaseSessionCount, m.header.ExtraSettingCount = m.header.SessionCount, 0
 	}
 }
 
@@ -107,9 +118,9 @@ func shortenError(err *wire.Error) *wire.Error {
 }
 
 func newDiskPressureError() *wire.Error {
-	return wire.NewError(wire.Code_QUOTA_EXCEEDED, "too many replicas lack disk space; delete files, or free or add space on their disks")
+	return wire.NewError(wire.Code_QUOTA_EXCEEDED, wire.DiskSpaceMessage)
 }
 
 func newResultSpaceError() *wire.Error {
-	return wire.NewError(wire.Code_OVERLOADED, "the result of the request cannot be stored: %s", newDiskPressureError().Message)
+	return wire.NewError(wire.Code_OVERLOADED, wire.ResultSpaceMessage)
 }

@@ -150,3 +150,66 @@ func TestFullCellWithoutFilesFreesItsKeyedResults(t *testing.T) {
 	require.Nil(t, h.submitUnderPressure(refuseGrowth, nil, newDeleteRequest("/file")).Error)
 	knownissue.ExpectFailure(t, "storage-3", h.countKeys(kindCallerResult) == 0)
 }
+
+func TestUpgradeOnExhaustedDisksLeavesTheAllowanceOfSessions(t *testing.T) {
+	h := newHarnessWithFormat(t, wire.StateFormat4)
+	for range maxExtraSessionCount {
+		h.openSession("user")
+	}
+	h.applyLogEntry(&wire.Entry{StateFormat: wire.StateFormat5, DiskPressure: refuseGrowth})
+	for range maxExtraSessionCount {
+		require.Nil(t, h.submitUnderPressure(refuseGrowth, nil, newRequest(&wire.CreateSession{})).Error)
+	}
+	requireQuotaError(t, h.submitUnderPressure(refuseGrowth, nil, newRequest(&wire.CreateSession{})).Error, "disk space")
+}
+
+func TestAdministrationWorksOnFullDisks(t *testing.T) {
+	for _, pressure := range []wire.DiskPressure{wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, refuseGrowth} {
+		h := newHarness(t, 0)
+		h.requireSuccess(newGroupRequest(wire.ChangeGroup_CREATE, 0, ""))
+		for _, request := range []*wire.Request{
+			newGroupRequest(wire.ChangeGroup_CORDON, 0, "w"), newGroupRequest(wire.ChangeGroup_UNCORDON, 0, "w"),
+			newGroupRequest(wire.ChangeGroup_PIN, 0, "w"), newGroupRequest(wire.ChangeGroup_UNPIN, 0, ""),
+			newGroupRequest(wire.ChangeGroup_DISABLE, 0, ""), newGroupRequest(wire.ChangeGroup_ENABLE, 0, ""),
+			newRequest(&wire.ChangeGroup{Action: wire.ChangeGroup_SET_COSTS, Path: "/g0", Costs: []*wire.ShardCost{{Cost: 5}}}),
+			newRequest(&wire.SetAcl{Rule: &wire.AclRule{Path: "/a", Principal: "*", Permissions: wire.PermissionRead}}),
+			newRequest(&wire.SetQuota{Principal: "flood", MaxSessions: new(uint64(1))}),
+		} {
+			require.Nil(t, h.submitUnderPressure(pressure, nil, request).Error, "%v: %v", pressure, request)
+		}
+	}
+}
+
+func TestAllowanceOfSettingsReturnsOnlyWithDiskSpace(t *testing.T) {
+	h := newHarness(t, 0)
+	h.requireSuccess(newGroupRequest(wire.ChangeGroup_CREATE, 0, ""))
+	addCordon := func() *wire.Error {
+		return h.submitUnderPressure(refuseGrowth, nil, newGroupRequest(wire.ChangeGroup_CORDON, 0, "w")).Error
+	}
+	for number := range maxExtraSettingCount / 2 {
+		require.Nil(t, addCordon())
+		require.Nil(t, h.submitUnderPressure(refuseGrowth, nil, newRequest(&wire.SetQuota{Principal: fmt.Sprint(number), MaxSessions: new(uint64(1))})).Error)
+	}
+	h.reopen()
+	requireQuotaError(t, addCordon(), "disk space")
+	h.advanceClock(time.Second)
+	require.Nil(t, addCordon())
+}
+
+func TestExhaustedDisksRefuseNoKeyedDelete(t *testing.T) {
+	h := newHarness(t, 0)
+	var err *wire.Error
+	for number := 0; number < 2500 && err == nil; number++ {
+		h.requireSuccess(newPutRequest("/file", nil))
+		err = h.submitUnderPressure(refuseGrowth, nil, setRequestKey(newDeleteRequest("/file"), fmt.Sprintf("%0200d", number))).Error
+	}
+	knownissue.ExpectFailure(t, "storage-5", err == nil)
+}
+
+func TestExhaustedDisksRefuseNoSession(t *testing.T) {
+	h := newHarness(t, 0)
+	for range maxExtraSessionCount + 1 {
+		h.submitUnderPressure(refuseGrowth, nil, newRequest(&wire.CreateSession{}))
+	}
+	knownissue.ExpectFailure(t, "storage-5", h.header.SessionCount > maxExtraSessionCount)
+}

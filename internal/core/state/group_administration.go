@@ -80,6 +80,7 @@ func (m *Machine) changeGroup(request *wire.ChangeGroup, caller *wire.Caller) *w
 		err = m.setShardCosts(g, request.Costs)
 	}
 	if err == nil {
+		m.recordSettingGrowth(countChangedSettings(request))
 		m.finishGroupChange(g)
 	}
 	return err

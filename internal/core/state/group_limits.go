@@ -133,9 +133,9 @@ func (m *Machine) checkGroupStorage(addedBytes uint64) *wire.Error {
 }
 
 // checkPlacementStorage is checkGroupStorage for a cordon, a pin, a cost or a disabled shard. Operators need those in a full
-// cell too, and their number is limited, so they are refused only where the claims of the resulting moves would be.
+// cell too, and their number is limited, so from format 5 on only checkDiskPressure refuses them.
 func (m *Machine) checkPlacementStorage(addedBytes uint64) *wire.Error {
-	if m.hasFormat5() && !m.isRefusingAcquires() {
+	if m.hasFormat5() {
 		return nil
 	}
 	return m.checkGroupStorage(addedBytes)

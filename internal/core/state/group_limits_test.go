@@ -101,8 +101,11 @@ func TestCostsThatLackDiskSpaceChangeNoOtherCost(t *testing.T) {
 	require.Nil(t, h.setShardCount("", "/g0", 2))
 	change := &wire.ChangeGroup{Action: wire.ChangeGroup_SET_COSTS, Path: "/g0", Costs: []*wire.ShardCost{{Cost: 5}}}
 	h.requireSuccess(newRequest(change))
+	for range maxExtraSettingCount - 1 { // The allowance then fits one cost.
+		require.Nil(t, h.submitUnderPressure(refuseGrowth, nil, newRequest(change)).Error)
+	}
 	change.Costs = []*wire.ShardCost{{Cost: 9}, {Index: 1, Cost: 9}}
-	requireQuotaError(t, h.submitUnderPressure(wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, nil, newRequest(change)).Error, "disk space")
+	requireQuotaError(t, h.submitUnderPressure(refuseGrowth, nil, newRequest(change)).Error, "disk space")
 	require.Equal(t, map[uint32]shardSettings{0: {ExtraCost: 4}}, h.groups.byPath["/g0"].shardSettings)
 }
 

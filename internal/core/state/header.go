@@ -43,8 +43,10 @@ type header struct {
 type format5Fields struct {
 	// CounterOffset bounds how far an operator's floor has put the counters ahead of the Unix time in microseconds.
 	CounterOffset uint64
-	// BaseSessionCount is SessionCount after the last entry that did not refuse growth.
+	// BaseSessionCount is SessionCount after the last entry that did not refuse growth, or at a later upgrade.
 	BaseSessionCount uint64
+	// ExtraSettingCount counts the new access rules and quotas, and the changes of placement, since then.
+	ExtraSettingCount uint64
 }
 
 // format4Fields is zero before the upgrade to format 4.

@@ -202,7 +202,9 @@ func (m *Machine) applyBody(body *wire.Entry, gatewayNonce uint64, output *Outpu
 		m.performDueWork(commandCount, !body.DefersDueWork)
 	}
 	m.scanNewShards()
-	m.recordBaseSessionCount()
+	if !m.isRefusingGrowth() {
+		m.resetGrowthAllowances()
+	}
 	output.Results, m.removals.releasedResults = append(output.Results, m.removals.releasedResults...), nil
 }
 

@@ -101,9 +101,10 @@ func (m *Machine) setQuota(request *wire.SetQuota) *wire.Error {
 		return nil
 	}
 	if existing == nil {
-		if err := cmp.Or(checkQuota("the limit of quotas", uint64(m.quotas.getCount())+1, maxQuotaCount), m.checkGrowth()); err != nil {
+		if err := cmp.Or(checkQuota("the limit of quotas", uint64(m.quotas.getCount())+1, maxQuotaCount), m.checkSettingGrowth(1)); err != nil {
 			return err
 		}
+		m.recordSettingGrowth(1)
 		m.addQuota(q)
 	}
 	m.writeQuota(q)

@@ -157,28 +157,34 @@ func TestFullCellWithoutFilesFreesItsHistories(t *testing.T) {
 }
 
 func TestRefusalsOnFullDisksBlockNoWithdrawalOrDelete(t *testing.T) {
-	h := newHarness(t, 0)
-	sessionID := h.submitUnderPressure(0, nil, newRequest(&wire.CreateSession{})).GetSession().Id
-	h.requireSuccess(newRequest(&wire.Acquire{Path: "/lock", SessionId: sessionID}))
-	submitKeyed := func(request *wire.Request, key ...any) *wire.Response {
-		return h.submitUnderPressure(wire.DiskPressure_DISK_PRESSURE_REFUSE_GROWTH, nil, setRequestKey(request, fmt.Sprint(key...)))
+	for _, pressure := range []wire.DiskPressure{wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, refuseGrowth} {
+		t.Run(pressure.String(), func(t *testing.T) {
+			h := newHarness(t, 0)
+			sessionID := h.submitUnderPressure(0, nil, newRequest(&wire.CreateSession{})).GetSession().Id
+			h.requireSuccess(newRequest(&wire.Acquire{Path: "/lock", SessionId: sessionID}))
+			submitKeyed := func(request *wire.Request, key ...any) *wire.Response {
+				return h.submitUnderPressure(pressure, nil, setRequestKey(request, fmt.Sprint(key...)))
+			}
+			var last *wire.Response
+			for number := range 4000 {
+				last = submitKeyed(newPutRequest("/file", nil), "put", number)
+			}
+			require.Equal(t, wire.Code_OVERLOADED, last.GetError().GetCode())
+			require.Equal(t, wire.Code_NOT_FOUND, submitKeyed(newDeleteRequest("/absent"), "delete").GetError().GetCode())
+			for number := range 4000 {
+				submitKeyed(newDeleteRequest("/absent"), "delete", number)
+				submitKeyed(newRequest(&wire.CancelAcquire{Path: "/other", SessionId: sessionID}), "cancel", number)
+			}
+			if pressure == refuseGrowth { // Until then, no delete or cancellation may be refused.
+				require.Less(t, h.countKeys(kindResultQueue), 4000)
+			}
+			withdrawWaiter := func(path string) *wire.Response {
+				return submitKeyed(newRequest(&wire.CancelAcquire{Path: path, SessionId: sessionID, WaiterId: &wire.RequestId{Key: "acquire"}}), path)
+			}
+			require.NotZero(t, withdrawWaiter("/lock").GetAcquire().GetSequencer())
+			require.Equal(t, wire.Code_CANCELLED, withdrawWaiter("/other").GetError().GetCode())
+		})
 	}
-	var last *wire.Response
-	for number := range 4000 {
-		last = submitKeyed(newPutRequest("/file", nil), "put", number)
-	}
-	require.Equal(t, wire.Code_OVERLOADED, last.GetError().GetCode())
-	require.Equal(t, wire.Code_NOT_FOUND, submitKeyed(newDeleteRequest("/absent"), "delete").GetError().GetCode())
-	for number := range 4000 {
-		submitKeyed(newDeleteRequest("/absent"), "delete", number)
-		submitKeyed(newRequest(&wire.CancelAcquire{Path: "/other", SessionId: sessionID}), "cancel", number)
-	}
-	require.Less(t, h.countKeys(kindResultQueue), 4000)
-	withdrawWaiter := func(path string) *wire.Response {
-		return submitKeyed(newRequest(&wire.CancelAcquire{Path: path, SessionId: sessionID, WaiterId: &wire.RequestId{Key: "acquire"}}), path)
-	}
-	require.NotZero(t, withdrawWaiter("/lock").GetAcquire().GetSequencer())
-	require.Equal(t, wire.Code_CANCELLED, withdrawWaiter("/other").GetError().GetCode())
 }
 
 func TestKeyedDeletesOfOneTeamLeaveTheQuotaOfAnother(t *testing.T) {

@@ -217,6 +217,9 @@ func (m *Machine) retainResult(id *wire.RequestId, caller *wire.Caller, result s
 	element := queueElement{expiresAt: now + retention}
 	if m.hasFormat5() && (id.Key != "" || m.isRefusingAcquires()) {
 		element.accountBytes, element.account = getChargedResultBytes(m.key, result), account
+		if account == allowanceAccount {
+			element.accountBytes += (storedKeyCopyCount - 1) * uint64(len(m.key))
+		}
 	}
 	switch {
 	case id.Key == "":

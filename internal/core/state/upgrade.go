@@ -46,6 +46,7 @@ func (m *Machine) upgradeFormat(version uint32) {
 			m.header.raiseCounterOffset(0, uint64(m.timeUnixUs))
 		}
 		m.header.Format = version
+		m.resetGrowthAllowances()
 		m.writes.hashEffect(digestKey, m.writes.digest.hashComparableKinds())
 	}
 }

@@ -5,6 +5,13 @@ import (
 	"strings"
 )
 
+const (
+	// DiskSpaceMessage is the message of a QUOTA_EXCEEDED that full disks cause.
+	DiskSpaceMessage = "too many replicas lack disk space; delete files, or free or add space on their disks"
+	// ResultSpaceMessage is that of an OVERLOADED. Clients compare it, so it is part of the protocol.
+	ResultSpaceMessage = "the result of the request cannot be stored: " + DiskSpaceMessage
+)
+
 // NewError returns an Error with a formatted message.
 func NewError(code Code, format string, arguments ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}

@@ -19,6 +19,8 @@ const (
 	// Without any retained log, every snapshot would be out of date before its transfer ends.
 	minLogShareDivisor = 4
 	maxLogSegmentBytes = 16 << 20
+	// allowanceBytes is the space for everything that the state still accepts while growth is refused.
+	allowanceBytes = 4 << 20
 	// MaxCompactionBytes is enough for a state of any size, because cleaning keeps up with the deletions.
 	MaxCompactionBytes = 2 << 30
 	// unknownSpaceBytes stands for the size and the free space of a file system that reports neither.
@@ -100,8 +102,8 @@ func (s Space) ComputePressure(previous wire.DiskPressure) wire.DiskPressure {
 		return freeBytes < thresholdBytes || previous >= pressure && freeBytes < thresholdBytes+s.ReserveBytes()/4
 	}
 	switch {
-	// This refuses what a full cell otherwise accepts, so it ends as soon as the deletions and the log have their space.
-	case s.FreeBytes < s.CompactionBytes+s.ReserveBytes()/8:
+	// This refuses what a full cell otherwise accepts, so it ends as soon as the deletions, the log and the allowances have their space.
+	case s.FreeBytes < s.CompactionBytes+s.ReserveBytes()/8+min(s.ReserveBytes()/8, allowanceBytes):
 		return wire.DiskPressure_DISK_PRESSURE_REFUSE_GROWTH
 	// The histories of locks must leave the space of deletions. UnflushedBytes is omitted, because it includes refused writes.
 	case isBelow(s.FreeBytes-min(s.FreeBytes, s.CompactionBytes), s.ReserveBytes()/4, wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES):

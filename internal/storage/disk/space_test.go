@@ -9,17 +9,19 @@ import (
 )
 
 func TestAcquiresLeaveTheSpaceOfDeletions(t *testing.T) {
-	space := Space{TotalBytes: 128 << 20, CompactionBytes: 30 << 20}
+	space := Space{TotalBytes: 1 << 30, CompactionBytes: 30 << 20}
 	space.FreeBytes = space.CompactionBytes + space.ReserveBytes()/2
 	require.Equal(t, wire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES, space.ComputePressure(0))
-	space.FreeBytes = space.CompactionBytes + space.ReserveBytes()/8
+	space.FreeBytes = space.CompactionBytes + space.ReserveBytes()/4 - 1
 	require.Equal(t, wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, space.ComputePressure(0))
 }
 
 func TestGrowthIsRefusedOnlyWhileDeletionsLackTheirSpace(t *testing.T) {
-	space := Space{TotalBytes: 128 << 20, CompactionBytes: 30 << 20, FreeBytes: 32<<20 - 1}
-	pressure := space.ComputePressure(0)
-	require.Equal(t, wire.DiskPressure_DISK_PRESSURE_REFUSE_GROWTH, pressure)
-	space.FreeBytes++
-	require.Equal(t, wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, space.ComputePressure(pressure))
+	for totalBytes, marginBytes := range map[uint64]uint64{128 << 20: 4 << 20, 1 << 30: 20 << 20} {
+		space := Space{TotalBytes: totalBytes, CompactionBytes: 30 << 20, FreeBytes: 30<<20 + marginBytes - 1}
+		pressure := space.ComputePressure(0)
+		require.Equal(t, wire.DiskPressure_DISK_PRESSURE_REFUSE_GROWTH, pressure)
+		space.FreeBytes++
+		require.Equal(t, wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, space.ComputePressure(pressure))
+	}
 }
