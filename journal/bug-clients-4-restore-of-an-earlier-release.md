@@ -1,4 +1,4 @@
-# clients-4: new clients do not follow the restore of a cell of 3a6293b
+# clients-4: new clients do not follow the restore of a cell of 3a6293b (open)
 
 **Found by** the tester `clients`.
 
@@ -7,14 +7,10 @@
 **Cause.** Since the fix of goclient-7, a client follows only a cell that names the client's cell as an ancestor. 3a6293b reports no
 ancestors and no alias IDs, and its backup files lack the cell ID.
 
-**Fix.** If either cell reports no alias IDs, the Go and Python clients accept other evidence: the new cell advertises the addresses of a
-majority of the known voters, without which the old cell cannot serve. The survey still applies. The cell of goclient-7, at a former
-address, does not qualify.
+**Why it is open.** Such a cell gives the same answers as an unrelated one. To follow it without evidence would bring back the two shard
+owners and the lost write of goclient-7. The [restart](../docs/discovery.md#one-cell) is an upgrade step instead.
 
-**Cost.** Until the upgrade, a client also follows a cell that is initialized again at the same addresses, as clients of 3a6293b do.
+**Failed attempt.** ec63ba8 followed a cell that advertised the addresses of a majority of the known voters. That sent writes to an
+unrelated cell ([balancers-1](bug-balancers-1-unrelated-cell-with-the-same-addresses.md)), and was removed.
 
-**Limit.** Such a restore at other advertised addresses gives the same answers as an unrelated cell, and needs a
-[restart](../docs/discovery.md#one-cell) of the clients.
-
-**Test.** `TestClientFollowsTheRestoreOfACellThatReportsNoLineage` in `internal/core/clientcore`, and
-`test_voter_addresses_replace_the_ids_of_an_earlier_release` in Python.
+**Test.** `TestClientFollowsTheRestoreOfACellThatReportsNoLineage` in `internal/core/clientcore` is the expected failure.

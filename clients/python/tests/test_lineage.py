@@ -46,17 +46,10 @@ def test_removed_voter_blocks_no_successor(informed_by: str, monkeypatch: pytest
 @pytest.mark.parametrize(
     ("own_aliases", "other_aliases"), [([], []), (["a"], []), ([], ["b"]), (["a"], ["b"])]
 )
-def test_voter_addresses_replace_the_ids_of_an_earlier_release(
-    own_aliases: list[str], other_aliases: list[str]
+@pytest.mark.parametrize("addresses", ["111", "1", "123"])
+def test_equal_advertised_addresses_do_not_make_a_successor(
+    own_aliases: list[str], other_aliases: list[str], addresses: str
 ) -> None:
-    def create_identity(cell_id: str, alias_ids: list[str], addresses: str) -> Json:
-        members = [{"http_address": address, "gateway_only": address == "g"} for address in addresses]
-        return {"cell_id": cell_id, "alias_ids": alias_ids, "members": members}
-
-    original = create_identity("original", own_aliases, "123g")
-    restored = create_identity("restored", other_aliases, "124")
-    lineage = Lineage().add_identity(original).add_identity({"cell_id": "original"})
-    assert lineage.is_succeeded_by(restored) == (not (own_aliases and other_aliases))
-    assert not lineage.is_succeeded_by(create_identity("unrelated", other_aliases, "145g"))
-    assert not lineage.add_identity(restored).is_succeeded_by(original)
-    assert not lineage.add_identity(create_identity("original", own_aliases, "156")).is_succeeded_by(restored)
+    members = [{"http_address": address, "gateway_only": False} for address in addresses]
+    lineage = Lineage().add_identity({"cell_id": "original", "alias_ids": own_aliases, "members": members})
+    assert not lineage.is_succeeded_by({"cell_id": "other", "alias_ids": other_aliases, "members": members})

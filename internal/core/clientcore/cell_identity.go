@@ -36,8 +36,7 @@ type survey struct {
 func (p *Pool) checkCell(target *endpoint, hello *wire.ServerHello, now time.Duration) error {
 	status := hello.GetStatus()
 	cellID := status.GetCellId()
-	isSuccessor := p.lineage.isSuccessor(status, hasMajorityOfAddresses(hello.GetMemberDirectory(), p.directory))
-	mayReplace := isSuccessor && status.GetServing() && p.countConnectionsBefore(rankStalled, now) == 0
+	mayReplace := p.lineage.isSuccessor(status) && status.GetServing() && p.countConnectionsBefore(rankStalled, now) == 0
 	if cellID == p.cellID || (!target.isLearned && (cellID == 0 || p.cellID == 0 || mayReplace)) {
 		return nil
 	}

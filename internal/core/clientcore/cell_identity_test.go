@@ -86,18 +86,20 @@ func TestClientKeepsItsSilentCellBesideARestoredCopy(t *testing.T) {
 	knownissue.ExpectFailure(t, "goclient-7", pool.CellID() == 1)
 }
 
+// The client receives the same frames as from an unrelated cell, which it must not follow.
 func TestClientFollowsTheRestoreOfACellThatReportsNoLineage(t *testing.T) {
 	for name, statuses := range map[string][2]*wire.GatewayStatus{
 		"both of 3a6293b":     {{CellId: 1, Serving: true}, {CellId: 2, Serving: true}},
 		"original of 3a6293b": {{CellId: 1, Serving: true}, newCellStatus(2, 1+aliasOffset)},
 		"copy of 3a6293b":     {newCellStatus(1), {CellId: 2, Serving: true}},
 	} {
-		for movedVoterCount, expectedCellID := range []uint64{2, 2, 1} {
+		for movedVoterCount := range tierVoterCount {
 			m := newTier(0)
 			m.replaceMembers(statuses[0], voterConfig.Endpoints...)
 			m.startClients(1, voterConfig)
 			m.runFor(time.Minute)
 			pool, directory := m.hosts[0].pool, m.directory
+			require.EqualValues(t, 1, pool.CellID(), name)
 			members := slices.Clone(directory.Members)
 			for index := range movedVoterCount {
 				address := fmt.Sprint("moved", index)
@@ -108,11 +110,34 @@ func TestClientFollowsTheRestoreOfACellThatReportsNoLineage(t *testing.T) {
 			m.directory = directory
 			m.replaceMembers(statuses[1], voterConfig.Endpoints...)
 			m.runFor(time.Minute)
-			require.Equal(t, expectedCellID, pool.CellID(), "%s, %d moved voters", name, movedVoterCount)
-			m.replaceMembers(statuses[0], voterConfig.Endpoints...)
-			m.runFor(time.Minute)
-			require.Equal(t, expectedCellID, pool.CellID(), "%s: a client never returns", name)
+			knownissue.ExpectFailure(t, "clients-4", pool.CellID() == 2)
 		}
+	}
+}
+
+// Both cells have the same flags, and the client reaches them only through the load balancer r0.
+func TestClientRejectsAnUnrelatedCellThatAdvertisesTheSameAddresses(t *testing.T) {
+	for name, addresses := range map[string][]string{
+		"shared address":    {"r0", "r0", "r0"},
+		"one voter":         {"r0"},
+		"private addresses": {"r1", "r2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newTier(0)
+			m.killMember("r1")
+			m.killMember("r2")
+			var members []*wire.MemberAddresses
+			for index, address := range addresses {
+				members = append(members, &wire.MemberAddresses{Name: fmt.Sprint("r", index), ClientAddress: address})
+			}
+			m.setMembers(members)
+			m.replaceMembers(newCellStatus(1), "r0")
+			m.startClients(1, PoolConfig{Endpoints: []string{"r0"}, UsesTLS: true})
+			m.runFor(time.Minute)
+			m.replaceMembers(&wire.GatewayStatus{CellId: 2, Serving: true}, "r0")
+			m.runFor(time.Minute)
+			require.EqualValues(t, 1, m.hosts[0].pool.CellID())
+		})
 	}
 }
 

@@ -24,29 +24,9 @@ func (l *lineage) recordStatus(status *wire.GatewayStatus) {
 func (l *lineage) leaveCell() { l.ownIDs, l.formerIDs = nil, addIDs(l.formerIDs, l.ownIDs...) }
 
 // isSuccessor reports whether the cell of status was restored from the pool's cell or from a former one, and is not a former one.
-// Release 3a6293b reports no alias or ancestor IDs. If either cell runs it, the evidence is hasVoterAddresses: the pool's cell
-// cannot serve without a majority of its voters.
-func (l *lineage) isSuccessor(status *wire.GatewayStatus, hasVoterAddresses bool) bool {
+func (l *lineage) isSuccessor(status *wire.GatewayStatus) bool {
 	isFormer := slices.Contains(l.formerIDs, status.GetCellId()) || haveCommonID(l.formerIDs, status.GetAliasIds())
-	isDescendant := haveCommonID(l.ownIDs, status.GetAncestorIds()) || haveCommonID(l.formerIDs, status.GetAncestorIds())
-	lacksIDs := len(l.ownIDs) == 1 || len(status.GetAliasIds()) == 0
-	return !isFormer && (isDescendant || (lacksIDs && hasVoterAddresses))
-}
-
-// hasMajorityOfAddresses reports whether the members of other advertise the addresses of most voters of own.
-func hasMajorityOfAddresses(other, own *wire.MemberDirectory) bool {
-	voterCount, matchCount := 0, 0
-	for _, voter := range own.GetMembers() {
-		if voter.GatewayOnly {
-			continue
-		}
-		voterCount++
-		hasAddress := func(member *wire.MemberAddresses) bool { return member.ClientAddress == voter.ClientAddress }
-		if voter.ClientAddress != "" && slices.ContainsFunc(other.GetMembers(), hasAddress) {
-			matchCount++
-		}
-	}
-	return matchCount > voterCount/2
+	return !isFormer && (haveCommonID(l.ownIDs, status.GetAncestorIds()) || haveCommonID(l.formerIDs, status.GetAncestorIds()))
 }
 
 func addIDs(ids []uint64, addedIDs ...uint64) []uint64 {
