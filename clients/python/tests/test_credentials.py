@@ -1,7 +1,10 @@
 """When Credentials reads its files."""
 
+import ssl
 from pathlib import Path
 from unittest import mock
+
+import pytest
 
 import lockcell
 
@@ -27,3 +30,31 @@ def test_only_new_or_changed_files_are_read(tmp_path: Path) -> None:
         assert credentials.get_context() is first_context
         path.write_text("second")
         assert credentials.get_context() is not first_context
+
+
+def test_refusal_is_final_only_for_the_current_files(tmp_path: Path) -> None:
+    path = tmp_path / "all.pem"
+    path.write_text("first")
+    previous_context, current_context = (ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT) for _ in range(2))
+    refusal = ssl.SSLError()
+    refusal.reason = "TLSV1_ALERT_UNKNOWN_CA"
+
+    def complete_renewal_and_refuse(*_: object) -> None:
+        path.write_text("second")
+        credentials.get_context()  # Another thread can reload the files before the refusal arrives.
+        raise refusal
+
+    with (
+        mock.patch("lockcell.Credentials._create_context", side_effect=[previous_context, current_context]),
+        mock.patch("lockcell._endpoint.HTTPSConnection") as create_connection,
+    ):
+        create_connection.return_value.request.side_effect = complete_renewal_and_refuse
+        credentials = lockcell.Credentials(path, path, path)
+        path.unlink()
+        with (
+            lockcell.Client(["127.0.0.1:1"], credentials=credentials) as client,
+            pytest.raises(lockcell.UnauthenticatedError),
+        ):
+            client.get("/a")
+    contexts = [call.kwargs["context"] for call in create_connection.call_args_list]
+    assert contexts == [previous_context, current_context]

@@ -60,7 +60,9 @@ class Client(GroupMethods, QuotaMethods, TrafficMethods):
         if credentials and ssl_context:
             raise ValueError("credentials and ssl_context are both set, expected at most one")
         get_ssl_context = (lambda: ssl_context) if ssl_context else None
-        options = ConnectionOptions(credentials.get_context if credentials else get_ssl_context, insecure)
+        options = ConnectionOptions(get_ssl_context, insecure)
+        if credentials:
+            options = ConnectionOptions(credentials.get_context, insecure, credentials._get_last_reload_error)
         if endpoints is None:
             endpoints = os.environ.get("LOCKCELL_HTTP_ENDPOINTS") or _DEFAULT_ENDPOINTS
         addresses = endpoints.split(",") if isinstance(endpoints, str) else endpoints

@@ -15,7 +15,8 @@ _FileVersions = list[tuple[int, ...]]
 class Credentials:
     """The PEM files of a client. They are checked for changes before each new connection.
 
-    If a file is unreadable, or the certificate does not match the key, the previous contents stay in use.
+    If a file is unreadable, or the certificate does not match the key, the previous contents stay in use,
+    and calls retry if the cell refuses those.
     """
 
     def __init__(
@@ -27,6 +28,7 @@ class Credentials:
         self._paths = [Path(path).absolute() for path in (ca_file, certificate_file, key_file)]
         # The file versions, contents and context are one attribute, so that threads need no mutex.
         self._loaded = (self._get_versions(), self._read_files(), self._create_context())
+        self._last_reload_error: OSError | None = None
 
     def get_context(self) -> ssl.SSLContext:
         """Return the context for the current files."""
@@ -40,8 +42,12 @@ class Credentials:
                     context = self._create_context()
                 self._loaded = (versions, contents, context)
         except OSError as error:
+            self._last_reload_error = OSError(str(error))  # The copy retains no stack frames.
             logging.getLogger("lockcell").warning("TLS files rejected: %s", error)
         return context
+
+    def _get_last_reload_error(self) -> OSError | None:
+        return self._last_reload_error
 
     def _get_versions(self) -> _FileVersions | None:
         """Return None if a file is so new that its next change might not alter the result."""

@@ -25,6 +25,8 @@ class ConnectionOptions:
     get_ssl_context: Callable[[], ssl.SSLContext] | None = None
     # Permits the loopback ports of other users.
     is_insecure: bool = False
+    # Returns a new object after each call of get_ssl_context that fell back to the previous TLS files.
+    get_last_reload_error: Callable[[], OSError | None] = lambda: None
 
 
 class Endpoint:

@@ -148,6 +148,7 @@ class Transport:
         self.attempt_timeout = attempt_timeout
         self._discovery = Discovery(addresses, options)
         self.uses_tls = options.get_ssl_context is not None
+        self._get_last_reload_error = options.get_last_reload_error
         self._uses_discovery = uses_discovery
         self._discovery_thread: threading.Thread | None = None
         self._schedule_discovery(_FIRST_DISCOVERY_DELAY_SECONDS)
@@ -216,6 +217,7 @@ class Transport:
         description = "no attempt was made"
         while True:
             errors: list[Exception] = []
+            earlier_reload_error, reload_problem = self._get_last_reload_error(), ""
             for _ in self._endpoints:
                 remaining = deadline - read_clock()
                 if self.is_closed:
@@ -229,7 +231,8 @@ class Transport:
                 except CellReplacedError:
                     raise
                 except RETRYABLE_ERRORS as error:
-                    description = f"{endpoint.address}: {error}"
+                    reload_problem = self._describe_reload_problem(earlier_reload_error)
+                    description = f"{endpoint.address}: {error}{reload_problem}"
                     errors.append(error)
                     self.report_failure(endpoint, error)
                     if not (self.is_closed or _is_connection_refused(error)):
@@ -241,9 +244,14 @@ class Transport:
                     self._shared_backoff.reset()
                     self._maybe_start_discovery()
                     return result
-            _check_for_rejection(errors, description)
+            _check_for_rejection(errors, description, reload_problem)
             wait_in_slices(time.sleep, min(random.uniform(backoff / 2, backoff), deadline - read_clock()))
             backoff = min(2 * backoff, MAX_BACKOFF_SECONDS)
+
+    def _describe_reload_problem(self, earlier_error: OSError | None) -> str:
+        """Return "" unless a reload of the TLS files has failed after `earlier_error`."""
+        error = self._get_last_reload_error()
+        return "" if error is earlier_error else f"; the previous TLS files were used: {error}"
 
     def _schedule_discovery(self, mean_delay: float) -> None:
         self._next_discovery_at = read_clock() + mean_delay * random.uniform(0.5, 1.5)
@@ -366,9 +374,10 @@ def _encode_request(request: Request) -> tuple[dict[str, bytes], bytes | None]:
     return {name: value.encode() for name, value in headers.items()}, body
 
 
-def _check_for_rejection(errors: list[Exception], description: str) -> None:
+def _check_for_rejection(errors: list[Exception], description: str, reload_problem: str) -> None:
     """Raise if `errors`, one for each endpoint, all have the same permanent cause."""
-    if all(_is_certificate_failure(error) for error in errors):
+    # A refusal of the previous TLS files says nothing about a renewal in progress.
+    if not reload_problem and all(_is_certificate_failure(error) for error in errors):
         raise UnauthenticatedError(description)
     if all(isinstance(error, OtherUserError) for error in errors):
         raise PermissionDeniedError(description)
