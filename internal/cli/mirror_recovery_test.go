@@ -225,3 +225,21 @@ func TestMirrorDeletesNoFileOfACopiedConfigMap(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, keptPaths, 1)
 }
+
+func TestMirrorStartsOnADirectoryWithoutReadOrSearchPermission(t *testing.T) {
+	var wrapper []string
+	if os.Geteuid() == 0 {
+		wrapper = requireWrapper(t, "setpriv", "--bounding-set=-all", "--inh-caps=-all")
+	}
+	_, r := startTestCell(t, celltest.Options{ReplicaCount: 1})
+	directory := t.TempDir()
+	for _, mode := range []os.FileMode{0o700, 0o600, 0o300, 0o050} {
+		r.putFile("/tree/a", fmt.Sprintf("%o", mode))
+		require.NoError(t, os.Chmod(directory, mode))
+		r.startWithWrapper(wrapper, "mirror", "/tree", directory, "--once").wait().requireExit(exitSuccess, "")
+		require.Equal(t, fmt.Sprintf("%o", mode), readMirroredFile(t, directory, "current/a"))
+		info, err := os.Stat(directory)
+		require.NoError(t, err)
+		require.Equal(t, mode|0o700, info.Mode().Perm())
+	}
+}

@@ -27,6 +27,9 @@ const (
 	statusName        = "status.json"
 	versionsDirectory = ".lockcell-versions"
 	temporaryName     = versionsDirectory + "/temporary"
+
+	// openPermissions lets the owner open and lock a directory.
+	openPermissions fs.FileMode = 0o500
 )
 
 // Options configures a Directory.
@@ -74,6 +77,10 @@ func Open(name string, options Options) (_ *Directory, err error) {
 	}
 	if err := os.MkdirAll(name, d.permissions); err != nil {
 		return nil, err
+	}
+	// restoreTopPermissions needs the open directory. If Chmod fails, opening it reports the cause.
+	if top, err := os.Stat(name); err == nil && top.Mode()&openPermissions != openPermissions {
+		_ = os.Chmod(name, top.Mode()|openPermissions)
 	}
 	if d.root, err = os.OpenRoot(name); err != nil {
 		return nil, err
