@@ -18,3 +18,4 @@ In 210 simulated outages (2 to 20 workers, 2 to 40 shards, timeouts of 1 to 25 s
 rule. All 9 have 20 workers, which notice the outage over 5 s.
 
 **Test.** `TestReportsOfAWorkerThatHasLeftHideNoBadShard` and `TestReportsOfAWorkerThatHasLostItsShardsHideNoBadShard`.
+`TestReportsOfOneOfTwoWorkersHideNoBadShard` is the expected failure for two workers.

@@ -7,7 +7,9 @@
 **Cause.** The planner treated a shard as failing for the whole retention of its record. By reading, it also omitted the preparation of
 such a shard in a drain or after a crash.
 
-**Fix.** That ends with the minute of the last report. Cost: balancing can disturb a shard that only its owner can serve after one minute
+**Fix.** From format 5 on, that ends a minute after the last retry. Changing only the planner caused
+[workers-1](bug-workers-1-bad-worker-blames-recovered-shards.md).
+Cost: balancing can disturb a shard that only its owner can serve after one minute
 instead of five.
 
 **Test.** `TestShardsThatHaveRecoveredAreBalanced`.

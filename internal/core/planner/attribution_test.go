@@ -346,3 +346,14 @@ func TestShardWithoutAWorkerHidesNoOutageOfADependency(t *testing.T) {
 	require.Zero(t, f.runDependencyOutage(f.startPreparing(4), 5*time.Second, 150*time.Second))
 	require.Zero(t, f.countShardsAtFault())
 }
+
+// Two workers also pass all shards to each other in an outage, so this test is expected to fail.
+func TestReportsOfOneOfTwoWorkersHideNoBadShard(t *testing.T) {
+	f := newFleet(t, "shard_count:60")
+	bad := f.start(1)[0]
+	f.reportFailures(bad)
+	f.join("").fails = func(index uint32) bool { return index == 7 }
+	f.runFor(settleTime)
+	require.Zero(t, bad.shardCount)
+	knownissue.ExpectFailure(t, "groups-4", f.countShardsAtFault() == 1 && f.getInfo().FailingWorkerCount == 1)
+}

@@ -14,7 +14,7 @@ func (r *round) hasFailed(s *shard) bool {
 
 // isFailing reports whether the failures of s count against itself, and not against workers, and it has not yet recovered.
 func (r *round) isFailing(s *shard) bool {
-	return s.Failure.Backoff != 0 && r.LeaseClock < max(s.Failure.GetReportExpiry(), s.Failure.UnservedUntil)
+	return s.Failure.Backoff != 0 && (!r.HasFormat5 || !s.Failure.HasRecovered(r.LeaseClock))
 }
 
 // isInBackoff reports whether s is failing, and must stay without an owner for now.

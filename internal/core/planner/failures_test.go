@@ -9,6 +9,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 func TestWorkerInACrashLoopLosesItsShards(t *testing.T) {
@@ -71,6 +72,11 @@ func TestDrainEarlyInACrashLoopGivesNoShardToADeadSession(t *testing.T) {
 		}
 		f.executeAs(workers[0], "leave_group", "")
 		f.runFor(3 * time.Second)
+		if fields == `host:"looping"` {
+			// Until they miss a renewal, these sessions equal 15 healthy workers that start on the host of one crash.
+			knownissue.ExpectFailure(t, "waits-3", workers[1].shardCount+workers[2].shardCount == 30)
+			continue
+		}
 		f.requireBalance(workers[1:]...)
 	}
 }
@@ -268,9 +274,9 @@ func TestRestartsThatShareANameLimitTheShareOfANewWorker(t *testing.T) {
 	require.Equal(t, 4*9, added.shardCount)
 }
 
-func TestShardsThatHaveRecoveredAreBalanced(t *testing.T) {
-	f := newFleet(t, "shard_count:24")
-	var workers []*worker
+// runPartialOutage starts three workers, on which 21 of 24 shards fail and then recover.
+func (f *fleet) runPartialOutage() (workers []*worker) {
+	f.tb.Helper()
 	isRepaired := false
 	for range 3 {
 		w := f.join("")
@@ -278,9 +284,15 @@ func TestShardsThatHaveRecoveredAreBalanced(t *testing.T) {
 		workers = append(workers, w)
 	}
 	f.runFor(settleTime)
-	require.Equal(t, 21, f.countShardsAtFault())
+	require.Equal(f.tb, 21, f.countShardsAtFault())
 	isRepaired = true
 	f.runFor(settleTime)
+	return workers
+}
+
+func TestShardsThatHaveRecoveredAreBalanced(t *testing.T) {
+	f := newFleet(t, "shard_count:24")
+	workers := f.runPartialOutage()
 	for range 3 {
 		workers = append(workers, f.join(""))
 	}
@@ -312,4 +324,78 @@ func TestRecoveredWorkerGetsItsShareAlthoughItsFirstMoveIsStuck(t *testing.T) {
 	workers[1].isStuck = true
 	f.runFor(2 * time.Minute)
 	require.GreaterOrEqual(t, workers[0].shardCount, 7)
+}
+
+func TestBadWorkerGetsNoRecoveredShardBlamed(t *testing.T) {
+	f := newFleet(t, "shard_count:24")
+	workers := f.runPartialOutage()
+	f.runFor(time.Minute)
+	f.join("").fails = func(uint32) bool { return true }
+	f.runFor(settleTime)
+	require.EqualValues(t, 1, f.getInfo().FailingWorkerCount)
+	require.Zero(t, f.getInfo().UnservedCount)
+	f.requireBalance(workers...)
+}
+
+func TestShardThatFailsSlowlyStaysAtFault(t *testing.T) {
+	f := newFleet(t, "shard_count:12")
+	f.start(3)
+	for failureCount := 1; failureCount <= 9; failureCount++ {
+		for stepCount := 0; f.owners[0] == 0; stepCount++ {
+			require.Less(t, stepCount, 1000)
+			f.runFor(clockStep)
+		}
+		f.runFor(25 * time.Second)
+		owner := f.workers[f.owners[0]]
+		for _, grant := range f.listGrants(owner) {
+			if grant.Index == 0 {
+				f.executeAs(owner, "report_shard_failure", fmt.Sprint("sequencer:", grant.Sequencer))
+			}
+		}
+		f.runFor(time.Second)
+		require.Equal(t, failureCount >= 3, f.getInfo().FailingWorkerCount == 0, "failure %d", failureCount)
+	}
+}
+
+func TestRestartsAfterStaggeredCrashesLimitTheShareOfANewWorker(t *testing.T) {
+	for name, test := range map[string]struct {
+		field       string
+		drainsFirst bool
+	}{
+		"one name": {"name", false}, "one name with drains": {"name", true},
+		"one host": {"host", false}, "one host with drains": {"host", true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, "shard_count:119")
+			joinFleet := func() (workers []*worker) {
+				for index := range 16 {
+					workers = append(workers, f.join(fmt.Sprintf(`%s:"h%d"`, test.field, index%4)))
+				}
+				return workers
+			}
+			workers := joinFleet()
+			f.runFor(settleTime)
+			for _, w := range workers[:12] {
+				if w.isCrashed = true; test.drainsFirst {
+					f.executeAs(w, "leave_group", "")
+					f.closeSession(w)
+				}
+			}
+			f.runFor(7 * time.Second)
+			for _, w := range workers[12:] {
+				w.isCrashed = true
+			}
+			f.runFor(wire.DefaultSessionLease)
+			joinFleet()
+			added := f.join(`name:"added"`)
+			f.runFor(3 * time.Second)
+			require.Len(t, f.owners, 119)
+			if test.field == "name" && test.drainsFirst {
+				// Four starts after one crash under their name are taken for a crash loop.
+				knownissue.ExpectFailure(t, "workers-2", added.shardCount <= 4*7)
+				return
+			}
+			require.Equal(t, 4*7, added.shardCount)
+		})
+	}
 }

@@ -98,7 +98,8 @@ func (r *round) initializeWorkers() {
 		if !w.IsFailing {
 			w.recoveredAt = w.FailingUntil
 		}
-		if w.CrashCount > 0 {
+		// The workers that start on a host after a crash need not be restarts of crashed ones, so only names are counted.
+		if w.CrashCount > 0 && w.CrashHash == w.NameHash {
 			restartCounts[w.CrashHash]++
 		}
 		if w.hasShare(crashLoopHashes, restartCounts[w.CrashHash]) {

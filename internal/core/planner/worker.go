@@ -78,7 +78,7 @@ func (w *worker) classifyHealth() health {
 
 // hasShare reports whether the worker counts in the shares from which maxPreferredLoad follows. A crash loop leaves a dead
 // session for each restart within the lease. If those counted, the healthy workers would rank below them.
-// restartNumber counts the restarts under CrashHash up to w. Each recorded crash explains one.
+// restartNumber counts the restarts under the name of w, up to w. Each recorded crash explains one.
 func (w *worker) hasShare(crashLoopHashes map[uint64]bool, restartNumber uint64) bool {
 	isLooping := crashLoopHashes[w.NameHash] || crashLoopHashes[w.HostHash] || restartNumber > w.CrashCount
 	mayBeDead := w.IsUnresponsive || w.IsInCrashBackoff && w.IsNew && isLooping

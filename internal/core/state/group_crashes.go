@@ -51,7 +51,7 @@ type crashRecord struct {
 	key uint64
 	// Until endsAt, the backoff applies to the workers that joined after lastRenewedAt, the expired session's last renewal.
 	lastRenewedAt, backoff, endsAt time.Duration
-	// crashCount counts the crashes that have started or prolonged the backoff. It is 0 before format 5.
+	// crashCount counts the crashes that have started, prolonged or increased the backoff. It is 0 before format 5.
 	crashCount uint64
 }
 
@@ -123,12 +123,9 @@ func (m *Machine) recordCrash(w *worker, lastRenewedAt time.Duration) {
 		}
 		record, slot := m.groups.findCrashRecord(key)
 		if record.key == 0 || now >= record.endsAt+crashRetention {
-			record.backoff = minCrashBackoff
+			record.backoff, record.crashCount = minCrashBackoff, 0
 		} else if now >= record.endsAt {
 			record.backoff = min(crashBackoffGrowth*record.backoff, maxCrashBackoff)
-		}
-		if now >= record.endsAt {
-			record.crashCount = 0
 		}
 		record.crashCount += encodeBool(m.hasFormat5())
 		record.key, record.lastRenewedAt, record.endsAt = key, lastRenewedAt, now+record.backoff

@@ -58,6 +58,12 @@ func (f shardFailure) GetReportExpiry() time.Duration {
 	return f.GetReportedAt() + failureReportLifetime
 }
 
+// HasRecovered reports whether the shard was failing itself, and its last retry has not failed within failureReportLifetime.
+// From format 5 on, its next failure then counts against the worker.
+func (f shardFailure) HasRecovered(now time.Duration) bool {
+	return f.Backoff != 0 && now >= f.RetryAt+failureReportLifetime
+}
+
 func (f *shardFailure) listDurations() []*time.Duration {
 	return []*time.Duration{&f.Backoff, &f.RetryAt, &f.StartedAt, &f.ExpiresAt, &f.UnservedUntil}
 }
@@ -122,7 +128,7 @@ func (m *Machine) recordShardFailure(w *worker, index uint32, message string, is
 	if !m.hasFormat4() || !isStored && m.groups.shardFailureCount >= maxShardFailureCount || m.hasFormat5() && index >= g.ShardCount {
 		return false
 	}
-	if now >= failure.ExpiresAt {
+	if now >= failure.ExpiresAt || m.hasFormat5() && failure.HasRecovered(now) {
 		failure = shardFailure{StartedAt: now}
 	}
 	switch {
