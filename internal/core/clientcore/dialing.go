@@ -196,13 +196,13 @@ func (p *Pool) getPermittedDialTime(stagger, now time.Duration) time.Duration {
 //
 // The cell leaves a session one lease after an outage, in which the pool must get past every endpoint outside the serving
 // majority, so their dials share half of the lease. A dial that no gateway has accepted costs only the client's machine. It delays
-// nothing if its target is none of those endpoints, or if no gateway answers, so that any majority needs a new connection.
+// nothing if its target is none of those endpoints, or if no connection or pending dial could report the end of the outage.
 func (p *Pool) getMaxDialInterval(now time.Duration) time.Duration {
 	switch last := p.dials.lastTarget; {
 	case p.hasServingConnection(now):
 	case last != nil && (p.isAccepted(last) || last.wasRefused || (!last.isDialing && last.dialError == nil)) && p.mayBeLoadBalancer(last):
 		return p.scaleToLease(dialDelay) // It can select the same replica repeatedly.
-	case slices.Contains(p.endpoints, last) && p.countConnectionsBefore(rankSilent, now) > 0:
+	case slices.Contains(p.endpoints, last) && (p.dials.pendingCount > 0 || p.countConnectionsBefore(rankSilent, now) > 0):
 	case last == nil || (!p.isAccepted(last) && !last.wasRefused):
 		return 0
 	}

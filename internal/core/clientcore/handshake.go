@@ -75,7 +75,8 @@ func (p *Pool) addConnection(target *endpoint, hello *wire.ServerHello, now time
 
 // HandleDialError ends the dial of the endpoint at index with err, which may be a RejectionError or an UnreachableError.
 func (p *Pool) HandleDialError(index int, err error, now time.Duration) {
-	_, p.slots[index].wasRefused = errors.AsType[RejectionError](err)
+	_, isUnreachable := errors.AsType[UnreachableError](err)
+	p.slots[index].wasRefused = !isUnreachable
 	p.failDial(p.slots[index], err, now)
 	p.Advance(now)
 }

@@ -2,6 +2,7 @@ package clientcore
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -116,19 +117,32 @@ func TestClientsReachAVoterThatTheyHaveOnlyLearnedOfSoonAfterAnOutage(t *testing
 	require.Equal(t, clientCount, activeCounts["r2"])
 }
 
-// Each dial costs the client's machine a socket, even if no gateway accepts it.
-func TestClientsOfASurvivingMinorityDialAtTheIntervalOfTheirLease(t *testing.T) {
+// A client's own overload also keeps its dials pending, and a gateway at its connection limit closes them.
+func TestClientsDialAtTheIntervalOfTheirLeaseInAnOutage(t *testing.T) {
 	const clientCount, duration, dialInterval = 40, 30 * time.Second, wire.DefaultSessionLease / 4
-	f := newFleet(*fleetSeed, clientCount, 0)
-	for index, g := range f.gateways {
-		if index <= gatewayCount/2 {
+	for name, startFault := range map[string]outageFault{
+		"surviving minority": func(g *modelGateway, outage time.Duration) {
+			if slices.Index(g.fleet.gateways, g) <= gatewayCount/2 {
+				g.killProcess()
+			} else {
+				isolateGateway(g, outage)
+			}
+		},
+		"pending": stopMachine,
+		"closed": func(g *modelGateway, _ time.Duration) {
 			g.killProcess()
-		} else {
-			isolateGateway(g, duration)
-		}
+			g.isDown, g.handshakes.busyUntil = false, time.Hour
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(*fleetSeed, clientCount, 0)
+			for _, g := range f.gateways {
+				startFault(g, duration)
+			}
+			f.runFor(wire.DefaultSessionLease)
+			f.takeStatistics()
+			f.runFor(duration)
+			require.InDelta(t, int(duration/dialInterval), f.takeStatistics().dialCount/clientCount, 1)
+		})
 	}
-	f.runFor(wire.DefaultSessionLease)
-	f.takeStatistics()
-	f.runFor(duration)
-	require.InDelta(t, int(duration/dialInterval), f.takeStatistics().dialCount/clientCount, 1)
 }
