@@ -169,6 +169,7 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 [cost-of-the-fixes](cost-of-the-fixes.md) has their effect on speed, and [failures-seen-once](failures-seen-once.md) the test failures without a known cause.
 
 - [Under TLS, a member advertised an address that its certificate lacked](bug-advertised-host-under-tls.md)
+- [ballots-1: a fence stopped a connected, verified majority](bug-ballots-1-fence-stops-a-verified-majority.md)
 - [A crashing COMMAND of `shards run` got its share after every restart](bug-cli-1-crashing-command-is-no-crash.md)
 - [cli-2: a request ID could not be repeated under `lock`](bug-cli-2-repeat-under-a-new-grant.md)
 - [cli-3: `import` replaced a live ephemeral file](bug-cli-3-import-replaces-ephemeral.md)
@@ -311,6 +312,7 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [HTTP/2 sent a renewal's body last, and late trailers ended the connection](bug-lead-http2-small-bodies-and-trailers.md)
 - [An overloaded `wait_ms` acquire removed an earlier queue position](bug-lead-overloaded-wait-removes-position.md)
 - [Refused handshakes bypassed the dial budget](bug-lead-refused-handshakes-bypass-the-dial-budget.md)
+- [ledger-1: Python clients with TLS and little CPU lose sessions after an outage](bug-ledger-1-python-dials-with-little-cpu.md)
 - [A load balancer that selected a paused replica blocked the Go client for 15 s](bug-load-balancer-selects-paused-replica.md)
 - [`backup extract` refused the only copy of lost writes](bug-lost-history-stores-dispute.md)
 - [Clients of a surviving minority dialed the dead majority twice a second](bug-majority-loss-dial-rate.md)
@@ -383,6 +385,8 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [tenants-5: one shard without a worker hid the outage of a dependency](bug-tenants-5-shard-without-worker-hides-outage.md)
 - [tenants-6: `mirror` deleted the files of a user's copied `configmap`](bug-tenants-6-copied-configmap-is-deleted.md)
 - [tenants-7: a waiter whose rule was removed was not told so](bug-tenants-7-waiter-is-not-told-of-its-denial.md)
+- [tenants-8: a burst of events closed the HTTP/2 connections of watchers that were reading](bug-tenants-8-http2-watch-eviction.md)
+- [tenants-9: `quota show` and `status` omitted the shards of groups](bug-tenants-9-shards-in-quota-reports.md)
 - [waits-1: cancellations without an effect stopped a full cell](bug-waits-1-cancellations-stop-a-full-cell.md)
 - [waits-2: `mirror` deleted a user's files in `configmap`](bug-waits-2-mirror-deletes-own-configmap.md)
 - [waits-3: early in a crash loop, a drain gave shards to dead sessions](bug-waits-3-drain-early-in-a-crash-loop.md)

@@ -193,3 +193,65 @@ ends with the revocation, a refused leave or the lease.
 | The recovery with little CPU could take 37 s instead of 24 | After a pause it is 24 s again. After a restart with TLS it stays 37 s, the end of the grace period |
 | The lease extension lost its stall of 1.7 s | The case is back. It accepts an extension of up to 1.7 s, because the election may bring the outage above 2 s |
 | The test of paced rounds no longer checked the primary | It counts the primary's rounds again, with two or three times the former limit, because the primary now answers its peers at once |
+
+## The tests changed since `3a6293b`
+
+The tester `auditor`, a model, wrote none of these changes, and read every changed line of existing tests up to `f967e96`. A verdict comes from reading unless it gives a measurement.
+
+| Weaker | What is lost |
+|---|---|
+| `TestLoadBalancerThatSelectsPausedReplicasIsDialedAgain` | A long accept queue allowed 6 dials. It now takes 11, and allows 12. The bound of five open sockets is new |
+| `TestRefusalsOnFullDisksBlockNoWithdrawalOrDelete` | It no longer runs while only acquires are refused. There, 9,006 results exceed its bound of 4,000, and its other assertions hold |
+| `TestReclaimedLogOfAnUnconvertedDirectoryHasOnlySegments` (`4d5dbad`) | One freed segment suffices instead of half. The old bound was wrong in 1 of 200 runs, by rounding |
+| `TestCommandThatReleasesItsShardsSurvivesAReplacedCell` | As strict for a restore, with and without the group. After a wipe, the worker had to get a shard and must now stay away, as the changelog says |
+| `TestConnectionsWaitWhileTheGatewayIsBehind` | It follows the product's limit without TLS, which rose from 4 to 32 for each loop |
+| Drill checker: isolated workers, aborted shard tasks | New exemptions for a worker that cannot reach the majority, and for the lifetimes of a group with one change |
+
+After this review, the first test got an exact bound for each case (4, 7 and 11 dials), and the third requires half of the segments again. The
+additional dials are the cost of finding a serving replica behind a load balancer.
+
+| The tests of flow control and admission that had been relaxed | Against `3a6293b` | Against the test before its relaxation |
+|---|---|---|
+| Killed primaries | Stricter | No p99 is required at 13,000 packets a second |
+| Status push | Stricter | Weaker: a role has four times as long |
+| Excess handshakes | Stricter | The rate is as strict. Prompt refusal went with the design |
+| Storage quota | Stricter | As strict, except for `slow_*` |
+| Recovery with little CPU | Stricter | As strict after a pause. Weaker after a restart: 37 s |
+| Stall of 1.7 s | Stricter | Weaker: it accepts an extension |
+| Paced rounds | Stricter | Weaker: two or three times the limit |
+
+| As strict or stricter | Reason |
+|---|---|
+| State script `restore` | Still exact values, which follow the documented rounding to 2⁵² |
+| State scripts `group_shard_settings`, `group_access` | The refusals contradicted DM17. `TestCostsThatLackDiskSpaceChangeNoOtherCost` keeps the atomicity, and `TestFullCellAcceptsCordonsPinsAndDisabledShards` the acceptance |
+| `TestShardThatCrashesItsWorkersIsBlamed`, `...AvoidAWorkerThatHasBegunToHang` | The same workers, crashes and predicates. Both are still expected to fail |
+| `TestDamagedValueIsCorruptAndLeavesTheOthersAvailable`, `TestDamageFoundByCompactionIsCorruption` | The stop was the bug. The damage must still be reported, and a scan may not skip it |
+| The sole voter's tests | One lost record is now asserted, two are expected to fail. Damage found by a read moved to the test of a power loss |
+| `TestOnlyRunningCopyDoesNotSpreadItsDivergence` | It passes only with a new retention of 1 MiB. The original case is kept, and still expected to fail |
+| The simulator's link rules, flushes and models; `findRecordPath`; Spin's fence; the audit's `failed_precondition` | They follow the product, and each new result has a checked condition |
+| Python's unknown outcomes | The old test stays. The new one has a default client, whose second call may be `UnavailableError` |
+| Python's proxy refusal and grace period | The same assertions |
+| The audit of `shards run`, the restricted `/proc`, external holders, `takeover.go`, `cpu-limit.drill`, damaged Pebble files, atomic imports, the rolling upgrade, the delayed transfer | Stricter. The restricted `/proc` has a lease of 12 s instead of 6, and now requires SIGTERM |
+| Restored transcripts, the body budget, `dev` in a sandbox, `import`'s exit code, the parser's `revivenode` | Exact expectations of the new behavior |
+| All others | Only signatures, fixtures or added cases |
+
+| Expected failure removed since `4ff7b9f` | Assertion of the same case |
+|---|---|
+| commands-5, known-20 (relay), reports-1, consensus-4 (snapshot), clients-4 | Yes |
+| load-balancer | Yes, with the looser bound above |
+| groups-4 | Three bad shards instead of one. It also passed when run with one |
+| damage-2 | In two tests: a refused mutation after a scrub and restart, and stored damage after a read |
+| reports-9 | In the Go and Python clients, where the fix is |
+| groups-5 | Narrower: one crash, with a rewritten status instead of a cell of format 4 |
+| storage-3 (histories) | The test sets `DropsHistories` itself, and another tests the trigger |
+| storage-5 | **No.** The same case is still unbounded. The bound holds only on exhausted disks, by refusals that ST10 excluded |
+
+| Fix undone | Edit | Result; each test passes without the edit |
+|---|---|---|
+| guards-3 | One account for all clients | `TestLargeBodiesAreShedAtTheMemoryLimit` fails |
+| guards-12 | The same | `TestScrapesOfOneClientRefuseNoOther` fails with 429 |
+| guards-4 | One limit for all principals | `TestHealthChecksReleasesAndOtherPrincipalsBypassTheRequestLimit` fails |
+| reports-5 | The gateway ignores the primary's format | `TestEmptyReplicaRelaysRequestsOfTheCellsFormat` fails |
+| reports-8 | Reports never expire | `TestSilentMemberDelaysTheUpgrade` fails |
+| operator-2, operator-3 | Each read is relayed, one at a time | `TestReadsThatAnEarlierPrimaryWouldMisreadAreNotRelayed` fails for each |
+| operator-9 | No `addUpgradeCondition` | `TestRollingUpgradeFailsNoOperation/3a6293b` fails |

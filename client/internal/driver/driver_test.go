@@ -89,10 +89,11 @@ func TestLoadBalancerThatSelectsPausedReplicasIsDialedAgain(t *testing.T) {
 	for name, c := range map[string]struct {
 		delays           []time.Duration
 		expectedDuration time.Duration
+		maxDialCount     int64
 	}{
-		"two paused replicas": {[]time.Duration{time.Hour, time.Hour, 0}, 3 * time.Second},
-		"five paused sockets": {[]time.Duration{time.Hour, time.Hour, time.Hour, time.Hour, time.Hour, 0}, 11 * time.Second},
-		"a long accept queue": {[]time.Duration{9500 * time.Millisecond}, 11 * time.Second},
+		"two paused replicas": {[]time.Duration{time.Hour, time.Hour, 0}, 3 * time.Second, 4},
+		"five paused sockets": {[]time.Duration{time.Hour, time.Hour, time.Hour, time.Hour, time.Hour, 0}, 11 * time.Second, 7},
+		"a long accept queue": {[]time.Duration{9500 * time.Millisecond}, 11 * time.Second, 11},
 	} {
 		t.Run(name, func(t *testing.T) {
 			virtualtime.RunTest(t, func(t *testing.T) {
@@ -129,7 +130,7 @@ func TestLoadBalancerThatSelectsPausedReplicasIsDialedAgain(t *testing.T) {
 				_, failure := d.WaitUntilConnected(ctx, true)
 				require.Nil(t, failure)
 				require.Equal(t, 1, countOpenSockets())
-				require.LessOrEqual(t, dialCount.Load(), 2+int64(time.Since(d.startTime)/time.Second))
+				require.LessOrEqual(t, dialCount.Load(), c.maxDialCount)
 			})
 		})
 	}

@@ -180,7 +180,7 @@ func TestReclaimedLogOfAnUnconvertedDirectoryHasOnlySegments(t *testing.T) {
 
 	require.NoError(t, ReclaimSpace(testPath, options, func(kv.Reader) (uint64, error) { return lastIndex, nil }))
 	paths := disktest.ListFiles(t, fs, fs.PathJoin(dataPath, logName))
-	require.Less(t, len(paths), len(previousPaths))
+	require.Less(t, 2*len(paths), len(previousPaths))
 	for _, path := range paths {
 		require.Regexp(t, `\.segment$`, path)
 	}
