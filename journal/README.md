@@ -169,6 +169,10 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 [cost-of-the-fixes](cost-of-the-fixes.md) has their effect on speed, and [failures-seen-once](failures-seen-once.md) the test failures without a known cause.
 
 - [Under TLS, a member advertised an address that its certificate lacked](bug-advertised-host-under-tls.md)
+- [auditor-1: `lockcell rm` was refused on exhausted disks because of its own key](bug-auditor-1-rm-refused-on-exhausted-disks.md)
+- [auditor-8: full disks refused cordons, pins, costs and disabling](bug-auditor-8-full-disks-refuse-administration.md)
+- [balancers-1: clients left a healthy cell for an unrelated one behind their load balancer](bug-balancers-1-unrelated-cell-with-the-same-addresses.md)
+- [balancers-2: a new connection during a certificate renewal ended Python calls](bug-balancers-2-python-dial-during-a-certificate-renewal.md)
 - [ballots-1: a fence stopped a connected, verified majority](bug-ballots-1-fence-stops-a-verified-majority.md)
 - [A crashing COMMAND of `shards run` got its share after every restart](bug-cli-1-crashing-command-is-no-crash.md)
 - [cli-2: a request ID could not be repeated under `lock`](bug-cli-2-repeat-under-a-new-grant.md)
@@ -199,7 +203,7 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [clients-1: behind a load balancer, Go clients left healthy replicas for a paused one](bug-clients-1-redial-reaches-a-paused-replica.md)
 - [clients-2: a delayed acquire ended its own repeat with `cancelled`](bug-clients-2-delayed-acquire-cancels-its-repeat.md)
 - [clients-3: a removed voter that still ran kept Python clients from a restored cell](bug-clients-3-removed-voter-blocks-a-restore.md)
-- [clients-4: new clients do not follow the restore of a cell of 3a6293b](bug-clients-4-restore-of-an-earlier-release.md)
+- [clients-4: new clients do not follow the restore of a cell of 3a6293b (open)](bug-clients-4-restore-of-an-earlier-release.md)
 - [clients-5: a repeat with `wait_ms: 0` returned `lock_held`, and the session got the lock later](bug-clients-5-repeat-without-wait-hides-its-waiter.md)
 - [commands-1: with thousands of processes, a descendant outlived the lock](bug-commands-1-many-processes-outlive-lock.md)
 - [commands-2: above the storage quota, a guarded import could not shrink a file](bug-commands-2-guarded-import-above-quota.md)
@@ -251,6 +255,9 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [durability-4: an unreadable sector was never repaired](bug-durability-4-bad-sector-is-never-repaired.md)
 - [durability-5: `backup extract` wrote to the survivor's directory](bug-durability-5-extract-writes-to-its-source.md)
 - [durability-6: `extract` and `restore` decided a dispute by chance](bug-durability-6-restore-decides-a-dispute.md)
+- [exhaustion-1: an overwrite did not end damage on the disk](bug-exhaustion-1-overwrite-does-not-end-damage.md)
+- [exhaustion-2: a cell that reached state format 5 on exhausted disks admitted no session](bug-exhaustion-2-upgrade-refuses-all-sessions.md)
+- [exhaustion-3: a damaged partition grew until every voter set its data aside](bug-exhaustion-3-damaged-partition-grows.md)
 - [Open writes were executed on a restored cell](bug-goclient-1-open-writes-cross-a-restore.md)
 - [A release timeout stopped a shard worker permanently](bug-goclient-2-release-timeout-stops-worker.md)
 - [The release timeout ignored jeopardy](bug-goclient-3-release-timeout-after-jeopardy.md)
@@ -284,6 +291,7 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [history-3: an outage extended no session](bug-history-3-outage-extends-no-session.md)
 - [A dormant connection hid the restart of its replica](bug-history-4-dormant-connection.md)
 - [history-5: a backup that reached only the primary served no read](bug-history-5-backup-serves-no-read.md)
+- [incarnations-1: relayed membership changes let two of five voters elect a primary](bug-incarnations-1-relayed-membership-changes.md)
 - [A takeover behind a packet limit took over 14 s](bug-known-1-takeover-behind-a-packet-limit.md)
 - [The handshake timeout had no test](bug-known-2-untested-handshake-timeout.md)
 - [Failovers with a backlog of connections delay a takeover (open)](bug-known-3-slow-lease-clock-during-failovers.md)
@@ -370,6 +378,7 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [A repeated join ignored `prepares`](bug-reports-7-repeated-join-ignores-prepares.md)
 - [reports-8: the format upgrade trusted an old report](bug-reports-8-upgrade-trusts-old-report.md)
 - [reports-9: after an outage, the crash backoff applied to the wrong workers](bug-reports-9-outage-hides-a-restart.md)
+- [reserve-1: requests within the allowances stopped a cell with small disks](bug-reserve-1-allowances-stop-a-small-cell.md)
 - [slow-majority: a bare majority with one slow disk elected no primary](bug-slow-majority-elects-no-primary.md)
 - [space-1: setting the costs of shards was refused at a full quota](bug-space-1-costs-refused-at-a-full-quota.md)
 - [space-2: a paused `backup save` blocked others beyond their timeout](bug-space-2-paused-save-blocks-others.md)
@@ -390,3 +399,6 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [waits-1: cancellations without an effect stopped a full cell](bug-waits-1-cancellations-stop-a-full-cell.md)
 - [waits-2: `mirror` deleted a user's files in `configmap`](bug-waits-2-mirror-deletes-own-configmap.md)
 - [waits-3: early in a crash loop, a drain gave shards to dead sessions](bug-waits-3-drain-early-in-a-crash-loop.md)
+- [workers-1: one bad worker took the recovered shards of a group out of service](bug-workers-1-bad-worker-blames-recovered-shards.md)
+- [workers-2: after staggered crashes, one new worker got 13 times its share](bug-workers-2-staggered-crashes-lose-shares.md)
+- [workers-3: `mirror` did not start on its directory without read or search permission](bug-workers-3-mirror-cannot-open-its-directory.md)

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -90,8 +91,13 @@ func (n *Node) receiveLogSuffix(message *raftpb.Message) {
 	}
 }
 
+// appendLogSuffix stops before a configuration change. A copy has no commit index, so after two changes
+// this voter would campaign in a configuration whose majority need not overlap the current one.
 func (n *Node) appendLogSuffix(message *raftpb.Message) {
-	if !n.isElecting() {
+	if index := slices.IndexFunc(message.Entries, func(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal }); index >= 0 {
+		message.Entries = message.Entries[:index]
+	}
+	if !n.isElecting() || len(message.Entries) == 0 {
 		return
 	}
 	if n.drainRaft(); n.progress.last == (logPosition{message.GetLogTerm(), message.GetIndex()}) && !n.detectSupersedingEntry(message.Entries) {

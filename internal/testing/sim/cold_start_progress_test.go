@@ -125,6 +125,34 @@ func TestPartlyConnectedVoterBlocksNoVerifiedCandidate(t *testing.T) {
 	}
 }
 
+// The candidate would not know that the changes have committed, and would win with two votes of its former three voters.
+func TestRelayedMembershipChangesLetNoMinorityElect(t *testing.T) {
+	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+		primary, holder, lagging := hosts[0], hosts[1], hosts[2]
+		lagging.kill()
+		s.addHosts(3)
+		added := s.hosts[len(hosts):]
+		startHosts(added...)
+		for _, h := range added[:2] {
+			s.requireSuccess(s.sendOnce(primary, newAddRequest(h, false)))
+			s.runFor(3 * time.Second)
+		}
+		resumeMessages := s.dropMessages(isAnyMessage, nil, holder)
+		s.requireSuccess(s.sendOnce(primary, newAddRequest(added[2], true)))
+		s.writeFile(primary)
+		killHosts(added...)
+		primary.cutPower()
+		resumeMessages()
+		primary.start()
+		s.runFor(5 * time.Second)
+		lagging.start()
+		s.runFor(10 * time.Second)
+		s.requireTrue(s.findPrimary() == nil, "two verified voters of five have no primary")
+		startHosts(added...)
+		s.requireService(lagging)
+	})
+}
+
 // Expected to fail: only a primary can replace an entry. The cell serves once the link is repaired.
 func TestPartlyConnectedVoterWithAConflictingLogBlocksNoColdStart(t *testing.T) {
 	var blockedCount atomic.Int64
