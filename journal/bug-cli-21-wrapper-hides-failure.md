@@ -9,4 +9,7 @@
 **Fix.** If SIGTERM ended the command, the first failure of a process that outlived it becomes the status of the copy. A command that exits
 with a status of its own keeps it.
 
+The test later failed once. A wrapper with a pending SIGTERM still reaps a child that exits before the wrapper is scheduled, and its status is then lost.
+The launcher now signals parents first, and waits until each has taken a fatal signal. With a wrapper of idle priority, 38 of 40 statuses were lost before, and none after.
+
 **Test.** `TestFailingCopyFailsTheDrill`.

@@ -2,12 +2,14 @@ package supervisor
 
 import (
 	"encoding/json"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
 	"os/signal"
 	"runtime"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -69,6 +71,10 @@ func decodeSignals(stream io.Reader) <-chan syscall.Signal {
 
 // signalTree repeats SIGSTOP for the processes that were forked meanwhile.
 func (t *processTable) signalTree(number syscall.Signal) {
+	if number == syscall.SIGTERM {
+		t.terminateParentsFirst()
+		return
+	}
 	for {
 		descendants := t.listDescendants()
 		isDenied := t.signalProcesses(descendants, number)
@@ -76,4 +82,25 @@ func (t *processTable) signalTree(number syscall.Signal) {
 			return
 		}
 	}
+}
+
+// terminateParentsFirst lets each process that SIGTERM ends leave wait(2) before its children get the signal.
+// It could otherwise still reap one, whose status would be lost.
+func (t *processTable) terminateParentsFirst() {
+	deadline := time.Now().Add(orphanKillDelay) // A process in an uninterruptible sleep takes no signal.
+	for _, process := range t.listDescendants() {
+		t.signalProcesses([]processIdentity{process}, syscall.SIGTERM)
+		for hasPendingFatalSignal(process.procID) && time.Now().Before(deadline) {
+			time.Sleep(time.Millisecond)
+		}
+	}
+}
+
+// hasPendingFatalSignal relies on Linux, which turns a fatal signal into a pending SIGKILL.
+func hasPendingFatalSignal(processID procID) bool {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", processID)) // A reaped process has no pending signal.
+	_, fields, _ := strings.Cut(string(status), "\nSigPnd:")
+	var pendingMask uint64
+	_, _ = fmt.Sscanf(fields, "%x", &pendingMask)
+	return pendingMask&(1<<(syscall.SIGKILL-1)) != 0
 }
