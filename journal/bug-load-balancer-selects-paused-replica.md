@@ -17,4 +17,10 @@ A first version stopped at five sockets, which all lead to two paused replicas o
 
 **Limit.** The first dial of a new client, which has no session, is not repeated.
 
-**Test.** `TestLoadBalancerThatSelectsPausedReplicasIsDialedAgain` in `client/internal/driver`.
+**A sticky load balancer (open).** If it always selects the same replica for a client, the client dials the addresses that the voters advertise.
+If it cannot reach those, or may not follow them because it lacks TLS, every packet that it can send arrives at the paused replica. The rest of
+the cell then receives what it would from a crashed client, whose locks it must free. No change of the client or the cell can keep that session.
+
+**Test.** `TestLoadBalancerThatSelectsPausedReplicasIsDialedAgain` in `client/internal/driver`, and
+`TestClientsBypassAStickyLoadBalancerAtAdvertisedAddresses` in `internal/core/clientcore`.
+`TestSessionsSurviveAPausedReplicaBehindAStickyLoadBalancer` is the expected failure.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/base/clock"
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 // balancedCell models five voters that clients reach only through load balancers, or through one alias for each voter.
@@ -21,6 +22,10 @@ type balancedCell struct {
 	pausedUntil [gatewayCount]time.Duration
 	isIsolated  [gatewayCount]bool
 	replyDelay  time.Duration
+	// A sticky load balancer always selects the same replica for a client.
+	isSticky bool
+	// arePrivateAddressesReachable lets clients dial the addresses that the voters advertise.
+	arePrivateAddressesReachable bool
 	// Before stalledUntil, a replica answers only probes.
 	stalledUntil [gatewayCount]time.Duration
 }
@@ -115,7 +120,10 @@ func (h *balancedHost) Dial(index int, address string) {
 
 func (h *balancedHost) startHandshakes(index int, address string, hedgeInterval time.Duration) {
 	m, replicaIndex := h.cell, 0
-	if _, err := fmt.Sscanf(address, "alias%d", &replicaIndex); err != nil {
+	if _, err := fmt.Sscanf(strings.Replace(address, "private", "alias", 1), "alias%d", &replicaIndex); err != nil {
+		if m.isSticky {
+			h.nextReplicaIndexes[address]--
+		}
 		replicaIndex = h.nextReplicaIndexes[address] % gatewayCount
 		h.nextReplicaIndexes[address]++
 	}
@@ -139,7 +147,7 @@ func (h *balancedHost) Send(index int, request *wire.Request) {
 }
 
 func (h *balancedHost) IsAcknowledged(index int) bool {
-	return !strings.HasPrefix(h.pool.slots[index].address, "private")
+	return h.cell.arePrivateAddressesReachable || !strings.HasPrefix(h.pool.slots[index].address, "private")
 }
 
 func (h *balancedHost) Close(index int)               { delete(h.sockets, index) }
@@ -257,4 +265,23 @@ func TestSessionsBehindALoadBalancerSurviveAStalledGateway(t *testing.T) {
 	m.stalledUntil[0] = time.Hour
 	m.runFor(time.Minute)
 	require.Less(t, m.takeStatistics().maxLeaseAge, maxSafeLeaseAge)
+}
+
+// doSessionsSurviveBehindAStickyLoadBalancer starts a fault for clients whose only endpoint is that load balancer.
+func doSessionsSurviveBehindAStickyLoadBalancer(startFault func(*balancedCell), arePrivateAddressesReachable bool) bool {
+	m := newBalancedCell(PoolConfig{Endpoints: []string{"a"}, UsesTLS: true}, wire.DefaultSessionLease)
+	m.isSticky, m.arePrivateAddressesReachable = true, arePrivateAddressesReachable
+	startFault(m)
+	m.runFor(2 * wire.DefaultSessionLease)
+	return m.takeStatistics().maxLeaseAge < clock.SubtractDriftMargin(wire.DefaultSessionLease)
+}
+
+func TestClientsBypassAStickyLoadBalancerAtAdvertisedAddresses(t *testing.T) {
+	for faultName, startFault := range balancedCellFaults {
+		require.True(t, doSessionsSurviveBehindAStickyLoadBalancer(startFault, true), faultName)
+	}
+}
+
+func TestSessionsSurviveAPausedReplicaBehindAStickyLoadBalancer(t *testing.T) {
+	knownissue.ExpectFailure(t, "load-balancer", doSessionsSurviveBehindAStickyLoadBalancer(balancedCellFaults["one paused"], false))
 }
