@@ -85,7 +85,6 @@ func (p *Pool) Start(call *Call, now time.Duration) {
 	}
 	p.dials.recordCall(now)
 	p.enqueueCall(call, now)
-	p.failCallsIfRejected()
 	p.Advance(now)
 }
 

@@ -88,7 +88,10 @@ func (p *Pool) failDial(target *endpoint, err error, now time.Duration) {
 		p.home = nil
 	}
 	p.observeConnection(target, ConnectionEvent{Kind: ConnectionDialFailed, Err: err})
-	p.failCallsIfRejected()
+	// Only a new rejection fails calls: the credentials may have become valid since the earlier ones.
+	if _, isRejection := errors.AsType[RejectionError](err); isRejection || p.survey.conflict != nil {
+		p.failCallsIfRejected()
+	}
 }
 
 // DescribeDialFailure explains why the pool has no connection. The outcome is Rejected if the cell refuses the client.

@@ -192,3 +192,28 @@ func TestRefusedHandshakesCountAgainstTheDialBudget(t *testing.T) {
 		require.NotEmpty(t, c.pool.ActiveAddress(), code)
 	}
 }
+
+// The budget delays the next dial by seconds, and the next endpoint may be down.
+func TestRejectionsFromBeforeACallDoNotFailIt(t *testing.T) {
+	for validAfter := time.Minute; validAfter < time.Minute+wire.DefaultSessionLease; validAfter += time.Second {
+		f, c, _ := newSingleClient()
+		c.pool.config.Host = refusingHost{c, &wire.Error{Code: wire.Code_UNAUTHENTICATED}}
+		for _, g := range f.gateways {
+			g.killProcess()
+			g.isDown = false
+		}
+		f.runFor(validAfter - wire.DefaultSessionLease/3)
+		rejected := c.startCall(newRead())
+		f.runFor(wire.DefaultSessionLease / 3)
+		require.Equal(t, wire.Code_UNAUTHENTICATED, rejected.Failure.Reply.GetCode())
+
+		c.pool.config.Host = c
+		f.gateways[0].killProcess()
+		f.gateways[1].killProcess()
+		f.runFor(networkDelay)
+		read := c.startCall(newRead())
+		f.runFor(wire.DefaultSessionLease / 3)
+		require.Nil(t, read.Failure)
+		require.NotNil(t, read.Response)
+	}
+}

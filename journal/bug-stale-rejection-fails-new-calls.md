@@ -1,0 +1,16 @@
+# stale-rejection: calls failed with `ErrUnauthenticated` after the credentials had become valid
+
+**Who found it.** A review of the [dial budget](bug-majority-loss-dial-rate.md).
+
+**How it showed.** In the model of the Go client, the cell refused a client's certificate for a minute, and then accepted it. New calls
+still failed at once, with an error that is not retryable.
+
+**Cause.** A new call was failed by the results of earlier dials, and so was a waiting one when any dial failed, such as that of a stopped
+replica. Since refused dials are budgeted, those results stay for a quarter of the lease, against under 1 s in `3a6293b`.
+
+**Fix.** Only a dial that ends with a refusal fails calls. The dial rate is unchanged.
+
+**Cost.** With invalid credentials, a call of a running client waits for up to a quarter of the lease for its error. If its context ends
+first, it gets `ErrNotExecuted`, whose message names the refusals.
+
+**Test.** `TestRejectionsFromBeforeACallDoNotFailIt` in `internal/core/clientcore`.
