@@ -15,4 +15,19 @@ took 6.0, 7.4 and 9.2 s, and 0, 10 and 13 sessions expired, on a machine with va
 that is this short of CPU still loses sessions. Starting no copy of a renewal at an endpoint that has an overdue one gained nothing measurable
 (5.7 s, 1 session), and would let a blocked name lookup stop the renewals.
 
-**Test.** `test_only_new_or_changed_files_are_read` in `clients/python/tests/test_credentials.py`. The remainder depends on speed and has no test.
+**Where the CPU goes.** The 18 clients were then run under a cgroup limit, with three replicas and the same fault. Without a fault they use 3 to 4.5% of a
+core. A renewal costs 1.5 ms on an open connection, and about 6 ms on a new one. In the 12 s after the outage, renewals took under half of the CPU time, and a
+third of the dials went to the paused replica. The other calls took part of the rest, and probably 150 threads that wait for the GIL.
+
+| Attempt | Expired of 30, with 6% of a core | Slowest recovery with 10%, where none expired |
+|---|---|---|
+| None | 16, 13 | 13.7 s |
+| The next copy waits for up to 20 times as long as the previous one's thread took to start | 9, 4 | 8.2 s |
+| One copy for each endpoint, whose connection stays open for 20 s | 13, 11 | 7.3 s |
+| Both | 3, 5, and 12 and 11 still in jeopardy | Not run |
+
+None was kept. Each only lowers the CPU limit at which sessions are lost, which is under three times the steady use. With the first, one stall of the
+process delays the escape from a paused replica. With the second, so does a load balancer or a machine that has silently restarted.
+
+**Test.** `test_only_new_or_changed_files_are_read` in `clients/python/tests/test_credentials.py`.
+`test_session_needs_no_new_connection_after_a_pause_of_the_cell` in `test_failover.py` is the expected failure. It shows the cause, since the loss depends on speed.
