@@ -13,7 +13,12 @@ and the next `acquire` or renewal undoes it. `Condition` uses the built-in `__en
 request IDs are weak references, so one that nothing refers to is acknowledged.
 
 An interrupt after `acquire` has returned, and before its `with` block begins or at the start of its `__exit__`, leaves the lock
-held until the session is closed. No context manager that is written in Python can prevent that. A finalizer would also release the
+held until the session is closed. A prototype composed both methods from built-in callables, in which no handler runs, so that
+`__exit__` first marked the claim as abandoned. With a real signal, that closed both locations for a plain call on CPython 3.11. After
+`acquire(**options)` the handler still ran in the caller's frame, before any code of the lock. The prototype was not kept: the mark also lets
+the renewal thread race with every ordinary release, and `ExitStack` cannot call such methods.
+
+A finalizer would also release the
 locks that a program holds on purpose without keeping their objects. One on the bound `__exit__`, which the `with` statement drops
 in every case, was considered and not built: a debugger that reads that attribute would release a lock that is in use.
 
