@@ -353,3 +353,52 @@ def test_prepare_timeout_includes_the_time_before_the_grant(client: lockcell.Cli
             successor._membership._preparations[0].started_at = read_clock() - 600
             owner._membership.stop()
             wait_until(lambda: [shard.state for shard in client.list_unserved_shards(GROUP)] == ["failing"])
+
+
+def test_shard_granted_at_the_thread_limit_is_reported_until_it_starts(
+    client: lockcell.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    start_thread, report_failure = threading.Thread.start, Membership._report_failure
+    is_at_limit, messages, served = True, [], threading.Event()
+
+    def start_thread_below_limit(thread: threading.Thread) -> None:
+        if is_at_limit and thread.name == "lockcell-shard":
+            raise RuntimeError("can't start new thread")
+        start_thread(thread)
+
+    def record_failure(membership: Membership, task: Any, message: str) -> None:
+        report_failure(membership, task, message)
+        messages.append(message)
+
+    def record_shard(shard: lockcell.Shard) -> None:
+        served.set()
+        serve_shard(shard)
+
+    monkeypatch.setattr(threading.Thread, "start", start_thread_below_limit)
+    monkeypatch.setattr(Membership, "_report_failure", record_failure)
+    monkeypatch.setattr("lockcell._shard._REPORT_INTERVAL_SECONDS", 0.0)
+    with client.join_group(GROUP, record_shard, shard_count=1, **NO_DELAYS):
+        wait_until(lambda: len(messages) >= 2)
+        is_at_limit = False
+        wait_until(served.is_set)
+
+
+@pytest.mark.parametrize("thread_name", ["lockcell-state", "lockcell-worker"])
+def test_join_that_fails_at_the_thread_limit_leaves_no_session(
+    client: lockcell.Client, monkeypatch: pytest.MonkeyPatch, thread_name: str
+) -> None:
+    start_thread, renewal_threads = threading.Thread.start, []
+
+    def start_thread_below_limit(thread: threading.Thread) -> None:
+        if thread.name == thread_name:
+            raise RuntimeError("can't start new thread")
+        if thread.name == "lockcell-renewal":
+            renewal_threads.append(thread)
+        start_thread(thread)
+
+    monkeypatch.setattr(threading.Thread, "start", start_thread_below_limit)
+    with pytest.raises(RuntimeError):
+        client.join_group(GROUP, serve_shard, shard_count=1, **NO_DELAYS)
+    [renewal_thread] = renewal_threads
+    wait_until(lambda: not renewal_thread.is_alive())
+    assert not any(client.get_group(group.path).workers for group in client.list_groups())

@@ -62,12 +62,16 @@ class Lease:
         self._final_state: SessionState | None = None
         self._deadline = self._next_renewal_at = creation.sent_at
         self._extend(creation)
-        threading.Thread(target=self._run_renewals, name="lockcell-renewal", daemon=True).start()
-        if on_change:
-            # A separate thread reports jeopardy while a renewal blocks, and a slow callback delays none.
-            threading.Thread(
-                target=self._report_changes, args=(on_change,), name="lockcell-state", daemon=True
-            ).start()
+        try:
+            threading.Thread(target=self._run_renewals, name="lockcell-renewal", daemon=True).start()
+            if on_change:
+                # A separate thread reports jeopardy while a renewal blocks. A slow callback delays none.
+                threading.Thread(
+                    target=self._report_changes, args=(on_change,), name="lockcell-state", daemon=True
+                ).start()
+        except RuntimeError:  # The process is at its thread limit.
+            self.close(transport.attempt_timeout)
+            raise
 
     def get_state(self) -> SessionState:
         if self._transport.is_inherited:

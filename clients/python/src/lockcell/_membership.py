@@ -20,7 +20,7 @@ from ._errors import (
 from ._lease import Lease, SessionState, logger
 from ._models import Json
 from ._preparation import PreparationTask, Preparer
-from ._shard import Handler, ShardSteps, ShardTask
+from ._shard import Handler, ShardSteps, ShardTask, draw_retry_delay
 from ._transport import Request, Transport, build_target
 from ._watch import Watch
 
@@ -68,9 +68,13 @@ class Membership:
                 self._watch = self._open_watch()
             self._send_join()
         except BaseException:
-            self.stop()
-            self._lease.close(transport.attempt_timeout)
+            self.cancel_join()
             raise
+
+    def cancel_join(self) -> None:
+        """End the membership, in place of serve()."""
+        self.stop()
+        self._lease.close(self._transport.attempt_timeout)
 
     def serve(self) -> None:
         """Run handlers until the membership ends. The session is closed after every handler has returned."""
@@ -225,7 +229,13 @@ class Membership:
                 task.revoke()
                 if self._unstarted_tasks.pop(sequencer, None):
                     self._queue_release(task)
-            if is_revoked or not is_new:
+        if is_new:
+            self._start_task(task)
+
+    def _start_task(self, task: ShardTask) -> None:
+        """Start the thread of `task` if it still needs one, or report that this has failed."""
+        with self._changed:
+            if self._is_stopped or task.sequencer not in self._unstarted_tasks:
                 return
             try:
                 threading.Thread(
@@ -235,9 +245,11 @@ class Membership:
                 failure = f"the handler was not started: {error}"
             else:
                 self._running_count += 1
-                del self._unstarted_tasks[sequencer]
+                del self._unstarted_tasks[task.sequencer]
                 return
-        logger.error("shard %d of group %r: %s", index, self._config.path, failure)
+            if not task.schedule_report():
+                return
+        logger.error("shard %d of group %r: %s", task.index, self._config.path, failure)
         self._report_failure(task, failure)
 
     def _run_task(self, task: ShardTask) -> None:
@@ -268,7 +280,10 @@ class Membership:
             )
 
     def _run_requests(self) -> None:
-        """Send the request to leave, and the releases and the results of preparations in batches."""
+        """Send the request to leave, and the releases and the results of preparations in batches.
+
+        In between, start the tasks that have no thread.
+        """
         has_left = False
 
         def has_work() -> bool:
@@ -277,7 +292,7 @@ class Membership:
 
         while not self._has_ended():
             with self._changed:
-                self._changed.wait_for(has_work)
+                self._changed.wait_for(has_work, draw_retry_delay())
                 batch = _take_batch(self._unsent_releases)
                 # A shard is unserved while its release waits, but not while its preparation does.
                 preparations = [] if batch else _take_batch(self._unsent_preparations)
@@ -295,6 +310,9 @@ class Membership:
             with self._changed:
                 for task in batch:
                     del self._tasks[task.sequencer]
+            for task in self._unstarted_tasks.copy().values():
+                if not has_work():
+                    self._start_task(task)
 
     def _send_until_answered(self, method: str, target: str, fields: Json | None = None) -> None:
         while not self._has_ended():

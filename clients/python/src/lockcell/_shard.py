@@ -149,9 +149,15 @@ class ShardTask:
             steps.report_failure(self, f"not prepared within the prepare timeout of {steps.prepare_timeout}s")
             timeout = _REPORT_INTERVAL_SECONDS
 
-    def _maybe_report_failure(self, steps: ShardSteps, message: str) -> None:
-        if read_clock() >= self._next_report_at:
+    def schedule_report(self) -> bool:
+        """Return whether a failure is to be reported now. If so, the next report follows an interval."""
+        is_due = read_clock() >= self._next_report_at
+        if is_due:
             self._next_report_at = read_clock() + _REPORT_INTERVAL_SECONDS
+        return is_due
+
+    def _maybe_report_failure(self, steps: ShardSteps, message: str) -> None:
+        if self.schedule_report():
             steps.report_failure(self, message)
 
     def _wait_before_retry(self) -> None:

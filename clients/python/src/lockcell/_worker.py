@@ -24,7 +24,12 @@ class Worker:
         self._error: Exception | None = None
         self._membership = Membership(transport, config)
         running_workers.add(self)
-        threading.Thread(target=self._run, name="lockcell-worker", daemon=True).start()
+        try:
+            threading.Thread(target=self._run, name="lockcell-worker", daemon=True).start()
+        except RuntimeError:  # The process is at its thread limit.
+            running_workers.discard(self)
+            self._membership.cancel_join()
+            raise
 
     def start_drain(self) -> None:
         """Start to leave the group. Each shard is handed over when its handler has returned.
