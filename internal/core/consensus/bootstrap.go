@@ -24,8 +24,12 @@ func computeBootstrapChecksum(peers map[string]string, stateDigest uint64) uint6
 	return xxhash.Sum64String(fmt.Sprintf("%q %d", slices.Sorted(maps.Keys(peers)), stateDigest))
 }
 
-// setAsideDataChecksum replaces the bootstrap checksum, so that earlier releases form no cell with that replica either.
-const setAsideDataChecksum = 1
+// These replace the bootstrap checksum, so that earlier releases form no cell with that replica either.
+const (
+	setAsideDataChecksum = 1
+	// existingCellChecksum is that of an empty replica that has declined a genesis in maybeAdoptGenesis.
+	existingCellChecksum = 2
+)
 
 // ReportSetAsideData keeps this start from founding a cell, because the replica holds data of an earlier one.
 // It must precede the first Flush. The replica still joins an existing cell.
@@ -40,7 +44,11 @@ func (n *Node) describeSetAsideData() string {
 		} else if source := n.directory.peerByName[name]; source != nil && source.status.GetPhase() == wire.Phase_PHASE_UNINITIALIZED {
 			checksum = source.status.GetBootstrapChecksum()
 		}
-		if checksum == setAsideDataChecksum {
+		switch checksum {
+		case existingCellChecksum:
+			return fmt.Sprintf("%s %s, according to a peer that its log names. Start that cell's voters with their data, or restore a backup file. "+
+				"To form an empty cell instead, stop that peer and restart %[1]s", name, wire.ExistingCellText)
+		case setAsideDataChecksum:
 			return fmt.Sprintf("%s %s, in `replica-data.set-aside*` or `conflict-*` of its data directory. Start that cell's other replicas, "+
 				"or recover the data with `lockcell backup extract`. To form an empty cell instead, remove that data and restart %[1]s", name, wire.SetAsideDataText)
 		}
@@ -136,15 +144,23 @@ func (n *Node) collectFoundingMembers() (*wire.Membership, *wire.Error) {
 	return membership, nil
 }
 
-// maybeAdoptGenesis joins the cell of a peer whose membership has this replica's name. A replica that has not founded
-// the cell discards its restored state for that, so it requires a primary: any member can outlive its cell.
-func (n *Node) maybeAdoptGenesis(status *wire.PeerStatus) {
+// maybeAdoptGenesis joins the cell of sender if its membership has this replica's name. Any member can outlive its cell, so
+// a replica that has not founded the cell requires a primary, unless it is empty and sender is a voter in Options.Peers.
+// Those are the replicas that a restore replaces. Without a primary, an empty replica is of no use to the cell anyway.
+func (n *Node) maybeAdoptGenesis(sender *peer) {
+	status := sender.status
 	if status.Genesis == nil || status.EchoNonce != n.nonce || FindMember(status.Membership, n.options.Name) == nil {
 		return
 	}
 	hasPrimary := status.Phase == wire.Phase_PHASE_CAUGHT_UP && !status.Electing && !status.DiskStalled
-	if !n.isRestored || hasPrimary || hasRaftID(FindMember(status.Genesis.Membership, n.options.Name), n.identity.RaftId) {
+	isListedVoter := n.options.Peers[sender.name] != "" && !FindMember(status.Membership, sender.name).GetGatewayOnly()
+	switch {
+	case hasPrimary, isListedVoter && !n.isRestored, hasRaftID(FindMember(status.Genesis.Membership, n.options.Name), n.identity.RaftId):
 		n.adoptGenesis(status.Genesis)
+	case !n.isRestored && n.bootstrapChecksum != setAsideDataChecksum && n.bootstrapChecksum != existingCellChecksum:
+		// The volumes of the voters may merely be missing.
+		n.bootstrapChecksum = existingCellChecksum
+		n.options.Logger.Warn("not joining the cell of a peer that has no primary", "peer", sender.name)
 	}
 }
 

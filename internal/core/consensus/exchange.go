@@ -112,7 +112,7 @@ func (n *Node) receiveStatus(name string, message *wire.PeerMessage) {
 	sender.expiresAt = n.now + nonMemberLifetime
 
 	if n.recovery.phase == wire.Phase_PHASE_UNINITIALIZED {
-		n.maybeAdoptGenesis(status)
+		n.maybeAdoptGenesis(sender)
 	} else if !n.detectStatusConflict(status) {
 		n.learnMembership(status.Membership)
 		n.maybeCommitReportedMembership(status.Term)

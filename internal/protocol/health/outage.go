@@ -78,7 +78,7 @@ func explainMissingMajority(current *apijson.ReplicaStatus, answers []Endpoint) 
 // explainMissingData returns why replicas that report no cell may not be new, or "".
 func explainMissingData(answers []Endpoint) string {
 	for _, answer := range answers {
-		if strings.Contains(answer.Problem, wire.SetAsideDataText) {
+		if strings.Contains(answer.Problem, wire.SetAsideDataText) || strings.Contains(answer.Problem, wire.ExistingCellText) {
 			return cmp.Or(explainBlockedReplica(answers), fmt.Sprintf("replica %s reports: %s", answer.Name, answer.Problem))
 		}
 	}

@@ -36,3 +36,7 @@ const SilentPeerText = "does not answer"
 
 // SetAsideDataText follows the name of a replica whose set-aside data prevents a new cell, in ReplicaStatus.Problem.
 const SetAsideDataText = "holds data of an earlier cell"
+
+// ExistingCellText follows the name of a replica whose membership in a cell that it has not joined prevents a new cell,
+// in ReplicaStatus.Problem.
+const ExistingCellText = "is a member of a cell without a primary"

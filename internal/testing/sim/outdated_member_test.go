@@ -2,9 +2,11 @@ package sim
 
 import (
 	"maps"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -73,6 +75,59 @@ func TestRemovedMemberGivesNoReplicaItsCell(t *testing.T) {
 		members[0].restartOnEmptyDisk()
 		s.runFor(3 * time.Second)
 		s.requireTrue(members[0].getEngine().core.CellID() == 0, "the empty replica belongs to no cell")
+	})
+}
+
+// A member without a primary cannot know whether a restore has replaced its cell. The checkers allow only one cell.
+func TestGatewayOnlyMemberWithoutAPrimaryGivesNoReplicaItsCell(t *testing.T) {
+	for _, isListed := range []bool{false, true} {
+		runScript(t, newSettings(3), func(s *simulation, voters []*host) {
+			survivor, emptied := s.addGatewayOnlyMembers(1)[0], voters[1]
+			if isListed {
+				emptied.peers = survivor.peers
+			}
+			killHosts(voters...)
+			s.runFor(time.Second)
+			emptied.restartOnEmptyDisk()
+			s.runFor(5 * time.Second)
+			s.requireTrue(emptied.getEngine().core.CellID() == 0, "the empty replica belongs to no cell")
+			voters[0].start()
+			s.runFor(time.Second)
+			s.requireTrue(emptied.getEngine().core.CellID() != 0, "the empty replica joins through a voter without a primary")
+		})
+	}
+}
+
+func TestEmptyReplicaWithStalePeersJoinsOnceTheCellHasAPrimary(t *testing.T) {
+	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+		emptied := hosts[1]
+		emptied.peers = map[string]string{emptied.name: emptied.peers[emptied.name]}
+		killHosts(hosts[:2]...)
+		s.runFor(time.Second)
+		emptied.restartOnEmptyDisk()
+		s.runFor(time.Second)
+		emptied.postToCore(func(core *replica.Core) { _ = core.Initialize(&wire.Genesis{}) })
+		s.runFor(time.Second)
+		core := emptied.getEngine().core
+		s.requireTrue(core.CellID() == 0 && strings.Contains(core.Status().Problem, wire.ExistingCellText), "the empty replica forms no cell, and says why")
+		hosts[0].start()
+		s.waitUntil("the empty replica is ready", emptied.isReady)
+	})
+}
+
+func TestMemberThatReachesOneEmptyVoterPreventsANewCell(t *testing.T) {
+	requireScenario(t, func(s *simulation) {
+		s.startHealthyCell(newSettings(3))
+		survivor, voters := s.addGatewayOnlyMembers(1)[0], s.hosts[:3]
+		cutPowerOfHosts(voters...)
+		s.runFor(time.Second)
+		s.dropMessages(isAnyMessage, survivor, voters[:2]...)
+		for _, h := range voters {
+			h.restartOnEmptyDisk()
+		}
+		s.runFor(time.Second)
+		failure := voters[0].getEngine().core.Initialize(&wire.Genesis{})
+		s.requireTrue(failure.GetCode() == wire.Code_FAILED_PRECONDITION, "the first voter refuses to form a cell")
 	})
 }
 
