@@ -11,8 +11,9 @@ receiver had a current log and an old configuration.
 **Fix.** The receiver stores nothing from the first configuration change on, whether its disk is verified or not. Relaying the commit index would
 keep that case available, but would let a replica without a primary apply the entries of an unverified disk.
 
-**Test.** `TestRelayedMembershipChangesLetNoMinorityElect` in `internal/testing/sim`.
+**Why the rule suffices.** The receiver's log stays a prefix of a log that a primary had, and holds the same changes as before, so its configuration
+is still at most one change behind its log. That includes a last change whose commit it does not know. If the cell has committed a further change, a majority
+that overlaps the receiver's holds it. The receiver lacks that entry, and therefore every entry of a later term, so that voter refuses it.
 
-**Open, without a test or an attempt.** The holder sends no suffix to a verified neighbor, so the wait of consensus-4 remains there
-(incarnations-2). A gateway-only member that survives a restore can give its genesis to a voter that is emptied later, because
-`maybeAdoptGenesis` takes the first status (incarnations-3).
+**Tests.** `TestRelayedMembershipChangesLetNoMinorityElect` and `TestLogSuffixAfterAnUncommittedMembershipChangeLetsNoMinorityElect` in
+`internal/testing/sim`. Both lose a committed entry without the rule.

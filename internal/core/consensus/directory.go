@@ -34,6 +34,8 @@ type peer struct {
 	// reportedLog outlives status, which a restart of the peer replaces.
 	reportedLog reportedLog
 	sentSuffix  sentSuffix
+	// pendingSuffix is the latest copy for the peer that waits for a read of the log, or nil.
+	pendingSuffix *suffixRequest
 	// startSequence is this replica's status sequence when the peer's nonce last changed. Only a start
 	// that is still running can echo a later one.
 	startSequence uint64

@@ -12,6 +12,8 @@ type exchange struct {
 	sequence      uint64
 	nextBroadcast time.Duration
 	lastSummary   statusSummary
+	// nextSuffixRequest is the earliest time of the next request of maybeRequestOwnLogSuffixes.
+	nextSuffixRequest time.Duration
 }
 
 // statusSummary holds the fields whose change peers must learn at once.

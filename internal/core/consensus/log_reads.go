@@ -77,6 +77,7 @@ func (n *Node) FinishLogRead(request LogRead, entries []*raftpb.Entry) {
 	n.logReads = slices.DeleteFunc(n.logReads, func(read *logRead) bool { return read.low == request.Low })
 	if len(entries) > 0 {
 		n.logReads = append(n.logReads, &logRead{low: request.Low, entries: entries, usedAt: n.awake})
+		n.sendPendingLogSuffixes(request.Low)
 	}
 	if n.leadership == nil {
 		return

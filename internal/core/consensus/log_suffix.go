@@ -15,9 +15,10 @@ import (
 // reaches too few voters to win, it would block the cold start of the others. It therefore copies its additional entries
 // to the voters that it reaches, and one of them wins. A log only grows by that, and nothing is acknowledged or committed.
 // A voter that refuses a candidate also relays such a copy to it, because its own log may be too old to continue.
+// A verified voter gets a copy only on request, so that ordinary elections and partitions cause none.
 const (
 	// logSuffixType is the message type of such a copy. Earlier releases ignore it. Without entries it requests a copy
-	// for the candidate whose Raft ID is in its context, which the reply repeats.
+	// for the candidate whose Raft ID is in its context, which the reply repeats, or without a context for its sender.
 	logSuffixType = raftpb.MsgProp
 	// logSuffixRetryInterval separates two copies of the same entries.
 	logSuffixRetryInterval = time.Second
@@ -29,12 +30,19 @@ type sentSuffix struct {
 	retryAt time.Duration
 }
 
+// suffixRequest holds the arguments of a call of sendLogSuffix that waits for a read of the log.
+type suffixRequest struct {
+	after   logPosition
+	context []byte
+}
+
 func (n *Node) maySendLogSuffix() bool {
 	return n.isElecting() && !n.IsWriting() && n.now >= n.recovery.absentVoterDeadline && n.getDiskTrust() != wire.DiskTrust_DISK_OUTDATED &&
 		!n.getElectionVoters().hasTrustedQuorum(n.collectElectorate().getTrust)
 }
 
 func (n *Node) maybeSendLogSuffixes() {
+	n.maybeRequestOwnLogSuffixes()
 	if !n.maySendLogSuffix() {
 		return
 	}
@@ -48,12 +56,29 @@ func (n *Node) maybeSendLogSuffixes() {
 	}
 }
 
+// maybeRequestOwnLogSuffixes is for a verified voter in a cold start that needs unverified ones. A more current log keeps
+// it from campaigning, and its own can keep the others from it.
+func (n *Node) maybeRequestOwnLogSuffixes() {
+	if !n.isElecting() || n.getDiskTrust() != wire.DiskTrust_DISK_VERIFIED || n.now < n.exchange.nextSuffixRequest {
+		return
+	}
+	if electors, voters := n.collectElectorate(), n.getElectionVoters(); voters.contains(n.identity.RaftId) &&
+		voters.getSurplus(electors.selectVerified().contains) < 0 && voters.hasTrustedQuorum(electors.getTrust) {
+		n.exchange.nextSuffixRequest = n.now + logSuffixRetryInterval
+		n.requestLogSuffixes(n.identity.RaftId, n.progress.last)
+	}
+}
+
 // requestLogSuffixes asks the voters whose logs are more current than candidate, that of candidateID, for their additional entries.
 func (n *Node) requestLogSuffixes(candidateID uint64, candidate logPosition) {
+	var context []byte
+	if candidateID != n.identity.RaftId {
+		context = encodeNonce(candidateID)
+	}
 	for _, holder := range n.directory.peers {
 		if n.getCurrentStatus(holder).GetElecting() && n.mayBeVoter(holder) && holder.reportedLog.last.compare(candidate) > 0 {
 			n.send(holder, raftadapter.EncodeMessage(&raftpb.Message{
-				Type: logSuffixType.Enum(), To: &holder.raftID, LogTerm: &candidate.term, Index: &candidate.index, Context: encodeNonce(candidateID),
+				Type: logSuffixType.Enum(), To: &holder.raftID, LogTerm: &candidate.term, Index: &candidate.index, Context: context,
 			}))
 		}
 	}
@@ -69,11 +94,24 @@ func (n *Node) sendLogSuffix(receiver *peer, after logPosition, context []byte) 
 	if len(entries) == 0 {
 		entries = n.readEvictedEntries(low, high, raftadapter.MaxInflightBytes)
 	}
-	if len(entries) > 0 {
-		receiver.sentSuffix = sentSuffix{after.index, n.now + logSuffixRetryInterval}
-		n.send(receiver, raftadapter.EncodeMessage(&raftpb.Message{
-			Type: logSuffixType.Enum(), To: &receiver.raftID, LogTerm: &after.term, Index: &after.index, Entries: entries, Context: context,
-		}))
+	if len(entries) == 0 {
+		receiver.pendingSuffix = &suffixRequest{after, slices.Clone(context)}
+		return
+	}
+	receiver.sentSuffix = sentSuffix{after.index, n.now + logSuffixRetryInterval}
+	n.send(receiver, raftadapter.EncodeMessage(&raftpb.Message{
+		Type: logSuffixType.Enum(), To: &receiver.raftID, LogTerm: &after.term, Index: &after.index, Entries: entries, Context: context,
+	}))
+}
+
+// sendPendingLogSuffixes is called after a read of the entries from index low. They can expire before a request is repeated.
+func (n *Node) sendPendingLogSuffixes(low uint64) {
+	for _, receiver := range n.directory.peers {
+		if pending := receiver.pendingSuffix; pending != nil && pending.after.index+1 == low {
+			if receiver.pendingSuffix = nil; n.maySendLogSuffix() {
+				n.sendLogSuffix(receiver, pending.after, pending.context)
+			}
+		}
 	}
 }
 

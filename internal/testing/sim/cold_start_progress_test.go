@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rookline/lockcell/internal/core/raftadapter"
 	"github.com/rookline/lockcell/internal/core/replica"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/testing/knownissue"
@@ -125,6 +126,61 @@ func TestPartlyConnectedVoterBlocksNoVerifiedCandidate(t *testing.T) {
 	}
 }
 
+// The neighbor does not campaign, because it hears the holder, and the others do not, because they hear the neighbor.
+func TestPartlyConnectedVoterBlocksNoVerifiedNeighbor(t *testing.T) {
+	for _, rebootsHolder := range []bool{false, true} {
+		runScript(t, newSettings(5), func(s *simulation, hosts []*host) {
+			holder, rebooted, neighbor := hosts[0], hosts[1:4], hosts[4]
+			s.dropMessages(selectRaftTypes(raftpb.MsgApp), holder, rebooted...)
+			s.sendOnce(holder, s.newPutRequest(filePaths[0]))
+			s.runFor(2 * pollInterval)
+			s.dropMessages(selectRaftTypes(raftpb.MsgApp), holder)
+			s.sendOnce(holder, s.newPutRequest(filePaths[0]))
+			s.runFor(10 * pollInterval)
+			s.requireTrue(holder.disk.log.LastIndex() > neighbor.disk.log.LastIndex() && neighbor.disk.log.LastIndex() > rebooted[0].disk.log.LastIndex(),
+				"the neighbor has the second longest log")
+			killHosts(holder, neighbor)
+			if cutPowerOfHosts(rebooted...); rebootsHolder {
+				holder.cutPower()
+			}
+			s.startPartlyConnected(hosts)
+			s.runFor(5 * time.Second)
+			s.requireTrue(s.findPrimary() != nil, "the other four have a primary")
+			s.writeFile(neighbor)
+		})
+	}
+}
+
+// Only one voter campaigns. When the restarted holder begins to answer, the campaign backoff exceeds the lifetime of a log read.
+func TestLogSuffixIsRelayedFromTheDisk(t *testing.T) {
+	runScript(t, newSettingsWithoutRetention(5), func(s *simulation, hosts []*host) {
+		holder, lagging, neighbor := hosts[0], hosts[2:4], hosts[4]
+		s.requireSnapshot(holder, neighbor)
+		s.dropMessages(selectRaftTypes(raftpb.MsgApp), holder, lagging...)
+		s.sendOnce(holder, s.newPutRequest(filePaths[0]))
+		s.runFor(2 * pollInterval)
+		s.dropMessages(selectRaftTypes(raftpb.MsgApp), holder)
+		s.sendOnce(holder, s.newPutRequest(filePaths[0]))
+		s.runFor(10 * pollInterval)
+		s.requireTrue(holder.disk.log.LastIndex() > hosts[1].disk.log.LastIndex(), "the holder has the longest log")
+		s.bootPartlyConnected(hosts)
+		for range 3 {
+			s.runFor(1500 * time.Millisecond)
+			holder.kill()
+			holder.start()
+		}
+		// The pre-vote and the vote of a campaign each cause a request. Both precede the end of the read.
+		s.network.addRule(&linkRule{matches: func(_, to *host, message *wire.PeerMessage) bool {
+			if to == holder && hasRaftType(message, raftpb.MsgProp) {
+				s.schedule(nil, 50*time.Millisecond, s.pause(&holder.logWriter))
+			}
+			return false
+		}})
+		s.waitUntil("the other four have a primary", func() bool { return s.findPrimary() != nil })
+		s.writeFile(hosts[1])
+	})
+}
+
 // The candidate would not know that the changes have committed, and would win with two votes of its former three voters.
 func TestRelayedMembershipChangesLetNoMinorityElect(t *testing.T) {
 	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
@@ -150,6 +206,56 @@ func TestRelayedMembershipChangesLetNoMinorityElect(t *testing.T) {
 		s.requireTrue(s.findPrimary() == nil, "two verified voters of five have no primary")
 		startHosts(added...)
 		s.requireService(lagging)
+	})
+}
+
+// The receiver's log ends with a change whose commit it does not know, so it campaigns in the previous configuration.
+func TestLogSuffixAfterAnUncommittedMembershipChangeLetsNoMinorityElect(t *testing.T) {
+	const promotionChangeCount = 4 // The address, the two changes that add a learner, and the first of its promotion.
+	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+		primary, holder, receiver := hosts[0], hosts[1], hosts[2]
+		s.addHosts(3)
+		added, changeIndexes := s.hosts[len(hosts):], map[uint64]bool{}
+		startHosts(added...)
+		s.keepsMessageOrder = true
+		resumeReceiver := s.dropMessages(func(message *wire.PeerMessage) bool {
+			if len(changeIndexes) >= promotionChangeCount {
+				return true
+			}
+			if message.Raft != nil {
+				for _, entry := range raftadapter.DecodeMessage(message).Entries {
+					if entry.GetType() == raftpb.EntryConfChangeV2 {
+						changeIndexes[entry.GetIndex()] = true
+						s.schedule(nil, 0, func() { s.sendOnce(primary, s.newPutRequest(filePaths[0])) })
+					}
+				}
+			}
+			return false
+		}, nil, receiver)
+		for _, h := range added[:2] {
+			s.requireSuccess(s.sendOnce(primary, newAddRequest(h, false)))
+			s.runFor(time.Second)
+			s.writeFile(primary)
+		}
+		lastIndex := receiver.disk.log.LastIndex()
+		s.requireTrue(changeIndexes[lastIndex] && receiver.getEngine().core.CommitIndex() < lastIndex, "the receiver's last entry is an uncommitted change")
+		resumeHolder := s.dropMessages(isAnyMessage, nil, holder)
+		s.requireSuccess(s.sendOnce(primary, newAddRequest(added[2], true)))
+		s.writeFile(primary)
+		killHosts(added...)
+		primary.cutPower()
+		resumeHolder()
+		primary.start()
+		s.runFor(3 * time.Second)
+		resumeReceiver()
+		// The holder sends no suffix while it writes, as it does to refuse a pre-vote.
+		resumePreVotes := s.dropMessages(selectRaftTypes(raftpb.MsgPreVote), receiver, holder)
+		s.stopWhen("the receiver stores a suffix", func() bool { return receiver.disk.log.LastIndex() > lastIndex })
+		resumePreVotes()
+		s.runFor(3 * time.Second)
+		s.requireTrue(s.findPrimary() == nil, "two verified voters of five have no primary")
+		startHosts(added...)
+		s.requireService(receiver)
 	})
 }
 
