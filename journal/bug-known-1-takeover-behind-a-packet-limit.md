@@ -31,5 +31,11 @@ not kept: it had drops with and without the second fix.
 **Cost.** The full links caused an additional election in 7 of 24 seeds, formerly 3. After a full link, the send interval needs up to 19 s
 instead of 4 to reach 0, and the metrics report pacing for that long. A client with prompt replies does not wait for it.
 
-**What remains.** In seed 11, the handshakes of the starting fleet cause elections, and some clients have no session yet after the 8 s that the
-scenario allows. The simulator does not pace handshakes there as a real listener does. The real runs with takeovers of 19-21 s were not repeated.
+**Seed 11.** The handshakes of the starting fleet caused an election, and some clients had no session after the 8 s that the scenario allows. The
+election timeout held three round trips of the full links, 2.4 s, although they had drained. Voters without a primary now time the echoes of
+a status from a majority. A sample below half of the last round trip replaces it, brings a deferred campaign forward, and starts the ranks again, so
+that no two campaigns are overdue at once. A sample counts as at least one status interval, so round trips up to 100 ms and the allowance for slow
+disks are unaffected. `TestRoundTripOfADrainedQueueDelaysNoElection` fails without that, and `TestElectionOnSlowLinksOrDisksTakesOneTerm`
+checks that it adds no term. Of seeds 9-24, only 11 failed before.
+
+**What remains.** The real runs with takeovers of 19-21 s were not repeated.

@@ -21,9 +21,9 @@ admitted. No session entered jeopardy. This had no TLS and no failover, and the 
 | 1,500 | 2 s | 0.58 s, 1.5 s |
 | 6,000 | 10 s | 0.61 s, 1.9 s |
 
-**A slow election adds to it.** Seed 11 of `TestFlowControl/paused` fails in its set-up. The starting clients survey all five replicas, which
+**A slow election added to it.** Seed 11 of `TestFlowControl/paused` failed in its set-up. The starting clients survey all five replicas, which
 fills the links. The primary's round trip reaches 0.81 s, and it steps down at 4.8 s. The links are idle by 5.8 s, but the next campaign starts at 8.0 s:
-the election timeout includes three times the last measured round trip, and nothing measures it without a primary. Measuring it from the echoes
-of peer statuses was not tried.
+the election timeout included three times the last measured round trip, and nothing measured it without a primary.
+[That is fixed](bug-known-1-takeover-behind-a-packet-limit.md).
 
 **Test.** `TestSessionsStaySafeOnLinksThatSuddenlyFill` in `internal/testing/sim` is the expected failure.

@@ -40,6 +40,43 @@ type detector struct {
 	// roundTrip and primaryCommit are from the latest heartbeat. The primary measures roundTrip itself.
 	roundTrip     time.Duration
 	primaryCommit uint64
+	// probe is nil unless a broadcast waits for the echoes of a majority.
+	probe *roundTripProbe
+}
+
+// roundTripProbe is a status broadcast without a primary, whose sequences follow sequence.
+type roundTripProbe struct {
+	sequence uint64
+	sentAt   time.Duration
+}
+
+// maybeStartRoundTripProbe must precede each status broadcast.
+func (n *Node) maybeStartRoundTripProbe() {
+	if n.hasPrimary() {
+		n.detector.probe = nil
+	} else if n.detector.probe == nil {
+		n.detector.probe = &roundTripProbe{n.exchange.sequence, n.now}
+	}
+}
+
+// maybeFinishRoundTripProbe shortens the election timeout if the queues that raised the last primary's round trip have drained.
+// An echo waits for its sender's next status, so a sample is an upper bound. The ranks then start again: with the shorter
+// timeout, several campaigns could be overdue at once. Only a sample below half of roundTrip is worth that.
+func (n *Node) maybeFinishRoundTripProbe() {
+	d, e := &n.detector, &n.election
+	if d.probe == nil || n.hasPrimary() || !n.configuration.isVoter(n.identity.RaftId) || n.configuration.voters.getSurplus(func(raftID uint64) bool {
+		status := n.getCurrentStatus(n.directory.findPeer(raftID))
+		return raftID == n.identity.RaftId || status != nil && n.IsSentAfter(status, d.probe.sequence)
+	}) < 0 {
+		return
+	}
+	sample := max(n.now-d.probe.sentAt, statusInterval)
+	if d.probe = nil; 2*sample < d.roundTrip {
+		notBefore := e.notBefore
+		d.roundTrip = sample
+		n.deferCampaign()
+		e.notBefore, e.majoritySince = min(e.notBefore, notBefore), 0
+	}
 }
 
 // SilenceTimeout returns the current time without a heartbeat or append after which the primary is

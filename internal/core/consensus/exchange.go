@@ -41,6 +41,7 @@ func (n *Node) maybeBroadcastStatus() {
 		return
 	}
 	n.exchange.lastSummary = summary
+	n.maybeStartRoundTripProbe()
 	n.exchange.nextBroadcast = n.now + n.getStatusInterval()
 	// The status interval does not grow with the gateway-only members, so they must not broadcast to each other.
 	isGatewayOnly := n.configuration.isGatewayOnly(n.identity.RaftId)
@@ -120,6 +121,7 @@ func (n *Node) receiveStatus(name string, message *wire.PeerMessage) {
 		n.maybeCommitReportedMembership(status.Term)
 		n.continueRecovery(status, isFirstAnswer)
 		n.maybeProposeAdmission(sender)
+		n.maybeFinishRoundTripProbe()
 	}
 	// An unsettled replica's own broadcasts serve as its replies.
 	if n.stopReason == nil && (isNewStart || status.ExpectsReply && n.isSettled()) {

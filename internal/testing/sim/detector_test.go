@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -104,4 +106,60 @@ func TestRestartedReplicaVotesWithinASecond(t *testing.T) {
 			return restarted.getEngine() != nil && restarted.getEngine().core.IsCaughtUp()
 		}), "the replica of an idle cell catches up")
 	})
+}
+
+// raiseRoundTrip makes the cell measure a round trip of 2*linkLatency, without an election.
+func (s *simulation) raiseRoundTrip(linkLatency time.Duration) {
+	for s.keepsMessageOrder = true; s.linkLatency < linkLatency; s.runFor(200 * time.Millisecond) {
+		s.linkLatency = min(s.linkLatency+10*time.Millisecond, linkLatency)
+	}
+	s.runFor(2 * time.Second)
+}
+
+// The cause of the failure of seed 11 of TestFlowControl/paused. The first campaign fails on the full links.
+func TestRoundTripOfADrainedQueueDelaysNoElection(t *testing.T) {
+	runScript(t, newSettings(5), func(s *simulation, _ []*host) {
+		linkLatency := s.linkLatency
+		s.raiseRoundTrip(400 * time.Millisecond)
+		s.findPrimary().cutPower()
+		requestCount := 0
+		resumeVotes := s.dropMessages(func(message *wire.PeerMessage) bool {
+			isRequest := hasRaftType(message, raftpb.MsgVote)
+			if isRequest {
+				requestCount++
+			}
+			return isRequest
+		}, nil)
+		s.stopWhen("a candidate requests votes", func() bool { return requestCount > 0 })
+		s.runFor(pollInterval)
+		resumeVotes()
+		s.linkLatency = linkLatency
+		s.requireTrue(s.runUntil(1500*time.Millisecond, func() bool { return s.findPrimary() != nil }), "a successor is elected")
+	})
+}
+
+func TestElectionOnSlowLinksOrDisksTakesOneTerm(t *testing.T) {
+	for _, latency := range []struct{ link, write time.Duration }{{400 * time.Millisecond, 0}, {40 * time.Millisecond, 150 * time.Millisecond}} {
+		for _, drainsQueue := range []bool{false, true} {
+			runScript(t, newSettings(5), func(s *simulation, hosts []*host) {
+				linkLatency := s.linkLatency
+				for _, h := range hosts {
+					h.extraWriteLatency = latency.write
+				}
+				for range 10 {
+					s.writeFile(hosts[0])
+				}
+				s.raiseRoundTrip(latency.link)
+				primary := s.findPrimary()
+				term := primary.getEngine().core.Term()
+				if primary.cutPower(); drainsQueue {
+					s.linkLatency = linkLatency
+				}
+				s.stopWhen("a successor is elected", func() bool { return s.findPrimary() != nil })
+				s.runFor(2 * time.Second)
+				s.requireTrue(s.findPrimary() != nil && s.findPrimary().getEngine().core.Term() == term+1, "the first candidate wins")
+				s.linkLatency = linkLatency
+			})
+		}
+	}
 }
