@@ -214,3 +214,20 @@ func TestStoredDamageEndsWithTheScrubAtAStart(t *testing.T) {
 		celltest.PutFile(t, v.user, "/booking", "second")
 	})
 }
+
+// Expected to fail: the repeat cannot be applied, so the replica sets its data aside.
+func TestSoleVoterKeepsItsFilesAfterTheRepeatOfARequestWithADamagedResult(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		v := startSoleVoter(t)
+		putKeyedFile := func() error {
+			_, err := v.user.Put(v.newShortContext(), "/keyed", []byte("content"), client.WithRequestID("key"))
+			return err
+		}
+		require.NoError(t, putKeyedFile())
+		v.restartDamaged("k", func(batch kv.Batch, key, value []byte) { batch.Set(key, value[:len(value)-1]) })
+		require.Error(t, putKeyedFile())
+		waitForLog(t, v.Replica, "stored result")
+		v.restartConfirmed()
+		knownissue.ExpectFailure(t, "fences-5", v.readBooking() == nil)
+	})
+}

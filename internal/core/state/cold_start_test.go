@@ -62,3 +62,16 @@ func TestRestoresBeforeAndAfterTheUpgradeOnlyRaiseTheCounters(t *testing.T) {
 		}
 	}
 }
+
+// The upgrade cannot tell a clock that is behind from a floor that is ahead.
+func TestUpgradeWithASlowClockKeepsTheCountersIncreasingAndBelow2To53(t *testing.T) {
+	const floor = 1_800_000_000_000_000
+	h := openHarness(t, kv.NewMemoryStore(), defaultBounds)
+	h.applyLogEntry(&wire.Entry{Initialize: &wire.Initialize{Floor: floor, StateFormat: wire.StateFormat4}})
+	h.applyLogEntry(&wire.Entry{StateFormat: wire.StateFormat5, TimeUnixUs: 1000})
+	require.EqualValues(t, floor+1, h.openSession("before"))
+	h.applyLogEntry(&wire.Entry{ColdStartFloor: floor + 1000})
+	sessionID := h.openSession("after")
+	require.Greater(t, sessionID, uint64(floor+1<<52))
+	require.Less(t, sessionID, uint64(1<<53))
+}

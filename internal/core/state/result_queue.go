@@ -2,8 +2,11 @@ package state
 
 import (
 	"container/heap"
+	"errors"
 	"slices"
 	"time"
+
+	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
 // resultQueue holds the stored elements with indexes in [Head, Tail).
@@ -156,7 +159,7 @@ func (m *Machine) expireResults(queueIndex uint64, queue *resultQueue, budget in
 		}
 		if queue.CheckAfter = element.expiresAt; queue.isDue(m.header.LeaseClock) {
 			m.writes.delete(m.key)
-			m.writes.delete(m.value)
+			m.deleteRetainedResult(m.value)
 			m.header.StoredBytes -= element.chargedBytes
 			if element.accountBytes != 0 {
 				m.chargeAccount(queueIndex, element.account, -int64(element.accountBytes))
@@ -165,4 +168,14 @@ func (m *Machine) expireResults(queueIndex uint64, queue *resultQueue, budget in
 		}
 	}
 	return budget
+}
+
+// deleteRetainedResult needs the record only for the digest, so one that fails its checksum does not fail the entry.
+func (m *Machine) deleteRetainedResult(key []byte) {
+	if _, _, err := m.writes.tryGet(key); errors.Is(err, kv.ErrCorrupt) {
+		m.RecordDamage(err)
+		m.writes.remove(key, absentRecord)
+	} else {
+		m.writes.delete(key)
+	}
 }

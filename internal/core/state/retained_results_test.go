@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/storage/kv"
 )
 
 func TestPrincipalWithoutRulesUsesNoStorageQuota(t *testing.T) {
@@ -43,4 +44,32 @@ func TestEachResultExpiresOnTimeAfterTheRetentionChanges(t *testing.T) {
 		require.Zero(t, h.countKeys(kindResultRun)+h.countKeys(kindResultQueue))
 		require.Equal(t, getChargedFileBytes("/keyed", 0), h.Usage().StoredBytes)
 	}
+}
+
+// corruptResultStore fails the checksum of every stored result of a keyed request.
+type corruptResultStore struct{ kv.Store }
+
+func (s corruptResultStore) NewBatch() kv.Batch { return corruptResultBatch{s.Store.NewBatch()} }
+
+type corruptResultBatch struct{ kv.Batch }
+
+func (b corruptResultBatch) Get(key []byte, read func([]byte) error) (bool, error) {
+	if key[0] == kindCallerResult {
+		return false, kv.ErrCorrupt
+	}
+	return b.Batch.Get(key, read)
+}
+
+func TestUnreadableResultExpiresWithTheEffectsOfAnIntactOne(t *testing.T) {
+	intact, damaged := newHarness(t, 0), newHarness(t, 0)
+	intact.retainResults(1, time.Hour)
+	damaged.retainResults(1, time.Hour)
+	damaged.Machine = openHarness(t, corruptResultStore{damaged.store}, damaged.bounds).Machine
+	for _, h := range []*harness{intact, damaged} {
+		h.advanceClock(2 * time.Hour)
+		h.completeDueWork()
+		require.Zero(t, h.countKeys(kindCallerResult))
+	}
+	require.Equal(t, intact.Position().Checksum, damaged.Position().Checksum)
+	require.ErrorIs(t, damaged.Damage(), kv.ErrCorrupt)
 }
