@@ -21,9 +21,9 @@ drops its fences once it has delivered all entries of the election. A bare major
 | Store the fences with the identity | Each such vote would wait for another sync, and fail on a full disk |
 
 **Cost.** 513 bytes in the continuity record. A reboot erases the fences, but also the verified state.
-Confirming that disk while the original of a clone runs is then like confirming an old one; `ballots` showed that on real processes (ballots-2).
+Confirming that disk while the original of a clone runs was then like confirming an old one, so the fences have [moved to the log](bug-ballots-2-reboot-erases-fences.md).
 
 **Test.** `TestCloneInAColdStartSupersedesTheOriginalOn...`, `TestCloneBesideAVerifiedMajoritySupersedesTheOriginalOnALaggingVoter` and
 `TestVoterThatMissedAColdStartCompletesAMajorityWithARebootedOne` in the simulation, and `FENCE_UNVERIFIED_VOTERS` in `model/incarnation.pml`.
-`TestCloneSupersedesTheOriginalOnAConfirmedDisk` and `TestCloneSupersedesTheOriginalBeforeStateFormat5` are the expected failures of what remains.
+`TestCloneSupersedesTheOriginalBeforeStateFormat5` is the expected failure of what remains.
 The simulated network encoded a message before its rules ran, so `concealSupersession` had concealed nothing. It now does.

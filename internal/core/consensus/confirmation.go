@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
@@ -61,4 +62,26 @@ func (n *Node) describeDisk() string {
 	default:
 		return "the disk is unverified, as after a reboot"
 	}
+}
+
+// describeFencedVoter returns "" unless the running voters would be a trusted quorum but for a fence.
+func (n *Node) describeFencedVoter() string {
+	fencedID := n.election.fencedID
+	if fencedID == 0 || !n.isElecting() {
+		return ""
+	}
+	electors := n.collectElectorate()
+	index := slices.IndexFunc(electors, func(member elector) bool { return member.raftID == fencedID })
+	if index < 0 || electors[index].trust != wire.DiskTrust_DISK_VERIFIED || !n.configuration.voters.hasTrustedQuorum(electors.getTrust) {
+		return ""
+	}
+	if electors[index].trust = wire.DiskTrust_DISK_COPIED; n.configuration.voters.hasTrustedQuorum(electors.getTrust) {
+		return ""
+	}
+	name := n.options.Name
+	if fenced := n.directory.findPeer(fencedID); fenced != nil {
+		name = fenced.name
+	}
+	return fmt.Sprintf("no primary: another copy of the data directory of %s may have run as that member%s. Start the other voters. If you cannot, "+
+		"reboot the machine of %[1]s and run `lockcell confirm-disks`, which gives up any write that the running replicas lack", name, n.describePeers())
 }

@@ -40,6 +40,8 @@ type election struct {
 	candidateFences []*wire.Fence
 	// unverifiedStarts are those of this replica's vote requests in the current term.
 	unverifiedStarts []unverifiedStart
+	// fencedID is the latest voter whose vote a fence has discounted, or 0.
+	fencedID uint64
 
 	// majoritySince is 0 while the electors cannot elect this replica.
 	majoritySince time.Duration
@@ -74,7 +76,7 @@ func (n *Node) deferCampaign() {
 func (n *Node) endElection() {
 	e := &n.election
 	e.majoritySince, e.notBefore, e.campaignAt, e.attemptCount = 0, 0, 0, 0
-	e.times, e.hasCrashHint = ElectionTimes{}, false
+	e.times, e.hasCrashHint, e.fencedID = ElectionTimes{}, false, 0
 }
 
 func (n *Node) enterTerm(term uint64) {
@@ -268,7 +270,7 @@ func (n *Node) countVote(vote answer) {
 func (n *Node) countLateVote(vote answer) {
 	l, raftID := n.leadership, vote.message.GetFrom()
 	first := l.firstCommit
-	if first == nil || len(n.election.unverifiedStarts) == 0 || first.votes.contains(raftID) {
+	if first == nil || !n.acceptsLateVotes() || first.votes.contains(raftID) {
 		return
 	}
 	n.proposeVoterIncarnations(tally{vote})

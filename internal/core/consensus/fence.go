@@ -1,11 +1,24 @@
 package consensus
 
 import (
+	"encoding/binary"
+	"fmt"
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/rookline/lockcell/internal/protocol/wire"
-	"github.com/rookline/lockcell/internal/storage/continuity"
 )
+
+// Fence says that RaftID was not verified when the replica voted in Term. It is unused if Term is 0.
+type Fence struct {
+	RaftID, Term uint64
+	// SupersededTerm and SupersededIndex are the log position of the last incarnation of RaftID that the fence covers.
+	SupersededTerm, SupersededIndex uint64
+}
+
+// Fences are kept until the replica has the entries of their elections. Their little-endian words are the vote metadata of the log.
+type Fences [16]Fence
 
 // fencing stands in for the incarnations of an election on a voter that has not received its entries yet.
 //
@@ -13,15 +26,15 @@ import (
 // A fence covers the incarnations of other starts in the candidate's log. No later start of that disk inherits those, so
 // their verified vote is from a superseded process. The first entries can then commit without voters that need a snapshot.
 type fencing struct {
-	fences continuity.Fences
+	fences Fences
 	// term is that of the latest fence, or 0 if there is none.
 	term uint64
-	// announcedCommit is the highest commit index that a primary has sent since the vote. endIndex is its value at the first
+	// announcedCommit is the highest commit index that the primary of term has sent. endIndex is its value at the first
 	// delivery in term. It covers the entries of the election, which commit together but can arrive in several appends.
 	announcedCommit, endIndex uint64
 }
 
-func newFencing(fences continuity.Fences) fencing {
+func newFencing(fences Fences) fencing {
 	f := fencing{fences: fences}
 	for _, fence := range fences {
 		f.term = max(f.term, fence.Term)
@@ -29,8 +42,26 @@ func newFencing(fences continuity.Fences) fencing {
 	return f
 }
 
-// Fences returns StoredState.Fences. The caller must store them after each Flush, and must not modify them.
-func (n *Node) Fences() *continuity.Fences { return &n.fencing.fences }
+// Fences returns the current fences.
+func (n *Node) Fences() Fences { return n.fencing.fences }
+
+func (n *Node) restoreFences() error {
+	if metadata := n.log.VoteMetadata(); len(metadata) > 0 {
+		if _, err := binary.Decode(metadata, binary.LittleEndian, &n.storedFences); err != nil {
+			return fmt.Errorf("decode the fences in %d bytes of vote metadata: %w", len(metadata), err)
+		}
+	}
+	n.fencing = newFencing(n.storedFences)
+	return nil
+}
+
+// attachChangedFences makes new fences durable with the vote that has added them. A removal waits for the next log write.
+func (n *Node) attachChangedFences(write *raftpb.Message) {
+	if n.fencing.fences != n.storedFences {
+		n.storedFences = n.fencing.fences
+		write.Context, _ = binary.Append(nil, binary.LittleEndian, &n.storedFences) // The type has a fixed size.
+	}
+}
 
 // unverifiedStart is a start of a voter, with the fence for its predecessors.
 type unverifiedStart struct {
@@ -38,11 +69,14 @@ type unverifiedStart struct {
 	fence *wire.Fence
 }
 
-// listUnverifiedStarts returns nil unless every voter may vote.
+// listUnverifiedStarts returns nil unless every voter may vote, and no fence can cover a later start than the one that it names.
 func (n *Node) listUnverifiedStarts() (starts []unverifiedStart) {
 	electors := n.collectElectorate()
 	for _, member := range electors {
 		if member.trust != wire.DiskTrust_DISK_VERIFIED && n.configuration.isVoter(member.raftID) {
+			if n.mayPrecedeLatestIncarnation(member) {
+				return nil
+			}
 			superseded := n.findOtherIncarnation(member.raftID, member.nonce).GetPosition()
 			starts = append(starts, unverifiedStart{member.nonce, &wire.Fence{RaftId: member.raftID, Superseded: superseded}})
 		}
@@ -52,6 +86,13 @@ func (n *Node) listUnverifiedStarts() (starts []unverifiedStart) {
 		return nil
 	}
 	return starts
+}
+
+// mayPrecedeLatestIncarnation reports whether the status of member can be a delayed one, of a start that the log has superseded.
+func (n *Node) mayPrecedeLatestIncarnation(member elector) bool {
+	source, latest := n.directory.findPeer(member.raftID), n.findIncarnation(member.raftID)
+	return member.raftID != n.identity.RaftId && latest != nil && latest.Nonce != member.nonce &&
+		(source == nil || source.status == nil || !n.IsSentAfter(source.status, n.incarnations.addedAtSequence))
 }
 
 // listRequestedFences returns wire.RaftMessage.Fences for a vote request.
@@ -86,7 +127,7 @@ func (n *Node) addFences(requested []*wire.Fence, term uint64) {
 		if fences[index].RaftID == raftID && previous.compare(superseded) > 0 {
 			superseded = previous
 		}
-		fences[index] = continuity.Fence{RaftID: raftID, Term: term, SupersededTerm: superseded.term, SupersededIndex: superseded.index}
+		fences[index] = Fence{RaftID: raftID, Term: term, SupersededTerm: superseded.term, SupersededIndex: superseded.index}
 		n.fencing = newFencing(fences)
 	}
 }
@@ -107,13 +148,14 @@ func (n *Node) discountFencedVotes(votes tally) {
 		for _, fence := range vote.fences {
 			if votes.isVerified(fence.RaftId) && getAdmissionPosition(n.findIncarnation(fence.RaftId)).compare(getSupersededPosition(fence)) <= 0 {
 				votes[votes.findSender(fence.RaftId)].trust = wire.DiskTrust_DISK_COPIED
+				n.election.fencedID = fence.RaftId
 			}
 		}
 	}
 }
 
 func (n *Node) recordAnnouncedCommit(primaryTerm, commitIndex uint64) {
-	if primaryTerm >= n.fencing.term {
+	if primaryTerm == n.fencing.term {
 		n.fencing.announcedCommit = max(n.fencing.announcedCommit, commitIndex)
 	}
 }
@@ -126,7 +168,7 @@ func (n *Node) maybeRemoveFences(delivered logPosition) {
 	if f.endIndex == 0 {
 		f.endIndex = f.announcedCommit
 	}
-	if n.leadership != nil || f.endIndex != 0 && delivered.index >= f.endIndex {
+	if n.leadership != nil || delivered.term > f.term || f.endIndex != 0 && delivered.index >= f.endIndex {
 		n.fencing = fencing{}
 	}
 }

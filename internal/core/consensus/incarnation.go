@@ -27,7 +27,9 @@ var ErrSuperseded = errors.New("another copy of the data directory has run as th
 type incarnations struct {
 	// undelivered are the incarnations in the log that follow configuration.incarnations, in log order.
 	undelivered []*wire.Admission
-	stateFormat uint32
+	// addedAtSequence is this replica's status sequence when an entry or a snapshot last added an incarnation to the log.
+	addedAtSequence uint64
+	stateFormat     uint32
 	// areRecordedByPeer is set once a peer has said so to this start before it caught up.
 	areRecordedByPeer bool
 }
@@ -154,7 +156,7 @@ func (n *Node) recordAppendedIncarnations(entries []*raftpb.Entry) {
 	})
 	for _, entry := range entries {
 		if incarnation := DecodeIncarnation(entry); incarnation != nil {
-			undelivered = append(undelivered, incarnation)
+			undelivered, n.incarnations.addedAtSequence = append(undelivered, incarnation), n.exchange.sequence
 		}
 	}
 	n.incarnations.undelivered = undelivered

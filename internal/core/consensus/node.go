@@ -17,7 +17,6 @@ import (
 	"github.com/rookline/lockcell/internal/base/invariant"
 	"github.com/rookline/lockcell/internal/core/raftadapter"
 	"github.com/rookline/lockcell/internal/protocol/wire"
-	"github.com/rookline/lockcell/internal/storage/continuity"
 	"github.com/rookline/lockcell/internal/storage/raftlog"
 )
 
@@ -32,6 +31,7 @@ type Effects interface {
 	// SetPeers replaces the addresses of the other replicas.
 	SetPeers(addressByName map[string]string)
 	// Persist queues a MsgStorageAppend. The caller completes them in order, with Node.FinishPersist.
+	// Its Context, if not nil, is the new vote metadata of the log.
 	Persist(message *raftpb.Message)
 	// Apply queues committed entries. The caller completes them in order, with Node.FinishApply.
 	Apply(batch *ApplyBatch)
@@ -68,8 +68,6 @@ type StoredState struct {
 	// IsRestored is set if it does.
 	IsRestored bool
 	DiskTrust  wire.DiskTrust
-	// Fences is the latest result of Node.Fences since the machine booted.
-	Fences continuity.Fences
 	// ReplacesMember is set if the data directory of an uninitialized replica has belonged to a member of a cell.
 	ReplacesMember bool
 	// EarlierCounterOffset is the highest counter offset of those cells.
@@ -102,8 +100,10 @@ type Node struct {
 	recovery      recovery
 	incarnations  incarnations
 	fencing       fencing
-	detector      detector
-	election      election
+	// storedFences are those of the log once its pending writes have finished.
+	storedFences Fences
+	detector     detector
+	election     election
 	// leadership is nil unless this replica is the primary.
 	leadership *leadership
 
@@ -138,7 +138,10 @@ func NewNode(options Options, stored StoredState, effects Effects, now time.Dura
 			n.recovery.phase = wire.Phase_PHASE_CAUGHT_UP
 		}
 	}
-	n.incarnations.undelivered, n.fencing = stored.Incarnations, newFencing(stored.Fences)
+	n.incarnations.undelivered = stored.Incarnations
+	if err := n.restoreFences(); err != nil {
+		return nil, err
+	}
 	n.initializeDirectory()
 	if err := n.restoreConfiguration(stored.Configuration); err != nil {
 		return nil, err

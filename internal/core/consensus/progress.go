@@ -147,6 +147,7 @@ func (n *Node) startPersist(message *raftpb.Message) {
 		return
 	}
 	n.addressVotes(message.Responses)
+	n.attachChangedFences(message) // Before adoptSnapshot, which removes fences that a crash during the installation would need.
 	if message.Snapshot != nil {
 		n.adoptSnapshot(message.Snapshot)
 	}

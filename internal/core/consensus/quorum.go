@@ -88,6 +88,10 @@ func (n *Node) commitsOnAnyMajority(votes tally) bool {
 	}) == 0
 }
 
+// acceptsLateVotes reports whether a vote can still raise firstCommit.lastIndex. An acknowledgement that the library
+// had by then would commit the earlier entries alone, and their delivery would remove the fences.
+func (n *Node) acceptsLateVotes() bool { return len(n.election.unverifiedStarts) > 0 }
+
 // AwaitsColdStartCommit reports whether this replica has won a cold start whose first entries have not committed. The
 // library lacks acknowledgements until then, so it may replicate no later entry.
 func (n *Node) AwaitsColdStartCommit() bool {
@@ -97,6 +101,9 @@ func (n *Node) AwaitsColdStartCommit() bool {
 // receivePeerAcknowledgement processes the MsgAppResp in encoded. An incarnation that does not count yet can
 // acknowledge only the entries of an election, for which its disk is a possibly old one.
 func (n *Node) receivePeerAcknowledgement(message *raftpb.Message, encoded *wire.PeerMessage) {
+	if message.GetTerm() == n.progress.term && !message.GetReject() && message.GetIndex() > n.progress.last.index {
+		return // The index is from a lost history with the same term.
+	}
 	trust := encoded.Raft.DiskTrust
 	if !n.isCounted(encoded) {
 		first := n.leadership.firstCommit
@@ -130,7 +137,7 @@ func (n *Node) receiveAcknowledgement(message *raftpb.Message, trust wire.DiskTr
 		for _, held := range first.acknowledgements {
 			n.stepRaft(held.message)
 		}
-	} else if trust == wire.DiskTrust_DISK_VERIFIED || n.commitsOnAnyMajority(first.votes) {
+	} else if trust == wire.DiskTrust_DISK_VERIFIED && !n.acceptsLateVotes() || n.commitsOnAnyMajority(first.votes) {
 		n.stepRaft(message)
 	}
 }

@@ -14,7 +14,7 @@ func (n *Node) Status() *wire.ReplicaStatus {
 		Name: n.options.Name, Role: n.getRole(), Primary: n.Primary(), Term: n.progress.term,
 		CommitIndex: n.progress.commitIndex, CellId: n.CellID(), Problem: n.describeProblem(),
 	}
-	if n.NeedsConfirmation() {
+	if n.NeedsConfirmation() || n.describeFencedVoter() != "" {
 		status.AddCondition(wire.ConditionSeverity_REFUSING, "disk_unconfirmed", "%s", status.Problem)
 	}
 	var duplicates []string
@@ -125,6 +125,8 @@ func (n *Node) describeProblem() string {
 		return "the replica has no data and waits for a snapshot from a primary" + n.describePeers()
 	case n.NeedsConfirmation():
 		return n.describeConfirmationNeed()
+	case n.describeFencedVoter() != "":
+		return n.describeFencedVoter()
 	case !n.hasPrimary() && n.getDiskTrust() >= wire.DiskTrust_DISK_COPIED:
 		return "no primary; " + n.describeDisk() + n.describePeers()
 	case n.recovery.phase == wire.Phase_PHASE_RECOVERING:

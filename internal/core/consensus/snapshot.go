@@ -72,7 +72,7 @@ func (n *Node) StepSnapshot(last CommittedEntry) bool {
 func (n *Node) adoptSnapshot(snapshot *raftpb.Snapshot) {
 	n.progress.last = logPosition{snapshot.GetMetadata().GetTerm(), snapshot.GetMetadata().GetIndex()}
 	n.delivery.snapshotIndex, n.progress.applyProgressAt = n.progress.last.index, n.awake
-	n.incarnations.undelivered = nil
+	n.incarnations.undelivered, n.incarnations.addedAtSequence = nil, n.exchange.sequence
 	if err := n.restoreConfiguration(snapshot.Data); err != nil {
 		n.ReportDataLoss("%v", err)
 	}

@@ -60,7 +60,6 @@ type Core struct {
 
 	log                   *RecordedLog
 	isRecordComplete      bool
-	recordedFences        continuity.Fences
 	recordedCounterOffset uint64
 	// isDiskCopied reads the mark that the log writer clears once the recovery is durable.
 	isDiskCopied func() bool
@@ -164,7 +163,6 @@ func (c *Core) Flush() {
 	if c.Primary() == "" {
 		c.startContactProbe()
 	}
-	c.maybeRecordFences()
 	c.maybeRecordCounterOffset()
 	c.maybeCompleteRecord()
 	c.maybeRevokeRecord()

@@ -57,7 +57,6 @@ func Open(disk MarkedDisk, options Options, effects Effects, getTime func() time
 		return nil, nil, err
 	}
 	stored := consensus.StoredState{Identity: identity, Log: log, AppliedIndex: position.Index, Configuration: position.Metadata, DiskTrust: trust}
-	stored.Fences = log.record.Fences
 	if stored.Incarnations, err = readIncarnations(log, position.Index); err != nil {
 		return nil, nil, err
 	}
@@ -69,7 +68,7 @@ func Open(disk MarkedDisk, options Options, effects Effects, getTime func() time
 		}
 	}
 	core := &Core{options: options, effects: effects, now: getTime(), identity: identity, log: log, primaryCreditBytes: router.MaxCreditBytes}
-	core.startedAt, core.recordedFences = core.now, stored.Fences
+	core.startedAt = core.now
 	core.isDiskCopied = disk.IsCopied
 	core.ResetState(position)
 	core.restoreDisputes()
@@ -181,6 +180,15 @@ func Persist(log *RecordedLog, messages []*raftpb.Message, installSnapshot func(
 		needsSync = needsSync || len(message.Entries) > 0
 		if err := log.Append(hardState, message.Entries); err != nil {
 			return fmt.Errorf("append to the log: %w", err)
+		}
+	}
+	// Fences end with the entries or the snapshot that replace them, so those are written first.
+	for _, message := range messages {
+		if message.Context != nil {
+			needsSync = true
+			if err := log.SetVoteMetadata(message.Context); err != nil {
+				return fmt.Errorf("store the fences: %w", err)
+			}
 		}
 	}
 	if needsSync && !defect.IsEnabled(defect.AcknowledgeBeforeSync) {

@@ -33,11 +33,3 @@ func (c *Core) maybeRevokeRecord() {
 		c.log.updateRecord(func(record *continuity.Record) { record.IsComplete = false })
 	}
 }
-
-// maybeRecordFences precedes the release of the vote that added them, because that waits for a log write.
-func (c *Core) maybeRecordFences() {
-	if fences := c.Fences(); *fences != c.recordedFences {
-		c.recordedFences = *fences
-		c.log.updateRecord(func(record *continuity.Record) { record.Fences = *fences })
-	}
-}

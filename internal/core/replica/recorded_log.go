@@ -52,7 +52,7 @@ func (l *RecordedLog) verifyRecord(raftID uint64, isNew bool, markOutdated func(
 		trust = wire.DiskTrust_DISK_VERIFIED
 	}
 	l.record.IsComplete, l.record.ReplacesMember = trust == wire.DiskTrust_DISK_VERIFIED, previous.ReplacesMember
-	l.record.Fences, l.record.CounterOffset = previous.Fences, previous.CounterOffset
+	l.record.CounterOffset = previous.CounterOffset
 	l.recordDurableState()
 	return trust, nil
 }

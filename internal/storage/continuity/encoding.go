@@ -2,7 +2,6 @@ package continuity
 
 import (
 	"encoding/binary"
-	"strings"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -10,13 +9,11 @@ import (
 // A file holds two slots, the Raft ID and the absolute path of the data directory. Updates alternate
 // between the slots, so a process that is killed during one leaves the previous record. A slot is seven
 // little-endian 64-bit words: a sequence number, the numbers of Record, its flags, and the checksum of those six.
-// A zero byte and the fences follow the path. Release 3a6293b wrote neither.
 const (
 	wordBytes    = 8
 	slotBytes    = 7 * wordBytes
 	raftIDOffset = 2 * slotBytes
 	pathOffset   = raftIDOffset + wordBytes
-	fencesBytes  = 4 * wordBytes * len(Fences{})
 )
 
 const (
@@ -40,26 +37,7 @@ func decodeOwner(content []byte) (replica owner, ok bool) {
 	if len(content) <= pathOffset {
 		return owner{}, false
 	}
-	path, _, _ := strings.Cut(string(content[pathOffset:]), "\x00")
-	return owner{binary.LittleEndian.Uint64(content[raftIDOffset:]), path}, true
-}
-
-// getPathEnd returns the length of the result of encodeEmptyFile.
-func getPathEnd(replica owner) int { return pathOffset + len(replica.dataDirectory) }
-
-func writeFences(content []byte, fences *Fences) {
-	words := content[len(content)-fencesBytes:]
-	for _, fence := range fences {
-		for _, word := range [...]uint64{fence.RaftID, fence.Term, fence.SupersededTerm, fence.SupersededIndex} {
-			binary.LittleEndian.PutUint64(words, word)
-			words = words[wordBytes:]
-		}
-	}
-}
-
-func readFences(content []byte) (fences Fences) {
-	_, _ = binary.Decode(content[len(content)-fencesBytes:], binary.LittleEndian, &fences) // The sizes are equal.
-	return fences
+	return owner{binary.LittleEndian.Uint64(content[raftIDOffset:]), string(content[pathOffset:])}, true
 }
 
 func getSlot(content []byte, sequence uint64) []byte {
@@ -89,7 +67,7 @@ func readLatestSlot(content []byte) (record Record, sequence uint64) {
 		if readWord(0) > sequence && readWord(6) == xxhash.Sum64(slot[:slotBytes-wordBytes]) {
 			flags := readWord(5)
 			sequence, record = readWord(0), Record{
-				readWord(1), readWord(2), readWord(3), readWord(4), flags&flagComplete != 0, flags&flagReplacesMember != 0, Fences{}, flags &^ flagMask,
+				readWord(1), readWord(2), readWord(3), readWord(4), flags&flagComplete != 0, flags&flagReplacesMember != 0, flags &^ flagMask,
 			}
 		}
 	}

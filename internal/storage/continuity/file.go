@@ -57,7 +57,7 @@ func (f *File) Load(raftID uint64) (record Record, found bool, err error) {
 		return Record{}, false, nil
 	}
 	record, f.sequence = readLatestSlot(f.mapping)
-	record.Fences, record.CounterOffset = readFences(f.mapping), f.counterOffset
+	record.CounterOffset = f.counterOffset
 	record.ReplacesMember = record.ReplacesMember || f.replacesMember
 	return record, f.sequence != 0, nil
 }
@@ -66,7 +66,6 @@ func (f *File) Load(raftID uint64) (record Record, found bool, err error) {
 func (f *File) Save(record Record) {
 	if f.mapping != nil {
 		f.sequence++
-		writeFences(f.mapping, &record.Fences)
 		writeSlot(f.mapping, f.sequence, record)
 	}
 }
@@ -97,7 +96,7 @@ func (f *File) replaceFile() error {
 	if err != nil {
 		return err
 	}
-	mapping, err := lockAndMapFile(file, f.self)
+	mapping, err := lockAndMapFile(file)
 	if err != nil {
 		return errors.Join(err, file.Close(), os.Remove(file.Name()))
 	}
@@ -150,7 +149,7 @@ func (f *File) mapFile(raftID uint64) error {
 	if err != nil {
 		return err
 	}
-	f.mapping, err = lockAndMapFile(f.file, f.self)
+	f.mapping, err = lockAndMapFile(f.file)
 	return err
 }
 
@@ -165,20 +164,11 @@ func checkTmpfs(directory string) error {
 	return nil
 }
 
-// lockAndMapFile first appends empty fences if the file has none.
-func lockAndMapFile(file *os.File, self owner) ([]byte, error) {
+func lockAndMapFile(file *os.File) ([]byte, error) {
 	if err := unix.FcntlFlock(file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}); err != nil {
 		return nil, &os.PathError{Op: "lock", Path: file.Name(), Err: err}
 	}
-	mappedBytes := getPathEnd(self) + 1 + fencesBytes
-	size, err := file.Seek(0, io.SeekEnd)
-	if err == nil && int(size) < mappedBytes {
-		_, err = file.Write(make([]byte, mappedBytes-int(size)))
-	}
-	if err != nil {
-		return nil, err
-	}
-	mapping, err := unix.Mmap(int(file.Fd()), 0, mappedBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	mapping, err := unix.Mmap(int(file.Fd()), 0, raftIDOffset, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	return mapping, os.NewSyscallError("mmap", err)
 }
 

@@ -155,19 +155,14 @@ func BenchmarkSave(b *testing.B) {
 	}
 }
 
-func TestFileOfAnEarlierReleaseKeepsItsRecordAndStoresFences(t *testing.T) {
+func TestFileOfAnEarlierReleaseKeepsItsRecord(t *testing.T) {
 	directory, replica := createRuntimeDirectory(t), owner{1, t.TempDir()}
 	content := encodeEmptyFile(replica)
 	writeSlot(content, 1, testRecord)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, filePrefix+"earlier"), content, 0o600))
-	fenced := testRecord
-	fenced.Fences = Fences{0: {5, 6, 7, 8}, len(Fences{}) - 1: {9, 10, 11, 12}}
-	for _, expected := range []Record{testRecord, fenced} {
-		file := newTestFile(directory, replica.dataDirectory)
-		record, _, err := file.Load(replica.raftID)
-		require.NoError(t, err)
-		require.Equal(t, expected, record)
-		file.Save(fenced)
-		require.NoError(t, file.Close())
-	}
+	file := newTestFile(directory, replica.dataDirectory)
+	record, _, err := file.Load(replica.raftID)
+	require.NoError(t, err)
+	require.Equal(t, testRecord, record)
+	require.NoError(t, file.Close())
 }

@@ -13,27 +13,16 @@ type Record struct {
 	IsComplete bool
 	// ReplacesMember is set while the log is empty, if an earlier replica of the data directory belonged to a cell.
 	ReplacesMember bool
-	Fences         Fences
 	// CounterOffset is the highest of all cells that the data directory has belonged to. It is a multiple of 2^52.
 	CounterOffset uint64
 }
-
-// Fence says that RaftID was not verified when the replica voted in Term. It is unused if Term is 0.
-type Fence struct {
-	RaftID, Term uint64
-	// SupersededTerm and SupersededIndex are the log position of the last incarnation of RaftID that the fence covers.
-	SupersededTerm, SupersededIndex uint64
-}
-
-// Fences are kept until the replica has the entries of their elections.
-type Fences [16]Fence
 
 // Store holds the record of one data directory.
 type Store interface {
 	// Load is called once, before Save. After an error the replica must not run, because its record would become stale.
 	// record.ReplacesMember and record.CounterOffset are valid even if found is false.
 	Load(raftID uint64) (record Record, found bool, err error)
-	// Save replaces the record atomically, except that it replaces each word of the fences separately. It does not block.
+	// Save replaces the record atomically. It does not block.
 	Save(record Record)
 	// Restore stores the latest record again if something has removed it.
 	Restore()

@@ -67,6 +67,10 @@ func (s *stateMachine) AppendSeveral(t *rapid.T) {
 	}
 }
 
+func (s *stateMachine) SetVoteMetadata(t *rapid.T) {
+	require.NoError(t, s.setVoteMetadata(rapid.StringN(0, 20, -1).Draw(t, "metadata")))
+}
+
 func (s *stateMachine) Sync(t *rapid.T) { require.NoError(t, s.syncLog()) }
 
 func (s *stateMachine) TruncateOrReset(t *rapid.T) {

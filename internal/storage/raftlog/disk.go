@@ -13,6 +13,7 @@ import (
 type backend interface {
 	appendEntries(next *summary, entries []*raftpb.Entry, isOverwrite bool) error
 	writeHardState() error
+	writeVoteMetadata(metadata []byte) error
 	sync() error
 	// reset and truncate need not be durable before the next sync.
 	reset(next *summary) error
@@ -48,6 +49,12 @@ func (l *diskLog) HardState() *raftpb.HardState {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
 	return l.summary.hardState.toProto()
+}
+
+func (l *diskLog) VoteMetadata() []byte {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return l.summary.voteMetadata
 }
 
 func (l *diskLog) FirstIndex() uint64 {
@@ -134,6 +141,16 @@ func (l *diskLog) Append(state *raftpb.HardState, entries []*raftpb.Entry) error
 	return l.recordFailure("append to", l.backend.appendEntries(&l.summary, entries, isOverwrite))
 }
 
+func (l *diskLog) SetVoteMetadata(metadata []byte) error {
+	if err := l.getFailure(); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	l.summary.voteMetadata = metadata
+	l.mutex.Unlock()
+	return l.recordFailure("append to", l.backend.writeVoteMetadata(metadata))
+}
+
 func (l *diskLog) WriteHardState() error {
 	if err := l.getFailure(); err != nil {
 		return err
@@ -154,7 +171,7 @@ func (l *diskLog) Reset(index, term uint64) error {
 	}
 	l.mutex.Lock()
 	l.generation++
-	l.summary = newSummary(l.summary.hardState, index, term)
+	l.summary = l.summary.withoutEntries(index, term)
 	l.cache = entryCache{maxBytes: l.cache.maxBytes}
 	l.mutex.Unlock()
 	if err := l.backend.reset(&l.summary); err != nil {

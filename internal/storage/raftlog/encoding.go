@@ -13,6 +13,10 @@ func appendIntegers(buffer []byte, values ...uint64) []byte {
 	return buffer
 }
 
+func appendBytes(buffer, data []byte) []byte {
+	return append(appendIntegers(buffer, uint64(len(data))), data...)
+}
+
 func appendHardState(buffer []byte, state hardState) []byte {
 	return appendIntegers(buffer, state.term, state.vote, state.commit)
 }
@@ -26,8 +30,7 @@ func appendRuns(buffer []byte, runs []termRun) []byte {
 }
 
 func appendEntry(buffer []byte, entry *raftpb.Entry) []byte {
-	buffer = appendIntegers(buffer, entry.GetIndex(), entry.GetTerm(), uint64(entry.GetType()), uint64(len(entry.GetData())))
-	return append(buffer, entry.GetData()...)
+	return appendBytes(appendIntegers(buffer, entry.GetIndex(), entry.GetTerm(), uint64(entry.GetType())), entry.GetData())
 }
 
 // decoder reads what the append functions wrote. After invalid input it is empty and returns zeros.
@@ -60,6 +63,14 @@ func (d *decoder) readCount() int {
 	return int(count)
 }
 
+// readBytes returns a part of the decoder's input, or nil.
+func (d *decoder) readBytes() (data []byte) {
+	if length := d.readCount(); length > 0 {
+		data, d.data = d.data[:length:length], d.data[length:]
+	}
+	return data
+}
+
 func (d *decoder) readHardState() hardState {
 	return hardState{term: d.readInteger(), vote: d.readInteger(), commit: d.readInteger()}
 }
@@ -83,11 +94,7 @@ type storedEntry struct {
 }
 
 func (d *decoder) readEntry() storedEntry {
-	entry := storedEntry{index: d.readInteger(), term: d.readInteger(), entryType: raftpb.EntryType(d.readInteger())}
-	if length := d.readCount(); length > 0 {
-		entry.data, d.data = d.data[:length:length], d.data[length:]
-	}
-	return entry
+	return storedEntry{index: d.readInteger(), term: d.readInteger(), entryType: raftpb.EntryType(d.readInteger()), data: d.readBytes()}
 }
 
 func (e storedEntry) toProto() *raftpb.Entry {

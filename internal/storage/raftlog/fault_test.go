@@ -23,6 +23,9 @@ func runWorkload(k *tracker) error {
 			firstIndex -= 3
 		}
 		err := k.appendEntries(hardState{term: round, vote: round}.toProto(), newEntries(firstIndex, round, 100, 9000))
+		if err == nil && round%7 == 0 {
+			err = k.setVoteMetadata(strings.Repeat("m", int(round)))
+		}
 		if err == nil && round%4 == 0 {
 			err = k.truncateLog(firstIndex - 3)
 		}

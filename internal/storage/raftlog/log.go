@@ -15,6 +15,8 @@ var ErrClosed = errors.New("raft log is closed")
 type MemoryView interface {
 	// HardState returns a copy of the last appended hard state. It is never nil.
 	HardState() *raftpb.HardState
+	// VoteMetadata returns what the replica has stored with its votes. It is empty in a new log.
+	VoteMetadata() []byte
 	// FirstIndex returns the index of the oldest entry. It is 1 in a new log.
 	FirstIndex() uint64
 	// LastIndex returns the index of the newest entry, or FirstIndex()-1 if there is none.
@@ -44,6 +46,9 @@ type Log interface {
 	// entries[0] on. Entries below FirstIndex() are skipped, and a gap is an error. A crash before the
 	// next Sync keeps a prefix of the Append calls, each of them completely or not at all.
 	Append(hardState *raftpb.HardState, entries []*raftpb.Entry) error
+	// SetVoteMetadata replaces the result of VoteMetadata, which outlasts Reset and Truncate. A crash before the next
+	// Sync may undo it. The caller must not modify metadata.
+	SetVoteMetadata(metadata []byte) error
 	// WriteHardState passes the hard state to the kernel, so that it survives a crash of the process without a Sync.
 	WriteHardState() error
 	// Sync makes every earlier Append durable.

@@ -28,7 +28,7 @@ func (c memoryContent) clone() memoryContent {
 
 // NewMemoryLog returns an empty log.
 func NewMemoryLog() *MemoryLog {
-	content := memoryContent{summary: newSummary(hardState{}, 0, 0)}
+	content := memoryContent{summary: summary{}.withoutEntries(0, 0)}
 	return &MemoryLog{current: content, durable: content}
 }
 
@@ -51,6 +51,13 @@ func (l *MemoryLog) HardState() *raftpb.HardState {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
 	return l.current.hardState.toProto()
+}
+
+// VoteMetadata implements Log.
+func (l *MemoryLog) VoteMetadata() []byte {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return l.current.voteMetadata
 }
 
 // FirstIndex implements Log.
@@ -107,6 +114,14 @@ func (l *MemoryLog) Append(state *raftpb.HardState, entries []*raftpb.Entry) err
 	return nil
 }
 
+// SetVoteMetadata implements Log.
+func (l *MemoryLog) SetVoteMetadata(metadata []byte) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.current.voteMetadata = metadata
+	return nil
+}
+
 // WriteHardState implements Log.
 func (l *MemoryLog) WriteHardState() error { return nil }
 
@@ -122,7 +137,7 @@ func (l *MemoryLog) Sync() error {
 func (l *MemoryLog) Reset(index, term uint64) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.current = memoryContent{summary: newSummary(l.current.hardState, index, term)}
+	l.current = memoryContent{summary: l.current.withoutEntries(index, term)}
 	l.durable = l.current
 	return nil
 }

@@ -69,12 +69,13 @@ func areEntriesEqual(a, b []*raftpb.Entry) bool {
 // model is the reference for the content of a log. Its methods return changed copies.
 type model struct {
 	state               hardState
+	voteMetadata        string
 	baseIndex, baseTerm uint64
 	entries             []*raftpb.Entry
 }
 
 func readModel(log Log) (result model, err error) {
-	result = model{state: convertHardState(log.HardState()), baseIndex: log.FirstIndex() - 1}
+	result = model{state: convertHardState(log.HardState()), voteMetadata: string(log.VoteMetadata()), baseIndex: log.FirstIndex() - 1}
 	if result.baseTerm, err = log.Term(result.baseIndex); err != nil {
 		return result, err
 	}
@@ -88,13 +89,14 @@ func readModel(log Log) (result model, err error) {
 }
 
 func (m model) String() string {
-	return fmt.Sprintf("{%+v, base %d in term %d, last %d}", m.state, m.baseIndex, m.baseTerm, m.getLastIndex())
+	return fmt.Sprintf("{%+v, vote metadata %q, base %d in term %d, last %d}", m.state, m.voteMetadata, m.baseIndex, m.baseTerm, m.getLastIndex())
 }
 
 func (m model) getLastIndex() uint64 { return m.baseIndex + uint64(len(m.entries)) }
 
 func (m model) isEqual(other model) bool {
-	return m.state == other.state && m.baseIndex == other.baseIndex && m.baseTerm == other.baseTerm && areEntriesEqual(m.entries, other.entries)
+	return m.state == other.state && m.voteMetadata == other.voteMetadata &&
+		m.baseIndex == other.baseIndex && m.baseTerm == other.baseTerm && areEntriesEqual(m.entries, other.entries)
 }
 
 func (m model) applyAppend(state *raftpb.HardState, entries []*raftpb.Entry) model {
@@ -147,10 +149,16 @@ func (k *tracker) appendEntries(state *raftpb.HardState, entries []*raftpb.Entry
 	return k.runWrite(k.getCurrent().applyAppend(state, entries), false, func() error { return k.log.Append(state, entries) })
 }
 
+func (k *tracker) setVoteMetadata(metadata string) error {
+	next := k.getCurrent()
+	next.voteMetadata = metadata
+	return k.runWrite(next, false, func() error { return k.log.SetVoteMetadata([]byte(metadata)) })
+}
+
 func (k *tracker) syncLog() error { return k.runWrite(k.getCurrent(), true, k.log.Sync) }
 
 func (k *tracker) resetLog(index, term uint64) error {
-	next := model{state: k.getCurrent().state, baseIndex: index, baseTerm: term}
+	next := model{state: k.getCurrent().state, voteMetadata: k.getCurrent().voteMetadata, baseIndex: index, baseTerm: term}
 	return k.runWrite(next, true, func() error { return k.log.Reset(index, term) })
 }
 

@@ -47,7 +47,16 @@ const (
 	kindSeal
 	// kindMarker only reports its syncedBytes.
 	kindMarker
+	// kindVoteMetadata: the length and the bytes of Log.VoteMetadata.
+	kindVoteMetadata
+	// kindCheckpointWithVoteMetadata replaces kindCheckpoint if there is vote metadata: the payloads of
+	// kindVoteMetadata and kindCheckpoint. As two records, a crash could separate them.
+	kindCheckpointWithVoteMetadata
 )
+
+func (k recordKind) isCheckpoint() bool {
+	return k == kindCheckpoint || k == kindCheckpointWithVoteMetadata
+}
 
 type salt [saltBytes]byte
 

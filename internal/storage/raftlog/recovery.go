@@ -21,7 +21,10 @@ type checkpoint struct {
 	previousExtents []extent
 }
 
-func (d *decoder) readCheckpoint(sequence uint64) (result checkpoint) {
+func (d *decoder) readCheckpoint(kind recordKind, sequence uint64) (result checkpoint) {
+	if kind == kindCheckpointWithVoteMetadata {
+		result.voteMetadata = slices.Clone(d.readBytes())
+	}
 	result.hardState, result.lastIndex, result.runs = d.readHardState(), d.readInteger(), d.readRuns()
 	result.oldestSequence = d.readInteger()
 	for d.hasData() {
@@ -76,17 +79,19 @@ func (d segmentDirectory) replaySegment(sequence uint64) (*replay, error) {
 
 // applyRecord applies the record at validBytes, and reports whether it can follow the earlier ones.
 func (r *replay) applyRecord(parsed record) bool {
-	if r.isSealed || r.hasRecords() == (parsed.kind == kindCheckpoint) || parsed.syncedBytes > r.validBytes {
+	if r.isSealed || r.hasRecords() == parsed.kind.isCheckpoint() || parsed.syncedBytes > r.validBytes {
 		return false
 	}
 	payload := decoder{data: parsed.payload}
 	switch parsed.kind {
-	case kindCheckpoint:
-		r.checkpoint = payload.readCheckpoint(r.sequence)
+	case kindCheckpoint, kindCheckpointWithVoteMetadata:
+		r.checkpoint = payload.readCheckpoint(parsed.kind, r.sequence)
+	case kindVoteMetadata:
+		r.voteMetadata = slices.Clone(payload.readBytes())
 	case kindAppend:
 		r.applyAppendRecord(&payload, parsed.getSize())
 	case kindReset:
-		r.summary = newSummary(r.hardState, payload.readInteger(), payload.readInteger())
+		r.summary = r.withoutEntries(payload.readInteger(), payload.readInteger())
 		r.extents, r.oldestSequence = nil, r.sequence
 	case kindTruncate:
 		index := payload.readInteger()
@@ -148,9 +153,9 @@ func (d segmentDirectory) readCheckpoint(sequence uint64) (segment, checkpoint, 
 		if err != nil {
 			return segment{}, checkpoint{}, err
 		}
-		if parsed, isValid := found.salt.parseRecord(content[prologueBytes:], prologueBytes); isValid && parsed.kind == kindCheckpoint {
+		if parsed, isValid := found.salt.parseRecord(content[prologueBytes:], prologueBytes); isValid && parsed.kind.isCheckpoint() {
 			payload := decoder{data: parsed.payload}
-			if result := payload.readCheckpoint(sequence); !payload.isInvalid {
+			if result := payload.readCheckpoint(parsed.kind, sequence); !payload.isInvalid {
 				return found, result, nil
 			}
 		}

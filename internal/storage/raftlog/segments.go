@@ -56,7 +56,7 @@ func OpenSegments(path string, options Options) (Log, error) {
 }
 
 func (b *segmentBackend) createLog() (summary, error) {
-	empty := newSummary(hardState{}, 0, 0)
+	empty := summary{}.withoutEntries(0, 0)
 	if err := b.directory.fs.MkdirAll(b.directory.path, disk.DirectoryMode); err != nil {
 		return empty, err
 	}
@@ -79,7 +79,11 @@ func (b *segmentBackend) activateSegment(next *openSegment, current *summary) er
 	b.mutex.Unlock()
 	b.allocator.requestSegment(next.sequence + 1)
 
-	encoded := appendHardState(startRecord(b.buffer, kindCheckpoint), current.hardState)
+	encoded := startRecord(b.buffer, kindCheckpoint)
+	if len(current.voteMetadata) > 0 {
+		encoded = appendBytes(startRecord(b.buffer, kindCheckpointWithVoteMetadata), current.voteMetadata)
+	}
+	encoded = appendHardState(encoded, current.hardState)
 	encoded = appendRuns(appendIntegers(encoded, current.lastIndex), current.runs)
 	encoded = appendIntegers(encoded, b.oldestSequence)
 	for _, located := range b.extents {
@@ -129,6 +133,13 @@ func (b *segmentBackend) writeHardState() error {
 		return nil
 	}
 	return b.writeRecord(appendHardState(startRecord(b.buffer, kindAppend), *state))
+}
+
+func (b *segmentBackend) writeVoteMetadata(metadata []byte) error {
+	if err := b.writeHardState(); err != nil {
+		return err
+	}
+	return b.writeRecord(appendBytes(startRecord(b.buffer, kindVoteMetadata), metadata))
 }
 
 // maybeRotate changes to the next segment when the active one is nearly full. While the next one is

@@ -26,15 +26,17 @@ type termRun struct{ firstIndex, term uint64 }
 // summary is everything about a log but the content of its entries. Its size grows with the number
 // of terms, not of entries. The runs are copied on write, so a copy of a summary is independent.
 type summary struct {
-	hardState hardState
+	hardState    hardState
+	voteMetadata []byte
 	// runs is never empty, and starts at the index before the first entry.
 	runs      []termRun
 	lastIndex uint64
 }
 
-// newSummary describes a log without entries that continues after index.
-func newSummary(state hardState, index, term uint64) summary {
-	return summary{hardState: state, runs: []termRun{{index, term}}, lastIndex: index}
+// withoutEntries describes the log after a Reset.
+func (s summary) withoutEntries(index, term uint64) summary {
+	s.runs, s.lastIndex = []termRun{{index, term}}, index
+	return s
 }
 
 func (s *summary) getFirstIndex() uint64 { return s.runs[0].firstIndex + 1 }

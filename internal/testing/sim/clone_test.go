@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -334,6 +335,80 @@ func TestFenceOfAFailedElectionDoesNotExcludeALaterStart(t *testing.T) {
 	})
 }
 
+// The candidate takes a status of the first start for the latest, although its log has the incarnation of the second.
+func TestFenceFromADelayedStatusDoesNotExcludeALaterStart(t *testing.T) {
+	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+		winner, lagging, rebooted := hosts[1], hosts[0], hosts[2]
+		rebooted.cutPower()
+		rebooted.start()
+		releaseStatus := s.holdNextMessage(func(message *wire.PeerMessage) bool {
+			return message.Status.GetElecting() && message.Status.EchoNonce != 0
+		}, rebooted, winner)
+		rebooted.cutPower()
+		rebooted.start()
+		s.waitUntilHealthy()
+		s.writeFile(winner)
+		allowCandidates := s.restrictCandidates()
+		lagging.resign()
+		s.runFor(3 * time.Second)
+		resumeStatuses := s.dropMessages(func(message *wire.PeerMessage) bool {
+			return message.Status != nil && message.Status.DiskTrust == wire.DiskTrust_DISK_VERIFIED
+		}, rebooted, winner)
+		s.dropMessages(selectRaftTypes(raftpb.MsgApp), winner)
+		allowCandidates()
+		allowCandidates = s.restrictCandidates(winner)
+		s.holdNextMessage(selectRaftTypes(raftpb.MsgPreVote), winner)()
+		releaseStatus()
+		s.stopWhen("the candidate wins", winner.isPrimary)
+		s.runFor(pollInterval)
+		winner.kill()
+		resumeStatuses()
+		allowCandidates()
+		s.requireService(lagging)
+	})
+}
+
+// Expected to fail: a deposed primary appends the incarnation of the second start, before the uncommitted one of the first.
+func TestFenceOfAnUncommittedIncarnationDoesNotExcludeALaterStart(t *testing.T) {
+	runScript(t, newSettings(5), func(s *simulation, hosts []*host) {
+		deposed, candidate, rebooted := hosts[0], hosts[1], hosts[4]
+		resume := s.pause(&deposed.process.tasks)
+		reconnect := s.network.addRule(newPartition(deposed))
+		allowCandidates := s.restrictCandidates(candidate)
+		s.dropMessages(selectRaftTypes(raftpb.MsgApp), candidate)
+		rebooted.cutPower()
+		s.stopWhen("the candidate wins", candidate.isPrimary)
+		rebooted.start()
+		s.runFor(time.Second)
+		rebooted.cutPower()
+		reconnect()
+		reconnect = s.network.addRule(newPartition(deposed, rebooted))
+		rebooted.start()
+		s.runFor(100 * time.Millisecond)
+		resume()
+		s.stopWhen("the deposed primary steps down", func() bool { return !deposed.isPrimary() })
+		s.dropMessages(selectRaftTypes(raftpb.MsgVote), candidate)
+		candidate.resign()
+		reconnect()
+		s.stopWhen("the candidate has a fence", func() bool { return candidate.getEngine().core.Fences()[0].Term != 0 })
+		reconnect = s.network.addRule(newPartition(candidate))
+		allowCandidates()
+		allowCandidates = s.restrictCandidates(deposed)
+		s.waitUntil("the rebooted voter is ready", rebooted.isReady)
+		killHosts(deposed, hosts[2])
+		allowCandidates()
+		reconnect()
+		s.runFor(5 * time.Second)
+		knownissue.ExpectFailure(t, "fences-3", s.findPrimary() != nil)
+		s.requireFenceIsReported(rebooted)
+
+		rebooted.cutPower() // The remedy that the status gives.
+		rebooted.start()
+		s.confirmDisks(rebooted)
+		s.stopWhen("a primary is elected", func() bool { return s.findPrimary() != nil })
+	})
+}
+
 // expectLostEntry runs scenario, which starts the cell, as the expected failure of issueID.
 func expectLostEntry(t *testing.T, issueID string, scenario func(*simulation)) {
 	t.Helper()
@@ -371,27 +446,62 @@ func TestCloneSupersedesTheOriginalBeforeStateFormat5(t *testing.T) {
 	})
 }
 
-// Expected to fail: the reboot erases the fence, and the confirmation restores the vote.
+func (s *simulation) requireFenceIsReported(fenced *host) {
+	s.requireTrue(slices.ContainsFunc(s.hosts, func(h *host) bool {
+		return h.getEngine() != nil && strings.Contains(h.getEngine().core.Status().Problem, "another copy of the data directory of "+fenced.name)
+	}), "a status names the fenced voter")
+}
+
 func TestCloneSupersedesTheOriginalOnAConfirmedDisk(t *testing.T) {
-	expectLostEntry(t, "reports-1 (confirmed disk)", func(s *simulation) {
-		s.startHealthyCell(newSettings(3))
-		s.runFor(time.Second)
-		hosts := s.listHostsFromPrimary()
-		winner, lagging, original := hosts[0], hosts[1], hosts[2]
-		original.kill()
-		winner.cutPower()
-		allowCandidates := s.restrictCandidates(winner)
-		s.dropMessages(selectRaftTypes(raftpb.MsgApp), winner, lagging)
+	for _, usesFiles := range []bool{false, true} {
+		chosen := newSettings(3)
+		chosen.usesFiles = usesFiles
+		runScript(t, chosen, func(s *simulation, hosts []*host) {
+			winner, lagging, original := hosts[0], hosts[1], hosts[2]
+			original.kill()
+			winner.cutPower()
+			allowCandidates := s.restrictCandidates(winner)
+			resumeAppends := s.dropMessages(selectRaftTypes(raftpb.MsgApp), winner, lagging)
+			clone := s.startClone(original, winner, lagging)
+			winner.start()
+			s.waitUntil("the rebooted voter is ready", winner.isReady)
+			s.writeFile(winner)
+			cutPowerOfHosts(winner, lagging, clone)
+			s.routeToClone(clone)
+			allowCandidates()
+			resumeAppends()
+			startHosts(lagging, original)
+			s.confirmDisks(lagging)
+			s.runFor(5 * time.Second)
+			s.requireTrue(s.findPrimary() == nil, "no replica wins without the write")
+			s.requireFenceIsReported(original)
+			winner.start()
+			s.confirmDisks(winner) // The original now counts as outdated.
+		})
+	}
+}
+
+// The verified voter stores the first entry before the winner's disk does, and the vote of the clone arrives in between.
+func TestLateVoteOfACloneSupersedesTheOriginalOnAVoterWithOnlyTheFirstEntry(t *testing.T) {
+	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+		original, winner, lagging := hosts[0], hosts[1], hosts[2]
+		resume := s.pause(&original.process.tasks)
+		allowCandidates := s.restrictCandidates()
 		clone := s.startClone(original, winner, lagging)
-		winner.start()
-		s.waitUntil("the rebooted voter is ready", winner.isReady)
-		s.writeFile(winner)
-		cutPowerOfHosts(winner, lagging, clone)
-		s.routeToClone(clone)
+		releaseVote := s.holdMessages(selectRaftTypes(raftpb.MsgVoteResp), clone)
+		s.runFor(time.Second)
 		allowCandidates()
-		startHosts(lagging, original)
-		s.confirmDisks(lagging)
-		s.runFor(5 * time.Second)
+		allowCandidates = s.restrictCandidates(winner)
+		s.stopWhen("the verified voter wins", winner.isPrimary)
+		resumeWrites := s.pause(&winner.logWriter)
+		s.runFor(20 * time.Millisecond)
+		s.dropMessages(selectRaftTypes(raftpb.MsgApp), winner, lagging)
+		releaseVote()
+		s.runFor(150 * time.Millisecond)
+		resumeWrites()
+		s.writeFile(winner)
+		allowCandidates()
+		s.requireOneServingSide(clone, []*host{winner}, lagging, resume)
 	})
 }
 

@@ -132,6 +132,12 @@ func (l failingLog) Append(state *raftpb.HardState, entries []*raftpb.Entry) err
 	})
 }
 
+func (l failingLog) SetVoteMetadata(metadata []byte) error {
+	return l.disk.write(func() error {
+		return l.change(false, func(log raftlog.Log) error { return log.SetVoteMetadata(metadata) })
+	})
+}
+
 func (l failingLog) Sync() error { return l.disk.write(l.disk.syncLog) }
 
 func (l failingLog) Reset(index, term uint64) error {

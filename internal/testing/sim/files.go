@@ -53,7 +53,7 @@ func (s *simulation) openFiles(d *disk) {
 		}
 		term, err := d.log.Term(d.log.FirstIndex() - 1)
 		s.requireNoError(errors.Join(err, log.Reset(d.log.FirstIndex()-1, term),
-			log.Append(d.log.HardState(), s.listEntries(d.log, d.log.FirstIndex())), log.Sync()))
+			log.Append(d.log.HardState(), s.listEntries(d.log, d.log.FirstIndex())), log.SetVoteMetadata(d.log.VoteMetadata()), log.Sync()))
 	}
 	d.unsyncedLogs = nil
 }
@@ -89,7 +89,7 @@ func (s *simulation) listEntries(log raftlog.Log, firstIndex uint64) []*raftpb.E
 func (s *simulation) isSameLog(actual, expected raftlog.Log) bool {
 	a, b, firstIndex := actual.HardState(), expected.HardState(), expected.FirstIndex()
 	return a.GetTerm() == b.GetTerm() && a.GetVote() == b.GetVote() && a.GetCommit() == b.GetCommit() &&
-		actual.FirstIndex() == firstIndex && actual.LastIndex() == expected.LastIndex() &&
+		bytes.Equal(actual.VoteMetadata(), expected.VoteMetadata()) && actual.FirstIndex() == firstIndex && actual.LastIndex() == expected.LastIndex() &&
 		slices.EqualFunc(s.listEntries(actual, firstIndex), s.listEntries(expected, firstIndex), func(a, b *raftpb.Entry) bool {
 			return a.GetIndex() == b.GetIndex() && a.GetTerm() == b.GetTerm() && a.GetType() == b.GetType() && bytes.Equal(a.Data, b.Data)
 		})
