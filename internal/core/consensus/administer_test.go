@@ -53,6 +53,14 @@ func (*lockstepReplica) SendSnapshot(string, *wire.PeerMessage) {}
 
 func startLockstepCell(t *testing.T) *lockstepCell {
 	t.Helper()
+	c := newLockstepCell(t, wire.DiskTrust_DISK_VERIFIED, 0)
+	c.advanceTime(2 * time.Second)
+	return c
+}
+
+// newLockstepCell returns nodes whose wall clocks stay at wallTimeUnixUs, which also seeds their nonces.
+func newLockstepCell(t *testing.T, trust wire.DiskTrust, wallTimeUnixUs int64) *lockstepCell {
+	t.Helper()
 	c := &lockstepCell{t: t, now: time.Second}
 	members := []*wire.Member{{Name: "a", VoterId: 1}, {Name: "b", VoterId: 2}, {Name: "c", VoterId: 3}}
 	genesis := &wire.Genesis{CellId: 1, Membership: &wire.Membership{Version: 1, Members: members}}
@@ -62,15 +70,17 @@ func startLockstepCell(t *testing.T) *lockstepCell {
 		require.NoError(t, log.Reset(1, 1))
 		var err error
 		r.Node, err = NewNode(
-			Options{Name: member.Name, Timing: DefaultTiming(), Random: rand.New(rand.NewPCG(member.VoterId, 0)), Logger: slog.New(slog.DiscardHandler)},
+			Options{
+				Name: member.Name, Timing: DefaultTiming(), Random: rand.New(rand.NewPCG(member.VoterId, uint64(wallTimeUnixUs))),
+				Logger: slog.New(slog.DiscardHandler), GetWallTime: func(time.Duration) time.Time { return time.UnixMicro(wallTimeUnixUs) },
+			},
 			StoredState{
 				Identity: &wire.Identity{Name: member.Name, RaftId: member.VoterId, Genesis: genesis},
-				Log:      log, AppliedIndex: 1, Configuration: EncodeInitialConfiguration(genesis),
+				Log:      log, AppliedIndex: 1, Configuration: EncodeInitialConfiguration(genesis), DiskTrust: trust,
 			}, r, c.now)
 		require.NoError(t, err)
 		c.replicas = append(c.replicas, r)
 	}
-	c.advanceTime(2 * time.Second)
 	return c
 }
 

@@ -16,14 +16,14 @@ type configuration struct {
 	membership *wire.Membership
 	raft       *raftpb.ConfState
 	voters     voterSets
-	coldStarts []*wire.LogPosition
+	coldStarts []*wire.ColdStart
 	// incarnations is wire.Configuration.Incarnations.
 	incarnations []*wire.Admission
 	// index is the entry that set it, or 0 if it came from stored state.
 	index uint64
 }
 
-func newConfiguration(membership *wire.Membership, state *raftpb.ConfState, coldStarts []*wire.LogPosition) configuration {
+func newConfiguration(membership *wire.Membership, state *raftpb.ConfState, coldStarts []*wire.ColdStart) configuration {
 	return configuration{
 		membership: membership, raft: raftpb.EnsureConfState(state), voters: newVoterSets(state.Voters, state.VotersOutgoing), coldStarts: coldStarts,
 	}

@@ -27,9 +27,11 @@ func (e *ConflictError) Unwrap() error { return e.error }
 
 // recordColdStart is called when the floor entry of a cold start is delivered. It returns the new configuration.
 func (n *Node) recordColdStart(floorEntry *raftpb.Entry) []byte {
+	var body wire.Entry
+	_ = body.UnmarshalVT(GetPayload(floorEntry)) // The state machine reports the error.
 	c := &n.configuration
 	c.coldStarts = append(c.coldStarts[max(0, len(c.coldStarts)+1-maxStoredColdStarts):],
-		&wire.LogPosition{Term: floorEntry.GetTerm(), Index: floorEntry.GetIndex() - 1})
+		&wire.ColdStart{Term: floorEntry.GetTerm(), Index: floorEntry.GetIndex() - 1, Floor: body.ColdStartFloor})
 	return c.encode()
 }
 
@@ -66,7 +68,7 @@ func (n *Node) detectAppendConflict(message *raftpb.Message) bool {
 }
 
 // getColdStartsToAnnounce returns wire.Heartbeat.ColdStarts. A follower that matches an entry needs none.
-func (n *Node) getColdStartsToAnnounce(matchTerm uint64) []*wire.LogPosition {
+func (n *Node) getColdStartsToAnnounce(matchTerm uint64) []*wire.ColdStart {
 	if matchTerm != 0 {
 		return nil
 	}
@@ -76,16 +78,27 @@ func (n *Node) getColdStartsToAnnounce(matchTerm uint64) []*wire.LogPosition {
 // detectStatusConflict is for a replica that was removed after a cold start, and so gets no heartbeat. A cold start in
 // an earlier term than the log's is either in the log, or was itself lost.
 func (n *Node) detectStatusConflict(status *wire.PeerStatus) bool {
-	return slices.ContainsFunc(status.ColdStarts, func(first *wire.LogPosition) bool {
+	return slices.ContainsFunc(status.ColdStarts, func(first *wire.ColdStart) bool {
 		return first.Term > n.progress.last.term && n.detectLogConflict(n.progress.term, logPosition{first.Term, first.Index})
 	})
+}
+
+// detectReusedTerm is detectLogConflict for a cold start that has the term of a lost one, as it can if the wall clock is behind.
+func (n *Node) detectReusedTerm(primaryTerm uint64, other *wire.ColdStart) bool {
+	if primaryTerm < n.progress.term || !slices.ContainsFunc(n.configuration.coldStarts, func(own *wire.ColdStart) bool {
+		return own.Term == other.Term && own.Floor != other.Floor && own.Floor != 0 && other.Floor != 0
+	}) {
+		return false
+	}
+	n.stopReason = &ConflictError{fmt.Errorf("%w: term %d began with another cold start on the primary", ErrLogConflict, other.Term), n.identity}
+	return true
 }
 
 // detectHeartbeatConflict runs before the replica follows the sender, and so before a snapshot can replace
 // the lost entries, or a checksum can make them appear as damage.
 func (n *Node) detectHeartbeatConflict(heartbeat *wire.Heartbeat) bool {
 	for _, first := range heartbeat.ColdStarts {
-		if n.detectLogConflict(heartbeat.Term, logPosition{first.Term, first.Index}) {
+		if n.detectLogConflict(heartbeat.Term, logPosition{first.Term, first.Index}) || n.detectReusedTerm(heartbeat.Term, first) {
 			return true
 		}
 	}

@@ -2,7 +2,9 @@ package consensus
 
 import (
 	"errors"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
@@ -35,7 +37,7 @@ func TestHeartbeatRevealsEntriesThatAColdStartLost(t *testing.T) {
 	} {
 		n := newBackup(t)
 		actual := n.detectHeartbeatConflict(&wire.Heartbeat{
-			Term: 20, ColdStarts: []*wire.LogPosition{{Term: coldStart.term, Index: coldStart.index}, {Term: 20, Index: 500}},
+			Term: 20, ColdStarts: []*wire.ColdStart{{Term: coldStart.term, Index: coldStart.index}, {Term: 20, Index: 500}},
 		})
 		require.Equal(t, expected, actual, "%+v", coldStart)
 		n.ReportDataLoss("the state checksum differs too")
@@ -71,7 +73,36 @@ func TestRestartedReplicaDetectsAConflictDuringAWrite(t *testing.T) {
 		require.NoError(t, n.restoreProgress(10))
 		n.progress.pendingWriteCount, n.progress.commitIndex = 1, 13 // The write replaces entry 13.
 
-		actual := n.detectHeartbeatConflict(&wire.Heartbeat{Term: 9, ColdStarts: []*wire.LogPosition{{Term: 9, Index: index}}})
+		actual := n.detectHeartbeatConflict(&wire.Heartbeat{Term: 9, ColdStarts: []*wire.ColdStart{{Term: 9, Index: index}}})
 		require.Equal(t, expected, actual, "index %d", index)
 	}
+}
+
+// Two disks have forgotten a cold start. The wall clock is behind their terms, so the next cold start has the same term.
+func TestVoterOfAForgottenColdStartWithTheSameTermDetectsTheConflict(t *testing.T) {
+	forgotten, current := newLockstepCell(t, wire.DiskTrust_DISK_CONFIRMED, 100), newLockstepCell(t, wire.DiskTrust_DISK_CONFIRMED, 200)
+	forgotten.advanceTime(4 * time.Second)
+	for range 10 {
+		require.True(t, forgotten.primary.Propose(AppendPayloadHeader(nil)))
+	}
+	forgotten.advanceTime(time.Second)
+	index := slices.IndexFunc(forgotten.replicas, func(r *lockstepReplica) bool { return r != forgotten.primary })
+	returning := forgotten.replicas[index]
+	current.replicas[index].isPaused = true
+	current.advanceTime(5 * time.Second)
+	primary := current.primary
+	require.Equal(t, returning.Term(), primary.Term())
+
+	current.replicas[index], returning.cell, returning.inbox = returning, current, nil
+	returning.sendRaftMessage(&raftpb.Message{
+		Type: raftpb.MsgAppResp.Enum(), To: &primary.identity.RaftId, Term: new(primary.Term()), Index: new(returning.CommitIndex()),
+	}) // The answer to an append that precedes the first heartbeat.
+	current.advanceTime(time.Second)
+	commitIndex := primary.CommitIndex()
+	current.pauseAllExcept(primary)
+	returning.isPaused = false
+	require.True(t, primary.Propose(AppendPayloadHeader(nil)))
+	current.advanceTime(100 * time.Millisecond)
+	require.Equal(t, commitIndex, primary.CommitIndex(), "only the primary has the entry")
+	require.ErrorIs(t, returning.StopReason(), ErrLogConflict)
 }

@@ -519,6 +519,68 @@ func (x *Fence) GetSuperseded() *LogPosition {
 	return nil
 }
 
+// ColdStart is the position of the first entry of a term that was won without a verified majority.
+type ColdStart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// Entry.cold_start_floor, which tells two cold starts with one term apart. It is 0 if an earlier release applied that entry.
+	Floor         uint64 `protobuf:"varint,3,opt,name=floor,proto3" json:"floor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ColdStart) Reset() {
+	*x = ColdStart{}
+	mi := &file_peer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ColdStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ColdStart) ProtoMessage() {}
+
+func (x *ColdStart) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ColdStart.ProtoReflect.Descriptor instead.
+func (*ColdStart) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ColdStart) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ColdStart) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ColdStart) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
 type LogPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -529,7 +591,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +603,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +616,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -583,7 +645,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +657,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +670,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RaftEntry) GetType() int32 {
@@ -653,9 +715,9 @@ type Heartbeat struct {
 	MatchIndex uint64 `protobuf:"varint,6,opt,name=match_index,json=matchIndex,proto3" json:"match_index,omitempty"`
 	MatchTerm  uint64 `protobuf:"varint,7,opt,name=match_term,json=matchTerm,proto3" json:"match_term,omitempty"`
 	// If match_term is 0: the primary's Configuration.cold_starts, and the last entry that it has truncated.
-	ColdStarts  []*LogPosition `protobuf:"bytes,30,rep,name=cold_starts,json=coldStarts,proto3" json:"cold_starts,omitempty"`
-	Truncated   *LogPosition   `protobuf:"bytes,31,opt,name=truncated,proto3" json:"truncated,omitempty"`
-	RoundTripNs int64          `protobuf:"varint,8,opt,name=round_trip_ns,json=roundTripNs,proto3" json:"round_trip_ns,omitempty"`
+	ColdStarts  []*ColdStart `protobuf:"bytes,30,rep,name=cold_starts,json=coldStarts,proto3" json:"cold_starts,omitempty"`
+	Truncated   *LogPosition `protobuf:"bytes,31,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	RoundTripNs int64        `protobuf:"varint,8,opt,name=round_trip_ns,json=roundTripNs,proto3" json:"round_trip_ns,omitempty"`
 	// The longest recent gap between heartbeats that every reachable backup has seen.
 	CommonGapNs int64 `protobuf:"varint,11,opt,name=common_gap_ns,json=commonGapNs,proto3" json:"common_gap_ns,omitempty"`
 	// How much later than one heartbeat interval the next heartbeat is due, because the cell is idle.
@@ -688,7 +750,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +762,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +775,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Heartbeat) GetTo() uint64 {
@@ -765,7 +827,7 @@ func (x *Heartbeat) GetMatchTerm() uint64 {
 	return 0
 }
 
-func (x *Heartbeat) GetColdStarts() []*LogPosition {
+func (x *Heartbeat) GetColdStarts() []*ColdStart {
 	if x != nil {
 		return x.ColdStarts
 	}
@@ -901,7 +963,7 @@ type HeartbeatReply struct {
 
 func (x *HeartbeatReply) Reset() {
 	*x = HeartbeatReply{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +975,7 @@ func (x *HeartbeatReply) String() string {
 func (*HeartbeatReply) ProtoMessage() {}
 
 func (x *HeartbeatReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +988,7 @@ func (x *HeartbeatReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatReply.ProtoReflect.Descriptor instead.
 func (*HeartbeatReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HeartbeatReply) GetTerm() uint64 {
@@ -1019,7 +1081,7 @@ type ChecksumReport struct {
 
 func (x *ChecksumReport) Reset() {
 	*x = ChecksumReport{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1093,7 @@ func (x *ChecksumReport) String() string {
 func (*ChecksumReport) ProtoMessage() {}
 
 func (x *ChecksumReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1106,7 @@ func (x *ChecksumReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumReport.ProtoReflect.Descriptor instead.
 func (*ChecksumReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ChecksumReport) GetLastIndex() uint64 {
@@ -1078,7 +1140,7 @@ type StateChecksum struct {
 
 func (x *StateChecksum) Reset() {
 	*x = StateChecksum{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1152,7 @@ func (x *StateChecksum) String() string {
 func (*StateChecksum) ProtoMessage() {}
 
 func (x *StateChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1165,7 @@ func (x *StateChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateChecksum.ProtoReflect.Descriptor instead.
 func (*StateChecksum) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StateChecksum) GetIndex() uint64 {
@@ -1164,7 +1226,7 @@ type PeerStatus struct {
 	// Set if the receiver's version is older.
 	Membership *Membership `protobuf:"bytes,15,opt,name=membership,proto3" json:"membership,omitempty"`
 	// Configuration.cold_starts. Set together with membership.
-	ColdStarts []*LogPosition `protobuf:"bytes,60,rep,name=cold_starts,json=coldStarts,proto3" json:"cold_starts,omitempty"`
+	ColdStarts []*ColdStart `protobuf:"bytes,60,rep,name=cold_starts,json=coldStarts,proto3" json:"cold_starts,omitempty"`
 	// Set if the receiver is uninitialized.
 	Genesis *Genesis `protobuf:"bytes,16,opt,name=genesis,proto3" json:"genesis,omitempty"`
 	// Uninitialized senders: covers the configured peer names and any restored state.
@@ -1181,7 +1243,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1255,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1268,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PeerStatus) GetNonce() uint64 {
@@ -1377,7 +1439,7 @@ func (x *PeerStatus) GetMembership() *Membership {
 	return nil
 }
 
-func (x *PeerStatus) GetColdStarts() []*LogPosition {
+func (x *PeerStatus) GetColdStarts() []*ColdStart {
 	if x != nil {
 		return x.ColdStarts
 	}
@@ -1443,7 +1505,7 @@ type ReadIndex struct {
 
 func (x *ReadIndex) Reset() {
 	*x = ReadIndex{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1517,7 @@ func (x *ReadIndex) String() string {
 func (*ReadIndex) ProtoMessage() {}
 
 func (x *ReadIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1530,7 @@ func (x *ReadIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndex.ProtoReflect.Descriptor instead.
 func (*ReadIndex) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadIndex) GetGatewayNonce() uint64 {
@@ -1556,7 +1618,7 @@ type TrafficExchange struct {
 
 func (x *TrafficExchange) Reset() {
 	*x = TrafficExchange{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1630,7 @@ func (x *TrafficExchange) String() string {
 func (*TrafficExchange) ProtoMessage() {}
 
 func (x *TrafficExchange) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1643,7 @@ func (x *TrafficExchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficExchange.ProtoReflect.Descriptor instead.
 func (*TrafficExchange) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TrafficExchange) GetId() uint64 {
@@ -1624,7 +1686,7 @@ type Advertisement struct {
 
 func (x *Advertisement) Reset() {
 	*x = Advertisement{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1636,7 +1698,7 @@ func (x *Advertisement) String() string {
 func (*Advertisement) ProtoMessage() {}
 
 func (x *Advertisement) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1649,7 +1711,7 @@ func (x *Advertisement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advertisement.ProtoReflect.Descriptor instead.
 func (*Advertisement) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Advertisement) GetMember() *MemberAddresses {
@@ -1677,7 +1739,7 @@ type RelayReply struct {
 
 func (x *RelayReply) Reset() {
 	*x = RelayReply{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1751,7 @@ func (x *RelayReply) String() string {
 func (*RelayReply) ProtoMessage() {}
 
 func (x *RelayReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1764,7 @@ func (x *RelayReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayReply.ProtoReflect.Descriptor instead.
 func (*RelayReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RelayReply) GetGatewayNonce() uint64 {
@@ -1741,7 +1803,7 @@ type Admission struct {
 
 func (x *Admission) Reset() {
 	*x = Admission{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +1815,7 @@ func (x *Admission) String() string {
 func (*Admission) ProtoMessage() {}
 
 func (x *Admission) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +1828,7 @@ func (x *Admission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admission.ProtoReflect.Descriptor instead.
 func (*Admission) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Admission) GetName() string {
@@ -1809,7 +1871,7 @@ type PeerHello struct {
 
 func (x *PeerHello) Reset() {
 	*x = PeerHello{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1821,7 +1883,7 @@ func (x *PeerHello) String() string {
 func (*PeerHello) ProtoMessage() {}
 
 func (x *PeerHello) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1834,7 +1896,7 @@ func (x *PeerHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHello.ProtoReflect.Descriptor instead.
 func (*PeerHello) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PeerHello) GetPeerAddress() string {
@@ -1867,7 +1929,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1879,7 +1941,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1892,7 +1954,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Member) GetName() string {
@@ -1946,7 +2008,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1958,7 +2020,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1971,7 +2033,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{17}
+	return file_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Membership) GetVersion() uint64 {
@@ -2015,8 +2077,8 @@ type Configuration struct {
 	Membership *Membership            `protobuf:"bytes,1,opt,name=membership,proto3" json:"membership,omitempty"`
 	// The Raft library's encoded ConfState.
 	RaftConfiguration []byte `protobuf:"bytes,2,opt,name=raft_configuration,json=raftConfiguration,proto3" json:"raft_configuration,omitempty"`
-	// The first entries of the latest terms that were won without a verified majority, oldest first.
-	ColdStarts []*LogPosition `protobuf:"bytes,3,rep,name=cold_starts,json=coldStarts,proto3" json:"cold_starts,omitempty"`
+	// The latest ones, oldest first.
+	ColdStarts []*ColdStart `protobuf:"bytes,3,rep,name=cold_starts,json=coldStarts,proto3" json:"cold_starts,omitempty"`
 	// The latest incarnation of each Raft ID that has had one.
 	Incarnations []*Admission `protobuf:"bytes,4,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
 	// Genesis.ancestor_ids, from a restore until the first entry of the new cell.
@@ -2027,7 +2089,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2039,7 +2101,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2052,7 +2114,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{18}
+	return file_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Configuration) GetMembership() *Membership {
@@ -2069,7 +2131,7 @@ func (x *Configuration) GetRaftConfiguration() []byte {
 	return nil
 }
 
-func (x *Configuration) GetColdStarts() []*LogPosition {
+func (x *Configuration) GetColdStarts() []*ColdStart {
 	if x != nil {
 		return x.ColdStarts
 	}
@@ -2111,7 +2173,7 @@ type Genesis struct {
 
 func (x *Genesis) Reset() {
 	*x = Genesis{}
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2185,7 @@ func (x *Genesis) String() string {
 func (*Genesis) ProtoMessage() {}
 
 func (x *Genesis) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2198,7 @@ func (x *Genesis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Genesis.ProtoReflect.Descriptor instead.
 func (*Genesis) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{19}
+	return file_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Genesis) GetCellId() uint64 {
@@ -2209,7 +2271,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2221,7 +2283,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2234,7 +2296,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{20}
+	return file_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Identity) GetName() string {
@@ -2279,7 +2341,7 @@ type Dispute struct {
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2291,7 +2353,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2304,7 +2366,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{21}
+	return file_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Dispute) GetPeer() string {
@@ -2385,7 +2447,11 @@ const file_peer_proto_rawDesc = "" +
 	"\araft_id\x18\x01 \x01(\x06R\x06raftId\x128\n" +
 	"\n" +
 	"superseded\x18\x03 \x01(\v2\x18.lockcell.v1.LogPositionR\n" +
-	"supersededJ\x04\b\x02\x10\x03\"7\n" +
+	"supersededJ\x04\b\x02\x10\x03\"K\n" +
+	"\tColdStart\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
+	"\x05floor\x18\x03 \x01(\x04R\x05floor\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"]\n" +
@@ -2393,7 +2459,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xd9\x06\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xd7\x06\n" +
 	"\tHeartbeat\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -2403,8 +2469,8 @@ const file_peer_proto_rawDesc = "" +
 	"\vmatch_index\x18\x06 \x01(\x04R\n" +
 	"matchIndex\x12\x1d\n" +
 	"\n" +
-	"match_term\x18\a \x01(\x04R\tmatchTerm\x129\n" +
-	"\vcold_starts\x18\x1e \x03(\v2\x18.lockcell.v1.LogPositionR\n" +
+	"match_term\x18\a \x01(\x04R\tmatchTerm\x127\n" +
+	"\vcold_starts\x18\x1e \x03(\v2\x16.lockcell.v1.ColdStartR\n" +
 	"coldStarts\x126\n" +
 	"\ttruncated\x18\x1f \x01(\v2\x18.lockcell.v1.LogPositionR\ttruncated\x12\"\n" +
 	"\rround_trip_ns\x18\b \x01(\x03R\vroundTripNs\x12\"\n" +
@@ -2442,7 +2508,7 @@ const file_peer_proto_rawDesc = "" +
 	"\rexpects_reply\x18\x03 \x01(\bR\fexpectsReply\"A\n" +
 	"\rStateChecksum\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xd6\t\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xd4\t\n" +
 	"\n" +
 	"PeerStatus\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1a\n" +
@@ -2474,8 +2540,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x12membership_version\x18\x0e \x01(\x04R\x11membershipVersion\x127\n" +
 	"\n" +
 	"membership\x18\x0f \x01(\v2\x17.lockcell.v1.MembershipR\n" +
-	"membership\x129\n" +
-	"\vcold_starts\x18< \x03(\v2\x18.lockcell.v1.LogPositionR\n" +
+	"membership\x127\n" +
+	"\vcold_starts\x18< \x03(\v2\x16.lockcell.v1.ColdStartR\n" +
 	"coldStarts\x12.\n" +
 	"\agenesis\x18\x10 \x01(\v2\x14.lockcell.v1.GenesisR\agenesis\x12-\n" +
 	"\x12bootstrap_checksum\x18\x11 \x01(\x06R\x11bootstrapChecksum\x12'\n" +
@@ -2529,13 +2595,13 @@ const file_peer_proto_rawDesc = "" +
 	"\amembers\x18\x02 \x03(\v2\x13.lockcell.v1.MemberR\amembers\x12,\n" +
 	"\x12outgoing_voter_ids\x18\x03 \x03(\x06R\x10outgoingVoterIds\x12\x1b\n" +
 	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\x12\x19\n" +
-	"\blog_term\x18\x05 \x01(\x04R\alogTerm\"\x91\x02\n" +
+	"\blog_term\x18\x05 \x01(\x04R\alogTerm\"\x8f\x02\n" +
 	"\rConfiguration\x127\n" +
 	"\n" +
 	"membership\x18\x01 \x01(\v2\x17.lockcell.v1.MembershipR\n" +
 	"membership\x12-\n" +
-	"\x12raft_configuration\x18\x02 \x01(\fR\x11raftConfiguration\x129\n" +
-	"\vcold_starts\x18\x03 \x03(\v2\x18.lockcell.v1.LogPositionR\n" +
+	"\x12raft_configuration\x18\x02 \x01(\fR\x11raftConfiguration\x127\n" +
+	"\vcold_starts\x18\x03 \x03(\v2\x16.lockcell.v1.ColdStartR\n" +
 	"coldStarts\x12:\n" +
 	"\fincarnations\x18\x04 \x03(\v2\x16.lockcell.v1.AdmissionR\fincarnations\x12!\n" +
 	"\fancestor_ids\x18\n" +
@@ -2590,82 +2656,83 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_peer_proto_goTypes = []any{
 	(DiskTrust)(0),          // 0: lockcell.v1.DiskTrust
 	(Phase)(0),              // 1: lockcell.v1.Phase
 	(*PeerMessage)(nil),     // 2: lockcell.v1.PeerMessage
 	(*RaftMessage)(nil),     // 3: lockcell.v1.RaftMessage
 	(*Fence)(nil),           // 4: lockcell.v1.Fence
-	(*LogPosition)(nil),     // 5: lockcell.v1.LogPosition
-	(*RaftEntry)(nil),       // 6: lockcell.v1.RaftEntry
-	(*Heartbeat)(nil),       // 7: lockcell.v1.Heartbeat
-	(*HeartbeatReply)(nil),  // 8: lockcell.v1.HeartbeatReply
-	(*ChecksumReport)(nil),  // 9: lockcell.v1.ChecksumReport
-	(*StateChecksum)(nil),   // 10: lockcell.v1.StateChecksum
-	(*PeerStatus)(nil),      // 11: lockcell.v1.PeerStatus
-	(*ReadIndex)(nil),       // 12: lockcell.v1.ReadIndex
-	(*TrafficExchange)(nil), // 13: lockcell.v1.TrafficExchange
-	(*Advertisement)(nil),   // 14: lockcell.v1.Advertisement
-	(*RelayReply)(nil),      // 15: lockcell.v1.RelayReply
-	(*Admission)(nil),       // 16: lockcell.v1.Admission
-	(*PeerHello)(nil),       // 17: lockcell.v1.PeerHello
-	(*Member)(nil),          // 18: lockcell.v1.Member
-	(*Membership)(nil),      // 19: lockcell.v1.Membership
-	(*Configuration)(nil),   // 20: lockcell.v1.Configuration
-	(*Genesis)(nil),         // 21: lockcell.v1.Genesis
-	(*Identity)(nil),        // 22: lockcell.v1.Identity
-	(*Dispute)(nil),         // 23: lockcell.v1.Dispute
-	(*CommandBatch)(nil),    // 24: lockcell.v1.CommandBatch
-	(*MemberDirectory)(nil), // 25: lockcell.v1.MemberDirectory
-	(DiskPressure)(0),       // 26: lockcell.v1.DiskPressure
-	(*GetTraffic)(nil),      // 27: lockcell.v1.GetTraffic
-	(*Traffic)(nil),         // 28: lockcell.v1.Traffic
-	(*MemberAddresses)(nil), // 29: lockcell.v1.MemberAddresses
-	(*Response)(nil),        // 30: lockcell.v1.Response
+	(*ColdStart)(nil),       // 5: lockcell.v1.ColdStart
+	(*LogPosition)(nil),     // 6: lockcell.v1.LogPosition
+	(*RaftEntry)(nil),       // 7: lockcell.v1.RaftEntry
+	(*Heartbeat)(nil),       // 8: lockcell.v1.Heartbeat
+	(*HeartbeatReply)(nil),  // 9: lockcell.v1.HeartbeatReply
+	(*ChecksumReport)(nil),  // 10: lockcell.v1.ChecksumReport
+	(*StateChecksum)(nil),   // 11: lockcell.v1.StateChecksum
+	(*PeerStatus)(nil),      // 12: lockcell.v1.PeerStatus
+	(*ReadIndex)(nil),       // 13: lockcell.v1.ReadIndex
+	(*TrafficExchange)(nil), // 14: lockcell.v1.TrafficExchange
+	(*Advertisement)(nil),   // 15: lockcell.v1.Advertisement
+	(*RelayReply)(nil),      // 16: lockcell.v1.RelayReply
+	(*Admission)(nil),       // 17: lockcell.v1.Admission
+	(*PeerHello)(nil),       // 18: lockcell.v1.PeerHello
+	(*Member)(nil),          // 19: lockcell.v1.Member
+	(*Membership)(nil),      // 20: lockcell.v1.Membership
+	(*Configuration)(nil),   // 21: lockcell.v1.Configuration
+	(*Genesis)(nil),         // 22: lockcell.v1.Genesis
+	(*Identity)(nil),        // 23: lockcell.v1.Identity
+	(*Dispute)(nil),         // 24: lockcell.v1.Dispute
+	(*CommandBatch)(nil),    // 25: lockcell.v1.CommandBatch
+	(*MemberDirectory)(nil), // 26: lockcell.v1.MemberDirectory
+	(DiskPressure)(0),       // 27: lockcell.v1.DiskPressure
+	(*GetTraffic)(nil),      // 28: lockcell.v1.GetTraffic
+	(*Traffic)(nil),         // 29: lockcell.v1.Traffic
+	(*MemberAddresses)(nil), // 30: lockcell.v1.MemberAddresses
+	(*Response)(nil),        // 31: lockcell.v1.Response
 }
 var file_peer_proto_depIdxs = []int32{
 	3,  // 0: lockcell.v1.PeerMessage.raft:type_name -> lockcell.v1.RaftMessage
-	7,  // 1: lockcell.v1.PeerMessage.heartbeat:type_name -> lockcell.v1.Heartbeat
-	8,  // 2: lockcell.v1.PeerMessage.heartbeat_reply:type_name -> lockcell.v1.HeartbeatReply
-	11, // 3: lockcell.v1.PeerMessage.status:type_name -> lockcell.v1.PeerStatus
-	21, // 4: lockcell.v1.PeerMessage.initialize:type_name -> lockcell.v1.Genesis
-	24, // 5: lockcell.v1.PeerMessage.relay_request:type_name -> lockcell.v1.CommandBatch
-	14, // 6: lockcell.v1.PeerMessage.advertisement:type_name -> lockcell.v1.Advertisement
-	15, // 7: lockcell.v1.PeerMessage.relay_reply:type_name -> lockcell.v1.RelayReply
-	25, // 8: lockcell.v1.PeerMessage.member_directory:type_name -> lockcell.v1.MemberDirectory
-	12, // 9: lockcell.v1.PeerMessage.read_index_request:type_name -> lockcell.v1.ReadIndex
-	12, // 10: lockcell.v1.PeerMessage.read_index_reply:type_name -> lockcell.v1.ReadIndex
-	9,  // 11: lockcell.v1.PeerMessage.checksum_report:type_name -> lockcell.v1.ChecksumReport
-	13, // 12: lockcell.v1.PeerMessage.traffic:type_name -> lockcell.v1.TrafficExchange
-	6,  // 13: lockcell.v1.RaftMessage.entries:type_name -> lockcell.v1.RaftEntry
+	8,  // 1: lockcell.v1.PeerMessage.heartbeat:type_name -> lockcell.v1.Heartbeat
+	9,  // 2: lockcell.v1.PeerMessage.heartbeat_reply:type_name -> lockcell.v1.HeartbeatReply
+	12, // 3: lockcell.v1.PeerMessage.status:type_name -> lockcell.v1.PeerStatus
+	22, // 4: lockcell.v1.PeerMessage.initialize:type_name -> lockcell.v1.Genesis
+	25, // 5: lockcell.v1.PeerMessage.relay_request:type_name -> lockcell.v1.CommandBatch
+	15, // 6: lockcell.v1.PeerMessage.advertisement:type_name -> lockcell.v1.Advertisement
+	16, // 7: lockcell.v1.PeerMessage.relay_reply:type_name -> lockcell.v1.RelayReply
+	26, // 8: lockcell.v1.PeerMessage.member_directory:type_name -> lockcell.v1.MemberDirectory
+	13, // 9: lockcell.v1.PeerMessage.read_index_request:type_name -> lockcell.v1.ReadIndex
+	13, // 10: lockcell.v1.PeerMessage.read_index_reply:type_name -> lockcell.v1.ReadIndex
+	10, // 11: lockcell.v1.PeerMessage.checksum_report:type_name -> lockcell.v1.ChecksumReport
+	14, // 12: lockcell.v1.PeerMessage.traffic:type_name -> lockcell.v1.TrafficExchange
+	7,  // 13: lockcell.v1.RaftMessage.entries:type_name -> lockcell.v1.RaftEntry
 	0,  // 14: lockcell.v1.RaftMessage.disk_trust:type_name -> lockcell.v1.DiskTrust
 	4,  // 15: lockcell.v1.RaftMessage.fences:type_name -> lockcell.v1.Fence
-	5,  // 16: lockcell.v1.Fence.superseded:type_name -> lockcell.v1.LogPosition
-	5,  // 17: lockcell.v1.Heartbeat.cold_starts:type_name -> lockcell.v1.LogPosition
-	5,  // 18: lockcell.v1.Heartbeat.truncated:type_name -> lockcell.v1.LogPosition
-	10, // 19: lockcell.v1.Heartbeat.verified:type_name -> lockcell.v1.StateChecksum
-	26, // 20: lockcell.v1.Heartbeat.disk_pressure:type_name -> lockcell.v1.DiskPressure
-	10, // 21: lockcell.v1.HeartbeatReply.applied:type_name -> lockcell.v1.StateChecksum
-	26, // 22: lockcell.v1.HeartbeatReply.disk_pressure:type_name -> lockcell.v1.DiskPressure
+	6,  // 16: lockcell.v1.Fence.superseded:type_name -> lockcell.v1.LogPosition
+	5,  // 17: lockcell.v1.Heartbeat.cold_starts:type_name -> lockcell.v1.ColdStart
+	6,  // 18: lockcell.v1.Heartbeat.truncated:type_name -> lockcell.v1.LogPosition
+	11, // 19: lockcell.v1.Heartbeat.verified:type_name -> lockcell.v1.StateChecksum
+	27, // 20: lockcell.v1.Heartbeat.disk_pressure:type_name -> lockcell.v1.DiskPressure
+	11, // 21: lockcell.v1.HeartbeatReply.applied:type_name -> lockcell.v1.StateChecksum
+	27, // 22: lockcell.v1.HeartbeatReply.disk_pressure:type_name -> lockcell.v1.DiskPressure
 	1,  // 23: lockcell.v1.PeerStatus.phase:type_name -> lockcell.v1.Phase
 	0,  // 24: lockcell.v1.PeerStatus.disk_trust:type_name -> lockcell.v1.DiskTrust
-	16, // 25: lockcell.v1.PeerStatus.receiver_incarnation:type_name -> lockcell.v1.Admission
-	19, // 26: lockcell.v1.PeerStatus.membership:type_name -> lockcell.v1.Membership
-	5,  // 27: lockcell.v1.PeerStatus.cold_starts:type_name -> lockcell.v1.LogPosition
-	21, // 28: lockcell.v1.PeerStatus.genesis:type_name -> lockcell.v1.Genesis
-	27, // 29: lockcell.v1.TrafficExchange.request:type_name -> lockcell.v1.GetTraffic
-	28, // 30: lockcell.v1.TrafficExchange.report:type_name -> lockcell.v1.Traffic
-	29, // 31: lockcell.v1.Advertisement.member:type_name -> lockcell.v1.MemberAddresses
-	30, // 32: lockcell.v1.RelayReply.response:type_name -> lockcell.v1.Response
-	5,  // 33: lockcell.v1.Admission.position:type_name -> lockcell.v1.LogPosition
-	18, // 34: lockcell.v1.Membership.members:type_name -> lockcell.v1.Member
-	19, // 35: lockcell.v1.Configuration.membership:type_name -> lockcell.v1.Membership
-	5,  // 36: lockcell.v1.Configuration.cold_starts:type_name -> lockcell.v1.LogPosition
-	16, // 37: lockcell.v1.Configuration.incarnations:type_name -> lockcell.v1.Admission
-	19, // 38: lockcell.v1.Genesis.membership:type_name -> lockcell.v1.Membership
-	21, // 39: lockcell.v1.Identity.genesis:type_name -> lockcell.v1.Genesis
-	23, // 40: lockcell.v1.Identity.disputes:type_name -> lockcell.v1.Dispute
+	17, // 25: lockcell.v1.PeerStatus.receiver_incarnation:type_name -> lockcell.v1.Admission
+	20, // 26: lockcell.v1.PeerStatus.membership:type_name -> lockcell.v1.Membership
+	5,  // 27: lockcell.v1.PeerStatus.cold_starts:type_name -> lockcell.v1.ColdStart
+	22, // 28: lockcell.v1.PeerStatus.genesis:type_name -> lockcell.v1.Genesis
+	28, // 29: lockcell.v1.TrafficExchange.request:type_name -> lockcell.v1.GetTraffic
+	29, // 30: lockcell.v1.TrafficExchange.report:type_name -> lockcell.v1.Traffic
+	30, // 31: lockcell.v1.Advertisement.member:type_name -> lockcell.v1.MemberAddresses
+	31, // 32: lockcell.v1.RelayReply.response:type_name -> lockcell.v1.Response
+	6,  // 33: lockcell.v1.Admission.position:type_name -> lockcell.v1.LogPosition
+	19, // 34: lockcell.v1.Membership.members:type_name -> lockcell.v1.Member
+	20, // 35: lockcell.v1.Configuration.membership:type_name -> lockcell.v1.Membership
+	5,  // 36: lockcell.v1.Configuration.cold_starts:type_name -> lockcell.v1.ColdStart
+	17, // 37: lockcell.v1.Configuration.incarnations:type_name -> lockcell.v1.Admission
+	20, // 38: lockcell.v1.Genesis.membership:type_name -> lockcell.v1.Membership
+	22, // 39: lockcell.v1.Identity.genesis:type_name -> lockcell.v1.Genesis
+	24, // 40: lockcell.v1.Identity.disputes:type_name -> lockcell.v1.Dispute
 	41, // [41:41] is the sub-list for method output_type
 	41, // [41:41] is the sub-list for method input_type
 	41, // [41:41] is the sub-list for extension type_name
@@ -2686,7 +2753,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
