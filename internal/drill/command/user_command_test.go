@@ -12,6 +12,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/drill/report"
 	"github.com/rookline/lockcell/internal/testing/celltest"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 // startShellDrill runs shellText as the command. Its $0 is the lockcell binary, and $1 an empty directory.
@@ -55,6 +56,15 @@ func TestFailingCopyFailsTheDrill(t *testing.T) {
 		require.Equal(t, 1, runner.requireVerdict(report.VerdictFailed).Command.Failed)
 		require.Contains(t, runner.readOutput(), "FAILED: copy 0 of the command failed: "+c.expectedStatus+", see logs/command-0.log")
 	}
+}
+
+func TestWrapperWithAnExitTrapHidesNoFailure(t *testing.T) {
+	t.Parallel()
+	runner := startShellDrill(t, "startnodes 1; spawn command 1; do command 1", waitForFirstCopy+`export worker='trap "echo failing; exit 5" TERM; touch "$0/ready"; while :; do sleep 0.05; done'
+		exec bash -c 'trap wait EXIT; sh -c "$worker" "$0" & wait $!' "$1"`)
+	hasFailed := runner.Wait() != nil
+	require.Contains(t, runner.readCommandLog(0), "failing")
+	knownissue.ExpectFailure(t, "fleets-4", hasFailed)
 }
 
 func TestUnexpectedExitOfCopyEndsTheDrill(t *testing.T) {
