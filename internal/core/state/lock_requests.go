@@ -158,7 +158,7 @@ func (m *Machine) cancelAcquire(request *wire.CancelAcquire, caller *wire.Caller
 	found, c := m.locks.findClaim(m.locks.find(request.Path), sessionReference)
 	switch {
 	case request.WaiterId != nil && m.hasFormat5():
-		return m.withdrawWaiter(request, found, c)
+		return m.withdrawWaiter(request, caller, found, c)
 	case isEarlyCancellation(request, c):
 		return m.recordCancellation(request.AcquireId, caller)
 	case c == nil:
@@ -176,10 +176,12 @@ func isEarlyCancellation(request *wire.CancelAcquire, c *claim) bool {
 }
 
 // withdrawWaiter handles a cancellation with waiter_id. c is the session's claim, or nil.
-func (m *Machine) withdrawWaiter(request *wire.CancelAcquire, found reference, c *claim) *wire.Error {
+func (m *Machine) withdrawWaiter(request *wire.CancelAcquire, caller *wire.Caller, found reference, c *claim) *wire.Error {
 	switch {
 	case c == nil:
-		return wire.NewError(wire.Code_CANCELLED, "session %d has left the queue of lock %q, or released its grant", request.SessionId, request.Path)
+		// The cell cancels a waiter whose access rule was removed.
+		return cmp.Or(m.pendingACL.require(caller, request.Path, wire.PermissionLock),
+			wire.NewError(wire.Code_CANCELLED, "session %d has left the queue of lock %q, or released its grant", request.SessionId, request.Path))
 	case c.sequencer != 0:
 		m.reply.setSequencer(c.sequencer)
 	case c.requestHash != hashRequestID(request.WaiterId):

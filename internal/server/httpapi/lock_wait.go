@@ -180,7 +180,7 @@ func (w *lockWait) withdrawWaiter(request *wire.Request) *wire.Response {
 	select {
 	case response := <-responses:
 		switch response.GetError().GetCode() {
-		case wire.Code_CODE_UNSPECIFIED, wire.Code_CANCELLED, wire.Code_FAILED_PRECONDITION, wire.Code_SESSION_EXPIRED:
+		case wire.Code_CODE_UNSPECIFIED, wire.Code_CANCELLED, wire.Code_FAILED_PRECONDITION, wire.Code_SESSION_EXPIRED, wire.Code_PERMISSION_DENIED:
 			return response
 		}
 	case <-time.After(outageTimeout):

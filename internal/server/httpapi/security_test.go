@@ -73,3 +73,30 @@ func TestCertificatesAndAccessRules(t *testing.T) {
 	bob.send("POST /v1/locks/alice/l", formatAcquire(sessionID, 1000)).requireError(http.StatusForbidden, "permission_denied")
 	require.Empty(t, decodeResponse[apijson.SessionList](bob.send("GET /v1/sessions", "")).Sessions)
 }
+
+func TestEveryCopyOfAWaitReportsTheRemovalOfItsRule(t *testing.T) {
+	cell := celltest.Start(t, celltest.Options{ReplicaCount: 1, TLS: true})
+	replica := cell.Replicas[0]
+	operator := newAPIClient(t, cell.URL(replica), cell.Authority.Load("operator", pki.RoleOperator).ClientConfig())
+	alice := newAPIClient(t, cell.URL(replica), cell.Authority.Load("alice", pki.RoleClient).ClientConfig())
+	setPermissions := func(permissions uint32) {
+		rule := &wire.AclRule{Path: "/l", Principal: "alice", Permissions: permissions}
+		_, err := replica.Call(celltest.NewContext(t), &wire.Request{Operation: &wire.Request_SetAcl{SetAcl: &wire.SetAcl{Rule: rule}}})
+		require.NoError(t, err)
+	}
+	setPermissions(wire.PermissionLock)
+	for _, headers := range keyVariants {
+		lock := &contendedLock{apiClient: operator, holderID: operator.createSession(""), waiterID: alice.createSession("")}
+		lock.sequencer = lock.acquireLock("/l", lock.holderID)
+		wait := lock.startWait(t.Context(), alice, longWaitMs, headers...)
+		lock.waitForWaiterCount("/l", 1)
+		setPermissions(0)
+		lock.release()
+		(<-wait).requireError(http.StatusForbidden, "permission_denied")
+		setPermissions(wire.PermissionLock)
+		if headers != nil {
+			(<-lock.startWait(t.Context(), alice, longWaitMs, headers...)).requireError(http.StatusForbidden, "permission_denied")
+		}
+		require.Empty(t, lock.getLock("/l").Holders)
+	}
+}
