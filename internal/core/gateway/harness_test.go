@@ -60,6 +60,9 @@ func newHarness(t *testing.T, limits Limits) *harness {
 		h.runFor(2 * router.CallTimeout)
 		require.Zero(t, h.total, "every budget is released")
 		require.Zero(t, len(h.idleWatches)+len(h.lockWaits)+len(h.mirrorQueues)+len(h.accountByName))
+		for _, table := range h.principalReads {
+			require.Empty(t, table.byPrincipal)
+		}
 	})
 	return h
 }

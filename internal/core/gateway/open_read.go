@@ -26,13 +26,15 @@ type openRead interface {
 	remove(g *Gateway)
 }
 
-// openState is common to all open reads. A call keeps its budget until it has ended and is neither due nor busy, so
-// that a client cannot escape the limit by cancelling calls.
+// openState is common to all open reads. Unless it is preempted, a call keeps its budget until it has ended and is
+// neither due nor busy, so that a client cannot escape the limit by cancelling calls.
 type openState struct {
 	Origin
-	indexInBucket int
-	bucketIndex   uint8
-	kind          budget
+	// owner is nil once the call has released its budget.
+	owner                       *principalReads
+	indexInOwner, indexInBucket int
+	bucketIndex                 uint8
+	kind                        budget
 	// isDue is set in the queue of due calls, and in each queue that is later moved there.
 	isDue bool
 	// isBusy is set during a read or a task of the call, until finishWork.
@@ -48,6 +50,7 @@ type openReadTable struct {
 	// awaitingMemory has the streams that wait until any part of budgetUnsent is free.
 	awaitingMemory queue[openRead]
 	lockWaits      map[claim][]*lockWait
+	principalReads [budgetCount]principalReadTable
 }
 
 func (g *Gateway) startOpenRead(origin Origin, request *wire.Request) {
@@ -68,7 +71,7 @@ func (g *Gateway) startOpenRead(origin Origin, request *wire.Request) {
 	}
 	s := open.getState()
 	if refusal = cmp.Or(g.openReadError, refusal); refusal == nil {
-		refusal = g.admit(c.account, s.kind, 1)
+		refusal = g.admitOpenRead(c, s.kind, request)
 	}
 	if refusal != nil {
 		open.remove(g)
@@ -78,6 +81,7 @@ func (g *Gateway) startOpenRead(origin Origin, request *wire.Request) {
 	if c.openReads == nil {
 		c.openReads = map[uint64]openRead{}
 	}
+	g.principalReads[s.kind].addRead(c.Caller.GetPrincipal(), open)
 	g.startedCount++
 	s.Origin, s.bucketIndex = origin, uint8(g.startedCount%bucketCount)
 	bucket := &g.buckets[s.bucketIndex]
@@ -207,6 +211,14 @@ func (g *Gateway) endOpenRead(open openRead, response *wire.Response) {
 
 func (g *Gateway) maybeReleaseOpenRead(s *openState) {
 	if s.isEnded && !s.isDue && !s.isBusy {
+		g.releaseOpenRead(s)
+	}
+}
+
+// releaseOpenRead has no effect on a call that has released its budget.
+func (g *Gateway) releaseOpenRead(s *openState) {
+	if s.owner != nil {
+		g.principalReads[s.kind].removeRead(s)
 		g.charge(s.Client.account, s.kind, -1)
 	}
 }

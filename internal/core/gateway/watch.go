@@ -193,14 +193,18 @@ func measureBatch(events []*wire.Event) (count, sizeBytes int) {
 	return len(events), sizeBytes
 }
 
+func getWatchPermission(watchesLocks bool) uint32 {
+	if watchesLocks {
+		return wire.PermissionObserveLock
+	}
+	return wire.PermissionRead
+}
+
 // sendBatch authorizes every batch, so removing a rule ends the watches that relied on it. A permission covers the
 // whole subtree of its path, and therefore every event of the watch.
 func (w *watchCall) sendBatch(g *Gateway, batch *wire.WatchBatch) {
-	caller, permission := w.Client.Caller, wire.PermissionRead
-	if w.selector.Locks {
-		permission = wire.PermissionObserveLock
-	}
-	switch isPermitted := g.rules.IsPermitted(caller, w.selector.Path, permission); {
+	caller := w.Client.Caller
+	switch isPermitted := g.rules.IsPermitted(caller, w.selector.Path, getWatchPermission(w.selector.Locks)); {
 	case !isPermitted && g.confirmedIndex < w.authorizedIndex:
 		g.failOpenRead(w, replacedError) // The state that has replaced the watch's own can be too old to have the rule.
 	case !isPermitted:
