@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -89,8 +90,13 @@ func TestVariablesNameRealFlags(t *testing.T) {
 
 // All pods of a StatefulSet mount the same Secret.
 func TestPodMountsOnlyItsOwnKey(t *testing.T) {
-	for _, mount := range findMatches(t, `\{name: tls, (mountPath: .*)\}`, "kubernetes/lockcell.yaml", "kubernetes/gateways.yaml") {
-		knownissue.ExpectFailure(t, "known-21 (keys)", strings.Contains(mount, "subPathExpr"))
+	for _, path := range []string{"kubernetes/lockcell.yaml", "kubernetes/gateways.yaml"} {
+		for _, mount := range findMatches(t, `\{name: tls, (mountPath: .*)\}`, path) {
+			require.NotContains(t, mount, "subPath", "such a mount gets no renewed certificate")
+		}
+		isSecret := slices.Contains(findMatches(t, `- name: tls\s+(\w+):`, path), "secret")
+		hasSeveralPods := slices.ContainsFunc(findMatches(t, `replicas: (\d+)`, path), func(count string) bool { return count != "1" })
+		knownissue.ExpectFailure(t, "known-21 (keys)", !isSecret || !hasSeveralPods)
 	}
 }
 

@@ -14,7 +14,13 @@ Two options were rejected. Accepting every keyed delete of an existing file lets
 replicas stop. A shorter retention for such results lets a repeat delete a newer file.
 
 **What remains** is part of [storage-5](bug-storage-5-refused-writes-fill-the-disks.md): a full disk cannot remember more keys. A delete
-with the caller's own key is still refused, and an `rm` that omitted its key has no request ID to print if its reply is lost. The Python client
-does not omit keys.
+with the caller's own key is still refused, and an `rm` that omitted its key has no request ID to print if its reply is lost.
+
+The Python client does not omit keys, so its delete is refused if it also gets no session. It promises that `request_id=error.request_id` repeats a call
+safely, and that no copy executes after `is_final`. After a lost reply to a copy without a key, neither holds: a program that follows the manual
+would delete a newer file. The refusal is the safe answer. `test_delete_succeeds_without_space_for_a_session_or_a_key` is the expected failure.
+
+While acquires are refused, the shards of a departed worker stay without an owner. Each grant and release adds to the lock and watch histories, and
+workers can fail any number of times, so those grants would use up the space for deletions. `TestShardsOfADepartedWorkerMoveWhileAcquiresAreRefused` is the expected failure.
 
 **Test.** `TestRemoveCommandWorksOnExhaustedDisksWithoutAnyAllowance` and `TestOptionalKeyIsOmittedOnlyWhileNoOtherCopyCanTakeEffect`.

@@ -9,6 +9,10 @@
 **Fix:** With the optional field `covers_permanent_files`, the guard counts only the files of the import and those that are now
 permanent, as the command does. Ignoring all ephemeral files would have missed one that replaced a file of the import. An import
 with over 16,384 unchanged files cannot list them. With `inverts_path_hashes` it lists the files that may change instead: the others of
-its listing, and those that failed an attempt. Only a directory with over 16,384 files of each kind can still run out of attempts.
+its listing, and those that failed an attempt.
+
+**What remains:** Such an import still runs out of attempts if each of 50 meets a write to a file that it has not listed: a new ephemeral file, or one of over
+16,384 others. It then changes nothing, and exits with code 4. An event does not say whether it replaced a permanent file, so the guard cannot ignore it
+without a list. `TestAtomicImportOfMoreFilesThanAGuardCanList` has the expected failure.
 
 **Test:** `TestAtomicImportWithAnEphemeralWriteBeforeEachAttempt` and `TestAtomicImportOfMoreFilesThanAGuardCanList`.

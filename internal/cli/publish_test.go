@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -18,6 +19,7 @@ import (
 	"github.com/rookline/lockcell/internal/rawclient"
 	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/internal/testing/doctest"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 func (r commandRunner) exportTree(path string, flags ...string) map[string]string {
@@ -351,20 +353,26 @@ func TestAtomicImportOfMoreFilesThanAGuardCanList(t *testing.T) {
 	files["last"] = "old"
 	directory := createLocalTree(t, files)
 	runner.getOutput("import", directory, "/c")
-	for _, test := range []struct {
-		name     string
-		expected error
-	}{{"member", nil}, {"last", filetree.ErrConflict}} {
-		require.NoError(t, os.WriteFile(filepath.Join(directory, "changed"), []byte(test.name), 0o600))
+	importBesideWrites := func(content string, selectName func() string) error {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "changed"), []byte(content), 0o600))
 		tree := &filetree.Tree{Path: "/c", Execute: func(request *wire.Request) (*wire.Response, error) {
 			if request.GetTransaction() != nil {
-				if _, err := connection.Put(ctx, "/c/"+test.name, nil, client.Ephemeral(session)); err != nil {
+				if _, err := connection.Put(ctx, "/c/"+selectName(), nil, client.Ephemeral(session)); err != nil {
 					return nil, err
 				}
 			}
 			return rawclient.Execute(ctx, connection, request)
 		}}
 		_, err := tree.Import(ctx, directory, filetree.ImportOptions{IsAtomic: true, Prunes: true})
-		require.ErrorIs(t, err, test.expected, test.name)
+		return err
 	}
+	require.NoError(t, importBesideWrites("first", func() string { return "member" }))
+
+	// The guard lists no new file, as it cannot list all of over wire.MaxGuardPathHashes other files.
+	if err = importBesideWrites("second", rand.Text); err != nil {
+		require.ErrorContains(t, err, "other writes came before each")
+	}
+	knownissue.ExpectFailure(t, "commands-4", err == nil)
+
+	require.ErrorIs(t, importBesideWrites("third", func() string { return "last" }), filetree.ErrConflict)
 }

@@ -5,13 +5,14 @@ import ssl
 import threading
 from collections.abc import Iterator
 from http.server import BaseHTTPRequestHandler, HTTPServer
+from typing import Any
 
 import pytest
 from local_cell import TIMEOUT_SECONDS, LocalCell, wait_until, with_stable_primary
 
 import lockcell
 from lockcell._request_ids import KeyedId
-from lockcell._transport import Request
+from lockcell._transport import Request, Response
 
 
 def test_mutations_leave_no_stored_bytes(cell: LocalCell, client: lockcell.Client) -> None:
@@ -102,6 +103,24 @@ def test_refusal_through_a_proxy_does_not_prove_that_nothing_was_executed() -> N
     ):
         # Client.delete() would raise this error for any key that its caller has chosen.
         client._transport.send(Request("DELETE", "/v1/files/a", request_id=KeyedId("key")))
+
+
+@pytest.mark.xfail(strict=True, raises=lockcell.UnavailableError, reason="storage-5")
+def test_delete_succeeds_without_space_for_a_session_or_a_key(
+    client: lockcell.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    client.put("/a", "", request_id="put")
+    send = client._transport.send
+
+    def send_to_exhausted_disks(request: Request, *arguments: Any) -> Response:
+        if request.target == "/v1/sessions":
+            raise lockcell.QuotaExceededError("too many replicas lack disk space")
+        if isinstance(request.request_id, KeyedId):
+            raise lockcell.UnavailableError("the result of the request cannot be stored")
+        return send(request, *arguments)
+
+    monkeypatch.setattr(client._transport, "send", send_to_exhausted_disks)
+    client.delete("/a")
 
 
 @pytest.mark.parametrize("uses_tls", [True])

@@ -14,6 +14,7 @@ import (
 	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/kv"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 func TestSharesFollowWeightsWithTheFewestMoves(t *testing.T) {
@@ -272,6 +273,18 @@ func TestWorkerCanLeaveWhileTheDisksAreFull(t *testing.T) {
 	f.runFor(time.Second)
 	f.requireBalance(workers[1])
 	require.Zero(t, f.refusalCount)
+}
+
+func TestShardsOfADepartedWorkerMoveWhileAcquiresAreRefused(t *testing.T) {
+	f := newFleet(t, "shard_count:10")
+	workers := f.start(2)
+	f.diskPressure = wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES
+	f.closeSession(workers[0])
+	f.runFor(settleTime)
+	knownissue.ExpectFailure(t, "storage-5", countShards(workers[1])[0] == 10)
+	f.diskPressure = 0
+	f.runFor(time.Second)
+	f.requireBalance(workers[1])
 }
 
 func TestSuccessorCanLeaveWhileThePinnedOwnerIsStuck(t *testing.T) {
