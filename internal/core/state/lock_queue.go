@@ -20,6 +20,9 @@ func (c *claimFields) getLockDelay() time.Duration {
 // areGrantsSuspended is true after a restore or a wipe, while holders of the old cell may rely on their locks.
 func (m *Machine) areGrantsSuspended() bool { return m.header.LeaseClock < m.header.GrantsResumeAt }
 
+// areGrantsDeferred is true while the disks lack space for the histories to which every grant adds.
+func (m *Machine) areGrantsDeferred() bool { return m.isRefusingAcquires() && m.hasFormat5() }
+
 // isGrantable reports whether a claim with mode, if it is first in the queue, may hold l.
 func (m *Machine) isGrantable(l *lock, mode wire.LockMode) bool {
 	if m.isDelayed(l) || m.areGrantsSuspended() {
@@ -43,15 +46,16 @@ func (m *Machine) grantFirstWaiter(l *lock, cause wire.Event_Cause) {
 	m.emitLockEvent(wire.Event_LOCK_ACQUIRED, c, cause)
 }
 
-// advanceQueue grants a lock to every waiter that may now hold it. If the step ends first, the lock gets
-// a timer that is already due, so that later due work continues.
+// advanceQueue grants a lock to every waiter that may now hold it. If the step ends first, or grants are deferred,
+// the lock gets a timer that is already due, so that later due work continues.
 func (m *Machine) advanceQueue(r reference) {
-	for l := m.locks.get(r); l.firstWaiter != none; {
+	l := m.locks.get(r)
+	for l.firstWaiter != none {
 		waiter := m.locks.claims.get(l.firstWaiter)
 		switch owner := m.sessions.get(waiter.session); {
 		case m.isAlive(owner) && !m.isGrantable(l, waiter.mode):
 			return
-		case m.work.isStepOver():
+		case m.work.isStepOver() || m.isAlive(owner) && m.areGrantsDeferred():
 			m.writeLockDelay(r, max(m.header.LeaseClock, l.delayedUntil))
 			return
 		case !m.isAlive(owner):
@@ -62,6 +66,9 @@ func (m *Machine) advanceQueue(r reference) {
 			m.grantFirstWaiter(l, wire.Event_QUEUE_ADVANCED)
 		}
 		m.work.addChange(int(l.path.length))
+	}
+	if m.areGrantsDeferred() && l.delaySerial != 0 && !m.isDelayed(l) {
+		m.removeLockDelay(r) // No due work would free its space.
 	}
 	m.locks.removeIfUnused(r)
 }
@@ -133,17 +140,24 @@ func decodeLockDelay(value []byte) (serial uint64, until time.Duration, err erro
 }
 
 func (m *Machine) findDueLock() reference {
+	if m.areGrantsDeferred() {
+		return none
+	}
 	return m.locks.delayTimers.findDue(m.header.LeaseClock, func(t timer) (timer, bool) {
 		l := m.locks.get(t.target)
 		return timer{deadline: l.delayedUntil, id: t.id, target: t.target}, l.delaySerial == t.id
 	})
 }
 
-func (m *Machine) endLockDelay(due reference) {
-	key, value := m.encodeLockDelay(due)
+func (m *Machine) removeLockDelay(r reference) {
+	key, value := m.encodeLockDelay(r)
 	m.writes.remove(key, hashRecord(key, value))
-	m.locks.get(due).delaySerial = 0
+	m.locks.get(r).delaySerial = 0
 	m.header.DelayCount--
+}
+
+func (m *Machine) endLockDelay(due reference) {
+	m.removeLockDelay(due)
 	defer m.work.addChange(len(m.locks.getPath(due)))
 	m.events.closeRevision()
 	m.advanceQueue(due)

@@ -1,0 +1,40 @@
+package state
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/protocol/wire"
+)
+
+func TestWaitersAreGrantedOnlyWhileAcquiresAreAccepted(t *testing.T) {
+	const pressure = wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES
+	h := newHarness(t, 0)
+	var sessionIDs []uint64
+	for range 4 {
+		sessionID := h.submitUnderPressure(0, nil, newRequest(&wire.CreateSession{})).GetSession().Id
+		h.requireSuccess(newRequest(&wire.Acquire{Path: "/lock", SessionId: sessionID, Wait: true}))
+		if sessionIDs = append(sessionIDs, sessionID); len(sessionIDs) <= 2 {
+			h.requireSuccess(newRequest(&wire.Acquire{Path: "/abandoned", SessionId: sessionID, Wait: true}))
+		}
+	}
+	getLock := func() *wire.LockInfo { return h.Read(newRequest(&wire.GetLock{Path: "/lock"}), nil).GetLock() }
+	for _, sessionID := range sessionIDs[:2] {
+		require.Nil(t, h.submitUnderPressure(pressure, nil, newRequest(&wire.CloseSession{SessionId: sessionID})).Error)
+		h.reopen()
+		output := h.applyLogEntries(&wire.Entry{DiskPressure: pressure, ClockAdvanceNs: int64(time.Second)})
+		require.False(t, output.Position.HasDueWork, "the primary would propose entries without a pause")
+		require.Empty(t, getLock().Holders)
+	}
+	require.EqualValues(t, 1, h.header.DelayCount, "a lock without waiters keeps no record")
+
+	h.reopen()
+	responses := h.applyLogEntry(newLogEntry(nil, newRequest(&wire.Acquire{Path: "/lock", SessionId: sessionIDs[3]})))
+	require.Equal(t, wire.Code_LOCK_HELD, responses[0].GetError().GetCode())
+	require.Equal(t, sessionIDs[2], getLock().Holders[0].SessionId)
+	require.Len(t, getLock().Waiters, 1)
+	require.Zero(t, h.header.DelayCount)
+	h.getDigest()
+}
