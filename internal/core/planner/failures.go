@@ -39,13 +39,14 @@ func (r *round) needsProvenReceiver(s *shard) bool {
 }
 
 // chooseRetryReceiver returns best, or exchanges it for one of receivers whose load is about as low. The choice differs
-// between the retries of a failing shard, because best usually is a worker that has just lost it.
+// between the retries of a failing shard, because best usually is a worker that has just lost it. At the longest backoff
+// any load qualifies, because the least loaded workers may all be bad, and no failure of this shard counts against them.
 func (r *round) chooseRetryReceiver(index uint32, best *worker, receivers *workerHeap) *worker {
 	s := &r.shards[index]
 	draw := rand.NewPCG(uint64(s.Failure.RetryAt), uint64(index)).Uint64()
 	receivers.push(best)
 	return receivers.removeNext(draw, func(w *worker) bool {
-		isAsGood := w.getRank() == best.getRank() && !improvesBalance(w, best, s.getCost())
+		isAsGood := w.getRank() == best.getRank() && (s.Failure.HasMaxBackoff() || !improvesBalance(w, best, s.getCost()))
 		return isAsGood && w.capacity > 0 && w.SessionID != s.Owner
 	})
 }

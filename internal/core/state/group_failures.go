@@ -58,6 +58,9 @@ func (f shardFailure) GetReportExpiry() time.Duration {
 	return f.GetReportedAt() + failureReportLifetime
 }
 
+// HasMaxBackoff reports whether so many retries of the shard have failed that its backoff no longer grows.
+func (f shardFailure) HasMaxBackoff() bool { return f.Backoff == maxShardBackoff }
+
 // HasRecovered reports whether the shard was failing itself, and its last retry has not failed within failureReportLifetime.
 // From format 5 on, its next failure then counts against the worker.
 func (f shardFailure) HasRecovered(now time.Duration) bool {
