@@ -10,11 +10,20 @@ The test is `TestDevRequiresInsecureWhereTheKernelIdentifiesNoUser`.
 can still set `tls` to `false`, and the profiling listener has no TLS. The test is `TestDrillUsesTLSWhereTheKernelIdentifiesNoUser`.
 
 **Keys: open.** The pods of a StatefulSet have one template, so each mounts the Secret with all keys. Any one of them already has every
-permission. A `subPathExpr` mount gets no updates, which ends rotation without a restart. One StatefulSet for each member would fix it, but renames
-the pods and volume claims of existing cells. That was not tried, because no cluster was available to test it.
-`TestPodMountsOnlyItsOwnKey` is the expected failure.
+permission, and a leak of one requires a new CA, so the other keys add only the names of other members.
 
-**Audit records: open.** A change commits on a majority, and only then can its gateway log it, so a crash in between loses the record. Logging
-first would make requests wait for standard error, which a replica must never do. The remaining design is an [audit log in the replicated
+| Option | Outcome |
+|---|---|
+| A `subPathExpr` mount | Tried without Kubernetes, with a bind mount of one directory and the symbolic links with which the kubelet [updates a Secret](https://github.com/kubernetes/kubernetes/issues/50345). After a renewal the replica logged `TLS files rejected` and kept its old certificate. One that read the whole volume reloaded |
+| A StatefulSet for each member | Not built. It renames the pods and volume claims of existing cells, and applying a new image would restart all five at once |
+| A sidecar that copies one pair | Not built. The pod still has all keys, and the image needs a new command |
+| A [`podCertificate`](https://www.kubernetes.io/docs/concepts/storage/projected-volumes) volume | Not built. It gives each pod its own key, but needs a signer in the cluster that sets the role and name |
+
+`TestPodMountsOnlyItsOwnKey` is the expected failure. It also refuses a `subPath` mount, which its first version would have taken for the fix.
+
+**Audit records: open.** With standard error as a file, SIGKILL immediately after the response lost the record of 1 of 30 changes on a busy machine.
+No fix exists while that stream is the only destination. If it is blocked, the replica either waits for it, which it must never do, or acknowledges a change
+whose record is only in memory. A local file that is synced before the response would still miss a change that commits after its gateway has crashed,
+and is lost with the machine. The remaining design is an [audit log in the replicated
 state](audit-log.md), which needs a new stored format and interface, and was not built.
 `TestAuditRecordOfAnAcknowledgedChangeSurvivesACrash` is the expected failure.
