@@ -26,6 +26,9 @@ func (s *server) runPlanner(ctx context.Context) {
 		}
 		if s.proposeAssignments(ctx, shardPlanner.Plan(s.machine.Load())); !shardPlanner.HasBacklog() {
 			_ = clock.Sleep(ctx, planInterval)
+		} else if current := s.engine.Load(); current != nil && current.space.latest.Load().IsLow() {
+			// Assignments take far more space than their log entries, which therefore cause no measurement.
+			_ = clock.Sleep(ctx, maintenanceInterval)
 		}
 	}
 }

@@ -117,10 +117,11 @@ func MeasureFileSystem(path string, options Options) Space {
 // MeasureSpace may be called only by the log's writer.
 func (d *Directory) MeasureSpace() Space {
 	// In this order, a concurrent flush is counted twice rather than not at all.
-	keyBytes := d.state.Load().Buffered().UnflushedKeyBytes()
-	unflushedBytes := d.log.SizeBytesAfter(d.Store().DurableIndex()) + keyBytes
+	buffered, unflushedLogBytes := d.state.Load().Buffered(), d.log.SizeBytesAfter(d.Store().DurableIndex())
+	// The state stores each path several times, and a short entry can grant many shards, whose values it does not contain.
+	unloggedBytes := buffered.UnflushedKeyBytes() + max(buffered.UnflushedValueBytes(), unflushedLogBytes) - unflushedLogBytes
 	space := MeasureFileSystem(d.dataPath, d.options)
-	space.LogBytes, space.UnflushedBytes = d.log.SizeBytes(), unflushedBytes
-	space.CompactionBytes = d.state.Load().EstimateCompactionBytes() + keyBytes
+	space.LogBytes, space.UnflushedBytes = d.log.SizeBytes(), unflushedLogBytes+unloggedBytes
+	space.CompactionBytes = d.state.Load().EstimateCompactionBytes() + unloggedBytes
 	return space
 }

@@ -130,3 +130,20 @@ func TestFullDiskDuringARewriteIsAnError(t *testing.T) {
 	compactUntil(t, directory, func() bool { return directory.Err() != nil })
 	require.ErrorIs(t, directory.Err(), syscall.ENOSPC)
 }
+
+func TestSpaceIncludesBufferedValuesThatAreNotInTheLog(t *testing.T) {
+	const valueCount, valueBytes = 1000, 1000
+	directory, err := Open("/data", Options{FS: disktest.NewFS()})
+	require.NoError(t, err)
+	defer directory.Close()
+	for appliedIndex := range uint64(3) { // An overwritten value is never flushed.
+		writes := directory.Store().NewBatch()
+		for index := range valueCount {
+			writes.Set(fmt.Append(nil, "key", index), make([]byte, valueBytes))
+		}
+		require.NoError(t, writes.Commit(appliedIndex+1))
+	}
+	space := directory.MeasureSpace()
+	require.InEpsilon(t, valueCount*valueBytes, space.UnflushedBytes, 0.1)
+	require.InEpsilon(t, valueCount*valueBytes, space.CompactionBytes, 0.1)
+}

@@ -32,7 +32,7 @@ type Space struct {
 	TotalBytes, FreeBytes uint64
 	LogBytes              uint64
 	// UnflushedBytes is the part of the log after the durable state. It cannot be truncated, and the state will grow by
-	// up to as much. It also includes the buffered keys, because the state stores each path several times.
+	// up to as much. It also includes the buffered keys, and the buffered values that exceed that part.
 	UnflushedBytes uint64
 	// CompactionBytes is what compactions may write before they delete their inputs.
 	CompactionBytes uint64

@@ -69,9 +69,9 @@ type delta struct {
 	slots         atomic.Pointer[[]atomic.Uint64]
 	deletedRanges atomic.Pointer[[]deletedRange]
 	// committedEnd is the position after the last committed batch, or 0 before the first.
-	committedEnd      atomic.Uint32
-	committedKeyBytes atomic.Uint64
-	referenceCount    atomic.Int32
+	committedEnd                           atomic.Uint32
+	committedKeyBytes, committedValueBytes atomic.Uint64
+	referenceCount                         atomic.Int32
 	// partitions lists the keys by their first byte, so that a scan visits only keys of its own kind.
 	partitions [math.MaxUint8 + 1]partition
 
@@ -79,6 +79,8 @@ type delta struct {
 	end                    uint32
 	keyCount, sizeBytes    int
 	keyBytes, appliedIndex uint64
+	// valueBytes is the size of the newest value of each key.
+	valueBytes int
 	// unindexed has the slots of the records that await indexRecords. unindexedHashes is a filter of their keys.
 	unindexed       []uint64
 	unindexedHashes [unindexedHashCount]bool
@@ -226,7 +228,9 @@ func (d *delta) indexRecords() {
 }
 
 func (d *delta) indexRecord(position, keyHash uint32) {
-	key := d.getKey(position)
+	added, _ := d.readRecord(position)
+	key := added.key
+	d.valueBytes += len(added.value)
 	slot, previous := d.findSlot(key, keyHash)
 	binary.LittleEndian.PutUint32(d.getBytes(position), previous)
 	slot.Store(uint64(keyHash)<<slotHashShift | uint64(position))
@@ -234,6 +238,9 @@ func (d *delta) indexRecord(position, keyHash uint32) {
 		d.partitions[getPartitionIndex(key)].addKey(position)
 		d.keyCount, d.sizeBytes = d.keyCount+1, d.sizeBytes+keyOverheadBytes
 		d.keyBytes += uint64(len(key) + keyOverheadBytes)
+	} else {
+		replaced, _ := d.readRecord(previous)
+		d.valueBytes -= len(replaced.value)
 	}
 }
 

@@ -102,13 +102,22 @@ func (s *WriteBehindStore) RequestFlush() {
 
 // UnflushedKeyBytes returns the size of the committed keys whose writes are not durable yet.
 func (s *WriteBehindStore) UnflushedKeyBytes() uint64 {
+	return s.sumUnflushed(func(d *delta) uint64 { return d.committedKeyBytes.Load() })
+}
+
+// UnflushedValueBytes returns the size of the newest values of those keys.
+func (s *WriteBehindStore) UnflushedValueBytes() uint64 {
+	return s.sumUnflushed(func(d *delta) uint64 { return d.committedValueBytes.Load() })
+}
+
+func (s *WriteBehindStore) sumUnflushed(getBytes func(*delta) uint64) uint64 {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	// A flush is durable before the base store's Write returns, and the log can be truncated from then on.
 	if s.flushing == nil || s.flushing.appliedIndex <= s.base.DurableIndex() {
-		return s.active.committedKeyBytes.Load()
+		return getBytes(s.active)
 	}
-	return s.active.committedKeyBytes.Load() + s.flushing.committedKeyBytes.Load()
+	return getBytes(s.active) + getBytes(s.flushing)
 }
 
 // Flush makes every batch durable whose Commit returned before the call. After an error, all further commits and

@@ -88,6 +88,7 @@ func (b *writeBehindBatch) publish(appliedIndex uint64) (flushStarted <-chan str
 	b.delta.appliedIndex = appliedIndex
 	b.delta.committedEnd.Store(b.delta.end)
 	b.delta.committedKeyBytes.Store(b.delta.keyBytes)
+	b.delta.committedValueBytes.Store(uint64(b.delta.valueBytes))
 	if b.delta.sizeBytes >= flushThresholdBytes {
 		wakeup.Notify(s.flushRequests)
 	}
