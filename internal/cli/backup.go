@@ -92,11 +92,15 @@ func (i *invocation) downloadBackup(output io.Writer, receivedBytes *uint64) err
 	idleTimer := time.AfterFunc(i.timeout, func() { cancel(fmt.Errorf("no backup data arrived for %v", i.timeout)) })
 	defer idleTimer.Stop()
 	reportProgress := newBackupProgress(i.printer, "received")
-	return i.cell.SaveBackup(ctx, output, func(writtenBytes, estimatedTotalBytes uint64) {
+	err := i.cell.SaveBackup(ctx, output, func(writtenBytes, estimatedTotalBytes uint64) {
 		idleTimer.Reset(i.timeout)
 		*receivedBytes = writtenBytes
 		reportProgress(writtenBytes, estimatedTotalBytes)
 	})
+	if writeErr, isLocal := errors.AsType[*os.PathError](err); isLocal {
+		return writeErr // The client's error also matches ErrUnavailable.
+	}
+	return err
 }
 
 func newBackupVerifyCommand() *cobra.Command {
