@@ -55,3 +55,24 @@ func TestRetriesOfABlamedShardLeaveTheLeastLoadedWorker(t *testing.T) {
 	require.Len(t, f.owners, 3)
 	require.Zero(t, badWorker.shardCount)
 }
+
+func TestCrashLoopGetsNoShardsFromAWorkerWithOneBadShard(t *testing.T) {
+	f := newFleet(t, "shard_count:12")
+	workers := f.start(2)
+	survivor, restarted := workers[0], workers[1]
+	badIndex := f.listGrants(survivor)[0].Index
+	survivor.fails = func(index uint32) bool { return index == badIndex }
+	for restartCount := range 60 {
+		restarted.isCrashed = true
+		restarted = f.join(`name:"w1"`)
+		for _, grant := range f.listGrants(survivor) {
+			if restartCount%10 == 0 && survivor.fails(grant.Index) {
+				f.executeAs(survivor, "report_shard_failure", fmt.Sprintf("index:%d sequencer:%d", grant.Index, grant.Sequencer))
+			}
+		}
+		f.runFor(3 * time.Second)
+		if restartCount >= 10 {
+			require.GreaterOrEqual(t, survivor.shardCount, 11, "restart %d", restartCount)
+		}
+	}
+}

@@ -100,7 +100,16 @@ func compareLoads(a *worker, aHalves int, b *worker, bHalves int) int {
 	return cmp.Compare((2*a.load+aHalves)*b.Weight, (2*b.load+bHalves)*a.Weight)
 }
 
+// isServing distinguishes a worker that may be failing only because of a bad shard from a crash loop or a bad worker.
+func (w *worker) isServing() bool { return w.isProven() && !w.IsInCrashBackoff }
+
 func compareNeeds(a, b *worker) int {
+	if a.getRank() == failing && b.getRank() == failing && a.isServing() != b.isServing() {
+		if a.isServing() {
+			return -1
+		}
+		return 1
+	}
 	return cmp.Or(cmp.Compare(a.getRank(), b.getRank()), compareLoads(a, 1, b, 1))
 }
 
