@@ -36,6 +36,6 @@ election timeout held three round trips of the full links, 2.4 s, although they 
 a status from a majority. A sample below half of the last round trip replaces it, brings a deferred campaign forward, and starts the ranks again, so
 that no two campaigns are overdue at once. A sample counts as at least one status interval, so round trips up to 100 ms and the allowance for slow
 disks are unaffected. `TestRoundTripOfADrainedQueueDelaysNoElection` fails without that, and `TestElectionOnSlowLinksOrDisksTakesOneTerm`
-checks that it adds no term. Of seeds 9-24, only 11 failed before.
+checks that it adds no term. Of seeds 9-24, only 11 failed before; seeds 1-24 pass now.
 
 **What remains.** The real runs with takeovers of 19-21 s were not repeated.

@@ -87,7 +87,9 @@ func (n *Node) continueRecovery(status *wire.PeerStatus, isFirstAnswer bool) {
 		n.ReportDataLoss("membership version %d has replaced Raft ID %016x", n.directory.membership.Version, n.identity.RaftId)
 		return
 	}
-	if n.progress.last.compare(logPosition{status.LastTerm, status.LastIndex}) < 0 && n.detectSupersession(status.ReceiverIncarnation) {
+	// A removal discards the replica's own incarnation, which a peer reports until it has applied the removal too.
+	if !n.hasAppliedOwnRemoval() &&
+		n.progress.last.compare(logPosition{status.LastTerm, status.LastIndex}) < 0 && n.detectSupersession(status.ReceiverIncarnation) {
 		return
 	}
 	if n.IsCaughtUp() || status.EchoNonce != n.nonce {
@@ -102,6 +104,12 @@ func (n *Node) continueRecovery(status *wire.PeerStatus, isFirstAnswer bool) {
 		n.raiseTerm(status.Term)
 		n.admit(logPosition{index: status.AdmissionIndex})
 	}
+}
+
+// hasAppliedOwnRemoval relies on the first configuration of a Raft ID, from the genesis or a snapshot, holding that ID.
+func (n *Node) hasAppliedOwnRemoval() bool {
+	c, raftID := &n.configuration, n.identity.RaftId
+	return c.membership != nil && !c.isVoter(raftID) && !hasRaftID(FindMember(c.membership, n.options.Name), raftID)
 }
 
 func (n *Node) maybeProposeAdmission(requester *peer) {

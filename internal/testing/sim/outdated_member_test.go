@@ -78,6 +78,25 @@ func TestRemovedMemberGivesNoReplicaItsCell(t *testing.T) {
 	})
 }
 
+// The backup has a longer log, and still reports the incarnation that the removed voter has discarded.
+func TestRemovedVoterReportsNoClone(t *testing.T) {
+	runScript(t, newSettings(5), func(s *simulation, hosts []*host) {
+		primary, removed, slow := hosts[0], hosts[1], hosts[2]
+		for _, stop := range []func(){removed.cutPower, removed.kill} {
+			stop()
+			removed.start()
+			s.runFor(2 * time.Second)
+		}
+		s.keepsMessageOrder = true
+		core, resumeDisk := removed.getEngine().core, s.pause(&slow.logWriter)
+		s.requireSuccess(s.sendOnce(primary, newAdministerRequest(wire.Administer_REMOVE_MEMBER, removed.name, "")))
+		s.writeFile(primary)
+		s.runFor(time.Second)
+		s.requireNoError(core.StopReason())
+		resumeDisk()
+	})
+}
+
 // A member without a primary cannot know whether a restore has replaced its cell. The checkers allow only one cell.
 func TestGatewayOnlyMemberWithoutAPrimaryGivesNoReplicaItsCell(t *testing.T) {
 	for _, isListed := range []bool{false, true} {
