@@ -35,8 +35,8 @@ const (
 // It must precede the first Flush. The replica still joins an existing cell.
 func (n *Node) ReportSetAsideData() { n.bootstrapChecksum = setAsideDataChecksum }
 
-// describeSetAsideData returns why no cell may be formed, or "". A peer counts even if it has stopped since its status.
-func (n *Node) describeSetAsideData() string {
+// describeInitializationRefusal returns why no cell may be formed, or "". A peer counts even if it has stopped since its status.
+func (n *Node) describeInitializationRefusal() string {
 	for _, name := range slices.Sorted(maps.Keys(n.options.Peers)) {
 		var checksum uint64
 		if name == n.options.Name {
@@ -65,7 +65,7 @@ func (n *Node) Initialize(proposal *wire.Genesis) *wire.Error {
 	if n.recovery.phase != wire.Phase_PHASE_UNINITIALIZED || n.stopReason != nil {
 		return nil
 	}
-	if problem := n.describeSetAsideData(); problem != "" {
+	if problem := n.describeInitializationRefusal(); problem != "" {
 		return wire.NewError(wire.Code_FAILED_PRECONDITION, "%s", problem)
 	}
 	membership, failure := n.collectFoundingMembers()

@@ -150,7 +150,7 @@ func (n *Node) describeMissingCell() string {
 	if slices.ContainsFunc(n.directory.peers, n.reportsMembershipWithoutSelf) {
 		return "the replica belongs to no cell: it was removed from that of its peers, or never added. Stop it, or run `lockcell member add`"
 	}
-	if problem := n.describeSetAsideData(); problem != "" {
+	if problem := n.describeInitializationRefusal(); problem != "" {
 		return "the replica belongs to no cell" + silentPeers + "; " + problem
 	}
 	if silentPeers == "" {
