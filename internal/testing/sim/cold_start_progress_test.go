@@ -279,6 +279,30 @@ func TestPartlyConnectedVoterWithAConflictingLogBlocksNoColdStart(t *testing.T) 
 	knownissue.ExpectFailure(t, "consensus-4", blockedCount.Load() == 0)
 }
 
+// Expected to fail: each start reports the longest log again, and ends before it wins or copies its entries.
+func TestCrashLoopOfTheLongestLogBlocksNoColdStart(t *testing.T) {
+	var blockedCount atomic.Int64
+	runScript(t, newSettings(5), func(s *simulation, hosts []*host) {
+		holder := hosts[0]
+		resumeAppends := s.dropMessages(selectRaftTypes(raftpb.MsgApp), holder)
+		s.sendOnce(holder, s.newPutRequest(filePaths[0]))
+		s.runFor(2 * pollInterval)
+		cutPowerOfHosts(hosts...)
+		resumeAppends()
+		for range 6 {
+			startHosts(hosts...)
+			s.runFor(150 * time.Millisecond)
+			holder.kill()
+			s.runFor(500 * time.Millisecond)
+		}
+		if s.findPrimary() == nil {
+			blockedCount.Add(1)
+		}
+		s.writeFile(hosts[1])
+	})
+	knownissue.ExpectFailure(t, "elections-2", blockedCount.Load() == 0)
+}
+
 // Expected to fail: with a voter absent, the first entries commit only on four unverified disks.
 func TestColdStartOfFourOfFiveDoesNotWaitForALaggingVoter(t *testing.T) {
 	var blockedCount atomic.Int64
