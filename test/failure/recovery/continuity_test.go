@@ -21,7 +21,7 @@ func findRecordPath(member *localcell.Replica) (string, error) {
 	}
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
-		if err == nil && bytes.Contains(content, []byte(member.DataDirectory+"\x00")) {
+		if err == nil && bytes.HasSuffix(content, []byte(member.DataDirectory)) {
 			return path, nil
 		}
 	}
