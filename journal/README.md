@@ -174,6 +174,7 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [balancers-1: clients left a healthy cell for an unrelated one behind their load balancer](bug-balancers-1-unrelated-cell-with-the-same-addresses.md)
 - [balancers-2: a new connection during a certificate renewal ended Python calls](bug-balancers-2-python-dial-during-a-certificate-renewal.md)
 - [ballots-1: a fence stopped a connected, verified majority](bug-ballots-1-fence-stops-a-verified-majority.md)
+- [ballots-2: a reboot erased a fence, and a truthful confirmation lost a write](bug-ballots-2-reboot-erases-fences.md)
 - [A crashing COMMAND of `shards run` got its share after every restart](bug-cli-1-crashing-command-is-no-crash.md)
 - [cli-2: a request ID could not be repeated under `lock`](bug-cli-2-repeat-under-a-new-grant.md)
 - [cli-3: `import` replaced a live ephemeral file](bug-cli-3-import-replaces-ephemeral.md)
@@ -255,9 +256,20 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [durability-4: an unreadable sector was never repaired](bug-durability-4-bad-sector-is-never-repaired.md)
 - [durability-5: `backup extract` wrote to the survivor's directory](bug-durability-5-extract-writes-to-its-source.md)
 - [durability-6: `extract` and `restore` decided a dispute by chance](bug-durability-6-restore-decides-a-dispute.md)
+- [elections-1: a removed voter reported a clone](bug-elections-1-removed-voter-reports-a-clone.md)
+- [elections-2: a crash loop of the voter with the longest log blocks a cold start (open)](bug-elections-2-crash-loop-blocks-cold-start.md)
 - [exhaustion-1: an overwrite did not end damage on the disk](bug-exhaustion-1-overwrite-does-not-end-damage.md)
 - [exhaustion-2: a cell that reached state format 5 on exhausted disks admitted no session](bug-exhaustion-2-upgrade-refuses-all-sessions.md)
 - [exhaustion-3: a damaged partition grew until every voter set its data aside](bug-exhaustion-3-damaged-partition-grows.md)
+- [fences-1: a late vote split the first commit, and removed a fence early](bug-fences-1-late-vote-splits-the-first-commit.md)
+- [fences-2 and fences-3: a fence excluded a healthy voter without any clone](bug-fences-2-fence-excludes-a-later-start.md)
+- [fences-4: the voter of a forgotten cold start counted in one with the same term](bug-fences-4-cold-start-reuses-a-term.md)
+- [fences-5: a damaged result made a sole voter set its data aside](bug-fences-5-damaged-result-sets-data-aside.md)
+- [fleets-1: a good shard moved to a bad worker and stayed there](bug-fleets-1-good-shard-moves-to-a-bad-worker.md)
+- [fleets-2: a Python worker never started a shard that it got at its thread limit](bug-fleets-2-shard-granted-at-the-thread-limit.md)
+- [fleets-3: every retry of a blamed shard went to one bad worker](bug-fleets-3-retries-stay-on-a-bad-worker.md)
+- [fleets-4: a wrapper with an EXIT trap hides the failure of its worker (open)](bug-fleets-4-wrapper-with-an-exit-trap.md)
+- [fleets-5: one bad shard let a crash loop keep good shards](bug-fleets-5-crash-loop-beside-a-bad-shard.md)
 - [Open writes were executed on a restored cell](bug-goclient-1-open-writes-cross-a-restore.md)
 - [A release timeout stopped a shard worker permanently](bug-goclient-2-release-timeout-stops-worker.md)
 - [The release timeout ignored jeopardy](bug-goclient-3-release-timeout-after-jeopardy.md)
@@ -292,6 +304,8 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [A dormant connection hid the restart of its replica](bug-history-4-dormant-connection.md)
 - [history-5: a backup that reached only the primary served no read](bug-history-5-backup-serves-no-read.md)
 - [incarnations-1: relayed membership changes let two of five voters elect a primary](bug-incarnations-1-relayed-membership-changes.md)
+- [incarnations-2: the holder of the longest log sent no suffix to a verified neighbor](bug-incarnations-2-verified-neighbor-gets-no-suffix.md)
+- [incarnations-3: a surviving gateway-only member gave the destroyed cell to an emptied voter](bug-incarnations-3-survivor-captures-emptied-voter.md)
 - [A takeover behind a packet limit took over 14 s](bug-known-1-takeover-behind-a-packet-limit.md)
 - [The handshake timeout had no test](bug-known-2-untested-handshake-timeout.md)
 - [Failovers with a backlog of connections delay a takeover (open)](bug-known-3-slow-lease-clock-during-failovers.md)
@@ -344,6 +358,7 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [placement-3: a Go worker joined again during `Client.Close`](bug-placement-3-join-during-close.md)
 - [placement-4: after each backoff, a bad worker interrupted its whole share](bug-placement-4-failing-worker-gets-its-whole-share.md)
 - [placement-5: `--insecure` did not reach the commands inside `lock`](bug-placement-5-insecure-is-not-inherited.md)
+- [principal-limits: one principal could take all watches, backups or access rules](bug-principal-limits-one-principal-takes-all-watches.md)
 - [python-1: acknowledged writes went to another cell](bug-python-1-uninitialized-replica-captures-client.md)
 - [python-1b: a pause of its cell moved a client to another cell](bug-python-1b-paused-cell-loses-clients.md)
 - [python-2: a shard stayed active after it had moved](bug-python-2-stale-shard-stays-active.md)
@@ -379,14 +394,20 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [reports-8: the format upgrade trusted an old report](bug-reports-8-upgrade-trusts-old-report.md)
 - [reports-9: after an outage, the crash backoff applied to the wrong workers](bug-reports-9-outage-hides-a-restart.md)
 - [reserve-1: requests within the allowances stopped a cell with small disks](bug-reserve-1-allowances-stop-a-small-cell.md)
+- [runbooks-1: grants to queued waiters stopped a full cell for good](bug-runbooks-1-grants-to-waiters-fill-the-disks.md)
+- [runbooks-2: one worker's join and close stopped a full cell for good](bug-runbooks-2-shard-grants-fill-the-disks.md)
+- [runbooks-3: `backup save` reported a full local disk as an unavailable cell](bug-runbooks-3-backup-save-blames-the-cell.md)
+- [runbooks-4: requests within the allowances still stop a cell with 256 MiB disks](bug-runbooks-4-small-exhausted-disks-still-fail.md)
 - [slow-majority: a bare majority with one slow disk elected no primary](bug-slow-majority-elects-no-primary.md)
 - [space-1: setting the costs of shards was refused at a full quota](bug-space-1-costs-refused-at-a-full-quota.md)
 - [space-2: a paused `backup save` blocked others beyond their timeout](bug-space-2-paused-save-blocks-others.md)
+- [stale-rejection: calls failed with `ErrUnauthenticated` after the credentials had become valid](bug-stale-rejection-fails-new-calls.md)
 - [storage-1: a starting replica truncated entries that its state had not flushed](bug-storage-1-log-truncated-beyond-durable-state.md)
 - [storage-2: a replica never caught up if verifying a snapshot took 2 minutes](bug-storage-2-slow-snapshot-verification.md)
 - [storage-3: `rm` stopped a full cell for good](bug-storage-3-rm-stops-a-full-cell.md)
 - [storage-4: beside a paged read, deletions consumed the reserve](bug-storage-4-views-consume-the-reserve.md)
 - [storage-5: the results of refused writes stopped a full cell for good](bug-storage-5-refused-writes-fill-the-disks.md)
+- [suffixes-1: a relayed log suffix that had to be read from the disk was never sent](bug-suffixes-1-relay-from-the-disk.md)
 - [tenants-1: a replica loaded a certificate without `clientAuth`](bug-tenants-1-certificate-without-client-usage.md)
 - [tenants-2: restarts that shared a name counted as a crash loop](bug-tenants-2-shared-name-is-no-crash-loop.md)
 - [tenants-3: shards that had recovered were not balanced for five minutes](bug-tenants-3-recovered-shards-are-not-balanced.md)
@@ -396,6 +417,7 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [tenants-7: a waiter whose rule was removed was not told so](bug-tenants-7-waiter-is-not-told-of-its-denial.md)
 - [tenants-8: a burst of events closed the HTTP/2 connections of watchers that were reading](bug-tenants-8-http2-watch-eviction.md)
 - [tenants-9: `quota show` and `status` omitted the shards of groups](bug-tenants-9-shards-in-quota-reports.md)
+- [An error named the wrong JSON type](bug-transcripts-lead-wrong-json-type-in-an-error.md)
 - [waits-1: cancellations without an effect stopped a full cell](bug-waits-1-cancellations-stop-a-full-cell.md)
 - [waits-2: `mirror` deleted a user's files in `configmap`](bug-waits-2-mirror-deletes-own-configmap.md)
 - [waits-3: early in a crash loop, a drain gave shards to dead sessions](bug-waits-3-drain-early-in-a-crash-loop.md)

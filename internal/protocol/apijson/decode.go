@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math"
 	"reflect"
 	"strconv"
@@ -82,8 +83,10 @@ func describeJSONType(goType reflect.Type) string {
 		return "an array"
 	case reflect.Struct, reflect.Map:
 		return "an object"
+	case reflect.Bool:
+		return "true or false"
 	default:
-		return "an unsigned 32-bit integer"
+		return fmt.Sprintf("an unsigned %d-bit integer", goType.Size()*8)
 	}
 }
 

@@ -77,6 +77,7 @@ func TestInvalidRequestsChangeNothing(t *testing.T) {
 		{"POST /v1/sessions", "{\"name\": \"\xff\"}", "", "UTF-8"},
 		{"POST /v1/locks/l", "", "", "session_id"},
 		{"POST /v1/locks/l", `{"session_id": ` + sessionID + `}`, "", "session_id is a JSON number, expected a string"},
+		{"PATCH /v1/quotas", `{"path": "/a", "max_stored_bytes": "1"}`, "", "expected an unsigned 64-bit integer"},
 		{"POST /v1/locks/l", `{"session_id": "` + sessionID + `", "mode": ""}`, "", "field mode"},
 		{"POST /v1/locks/l", formatAcquire(sessionID, -1), "", "wait_ms"},
 		{"POST /v1/locks/l", formatAcquire(sessionID, 86400001), "", "wait_ms"},
