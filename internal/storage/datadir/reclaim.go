@@ -13,8 +13,8 @@ import (
 )
 
 // ReclaimSpace deletes what the closed directory at path does not need: unused states, the remains of failed writes,
-// and the log up to the index that readAppliedIndex finds in the state. It needs no free space, unless the
-// directory has yet to be converted.
+// and the log up to the index that readAppliedIndex finds in the state. That needs no free space, unless the
+// directory has yet to be converted. It then frees garbage of the state, if a rewrite fits.
 func ReclaimSpace(path string, options Options, readAppliedIndex func(kv.Reader) (uint64, error)) error {
 	options = options.withDefaults()
 	lock, err := lockDirectory(options.FS, path)
@@ -48,13 +48,26 @@ func (d *Directory) removeUnneededFiles(readAppliedIndex func(kv.Reader) (uint64
 		return err
 	}
 	if stored.Version != pebbleFormatVersion {
-		return raftlog.DropSegments(d.joinPath(logName), raftlog.Options{FS: d.options.FS}, appliedIndex)
+		err := raftlog.DropSegments(d.joinPath(logName), raftlog.Options{FS: d.options.FS}, appliedIndex)
+		if err != nil || stored.Version != FormatVersion {
+			return err
+		}
+		return d.reclaimGarbage(stored.StateName)
 	}
 	// Release 6bbbd85 may still open this directory, and takes dropped segments for corruption.
 	if d.log, err = openLog(d.dataPath, d.options, false); err != nil {
 		return err
 	}
 	return errors.Join(d.log.Truncate(appliedIndex, 0), d.log.ReleaseSpace())
+}
+
+func (d *Directory) reclaimGarbage(stateName string) error {
+	state, err := filestore.Open(d.joinPath(stateName), d.options.getStoreOptions())
+	if err != nil {
+		return err
+	}
+	defer state.Close()
+	return state.ReclaimGarbage()
 }
 
 // ReadStoredIdentity returns the identity in the closed directory at path, and writes nothing.

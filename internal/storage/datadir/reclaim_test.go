@@ -96,16 +96,34 @@ func compactUntil(t *testing.T, directory *Directory, isDone func() bool) {
 	}, 30*time.Second, 10*time.Millisecond)
 }
 
+func measureStateBytes(t *testing.T, fs vfs.FS) (stateBytes int) {
+	t.Helper()
+	for _, path := range disktest.ListFiles(t, fs, "/data/"+dataName+"/"+initialStateName) {
+		stateBytes += len(disktest.ReadFile(t, fs, path))
+	}
+	return stateBytes
+}
+
+// A running replica compacts only after a flush, which may be what has failed.
+func TestReclaimSpaceFreesGarbageOfTheState(t *testing.T) {
+	fs := disktest.NewFS()
+	require.NoError(t, openWithScatteredDeletions(t, fs).Close())
+	initialBytes := measureStateBytes(t, fs)
+	require.NoError(t, ReclaimSpace("/data", Options{FS: fullFS{fs}}, func(kv.Reader) (uint64, error) { return 2, nil }))
+	require.Less(t, measureStateBytes(t, fs), initialBytes)
+
+	store := openDirectory(t, "/data", Options{FS: fs}).Store()
+	for index := range largeValueCount {
+		exists, err := store.Get(fmt.Append(nil, "key", index), func([]byte) error { return nil })
+		require.NoError(t, err)
+		require.Equal(t, index%5 != 0, exists)
+	}
+}
+
 func TestCompactStateFreesScatteredDeletionsOnceNoSnapshotHoldsThem(t *testing.T) {
 	fs := disktest.NewFS()
 	directory := openWithScatteredDeletions(t, fs)
-	isRewritten := func() bool {
-		stateBytes := 0
-		for _, path := range disktest.ListFiles(t, fs, "/data/"+dataName+"/"+initialStateName) {
-			stateBytes += len(disktest.ReadFile(t, fs, path))
-		}
-		return stateBytes < largeValueCount*largeValueBytes*85/100
-	}
+	isRewritten := func() bool { return measureStateBytes(t, fs) < largeValueCount*largeValueBytes*85/100 }
 	receiver, sender := io.Pipe()
 	go func() { _ = directory.WriteSnapshot(t.Context(), sender) }()
 	_, err := receiver.Read(make([]byte, 1))

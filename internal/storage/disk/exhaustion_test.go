@@ -7,12 +7,24 @@ import (
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/storage/disk"
-	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
-func TestLogOfASmallExhaustedDiskWaitsBeforeItOutgrowsTheFreeSpace(t *testing.T) {
-	space := disk.Space{TotalBytes: 256 << 20, FreeBytes: 8<<20 - 1}
-	require.Equal(t, wire.DiskPressure_DISK_PRESSURE_REFUSE_GROWTH, space.ComputePressure(wire.DiskPressure_DISK_PRESSURE_NONE))
-	space.UnflushedBytes = space.FreeBytes
-	knownissue.ExpectFailure(t, "runbooks-4", space.MustWaitForFlush())
+func TestLogAndGarbageOfAnExhaustedDiskFitTheFreeSpace(t *testing.T) {
+	const allowanceBytes, stepBytes = 4 << 20, 64 << 10
+	for _, totalBytes := range []uint64{128 << 20, 256 << 20, 1 << 30, 4 << 30, 1 << 40} {
+		for _, compactionBytes := range []uint64{0, 30 << 20} {
+			space := disk.Space{TotalBytes: totalBytes, FreeBytes: compactionBytes, CompactionBytes: compactionBytes}
+			for space.ComputePressure(wire.DiskPressure_DISK_PRESSURE_NONE) == wire.DiskPressure_DISK_PRESSURE_REFUSE_GROWTH {
+				space.FreeBytes += stepBytes
+			}
+			space.FreeBytes -= allowanceBytes
+			for !space.MustWaitForFlush() {
+				space.UnflushedBytes += stepBytes
+			}
+			logBytes := space.UnflushedBytes + space.MaxUnmeasuredBytes()
+			// The flush copies the log. The oldest, the active and the prepared segment can each be almost unused.
+			requiredBytes := 2*logBytes + 3*space.MaxNextSegmentBytes() + space.MaxGarbageBytes() + compactionBytes
+			require.LessOrEqual(t, requiredBytes, space.FreeBytes, "totalBytes %d, compactionBytes %d", totalBytes, compactionBytes)
+		}
+	}
 }

@@ -21,6 +21,8 @@ const (
 	maxLogSegmentBytes = 16 << 20
 	// allowanceBytes is the space for everything that the state still accepts while growth is refused.
 	allowanceBytes = 4 << 20
+	// minWorkingBytes keeps the log and the cleaning in progress while deletions use the space that was left for them.
+	minWorkingBytes = 4 << 20
 	// MaxCompactionBytes is enough for a state of any size, because cleaning keeps up with the deletions.
 	MaxCompactionBytes = 2 << 30
 	// unknownSpaceBytes stands for the size and the free space of a file system that reports neither.
@@ -53,8 +55,21 @@ func (s Space) IsKnown() bool { return s.TotalBytes != unknownSpaceBytes }
 // ReserveBytes returns the size of the reserve.
 func (s Space) ReserveBytes() uint64 { return min(s.TotalBytes/reserveDivisor, MaxReserveBytes) }
 
+// getWorkingBytes returns the budget for what grows even while every request is refused. That is the reserve, or the free
+// space beyond CompactionBytes if that is less. In sixteenths: 5 for the unflushed and the unmeasured log, 5 for their flush,
+// 3 for the unused parts of log segments, and 2 for garbage.
+func (s Space) getWorkingBytes() uint64 {
+	return min(s.ReserveBytes(), max(s.FreeBytes-min(s.FreeBytes, s.CompactionBytes), minWorkingBytes))
+}
+
+// MaxGarbageBytes returns the garbage that the state may keep if NeedsCompaction is true.
+func (s Space) MaxGarbageBytes() uint64 { return s.getWorkingBytes() / 8 }
+
+// MaxNextSegmentBytes returns the size that the free space allows a new log segment to have.
+func (s Space) MaxNextSegmentBytes() uint64 { return s.getWorkingBytes() / 16 }
+
 // MaxUnmeasuredBytes returns how much the log may grow before the next measurement.
-func (s Space) MaxUnmeasuredBytes() uint64 { return s.ReserveBytes() / 16 }
+func (s Space) MaxUnmeasuredBytes() uint64 { return s.getWorkingBytes() / 16 }
 
 // LogSegmentBytes returns the size to which log segments should grow.
 func (s Space) LogSegmentBytes() uint64 { return min(s.ReserveBytes()/16, maxLogSegmentBytes) }
@@ -81,10 +96,10 @@ func (s Space) MaxLogBytes() uint64 {
 }
 
 // NeedsFlush reports whether the state should be flushed early, so that the log can be truncated.
-func (s Space) NeedsFlush() bool { return s.IsLow() && s.UnflushedBytes > s.ReserveBytes()/16 }
+func (s Space) NeedsFlush() bool { return s.IsLow() && s.UnflushedBytes > s.getWorkingBytes()/16 }
 
 // MustWaitForFlush reports whether the log should not grow until a flush has ended.
-func (s Space) MustWaitForFlush() bool { return s.IsLow() && s.UnflushedBytes > s.ReserveBytes()/4 }
+func (s Space) MustWaitForFlush() bool { return s.IsLow() && s.UnflushedBytes > s.getWorkingBytes()/4 }
 
 // NeedsCompaction reports whether Directory.CompactState should run.
 func (s Space) NeedsCompaction() bool { return s.getSpareBytes() < 2*s.ReserveBytes() }
@@ -101,12 +116,13 @@ func (s Space) ComputePressure(previous wire.DiskPressure) wire.DiskPressure {
 	isBelow := func(freeBytes, thresholdBytes uint64, pressure wire.DiskPressure) bool {
 		return freeBytes < thresholdBytes || previous >= pressure && freeBytes < thresholdBytes+s.ReserveBytes()/4
 	}
+	exhaustedBytes := min(max(s.ReserveBytes()/8, minWorkingBytes)+allowanceBytes, s.ReserveBytes()/2)
 	switch {
 	// This refuses what a full cell otherwise accepts, so it ends as soon as the deletions, the log and the allowances have their space.
-	case s.FreeBytes < s.CompactionBytes+s.ReserveBytes()/8+min(s.ReserveBytes()/8, allowanceBytes):
+	case s.FreeBytes < s.CompactionBytes+exhaustedBytes:
 		return wire.DiskPressure_DISK_PRESSURE_REFUSE_GROWTH
 	// The histories of locks must leave the space of deletions. UnflushedBytes is omitted, because it includes refused writes.
-	case isBelow(s.FreeBytes-min(s.FreeBytes, s.CompactionBytes), s.ReserveBytes()/4, wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES):
+	case isBelow(s.FreeBytes-min(s.FreeBytes, s.CompactionBytes), max(s.ReserveBytes()/4, exhaustedBytes), wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES):
 		return wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES
 	case isBelow(s.getSpareBytes(), s.ReserveBytes(), wire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES):
 		return wire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES

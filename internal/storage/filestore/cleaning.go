@@ -19,8 +19,6 @@ const (
 	cheapGarbageRatio = 4
 	// Less garbage than this is not worth the syncs of a rewrite, unless space is low.
 	minGarbageBytes = 4 << 20
-	// If space is low, the store is cleaned until the reserve is this many times its garbage.
-	reserveBytesPerGarbageByte = 8
 
 	splitFillRatio = 2
 	// A rewrite includes neighbors while the result stays below this size.
@@ -199,8 +197,13 @@ func (s *Store) Compact(ctx context.Context, space disk.Space) {
 	if !space.NeedsCompaction() {
 		_ = s.cleanPartitions(ctx, math.MaxInt64, 0)
 	} else if s.Flush() == nil {
-		_ = s.cleanPartitions(ctx, int64(space.ReserveBytes()/reserveBytesPerGarbageByte), s.measureUsage().liveBytes)
+		_ = s.cleanPartitions(ctx, int64(space.MaxGarbageBytes()), s.measureUsage().liveBytes)
 	}
+}
+
+// ReclaimGarbage cleans about one full partition without a flush, for which the disk may lack space until then.
+func (s *Store) ReclaimGarbage() error {
+	return s.cleanPartitions(context.Background(), 0, int64(disk.MeasureFileSystem(s.fs, s.path).ReserveBytes()/partitionsPerReserve))
 }
 
 // rewriteFile replaces file by a copy of its live records. It changes nothing if it lacks the space or cannot read them.

@@ -150,7 +150,8 @@ func (a *allocator) removeUnused() error {
 
 func (a *allocator) computeSize(sequence uint64) uint64 {
 	const maxDoublings = 32
-	return min(a.segmentBytes, initialSegmentBytes<<min(sequence-1, maxDoublings))
+	space := disk.MeasureFileSystem(a.directory.fs, a.directory.path)
+	return min(a.segmentBytes, initialSegmentBytes<<min(sequence-1, maxDoublings), space.MaxNextSegmentBytes())
 }
 
 // prepareSegment durably creates a segment without records.
