@@ -180,3 +180,22 @@ func TestShardsOfACrashedWorkerAvoidAWorkerWithAnEarlierUnansweredPreparation(t 
 	f.runFor(wire.DefaultSessionLease)
 	require.Equal(t, []int{6, 16, 0, 2}, countShards(workers...))
 }
+
+func TestMoveForBalanceLeavesNoShardWithoutAnOwnerOnFullDisks(t *testing.T) {
+	for _, pressure := range []wire.DiskPressure{wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, wire.DiskPressure_DISK_PRESSURE_REFUSE_GROWTH} {
+		f := newFleet(t, "shard_count:10")
+		owner, successor := f.startPreparing(1)[0], f.joinPreparing(`name:"successor"`)
+		for len(successor.preparations) == 0 {
+			f.runFor(clockStep)
+		}
+		successor.prepareTime = 0
+		f.sendReports(successor)
+		f.diskPressure = pressure
+		f.runFor(settleTime)
+		shardCounts := countShards(owner, successor)
+		require.Equal(t, 10, shardCounts[0]+shardCounts[1], "pressure %v", pressure)
+		f.diskPressure = 0
+		f.runFor(settleTime)
+		f.requireBalance(owner, successor)
+	}
+}

@@ -80,12 +80,14 @@ func (m *Machine) failPreparation(successor *worker, index uint32, message strin
 func (m *Machine) resolvePreparation(g *group, owner *worker, assignment *wire.ShardAssignment) (hasEffect bool) {
 	index := assignment.Index
 	current, successor := g.preparations[index], g.successors[index]
+	// The owner keeps a shard whose move can wait, if the successor would not be granted it.
+	keepsOwner := m.areGrantsDeferred() && (current.Reason == wire.Event_REBALANCE || current.Reason == wire.Event_SHARD_PINNED)
 	switch {
 	case current.Revision == 0 || successor.sessionID != assignment.SessionId || g.grants[index].IsRevoked:
 		return false
-	case assignment.Action == wire.ShardAssignment_REVOKE:
+	case assignment.Action == wire.ShardAssignment_REVOKE && !keepsOwner:
 		return current.IsPrepared && m.revokeShard(owner, index, assignment.Sequencer, current.Reason)
-	case assignment.Action == wire.ShardAssignment_CANCEL:
+	case assignment.Action == wire.ShardAssignment_REVOKE || assignment.Action == wire.ShardAssignment_CANCEL:
 		m.removeSuccessor(g, index)
 		return true
 	case current.IsPrepared || m.header.LeaseClock < current.StartedAt+g.PrepareTimeout:
