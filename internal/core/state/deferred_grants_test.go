@@ -38,3 +38,23 @@ func TestWaitersAreGrantedOnlyWhileAcquiresAreAccepted(t *testing.T) {
 	require.Zero(t, h.header.DelayCount)
 	h.getDigest()
 }
+
+// A refusal would say that the session has no claim.
+func TestRepeatedAcquireIsNotRefusedForDiskSpace(t *testing.T) {
+	for _, pressure := range []wire.DiskPressure{wire.DiskPressure_DISK_PRESSURE_REFUSE_ACQUIRES, refuseGrowth} {
+		h := newHarness(t, 0)
+		var sessionIDs []uint64
+		for range 3 {
+			sessionIDs = append(sessionIDs, h.submitUnderPressure(0, nil, newRequest(&wire.CreateSession{})).GetSession().Id)
+		}
+		acquire := func(pressure wire.DiskPressure, sessionIndex int) *wire.Error {
+			return h.submitUnderPressure(pressure, nil, newRequest(&wire.Acquire{Path: "/lock", SessionId: sessionIDs[sessionIndex], Wait: true})).Error
+		}
+		require.Nil(t, acquire(0, 0))
+		require.Nil(t, acquire(0, 1))
+		require.Equal(t, wire.Code_ALREADY_HELD, acquire(pressure, 0).GetCode())
+		require.Nil(t, acquire(pressure, 1))
+		require.Equal(t, wire.Code_QUOTA_EXCEEDED, acquire(pressure, 2).GetCode())
+		require.EqualValues(t, 2, h.header.ClaimCount)
+	}
+}

@@ -20,7 +20,7 @@ const (
 // checkDiskPressure returns an error if the current entry says that the disks have no space for request.
 func (m *Machine) checkDiskPressure(request *wire.Request) *wire.Error {
 	if m.diskPressure >= wire.DiskPressure_DISK_PRESSURE_REFUSE_WRITES && request.GetTransaction() != nil && needsStorageQuota(request) ||
-		m.isRefusingAcquires() && request.GetAcquire() != nil {
+		m.isRefusingAcquires() && request.GetAcquire() != nil && !m.isRepeatedAcquire(request.GetAcquire()) {
 		return newDiskPressureError()
 	}
 	// Each of the following requests adds to the watch history.
@@ -37,6 +37,16 @@ func (m *Machine) checkDiskPressure(request *wire.Request) *wire.Error {
 	default:
 		return nil
 	}
+}
+
+// isRepeatedAcquire reports whether the session of request already has a claim on the lock, so that none is added.
+func (m *Machine) isRepeatedAcquire(request *wire.Acquire) bool {
+	owner, _ := m.sessions.find(request.SessionId)
+	if owner == none || !m.hasFormat5() {
+		return false
+	}
+	_, existing := m.locks.findClaim(m.locks.find(request.Path), owner)
+	return existing != nil
 }
 
 func (m *Machine) isRefusingAcquires() bool {
