@@ -15,3 +15,10 @@ acquire overtakes a waiter. Cancelling the waiters was rejected, because a brief
 **Cost.** While acquires are refused, a released lock stays free, and a shard whose move was in progress has no owner.
 
 **Test.** `TestWaitersAreGrantedOnlyWhileAcquiresAreAccepted` in `internal/core/state`.
+
+**A burst of grants.** One close can start the grants to 20,000 waiters, which add almost nothing to the log, so only the periodic measurement saw them. With that measurement eight times
+rarer, which stands for a faster machine, all three replicas failed on 256 MiB volumes. While space is low, the growth of the unflushed state now causes a measurement too, and the same run kept 5.7 MiB.
+At the usual period, on a loaded machine, it made no difference (4.4 and 6.3 MiB). Both programs deferred grants only on exhausted disks. The test is `TestGrantsToWaitersCauseAMeasurementOfLowSpace`.
+
+**Failed attempt.** Deferring grants only on exhausted disks would let a standby take over for longer. That threshold has no hysteresis, so the grants resume after each compaction. With the script above,
+one replica then failed with ENOSPC and did not start again. The bursts also took 27 MiB, more than that threshold leaves on 1 GiB. The change was not kept.

@@ -27,9 +27,11 @@ const (
 // spaceMonitor belongs to the log writer, except for latest.
 type spaceMonitor struct {
 	latest atomic.Pointer[datadir.Space]
-	// unmeasuredBytes is the growth of the log since latest.
+	// unmeasuredBytes is the growth of the log since latest and, while space is low, that of the unflushed state.
 	unmeasuredBytes uint64
-	pressure        wire.DiskPressure
+	// bufferedBytes is the size of the unflushed state when its growth was last counted.
+	bufferedBytes uint64
+	pressure      wire.DiskPressure
 }
 
 // startSpaceMonitor must run before the log writer.
@@ -40,7 +42,7 @@ func (e *engine) startSpaceMonitor() {
 
 func (e *engine) publishSpace(space datadir.Space) {
 	e.space.latest.Store(&space)
-	e.space.unmeasuredBytes = 0
+	e.space.unmeasuredBytes, e.space.bufferedBytes = 0, e.directory.GetBufferedBytes()
 	if pressure := space.ComputePressure(e.space.pressure); pressure != e.space.pressure {
 		e.space.pressure = pressure
 		e.postToCore(func(core *replica.Core) { core.SetDiskPressure(pressure) })
@@ -52,9 +54,14 @@ func (e *engine) publishSpace(space datadir.Space) {
 
 // persistWithinSpace passes messages to persistMessages, in several calls if the log grows so much that manageSpace is due.
 func (e *engine) persistWithinSpace(messages []*raftpb.Message) error {
+	if e.space.latest.Load().IsLow() { // Short entries can continue the grants to thousands of waiters.
+		bufferedBytes := e.directory.GetBufferedBytes()
+		e.space.unmeasuredBytes += bufferedBytes - min(bufferedBytes, e.space.bufferedBytes)
+		e.space.bufferedBytes = bufferedBytes
+	}
 	for len(messages) > 0 {
 		count, maxBytes := 0, e.space.latest.Load().MaxUnmeasuredBytes()
-		for ; count < len(messages) && e.space.unmeasuredBytes <= maxBytes; count++ {
+		for ; count == 0 || count < len(messages) && e.space.unmeasuredBytes <= maxBytes; count++ {
 			for _, entry := range messages[count].Entries {
 				e.space.unmeasuredBytes += uint64(len(entry.Data))
 			}

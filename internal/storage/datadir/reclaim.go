@@ -127,6 +127,12 @@ func MeasureFileSystem(path string, options Options) Space {
 	return disk.MeasureFileSystem(options.withDefaults().FS, path)
 }
 
+// GetBufferedBytes returns the size of the keys and values of the state that are not flushed yet.
+func (d *Directory) GetBufferedBytes() uint64 {
+	buffered := d.state.Load().Buffered()
+	return buffered.UnflushedKeyBytes() + buffered.UnflushedValueBytes()
+}
+
 // MeasureSpace may be called only by the log's writer.
 func (d *Directory) MeasureSpace() Space {
 	// In this order, a concurrent flush is counted twice rather than not at all.

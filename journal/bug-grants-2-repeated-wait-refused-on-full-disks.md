@@ -1,0 +1,13 @@
+# grants-2: the repeat of a wait was refused on full disks, and its waiter stayed
+
+**Who found it.** The tester `grants`.
+
+**How it showed.** An HTTP wait without a key lost its replica while acquires were refused. Its repeat got `quota_exceeded`, but the waiter stayed and later held the lock unknowingly.
+
+**Cause.** `checkDiskPressure` refused every acquire, also one of a session that already has a claim on the lock.
+
+**Fix.** From state format 5 on, such an acquire gets the same answer as on disks with space. It adds no claim and no event.
+
+**Not covered.** By reading, `authorizeMutation` hides a holder's `already_held` in the same way after its access rule is removed. That was not tried.
+
+**Test.** `TestRepeatedAcquireIsNotRefusedForDiskSpace` in `internal/core/state`.
