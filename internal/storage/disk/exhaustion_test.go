@@ -10,7 +10,7 @@ import (
 )
 
 func TestLogAndGarbageOfAnExhaustedDiskFitTheFreeSpace(t *testing.T) {
-	const allowanceBytes, stepBytes = 4 << 20, 64 << 10
+	const allowanceBytes, stepBytes = 4 << 20, 16 << 10
 	for _, totalBytes := range []uint64{128 << 20, 256 << 20, 1 << 30, 4 << 30, 1 << 40} {
 		for _, compactionBytes := range []uint64{0, 30 << 20} {
 			space := disk.Space{TotalBytes: totalBytes, FreeBytes: compactionBytes, CompactionBytes: compactionBytes}

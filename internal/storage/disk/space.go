@@ -22,7 +22,7 @@ const (
 	// allowanceBytes is the space for everything that the state still accepts while growth is refused.
 	allowanceBytes = 4 << 20
 	// minWorkingBytes keeps the log and the cleaning in progress while deletions use the space that was left for them.
-	minWorkingBytes = 4 << 20
+	minWorkingBytes = 2 << 20
 	// MaxCompactionBytes is enough for a state of any size, because cleaning keeps up with the deletions.
 	MaxCompactionBytes = 2 << 30
 	// unknownSpaceBytes stands for the size and the free space of a file system that reports neither.

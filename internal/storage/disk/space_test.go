@@ -17,7 +17,7 @@ func TestAcquiresLeaveTheSpaceOfDeletions(t *testing.T) {
 }
 
 func TestGrowthIsRefusedOnlyWhileDeletionsLackTheirSpace(t *testing.T) {
-	for totalBytes, marginBytes := range map[uint64]uint64{128 << 20: 8 << 20, 1 << 30: 20 << 20} {
+	for totalBytes, marginBytes := range map[uint64]uint64{128 << 20: 6 << 20, 1 << 30: 20 << 20} {
 		space := Space{TotalBytes: totalBytes, CompactionBytes: 30 << 20, FreeBytes: 30<<20 + marginBytes - 1}
 		pressure := space.ComputePressure(0)
 		require.Equal(t, wire.DiskPressure_DISK_PRESSURE_REFUSE_GROWTH, pressure)

@@ -16,7 +16,7 @@ type fixedUsageFS struct {
 func (fs fixedUsageFS) GetDiskUsage(string) (vfs.DiskUsage, error) { return fs.usage, nil }
 
 func TestNewSegmentsShrinkWithTheFreeSpace(t *testing.T) {
-	for freeBytes, expectedBytes := range map[uint64]int64{1 << 30: 8 << 20, 16 << 20: 1 << 20, 1 << 20: initialSegmentBytes} {
+	for freeBytes, expectedBytes := range map[uint64]int64{1 << 30: 8 << 20, 16 << 20: 1 << 20, 1 << 20: 128 << 10} {
 		fs := fixedUsageFS{vfs.NewMem(), vfs.DiskUsage{TotalBytes: 4 << 30, AvailBytes: freeBytes}}
 		a := newAllocator(segmentDirectory{fs: fs, path: "/"}, 8<<20)
 		prepared, err := a.prepareSegment(100)
