@@ -1,0 +1,12 @@
+# grants-4: deferred grants overran the disks when the refusals ended
+
+**Who found it.** The tester `grants`.
+
+**How it showed.** On 256 MiB volumes, thousands of shared waiters were deferred. After a few deletions their grants took the free space from 39 MiB to almost none within 1.5 s, and the replicas failed at every start.
+
+**Cause.** Due work adds to the histories with almost no log, so only the measurement every 500 ms saw it.
+
+**Fix.** While space is low, the growth of the unflushed state causes a measurement as that of the log does, and the log waits for its flush. [runbooks-1](bug-runbooks-1-grants-to-waiters-fill-the-disks.md) has the comparison.
+The tester's script then passed in three of three runs.
+
+**Test.** `TestGrantsToWaitersCauseAMeasurementOfLowSpace` in `internal/server`.
