@@ -10,7 +10,8 @@ replica. Since refused dials are budgeted, those results stay for a quarter of t
 
 **Fix.** Only a dial that ends with a refusal fails calls. The dial rate is unchanged.
 
-**Cost.** With invalid credentials, a call of a running client waits for up to a quarter of the lease for its error. If its context ends
+**Cost.** With invalid credentials, a call of a running client waits for up to a quarter of the lease for its error. The tester `handlers` measured
+2.8 s, and 6 to over 10 s beside a paused replica, whose dials use the same budget (handlers-5). If the call's context ends
 first, it gets `ErrNotExecuted`, whose message names the refusals.
 
 **Test.** `TestRejectionsFromBeforeACallDoNotFailIt` in `internal/core/clientcore`.

@@ -9,7 +9,4 @@ It stopped serving once a majority had restarted.
 
 **Fix.** The start and each reload verify the chain for both key usages.
 
-That first version also stopped a sole voter, which dials nobody and had run on `3a6293b` with such a certificate. A replica whose `--peers` names only
-itself therefore needs no `clientAuth`. Its cell can have grown since the start, so a reload still refuses to lose that usage.
-
-**Test.** `TestReplicaCertificateNeedsBothKeyUsages` and `TestSoleMemberNeedsNoClientUsageAndNeverLosesIt` in `internal/network/pki`.
+**Test.** `TestReplicaCertificateNeedsBothKeyUsages` in `internal/network/pki`.

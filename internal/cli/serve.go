@@ -130,8 +130,7 @@ func (f *serveFlags) completeConfig(logQueue *logqueue.Writer) error {
 		return err
 	}
 	config.Credentials, err = pki.Load(pki.Files{
-		CA: f.tls.caFile, Certificate: f.tls.certificateFile, Key: f.tls.keyFile, Logger: config.Logger,
-		ReplicaName: config.Name, IsSoleMember: len(config.Peers) == 1,
+		CA: f.tls.caFile, Certificate: f.tls.certificateFile, Key: f.tls.keyFile, ReplicaName: config.Name, Logger: config.Logger,
 	})
 	return err
 }

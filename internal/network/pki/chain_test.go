@@ -8,7 +8,6 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
-	"errors"
 	"log/slog"
 	"os"
 	"slices"
@@ -75,22 +74,4 @@ func TestReplicaCertificateNeedsBothKeyUsages(t *testing.T) {
 		_, err := pki.Load(writeChain(t, time.Now().Add(time.Hour), usage))
 		require.ErrorContains(t, err, "key usage")
 	}
-}
-
-func TestSoleMemberNeedsNoClientUsageAndNeverLosesIt(t *testing.T) {
-	virtualtime.RunTest(t, func(t *testing.T) {
-		expiryTime := time.Now().Add(time.Hour)
-		files := writeChain(t, expiryTime, x509.ExtKeyUsageServerAuth)
-		files.IsSoleMember = true
-		credentials := load(t, files)
-		renewCertificate := func(usages ...x509.ExtKeyUsage) (problem string) {
-			next := writeChain(t, expiryTime, usages...)
-			require.NoError(t, errors.Join(os.Rename(next.CA, files.CA), os.Rename(next.Certificate, files.Certificate), os.Rename(next.Key, files.Key)))
-			time.Sleep(pki.ReloadInterval)
-			return credentials.GetReloadProblem()
-		}
-		require.Empty(t, renewCertificate(x509.ExtKeyUsageServerAuth))
-		require.Empty(t, renewCertificate(x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth))
-		require.Contains(t, renewCertificate(x509.ExtKeyUsageServerAuth), "clientAuth", "members may have been added since the start")
-	})
 }

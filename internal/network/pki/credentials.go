@@ -29,8 +29,6 @@ type Files struct {
 	Key         string
 	// ReplicaName, unless it is empty, makes Load and each reload refuse a certificate that fails CheckReplica.
 	ReplicaName string
-	// IsSoleMember waives the key usage clientAuth, until a certificate that has it is in use.
-	IsSoleMember bool
 	// Logger receives the result of each reload. nil selects slog.Default.
 	Logger *slog.Logger
 }
@@ -100,9 +98,6 @@ func (c *Credentials) CheckReplica(name string) error { return c.checkReplica(c.
 func (c *Credentials) checkReplica(g *generation, name string) error {
 	if err := g.verifyReplica(g.chain, name); err != nil {
 		return fmt.Errorf("certificate file %q: %w", c.files.Certificate, err)
-	}
-	if current := c.current.Load(); c.files.IsSoleMember && (current == nil || !slices.Contains(current.chain[0].ExtKeyUsage, x509.ExtKeyUsageClientAuth)) {
-		return nil
 	}
 	if _, err := g.verifyChain(g.chain, x509.ExtKeyUsageClientAuth); err != nil {
 		return fmt.Errorf("certificate file %q: a replica needs the key usage clientAuth to connect to its peers: %w", c.files.Certificate, err)
