@@ -20,5 +20,6 @@ acquire overtakes a waiter. Cancelling the waiters was rejected, because a brief
 rarer, which stands for a faster machine, all three replicas failed on 256 MiB volumes. While space is low, the growth of the unflushed state now causes a measurement too, and the same run kept 5.7 MiB.
 At the usual period, on a loaded machine, it made no difference (4.4 and 6.3 MiB). Both programs deferred grants only on exhausted disks. The test is `TestGrantsToWaitersCauseAMeasurementOfLowSpace`.
 
-**Failed attempt.** Deferring grants only on exhausted disks would let a standby take over for longer. That threshold has no hysteresis, so the grants resume after each compaction. With the script above,
+**Failed attempt.** Deferring grants only on exhausted disks would let a standby take over for longer. That threshold has no hysteresis, so the grants can resume after each compaction. With the script above,
 one replica then failed with ENOSPC and did not start again. The bursts also took 27 MiB, more than that threshold leaves on 1 GiB. The change was not kept.
+That run preceded the second fix of [grants-4](bug-grants-4-deferred-grants-overrun-the-disks.md), which may have been its cause.

@@ -191,6 +191,16 @@ func (s *Store) cleanPartitions(ctx context.Context, maxGarbageBytes, budgetByte
 	return nil
 }
 
+// cleanAfterFlush cleans in proportion to writtenBytes, the growth of the live data. Once the space of deletions is in use,
+// it cleans at least one partition, because a burst of deletions could otherwise take the space of every rewrite.
+func (s *Store) cleanAfterFlush(writtenBytes int64) error {
+	maxGarbageBytes, budgetBytes := int64(math.MaxInt64), rewrittenBytesPerFlushedByte*writtenBytes
+	if space := disk.MeasureFileSystem(s.fs, s.path); space.FreeBytes < s.EstimateCompactionBytes() {
+		maxGarbageBytes, budgetBytes = int64(space.MaxGarbageBytes()), max(budgetBytes, 0)
+	}
+	return s.cleanPartitions(context.Background(), maxGarbageBytes, budgetBytes)
+}
+
 // Compact rewrites one partition that the flushes have left to clean. If space needs a compaction, it flushes and
 // frees nearly all garbage. Err reports a failure.
 func (s *Store) Compact(ctx context.Context, space disk.Space) {

@@ -75,3 +75,19 @@ func TestOpenFreesTheTailOfAFailedFlush(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
 }
+
+func TestFlushOfDeletionsCleansOnceItUsesTheSpaceOfCompactions(t *testing.T) {
+	const keyCount, valueBytes = 100, 16 << 10
+	fs := &fixedSpaceFS{vfs.NewMem(), vfs.DiskUsage{TotalBytes: 256 << 20, AvailBytes: 256 << 20}}
+	f := newFixture(t, newOptions(fs), 1)
+	writeValues(t, f.Store, keyCount, 1, valueBytes)
+	fs.usage.AvailBytes = keyCount * valueBytes / 4
+	// The rewrite of the emptied partition fits, but that of the new one would not.
+	require.NoError(t, f.Write(2, func(writer kv.Writer) {
+		for number := range keyCount {
+			writer.Delete(formatKey(3 * number))
+		}
+		writer.Set([]byte("z"), make([]byte, keyCount*valueBytes/2))
+	}))
+	require.Less(t, f.measureUsage().garbageBytes, int64(valueBytes))
+}

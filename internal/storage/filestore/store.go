@@ -11,10 +11,8 @@
 package filestore
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -164,7 +162,7 @@ func (s *Store) Write(appliedIndex uint64, copyWrites func(kv.Writer)) error {
 	writtenBytes, err := s.appendWrites(copyWrites)
 	if err == nil {
 		s.durableIndex.Store(appliedIndex)
-		err = s.cleanPartitions(context.Background(), math.MaxInt64, rewrittenBytesPerFlushedByte*writtenBytes)
+		err = s.cleanAfterFlush(writtenBytes)
 	}
 	if err != nil {
 		return fmt.Errorf("flush state at index %d: %w", appliedIndex, err)
