@@ -279,6 +279,10 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [A running client moved to an unrelated cell](bug-goclient-7-client-adopts-another-cell.md)
 - [`Close` did not wait for the work of an expired session](bug-goclient-8-close-skips-work.md)
 - [Some errors matched no class](bug-goclient-9-errors-without-class.md)
+- [grants-1: shards were revoked for a grant that was then deferred](bug-grants-1-revocation-for-a-deferred-grant.md)
+- [grants-2: the repeat of a wait was refused on full disks, and its waiter stayed](bug-grants-2-repeated-wait-refused-on-full-disks.md)
+- [grants-3: the first member of a grown cell started without `clientAuth`](bug-grants-3-first-member-without-client-usage.md)
+- [grants-4: deferred grants overran the disks when the refusals ended](bug-grants-4-deferred-grants-overrun-the-disks.md)
 - [Bad shards at a stride counted as an outage of all shards](bug-groups-1-strided-bad-shards.md)
 - [After a fleet's crash, one worker with a new name got every shard](bug-groups-2-new-worker-gets-every-shard.md)
 - [A raised start delay put a granted group back into its start](bug-groups-3-raised-start-delay.md)
@@ -397,7 +401,7 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [runbooks-1: grants to queued waiters stopped a full cell for good](bug-runbooks-1-grants-to-waiters-fill-the-disks.md)
 - [runbooks-2: one worker's join and close stopped a full cell for good](bug-runbooks-2-shard-grants-fill-the-disks.md)
 - [runbooks-3: `backup save` reported a full local disk as an unavailable cell](bug-runbooks-3-backup-save-blames-the-cell.md)
-- [runbooks-4: requests within the allowances still stop a cell with 256 MiB disks](bug-runbooks-4-small-exhausted-disks-still-fail.md)
+- [runbooks-4: requests within the allowances still stopped a cell with exhausted disks](bug-runbooks-4-small-exhausted-disks-still-fail.md)
 - [slow-majority: a bare majority with one slow disk elected no primary](bug-slow-majority-elects-no-primary.md)
 - [space-1: setting the costs of shards was refused at a full quota](bug-space-1-costs-refused-at-a-full-quota.md)
 - [space-2: a paused `backup save` blocked others beyond their timeout](bug-space-2-paused-save-blocks-others.md)

@@ -12,3 +12,14 @@ three times each. All six runs passed, with no failed operation and no lost sess
 
 Full-size `reconnect-storm` ran in the same way at `d8cf46b`, and passed with no session in jeopardy. Its p99 was 76, 78 and 71 ms, against
 106, 83 and 92. The cell used 4.01-4.07 cores, against 3.79-3.85, which is 6% more.
+
+Full-size `shard-fleet` ran in the same way. A planned move's p99 is the time without service. The cell used 1-17% more CPU, not traced to a fix.
+
+| Scenario | Commit | Passed | p99 of a planned move (ms) | Longest move after a crash (s) | Cores of the cell |
+|---|---|---|---|---|---|
+| `deployment` | `3a6293b` | 3 of 3 | 20, 21, 19 | 12.1 | 4.69, 4.62, 4.35 |
+| | `8e39a77` | 3 of 3 | 24, 21, 62 | 12.1 | 4.80, 4.77, 4.83 |
+| `misbehavior` | `3a6293b` | 2 of 3 | 30,441, 8,258, 39,027 | 77.9 | 4.09, 3.90, 3.91 |
+| | `8e39a77` | 3 of 3 | 3,076, 3,043, 3,090 | 12.2 | 4.34, 4.22, 4.56 |
+| `placement` | `3a6293b` | 3 of 3 | 29, 21, 25 | | 4.14, 3.90, 3.87 |
+| | `dd60deb` | 3 of 3 | 27, 28, 22 | | 4.21, 4.14, 4.18 |

@@ -255,3 +255,13 @@ additional dials are the cost of finding a serving replica behind a load balance
 | reports-8 | Reports never expire | `TestSilentMemberDelaysTheUpgrade` fails |
 | operator-2, operator-3 | Each read is relayed, one at a time | `TestReadsThatAnEarlierPrimaryWouldMisreadAreNotRelayed` fails for each |
 | operator-9 | No `addUpgradeCondition` | `TestRollingUpgradeFailsNoOperation/3a6293b` fails |
+
+## Three scripts of the testers that assume the bug
+
+They end with a harness error on a correct build. Each adapted copy shows its bug on `3a6293b`, and passes now.
+
+| Script | Adaptation |
+|---|---|
+| cli-24 | It reads every line of `watch --count 1`, which now prints the whole revision |
+| operator-7 | It kills the replica after `storage failed`, because no segment is renamed to `.dropped` any more |
+| guards-8 | Its principal has no limit of 50 claims, and its groups have 999,000 shards, because quotas now refuse the original ones |
