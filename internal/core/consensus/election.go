@@ -273,6 +273,9 @@ func (n *Node) countLateVote(vote answer) {
 	if first == nil || !n.acceptsLateVotes() || first.votes.contains(raftID) {
 		return
 	}
+	if latest := n.findIncarnation(raftID); getAdmissionPosition(latest).term == n.progress.term && latest.Nonce != vote.incarnation {
+		return // The vote can be a delayed one, and must not supersede the later start that this primary has appended.
+	}
 	n.proposeVoterIncarnations(tally{vote})
 	n.drainRaft()
 	l.proposedIndex = n.progress.last.index

@@ -79,7 +79,7 @@ func (c *Core) isSoleSource() bool {
 
 // withholdsProposals reports whether the primary has applied no entry of its term, and a backup would be a better
 // source of the state. If the first commit needs a snapshot, the primary resigns, and that backup can win only with
-// an equally long log.
+// an equally long log. It also withholds them while the incarnation of a late vote can still join the first commit.
 func (c *Core) withholdsProposals() bool {
 	if c.position.Term == c.primary.term {
 		return false
@@ -89,7 +89,7 @@ func (c *Core) withholdsProposals() bool {
 			return true // As the primary, that backup would bring both to an index at which they can compare checksums.
 		}
 	}
-	return c.damage.cause != nil || c.AwaitsColdStartCommit() // The snapshot that it needs can still reveal damage.
+	return c.damage.cause != nil || c.AwaitsUnverifiedElectionCommit() // The snapshot that it needs can still reveal damage.
 }
 
 // BeginSnapshot reports whether the replica accepts a transfer that starts with header. The caller
