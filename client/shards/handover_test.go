@@ -117,6 +117,28 @@ func TestDrainEndsIfTheCellIsUnreachable(t *testing.T) {
 	})
 }
 
+func TestSlowHandlerKeepsOnlyItsShardAfterADrainInJeopardy(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		const outage = 15 * time.Second
+		g := newGroup(t, 4)
+		g.handler = func(ctx context.Context, shard shards.Shard) {
+			<-ctx.Done()
+			if shard.Index == 0 {
+				<-t.Context().Done()
+			}
+		}
+		g.addWorkers(1)
+		g.cell.Suspend(outage)
+		go func() { _ = g.workers[0].Drain(t.Context()) }()
+		time.Sleep(outage + settleTime)
+		g.handler = nil
+		g.addWorkers(1)
+		time.Sleep(time.Minute)
+		workers := g.readGroup().Workers
+		require.Equal(t, []int{1, 1, 3}, []int{workers[0].ShardCount, workers[0].StuckCount, workers[1].ShardCount})
+	})
+}
+
 func TestDrainEndsIfTheCellRefusesTheLeave(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		g := newGroup(t, 10)

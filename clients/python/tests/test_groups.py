@@ -402,3 +402,86 @@ def test_join_that_fails_at_the_thread_limit_leaves_no_session(
     [renewal_thread] = renewal_threads
     wait_until(lambda: not renewal_thread.is_alive())
     assert not any(client.get_group(group.path).workers for group in client.list_groups())
+
+
+@pytest.mark.parametrize("cause", ["jeopardy", "refused_release"])
+def test_slow_handler_of_a_stopped_worker_keeps_only_its_own_shard(
+    cell: LocalCell, client: lockcell.Client, monkeypatch: pytest.MonkeyPatch, cause: str
+) -> None:
+    """Shard 0 has the slow handler, 1 a fast one, 2 no thread, and the event of shard 3 is not received."""
+    start_task, apply_grant, send = Membership._start_task, Membership._apply_grant, Membership._send
+    shards: dict[int, lockcell.Shard] = {}
+    may_return, is_refused = threading.Event(), threading.Event()
+
+    def serve_slowly(shard: lockcell.Shard) -> None:
+        shards[shard.index] = shard
+        shard.wait_until_stopped()
+        if shard.index == 0:
+            may_return.wait()
+
+    def skip_start(membership: Membership, task: Any) -> None:
+        if membership._config.name != "a" or task.index != 2:
+            start_task(membership, task)
+
+    def drop_grant(membership: Membership, index: int, *arguments: Any) -> None:
+        if membership._config.name != "a" or index != 3 or membership._is_stopped:
+            apply_grant(membership, index, *arguments)
+
+    def refuse_first_release(membership: Membership, method: str, target: str, *arguments: Any) -> None:
+        if "shard-releases" in target and not is_refused.is_set():
+            is_refused.set()
+            raise lockcell.PermissionDeniedError("no write permission")
+        send(membership, method, target, *arguments)
+
+    monkeypatch.setattr(Membership, "_start_task", skip_start)
+    monkeypatch.setattr(Membership, "_apply_grant", drop_grant)
+    client.create_group(GROUP, 4, start_delay=0, rebalance_delay=600, release_timeout=1)
+    table = cell.resources.enter_context(client.open_shard_table(GROUP))
+    worker = client.join_group(GROUP, serve_slowly, name="a", lease=60)
+    cell.resources.callback(may_return.set)
+    wait_for_owners(table, {"a": 4})
+    membership = worker._membership
+    wait_until(lambda: len(shards) == 2 and 2 in [task.index for task in membership._tasks.copy().values()])
+    if cause == "jeopardy":
+        with monkeypatch.context() as patch:
+            patch.setattr(membership._lease, "get_state", lambda: lockcell.SessionState.JEOPARDY)
+            with membership._changed:  # No request precedes the stop.
+                worker.start_drain()
+    else:
+        monkeypatch.setattr(Membership, "_send", refuse_first_release)
+        client.disable_shard(GROUP, 1)
+        wait_until(is_refused.is_set)
+        client.enable_shard(GROUP, 1)
+    with client.join_group(GROUP, serve_shard, name="b", lease=60):
+        wait_for_owners(table, {"a": 1, "b": 3})
+        wait_until(lambda: client.get_group(GROUP).stuck_count == 1)
+        assert client.check_sequencer(shards[0].path, shards[0].sequencer)
+        assert shards.keys() == {0, 1}
+        may_return.set()
+        worker.drain(TIMEOUT_SECONDS)
+        wait_for_owners(table, {"b": 4})
+
+
+@pytest.mark.parametrize("thread_name", ["lockcell-renewal", "lockcell-state", "lockcell-shard-releases"])
+def test_worker_repeats_a_join_that_fails_at_the_thread_limit(
+    client: lockcell.Client, monkeypatch: pytest.MonkeyPatch, thread_name: str
+) -> None:
+    start_thread = threading.Thread.start
+    shards: list[lockcell.Shard] = []
+
+    def fail_first_start(thread: threading.Thread) -> None:
+        if thread.name == thread_name:
+            monkeypatch.undo()
+            raise RuntimeError("can't start new thread")
+        start_thread(thread)
+
+    def record_shard(shard: lockcell.Shard) -> None:
+        shards.append(shard)
+        shard.wait_until_stopped()
+
+    with client.join_group(GROUP, record_shard, shard_count=1, lease=60, **NO_DELAYS) as worker:
+        wait_until(lambda: shards)
+        monkeypatch.setattr(threading.Thread, "start", fail_first_start)
+        shards[0]._lease.end(lockcell.SessionState.EXPIRED)
+        wait_until(lambda: worker._has_stopped or len(shards) == 2)
+        assert len(client.get_group(GROUP).workers) == 1

@@ -63,6 +63,7 @@ class Membership:
         self._watch: Watch | None = None
         self._lease = Lease(transport, config.name, config.lease, on_change=self._apply_lease_state)
         try:
+            threading.Thread(target=self._run_requests, name="lockcell-shard-releases", daemon=True).start()
             # A shard that the cell granted before the watch is open would be unserved until then.
             with contextlib.suppress(InvalidArgumentError, PermissionDeniedError):  # The join reports these.
                 self._watch = self._open_watch()
@@ -79,7 +80,6 @@ class Membership:
     def serve(self) -> None:
         """Run handlers until the membership ends. The session is closed after every handler has returned."""
         try:
-            threading.Thread(target=self._run_requests, name="lockcell-shard-releases", daemon=True).start()
             while not self._has_ended():
                 with contextlib.suppress(HistoryCompactedError, UnavailableError):
                     self._follow_events()
@@ -108,11 +108,11 @@ class Membership:
         self._apply_lease_state(self._lease.get_state())
 
     def stop(self) -> None:
-        """Stop every handler now."""
+        """Stop every handler now. Each shard is still released when its handler has returned."""
         with self._changed:
             self._is_stopped = True
             for task in list(self._tasks.values()):
-                task.revoke()
+                self._revoke_task(task)
             for index in list(self._preparations):
                 self._cancel_preparation(index)
             self._changed.notify_all()
@@ -121,6 +121,10 @@ class Membership:
 
     def _has_ended(self) -> bool:
         return self._is_stopped or self._lease.has_ended()
+
+    def _needs_requests(self) -> bool:
+        """Return False once the session has ended, or serve() can close it, which releases every shard."""
+        return not ((self._is_stopped and self._running_count == 0) or self._lease.has_ended())
 
     def _apply_lease_state(self, state: SessionState) -> None:
         if state is not SessionState.SAFE and (state is not SessionState.JEOPARDY or self._is_leaving):
@@ -215,8 +219,6 @@ class Membership:
 
     def _apply_grant(self, index: int, sequencer: int, is_revoked: bool) -> None:
         with self._changed:
-            if self._is_stopped:
-                return
             is_new = sequencer not in self._tasks
             if is_new:
                 task = ShardTask(index, f"{self._config.path}/shards/{index}", sequencer, self._lease)
@@ -225,12 +227,15 @@ class Membership:
                 if task.preparation:
                     task.preparation.sequencer = sequencer
             task = self._tasks[sequencer]
-            if is_revoked:
-                task.revoke()
-                if self._unstarted_tasks.pop(sequencer, None):
-                    self._queue_release(task)
+            if is_revoked or self._is_stopped:
+                self._revoke_task(task)
         if is_new:
             self._start_task(task)
+
+    def _revoke_task(self, task: ShardTask) -> None:
+        task.revoke()
+        if self._unstarted_tasks.pop(task.sequencer, None):
+            self._queue_release(task)
 
     def _start_task(self, task: ShardTask) -> None:
         """Start the thread of `task` if it still needs one, or report that this has failed."""
@@ -282,40 +287,50 @@ class Membership:
     def _run_requests(self) -> None:
         """Send the request to leave, and the releases and the results of preparations in batches.
 
-        In between, start the tasks that have no thread.
+        In between, start the tasks that have no thread. After stop(), which closes the watch, poll for
+        grants and release them.
         """
         has_left = False
 
+        def must_leave() -> bool:
+            return (self._is_leaving or self._is_stopped) and not has_left
+
         def has_work() -> bool:
             has_batch = bool(self._unsent_releases or self._unsent_preparations)
-            return self._is_stopped or has_batch or self._is_leaving != has_left
+            return has_batch or must_leave() or not self._needs_requests()
 
-        while not self._has_ended():
+        while self._needs_requests():
             with self._changed:
-                self._changed.wait_for(has_work, draw_retry_delay())
+                is_idle = not self._changed.wait_for(has_work, draw_retry_delay())
                 batch = _take_batch(self._unsent_releases)
                 # A shard is unserved while its release waits, but not while its preparation does.
                 preparations = [] if batch else _take_batch(self._unsent_preparations)
-            if self._is_leaving and not has_left:
+            if must_leave():
                 has_left = True
                 self._send_until_answered("DELETE", self._build_worker_target())
             if batch:
-                target = build_target("shard-releases", self._config.path)
-                self._send_until_answered("POST", target, {"grants": [_encode_grant(task) for task in batch]})
+                self._send_releases(batch)
             if preparations:
                 target = build_target("shard-preparations", self._config.path)
                 self._send_until_answered(
                     "POST", target, {"preparations": list(map(_encode_preparation, preparations))}
                 )
-            with self._changed:
-                for task in batch:
-                    del self._tasks[task.sequencer]
             for task in self._unstarted_tasks.copy().values():
                 if not has_work():
                     self._start_task(task)
+            if is_idle and self._is_stopped:
+                with contextlib.suppress(LockcellError):
+                    self._read_grants()
+
+    def _send_releases(self, batch: list[ShardTask]) -> None:
+        target = build_target("shard-releases", self._config.path)
+        self._send_until_answered("POST", target, {"grants": [_encode_grant(task) for task in batch]})
+        with self._changed:
+            for task in batch:
+                del self._tasks[task.sequencer]
 
     def _send_until_answered(self, method: str, target: str, fields: Json | None = None) -> None:
-        while not self._has_ended():
+        while self._needs_requests():
             try:
                 return self._send(method, target, fields)
             except (UnavailableError, OutcomeUnknownError):
@@ -324,6 +339,7 @@ class Membership:
                 # Closing the session releases the shards instead.
                 logger.warning("%s %s failed: %s", method, target, error)
                 self.stop()
+                break
         return None
 
 

@@ -101,7 +101,7 @@ class Worker:
                     break
             try:
                 self._membership = Membership(self._transport, self._config)
-            except LockcellError as error:
+            except (LockcellError, RuntimeError) as error:  # The latter is raised at the thread limit.
                 cause = str(error)
             else:
                 previous.repeat_close()
