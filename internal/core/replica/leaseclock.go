@@ -106,7 +106,7 @@ func (c *Core) recordService(leaseClock time.Duration) {
 	case !c.IsCaughtUp() || c.Primary() == "" || leaseClock <= c.position.LeaseClock:
 	case c.primary != nil:
 		c.servedAt = c.now
-	default:
+	case c.contact.provenAt != 0:
 		c.servedAt = max(c.servedAt, min(c.now, c.contact.provenAt+maxClockLead))
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -76,5 +78,34 @@ func TestDelayedMessagesOfThePrimaryHideNoOutage(t *testing.T) {
 		s.runFor(outage)
 		s.requireTrue(s.model.findSession(disconnected.session.id) != nil, "the session has been extended")
 		resumePrimary()
+	})
+}
+
+// The restarted voter is admitted by its vote, applies a stamp of its previous start, and wins before a heartbeat proves any contact.
+func TestSecondFailoverToARestartedVoterExtendsNoLease(t *testing.T) {
+	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+		restarted := hosts[0]
+		s.addClientWithSession(wire.DefaultSessionLease)
+		s.runFor(5 * time.Second)
+		extensionCount := s.result.Coverage[stateLeasesExtended]
+		resumeCommits := s.dropMessages(selectRaftTypes(raftpb.MsgAppResp), nil)
+		s.sendOnce(restarted, s.newPutRequest(filePaths[0]))
+		s.runFor(20 * time.Millisecond)
+		s.dropMessages(func(message *wire.PeerMessage) bool { return message.Heartbeat.GetMatchIndex() != 0 }, nil, restarted)
+		resumeVotes := s.dropMessages(func(message *wire.PeerMessage) bool {
+			return hasRaftType(message, raftpb.MsgVoteResp) && message.FromId != restarted.disk.getRaftID()
+		}, nil)
+		restarted.kill()
+		restarted.start()
+		s.stopAtNextTransition("became primary")
+		resumeVotes()
+		resumeCommits()
+		s.stopWhen("the restarted voter has caught up", restarted.getEngine().core.IsRecoveryDurable)
+		s.runFor(10 * time.Millisecond)
+		s.restrictCandidates(restarted)
+		s.findPrimary().resign()
+		s.stopWhen("the restarted voter wins", restarted.isPrimary)
+		s.writeFile(restarted)
+		s.requireTrue(s.result.Coverage[stateLeasesExtended] == extensionCount, "no entry has extended the leases")
 	})
 }
