@@ -7,8 +7,9 @@
 **Cause.** The failed shard waited for its next report before it moved, but counted in its owner's load, so balancing took the good one. Each worker then
 had only a failed shard, which looks like an outage of a dependency, in which nothing moves.
 
-**Fix.** Balancing takes no shard from a worker that has a failed one, unless that is pinned or has an external claim. The failed shard moves first.
+**Fix.** Balancing takes only failed shards from a worker that has one, unless that is pinned or has an external claim.
+The first fix took none at all, which caused handlers-6.
 
-**Cost.** A worker that has recovered can wait for the next report, 30 s, before it gets shards from such a worker.
+**Cost.** A worker that has recovered can wait for the next report, 30 s, before it gets served shards from such a worker.
 
 **Test.** `TestGoodShardIsNotExchangedForABadOneWithABadWorker` in `internal/core/planner`.

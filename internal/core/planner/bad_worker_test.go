@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 // runWithReports is runFor while the workers repeat the reports of the shards on which they fail.
@@ -75,4 +77,91 @@ func TestCrashLoopGetsNoShardsFromAWorkerWithOneBadShard(t *testing.T) {
 			require.GreaterOrEqual(t, survivor.shardCount, 11, "restart %d", restartCount)
 		}
 	}
+}
+
+func TestBadWorkerGetsOneShardWhenItsBackoffEndsInAnOutage(t *testing.T) {
+	f := newFleet(t, "shard_count:12")
+	workers := f.start(3)
+	badWorker := workers[1]
+	f.reportFailures(badWorker)
+	f.runFor(12 * time.Second)
+	require.Zero(t, badWorker.shardCount)
+	f.runDependencyOutage(workers, 5*time.Second, 80*time.Second)
+	require.LessOrEqual(t, badWorker.shardCount, 1)
+}
+
+func TestDrainAfterAnOutageMovesNoShardOfOtherWorkers(t *testing.T) {
+	f := newFleet(t, "shard_count:60")
+	workers := f.startPreparing(6)
+	for _, w := range workers {
+		f.reportFailures(w)
+	}
+	f.runFor(18 * time.Second)
+	f.executeAs(workers[0], "leave_group", "")
+	f.runFor(time.Second)
+	f.closeSession(workers[0])
+	f.runFor(2 * time.Minute)
+	require.Equal(t, 10, f.takeGrantCount())
+	f.requireBalance(workers[1:]...)
+}
+
+func TestRetriesOfAShardThatFailsSlowlyMoveNoOtherShard(t *testing.T) {
+	f := newFleet(t, "shard_count:6")
+	workers := f.start(3)
+	failShard := func() {
+		owner := f.workers[f.owners[0]]
+		f.executeAs(owner, "report_shard_failure", fmt.Sprint("sequencer:", f.listGrants(owner)[0].Sequencer))
+		f.runFor(time.Second)
+	}
+	for range workers {
+		failShard()
+	}
+	require.Equal(t, 1, f.countShardsAtFault())
+	f.takeGrantCount()
+	for range 10 {
+		for stepCount := 0; f.owners[0] == 0; stepCount++ {
+			require.Less(t, stepCount, 1000)
+			f.runFor(clockStep)
+		}
+		f.runFor(20 * time.Second)
+		failShard()
+	}
+	require.Equal(t, 10, f.grantCounts[0])
+	knownissue.ExpectFailure(t, "handlers-4", len(f.grantCounts) == 1)
+}
+
+// The failures of a blamed shard count against no worker, so its retries return to the bad ones, which have the lowest load.
+func TestRepairedShardIsServedSoonBesideIdleBadWorkers(t *testing.T) {
+	f := newFleet(t, "shard_count:2")
+	workers := f.start(6)
+	healthyWorker, isRepaired := f.workers[f.owners[1]], false
+	for _, w := range workers {
+		w.fails = func(index uint32) bool { return w != healthyWorker || index == 0 && !isRepaired }
+	}
+	f.reportFailures(f.workers[f.owners[0]])
+	f.runFor(8 * time.Second)
+	require.Equal(t, 1, f.countShardsAtFault())
+	isRepaired = true
+	f.runWithReports(workers, 3*time.Minute)
+	require.Equal(t, healthyWorker.id, f.owners[1])
+	knownissue.ExpectFailure(t, "rebalancing-1", f.owners[0] == healthyWorker.id)
+}
+
+func TestShardLeavesABadWorkerForOneOnWhichItFailedLongAgo(t *testing.T) {
+	f := newFleet(t, "shard_count:6")
+	workers := f.start(3)
+	f.changeGroup(`CORDON worker_name:"w2"`)
+	f.runFor(settleTime)
+	healthyWorker, badWorker := workers[0], workers[1]
+	grants := f.listGrants(healthyWorker)
+	goodIndex, badIndex := grants[0].Index, grants[1].Index
+	f.executeAs(healthyWorker, "report_shard_failure", fmt.Sprintf("index:%d sequencer:%d", goodIndex, grants[0].Sequencer))
+	f.runFor(time.Second)
+	require.Equal(t, badWorker.id, f.owners[goodIndex])
+	healthyWorker.fails = func(index uint32) bool { return index == badIndex }
+	badWorker.fails = func(uint32) bool { return true }
+	f.reportFailures(badWorker)
+	f.runWithReports(workers, 15*time.Minute)
+	require.GreaterOrEqual(t, healthyWorker.shardCount, 4)
+	knownissue.ExpectFailure(t, "rebalancing-2", f.owners[goodIndex] == healthyWorker.id)
 }

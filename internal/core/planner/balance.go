@@ -36,16 +36,14 @@ func (r *round) rebalance() {
 
 // newDonorHeap returns copies of the workers, because a worker can be in both heaps, and its load changes in only one role.
 func (r *round) newDonorHeap(bestReceiver *worker) *workerHeap {
-	// A failed shard leaves its owner first. Until then, it must not push a shard that is served to a worker that may be bad.
-	hasFailedShard := map[uint64]bool{}
 	for _, index := range r.flaggedIndexes {
 		if s := &r.shards[index]; r.hasFailed(s) && !r.isDecided[index] && !s.HasExternalClaim {
-			hasFailedShard[s.Owner] = true
+			r.findWorker(s.Owner).hasFailedShard = true
 		}
 	}
 	var donors []worker
 	for index := range r.workers {
-		if w := &r.workers[index]; w.health <= failing && !w.isRetrying && !hasFailedShard[w.SessionID] && improvesBalance(w, bestReceiver, 1) {
+		if w := &r.workers[index]; w.health <= failing && !w.isRetrying && improvesBalance(w, bestReceiver, 1) {
 			donors = append(donors, *w)
 		}
 	}
@@ -62,7 +60,9 @@ func (r *round) balance(donors, receivers *workerHeap) {
 		index, found := r.takeMovableShard(donor, func(s *shard) bool {
 			canReceive := s.Owner != receiver.SessionID && (receiver.isProven() || !r.needsProvenReceiver(s)) &&
 				(!receiver.HasFailedOnlyToPrepare || !slices.Contains(s.Failure.Suspects[:], receiver.SessionID))
-			return canReceive && !r.isFailing(s) && improvesBalance(donor, receiver, s.getCost())
+			// A failed shard leaves its owner first. Until then, it must not push a shard that is served to a worker that may be bad.
+			canGive := !donor.hasFailedShard || r.hasFailed(s)
+			return canGive && canReceive && !r.isFailing(s) && improvesBalance(donor, receiver, s.getCost())
 		})
 		if !found {
 			continue

@@ -63,10 +63,14 @@ func newRound(g *group, budget int) *round {
 // updateAssignee records what a flagged shard shows about the health of its assignee.
 func (r *round) updateAssignee(s *shard) {
 	assignee, reportExpiry := r.findWorker(s.getAssignee()), s.Failure.GetReportExpiry()
-	if s.Successor != 0 || r.hasFailed(s) || r.hasCurrentReport(s) {
+	switch {
+	case s.Successor != 0 || r.hasFailed(s) || r.hasCurrentReport(s):
 		assignee.unprovenCount++
-	} else if assignee.IsFailing && reportExpiry <= r.LeaseClock {
+	case assignee.IsFailing && reportExpiry <= r.LeaseClock:
 		assignee.recoveredAt = max(assignee.recoveredAt, reportExpiry)
+	case assignee.IsFailing && !slices.ContainsFunc(s.Failure.Suspects[:], r.isSuspect):
+		// The report of s ceased to count when its worker left, which was no later than MembershipChangedAt.
+		assignee.recoveredAt = max(assignee.recoveredAt, r.MembershipChangedAt)
 	}
 	if r.LeaseClock < s.Failure.UnservedUntil {
 		assignee.isRetrying = true

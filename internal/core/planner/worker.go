@@ -41,6 +41,8 @@ type worker struct {
 	capacity int
 	// isRetrying says that the worker has a failing shard, which it is likely to lose again.
 	isRetrying bool
+	// hasFailedShard is set by newDonorHeap if the worker owns a failed shard that may move.
+	hasFailedShard bool
 	// isStandby is set by markStandbyWorkers, and hasSlowPreparation by markSlowPreparations.
 	isStandby, hasSlowPreparation bool
 	// candidates holds the worker's active shards that the round has not yet considered giving away.
