@@ -302,6 +302,11 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [guards-11: audit records omitted what was changed](bug-guards-11-audit-omits-target.md)
 - [guards-12: four unread scrapes blocked all others](bug-guards-12-metrics-slots.md)
 - [`shards show` never succeeded for a large group](bug-guards-13-group-page-exceeds-frame.md)
+- [handlers-1: after a drain in jeopardy, one slow Python handler kept all shards of its worker](bug-handlers-1-slow-handler-keeps-all-shards.md)
+- [handlers-2: a Python worker that joined again at its thread limit stopped permanently](bug-handlers-2-rejoin-at-the-thread-limit.md)
+- [handlers-3: a drain shortly after a shared outage moved nearly every shard](bug-handlers-3-drain-after-an-outage-moves-every-shard.md)
+- [handlers-4: retries of a shard that fails slowly move healthy shards](bug-handlers-4-slow-retries-move-healthy-shards.md)
+- [handlers-6: during a shared outage, a bad worker got all shards when its backoff ended](bug-handlers-6-bad-worker-gets-all-shards-in-an-outage.md)
 - [history-1: a late withdrawal removed the waiter of a later acquire](bug-history-1-late-withdrawal.md)
 - [Dials of dead machines used up short leases](bug-history-2-dead-machines-block-dials.md)
 - [history-3: an outage extended no session](bug-history-3-outage-extends-no-session.md)
@@ -380,6 +385,8 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [quorum-1: a cold start waited for a whole catch-up](bug-quorum-1-cold-start-waits-for-catch-up.md)
 - [quorum-2: a replica took its own admission for that of a clone](bug-quorum-2-own-admission-outdates-disk.md)
 - [quorum-3: the upgrade and a restore derived different offsets](bug-quorum-3-two-offsets-for-one-floor.md)
+- [rebalancing-1: a repaired shard stays unserved for minutes beside idle bad workers](bug-rebalancing-1-retries-go-to-idle-bad-workers.md)
+- [rebalancing-2: an old failure keeps a good shard on a bad worker](bug-rebalancing-2-old-failure-keeps-a-shard-on-a-bad-worker.md)
 - [reboots-1 and reboots-2: the offset depended on the state that gave it](bug-reboots-1-offset-depends-on-the-state.md)
 - [reboots-3, -4 and -5: a paused backup behind a load balancer expires sessions](bug-reboots-3-paused-backup-behind-a-load-balancer.md)
 - [record-1: one acquire with `wait_ms` was granted twice](bug-record-1-wait-granted-twice.md)
@@ -402,6 +409,7 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [runbooks-2: one worker's join and close stopped a full cell for good](bug-runbooks-2-shard-grants-fill-the-disks.md)
 - [runbooks-3: `backup save` reported a full local disk as an unavailable cell](bug-runbooks-3-backup-save-blames-the-cell.md)
 - [runbooks-4: requests within the allowances still stopped a cell with exhausted disks](bug-runbooks-4-small-exhausted-disks-still-fail.md)
+- [seed-727: two quick failovers extended the session leases](bug-seed-727-failover-extends-leases.md)
 - [slow-majority: a bare majority with one slow disk elected no primary](bug-slow-majority-elects-no-primary.md)
 - [space-1: setting the costs of shards was refused at a full quota](bug-space-1-costs-refused-at-a-full-quota.md)
 - [space-2: a paused `backup save` blocked others beyond their timeout](bug-space-2-paused-save-blocks-others.md)
@@ -422,6 +430,8 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [tenants-8: a burst of events closed the HTTP/2 connections of watchers that were reading](bug-tenants-8-http2-watch-eviction.md)
 - [tenants-9: `quota show` and `status` omitted the shards of groups](bug-tenants-9-shards-in-quota-reports.md)
 - [An error named the wrong JSON type](bug-transcripts-lead-wrong-json-type-in-an-error.md)
+- [volumes-1: refused writes on exhausted disks starved the renewals](bug-volumes-1-refused-writes-starve-renewals.md)
+- [votes-1: a late vote behind large writes blocked the first commit](bug-votes-1-late-vote-blocks-the-first-commit.md)
 - [waits-1: cancellations without an effect stopped a full cell](bug-waits-1-cancellations-stop-a-full-cell.md)
 - [waits-2: `mirror` deleted a user's files in `configmap`](bug-waits-2-mirror-deletes-own-configmap.md)
 - [waits-3: early in a crash loop, a drain gave shards to dead sessions](bug-waits-3-drain-early-in-a-crash-loop.md)

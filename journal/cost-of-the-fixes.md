@@ -23,3 +23,5 @@ Full-size `shard-fleet` ran in the same way. A planned move's p99 is the time wi
 | | `8e39a77` | 3 of 3 | 3,076, 3,043, 3,090 | 12.2 | 4.34, 4.22, 4.56 |
 | `placement` | `3a6293b` | 3 of 3 | 29, 21, 25 | | 4.14, 3.90, 3.87 |
 | | `dd60deb` | 3 of 3 | 27, 28, 22 | | 4.21, 4.14, 4.18 |
+
+Full-size `majority-loss` passed three of three runs at `8293eb9`, as did `3a6293b`. Every waiting worker was served 2.1-2.6 s after the cell's return, against 2.1-2.4 s.

@@ -23,8 +23,16 @@ func TestLogAndGarbageOfAnExhaustedDiskFitTheFreeSpace(t *testing.T) {
 			}
 			logBytes := space.UnflushedBytes + space.MaxUnmeasuredBytes()
 			// The flush copies the log. The oldest, the active and the prepared segment can each be almost unused.
-			requiredBytes := 2*logBytes + 3*space.MaxNextSegmentBytes() + space.MaxGarbageBytes() + compactionBytes
-			require.LessOrEqual(t, requiredBytes, space.FreeBytes, "totalBytes %d, compactionBytes %d", totalBytes, compactionBytes)
+			requiredBytes := 2*logBytes + 3*space.MaxNextSegmentBytes() + space.MaxGarbageBytes()
+			keptBytes := min(compactionBytes, space.FreeBytes*3/4)
+			require.LessOrEqual(t, requiredBytes+keptBytes, space.FreeBytes, "totalBytes %d, compactionBytes %d", totalBytes, compactionBytes)
 		}
 	}
+}
+
+func TestLogOfALargeStateUsesAQuarterOfTheFreeSpaceBeforeItWaits(t *testing.T) {
+	space := disk.Space{TotalBytes: 4 << 30, FreeBytes: 128 << 20, CompactionBytes: 200 << 20, UnflushedBytes: 8 << 20}
+	require.False(t, space.MustWaitForFlush())
+	space.UnflushedBytes++
+	require.True(t, space.MustWaitForFlush())
 }

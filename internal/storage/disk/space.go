@@ -57,9 +57,10 @@ func (s Space) ReserveBytes() uint64 { return min(s.TotalBytes/reserveDivisor, M
 
 // getWorkingBytes returns the budget for what grows even while every request is refused. That is the reserve, or the free
 // space beyond CompactionBytes if that is less. In sixteenths: 5 for the unflushed and the unmeasured log, 5 for their flush,
-// 3 for the unused parts of log segments, and 2 for garbage.
+// 3 for the unused parts of log segments, and 2 for garbage. All of those return, so they may always use a quarter of the
+// free space: with less, renewals would wait for a flush after every few refused writes.
 func (s Space) getWorkingBytes() uint64 {
-	return min(s.ReserveBytes(), max(s.FreeBytes-min(s.FreeBytes, s.CompactionBytes), minWorkingBytes))
+	return min(s.ReserveBytes(), max(s.FreeBytes-min(s.FreeBytes, s.CompactionBytes), s.FreeBytes/4, minWorkingBytes))
 }
 
 // MaxGarbageBytes returns the garbage that the state may keep if NeedsCompaction is true.
