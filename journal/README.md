@@ -410,6 +410,7 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [runbooks-3: `backup save` reported a full local disk as an unavailable cell](bug-runbooks-3-backup-save-blames-the-cell.md)
 - [runbooks-4: requests within the allowances still stopped a cell with exhausted disks](bug-runbooks-4-small-exhausted-disks-still-fail.md)
 - [seed-727: two quick failovers extended the session leases](bug-seed-727-failover-extends-leases.md)
+- [seed-330010660: the simulation failed a shard in its documented backoff](bug-seed-330010660-backoff-outlasts-the-check.md)
 - [slow-majority: a bare majority with one slow disk elected no primary](bug-slow-majority-elects-no-primary.md)
 - [space-1: setting the costs of shards was refused at a full quota](bug-space-1-costs-refused-at-a-full-quota.md)
 - [space-2: a paused `backup save` blocked others beyond their timeout](bug-space-2-paused-save-blocks-others.md)

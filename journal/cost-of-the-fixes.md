@@ -25,3 +25,6 @@ Full-size `shard-fleet` ran in the same way. A planned move's p99 is the time wi
 | | `dd60deb` | 3 of 3 | 27, 28, 22 | | 4.21, 4.14, 4.18 |
 
 Full-size `majority-loss` passed three of three runs at `8293eb9`, as did `3a6293b`. Every waiting worker was served 2.1-2.6 s after the cell's return, against 2.1-2.4 s.
+
+`rookline` ran again at `72fb83b`, and all six runs passed. The p99 was 11.3, 10.0 and 11.0 ms, against 15.2, 10.5 and 9.9. The cell used 3.83, 3.70 and 3.71 cores,
+against 3.55, 3.38 and 3.40, which is 9% more. That was not traced to a fix.

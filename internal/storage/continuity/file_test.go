@@ -160,9 +160,14 @@ func TestFileOfAnEarlierReleaseKeepsItsRecord(t *testing.T) {
 	content := encodeEmptyFile(replica)
 	writeSlot(content, 1, testRecord)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, filePrefix+"earlier"), content, 0o600))
-	file := newTestFile(directory, replica.dataDirectory)
-	record, _, err := file.Load(replica.raftID)
-	require.NoError(t, err)
-	require.Equal(t, testRecord, record)
-	require.NoError(t, file.Close())
+	later := testRecord
+	later.Term++
+	for _, expected := range []Record{testRecord, later} {
+		file := newTestFile(directory, replica.dataDirectory)
+		record, _, err := file.Load(replica.raftID)
+		require.NoError(t, err)
+		require.Equal(t, expected, record)
+		file.Save(later)
+		require.NoError(t, file.Close())
+	}
 }

@@ -18,6 +18,7 @@ func TestLogAndGarbageOfAnExhaustedDiskFitTheFreeSpace(t *testing.T) {
 				space.FreeBytes += stepBytes
 			}
 			space.FreeBytes -= allowanceBytes
+			require.Equal(t, wire.DiskPressure_DISK_PRESSURE_REFUSE_GROWTH, space.ComputePressure(wire.DiskPressure_DISK_PRESSURE_NONE))
 			for !space.MustWaitForFlush() {
 				space.UnflushedBytes += stepBytes
 			}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/core/clientcore"
 	"github.com/rookline/lockcell/internal/core/planner"
+	"github.com/rookline/lockcell/internal/core/state"
 	"github.com/rookline/lockcell/internal/protocol/wire"
 )
 
@@ -17,6 +18,8 @@ const (
 	prepareTimeoutMs  = 600
 	// maxUnownedTime, on the lease clock, covers an extended lease of a crashed worker, a lock-delay and a group's start.
 	maxUnownedTime = 8 * time.Second
+	// maxRetryDelay follows the backoff of a blamed shard, which can outlast maxUnownedTime.
+	maxRetryDelay = time.Second
 )
 
 // workerNames are those that the operator cordons and pins.
@@ -223,6 +226,21 @@ func (s *simulation) checkShardIsUnused(index uint32) {
 	}
 }
 
+// findShardsInBackoff returns the enabled shards whose backoff has not ended maxRetryDelay ago, by the state of any replica.
+func (s *simulation) findShardsInBackoff() map[uint32]bool {
+	isInBackoff := map[uint32]bool{}
+	for _, h := range s.hosts {
+		if h.getEngine() != nil {
+			h.process.machine.UpdateGroupView(&state.GroupView{GroupVersion: state.GroupVersion{Path: groupPath}}, func(index uint32, shard state.ShardView) {
+				if shard.Failure.Backoff != 0 && !shard.IsDisabled && s.model.leaseClock <= shard.Failure.RetryAt+maxRetryDelay {
+					isInBackoff[index] = true
+				}
+			})
+		}
+	}
+	return isInBackoff
+}
+
 // checkGroupLiveness crashes every client, and checks that two new workers serve all enabled shards in bounded time while the
 // primary keeps restarting.
 func (s *simulation) checkGroupLiveness() {
@@ -233,16 +251,16 @@ func (s *simulation) checkGroupLiveness() {
 		s.startShardWorker("steady").isSteady = true
 	}
 	operator, deadline := s.addGroupClient(), s.model.leaseClock+maxUnownedTime
-	isServed := func() bool {
+	areServedExcept := func(isExempt map[uint32]bool) bool {
 		for index := range s.model.group.shardCount {
-			if (s.findServingWorker(index) == nil) != s.model.group.isDisabled[index] {
+			if !isExempt[index] && (s.findServingWorker(index) == nil) != s.model.group.isDisabled[index] {
 				return false
 			}
 		}
 		return s.model.group.shardCount > 0
 	}
-	for s.waitUntilHealthy(); !s.runUntil(time.Second, isServed); s.waitUntilHealthy() {
-		if s.model.leaseClock > deadline {
+	for s.waitUntilHealthy(); !s.runUntil(time.Second, func() bool { return areServedExcept(nil) }); s.waitUntilHealthy() {
+		if s.model.leaseClock > deadline && !areServedExcept(s.findShardsInBackoff()) {
 			s.failf("shard without an owner", "after %v on the lease clock, the group is %+v and its locks are %v",
 				maxUnownedTime, s.model.group, s.model.listLocks(groupPath))
 		}
