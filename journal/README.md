@@ -405,6 +405,7 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [reports-8: the format upgrade trusted an old report](bug-reports-8-upgrade-trusts-old-report.md)
 - [reports-9: after an outage, the crash backoff applied to the wrong workers](bug-reports-9-outage-hides-a-restart.md)
 - [reserve-1: requests within the allowances stopped a cell with small disks](bug-reserve-1-allowances-stop-a-small-cell.md)
+- [reviewer-1: `rm -r` stops a cell whose space for deletions another program has taken (open)](bug-reviewer-1-deletions-fill-the-disks.md)
 - [runbooks-1: grants to queued waiters stopped a full cell for good](bug-runbooks-1-grants-to-waiters-fill-the-disks.md)
 - [runbooks-2: one worker's join and close stopped a full cell for good](bug-runbooks-2-shard-grants-fill-the-disks.md)
 - [runbooks-3: `backup save` reported a full local disk as an unavailable cell](bug-runbooks-3-backup-save-blames-the-cell.md)

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/internal/storage/kv"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 // fixedSpaceFS reports usage whatever it holds.
@@ -57,6 +58,23 @@ func TestMergeWaitsForSpace(t *testing.T) {
 	fs.usage.AvailBytes = fs.usage.TotalBytes
 	writeValues(t, f.Store, 1000, 1, 50)
 	require.Len(t, f.current.Load().partitions[0].tables, 1)
+}
+
+func TestDeletionsFitADiskThatAnotherProgramHasFilled(t *testing.T) {
+	const keyCount = 4000
+	fs := &fixedSpaceFS{vfs.NewMem(), vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 30}}
+	f := newFixture(t, newOptions(fs), 1)
+	writeValues(t, f.Store, keyCount, 1, 20)
+	previous := f.measureUsage()
+	fs.usage.AvailBytes = f.EstimateCompactionBytes() / 100
+	require.NoError(t, f.Write(2, func(writer kv.Writer) {
+		for number := 0; number < keyCount; number += 2 {
+			writer.Delete(formatKey(3 * number))
+		}
+	}))
+	current := f.measureUsage()
+	growthBytes := current.liveBytes + current.garbageBytes - previous.liveBytes - previous.garbageBytes
+	knownissue.ExpectFailure(t, "reviewer-1", growthBytes <= int64(fs.usage.AvailBytes))
 }
 
 func TestOpenFreesTheTailOfAFailedFlush(t *testing.T) {

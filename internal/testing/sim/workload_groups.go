@@ -19,7 +19,8 @@ const (
 	// maxUnownedTime, on the lease clock, covers an extended lease of a crashed worker, a lock-delay and a group's start.
 	maxUnownedTime = 8 * time.Second
 	// maxRetryDelay follows the backoff of a blamed shard, which can outlast maxUnownedTime.
-	maxRetryDelay = time.Second
+	maxRetryDelay   = time.Second
+	maxShardBackoff = time.Minute
 )
 
 // workerNames are those that the operator cordons and pins.
@@ -260,7 +261,7 @@ func (s *simulation) checkGroupLiveness() {
 		return s.model.group.shardCount > 0
 	}
 	for s.waitUntilHealthy(); !s.runUntil(time.Second, func() bool { return areServedExcept(nil) }); s.waitUntilHealthy() {
-		if s.model.leaseClock > deadline && !areServedExcept(s.findShardsInBackoff()) {
+		if now := s.model.leaseClock; now > deadline+maxShardBackoff || now > deadline && !areServedExcept(s.findShardsInBackoff()) {
 			s.failf("shard without an owner", "after %v on the lease clock, the group is %+v and its locks are %v",
 				maxUnownedTime, s.model.group, s.model.listLocks(groupPath))
 		}
