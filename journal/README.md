@@ -261,6 +261,7 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [exhaustion-1: an overwrite did not end damage on the disk](bug-exhaustion-1-overwrite-does-not-end-damage.md)
 - [exhaustion-2: a cell that reached state format 5 on exhausted disks admitted no session](bug-exhaustion-2-upgrade-refuses-all-sessions.md)
 - [exhaustion-3: a damaged partition grew until every voter set its data aside](bug-exhaustion-3-damaged-partition-grows.md)
+- [extensions-1: an admission that waited in a socket hid an outage](bug-extensions-1-delayed-admission-hides-an-outage.md)
 - [fences-1: a late vote split the first commit, and removed a fence early](bug-fences-1-late-vote-splits-the-first-commit.md)
 - [fences-2 and fences-3: a fence excluded a healthy voter without any clone](bug-fences-2-fence-excludes-a-later-start.md)
 - [fences-4: the voter of a forgotten cold start counted in one with the same term](bug-fences-4-cold-start-reuses-a-term.md)

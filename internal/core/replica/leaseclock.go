@@ -141,10 +141,11 @@ func (c *Core) recordCommits() {
 }
 
 // recordAdmission counts the commit of this start's admission entry as service. The replica can become
-// the primary before it applies another entry, and must not take its own restart for an outage.
+// the primary before it applies another entry, and must not take its own restart for an outage. The report
+// of that commit can have waited in a socket throughout an outage, so it proves only service since the start.
 func (c *Core) recordAdmission() {
 	if c.servedAt == 0 && c.IsAdmissionCommitted() {
-		c.servedAt = c.now
+		c.servedAt = c.startedAt
 	}
 }
 

@@ -109,3 +109,31 @@ func TestSecondFailoverToARestartedVoterExtendsNoLease(t *testing.T) {
 		s.requireTrue(s.result.Coverage[stateLeasesExtended] == extensionCount, "no entry has extended the leases")
 	})
 }
+
+// The restarted voter reads the answer to its admission request only after the outage, and reports its service to the winner.
+func TestDelayedAdmissionHidesNoOutage(t *testing.T) {
+	const lease, outage = wire.DefaultSessionLease, 8 * time.Second
+	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+		primary, restarted, other := hosts[0], hosts[1], hosts[2]
+		disconnected := s.addClientWithSession(lease)
+		disconnected.crash()
+		s.runFor(lease - 3*time.Second)
+		releaseAdmission := s.holdMessages(func(message *wire.PeerMessage) bool { return message.Status.GetAdmissionIndex() != 0 }, nil, restarted)
+		restarted.kill()
+		restarted.start()
+		s.runFor(500 * time.Millisecond)
+		resumeRestarted := s.pause(&restarted.process.tasks)
+		releaseAdmission()
+		s.runFor(10 * time.Millisecond)
+		primary.kill()
+		other.kill()
+		s.runFor(outage)
+		resumeRestarted()
+		s.restrictCandidates(primary)
+		primary.start()
+		other.start()
+		s.stopWhen("the former primary wins", primary.isPrimary)
+		s.runFor(outage)
+		s.requireTrue(s.model.findSession(disconnected.session.id) != nil, "the session has been extended")
+	})
+}
