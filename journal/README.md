@@ -262,6 +262,7 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [exhaustion-2: a cell that reached state format 5 on exhausted disks admitted no session](bug-exhaustion-2-upgrade-refuses-all-sessions.md)
 - [exhaustion-3: a damaged partition grew until every voter set its data aside](bug-exhaustion-3-damaged-partition-grows.md)
 - [extensions-1: an admission that waited in a socket hid an outage](bug-extensions-1-delayed-admission-hides-an-outage.md)
+- [extensions-2: an acknowledgement that waited in a socket hides an outage (open)](bug-extensions-2-delayed-acknowledgement-hides-an-outage.md)
 - [fences-1: a late vote split the first commit, and removed a fence early](bug-fences-1-late-vote-splits-the-first-commit.md)
 - [fences-2 and fences-3: a fence excluded a healthy voter without any clone](bug-fences-2-fence-excludes-a-later-start.md)
 - [fences-4: the voter of a forgotten cold start counted in one with the same term](bug-fences-4-cold-start-reuses-a-term.md)
@@ -308,6 +309,9 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [handlers-3: a drain shortly after a shared outage moved nearly every shard](bug-handlers-3-drain-after-an-outage-moves-every-shard.md)
 - [handlers-4: retries of a shard that fails slowly move healthy shards](bug-handlers-4-slow-retries-move-healthy-shards.md)
 - [handlers-6: during a shared outage, a bad worker got all shards when its backoff ended](bug-handlers-6-bad-worker-gets-all-shards-in-an-outage.md)
+- [handovers-1: the start of a shared outage clears a bad worker (open)](bug-handovers-1-outage-clears-a-bad-worker.md)
+- [handovers-2: a resize or a new worker just after a shared outage moves most shards (open)](bug-handovers-2-resize-after-an-outage.md)
+- [handovers-3: a shard is granted to a successor whose access rule was just removed (open)](bug-handovers-3-successor-outlives-its-rule.md)
 - [history-1: a late withdrawal removed the waiter of a later acquire](bug-history-1-late-withdrawal.md)
 - [Dials of dead machines used up short leases](bug-history-2-dead-machines-block-dials.md)
 - [history-3: an outage extended no session](bug-history-3-outage-extends-no-session.md)

@@ -2,11 +2,15 @@ package planner_test
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/prototext"
 
+	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
@@ -164,4 +168,68 @@ func TestShardLeavesABadWorkerForOneOnWhichItFailedLongAgo(t *testing.T) {
 	f.runWithReports(workers, 15*time.Minute)
 	require.GreaterOrEqual(t, healthyWorker.shardCount, 4)
 	knownissue.ExpectFailure(t, "rebalancing-2", f.owners[goodIndex] == healthyWorker.id)
+}
+
+// The bad worker's former shards notice the outage first, and are blamed. That withdraws its failures.
+func TestBadWorkerStaysFailingAtTheStartOfAnOutage(t *testing.T) {
+	f := newFleet(t, "shard_count:12")
+	badWorker := f.start(3)[1]
+	formerGrants := f.listGrants(badWorker)
+	f.reportFailures(badWorker)
+	f.runFor(12 * time.Second)
+	require.Zero(t, badWorker.shardCount)
+	failShard := func(index uint32) {
+		owner := f.workers[f.owners[index]]
+		grants := f.listGrants(owner)
+		grant := grants[slices.IndexFunc(grants, func(grant *wire.ShardGrant) bool { return grant.Index == index })]
+		f.executeAs(owner, "report_shard_failure", fmt.Sprintf("index:%d sequencer:%d", index, grant.Sequencer))
+		f.runFor(clockStep)
+	}
+	for _, grant := range formerGrants {
+		failShard(grant.Index)
+		failShard(grant.Index)
+	}
+	for _, index := range slices.Sorted(maps.Keys(f.owners)) {
+		failShard(index)
+	}
+	knownissue.ExpectFailure(t, "handovers-1", badWorker.shardCount <= 1)
+}
+
+func TestResizeAfterAnOutageMovesNoServedShard(t *testing.T) {
+	f := newFleet(t, "shard_count:30")
+	for _, w := range f.startPreparing(6) {
+		f.reportFailures(w)
+	}
+	f.runFor(18 * time.Second)
+	require.Zero(t, f.takeGrantCount())
+	f.changeGroup("CONFIGURE settings{shard_count:32}")
+	f.runFor(10 * time.Second)
+	require.Len(t, f.owners, 32)
+	knownissue.ExpectFailure(t, "handovers-2", f.takeGrantCount() == 2)
+}
+
+func TestSuccessorWhoseRuleWasRemovedIsNotGranted(t *testing.T) {
+	f := newFleet(t, "shard_count:1")
+	owner := f.start(1)[0]
+	submitAsWorker := func(text string) *wire.Response {
+		request := new(wire.Request)
+		require.NoError(t, prototext.Unmarshal([]byte(text), request))
+		command := &wire.Command{Request: request, Caller: &wire.Caller{Principal: "worker"}}
+		response := f.apply(&wire.Entry{Batches: []*wire.CommandBatch{{Commands: []*wire.Command{command}}}}).Results[0].Response
+		require.Nil(t, response.Error, text)
+		return response
+	}
+	f.execute(fmt.Sprintf(`set_acl{rule{path:"/" principal:"worker" permissions:%d}}`, wire.PermissionLock))
+	successor := &worker{id: submitAsWorker("create_session{}").GetSession().Id}
+	f.workers[successor.id] = successor
+	submitAsWorker(fmt.Sprintf(`join_group{path:"/g" session_id:%d name:"successor"}`, successor.id))
+	f.executeAs(owner, "leave_group", "")
+	for _, request := range f.planner.Plan(f.machine) {
+		require.Nil(t, f.submit(request).Error)
+	}
+	require.Len(t, owner.revoked, 1)
+	f.execute(`set_acl{rule{path:"/" principal:"worker"}}`)
+	f.releaseRevokedShards()
+	require.Zero(t, owner.shardCount)
+	knownissue.ExpectFailure(t, "handovers-3", successor.shardCount == 0)
 }

@@ -2,12 +2,14 @@ package sim
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
+	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 // The outage begins just before the crashed client's lease ends, where an extension delays the expiry most.
@@ -135,5 +137,40 @@ func TestDelayedAdmissionHidesNoOutage(t *testing.T) {
 		s.stopWhen("the former primary wins", primary.isPrimary)
 		s.runFor(outage)
 		s.requireTrue(s.model.findSession(disconnected.session.id) != nil, "the session has been extended")
+	})
+}
+
+// The primary commits an entry only after the outage, steps down with the next one uncommitted, and wins again.
+func TestDelayedAcknowledgementHidesNoOutage(t *testing.T) {
+	const lease, outage = wire.DefaultSessionLease, 8 * time.Second
+	var expiredCount atomic.Int32
+	t.Cleanup(func() { knownissue.ExpectFailure(t, "extensions-2", expiredCount.Load() == 0) })
+	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+		primary := hosts[0]
+		disconnected := s.addClientWithSession(lease)
+		disconnected.crash()
+		s.runFor(lease - 3*time.Second)
+		releaseAcknowledgements := s.holdMessages(selectRaftTypes(raftpb.MsgAppResp), nil, primary)
+		s.sendOnce(hosts[1], s.newPutRequest(filePaths[0]))
+		s.runFor(20 * time.Millisecond)
+		resumeAppends := s.dropMessages(selectRaftTypes(raftpb.MsgApp), primary)
+		s.sendOnce(hosts[1], s.newPutRequest(filePaths[0]))
+		s.runFor(40 * time.Millisecond)
+		resumePrimary := s.pause(&primary.process.tasks)
+		releaseAcknowledgements()
+		s.runFor(10 * time.Millisecond)
+		hosts[1].kill()
+		hosts[2].kill()
+		s.runFor(outage)
+		resumeAppends()
+		resumePrimary()
+		s.stopWhen("the primary steps down", func() bool { return !primary.isPrimary() })
+		s.restrictCandidates(primary)
+		hosts[1].start()
+		s.stopWhen("the former primary wins", primary.isPrimary)
+		s.runFor(outage)
+		if s.model.findSession(disconnected.session.id) == nil {
+			expiredCount.Add(1)
+		}
 	})
 }
