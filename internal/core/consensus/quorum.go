@@ -92,10 +92,10 @@ func (n *Node) commitsOnAnyMajority(votes tally) bool {
 // had by then would commit the earlier entries alone, and their delivery would remove the fences.
 func (n *Node) acceptsLateVotes() bool { return len(n.election.unverifiedStarts) > 0 }
 
-// AwaitsUnverifiedElectionCommit reports whether this replica has won a cold start, or an election that accepts late votes,
+// AwaitsColdStartCommit reports whether this replica has won a cold start, or an election that accepts late votes,
 // whose first entries have not committed. The library lacks acknowledgements until then, so it replicates at most
 // MaxInflightBytes. The incarnation of a late vote would never be sent if that many bytes of proposals preceded it.
-func (n *Node) AwaitsUnverifiedElectionCommit() bool {
+func (n *Node) AwaitsColdStartCommit() bool {
 	return n.leadership != nil && n.leadership.firstCommit != nil && (!n.IsCaughtUp() || n.acceptsLateVotes())
 }
 

@@ -89,7 +89,7 @@ func (c *Core) withholdsProposals() bool {
 			return true // As the primary, that backup would bring both to an index at which they can compare checksums.
 		}
 	}
-	return c.damage.cause != nil || c.AwaitsUnverifiedElectionCommit() // The snapshot that it needs can still reveal damage.
+	return c.damage.cause != nil || c.AwaitsColdStartCommit() // The snapshot that it needs can still reveal damage.
 }
 
 // BeginSnapshot reports whether the replica accepts a transfer that starts with header. The caller
