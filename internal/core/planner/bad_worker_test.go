@@ -209,27 +209,50 @@ func TestResizeAfterAnOutageMovesNoServedShard(t *testing.T) {
 }
 
 func TestSuccessorWhoseRuleWasRemovedIsNotGranted(t *testing.T) {
-	f := newFleet(t, "shard_count:1")
-	owner := f.start(1)[0]
-	submitAsWorker := func(text string) *wire.Response {
-		request := new(wire.Request)
-		require.NoError(t, prototext.Unmarshal([]byte(text), request))
-		command := &wire.Command{Request: request, Caller: &wire.Caller{Principal: "worker"}}
-		response := f.apply(&wire.Entry{Batches: []*wire.CommandBatch{{Commands: []*wire.Command{command}}}}).Results[0].Response
-		require.Nil(t, response.Error, text)
-		return response
+	for _, test := range []struct {
+		name               string
+		format             uint32
+		isOperator         bool
+		remainingRulePath  string
+		expectedShardCount int
+	}{
+		{"client", wire.StateFormat5, false, "/other", 0},
+		{"client with a rule for the shard", wire.StateFormat5, false, wire.GetShardPath(groupPath, 0), 0},
+		{"client with a rule for the group", wire.StateFormat5, false, groupPath, 1},
+		{"operator", wire.StateFormat5, true, "/other", 1},
+		{"state format 4", wire.StateFormat4, false, "/other", 1},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			f := newFleetWithFormat(t, "shard_count:1", test.format)
+			owner := f.start(1)[0]
+			submitAsWorker := func(text string) *wire.Response {
+				request := new(wire.Request)
+				require.NoError(t, prototext.Unmarshal([]byte(text), request))
+				command := &wire.Command{Request: request, Caller: &wire.Caller{Principal: "worker", Operator: test.isOperator}}
+				response := f.apply(&wire.Entry{Batches: []*wire.CommandBatch{{Commands: []*wire.Command{command}}}}).Results[0].Response
+				require.Nil(t, response.Error, text)
+				return response
+			}
+			for _, path := range []string{"/", test.remainingRulePath} {
+				f.execute(fmt.Sprintf(`set_acl{rule{path:%q principal:"worker" permissions:%d}}`, path, wire.PermissionLock))
+			}
+			successor := &worker{id: submitAsWorker("create_session{}").GetSession().Id}
+			f.workers[successor.id] = successor
+			submitAsWorker(fmt.Sprintf(`join_group{path:"/g" session_id:%d name:"successor"}`, successor.id))
+			f.executeAs(owner, "leave_group", "")
+			for _, request := range f.planner.Plan(f.machine) {
+				require.Nil(t, f.submit(request).Error)
+			}
+			require.Len(t, owner.revoked, 1)
+			f.execute(`set_acl{rule{path:"/" principal:"worker"}}`)
+			f.reopen()
+			f.releaseRevokedShards()
+			require.Zero(t, owner.shardCount)
+			require.Equal(t, test.expectedShardCount, successor.shardCount)
+
+			replacement := f.join(`name:"replacement"`)
+			f.runFor(time.Second)
+			require.Equal(t, 1, successor.shardCount+replacement.shardCount)
+		})
 	}
-	f.execute(fmt.Sprintf(`set_acl{rule{path:"/" principal:"worker" permissions:%d}}`, wire.PermissionLock))
-	successor := &worker{id: submitAsWorker("create_session{}").GetSession().Id}
-	f.workers[successor.id] = successor
-	submitAsWorker(fmt.Sprintf(`join_group{path:"/g" session_id:%d name:"successor"}`, successor.id))
-	f.executeAs(owner, "leave_group", "")
-	for _, request := range f.planner.Plan(f.machine) {
-		require.Nil(t, f.submit(request).Error)
-	}
-	require.Len(t, owner.revoked, 1)
-	f.execute(`set_acl{rule{path:"/" principal:"worker"}}`)
-	f.releaseRevokedShards()
-	require.Zero(t, owner.shardCount)
-	knownissue.ExpectFailure(t, "handovers-3", successor.shardCount == 0)
 }

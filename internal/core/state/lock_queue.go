@@ -60,7 +60,7 @@ func (m *Machine) advanceQueue(r reference) {
 			return
 		case !m.isAlive(owner):
 			m.deleteClaim(l.firstWaiter, owner.getEndCause())
-		case waiter.needsRule && !m.mayLock(owner, r):
+		case !m.isPermittedWaiter(waiter):
 			m.deleteClaim(l.firstWaiter, wire.Event_ACQUIRE_CANCELLED)
 		default:
 			m.grantFirstWaiter(l, wire.Event_QUEUE_ADVANCED)
@@ -73,9 +73,23 @@ func (m *Machine) advanceQueue(r reference) {
 	m.locks.removeIfUnused(r)
 }
 
-func (m *Machine) mayLock(owner *session, r reference) bool {
-	caller := &wire.Caller{Principal: string(m.sessions.text.get(owner.principal))}
-	return m.pendingACL.isPermitted(caller, string(m.locks.getPath(r)), wire.PermissionLock)
+// isPermittedWaiter reports whether c still has the permission with which it was queued. That of a shard's successor is
+// on the path of its group.
+func (m *Machine) isPermittedWaiter(c *claim) bool {
+	if c.needsRule {
+		return m.mayLock(c, string(m.locks.getPath(c.lock)))
+	}
+	g, _ := m.groups.findShard(m.locks.getPath(c.lock))
+	if g == nil || !m.hasFormat5() {
+		return true
+	}
+	w := m.findClaimant(g, c)
+	return w == nil || w.isPrivileged || m.mayLock(c, g.path)
+}
+
+func (m *Machine) mayLock(c *claim, path string) bool {
+	caller := &wire.Caller{Principal: string(m.sessions.text.get(m.sessions.get(c.session).principal))}
+	return m.pendingACL.isPermitted(caller, path, wire.PermissionLock)
 }
 
 // removeClaim removes a holder or a waiter and advances the queue.
