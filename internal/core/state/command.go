@@ -39,7 +39,7 @@ func (m *Machine) completeReply(err *wire.Error) {
 
 // execute performs a mutation. If it returns an error, it has changed nothing.
 func (m *Machine) execute(request *wire.Request, caller *wire.Caller) *wire.Error {
-	if err := m.authorizeMutation(request, caller); err != nil {
+	if err := m.authorizeMutation(request, caller); err != nil && !m.isOwnRepeatWithoutID(request, caller) {
 		return err
 	}
 	if err := m.checkDiskPressure(request); err != nil {
@@ -75,6 +75,17 @@ func (m *Machine) execute(request *wire.Request, caller *wire.Caller) *wire.Erro
 	default:
 		return m.executeGroupMutation(request, caller)
 	}
+}
+
+// isOwnRepeatWithoutID reports whether request is an acquire without a client's request ID, for a claim that caller already
+// has. No stored result answers such a repeat, and a denial would hide the claim.
+func (m *Machine) isOwnRepeatWithoutID(request *wire.Request, caller *wire.Caller) bool {
+	acquire := request.GetAcquire()
+	if acquire == nil || request.Id.GetGatewayNonce() == 0 || !m.isRepeatedAcquire(acquire) {
+		return false
+	}
+	_, _, err := m.authenticateSession(acquire.SessionId, caller, m.secret)
+	return err == nil
 }
 
 // computeFingerprint hashes what must be equal in all copies of a request.

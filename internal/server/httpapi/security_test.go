@@ -100,3 +100,39 @@ func TestEveryCopyOfAWaitReportsTheRemovalOfItsRule(t *testing.T) {
 		require.Empty(t, lock.getLock("/l").Holders)
 	}
 }
+
+// A denial would tell a client that has lost its response that the session neither holds nor awaits the lock.
+func TestRepeatedAcquireWithoutAKeyReportsItsClaimAfterTheRemovalOfItsRule(t *testing.T) {
+	cell := celltest.Start(t, celltest.Options{ReplicaCount: 1, TLS: true})
+	replica := cell.Replicas[0]
+	connectAs := func(name string, role pki.Role) *apiClient {
+		return newAPIClient(t, cell.URL(replica), cell.Authority.Load(name, role).ClientConfig())
+	}
+	operator, alice, bob := connectAs("operator", pki.RoleOperator), connectAs("alice", pki.RoleClient), connectAs("bob", pki.RoleClient)
+	setPermissions := func(permissions uint32) {
+		rule := &wire.AclRule{Path: "/l", Principal: "alice", Permissions: permissions}
+		_, err := replica.Call(celltest.NewContext(t), &wire.Request{Operation: &wire.Request_SetAcl{SetAcl: &wire.SetAcl{Rule: rule}}})
+		require.NoError(t, err)
+	}
+	setPermissions(wire.PermissionLock)
+	holderID, waiterID := alice.createSession(""), alice.createSession("")
+	sequencer := alice.acquireLock("/l", holderID)
+	alice.send("POST /v1/lock-queue/l", formatClaim(waiterID)).requireStatus(http.StatusNoContent)
+	setPermissions(0)
+
+	for _, body := range []string{formatClaim(holderID), formatAcquire(holderID, longWaitMs)} {
+		repeat := alice.send("POST /v1/locks/l", body)
+		repeat.requireError(http.StatusConflict, "already_held")
+		require.Contains(t, string(repeat.body), sequencer)
+		alice.send("POST /v1/locks/l", body, keyHeader+body).requireError(http.StatusForbidden, "permission_denied")
+		denial := bob.send("POST /v1/locks/l", body)
+		denial.requireError(http.StatusForbidden, "permission_denied")
+		require.Contains(t, string(denial.body), "no lock permission", "the error must not reveal the claim")
+	}
+	alice.send("POST /v1/lock-queue/l", formatClaim(waiterID)).requireStatus(http.StatusNoContent)
+	alice.send("DELETE /v1/locks/l?session_id="+holderID+"&sequencer="+sequencer, "").requireSuccess()
+	for _, sessionID := range []string{holderID, waiterID} {
+		alice.send("POST /v1/locks/l", formatAcquire(sessionID, longWaitMs)).requireError(http.StatusForbidden, "permission_denied")
+	}
+	require.Empty(t, operator.getLock("/l").Holders)
+}
