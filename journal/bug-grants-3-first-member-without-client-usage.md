@@ -13,3 +13,4 @@ It took a `--peers` with one name for a sole member.
 **Cost.** A sole voter with such a certificate does not start until it is replaced. The error and the changelog say so.
 
 **Test.** `TestReplicaCertificateNeedsBothKeyUsages` in `internal/network/pki` covers the one rule that remains.
+`TestReplicaThatIsItsOnlyPeerNeedsTheKeyUsageClientAuth` in `internal/cli` fails if the exception is restored.

@@ -15,4 +15,5 @@ While the primary's disk is low, the planner pauses for one measurement after ea
 
 **Not covered.** The pause follows only the primary's disk, and refused writes in the unflushed log can hide as many bytes of values.
 
-**Test.** `TestSpaceIncludesBufferedValuesThatAreNotInTheLog` in `internal/storage/datadir`. The pause was tested only on real processes.
+**Test.** `TestSpaceIncludesBufferedValuesThatAreNotInTheLog` in `internal/storage/datadir`. `TestPlannerPausesAfterEachFullCommandWhileSpaceIsLow`
+in `internal/server` covers the pause.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/rookline/lockcell/internal/network/pki"
 	"github.com/rookline/lockcell/internal/testing/celltest"
+	"github.com/rookline/lockcell/internal/testing/pkitest"
 )
 
 func TestCertCommands(t *testing.T) {
@@ -82,4 +83,25 @@ func TestUnusableCredentialsNameTheCause(t *testing.T) {
 		require.NoError(t, os.WriteFile(files.Key, pem.EncodeToMemory(block), 0o600))
 		runner.run("ls").requireExit(exitFailure, "the private key is encrypted")
 	}
+}
+
+// The cell may have grown since --peers was written, and its first member then sends snapshots to the others.
+func TestReplicaThatIsItsOnlyPeerNeedsTheKeyUsageClientAuth(t *testing.T) {
+	issuer := pkitest.NewAuthority(t)
+	files := issuer.Issue("r1", pki.RoleReplica)
+	authority, err := tls.X509KeyPair(issuer.CertificatePEM, issuer.KeyPEM)
+	require.NoError(t, err)
+	issued, err := tls.LoadX509KeyPair(files.Certificate, files.Key)
+	require.NoError(t, err)
+	issued.Leaf.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
+	encoded, err := x509.CreateCertificate(rand.Reader, issued.Leaf, authority.Leaf, issued.Leaf.PublicKey, authority.PrivateKey)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(files.Certificate, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}), 0o600))
+
+	// The data directory is a file, so that a replica which accepts the certificate does not start either.
+	arguments := append([]string{
+		"serve", "--name=r1", "--peers=r1=127.0.0.1:7601", "--data-dir=" + files.CA,
+		"--listen-peer=127.0.0.1:0", "--listen-client=127.0.0.1:0", "--listen-http=127.0.0.1:0",
+	}, celltest.BuildTLSArguments(files)...)
+	commandRunner{t: t}.run(arguments...).requireExit(exitFailure, "needs the key usage clientAuth")
 }

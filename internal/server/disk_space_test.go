@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rookline/lockcell/client"
+	"github.com/rookline/lockcell/client/shards"
+	"github.com/rookline/lockcell/internal/protocol/wire"
 	"github.com/rookline/lockcell/internal/server"
 	"github.com/rookline/lockcell/internal/testing/celltest"
 	"github.com/rookline/lockcell/internal/testing/servertest"
@@ -59,4 +61,37 @@ func TestGrantsToWaitersCauseAMeasurementOfLowSpace(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		require.EqualValues(t, lockCount, grantCount.Load())
 	})
+}
+
+// A short entry grants many shards, so the planner must not outrun the measurements of a disk whose space is low.
+func TestPlannerPausesAfterEachFullCommandWhileSpaceIsLow(t *testing.T) {
+	const shardCount, totalBytes = 3 * wire.MaxAssignmentsPerCommand, 1 << 30
+	for _, test := range []struct {
+		freeBytes          uint64
+		expectedOwnedCount int
+	}{{totalBytes, shardCount}, {totalBytes / 3, wire.MaxAssignmentsPerCommand}} {
+		t.Run(fmt.Sprint(test.freeBytes, " free bytes"), func(t *testing.T) {
+			virtualtime.RunTest(t, func(t *testing.T) {
+				var freeBytes atomic.Uint64
+				freeBytes.Store(test.freeBytes)
+				cell := servertest.Start(t, servertest.Options{OnVirtualTime: true, ReplicaCount: 1, Configure: func(config *server.Config) {
+					config.Storage.FS = boundedFS{config.Storage.FS, "/unused", totalBytes, &freeBytes}
+				}})
+				ctx, user := celltest.NewContext(t), cell.NewClient(cell.Endpoints()...)
+				config := shards.Config{Path: "/group", ShardCount: shardCount, GroupOptions: []client.GroupOption{client.WithStartDelay(0)}}
+				worker, err := shards.Join(ctx, user, config, func(ctx context.Context, _ shards.Shard) { <-ctx.Done() })
+				require.NoError(t, err)
+				defer func() { require.NoError(t, worker.Drain(ctx)) }()
+				countOwnedShards := func() int {
+					group, err := user.GetGroup(ctx, config.Path)
+					require.NoError(t, err)
+					return shardCount - group.UnownedCount
+				}
+				time.Sleep(400 * time.Millisecond) // This is less than the period of the measurements.
+				require.Equal(t, test.expectedOwnedCount, countOwnedShards())
+				time.Sleep(2 * time.Second)
+				require.Equal(t, shardCount, countOwnedShards())
+			})
+		})
+	}
 }
