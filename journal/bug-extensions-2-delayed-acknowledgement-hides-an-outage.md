@@ -1,4 +1,4 @@
-# extensions-2: an acknowledgement that waited in a socket hides an outage (open)
+# extensions-2: an acknowledgement that waited in a socket hid an outage
 
 **Who found it.** The tester `extensions`.
 
@@ -7,6 +7,9 @@ and won again. No lease was extended, and a renewal that the extension should ha
 
 **Cause.** `recordCommits` takes the late commit for service. The extension that it schedules is not proposed while an entry is uncommitted, and ends with the term.
 
-**Not fixed yet.** The tester proposes that `recordCommits` and `recordService` leave `servedAt` unchanged while `extendLeases` is pending. That passes the test below, and has had no other check.
+**Fix.** A primary counts no commit and no applied entry as service while an extension is pending. The next term therefore sees the whole outage.
 
-**Test.** `TestDelayedAcknowledgementHidesNoOutage` in the simulation is the expected failure.
+A pending extension ends with the next proposal of any kind. It lasts only in a cell without sessions and requests, or one that proposes nothing, where the
+time of service did not advance before either. The state machine limits the extensions between two renewals to one lease in any case.
+
+**Test.** `TestDelayedAcknowledgementHidesNoOutage` in the simulation. The tester's script lost 2 of 4 sessions before, and 0 of 8 afterwards.

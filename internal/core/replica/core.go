@@ -74,6 +74,7 @@ type Core struct {
 	reportedServedAt time.Duration
 	startedAt        time.Duration
 	contact          primaryContact
+	extension        proposedExtension
 	// primary is nil unless this replica is the primary.
 	primary *primary
 }
@@ -207,6 +208,7 @@ func (c *Core) updateRole() {
 	if isPrimary && c.primary == nil {
 		c.primary = newPrimary(c.Term(), c.now)
 		c.diskPressure.startTerm(c.now)
+		c.discardReplacedExtension()
 		c.detectOutage()
 	}
 }

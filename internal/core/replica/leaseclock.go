@@ -82,7 +82,7 @@ func (c *Core) isStampDue() bool {
 // detectOutage makes the primary's next entry extend the leases if the cell has not served for
 // longOutage, or for an unknown time.
 func (c *Core) detectOutage() {
-	servedAt := cmp.Or(c.servedAt, c.reportedServedAt)
+	servedAt := cmp.Or(max(c.servedAt, c.extension.servedAt), c.reportedServedAt)
 	if c.primary != nil && (servedAt == 0 || c.now-servedAt > longOutage) {
 		c.primary.clock.recordOutage(servedAt, c.now)
 		c.primary.clock.resumedAt = c.now
@@ -91,7 +91,7 @@ func (c *Core) detectOutage() {
 
 // recordReportedOutage lets a replica that wins an election before its admission tell a failover from an outage.
 // The status counts as sent at this replica's start, so that its delay cannot shorten the outage. A sender with
-// a more current log is ignored: it may count an extension that the election will drop.
+// a more current log is ignored: it may count an extension that this replica lacks.
 func (c *Core) recordReportedOutage(status *wire.PeerStatus) {
 	if status.OutageNs > 0 && c.IsPossibleSupporter(status) {
 		c.reportedServedAt = max(c.reportedServedAt, c.startedAt-time.Duration(status.OutageNs))
@@ -105,9 +105,35 @@ func (c *Core) recordService(leaseClock time.Duration) {
 	switch {
 	case !c.IsCaughtUp() || c.Primary() == "" || leaseClock <= c.position.LeaseClock:
 	case c.primary != nil:
-		c.servedAt = c.now
+		c.recordPrimaryService()
 	case c.contact.provenAt != 0:
 		c.servedAt = max(c.servedAt, min(c.now, c.contact.provenAt+maxClockLead))
+	}
+}
+
+// proposedExtension is this replica's latest entry that extends the leases. It ends an outage only if it commits.
+type proposedExtension struct {
+	term, index uint64
+	// servedAt supersedes an earlier Core.servedAt while the log holds the entry, so that no outage is compensated twice.
+	servedAt time.Duration
+}
+
+// recordPrimaryService keeps the start of an outage until its extension has committed. The commit of an earlier
+// entry can result from an acknowledgement that has waited in a socket throughout that outage.
+func (c *Core) recordPrimaryService() {
+	switch {
+	case c.primary.clock.extendLeases:
+	case c.CommitIndex() < c.extension.index:
+		c.extension.servedAt = c.now
+	default:
+		c.servedAt = c.now
+	}
+}
+
+// discardReplacedExtension is called after a won election, when all earlier writes to the log have finished.
+func (c *Core) discardReplacedExtension() {
+	if term, err := c.log.Term(c.extension.index); err != nil || term != c.extension.term {
+		c.extension = proposedExtension{}
 	}
 }
 
@@ -135,7 +161,7 @@ func (c *Core) recordCommits() {
 	l := &c.primary.clock
 	if c.CommitIndex() > l.recordedCommitIndex && l.recordedCommitIndex != 0 && len(l.advances) > 0 {
 		c.detectOutage()
-		c.servedAt = c.now
+		c.recordPrimaryService()
 	}
 	l.recordedCommitIndex = c.CommitIndex()
 }
@@ -150,9 +176,11 @@ func (c *Core) recordAdmission() {
 }
 
 // recordPrimaryLeaseClock takes leaseClock from a heartbeat. That clock runs only while the cell serves,
-// so its advance is no part of an outage, even if this replica was paused or cut off meanwhile.
+// so its advance is no part of an outage, even if this replica was paused or cut off meanwhile. The advance from
+// the stored state to the first heartbeat does not count: it includes the time before this start.
 func (c *Core) recordPrimaryLeaseClock(leaseClock time.Duration) {
-	if advance := leaseClock - c.getLeaseClock(); advance > 0 && c.servedAt != 0 {
+	isBaselineKnown := c.servedAt != 0 && (c.servedAt != c.startedAt || c.primaryLeaseClock != 0)
+	if advance := leaseClock - c.getLeaseClock(); advance > 0 && isBaselineKnown {
 		c.servedAt = min(c.now, c.servedAt+advance)
 	}
 	c.primaryLeaseClock = max(c.primaryLeaseClock, leaseClock)

@@ -2,14 +2,12 @@ package sim
 
 import (
 	"fmt"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rookline/lockcell/internal/protocol/wire"
-	"github.com/rookline/lockcell/internal/testing/knownissue"
 )
 
 // The outage begins just before the crashed client's lease ends, where an extension delays the expiry most.
@@ -143,8 +141,6 @@ func TestDelayedAdmissionHidesNoOutage(t *testing.T) {
 // The primary commits an entry only after the outage, steps down with the next one uncommitted, and wins again.
 func TestDelayedAcknowledgementHidesNoOutage(t *testing.T) {
 	const lease, outage = wire.DefaultSessionLease, 8 * time.Second
-	var expiredCount atomic.Int32
-	t.Cleanup(func() { knownissue.ExpectFailure(t, "extensions-2", expiredCount.Load() == 0) })
 	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
 		primary := hosts[0]
 		disconnected := s.addClientWithSession(lease)
@@ -169,8 +165,109 @@ func TestDelayedAcknowledgementHidesNoOutage(t *testing.T) {
 		hosts[1].start()
 		s.stopWhen("the former primary wins", primary.isPrimary)
 		s.runFor(outage)
-		if s.model.findSession(disconnected.session.id) == nil {
-			expiredCount.Add(1)
-		}
+		s.requireTrue(s.model.findSession(disconnected.session.id) != nil, "the session has been extended")
+	})
+}
+
+// The restarted voter's lease clock is far behind that of its first heartbeat, which it reads only after the outage.
+func TestDelayedFirstHeartbeatHidesNoOutage(t *testing.T) {
+	const lease, outage = wire.DefaultSessionLease, 8 * time.Second
+	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+		primary, restarted, other := hosts[0], hosts[1], hosts[2]
+		restarted.kill()
+		disconnected := s.addClientWithSession(lease)
+		disconnected.crash()
+		s.runFor(lease - 3*time.Second)
+		releaseHeartbeats := s.holdMessages(isHeartbeat, nil, restarted)
+		resumeAppends := s.dropMessages(selectRaftTypes(raftpb.MsgApp), nil, restarted)
+		restarted.start()
+		s.stopWhen("the voter is admitted", func() bool {
+			return restarted.getEngine() != nil && restarted.getEngine().core.IsAdmissionCommitted()
+		})
+		s.runFor(200 * time.Millisecond)
+		resumeRestarted := s.pause(&restarted.process.tasks)
+		releaseHeartbeats()
+		s.runFor(10 * time.Millisecond)
+		primary.kill()
+		other.kill()
+		s.runFor(outage)
+		resumeAppends()
+		resumeRestarted()
+		s.restrictCandidates(primary)
+		primary.start()
+		other.start()
+		s.stopWhen("the former primary wins", primary.isPrimary)
+		s.runFor(outage)
+		s.requireTrue(s.model.findSession(disconnected.session.id) != nil, "the session has been extended")
+	})
+}
+
+// The paused primary proposes an extension in its old term, and the first entry of its paused successor replaces it.
+func TestReplacedExtensionHidesNoOutage(t *testing.T) {
+	const lease, outage = wire.DefaultSessionLease, 8 * time.Second
+	for name, isWinnerRestarted := range map[string]bool{"the proposer wins": false, "a restarted voter wins": true} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+				proposer, successor, other := hosts[0], hosts[1], hosts[2]
+				disconnected := s.addClientWithSession(lease)
+				disconnected.crash()
+				s.runFor(lease - 4*time.Second)
+				core := proposer.getEngine().core
+				s.stopWhen("a stamp is proposed", func() bool { return core.CountUncommitted() > 0 })
+				s.runFor(20 * time.Millisecond)
+				releaseSuccessor := s.holdMessages(isAnyMessage, successor, proposer)
+				resumeOther := s.dropMessages(isAnyMessage, other, proposer)
+				resumeCommits := s.dropMessages(selectRaftTypes(raftpb.MsgAppResp), other)
+				resumeProposer := s.pause(&proposer.process.tasks)
+				resumeCandidates := s.restrictCandidates(successor)
+				s.stopWhen("the successor wins", successor.isPrimary)
+				s.runFor(20 * time.Millisecond)
+				defer s.pause(&successor.process.tasks)()
+				resumeCandidates()
+				resumeCommits()
+				s.runFor(outage)
+				resumeProposer()
+				s.stopWhen("an extension is proposed", func() bool { return core.CountUncommitted() > 0 })
+				winner := proposer
+				if isWinnerRestarted {
+					winner = other
+					other.kill()
+					other.start()
+				} else {
+					releaseSuccessor()
+				}
+				resumeOther()
+				s.restrictCandidates(winner)
+				s.stopWhen("the proposer steps down", func() bool { return !proposer.isPrimary() })
+				s.stopWhen("the election ends", winner.isPrimary)
+				s.runFor(outage)
+				s.requireTrue(s.model.findSession(disconnected.session.id) != nil, "the session has been extended")
+			})
+		})
+	}
+}
+
+// The paused primary proposes an extension, which commits only in its next term.
+func TestExtensionThatSurvivesAnElectionIsNotRepeated(t *testing.T) {
+	const lease, outage = wire.DefaultSessionLease, 4 * time.Second
+	runScript(t, newSettings(3), func(s *simulation, hosts []*host) {
+		primary := hosts[0]
+		crashed := s.addClientWithSession(lease)
+		crashed.crash()
+		s.runFor(lease - time.Second)
+		s.stopWhen("a stamp is proposed", func() bool { return primary.getEngine().core.CountUncommitted() > 0 })
+		s.runFor(20 * time.Millisecond)
+		resumePrimary := s.pause(&primary.process.tasks)
+		hosts[1].kill()
+		hosts[2].kill()
+		s.runFor(outage)
+		resumePrimary()
+		s.stopWhen("the primary steps down", func() bool { return !primary.isPrimary() })
+		hosts[1].start()
+		s.stopWhen("the former primary wins", primary.isPrimary)
+		s.runFor(outage)
+		s.requireTrue(s.model.findSession(crashed.session.id) != nil, "the session has been extended")
+		s.runFor(2 * time.Second)
+		s.requireTrue(s.model.findSession(crashed.session.id) == nil, "the session has expired")
 	})
 }
