@@ -10,7 +10,12 @@
 **Fix.** The configuration stores the floor of each cold start, which is the winner's time in microseconds. A heartbeat with another floor for the
 same term is a conflict. The primary ignores an acknowledgement beyond its log. A random term was rejected: the forgotten history would win half the time.
 
-**Not fixed.** If the voter acknowledges an index within the primary's log before its first heartbeat, only the state checksum reveals the difference.
+An acknowledgement within the primary's log could still precede the first heartbeat, which then omitted the cold starts. Heartbeats now carry them until
+the voter has answered a round that followed the primary's first commit.
+
+**Not fixed.** Such an acknowledgement counts until that heartbeat. No result depends on it, because another replica must first confirm the state checksum.
+Ignoring acknowledgements until the first heartbeat reply was rejected: it would change the first commit of every election.
 With such a clock, a forgotten history with a later election still has the higher term.
 
-**Test.** `TestVoterOfAForgottenColdStartWithTheSameTermDetectsTheConflict` in `internal/core/consensus`.
+**Test.** `TestVoterOfAForgottenColdStartWithTheSameTermDetectsTheConflict` and
+`TestVoterOfAForgottenColdStartDetectsTheConflictAfterAnAcknowledgement` in `internal/core/consensus`.

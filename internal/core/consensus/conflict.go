@@ -67,9 +67,10 @@ func (n *Node) detectAppendConflict(message *raftpb.Message) bool {
 	return n.detectLogConflict(message.GetTerm(), last)
 }
 
-// getColdStartsToAnnounce returns wire.Heartbeat.ColdStarts. A follower that matches an entry needs none.
-func (n *Node) getColdStartsToAnnounce(matchTerm uint64) []*wire.ColdStart {
-	if matchTerm != 0 {
+// getColdStartsToAnnounce returns wire.Heartbeat.ColdStarts. A follower needs none once it matches an entry and has
+// answered a round with all of them. The match alone can be from a lost history with the same term.
+func (n *Node) getColdStartsToAnnounce(receiver *follower, matchTerm uint64) []*wire.ColdStart {
+	if l := n.leadership; matchTerm != 0 && l.hasCommitted && receiver.answeredRound.getStartTime() > l.times.FirstCommit {
 		return nil
 	}
 	return n.configuration.coldStarts

@@ -106,3 +106,23 @@ func TestVoterOfAForgottenColdStartWithTheSameTermDetectsTheConflict(t *testing.
 	require.Equal(t, commitIndex, primary.CommitIndex(), "only the primary has the entry")
 	require.ErrorIs(t, returning.StopReason(), ErrLogConflict)
 }
+
+// The voter's acknowledgement is within the primary's log, so its first heartbeat already has a match.
+func TestVoterOfAForgottenColdStartDetectsTheConflictAfterAnAcknowledgement(t *testing.T) {
+	forgotten, current := newLockstepCell(t, wire.DiskTrust_DISK_CONFIRMED, 100), newLockstepCell(t, wire.DiskTrust_DISK_CONFIRMED, 200)
+	forgotten.advanceTime(5 * time.Second)
+	index := slices.IndexFunc(forgotten.replicas, func(r *lockstepReplica) bool { return r != forgotten.primary })
+	returning := forgotten.replicas[index]
+	current.replicas[index].isPaused = true
+	current.advanceTime(5 * time.Second)
+	primary := current.primary
+	require.Equal(t, returning.Term(), primary.Term())
+	require.LessOrEqual(t, returning.CommitIndex(), primary.CommitIndex())
+
+	current.replicas[index], returning.cell, returning.inbox = returning, current, nil
+	returning.sendRaftMessage(&raftpb.Message{
+		Type: raftpb.MsgAppResp.Enum(), To: &primary.identity.RaftId, Term: new(primary.Term()), Index: new(returning.CommitIndex()),
+	})
+	current.advanceTime(time.Second)
+	require.ErrorIs(t, returning.StopReason(), ErrLogConflict)
+}

@@ -56,7 +56,7 @@ func (n *Node) startRound() {
 		n.send(receiver, &wire.PeerMessage{Heartbeat: &wire.Heartbeat{
 			To: raftID, Term: n.progress.term, Round: int64(lease.latestRound), LeaseNs: int64(n.options.Timing.MasterLease),
 			Commit: n.progress.commitIndex, MatchIndex: progress.Match, MatchTerm: matchTerm, ReplicatedIndex: n.progress.replicatedIndex,
-			RoundTripNs: int64(n.detector.roundTrip), CommonGapNs: int64(n.detector.commonGap), ColdStarts: n.getColdStartsToAnnounce(matchTerm),
+			RoundTripNs: int64(n.detector.roundTrip), CommonGapNs: int64(n.detector.commonGap), ColdStarts: n.getColdStartsToAnnounce(follower, matchTerm),
 			IdleDelayNs: int64(idleDelay), StableTimeNs: int64(n.detector.stableTime), Truncated: n.getTruncatedEntryToAnnounce(matchTerm),
 		}})
 	})

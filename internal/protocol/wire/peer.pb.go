@@ -715,6 +715,7 @@ type Heartbeat struct {
 	MatchIndex uint64 `protobuf:"varint,6,opt,name=match_index,json=matchIndex,proto3" json:"match_index,omitempty"`
 	MatchTerm  uint64 `protobuf:"varint,7,opt,name=match_term,json=matchTerm,proto3" json:"match_term,omitempty"`
 	// If match_term is 0: the primary's Configuration.cold_starts, and the last entry that it has truncated.
+	// cold_starts is also set until the receiver has answered a round that followed the primary's first commit.
 	ColdStarts  []*ColdStart `protobuf:"bytes,30,rep,name=cold_starts,json=coldStarts,proto3" json:"cold_starts,omitempty"`
 	Truncated   *LogPosition `protobuf:"bytes,31,opt,name=truncated,proto3" json:"truncated,omitempty"`
 	RoundTripNs int64        `protobuf:"varint,8,opt,name=round_trip_ns,json=roundTripNs,proto3" json:"round_trip_ns,omitempty"`
