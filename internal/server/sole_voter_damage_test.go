@@ -215,7 +215,6 @@ func TestStoredDamageEndsWithTheScrubAtAStart(t *testing.T) {
 	})
 }
 
-// Expected to fail: the repeat cannot be applied, so the replica sets its data aside.
 func TestSoleVoterKeepsItsFilesAfterTheRepeatOfARequestWithADamagedResult(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		v := startSoleVoter(t)
@@ -227,6 +226,24 @@ func TestSoleVoterKeepsItsFilesAfterTheRepeatOfARequestWithADamagedResult(t *tes
 		v.restartDamaged("k", func(batch kv.Batch, key, value []byte) { batch.Set(key, value[:len(value)-1]) })
 		require.Error(t, putKeyedFile())
 		waitForLog(t, v.Replica, "stored result")
+		v.restartConfirmed()
+		celltest.RequireContent(t, v.user, "/booking", "first")
+		require.ErrorIs(t, putKeyedFile(), client.ErrOutcomeUnknown)
+	})
+}
+
+// Expected to fail: the expiry cannot be applied, so the replica sets its data aside.
+func TestSoleVoterKeepsItsFilesAfterTheExpiryOfADamagedQueueElement(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		v := startSoleVoter(t)
+		const retention = 10 * time.Minute
+		require.NoError(t, v.user.SetLimits(v.newShortContext(), client.Limits{ResultRetention: retention}))
+		_, err := v.user.Put(v.newShortContext(), "/keyed", nil, client.WithRequestID("key"))
+		require.NoError(t, err)
+		v.Confirmations.DisputedState = true
+		v.restartDamaged("q", func(batch kv.Batch, key, value []byte) { batch.Set(key, value[:1]) })
+		time.Sleep(retention)
+		waitForLog(t, v.Replica, "result queue element")
 		v.restartConfirmed()
 		knownissue.ExpectFailure(t, "fences-5", v.readBooking() == nil)
 	})

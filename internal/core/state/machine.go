@@ -221,7 +221,10 @@ func (m *Machine) applyCommands(commands []*wire.Command, needsResults bool, out
 		m.applyCommand(command.Request, command.Caller)
 		if needsResults {
 			response, err := m.reply.newResponse()
-			m.writes.recordError(err)
+			if err != nil { // The request is a repeat, so the entry's effects do not depend on its stored result.
+				m.RecordDamage(err)
+				response = wire.NewErrorResponse(wire.Code_OUTCOME_UNKNOWN, "the stored result of the request is damaged")
+			}
 			if result := (Result{Token: command.Token, Response: response}); !m.holdResult(command.Request, result) {
 				output.Results = append(output.Results, result)
 			}
