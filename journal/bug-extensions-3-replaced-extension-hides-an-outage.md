@@ -1,4 +1,4 @@
-# extensions-4: an extension that never committed hid an outage
+# extensions-3: an extension that never committed hid an outage
 
 **Who found it.** A lead of the tester `extensions`, which the simulation reproduced.
 

@@ -1,6 +1,6 @@
-# extensions-3: a first heartbeat that waited in a socket hid an outage
+# histories-1: a first heartbeat that waited in a socket hid an outage
 
-**Who found it.** A lead of the tester `extensions`, which the simulation reproduced.
+**Who found it.** The tester `histories`, on real processes. It was also a lead of the tester `extensions`.
 
 **How it showed.** A voter returned after some seconds, and was paused between its admission and its first heartbeat. The other voters crashed for 8 s.
 No lease was extended afterwards.
@@ -12,4 +12,4 @@ includes its downtime, so it reported recent service to the restarted winner.
 
 **Cost.** That of [extensions-1](bug-extensions-1-delayed-admission-hides-an-outage.md), which the wrong sum had often hidden.
 
-**Test.** `TestDelayedFirstHeartbeatHidesNoOutage` in the simulation.
+**Test.** `TestDelayedFirstHeartbeatHidesNoOutage` in the simulation. Of the trials of the tester's script that met the trigger, 1 of 1 failed before, and 0 of 3 afterwards.
