@@ -11,6 +11,9 @@ its next failure counts against the bad worker. Excluding only the previous work
 
 **Cost.** After a long failure, a recovered shard may move once more for balance.
 
-**Pins are unchanged.** A blamed shard is still retried only on the worker of its pin. A pin is how an operator keeps a bad shard off other workers. If that worker is bad, remove the pin.
+**Open with a pin.** A blamed shard is still retried only on the worker of its pin, so it stays unserved after its repair if that worker is bad. Removing the pin ends that.
+One attempt ignored the pin of a blamed shard at the maximum backoff. The repaired shard was then served, but a shard that is really bad went to the other workers, from which
+its pin is meant to keep it. The cell cannot tell the two cases apart without such a retry, so the pin decides.
 
-**Test.** `TestRetriesOfABlamedShardLeaveTheLeastLoadedWorker` in `internal/core/planner`.
+**Test.** `TestRetriesOfABlamedShardLeaveTheLeastLoadedWorker` in `internal/core/planner`. `TestRepairedShardLeavesTheBadWorkerOfItsPin` is the expected failure,
+and `TestPinKeepsABlamedShardOffOtherWorkers` fails with that attempt.

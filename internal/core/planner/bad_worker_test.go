@@ -256,3 +256,46 @@ func TestSuccessorWhoseRuleWasRemovedIsNotGranted(t *testing.T) {
 		})
 	}
 }
+
+// The retries of a blamed shard go only to the worker of its pin, and their failures count against no worker.
+func TestRepairedShardLeavesTheBadWorkerOfItsPin(t *testing.T) {
+	f := newFleet(t, "shard_count:3")
+	workers := f.start(3)
+	badWorker, isRepaired := workers[0], false
+	pinnedIndex := f.listGrants(badWorker)[0].Index
+	f.changeGroup(fmt.Sprintf(`PIN index:%d worker_name:"w0"`, pinnedIndex))
+	for _, w := range workers {
+		w.fails = func(index uint32) bool { return w == badWorker || index == pinnedIndex && !isRepaired }
+	}
+	f.reportFailures(badWorker)
+	f.runFor(8 * time.Second)
+	require.Equal(t, 1, f.countShardsAtFault())
+	isRepaired = true
+	f.runWithReports(workers, 15*time.Minute)
+	isServed := f.getInfo().UnservedCount == 0
+
+	f.changeGroup(fmt.Sprint("UNPIN index:", pinnedIndex))
+	f.runWithReports(workers, 15*time.Minute)
+	require.Zero(t, f.getInfo().UnservedCount)
+	knownissue.ExpectFailure(t, "fleets-3", isServed)
+}
+
+func TestPinKeepsABlamedShardOffOtherWorkers(t *testing.T) {
+	f := newFleet(t, "shard_count:3")
+	workers := f.start(3)
+	badIndex := f.listGrants(workers[0])[0].Index
+	f.changeGroup(fmt.Sprintf(`PIN index:%d worker_name:"w0"`, badIndex))
+	for _, w := range workers {
+		w.fails = func(index uint32) bool { return index == badIndex }
+	}
+	f.reportFailures(workers[0])
+	f.runFor(8 * time.Second)
+	require.Equal(t, 1, f.countShardsAtFault())
+	for _, w := range workers[1:] {
+		w.fails = func(index uint32) bool {
+			require.NotEqual(t, badIndex, index)
+			return false
+		}
+	}
+	f.runWithReports(workers, 15*time.Minute)
+}
