@@ -167,6 +167,7 @@ A decision that a later one has replaced is marked **superseded** or **partly su
 
 One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins with the name of the tester, a model, that found it.
 [cost-of-the-fixes](cost-of-the-fixes.md) has their effect on speed, and [failures-seen-once](failures-seen-once.md) the test failures without a known cause.
+[outcomes](outcomes.md) has the result for each listed limit, eased test and lead of `3a6293b`, and [leads-elections-and-counters](leads-elections-and-counters.md) that of later leads.
 
 - [Under TLS, a member advertised an address that its certificate lacked](bug-advertised-host-under-tls.md)
 - [auditor-1: `lockcell rm` was refused on exhausted disks because of its own key](bug-auditor-1-rm-refused-on-exhausted-disks.md)
@@ -262,7 +263,8 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [exhaustion-2: a cell that reached state format 5 on exhausted disks admitted no session](bug-exhaustion-2-upgrade-refuses-all-sessions.md)
 - [exhaustion-3: a damaged partition grew until every voter set its data aside](bug-exhaustion-3-damaged-partition-grows.md)
 - [extensions-1: an admission that waited in a socket hid an outage](bug-extensions-1-delayed-admission-hides-an-outage.md)
-- [extensions-2: an acknowledgement that waited in a socket hides an outage (open)](bug-extensions-2-delayed-acknowledgement-hides-an-outage.md)
+- [extensions-2: an acknowledgement that waited in a socket hid an outage](bug-extensions-2-delayed-acknowledgement-hides-an-outage.md)
+- [extensions-3: an extension that never committed hid an outage](bug-extensions-3-replaced-extension-hides-an-outage.md)
 - [fences-1: a late vote split the first commit, and removed a fence early](bug-fences-1-late-vote-splits-the-first-commit.md)
 - [fences-2 and fences-3: a fence excluded a healthy voter without any clone](bug-fences-2-fence-excludes-a-later-start.md)
 - [fences-4: the voter of a forgotten cold start counted in one with the same term](bug-fences-4-cold-start-reuses-a-term.md)
@@ -311,7 +313,8 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [handlers-6: during a shared outage, a bad worker got all shards when its backoff ended](bug-handlers-6-bad-worker-gets-all-shards-in-an-outage.md)
 - [handovers-1: the start of a shared outage clears a bad worker (open)](bug-handovers-1-outage-clears-a-bad-worker.md)
 - [handovers-2: a resize or a new worker just after a shared outage moves most shards (open)](bug-handovers-2-resize-after-an-outage.md)
-- [handovers-3: a shard is granted to a successor whose access rule was just removed (open)](bug-handovers-3-successor-outlives-its-rule.md)
+- [handovers-3: a shard is granted to a successor whose access rule was just removed](bug-handovers-3-successor-outlives-its-rule.md)
+- [histories-1: a first heartbeat that waited in a socket hid an outage](bug-histories-1-delayed-first-heartbeat-hides-an-outage.md)
 - [history-1: a late withdrawal removed the waiter of a later acquire](bug-history-1-late-withdrawal.md)
 - [Dials of dead machines used up short leases](bug-history-2-dead-machines-block-dials.md)
 - [history-3: an outage extended no session](bug-history-3-outage-extends-no-session.md)
@@ -426,6 +429,7 @@ One entry for each bug that was found in `3a6293b` or in its fixes. An ID begins
 - [storage-3: `rm` stopped a full cell for good](bug-storage-3-rm-stops-a-full-cell.md)
 - [storage-4: beside a paged read, deletions consumed the reserve](bug-storage-4-views-consume-the-reserve.md)
 - [storage-5: the results of refused writes stopped a full cell for good](bug-storage-5-refused-writes-fill-the-disks.md)
+- [successors-1: after the removal of an access rule, the repeat of an acquire hid its grant](bug-successors-1-denial-hides-a-claim.md)
 - [suffixes-1: a relayed log suffix that had to be read from the disk was never sent](bug-suffixes-1-relay-from-the-disk.md)
 - [tenants-1: a replica loaded a certificate without `clientAuth`](bug-tenants-1-certificate-without-client-usage.md)
 - [tenants-2: restarts that shared a name counted as a crash loop](bug-tenants-2-shared-name-is-no-crash-loop.md)

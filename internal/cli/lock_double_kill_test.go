@@ -86,10 +86,9 @@ func TestUnlistedProcessInTheGroupOfTheCallerDiesWithBothProcesses(t *testing.T)
 	processID := job.startUnlistedProcess()
 	job.killBothProcesses()
 	celltest.WaitUntil(t, func() error { return checkExited(append(job.processIDs, job.supervisorID)) })
-	require.NoError(t, syscall.Kill(processID, syscall.SIGUSR2), "the expected failure is fixed")
+	knownissue.ExpectFailure(t, "known-18 (unlisted process)", syscall.Kill(processID, syscall.SIGUSR2) != nil)
 	require.Equal(t, "running", job.readLine())
 	require.NoError(t, syscall.Kill(processID, syscall.SIGKILL))
-	t.Skip("expected failure: the process is still running; see journal/bug-known-18-both-processes-killed.md")
 }
 
 func TestDescendantsBeyondTheDescriptorLimitDieWithBothProcesses(t *testing.T) {
