@@ -8,6 +8,8 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,6 +17,8 @@ import (
 
 	"github.com/rookline/lockcell/internal/storage/disk"
 )
+
+const partialSuffix = ".partial"
 
 // SaveFile stores the backup that write produces at path, readable only by its owner. It replaces an
 // existing file atomically, and only with one that is durable and has been read back and verified.
@@ -24,12 +28,14 @@ func SaveFile(path string, lockTimeout time.Duration, write func(io.Writer) erro
 	if _, err := readPreviousSummary(path); err != nil { // This only spares a useless download.
 		return Summary{}, fmt.Errorf("%s is not replaced: %w", path, err)
 	}
-	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.partial")
+	removeAbandonedFiles(path)
+	file, err := createPartialFile(path, time.Now().Add(lockTimeout))
 	if err != nil {
 		return Summary{}, err
 	}
+	defer file.Close() // fillFile syncs it, and its lock must outlast its name.
 	summary, err := fillFile(file, write)
-	if err = errors.Join(err, file.Close()); err == nil {
+	if err == nil {
 		if err = replaceBackupFile(path, file.Name(), summary, lockTimeout); err != nil {
 			err = fmt.Errorf("%s is not replaced: %w", path, err)
 		}
@@ -38,6 +44,35 @@ func SaveFile(path string, lockTimeout time.Duration, write func(io.Writer) erro
 		return Summary{}, errors.Join(err, os.Remove(file.Name()))
 	}
 	return summary, disk.SyncDirectory(vfs.Default, filepath.Dir(path))
+}
+
+// createPartialFile returns a new file beside path. Its lock protects it from removeAbandonedFiles.
+func createPartialFile(path string, deadline time.Time) (*os.File, error) {
+	created, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*"+partialSuffix)
+	if err != nil {
+		return nil, err
+	}
+	_ = created.Close() // Another process may remove it until it is locked, and openLockedFile then creates it again.
+	file, err := openLockedFile(created.Name(), deadline)
+	if err != nil {
+		return nil, errors.Join(err, os.Remove(created.Name()))
+	}
+	return file, nil
+}
+
+// removeAbandonedFiles removes the partial files of path that no process has locked. A failure must not prevent a save.
+func removeAbandonedFiles(path string) {
+	entries, _ := os.ReadDir(filepath.Dir(path))
+	for _, entry := range entries {
+		rest, hasPrefix := strings.CutPrefix(entry.Name(), filepath.Base(path)+".")
+		number, hasSuffix := strings.CutSuffix(rest, partialSuffix)
+		if _, err := strconv.ParseUint(number, 10, 32); err != nil || !hasPrefix || !hasSuffix || !entry.Type().IsRegular() {
+			continue
+		}
+		if unlock, err := acquireLockFile(filepath.Join(filepath.Dir(path), entry.Name()), time.Now()); err == nil {
+			unlock()
+		}
+	}
 }
 
 // replaceBackupFile renames partialPath, which has summary, to path. The check and the rename exclude other processes.
@@ -56,6 +91,15 @@ func replaceBackupFile(path, partialPath string, summary Summary, lockTimeout ti
 
 // acquireLockFile waits for an exclusive lock on a file at path, which exists until unlock.
 func acquireLockFile(path string, deadline time.Time) (unlock func(), err error) {
+	file, err := openLockedFile(path, deadline)
+	if err != nil {
+		return nil, err
+	}
+	return func() { _ = errors.Join(os.Remove(path), file.Close()) }, nil // A remaining file is harmless.
+}
+
+// openLockedFile opens or creates the file at path, and waits for an exclusive lock on it.
+func openLockedFile(path string, deadline time.Time) (*os.File, error) {
 	for {
 		file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
 		if err != nil {
@@ -69,7 +113,7 @@ func acquireLockFile(path string, deadline time.Time) (unlock func(), err error)
 		}
 		err = errors.Join(lockErr, statErr, err)
 		if err == nil && os.SameFile(locked, current) {
-			return func() { _ = errors.Join(os.Remove(path), file.Close()) }, nil // A remaining file is harmless.
+			return file, nil
 		}
 		if err := errors.Join(err, file.Close()); err != nil {
 			return nil, err

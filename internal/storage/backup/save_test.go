@@ -58,3 +58,24 @@ func TestSaveBesideAPausedSaveTimesOut(t *testing.T) {
 	unlock()
 	require.Empty(t, listNames(t, directory))
 }
+
+func TestSaveRemovesOnlyThePartialFilesOfKilledSaves(t *testing.T) {
+	directory := t.TempDir()
+	path := filepath.Join(directory, "cell.backup")
+	keptNames := []string{"cell.backup.1", "cell.backup.old.partial", "cell.backup.1.2.partial", "other.backup.1.partial", "1.partial"}
+	for _, name := range append(keptNames, "cell.backup.123.partial") {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte("content"), 0o600))
+	}
+	writeBackup := func(w io.Writer) error {
+		_, err := w.Write(createBackup(t, 1))
+		return err
+	}
+	_, err := SaveFile(path, time.Minute, func(w io.Writer) error {
+		require.NoFileExists(t, path+".123.partial") // Its space may be needed.
+		_, err := SaveFile(path, time.Minute, writeBackup)
+		require.NoError(t, err)
+		return writeBackup(w)
+	})
+	require.NoError(t, err)
+	require.ElementsMatch(t, append(keptNames, "cell.backup"), listNames(t, directory))
+}
